@@ -1,114 +1,142 @@
 /* What a region's bytes mean. A description is lines of key=value, which
  * docs/bundle-format.md defines. Each meaning has one spelling, so that two
  * descriptions are compared as text. */
-#include "internal.h"
+#include "fields.h"
 
 #include <inttypes.h>
 
-enum { MAX_DIMENSIONS = 64, MAX_BLOCK_DIMENSIONS = 8, MAX_TYPE = 255, SUM_DIGITS = 16 };
+/* With these limits, the longest description has about 3,400 bytes. */
+enum { MAX_BLOCK_DIMENSIONS = 8, MAX_TYPE = 255, MAX_NOTE = 1023 };
+
+#define UNKNOWN_TYPE "has an unknown type; name it as NumPy does, such as \"f8\" or \"i4\""
+
+/* A save describes each field twice, and printf would take longer than a small field's copy. */
+static void put_letter(struct description *d, char letter) { d->text[d->length++] = letter; }
+
+static inline void put_text(struct description *d, const char *text) {
+  size_t bytes = strlen(text);
+  memcpy(d->text + d->length, text, bytes);
+  d->length += bytes;
+}
+
+static void put_number(struct description *d, int64_t number) {
+  char digits[20], *first = digits + sizeof digits;
+  for (uint64_t left = (uint64_t)number; left || first == digits + sizeof digits; left /= 10) *--first = (char)('0' + left % 10);
+  while (first < digits + sizeof digits) put_letter(d, *first++);
+}
+
+static void put_list(struct description *d, const char *key, int64_t count, const int64_t *list) {
+  put_text(d, key);
+  for (int64_t i = 0; i < count; i++) {
+    if (i) put_letter(d, ',');
+    put_number(d, list[i]);
+  }
+  put_letter(d, '\n');
+}
+
+static void put_line(struct description *d, const char *key, const char *value) { put_text(d, key), put_text(d, value), put_letter(d, '\n'); }
 
 /* Writes the type's line, and returns the size of an element, or -1. */
-static int64_t describe_type(FILE *out, const char *type) {
+static int64_t describe_type(struct description *d, const char *type) {
   if (!kdg_is_name(type, MAX_TYPE)) return -1;
   char order = strchr("<>|=", *type) ? *type++ : '=', kind = *type, *fields;
   if (!kind || !strchr("biufcqSUV", kind) || type[1] < '0' || type[1] > '9') return -1;
   int64_t size = strtoll(type + 1, &fields, 10);
   if (size > INT32_MAX || (*fields && *fields != ' ')) return -1;
   /* NumPy has no name for these, so to a reader or a restore they are plain values. */
-  if (kind == 'q') return size == 16 || size == 32 ? fprintf(out, "type=|V%" PRId64 "\nfloats=binary128\n", size), size : -1;
+  if (kind == 'q') return size == 16 || size == 32 ? put_text(d, "type=|V"), put_number(d, size), put_text(d, "\nfloats=binary128\n"), size : -1;
   if (kind == 'S' || kind == 'V' || (size == 1 && kind != 'U')) order = '|';
   else if (order == '=' || order == '|') order = __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__ ? '<' : '>';
-  fprintf(out, "type=%c%c%" PRId64 "%s\n", order, kind, size, fields);
+  put_text(d, "type="), put_letter(d, order), put_letter(d, kind), put_number(d, size), put_line(d, "", fields);
   return kind == 'U' ? 4 * size : size;
 }
 
-/* Returns why the arguments describe no array, or NULL. */
-static const char *describe_array(FILE *out, const char *type, int dimensions, const int64_t *shape, int order, int64_t *bytes) {
-  if ((*bytes = describe_type(out, type)) < 0) return "has an unknown type; name it as NumPy does, such as \"f8\" or \"i4\"";
-  if (dimensions < 0 || dimensions > MAX_DIMENSIONS || (dimensions && !shape)) return "needs a shape of 0 to 64 dimensions";
-  if (order != KEDGE_ORDER_C && order != KEDGE_ORDER_F) return "has an unknown order; use KEDGE_ORDER_C or KEDGE_ORDER_F";
+static const char *describe_array(struct description *d, const kedge_field_t *a) {
+  if ((d->bytes = d->element_bytes = describe_type(d, a->type)) < 0) return UNKNOWN_TYPE;
+  if (a->dimensions < 0 || a->dimensions > MAX_DIMENSIONS || (a->dimensions && !a->shape)) return "needs a shape of 0 to 64 dimensions";
+  if (a->order != KEDGE_ORDER_C && a->order != KEDGE_ORDER_F) return "has an unknown order; use KEDGE_ORDER_C or KEDGE_ORDER_F";
   int long_dimensions = 0;
-  fputs("shape=", out);
-  for (int i = 0; i < dimensions; i++) {
-    if (shape[i] < 0 || __builtin_mul_overflow(*bytes, shape[i], bytes)) return "has a negative or enormous extent; check its shape";
-    fprintf(out, "%s%" PRId64, i ? "," : "", shape[i]);
-    long_dimensions += shape[i] > 1;
+  for (int i = 0; i < a->dimensions; i++) {
+    if (a->shape[i] < 0 || __builtin_mul_overflow(d->bytes, a->shape[i], &d->bytes)) return "has a negative or enormous extent; check its shape";
+    long_dimensions += a->shape[i] > 1;
   }
+  put_list(d, "shape=", a->dimensions, a->shape);
   /* Otherwise both orders lay the elements out alike. */
-  fprintf(out, "\norder=%c\n", *bytes && long_dimensions > 1 ? order : KEDGE_ORDER_C);
+  put_text(d, d->bytes && long_dimensions > 1 && a->order == KEDGE_ORDER_F ? "order=F\n" : "order=C\n");
   return NULL;
 }
 
-static void describe_list(FILE *out, const char *key, int dimensions, const int64_t *list) {
-  fputs(key, out);
-  for (int i = 0; i < dimensions; i++) fprintf(out, "%s%" PRId64, i ? "," : "", list[i]);
-  fputc('\n', out);
+static const char *describe_bytes(struct description *d, const kedge_field_t *a) {
+  if (a->dimensions != 1 || !a->shape || a->shape[0] < 0 || a->block || a->note) return "has no type, so it needs one extent, and can have no block or note";
+  d->element_bytes = 1, d->bytes = a->shape[0];
+  return NULL;
 }
 
-/* Returns why a block of this shape cannot lie there, or NULL. */
-static const char *describe_block(FILE *out, const char *name, int dimensions, const int64_t *shape, const kedge_block_t *b, char why[REASON_BYTES]) {
-  if (dimensions < 1 || dimensions > MAX_BLOCK_DIMENSIONS) return "needs 1 to 8 dimensions to be a block; declare a scalar the same on every rank";
+static const char *describe_block(struct description *d, const kedge_field_t *a) {
+  const kedge_block_t *b = a->block;
+  if (a->same) return "cannot be both a block and the same on every rank";
+  if (a->dimensions < 1 || a->dimensions > MAX_BLOCK_DIMENSIONS) return "needs 1 to 8 dimensions to be a block; declare a scalar the same on every rank";
   if (!b->global_shape || !b->offset) return "needs both a global shape and an offset to be a block";
   if (b->array && !kdg_is_name(b->array, MAX_NAME)) return "needs an array name of 1 to 255 bytes of UTF-8, without control characters";
-  if (b->array && name && strcmp(b->array, name)) fprintf(out, "array=%s\n", b->array);
-  describe_list(out, "global=", dimensions, b->global_shape);
-  describe_list(out, "offset=", dimensions, b->offset);
-  fputs("halo=", out);
+  if (b->array && a->name && strcmp(b->array, a->name)) put_line(d, "array=", b->array);
+  put_list(d, "global=", a->dimensions, b->global_shape);
+  put_list(d, "offset=", a->dimensions, b->offset);
+  put_text(d, "halo=");
   int64_t cells = 1;
-  for (int i = 0; i < dimensions; i++) {
+  for (int i = 0; i < a->dimensions; i++) {
     int64_t before = b->halo ? b->halo[i] : 0, after = b->halo_after ? b->halo_after[i] : before, global = b->global_shape[i];
     if (global < 0 || __builtin_mul_overflow(cells, global, &cells)) return "has a negative or enormous global extent; check its global shape";
-    if (before < 0 || after < 0 || before > shape[i] || after > shape[i] - before)
+    if (before < 0 || after < 0 || before > a->shape[i] || after > a->shape[i] - before)
       return "has a halo that is negative, or wider than the region; its shape must include the halo at both ends";
-    int64_t interior = shape[i] - before - after;
+    int64_t interior = a->shape[i] - before - after;
     if (b->offset[i] < 0 || b->offset[i] > global - interior) {
-      snprintf(why, REASON_BYTES, "does not fit its global array: without the halo it has %" PRId64 " cells from offset %" PRId64
+      snprintf(d->why, sizeof d->why, "does not fit its global array: without the halo it has %" PRId64 " cells from offset %" PRId64
                " along an extent of %" PRId64 "; offsets count from 0, and skip the halo", interior, b->offset[i], global);
-      return why;
+      return d->why;
     }
-    fprintf(out, "%s%" PRId64 ":%" PRId64, i ? "," : "", before, after);
+    if (i) put_letter(d, ',');
+    put_number(d, before), put_letter(d, ':'), put_number(d, after);
   }
-  fputc('\n', out);
+  put_letter(d, '\n');
   return NULL;
 }
 
-/* An array, as the caller gave it. */
-struct array {
-  void *ptr;
-  const char *type;
-  int dimensions;
-  const int64_t *shape;
-  int order;
-  const kedge_block_t *block;
-  bool same;
-};
+const char *kdg_describe(struct description *d, const kedge_field_t *a) {
+  d->length = 0;
+  const char *problem = a->type ? describe_array(d, a) : describe_bytes(d, a);
+  if (!problem && a->block) problem = describe_block(d, a);
+  if (!problem && a->note && !kdg_is_name(a->note, MAX_NOTE)) problem = "needs a note of 1 to 1,023 bytes of UTF-8, without control characters";
+  if (problem) return problem;
+  if (a->note) put_line(d, "value=", a->note);
+  if (a->same) put_text(d, "same=0000000000000000\n");
+  d->text[d->length] = 0;
+  return NULL;
+}
 
-static int protect_array(kedge_t *k, const char *name, struct array a) {
+void kdg_spell_sum(char digits[SUM_DIGITS], uint64_t sum) {
+  for (int i = SUM_DIGITS; i--; sum >>= 4) digits[i] = "0123456789abcdef"[sum & 15];
+}
+
+static int protect_array(kedge_t *k, kedge_field_t a) {
   int code = kdg_usable(k);
   if (code) return code;
-  char description[MAX_DESCRIPTION], why[REASON_BYTES];
-  FILE *out = fmemopen(description, sizeof description, "w");
-  if (!out) return kdg_refuse(k, name, kdg_fail_errno(k, "describe the region"));
-  int64_t bytes;
-  const char *problem = describe_array(out, a.type, a.dimensions, a.shape, a.order, &bytes);
-  if (!problem && a.block) problem = describe_block(out, name, a.dimensions, a.shape, a.block, why);
-  if (a.same) fprintf(out, "same=%0*d\n", SUM_DIGITS, 0);
-  fclose(out);
-  return problem ? kedge_refuse(k, name, problem) : kdg_protect(k, name, (uintptr_t)a.ptr, (uint64_t)bytes, description);
+  struct description d;
+  const char *problem = a.type ? kdg_describe(&d, &a) : UNKNOWN_TYPE;
+  return problem ? kedge_refuse(k, a.name, problem) : kdg_protect(k, a.name, (uintptr_t)a.ptr, (uint64_t)d.bytes, d.text);
 }
 
 int kedge_protect_array(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order) {
-  return protect_array(k, name, (struct array){ptr, type, dimensions, shape, order, NULL, false});
+  return protect_array(k, (kedge_field_t){name, ptr, type, dimensions, shape, .order = order});
 }
 
 int kedge_protect_block(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order,
                         const kedge_block_t *block) {
   static const kedge_block_t nowhere;
-  return protect_array(k, name, (struct array){ptr, type, dimensions, shape, order, block ? block : &nowhere, false});
+  return protect_array(k, (kedge_field_t){name, ptr, type, dimensions, shape, .order = order, .block = block ? block : &nowhere});
 }
 
 int kedge_protect_same(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order) {
-  return protect_array(k, name, (struct array){ptr, type, dimensions, shape, order, NULL, true});
+  return protect_array(k, (kedge_field_t){name, ptr, type, dimensions, shape, .order = order, .same = true});
 }
 
 int kedge_describe(kedge_t *k, const char *name, const char *description) {
@@ -135,11 +163,8 @@ bool kdg_differ(const struct item *a, const struct item *b, const char *key) {
  * rank. The agents and the leader then compare ranks by their descriptions alone. */
 void kdg_sum_same(kedge_t *k) {
   for (struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
-    struct value same = kdg_value(r->text, "same=");
-    if (same.bytes != SUM_DIGITS) continue;
-    char digits[SUM_DIGITS + 1];
-    snprintf(digits, sizeof digits, "%016" PRIx64, kdg_sum(0, kdg_pointer(r->address), r->bytes));
-    memcpy(r->text + (same.text - r->text), digits, SUM_DIGITS);
+    struct value same = kdg_value(r->pass ? NULL : r->text, "same=");
+    if (same.bytes == SUM_DIGITS) kdg_spell_sum(r->text + (same.text - r->text), kdg_sum(0, kdg_pointer(r->address), r->bytes));
   }
 }
 

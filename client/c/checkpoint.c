@@ -1,17 +1,6 @@
 /* The checkpoint call, and the wait for its outcome. */
-#include "internal.h"
-
+#include "fields.h"
 #include "history.h"
-
-/* All that one call owns until the agent admits its snapshot. */
-struct attempt {
-  int64_t step, started, deadline;
-  unsigned flags;
-  struct items files;
-  struct snapshot snapshot;
-  int table_fd, buffer_fd;
-  bool announced; /* the agent has the table, and learns the outcome from it */
-};
 
 static uint64_t replaces(const kedge_t *k, const struct attempt *a) { return a->flags & KEDGE_REPLACE ? UINT64_MAX : k->replaces; }
 
@@ -77,26 +66,34 @@ static int map_pages(kedge_t *k, const struct attempt *a) {
   return kdg_fail(k, KEDGE_SKIPPED, "%s", PAGES_NOT_READY);
 }
 
-/* Copies all memory that no span covers. */
+/* Copies all protected memory that no span covers. */
 static void copy_the_rest(kedge_t *k) {
-  const struct span *span = k->snapshot.view.spans;
   for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
     struct range parts[2];
+    if (r->pass) continue;
+    const struct span *span = k->snapshot.view.spans + kdg_span_after(&k->snapshot.view, r->offset);
     parts_without_span(&k->snapshot.view, r, &span, parts);
     for (const struct range *p = parts; p < parts + 2; p++)
       if (p->end > p->start) kdg_stream(k->snapshot.buffer->base + r->offset + p->start, kdg_pointer(r->address + p->start), p->end - p->start);
   }
 }
 
-/* Takes the snapshot into its buffer. Needs the lock. */
-static int take(kedge_t *k, struct attempt *a) {
+/* Opens the snapshot, which the agent leaves alone until it is armed. Needs the lock. */
+static void open_snapshot(kedge_t *k, struct attempt *a) {
   struct snapshot *s = &k->snapshot;
   *s = a->snapshot;
   s->seq = k->calls, s->mode = k->mode;
   s->patience = a->flags & KEDGE_REQUIRED || a->deadline == NEVER ? NEVER : a->deadline - kdg_now();
   a->snapshot.view.table = NULL;
   copy_the_rest(k);
-  if (s->mode == COW && !kdg_guard(k)) {
+  if (a->by_value) kdg_guard_nothing_yet(k);
+  if (a->by_value && s->mode == COPY) kdg_send_notice(k);
+}
+
+/* Copies or guards what is left of the snapshot. Needs the lock. */
+static int arm(kedge_t *k, const struct attempt *a) {
+  struct snapshot *s = &k->snapshot;
+  if (s->mode == COW && !a->by_value && !kdg_guard(k)) {
     s->mode = k->mode = COPY;
     strcpy(k->mode_reason, k->no_cow);
   }
@@ -144,7 +141,8 @@ static int begin(kedge_t *k, struct attempt *a) {
   kdg_close(&k->writing.fd);
   kdg_close(&k->reading.fd);
   if (!code) code = map_pages(k, a);
-  if (!code) code = take(k, a);
+  if (!code) open_snapshot(k, a);
+  if (!code && !a->by_value) code = arm(k, a);
   kdg_unlock(k);
   return code;
 }
@@ -204,71 +202,8 @@ static void hold_for_late_block(kedge_t *k) {
   k->hold_seq = k->restored_after + 1, k->unjudged = false;
 }
 
-/* It has a frame of its own, for kdg_check_frames. */
-__attribute__((noinline)) int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
-  int code = kdg_usable(k);
-  if (code) return code;
-  /* A rehearsal waits here, and not after the snapshot, so that the program runs beside that as it usually does. */
-  if (kdg_rehearsing(k) && k->calls) kedge_wait(k, KEDGE_DURABLE, -1, NULL);
-  flags |= kdg_rehearse(k);
-  struct attempt a = {.step = step, .flags = flags, .started = kdg_now(), .table_fd = -1, .buffer_fd = -1};
-  k->calling = true;
-  code = start_call(k, &a);
-  if (flags & ~(unsigned)(KEDGE_DEFERRED | KEDGE_PIN | KEDGE_REQUIRED | KEDGE_REPLACE))
-    code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_DEFERRED, KEDGE_PIN, KEDGE_REQUIRED and KEDGE_REPLACE", flags);
-  if (replaces(k, &a)) k->unrestored = false; /* the leader judges whether the ID covers the saved work */
-  if (k->unrestored)
-    code = kdg_fail(k, KEDGE_EUNSAFE, "rank %d could not restore, and a checkpoint of what it holds now would push out the saved ones; "
-                    "restore again, or if you mean it, set KEDGE_REPLACE to the newest ID in `kedge list`", k->rank);
-  k->started = !k->unrestored;
-  if (replaces(k, &a) >= (uint64_t)k->restored_id) kdg_free_items(&k->unfilled);
-  if (!code) code = kdg_check_filled(k);
-  if (!code) code = kdg_check_heap(k, true);
-  if (!code) code = kdg_check_frames(k, __builtin_frame_address(0));
-  if (!code && replaces(k, &a) < (uint64_t)k->restored_id) hold_for_late_block(k);
-  if (!code) code = begin(k, &a);
-  bool stalled = code == KEDGE_ETIMEOUT || code == KEDGE_ENOAGENT;
-  if (code) give_up(k, &a, stalled ? "stalled" : "rank");
-  if (stalled && !(flags & KEDGE_REQUIRED)) code = KEDGE_SKIPPED;
-  /* A call that fails leaves its files in place for the next, unless the agent has taken them. */
-  if (code == KEDGE_SKIPPED || (a.announced && k->writing.fd < 0)) {
-    kdg_spend_files(k, step);
-    kdg_remove_folder(&k->reading);
-  } else {
-    kdg_leave_files(k, step);
-    k->spent |= a.announced;
-  }
-  kdg_close(&a.table_fd);
-  kdg_close(&a.buffer_fd);
-  kdg_free_table(&a.snapshot.view);
-  kdg_free_items(&a.files);
-  k->calling = false;
-  kdg_wake_soon(k);
-  k->pause = kdg_now() - a.started;
-  return code;
-}
-
-int kedge_skip(kedge_t *k, const char *why) { return kedge_skip_call(k, 0, 0, why); }
-
-int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why) {
-  int code = kdg_usable(k);
-  if (code) return code;
-  struct attempt a = {.step = step, .flags = flags & KEDGE_PIN};
-  char reason[512];
-  snprintf(reason, sizeof reason, "%s", why && *why ? why : "the application gave up the checkpoint");
-  start_call(k, &a);
-  kdg_fail(k, KEDGE_SKIPPED, "%s", reason);
-  give_up(k, &a, "rank");
-  kdg_spend_files(k, step);
-  return KEDGE_SKIPPED;
-}
-
-int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
-  if (info) *info = (kedge_info_t){0};
-  int code = kdg_usable(k);
-  if (code) return code;
-  if (level != KEDGE_SAVED && level != KEDGE_DURABLE) return kdg_fail(k, KEDGE_EINVAL, "level %d is unknown; use KEDGE_SAVED or KEDGE_DURABLE", level);
-  if (!k->calls) return kdg_fail(k, KEDGE_NONE, "this rank has not called kedge_checkpoint yet");
+static int wait_for_call(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
+  int code = KEDGE_OK;
   int64_t timeout = kdg_nanoseconds(timeout_s);
   if (timeout >= SECOND) kdg_finish_patiently(k); /* not a poll, so the rank has nothing better to do */
   int64_t deadline = timeout == NEVER ? NEVER : kdg_after(timeout + k->max_stall);
@@ -282,4 +217,115 @@ int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
   else if (code != KEDGE_ETIMEOUT) k->told = k->calls;
   if (!code && info) *info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};
   return code;
+}
+
+static int check_call(kedge_t *k, const struct attempt *a, int code) {
+  if (a->flags & ~(unsigned)(KEDGE_DEFERRED | KEDGE_PIN | KEDGE_REQUIRED | KEDGE_REPLACE))
+    code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_DEFERRED, KEDGE_PIN, KEDGE_REQUIRED and KEDGE_REPLACE", a->flags);
+  if (replaces(k, a)) k->unrestored = false; /* the leader judges whether the ID covers the saved work */
+  if (k->unrestored)
+    code = kdg_fail(k, KEDGE_EUNSAFE, "rank %d could not restore, and a checkpoint of what it holds now would push out the saved ones; "
+                    "restore again, or if you mean it, set KEDGE_REPLACE to the newest ID in `kedge list`", k->rank);
+  k->started = !k->unrestored;
+  if (replaces(k, a) >= (uint64_t)k->restored_id) kdg_free_items(&k->unfilled);
+  if (!code && !a->by_value) code = kdg_check_no_fields(k);
+  if (!code) code = kdg_check_filled(k);
+  return code ? code : kdg_check_heap(k, true);
+}
+
+static int open_call(kedge_t *k, struct attempt *a, int failure, const void *frame) {
+  char why[sizeof k->error];
+  strcpy(why, k->error);
+  /* A rehearsal waits here, and not after the snapshot, so that the program runs beside that as it usually does. */
+  if (kdg_rehearsing(k) && k->calls) {
+    int64_t waiting = kdg_now();
+    wait_for_call(k, KEDGE_DURABLE, -1, NULL);
+    a->started += kdg_now() - waiting;
+  }
+  a->flags |= kdg_rehearse(k);
+  k->calling = true;
+  int code = start_call(k, a);
+  code = check_call(k, a, failure ? kdg_fail(k, failure, "%s", why) : code);
+  if (!code) code = kdg_check_frames(k, frame);
+  if (!code && replaces(k, a) < (uint64_t)k->restored_id) hold_for_late_block(k);
+  return code ? code : begin(k, a);
+}
+
+/* Counts the call, whatever becomes of it. If it succeeds, the snapshot is open for the fields. */
+int kdg_open_call(kedge_t *k, struct attempt *a, int failure) { return open_call(k, a, failure, __builtin_frame_address(0)); }
+
+static int close_call(kedge_t *k, struct attempt *a, int code) {
+  bool stalled = code == KEDGE_ETIMEOUT || code == KEDGE_ENOAGENT;
+  if (code) give_up(k, a, stalled ? "stalled" : "rank");
+  if (stalled && !(a->flags & KEDGE_REQUIRED)) code = KEDGE_SKIPPED;
+  /* A call that fails leaves its files in place for the next, unless the agent has taken them. */
+  if (code == KEDGE_SKIPPED || (a->announced && k->writing.fd < 0)) {
+    kdg_spend_files(k, a->step);
+    kdg_remove_folder(&k->reading);
+  } else {
+    kdg_leave_files(k, a->step);
+    k->spent |= a->announced;
+  }
+  kdg_close(&a->table_fd);
+  kdg_close(&a->buffer_fd);
+  kdg_free_table(&a->snapshot.view);
+  kdg_free_items(&a->files);
+  k->calling = false;
+  kdg_wake_soon(k);
+  k->pause = kdg_now() - a->started;
+  return code;
+}
+
+/* A routine that writes files writes them twice. The agent has the first ones, so no name may be new. */
+static int drop_second_files(kedge_t *k, int code) {
+  for (const struct item *asked = k->asked.at; !code && asked < k->asked.at + k->asked.count; asked++)
+    if (!asked->placed) code = kdg_fail(k, KEDGE_EINVAL, "the file \"%.255s\" was written only in the second run of a save's routine; write it before the loop", asked->name);
+  kdg_remove_folder(&k->writing);
+  return code;
+}
+
+int kdg_close_call(kedge_t *k, struct attempt *a, int code) {
+  if (!code && k->skipped) code = kdg_fail(k, KEDGE_SKIPPED, "%s", k->skip_reason); /* as a call in the routine has found */
+  if (a->snapshot.buffer) code = drop_second_files(k, code);
+  kdg_lock(k);
+  if (!code) code = arm(k, a);
+  else if (a->snapshot.buffer) kdg_forgo(k, k->error), k->voided = NULL; /* this call tells of it */
+  kdg_unlock(k);
+  return close_call(k, a, code);
+}
+
+/* It has a frame of its own, for kdg_check_frames. */
+__attribute__((noinline)) int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
+  int code = kdg_usable(k);
+  if (!code) code = kdg_check_no_loop(k, "kedge_checkpoint");
+  if (code) return code;
+  struct attempt a = {.step = step, .flags = flags, .started = kdg_now(), .table_fd = -1, .buffer_fd = -1};
+  return close_call(k, &a, open_call(k, &a, KEDGE_OK, __builtin_frame_address(0)));
+}
+
+int kedge_skip(kedge_t *k, const char *why) { return kedge_skip_call(k, 0, 0, why); }
+
+int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why) {
+  int code = kdg_usable(k);
+  if (code) return code;
+  struct attempt a = {.step = step, .flags = flags & KEDGE_PIN};
+  char reason[512];
+  snprintf(reason, sizeof reason, "%s", why && *why ? why : "the application gave up the checkpoint");
+  if (kdg_is_saving(k)) return kdg_fail_loop(k, kdg_fail(k, KEDGE_SKIPPED, "%s", reason));
+  if ((code = kdg_check_no_loop(k, "kedge_skip"))) return code;
+  start_call(k, &a);
+  kdg_fail(k, KEDGE_SKIPPED, "%s", reason);
+  give_up(k, &a, "rank");
+  kdg_spend_files(k, step);
+  return KEDGE_SKIPPED;
+}
+
+int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
+  if (info) *info = (kedge_info_t){0};
+  int code = kdg_usable(k);
+  if (!code) code = kdg_check_no_loop(k, "kedge_wait");
+  if (code) return code;
+  if (level != KEDGE_SAVED && level != KEDGE_DURABLE) return kdg_fail(k, KEDGE_EINVAL, "level %d is unknown; use KEDGE_SAVED or KEDGE_DURABLE", level);
+  if (!k->calls) return kdg_fail(k, KEDGE_NONE, "this rank has not called kedge_checkpoint yet");
+  return wait_for_call(k, level, timeout_s, info);
 }

@@ -6,6 +6,7 @@ static const struct range everything = {0, UINT64_MAX}, nothing = {0, 0};
 /* Only the rank marks a snapshot complete, and only after every read. That proves to the agent that
  * the process it read was this one, and had not exited or called exec. */
 static void mark_complete(kedge_t *k) {
+  if (kdg_is_open(k) && k->snapshot.view.table->phase == PENDING) kdg_forgo(k, "the program went on before its loop of kedge_saving had ended; let it finish");
   if (kdg_is_open(k) && k->snapshot.mode == COW) kdg_unguard(k);
   if (kdg_is_open(k)) kdg_end_snapshot(k, COMPLETE);
 }

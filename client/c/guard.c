@@ -18,6 +18,11 @@ static unsigned char *lifted(const struct snapshot *s, const struct span *span, 
   return &s->lifted[s->first_block[span - s->view.spans] + (block - span->address / BLOCK)];
 }
 
+static void set_lifted(const struct snapshot *s, const struct span *span, bool value) {
+  uint64_t first = span->address / BLOCK;
+  memset(lifted(s, span, first), value, (span->address + span->bytes - 1) / BLOCK - first + 1);
+}
+
 /* What anyone has read from memory that changed under its guard is in doubt. */
 static void on_change(kedge_t *k, const struct uffd_msg *m) {
   struct snapshot *s = &k->snapshot;
@@ -84,6 +89,25 @@ bool kdg_guard(kedge_t *k) {
     return false;
   }
   if (is_guarded(k) && s->view.table->spans) k->reopened = false;
+  return is_guarded(k);
+}
+
+/* Begins a snapshot whose spans are protected one by one. */
+void kdg_guard_nothing_yet(kedge_t *k) {
+  for (uint32_t i = 0; i < k->snapshot.view.table->spans; i++) set_lifted(&k->snapshot, &k->snapshot.view.spans[i], true);
+}
+
+bool kdg_is_unguarded(const struct snapshot *s, const struct span *span, uint64_t address) { return *lifted(s, span, address / BLOCK); }
+
+/* On failure, either none of the span is protected or the snapshot is void. */
+bool kdg_guard_span(kedge_t *k, const struct span *span) {
+  if (!enrol(k, whole_mapping(&k->snapshot, span)) && !enrol(k, (struct uffdio_range){span->address, span->bytes})) {
+    strcpy(k->mode_reason, "a field was copied, since the kernel or another userfaultfd refused its write protection");
+    return false;
+  }
+  k->reopened = false;
+  set_lifted(&k->snapshot, span, false);
+  if (!set_protection(k, (struct range){span->address, span->address + span->bytes}, true)) kdg_void(k, "the kernel refused to write-protect a field");
   return is_guarded(k);
 }
 

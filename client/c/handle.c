@@ -98,6 +98,7 @@ int kedge_abandon(kedge_t *k, int code, const char *message) {
   if (!k || k->forked) return code;
   char text[sizeof k->error];
   snprintf(text, sizeof text, "%s", message ? message : "the handle was abandoned");
+  kdg_end_loop(k);
   shut_down(k);
   return k->broken = kdg_fail(k, code < 0 ? code : KEDGE_EINVAL, "%s", text);
 }
@@ -106,6 +107,7 @@ int kedge_close(kedge_t *k) {
   if (!k) return KEDGE_OK;
   int code = KEDGE_OK;
   if (!k->forked) {
+    code = kdg_end_loop(k);
     shut_down(k);
     kdg_leave_outputs(k);
     kdg_leave_pins(k);
@@ -121,6 +123,7 @@ int kedge_close(kedge_t *k) {
   for (size_t i = 0; i < k->regions.count; i++) kdg_unwatch(&k->regions.at[i]);
   struct items *lists[] = {&k->regions, &k->refused, &k->unfilled, &k->asked, &k->taken, &k->outputs, &k->saved_items};
   for (size_t i = 0; i < sizeof lists / sizeof *lists; i++) kdg_free_items(lists[i]);
+  free(k->fields);
   free(k);
   return code;
 }

@@ -61,6 +61,7 @@ struct item {
   uint64_t filled;   /* a hash of the description with which a restore last filled it */
   int collapses;   /* times that it was queued for huge pages */
   struct watch *watch; /* see freed.c; may be NULL */
+  uint64_t pass;   /* 0 unless it is a field: see fields.c. Its address is then only where it last lay, or 0. */
 };
 
 struct items {
@@ -158,6 +159,7 @@ struct kedge {
   struct published published; /* the last that was read whole */
 
   struct items regions;
+  struct fields *fields; /* see fields.c; NULL until it is needed */
   bool disjoint;         /* no region has moved since they were found not to overlap */
   size_t next_probed;    /* see kdg_check_heap */
   struct items refused;  /* names whose latest protect failed */
@@ -252,6 +254,13 @@ int64_t kdg_after(int64_t duration);
 uint64_t kdg_random(void);
 uint64_t kdg_hash(uint64_t seed, const char *text);
 uint64_t kdg_sum(uint64_t seed, const char *data, uint64_t bytes);
+struct lanes {
+  uint64_t sums[8];
+};
+/* kdg_sum in pieces. The size of each but the last must be a multiple of the lanes'. */
+struct lanes kdg_begin_sum(uint64_t seed);
+void kdg_add_to_sum(struct lanes *lanes, const char *data, uint64_t bytes);
+uint64_t kdg_end_sum(const struct lanes *lanes);
 uint64_t kdg_sample_sum(const char *data, uint64_t bytes);
 void kdg_all_signals(sigset_t *signals);
 const char *kdg_env(const char *name); /* NULL if unset or empty */
@@ -345,6 +354,13 @@ bool kdg_differ(const struct item *a, const struct item *b, const char *key);
 void kdg_sum_same(kedge_t *k);
 int kdg_check_meaning(kedge_t *k, const struct item *region, const struct item *saved);
 
+/* fields.c */
+bool kdg_is_saving(const kedge_t *k);
+int kdg_fail_loop(kedge_t *k, int code);
+int kdg_check_no_loop(kedge_t *k, const char *call);
+int kdg_check_no_fields(kedge_t *k);
+int kdg_end_loop(kedge_t *k);
+
 /* reshard.c */
 bool kdg_must_reshard(const kedge_t *k);
 int kdg_list_arrays(kedge_t *k, int *fd);
@@ -430,6 +446,9 @@ void kdg_orphan(kedge_t *k);
 
 /* guard.c */
 bool kdg_guard(kedge_t *k);
+void kdg_guard_nothing_yet(kedge_t *k);
+bool kdg_guard_span(kedge_t *k, const struct span *span);
+bool kdg_is_unguarded(const struct snapshot *s, const struct span *span, uint64_t address);
 void kdg_lift(kedge_t *k, uint64_t offset, uint64_t bytes);
 void kdg_unguard(kedge_t *k);
 void kdg_serve_faults(kedge_t *k);

@@ -82,6 +82,20 @@ typedef struct {
   const char *array;         /* the global array's name, for a rank with several blocks; NULL: the region's */
 } kedge_block_t;
 
+/* An array that is passed by value: see kedge_fields. */
+typedef struct {
+  const char *name;
+  void *ptr;        /* its first element */
+  const char *type; /* as for kedge_protect_array; NULL: plain bytes, with one dimension */
+  int64_t dimensions;
+  const int64_t *shape;
+  const int64_t *strides;     /* in bytes, of any sign; NULL: it is dense, in its order */
+  int64_t order;              /* in which it is stored; in a load, 0 takes the saved order */
+  const kedge_block_t *block; /* NULL unless it is a block of a global array */
+  int64_t same;               /* whether it is equal on every rank that has it */
+  const char *note;           /* a line of up to 1,023 bytes that is stored as value=, or NULL */
+} kedge_field_t;
+
 /* Connects to this node's agent. Unless memory ran out, *k is set even on
  * failure, for kedge_error and kedge_close. */
 int kedge_open(kedge_t **k, const kedge_options_t *options);
@@ -161,6 +175,25 @@ int kedge_uncovered(kedge_t *k, const char *name, int64_t *cells);
 int kedge_write_path(kedge_t *k, const char *name, char *path, size_t capacity);
 /* Where the restored file `name` can be read, until the next checkpoint or restore. */
 int kedge_read_path(kedge_t *k, const char *name, char *path, size_t capacity);
+
+/* State by value, for languages that move their arrays. The program runs one routine, which names its fields, for
+ * as long as these return 1. *result is then what kedge_checkpoint or kedge_restore would have returned. A save always runs
+ * the routine twice, to size its buffer and to fill it. A load runs it once, unless there is no checkpoint to load.
+ * Files, outputs and protected regions are saved and loaded too. */
+int kedge_saving(kedge_t *k, int64_t step, unsigned flags, int *result);
+int kedge_loading(kedge_t *k, kedge_info_t *info, int *result);
+int kedge_is_loading(const kedge_t *k);
+/* Whether a load is under way, and has a field, file or global array of this name for this rank. */
+int kedge_has(const kedge_t *k, const char *name);
+/* Saves or fills each field. Nothing that happens to one after this call changes the checkpoint.
+ * The first failure is the result of the loop, and of each later call in it. */
+int kedge_fields(kedge_t *k, const kedge_field_t *list, size_t count);
+/* Makes the loop that is under way end with KEDGE_EINVAL. kedge_skip makes a save's end with KEDGE_SKIPPED. */
+int kedge_cancel(kedge_t *k, const char *why);
+/* Gives up, on purpose, a saved field that is not loaded, an output, or a file whose path was asked for. Other names are ignored. */
+int kedge_drop(kedge_t *k, const char *name);
+/* Has a buffer made ready for a new job's first save, whose size Kedge cannot know yet. */
+int kedge_reserve(kedge_t *k, size_t bytes);
 
 /* For bindings that open a handle on all ranks together, as kedge_mpi.h does. */
 enum { KEDGE_RUN_BYTES = 256, KEDGE_ERROR_BYTES = 1024 };

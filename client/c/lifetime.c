@@ -25,7 +25,7 @@ static struct range stack_of(const void *call) {
 int kdg_check_frames(kedge_t *k, const void *call) {
   struct range stack = stack_of(call);
   for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
-    bool below = r->bytes && stack.end && r->address >= stack.start && r->address < (uintptr_t)call;
+    bool below = r->bytes && !r->pass && stack.end && r->address >= stack.start && r->address < (uintptr_t)call;
     /* Under `ulimit -s unlimited`, the stack's limit reaches over other mappings. There is a gap before those. */
     if (below && kdg_is_mapped(r->address, (uintptr_t)call - r->address))
       return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" was a local variable of a function that has returned; " TEMPORARY, r->name);
@@ -70,7 +70,7 @@ int kdg_check_heap(kedge_t *k, bool pausing) {
   uint64_t start = heap_start(), end = (uintptr_t)sbrk(0);
   for (size_t looked = 0, probed = 0; looked < k->regions.count && (!pausing || probed < PROBED_IN_PAUSE); looked++) {
     const struct item *r = &k->regions.at[k->next_probed++ % k->regions.count];
-    if (!r->bytes || r->bytes > LARGEST_ON_HEAP || r->address < start || r->address >= end) continue;
+    if (r->pass || !r->bytes || r->bytes > LARGEST_ON_HEAP || r->address < start || r->address >= end) continue;
     probed++;
     if (!is_free(r)) continue;
     k->next_probed--;
@@ -111,7 +111,7 @@ static bool is_fortran_array(const char *at, uint64_t room) {
 /* The size of a region's records, or 0 if it has none that can be searched. */
 static uint64_t record_bytes(const struct item *r, struct range frames) {
   /* The parts of a local record that are not set yet hold the descriptors that earlier calls have left there. */
-  if (r->address >= frames.start && r->address < frames.end) return 0;
+  if (r->pass || (r->address >= frames.start && r->address < frames.end)) return 0;
   struct value type = kdg_value(r->text, "type=|V");
   uint64_t bytes = type.bytes ? kdg_min(strtoull(type.text, NULL, 10), r->bytes) : 0;
   return bytes < sizeof(struct fortran_array) + sizeof(struct fortran_dimension) ? 0 : bytes;

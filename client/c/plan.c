@@ -46,6 +46,32 @@ static struct range guardable(const struct item *region, const struct range *mem
   return best;
 }
 
+/* A save by value guards each field in its call, and copies the few regions beside them at its start. */
+static uint64_t bytes_to_guard(const kedge_t *k, const struct item *region) {
+  return region->address && (region->pass || !kdg_is_saving(k)) ? region->bytes : 0;
+}
+
+static int span_by_address(const void *a, const void *b) {
+  uint64_t x = ((const struct span *)a)->address, y = ((const struct span *)b)->address;
+  return (x > y) - (x < y);
+}
+
+static int span_by_offset(const void *a, const void *b) {
+  uint64_t x = ((const struct span *)a)->offset, y = ((const struct span *)b)->offset;
+  return (x > y) - (x < y);
+}
+
+/* Fields may share memory, and a page can have only one guard. Returns the bytes that are left. */
+static uint64_t drop_shared_spans(struct span *spans, size_t *count) {
+  size_t kept = 0;
+  uint64_t end = 0, bytes = 0;
+  qsort(spans, *count, sizeof *spans, span_by_address);
+  for (size_t i = 0; i < *count; i++)
+    if (spans[i].address >= end) end = spans[i].address + spans[i].bytes, bytes += spans[i].bytes, spans[kept++] = spans[i];
+  qsort(spans, *count = kept, sizeof *spans, span_by_offset);
+  return bytes;
+}
+
 /* Returns false if cow is unsafe. It may be safe and find nothing to guard. */
 static bool plan_cow(kedge_t *k, struct span *spans, size_t *count) {
   kdg_lock(k);
@@ -55,8 +81,8 @@ static bool plan_cow(kedge_t *k, struct span *spans, size_t *count) {
   strcpy(k->mode_reason, k->no_cow);
   kdg_unlock(k);
   if (!safe) return false;
-  uint64_t least = k->wanted == COW ? LEAST_GUARDED : BLOCK, largest = 0, guarded = 0;
-  for (size_t i = 0; i < k->regions.count; i++) largest = kdg_max(largest, k->regions.at[i].bytes);
+  uint64_t least = k->wanted == COW ? LEAST_GUARDED : BLOCK, largest = 0;
+  for (size_t i = 0; i < k->regions.count; i++) largest = kdg_max(largest, bytes_to_guard(k, &k->regions.at[i]));
   strcpy(k->mode_reason, "no region is large, private memory, which alone is worth write-protecting");
   if (largest < least && k->wanted == AUTO) return true;
 
@@ -65,7 +91,7 @@ static bool plan_cow(kedge_t *k, struct span *spans, size_t *count) {
   safe = kdg_cow_is_safe(&memory, &ranges, k->mode_reason);
   int pagemap = open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
   for (struct item *region = k->regions.at; safe && region < k->regions.at + k->regions.count; region++) {
-    struct range r = region->bytes < least ? (struct range){0, 0} : guardable(region, memory, ranges);
+    struct range r = bytes_to_guard(k, region) < least ? (struct range){0, 0} : guardable(region, memory, ranges);
     if (r.end - r.start < least) continue;
     if (!is_mostly_huge(pagemap, r)) {
       kdg_want_huge_pages(k, region);
@@ -73,10 +99,10 @@ static bool plan_cow(kedge_t *k, struct span *spans, size_t *count) {
       if (k->wanted == AUTO) continue;
     }
     spans[(*count)++] = (struct span){r.start, region->offset + (r.start - region->address), r.end - r.start};
-    guarded += r.end - r.start;
   }
   kdg_close(&pagemap);
   free(memory);
+  uint64_t guarded = drop_shared_spans(spans, count);
   if (guarded)
     snprintf(k->mode_reason, sizeof k->mode_reason, "%d%% of the bytes are write-protected", (int)((guarded * 100 + k->region_bytes / 2) / k->region_bytes));
   return safe;
@@ -97,7 +123,8 @@ int kdg_plan(kedge_t *k, unsigned flags, struct span **spans, size_t *count) {
     k->mode = *count ? COW : COPY;
     if (!safe && k->wanted == COW) return kdg_fail(k, KEDGE_EUNSAFE, "KEDGE_SNAPSHOT is cow, but %s; use auto or copy", k->mode_reason);
   }
-  for (struct item *region = k->regions.at; k->mode != COW && region < k->regions.at + k->regions.count; region++) {
+  if (k->mode == COW || kdg_is_saving(k)) return KEDGE_OK;
+  for (struct item *region = k->regions.at; region < k->regions.at + k->regions.count; region++) {
     /* A step counter is copied in the call, in case it is not announced like a field. */
     if (k->mode == DEFERRED && region->bytes <= kdg_page()) continue;
     if (k->mode == DEFERRED) kdg_want_huge_pages(k, region);

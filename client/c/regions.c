@@ -34,7 +34,7 @@ static int by_overlap(const void *a, const void *b) {
 /* Finds a region with a page, such as a guard page, that may not be read or written. */
 static int check_permissions(kedge_t *k, bool writing) {
   bool news = writing;
-  for (size_t i = 0; !news && i < k->regions.count; i++) news = !k->regions.at[i].placed;
+  for (size_t i = 0; !news && i < k->regions.count; i++) news = !k->regions.at[i].placed && !k->regions.at[i].pass;
   FILE *maps = news ? fopen("/proc/self/maps", "re") : NULL;
   if (!maps) return KEDGE_OK;
   struct range *barred = NULL;
@@ -49,7 +49,7 @@ static int check_permissions(kedge_t *k, bool writing) {
   fclose(maps);
   int code = KEDGE_OK;
   for (const struct item *r = k->regions.at; !code && count && r < k->regions.at + k->regions.count; r++)
-    if (r->bytes && bsearch(&(struct range){r->address, r->address + r->bytes}, barred, count, sizeof *barred, by_overlap))
+    if (r->bytes && !r->pass && bsearch(&(struct range){r->address, r->address + r->bytes}, barred, count, sizeof *barred, by_overlap))
       code = kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has pages that cannot be %s; protect only the memory around them", r->name, writing ? "written" : "read");
   free(barred);
   return code;
@@ -67,7 +67,7 @@ static int check_overlap(kedge_t *k) {
   if (!sorted) return kdg_fail_errno(k, "sort the regions");
   size_t count = 0;
   for (size_t i = 0; i < k->regions.count; i++)
-    if (k->regions.at[i].bytes) sorted[count++] = &k->regions.at[i];
+    if (k->regions.at[i].bytes && !k->regions.at[i].pass) sorted[count++] = &k->regions.at[i];
   qsort(sorted, count, sizeof *sorted, by_address);
   int code = KEDGE_OK;
   for (size_t i = 1; !code && i < count; i++)
@@ -85,7 +85,8 @@ int kdg_check_regions(kedge_t *k, bool writing) {
     return kdg_fail(k, KEDGE_EINVAL, "the last kedge_protect of \"%.255s\" failed (%s); protect it again, or unprotect it", failed->name,
                     failed->text ? failed->text : "no memory");
   int code = check_overlap(k);
-  for (size_t i = 0; !code && i < k->regions.count; i++) code = check_access(k, &k->regions.at[i], writing);
+  for (size_t i = 0; !code && i < k->regions.count; i++)
+    if (!k->regions.at[i].pass) code = check_access(k, &k->regions.at[i], writing);
   return code ? code : check_permissions(k, writing);
 }
 
@@ -126,6 +127,7 @@ static int set_region(kedge_t *k, const char *name, uint64_t address, uint64_t b
   if (!kdg_is_name(name, MAX_NAME))
     return kdg_fail(k, KEDGE_EINVAL, "a region's name must be 1 to %d bytes of UTF-8, without control characters", MAX_NAME);
   struct item *region = kdg_find(&k->regions, name);
+  if (region && region->pass) return kdg_fail(k, KEDGE_EINVAL, "\"%s\" names both a field and a protected region or an output; rename one", name);
   int code = region && region->address == address && region->bytes == bytes ? KEDGE_OK : move_region(k, region, name, address, bytes);
   if (code) return code;
   region = kdg_find(&k->regions, name);
@@ -156,6 +158,7 @@ int kedge_unprotect(kedge_t *k, const char *name) {
   if (code) return code;
   if (!name) name = "";
   struct item *region = kdg_find(&k->regions, name);
+  if (region && region->pass) return kdg_fail(k, KEDGE_EINVAL, "\"%s\" is a field; to leave it out of a save, do not name it", name);
   if (region && region->placed) secure_region(k, region, kdg_release_patiently);
   if (region) kdg_unwatch(region);
   if (region) k->region_bytes -= kdg_up(region->bytes, ALIGN);

@@ -1,6 +1,6 @@
 /* A restore on another layout. The agent gathers each region's cells in a buffer, and
  * says which parts of it they are. The rank copies those, and leaves the rest alone. */
-#include "internal.h"
+#include "fields.h"
 
 static bool is_block(const struct item *region) { return kdg_value(region->text, "global=").bytes; }
 static bool is_described(const struct item *region) { return is_block(region) || kdg_value(region->text, "same=").bytes; }
@@ -10,16 +10,29 @@ void kdg_array_name(const struct item *region, char name[MAX_NAME + 1]) {
   snprintf(name, MAX_NAME + 1, "%.*s", array.bytes ? array.bytes : MAX_NAME, array.bytes ? array.text : region->name);
 }
 
-/* Whether the rank needs anything but the shard that it saved. */
-bool kdg_must_reshard(const kedge_t *k) {
+static bool has_moved(const struct item *r, const struct item *saved) {
   static const char *const keys[] = {"array=", "global=", "offset=", "halo=", "shape=", "order="};
+  bool moved = false;
+  for (size_t i = 0; saved && is_block(r) && is_block(saved) && i < sizeof keys / sizeof *keys; i++) moved |= kdg_differ(r, saved, keys[i]);
+  return moved;
+}
+
+/* Whether the protected regions need anything but the shard that the rank saved. */
+bool kdg_must_reshard(const kedge_t *k) {
   bool moved = k->saved_ranks, added = false, described = true;
   for (const struct item *r = k->regions.at; !moved && r < k->regions.at + k->regions.count; r++) {
     const struct item *saved = kdg_find(&k->saved_items, r->name);
-    added |= !saved, described &= is_described(r);
-    for (size_t i = 0; saved && is_block(r) && is_block(saved) && i < sizeof keys / sizeof *keys; i++) moved |= kdg_differ(r, saved, keys[i]);
+    described &= is_described(r);
+    if (!r->pass) added |= !saved, moved = has_moved(r, saved);
   }
   return moved || (added && described);
+}
+
+bool kdg_must_reshard_field(const kedge_t *k, const struct item *field) {
+  const struct item *saved = kdg_find(&k->saved_items, field->name);
+  bool elsewhere = !saved && is_described(field);
+  for (size_t i = 0; elsewhere && !k->saved_ranks && i < k->saved_items.count; i++) elsewhere = is_described(&k->saved_items.at[i]);
+  return k->saved_ranks || elsewhere || has_moved(field, saved);
 }
 
 static bool add_array(int fd, const struct item *block, bool lacked) {
@@ -39,16 +52,24 @@ int kdg_list_arrays(kedge_t *k, int *fd) {
   return written ? KEDGE_OK : kdg_fail_errno(k, "list the arrays");
 }
 
-static int list_wanted(kedge_t *k, int *fd) {
+/* What one request is for: the protected regions, or else one field. */
+struct wanted {
+  struct item *first, *end;
+  const struct strided *field; /* its memory, or NULL */
+};
+
+static bool is_wanted(const struct wanted *w, const struct item *r) { return w->field || !r->pass; }
+
+static int list_wanted(kedge_t *k, const struct wanted *w, int *fd) {
   struct list plain = {0};
-  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++)
-    if (!is_described(r)) kdg_list(&plain, r->name);
+  for (const struct item *r = w->first; r < w->end; r++)
+    if (is_wanted(w, r) && !is_described(r)) kdg_list(&plain, r->name);
   if (plain.count)
     return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint was saved on another layout, and rank %d does not say where %s lies in a global array; "
-                    "protect each region as a block or as the same on every rank, or protect it after the restore", k->rank, plain.text);
+                    "make each a block or the same on every rank, or leave it out of the restore", k->rank, plain.text);
   bool written = (*fd = memfd_create("kedge-wanted", MFD_CLOEXEC)) >= 0;
-  for (const struct item *r = k->regions.at; written && r < k->regions.at + k->regions.count; r++)
-    written = dprintf(*fd, "%zu%c%s%c%s%c", (size_t)r->bytes, 0, r->name, 0, r->text, 0) > 0;
+  for (const struct item *r = w->first; written && r < w->end; r++)
+    if (is_wanted(w, r)) written = dprintf(*fd, "%zu%c%s%c%s%c", (size_t)r->bytes, 0, r->name, 0, r->text, 0) > 0;
   return written ? KEDGE_OK : kdg_fail_errno(k, "list the regions");
 }
 
@@ -68,12 +89,12 @@ struct level {
   uint64_t count, spacing;
 };
 
-static void copy_runs(char *to, const char *from, uint64_t run, const struct level *level, uint64_t levels) {
-  if (!levels) kdg_stream(to, from, run);
-  for (uint64_t i = 0; levels && i < level->count; i++) copy_runs(to + i * level->spacing, from + i * level->spacing, run, level + 1, levels - 1);
+static void copy_runs(const struct strided *to, const char *from, uint64_t offset, uint64_t run, const struct level *level, uint64_t levels) {
+  if (!levels) kdg_scatter(to, offset, run, from + offset);
+  for (uint64_t i = 0; levels && i < level->count; i++) copy_runs(to, from, offset + i * level->spacing, run, level + 1, levels - 1);
 }
 
-static void copy_patch(struct words *w, const struct item *region, const char *from) {
+static void copy_patch(struct words *w, const struct strided *region, const char *from) {
   struct level level[8];
   uint64_t offset = next_word(w, region->bytes), run = next_word(w, region->bytes - offset), levels = next_word(w, 8);
   uint64_t room = region->bytes - offset - run;
@@ -82,40 +103,47 @@ static void copy_patch(struct words *w, const struct item *region, const char *f
     level[i].spacing = next_word(w, room / kdg_max(1, level[i].count - 1));
     room -= (level[i].count - 1) * level[i].spacing;
   }
-  if (!w->malformed) copy_runs(kdg_pointer(region->address) + offset, from + offset, run, level, levels);
+  if (!w->malformed) copy_runs(region, from, offset, run, level, levels);
 }
 
 /* Needs the lock. */
-static int copy_regions(kedge_t *k, struct words *w, struct mapping *buffer) {
-  for (struct item *r = k->regions.at; !w->malformed && r < k->regions.at + k->regions.count; r++) {
+static int copy_regions(kedge_t *k, const struct wanted *wanted, struct words *w, struct mapping *buffer) {
+  for (struct item *r = wanted->first; !w->malformed && r < wanted->end; r++) {
+    if (!is_wanted(wanted, r)) continue;
+    struct strided region;
+    kdg_one_run(&region, r);
+    const struct strided *memory = wanted->field ? wanted->field : &region;
     uint64_t offset = next_word(w, buffer->bytes);
     if ((w->malformed |= r->bytes > buffer->bytes - offset)) break;
     r->uncovered = (int64_t)next_word(w, INT64_MAX);
     kdg_populate(buffer, offset, r->bytes);
     k->torn = true;
-    for (uint64_t patches = next_word(w, INT64_MAX); patches && !w->malformed; patches--) copy_patch(w, r, buffer->base + offset);
+    for (uint64_t patches = next_word(w, INT64_MAX); patches && !w->malformed; patches--) copy_patch(w, memory, buffer->base + offset);
   }
   return w->malformed ? kdg_fail(k, KEDGE_ESYSTEM, "the agent sent a malformed list of cells; use one version of Kedge for both") : KEDGE_OK;
 }
 
-static int take_cells(kedge_t *k, int patches, const struct message *fetched, int buffer_fd) {
+static int take_cells(kedge_t *k, const struct wanted *wanted, int patches, const struct message *fetched, int buffer_fd) {
   struct stat info;
+  bool any = false;
+  for (const struct item *r = wanted->first; !any && r < wanted->end; r++) any = is_wanted(wanted, r);
+  if (!any) return KEDGE_OK;
   const uint64_t *words = fstat(patches, &info) ? MAP_FAILED : mmap(NULL, (size_t)info.st_size, PROT_READ, MAP_SHARED, patches, 0);
   if (words == MAP_FAILED) return kdg_fail_errno(k, "map the list of cells");
   kdg_lock(k);
   struct mapping *buffer = kdg_map(k, fetched, buffer_fd);
-  int code = buffer ? copy_regions(k, &(struct words){words, words + (size_t)info.st_size / sizeof *words, false}, buffer)
+  int code = buffer ? copy_regions(k, wanted, &(struct words){words, words + (size_t)info.st_size / sizeof *words, false}, buffer)
                     : kdg_fail_errno(k, "map the restored blocks");
   kdg_unlock(k);
   munmap((void *)words, (size_t)info.st_size);
   return code;
 }
 
-/* Fills the regions. If it was the agent that failed, the restore has ended, and the agent expects no RESTORED. */
-int kdg_reshard(kedge_t *k, bool *ended) {
+/* If it was the agent that failed, the restore has ended, and the agent expects no RESTORED. */
+static int reshard(kedge_t *k, const struct wanted *w, bool *ended) {
   int wanted = -1, patches = -1, buffer = -1;
   struct message m = {.kind = RESHARD};
-  int code = list_wanted(k, &wanted);
+  int code = list_wanted(k, w, &wanted);
   if (!code) {
     code = kdg_tell(k, &m, &wanted, 1);
     if (!code) code = kdg_await(k, &m, &patches, NEVER);
@@ -123,10 +151,23 @@ int kdg_reshard(kedge_t *k, bool *ended) {
     if (!code) code = kdg_ask(k, &m, &buffer, NEVER);
     *ended = code;
   }
-  if (!code && k->regions.count) code = take_cells(k, patches, &m, buffer);
+  if (!code) code = take_cells(k, w, patches, &m, buffer);
   kdg_close(&wanted);
   kdg_close(&patches);
   kdg_close(&buffer);
+  return code;
+}
+
+int kdg_reshard(kedge_t *k, bool *ended) { return reshard(k, &(struct wanted){k->regions.at, k->regions.at + k->regions.count, NULL}, ended); }
+
+/* A field that does not say where it lies is asked for as it was saved. */
+int kdg_reshard_field(kedge_t *k, struct item *field, const struct strided *memory, bool *ended) {
+  const struct item *saved = kdg_find(&k->saved_items, field->name);
+  struct item asked = *field;
+  int code = KEDGE_OK;
+  if (!is_described(field) && saved && is_described(saved)) code = kdg_check_meaning(k, field, saved), asked.text = saved->text;
+  if (!code) code = reshard(k, &(struct wanted){&asked, &asked + 1, memory}, ended);
+  field->uncovered = asked.uncovered;
   return code;
 }
 

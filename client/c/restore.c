@@ -1,6 +1,5 @@
 /* Probing for a checkpoint, and restoring from it. */
-#include "internal.h"
-
+#include "fields.h"
 #include "history.h"
 
 static int index_saved(kedge_t *k) {
@@ -58,6 +57,7 @@ static int note_start(kedge_t *k, int code, bool has_state) {
 int kedge_probe(kedge_t *k, kedge_info_t *info) {
   if (info) *info = (kedge_info_t){0};
   int code = kdg_usable(k);
+  if (!code) code = kdg_check_no_loop(k, "kedge_probe");
   if (code) return code;
   code = probe(k, info);
   return note_start(k, code, code == KEDGE_NONE);
@@ -131,6 +131,7 @@ static int match_regions(kedge_t *k) {
   int code = KEDGE_OK;
   char first[sizeof k->error];
   for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+    if (r->pass) continue;
     const struct item *saved = kdg_find(&k->saved_items, r->name);
     if (!saved || is_saved_file(k, saved)) kdg_list(&unsaved, r->name);
     else if (!code && (code = kdg_check_meaning(k, r, saved))) strcpy(first, k->error);
@@ -144,8 +145,8 @@ static int match_regions(kedge_t *k) {
 }
 
 /* Restores of one checkpoint add up, so that a program can restore in several steps. */
-static int note_unfilled(kedge_t *k) {
-  if (k->restored_id == k->saved_info.id) return KEDGE_OK;
+static int note_unfilled(kedge_t *k, const struct fetched *s) {
+  if (k->restored_id == k->saved_info.id && !s->anew) return KEDGE_OK;
   kdg_free_items(&k->unfilled);
   for (const struct item *saved = k->saved_items.at; saved < k->saved_items.at + k->saved_items.count; saved++)
     if (!is_saved_file(k, saved) && !kdg_add(&k->unfilled, saved->name)) return kdg_fail_errno(k, "list the saved regions");
@@ -153,12 +154,22 @@ static int note_unfilled(kedge_t *k) {
   return KEDGE_OK;
 }
 
+static uint64_t hash_of_place(const struct item *r) {
+  static const char *const keys[] = {"array=", "global=", "offset=", "halo=", "shape="};
+  uint64_t hash = 0;
+  for (size_t i = 0; i < sizeof keys / sizeof *keys; i++) {
+    struct value v = kdg_value(r->text, keys[i]);
+    hash = kdg_sum(hash, v.text, (uint64_t)v.bytes);
+  }
+  return hash;
+}
+
 static void note_filled(kedge_t *k) {
   k->unjudged = k->resharded, k->restored_after = k->calls;
   for (struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
     char array[MAX_NAME + 1];
     kdg_array_name(r, array);
-    r->filled = kdg_hash(0, r->text);
+    r->filled = hash_of_place(r);
     kdg_remove(&k->unfilled, r->name);
     if (k->saved_ranks) kdg_remove(&k->unfilled, array);
   }
@@ -188,18 +199,10 @@ const char *kdg_late_block(const kedge_t *k) {
     char array[MAX_NAME + 1];
     kdg_array_name(r, array);
     bool new_array = k->saved_ranks && k->saved.table && !kdg_find(&k->saved_items, array);
-    if (kdg_value(r->text, "global=").bytes && r->filled != kdg_hash(0, r->text) && !new_array) return r->name;
+    if (kdg_value(r->text, "global=").bytes && r->filled != hash_of_place(r) && !new_array) return r->name;
   }
   return NULL;
 }
-
-/* The shard as far as the agent has verified it. The rank copies that part while the rest arrives. */
-struct fetched {
-  struct message reply;
-  int fd;
-  uint64_t verified;
-  bool ended; /* by the agent, which expects no RESTORED */
-};
 
 /* Enough to make the round trip cheap. */
 #define STRIDE (8 * (uint64_t)CHUNK)
@@ -214,15 +217,22 @@ static int fetch(kedge_t *k, struct fetched *s, uint64_t want) {
   return code;
 }
 
-static int unpack_files(kedge_t *k, struct fetched *s) {
+/* The files come first, so that one that cannot be written leaves the regions as they were. */
+int kdg_load_files(kedge_t *k, struct fetched *s) {
+  bool any = false;
+  for (size_t i = 0; i < k->saved.table->entries; i++) any |= k->saved.entries[i].is_file;
+  if (!any || s->has_files) return KEDGE_OK;
+  int code = fetch(k, s, k->saved.table->bytes);
+  if (code) return code;
+  s->has_files = true;
   kdg_lock(k);
   struct mapping *buffer = kdg_map(k, &s->reply, s->fd);
-  int code = buffer ? kdg_restore_files(k, buffer) : kdg_fail_errno(k, "map the restored shard");
+  code = buffer ? kdg_restore_files(k, buffer) : kdg_fail_errno(k, "map the restored shard");
   kdg_unlock(k);
   return code;
 }
 
-static int unpack_region(kedge_t *k, struct fetched *s, const struct item *r, uint64_t offset) {
+static int unpack_region(kedge_t *k, struct fetched *s, const struct strided *r, uint64_t offset) {
   int code = KEDGE_OK;
   for (uint64_t at = offset, end = offset + r->bytes; !code && at < end;) {
     if (s->verified <= at && (code = fetch(k, s, at + STRIDE))) break;
@@ -232,7 +242,7 @@ static int unpack_region(kedge_t *k, struct fetched *s, const struct item *r, ui
     if (buffer) {
       k->torn = true;
       kdg_populate(buffer, at, bytes);
-      kdg_stream(kdg_pointer(r->address + (at - offset)), buffer->base + at, bytes);
+      kdg_scatter(r, at - offset, bytes, buffer->base + at);
     } else {
       code = kdg_fail_errno(k, "map the restored shard");
     }
@@ -242,66 +252,62 @@ static int unpack_region(kedge_t *k, struct fetched *s, const struct item *r, ui
   return code;
 }
 
-/* The files come first, so that one that cannot be written leaves the regions as they were. */
-static int unpack(kedge_t *k, struct fetched *s) {
-  uint64_t all = k->saved.table->bytes, first = STRIDE;
-  for (size_t i = 0; i < k->saved.table->entries; i++)
-    if (k->saved.entries[i].is_file) first = all;
-  int code = fetch(k, s, first);
-  if (!code) code = unpack_files(k, s);
-  /* In the saved order, which is how the bytes arrive. */
+/* Fills the regions from the shard that this rank saved, in the order in which the bytes arrive. */
+static int take_own_shard(kedge_t *k, struct fetched *s) {
+  int code = match_regions(k);
+  if (!code) code = kdg_load_files(k, s);
   for (const struct item *saved = k->saved_items.at; !code && saved < k->saved_items.at + k->saved_items.count; saved++) {
     const struct item *region = kdg_find(&k->regions, saved->name);
-    if (region) code = unpack_region(k, s, region, saved->offset);
+    struct strided memory;
+    if (!region || region->pass) continue;
+    kdg_one_run(&memory, region);
+    code = unpack_region(k, s, &memory, saved->offset);
   }
-  return code || s->verified == all ? code : fetch(k, s, all);
+  return code || (s->fd >= 0 && s->verified == k->saved.table->bytes) ? code : fetch(k, s, k->saved.table->bytes);
 }
 
-/* Fills the regions from the shard that this rank saved. */
-static int take_own_shard(kedge_t *k, bool *ended) {
-  struct fetched fetched = {.fd = -1};
-  int code = match_regions(k);
-  if (!code) code = unpack(k, &fetched);
-  kdg_close(&fetched.fd);
-  *ended = fetched.ended;
-  return code;
+/* The field has its saved, verified bytes when this succeeds. */
+int kdg_load_field(kedge_t *k, struct fetched *s, struct item *field, const struct strided *memory) {
+  field->uncovered = 0;
+  if (s->moved || (s->moved = kdg_must_reshard_field(k, field))) return kdg_reshard_field(k, field, memory, &s->ended);
+  const struct item *saved = kdg_find(&k->saved_items, field->name);
+  if (!saved || is_saved_file(k, saved))
+    return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint has no field \"%s\" for rank %d; load a new field only if the checkpoint has it", field->name, k->rank);
+  int code = kdg_check_meaning(k, field, saved);
+  return code ? code : unpack_region(k, s, memory, saved->offset);
 }
 
-static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
-  /* First, since the probe's allocations may take a region that was freed. */
-  int unfit = kdg_check_heap(k, false);
-  if (!unfit) unfit = kdg_check_frames(k, call);
-  char why[sizeof k->error];
-  strcpy(why, k->error);
+/* If this succeeds, the rank is in a round that end_restore must end. */
+static int begin_restore(kedge_t *k, struct fetched *s) {
+  *s = (struct fetched){.fd = -1};
   int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
-  uint64_t told = k->told_sizes;
   k->told_sizes = 0;
   if (!code && !k->probed) code = probe(k, NULL);
-  if (!code && !unfit && told && told != hash_of_sizes(k)) {
-    unfit = KEDGE_EMISMATCH;
-    snprintf(why, sizeof why, "rank %d was told the sizes in an older checkpoint, since its latest was not saved yet; call kedge_probe before kedge_saved_size", k->rank);
-  }
-  if (code == KEDGE_NONE && unfit) code = kdg_fail(k, unfit, "%s", why);
   if (code) return code;
   k->probed = false;
   kdg_remove_folder(&k->reading);
   for (size_t i = 0; i < k->regions.count; i++) k->regions.at[i].uncovered = 0;
-  bool ended = false;
-  int failure = unfit ? kdg_fail(k, unfit, "%s", why) : kdg_fit_outputs(k, true);
+  return KEDGE_OK;
+}
+
+/* Fills the protected regions, and waits for the verdict of all ranks. */
+static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, int failure) {
+  if (!failure) failure = kdg_fit_outputs(k, true);
   if (!failure) failure = kdg_check_regions(k, true);
-  if (!failure) failure = kdg_must_reshard(k) ? kdg_reshard(k, &ended) : take_own_shard(k, &ended);
+  if (!failure) failure = s->moved || kdg_must_reshard(k) ? kdg_reshard(k, &s->ended) : take_own_shard(k, s);
+  kdg_close(&s->fd);
   kdg_fit_outputs(k, false); /* a failure stops the next checkpoint */
-  if (ended) return failure;
+  if (s->ended) return failure;
   /* So that all ranks fail together. No file is changed until the leader has answered that this run is current. */
   if (!failure) failure = kdg_rewind_outputs(k, true);
-  if (!failure) failure = note_unfilled(k);
+  if (!failure) failure = note_unfilled(k, s);
   int arrays = -1;
   if (!failure) failure = kdg_list_arrays(k, &arrays);
   struct message done = {.kind = RESTORED, .code = failure};
   char own_error[sizeof k->error];
   strcpy(own_error, k->error);
   if (failure) strcpy(done.text, own_error);
-  code = kdg_tell(k, &done, &arrays, !failure);
+  int code = kdg_tell(k, &done, &arrays, !failure);
   kdg_close(&arrays);
   /* Other ranks need not come to the retry of a restore that succeeded for them. */
   if (!code) code = kdg_await(k, &done, NULL, k->uncut ? kdg_after(k->required_timeout) : NEVER);
@@ -317,13 +323,45 @@ static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
   return KEDGE_OK;
 }
 
+static int note_restore(kedge_t *k, int code) {
+  if (code >= 0) kdg_trust_outputs(k);
+  if (code == KEDGE_ELOST) kdg_free_table(&k->saved); /* so that kedge_saved_size speaks of the next choice */
+  return note_start(k, code, code >= 0);
+}
+
+int kdg_begin_load(kedge_t *k, struct fetched *s) {
+  int code = begin_restore(k, s);
+  return code ? note_restore(k, code) : KEDGE_OK;
+}
+
+int kdg_end_load(kedge_t *k, struct fetched *s, kedge_info_t *info, int failure) {
+  if (!failure) failure = kdg_check_heap(k, false);
+  if (!failure) failure = kdg_check_frames(k, __builtin_frame_address(0));
+  return note_restore(k, end_restore(k, s, info, failure));
+}
+
+static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
+  /* First, since the probe's allocations may take a region that was freed. */
+  int unfit = kdg_check_heap(k, false);
+  if (!unfit) unfit = kdg_check_frames(k, call);
+  if (!unfit) unfit = kdg_check_no_fields(k);
+  char why[sizeof k->error];
+  strcpy(why, k->error);
+  uint64_t told = k->told_sizes;
+  struct fetched fetched;
+  int code = begin_restore(k, &fetched);
+  if (!code && !unfit && told && told != hash_of_sizes(k)) {
+    unfit = KEDGE_EMISMATCH;
+    snprintf(why, sizeof why, "rank %d was told the sizes in an older checkpoint, since its latest was not saved yet; call kedge_probe before kedge_saved_size", k->rank);
+  }
+  if (code == KEDGE_NONE && unfit) code = kdg_fail(k, unfit, "%s", why);
+  return code ? code : end_restore(k, &fetched, info, unfit ? kdg_fail(k, unfit, "%s", why) : KEDGE_OK);
+}
+
 /* It has a frame of its own, for kdg_check_frames. */
 __attribute__((noinline)) int kedge_restore(kedge_t *k, kedge_info_t *info) {
   if (info) *info = (kedge_info_t){0};
   int code = kdg_usable(k);
-  if (code) return code;
-  code = restore(k, info, __builtin_frame_address(0));
-  if (code >= 0) kdg_trust_outputs(k);
-  if (code == KEDGE_ELOST) kdg_free_table(&k->saved); /* so that kedge_saved_size speaks of the next choice */
-  return note_start(k, code, code >= 0);
+  if (!code) code = kdg_check_no_loop(k, "kedge_restore");
+  return code ? code : note_restore(k, restore(k, info, __builtin_frame_address(0)));
 }

@@ -36,26 +36,38 @@ static uint64_t mix(uint64_t sum, uint64_t word) {
 }
 
 /* Lanes do not wait for each other. */
-static uint64_t sum_lanes(uint64_t lanes[8], const char *data, uint64_t bytes) {
-  uint64_t words[8], sum = 0;
+void kdg_add_to_sum(struct lanes *lanes, const char *data, uint64_t bytes) {
+  struct lanes own = *lanes;
+  uint64_t words[8];
   for (uint64_t at = 0; at < bytes; at += sizeof words) {
     if (bytes - at >= sizeof words) memcpy(words, data + at, sizeof words);
     else memcpy(memset(words, 0, sizeof words), data + at, bytes - at);
-    for (int i = 0; i < 8; i++) lanes[i] = mix(lanes[i], words[i]);
+    for (int i = 0; i < 8; i++) own.sums[i] = mix(own.sums[i], words[i]);
   }
-  for (int i = 0; i < 8; i++) sum = mix(sum, lanes[i]);
+  *lanes = own;
+}
+
+/* Each lane has a start of its own, so that a value among zeros counts differently in each place. */
+struct lanes kdg_begin_sum(uint64_t seed) {
+  struct lanes lanes;
+  for (uint64_t i = 0; i < 8; i++) lanes.sums[i] = mix(mix(seed, UINT64_C(0x6a09e667f3bcc908)), (i + 1) * UINT64_C(0xbb67ae8584caa73b));
+  return lanes;
+}
+
+uint64_t kdg_end_sum(const struct lanes *lanes) {
+  uint64_t sum = 0;
+  for (int i = 0; i < 8; i++) sum = mix(sum, lanes->sums[i]);
   return sum;
 }
 
-/* Both sums are stored, in the marks of outputs, so they may not change. Each lane of this one has
- * a start of its own, so that a value among zeros counts differently in each place. */
-uint64_t kdg_sum(uint64_t seed, const char *data, uint64_t bytes) {
-  uint64_t lanes[8];
-  for (uint64_t i = 0; i < 8; i++) lanes[i] = mix(mix(seed, UINT64_C(0x6a09e667f3bcc908)), (i + 1) * UINT64_C(0xbb67ae8584caa73b));
-  return sum_lanes(lanes, data, bytes);
+static uint64_t sum_from(struct lanes lanes, const char *data, uint64_t bytes) {
+  kdg_add_to_sum(&lanes, data, bytes);
+  return kdg_end_sum(&lanes);
 }
 
-uint64_t kdg_sample_sum(const char *data, uint64_t bytes) { return sum_lanes((uint64_t[8]){0}, data, bytes); }
+/* Both sums are stored, in the marks of outputs, so they may not change. */
+uint64_t kdg_sum(uint64_t seed, const char *data, uint64_t bytes) { return sum_from(kdg_begin_sum(seed), data, bytes); }
+uint64_t kdg_sample_sum(const char *data, uint64_t bytes) { return sum_from((struct lanes){{0}}, data, bytes); }
 
 /* Those that can be put off. */
 void kdg_all_signals(sigset_t *signals) {

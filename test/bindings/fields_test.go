@@ -1,0 +1,33 @@
+package bindings_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/local/localtest"
+	"halyard.example/kedge/test/testenv"
+)
+
+func TestFields(t *testing.T) {
+	program := testenv.Compile(t, "cc", testdata("fields.c"))
+	for _, name := range []string{"moves/cow", "moves/copy", "strides/auto", "misuse/auto", "unloaded/auto", "beside/auto"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			trial, mode, _ := strings.Cut(name, "/")
+			needMode(t, mode)
+			cmd := localtest.Up(t, local.Config{Nodes: 2, Racks: 2}).Command(t.Context(), 0, program, trial)
+			cmd.Env = append(append(cmd.Env, local.RankEnv("run", 0, 1)...), "KEDGE_SNAPSHOT="+mode)
+			require.Equal(t, "passed\n", testenv.Output(t, cmd))
+		})
+	}
+}
+
+func needMode(t testing.TB, mode string) {
+	if mode == "cow" && unix.Access("/dev/userfaultfd", unix.R_OK|unix.W_OK) != nil {
+		t.Skip("this user may not open /dev/userfaultfd")
+	}
+}
