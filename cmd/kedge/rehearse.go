@@ -53,7 +53,7 @@ reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`
 	f.BoolVar(&c.Unconfined, "unconfined", false, "your word that the job writes only inside its working directory, for a kernel that cannot enforce it")
 	f.IntVar(&c.Ranks, "ranks", 0, "as for kedge run")
 	f.BoolVar(&c.Launcher, "launcher", false, "as for kedge run")
-	f.StringArrayVar(&c.Watch.Restart, "watch", nil, "as for kedge run")
+	addWatchFlags(f, &c.Watch)
 	f.StringArrayVar(&c.Watch.Output, "output", nil, "as for kedge run; these files are compared too")
 	f.BoolVar(&c.Watch.Flushed, "output-flushed", false, "as for kedge run")
 	f.IntVar(&c.Spares, "spares", 0, "as for kedge run, in Slurm")

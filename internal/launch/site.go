@@ -17,7 +17,6 @@ import (
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
-	"halyard.example/kedge/internal/launch/watched"
 )
 
 // site is where a job runs. It knows how to start processes there.
@@ -45,7 +44,6 @@ type site struct {
 	afterFinish  bool        // the store's last `kedge run` finished
 	stayed       uint64      // what its stayingScript gave
 	localOutputs atomic.Bool // a watched job appends to files on its nodes
-	trials       watched.Trials
 }
 
 // openSite fills in what c leaves to the site: the store and spares.

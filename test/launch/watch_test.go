@@ -68,21 +68,21 @@ func (s *scripted) awaitStep(j *job, step int64) {
 // The program leaves set 30 unfinished, goes on to begin set 40, and fails after longer than a save takes.
 func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
 	for why, unfinished := range map[string]string{
-		"r.30.a is still open":   `exec 5>r.30.a; echo 3333 >&5; echo 3333 >r.30.b`,
-		"r.*.b":                  `echo 3333 >r.30.a`,
-		"3 bytes, and usually 5": `echo 3333 >r.30.a; echo 33 >r.30.b`,
+		"r.30.a is still open": `exec 5>r.30.a; echo 3333 >&5; echo 3333 >r.30.b`,
+		"it has 1 of":          `echo 3333 >r.30.a`,
+		"3 bytes, and not 5":   `echo 3333 >r.30.a; echo 33 >r.30.b`,
 	} {
-		t.Run(strings.NewReplacer("*", "", ",", "").Replace(why), func(t *testing.T) {
+		t.Run(strings.ReplaceAll(why, ",", ""), func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("first", "saved", "unfinished", "pause")
-			j := s.run("--watch DIR/r.{step}.* --output DIR/log --max-failures 1", `
+			j := s.run("--watch DIR/r.{step}.* --output DIR/log={step} --max-failures 1", `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* $(cat r.20.a r.20.b log) >seen; exit; fi
 				for step in 10 20; do echo $step >>log; pause; echo $step$step >r.$step.a; echo $step$step >r.$step.b; pause; done
 				gate first; echo 30 >>log; pause
 				`+unfinished+`
-				pause; echo 4 >r.40.a; gate saved; rm r.20.b; echo 4 >r.40.b
+				pause; echo 40 >>log; echo 4 >r.40.a; gate saved; rm r.20.b; echo 4 >r.40.b
 				gate unfinished; exit 1`)
-			s.awaitStep(j, 10)
+			j.awaitMessage("the set 10 is not saved: only the next")
 			s.open(j, "first")
 			s.awaitStep(j, 20)
 			s.open(j, "saved")
@@ -91,7 +91,7 @@ func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
 			j.wantExit(0)
 			require.Equal(t, "20 r.10.a r.10.b r.20.a r.20.b 2020 2020 10 20\n", s.read("seen"))
 			require.Equal(t, "3333\n", s.read("kedge-aside-*/r.30.a"))
-			require.Equal(t, "30\n", s.read("log.cut-1"))
+			require.Equal(t, "30\n40\n", s.read("log.cut-1"))
 		})
 	}
 }
@@ -114,9 +114,9 @@ func TestASetThatOnlyLooksFinishedIsNotRestored(t *testing.T) {
 func TestAProgramThatKeepsOnlyItsLastSet(t *testing.T) {
 	s := newScripted(t)
 	s.gates("pause")
-	j := s.run("--watch DIR/r.{step}", `
+	j := s.run("--watch DIR/r.{step} --done DIR/r.{step} --check true", `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* $(cat r.*) >seen; exit; fi
-		for ((step = 1; ; step++)); do echo $step >r.$step; rm -f r.$((step - 1)); pause; [ ! -e fail ]; done`)
+		for ((step = 1; ; step++)); do echo $step >new; mv new r.$step; rm -f r.$((step - 1)); pause; [ ! -e fail ]; done`)
 	j.await("a save", func() bool {
 		answer, _ := s.Do(s.Context(), &pb.Command{Verb: pb.Command_LIST})
 		return len(answer.GetCheckpoints()) > 1
@@ -125,13 +125,12 @@ func TestAProgramThatKeepsOnlyItsLastSet(t *testing.T) {
 	j.wantExit(0)
 	step := strings.Fields(s.read("seen"))[0]
 	require.Equal(t, step+" r."+step+" "+step+"\n", s.read("seen"))
-	require.NotContains(t, j.said(), "is not saved: \n")
 }
 
 func TestAHaltWaitsForProof(t *testing.T) {
 	s := newScripted(t)
 	s.gates("halted", "never")
-	j := s.run("--watch DIR/r.{step}", `echo 1 >r.1; echo 2 >r.2; gate halted; echo 3 >r.3; gate never`)
+	j := s.run("--watch DIR/r.{step}", `echo 0 >r.0; echo 1 >r.1; echo 2 >r.2; gate halted; echo 3 >r.3; gate never`)
 	s.awaitStep(j, 1)
 	halt(t, s.Cluster)
 	j.awaitMessage("stopping")
@@ -140,40 +139,46 @@ func TestAHaltWaitsForProof(t *testing.T) {
 	require.EqualValues(t, 2, durableStep(t, s.Store()))
 }
 
-func TestNamesThatTakeTurns(t *testing.T) {
+// Set 4 is never marked, so it is not saved, and its marker of a trial run must not count.
+func TestMarkedSetsAreSavedAtOnceAndPruned(t *testing.T) {
 	s := newScripted(t)
-	s.gates("second", "third", "fourth", "pause")
-	j := s.run("--watch DIR/ckpt{slot}", `
-		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $KEDGE_RESTORED_SET ckpt* $(cat ckptA) >seen; : <>ckptA; exit; fi
-		echo one >ckptA; pause; echo two >ckptB; gate second; echo 333 1<>ckptA; gate third
-		echo xx 1<>ckptB; gate fourth; echo yy 1<>ckptA; exit 1`)
-	for i, gate := range []string{"second", "third", "fourth"} {
-		s.awaitStep(j, int64(i+1))
-		s.open(j, gate)
+	s.gates("second", "third")
+	for _, file := range []string{"r.1", "done.4"} {
+		require.NoError(t, os.WriteFile(s.path(file), []byte("1\n"), 0o600))
 	}
+	j := s.run("--watch DIR/r.{step} --done DIR/done.{step} --prune", `
+		put() { echo $1 >r.$1; : >done.$1; }
+		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >>seen; put 5; exit; fi
+		echo $KEDGE_RESTORED_STEP >seen; put 2; gate second; put 3; echo x >r.4; gate third; exit 1`)
+	s.awaitStep(j, 2)
+	s.open(j, "second")
+	s.awaitStep(j, 3)
+	s.open(j, "third")
 	j.wantExit(0)
-	require.Equal(t, "3 A ckptA 333\n", s.read("seen"))
-	require.Contains(t, j.said(), "(step 3) is durable", "a set that was only opened is no new checkpoint")
+	require.Equal(t, "1\n3\n", s.read("seen"))
+	require.Contains(t, j.said(), "with the label 1 for its input")
+	left, err := filepath.Glob(s.path("*.[0-9]"))
+	require.NoError(t, err)
+	require.Equal(t, []string{s.path("done.5"), s.path("r.1"), s.path("r.5")}, left)
 }
 
-// As OpenFOAM has directories, CESM dates and pointer files, and others a link.
-func TestASetComesBackWithItsPointers(t *testing.T) {
+// As OpenFOAM has directories, and CESM dates.
+func TestASetOfDirectoriesComesBackByItsTime(t *testing.T) {
 	for name, times := range map[string][3]string{"decimal": {"9.5", "10", "10.25"}, "dated": {"2020-01-31_23:00:00", "2020-02-01_00:00:00", "2020-02-01_01:00:00"}} {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("first", "second", "pause")
-			j := s.run("--ranks 2 --watch DIR/p{rank}/{time} --watch DIR/rpointer.* --watch DIR/latest", `
-				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $KEDGE_RESTORED_SET p1/* $(cat rpointer.ocn latest/deep/U) >seen; exit; fi
-				save() { mkdir -p p{0,1}/$1/deep; printf '%-30s' at$1 | tee p{0,1}/$1/deep/U; echo mom10.$1 >rpointer.ocn; ln -sfn p0/$1 latest; }
-				told() { for _ in 1 2 3 4 5; do pause; done; }
+			j := s.run("--ranks 2 --watch DIR/p{rank}/{time} --check true", `
+				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $KEDGE_RESTORED_SET p1/* $(cat p0/$KEDGE_RESTORED_SET/deep/U) >seen; exit; fi
+				save() { mkdir -p p{0,1}/$1/deep; printf '%-30s' at$1 | tee p{0,1}/$1/deep/U; }
 				set -- `+strings.Join(times[:], " ")+`
-				save $1; told; save $2; gate first; told; save $3; gate second; rm -r p0/$2; exit 1`)
+				save $1; save $2; gate first; save $3; gate second; rm -r p0/$2; exit 1`)
 			s.awaitStep(j, 1)
 			s.open(j, "first")
 			s.awaitStep(j, 2)
 			s.open(j, "second")
 			j.wantExit(0)
-			require.Equal(t, fmt.Sprintf("2 %[2]s %[1]s mom10.%[2]s at%[2]s\n", "p1/"+min(times[0], times[1])+" p1/"+max(times[0], times[1]), times[1]), s.read("seen"))
+			require.Equal(t, fmt.Sprintf("2 %[2]s %[1]s at%[2]s\n", "p1/"+min(times[0], times[1])+" p1/"+max(times[0], times[1]), times[1]), s.read("seen"))
 			require.Contains(t, s.read("kedge-aside-*/p1/*/deep/U"), "at"+times[2])
 		})
 	}
@@ -196,19 +201,10 @@ func TestOneNameIsSavedOnlyIfRenamedIntoPlace(t *testing.T) {
 	require.Equal(t, "torn\n\n", s.read("state"))
 }
 
-func TestASlotThatTakesNoTurnsIsNamed(t *testing.T) {
-	s := newScripted(t)
-	s.gates("pause")
-	j := s.run("--watch DIR/r.{slot}", `until [ -e end ]; do echo state >r.A; pause; pause; done`)
-	j.awaitMessage("no other slot takes a turn")
-	require.NoError(t, os.WriteFile(s.path("end"), nil, 0o600))
-	j.wantExit(0)
-}
-
 func TestALastSetIsSavedAndExportedWhole(t *testing.T) {
 	s := newScripted(t)
 	s.gates("named", "saved")
-	j := s.run("--ranks 2 --watch DIR/r.{step}", `: >r_2020-01-31; gate named; seq 200000 >r.1; seq 100000 >r.2; gate saved`)
+	j := s.run("--ranks 2 --watch DIR/r.{step} --check true", `: >r_2020-01-31; gate named; seq 200000 >r.1; seq 100000 >r.2; gate saved`)
 	j.awaitMessage("r_2020-01-31")
 	s.open(j, "named")
 	s.awaitStep(j, 1)
@@ -233,49 +229,36 @@ func TestAJobThatDoesNotResumeIsEnded(t *testing.T) {
 }
 
 // Each program writes steps 1 to 6 and a set at every second, and fails. Its output must end up with each step once.
-func TestAnOutputIsCutOnlyWhereItsLengthIsKnown(t *testing.T) {
-	for name, c := range map[string]struct{ flags, step, said string }{
-		"flushed":     {"--output-flushed", `echo $i >&5; pause; ((i % 2)) || echo >r.$i`, ""},
-		"buffered":    {"", `held+="$i "; ((i % 3)) || { echo $held >&5; held=; }; pause; ((i % 2)) || echo >r.$i`, "in a buffer"},
-		"dies":        {"", `pause; ((i % 2)) || echo >r.$i; ((i < 6)) || { exec 5>&-; sleep 3; }`, "in a buffer"},
-		"two writers": {"", `echo >>log; pause; ((i % 2)) || echo >r.$i`, "in a buffer"},
-		"reopened":    {"", `exec 5>&-; echo $i >>log; pause; ((i % 2)) || echo >r.$i`, ""},
-		"followed":    {"", `exec 5>&- 6<log; echo $i >>log; pause; ((i % 2)) || echo >r.$i`, ""},
-		"closed late": {"", `echo $i >&5; pause; if ((i % 2)); then exec 6>&-; else exec 6>r.$i; fi`, "it grew while the set was written"},
+func TestAnOutputIsCutByItsRecords(t *testing.T) {
+	for name, c := range map[string]struct {
+		flags, step string
+		saved       int64
+	}{
+		"before the set": {"", `echo $i >&5; ((i % 2)) || echo >r.$i`, 4},
+		"after the set":  {"", `((i % 2)) || echo >r.$i; pause; echo $i >&5`, 4},
+		"buffered":       {"", `held+="$i "; ((i != 3)) || printf '%s\n' $held >&5; ((i % 2)) || echo >r.$i`, 2},
+		"never flushed":  {"", `((i % 2)) || echo >r.$i`, 0},
+		"rarely written": {"--output-flushed", `((i > 4)) || echo $i >&5; ((i % 2)) || echo >r.$i`, 4},
+		"half a line":    {"--output-flushed", `((i > 4)) || echo $i >&5; ((i != 5)) || printf 5 >&5; ((i % 2)) || echo >r.$i`, 4},
+		"closed late":    {"", `echo $i >&5; pause; if ((i % 2)); then exec 6>&-; else exec 6>r.$i; fi`, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("failing", "pause")
-			j := s.run("--watch DIR/r.{step} --output DIR/log "+c.flags, `
-				if [ $KEDGE_LAUNCH = 2 ]; then seq $((KEDGE_RESTORED_STEP + 1)) 6 >>log; exit; fi
+			j := s.run("--watch DIR/r.{step} --check true --output DIR/log={step} "+c.flags, `
+				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >seen; seq $((KEDGE_RESTORED_STEP + 1)) 6 >>log; exit; fi
 				exec 5>>log; pause
 				for ((i = 1; i <= 6; i++)); do `+c.step+`; pause; done; gate failing; exit 1`)
-			if c.said == "" {
-				s.awaitStep(j, 4)
-			} else {
-				j.awaitMessage(c.said)
+			if c.saved > 0 {
+				s.awaitStep(j, c.saved)
+			}
+			if c.saved < 4 {
+				j.awaitMessage("the set 4 is not saved: " + s.path("log") + " has no later record")
 			}
 			s.open(j, "failing")
 			j.wantExit(0)
+			require.Equal(t, fmt.Sprintln(c.saved), s.read("seen"))
 			require.Equal(t, strings.Fields("1 2 3 4 5 6"), strings.Fields(s.read("log")))
-		})
-	}
-}
-
-// The program holds all of its steps in a buffer, so the kernel tells of no write.
-func TestAnOpenOutputIsNoticedBeforeItsFirstWrite(t *testing.T) {
-	for name, begin := range map[string]string{
-		"it was there before": `exec 5>>old.log`,
-		"two opens are one":   `exec 5>>new.log 6<new.log 6<&-`, // the kernel merges equal events
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScripted(t)
-			s.gates("pause", "end")
-			require.NoError(t, os.WriteFile(s.path("old.log"), []byte("0\n"), 0o600))
-			j := s.run("--watch DIR/r.{step} --output DIR/*.log", `pause; `+begin+`; for i in 1 2; do pause; echo >r.$i; done; gate end`)
-			j.awaitMessage("in a buffer")
-			s.open(j, "end")
-			j.wantExit(0)
 		})
 	}
 }
@@ -283,7 +266,7 @@ func TestAnOpenOutputIsNoticedBeforeItsFirstWrite(t *testing.T) {
 func TestAnOutputThatIsNoStreamIsRefusedAndLeftWhole(t *testing.T) {
 	s := newScripted(t)
 	s.gates("pause", "never")
-	j := s.run("--watch DIR/r.{step} --output DIR/h.nc", `for i in 1 2; do printf 'CDF\1' >>h.nc; pause; echo >r.$i; pause; done; gate never`)
+	j := s.run("--watch DIR/r.{step} --check true --output DIR/h.nc={step}", `for i in 1 2; do printf 'CDF\1' >>h.nc; pause; echo >r.$i; pause; done; gate never`)
 	j.wantExit(70)
 	require.Contains(t, j.said(), "is a NetCDF or HDF5 file")
 	require.Equal(t, "CDF\x01CDF\x01", s.read("h.nc"))
@@ -293,11 +276,11 @@ func TestAFailureBeforeTheFirstSetStartsAlike(t *testing.T) {
 	s := newScripted(t)
 	require.NoError(t, os.WriteFile(s.path("r.5"), []byte("input"), 0o600))
 	require.NoError(t, os.WriteFile(s.path("a.out"), []byte("header\n"), 0o600))
-	j := s.run("--watch DIR/r.{step} --output DIR/*.out", `
+	j := s.run("--watch DIR/r.{step} --output DIR/*.out={step}", `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* *.out $(cat a.out) >seen; exit; fi
 		echo 6 >>a.out; echo 6 >b.out; echo torn >r.6; exit 1`)
 	j.wantExit(0)
-	require.Equal(t, "0 r.5 a.out header\n", s.read("seen"))
+	require.Equal(t, "5 r.5 a.out header\n", s.read("seen"))
 	require.Equal(t, "6\n", s.read("b.out.cut-1"))
 	require.Contains(t, j.said(), "the job wrote no set")
 }

@@ -70,7 +70,7 @@ func TestProgramsThatSaveNothing(t *testing.T) {
 
 func TestAWatchedModel(t *testing.T) {
 	t.Parallel()
-	args := []string{"--watch", "restart.{step}", "--", testenv.Path("test/rehearse/testdata/watched.sh")}
+	args := []string{"--watch", "restart.{step}", "--check", `grep -q " " "$1"`, "--prune", "--", testenv.Path("test/rehearse/testdata/watched.sh")}
 	rehearse(t, t.TempDir(), nil, 0, "3 later checkpoints, up to step 6", args...)
 	rehearse(t, t.TempDir(), []string{"FLAW=counter"}, 20, `file "restart.4" differs at step 4`, args...)
 }

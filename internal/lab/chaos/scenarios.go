@@ -131,7 +131,7 @@ func scenarios() []scenario {
 		scenario{name: "thinning-time", script: thinning(byTime), flags: []string{"--keep-durable", "2,3s:6"}, gridLayout: 1, longOutage: 3 * time.Second},
 		scenario{name: "blow-ups", script: (*runner).blowUps, gridLayout: 1},
 		scenario{name: "watch", script: func(r *runner) { r.watched(keeps) }, ownFiles: true},
-		scenario{name: "watch-slots", script: func(r *runner) { r.watched(overwrites) }, ownFiles: true},
+		scenario{name: "watch-prunes", script: func(r *runner) { r.watched(marks) }, ownFiles: true},
 		scenario{name: "watch-deletes", script: func(r *runner) { r.watched(deletes) }, ownFiles: true},
 		scenario{name: "watch-directories", script: func(r *runner) { r.watched(nests) }, ownFiles: true},
 		scenario{name: "strangers", script: (*runner).strangers, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},

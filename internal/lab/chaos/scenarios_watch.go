@@ -27,16 +27,13 @@ func (r *runner) withOwnFiles(node int) []string {
 
 // watched has kedge run protect an unchanged program, and strikes while that writes its sets.
 func (r *runner) watched(habit string) {
-	patterns := map[string][]string{
-		overwrites: {ownFiles + "/part.{slot}.{rank}", sharedFiles + "/whole.{slot}"},
-		nests:      {ownFiles + "/{rank}/{step}", sharedFiles + "/{step}/whole", latest},
-	}[habit]
-	if patterns == nil {
-		patterns = []string{ownFiles + "/part.{step}.{rank}", sharedFiles + "/whole.{step}"}
+	own, shared := "/part.{step}.{rank}", "/whole.{step}"
+	if habit == nests {
+		own, shared = "/{rank}/{step}", "/{step}/whole"
 	}
-	words := []string{"run", "--dir", r.Dir, "--spares", "2", "--ranks", fmt.Sprint(r.ranks), "--output", track}
-	for _, pattern := range patterns {
-		words = append(words, "--watch", pattern)
+	words := []string{"run", "--dir", r.Dir, "--spares", "2", "--ranks", fmt.Sprint(r.ranks), "--output", track + "={step}", "--watch", ownFiles + own, "--watch", sharedFiles + shared}
+	if habit == marks {
+		words = append(words, "--done", ownFiles+"/done.{step}.{rank}", "--prune")
 	}
 	log, err := os.Create(r.cluster.LogPath("run"))
 	r.must(err)

@@ -20,7 +20,6 @@ const (
 	ownFiles    = scratch + "/own"
 	sharedFiles = scratch + "/shared"
 	track       = sharedFiles + "/track"
-	latest      = sharedFiles + "/latest"
 	fields      = 3
 	pieceBytes  = 100_003
 	// pieceGap is the longest wait before a piece, so most of the program's time goes to writing.
@@ -29,10 +28,10 @@ const (
 
 // What an unchanged program does with its old sets.
 const (
-	keeps      = "keeps"
-	deletes    = "deletes"    // each one, just before it writes the next
-	overwrites = "overwrites" // two names take turns
-	nests      = "nests"      // keeps each in directories of its own, and links latest to it
+	keeps   = "keeps"
+	deletes = "deletes" // all but the newest two
+	marks   = "marks"   // leaves them to --prune, and marks each as done
+	nests   = "nests"   // keeps each in directories of its own
 )
 
 // holdFile makes a rank stall before one piece of its next set, for as long as the file exists.
@@ -82,9 +81,6 @@ func Unchanged(historyFile, habit string) error {
 }
 
 func (u unchanged) pieces(step int64) (all []piece) {
-	if u.habit == overwrites {
-		step %= 2
-	}
 	whole, part := fmt.Sprintf("%s/whole.%d", sharedFiles, step), fmt.Sprintf("%s/part.%d.%d", ownFiles, step, u.rank)
 	if u.habit == nests {
 		whole, part = fmt.Sprintf("%s/%d/whole", sharedFiles, step), fmt.Sprintf("%s/%d/%d/fields/part", ownFiles, u.rank, step)
@@ -106,15 +102,12 @@ func (u unchanged) read(step int64) (string, error) {
 		return "", fmt.Errorf("the track was %q", got)
 	}
 	for _, p := range u.pieces(step + 1) {
-		if _, err := os.Stat(p.path); err == nil && u.habit != overwrites {
+		if _, err := os.Stat(p.path); err == nil {
 			return "", fmt.Errorf("%s was still there", p.path)
 		}
 	}
 	if step == 0 {
 		return "", nil
-	}
-	if target, _ := os.Readlink(latest); u.habit == nests && target != fmt.Sprint(step) {
-		return "", fmt.Errorf("the link led to %q", target)
 	}
 	var data []byte
 	for _, p := range u.pieces(step) {
@@ -140,11 +133,6 @@ func (u unchanged) write(step int64, data []byte, begin func()) error {
 			return err
 		}
 	}
-	if u.habit == deletes {
-		for _, p := range u.pieces(step - 1) {
-			_ = os.Remove(p.path) // several pieces and ranks share a file
-		}
-	}
 	for i, p := range u.pieces(step) {
 		for held := error(nil); held == nil; _, held = os.Stat(holdFile(u.rank, i)) {
 			time.Sleep(rand.N(pieceGap))
@@ -164,8 +152,13 @@ func (u unchanged) write(step int64, data []byte, begin func()) error {
 			return err
 		}
 	}
-	if fresh := latest + "." + u.run; u.habit == nests && u.rank == 0 {
-		return cmp.Or(os.Symlink(fmt.Sprint(step), fresh), os.Rename(fresh, latest))
+	if u.habit == deletes {
+		for _, p := range u.pieces(step - 2) {
+			_ = os.Remove(p.path) // several pieces and ranks share a file
+		}
+	}
+	if u.habit == marks {
+		return os.WriteFile(fmt.Sprintf("%s/done.%d.%d", ownFiles, step, u.rank), nil, 0o600)
 	}
 	return nil
 }

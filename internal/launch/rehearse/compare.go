@@ -78,7 +78,7 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 	if (!stopped && !unbroken.endVaries || unbroken.outran(other) || other.outran(unbroken)) && unbroken.end() != other.end() {
 		c.differences = append(c.differences, difference{what: "the last checkpoint", how: fmt.Sprintf("is at %s, not %s", other.end(), unbroken.end())})
 	}
-	named := slices.Concat(r.Compare, globs(r.Watch.Output), unbroken.protected)
+	named := slices.Concat(r.Compare, globs(r.Watch.OutputFiles()), unbroken.protected)
 	for _, path := range unbroken.written {
 		if r.leftOut(path) {
 			continue
@@ -118,7 +118,7 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 
 // leftOut reports whether a file is not compared by its path. A slot is compared as a checkpoint, whatever its name.
 func (r *rehearsal) leftOut(path string) bool {
-	return matches(r.Ignore, path) || kedgesOwn.MatchString(path) || r.names.InEveryRun(path) != path
+	return matches(r.Ignore, path) || kedgesOwn.MatchString(path)
 }
 
 var kedgesOwn = regexp.MustCompile(`\.cut-\d+$|\.kedge-|kedge-aside-`)

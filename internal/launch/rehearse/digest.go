@@ -88,7 +88,7 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take) er
 	defer k.Close()
 	c, err := r.describe(ctx, k, t, false)
 	if err == nil {
-		_, err = r.digest(ctx, k, t, c.label, c.lengths)
+		_, err = r.digest(ctx, k, t, c.lengths)
 	}
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func (r *rehearsal) read(ctx context.Context, location string, t *take) error {
 		c, err := r.describe(ctx, k, t, i+1 == len(all) && !t.stopped)
 		if err != nil {
 			return err
-		} else if c.items, err = r.digest(ctx, k, t, c.label, c.lengths); err != nil {
+		} else if c.items, err = r.digest(ctx, k, t, c.lengths); err != nil {
 			return err
 		}
 		if t.resumed && info.Step < t.from {
@@ -176,7 +176,7 @@ func (r *rehearsal) moment(step int64, label string, last bool) string {
 
 // digest sums all of a checkpoint that the job's state decides, in a way that does not depend on the layout of global arrays.
 // It adds the protected outputs to lengths.
-func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take, label string, lengths map[string]int64) (items []item, err error) {
+func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take, lengths map[string]int64) (items []item, err error) {
 	add := func(name, what string, write func(io.Writer) error) {
 		if sum := xxh3.New(); err == nil && !matches(r.Ignore, name) {
 			err = write(sum)
@@ -206,11 +206,7 @@ func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take, l
 				name, shown, whose := region.Name, velocToken.ReplaceAllString(region.Name, "$1"), fmt.Sprint(" of rank ", rank)
 				if len(r.Watch.Restart) > 0 {
 					name, _, _ = strings.Cut(name, "@") // a slice's offset follows
-					common := r.names.InEveryRun(name)
-					if common == "" || r.names.InOtherSlot(name, label) {
-						continue
-					}
-					shown, whose = common+region.Name[len(name):], ""
+					shown, whose = region.Name, ""
 				}
 				add(name, fmt.Sprintf("%s %q%s", kind, shown, whose), func(w io.Writer) error { return k.Copy(ctx, w, rank, region.Name, 0, -1) })
 			}

@@ -83,7 +83,7 @@ func Run(ctx context.Context, c Config) (Verdict, error) {
 	r := &rehearsal{Config: c, input: launch.Replayed(os.Stdin), slurm: os.Getenv("SLURM_JOB_ID") != ""}
 	err := r.complete()
 	if err == nil {
-		r.stage, err = newStage(ctx, c.Dir, slices.Concat(c.Watch.Restart, c.Watch.Output))
+		r.stage, err = newStage(ctx, c.Dir, c.Watch.Files())
 	}
 	if err != nil {
 		return 0, err
@@ -116,7 +116,7 @@ func (r *rehearsal) complete() (err error) {
 	case !r.slurm && filepath.Base(r.Command[0]) == "srun":
 		return errcode.New(errcode.Invalid, "srun needs an allocation here; rehearse in sbatch or salloc")
 	}
-	for _, pattern := range slices.Concat(r.Compare, r.Watch.Restart, r.Watch.Output) {
+	for _, pattern := range slices.Concat(r.Compare, r.Watch.Files()) {
 		if !filepath.IsLocal(pattern) {
 			return errcode.New(errcode.Invalid, "%q may be one of your real files; a rehearsal takes only relative paths inside the working directory", pattern)
 		}

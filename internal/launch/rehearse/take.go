@@ -230,13 +230,7 @@ func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 		final[i] = fmt.Sprint(i + 1)
 	}
 	argv := slices.Concat([]string{r.kedge, "run", "--max-failures=1", "--no-retry=" + strings.Join(final, ","), fmt.Sprint("--ranks=", ranks),
-		fmt.Sprint("--launcher=", r.Launcher), fmt.Sprint("--output-flushed=", r.Watch.Flushed)}, v.flags)
-	for _, pattern := range r.Watch.Restart {
-		argv = append(argv, "--watch="+pattern)
-	}
-	for _, pattern := range r.Watch.Output {
-		argv = append(argv, "--output="+pattern)
-	}
+		fmt.Sprint("--launcher=", r.Launcher)}, r.Watch.Flags(), v.flags)
 	argv = append(argv, "--")
 	for _, arg := range job {
 		argv = append(argv, r.moved(arg))

@@ -9,7 +9,7 @@ import (
 // directories, and every launch deletes the signs of its job's earlier ones there before it changes anything else.
 // So the first watcher looks for its own signs before each change.
 
-// checkCurrent fails if a later launch has taken the directories over. It holds from begin to the end of prepare.
+// checkCurrent fails if a later launch has taken the directories over. It holds until the program may start.
 func (w *watcher) checkCurrent() error {
 	if w.Rank != 0 {
 		return nil

@@ -10,9 +10,9 @@ import (
 // The old watcher froze with its order in hand. By the time that it thaws, a later launch has written on.
 func TestAThawedWatcherLeavesALaterLaunchsFilesAlone(t *testing.T) {
 	t.Chdir(t.TempDir())
-	patterns := Patterns{Restart: []string{"r.{step}"}, Output: []string{"history"}}
+	patterns := Patterns{Restart: []string{"r.{step}"}, Output: []string{"history={step}"}}
 	begun := func(run string) *watcher {
-		w := &watcher{greeting: greeting{Patterns: patterns, Run: run}, saved: &record{Patterns: patterns, Label: "1"}}
+		w := &watcher{greeting: greeting{Patterns: patterns, Run: run}, saved: &record{Patterns: savedPatterns{patterns.Restart, patterns.OutputFiles()}, Label: "1"}}
 		var err error
 		w.matcher, err = patterns.compile()
 		require.NoError(t, err)
@@ -22,6 +22,7 @@ func TestAThawedWatcherLeavesALaterLaunchsFilesAlone(t *testing.T) {
 	old, later := begun("launch-a-1"), begun("launch-a-2")
 	_, err := later.prepare(order{})
 	require.NoError(t, err)
+	later.removeSigns()
 	for _, path := range []string{"r.2", "history"} {
 		require.NoError(t, os.WriteFile(path, []byte("2\n"), 0o600))
 	}

@@ -17,8 +17,8 @@ const parallel = 8
 
 // stamp changes when a file does. A missing file has the zero stamp.
 type stamp struct {
-	inode             uint64
-	bytes, modifiedNs int64
+	Inode             uint64
+	Bytes, ModifiedNs int64
 }
 
 func stampOf(path string) stamp {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -24,11 +23,9 @@ import (
 // firstNote says what a directory held when the job first started. A file's version is when it was written.
 type firstNote struct {
 	firststart.Note
-	Restart  []string          `json:"restart"`  // the patterns of --watch
-	Output   []string          `json:"output"`   // and of --output
-	Pointers map[string][]byte `json:"pointers"` // what each holds
-	Links    []string          `json:"links"`    // those of them that are
-	Marks    map[string]mark   `json:"lengths"`
+	Restart []string        `json:"restart"` // the patterns of --watch
+	Output  []string        `json:"output"`  // and of --output
+	Marks   map[string]mark `json:"lengths"`
 }
 
 // readFirst returns this job's note in dir and its path, or nil and the path for a new one.
@@ -58,22 +55,29 @@ func notesIn(dir string) (paths []string, err error) {
 	return paths, err
 }
 
-// firstState says what dir should hold while the job has no checkpoint, and what is in the way of that.
-func (w *watcher) firstState(dir string) (first *firstNote, stale []string, err error) {
+// firstState says what dir's outputs should hold while the job has no checkpoint, and which restart files are not its input.
+func (w *watcher) firstState(dir string) (marks map[string]mark, stale []string, err error) {
 	before, path, err := w.readFirst(dir)
 	if err != nil {
 		return nil, nil, err
 	}
 	first, versions, err := w.describeFirst(dir)
+	present := maps.Clone(first.Marks)
 	if err == nil && before != nil {
 		stale, err = w.takeBack(before, first, versions, path)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
+	marks = maps.Clone(first.Marks)
+	for _, output := range w.begunAnew {
+		if m, isHere := present[output]; isHere {
+			marks[output] = m // it is cut by its records instead
+		}
+	}
 	first.Note = firststart.Begin(w.Store, firststart.LauncherOf(w.Run), versions)
 	first.BeganNs = time.Now().UnixNano()
-	return first, stale, w.keepFirst(dir, first, path)
+	return marks, stale, w.keepFirst(dir, first, path)
 }
 
 // takeBack takes what earlier launches wrote out of now and versions, and returns its paths.
@@ -89,16 +93,8 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	// An input whose name no later set takes stays, whoever has changed it.
 	c.Unknown = slices.DeleteFunc(c.Unknown, func(path string) bool {
 		_, input := before.Inputs[firststart.Key(path)]
-		return input && !w.naming.reused()
+		return input && w.naming != byRename
 	})
-	pointedBy := map[firststart.Writer][]string{}
-	for path, text := range now.Pointers {
-		if old, was := before.Pointers[path]; !was || !slices.Equal(old, text) {
-			writer := before.WriterOf(path, launcher)
-			pointedBy[writer] = append(pointedBy[writer], path)
-		}
-	}
-	c.Unknown = append(c.Unknown, pointedBy[firststart.Unknown]...)
 	maps.DeleteFunc(versions, func(path string, _ int64) bool {
 		for ; path != filepath.Dir(path); path = filepath.Dir(path) {
 			if _, found := slices.BinarySearch(c.Written, path); found {
@@ -110,33 +106,20 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	switch noInput := !slices.ContainsFunc(slices.Collect(maps.Values(versions)), func(v int64) bool { return v != 0 }); {
 	case len(c.Unknown) > 0:
 		return nil, refuse("the job has no checkpoint, and a launch that did not finish may have written %s", c.Unknown[0])
-	case len(c.Overwritten) > 0 && w.naming.reused():
+	case len(c.Overwritten) > 0 && w.naming == byRename:
 		return nil, refuse("the job wrote over %s, which it started from, and failed before a set was saved", c.Overwritten[0])
 	case len(c.Gone) > 0 && len(stale) > 0 && noInput:
 		return nil, refuse("the job has no checkpoint, and %s, which it started from, is gone", c.Gone[0])
 	}
-	for _, path := range pointedBy[firststart.Job] {
-		stale = append(stale, path)
-		delete(now.Pointers, path)
-		now.Links = slices.DeleteFunc(now.Links, func(link string) bool { return link == path })
-	}
-	for path, text := range before.Pointers {
-		// One that is missing was the job's to remove only if nobody else has had a turn.
-		if _, is := now.Pointers[path]; !is && (launcher == before.Launcher || len(stale) > 0) && len(c.Brought) == 0 {
-			if now.Pointers[path] = text; slices.Contains(before.Links, path) {
-				now.Links = append(now.Links, path)
-			}
-		}
-	}
 	if !slices.Equal(before.Output, now.Output) {
-		return stale, nil
-	} else if launcher == before.Launcher {
-		now.Marks = before.Marks
 		return stale, nil
 	}
 	for output, m := range now.Marks {
 		old, existed := before.Marks[output]
-		if existed && !old.describes(output) || old.Bytes == m.Bytes {
+		replaced := existed && old.Bytes > 0 && !old.describes(output)
+		if replaced && len(c.Brought) == 0 && before.WriterOf(output, launcher) == firststart.Job {
+			now.Marks[output], w.begunAnew = old, append(w.begunAnew, output)
+		} else if replaced || old.Bytes == m.Bytes {
 			continue
 		} else if len(c.Brought) > 0 {
 			return nil, refuse("an earlier run saved nothing, and both %s and %s have changed since it began, so it is not known where that output should end", c.Brought[0], output)
@@ -148,7 +131,7 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 }
 
 func (w *watcher) describeFirst(dir string) (now *firstNote, versions map[string]int64, err error) {
-	now, versions = &firstNote{Restart: w.Restart, Output: w.Output, Pointers: map[string][]byte{}, Marks: map[string]mark{}}, map[string]int64{}
+	now, versions = &firstNote{Restart: w.Restart, Output: w.OutputFiles(), Marks: map[string]mark{}}, map[string]int64{}
 	outputs, err := w.ownOutputs()
 	for path, bytes := range outputs {
 		if err == nil && filepath.Dir(path) == dir {
@@ -156,14 +139,8 @@ func (w *watcher) describeFirst(dir string) (now *firstNote, versions map[string
 		}
 	}
 	unlisted := w.survey(dir, func(path string, n name, isDir bool) bool {
-		if n.pointer && n.whole {
-			pointer, unread := readWhole(path)
-			now.Pointers[path], err = []byte(pointer.Text), cmp.Or(err, unread)
-			if pointer.isLink() {
-				now.Links = append(now.Links, path)
-			}
-		} else if !isDir {
-			versions[path] = stampOf(path).modifiedNs
+		if !isDir {
+			versions[path] = stampOf(path).ModifiedNs
 		} else if n.key != "" {
 			versions[path] = 0
 		}
@@ -210,7 +187,7 @@ func (w *watcher) retireFirst() {
 }
 
 func (w *watcher) endFirst() {
-	gone := len(w.first) > 0 && len(processesOf(w.Run)) == 0
+	gone := len(w.first) > 0 && len(w.processes()) == 0
 	for _, keeper := range w.first {
 		keeper.End(gone)
 	}
@@ -219,19 +196,4 @@ func (w *watcher) endFirst() {
 
 func (w *watcher) firstName() string {
 	return fmt.Sprintf(".kedge-first-%016x.json", xxh3.HashString(w.Store))
-}
-
-func (w *watcher) putPointersBack(first *firstNote) (err error) {
-	for path, text := range first.Pointers {
-		if _, unfound := os.Lstat(path); !errors.Is(unfound, fs.ErrNotExist) || !w.isPlain(path) {
-			continue
-		}
-		err = cmp.Or(err, w.inTarget(path, func(root *os.Root, name string) error {
-			if slices.Contains(first.Links, path) {
-				return root.Symlink(string(text), name)
-			}
-			return root.WriteFile(name, text, 0o666)
-		}))
-	}
-	return err
 }

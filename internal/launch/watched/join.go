@@ -69,7 +69,7 @@ func (e Exported) Doubt() string {
 	if text, err := os.ReadFile(e.Record); err != nil || json.Unmarshal(text, &r) != nil {
 		return ""
 	}
-	return r.Model.Habits.Doubt
+	return r.Model.Doubt.Why
 }
 
 // CheckSizes fails unless each file of an exported set has the size that the record gives it.

@@ -1,10 +1,9 @@
 // Package watched protects a program that writes its own restart files, and
 // knows nothing of Kedge.
 //
-// A watcher on each node is a rank in the program's place. It lists the directories
-// in its care, and reports new files to the Session in `kedge run`. The Session decides
-// when a set of files is complete, and has the watchers save it. Before a launch it
-// has them put one back.
+// A watcher on each node is a rank in the program's place, and lists the directories in its care. The Session in
+// `kedge run` decides when a set of files is finished and whole, and has the watchers save it. Before a launch it has
+// them put one back. It judges only facts that stay true, such as that a later name exists, and never the order of writes.
 package watched
 
 import (
@@ -19,27 +18,19 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// Patterns name a program's files, as the user wrote them.
-type Patterns struct {
-	Restart []string `json:"restart"` // the parts of a set
-	Output  []string `json:"output"`  // appended files
-	Flushed bool     `json:"-"`       // the user's word that the program flushes them before each set
-}
-
 // naming is the field whose text, the label, tells one set from another.
 type naming string
 
 const (
 	byStep   naming = "{step}"
 	byTime   naming = "{time}"
-	bySlot   naming = "{slot}"
 	byRename naming = "" // each set replaces the last
 )
 
-// reused reports whether a later set takes the names of an earlier one.
-func (n naming) reused() bool { return n == bySlot || n == byRename }
-
-const rankField = "{rank}"
+const (
+	rankField = "{rank}"
+	slotField = "{slot}" // of releases up to 0.4.0
+)
 
 var (
 	patternWord = regexp.MustCompile(`(?s)\{[^{}]*\}|.`)
@@ -47,7 +38,6 @@ var (
 		"*": ".*?", "?": ".", rankField: "(?P<rank>[0-9]+)",
 		string(byStep): "(?P<label>[0-9]{1,18})",
 		string(byTime): "(?P<label>(?:^-)?[0-9]+(?:(?:[-_:.T]|e[-+])[0-9]+)*)",
-		string(bySlot): "(?P<label>[A-Za-z0-9]+)",
 	}
 	digits = regexp.MustCompile(`[0-9]+`)
 )
@@ -59,59 +49,40 @@ type pattern struct {
 	naming   naming
 }
 
+func (p pattern) hasRank() bool { return strings.Contains(p.text, rankField) }
+
 // matcher is Patterns, compiled.
 type matcher struct {
-	restart, output []pattern
-	naming          naming
-	owner           owner // of the scratch files, in a watcher
+	restart []pattern // those of --watch, and then that of --done
+	watches int       // how many are of --watch
+	output  []output
+	naming  naming
+	owner   owner // of the scratch files, in a watcher
 }
 
 // name is what a path says, if it is a set's file or a directory on the way to one.
 type name struct {
 	pattern int
-	whole   bool   // the path is as long as the pattern, or lies in a directory that is
-	inside  bool   // it lies in such a directory
-	pointer bool   // its pattern has no label, and others do
-	part    string // the path without its label: the same in every set
+	whole   bool // the path is as long as the pattern, or lies in a directory that is
+	inside  bool // it lies in such a directory
+	marker  bool // the pattern is that of --done
 	label   string
 	key     string // sorts steps and times
 	rank    string
 }
 
-// Check reports whether the patterns can be used.
-func (p Patterns) Check() error {
-	_, err := p.compile()
-	return err
+// part stands for one pattern's files of one rank, or of one node if the pattern has no {rank}. Shared files are the first node's.
+type part struct {
+	Pattern int
+	Rank    string
+	Node    int
 }
 
-func (p Patterns) compile() (m matcher, err error) {
-	if len(p.Restart) == 0 && len(p.Output) > 0 {
-		return m, errcode.New(errcode.Invalid, "--output goes with --watch; a program that calls Kedge uses kedge_protect_output")
-	} else if p.Flushed && len(p.Output) == 0 {
-		return m, errcode.New(errcode.Invalid, "--output-flushed goes with --output")
+func (n name) part(node int) part {
+	if n.rank != "" {
+		node = 0
 	}
-	for i, text := range slices.Concat(p.Restart, p.Output) {
-		compiled, err := compilePattern(text)
-		switch {
-		case err != nil:
-			return m, err
-		case i >= len(p.Restart) && (compiled.naming != byRename || len(compiled.elements) > 1):
-			return m, errcode.New(errcode.Invalid, "--output %q names appended files in a fixed directory, so it takes no {step}, {time} or {slot}; use * in the file's name", text)
-		case i >= len(p.Restart):
-			m.output = append(m.output, compiled)
-		case compiled.naming != byRename && m.naming != byRename && compiled.naming != m.naming:
-			return m, errcode.New(errcode.Invalid, "the patterns of --watch are the parts of one set, so they cannot have both %s and %s", m.naming, compiled.naming)
-		default:
-			m.restart, m.naming = append(m.restart, compiled), max(m.naming, compiled.naming)
-		}
-	}
-	// Only the writer's node hears of a rename, and only in a directory that it knew of before.
-	for _, r := range m.restart {
-		if m.naming == byRename && (len(r.elements) > 1 || strings.ContainsAny(r.text, "*?")) {
-			return m, errcode.New(errcode.Invalid, "--watch %q needs {step}, {time} or {slot}, as in 'restart.{step}', or must be the exact name that a file is renamed to", r.text)
-		}
-	}
-	return m, nil
+	return part{n.pattern, n.rank, node}
 }
 
 func compilePattern(text string) (pattern, error) {
@@ -131,8 +102,10 @@ func compilePattern(text string) (pattern, error) {
 				return p, errcode.New(errcode.Invalid, "%q cannot have both %s and %s", text, p.naming, word)
 			case isLabel:
 				p.naming = naming(word)
+			case word == slotField:
+				return p, errcode.New(errcode.Invalid, "%q: names that take turns do not say which files belong together; %s", text, useLabels)
 			case !isField && strings.ContainsAny(word, "{}"):
-				return p, errcode.New(errcode.Invalid, "%q has an unknown field; a pattern takes {step}, {time}, {slot}, {rank}, * and ?", text)
+				return p, errcode.New(errcode.Invalid, "%q has an unknown field; a pattern takes {step}, {time}, {rank}, * and ?", text)
 			case !isField:
 				known = regexp.QuoteMeta(word)
 			}
@@ -161,27 +134,25 @@ func (p pattern) match(path string) (n name, ok bool) {
 	}
 	n.whole, n.inside = len(elements) >= len(p.elements), len(elements) > len(p.elements)
 	for i, element := range elements[:min(len(elements), len(p.elements))] {
-		at := p.elements[i].FindStringSubmatchIndex(element)
-		if at == nil {
+		texts := p.elements[i].FindStringSubmatch(element)
+		if texts == nil {
 			return name{}, false
 		}
 		for j, field := range slices.Backward(p.elements[i].SubexpNames()) {
-			if text := element[at[2*j]:at[2*j+1]]; field == "rank" {
-				n.rank = text
-			} else if field == "label" {
-				n.label, elements[i] = text, elements[i][:at[2*j]]+"*"+elements[i][at[2*j+1]:]
+			switch field {
+			case "rank":
+				n.rank = texts[j]
+			case "label":
+				n.label = texts[j]
 			}
 		}
 	}
-	n.part = filepath.Join(p.dir, strings.Join(elements, "/"))
 	return n, true
 }
 
 // key sorts as the labels do: a plain number by its value, and a date by each of its numbers in turn.
 func (n naming) key(label string) string {
-	if label == "" || n.reused() {
-		return label
-	} else if value, err := strconv.ParseFloat(label, 64); n == byTime && err == nil && !strings.Contains(label, "_") {
+	if value, err := strconv.ParseFloat(label, 64); n == byTime && err == nil && !strings.Contains(label, "_") {
 		bits := math.Float64bits(value)
 		return fmt.Sprintf("%016x", bits^(uint64(int64(bits)>>63)|1<<63))
 	}
@@ -192,11 +163,21 @@ func (n naming) key(label string) string {
 	return key
 }
 
+// names returns what each pattern that matches a path makes of it.
+func (m matcher) names(path string) (all []name) {
+	for i, p := range m.restart {
+		if n, ok := p.match(path); ok {
+			n.pattern, n.marker, n.key = i, i >= m.watches, m.naming.key(n.label)
+			all = append(all, n)
+		}
+	}
+	return all
+}
+
 // parse prefers a whole match.
 func (m matcher) parse(path string) (best name, found bool) {
-	for i, p := range m.restart {
-		if n, ok := p.match(path); ok && (!found || n.whole && !best.whole) {
-			n.pattern, n.pointer, n.key = i, p.naming != m.naming, m.naming.key(n.label)
+	for _, n := range m.names(path) {
+		if !found || n.whole && !best.whole {
 			best, found = n, true
 		}
 	}
@@ -205,14 +186,24 @@ func (m matcher) parse(path string) (best name, found bool) {
 
 func (m matcher) isRestart(path string) bool {
 	n, _ := m.parse(path)
-	return n.whole
+	return n.whole && !n.marker
 }
 
-func (m matcher) isOutput(path string) bool {
-	return slices.ContainsFunc(m.output, func(p pattern) bool {
-		_, ok := p.match(path)
-		return ok && filepath.Dir(path) == p.dir
-	}) && !m.isRestart(path)
+// outputOf returns the index of the first --output that names a path, or -1.
+func (m matcher) outputOf(path string) int {
+	i := slices.IndexFunc(m.output, func(o output) bool { return o.has(path) })
+	if i < 0 || m.isRestart(path) {
+		return -1
+	}
+	return i
+}
+
+func (m matcher) isOutput(path string) bool { return m.outputOf(path) >= 0 }
+
+// has reports whether a pattern of one element names a path.
+func (p pattern) has(path string) bool {
+	_, ok := p.match(path)
+	return ok && filepath.Dir(path) == p.dir
 }
 
 // dirOf returns the fixed directory that a path belongs to.
@@ -224,8 +215,11 @@ func (m matcher) dirOf(path string) string {
 }
 
 func (m matcher) dirs() (dirs []string) {
-	for _, p := range slices.Concat(m.restart, m.output) {
+	for _, p := range m.restart {
 		dirs = append(dirs, p.dir)
+	}
+	for _, o := range m.output {
+		dirs = append(dirs, o.dir)
 	}
 	return sorted(dirs)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -27,17 +26,17 @@ func (w *watcher) fetch() (r report, err error) {
 		w.saved, err = w.restore()
 	}
 	if errors.Is(err, client.ErrNone) {
-		return r, w.awaitLeavers()
-	} else if err = cmp.Or(err, w.awaitLeavers()); err != nil {
+		return r, w.vacate()
+	} else if err = cmp.Or(err, w.vacate()); err != nil {
 		return r, err
 	}
 	entries, err := w.k.SavedEntries()
 	if err != nil {
 		return r, err
-	} else if err := cmp.Or(w.checkNames(w.saved), w.saved.fit(entries)); err != nil {
+	} else if err := cmp.Or(w.saved.fit(entries), w.saved.withoutPointers(), w.checkNames(w.saved)); err != nil {
 		return r, err
 	}
-	r.Saved, r.NamesEarlier = w.saved, w.namesEarlier()
+	r.Saved = w.saved
 	same := make([]bool, len(w.saved.Slices))
 	err = w.eachSaved(func(i int, s slice, restored string) error {
 		// Such a link is moved aside, whatever it leads to.
@@ -52,7 +51,7 @@ func (w *watcher) fetch() (r report, err error) {
 		}
 		ours, theirs := xxh3.New(), xxh3.New()
 		// A file that cannot be read is put back like one that differs.
-		same[i] = stampOf(s.Path).bytes == s.Bytes && copyRange(theirs, s.Path, s.Offset, s.Length) == nil &&
+		same[i] = stampOf(s.Path).Bytes == s.Bytes && copyRange(theirs, s.Path, s.Offset, s.Length) == nil &&
 			copyRange(ours, restored, 0, s.Length) == nil && ours.Sum128() == theirs.Sum128()
 		return nil
 	})
@@ -137,24 +136,24 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	if err := w.checkCurrent(); err != nil {
 		return r, err
 	}
-	defer w.removeSigns()
 	w.shared = o.Shared
+	w.lister = &lister{matcher: w.matcher, node: w.Rank, own: where(w.dirs(), w.cares)}
 	marks, covered := map[string]mark{}, func(string) bool { return true }
 	if w.saved != nil {
 		// A checkpoint that was saved without some --output cannot tell how long its files were.
-		m, _ := w.saved.Patterns.compile() // they were checked when it was saved
-		marks, covered = w.saved.Marks, m.isOutput
+		marks, covered = w.saved.Marks, matchesAny(w.saved.Patterns.Output)
 		w.retireFirst()
 	}
-	stale, first := map[string][]string{}, map[string]*firstNote{}
-	for _, dir := range where(w.dirs(), w.cares) {
+	stale := map[string][]string{}
+	for _, dir := range w.lister.own {
 		if w.saved != nil {
-			stale[dir], err = w.staleSince(dir, w.naming.key(w.saved.Label), o.Paths)
-			if !w.naming.reused() {
-				stale[dir] = append(stale[dir], w.inTheWay(dir, w.naming.key(w.saved.Label), o.Slices)...)
-			}
-		} else if first[dir], stale[dir], err = w.firstState(dir); err == nil {
-			maps.Copy(marks, first[dir].Marks)
+			key := w.naming.key(w.saved.Label)
+			stale[dir], err = w.staleSince(dir, key, o.Paths)
+			stale[dir] = append(stale[dir], w.inTheWay(dir, key, o.Slices)...)
+		} else {
+			var first map[string]mark
+			first, stale[dir], err = w.firstState(dir)
+			maps.Copy(marks, first)
 		}
 		if err != nil {
 			return r, err
@@ -164,24 +163,15 @@ func (w *watcher) prepare(o order) (r report, err error) {
 		return r, err
 	}
 	// This may refuse, and should do so before a restart file has moved.
-	if r.Notes, err = w.rewind(marks, covered); w.saved == nil && errcode.CodeOf(err) == errcode.Mismatch {
-		return r, fmt.Errorf("%w. The job has no checkpoint yet: if the program begins that output anew, delete it and run the job again", err)
-	} else if err != nil {
+	if r.Notes, err = w.rewind(marks, covered); err != nil {
 		return r, err
 	}
-	aside := asidePrefix + time.Now().Format("20060102-150405.000")
-	for dir, paths := range stale {
-		if len(paths) > 0 {
-			r.Cleared, r.Notes = true, append(r.Notes, fmt.Sprintf("moved what the job does not resume from to %s", filepath.Join(dir, aside)))
-		}
-		if err = cmp.Or(err, w.move(dir, paths, aside), w.checkCurrent()); err == nil && first[dir] != nil {
-			err = w.putPointersBack(first[dir])
-		}
-	}
+	moved, err := w.moveAside(stale)
+	r.Notes = append(r.Notes, moved...)
 	for _, s := range o.Slices {
 		if err = cmp.Or(err, w.checkCurrent()); err == nil {
-			err = w.inTarget(s.Path, func(root *os.Root, name string) error {
-				return cmp.Or(root.MkdirAll(filepath.Dir(name), private), root.WriteFile(w.unfinished(name), []byte(s.Text), 0o600))
+			err = w.inUnlocked(s.Path, func(root *os.Root, name string) error {
+				return cmp.Or(root.MkdirAll(filepath.Dir(name), private), root.WriteFile(w.unfinished(name), nil, 0o600))
 			})
 		}
 	}
@@ -207,8 +197,8 @@ func (w *watcher) staleSince(dir, key string, inPlace []string) (stale []string,
 	err = w.survey(dir, func(path string, n name, isDir bool) bool {
 		_, kept := slices.BinarySearch(inPlace, path)
 		switch {
-		case kept || !w.naming.reused() && n.key != "" && n.key < key:
-		case isDir && (n.key == "" || n.key == key || w.naming.reused()):
+		case kept, n.key != "" && n.key < key, n.key == key && n.marker && !isDir:
+		case isDir && (n.key == "" || n.key == key):
 			return true
 		default:
 			stale = append(stale, path)
@@ -217,48 +207,6 @@ func (w *watcher) staleSince(dir, key string, inPlace []string) (stale []string,
 	})
 	return stale, err
 }
-
-const asidePrefix = "kedge-aside-"
-
-// move puts paths under another directory in dir, where they keep their relative names.
-func (w *watcher) move(dir string, paths []string, aside string) error {
-	for _, path := range paths {
-		if err := w.checkCurrent(); err != nil {
-			return err
-		}
-		below, err := filepath.Rel(dir, path)
-		to := filepath.Join(dir, aside, below)
-		if err := cmp.Or(err, os.MkdirAll(filepath.Dir(to), private)); err != nil {
-			return err
-		} else if err := renameReadOnly(path, to); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// renameReadOnly also moves a directory that the program has made read-only, or something out of one. Both keep their modes.
-func renameReadOnly(from, to string) error {
-	err := os.Rename(from, to)
-	if !errors.Is(err, fs.ErrPermission) {
-		return err
-	}
-	for _, path := range []string{filepath.Dir(from), from} {
-		info, err := os.Lstat(path)
-		if err != nil || !info.IsDir() || info.Mode()&ownerWrites != 0 {
-			continue
-		}
-		// Where this fails, the rename says what is wrong. The descriptor follows the directory to its new name.
-		if dir, err := os.Open(path); err == nil {
-			defer dir.Close()
-			defer func() { _ = dir.Chmod(info.Mode()) }()
-			_ = dir.Chmod(info.Mode() | ownerWrites)
-		}
-	}
-	return os.Rename(from, to)
-}
-
-const ownerWrites = 0o200
 
 // fill writes this node's slices of the named files.
 func (w *watcher) fill(paths []string) error {
@@ -278,7 +226,7 @@ func (w *watcher) fill(paths []string) error {
 
 // publish syncs nothing: every launch compares the files with the checkpoint again.
 func (w *watcher) publish(s slice) error {
-	return w.inTarget(s.Path, func(root *os.Root, name string) error {
+	return w.inUnlocked(s.Path, func(root *os.Root, name string) error {
 		at := w.unfinished(name)
 		if s.isLink() {
 			target, err := root.ReadFile(at)

@@ -1,5 +1,7 @@
 package watched
 
+import "slices"
+
 // Names tells `kedge rehearse` what a path is to the patterns.
 type Names struct{ m matcher }
 
@@ -9,23 +11,33 @@ func (p Patterns) Names() (Names, error) {
 	return Names{m}, err
 }
 
-// InSet reports whether a path is a restart file, or a pointer to some.
+// InSet reports whether a path is a restart file.
 func (n Names) InSet(path string) bool { return n.m.isRestart(path) }
 
 // Labelled reports whether a set's name says when in the job it was written.
-func (n Names) Labelled() bool { return !n.m.naming.reused() }
+func (n Names) Labelled() bool { return n.m.naming != byRename }
 
-// InOtherSlot reports whether a checkpoint with this label has a file only since it was unchanged. That depends on where its launch began.
-func (n Names) InOtherSlot(path, label string) bool { return n.m.inOtherSlot(path, label) }
-
-// InEveryRun returns a name that a file has whichever slot its launch began with. A pointer to a slot has none.
-func (n Names) InEveryRun(path string) string {
-	switch parsed, _ := n.m.parse(path); {
-	case n.m.naming != bySlot || !parsed.whole:
-		return path
-	case parsed.pointer:
-		return ""
-	default:
-		return parsed.part
+// Flags returns the arguments of `kedge run` that give these patterns.
+func (p Patterns) Flags() (words []string) {
+	add := func(word string, given bool) {
+		if given {
+			words = append(words, word)
+		}
 	}
+	for _, text := range p.Restart {
+		add("--watch="+text, true)
+	}
+	for _, text := range p.Output {
+		add("--output="+text, true)
+	}
+	add("--output-flushed", p.Flushed)
+	add("--check="+p.Checker, p.Checker != "")
+	add("--done="+p.Done, p.Done != "")
+	add("--prune", p.Prune)
+	return words
+}
+
+// Files returns the patterns of all the files that Kedge may change.
+func (p Patterns) Files() []string {
+	return where(slices.Concat(p.Restart, p.OutputFiles(), []string{p.Done}), func(text string) bool { return text != "" })
 }

@@ -24,12 +24,12 @@ func TestALaunchClearsOnlyItsOwnJobsScratchFiles(t *testing.T) {
 				m, err := patterns.compile()
 				require.NoError(t, err)
 				m.owner = ownerOf(store, patterns.Restart)
-				w := &watcher{greeting: greeting{Patterns: patterns, Run: run}, matcher: m, saved: &record{Patterns: patterns, Label: "1"}}
+				w := &watcher{greeting: greeting{Patterns: patterns, Run: run}, matcher: m, saved: &record{Label: "1"}}
 				require.NoError(t, os.WriteFile(w.sign("."), nil, 0o600))
 				return w
 			}
 			first, second := begun("launch-a-1", "/a", "a.{step}"), begun("launch-b-1", c.store, c.pattern)
-			files := []string{first.held("a.1"), first.unfinished("a.1")}
+			files := []string{first.unfinished("a.1")}
 			for _, path := range files {
 				require.NoError(t, os.WriteFile(path, []byte("1"), 0o600))
 			}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -20,7 +21,6 @@ type Config struct {
 	Ranks    int           // the program's
 	NodeWait time.Duration // for an earlier launch to close the program's files
 	Nodes    []Node
-	Trials   *Trials // the same for each launch
 	Say      func(text string)
 }
 
@@ -42,17 +42,22 @@ func NewLink(orders io.Writer, reports io.Reader) *Link { return &Link{sender{w:
 // Session directs the watchers of one launch. Call Restore, start the program, and call Follow.
 type Session struct {
 	Config
-	matcher matcher
-	arrived chan arrival
-	shared  []string // directories
-	sets    *sets
-	initial []map[string]int64 // the outputs' sizes at the launch, by node
-	strays  strays
-	hopeful time.Time // until then, if sets are being passed over
-	routine []string  // such objections that the log has
-	resumed resumed
-	trial   *trial
-	notes   int
+	matcher
+	// ask gives each node its order, and returns their answers.
+	ask         func(ctx context.Context, orderFor func(node int) order) ([]report, error)
+	arrived     chan arrival
+	stirred     bool     // some node's sets have changed since the last look
+	shared      []string // directories
+	step        int64    // of the newest checkpoint, or -1
+	whole       shape    // of that, or else of the starting set
+	prunable    []string // the labels of that checkpoint, and of the sets before it that may be left
+	ledger      ledger
+	fixed       fixed
+	toldPartial bool
+	backwards   string // why the highest set is not the program's last
+	strays      strays
+	resumed     resumed
+	notes       int
 }
 
 // maxNotes keeps thousands of nodes from each telling the log what they have moved.
@@ -70,6 +75,7 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 		return nil, err
 	}
 	s := &Session{Config: c, matcher: m, arrived: make(chan arrival, len(c.Nodes)), strays: strays{shapes: map[string]bool{}}}
+	s.ask, s.ledger = s.askByLinks, ledger{entries: map[string]*entry{}, say: c.Say}
 	links, numbers := map[*Link]bool{}, map[string]int{}
 	for i, node := range c.Nodes {
 		links[node.Link], numbers[node.Name] = true, i
@@ -90,8 +96,7 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 	return s, nil
 }
 
-// ask gives each node its order, and returns their answers.
-func (s *Session) ask(ctx context.Context, orderFor func(node int) order) ([]report, error) {
+func (s *Session) askByLinks(ctx context.Context, orderFor func(node int) order) ([]report, error) {
 	orders := make([]order, len(s.Nodes))
 	for i := range orders {
 		orders[i] = orderFor(i)
@@ -135,20 +140,14 @@ func (s *Session) hear(a arrival) error {
 			s.Say("more files were kept in the same way")
 		}
 	}
-	for _, w := range a.Writes {
-		n, ok := s.matcher.parse(w.Path)
-		if w.heard = time.Now(); !ok {
-			s.strays.note(w.Path)
-		} else if s.sets.note(a.node, n, w); s.sets.rewound != "" {
-			return s.misled("the job was given a later set, but wrote " + s.sets.rewound)
-		} else if s.sets.unclear != "" {
-			return errcode.New(errcode.Invalid, "%s", s.sets.unclear)
-		}
+	for _, path := range a.Strays {
+		s.strays.note(path)
 	}
+	s.stirred, s.backwards = s.stirred || a.Stirred, cmp.Or(s.backwards, a.Backwards)
 	return nil
 }
 
-func (s *Session) isShared(path string) bool { return slices.Contains(s.shared, s.matcher.dirOf(path)) }
+func (s *Session) isShared(path string) bool { return slices.Contains(s.shared, s.dirOf(path)) }
 
 // carer is the node that answers for a path that node has named.
 func (s *Session) carer(node int, path string) int {
@@ -175,42 +174,37 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 		return nil, err
 	}
 	saved := cmp.Or(fetched[0].Saved, &record{Step: -1})
-	s.sets = newSets(s.matcher, s.Ranks, saved)
-	s.sets.seal, s.sets.settings = sealOf(s.Restart)
+	if err := s.settleDoubt(ctx, saved.Model.Doubt); err != nil {
+		return nil, err
+	} else if err := s.putBack(ctx, fetched); err != nil {
+		return nil, err
+	}
+	s.step = saved.Step
+	step, label, floor := max(saved.Step, 0), saved.Label, s.naming.key(saved.Label)
 	if saved.Step >= 0 {
-		files, shares := make([][]slice, len(fetched)), make([]remembered, len(fetched))
+		files := make([][]slice, len(fetched))
 		for i, r := range fetched {
-			files[i], shares[i] = r.Saved.Slices, r.Saved.Model
+			files[i] = r.Saved.Slices
 		}
-		s.sets.model = recall(shares, s.sizes(s.sets.floor, files))
-	}
-	if err := s.settleDoubt(ctx, "the job would start from a set that may be unfinished"); err != nil {
+		s.whole, s.prunable = s.shapeOf(floor, files), append(saved.Superseded, label)
+	} else if label, floor, err = s.findStart(ctx); err != nil {
 		return nil, err
-	}
-	if err := s.putBack(ctx, fetched, s.beginTrial(fetched)); err != nil {
-		return nil, err
+	} else if s.naming == byStep {
+		step, _ = strconv.ParseInt(label, 10, 64) // 0 for none
 	}
 	samples := s.sampleRestored(fetched)
-	observing, err := s.ask(ctx, func(i int) order {
-		return order{Verb: observe, Key: s.sets.floor, Paths: samples[i], Trial: s.trial != nil}
-	})
-	var start []string
-	for _, r := range observing {
-		s.initial, start = append(s.initial, r.Outputs), append(start, r.Start...)
+	observing, err := s.ask(ctx, func(i int) order { return order{Verb: observe, Key: floor, Paths: samples[i]} })
+	if err == nil {
+		s.fixed.saved, err = s.present(observing)
 	}
-	if saved.Step < 0 && len(start) > 0 {
-		s.Say("the job starts from the restart files that are there, such as " + slices.Max(start) + "; to start over instead, remove those that an earlier run wrote, and its outputs")
+	if saved.Step < 0 && s.fixed.saved != (stamp{}) {
+		s.sayStart("named " + s.fixedName())
 	}
-	if saved.Step < 0 {
-		s.sets.startFrom(start)
-	} else if m := s.sets.model; len(m.Start) > 0 && len(m.required()) == 0 {
-		s.Say("the set " + saved.Label + " shares no file name with the job's input; if the program cannot start from it, run `kedge reset` and remove the later sets")
-	}
-	return []string{runVariable + "=" + s.Run, fmt.Sprint("KEDGE_RESTORED_STEP=", max(saved.Step, 0)), "KEDGE_RESTORED_SET=" + saved.Label}, err
+	return []string{runVariable + "=" + s.Run, fmt.Sprint("KEDGE_RESTORED_STEP=", step), "KEDGE_RESTORED_SET=" + label}, err
 }
 
 func (s *Session) findShared(fetched []report) error {
-	for _, dir := range s.matcher.dirs() {
+	for _, dir := range s.dirs() {
 		seeing := 0
 		for _, r := range fetched {
 			if slices.Contains(r.Sees, dir) {
@@ -226,7 +220,7 @@ func (s *Session) findShared(fetched []report) error {
 	return nil
 }
 
-func (s *Session) putBack(ctx context.Context, fetched []report, rivals map[place]string) error {
+func (s *Session) putBack(ctx context.Context, fetched []report) error {
 	type file struct {
 		carer int
 		path  string
@@ -241,27 +235,19 @@ func (s *Session) putBack(ctx context.Context, fetched []report, rivals map[plac
 	for i, r := range fetched {
 		for _, piece := range cmp.Or(r.Saved, &record{}).Slices {
 			if piece.Shared != s.isShared(piece.Path) {
-				return errcode.New(errcode.Mismatch, "%s has moved between the nodes' own storage and a shared file system since it was saved; resume on the kind that it was saved from", s.matcher.dirOf(piece.Path))
+				return errcode.New(errcode.Mismatch, "%s has moved between the nodes' own storage and a shared file system since it was saved; resume on the kind that it was saved from", s.dirOf(piece.Path))
 			}
 			f := file{s.carer(i, piece.Path), piece.Path}
-			if piece.Text = rivals[place{f.carer, f.path}]; piece.Text != "" {
-				if differs[f] = true; piece.Offset == 0 {
-					toMake[f.carer] = append(toMake[f.carer], piece)
-				}
-			} else if !differs[f] {
+			if !differs[f] {
 				inPlace[f.carer] = append(inPlace[f.carer], f.path)
 			} else if toFill[i] = append(toFill[i], f.path); piece.Offset == 0 {
 				toMake[f.carer] = append(toMake[f.carer], piece)
 			}
 		}
 	}
-	prepared, err := s.ask(ctx, func(i int) order {
+	_, err := s.ask(ctx, func(i int) order {
 		return order{Verb: prepare, Shared: s.shared, Paths: sorted(inPlace[i]), Slices: toMake[i]}
 	})
-	// No record has counted that launch's sets, and this one may be as short.
-	if s.sets.saved < 0 && slices.ContainsFunc(prepared, func(r report) bool { return r.Cleared }) {
-		s.sets.model.Assumed = assumedRow
-	}
 	if err != nil || len(differs) == 0 {
 		return err
 	}

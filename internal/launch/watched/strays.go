@@ -15,10 +15,10 @@ type strays struct {
 	due    <-chan time.Time
 }
 
-const straysInALine = 12
+const straysInALine, maxStrays = 12, 256
 
 func (s *strays) note(path string) {
-	if shape := shapeOf(path); !s.shapes[shape] && len(s.shapes) < maxStrays {
+	if shape := digits.ReplaceAllString(path, "0"); !s.shapes[shape] && len(s.shapes) < maxStrays {
 		s.shapes[shape], s.unsaid = true, append(s.unsaid, fmt.Sprintf("%q", path))
 		if s.due == nil {
 			s.due = time.After(straysAfter)
@@ -29,7 +29,7 @@ func (s *strays) note(path string) {
 func (s *Session) sayStrays() {
 	names := s.strays.unsaid
 	s.strays.unsaid, s.strays.due = nil, nil
-	if len(names) == 0 || s.sets.saved >= 0 || len(s.sets.open) > 0 {
+	if len(names) == 0 || s.step >= 0 || len(s.ledger.entries) > 0 {
 		return
 	} else if more := len(names) - straysInALine; more > 0 {
 		names = append(names[:straysInALine], fmt.Sprint(more, " more"))

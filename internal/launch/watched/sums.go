@@ -46,10 +46,6 @@ func (m mark) further(path string, allowance *int64) mark {
 		return m
 	}
 	defer f.Close()
-	// The observer cannot tell this open from the program's, and a reader's close ends it.
-	if again, _, err := open(path); err == nil {
-		again.Close()
-	}
 	longer := mark(client.OutputMark(m).SumFurther(f, *allowance))
 	*allowance -= longer.Summed - m.Summed
 	return longer

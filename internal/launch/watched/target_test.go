@@ -11,7 +11,8 @@ import (
 )
 
 func watcherOf(t *testing.T, run string, p Patterns) *watcher {
-	w := &watcher{greeting: greeting{Patterns: p, Run: run, Store: "/store", Rank: 1}}
+	w := newWatcher()
+	w.greeting = greeting{Patterns: p, Run: run, Store: "/store", Rank: 1}
 	var err error
 	w.matcher, err = p.compile()
 	require.NoError(t, err)
@@ -20,7 +21,7 @@ func watcherOf(t *testing.T, run string, p Patterns) *watcher {
 }
 
 func TestForgedNamesAreRefused(t *testing.T) {
-	w := watcherOf(t, "a-1", Patterns{Restart: []string{"r.{step}"}, Output: []string{"out"}})
+	w := watcherOf(t, "a-1", Patterns{Restart: []string{"r.{step}"}, Output: []string{"out={step}"}})
 	link := slice{Path: "r.1/l", Mode: fs.ModeSymlink}
 	require.NoError(t, w.checkNames(&record{Slices: []slice{link, {Path: "r.1/f"}}, Marks: map[string]mark{"out": {}}}))
 	for _, path := range []string{"r.1/l/f", "r.1/l/../f", "r.1/../../f", "/r.1/f", "r.1/"} {
@@ -47,17 +48,17 @@ func TestTheStartNoteOfRelease030IsRead(t *testing.T) {
 	require.NoError(t, os.WriteFile("r.0", []byte("input"), 0o600))
 	require.NoError(t, os.WriteFile("out", []byte("of a failed launch"), 0o600))
 	require.NoError(t, os.WriteFile("r.1", []byte("torn"), 0o600))
-	text, err := json.Marshal(map[string]any{"store": "/store", "output": []string{"out"}, "inputs": map[string]int64{"r.0": stampOf("r.0").modifiedNs}, "lengths": map[string]int64{}})
+	text, err := json.Marshal(map[string]any{"store": "/store", "output": []string{"out"}, "inputs": map[string]int64{"r.0": stampOf("r.0").ModifiedNs}, "lengths": map[string]int64{}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(".kedge-first.json", text, 0o600))
-	w := watcherOf(t, "a-1", Patterns{Restart: []string{"r.{step}"}, Output: []string{"out"}})
+	w := watcherOf(t, "a-1", Patterns{Restart: []string{"r.{step}"}, Output: []string{"out={step}"}})
 	_, _, err = w.firstState(".")
 	require.ErrorContains(t, err, "may have written r.1")
 
 	require.NoError(t, os.Remove("r.1"))
-	first, stale, err := w.firstState(".")
+	marks, stale, err := w.firstState(".")
 	require.NoError(t, err)
 	require.Empty(t, stale)
-	require.Empty(t, first.Marks, "the output did not exist at the start")
+	require.Empty(t, marks, "the output did not exist at the start")
 	require.NoFileExists(t, ".kedge-first.json")
 }

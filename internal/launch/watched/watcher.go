@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,20 +20,54 @@ import (
 type watcher struct {
 	greeting
 	matcher
-	k         *client.Client
+	k         keeper
+	connect   func(client.Options) (keeper, error)
+	processes func() []string // the program's on this node, as directories in /proc
+	vacate    func() error    // returns once no process can write to the files
 	shared    []string
-	news      chan struct{} // there are writes to collect
-	observer  *observer     // nil until the program may start
+	news      chan struct{} // a file has been renamed
 	lister    *lister
-	standing  standing
+	poll      <-chan time.Time     // nil until the program may start
+	told      time.Time            // of the lister's last change that the Session knows of
+	renames   *renames             // to a fixed name
+	present   stamp                // of the file with that name, at the last poll
+	readers   events               // of the restored files
 	saved     *record              // that was restored
 	given     map[identity]bool    // those of its files that are watched for a reader
-	untouched map[string]stamp     // in a trial, how those in its care were at the launch
 	first     []*firststart.Keeper // of the start notes, until a set is saved
+	begunAnew []string             // the outputs that an earlier launch wrote over, while there is no checkpoint
+	inspected inspection
+	verdicts  map[string]verdict  // by key
+	searches  map[string]searches // by output
+	savedNs   int64               // the time of the newest file that was saved
 	staged    staging
 	marks     map[string]mark // of the outputs in this node's care, at the last set
 	marked    map[string]stamp
 	recounts  map[string]recount
+}
+
+// keeper is what a watcher needs of the client library.
+type keeper interface {
+	Probe() (client.Info, error)
+	SavedSize(name string) (int64, error)
+	SavedEntries() ([]client.Entry, error)
+	Restore() (client.Info, error)
+	ReadPath(name string) (string, error)
+	WritePath(name string) (string, error)
+	Protect(name string, data any) error
+	Unprotect(name string) error
+	Hold(reason string)
+	Checkpoint(step int64, flags client.Flags) error
+	Wait(level client.Level, timeout time.Duration) (client.Info, error)
+	Close() error
+}
+
+func newWatcher() *watcher {
+	w := &watcher{news: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}}
+	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
+	w.processes = func() []string { return processesOf(w.Run) }
+	w.vacate = w.awaitLeavers
+	return w
 }
 
 // Serve is the watcher of a node, until its orders end.
@@ -48,7 +83,7 @@ func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		(&watcher{news: make(chan struct{}, 1)}).serve(ctx, queue, func(r report) error { return out.send(node, r) })
+		newWatcher().serve(ctx, queue, func(r report) error { return out.send(node, r) })
 	}()
 	<-ctx.Done()
 	select {
@@ -63,32 +98,50 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 		var err error
 		select {
 		case <-ctx.Done():
-			w.endFirst()
-			if w.lister != nil {
-				w.lister.close()
-			}
-			if w.k != nil {
-				_ = w.k.Close() // each checkpoint was waited for
-			}
+			w.close()
 			return
 		case <-w.news:
+			r.Stirred = true
+		case <-w.poll:
+			r, err = w.lookAround()
 		case o := <-orders:
 			r, err = w.obey(ctx, o)
 			r.Answer = true
 		}
-		// After the order's work, so that the answer has every write that could have disturbed it.
-		if w.observer != nil && err == nil {
-			heard, deaf := w.observer.collect()
-			listed, unread := w.lister.collect()
-			r.Writes, err = append(heard, listed...), cmp.Or(deaf, unread)
-		}
 		if err != nil {
 			r.Failed, r.Code = err.Error(), errcode.CodeOf(err)
 		}
-		if r.Answer || r.Failed != "" || len(r.Writes) > 0 {
+		if r.Answer || r.Failed != "" || r.Stirred || len(r.Strays) > 0 {
 			_ = send(r) // if the Session has gone, so will its orders
 		}
 	}
+}
+
+func (w *watcher) close() {
+	w.endFirst()
+	w.removeSigns()
+	w.readers.Close()
+	if w.renames != nil {
+		w.renames.events.Close()
+	}
+	if w.k != nil {
+		_ = w.k.Close() // each checkpoint was waited for
+	}
+}
+
+// lookAround tells the Session when to look at the sets. It rests at least four times as long as it works.
+func (w *watcher) lookAround() (r report, err error) {
+	began := time.Now()
+	err = w.lister.list()
+	if w.naming == byRename {
+		if now := stampOf(w.fixedName()); now != w.present {
+			w.present, w.lister.changed = now, began
+		}
+	}
+	r.Stirred, w.told = w.lister.changed.After(w.told), w.lister.changed
+	r.Strays, w.lister.unsaid = w.lister.unsaid, nil
+	w.poll = time.After(max(min(time.Since(w.told)/4, listLatest), listSoonest, 4*time.Since(began)))
+	return r, err
 }
 
 func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
@@ -105,12 +158,31 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		for _, s := range o.Slices {
 			err = cmp.Or(err, w.publish(s))
 		}
+	case settle:
+		return w.settle(o.Key)
 	case observe:
-		return w.observe(ctx, o.Key, o.Paths, o.Trial)
+		return w.observe(o.Key, o.Paths)
+	case list:
+		return w.list(o.Ended)
+	case recall:
+		r.Read = w.sawReader()
 	case inspect:
-		return w.inspect(o)
+		// What the program has flushed on this node must be seen on the one that searches it.
+		if r, err = w.inspect(o.Key); err == nil && w.Flushed {
+			err = w.syncOutputs()
+		}
+	case check:
+		r = w.check(ctx)
+	case suggest:
+		r = w.suggest()
+	case search:
+		return w.findCuts(o.Key)
 	case stage:
 		return w.stage(o.Slices)
+	case reinspect:
+		if r, err = w.inspect(o.Key); err == nil && r.Against == "" {
+			r.Against, err = w.markOutputs(o.Lengths)
+		}
 	case commit:
 		if r, err = w.commit(o); err == nil && r.Against == "" && len(w.first) > 0 {
 			w.retireFirst()
@@ -118,38 +190,61 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case discard:
 		w.discard()
 	case release:
-		w.lister.release(o.Key)
-		w.observer.release(o.Key)
-	case flush:
-		w.lister.list(o.Finished)
-		r.Redone = w.redone()
-		// In this order, a mapping that ends meanwhile is not missed.
-		r.Read = w.mapsRestored() || w.observer.sawReader()
-		if o.Finished {
-			w.observer.exited()
-		}
+		return w.release(o.Key, o.Superseded)
 	}
 	return r, err
 }
 
-func (w *watcher) observe(ctx context.Context, floor string, restored []string, trial bool) (r report, err error) {
-	if err = w.dropRestored(); err != nil {
+func (w *watcher) observe(floor string, restored []string) (r report, err error) {
+	w.removeSigns()
+	sizes, err := w.ownOutputs()
+	if err = cmp.Or(err, w.dropRestored(), w.awaitReader(restored)); err != nil {
 		return r, err
-	} else if w.observer, err = newObserver(w.matcher, floor, w.news); err != nil {
-		return r, err
 	}
-	if w.given = identify(restored); trial {
-		w.stampGiven(restored)
+	for path, bytes := range sizes {
+		at, _, _ := markOf(path, bytes) // without it, the file is read from its start
+		w.searches[path] = searches{bytes, map[string]cursor{floor: {mark: at, key: floor}}}
 	}
-	w.observer.awaitReader(restored, w.onlyRead(), trial)
-	w.lister = &lister{matcher: w.matcher, own: where(w.dirs(), w.cares), follow: w.observer.followListed, news: w.news, floor: floor,
-		found: map[string]*found{}, keys: map[string]int{}, inputs: map[string]stamp{}, pointers: map[string]*pointer{}, changed: time.Now()}
-	if w.lister.list(false); len(w.lister.own) > 0 {
-		go w.lister.run(ctx, w.observer.stirred)
+	l := w.lister
+	l.start, l.strays, l.changed = floor, map[string]bool{}, time.Now()
+	if w.naming != byRename {
+		l.sequence = newSequence()
+		err = l.release(floor)
+	} else if w.renames, err = hearRenames(w.fixedName(), w.news); err == nil {
+		r.Version, err = w.version()
 	}
-	r.Start = w.lister.start()
-	w.standing = w.standingAmong(slices.Concat(r.Start, w.lister.given))
-	r.Outputs, err = w.ownOutputs()
+	if err == nil && len(l.own) > 0 {
+		_, err = w.lookAround()
+	}
+	return r, err
+}
+
+func (w *watcher) list(ended bool) (r report, err error) {
+	if w.naming == byRename {
+		r.Version, err = w.version()
+	} else if err = w.lister.list(); err == nil && ended {
+		r.Backwards = w.lister.sequence.atExit(w.savedNs)
+	}
+	r.Sets = w.lister.sets
+	return r, err
+}
+
+// release forgets what concerns the sets before the one that was saved.
+func (w *watcher) release(floor string, superseded []string) (r report, err error) {
+	if w.lister.strays = nil; w.naming == byRename {
+		return r, nil
+	}
+	maps.DeleteFunc(w.verdicts, func(key string, _ verdict) bool { return key <= floor })
+	for _, s := range w.searches {
+		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
+	}
+	for _, f := range w.inspected.files {
+		w.savedNs = max(w.savedNs, f.ModifiedNs)
+	}
+	err = w.lister.release(floor)
+	if err := w.lister.prune(superseded); err != nil {
+		r.Notes = []string{"could not prune an old set: " + err.Error()}
+	}
 	return r, err
 }
 
@@ -176,8 +271,12 @@ func (w *watcher) begin(g greeting) (err error) {
 			err = os.WriteFile(w.sign(dir), nil, 0o600)
 		}
 	}
+	if err != nil {
+		return err
+	}
+	k, err := w.connect(client.Options{Run: g.Run, Rank: g.Rank, Size: g.Size, Socket: g.Socket, Snapshot: "copy", MaxStall: maxStall})
 	if err == nil {
-		w.k, err = client.Open(client.Options{Run: g.Run, Rank: g.Rank, Size: g.Size, Socket: g.Socket, Snapshot: "copy", MaxStall: maxStall})
+		w.k = k
 	}
 	return err
 }

@@ -20,37 +20,40 @@ import (
 type verb int
 
 const (
-	begin   verb = iota // connect, and mark the directories
-	fetch               // restore the checkpoint, and compare it with the directories
-	prepare             // put aside what does not belong, and cut the outputs
-	fill                // write the slices of the files that are missing
-	publish             // give those files their names
-	observe             // start to watch
-	inspect             // say what speaks against a set
-	stage               // copy slices of it
-	commit              // save what was staged
-	discard             // or drop it
-	release             // forget the sets up to one
-	flush               // report all that has happened
+	begin     verb = iota // connect, and mark the directories
+	fetch                 // restore the checkpoint, and compare it with the directories
+	prepare               // put aside what does not belong, and cut the outputs
+	fill                  // write the slices of the files that are missing
+	publish               // give those files their names
+	settle                // with no checkpoint: put aside what is later than the starting set
+	observe               // start to watch
+	list                  // say which sets there are
+	recall                // say whether a restored file has been read
+	inspect               // describe a set's files, unless one is open
+	check                 // run --check on those
+	suggest               // or name a check for them
+	search                // find where the set cuts the outputs
+	stage                 // copy slices of it
+	reinspect             // describe it again, and mark the outputs
+	commit                // save what was staged
+	discard               // or drop it
+	release               // forget the sets up to one
 )
 
 type order struct {
-	Verb     verb
-	Greeting greeting         // begin
-	Shared   []string         // prepare: the directories that every node sees
-	Key      string           // observe, inspect and release: of a set
-	Beside   []string         // inspect: the keys of earlier sets whose files go with it
-	AfterNs  int64            // inspect: when the set before was begun
-	Label    string           // commit
-	Model    remembered       // commit
-	Hold     string           // commit: why the checkpoint before it must be pinned
-	Pin      bool             // commit
-	Step     int64            // commit
-	Trial    bool             // observe: a pointer may name an earlier set
-	Finished bool             // flush: the program has exited
-	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back, with its text if that is a rival
-	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones; inspect: the set's
-	Lengths  map[string]int64 // inspect, the second time: of the outputs in this node's care
+	Verb       verb
+	Greeting   greeting         // begin
+	Shared     []string         // prepare: the directories that every node sees
+	Key        string           // of the set that the order is about
+	Ended      bool             // list: the program has exited with 0
+	Label      string           // commit
+	Step       int64            // commit
+	Hold       string           // commit: why the checkpoint before it must be pinned
+	Read       bool             // commit: the launch has read the set that it was given
+	Superseded []string         // commit and release: the labels of the sets to prune
+	Slices     []slice          // stage: to copy; prepare and publish: one of each file to put back
+	Paths      []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones
+	Lengths    map[string]int64 // reinspect: of the outputs in this node's care
 }
 
 type greeting struct {
@@ -63,54 +66,29 @@ type greeting struct {
 
 // report is a watcher's answer to an order, or else only its news.
 type report struct {
-	Answer bool
-	Writes []write
-	Failed string       // the watcher cannot go on
-	Code   errcode.Code // of that
-	Gone   bool         // some watcher has, and it is not known which
-	Notes  []string     // for the job's log
+	Answer  bool
+	Stirred bool         // its sets have changed
+	Strays  []string     // new files that match nothing
+	Failed  string       // the watcher cannot go on
+	Code    errcode.Code // of that
+	Gone    bool         // some watcher has, and it is not known which
+	Notes   []string     // for the job's log
 
-	Sees         []string // fetch: the directories in which it found the first node's sign
-	Saved        *record  // fetch: nil if the job has no checkpoint
-	Differing    []string // fetch: files that are not in place as they were saved
-	NamesEarlier bool     // fetch: a pointer of the checkpoint has an earlier set's label
+	Sees      []string // fetch: the directories in which it found the first node's sign
+	Saved     *record  // fetch: nil if the job has no checkpoint
+	Differing []string // fetch: files that are not in place as they were saved
 
-	Cleared bool // prepare: an earlier launch's sets were moved aside
+	Sets      map[string]listed // list: by key
+	Version   version           // observe and list: of a fixed name
+	Backwards string            // list, at the end: why the highest set is not the last
+	Read      bool              // recall
+	Files     []slice           // settle and the inspections: those in its care, whole
+	Checker   string            // suggest
+	Cuts      map[string]cut    // search: of the outputs in its care
 
-	Against string            // inspect, stage and commit: why the set cannot be saved now
-	Passing bool              // that may pass with no further write
-	Outage  bool              // it is Kedge's own trouble, and says nothing of later sets
-	Read    bool              // flush: a restored file has been read on its node
-	Redone  string            // flush, in a trial: a restored file that has been written again
-	Start   []string          // observe: the files of the newest set that is there
-	Files   []slice           // inspect: those that it was asked about, whole
-	Outputs map[string]int64  // observe and inspect: the sizes of those in its care
-	Extents map[string]extent // inspect: of the outputs that its node has written to
+	Against string // why the set cannot be saved now
+	Kind    kind   // of that
 }
-
-// write says that the program has written a file.
-type write struct {
-	Path       string
-	Renamed    bool   // into place
-	Again      bool   // after a pause, and it has not grown
-	Gone       bool   // it has another name in its set now
-	Pointer    *slice // its new version
-	ModifiedNs int64
-	Listing    int // in which it was found
-	Past       past
-	Age        time.Duration // of a rename, when it was reported
-	heard      time.Time     // by whoever has it now
-}
-
-// past says how a write concerns a set that is of no more interest.
-type past int
-
-const (
-	notPast  past = iota
-	newLabel      // no such set was there before
-	rewritten
-	repacked // a new file has taken the name
-)
 
 // slice is some or all of a file.
 type slice struct {
@@ -121,10 +99,13 @@ type slice struct {
 	Shared     bool        `json:"shared"`
 	Mode       fs.FileMode `json:"mode"`
 	ModifiedNs int64       `json:"modified_ns"`
-	Text       string      `json:"-"` // all that a pointer or a link holds
-	Unheard    bool        `json:"-"` // it goes with a set, and was not seen to be written for it
-	Ended      bool        `json:"-"` // its format's trailer shows that it was written to its end
+	Inode      uint64      `json:"-"`
+	Text       string      `json:"-"` // all that a link holds
 }
+
+func (s slice) isLink() bool { return s.Mode&fs.ModeSymlink != 0 }
+
+func (s slice) stamp() stamp { return stamp{s.Inode, s.Bytes, s.ModifiedNs} }
 
 // Orders and reports travel on the watchers' standard input and output, which
 // srun and ssh carry with no port or credential of ours. srun sends its input

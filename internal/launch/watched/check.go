@@ -1,0 +1,83 @@
+package watched
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/launch/complete"
+)
+
+// verdict is what --check said of some files. It stands for as long as they do not change.
+type verdict struct {
+	files   []slice
+	against string
+}
+
+// inspectedByRank returns the paths of the files that were last inspected, but for links.
+func (w *watcher) inspectedByRank() map[string][]string {
+	paths := map[string][]string{}
+	for _, f := range w.inspected.files {
+		n, _ := w.parse(f.Path)
+		if rank := byStep.key(n.rank); !f.isLink() {
+			paths[rank] = append(paths[rank], f.Path)
+		}
+	}
+	return paths
+}
+
+func (w *watcher) suggest() (r report) {
+	for _, paths := range w.inspectedByRank() {
+		return report{Checker: complete.Suggest(paths)}
+	}
+	return r
+}
+
+func (w *watcher) check(ctx context.Context) report {
+	v, known := w.verdicts[w.inspected.key]
+	if !known || !slices.Equal(v.files, w.inspected.files) {
+		var checks errgroup.Group
+		checks.SetLimit(parallel)
+		for _, paths := range w.inspectedByRank() {
+			checks.Go(func() error { return runCheck(ctx, w.Checker, paths) })
+		}
+		v = verdict{files: w.inspected.files}
+		if err := checks.Wait(); err != nil {
+			v.against = "--check fails: " + err.Error()
+		}
+		w.verdicts[w.inspected.key] = v
+	}
+	// The program may have purged or replaced what the check was reading.
+	if v.against != "" && slices.ContainsFunc(v.files, func(f slice) bool { return !f.isLink() && stampOf(f.Path) != f.stamp() }) {
+		return report{Against: changedMeanwhile.why}
+	}
+	return report{Against: v.against, Kind: short}
+}
+
+func runCheck(ctx context.Context, checker string, paths []string) error {
+	if slices.Contains(complete.Names(), checker) {
+		return complete.Check(checker, paths)
+	}
+	var said tail
+	cmd := exec.CommandContext(ctx, "sh", append([]string{"-c", checker, "check"}, paths...)...)
+	cmd.Stdout, cmd.Stderr = &said, &said
+	if err := cmd.Run(); err != nil {
+		return errors.New(strings.TrimSuffix(fmt.Sprintf("%v for %s: %s", err, paths[0], strings.Join(strings.Fields(string(said)), " ")), ": "))
+	}
+	return nil
+}
+
+// tail keeps the end of what is written to it.
+type tail []byte
+
+func (t *tail) Write(p []byte) (int, error) {
+	const kept = 200
+	*t = append(*t, p...)
+	*t = (*t)[max(len(*t)-kept, 0):]
+	return len(p), nil
+}

@@ -1,0 +1,142 @@
+package watched
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"halyard.example/kedge/internal/base/errcode"
+)
+
+// An output is cut before its first record with a later label than the set's. That
+// record also proves that the earlier ones have left the program's buffer.
+
+// cut is where an output's records up to a label end.
+type cut struct {
+	Offset int64
+	Proven bool  // a later record begins there
+	Bytes  int64 // of the whole file
+}
+
+// cursor is how far an output has been searched for a record later than some key.
+type cursor struct {
+	mark               // of the bytes before it
+	key, newest string // of the search, and of the last record passed
+}
+
+// searches spares an output from being read twice.
+type searches struct {
+	launched int64 // its size when the launch began
+	cursors  map[string]cursor
+}
+
+// from returns the furthest cursor that a search for key can go on from. The program may have begun the file anew.
+func (s searches) from(path, key string) (best cursor) {
+	for _, c := range s.cursors {
+		if c.key <= key && c.Bytes >= best.Bytes {
+			best = c
+		}
+	}
+	if best.Bytes == 0 || !best.describes(path) {
+		return cursor{}
+	}
+	return best
+}
+
+// findCut fails if the launch's records fall, since no one cut could then part the earlier from the later.
+func (w *watcher) findCut(path, key string) (c cut, err error) {
+	f, info, err := open(path)
+	if err != nil {
+		return c, err
+	}
+	defer f.Close()
+	if _, uncuttable, _ := markOf(path, info.Size()); uncuttable != nil {
+		return c, uncuttable
+	}
+	known := w.searches[path]
+	if known.cursors == nil {
+		known.cursors = map[string]cursor{}
+		w.searches[path] = known
+	}
+	at, o := known.from(path, key), w.output[w.outputOf(path)]
+	var wrong error
+	c.Offset, c.Proven, err = o.scan(f, at.Bytes, func(offset int64, label string) bool {
+		found := w.naming.key(label)
+		switch {
+		case offset < known.launched:
+		case len(found) != len(key):
+			wrong = errcode.New(errcode.Invalid, "%s has a record with the label %s, which is of another kind than the sets'; correct the mark %q", path, label, o.mark)
+		case found < max(at.newest, w.lister.start):
+			wrong = errcode.New(errcode.Unsafe, "the records of %s fall back to %s at byte %d; %s, or narrow the mark %q", path, label, offset, resumeAdvice, o.mark)
+		case found <= key:
+			at.newest = found
+		}
+		return wrong == nil && found <= key
+	})
+	if err = cmp.Or(err, wrong); err != nil {
+		return c, err
+	}
+	if at.mark, _, err = markOf(path, c.Offset); err == nil {
+		at.key = key
+		known.cursors[key] = at
+	}
+	c.Bytes = info.Size()
+	return c, err
+}
+
+func (w *watcher) findCuts(key string) (r report, err error) {
+	paths, err := w.ownOutputs()
+	r.Cuts = map[string]cut{}
+	for path := range paths {
+		c, err := w.findCut(path, key)
+		if code := errcode.CodeOf(err); err != nil && (code == errcode.Invalid || code == errcode.Unsafe) {
+			return r, err
+		} else if err == nil {
+			r.Cuts[path] = c
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			r.Against = err.Error()
+		}
+	}
+	return r, err
+}
+
+// lengths returns those that the outputs in each node's care have at a set.
+func (s *Session) lengths(ctx context.Context, c set) (lengths []map[string]int64, against objection, err error) {
+	lengths = make([]map[string]int64, len(s.Nodes))
+	if len(s.output) == 0 {
+		return lengths, against, nil
+	}
+	reports, err := s.ask(ctx, func(int) order { return order{Verb: search, Key: c.key} })
+	if against = s.objections(reports); err != nil || against.why != "" {
+		return nil, against, err
+	}
+	var unproven []string
+	files := make([]int, len(s.output))
+	for node, r := range reports {
+		lengths[node] = map[string]int64{}
+		for path, at := range r.Cuts {
+			for i, o := range s.output {
+				if o.has(path) {
+					files[i]++
+				}
+			}
+			if lengths[node][path] = at.Offset; !at.Proven && c.proof == exited {
+				lengths[node][path] = at.Bytes
+			} else if !at.Proven {
+				unproven = append(unproven, path)
+			}
+		}
+	}
+	for i, o := range s.output {
+		if files[i] == 0 || o.hasRank() && files[i] < s.Ranks {
+			unproven = append(unproven, o.text)
+		}
+	}
+	if len(unproven) > 0 && c.proof != exited && (!s.Flushed || c.proof != followed) {
+		against = objection{why: fmt.Sprintf("%s has no later record yet, so earlier ones may be in a buffer; check its mark, "+
+			"or give --output-flushed if the program flushes it before each set", sorted(unproven)[0]), quiet: c.proof == marked}
+	}
+	return lengths, against, nil
+}

@@ -1,0 +1,124 @@
+package watched
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"halyard.example/kedge/internal/base/errcode"
+)
+
+// inspection is the files of a set that are in this node's care.
+type inspection struct {
+	key   string
+	files []slice
+}
+
+// inspect lists a set anew, since only now are its names and sizes final.
+func (w *watcher) inspect(key string) (r report, err error) {
+	if w.naming == byRename {
+		key = ""
+	}
+	inSet := func(path string) bool {
+		n, _ := w.parse(path)
+		return n.whole && !n.marker && n.key == key
+	}
+	if open := openForWriting(w.processes(), w.leadingDirs(), inSet); len(open) > 0 {
+		return report{Against: slices.Min(open) + " is still open"}, nil
+	} else if err := w.lister.list(); err != nil {
+		return r, err
+	}
+	if r.Files, err = w.examineAll(key); err != nil && errcode.CodeOf(err) != errcode.Invalid {
+		return unread(err), nil
+	}
+	w.inspected = inspection{key, r.Files}
+	return r, err
+}
+
+// leadingDirs returns the fixed directories, and the links in them that lead to sets, such as a rank's directory in memory.
+func (w *watcher) leadingDirs() []string {
+	dirs := w.dirs()
+	for _, p := range w.restart {
+		if len(p.elements) == 1 {
+			continue
+		}
+		// A listing reports a directory that cannot be read.
+		_ = walk(p.dir, func(path string, e fs.DirEntry) bool {
+			if _, ok := p.match(path); ok && e.Type() == fs.ModeSymlink {
+				dirs = append(dirs, path)
+			}
+			return false
+		})
+	}
+	return dirs
+}
+
+func (w *watcher) examineAll(key string) (files []slice, err error) {
+	for _, path := range sorted(w.lister.sets[key].paths) {
+		f, err := w.examine(path)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, f)
+	}
+	return files, nil
+}
+
+// examine describes a file of a set. A link to a file counts as that file, and any other as a link.
+func (w *watcher) examine(path string) (s slice, err error) {
+	n, _ := w.parse(path)
+	f, info, err := open(path)
+	if err == nil {
+		if f.Close(); info.Mode().IsRegular() {
+			return describe(path, info), nil
+		}
+	} else if !n.inside || !errors.Is(err, fs.ErrNotExist) {
+		return s, err
+	}
+	if info, err = os.Lstat(path); err != nil {
+		return s, err
+	}
+	s = describe(path, info)
+	if s.Text, err = os.Readlink(path); err != nil {
+		return s, fmt.Errorf("%s is neither a file nor a link", path)
+	}
+	s.Bytes, s.Length = int64(len(s.Text)), int64(len(s.Text))
+	target := s.Text
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(filepath.Dir(path), target)
+	}
+	if !n.inside && !w.isInSet(target, n.key) {
+		return s, errcode.New(errcode.Invalid, "%s is a link to the directory %s, whose files would not be saved; "+
+			"watch those directories, with {step} or {time} in their name", path, s.Text)
+	}
+	return s, nil
+}
+
+func describe(path string, info fs.FileInfo) slice {
+	s := slice{Path: path, Length: info.Size(), Bytes: info.Size(), Mode: info.Mode() & (fs.ModePerm | fs.ModeSymlink), ModifiedNs: info.ModTime().UnixNano()}
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		s.Inode = stat.Ino
+	}
+	return s
+}
+
+// isInSet reports whether a path, relative or not, belongs to the set with a key.
+func (m matcher) isInSet(path, key string) bool {
+	path, _ = filepath.Abs(path)
+	return slices.ContainsFunc(m.restart, func(p pattern) bool {
+		p.dir, _ = filepath.Abs(p.dir)
+		n, _ := p.match(path)
+		return n.label != "" && m.naming.key(n.label) == key
+	})
+}
+
+func unread(err error) report {
+	if errors.Is(err, fs.ErrNotExist) {
+		return report{Against: "the program removed it before it could be read; have the program keep its sets, and give --prune"}
+	}
+	return report{Against: err.Error()}
+}

@@ -1,0 +1,138 @@
+package watched
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// objection is why a set was not saved.
+type objection struct {
+	why   string
+	kind  kind
+	quiet bool // it is too common for the log
+}
+
+// kind says what an objection means for the job.
+type kind int
+
+const (
+	waiting  kind = iota // it may pass with no new file, but later sets may fare no better
+	short                // the set is not whole
+	gone                 // the set was removed
+	partial              // some pattern or rank has no file with the label
+	outage               // it is Kedge's own trouble
+	harmless             // later sets will not share it
+)
+
+const (
+	// hopeless is how many unsaved sets in a row end a job.
+	hopeless = 3
+	// maxPartial is how many labels in a row may lack a rank, or a pattern that has never matched.
+	maxPartial = 16
+)
+
+var changedMeanwhile = objection{why: "it changed while it was read", quiet: true}
+
+func notSaved(label, why string) string {
+	return fmt.Sprintf("the set %s is not saved: %s", label, why)
+}
+
+// ledger remembers what has become of the sets since the last checkpoint, even once the program has deleted them.
+type ledger struct {
+	entries map[string]*entry // by key
+	since   time.Time         // of the first objection
+	say     func(text string)
+}
+
+type entry struct {
+	label   string
+	isSet   bool // it has had every pattern and rank
+	shape   shape
+	against objection
+}
+
+func (l *ledger) keys() []string { return slices.Sorted(maps.Keys(l.entries)) }
+
+func (l *ledger) meet(c set, isSet bool) {
+	if l.entries[c.key] == nil {
+		l.entries[c.key] = &entry{label: c.label}
+	}
+	if e := l.entries[c.key]; isSet && !e.isSet {
+		e.isSet, e.against = true, objection{}
+	}
+}
+
+func (l *ledger) object(key string, against objection) {
+	e := l.entries[key]
+	if !against.quiet && against != e.against {
+		l.say(notSaved(e.label, against.why))
+	}
+	if e.against = against; l.since.IsZero() || against.kind == outage {
+		l.since = time.Now()
+	}
+}
+
+// sets returns the keys of the sets so far, in order.
+func (l *ledger) sets() []string {
+	return where(l.keys(), func(key string) bool { return l.entries[key].isSet })
+}
+
+func (l *ledger) setsBefore(key string) []string {
+	return where(l.sets(), func(other string) bool { return other < key })
+}
+
+func (l *ledger) isNewest(key string) bool { return slices.Max(l.sets()) == key }
+
+// shapeBefore notes a set's shape, and returns that of the nearest earlier one whose shape is known.
+func (l *ledger) shapeBefore(key string, own shape) shape {
+	l.entries[key].shape = own
+	for _, earlier := range slices.Backward(l.setsBefore(key)) {
+		if known := l.entries[earlier].shape; known != nil {
+			return known
+		}
+	}
+	return nil
+}
+
+// noteRemoved objects to the sets that are no longer there. The log names only the first.
+func (l *ledger) noteRemoved(present map[string]bool) {
+	told := false
+	for _, key := range l.sets() {
+		if e := l.entries[key]; !present[key] && e.against.why == "" {
+			l.object(key, objection{"the program removed it before it could be saved; have the program keep two sets, or give --done", gone, told})
+		}
+		told = told || l.entries[key].against.kind == gone
+	}
+}
+
+// saved forgets the sets up to a key.
+func (l *ledger) saved(key string) {
+	maps.DeleteFunc(l.entries, func(other string, _ *entry) bool { return other <= key })
+	l.since = time.Time{}
+}
+
+// count returns how many sets have an objection of one of the kinds, and what is said of the newest.
+func (l *ledger) count(kinds ...kind) (count int, newest string) {
+	for _, key := range l.keys() {
+		if e := l.entries[key]; e.against.why != "" && slices.Contains(kinds, e.against.kind) {
+			count, newest = count+1, notSaved(e.label, e.against.why)
+		}
+	}
+	return count, newest
+}
+
+// hopeless says why the job must end, while little work is at stake. What may only be slow gets some time as well.
+func (l *ledger) hopeless() string {
+	if count, why := l.count(short); count >= hopeless {
+		return why
+	} else if l.since.IsZero() || time.Since(l.since) < patience {
+		return ""
+	} else if count, why := l.count(short, waiting, gone); count >= hopeless {
+		return why
+	} else if count, why := l.count(partial); count > maxPartial {
+		return why
+	}
+	return ""
+}

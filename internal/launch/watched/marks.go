@@ -1,0 +1,133 @@
+package watched
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
+)
+
+// Whether an output can be brought back to a length is the client library's to judge.
+
+// mark is what an output held at a set.
+type mark client.OutputMark
+
+// UnmarshalJSON also takes a bare length, which is what the first version stored.
+func (m *mark) UnmarshalJSON(text []byte) error {
+	if json.Unmarshal(text, &m.Bytes) == nil {
+		return nil
+	}
+	return json.Unmarshal(text, (*client.OutputMark)(m))
+}
+
+// markOf marks any file, even one that could not be cut.
+func markOf(path string, bytes int64) (m mark, uncuttable, err error) {
+	marked, err := client.MarkOutput(path, bytes)
+	if errors.Is(err, client.ErrInvalid) {
+		return mark(marked), errcode.New(errcode.Invalid, "%w", err), nil
+	}
+	return mark(marked), nil, err
+}
+
+// describes reports whether a file still begins as it did.
+func (m mark) describes(path string) bool {
+	now, _, err := markOf(path, m.Bytes)
+	return err == nil && now.Bytes == m.Bytes && (now.Sum == m.Sum || m.Sum == 0)
+}
+
+// ownOutputs returns the sizes of the outputs in this node's care.
+func (w *watcher) ownOutputs() (sizes map[string]int64, err error) {
+	sizes = map[string]int64{}
+	for _, p := range w.output {
+		if w.cares(p.dir) {
+			err = cmp.Or(err, walk(p.dir, func(path string, e fs.DirEntry) bool {
+				if !e.IsDir() && w.isOutput(path) {
+					refresh(path)
+					sizes[path] = stampOf(path).Bytes
+				}
+				return false
+			}))
+		}
+	}
+	return sizes, err
+}
+
+// syncOutputs syncs those that this node's processes have open, and the others in its care. The kernel drops
+// what it could not write and says so only once, so after a failure the launch must not go on.
+func (w *watcher) syncOutputs() error {
+	if len(w.output) == 0 {
+		return nil
+	}
+	own, err := w.ownOutputs()
+	for _, path := range sorted(slices.AppendSeq(openForWriting(w.processes(), w.dirs(), w.isOutput), maps.Keys(own))) {
+		if err := vfs.Sync(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("some of an output may be lost, so the job must go back to its checkpoint: %w", err)
+		}
+	}
+	return err
+}
+
+// markOutputs also refuses a file whose earlier bytes have changed since the last set.
+func (w *watcher) markOutputs(lengths map[string]int64) (against string, err error) {
+	marks, stamps, recounts := map[string]mark{}, map[string]stamp{}, map[string]recount{}
+	forNew, forOld := int64(summedPerSet), int64(summedPerSet)
+	for path, bytes := range lengths {
+		old, known := w.marks[path]
+		stamps[path] = stampOf(path)
+		if known && old.Bytes == bytes && stamps[path] == w.marked[path] {
+			marks[path], recounts[path] = old.further(path, &forNew), w.recounts[path]
+			continue
+		}
+		now, uncuttable, unread := markOf(path, bytes)
+		switch known = known && stamps[path].Inode == w.marked[path].Inode; {
+		case unread != nil:
+			return unread.Error(), nil //nolint:nilerr // it may have been moved away just now
+		case now.Bytes != bytes:
+			return path + " has gone", nil
+		case known && uncuttable != nil && old.Bytes != bytes:
+			return "", uncuttable
+		case known && old.Bytes <= bytes && !old.describes(path):
+			return "", errRewritten(path)
+		case known && old.Bytes <= bytes:
+			r := w.recounts[path]
+			if now.Summed, now.Chain, err = r.carry(path, old, &forOld); err != nil {
+				return "", err
+			}
+			recounts[path] = r
+		}
+		marks[path] = now.further(path, &forNew)
+	}
+	w.marks, w.marked, w.recounts = marks, stamps, recounts
+	return "", nil
+}
+
+// rewind brings the outputs in this node's care back to their marks. One with none did not exist, if covered says so.
+func (w *watcher) rewind(marks map[string]mark, covered func(path string) bool) (notes []string, err error) {
+	present, err := w.ownOutputs()
+	for _, path := range sorted(slices.AppendSeq(slices.Collect(maps.Keys(present)), maps.Keys(marks))) {
+		m, known := marks[path]
+		if err != nil || !w.isOutput(path) || !known && !covered(path) {
+			continue
+		} else if !known {
+			m.Bytes = client.NoOutput
+		}
+		if err = w.checkCurrent(); err != nil {
+			break
+		}
+		var note string
+		if note, err = client.RewindOutput(path, client.OutputMark(m)); note != "" {
+			notes = append(notes, note)
+		}
+	}
+	if errors.Is(err, client.ErrMismatch) {
+		err = errcode.New(errcode.Mismatch, "%w", err)
+	}
+	return notes, err
+}

@@ -1,0 +1,116 @@
+package watched
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"regexp"
+	"strings"
+
+	"halyard.example/kedge/internal/base/errcode"
+)
+
+// output is a pattern of appended files, and how their records begin.
+type output struct {
+	pattern
+	mark  string
+	lines []*regexp.Regexp // of the mark
+}
+
+// markedBytes is how much of a line a mark can match.
+const markedBytes = 64 << 10
+
+var (
+	markWord        = regexp.MustCompile(`\{[a-z]+\}| +|.`)
+	markExpressions = map[string]string{
+		"*": ".*?", "?": ".", rankField: "[0-9]+",
+		string(byStep): `[ \t]*([0-9]+)`,
+		string(byTime): `[ \t]*(-?[0-9]+(?:(?:[-_:.T]|[eEdD][-+]?)[0-9]+)*)`,
+	}
+	fortranExponent = strings.NewReplacer("d", "e", "D", "e")
+)
+
+func compileOutput(text string, by naming) (o output, err error) {
+	file, mark := splitOutput(text)
+	if o.pattern, err = compilePattern(file); err != nil {
+		return o, err
+	} else if o.naming != byRename || len(o.elements) > 1 {
+		return o, errcode.New(errcode.Invalid, "--output %q names appended files in a fixed directory, so the name takes no {step} or {time}; use * in it", file)
+	} else if !strings.Contains(mark, string(by)) || strings.Count(mark, string(byStep))+strings.Count(mark, string(byTime)) != 1 {
+		return o, errcode.New(errcode.Invalid, "--output %q must say how each record begins, with one %s, as in --output '%s=%[2]s '; "+
+			"for a binary file, have the program begin a new one at each set instead", text, by, file)
+	}
+	o.mark = mark
+	for line := range strings.Lines(strings.NewReplacer(`\n`, "\n", `\t`, "\t").Replace(mark)) {
+		expression := `^[ \t]*`
+		for _, word := range markWord.FindAllString(strings.TrimLeft(line, " "), -1) {
+			if known, isField := markExpressions[word]; isField {
+				expression += known
+			} else if word[0] == ' ' {
+				expression += `[ \t]+`
+			} else {
+				expression += regexp.QuoteMeta(word)
+			}
+		}
+		if strings.HasSuffix(line, "\n") {
+			expression += `[ \t\r]*\n`
+		}
+		compiled, err := regexp.Compile(expression)
+		if err != nil {
+			return o, errcode.New(errcode.Invalid, "--output %q: %w", text, err)
+		}
+		o.lines = append(o.lines, compiled)
+	}
+	return o, nil
+}
+
+// scan visits the records from a line's offset on, until visit returns false. It returns the offset of that record. If it comes
+// to the end instead, it returns the offset of what may yet become a record: an unfinished line, or a mark's first lines.
+func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label string) bool) (end int64, stopped bool, err error) {
+	type begun struct {
+		offset int64
+		lines  int
+		label  string
+	}
+	var marks []begun // that the last lines could be the start of, oldest first
+	lines := bufio.NewReaderSize(io.NewSectionReader(f, offset, math.MaxInt64-offset), markedBytes)
+	for {
+		head, length, err := readLine(lines)
+		if marks = append(marks, begun{offset: offset}); errors.Is(err, io.EOF) {
+			return marks[0].offset, false, nil
+		} else if err != nil {
+			return 0, false, err
+		}
+		going := marks[:0]
+		for _, m := range marks {
+			texts := o.lines[m.lines].FindSubmatch(head)
+			if texts == nil {
+				continue
+			} else if m.lines++; len(texts) > 1 {
+				m.label = fortranExponent.Replace(string(texts[1]))
+			}
+			if m.lines < len(o.lines) {
+				going = append(going, m)
+			} else if !visit(m.offset, m.label) {
+				return m.offset, true, nil
+			}
+		}
+		marks, offset = going, offset+length
+	}
+}
+
+// readLine returns as much of a whole line as the reader's buffer holds.
+func readLine(r *bufio.Reader) (head []byte, length int64, err error) {
+	head, err = r.ReadSlice('\n')
+	if length = int64(len(head)); errors.Is(err, bufio.ErrBufferFull) {
+		head = bytes.Clone(head)
+	}
+	for errors.Is(err, bufio.ErrBufferFull) {
+		var more []byte
+		more, err = r.ReadSlice('\n')
+		length += int64(len(more))
+	}
+	return head, length, err
+}

@@ -1,0 +1,113 @@
+package watched
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// The program's contract: each set has new names, with a rising label, and is finished before the next is begun, for each part.
+
+// set is the files with one label, as the watchers have listed them.
+type set struct {
+	key, label string
+	files      map[part]int
+	proof      proof
+	step       int64
+}
+
+// proof is what shows that a set is finished. Each says more than the one before.
+type proof int
+
+const (
+	unfinished proof = iota
+	marked           // its --done file exists, or it was renamed into place
+	followed         // the program has gone on to a later set
+	exited           // the program has exited with 0
+)
+
+// look returns what has a later label than the last checkpoint, oldest first.
+func (s *Session) look(ctx context.Context, ended bool) (sets []set, err error) {
+	reports, err := s.ask(ctx, func(int) order { return order{Verb: list, Ended: ended} })
+	byKey := map[string]set{}
+	for _, r := range reports {
+		for key, found := range r.Sets {
+			if byKey[key].files == nil {
+				byKey[key] = set{key: key, label: found.Label, files: map[part]int{}}
+			}
+			for p, count := range found.Files {
+				byKey[key].files[p] += count
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(byKey), func(a, b set) int { return cmp.Compare(a.key, b.key) }), err
+}
+
+// partsOf counts a pattern's parts in a set.
+func (c set) partsOf(pattern int) (count int) {
+	for p := range c.files {
+		if p.Pattern == pattern {
+			count++
+		}
+	}
+	return count
+}
+
+// lacksPattern says why a label's files are no set. A program may write some of them more often than the rest.
+func (s *Session) lacksPattern(c set) string {
+	for i, p := range s.restart[:s.watches] {
+		if c.partsOf(i) == 0 {
+			return "it has no " + p.text
+		}
+	}
+	return ""
+}
+
+// lacks says why a label's files are not those of every pattern and rank.
+func (s *Session) lacks(c set) string {
+	for i, p := range s.restart[:s.watches] {
+		if ranks := c.partsOf(i); p.hasRank() && ranks > 0 && ranks < s.Ranks {
+			return fmt.Sprintf("it has %s from %d of %d ranks", p.text, ranks, s.Ranks)
+		}
+	}
+	return s.lacksPattern(c)
+}
+
+// isMarked reports whether a set has its --done file: each rank's, or else each node's unless they share it.
+func (s *Session) isMarked(c set) bool {
+	if s.Done == "" {
+		return false
+	}
+	needed := 1
+	if done := s.restart[s.watches]; done.hasRank() {
+		needed = max(s.Ranks, 1)
+	} else if !slices.Contains(s.shared, done.dir) {
+		needed = len(s.Nodes)
+	}
+	return c.partsOf(s.watches) >= needed
+}
+
+// finished returns those of the sets that the program has finished, newest first. One that is still open is found out later.
+func (s *Session) finished(sets []set, ended bool) (all []set) {
+	later, least := map[part]int{}, unfinished // the most files that each part has under one later label
+	if ended {
+		least = exited
+	}
+	for _, c := range slices.Backward(sets) {
+		c.proof = followed
+		for p, count := range c.files {
+			if p.Pattern < s.watches && later[p] < count {
+				c.proof, later[p] = unfinished, count
+			}
+		}
+		if c.proof = max(c.proof, least); s.isMarked(c) {
+			c.proof = max(c.proof, marked)
+		}
+		if c.proof != unfinished && s.lacks(c) == "" {
+			all, least = append(all, c), max(least, followed)
+		}
+	}
+	return all
+}

@@ -1,0 +1,129 @@
+package watched
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/complete"
+)
+
+// A program may give a set up half written, and go on. So a finished set must also be like one that is known to be whole, or pass --check.
+
+// shape has the files of each part of a set, smallest first.
+type shape map[part][]slice
+
+// shapeOf takes the files or slices that each node has.
+func (s *Session) shapeOf(key string, files [][]slice) shape {
+	all := shape{}
+	for node, own := range files {
+		for _, f := range own {
+			for _, n := range s.names(f.Path) {
+				if p := n.part(s.carer(node, f.Path)); n.whole && !n.marker && n.key == key && f.Offset == 0 {
+					all[p] = append(all[p], f)
+				}
+			}
+		}
+	}
+	for _, own := range all {
+		slices.SortStableFunc(own, func(a, b slice) int { return cmp.Compare(a.Bytes, b.Bytes) })
+	}
+	return all
+}
+
+func (sh shape) parts() []part {
+	return slices.SortedFunc(maps.Keys(sh), func(a, b part) int {
+		return cmp.Or(a.Pattern-b.Pattern, cmp.Compare(a.Rank, b.Rank), a.Node-b.Node)
+	})
+}
+
+// differences says how a set has less than another, and how it has more. Sizes count only if no check answers for them.
+func (s *Session) differences(own, like shape) (less, more string) {
+	note := func(sign int64, text string) {
+		if sign < 0 {
+			less = cmp.Or(less, text)
+		} else {
+			more = cmp.Or(more, text)
+		}
+	}
+	for _, p := range slices.Concat(own.parts(), like.parts()) {
+		if has, had := len(own[p]), len(like[p]); has != had {
+			note(int64(has-had), fmt.Sprintf("it has %d of %s, and not %d", has, s.title(p), had))
+			continue
+		}
+		for i, f := range own[p] {
+			if had := like[p][i].Bytes; f.Bytes != had && s.Checker == "" {
+				note(f.Bytes-had, fmt.Sprintf("%s has %d bytes, and not %d", f.Path, f.Bytes, had))
+			}
+		}
+	}
+	return less, more
+}
+
+func (s *Session) title(p part) string {
+	text := strings.ReplaceAll(s.restart[p.Pattern].text, rankField, p.Rank)
+	if p.Rank == "" && !slices.Contains(s.shared, s.restart[p.Pattern].dir) {
+		text += " on " + s.Nodes[p.Node].Name
+	}
+	return text
+}
+
+// judge says what keeps a finished set from counting as whole.
+func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection, error) {
+	if s.naming == byRename {
+		return s.judgeVersion(ctx, files)
+	}
+	own := s.shapeOf(c.key, files)
+	// The listing that proved the set finished may have missed some of its files.
+	for _, p := range slices.AppendSeq(own.parts(), maps.Keys(c.files)) {
+		if p.Pattern < s.watches && len(own[p]) != c.files[p] {
+			return changedMeanwhile, nil
+		}
+	}
+	if s.Checker != "" {
+		return s.judgeByCheck(ctx, own)
+	}
+	like, whose := s.whole, "the last whole set"
+	if like == nil {
+		like, whose = s.ledger.shapeBefore(c.key, own), "the set before"
+	}
+	if like == nil && c.proof != exited {
+		return objection{why: "only the next can show that its sizes are those of a whole set; --check would save it", kind: harmless}, nil
+	} else if like == nil && !s.ledger.isNewest(c.key) {
+		return objection{why: "no other set has its sizes", kind: harmless}, nil
+	} else if like == nil {
+		return objection{}, nil
+	}
+	less, more := s.differences(own, like)
+	if less+more == "" {
+		return objection{}, nil
+	}
+	reports, err := s.askAll(ctx, suggest)
+	checker := "COMMAND"
+	for _, r := range reports {
+		checker = cmp.Or(r.Checker, checker)
+	}
+	why := fmt.Sprintf("%s as in %s; if whole sets differ so, give --check %s", cmp.Or(more, less), whose, checker)
+	if err == nil && more != "" && s.whole != nil {
+		// Either the sizes vary, or the set that was taken for whole is not.
+		err = errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", notSaved(c.label, why))
+	}
+	return objection{why: why, kind: short}, err
+}
+
+// judgeByCheck has the watchers check the files that they last inspected. A built-in check cannot miss a file, and no check runs on a node that has none.
+func (s *Session) judgeByCheck(ctx context.Context, own shape) (objection, error) {
+	needed := maps.Clone(s.whole)
+	if !slices.Contains(complete.Names(), s.Checker) {
+		maps.DeleteFunc(needed, func(p part, _ []slice) bool { return p.Rank != "" || own[p] != nil })
+	}
+	if less, _ := s.differences(own, needed); less != "" {
+		return objection{why: less + " as in the last checkpoint", kind: short}, nil
+	}
+	reports, err := s.askAll(ctx, check)
+	return s.objections(reports), err
+}

@@ -1,0 +1,80 @@
+package launch_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Only the user knows whether sets of another size are whole, and says so with --check.
+func TestSetsOfAnotherSizeEndTheJobUntilItHasACheck(t *testing.T) {
+	for name, c := range map[string]struct{ later, said string }{
+		"three with less": {`put 3 100; put 4 100; put 5 100; put 6 100; gate never`, "would run unprotected"},
+		"one with more":   {`put 3 1001; put 4 1; gate never`, "has 1001 bytes, and not 1000"},
+		"a short last":    {`put 3 999`, "the program exited with 0, but the set 3 is not saved"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t)
+			s.gates("never")
+			const flags, put = "--watch DIR/r.{step}", `put() { head -c $2 /dev/zero >r.$1; }; `
+			s.run(flags, put+`put 1 1000; put 2 1000`).wantExit(0)
+			j := s.run(flags, put+c.later)
+			j.wantExit(70)
+			require.Contains(t, j.said(), c.said)
+			require.Contains(t, j.said(), "give --check COMMAND")
+			require.EqualValues(t, 2, durableStep(t, s.Store()))
+			s.run(flags+" --check true", put+`[ $KEDGE_RESTORED_STEP = 2 ]; put 3 100`).wantExit(0)
+			require.EqualValues(t, 3, durableStep(t, s.Store()))
+		})
+	}
+}
+
+// As when a second phase begins to count its steps anew, and writes over the first one's files.
+func TestStepsThatBeginAgainAreNotCalledSaved(t *testing.T) {
+	for name, write := range map[string]string{"in place": `echo b >r.1`, "renamed": `echo b >new; mv new r.1`} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t)
+			s.gates("saved", "pause")
+			j := s.run("--watch DIR/r.{step}", `for step in 1 2 3; do echo a >r.$step; done; gate saved; pause; `+write)
+			s.awaitStep(j, 2)
+			s.open(j, "saved")
+			j.wantExit(70)
+			require.Contains(t, j.said(), "r.1 is not saved: it was written after a set with a higher label")
+		})
+	}
+}
+
+func TestOldSetsMayBeCompressed(t *testing.T) {
+	s := newScripted(t)
+	s.gates("saved", "pause")
+	j := s.run("--watch DIR/r.{step}.*", `for step in 1 2 3; do echo a >r.$step.nc; done; gate saved; pause; cp r.1.nc r.1.nc.gz; rm r.1.nc`)
+	s.awaitStep(j, 2)
+	s.open(j, "saved")
+	j.wantExit(0)
+}
+
+// Nothing in a fixed name shows that the second run has started over.
+func TestARunThatDoesNotReadItsSetCannotPushItOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		begin string
+		pins  []int64
+	}{"it resumes": {`read _ <state`, nil}, "it starts over": {`true`, []int64{1}}} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t)
+			s.gates("pause")
+			s.run("--watch DIR/state", `echo old >new; mv new state`).wantExit(0)
+			s.run("--watch DIR/state", c.begin+`; for _ in 1 2 3 4; do pause; echo new >new; mv new state; done`).wantExit(0)
+			answer, err := s.Do(t.Context(), &pb.Command{Verb: pb.Command_LIST})
+			require.NoError(t, err)
+			var pins []int64
+			for _, k := range answer.Checkpoints {
+				if k.Pinned {
+					pins = append(pins, k.Step)
+				}
+			}
+			require.Equal(t, c.pins, pins)
+		})
+	}
+}
