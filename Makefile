@@ -24,15 +24,15 @@ WARN   := -Wall -Wextra $(WERROR)
 RACE   ?=
 # Packages tested at once. Most start several clusters, which all share one disk.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : 4)))
-# Scripts of test/bugs that run at once. They mostly wait, and start after the other tests have ended.
-BUG_JOBS ?= $(shell echo $$((($$(nproc) + 1) / 2)))
+# Scripts that run at once. They mostly wait.
+SCRIPT_JOBS ?= $(shell nproc)
 
 HAVE_MPICC := $(shell $(MPICC) --version >/dev/null 2>&1 && echo yes)
 HAVE_MPIFC := $(shell $(MPIFC) --version >/dev/null 2>&1 && echo $(HAVE_MPICC))
 
 .DEFAULT_GOAL := all
 .DELETE_ON_ERROR:
-.PHONY: all demo install test lint lint-go lint-shell needs clean FORCE
+.PHONY: all demo install test test-privileged test-upgrade lint lint-go lint-shell needs clean FORCE
 
 PARTS :=
 LINTS := lint-go lint-shell
@@ -68,17 +68,21 @@ needs:
 
 # A program with the race detector sleeps for a second as it exits, and the tests start hundreds.
 test: needs all
-	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m $$($(GO) list ./... | grep -v '/test/bugs$$')
-	$(GO) test -parallel $(BUG_JOBS) -count=1 -timeout 3h ./test/bugs
+	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m ./...
+	$(GO) run ./test/run -j $(SCRIPT_JOBS) test/e2e
+
+test-privileged test-upgrade: test-%:
+	$(GO) run ./test/run -j $(SCRIPT_JOBS) test/$*
 
 lint: $(LINTS)
 
 lint-go:
 	golangci-lint run --allow-parallel-runners ./...
 
+SCRIPT_DIRS := test/e2e test/privileged test/upgrade test/lib
 lint-shell:
-	shellcheck .ci/run .ci/missing $$(git ls-files '*.sh' '*.sbatch' ':!test/bugs')
-	shellcheck --severity warning test/bugs/*/*.sh
+	shellcheck --norc .ci/run .ci/missing test/run/install-commit $$(git ls-files '*.sh' '*.sbatch' $(SCRIPT_DIRS:%=':!%'))
+	find $(SCRIPT_DIRS) -name '*.sh' | xargs -P $(TEST_JOBS) -n 50 shellcheck --severity warning
 
 clean:
 	rm -rf bin $(BUILD) dist

@@ -9,4 +9,4 @@ So another rank had left `MPI_Init` and sent. Why the barrier at the end of `MPI
 **What the tests do.** `testdata/start.c` keeps each rank in `MPI_Init` until all have finished it, by a count in a file. No assertion or limit changed.
 The same loop then made 414 starts with no crash, which is too few to prove it.
 
-**Not covered.** The programs in a rehearsal cannot write that file, and the scripts in `test/bugs` do not use it.
+**Not covered.** The programs in a rehearsal cannot write that file, and the script tests do not use it.

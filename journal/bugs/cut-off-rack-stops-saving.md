@@ -1,6 +1,6 @@
 # Nothing was saved while the other rack took no copies
 
-Script: `test/bugs/core/cut-off-rack-stops-saving.sh`. A model that tested the leader and the nodes saw it by reading, and the script repeats it.
+Script: `test/privileged/save/cut-off-rack-stops-saving.sh`. A model that tested the leader and the nodes saw it by reading, and the script repeats it.
 
 **How it showed.** With racks of three nodes and one, the lone node answered the leader, but its port for copies was cut off. Every call was skipped at its deadline, and the healthy nodes got the blame.
 

@@ -1,6 +1,6 @@
 # A checkpoint of GROMACS that lacked a fifth was saved
 
-Script: `test/bugs/review/gromacs-stump-has-trailer.sh`. A model that tested [the fix for its shorter sets](gromacs-last-set-shorter.md) found it. 0.3.0 saved it too.
+Script: `test/e2e/watch/gromacs-stump-has-trailer.sh`. A model that tested [the fix for its shorter sets](gromacs-last-set-shorter.md) found it. 0.3.0 saved it too.
 
 **How it showed.** Four writes failed for want of room. The file had 70,720 of 87,120 bytes and its trailer, and the job ended with 0.
 
@@ -8,7 +8,7 @@ Script: `test/bugs/review/gromacs-stump-has-trailer.sh`. A model that tested [th
 
 **Fix.** A trailer excuses only a loss of under 2,048 bytes. A failed write costs a buffer of 4,096, and the sums that GROMACS leaves out took 456.
 
-The bound was at first the whole buffer. A model that tested it showed, in `review/gromacs-sums-hide-lost-write.sh`, that a file with the sums and one failed write is only 3,632 bytes
+The bound was at first the whole buffer. A model that tested it showed, in `gromacs-sums-hide-lost-write.sh`, that a file with the sums and one failed write is only 3,632 bytes
 shorter than files without them. To trust no trailer was weighed too. But a job's last step usually writes its energies, so most finished jobs would end with 70.
 
 **Test.** Both scripts.

@@ -1,6 +1,6 @@
 # A preemption lost the saved checkpoints of a job with no disks
 
-Script: `test/bugs/review/preempted-diskless-loses-saved.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
+Script: `test/privileged/slurm/preempted-diskless-loses-saved.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
 
 **How it showed.** A `--diskless` job was preempted with 40 s of grace. No node failed, but its saved checkpoints were gone before they could be drained.
 

@@ -14,6 +14,6 @@ command returns as soon as the store log has the rollback. An unpin that is sent
 want of the checkpoint. See [the design](../rollback-once.md).
 
 **Tests.** `TestACommandThatIsCutShortAndSentAgainTakesEffectOnce` and `TestACommandThatComesAgainLeavesTheWorkSinceAlone` cover a
-new leader, a new epoch and other nodes. The simulation sends commands again, and both scripts run in `test/bugs`.
+new leader, a new epoch and other nodes. The simulation sends commands again, and both scripts run with the other tests.
 
 **Cost.** Two new fields in the store log.

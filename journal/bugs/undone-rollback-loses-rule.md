@@ -15,3 +15,5 @@ candidates for a restore.
 **Tests.** Both scripts. The naive model of retention now has the same notion, and its job branches as a real one does.
 
 **Cost.** None.
+
+`undone-rollback-loses-rule-under-run.sh` shows the same under `kedge run`.

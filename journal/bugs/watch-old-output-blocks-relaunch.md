@@ -1,6 +1,6 @@
 # An earlier trial's output stops a relaunch
 
-Script: `test/bugs/libraries/watch-old-output-blocks-relaunch.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+Script: `test/e2e/watch/watch-old-output-blocks-relaunch.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
 
 **How it shows.** The program began its output anew over a trial's, and was killed before its first set. The job was given up with 70.
 

@@ -1,0 +1,27 @@
+#!/bin/bash
+# The operator runs `kedge reset` on the wrong store, sees the mistake while the agents delete, and cancels the job. They copy the backup over the store, and run `kedge recover`.
+# Wrong: `recover` lists nothing and says that the store is ready. The next agents delete what was put back, and the job starts from the beginning.
+# Right (format.md: "If you copy a backup over the store, `kedge recover` also brings back what an unpin or a reset has deleted"): step 30 is restored.
+# CONTROL=1: the reset runs to its end.
+. "$(dirname "$0")/../../lib/lib.sh" agents
+export KEDGE_STORE_SECRET_FILE=$T/secret
+"$K" store serve --dir "$T/store" --op-cost 40ms >"$T/server.log" 2>&1 &
+within 30 grep -qs 'kedge://[0-9]' "$T/server.log" || no_setup "no server: $(cat "$T/server.log")"
+S=$(grep -om1 'kedge://[0-9.:]*' "$T/server.log")
+for i in 0 1; do agent n$i r$i A --nodes 2; done; up 2
+play first "n0 n1" p10 durable 20 durable 30 durable || no_setup "the first run"
+cp -a "$T/store" "$T/backup"
+lacks() { ! compgen -G "$T/store/checkpoints/$1-*" >/dev/null; }
+"$K" reset --yes --store "$S" >"$T/reset" 2>&1 &
+end=$((SECONDS + 30)); until lacks 1000000001 || [ $SECONDS -gt $end ]; do :; done
+[ -z "$CONTROL" ] || { within 30 lacks 1000000003; sleep 4; }
+stop n0 n1; cat "$T/reset"
+lacks 1000000001 || no_setup "the reset deleted nothing"
+[ -n "$CONTROL" ] || ! lacks 1000000003 || no_setup "the reset was too quick"
+cp -a "$T/backup/." "$T/store"
+op recover
+for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 1s; done; up 2
+play second "m0 m1"; cat "$T/second"
+[ "$(restored second)" = 30 ] && exit 0
+within 5 lacks 1000000003 && echo "the agents deleted what was put back"
+exit 1

@@ -1,0 +1,15 @@
+#!/bin/bash
+# `kedge run --shell ssh -- ./model < input` gives rank 0 /dev/null for its standard input, with no word. A model with defaults runs with those, and exits with 0.
+# Right (R8; docs/run.md: "If standard input is a file, each launch reads it from the start"): it gets the file.
+# CONTROL=1 runs it on this machine, with no --shell.
+. "$(dirname "$0")/../../lib/lib.sh"
+export KEDGE_SOCKET=$T/own.sock
+printf '%s\n' 'exec sh -c "$2"' > shell
+echo 42 > input
+remote=(--hosts h1 --shell "sh $T/shell"); [ -n "$CONTROL" ] && remote=()
+timeout -k 10 60 "$K" run --store "$T/store" "${remote[@]}" --agent "--dir $T/disk --domain here --listen 127.0.0.1:0" -- sh -c 'read x; echo ${x:-default} > result' <input >log 2>&1; rc=$?
+cat log
+[ $rc = 2 ] && grep -qi input log && { echo "WRONG: the input was refused"; exit 1; }
+[ -e result ] || exit 2
+[ $rc = 0 ] && [ "$(cat result)" = 42 ] && { echo "RIGHT: it read its input"; exit 0; }
+echo "WRONG: exit $rc, and the model ran with the $(cat result), not 42"; exit 1

@@ -1,0 +1,19 @@
+#!/bin/bash
+# A job that is not started by `kedge run` asks for a pin while its agent is dead. The call says that a pin was missed, and the job ends.
+# The agent returns, and the next run saves on.
+# Wrong: `kedge status` lists no missed pin.
+# Right (promise 13): "If a call with KEDGE_PIN is skipped, it says so, and Kedge remembers that across allocations".
+# With CONTROL=1 the job has a second node, whose agent lives.
+. "$(dirname "$0")/../../lib/lib.sh" agents
+start() { local n; for n; do agent "$n" "r$n" A --nodes 3 --attempt-deadline 3s; done; }
+on="a${CONTROL:+ b}"
+start b c; up 2; start a; up 3
+launch first "$on" 10 durable "await$T/go" q20 ${CONTROL:+"await$T/end"}
+within 30 said first "durable step 10" || no_setup "the first run: $(cat "$T/first")"
+stop a; up 2; touch "$T/go"
+within 30 said first "missed q20.*pin was missed" || no_setup "the pin was not skipped: $(cat "$T/first")"
+[ -z "$CONTROL" ] || within 20 holds status "j['missed_pins']"
+touch "$T/end"; ended
+start a; up 3
+play second "$on" 30 durable || no_setup "the second run: $(cat "$T/second")"
+within 5 holds status "j['missed_pins']" || { cat "$T/first"; echo "the pin of step 20 was skipped, and Kedge has no word of it"; exit 1; }

@@ -1,0 +1,18 @@
+#!/bin/bash
+# A watched program never reads its restart files: it always starts from step 0. With `--checkpoints 2`, or with only two or three sets, the rehearsal
+# resumes from the FIRST set. The program then writes no earlier set, which is the only sign that Kedge looks for, and the verdict is EXACT.
+# Right (R14; docs/rehearse.md warns of this only for a set that is ignored): 20, or 22. CONTROL=1 gives --checkpoints 4, and Kedge then gives 20.
+. "$(dirname "$0")/../../lib/lib.sh"
+mkdir job; cd job
+cat > model.sh <<'M'
+x=1
+for step in $(seq 10 10 120); do sleep 0.6; x=$(((x * 31 + step) % 900000 + 100000)); echo $x > restart.$step; done
+M
+timeout -k 10 150 "$K" rehearse --checkpoints $([ -n "$CONTROL" ] && echo 4 || echo 2) --watch 'restart.{step}' -- sh model.sh >../log 2>&1; rc=$?
+cat ../log
+[ $rc = 22 ] && [ -n "$CONTROL" ] && { echo "WRONG: no verdict on a restart that can be judged"; exit 1; }
+case $rc in
+0) echo "WRONG: $(tail -1 ../log)"; exit 1;;
+20|22) echo "RIGHT: status $rc"; exit 0;;
+esac
+exit 2

@@ -1,0 +1,22 @@
+#!/bin/bash
+# A rank saved two blocks of an array, and resumes with only the first, as when a tile has become land. kedge_layout_changed says 0.
+# Right (kedge.h: 1 "with another number of ranks, or other blocks on any rank"): 1. CONTROL=1 also gives the first block a halo.
+. "$(dirname "$0")/../../lib/lib.sh" local
+cluster up --nodes 2 --racks 2
+cat >prog.py <<'END'
+import os, sys, kedge, numpy
+count = int(sys.argv[1])
+halo = int(count == 1 and os.environ.get("CONTROL") == "1")
+tiles = [numpy.ones(4 + 2 * halo) for _ in range(count)]
+with kedge.Client("model") as k:
+    for i, tile in enumerate(tiles):
+        k.protect(f"u{i}", tile, array="u", global_shape=8, offset=4 * i, halo=halo)
+    if k.restore():
+        print("layout_changed is", k.layout_changed())
+    else:
+        k.checkpoint(1, required=True)
+        k.wait()
+END
+for count in 2 1; do timeout -s KILL 60 "$K" local exec --dir "$T/k" -- /usr/bin/python3 prog.py $count >log 2>&1 || { cat log; exit 2; }; done
+grep -q True log && { echo "RIGHT: $(cat log)"; exit 0; }
+echo "WRONG: with one of two saved blocks, $(cat log)"; exit 1

@@ -1,0 +1,16 @@
+#!/bin/bash
+# The store's path has a byte that is not UTF-8, such as a Latin-1 letter in a directory's name.
+# Wrong: the agent panics as it claims the first epoch. Right: it works, or refuses with a message that says "UTF-8".
+# With CONTROL=1 the name is UTF-8.
+. "$(dirname "$0")/../../lib/lib.sh" agents
+export WAIT=30
+S=$T/$([ -n "$CONTROL" ] && printf 'caf\xc3\xa9' || printf 'caf\xe9')
+agent n0 r0 A --nodes 1; sleep 3
+grep -a '^panic' $T/n0.log && { echo "the agent panicked"; exit 1; }
+if kill -0 ${pid[n0]} 2>/dev/null; then
+    within 20 are_up 1 && play out n0 1 durable && { echo "the agent works"; exit 0; }
+else
+    wait ${pid[n0]}; rc=$?
+    [ -z "$CONTROL" ] && [ $rc != 0 ] && [ $rc -lt 128 ] && grep -ai '^kedge.*utf-\?8' $T/n0.log && { echo "the agent refused the path"; exit 0; }
+fi
+tail -3 $T/n0.log; echo "the agent neither works nor says what is wrong with the path"; exit 1

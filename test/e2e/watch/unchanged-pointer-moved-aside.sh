@@ -1,0 +1,26 @@
+#!/bin/bash
+# The manual's `--watch 'ocn.r.{time}.nc' --watch 'rpointer.*'`. Beside rpointer.ocn lies rpointer.ice, which names the fixed state of a prescribed component, and which the job never writes.
+# Kedge never hears of that file, so no checkpoint has it, and the first restore moves it aside.
+# Wrong: the program goes on with its default, and ends with 0 and a wrong result. Right (promise 3, R9, R10): it is exact. With CONTROL=1 there is no crash.
+. "$(dirname "$0")/../../lib/lib.sh" run
+cat > ../model.sh <<'M'
+step=0 sum=0
+[ ! -e rpointer.ocn ] || read -r step sum <"$(cat rpointer.ocn)"
+first=$((step + 1)) rate=$(cat "$(cat rpointer.ice)" || echo 1)
+while [ $step -lt 5 ]; do
+  step=$((step + 1)) sum=$((sum + rate)) name=ocn.r.2000-01-0$step.nc
+  printf '%4d %4d\n' $step $sum >$name
+  echo $name >rpointer.ocn
+  # A version of a pointer counts once it has stood for a moment.
+  if [ $step = $first ]; then sleep 2; else sh ../await $((step - 1)) || exit 9; fi
+  [ $KEDGE_LAUNCH$step$CONTROL != 13 ] || exit 1
+  sleep 1
+done
+echo $sum >result
+M
+echo 3 >ice.climatology; echo ice.climatology >rpointer.ice; touch -d yesterday ./*
+run --no-retry 9 --watch 'ocn.r.{time}.nc' --watch 'rpointer.*' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+[ -n "$CONTROL" ] || grep -q 'resumed from' ../log || no_setup "there was no relaunch"
+grep -q 'exit status 9' ../log && no_setup "a set was not saved"
+[ $rc = 0 ] && [ "$(cat result)" = 15 ] && right "it is exact"
+wrong "status $rc, and the result is $(cat result), not 15"

@@ -1,0 +1,34 @@
+# `run` on the hosts h1 to h4, of which two are spares. Each can be frozen, through its cgroup (v1) $G/HOST. Needs root.
+need run
+unset KEDGE_SOCKET
+G=/sys/fs/cgroup/freezer$(sed -n 's/.*:freezer://p' /proc/self/cgroup)/${T##*/}
+export G
+run_limit=120 run_flags=(--store "$S" --hosts "h1,h2,h3,h4" --spares 2 --shell "bash $T/shell" --agent "--listen 127.0.0.1:0")
+
+end_hosts() {
+  local host
+  for host in "$G"/h?; do
+    echo FROZEN >"$host/freezer.state"; sleep 0.1; kill -9 $(cat "$host/cgroup.procs"); echo THAWED >"$host/freezer.state"
+    within 4 rmdir "$host"
+  done
+  rmdir "$G"
+}
+first_at_exit end_hosts
+mkdir -p "$G"/h{1,2,3,4} || no_setup "no freezer cgroup"
+cp "$PROGRAMS/host-shell" "$T/shell"
+
+# faulty_view: $T/view shows $T/job through programs/faultyfs.c, whose faults are set by files in $T.
+faulty_view() {
+  build faultyfs.c faultyfs
+  mkdir "$T/view"
+  (cd "$T" && exec ./faultyfs job view 2>/dev/null) &
+  first_at_exit 'rm -f "$T"/{hangs,slow,fails}; umount -l "$T/view"'
+  within 20 mountpoint -q "$T/view" || no_setup "no FUSE"
+}
+# wrote_or_held FILE PID: a thawed rank has made FILE, or the library holds it: it has SIGURG blocked, and has not run for half a second.
+wrote_or_held() {
+  local before; before=$(grep -e ^SigBlk -e ctxt_switches "/proc/$2/status"); sleep 0.5
+  test -e "$1" && return
+  [ "$before" = "$(grep -e ^SigBlk -e ctxt_switches "/proc/$2/status")" ] && grep -q '^State:.S' "/proc/$2/status" &&
+    ((0x0$(sed -n 's/^SigBlk:\s*//p' <<<"$before") >> 22 & 1))
+}

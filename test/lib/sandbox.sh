@@ -1,0 +1,46 @@
+# The script's namespaces and directory, and the clearing up. Always loaded.
+if [ -z "${INSIDE:-}" ]; then
+  namespaces=()
+  [[ $wanted != *" own-mounts "* ]] || namespaces+=(--mount)
+  [[ $wanted != *" own-network "* ]] || namespaces+=(--net)
+  # No port of a private Slurm is seen from outside, and no daemon outlives the script.
+  [[ $wanted != *slurm* ]] || namespaces=(--net --uts --mount --pid --fork --kill-child --mount-proc)
+  T=$(mktemp -d /var/tmp/case.XXXXXX) && chmod 755 "$T" || no_setup "no directory"
+  if ((${#namespaces[@]})); then
+    trap 'rm -rf --one-file-system "$T"' EXIT
+    unshare "${namespaces[@]}" true || no_setup "no namespaces"
+    INSIDE=$T unshare "${namespaces[@]}" bash "$0"
+    exit
+  fi
+else
+  T=$INSIDE; unset INSIDE
+  [[ $wanted != *" own-network "* ]] || ip link set lo up || no_setup "no loopback"
+fi
+cd "$T" || no_setup "no directory"
+sandbox=$T first_steps=() last_steps=()
+
+# first_at_exit COMMAND: runs when the script ends, before its processes are killed. It thaws what they may hang on.
+first_at_exit() { first_steps=("$1" "${first_steps[@]}"); }
+# at_exit COMMAND: runs after they have ended. It undoes mounts and the like.
+at_exit() { last_steps+=("$1"); }
+
+# kill_tree PID: a stopped parent reaps no child, so no ID is used again meanwhile.
+kill_tree() {
+  local child
+  kill -STOP "$1" || return
+  for child in $(pgrep -P "$1"); do kill_tree "$child"; done
+  kill -KILL "$1"
+}
+# end_all: kills the script's background jobs, with their children.
+end_all() { local each; for each in $(jobs -rp) $(jobs -sp); do kill_tree "$each"; done; wait; } 2>/dev/null
+
+clear_up() {
+  local each
+  for each in "${first_steps[@]}"; do eval "$each"; done
+  cd /
+  for each in "$sandbox"/{.,*,*/*}/run/pids; do [ ! -d "$each" ] || "$K" local down --dir "${each%/run/pids}"; done
+  end_all
+  for each in "${last_steps[@]}"; do eval "$each"; done
+  rm -rf --one-file-system "$sandbox" || { find "$sandbox" -xdev -type d -exec chmod u+rwx {} \; ; rm -rf --one-file-system "$sandbox"; }
+} >/dev/null 2>&1
+trap clear_up EXIT

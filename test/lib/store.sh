@@ -1,0 +1,22 @@
+# The store $S, and the operator's commands. Always loaded.
+S=$T/store
+# as is put before each kedge command and rank, to run it as another user or in another namespace. op_limit is in seconds, and 0 is none.
+as=() op_limit=0
+
+# new_store [DIR]: the one place where a script's store is made. Releases up to 0.4 lack `kedge init`, and make a store at its first use.
+new_store() {
+  "$K" init --help >/dev/null 2>&1 || return 0
+  "${as[@]}" "$K" init "${1:-$S}" >/dev/null || no_setup "no store"
+}
+# op VERB [ARGUMENT...]: a kedge command on the store.
+op() { timeout --foreground "$op_limit" "${as[@]}" "$K" "$1" --store "$S" "${@:2}"; }
+# ask VERB EXPRESSION: prints a Python expression of j, which is the command's JSON.
+ask() { op "$1" --json --timeout 3s 2>/dev/null | python3 -S -c "import json,sys; j=json.load(sys.stdin); print($2)" 2>/dev/null; }
+# holds VERB EXPRESSION: whether it is true.
+holds() { [ "$(ask "$1" "bool($2)")" = True ]; }
+# steps STATE [FLAG...]: prints the steps of the checkpoints that are listed in that state.
+steps() { op list --json "${@:2}" 2>/dev/null | python3 -S -c "import json,sys; print(*[c['step'] for c in json.load(sys.stdin) if c['state']=='$1'])"; }
+# id_of STEP: prints the ID of the oldest checkpoint of that step.
+id_of() { op list --json 2>/dev/null | python3 -S -c "import json,sys; print([c['id'] for c in json.load(sys.stdin) if c['step']==$1][0])"; }
+# flip FILE OFFSET: inverts one byte. A negative offset counts from the end.
+flip() { python3 -S -c "import sys; f=open(sys.argv[1],'r+b'); n=int(sys.argv[2]); f.seek(n, 2*(n<0)); b=f.read(1); f.seek(-1,1); f.write(bytes([b[0]^255])); f.close()" "$@"; }

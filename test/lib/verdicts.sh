@@ -1,0 +1,10 @@
+# Verdicts, and waiting for events. Always loaded.
+right() { echo "RIGHT: $*"; exit 0; }
+wrong() { echo "WRONG: $*"; exit 1; }
+no_setup() { echo "NOT SET UP: $*"; exit 2; }
+# control: whether the script is to leave its trigger out.
+control() { [ -n "${CONTROL:-}" ]; }
+# within SECONDS COMMAND...: tries it until it succeeds, and fails once the time is up.
+within() { local end=$((SECONDS + $1)); until "${@:2}"; do [ $SECONDS -lt $end ] || return 1; sleep 0.05; done; }
+# await COMMAND...: the same, in silence, for a step of the set-up.
+await() { within 60 "$@" >/dev/null 2>&1 || no_setup "waited in vain for: $*"; }

@@ -1,0 +1,30 @@
+#!/bin/bash
+# The newest checkpoint is only saved, a node is lost with its disk, and the copy that is left has a bad sector. A direct read
+# of that gives ENODATA on Linux, which Kedge does not count as damage. So the checkpoint is never listed as lost, every
+# restore chooses it again and fails, and the whole durable one before it is never taken.
+# Right (S4, P4a): KEDGE_ELOST, and then a restore of the checkpoint before.
+# strace gives the error to reads of those files. Needs: strace gcc e2fsprogs. CONTROL=1 makes the error EIO.
+. "$(dirname "$0")/../../lib/lib.sh" agents
+at_exit 'chattr -i $S/checkpoints'
+build counter.c counter
+both() { rank 0 2 $1 ./counter $2 >>out & a=$!; rank 1 2 $1 ./counter $2 >>out & wait $a $!; }
+start() { agent 0 --nodes 2 --restore-wait 3s; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait 3s; second=$!; within 40 are_up 2 || no_setup "no cluster"; }
+start; both one 5
+$K drain --wait --store $S >/dev/null 2>&1 || no_setup "no checkpoint"
+ls $T/disk0/store-*/bundles/*.bundle >older
+chattr +i $S/checkpoints || no_setup "chattr" # holds the next drain back
+both two 10; sleep 1
+$K list --store $S | grep -qE ' 10 +saved' || no_setup "step 10 is not merely saved"
+{ kill -9 $first $second; wait $first $second; } 2>/dev/null; rm -r disk1
+files=$(ls $T/disk0/store-*/bundles/*.bundle | grep -vFf older | sed 's/^/-P /'); error=ENODATA; [ -z "$CONTROL" ] || error=EIO
+agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2 --restore-wait 3s; first=$!
+within 20 grep -q 'joining epoch.*"epoch":2' n0.log || no_setup "n0 did not return"
+strace -f -qq -o trace -p $first $files -e trace=pread64 -e inject=pread64:error=$error &
+sleep 1.5; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait 3s; within 40 are_up 2 || no_setup "no second cluster"
+: >out; rank() { KEDGE_STORE=$S KEDGE_RANK=$1 KEDGE_SIZE=$2 KEDGE_RUN=$3 KEDGE_SOCKET=$T/n$1.sock timeout 45 "${@:4}"; }
+for try in 1 2 3; do grep -q 'counter starts' out || both try$try 0; done
+cut -c1-300 out; $K list --store $S | cut -c1-150
+grep -q INJECTED trace || no_setup "the files were not read"
+grep -q 'counter starts at step 5' out && { echo "with $error, the job resumed from step 5"; exit 0; }
+grep -q 'counter starts' out && no_setup "the bad copies were read after all"
+echo "with $error, three launches failed to restore, though step 5 is durable"; exit 1

@@ -1,0 +1,16 @@
+#!/bin/bash
+# Four nodes in two racks have the --memory that install.md asks for, and --restore-wait 2s. One disk hangs, step 2 is saved, and the job is at once rolled back and launched.
+# Wrong: step 2 has that node's only buffer until the disk is called sick, after 5 s. The restore gives up before that, for want of room.
+# Right (promise 4, and "a node's disk hangs"): the launch resumes from step 1. Needs cgroup v1 and a loop device.
+# CONTROL=1: the disk does not hang.
+. "$(dirname "$0")/../../lib/lib.sh" own-mounts confined
+export KB=$((64 << 10)); disk n0
+for n in 0 1 2 3; do agent "n$n" "r$((n % 2))" A --drain-rate 100KB/s --memory 80MiB --restore-wait 2s; done; up 4
+launch first "n0 n1" 1 "await$T/go" 2 "await$T/never"
+within 60 said first "saved step 1" || no_setup "the first save: $(cat "$T/first")"
+sleep 2
+[ -n "$CONTROL" ] || fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
+touch "$T/go"; within 60 said first "saved step 2" || no_setup "the second save: $(cat "$T/first")"
+crash; op rollback --step 1 || no_setup "the rollback"
+play second "n0 n1"; cat "$T/second"
+[ "$(restored second)" = 1 ]

@@ -1,0 +1,13 @@
+#!/bin/bash
+# Two racks of two nodes, with a rank on each node. Rack b answers the leader, but its ports for copies are cut off. The store is healthy.
+# Wrong: just half of the bundles lack a second domain, which is not "most", so every call is skipped at its deadline for as long as that lasts.
+#   The skip says to check or replace the nodes of the healthy rack, and no spare could reach rack b either.
+# Right (journal/bugs/cut-off-rack-stops-saving.md, and promise 1): the job goes on saving through the store, as it does if both racks are cut off.
+# CONTROL=1 cuts off the ports of both racks.
+. "$(dirname "$0")/../../lib/lib.sh" own-network agents
+for n in a0 a1 b0 b1; do agent $n "${n:0:1}" A --nodes 4 --attempt-deadline 4s; done; up 4
+play first "a0 a1 b0 b1" 100 durable || no_setup "the first run: $(cat "$T/first")"
+ports=$(ask status "','.join(n['hello']['data_address'].split(':')[-1] for n in j['nodes'] if n['hello']['domain'] == 'b' or '$CONTROL')")
+nft "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp dport { $ports } drop" || no_setup nft
+play second "a0 a1 b0 b1" t101 t102 t103 t104; grep '^rank 0' "$T/second"
+said second "saved step" || { echo "nothing was saved"; exit 1; }

@@ -1,0 +1,33 @@
+#!/bin/bash
+# A job that was requeued once submits the next job of a chain, which thus inherits SLURM_RESTART_COUNT=1. Slurm sets that variable only after
+# a requeue, so the next job's first and second allocations both have the count 1. Kedge gives both the same name.
+# Wrong: after a clean stop and `--requeue`, on other nodes, the agents wait for the first allocation's nodes, and the job ends without a launch.
+# Right (R1, R6): the requeued job resumes, and finishes. CONTROL=1 submits the next job without that variable.
+# Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+. "$(dirname "$0")/../../lib/lib.sh" slurm
+stepper_job
+start_slurm 6
+cat >first.sh <<M
+#!/bin/sh
+[ -n "\$SLURM_RESTART_COUNT" ] || { scontrol requeue "\$SLURM_JOB_ID"; exec sleep 100; }
+${CONTROL:+unset SLURM_RESTART_COUNT}
+sbatch --parsable -o job.out --open-mode=append --nodes=3 --ntasks-per-node=1 --no-kill --requeue --time=12:00:00 next.sh >next.id
+M
+cat >next.sh <<'M'
+#!/bin/sh
+echo "allocation on $SLURM_JOB_NODELIST, count ${SLURM_RESTART_COUNT-none}"
+exec kedge run --requeue --node-wait 10s -- srun ./stepper 3 6
+M
+pending() { [ "$(job_state)" = PENDING ]; }
+submit --nodes=1 first.sh
+within 60 test -s next.id || { show_job; exit 2; }
+J=$(cat next.id)
+within 60 job_said 'saved step 3' || { show_job; exit 2; }
+scontrol update nodename="$(squeue -h -j "$J" -o %N)" state=drain reason=busy || exit 2
+scancel --batch --signal=USR1 "$J" || exit 2
+within 60 job_said requeueing && within 60 pending || { show_job; exit 2; }
+touch go
+within 60 sh -c '[ "$(grep -c "^allocation" job.out)" = 2 ]' && within 200 job_ended || { show_job; exit 2; }
+show_job
+job_said 'saved step 6' || { echo "WRONG: the requeued job is $(job_state), and never resumed"; exit 1; }
+echo "right: the requeued job resumed"

@@ -1,0 +1,22 @@
+#!/bin/bash
+# One node's slurmd hangs, and its agent lives on. A rank crashes, so Kedge's probe fails on that node, and Kedge waits for Slurm.
+# Slurm then marks the node down and takes it out of the job (--no-kill).
+# Wrong: Kedge asks which nodes were removed only at a launch's exit. It probes the removed node until --node-wait is over, and stops with its spare idle.
+# Right (R3, R7): the spare takes over, and the job finishes. `scontrol update state=down` stands in for the wait of SlurmdTimeout.
+# CONTROL=1 has Slurm give the node up before the crash.
+# Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+. "$(dirname "$0")/../../lib/lib.sh" slurm
+stepper_job
+start_slurm 4
+submit --nodes=4 --wrap 'kedge run --spares 1 --node-wait 20s -- srun ./stepper 2 4; echo "status $?"'
+within 60 job_said 'saved step 2' || { show_job; exit 2; }
+down() { scontrol update nodename=n1 state=down reason='Not responding' || exit 2; }
+slurmd=$(pgrep -of '^slurmd -D -N n1') && kill -STOP "$slurmd" || exit 2 # only this script's processes are in sight
+[ -z "$CONTROL" ] || down
+pgrep -x stepper | xargs -r kill -KILL
+touch go
+if [ -z "$CONTROL" ]; then within 150 job_said 'cannot start a step|launch 2' || { show_job; exit 2; }; down; fi
+within 150 job_said '^status' || { show_job; exit 2; }
+show_job
+job_said '^status 0' || { echo "WRONG: $(grep '^status' job.out), though the spare n3 was idle"; exit 1; }
+echo "right: the job went on without n1"

@@ -1,0 +1,22 @@
+#!/bin/bash
+# A job's script has the usual `srun -n $SLURM_NTASKS ./model`. With --spares, kedge run leaves SLURM_NTASKS and SLURM_NNODES
+# counting the spares, while a plain srun gets only the working nodes' tasks. So srun fails at each launch with
+# "Too few NodeNames in Slurm Hostfile", and the job is given up.
+#
+# Right (R8, R3, run.md "Each srun in it is placed", "count them in --nodes"): the model runs on the working nodes' 4 tasks, or is refused with the way on.
+# CONTROL=1 leaves -n out.
+# Needs: slurm-wlm munge iproute2 util-linux.
+. "$(dirname "$0")/../../lib/lib.sh" slurm
+mkdir "$T/job"
+start_slurm 3
+cd "$T/job" || exit 2
+count='-n $SLURM_NTASKS'; [ -z "$CONTROL" ] || count=
+printf '#!/bin/bash -e\nsrun %s hostname >hosts\n' "$count" >model.sh; chmod +x model.sh
+sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap 'kedge run --store checkpoints --spares 1 -- ./model.sh; echo status $?' || exit 2
+for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done
+cat job.out
+grep -q '^status' job.out || { echo "the job did not end"; exit 2; }
+grep -q '^status 0' job.out && [ "$(wc -l <hosts)" = 4 ] && { echo "right: 4 ranks ran"; exit 0; }
+[ -z "$CONTROL" ] && grep -q 'leave out -n' job.out && grep -q '^status 70' job.out && [ ! -s hosts ] && { echo "right: the srun was refused"; exit 0; }
+echo "WRONG: $(grep '^status' job.out)"
+exit 1

@@ -1,0 +1,25 @@
+#!/bin/bash
+# A job's script starts its model with a plain `mpirun -n 4`, as `sh -c 'mpirun ... $KEDGE_RESTORED_STEP'` does. A node dies. The log says that
+# the spare takes its place, but mpirun goes by the whole allocation, and tries the dead node at each launch. The job is given up beside an idle spare.
+#
+# Right (R3, P0): the job goes on on the spare, or such a script is refused at its first launch. CONTROL=1 uses srun.
+# Needs: slurm-wlm munge iproute2 util-linux openmpi-bin.
+. "$(dirname "$0")/../../lib/lib.sh" slurm
+mkdir "$T/job"
+start_slurm 3
+cd "$T/job" || exit 2
+export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
+launcher='mpirun --bind-to none -n 4'; [ -z "$CONTROL" ] || launcher=srun
+printf '#!/bin/sh\nhostname >>hosts.$KEDGE_LAUNCH; [ $KEDGE_LAUNCH != 1 ] || sleep 300\n' >model
+printf '#!/bin/bash -e\n%s ./model\n' "$launcher" >model.sh; chmod +x model model.sh
+sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --no-kill --exclusive --wrap \
+  'kedge run --store checkpoints --spares 1 --max-failures 2 -- ./model.sh; echo status $?' || exit 2
+for _ in $(seq 240); do grep -qs n1 hosts.1 && break; grep -qs '^status' job.out && break; sleep 0.25; done
+grep -qs n1 hosts.1 || { cat job.out; grep -q 'kedge.*mpirun' job.out && { echo "right: refused"; exit 0; }; exit 2; }
+node_off 1
+for _ in $(seq 600); do grep -qs '^status' job.out && break; sleep 0.25; done
+grep -E '^(kedge|status|srun)' job.out
+grep -q 'takes the place of n1' job.out && grep -q '^status' job.out || { echo "not set up"; exit 2; }
+grep -q '^status 0' job.out && grep -q n2 hosts.* && { echo "right: it went on on the spare"; exit 0; }
+echo "WRONG: $(grep '^status' job.out), and the spare never ran a rank"
+exit 1

@@ -1,0 +1,17 @@
+#!/bin/bash
+# A job has `--nodes=3 --ntasks=5`, and its script caps the nodes with `srun --ntasks-per-node=2`. Slurm starts the job's 5 tasks, and so did Kedge.
+# Since 11234c9b it starts 6, says nothing, and exits with 0. (PER=1 starts 3, so two tasks' work is left undone. PER=4 does not start.)
+# Right (R8; run.md "Each srun in it is spread over the nodes"): as many ranks as without Kedge. CONTROL=1 leaves the option out.
+# Needs: slurm-wlm munge iproute2 util-linux.
+. "$(dirname "$0")/../../lib/lib.sh" slurm
+mkdir "$T/job"
+start_slurm 3
+cd "$T/job" || exit 2
+finish() { for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done; cat job.out; }
+option=--ntasks-per-node=${PER:-2}; [ -z "$CONTROL" ] || option=
+printf '#!/bin/bash -e\nsrun %s printenv SLURM_PROCID >$1\n' "$option" >model.sh; chmod +x model.sh
+sbatch -Q -o job.out --nodes=3 --ntasks=5 --exclusive --wrap './model.sh plain; kedge run --store checkpoints -- ./model.sh kedged; echo status $?' || exit 2
+finish
+grep -q '^status' job.out && [ "$(wc -l <plain)" = 5 ] || { echo "not set up"; exit 2; }
+[ "$(wc -l <kedged)" = 5 ] && { echo "right: 5 ranks"; exit 0; }
+echo "WRONG: $(grep '^status' job.out), with $(wc -l <kedged) ranks for Slurm's 5"; exit 1

@@ -1,0 +1,26 @@
+#!/bin/bash
+# A job's script copies its input to each node with the usual `srun -n $SLURM_NNODES --ntasks-per-node=1 cp ...`.
+# Under kedge run, an srun with no -N is placed by SLURM_HOSTFILE, which has a line for each rank. So its three tasks run on n0, n0 and n1,
+# and nothing is said. The ranks of n2 read the input that an earlier job left there, and the job exits with 0.
+#
+# Right (R8, P0, run.md "Each srun in it is placed", "Copy any input in from the script"): one task on each node, as without Kedge.
+# CONTROL=1 adds -N.
+# Needs: slurm-wlm munge iproute2 util-linux.
+. "$(dirname "$0")/../../lib/lib.sh" slurm
+mkdir "$T/job"
+start_slurm 3
+cd "$T/job" || exit 2
+cat >model.sh <<E
+#!/bin/bash -e
+srun -n \$SLURM_NNODES ${CONTROL:+-N \$SLURM_NNODES} --ntasks-per-node=1 cp input $T/local/input
+srun sh -c 'echo \$(hostname) \$(cat $T/local/input)' >\$1
+E
+chmod +x model.sh
+sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap \
+  'echo old >input; ./model.sh plain; echo new >input; kedge run --store checkpoints -- ./model.sh kedged; echo status $?' || exit 2
+for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done
+cat job.out; sort kedged | xargs
+grep -q '^status' job.out && [ "$(grep -c old plain)" = 6 ] || { echo "not set up"; exit 2; }
+grep -q '^status 0' job.out && [ "$(grep -c new kedged)" = 6 ] && { echo "right: every rank read the new input"; exit 0; }
+echo "WRONG: $(grep '^status' job.out), and $(grep -c old kedged) ranks read the old input"
+exit 1

@@ -1,0 +1,18 @@
+#!/bin/bash
+# A job's script finds srun by its real path, as `readlink -f`, realpath and Python's Path.resolve() do.
+# Since 1f8d6315 that is kedge itself, which takes srun's arguments for its own: `unknown command "hostname" for "kedge"`. The same holds for sbatch.
+# It also links to srun under another name.
+# Right (R8): the steps run, as they did before. CONTROL=1 does not resolve the path.
+# Needs: slurm-wlm munge iproute2 util-linux.
+. "$(dirname "$0")/../../lib/lib.sh" slurm
+mkdir "$T/job"
+start_slurm 3
+cd "$T/job" || exit 2
+finish() { for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done; cat job.out; }
+resolve="readlink -f"; [ -z "$CONTROL" ] || resolve="echo"
+printf '#!/bin/bash -e\nSRUN=$(%s "$(command -v srun)")\n$SRUN hostname >$1\nln -sf "$SRUN" go\n./go true\n' "$resolve" >model.sh; chmod +x model.sh
+sbatch -Q -o job.out --nodes=3 --exclusive --wrap './model.sh plain; kedge run --store checkpoints --max-failures 1 -- ./model.sh kedged; echo status $?' || exit 2
+finish
+grep -q '^status' job.out && [ "$(wc -l <plain)" = 3 ] || { echo "not set up"; exit 2; }
+grep -q '^status 0' job.out && [ "$(wc -l <kedged)" = 3 ] && { echo "right: the step ran"; exit 0; }
+echo "WRONG: $(grep '^status' job.out)"; exit 1

@@ -1,0 +1,31 @@
+#!/bin/bash
+# A watched job crashes once. During the relaunch the first node freezes, just as its watcher is told to prepare the shared directory. A spare takes over, and the job
+# goes on. When the node thaws, its watcher carries out the old order: it cuts the running job's output back to the old set, and moves the newer sets aside.
+# Wrong: the job exits with 0, and its output lacks steps; or the job is ended.
+# Right (promise 0, "pausing a node never costs a right answer"; R12): each step once, and exit 0.
+# With CONTROL=1 the node never thaws.
+. "$(dirname "$0")/../../lib/lib.sh" hosts
+# The orders pass unchanged; the third is the one to prepare.
+cat > ../tap <<'M'
+n=0
+while IFS= read -r order; do
+  [ $1 = h1 -a $n = 2 ] && [ -e crashed -a ! -e frozen ] && { echo FROZEN > $G/h1/freezer.state; sleep 0.1; touch frozen; }
+  printf '%s\n' "$order"; [[ $order != *" ." ]] || n=$((n + 1))
+done
+M
+cat > ../model.sh <<'M'
+[ $KEDGE_RANK = 0 ] || exit 0
+step=$KEDGE_RESTORED_STEP
+while [ $step -lt 30 ]; do
+  step=$((step + 1)); sleep 0.2; echo $step >> history; sleep 0.1
+  [ $((step % 5)) != 0 ] || echo $((step + 100)) > restart.$step
+  [ $KEDGE_LAUNCH$step != 112 ] || { touch crashed; exit 1; }
+  [ $step != 27 ] || touch at-27
+done
+M
+run --watch 'restart.{step}' --output history -- sh ../model.sh >../log 2>&1 & job=$!
+within 90 test -e at-27 -a -e frozen || no_setup "$(cat ../log)"
+[ -n "$CONTROL" ] || echo THAWED > $G/h1/freezer.state
+wait $job; rc=$?; cat ../log; ls
+[ $rc = 0 ] && [ "$(xargs < history)" = "$(seq 30 | xargs)" ] && right "exit 0, and each of the 30 steps is there once"
+wrong "exit $rc, and the output has steps $(xargs < history)"

@@ -1,0 +1,90 @@
+// Run runs script tests against an install of the working tree.
+//
+//	go run ./test/run [flags] SCRIPT_OR_DIRECTORY...
+//
+// NAME.sh exits with 0 if Kedge does right, 1 if it does wrong, and otherwise could not be set up. Each is tried once.
+// With CONTROL=1 it leaves its trigger out, and must pass. While NAME.open exists the bug is open, and the script
+// must exit with 1. That file has the bug's rank and class on one line, and what goes wrong on the next.
+package main
+
+import (
+	"cmp"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+func main() {
+	jobs := flag.Int("j", 8, "how many scripts run at once")
+	verbose := flag.Bool("v", false, "print the output of scripts that pass, too")
+	release := flag.String("release", "", "test this `version`, such as 0.4, and not the working tree")
+	flag.Parse()
+	if err := runAll(flag.Args(), *release, *jobs, *verbose); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runAll(paths []string, release string, jobs int, verbose bool) error {
+	scripts, err := find(paths...)
+	if err != nil {
+		return err
+	}
+	if len(scripts) == 0 || jobs < 1 {
+		return errors.New("usage: go run ./test/run [-j JOBS] [-v] [-release VERSION] SCRIPT_OR_DIRECTORY")
+	}
+	installs, err := newInstalls()
+	if err != nil {
+		return err
+	}
+	defer installs.remove()
+	if err := installs.prepare(release, scripts); err != nil {
+		return err
+	}
+
+	slices.SortStableFunc(scripts, func(a, b script) int { return cmp.Compare(b.seconds, a.seconds) })
+	var (
+		group  errgroup.Group
+		report sync.Mutex
+		failed []string
+	)
+	group.SetLimit(jobs)
+	began := time.Now()
+	for _, s := range scripts {
+		group.Go(func() error {
+			began := time.Now()
+			status, output, err := s.run(installs.env(release, s))
+			if err != nil {
+				return err
+			}
+			verdict, passed := judge(status, s.open && os.Getenv("CONTROL") == "")
+			line := fmt.Sprintf("%s %.0fs: %s", s.path, time.Since(began).Seconds(), verdict)
+			report.Lock()
+			defer report.Unlock()
+			fmt.Println(line)
+			if verbose || !passed {
+				fmt.Println("    " + strings.ReplaceAll(strings.TrimSpace(output), "\n", "\n    "))
+			}
+			if !passed {
+				failed = append(failed, line)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	fmt.Printf("%d scripts in %.0f s, of which %d failed\n", len(scripts), time.Since(began).Seconds(), len(failed))
+	if len(failed) > 0 {
+		slices.Sort(failed)
+		return errors.New(strings.Join(failed, "\n"))
+	}
+	return nil
+}

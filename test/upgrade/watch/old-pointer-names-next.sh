@@ -1,0 +1,22 @@
+#!/bin/bash
+# The last release has saved the set 30 with the pointer "last=20 next=30", and with no later version. OLD is release 0.3.
+# Wrong: the program goes on from 20, and the job ends with 0 and has a step twice.
+# Right (R12): the job is refused, and ends well once its script does what the refusal says. With CONTROL=1 the pointer has no "next".
+. "$(dirname "$0")/../../lib/lib.sh" run
+cat >../model.sh <<'M'
+last=0; [ ! -e latest ] || . ./latest
+[ "$1" != advised ] || last=$KEDGE_RESTORED_STEP
+[ $last = 0 ] || read -r last <restart.$last
+for s in $(seq $((last + 10)) 10 60); do
+  echo $s >>out.txt; sleep 0.3; echo $s >restart.$s
+  echo "last=$s$([ -n "$CONTROL" ] || echo " next=$((s + 10))")" >latest; sleep 1
+  [ "$1$s" != fails40 ] || { sh ../await 30; exit 1; }
+done
+M
+job() { run --no-retry 1 --watch 'restart.{step}' --watch latest --output out.txt -- sh ../model.sh "$1" >../log 2>&1; rc=$?; cat ../log; }
+K=${OLD:?}/bin/kedge job fails
+job resumes
+grep -q 'resumed from.*step 30' ../log || no_setup "the job was not resumed from 30"
+[ $rc = 70 ] && grep -q KEDGE_RESTORED_STEP ../log && job advised
+[ $rc = 0 ] && [ "$(xargs <out.txt)" = "10 20 30 40 50 60" ] && right "each step is there once"
+wrong "status $rc, and the output has $(xargs <out.txt)"
