@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
@@ -23,8 +24,9 @@ const maxCalls = 512
 
 // directory is a store in a file system.
 type directory struct {
-	root  string
-	calls chan struct{}
+	root   string
+	calls  chan struct{}
+	settle *time.Duration // if the user has given one
 	// Once the root has been seen, its absence is an outage. Treating it as an
 	// empty store would hide checkpoints and reuse the numbers of log entries.
 	seen atomic.Bool

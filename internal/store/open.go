@@ -21,7 +21,11 @@ func Open(pathOrURL string) (Store, error) {
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "store %s: %w", pathOrURL, err)
 	}
-	return newDirectory(root), nil
+	d := newDirectory(root)
+	if err := d.readSettle(); err != nil {
+		return nil, err
+	}
+	return d, nil
 }
 
 // unfinishedPrefix starts the name of a file that is still being written.

@@ -155,6 +155,8 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 		c.markFiles(op.Flawed, true)
 	case *pb.Upkeep_Mended:
 		c.markFiles(op.Mended, false)
+	case *pb.Upkeep_Patrolled:
+		c.Next.Patrol = op.Patrolled // it goes with the next entry, and is worth none of its own
 	case *pb.Upkeep_Swept_:
 		c.Next.Tombstones = slices.DeleteFunc(c.Next.Tombstones, func(dir string) bool { return slices.Contains(op.Swept.Dirs, dir) })
 		// After a reset, `kedge recover` must be able to tell files that were put back from those that are still to go.

@@ -51,6 +51,12 @@ func (c *Coordinator) collect() {
 		}
 		c.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 	}
+	// A purge between two allocations may have left the nodes' copies as the only ones.
+	for _, k := range c.cat.Checkpoints {
+		if id := k.Record.Id; c.local[id] && !retention.Local[id] && id > c.cat.Released && catalog.EpochOf(id) < c.cat.Epoch() && catalog.Secure(k) {
+			retention.Local[id] = !c.lookedAt(k, c.started)
+		}
+	}
 	c.makeRoom(retention.Local)
 	bundles := 0 // a checkpoint gains them when its manifest is found
 	for _, k := range c.cat.Checkpoints {

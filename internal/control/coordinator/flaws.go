@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/patrol"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -20,6 +21,7 @@ const (
 
 // flawState serves to find what the store lacks of the checkpoints that it should have, and to write that again.
 type flawState struct {
+	patrol  patrol.Patrol
 	looks   map[uint64]*look // by checkpoint
 	looking int
 	flawed  time.Time        // when a bad file was last found
@@ -31,15 +33,19 @@ type look struct {
 	running       bool
 	began, failed time.Time
 	proves        time.Time // when the last that succeeded began
+	suspected     time.Time // when the patrol missed a first file; a purge seldom takes just one
+}
+
+func (s *flawState) lookOf(k *pb.Checkpoint) *look {
+	if s.looks[k.Record.Id] == nil {
+		s.looks[k.Record.Id] = &look{}
+	}
+	return s.looks[k.Record.Id]
 }
 
 // lookedAt reports whether k's directory has been listed since the given time, and sees to that if not.
 func (c *Coordinator) lookedAt(k *pb.Checkpoint, since time.Time) bool {
-	l := c.looks[k.Record.Id]
-	if l == nil {
-		l = &look{}
-		c.looks[k.Record.Id] = l
-	}
+	l := c.lookOf(k)
 	if !k.Resumable && !l.proves.Before(since) {
 		return true
 	}
@@ -92,7 +98,7 @@ func (c *Coordinator) finishResume(job *storejob.Resume, err error) {
 
 func (c *Coordinator) finishLook(job *storejob.Look, err error) {
 	if k := c.endLook(job.Record.Id, err); k != nil {
-		c.noteFlaws(k, job.Missing, job.NoManifest, "missing from the store")
+		c.noteFlaws(k, job.Missing, job.NoManifest, spoiledDetail)
 		if k.Resumable {
 			c.noteSearched(k, nil)
 		}
@@ -117,7 +123,7 @@ func (c *Coordinator) noteFlaws(k *pb.Checkpoint, positions []uint32, manifest b
 func describeFiles(k *pb.Checkpoint, positions []uint32) string {
 	switch len(positions) {
 	case 0:
-		return "the manifest and its copy"
+		return "the manifest"
 	case 1:
 		return fmt.Sprintf("bundle %016x", k.Record.Bundles[positions[0]].Id)
 	}
@@ -135,7 +141,13 @@ func (c *Coordinator) noteMended(k *pb.Checkpoint, position int) {
 // checkpoint's first. That goes before any drain, since the nodes must keep their copies until it is done.
 func (c *Coordinator) stepFlaws() {
 	maps.DeleteFunc(c.looks, func(id uint64, l *look) bool { return !l.running && c.cat.Find(id) == nil })
+	if job := c.patrol.Next(c.now, c.cat); job != nil {
+		c.askStore(job)
+	}
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
+		if l := c.looks[k.Record.Id]; l != nil && !k.Lost {
+			c.lookedAt(k, l.suspected)
+		}
 		switch {
 		case k.Lost:
 			c.regaining(k)

@@ -25,7 +25,7 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 	}
 	switch job := job.(type) {
 	case *storejob.Append:
-		c.finishAppend(err)
+		c.finishAppend(job, err)
 	case *storejob.Check:
 		if c.checking = false; err == nil {
 			c.confirm(job.Version)
@@ -44,6 +44,8 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 		c.finishManifest(job, err)
 	case *storejob.Look:
 		c.finishLook(job, err)
+	case *storejob.Patrol:
+		c.finishPatrol(job, err)
 	case *storejob.ReadManifest:
 		c.finishReread(job)
 	case *storejob.Mend:

@@ -18,7 +18,7 @@ func succeed(*task) *pb.TaskReport { return &pb.TaskReport{} }
 
 // writeBundle is a task's result that leaves a drain's file in the store.
 func (s *story) writeBundle(t *task) *pb.TaskReport {
-	require.NoError(s, s.store.Put(s.Context(), s.c.taskOrder(t).StoreKey, strings.NewReader("data")))
+	require.NoError(s, s.store.Put(s.Context(), s.c.taskOrder(t).StoreKey, strings.NewReader("data, and the end of a bundle: KEDGEBDL")))
 	return &pb.TaskReport{}
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -30,23 +31,51 @@ func Run(ctx context.Context, st store.Store, stored *pb.Ledger, job Job) error 
 			return err
 		}
 	}
-	return job.Run(ctx, st)
+	err := job.Run(ctx, st)
+	if look, _ := job.(*Look); err == nil && look != nil && (look.NoManifest || len(look.Missing) > 0) {
+		return ledger.Check(ctx, st, stored) // the store may have gone meanwhile
+	}
+	return err
 }
 
 // Timeout is how long a job may take.
 func Timeout(job Job) time.Duration {
-	if _, sweep := job.(*Sweep); sweep {
+	switch job.(type) {
+	case *Sweep:
 		return timing.Sweep // drains wait for it, and the next goes on where it stopped
+	case *Patrol:
+		return math.MaxInt64 // nothing waits for it, and each try at a file that hangs would leave a thread behind
 	}
 	return timing.StoreWork
 }
 
 // Append adds an entry to the store log.
-type Append struct{ Entry *pb.Ledger }
+type Append struct {
+	Entry *pb.Ledger
+	// New has the checkpoints that it makes durable. If no sync makes the store's names last, they are looked at once time has.
+	New []*Look
+}
 
 // Run implements Job.
 func (j *Append) Run(ctx context.Context, st store.Store) error {
-	return ledger.Append(ctx, st, j.Entry)
+	if err := ledger.Append(ctx, st, j.Entry); err != nil || len(j.New) == 0 {
+		return err
+	}
+	settle, err := store.SettleTime(ctx, st)
+	if err != nil || settle == 0 {
+		return err
+	}
+	select {
+	case <-time.After(settle):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for _, look := range j.New {
+		if err := look.Run(ctx, st); err != nil {
+			return err
+		}
+	}
+	return ledger.Check(ctx, st, j.Entry)
 }
 
 // Check shows that no later epoch had claimed the store when the catalog reached Version.
@@ -115,7 +144,10 @@ func (j *Resume) Run(ctx context.Context, st store.Store) (err error) {
 	return err
 }
 
-// Look lists the files of a checkpoint that should be whole in the store.
+// endsPerLook is enough to see that a checkpoint's files were emptied, and adds little to a wait at the job's end. The patrol reads them all.
+const endsPerLook = 8
+
+// Look lists the files of a checkpoint that should be whole in the store, and reads the ends of the first few.
 type Look struct {
 	Dir        string
 	Record     *pb.Record
@@ -128,6 +160,11 @@ func (j *Look) Run(ctx context.Context, st store.Store) error {
 	ids, err := ledger.Manifests(ctx, st, j.Dir)
 	if j.NoManifest = !slices.Contains(ids, j.Record.Id); err == nil {
 		j.Missing, err = ledger.MissingBundles(ctx, st, j.Dir, j.Record)
+	}
+	for position := 0; err == nil && position < min(endsPerLook, len(j.Record.Bundles)); position++ {
+		if !slices.Contains(j.Missing, uint32(position)) && ledger.BundleSpoiled(ctx, st, j.Dir, j.Record, position) {
+			j.Missing = append(j.Missing, uint32(position))
+		}
 	}
 	return err
 }

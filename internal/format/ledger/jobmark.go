@@ -22,6 +22,10 @@ func markJob(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 		return nil
 	}
 	if _, err := st.Get(ctx, jobKey); errors.Is(err, fs.ErrNotExist) {
+		// The word that the store is new must not be all that a purge leaves of the log.
+		if err := st.Delete(ctx, logKey(0)); err != nil {
+			return err
+		}
 		_ = st.Put(ctx, jobKey, strings.NewReader("")) // a full store must still take entries, and the next tries again
 	}
 	return nil

@@ -1533,6 +1533,67 @@ func (x *Epoch) GetRun() uint64 {
 	return 0
 }
 
+// Patrol is how far the leader has got in its look for every kept file.
+type Patrol struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint32                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`                            // 0 takes each checkpoint's manifest, 1 each first bundle, and so on
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`                                  // the last checkpoint that the round has taken; 0 between laps
+	LapUnixMs     int64                  `protobuf:"varint,3,opt,name=lap_unix_ms,json=lapUnixMs,proto3" json:"lap_unix_ms,omitempty"` // when the lap began
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patrol) Reset() {
+	*x = Patrol{}
+	mi := &file_record_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patrol) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patrol) ProtoMessage() {}
+
+func (x *Patrol) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patrol.ProtoReflect.Descriptor instead.
+func (*Patrol) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Patrol) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Patrol) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Patrol) GetLapUnixMs() int64 {
+	if x != nil {
+		return x.LapUnixMs
+	}
+	return 0
+}
+
 // Ledger is one entry of the store log. Each entry holds the whole state, so
 // the highest-numbered one is all that a reader needs.
 type Ledger struct {
@@ -1576,14 +1637,15 @@ type Ledger struct {
 	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                             // durable and not pinned at the last rollback; they stay until the job has saved again
 	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`  // the highest ID that unpinned has had to forget
 	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                     // the last few that this log has had, oldest first
-	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                                    // no agent leads this epoch: it was claimed only to fence the last one
+	Patrol           *Patrol                `protobuf:"bytes,70,opt,name=patrol,proto3" json:"patrol,omitempty"`
+	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"` // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1657,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1670,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -1884,6 +1946,13 @@ func (x *Ledger) GetEpochs() []*Epoch {
 	return nil
 }
 
+func (x *Ledger) GetPatrol() *Patrol {
+	if x != nil {
+		return x.Patrol
+	}
+	return nil
+}
+
 func (x *Ledger) GetVacant() bool {
 	if x != nil {
 		return x.Vacant
@@ -1906,7 +1975,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1987,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2000,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -2123,7 +2192,12 @@ const file_record_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"last_entry\x18\x03 \x01(\x04R\tlastEntry\x12\x10\n" +
-	"\x03run\x18\x04 \x01(\x04R\x03runJ\x04\b\x05\x10\x06\"\xe1\t\n" +
+	"\x03run\x18\x04 \x01(\x04R\x03runJ\x04\b\x05\x10\x06\"N\n" +
+	"\x06Patrol\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x88\n" +
+	"\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2174,7 +2248,8 @@ const file_record_proto_rawDesc = "" +
 	"\fshort_roster\x18@ \x01(\bR\vshortRoster\x12\x16\n" +
 	"\x06spared\x18A \x03(\x04R\x06spared\x12$\n" +
 	"\x0eunpinned_up_to\x18> \x01(\x04R\funpinnedUpTo\x12$\n" +
-	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12\x16\n" +
+	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12%\n" +
+	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12\x16\n" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"\x9c\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -2198,7 +2273,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -2217,9 +2292,10 @@ var file_record_proto_goTypes = []any{
 	(*Unfinished)(nil),   // 14: kedge.Unfinished
 	(*PinNote)(nil),      // 15: kedge.PinNote
 	(*Epoch)(nil),        // 16: kedge.Epoch
-	(*Ledger)(nil),       // 17: kedge.Ledger
-	(*Lease)(nil),        // 18: kedge.Lease
-	(*Atlas)(nil),        // 19: kedge.Atlas
+	(*Patrol)(nil),       // 17: kedge.Patrol
+	(*Ledger)(nil),       // 18: kedge.Ledger
+	(*Lease)(nil),        // 19: kedge.Lease
+	(*Atlas)(nil),        // 20: kedge.Atlas
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -2232,7 +2308,7 @@ var file_record_proto_depIdxs = []int32{
 	11, // 7: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
 	12, // 8: kedge.Record.missed_pins:type_name -> kedge.MissedPin
 	3,  // 9: kedge.Record.versions:type_name -> kedge.Versions
-	19, // 10: kedge.Record.atlas:type_name -> kedge.Atlas
+	20, // 10: kedge.Record.atlas:type_name -> kedge.Atlas
 	4,  // 11: kedge.Record.floats:type_name -> kedge.Floats
 	5,  // 12: kedge.Record.blow_ups:type_name -> kedge.BlowUp
 	6,  // 13: kedge.Record.holds:type_name -> kedge.Hold
@@ -2249,11 +2325,12 @@ var file_record_proto_depIdxs = []int32{
 	14, // 24: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
 	15, // 25: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
 	16, // 26: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 27: kedge.Ledger.patrol:type_name -> kedge.Patrol
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2268,7 +2345,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

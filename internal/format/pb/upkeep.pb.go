@@ -37,6 +37,7 @@ type Upkeep struct {
 	//	*Upkeep_Regained
 	//	*Upkeep_Flawed
 	//	*Upkeep_Mended
+	//	*Upkeep_Patrolled
 	//	*Upkeep_GiveUpUnfinished
 	//	*Upkeep_Named_
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
@@ -171,6 +172,15 @@ func (x *Upkeep) GetMended() *Upkeep_Files {
 	return nil
 }
 
+func (x *Upkeep) GetPatrolled() *Patrol {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Patrolled); ok {
+			return x.Patrolled
+		}
+	}
+	return nil
+}
+
 func (x *Upkeep) GetGiveUpUnfinished() bool {
 	if x != nil {
 		if x, ok := x.Op.(*Upkeep_GiveUpUnfinished); ok {
@@ -233,6 +243,10 @@ type Upkeep_Mended struct {
 	Mended *Upkeep_Files `protobuf:"bytes,10,opt,name=mended,proto3,oneof"` // these have been written again, or have verified
 }
 
+type Upkeep_Patrolled struct {
+	Patrolled *Patrol `protobuf:"bytes,20,opt,name=patrolled,proto3,oneof"`
+}
+
 type Upkeep_GiveUpUnfinished struct {
 	GiveUpUnfinished bool `protobuf:"varint,11,opt,name=give_up_unfinished,json=giveUpUnfinished,proto3,oneof"` // the directories of earlier epochs' drains, for their room
 }
@@ -260,6 +274,8 @@ func (*Upkeep_Regained) isUpkeep_Op() {}
 func (*Upkeep_Flawed) isUpkeep_Op() {}
 
 func (*Upkeep_Mended) isUpkeep_Op() {}
+
+func (*Upkeep_Patrolled) isUpkeep_Op() {}
 
 func (*Upkeep_GiveUpUnfinished) isUpkeep_Op() {}
 
@@ -589,7 +605,7 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xfa\x06\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xa9\a\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
@@ -601,7 +617,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bregained\x18\b \x01(\v2\r.kedge.RecordH\x00R\bregained\x12-\n" +
 	"\x06flawed\x18\t \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06flawed\x12-\n" +
 	"\x06mended\x18\n" +
-	" \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06mended\x12.\n" +
+	" \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06mended\x12-\n" +
+	"\tpatrolled\x18\x14 \x01(\v2\r.kedge.PatrolH\x00R\tpatrolled\x12.\n" +
 	"\x12give_up_unfinished\x18\v \x01(\bH\x00R\x10giveUpUnfinished\x12+\n" +
 	"\x05named\x18P \x01(\v2\x13.kedge.Upkeep.NamedH\x00R\x05named\x1a.\n" +
 	"\x04Lose\x12\x0e\n" +
@@ -648,7 +665,8 @@ var file_upkeep_proto_goTypes = []any{
 	(*Upkeep_Named)(nil),   // 6: kedge.Upkeep.Named
 	(*Record)(nil),         // 7: kedge.Record
 	(*PinNote)(nil),        // 8: kedge.PinNote
-	(*Versions)(nil),       // 9: kedge.Versions
+	(*Patrol)(nil),         // 9: kedge.Patrol
+	(*Versions)(nil),       // 10: kedge.Versions
 }
 var file_upkeep_proto_depIdxs = []int32{
 	1,  // 0: kedge.Upkeep.lose:type_name -> kedge.Upkeep.Lose
@@ -660,13 +678,14 @@ var file_upkeep_proto_depIdxs = []int32{
 	7,  // 6: kedge.Upkeep.regained:type_name -> kedge.Record
 	5,  // 7: kedge.Upkeep.flawed:type_name -> kedge.Upkeep.Files
 	5,  // 8: kedge.Upkeep.mended:type_name -> kedge.Upkeep.Files
-	6,  // 9: kedge.Upkeep.named:type_name -> kedge.Upkeep.Named
-	9,  // 10: kedge.Upkeep.Named.versions:type_name -> kedge.Versions
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 9: kedge.Upkeep.patrolled:type_name -> kedge.Patrol
+	6,  // 10: kedge.Upkeep.named:type_name -> kedge.Upkeep.Named
+	10, // 11: kedge.Upkeep.Named.versions:type_name -> kedge.Versions
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -686,6 +705,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_Regained)(nil),
 		(*Upkeep_Flawed)(nil),
 		(*Upkeep_Mended)(nil),
+		(*Upkeep_Patrolled)(nil),
 		(*Upkeep_GiveUpUnfinished)(nil),
 		(*Upkeep_Named_)(nil),
 	}

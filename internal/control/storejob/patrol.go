@@ -1,0 +1,51 @@
+package storejob
+
+import (
+	"context"
+	"slices"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// ManifestPosition stands for a checkpoint's manifest and its copy, where a bundle's position is expected.
+const ManifestPosition = -1
+
+// KeptFile is a file that the store should have.
+type KeptFile struct {
+	Dir      string
+	Record   *pb.Record
+	Position int
+}
+
+func (f KeptFile) spoiled(ctx context.Context, st store.Store) bool {
+	if f.Position == ManifestPosition {
+		return ledger.ManifestSpoiled(ctx, st, f.Dir, f.Record.Id)
+	}
+	return ledger.BundleSpoiled(ctx, st, f.Dir, f.Record, f.Position)
+}
+
+// Patrol looks for a few files, one at a time.
+type Patrol struct {
+	Stored  *pb.Ledger
+	Files   []KeptFile
+	Reached *pb.Patrol // the place after the last
+	Spoiled []KeptFile // the result
+}
+
+// Run implements Job. A store that is away lacks every file. So one counts as spoiled only if
+// it is found so twice, and the store shows the leader's own log entry after each time.
+func (j *Patrol) Run(ctx context.Context, st store.Store) error {
+	suspects := slices.Clone(j.Files)
+	for range 2 {
+		if suspects = slices.DeleteFunc(suspects, func(f KeptFile) bool { return !f.spoiled(ctx, st) }); len(suspects) == 0 {
+			return ctx.Err()
+		}
+		if err := ledger.Check(ctx, st, j.Stored); err != nil {
+			return err
+		}
+	}
+	j.Spoiled = suspects
+	return nil
+}

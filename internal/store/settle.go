@@ -1,0 +1,48 @@
+package store
+
+import (
+	"context"
+	"os"
+	"syscall"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+)
+
+// SettleEnv gives SettleTime for a file system that Kedge does not know to need it, or 0 for one that does not after all.
+const SettleEnv = "KEDGE_STORE_SETTLE"
+
+const (
+	beeGFSMagic = 0x19830326
+	// A BeeGFS metadata server never syncs a name. It leaves that to its own file system: ext4 commits within 5 s, and XFS within 30.
+	beeGFSSettle = 35 * time.Second
+	mostSettle   = time.Minute
+)
+
+// SettleTime returns how long after a write a power cut at the store's servers can still take the file's name.
+func SettleTime(ctx context.Context, s Store) (time.Duration, error) {
+	d, ok := s.(*directory)
+	if !ok {
+		return 0, nil
+	} else if d.settle != nil {
+		return *d.settle, nil
+	}
+	var stat syscall.Statfs_t
+	if err := d.do(ctx, func() error { return syscall.Statfs(d.root, &stat) }); err != nil || stat.Type != beeGFSMagic {
+		return 0, err
+	}
+	return beeGFSSettle, nil
+}
+
+func (d *directory) readSettle() error {
+	text := os.Getenv(SettleEnv)
+	if text == "" {
+		return nil
+	}
+	settle, err := time.ParseDuration(text)
+	if err != nil || settle < 0 || settle > mostSettle {
+		return errcode.New(errcode.Invalid, "%s is %q: give a time from 0 to %v, such as 35s", SettleEnv, text, mostSettle)
+	}
+	d.settle = &settle
+	return nil
+}
