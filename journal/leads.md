@@ -10,8 +10,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
   A job under `kedge run` once stood still for 75 s, when one rack had just thawed and the leader's was then cut off. The leader kept its lease with 3 of 9 nodes up.
 - `savedPin` may hide a missed pin, if a later record carried the notice of a pin that was committed and never saved.
 - A diskless node near its memory limit drops copies of durable checkpoints even while the store is down. Eight restores in one recorded run failed, perhaps for that.
-- In an outage the nodes spare only the newest checkpoint, and not the end of its VeloC round. Round ends that wait for the store do not count towards the eight that may.
-- In a simulation with four VeloC names and a lagging store, the newest durable checkpoint lacked its round at one moment in a thousand. With five histories, a job keeps 13 checkpoints where it kept 3.
 - With `--keep 1000`, saves slow to 100 ms each and worse.
 - Under faults, `kedge verify` once said that a node does not hold a bundle, which may have been a false alarm.
 - A backup that is copied over a store which has used its epoch numbers again can have the same directory names, and then replaces that store's checkpoint without a word. One model saw that happen. `kedge events --follow` may miss events after a backup is put back.
@@ -42,7 +40,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - The stand-in for `sbatch` fails under `ulimit -v 400000`.
 - On a relaunch, making a missing slot's directory early seems to cost that slot's first set, which 0.3.0 saved.
 - A job with an output for each rank cannot resume on more ranks, and on fewer it refuses to checkpoint.
-- The search for the last VeloC round of 0.3.0 can offer a version that a slow name never had. The restart then fails, and leaves pins. A kill between its two rollbacks should leave the job at the older checkpoint.
 - Python's guard against a step that is set late cannot fire for a restore from step 1.
 - A Python list of 200,000 small lists behind a setter once paused a call for 0.8 s on a busy machine, against 0.11 s in 0.3.0.
 - A program with no communicator that closes Kedge and opens it again got `KEDGE_EREPLACED` at each launch when one rank's last call was 14 s late.
@@ -54,7 +51,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - By the code, a program that probes and never restores could have a real hang excused while the store is down and most nodes are away.
 - A rank that called only `kedge_advise` was reported as silent, also by 0.3.0.
 - By the code, with slots named `a` and `b`, almost any pointer's text counts as naming a set.
-- `VELOC_Restart_test` with a limit above 0.3.0's last round should miss that round after a crash, since both searches for it need the exact version.
 
 ## Not tried
 

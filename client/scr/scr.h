@@ -1,4 +1,4 @@
-/* SCR's C interface, served by Kedge. Link with -lscr. docs/veloc-scr.md says what differs.
+/* SCR's C interface, served by Kedge. Link with -lscr. docs/reference/veloc-scr.md says what differs.
  *
  * Every call but SCR_Route_file and SCR_Get_version is collective on MPI_COMM_WORLD. A call that
  * fails returns something other than SCR_SUCCESS, and prints the cause on stderr. None aborts. */

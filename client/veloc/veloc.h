@@ -1,4 +1,4 @@
-/* VeloC's C interface, served by Kedge. Link with -lveloc-client. docs/veloc-scr.md says what differs.
+/* VeloC's C interface, served by Kedge. Link with -lveloc-client. docs/reference/veloc-scr.md says what differs.
  *
  * Unless noted, a call returns VELOC_SUCCESS or VELOC_FAILURE, and prints the cause of a failure
  * on stderr. Every rank takes the same checkpoints, and restarts from the same ones. */
