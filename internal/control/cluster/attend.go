@@ -87,7 +87,7 @@ func (l *leader) listen(ctx context.Context, link *rpc.Link, id uint64, a *atten
 	}
 }
 
-// admit returns why the node may not join, if so. A name is refused while another process that has it is still heard from.
+// admit returns why the node may not join, if so. A name or a disk is refused while another process that has it is still heard from.
 func (l *leader) admit(id uint64, a *attendant, first *pb.Up, received time.Time) (refusal string) {
 	if own := l.era.member.Hello; a.hello.PlainWire != own.PlainWire {
 		wire := map[bool]string{true: "plain", false: "encrypted"}
@@ -95,12 +95,15 @@ func (l *leader) admit(id uint64, a *attendant, first *pb.Up, received time.Time
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if other := l.disks[a.hello.Disk]; a.hello.Disk != 0 && other != nil && other.hello.Name != a.hello.Name && !other.hungUp.Load() {
+		return fmt.Sprintf("the running agent %s is using this agent's --dir, or a copy of it; give each a directory on its node's own disk, or --diskless", other.hello.Name)
+	}
 	if old := l.names[a.hello.Name]; old != nil && old.hello.Incarnation != a.hello.Incarnation && !old.hungUp.Load() {
 		return fmt.Sprintf("another running agent is called %q; give each its own --name", a.hello.Name)
 	} else if old != nil {
 		old.stop(nil)
 	}
-	l.sessions[id], l.names[a.hello.Name] = a, a
+	l.sessions[id], l.names[a.hello.Name], l.disks[a.hello.Disk] = a, a, a
 	l.joined++
 	l.postLocked(func(time.Time) { l.coordinator.Connect(id, first, received) })
 	return ""
@@ -110,6 +113,9 @@ func (l *leader) dismiss(id uint64, a *attendant) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.sessions, id)
+	if l.disks[a.hello.Disk] == a {
+		delete(l.disks, a.hello.Disk)
+	}
 	if l.names[a.hello.Name] == a {
 		delete(l.names, a.hello.Name)
 	}

@@ -48,6 +48,7 @@ type leader struct {
 	joined   int // sessions that have begun among the events
 	sessions map[uint64]*attendant
 	names    map[string]*attendant
+	disks    map[uint64]*attendant
 	watchers map[*watcher]bool
 	requests map[uint64]chan *pb.Answer
 }
@@ -56,7 +57,7 @@ func newLeader(ctx context.Context, e *era, term *quorum.Term, cat catalog.Catal
 	l := &leader{
 		ctx: ctx, era: e, term: term, wake: make(chan struct{}, 1), answered: make(chan struct{}, 1),
 		coordinator: coordinator.New(coordinator.Config{Hello: e.member.Hello, Term: term.Number, Heir: term.Yielded, Nonce: rand.Uint64()>>1 + 1, Stripes: store.Stripes(e.member.Store)}, cat, time.Now()),
-		sessions:    map[uint64]*attendant{}, names: map[string]*attendant{}, watchers: map[*watcher]bool{}, requests: map[uint64]chan *pb.Answer{},
+		sessions:    map[uint64]*attendant{}, names: map[string]*attendant{}, disks: map[uint64]*attendant{}, watchers: map[*watcher]bool{}, requests: map[uint64]chan *pb.Answer{},
 	}
 	l.usual.Store(new(l.coordinator.Pace()))
 	return l

@@ -31,7 +31,7 @@ func (r *records) readNotices(ctx context.Context) error {
 	case errors.Is(err, ledger.ErrDamaged):
 		r.log.Warn("dropping a damaged list of passed-over and pinned checkpoints; other nodes keep it too")
 		r.id = newDiskID() // it can vouch for nothing that it was told
-		if r.disk.Delete(ctx, diskKey) == nil {
+		if r.disk.Delete(ctx, DiskKey) == nil {
 			_ = r.disk.Delete(ctx, noticesKey) // if it stays, it is only ignored again
 		}
 	default:

@@ -84,7 +84,7 @@ func openRecords(dir string, log *slog.Logger) (*records, error) {
 			_ = r.disk.Delete(ctx, recordKey(id)) // if it stays, it is only ignored again
 		}
 	}
-	r.id = readDiskID(ctx, r.disk)
+	r.id = openDiskID(dir)
 	if err := r.readNotices(ctx); err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", noticesKey, dir, err)
 	}

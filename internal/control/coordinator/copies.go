@@ -227,6 +227,13 @@ func peer(n *node) *pb.Peer {
 	return &pb.Peer{Name: n.name(), Domain: n.domain(), DataAddress: n.hello.DataAddress, Diskless: n.hello.Diskless}
 }
 
+// receiver is peer for a node that is to be sent copies.
+func receiver(n *node) *pb.Peer {
+	p := peer(n)
+	p.Disk, p.DiskSite = n.hello.Disk, n.hello.DiskSite
+	return p
+}
+
 // noteDamage marks a copy for mending.
 func (c *Coordinator) noteDamage(at place, detail string) {
 	if at.node == "" {

@@ -19,7 +19,7 @@ func (c *Coordinator) neighbors(n *node) (peers []*pb.Peer) {
 	after := slices.Index(c.live, n) + 1
 	for i := 0; i < len(c.live) && len(peers) < mostNeighbors; i++ {
 		if m := c.live[(after+i)%len(c.live)]; m != n && m.live() && m.domain() == n.domain() && c.canStandIn(m, n) {
-			peers = append(peers, peer(m))
+			peers = append(peers, receiver(m))
 		}
 	}
 	return peers

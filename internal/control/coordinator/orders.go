@@ -102,7 +102,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
 	for _, p := range n.partners {
 		if p.live() {
-			orders.Partners = append(orders.Partners, peer(p))
+			orders.Partners = append(orders.Partners, receiver(p))
 		}
 	}
 	if !c.cat.Active {

@@ -71,7 +71,7 @@ func (x Skip_Shortage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Skip_Shortage.Descriptor instead.
 func (Skip_Shortage) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9, 0}
+	return file_node_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Task_Kind int32
@@ -134,7 +134,7 @@ func (x Task_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Task_Kind.Descriptor instead.
 func (Task_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22, 0}
+	return file_node_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Hello is what does not change while an agent's process lives.
@@ -152,6 +152,7 @@ type Hello struct {
 	Settings       *Settings              `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	PlainWire      bool                   `protobuf:"varint,11,opt,name=plain_wire,json=plainWire,proto3" json:"plain_wire,omitempty"` // copies cross the network unencrypted
 	Disk           uint64                 `protobuf:"fixed64,12,opt,name=disk,proto3" json:"disk,omitempty"`                           // random, and the same for as long as the node keeps what it was told to
+	DiskSite       *DiskSite              `protobuf:"bytes,13,opt,name=disk_site,json=diskSite,proto3" json:"disk_site,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -270,6 +271,66 @@ func (x *Hello) GetDisk() uint64 {
 	return 0
 }
 
+func (x *Hello) GetDiskSite() *DiskSite {
+	if x != nil {
+		return x.DiskSite
+	}
+	return nil
+}
+
+// DiskSite is where a node keeps its disk's ID. Another node that finds it there has the same file system.
+type DiskSite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mount         uint64                 `protobuf:"fixed64,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"` // from the mount point
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskSite) Reset() {
+	*x = DiskSite{}
+	mi := &file_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskSite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskSite) ProtoMessage() {}
+
+func (x *DiskSite) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskSite.ProtoReflect.Descriptor instead.
+func (*DiskSite) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DiskSite) GetMount() uint64 {
+	if x != nil {
+		return x.Mount
+	}
+	return 0
+}
+
+func (x *DiskSite) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 // Settings apply to the whole job. The leader's hold, except that keep and
 // keep_durable are the highest that any node asks for.
 type Settings struct {
@@ -291,7 +352,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_node_proto_msgTypes[1]
+	mi := &file_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +364,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[1]
+	mi := &file_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +377,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{1}
+	return file_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Settings) GetKeep() uint32 {
@@ -414,7 +475,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +487,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +500,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{2}
+	return file_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Report) GetRuns() []*RunReport {
@@ -523,7 +584,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +596,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +609,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{3}
+	return file_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Signals) GetAll() uint32 {
@@ -577,7 +638,7 @@ type LastCall struct {
 
 func (x *LastCall) Reset() {
 	*x = LastCall{}
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +650,7 @@ func (x *LastCall) String() string {
 func (*LastCall) ProtoMessage() {}
 
 func (x *LastCall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +663,7 @@ func (x *LastCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastCall.ProtoReflect.Descriptor instead.
 func (*LastCall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{4}
+	return file_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LastCall) GetRun() string {
@@ -637,7 +698,7 @@ type Misfit struct {
 
 func (x *Misfit) Reset() {
 	*x = Misfit{}
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +710,7 @@ func (x *Misfit) String() string {
 func (*Misfit) ProtoMessage() {}
 
 func (x *Misfit) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +723,7 @@ func (x *Misfit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Misfit.ProtoReflect.Descriptor instead.
 func (*Misfit) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{5}
+	return file_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Misfit) GetRun() string {
@@ -710,7 +771,7 @@ type RunReport struct {
 
 func (x *RunReport) Reset() {
 	*x = RunReport{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +783,7 @@ func (x *RunReport) String() string {
 func (*RunReport) ProtoMessage() {}
 
 func (x *RunReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +796,7 @@ func (x *RunReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunReport.ProtoReflect.Descriptor instead.
 func (*RunReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunReport) GetId() string {
@@ -889,7 +950,7 @@ type ModeCount struct {
 
 func (x *ModeCount) Reset() {
 	*x = ModeCount{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +962,7 @@ func (x *ModeCount) String() string {
 func (*ModeCount) ProtoMessage() {}
 
 func (x *ModeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +975,7 @@ func (x *ModeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeCount.ProtoReflect.Descriptor instead.
 func (*ModeCount) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ModeCount) GetMode() string {
@@ -965,7 +1026,7 @@ type AttemptReport struct {
 
 func (x *AttemptReport) Reset() {
 	*x = AttemptReport{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1038,7 @@ func (x *AttemptReport) String() string {
 func (*AttemptReport) ProtoMessage() {}
 
 func (x *AttemptReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1051,7 @@ func (x *AttemptReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
 func (*AttemptReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AttemptReport) GetSeq() uint64 {
@@ -1125,7 +1186,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1198,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1211,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Skip) GetCause() string {
@@ -1201,7 +1262,7 @@ type RoundReport struct {
 
 func (x *RoundReport) Reset() {
 	*x = RoundReport{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1274,7 @@ func (x *RoundReport) String() string {
 func (*RoundReport) ProtoMessage() {}
 
 func (x *RoundReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1287,7 @@ func (x *RoundReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundReport.ProtoReflect.Descriptor instead.
 func (*RoundReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RoundReport) GetRound() uint64 {
@@ -1297,7 +1358,7 @@ type TierBytes struct {
 
 func (x *TierBytes) Reset() {
 	*x = TierBytes{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1370,7 @@ func (x *TierBytes) String() string {
 func (*TierBytes) ProtoMessage() {}
 
 func (x *TierBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1383,7 @@ func (x *TierBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierBytes.ProtoReflect.Descriptor instead.
 func (*TierBytes) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TierBytes) GetMemory() int64 {
@@ -1371,7 +1432,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1444,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1457,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Holding) GetBundle() uint64 {
@@ -1468,7 +1529,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1541,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1554,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Damage) GetSerial() uint64 {
@@ -1540,7 +1601,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1613,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1626,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Usage) GetMemoryUsed() int64 {
@@ -1649,7 +1710,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1722,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1735,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Orders) GetRuns() []*RunOrders {
@@ -1789,13 +1850,15 @@ type Peer struct {
 	DataAddress   string                 `protobuf:"bytes,3,opt,name=data_address,json=dataAddress,proto3" json:"data_address,omitempty"`
 	Diskless      bool                   `protobuf:"varint,4,opt,name=diskless,proto3" json:"diskless,omitempty"`
 	InMemory      bool                   `protobuf:"varint,5,opt,name=in_memory,json=inMemory,proto3" json:"in_memory,omitempty"` // in a Source: the copy is in its memory
+	Disk          uint64                 `protobuf:"fixed64,6,opt,name=disk,proto3" json:"disk,omitempty"`                        // these two only of a partner or a neighbor
+	DiskSite      *DiskSite              `protobuf:"bytes,7,opt,name=disk_site,json=diskSite,proto3" json:"disk_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1870,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1883,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Peer) GetName() string {
@@ -1858,6 +1921,20 @@ func (x *Peer) GetInMemory() bool {
 	return false
 }
 
+func (x *Peer) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *Peer) GetDiskSite() *DiskSite {
+	if x != nil {
+		return x.DiskSite
+	}
+	return nil
+}
+
 type RunOrders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1875,7 +1952,7 @@ type RunOrders struct {
 
 func (x *RunOrders) Reset() {
 	*x = RunOrders{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1964,7 @@ func (x *RunOrders) String() string {
 func (*RunOrders) ProtoMessage() {}
 
 func (x *RunOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1977,7 @@ func (x *RunOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunOrders.ProtoReflect.Descriptor instead.
 func (*RunOrders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RunOrders) GetId() string {
@@ -1980,7 +2057,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2069,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2082,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Outcome) GetSeq() uint64 {
@@ -2069,7 +2146,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2158,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2171,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Choice) GetRound() uint64 {
@@ -2188,7 +2265,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2277,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2290,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Route) GetSize() uint32 {
@@ -2263,7 +2340,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2352,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2365,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Source) GetBundle() *Bundle {
@@ -2326,7 +2403,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2415,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2428,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Task) GetId() uint64 {
@@ -2411,7 +2488,7 @@ type TaskReport struct {
 
 func (x *TaskReport) Reset() {
 	*x = TaskReport{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2500,7 @@ func (x *TaskReport) String() string {
 func (*TaskReport) ProtoMessage() {}
 
 func (x *TaskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2513,7 @@ func (x *TaskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
 func (*TaskReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TaskReport) GetId() uint64 {
@@ -2493,7 +2570,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\vatlas.proto\x1a\frecord.proto\"\xe9\x02\n" +
+	"node.proto\x12\x05kedge\x1a\vatlas.proto\x1a\frecord.proto\"\x97\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -2510,7 +2587,11 @@ const file_node_proto_rawDesc = "" +
 	" \x01(\v2\x0f.kedge.SettingsR\bsettings\x12\x1d\n" +
 	"\n" +
 	"plain_wire\x18\v \x01(\bR\tplainWire\x12\x12\n" +
-	"\x04disk\x18\f \x01(\x06R\x04disk\"\xf4\x02\n" +
+	"\x04disk\x18\f \x01(\x06R\x04disk\x12,\n" +
+	"\tdisk_site\x18\r \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\"4\n" +
+	"\bDiskSite\x12\x14\n" +
+	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xf4\x02\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04keep\x18\x01 \x01(\rR\x04keep\x12!\n" +
 	"\fkeep_durable\x18\x02 \x01(\rR\vkeepDurable\x12\x16\n" +
@@ -2667,13 +2748,15 @@ const file_node_proto_rawDesc = "" +
 	"\vundescribed\x18\x1e \x01(\tR\vundescribed\x12\x18\n" +
 	"\adomains\x18\f \x01(\rR\adomains\x12 \n" +
 	"\vdispensable\x18\r \x03(\x06R\vdispensable\x12)\n" +
-	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighborsJ\x04\b\x0e\x10\x0f\"\x8e\x01\n" +
+	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighborsJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +
 	"\fdata_address\x18\x03 \x01(\tR\vdataAddress\x12\x1a\n" +
 	"\bdiskless\x18\x04 \x01(\bR\bdiskless\x12\x1b\n" +
-	"\tin_memory\x18\x05 \x01(\bR\binMemory\"\x94\x02\n" +
+	"\tin_memory\x18\x05 \x01(\bR\binMemory\x12\x12\n" +
+	"\x04disk\x18\x06 \x01(\x06R\x04disk\x12,\n" +
+	"\tdisk_site\x18\a \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\"\x94\x02\n" +
 	"\tRunOrders\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -2753,85 +2836,88 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_node_proto_goTypes = []any{
 	(Skip_Shortage)(0),    // 0: kedge.Skip.Shortage
 	(Task_Kind)(0),        // 1: kedge.Task.Kind
 	(*Hello)(nil),         // 2: kedge.Hello
-	(*Settings)(nil),      // 3: kedge.Settings
-	(*Report)(nil),        // 4: kedge.Report
-	(*Signals)(nil),       // 5: kedge.Signals
-	(*LastCall)(nil),      // 6: kedge.LastCall
-	(*Misfit)(nil),        // 7: kedge.Misfit
-	(*RunReport)(nil),     // 8: kedge.RunReport
-	(*ModeCount)(nil),     // 9: kedge.ModeCount
-	(*AttemptReport)(nil), // 10: kedge.AttemptReport
-	(*Skip)(nil),          // 11: kedge.Skip
-	(*RoundReport)(nil),   // 12: kedge.RoundReport
-	(*TierBytes)(nil),     // 13: kedge.TierBytes
-	(*Holding)(nil),       // 14: kedge.Holding
-	(*Damage)(nil),        // 15: kedge.Damage
-	(*Usage)(nil),         // 16: kedge.Usage
-	(*Orders)(nil),        // 17: kedge.Orders
-	(*Peer)(nil),          // 18: kedge.Peer
-	(*RunOrders)(nil),     // 19: kedge.RunOrders
-	(*Outcome)(nil),       // 20: kedge.Outcome
-	(*Choice)(nil),        // 21: kedge.Choice
-	(*Route)(nil),         // 22: kedge.Route
-	(*Source)(nil),        // 23: kedge.Source
-	(*Task)(nil),          // 24: kedge.Task
-	(*TaskReport)(nil),    // 25: kedge.TaskReport
-	(*Span)(nil),          // 26: kedge.Span
-	(*Bundle)(nil),        // 27: kedge.Bundle
-	(*Atlas)(nil),         // 28: kedge.Atlas
-	(*Wish)(nil),          // 29: kedge.Wish
-	(*Versions)(nil),      // 30: kedge.Versions
+	(*DiskSite)(nil),      // 3: kedge.DiskSite
+	(*Settings)(nil),      // 4: kedge.Settings
+	(*Report)(nil),        // 5: kedge.Report
+	(*Signals)(nil),       // 6: kedge.Signals
+	(*LastCall)(nil),      // 7: kedge.LastCall
+	(*Misfit)(nil),        // 8: kedge.Misfit
+	(*RunReport)(nil),     // 9: kedge.RunReport
+	(*ModeCount)(nil),     // 10: kedge.ModeCount
+	(*AttemptReport)(nil), // 11: kedge.AttemptReport
+	(*Skip)(nil),          // 12: kedge.Skip
+	(*RoundReport)(nil),   // 13: kedge.RoundReport
+	(*TierBytes)(nil),     // 14: kedge.TierBytes
+	(*Holding)(nil),       // 15: kedge.Holding
+	(*Damage)(nil),        // 16: kedge.Damage
+	(*Usage)(nil),         // 17: kedge.Usage
+	(*Orders)(nil),        // 18: kedge.Orders
+	(*Peer)(nil),          // 19: kedge.Peer
+	(*RunOrders)(nil),     // 20: kedge.RunOrders
+	(*Outcome)(nil),       // 21: kedge.Outcome
+	(*Choice)(nil),        // 22: kedge.Choice
+	(*Route)(nil),         // 23: kedge.Route
+	(*Source)(nil),        // 24: kedge.Source
+	(*Task)(nil),          // 25: kedge.Task
+	(*TaskReport)(nil),    // 26: kedge.TaskReport
+	(*Span)(nil),          // 27: kedge.Span
+	(*Bundle)(nil),        // 28: kedge.Bundle
+	(*Atlas)(nil),         // 29: kedge.Atlas
+	(*Wish)(nil),          // 30: kedge.Wish
+	(*Versions)(nil),      // 31: kedge.Versions
 }
 var file_node_proto_depIdxs = []int32{
-	3,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
-	8,  // 1: kedge.Report.runs:type_name -> kedge.RunReport
-	14, // 2: kedge.Report.holdings:type_name -> kedge.Holding
-	25, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
-	15, // 4: kedge.Report.damage:type_name -> kedge.Damage
-	16, // 5: kedge.Report.usage:type_name -> kedge.Usage
-	7,  // 6: kedge.Report.misfit:type_name -> kedge.Misfit
-	6,  // 7: kedge.Report.last_call:type_name -> kedge.LastCall
-	5,  // 8: kedge.Report.signals:type_name -> kedge.Signals
-	20, // 9: kedge.LastCall.outcome:type_name -> kedge.Outcome
-	26, // 10: kedge.RunReport.ranks:type_name -> kedge.Span
-	10, // 11: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	12, // 12: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	9,  // 13: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	26, // 14: kedge.RunReport.dead:type_name -> kedge.Span
-	20, // 15: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
-	11, // 16: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	27, // 17: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	28, // 18: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
-	0,  // 19: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	13, // 20: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	29, // 21: kedge.RoundReport.wish:type_name -> kedge.Wish
-	30, // 22: kedge.Holding.versions:type_name -> kedge.Versions
-	19, // 23: kedge.Orders.runs:type_name -> kedge.RunOrders
-	18, // 24: kedge.Orders.partners:type_name -> kedge.Peer
-	24, // 25: kedge.Orders.tasks:type_name -> kedge.Task
-	18, // 26: kedge.Orders.neighbors:type_name -> kedge.Peer
-	20, // 27: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	21, // 28: kedge.RunOrders.choices:type_name -> kedge.Choice
-	11, // 29: kedge.Outcome.skip:type_name -> kedge.Skip
-	23, // 30: kedge.Choice.sources:type_name -> kedge.Source
-	22, // 31: kedge.Choice.route:type_name -> kedge.Route
-	28, // 32: kedge.Route.atlas:type_name -> kedge.Atlas
-	23, // 33: kedge.Route.sources:type_name -> kedge.Source
-	27, // 34: kedge.Source.bundle:type_name -> kedge.Bundle
-	18, // 35: kedge.Source.holders:type_name -> kedge.Peer
-	1,  // 36: kedge.Task.kind:type_name -> kedge.Task.Kind
-	23, // 37: kedge.Task.source:type_name -> kedge.Source
-	26, // 38: kedge.Task.ranks:type_name -> kedge.Span
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	4,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
+	3,  // 1: kedge.Hello.disk_site:type_name -> kedge.DiskSite
+	9,  // 2: kedge.Report.runs:type_name -> kedge.RunReport
+	15, // 3: kedge.Report.holdings:type_name -> kedge.Holding
+	26, // 4: kedge.Report.tasks:type_name -> kedge.TaskReport
+	16, // 5: kedge.Report.damage:type_name -> kedge.Damage
+	17, // 6: kedge.Report.usage:type_name -> kedge.Usage
+	8,  // 7: kedge.Report.misfit:type_name -> kedge.Misfit
+	7,  // 8: kedge.Report.last_call:type_name -> kedge.LastCall
+	6,  // 9: kedge.Report.signals:type_name -> kedge.Signals
+	21, // 10: kedge.LastCall.outcome:type_name -> kedge.Outcome
+	27, // 11: kedge.RunReport.ranks:type_name -> kedge.Span
+	11, // 12: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	13, // 13: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	10, // 14: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	27, // 15: kedge.RunReport.dead:type_name -> kedge.Span
+	21, // 16: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
+	12, // 17: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	28, // 18: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	29, // 19: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	0,  // 20: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	14, // 21: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	30, // 22: kedge.RoundReport.wish:type_name -> kedge.Wish
+	31, // 23: kedge.Holding.versions:type_name -> kedge.Versions
+	20, // 24: kedge.Orders.runs:type_name -> kedge.RunOrders
+	19, // 25: kedge.Orders.partners:type_name -> kedge.Peer
+	25, // 26: kedge.Orders.tasks:type_name -> kedge.Task
+	19, // 27: kedge.Orders.neighbors:type_name -> kedge.Peer
+	3,  // 28: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	21, // 29: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	22, // 30: kedge.RunOrders.choices:type_name -> kedge.Choice
+	12, // 31: kedge.Outcome.skip:type_name -> kedge.Skip
+	24, // 32: kedge.Choice.sources:type_name -> kedge.Source
+	23, // 33: kedge.Choice.route:type_name -> kedge.Route
+	29, // 34: kedge.Route.atlas:type_name -> kedge.Atlas
+	24, // 35: kedge.Route.sources:type_name -> kedge.Source
+	28, // 36: kedge.Source.bundle:type_name -> kedge.Bundle
+	19, // 37: kedge.Source.holders:type_name -> kedge.Peer
+	1,  // 38: kedge.Task.kind:type_name -> kedge.Task.Kind
+	24, // 39: kedge.Task.source:type_name -> kedge.Source
+	27, // 40: kedge.Task.ranks:type_name -> kedge.Span
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2847,7 +2933,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

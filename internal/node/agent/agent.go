@@ -26,6 +26,7 @@ type Agent struct {
 	sources *restore.Sources
 	runs    *runs.Host
 	tasks   *tasks.Set
+	disk    distinctDisk
 	serving sync.WaitGroup // the peers
 	signals *pb.Signals    // replaced at each, since reports share it
 }
@@ -62,6 +63,7 @@ func (a *Agent) Obey(orders *pb.Orders) {
 	a.Lock()
 	defer a.Unlock()
 	a.Orders = orders
+	a.disk.check(orders)
 	a.runs.Obey()
 	a.tasks.Obey()
 	a.held.Obey()

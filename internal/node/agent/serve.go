@@ -65,12 +65,21 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	defer peers.Close()
 	a.saver.Peers, a.sources.Peers = peers, peers
 	hello := c.hello(c.advertised(control), transfer.Join(addresses))
+	membership, refuse := context.WithCancelCause(a.Life)
+	defer refuse(nil)
+	if hello.DiskSite, err = a.disk.begin(records, refuse); err != nil {
+		return err
+	}
 	a.serving.Go(func() {
 		c.Wire.Serve(a.Life, data, transfer.Named(credentials, hello.DataAddress), a.held, a.Sched, c.AttemptDeadline)
 	})
 	a.Log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory,
 		"wire", c.Wire.String(), "cipher", mtls.Cipher())
-	return join(a.Life, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Identity: known.identity, Compare: a.saver.Habits.Compare, Dir: records, Log: a.Log}, a)
+	err = join(membership, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Identity: known.identity, Compare: a.saver.Habits.Compare, Dir: records, Log: a.Log}, a)
+	if membership.Err() != nil && a.Life.Err() == nil {
+		return context.Cause(membership)
+	}
+	return err
 }
 
 // close is called once the agent's context has ended.

@@ -1,0 +1,53 @@
+package medium
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+)
+
+// Site is where a file lies, in terms that another machine can use to find out whether it has the same file system.
+type Site struct {
+	Mount uint64 // tells this kernel's mount of the file system from every other
+	Path  string // from the mount point
+
+	mountPoint string
+	device     uint64
+}
+
+// SiteOf returns the site of a file in dir, which must exist.
+func SiteOf(dir, name string) (site Site, err error) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return site, err
+	}
+	if dir, err = filepath.Abs(dir); err != nil {
+		return site, err
+	}
+	if dir, err = filepath.EvalSymlinks(dir); err != nil {
+		return site, err
+	}
+	var stat unix.Stat_t
+	if err := unix.Stat(dir, &stat); err != nil {
+		return site, &os.PathError{Op: "stat", Path: dir, Err: err}
+	}
+	site = Site{Mount: xxh3.Hash(fmt.Append(boot, stat.Dev)), mountPoint: filepath.Join("/", unescape(mountAbove(dir).MountPoint)), device: stat.Dev}
+	site.Path, err = filepath.Rel(site.mountPoint, filepath.Join(dir, name))
+	return site, err
+}
+
+// Shows reports whether the file system of s has another mount's file, known by contents that no other file has. That proves
+// the two to be one file system, of whatever kind. Two sites on one mount are on one machine, as in a local cluster.
+func (s Site) Shows(other Site, contents []byte) bool {
+	path := filepath.Join(s.mountPoint, other.Path)
+	var stat unix.Stat_t
+	if other.Mount == s.Mount || unix.Stat(path, &stat) != nil || stat.Dev != s.device {
+		return false
+	}
+	found, err := os.ReadFile(path)
+	return err == nil && bytes.Equal(found, contents)
+}
