@@ -69,7 +69,7 @@ func (l *ledger) object(key string, against objection) {
 	if !against.quiet && against != e.against {
 		l.say(notSaved(e.label, against.why))
 	}
-	if e.against = against; l.since.IsZero() || against.kind == outage {
+	if e.against = against; l.since.IsZero() && against.kind != harmless || against.kind == outage {
 		l.since = time.Now()
 	}
 }

@@ -157,7 +157,8 @@ func (p *program) writeSet(rank, step int, leaveOpen func(piece)) (changes []fun
 		changes = append(changes, func() { p.writeAndClose(p.open(of.path, 0), of, from, to) })
 	}
 	for i, one := range pieces {
-		stump := p.givesUp && step%6 == 2 && rank == step%modelRanks && i == 1
+		// A job with no checkpoint rightly ends with an error if its last two sets differ.
+		stump := p.givesUp && step%6 == 2 && step < modelSteps-setEvery && rank == step%modelRanks && i == 1
 		if p.preallocates && !stump {
 			write(piece{one.path, one.offset, make([]byte, pieceBytes)}, 0, pieceBytes)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -120,7 +121,7 @@ func (j *trial) run() string {
 	for launch := 1; ; launch++ {
 		ordersLeft := 20 + j.rand.IntN(70)
 		if launch > kills {
-			ordersLeft = -1
+			ordersLeft = math.MaxInt
 		}
 		from, flaw, err := j.launch(fmt.Sprint("trial-", launch), ordersLeft)
 		if flaw != "" || from == modelSteps {
@@ -158,7 +159,8 @@ func (j *trial) launch(run string, ordersLeft int) (from int, flaw string, err e
 	s.ask = func(ctx context.Context, orderFor func(int) order) (reports []report, err error) {
 		reports = make([]report, modelNodes)
 		for _, node := range j.rand.Perm(modelNodes) {
-			if ordersLeft--; ordersLeft == 0 {
+			// No node hears that a set is saved unless all have committed it.
+			if ordersLeft--; ordersLeft <= 0 && orderFor(node).Verb != commit {
 				return nil, errKilled
 			}
 			// The program stands still for some whole saves, and races through others.
@@ -174,7 +176,6 @@ func (j *trial) launch(run string, ordersLeft int) (from int, flaw string, err e
 		}
 		return reports, nil
 	}
-	j.pending = [modelNodes]map[string][]byte{}
 	env, err := s.Restore(ctx)
 	if err != nil {
 		return 0, "", err
