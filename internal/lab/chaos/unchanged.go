@@ -75,7 +75,10 @@ func Unchanged(historyFile, habit string) error {
 		begin := func() {
 			record.Note(history.Event{Op: history.Wrote, Run: u.run, Rank: u.rank, Step: step, Digest: digest(data)})
 		}
-		err = cmp.Or(u.meet(step), u.write(step, data, begin))
+		if err = cmp.Or(u.meet(step), u.write(step, data, begin)); err == nil && u.habit == marks {
+			record.Note(history.Event{Op: history.Marked, Run: u.run, Rank: u.rank, Step: step})
+			err = os.WriteFile(fmt.Sprintf("%s/done.%d.%d", ownFiles, step, u.rank), nil, 0o600)
+		}
 	}
 	return err
 }
@@ -156,9 +159,6 @@ func (u unchanged) write(step int64, data []byte, begin func()) error {
 		for _, p := range u.pieces(step - 2) {
 			_ = os.Remove(p.path) // several pieces and ranks share a file
 		}
-	}
-	if u.habit == marks {
-		return os.WriteFile(fmt.Sprintf("%s/done.%d.%d", ownFiles, step, u.rank), nil, 0o600)
 	}
 	return nil
 }

@@ -29,6 +29,7 @@ const (
 // What a rank of a watched program does. It knows steps, and no IDs.
 const (
 	Wrote   Op = "wrote"   // it began its part of the set of Step, which will have the Digest
+	Marked  Op = "marked"  // it is about to mark its part of the set of Step as done
 	Resumed Op = "resumed" // it was given Step, and its files had the Digest; Error if anything else was amiss
 )
 

@@ -59,6 +59,8 @@ func TestArraysRulesAndSets(t *testing.T) {
 		"a whole set":               {watched().list(entry(2, "saved")).given("s", 2), nil},
 		"a set that is in hand":     {watched().list(entry(3, "saved")), []int{14}},
 		"a set that was in hand":    {watched().list(entry(3, "saved")).both(Event{Op: Wrote, Step: 4}), []int{14}},
+		"a set that is marked":      {watched().both(Event{Op: Marked, Step: 3}).list(entry(3, "saved")), nil},
+		"a set that is marked late": {watched().list(entry(3, "saved")).both(Event{Op: Marked, Step: 3}), []int{14}},
 		"a torn set":                {watched().given("torn", 2), []int{3}},
 		"a mixed set":               {watched().given("r", 2).edit(func(e *Event) { e.Digest = digest("s", 2) }), []int{3}},
 		"output that was not cut":   {watched().given("r", 2).edit(func(e *Event) { e.Error = "the track was too long" }), []int{3}},

@@ -46,7 +46,7 @@ func (c *checker) checkSets() {
 	}
 }
 
-// checkSetsLeftBehind requires that every rank of a watched program had gone on to the next set when one was saved (promise 14).
+// checkSetsLeftBehind requires that every rank of a watched program had gone on to the next set, or had marked its part as done, when one was saved (promise 14).
 // The recording program neither renames its sets into place nor exits.
 func (c *checker) checkSetsLeftBehind() {
 	begun := map[int]map[int64]Time{} // by rank and step, for the first time
@@ -55,6 +55,11 @@ func (c *checker) checkSetsLeftBehind() {
 			begun[e.Rank] = map[int64]Time{}
 		}
 		begun[e.Rank][e.Step] = e.Call
+	}
+	for _, e := range c.events[Marked] {
+		if at, ok := begun[e.Rank][e.Step+1]; begun[e.Rank] != nil && (!ok || e.Call < at) {
+			begun[e.Rank][e.Step+1] = e.Call
+		}
 	}
 	for _, k := range c.byID {
 		for _, rank := range slices.Sorted(maps.Keys(begun)) {
