@@ -6,11 +6,7 @@ run=$PWD
 mkdir -p "$LOCAL/$SLURM_PROCID"
 cd "$LOCAL/$SLURM_PROCID"
 ln -sf "$run"/input/* .
-if [ -n "$KEDGE_RESTORED_SET" ]; then
-  slot=ckpt$KEDGE_RESTORED_SET
-  step=$(awk '/timeStepNumber/ { print $4; exit }' pickup."$slot".*.meta)
-  sed -i "s/^ nIter0=.*/ nIter0=$step, pickupSuff='$slot',/" data
-fi
+[ -z "$KEDGE_RESTORED_SET" ] || sed -i "s/^ nIter0=.*/ nIter0=$KEDGE_RESTORED_STEP,/" data
 "$run/mitgcmuv"
 # MITgcm exits with 0 after an error, hence this line and srun's --wait.
 grep -q "Execution ended Normally" STDOUT.*
