@@ -15,4 +15,4 @@ build() {
   $compiler -O2 -o "$T/${2:-model}" "$source" -I"$P/include" -L"$P/lib" -Wl,-rpath,"$P/lib" "${@:3}" "${libraries[@]}" || no_setup "cannot build $1"
 }
 # build_rank [NAME]: makes $T/rank, the scripted rank of programs/rank.c. The runner has compiled it for each install.
-build_rank() { cp --remove-destination "$RANKS/$(basename "$P")" "$T/${1:-rank}" || no_setup "no rank program"; }
+build_rank() { cp --remove-destination "$RANK_PROGRAMS/$(basename "$P")" "$T/${1:-rank}" || no_setup "no rank program"; }

@@ -11,7 +11,8 @@ HERE=$(cd "$(dirname "$0")" && pwd) LIB=$(cd "$(dirname "${BASH_SOURCE[0]}")" &&
 PROGRAMS=$LIB/programs ROOT=${LIB%/test/lib}
 P=${PREFIX:?start the script with go run ./test/run} K=$P/bin/kedge
 unset KEDGE_STORE KEDGE_SOCKET KEDGE_CONFIG KEDGE_LOCAL_DIR KEDGE_RUN KEDGE_REPLACE KEDGE_SNAPSHOT
-export HERE PATH=$P/bin:$PATH:/usr/sbin PYTHONPATH=$P/share/kedge/python PYTHONDONTWRITEBYTECODE=1
+# The tests need the system's python3, with its packages.
+export HERE PATH=$P/bin:/usr/bin:$PATH:/usr/sbin PYTHONPATH=$P/share/kedge/python PYTHONDONTWRITEBYTECODE=1
 
 # need PART...: loads the parts that are not loaded yet.
 need() {

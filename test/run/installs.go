@@ -42,7 +42,7 @@ func (in installs) prefix(version string) string {
 }
 
 func (in installs) env(tested string, s script) []string {
-	env := []string{"PREFIX=" + in.prefix(tested), "RANKS=" + in.ranks()}
+	env := []string{"PREFIX=" + in.prefix(tested), "RANK_PROGRAMS=" + in.ranks()}
 	if s.old != "" {
 		env = append(env, "OLD="+in.prefix(s.old))
 	}

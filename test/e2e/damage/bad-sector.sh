@@ -6,13 +6,13 @@
 # strace gives the error to reads of that one file. Needs: strace gcc. CONTROL=1 makes the error EIO.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 build counter.c counter
-agent 0 --nodes 2; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2; second=$!
+agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2; second=$!
 within 30 are_up 2 || no_setup "no cluster"
 as_rank 0 2 one ./counter 5 >>out & a=$!
 as_rank 1 2 one ./counter 5 >>out & wait $a $!
 $K drain --wait --store $S >/dev/null 2>&1 || no_setup "no checkpoint"
 sleep 1; { kill -9 $first $second; wait $first $second; } 2>/dev/null # so that the copies are only on the disks
-agent 0 --nodes 2; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2
+agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2
 within 40 are_up 2 || no_setup "no second cluster"
 file=$(ls $T/disk0/store-*/bundles/*.bundle | head -1); error=ENODATA; [ -z "$CONTROL" ] || error=EIO
 copies() { ls $T/disk0/store-*/bundles/*.bundle 2>/dev/null | wc -l; }; had=$(copies)

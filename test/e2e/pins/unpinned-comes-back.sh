@@ -11,8 +11,9 @@ export WAIT=30
 export KB=64; more=1030; [ -z "$CONTROL" ] || more=100
 pins() { ask list "' '.join(str(c['id']) for c in j if c['pinned'])"; }
 for n in a b old; do agent $n $n A --nodes 3 --drain-rate 1KB/s; done; up 3
-play first "a b" p1 || no_setup "the first run"; pin=$(pins); stop a b old
-find $T/old -name "$pin.record" | grep -q . || no_setup "the node had no record yet"
+play first "a b" p1 || no_setup "the first run"; pin=$(pins)
+has_record() { find $T/old -name "$pin.record" | grep -q .; }
+await has_record; stop a b old
 for n in a b new; do agent $n $n B --nodes 3; done; up 3
 op drain --wait >/dev/null && op unpin $pin >/dev/null || no_setup "the drain or the unpin"
 for ((step = 2; step < more + 2; step += 103)); do

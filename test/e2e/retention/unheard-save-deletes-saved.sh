@@ -18,6 +18,7 @@ stop "${!pid[@]}"
 [ -z "$(find "$S" -name "manifest-$(saved_id first 20)")" ] || no_setup "step 20 has drained"
 # Two nodes that have no record of step 20, and the only copies of one of its bundles.
 bundles() { find "$@" -name '*.bundle' -printf '%f\n' | cut -c1-16 | sort -u; }
+bundles "$T"/n?? "$S" >"$T/earlier"
 two=
 for b in $(comm -23 <(bundles "$T"/n??) <(bundles "$S")); do
     holders=$(for n in "${all[@]}"; do [ -z "$(find "$T/$n" -name "$b-*.bundle")" ] || echo "$n"; done | xargs)
@@ -35,8 +36,12 @@ gone() { [ -z "$(find "$T"/n?? -name "$b-*.bundle")" ]; }
 within 12 gone && echo "the copies of bundle $b were deleted" # those of an unknown run are dropped after 5 s
 said second "saved step 11" && no_setup "step 11 was reported saved"
 crash; stop "${!pid[@]}"; mv "$T/away" "$S"
-# A restore may take step 11 if it is whole, as when slow copies were made again on the two old nodes.
-[ -n "$CONTROL" ] || [ -n "$(comm -23 <(bundles "$T"/n4[01]) <(bundles "$T"/n[123]?))" ] || no_setup "the old nodes have all of step 11"
+# A restore may take step 11 if it is whole, as when slow copies were made again on the two old nodes. So those lose one bundle of it.
+if ! control && [ -z "$(comm -23 <(bundles "$T"/n4[01]) <(bundles "$T"/n[123]? "$S"))" ]; then
+    eleven=$(comm -23 <(bundles "$T"/n4[01]) "$T/earlier" | head -1)
+    [ -n "$eleven" ] || no_setup "the new nodes have nothing of step 11"
+    find "$T"/n[123]? -name "$eleven*.bundle" -delete
+fi
 start C "${all[*]}" --nodes 22; up 22
 play third "${all[*]}" || no_setup "the third run: $(cat "$T/third")"
 op list

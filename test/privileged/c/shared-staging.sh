@@ -19,7 +19,7 @@ exec unshare --uts --mount sh -ec 'hostname n$0; mount --bind boot$0 /proc/sys/k
 END
 chmod +x on; for n in 0 1; do cat /proc/sys/kernel/random/uuid >boot$n; done
 ./on 0 true || no_setup "no namespaces"
-for n in 0 1; do KEDGE_STAGING=$T/view$n K="./on $n $K" agent n$n r$n a --dir $T/disk$n --memory 256MiB --nodes 2; done
+for n in 0 1; do as=(./on $n); KEDGE_STAGING=$T/view$n agent n$n r$n a --dir $T/disk$n --memory 256MiB --nodes 2; done; as=()
 within 30 are_up 2 || { [ -z "$CONTROL" ] && tail -qn1 n?.log | grep KEDGE_STAGING && { echo "refused"; exit 0; }; no_setup "no cluster"; }
 launch_both() {
     KEDGE_STAGING=$T/view0 as_rank 0 2 $1 ./on 0 ./tiles $2 $3 >>out & a=$!

@@ -7,8 +7,8 @@
 . "$(dirname "$0")/../../lib/lib.sh" agents
 at_exit 'chattr -i $S/checkpoints'
 build counter.c counter
-both() { rank 0 2 $1 ./counter $2 >>out & a=$!; rank 1 2 $1 ./counter $2 >>out & wait $a $!; }
-start() { agent 0 --nodes 2 --restore-wait 3s; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait 3s; second=$!; within 40 are_up 2 || no_setup "no cluster"; }
+both() { as_rank 0 2 $1 timeout 45 ./counter $2 >>out & a=$!; as_rank 1 2 $1 timeout 45 ./counter $2 >>out & wait $a $!; }
+start() { agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2 --restore-wait 3s; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait 3s; second=$!; within 40 are_up 2 || no_setup "no cluster"; }
 start; both one 5
 $K drain --wait --store $S >/dev/null 2>&1 || no_setup "no checkpoint"
 ls $T/disk0/store-*/bundles/*.bundle >older
@@ -21,7 +21,7 @@ agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2 --restore-wait 3s; first=
 within 20 grep -q 'joining epoch.*"epoch":2' n0.log || no_setup "n0 did not return"
 strace -f -qq -o trace -p $first $files -e trace=pread64 -e inject=pread64:error=$error &
 sleep 1.5; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait 3s; within 40 are_up 2 || no_setup "no second cluster"
-: >out; rank() { KEDGE_STORE=$S KEDGE_RANK=$1 KEDGE_SIZE=$2 KEDGE_RUN=$3 KEDGE_SOCKET=$T/n$1.sock timeout 45 "${@:4}"; }
+: >out
 for try in 1 2 3; do grep -q 'counter starts' out || both try$try 0; done
 cut -c1-300 out; $K list --store $S | cut -c1-150
 grep -q INJECTED trace || no_setup "the files were not read"

@@ -9,7 +9,7 @@
 stepper_job
 sed -e 's|^int main.*|#include <signal.h>\nstatic volatile sig_atomic_t term;\nstatic void on(int s) { term = s; }\n& signal(SIGTERM, on);|' \
   -e 's|step == hold &&|& !term \&\&|' -e 's/if (advice & KEDGE_STOP_NOW)/if (term || advice \& KEDGE_STOP_NOW)/' "$PROGRAMS/slurm-stepper.c" >polite.c
-build ./polite.c polite
+build ./polite.c job/polite
 start_slurm 4 "${GRACE:-1800}"
 [ -n "$CONTROL" ] || export KEDGE_AGENT_DISKLESS=true
 submit --nodes=4 --time=30 --wrap 'kedge run --spares 1 --requeue -- srun ./polite 3 9; echo "status $?"'

@@ -9,7 +9,7 @@
 stepper_job
 sed -e 's|^int main.*|#include <signal.h>\nstatic volatile sig_atomic_t term;\nstatic void on(int s) { term = s; }\n& signal(SIGTERM, on);|' \
   -e 's|step == hold &&|& !term \&\&|' -e 's/if (advice & KEDGE_STOP_NOW)/if (term || advice \& KEDGE_STOP_NOW)/' "$PROGRAMS/slurm-stepper.c" >polite.c
-build ./polite.c polite
+build ./polite.c job/polite
 start_slurm 2 120
 own='kedge agent --domain r0 2>agent.log & until kedge status >/dev/null 2>&1; do sleep 0.2; done;'
 [ -z "$CONTROL" ] || own=

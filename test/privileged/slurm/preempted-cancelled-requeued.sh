@@ -7,7 +7,7 @@
 stepper_job
 sed -e 's|^int main.*|#include <signal.h>\nstatic volatile sig_atomic_t term;\nstatic void on(int s) { term = s; }\n& signal(SIGTERM, on);|' \
   -e 's|step == hold &&|& !term \&\&|' -e 's/if (advice & KEDGE_STOP_NOW)/if (term || advice \& KEDGE_STOP_NOW)/' "$PROGRAMS/slurm-stepper.c" >polite.c
-build ./polite.c polite
+build ./polite.c job/polite
 start_slurm 4 300
 export KEDGE_AGENT_DRAIN_RATE=500KB/s
 submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue --agent=--diskless -- srun ./polite 3 9'

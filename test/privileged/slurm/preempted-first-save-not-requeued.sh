@@ -29,7 +29,7 @@ int main(void) {
   return puts("took step 1000"), 0;
 }
 C
-build ./model.c
+build ./model.c job/model
 eval "$(declare -f start_slurm | sed 's/PreemptMode=REQUEUE/PreemptMode=CANCEL/')"
 start_slurm 2 10
 [ -n "$CONTROL" ] || export KEDGE_AGENT_DRAIN_RATE=40KB/s

@@ -9,7 +9,7 @@
 stepper_job
 sed -e 's|^int main.*|#include <signal.h>\nstatic volatile sig_atomic_t term;\nstatic void on(int s) { term = s; }\n& signal(SIGTERM, on);|' \
   -e 's|step == hold &&|& !term \&\&|' -e 's/if (advice & KEDGE_STOP_NOW)/if (term || advice \& KEDGE_STOP_NOW)/' "$PROGRAMS/slurm-stepper.c" >polite.c
-build ./polite.c polite
+build ./polite.c job/polite
 eval "$(declare -f start_slurm | sed 's/PreemptMode=REQUEUE/PreemptMode=CANCEL\nKillWait=120/')"
 start_slurm 4 10
 [ -n "$CONTROL" ] || export KEDGE_AGENT_DRAIN_RATE=${RATE:-100KB/s}

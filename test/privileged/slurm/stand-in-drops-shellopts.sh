@@ -11,14 +11,14 @@ set -e -o pipefail; export SHELLOPTS
 srun bash task
 M
 cat >task <<'M'
-echo "SHELLOPTS=$SHELLOPTS"
+echo "SHELLOPTS=$SHELLOPTS" >>task.out
 false | cat
-echo "went on past the failure"
+echo "went on past the failure" >>task.out
 M
 run="kedge run --store store --spares 1 --max-failures 1 --"; [ -z "$CONTROL" ] || run=
 submit_on_five "$run bash script"
 within 90 test -s status || no_setup "$(cat job.out)"
-cat job.out
-grep -q SHELLOPTS= job.out || no_setup "the task did not run"
-! grep -q "went on" job.out || wrong "the task lost errexit, and the job's status is $(cat status)"
+cat job.out task.out
+grep -q SHELLOPTS= task.out || no_setup "the task did not run"
+! grep -q "went on" task.out || wrong "the task lost errexit, and the job's status is $(cat status)"
 right "the task stopped at its failure, and the job's status is $(cat status)"

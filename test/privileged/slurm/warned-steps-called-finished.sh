@@ -9,7 +9,7 @@
 stepper_job
 sed -e 's|^int main.*|#include <signal.h>\nstatic volatile sig_atomic_t warned;\nstatic void on(int s) { warned = s; }\n& signal(SIGUSR1, on);|' \
   -e 's|step == hold &&|& !warned \&\&|' -e 's/if (advice & KEDGE_STOP_NOW)/if (warned || advice \& KEDGE_STOP_NOW)/' "$PROGRAMS/slurm-stepper.c" >polite.c
-build ./polite.c polite
+build ./polite.c job/polite
 start_slurm 4
 submit --nodes=4 --wrap 'kedge run --spares 1 -- srun ./polite 3 9; echo "status $?"'
 within 60 job_said 'saved step 3' || { show_job; exit 2; }
