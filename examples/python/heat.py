@@ -16,8 +16,9 @@ def main(steps: int) -> None:
     u = (np.arange(CELLS + 2.0) + comm.rank * CELLS) % 977
 
     with kedge.Client("heat", comm) as k:
-        k.protect("u", lambda: u)
-        saved = k.restore()
+        with k.load() as saved:
+            if saved:
+                saved.into("u", u)
         step = saved.step if saved else 0
         if comm.rank == 0:
             print(f"starting at step {step}")
@@ -27,8 +28,8 @@ def main(steps: int) -> None:
             u[1:-1] += 0.1 * (u[:-2] - 2 * u[1:-1] + u[2:])
             step += 1
             if step % 100 == 0 and step < steps:
-                k.checkpoint(step)
-        k.checkpoint(step, required=True)
+                k.save(step, {"u": u})
+        k.save(step, {"u": u}, required=True)
         k.wait(kedge.Level.DURABLE)
 
     digests = comm.gather(hashlib.sha256(u.data).digest())

@@ -1,6 +1,6 @@
-"""Checkpoints for NumPy arrays and other buffers. See docs/integrate.md, and docs/data.md for reading them."""
+"""Checkpoints of NumPy arrays and plain values. See docs/reference/python.md, and docs/data.md for reading them."""
 
-from ._client import Advice, Client, Communicator, Entry, Info, Level, Status
+from ._client import Advice, Client, Communicator, Info, Level, Status
 from ._errors import (
     DeniedError,
     Error,
@@ -17,11 +17,15 @@ from ._errors import (
     UnreachableError,
     UnsafeError,
 )
+from ._handle import Entry
+from ._place import Block, Same
 from ._reader import Array, Checkpoint, open
+from ._saved import Saved
 
 __all__ = [
     "Advice",
     "Array",
+    "Block",
     "Checkpoint",
     "Client",
     "Communicator",
@@ -38,6 +42,8 @@ __all__ = [
     "NoRoomError",
     "ReplacedError",
     "ResourceError",
+    "Same",
+    "Saved",
     "SkippedError",
     "Status",
     "TimedOutError",

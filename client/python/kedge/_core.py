@@ -1,14 +1,16 @@
 """kedge.h, declared for ctypes."""
 
+from __future__ import annotations
+
 import ctypes
 import functools
 import os
 import shutil
 from ctypes import POINTER, c_char, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint, c_void_p
 
-from ._errors import ResourceError
+from ._errors import InvalidError, ResourceError
 
-DEFERRED, PIN, REQUIRED, REPLACE = 1, 2, 4, 8
+PIN, REQUIRED, REPLACE = 2, 4, 8
 CHECKPOINT_NOW, STOP_NOW = 1, 2
 RUN_BYTES = 256
 PATH_BYTES = 4096
@@ -37,6 +39,21 @@ class Block(ctypes.Structure):
     )
 
 
+class Field(ctypes.Structure):
+    _fields_ = (
+        ("name", c_char_p),
+        ("ptr", c_void_p),
+        ("type", c_char_p),
+        ("dimensions", c_int64),
+        ("shape", POINTER(c_int64)),
+        ("strides", POINTER(c_int64)),
+        ("order", c_int64),
+        ("block", POINTER(Block)),
+        ("same", c_int64),
+        ("note", c_char_p),
+    )
+
+
 class Info(ctypes.Structure):
     _fields_ = (("id", c_int64), ("step", c_int64))
 
@@ -52,6 +69,21 @@ class Status(ctypes.Structure):
         ("mode_reason", c_char * 240),
         ("skip_reason", c_char * 512),
     )
+
+
+def text(text: str | os.PathLike[str]) -> bytes:
+    try:
+        encoded = os.fsencode(text)
+    except UnicodeError:
+        raise InvalidError(f"{text!r} cannot be written as UTF-8; use other characters") from None
+    if b"\0" in encoded:
+        raise InvalidError(f"{text!r} holds a NUL character; leave it out")
+    return encoded
+
+
+def reason(text: str) -> bytes:
+    """A message for the core, whatever characters it has."""
+    return text.replace("\0", " ").encode(errors="replace")
 
 
 def _installed() -> str:
@@ -77,19 +109,18 @@ def library() -> ctypes.CDLL:
     lib.kedge_close.argtypes = (handle,)
     lib.kedge_error.argtypes = (handle,)
     lib.kedge_error.restype = c_char_p
-    lib.kedge_protect.argtypes = (handle, c_char_p, c_void_p, c_size_t)
-    lib.kedge_protect_array.argtypes = (handle, c_char_p, c_void_p, c_char_p, c_int, POINTER(c_int64), c_int)
-    lib.kedge_protect_same.argtypes = lib.kedge_protect_array.argtypes
-    lib.kedge_protect_block.argtypes = (*lib.kedge_protect_array.argtypes, POINTER(Block))
     lib.kedge_layout_changed.argtypes = (handle, POINTER(c_int))
     lib.kedge_uncovered.argtypes = (handle, c_char_p, POINTER(c_int64))
-    lib.kedge_refuse.argtypes = (handle, c_char_p, c_char_p)
+    lib.kedge_save_fields.argtypes = (handle, c_int64, c_uint, c_void_p, c_size_t)
+    lib.kedge_loading.argtypes = (handle, POINTER(Info), POINTER(c_int))
+    lib.kedge_is_loading.argtypes = (handle,)
+    lib.kedge_fields.argtypes = (handle, POINTER(Field), c_size_t)
+    lib.kedge_cancel.argtypes = (handle, c_char_p)
+    lib.kedge_drop.argtypes = (handle, c_char_p)
+    lib.kedge_reserve.argtypes = (handle, c_size_t)
     lib.kedge_protect_output.argtypes = (handle, c_char_p)
-    lib.kedge_unprotect.argtypes = (handle, c_char_p)
-    lib.kedge_checkpoint.argtypes = (handle, c_int64, c_uint)
     lib.kedge_skip.argtypes = (handle, c_char_p)
     lib.kedge_skip_call.argtypes = (handle, c_int64, c_uint, c_char_p)
-    lib.kedge_before_write.argtypes = (handle, c_char_p)
     lib.kedge_wait.argtypes = (handle, c_int, c_double, POINTER(Info))
     lib.kedge_status.argtypes = (handle, POINTER(Status))
     lib.kedge_advise.argtypes = (handle, POINTER(c_uint))
@@ -97,7 +128,6 @@ def library() -> ctypes.CDLL:
     lib.kedge_saved_size.argtypes = (handle, c_char_p, POINTER(c_size_t))
     lib.kedge_saved_entry.argtypes = (handle, c_size_t, POINTER(c_char_p), POINTER(c_size_t), POINTER(c_int))
     lib.kedge_saved_description.argtypes = (handle, c_char_p, POINTER(c_char_p))
-    lib.kedge_restore.argtypes = (handle, POINTER(Info))
     lib.kedge_write_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
     lib.kedge_read_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
     lib.kedge_new_run.argtypes = (c_char_p,)

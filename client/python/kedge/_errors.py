@@ -34,7 +34,7 @@ class NoAgentError(Error, ConnectionError):
 
 
 class MismatchError(Error):
-    """The store, job, rank count or regions differ from the saved ones."""
+    """The store, job, rank count or values differ from the saved ones."""
 
     code = -3
 
@@ -52,7 +52,7 @@ class TimedOutError(Error, TimeoutError):
 
 
 class LostError(Error):
-    """No copy of the chosen checkpoint verifies. Restore again for an older one."""
+    """No copy of the chosen checkpoint verifies. Load again for an older one."""
 
     code = -6
 
@@ -85,6 +85,10 @@ class ResourceError(Error, OSError):
     """The operating system refused something."""
 
     code = -11
+
+
+class UnfitError(Exception):
+    """Says why a value cannot be saved or loaded, in words that follow its name. Programs get an InvalidError."""
 
 
 BY_CODE = {kind.code: kind for kind in Error.__subclasses__()}

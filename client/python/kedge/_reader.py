@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import ast
+import functools
 import json
 import math
 import mmap
@@ -13,6 +13,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from ._errors import DeniedError, InvalidError, LostError, NoRoomError, ResourceError, UnsafeError
+from ._values import Form
 
 # By the statuses of `kedge help exit-status`.
 _ERRORS = {2: InvalidError, 7: LostError, 9: NoRoomError, 10: DeniedError, 11: UnsafeError}
@@ -56,6 +57,7 @@ class Checkpoint(Mapping[str, "Array"]):
         """The numeric arrays as a lazy xarray.Dataset. dims may name each array's dimensions.
 
         NetCDF allows no slash in a name, so each becomes an underscore. A record gives a variable for each field.
+        A string gives a variable of no dimensions, and so does a list, tuple or dict, as JSON.
         """
         from ._xarray import dataset_of
 
@@ -93,19 +95,20 @@ class Array:
         self.ndim, self.size = len(self.shape), math.prod(self.shape)
         self.nbytes: int = entry["bytes"]
         self._request = {**request, "name": self.name}
+        self._form = Form(self.type, entry["value"])
         self._fortran: bool = entry["fortran"]
         self._uncovered: bool = entry["uncovered"]
 
     @property
     def dtype(self) -> Any:
-        import numpy
+        return self._form.dtype
 
-        kind, _, fields = self.type.partition(" ")
-        if not fields.startswith("["):
-            return numpy.dtype(kind)
-        record: Any = {**_record(ast.literal_eval(fields)), "itemsize": int(kind[2:])}
-        dtype = numpy.dtype(record)
-        return dtype if _is_certain(dtype, dtype.itemsize) else numpy.dtype(kind)
+    def value(self) -> Any:
+        """All of it, as the program saved it: an array, a number, a string, bytes, a list, a tuple or a dict."""
+        if self._form.needs_numpy:
+            return self._form.from_array(self[...])
+        others = functools.cache(lambda: Checkpoint({k: v for k, v in self._request.items() if k != "name"}))
+        return self._form.from_bytes(bytearray(self._read({}, self.nbytes)), lambda part: others()[part].value())
 
     def tobytes(self) -> bytes:
         """All of the array, in C's order. It does not need NumPy, and leaves zeros where there is no block."""
@@ -133,6 +136,8 @@ class Array:
         return self.shape[0]
 
     def __repr__(self) -> str:
+        if not self._form.needs_numpy:
+            return f"<kedge.Array {self.name!r}: {self._form.word} of {self.nbytes} bytes, which value() reads>"
         return f"<kedge.Array {self.name!r} of {self.type}, shape {self.shape}>"
 
     def _read(self, picked: dict[str, Any], size: int) -> Any:
@@ -156,27 +161,6 @@ def _blank(cells: Any) -> Any:
     if cells.dtype.kind in "fc":
         cells[...] = math.nan
     return cells
-
-
-def _record(fields: Any) -> Any:
-    """Undoes _region._fields."""
-    if isinstance(fields, list):
-        names, formats, offsets = zip(*fields)
-        return {"names": names, "formats": [_record(field) for field in formats], "offsets": offsets}
-    return (_record(fields[0]), fields[1]) if isinstance(fields, tuple) else fields
-
-
-def _is_certain(dtype: Any, room: int) -> bool:
-    """Whether each array of records in a type can have no padding, which its description would not show."""
-    if dtype.shape and dtype.base.names:
-        count = math.prod(dtype.shape)
-        each = room // max(count, 1)
-        return (count < 2 or each == dtype.base.itemsize) and _is_certain(dtype.base, each)
-    offsets = {name: dtype.fields[name][1] for name in dtype.names or ()}
-    return all(
-        _is_certain(dtype[name], min((end for end in offsets.values() if end > start), default=room) - start)
-        for name, start in offsets.items()
-    )
 
 
 def _ask(request: dict[str, Any], out: int = subprocess.PIPE) -> bytes:

@@ -44,7 +44,9 @@ def dataset_of(checkpoint: Checkpoint, dims: Mapping[str, Sequence[str]]) -> Any
             label = (f"{name}_{field}" if field else name).replace("/", "_")
             while label in variables or (label != name and label in checkpoint):
                 label += "_"
-            if data.dtype.kind != "V":
+            if array._form.word in ("text", "json"):
+                variables[label] = xarray.Variable((), array.tobytes().decode(errors="replace"))
+            elif data.dtype.kind != "V":
                 variables[label] = xarray.Variable(names, indexing.LazilyIndexedArray(data))
     # As text, since classic NetCDF has no integers of 64 bits.
     attributes = {"job": checkpoint.job, "checkpoint": str(checkpoint.id), "step": str(checkpoint.step)}

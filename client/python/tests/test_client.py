@@ -1,16 +1,13 @@
-"""These need an agent at KEDGE_SOCKET. `go test ./test/bindings` provides one."""
+"""The calls of a client."""
 
 import array
-import copy
 import ctypes
-import functools
-import gc
 import mmap
 import os
 import re
 import subprocess
 import sys
-import uuid
+import tracemalloc
 import weakref
 from pathlib import Path
 
@@ -19,14 +16,13 @@ import numpy as np
 import pytest
 
 
-def connect(**options):
-    return kedge.Client("pytest", run=uuid.uuid4().hex, rank=0, size=1, **options)
-
-
 @pytest.fixture
-def k():
-    with connect() as client:
-        yield client
+def resumed(connect, save, monkeypatch):
+    """A run that may only continue a checkpoint of u and ice."""
+    save({"u": np.ones(4), "ice": {"h": np.ones(2)}})
+    monkeypatch.delenv("KEDGE_REPLACE")
+    with connect() as k:
+        yield k
 
 
 def buffers():
@@ -50,14 +46,14 @@ def raw(buffer):
     return np.asarray(memoryview(buffer)).ravel("K").view(np.uint8)
 
 
-def test_every_kind_of_buffer_comes_back():
-    random, saved, restored = np.random.default_rng(1), buffers(), buffers()
+def test_every_kind_of_buffer_comes_back(connect):
+    random, state, loaded = np.random.default_rng(1), buffers(), buffers()
+    for buffer in state.values():
+        raw(buffer)[:] = random.integers(1, 256, raw(buffer).size)
     with connect() as k:
-        for name, buffer in saved.items():
-            raw(buffer)[:] = random.integers(1, 256, raw(buffer).size)
-            k.protect(name, buffer)
+        k.reserve(1 << 20)
         k.write_path("notes/é.txt").write_text("calm")
-        assert k.checkpoint(2**40, required=True)
+        assert k.save(2**40, state, required=True)
         info = k.wait(kedge.Level.DURABLE)
         assert info.step == 2**40
         assert k.status().saved == info
@@ -66,19 +62,20 @@ def test_every_kind_of_buffer_comes_back():
     with connect() as k:
         assert k.probe() == info
         assert k.saved_size("rows") == 3 * 9 * 8
-        regions = {(name, raw(buffer).size, False) for name, buffer in saved.items()}
-        assert set(k.saved_entries()) == regions | {("notes/é.txt", 4, True)}
-        for name, buffer in restored.items():
-            k.protect(name, buffer)
-        assert k.restore() == info
+        fields = {(name, raw(buffer).size, False) for name, buffer in state.items()}
+        assert set(k.saved_entries()) == fields | {("notes/é.txt", 4, True)}
+        with k.load() as saved:
+            assert list(saved) == list(state)
+            assert saved.get("absent", 7) == 7
+            assert k.read_path("notes/é.txt").read_text() == "calm"
+            for name, buffer in loaded.items():
+                saved.into(name, buffer)
+                assert np.array_equal(raw(buffer), raw(state[name])), name
+        assert (saved.id, saved.step) == info
         assert not k.layout_changed()
-        assert k.read_path("notes/é.txt").read_text() == "calm"
-        for name, buffer in restored.items():
-            assert np.array_equal(raw(buffer), raw(saved[name])), name
 
-        k.protect("bytearray", shorter := bytearray(10))
-        with pytest.raises(kedge.MismatchError, match="bytearray"):
-            k.restore()
+        with pytest.raises(kedge.MismatchError, match="bytearray"), k.load() as saved:
+            saved.into("bytearray", shorter := bytearray(10))
         assert not any(shorter)
 
 
@@ -86,9 +83,10 @@ RECORD = [("salt", "f4"), ("heat", "f4")]
 
 
 @pytest.mark.parametrize(
-    ("saved", "other", "difference"),
+    ("value", "other", "difference"),
     [
-        (np.ones((3, 3)), np.zeros((3, 3), order="F"), "order"),
+        (np.ones(4, "M8[s]"), np.zeros(4, "M8[ms]"), "type"),
+        (np.ones(4, "m8[s]"), np.zeros(4, "i8"), "type"),
         (np.ones((3, 4)), np.zeros((4, 3)), "shape"),
         (np.ones(4), np.zeros(4, "i8"), "type"),
         (np.ones(4, "<f8"), np.zeros(4, ">f8"), "type"),
@@ -102,165 +100,196 @@ RECORD = [("salt", "f4"), ("heat", "f4")]
         (np.ones(4), bytearray(32), None),
     ],
 )
-def test_restores_only_into_the_same_kind_of_array(k, saved, other, difference):
-    k.protect("u", saved)
-    k.checkpoint(1, required=True)
+def test_loads_only_into_the_same_kind_of_array(k, value, other, difference):
+    k.save(1, {"u": value}, required=True)
     k.wait()
-    k.protect("u", other)
     if difference:
-        with pytest.raises(kedge.MismatchError, match=f'"u" .* saved with {difference}='):
-            k.restore()
-        assert not any(bytes(other))
+        with pytest.raises(kedge.MismatchError, match=f'"u" .* saved with {difference}='), k.load() as saved:
+            saved.into("u", other)
+        assert not any(other.tobytes())
     else:
-        k.restore()
-        assert bytes(other) == bytes(saved)
+        with k.load() as saved:
+            saved.into("u", other)
+        assert bytes(other) == bytes(value)
 
 
-@pytest.mark.parametrize("deferred", [False, True])
-def test_a_function_follows_its_variable(k, deferred):
-    u, v = np.zeros(1 << 20), np.ones(1 << 20)
-    k.protect("u", lambda: u)
-    k.protect("v", lambda: v)
-    u, v = v, u
-    v = v + 2
-    k.checkpoint(1, deferred=deferred, required=True)
-    u, v = v, u
-    k.before_write("u")
-    u[:] = -1
+VIEWS = [
+    lambda a: a.reshape(-1)[:24].reshape(2, 3, 4),
+    lambda a: a.reshape(-1)[:24].reshape(4, 3, 2).T,
+    lambda a: a[3:1:-1, ::2, 1:5],
+    lambda a: a[:4, :2, 5::-2].transpose(1, 2, 0),
+]
+
+
+@pytest.mark.parametrize("source", VIEWS)
+def test_a_load_goes_by_index_and_leaves_the_gaps(k, source):
+    u = np.arange(216.0).reshape(6, 6, 6)
+    k.save(1, {"u": source(u)}, required=True)
     k.wait()
-    k.restore()
-    assert (u == 1).all()
-    assert (v == 2).all()
-
-    v = None
-    with pytest.raises(kedge.InvalidError, match='"v" is a NoneType'):
-        k.checkpoint(2)
-    assert "NoneType" in k.status().skip_reason
-    v = np.zeros(1)
-    assert k.checkpoint(2, required=True)
+    with k.load() as saved:
+        for target in VIEWS:
+            got, due = np.full((2, 6, 6, 6), -1.0)
+            saved.into("u", target(got))
+            target(due)[...] = source(u)
+            assert np.array_equal(got, due)
 
 
-@pytest.mark.parametrize("u", [np.zeros(8), array.array("d", [0] * 8), bytearray(8)])
-def test_refuses_a_copy(k, u):
-    with pytest.raises(kedge.InvalidError, match="new copy each time"):
-        k.protect("u", lambda: copy.copy(u))
-    k.protect("u", copy.copy(u))
-    with pytest.raises(kedge.InvalidError, match="no longer holds"):
-        k.restore()
+@pytest.mark.parametrize("snapshot", ["auto", "copy"])
+def test_saves_the_values_at_the_call(connect, snapshot):
+    u, v, days = np.zeros(1 << 23), np.ones(1 << 23), [1]
+    with connect(snapshot=snapshot) as k:
+        for step in 1, 2, 3:
+            u, v = v, u
+            u[:] = step
+            k.save(step, {"u": u, "temporary": u + 10, "days": days}, required=True)
+            u[:] = np.full(1 << 23, -1.0)
+            days.append(0)
+            k.wait()
+        with k.load() as saved:
+            assert (saved["u"] == 3).all()
+            assert (saved["temporary"] == 13).all()
+            assert saved["days"] == [1, 0, 0]
 
 
-def test_refuses_a_function_that_has_begun_to_copy(k):
-    u = np.zeros((4, 4))
-    k.protect("u", lambda: np.ascontiguousarray(u))
-    u = np.asfortranarray(u)
-    with pytest.raises(kedge.InvalidError, match="new copy each time"):
-        k.checkpoint(1)
-
-
-@pytest.mark.parametrize("deferred", [False, True])
-def test_a_setter_gets_what_the_getter_gave(k, deferred):
-    u = np.ones((900, 900))
-    state = {"frozen": np.broadcast_to(np.arange(5.0), 5), "steps": 7}
-    k.protect("u", lambda: u[1:-1, 1:-1], setter=lambda saved: np.copyto(u[1:-1, 1:-1], saved))
-    for name in state:
-        k.protect(name, functools.partial(state.get, name), setter=functools.partial(state.__setitem__, name))
-    k.checkpoint(1, deferred=deferred, required=True)
-    k.before_write()
-    u[:] = 2
-    state.update(frozen=np.broadcast_to(0.0, 5), steps=0)
-    k.wait()
-    k.restore()
-    assert (u == np.pad(np.ones((898, 898)), 1, constant_values=2)).all()
-    assert (state["frozen"].tolist(), state["steps"]) == ([0, 1, 2, 3, 4], 7)
-
-
-def test_deferred_saves_the_bytes_at_the_call():
-    u = np.ones(1 << 21)
-    with connect() as k:
-        k.protect("u", u)
-        k.checkpoint(1, deferred=True, required=True)
-        k.before_write("u")
-        u[:] = 2
+def test_a_value_may_change_in_every_way_between_saves(k):
+    a = np.arange(16).reshape(4, 4)
+    for value in (
+        a,
+        a.T,
+        a[::-1],
+        a.view("f8"),
+        a.view("m8[s]"),
+        a.view("m8[h]"),
+        a[:2],
+        1,
+        1.0,
+        np.float64(1),
+        "a",
+        b"a",
+    ):
+        k.save(1, {"x": value}, required=True)
         k.wait()
-    with connect() as k:
-        k.protect("u", u)
-        k.restore()
-    assert (u == 1).all()
+        with k.load() as saved:
+            assert (type(saved["x"]), repr(saved["x"])) == (type(value), repr(value))
+
+
+def test_no_array_is_copied_on_its_way(k):
+    u = np.ones((2000, 2000))
+    tracemalloc.start()
+    k.save(1, {"whole": u, "inner": u[1:-1, 1:-1], "nested": {"u": u}}, required=True)
+    k.wait()
+    with k.load() as saved:
+        saved.into("whole", u)
+        saved.into("inner", u[1:-1, 1:-1])
+        saved.into("nested/u", u)
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak < u.nbytes / 10
 
 
 @pytest.mark.parametrize(
-    ("data", "problem"),
+    ("snapshot", "then"), [("copy", lambda k: None), ("auto", kedge.Client.wait), ("auto", kedge.Client.close)]
+)
+def test_lets_go_of_an_array_once_it_is_copied(connect, snapshot, then):
+    with connect(snapshot=snapshot) as k:
+        alive = weakref.ref(u := np.ones(1 << 23))
+        k.save(1, {"u": u}, required=True)
+        del u
+        then(k)
+        assert alive() is None
+
+
+def test_a_checkpoint_with_no_values_is_still_one(connect, save):
+    save({}, step=0)
+    with connect() as k, k.load() as saved:
+        assert saved
+        assert (saved.step, len(saved)) == (0, 0)
+
+
+def load_until(k, error):
+    with k.load() as saved:
+        dict(saved)
+        raise error
+
+
+@pytest.mark.parametrize("error", [ZeroDivisionError("\0\ud800"), KeyboardInterrupt()])
+def test_after_an_exception_in_a_load_only_another_load_will_do(resumed, error):
+    with pytest.raises(type(error)):
+        load_until(resumed, error)
+    with pytest.raises(kedge.UnsafeError):
+        resumed.save(2, {"u": np.zeros(4)})
+    with resumed.load() as saved:
+        state = dict(saved)
+    assert resumed.save(2, state, required=True)
+
+
+@pytest.mark.parametrize(
+    "target", [b"a" * 32, np.float64(1), np.broadcast_to(0.0, 4), [0.0] * 4, np.ma.zeros(4), np.zeros(5)]
+)
+def test_a_refused_target_fails_the_load_even_if_that_is_caught(resumed, target):
+    with pytest.raises(kedge.Error, match='"u"'), resumed.load() as saved, pytest.raises(kedge.Error):
+        saved.into("u", target)
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="the caller's stack holds the copy")
+@pytest.mark.parametrize("copy", [lambda u: u[[0, 1, 2, 3]], lambda u: u.copy()[:4], lambda u: u[u < 4]])
+def test_refuses_to_load_into_a_temporary(resumed, copy):
+    with pytest.raises(kedge.InvalidError, match="nothing holds"), resumed.load() as saved:
+        saved.into("u", copy(np.arange(8.0)))
+
+
+def test_a_saved_value_is_left_behind_only_on_purpose(resumed):
+    with resumed.load() as saved:
+        u = saved["u"]
+    with pytest.raises(kedge.UnsafeError, match='"ice"'):
+        resumed.save(2, {"u": u, "ice": {"h": np.zeros(2)}})
+    resumed.drop("ice")
+    assert resumed.save(2, {"u": u}, required=True)
+
+
+def test_calls_out_of_place(resumed):
+    with resumed.load() as saved:
+        with pytest.raises(kedge.InvalidError, match="under way"):
+            resumed.save(2, {"u": (u := np.zeros(4))})
+        with pytest.raises(kedge.InvalidError, match="under way"), resumed.load():
+            pass
+    with pytest.raises(kedge.InvalidError, match="has ended"):
+        saved["u"]
+    with resumed.load(), pytest.raises(kedge.InvalidError, match="has ended"):
+        saved.into("u", u)
+    assert not u.any()
+
+
+@pytest.mark.parametrize(
+    ("step", "state", "problem"),
     [
-        (np.zeros((4, 4))[:, 1:3], "not contiguous"),
-        (np.zeros(4)[::-1], "not contiguous"),
-        (np.zeros(4, [("a", "f8"), ("b", "f8")])["a"], "not contiguous"),
-        (b"bytes", "read-only"),
-        (np.float64(1), "read-only"),
-        (np.broadcast_to(np.zeros(3), (3,)), "read-only"),
-        (np.array([{}, []], object), "Python objects"),
-        (np.zeros(2, [("a", "f8"), ("b", object)]), "Python objects"),
-        (np.ma.zeros(3), "masked array"),
-        (np.zeros(2, "datetime64[s]"), "int64"),
-        ([1.0], "no buffer"),
+        (1, {"a\0b": 1}, "NUL"),
+        (1, {"\ud800": 1}, "UTF-8"),
+        (1, {7: 1}, "string"),
+        (1, [1], "dict"),
+        (1, {"a": {"b": np.zeros(1)}, "a/b": 1}, "twice"),
+        (2**64 + 1, {}, "64 bits"),
+        (1.5, {}, "whole number"),
     ],
 )
-def test_refuses_what_it_could_not_restore(k, data, problem):
-    with pytest.raises(kedge.InvalidError, match=f'"x" .*{problem}'):
-        k.protect("x", data)
+def test_refuses_bad_arguments(k, step, state, problem):
     with pytest.raises(kedge.InvalidError, match=problem):
-        k.checkpoint(1)
+        k.save(step, state)
 
 
-def test_refuses_arguments_that_c_would_truncate(k):
-    with pytest.raises(kedge.InvalidError, match="NUL"):
-        k.protect("a\0b", bytearray(1))
-    with pytest.raises(kedge.InvalidError, match="64 bits"):
-        k.checkpoint(2**64 + 1)
-
-
-@pytest.mark.parametrize(
-    "let_go", [lambda k: k.unprotect("u"), lambda k: k.protect("u", bytearray(1)), kedge.Client.close]
-)
-def test_holds_a_buffer_for_as_long_as_the_core_does(k, let_go):
-    u = array.array("d", [1, 2])
-    k.protect("u", u)
-    with pytest.raises(BufferError):
-        u.extend([3] * 1000)
-    alive = weakref.ref(u)
-    del u
-    gc.collect()
-    assert alive() is not None
-    let_go(k)
-    assert alive() is None
-
-
-@pytest.mark.parametrize("part", [lambda u: u, lambda u: u[1:-1], lambda u: u.reshape(2, 4).T])
-def test_notices_an_array_that_was_rebound(k, part):
-    u = np.zeros(8)
-    k.protect("u", part(u))
-    u += 1
-    assert k.checkpoint(1, required=True)
-    u = u + 1
-    with pytest.raises(kedge.InvalidError, match='no longer holds the array of region "u"'):
-        k.checkpoint(2)
-    assert "no longer holds" in k.status().skip_reason
-    k.protect("u", u)
-    assert k.checkpoint(2, required=True)
-
-
-def test_memory_that_numpy_does_not_own_needs_no_reference(k):
-    memory = (ctypes.c_double * 4)()
-    k.protect("u", np.ctypeslib.as_array(memory))
-    assert k.checkpoint(1, required=True)
+@pytest.mark.parametrize("name", ["protect", "unprotect", "checkpoint", "restore", "before_write"])
+def test_a_removed_call_names_the_way_on(k, name):
+    with pytest.raises(AttributeError, match=r"removed.*(save|load)"):
+        getattr(k, name)
 
 
 def test_a_closed_client_raises(k):
     k.close()
     with pytest.raises(kedge.InvalidError, match="closed"):
-        k.checkpoint(1)
+        k.save(1, {})
 
 
-def test_no_agent():
+def test_no_agent(connect):
     with pytest.raises(ConnectionError, match="/nonexistent/agent"):
         connect(socket=Path("/nonexistent/agent"))
 

@@ -39,7 +39,7 @@ type Contents struct {
 // Region stands for the regions or files of one name and type, on any ranks.
 type Region struct {
 	Name  string  `json:"name"`
-	Type  string  `json:"type"`  // "bytes", "file", or as NumPy spells it
+	Type  string  `json:"type"`  // "bytes", "text", "json", "file", or as NumPy spells it
 	Shape []int64 `json:"shape"` // null if it differs between ranks
 	Bytes int64   `json:"bytes"` // in all
 	Ranks string  `json:"ranks"`
@@ -72,6 +72,8 @@ func (all *Contents) AddRegions(ctx context.Context, c *reader.Checkpoint) error
 					array.Type = "file"
 				} else if r.Description == "" {
 					array.Type = "bytes"
+				} else {
+					array.Type = typeOf(array)
 				}
 				key := [2]string{r.Name, array.Type}
 				if found[key] == nil {
@@ -114,12 +116,20 @@ func (all *Contents) Print(out io.Writer) error {
 		} else if a.Uncovered {
 			saved = "in blocks, with some absent"
 		}
-		row(a.Name, a.Type, a.Shape, a.Bytes, saved)
+		row(a.Name, typeOf(a), a.Shape, a.Bytes, saved)
 	}
 	for _, r := range all.Regions {
 		row(r.Name, r.Type, r.Shape, r.Bytes, "by "+english.PluralWord(len(r.ranks), "rank", "")+" "+r.Ranks)
 	}
 	return table.Flush()
+}
+
+// typeOf names an array's elements, or what they encode.
+func typeOf(a reader.Array) string {
+	if slices.Contains([]string{"bytes", "text", "json"}, a.Value) {
+		return a.Value
+	}
+	return a.Type
 }
 
 func spell(shape []int64) string {

@@ -9,11 +9,11 @@ import numpy as np
 ramp = np.arange(int(sys.argv[1]) // 8, dtype=float)
 state = np.empty_like(ramp)
 with kedge.Client() as k:
-    k.protect("state", state)
+    k.reserve(state.nbytes)
     for step in range(1, int(sys.argv[2]) + 1):
         np.add(ramp, step, out=state)
         start = perf_counter()
-        k.checkpoint(step, required=True)
+        k.save(step, {"state": state}, required=True)
         called = perf_counter()
         k.wait(kedge.Level.SAVED)
         saved = perf_counter()
@@ -22,8 +22,8 @@ with kedge.Client() as k:
 
         state[:] = 0
         cleared = perf_counter()
-        k.probe()
-        k.restore()
+        with k.load() as checkpoint:
+            checkpoint.into("state", state)
         print(called - start, saved - start, perf_counter() - cleared, called - start - pause)
         state -= step
         assert np.array_equal(state, ramp)

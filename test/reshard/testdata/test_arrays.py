@@ -38,17 +38,17 @@ def launch(size: int, work: Callable[[int, kedge.Client], None]) -> None:
 def save(rank: int, k: kedge.Client) -> None:
     rows = slice(4 * rank, 4 * rank + 4)
     u = np.asfortranarray(np.pad(U[rows], [(1, 2), (1, 1), (0, 0)], constant_values=-7))
-    k.protect("u", lambda: u, global_shape=U.shape, offset=(rows.start, 0, 0), halo=((1, 2), 1, 0))
-    floes, depth, clock, seed = FLOES[rows].copy(), np.ones(4, "f4"), np.array(2.5), bytearray([rank] * 3)
-    k.protect("ice/floes", floes, global_shape=12, offset=rows.start)
+    state = {
+        "u": kedge.Block(u, U.shape, (rows.start, 0, 0), halo=((1, 2), 1, 0)),
+        "ice/floes": kedge.Block(FLOES[rows], 12, rows.start),
+        "clock": kedge.Same(2.5),
+        "setup": kedge.Same({"case": "é", "seed": 2**100, "levels": U[0].T}),
+    }
     if rank != 1:
-        k.protect(f"depth{rank}", depth, global_shape=12, offset=rows.start, array="depth")
-    k.protect("clock", clock, same=True)
-    k.protect("seed", seed)
-    k.checkpoint(10, required=True, pin=True)
+        state[f"depth{rank}"] = kedge.Block(np.ones(4, "f4"), 12, rows.start, array="depth")
+    k.save(10, {**state, "seed": bytearray([rank] * 3)}, required=True, pin=True)
     k.wait(kedge.Level.DURABLE)
-    k.unprotect("seed")
-    k.checkpoint(20, required=True)
+    k.save(20, state, required=True)
     k.wait(kedge.Level.DURABLE)
 
 
@@ -58,18 +58,25 @@ def setup_module() -> None:
 
 def test_another_layout() -> None:
     def restore(_: int, k: kedge.Client) -> None:
-        u, depth, clock = np.full((14, 5, 7), -1.0), np.full(12, 9, "f4"), np.array(0.0)
+        u, depth = np.full((14, 5, 7), -1.0), np.full(24, 9, "f4")[::-2]
         assert k.saved_size("clock") == 8
         with pytest.raises(kedge.MismatchError, match="in blocks on 3 ranks"):
             k.saved_size("u")
-        k.protect("clock", clock, same=True)
-        k.restore()
-        assert clock == 2.5
+        with pytest.raises(kedge.MismatchError, match="Block"), k.load() as saved:
+            saved["u"]
+        with k.load() as saved:
+            clock, setup = saved["clock"], saved["setup"]
+        assert (type(clock), clock) == (float, 2.5)
+        np.testing.assert_equal(setup, {"case": "é", "seed": 2**100, "levels": U[0].T})
         assert k.layout_changed()
-        k.protect("u", u, global_shape=U.shape, offset=(0, 2, 0), halo=1)
-        k.protect("depth", depth, global_shape=12, offset=0)
+
+        def load_blocks() -> None:
+            with k.load() as saved:
+                saved.into("u", kedge.Block(u, U.shape, (0, 2, 0), halo=1))
+                saved.into("depth", kedge.Block(depth, 12, 0))
+
         with pytest.warns(UserWarning, match='"depth"'):
-            k.restore()
+            load_blocks()
         with_walls = np.pad(U[:, 1:6], [(1, 1), (0, 0), (0, 0)], constant_values=-7)
         np.testing.assert_equal(u, np.pad(with_walls, [(0, 0), (0, 0), (1, 1)], constant_values=-1))
         np.testing.assert_equal(depth, np.repeat([1, 9, 1], 4))
@@ -79,26 +86,27 @@ def test_another_layout() -> None:
 
 
 def test_places_that_make_no_sense() -> None:
-    def protect(_: int, k: kedge.Client) -> None:
+    def save_each(_: int, k: kedge.Client) -> None:
         u = np.zeros((4, 4))
-        for problem, place in {
-            "both global_shape and offset": dict(global_shape=(8, 8)),
-            "2 dimensions": dict(global_shape=8, offset=0),
-            "does not fit its global array": dict(global_shape=(8, 8), offset=(5, 0)),
-            "wider than the region": dict(global_shape=(8, 8), offset=(0, 0), halo=3),
-            "whole numbers": dict(global_shape=(8, 8), offset=(0.5, 0)),
-            "both a block and the same": dict(global_shape=(8, 8), offset=(0, 0), same=True),
+        for problem, block in {
+            "not None": kedge.Block(u, (8, 8), None),
+            "2 dimensions": kedge.Block(u, 8, 0),
+            "does not fit its global array": kedge.Block(u, (8, 8), (5, 0)),
+            "wider than the": kedge.Block(u, (8, 8), (0, 0), halo=3),
+            "whole numbers": kedge.Block(u, (8, 8), (0.5, 0)),
+            "64 bits": kedge.Block(u, (8, 8), (2**64, 0)),
+            "both a block and the same": kedge.Same(kedge.Block(u, (8, 8), (0, 0))),
         }.items():
             with pytest.raises(kedge.InvalidError, match=problem):
-                k.protect("u", u, **place)
+                k.save(30, {"u": block})
 
-    launch(1, protect)
+    launch(1, save_each)
 
 
 def test_choice() -> None:
     old = kedge.open(STORE, step=10)
     assert (kedge.open(STORE).step, kedge.open(STORE, id=old.id).step) == (20, 10)
-    assert list(old) == ["clock", "depth", "ice/floes", "u"]
+    assert list(old) == ["clock", "depth", "ice/floes", "setup", "setup/levels", "u"]
     assert old.rank(2)["seed"].tobytes() == b"\x02\x02\x02"
     assert old.rank(1)["u"][0, 0, 0] == -7
     with pytest.raises(kedge.InvalidError, match=r"\[20 10\]"):
@@ -132,6 +140,7 @@ def test_types() -> None:
     np.testing.assert_array_equal(checkpoint["ice/floes"][:], FLOES, strict=True)
     np.testing.assert_equal(checkpoint["depth"][:], np.repeat([1, np.nan, 1], 4))
     assert checkpoint["clock"][()] == 2.5
+    np.testing.assert_equal(checkpoint["setup"].value(), {"case": "é", "seed": 2**100, "levels": U[0].T})
 
 
 def test_without_numpy() -> None:

@@ -1,0 +1,114 @@
+"""Finds an array's elements in memory."""
+
+from __future__ import annotations
+
+import ctypes
+import re
+import sys
+import weakref
+from collections.abc import Callable
+from ctypes import POINTER, c_int, c_ssize_t, c_void_p, py_object
+from typing import Any, NamedTuple
+
+from . import _types
+from ._errors import UnfitError
+
+
+class Memory(NamedTuple):
+    """The address holds until the program next changes the owner."""
+
+    owner: Any
+    address: int
+    type: str  # "" for plain bytes
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+    fortran: bool  # it is dense with the first index varying fastest, and not in C's order too
+
+
+class _Buffer(ctypes.Structure):
+    """Py_buffer. ctypes' own from_buffer refuses what is read-only or has gaps."""
+
+    _fields_ = (
+        ("buf", c_void_p),
+        ("obj", c_void_p),
+        ("len", c_ssize_t),
+        ("itemsize", c_ssize_t),
+        ("readonly", c_int),
+        ("ndim", c_int),
+        ("format_shape_strides", c_void_p * 3),
+        ("suboffsets", c_void_p),
+        ("internal", c_void_p),
+    )
+
+
+_FULL_READ_ONLY = 0x11C
+_get_buffer = ctypes.PYFUNCTYPE(c_int, py_object, POINTER(_Buffer), c_int)(("PyObject_GetBuffer", ctypes.pythonapi))
+_release_buffer = ctypes.PYFUNCTYPE(None, POINTER(_Buffer))(("PyBuffer_Release", ctypes.pythonapi))
+
+
+def is_array(value: object) -> bool:
+    """Whether it is a NumPy array. One that means more than its elements is refused."""
+    numpy = sys.modules.get("numpy")
+    if not numpy or not isinstance(value, numpy.ndarray):
+        return False
+    if type(value) is numpy.ndarray or type(value) in (numpy.memmap, numpy.recarray):
+        return True
+    if isinstance(value, numpy.ma.MaskedArray):
+        raise UnfitError("is a masked array: give its .data and its .mask as two values")
+    raise UnfitError(f"is a {type(value).__name__}, which is more than its elements: give numpy.asarray of it")
+
+
+def of_array(array: Any) -> Memory:
+    return Memory(array, array.ctypes.data, _types.spell(array.dtype)[0], array.shape, array.strides, array.flags.fnc)
+
+
+def address_of(data: bytes) -> int:
+    return c_void_p.from_buffer(ctypes.c_char_p(data)).value or 0
+
+
+def of_bytes(data: bytes) -> Memory:
+    return Memory(data, address_of(data), "u1", (len(data),), (1,), False)
+
+
+def of_buffer(data: Any) -> Memory:
+    try:
+        view = memoryview(data)
+    except (TypeError, ValueError, BufferError):
+        raise UnfitError(
+            f"is a {type(data).__name__}, which could not be made again: give a NumPy array, a number, a string, "
+            "bytes, or a plain list, tuple or dict of those"
+        ) from None
+    with view:
+        buffer = _Buffer()
+        _get_buffer(view, buffer, _FULL_READ_ONLY)
+        address, indirect = buffer.buf or 0, buffer.suboffsets
+        _release_buffer(buffer)
+        if indirect or re.search("[OPz&]", re.sub(":[^:]*:", "", view.format)):  # field names stand between colons
+            raise UnfitError("holds addresses, which mean nothing after a restart: give what they point to")
+        fortran = view.f_contiguous and not view.c_contiguous
+        return Memory(data, address, _types.name_of_buffer(view), view.shape or (), view.strides or (), fortran)
+
+
+def to_fill(target: Any) -> Memory:
+    if is_array(target):
+        if target.flags.writeable:
+            return of_array(target)
+    elif _is_writable_buffer(target):
+        return of_buffer(target)
+    raise UnfitError(f"cannot be loaded into a read-only {type(target).__name__}: take a new value from saved[name]")
+
+
+def watch(memory: Memory) -> Callable[[], bool]:
+    """Returns a test of whether NumPy has freed the memory since. The test does not keep it alive."""
+    numpy, owner = sys.modules.get("numpy"), memory.owner
+    while numpy and isinstance(owner, numpy.ndarray) and not owner.flags.owndata:
+        owner = owner.base
+    reference = weakref.ref(owner) if numpy and isinstance(owner, numpy.ndarray) else None
+    return lambda: reference is not None and reference() is None
+
+
+def _is_writable_buffer(target: Any) -> bool:
+    try:
+        return not memoryview(target).readonly
+    except (TypeError, ValueError, BufferError):
+        return False

@@ -1,0 +1,126 @@
+"""A checkpoint while it is being loaded."""
+
+from __future__ import annotations
+
+import ctypes
+import os
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from . import _core, _fields, _memory
+from ._errors import Error, InvalidError, MismatchError, UnfitError
+from ._handle import Handle
+from ._memory import Memory
+from ._place import Place
+from ._values import Form
+
+
+class Saved(Mapping[str, Any]):
+    """This rank's values in a checkpoint, by name. They can be taken only inside the `with` of Client.load."""
+
+    def __init__(self, handle: Handle, id: int, step: int) -> None:
+        self.id, self.step = id, step
+        self._handle, self._lib = handle, _core.library()
+        self._ended = False
+        self._blocks: list[str] = []  # that have been filled
+        self._sizes = {entry.name: entry.size for entry in handle.entries() if not entry.is_file}
+        descriptions = {name: self._describe(name) for name in self._sizes}
+        self._descriptions = {name: keys for name, keys in descriptions.items() if "output" not in keys}
+
+    def into(self, name: str, target: object) -> None:
+        """Fills an array of the saved type and shape now, whatever its strides. For a block, give a Block."""
+        self._require_open()
+        try:
+            is_freed = _memory.watch(self._fill_target(name, target))
+        except UnfitError as problem:
+            raise self._fail(InvalidError(f'"{name}" {problem}')) from None
+        del target
+        if is_freed():
+            advice = "give the array itself, or assign from saved[name]"
+            raise self._fail(
+                InvalidError(f'"{name}" was loaded into a copy that nothing holds, as u[mask] is: {advice}')
+            )
+
+    def __getitem__(self, name: str) -> Any:
+        """A new value, of the type that was saved."""
+        self._require_open()
+        if name not in self._descriptions:
+            raise KeyError(f"checkpoint {self.id} has no value {name!r} for this rank; list(saved) gives the names")
+        keys, form = self._descriptions[name], self._form(name)
+        if "global" in keys or "divided" in keys:
+            raise self._fail(MismatchError(f'"{name}" was saved in blocks; load it with saved.into(name, Block(...))'))
+        shape = tuple(int(extent) for extent in keys.get("shape", "").split(",") if extent)
+        if not form.needs_numpy:
+            data = bytearray(self._sizes[name])
+            memory = _memory.of_buffer(data)
+            self._fill(name, memory._replace(type=form.type, shape=shape) if form.type else memory)
+            return form.from_bytes(data, self.__getitem__)
+        import numpy
+
+        if " " in form.type and not form.dtype.names:
+            raise self._fail(MismatchError(f'the checkpoint cannot tell the fields of "{name}"; use saved.into'))
+        array: Any = numpy.ndarray(shape, form.dtype, order="F" if keys["order"] == "F" else "C")
+        self._fill(name, _memory.of_array(array)._replace(type=form.type))
+        return form.from_array(array)
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._descriptions
+
+    def __iter__(self) -> Iterator[str]:
+        return (name for name in self._descriptions if self._form(name).word != "part")
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
+
+    def __bool__(self) -> bool:
+        """True even with no values, so that `if saved:` asks whether there is a checkpoint."""
+        return True
+
+    def __repr__(self) -> str:
+        return f"<kedge.Saved {self.id} at step {self.step}: {', '.join(self)}>"
+
+    def _parts(self, name: str) -> list[str]:
+        """The fields that hold the arrays of a list, tuple or dict."""
+        return [part for part in self._descriptions if part.startswith(f"{name}/") and self._owner(part) == name]
+
+    def _owner(self, part: str) -> str:
+        if self._form(part).word != "part":
+            return ""
+        while part and self._form(part).word != "json":
+            part = part.rpartition("/")[0]
+        return part
+
+    def _describe(self, name: str) -> dict[str, str]:
+        text = ctypes.c_char_p()
+        self._handle.check(self._lib.kedge_saved_description(self._handle, _core.text(name), text))
+        lines = (line.partition("=") for line in os.fsdecode(text.value or b"").split("\n"))
+        return {key: value for key, _, value in lines}
+
+    def _form(self, name: str) -> Form:
+        keys = self._descriptions.get(name, {})
+        return Form(keys.get("type", ""), keys.get("value", ""))
+
+    def _fill_target(self, name: str, target: object) -> Memory:
+        array, place, same = _fields.unwrap(target)
+        memory = _memory.to_fill(array)
+        form = self._form(place.array if place and place.array and name not in self else name)
+        # To the core, dates and durations of every unit are integers.
+        if form.type[1:] == "i8" and _memory.is_array(array) and form.dtype != array.dtype:
+            raise self._fail(MismatchError(f'"{name}" has type={array.dtype}, but was saved with type={form.dtype}'))
+        self._fill(name, memory, place, same)
+        if place:
+            self._blocks.append(name)
+        return memory
+
+    def _fill(self, name: str, memory: Memory, place: Place | None = None, same: bool = False) -> None:
+        field = _fields.field(name, memory, "", place, same)
+        self._handle.check(self._lib.kedge_fields(self._handle, field, 1))
+
+    def _require_open(self) -> None:
+        if self._ended:
+            raise InvalidError("the load has ended; take each value inside `with k.load() as saved:`")
+
+    def _fail(self, error: Error) -> Error:
+        """Fails the load even if the program catches the error, as the core's own failures do."""
+        self._lib.kedge_cancel(self._handle, _core.reason(str(error)))
+        return error
