@@ -6,7 +6,7 @@ import ctypes
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
-from . import _core, _memory, _values
+from . import _core, _values
 from ._errors import InvalidError, UnfitError
 from ._memory import Memory
 from ._place import Block, Place, Same, place_of
