@@ -245,6 +245,12 @@ int kedge_saving(kedge_t *k, int64_t step, unsigned flags, int *result) {
   return 1;
 }
 
+int kedge_save_fields(kedge_t *k, int64_t step, unsigned flags, const kedge_field_t *list, size_t count) {
+  int result;
+  while (kedge_saving(k, step, flags, &result)) kedge_fields(k, list, count);
+  return result;
+}
+
 static int begin_load(kedge_t *k) {
   struct fields *f = k->fields;
   int code = kdg_begin_load(k, &f->fetched);
