@@ -73,7 +73,7 @@ func TestFortranFollowsTheHeader(t *testing.T) {
 }
 
 func TestPython(t *testing.T) {
-	testenv.Need(t, "python3-numpy", "python3-pytest", "python3-mpi4py")
+	testenv.Need(t, "python3-numpy", "python3-pytest", "python3-mpi4py", "python3-xarray", "python3-netcdf4")
 	cluster := localtest.Up(t, local.Config{Nodes: 3})
 	python := testenv.Python(t)
 	const oneRankFails = `
@@ -88,6 +88,6 @@ except kedge.InvalidError as error:
 	require.Equal(t, 3, strings.Count(out, "rank 1: "), out)
 
 	pytest := testenv.Command(t, python[0], append(python[1:], "-m", "pytest", "-q", "-p", "no:cacheprovider", testenv.Path("client/python/tests"))...)
-	pytest.Env = append(pytest.Env, append(cluster.Env(0), replaceAll)...)
+	pytest.Env = append(pytest.Env, append(cluster.Env(0), replaceAll, "PATH="+filepath.Dir(testenv.Kedge(t))+":"+os.Getenv("PATH"))...)
 	t.Log(testenv.Output(t, pytest))
 }

@@ -59,25 +59,25 @@ func TestCloseReportsASkipThatNoOtherCallHas(t *testing.T) {
 }
 
 // A rank that kept its refusal to itself would leave the other to time out.
-func TestARestoreThatPythonRefusesFailsOnAllRanks(t *testing.T) {
+func TestALoadThatPythonRefusesFailsOnAllRanks(t *testing.T) {
 	const python = `
 import kedge, numpy
 from mpi4py import MPI
 with kedge.Client("job", MPI.COMM_WORLD) as k:
-    k.protect("u", u := numpy.zeros(4))
-    k.restore()
-    k.checkpoint(1, required=True)
+    k.save(1, {"u": (u := numpy.zeros(4))}, required=True)
     k.wait()
-    if MPI.COMM_WORLD.rank == 1:
-        u = u + 1
-    try:
-        k.restore()
-    except kedge.InvalidError:
-        print("refused")
+    for mistake in lambda saved: saved.into("u", list(u)), lambda saved: 1 / 0:
+        try:
+            with k.load() as saved:
+                saved.into("u", u)
+                if MPI.COMM_WORLD.rank == 1:
+                    mistake(saved)
+        except (kedge.InvalidError, ZeroDivisionError):
+            print("refused")
 `
 	testenv.Need(t, "python3-numpy", "python3-mpi4py")
 	out := testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 2}).Dir(), 2, append(testenv.Python(t), "-c", python)...))
-	require.Equal(t, 2, strings.Count(out, "refused"), out)
+	require.Equal(t, 4, strings.Count(out, "refused"), out)
 }
 
 // Three ranks on two nodes have saved two tiles each, of two arrays. Each case says which of them the ranks then restore.
@@ -87,15 +87,16 @@ import kedge, numpy
 from mpi4py import MPI
 rank = MPI.COMM_WORLD.rank
 tiles = {array + tile: numpy.zeros(4) for array in "uv" for tile in "01"}
-def protect(k, names):
-    k.protect("time", time, same=True)
-    for name in names:
-        k.protect(name, tiles[name], array=name[0], global_shape=24, offset=8 * rank + 4 * int(name[1]))
+def state(names):
+    blocks = {name: kedge.Block(tiles[name], 24, 8 * rank + 4 * int(name[1]), array=name[0]) for name in names}
+    return {"time": kedge.Same(time), **blocks}
+def load(k, names):
+    with k.load() as saved:
+        for name, target in state(names).items():
+            saved.into(name, target)
 time = numpy.zeros(1)
 with kedge.Client("job", MPI.COMM_WORLD) as k:
-    protect(k, tiles)
-    k.restore()
-    k.checkpoint(1, required=True)
+    k.save(1, state(tiles), required=True)
     k.wait()
 for last, others, changed in (
     (tiles, tiles, False),
@@ -106,11 +107,9 @@ for last, others, changed in (
     (["u0", "u1"], ["u0", "u1"], False),
 ):
     with kedge.Client("job", MPI.COMM_WORLD) as k:
-        protect(k, last if rank == 2 else others)
-        k.restore()
+        load(k, last if rank == 2 else others)
         assert k.layout_changed() == changed, (rank, last)
-        protect(k, tiles)
-        k.restore()
+        load(k, tiles)
         assert not k.layout_changed(), (rank, last)
     MPI.COMM_WORLD.barrier()
 `

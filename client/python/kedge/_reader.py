@@ -58,6 +58,7 @@ class Checkpoint(Mapping[str, "Array"]):
 
         NetCDF allows no slash in a name, so each becomes an underscore. A record gives a variable for each field.
         A string gives a variable of no dimensions, and so does a list, tuple or dict, as JSON.
+        Dates and durations are integers with units, which xarray.decode_cf converts.
         """
         from ._xarray import dataset_of
 

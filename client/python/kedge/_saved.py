@@ -114,6 +114,7 @@ class Saved(Mapping[str, Any]):
 
     def _fill(self, name: str, memory: Memory, place: Place | None = None, same: bool = False) -> None:
         field = _fields.field(name, memory, "", place, same)
+        field.order = 0  # as it was saved
         self._handle.check(self._lib.kedge_fields(self._handle, field, 1))
 
     def _require_open(self) -> None:

@@ -15,6 +15,9 @@ from xarray.core import indexing
 from ._errors import InvalidError
 from ._reader import Array, Checkpoint
 
+_TIME_UNITS = dict(Y="years", M="months", W="weeks", D="days", h="hours", m="minutes", s="seconds")
+_TIME_UNITS.update(ms="milliseconds", us="microseconds", ns="nanoseconds")
+
 
 class _Variable(BackendArray):
     """An array, or one field of its records."""
@@ -23,6 +26,9 @@ class _Variable(BackendArray):
         self._array, self._field = array, field
         self.shape = array.shape
         self.dtype = (array.dtype[field] if field else array.dtype).newbyteorder("=")
+        self.attributes = {}
+        if self.dtype.kind in "Mm":  # xarray may have only nanoseconds, which span too few years
+            self.attributes["units"], self.dtype = _units(self.dtype), numpy.dtype("i8")
 
     def __getitem__(self, key: Any) -> Any:
         return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.BASIC, self._read)
@@ -30,6 +36,13 @@ class _Variable(BackendArray):
     def _read(self, key: tuple[Any, ...]) -> Any:
         cells = self._array[key]
         return numpy.asarray(cells[self._field] if self._field else cells, self.dtype)
+
+
+def _units(dtype: Any) -> str:
+    """Of a date or a duration, as the CF conventions spell them."""
+    unit, count = numpy.datetime_data(dtype)
+    name = _TIME_UNITS.get(unit, unit)
+    return (name if count == 1 else f"{count} {name}") + (" since 1970-01-01" if dtype.kind == "M" else "")
 
 
 def dataset_of(checkpoint: Checkpoint, dims: Mapping[str, Sequence[str]]) -> Any:
@@ -47,7 +60,7 @@ def dataset_of(checkpoint: Checkpoint, dims: Mapping[str, Sequence[str]]) -> Any
             if array._form.word in ("text", "json"):
                 variables[label] = xarray.Variable((), array.tobytes().decode(errors="replace"))
             elif data.dtype.kind != "V":
-                variables[label] = xarray.Variable(names, indexing.LazilyIndexedArray(data))
+                variables[label] = xarray.Variable(names, indexing.LazilyIndexedArray(data), data.attributes)
     # As text, since classic NetCDF has no integers of 64 bits.
     attributes = {"job": checkpoint.job, "checkpoint": str(checkpoint.id), "step": str(checkpoint.step)}
     return xarray.Dataset(variables, attrs=attributes)

@@ -14,6 +14,7 @@ import subprocess
 import kedge
 import numpy as np
 import pytest
+import xarray
 
 LAYER = np.dtype([("depth", "f8"), ("kind", "i4")], align=True)
 WIDE = [(f"tracer{i}", "f4") for i in range(20)]
@@ -78,7 +79,11 @@ def test_values_are_legible_without_the_program(save, tmp_path):
     state = {"time": 0.5, "case": "é", "days": np.array(["2030-01-01"], "M8[D]"), "ice": {"n": [1, 2.5], "h": GRID}}
     store, id = os.environ["KEDGE_STORE"], save(state, level=kedge.Level.DURABLE).id
     fields = kedge.open(store, id=id).to_xarray()
-    assert (fields["time"].item(), fields.case.item(), fields.days.values[0]) == (0.5, "é", state["days"][0])
+    assert (fields["time"].item(), fields.case.item(), xarray.decode_cf(fields).days.values[0]) == (
+        0.5,
+        "é",
+        state["days"][0],
+    )
     assert np.array_equal(fields.ice_h, GRID)
     fields.to_netcdf(tmp_path / "all.nc")
 
