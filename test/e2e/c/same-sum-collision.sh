@@ -9,10 +9,11 @@ import os, kedge, numpy
 counts = numpy.zeros(100, "i8")
 counts[1 if os.environ["KEDGE_RANK"] == "0" else 9 if os.environ.get("CONTROL") == "1" else 8] = 5
 with kedge.Client("model") as k:
-    k.protect("counts", counts, same=True)
-    k.restore()
+    with k.load() as saved:
+        if saved:
+            saved.into("counts", counts)
     try:
-        k.checkpoint(1, required=True)
+        k.save(1, {"counts": kedge.Same(counts)}, required=True)
         print("saved", k.wait())
     except kedge.Error as error:
         print("refused:", error)

@@ -9,12 +9,13 @@ from mpi4py import MPI
 for end in [8] if len(sys.argv) > 1 else [2, 4, 6, 8]:
     with kedge.Client("model", MPI.COMM_WORLD if end in (2, 6) else None) as k:
         u = np.zeros(4)
-        k.protect("u", u)
-        saved = k.restore()
+        with k.load() as saved:
+            if saved:
+                saved.into("u", u)
         step = saved.step if saved else 0
         while step < end:
             step += 1
-            k.checkpoint(step, required=True)
+            k.save(step, {"u": u}, required=True)
             k.wait()
     MPI.COMM_WORLD.Barrier()
 E

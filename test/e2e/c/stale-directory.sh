@@ -8,7 +8,8 @@ cluster up --nodes 2 --racks 2
 cat >prog.py <<'END'
 import os, kedge
 with kedge.Client("model") as k:
-    k.restore()
+    with k.load():
+        pass
     for step, names in (100, ["ocean", "ice"]), (200, ["ocean"]):
         folder = k.write_path("restart")
         folder.mkdir(exist_ok=True)
@@ -17,11 +18,12 @@ with kedge.Client("model") as k:
         if step == 100 and os.environ.get("CONTROL") != "1":
             k.write_path("forgotten")
         try:
-            k.checkpoint(step, required=True)
+            k.save(step, {}, required=True)
             k.wait()
         except kedge.Error as error:
             print(f"call {step} failed: {error}")
-    saved = k.restore()
+    with k.load() as saved:
+        pass
     print("restored", saved and saved.step, saved and {f.name: f.read_text() for f in k.read_path("restart").iterdir()})
 END
 on /usr/bin/python3 prog.py >log 2>&1 || { cat log; exit 2; }

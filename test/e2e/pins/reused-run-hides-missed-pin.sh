@@ -11,15 +11,16 @@ cat >$T/prog.py <<'END'
 import os, sys, time, kedge, numpy
 step, u = int(sys.argv[1]), numpy.zeros(4)
 with kedge.Client("model") as k:
-    k.protect("u", u)
-    k.restore()
+    with k.load() as saved:
+        if saved:
+            saved.into("u", u)
     if os.environ["KEDGE_RANK"] == "0":
         time.sleep(1)
         k.skip("its solver has not converged")
     else:
-        k.checkpoint(step, pin=True)
+        k.save(step, {"u": u}, pin=True)
     time.sleep(1)
-    k.checkpoint(step + 1, required=True)
+    k.save(step + 1, {"u": u}, required=True)
     k.wait(kedge.Level.DURABLE)
 END
 allocation() {

@@ -10,16 +10,17 @@ cat >prog.py <<'END'
 import os, time, kedge, numpy
 u = numpy.zeros(4)
 with kedge.Client("model") as k:
-    k.protect("u", u)
-    k.restore()
+    with k.load() as saved:
+        if saved:
+            saved.into("u", u)
     for step in range(100, 4001, 100):
         time.sleep(0.2 - time.time() % 0.2)  # stands for a barrier
         if os.environ["KEDGE_RANK"] == "0" and os.environ.get("CONTROL") != "1":
             k.skip("its solver has not converged")
         else:
-            k.checkpoint(step, pin=True)
+            k.save(step, {"u": u}, pin=True)
         again = step <= 3400
-        k.checkpoint(step if again else step + 1, pin=again, required=True)
+        k.save(step if again else step + 1, {"u": u}, pin=again, required=True)
         k.wait(kedge.Level.DURABLE)
     print("the model has ended")
 END

@@ -12,9 +12,10 @@ u = fields["u"]
 ice = [np.zeros(100) for _ in range(0 if sys.argv[1] != "groups" else 1000 if control else 4000)]
 fields.update((f"ice{i}", patch) for i, patch in enumerate(ice))
 with kedge.Client() as k:
-    for name, field in fields.items():
-        k.protect(name, field)
-    k.restore()
+    with k.load() as saved:
+        if saved:
+            for name, field in fields.items():
+                saved.into(name, field)
     for step in range(1, 41):
         if sys.argv[1] == "fourth":  # three diagnostics each gain one harmless NaN for good
             for name, at in (("a", 4), ("b", 10), ("c", 16))[: 2 if control else 3]:
@@ -34,5 +35,5 @@ with kedge.Client() as k:
                 u[: 200 + (0 if control else 10 * (step % 2))] = np.nan
             else:
                 u[-(2 ** min(step - 30, 10)) :] = np.nan
-        k.checkpoint(step, required=True)
+        k.save(step, fields, required=True)
         k.wait(kedge.Level.DURABLE)

@@ -7,10 +7,11 @@ cat >prog.py <<'END'
 import os, kedge, numpy
 u = numpy.ones(100, "f8" if os.environ.get("CONTROL") == "1" else numpy.longdouble)
 with kedge.Client("model") as k:
-    k.protect("u", u)
-    k.restore()
+    with k.load() as saved:
+        if saved:
+            saved.into("u", u)
     for step in range(1, 6):
-        k.checkpoint(step, required=True)
+        k.save(step, {"u": u}, required=True)
         k.wait(kedge.Level.DURABLE)
         u[:] = numpy.nan
 END

@@ -10,17 +10,14 @@ rank, size = int(os.environ["KEDGE_RANK"]), int(os.environ["KEDGE_SIZE"])
 n = 1200 // size
 u = np.ones(n)
 with kedge.Client("ocean") as k:
-    k.protect(
-        f"u[{rank * n}:{rank * n + n}]" if sys.argv[2] == "own" else "u",
-        u,
-        array="u",
-        global_shape=1200,
-        offset=rank * n,
-    )
-    saved = k.restore()
+    name = f"u[{rank * n}:{rank * n + n}]" if sys.argv[2] == "own" else "u"
+    block = kedge.Block(u, 1200, rank * n, array="u")
+    with k.load() as saved:
+        if saved:
+            saved.into(name, block)
     first = saved.step + 1 if saved else 1
     for step in range(first, first + 5):
         if sys.argv[1] == "ruined":
             u[:] = np.nan
-        k.checkpoint(step, required=True)
+        k.save(step, {name: block}, required=True)
         k.wait(kedge.Level.DURABLE)

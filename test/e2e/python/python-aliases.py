@@ -10,12 +10,11 @@ how = sys.argv[1]
 first, second = np.zeros(9), np.ones(9)
 old, new = first, second
 with kedge.Client() as k:
-    k.protect("first", first)
-    k.protect("second", second)
-    info = k.restore()
-    done = info.step if info else 0
-    if how == "swap" and done % 2:
-        first, second = second, first
+    with k.load() as saved:
+        if saved:
+            saved.into("first", first)
+            saved.into("second", second)
+    done = saved.step if saved else 0
     for step in range(done + 1, 11):
         if how == "swap":
             first += second
@@ -26,8 +25,8 @@ with kedge.Client() as k:
         else:
             (first if step % 2 else second)[:] = first + second
         if step % 5 == 0:
-            k.checkpoint(step, required=True)
+            k.save(step, {"first": first, "second": second}, required=True)
             k.wait()
-        if step == 5 and not info:
+        if step == 5 and not saved:
             os._exit(0)
 print("result", int(first[0]), int(second[0]))

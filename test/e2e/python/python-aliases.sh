@@ -1,6 +1,6 @@
 #!/bin/bash
-# A Python model protects two arrays, and at each step picks by parity which of them is "old" and which is "new".
-# That worked with release 0.3.0. Right (P3a, C22): the model resumes and ends with the exact result. CONTROL=1 moves no name.
+# A Python model has two arrays, and at each step picks by parity which of them is "old" and which is "new".
+# Right (promise 3): the model resumes and ends with the exact result. CONTROL=1 moves no name.
 . "$(dirname "$0")/../../lib/lib.sh" local
 how=aliases; control && how=plain
 cluster up --nodes 2 --racks 2

@@ -11,11 +11,13 @@ class Model:
 
 model = Model()
 with kedge.Client() as k:
-    k.protect("seed", lambda: model.seed, setter=lambda saved: setattr(model, "seed", int(saved)))
-    if k.restore():
+    with k.load() as saved:
+        if saved:
+            model.seed = saved["seed"]
+    if saved:
         print("restored", model.seed)
     else:
         model.seed = (model.seed + 0x9E3779B97F4A7C15) % 2 ** int(sys.argv[1])
-        k.checkpoint(1, required=True)
+        k.save(1, {"seed": model.seed}, required=True)
         k.wait(kedge.Level.DURABLE)
         print("durable", model.seed)

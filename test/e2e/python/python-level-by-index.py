@@ -12,18 +12,16 @@ class Model:
 
 model = Model()
 with kedge.Client() as k:
-    k.protect("now", lambda: model.now, setter=lambda saved: setattr(model, "now", int(saved)))
-    k.protect("u", lambda: model.levels[model.now])
-    try:
-        saved = k.restore()
-    except kedge.Error as error:
-        sys.exit(f"refused: {error}")
+    with k.load() as saved:
+        if saved:
+            model.now = saved["now"]
+            saved.into("u", model.levels[model.now])
     if saved:
         print(f"restored step {saved.step}, at which u is {model.levels[model.now, 0]:.0f}")
     else:
         for _ in range(steps := int(sys.argv[1])):
             model.levels[1 - model.now] = model.levels[model.now] + 1
             model.now = 1 - model.now
-        k.checkpoint(steps, required=True)
+        k.save(steps, {"now": model.now, "u": model.levels[model.now]}, required=True)
         k.wait(kedge.Level.DURABLE)
         print("durable")

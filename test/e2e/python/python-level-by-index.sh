@@ -1,8 +1,6 @@
 #!/bin/bash
-# A Python model protects `lambda: model.levels[model.now]`, and the index `now` with a setter, both as the manual shows.
-# A restore asks the function before it calls the setter, and never again. So after an odd step it fills the other level, and succeeds,
-# and the array that the function then returns still holds the initial state.
-# Right (P3a, C22): the saved values, or a refusal. With CONTROL=1 the checkpoint is of an even step.
+# A Python model saves `model.levels[model.now]` and the index `now` after an odd step, so a new launch begins with the other level.
+# Right (promise 3): the level that the saved index names gets the values. With CONTROL=1 the checkpoint is of an even step.
 . "$(dirname "$0")/../../lib/lib.sh" local
 steps=7; control && steps=8
 cluster up --nodes 2 --racks 2
@@ -11,6 +9,5 @@ model
 grep -q ^durable log || no_setup "the program failed"
 model
 grep -q "^restored step $steps, at which u is $steps" log && right "the values came back"
-grep -q ^refused log && ! control && right "refused"
 grep -q ^restored log || no_setup "the restore failed"
 wrong "the restore succeeded, and the protected array does not have its saved values"

@@ -1,8 +1,6 @@
 #!/bin/bash
-# A Python model protects `lambda: levels[step % 2]`, and takes its step from the restore's result, as heat.py does.
-# The step is assigned only after restore() has returned, when the functions are no longer asked. After an odd step the levels come back
-# exchanged, every call succeeds, and the next checkpoint saves the wrong state.
-# Right (P3a, C22): the result of an unbroken run, or a refusal. With CONTROL=1 the run is broken at an even step.
+# A Python model saves `levels[step % 2]`, and learns its step only from the load. It is resumed from an odd step.
+# Right (promise 3): the result of an unbroken run. With CONTROL=1 the run is broken at an even step.
 . "$(dirname "$0")/../../lib/lib.sh" local
 at=7; control && at=8
 model() { timeout -k 5 60 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 -- /usr/bin/python3 "$HERE/python-level-by-step.py" "$1" </dev/null 2>&1 | tee -a log | grep '^result'; }
@@ -12,6 +10,5 @@ unbroken=$(model 12)
 resumed=$(model 12)
 echo "unbroken: $unbroken; resumed at $at: $resumed"
 [ "$resumed" = "$unbroken" ] && grep -q "^from $at" log && right "the same result"
-[ -z "$resumed" ] && ! control && grep -q 'kedge._errors' log && right "refused"
 [ -n "$resumed" ] || no_setup "$(cat log)"
 wrong "the resumed job finished with another result"

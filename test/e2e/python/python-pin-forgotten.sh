@@ -1,8 +1,8 @@
 #!/bin/bash
-# When the Python binding itself refuses a checkpoint(pin=True), it makes a plain kedge_skip of it. No missed pin is recorded,
+# When the Python binding itself refuses a save(pin=True), it makes a plain kedge_skip of it. No missed pin is recorded,
 # and `kedge run` exits with 0. Right (P13c, R2): it exits with 11, as when the C library refuses the call, which CONTROL=1 shows.
 . "$(dirname "$0")/../../lib/lib.sh" local
-how=rebound; control && how=unwritten
+how=masked; control && how=unwritten
 cluster up --nodes 2 --racks 2
 timeout -k 5 90 "$K" run --dir "$T/k" --ranks 1 -- /usr/bin/python3 "$HERE/python-pin-forgotten.py" $how >log 2>&1
 status=$?

@@ -1,7 +1,6 @@
 #!/bin/bash
-# As python-setter-boundary-set-again, but the getter of u returns a copy, as one for a list or for an array on a GPU must.
-# It is exact in 0.3.0. Now the restore cannot see that u has not moved, and calls its setter again with the stale halo.
-# Wrong: every call succeeds, and the result differs from that of an unbroken run. Right (C22, U1): exact. With CONTROL=1 the model calls set_time again after the restore.
+# A model saves a copy of u, as it must for an array on a GPU, while the halo is stale. Its set_time writes the inflow for that time into the halo.
+# Right (promise 3): the result of an unbroken run. With CONTROL=1 the model calls set_time again after the load.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'E'
 import os, sys, types, kedge, numpy as np
@@ -9,15 +8,16 @@ m = types.SimpleNamespace(time=0.0, u=np.zeros(18))
 def set_time(time):
     m.time = m.u[0] = float(time)
 with kedge.Client("model") as k:
-    k.protect("u", lambda: m.u.copy(), setter=lambda saved: np.copyto(m.u, saved))
-    k.protect("time", lambda: m.time, setter=set_time)
-    saved = k.restore()
+    with k.load() as saved:
+        if saved:
+            np.copyto(m.u, saved["u"])
+            set_time(saved["time"])
     if os.environ.get("CONTROL") == "1":
         set_time(m.time)
     for step in range(saved.step if saved else 0, int(sys.argv[1])):
         m.u[1:-1] = m.u[:-2].copy()
         m.time += 1
-        k.checkpoint(step + 1, required=True)
+        k.save(step + 1, {"u": m.u.copy(), "time": m.time}, required=True)
         set_time(m.time)
     k.wait()
     print("sum", m.u[1:-1].sum())

@@ -1,7 +1,6 @@
 #!/bin/bash
-# As python-setter-boundary-in-moved-level, but a level has 264 MiB, and set_time comes before the setter of now.
-# It is exact in 0.3.0. Now the restore finds that a level which must move has been changed, and it has had no room for a copy.
-# Wrong: every restore from an odd step is refused. Right (C22, U1): exact. With CONTROL=1 a level has 1 MiB.
+# As python-setter-boundary-in-moved-level, but a level has 264 MiB, and set_time comes before set_now.
+# Right (promise 3): the result of an unbroken run. With CONTROL=1 a level has 1 MiB.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'E'
 import os, sys, types, kedge, numpy as np
@@ -12,16 +11,17 @@ def set_now(now):
     m.levels[now] = m.levels[m.now]
     m.now = int(now)
 with kedge.Client("model") as k:
-    k.protect("u", lambda: m.levels[m.now])
-    k.protect("time", lambda: m.time, setter=set_time)
-    k.protect("now", lambda: m.now, setter=set_now)
-    saved = k.restore()
+    with k.load() as saved:
+        if saved:
+            saved.into("u", m.levels[m.now])
+            set_time(saved["time"])
+            set_now(saved["now"])
     for step in range(saved.step if saved else 0, int(sys.argv[1])):
         m.levels[1 - m.now][1:-1] = m.levels[m.now][:-2]
         m.now = 1 - m.now
         m.time += 1
         if step % 5 == 4:
-            k.checkpoint(step + 1, required=True)
+            k.save(step + 1, {"u": m.levels[m.now], "now": m.now, "time": m.time}, required=True)
         set_time(m.time)
     k.wait()
     print("sum", m.levels[m.now][1:-1].sum())

@@ -1,7 +1,6 @@
 #!/bin/bash
-# A model protects `lambda: levels[now]`. The setter of now carries the restored level over, as it had to in 0.3.0, and then set_time writes the inflow into its halo.
-# It is exact in 0.3.0. Now the restore moves the level itself after both setters, and so puts the stale halo back.
-# Wrong: every call succeeds, and the result differs from that of an unbroken run. Right (C22, U1): exact. With CONTROL=1 the model calls set_time again after the restore.
+# A model loads `levels[now]`. Its set_now then carries that level over to the saved index, and its set_time writes the inflow into the halo.
+# Right (promise 3): the result of an unbroken run. With CONTROL=1 the model calls set_time again after the load.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'E'
 import os, sys, types, kedge, numpy as np
@@ -12,17 +11,18 @@ def set_now(now):
     m.levels[now] = m.levels[m.now]
     m.now = int(now)
 with kedge.Client("model") as k:
-    k.protect("u", lambda: m.levels[m.now])
-    k.protect("now", lambda: m.now, setter=set_now)
-    k.protect("time", lambda: m.time, setter=set_time)
-    saved = k.restore()
+    with k.load() as saved:
+        if saved:
+            saved.into("u", m.levels[m.now])
+            set_now(saved["now"])
+            set_time(saved["time"])
     if os.environ.get("CONTROL") == "1":
         set_time(m.time)
     for step in range(saved.step if saved else 0, int(sys.argv[1])):
         m.levels[1 - m.now][1:-1] = m.levels[m.now][:-2]
         m.now = 1 - m.now
         m.time += 1
-        k.checkpoint(step + 1, required=True)
+        k.save(step + 1, {"u": m.levels[m.now], "now": m.now, "time": m.time}, required=True)
         set_time(m.time)
     k.wait()
     print("sum", m.levels[m.now][1:-1].sum())

@@ -1,7 +1,6 @@
 #!/bin/bash
-# A model protects `lambda: m.u`, and its time with its own set_time, which makes a new u that has the inflow for that time in its halo. It saves after a step, while the halo is stale.
-# It is exact in 0.3.0. Now the restore sees that u has moved, as a level does, and fills the new array with the saved one.
-# Wrong: every call succeeds, and the result differs from that of an unbroken run. Right (C22, U1): exact. With CONTROL=1 the model calls set_time again after the restore.
+# A model saves u while its halo is stale. Its set_time makes a new u that has the inflow for that time in its halo.
+# Right (promise 3): the result of an unbroken run. With CONTROL=1 the model calls set_time again after the load.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'E'
 import os, sys, types, kedge, numpy as np
@@ -10,15 +9,16 @@ def set_time(time):
     m.time = float(time)
     m.u = np.pad(m.u[1:-1], 1, constant_values=(m.time, 0))
 with kedge.Client("model") as k:
-    k.protect("u", lambda: m.u)
-    k.protect("time", lambda: m.time, setter=set_time)
-    saved = k.restore()
+    with k.load() as saved:
+        if saved:
+            saved.into("u", m.u)
+            set_time(saved["time"])
     if os.environ.get("CONTROL") == "1":
         set_time(m.time)
     for step in range(saved.step if saved else 0, int(sys.argv[1])):
         m.u[1:-1] = m.u[:-2].copy()
         m.time += 1
-        k.checkpoint(step + 1, required=True)
+        k.save(step + 1, {"u": m.u, "time": m.time}, required=True)
         set_time(m.time)
     k.wait()
     print("sum", m.u[1:-1].sum())

@@ -1,7 +1,6 @@
 #!/bin/bash
-# As python-setter-level-placed-later, but the field is still all zeros at the checkpoint, as snow is before the winter. The getter then shows the restored value by chance,
-# so the restore takes it for placed, and every checkpoint after a restore from an odd step is refused, in every launch.
-# Right (C22, U1): the job goes on, as in 0.3.0. With CONTROL=1 snow falls from the first step.
+# A model keeps the loaded field aside, and puts it in `levels[step % 2]` after the load. The field is still all zeros, as snow is before the winter.
+# Right (promise 3): the job goes on from an odd step, and is exact. With CONTROL=1 snow falls from the first step.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'E'
 import sys, kedge, numpy as np
@@ -9,14 +8,15 @@ levels, step, start = [np.zeros(8), np.zeros(8)], 0, np.zeros(8)
 def set_start(saved):
     start[:] = saved
 with kedge.Client("model") as k:
-    k.protect("snow", lambda: levels[step % 2], setter=set_start)
-    saved = k.restore()
+    with k.load() as saved:
+        if saved:
+            set_start(saved["snow"])
     step = saved.step if saved else 0
     levels[step % 2][:] = start
     while step < int(sys.argv[1]):
         levels[(step + 1) % 2][:] = levels[step % 2] + (step >= int(sys.argv[2]))
         step += 1
-    k.checkpoint(step, required=True)
+    k.save(step, {"snow": levels[step % 2]}, required=True)
     k.wait()
     print("depth", levels[step % 2][0])
 E
@@ -24,5 +24,4 @@ winter=7; control && winter=0
 cluster up --nodes 2 --racks 2
 on /usr/bin/python3 model.py 5 $winter >log 2>&1 || no_setup "$(cat log)"
 on /usr/bin/python3 model.py 10 $winter >log 2>&1 && grep -q "depth $((10 - winter)).0" log && right "the job went on, and is exact"
-grep -q 'depends on the step' log || no_setup "$(cat log)"
 wrong "$(tail -1 log)"

@@ -1,22 +1,21 @@
 #!/bin/bash
-# A model protects a field's interior, 400 MB with gaps, through a setter, as the manual says. Its memory is limited to three times that, which a first run needs,
-# and 256 MiB, which the changelog says to leave for a restore, and 128 MiB more. The first run saves. The restore makes two more whole copies, only to compare them.
-# Wrong: every restart fails with MemoryError. Right (0.3.0, and the upgrade notes): it resumes. With CONTROL=1 there is no limit.
+# A model saves a field's interior, 374 MiB with gaps. Its memory is limited to that, and 320 MiB more.
+# Right: it saves and resumes, since neither makes a copy in the rank's own memory. With CONTROL=1 there is no limit.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'P'
 import os, resource, kedge, numpy as np
 n = 7000
 if os.environ.get("CONTROL") != "1":
     used = next(int(line.split()[1]) << 10 for line in open("/proc/self/status") if line.startswith("VmData"))
-    resource.setrlimit(resource.RLIMIT_DATA, (used + 3 * 8 * n * n + (384 << 20),) * 2)
+    resource.setrlimit(resource.RLIMIT_DATA, (used + 8 * n * n + (320 << 20),) * 2)
 u = np.zeros((n + 2, n + 2))
-def put(saved):
-    u[1:-1, 1:-1] = saved
 with kedge.Client("model") as k:
-    k.protect("u", lambda: u[1:-1, 1:-1], setter=put)
-    step = (k.restore() or kedge.Info(0, 0)).step
+    with k.load() as saved:
+        if saved:
+            saved.into("u", u[1:-1, 1:-1])
+    step = saved.step if saved else 0
     u[1:-1, 1:-1] += 1
-    k.checkpoint(step + 1, required=True)
+    k.save(step + 1, {"u": u[1:-1, 1:-1]}, required=True)
     k.wait()
     print("value", int(u[n, n]))
 P

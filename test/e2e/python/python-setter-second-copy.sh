@@ -1,19 +1,20 @@
 #!/bin/bash
-# A model protects a contiguous field of 488 MiB through a setter. Its memory is limited to twice that, which 0.3.0 needs, and 320 MiB more.
-# The restore keeps the saved value, in case it must call the setter again, and gives the setter a second copy.
-# Wrong: the job saves, and every restart fails with MemoryError. Right (0.3.0): it resumes. With CONTROL=1 the limit has room for the second copy.
+# A model saves a contiguous field of 488 MiB. Its memory is limited to that, and 320 MiB more.
+# Wrong: the job saves, and every restart fails with MemoryError. Right: it resumes. With CONTROL=1 the limit has room for two copies.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'P'
 import os, resource, kedge, numpy as np
-n, copies = 8000, 3 if os.environ.get("CONTROL") == "1" else 2
+n, copies = 8000, 3 if os.environ.get("CONTROL") == "1" else 1
 used = next(int(line.split()[1]) << 10 for line in open("/proc/self/status") if line.startswith("VmData"))
 resource.setrlimit(resource.RLIMIT_DATA, (used + copies * 8 * n * n + (320 << 20),) * 2)
 u = np.zeros((n, n))
 with kedge.Client("model") as k:
-    k.protect("u", lambda: u, setter=lambda saved: np.copyto(u, saved))
-    step = (k.restore() or kedge.Info(0, 0)).step
+    with k.load() as saved:
+        if saved:
+            saved.into("u", u)
+    step = saved.step if saved else 0
     u += 1
-    k.checkpoint(step + 1, required=True)
+    k.save(step + 1, {"u": u}, required=True)
     k.wait()
     print("value", int(u[-1, -1]))
 P

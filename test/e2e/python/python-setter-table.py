@@ -12,16 +12,13 @@ if sys.argv[1] == "table":
 else:
     value = [np.ma.masked_array([1.0, 9.0], [0, int(sys.argv[2])]) for _ in range(2)]
     shown = lambda v: [float(field.sum()) for field in v]  # noqa: E731
-got = []
 with kedge.Client() as k:
+    with k.load() as saved:
+        if saved:
+            value = saved["value"]
     try:
-        k.protect("value", lambda: value, setter=got.append)
+        k.save(1, {"value": value}, required=True)
     except kedge.InvalidError as error:
-        print("refused:", error)
-        sys.exit()
-    if k.restore():
-        print("value", shown(got[0]))
-    else:
-        print("value", shown(value))
-        k.checkpoint(1, required=True)
-        k.wait(kedge.Level.DURABLE)
+        sys.exit(f"refused: {error}")
+    k.wait(kedge.Level.DURABLE)
+    print("value", shown(value))

@@ -1,7 +1,6 @@
 #!/bin/bash
-# integrate.md: "A value that NumPy cannot hold exactly ... is refused." Two such values are saved without a word, and come back changed:
-# a pandas table with 64-bit IDs beside floats loses the IDs' low bits, and a list of masked arrays loses its masks (one alone is refused).
-# Right (P3a, C22): the same values, or a refusal. With CONTROL=1 the IDs are small and nothing is masked.
+# Two values that an array would change: a pandas table with 64-bit IDs beside floats would lose the IDs' low bits, and a list of masked arrays its masks.
+# Right (promise 3): the same values, or a refusal. With CONTROL=1 the IDs are small and nothing is masked.
 # It needs pandas, which python3-xarray brings.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cases=("table 60" "masked 1"); control && cases=("table 20" "masked 0")

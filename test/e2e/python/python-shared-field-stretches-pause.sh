@@ -1,7 +1,6 @@
 #!/bin/bash
-# An agent model has 10,000 or 20,000 cells, and each keeps a reference to the one protected field, of 800 bytes.
-# Each reference is a name that the guard against swaps looks up at every checkpoint, which takes over a second. The script counts Python's calls in place of time.
-# Right (P6): the pause does not grow with what is not protected. With CONTROL=1 the cells keep no reference.
+# An agent model has 10,000 or 20,000 cells, and each keeps a reference to the one saved field, of 800 bytes. The script counts Python's calls in place of time.
+# Right (promise 6): the pause does not grow with what is not saved. With CONTROL=1 the cells keep no reference.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'E'
 import itertools, os, sys, kedge, numpy as np
@@ -11,10 +10,11 @@ class Cell:
 field, calls = np.zeros(100), itertools.count()
 cells = [[Cell(field) for _ in range(100)] for _ in range(int(sys.argv[1]))]
 with kedge.Client("model") as k:
-    k.protect("field", field)
-    k.restore()
+    with k.load() as saved:
+        if saved:
+            saved.into("field", field)
     sys.setprofile(lambda *_: next(calls))
-    k.checkpoint(1)
+    k.save(1, {"field": field})
     sys.setprofile(None)
     print(next(calls))
 E

@@ -1,6 +1,6 @@
 #!/bin/bash
-# A Python model swaps the names of two protected arrays at each step, and once more after it has restored an odd step.
-# That worked with release 0.3.0. Right (P3a, C22): the model resumes and ends with the exact result. CONTROL=1 moves no name.
+# A Python model swaps the names of two arrays at each step, and loads into them in place after an odd step.
+# Right (promise 3): nothing is refused, and it ends with the exact result. CONTROL=1 moves no name.
 . "$(dirname "$0")/../../lib/lib.sh" local
 how=swap; control && how=plain
 cluster up --nodes 2 --racks 2

@@ -11,9 +11,10 @@ columns = numpy.zeros(4, numpy.dtype([("layers", layer, (3,)), ("id", "i8")], al
 columns["layers"]["depth"] = numpy.arange(1, 13).reshape(4, 3) * 10.0
 columns["layers"]["kind"] = [1, 2, 3]
 with kedge.Client() as k:
-    k.protect("columns", columns)
-    k.restore()
-    k.checkpoint(1, required=True)
+    with k.load() as saved:
+        if saved:
+            saved.into("columns", columns)
+    k.save(1, {"columns": columns}, required=True)
     k.wait(kedge.Level.DURABLE)
 print("durable")
 try:

@@ -9,10 +9,7 @@ if sys.argv[1] == "save":
     with kedge.Client() as k:
         cells = numpy.ones(4, [("temperature", "f8"), ("salt", "f8")])
         plain = numpy.ones(4)
-        k.protect("cells", cells, global_shape=8, offset=0)
-        k.protect("plain", plain, global_shape=8, offset=0)
-        k.restore()
-        k.checkpoint(1, required=True)
+        k.save(1, {"cells": kedge.Block(cells, 8, 0), "plain": kedge.Block(plain, 8, 0)}, required=True)
         k.wait(kedge.Level.DURABLE)
 else:
     field = kedge.open(sys.argv[1]).to_xarray()[sys.argv[2]]

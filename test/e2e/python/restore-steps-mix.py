@@ -17,14 +17,15 @@ def meet(name):
 
 def save(k, step):
     k.write_path("mesh").write_text(f"{step} {u.size}")
-    k.checkpoint(step, required=True)
+    k.save(step, {"u": u}, required=True)
 
 
 with kedge.Client() as k:
     if sys.argv[1] == "save":
         u = numpy.full(1000, 100.0)
-        k.protect("u", u)
-        k.restore()
+        with k.load() as saved:
+            if saved:
+                saved.into("u", u)
         save(k, 100)
         k.wait(kedge.Level.DURABLE)
         meet("durable")
@@ -33,12 +34,13 @@ with kedge.Client() as k:
         k.wait(kedge.Level.SAVED)
     else:
         try:
-            k.restore()
-            step, cells = map(int, k.read_path("mesh").read_text().split())
+            with k.load():
+                step, cells = map(int, k.read_path("mesh").read_text().split())
             meet("meshed")
             u = numpy.zeros(cells)
-            k.protect("u", u)
-            k.restore()
+            with k.load() as saved:
+                if saved:
+                    saved.into("u", u)
             print(f"resumed with the mesh of step {step} and the field of step {int(u[0])}", flush=True)
             save(k, 300)
             print("saved", k.wait(kedge.Level.SAVED))

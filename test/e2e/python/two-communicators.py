@@ -13,8 +13,9 @@ name, comm = (("ocean", "ice")[part], world.Split(part)) if split else ("coupled
 u = numpy.zeros(1000)
 try:
     k = kedge.Client(name, comm)
-    k.protect("u", u)
-    k.restore()
+    with k.load() as saved:
+        if saved:
+            saved.into("u", u)
 except kedge.Error as error:
     print("refused:", error, flush=True)
     world.Abort(3)
@@ -23,7 +24,7 @@ for step in range(1, 101):
     world.Barrier()
     time.sleep(part * 0.002 * (step % 25))  # the ice takes a little longer
     try:
-        k.checkpoint(step)
+        k.save(step, {"u": u})
         saved = k.wait(kedge.Level.DURABLE, 20).id
     except kedge.Error:
         saved = 0

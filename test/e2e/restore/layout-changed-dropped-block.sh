@@ -9,12 +9,15 @@ count = int(sys.argv[1])
 halo = int(count == 1 and os.environ.get("CONTROL") == "1")
 tiles = [numpy.ones(4 + 2 * halo) for _ in range(count)]
 with kedge.Client("model") as k:
-    for i, tile in enumerate(tiles):
-        k.protect(f"u{i}", tile, array="u", global_shape=8, offset=4 * i, halo=halo)
-    if k.restore():
+    blocks = {f"u{i}": kedge.Block(tile, 8, 4 * i, halo, "u") for i, tile in enumerate(tiles)}
+    with k.load() as saved:
+        if saved:
+            for name, block in blocks.items():
+                saved.into(name, block)
+    if saved:
         print("layout_changed is", k.layout_changed())
     else:
-        k.checkpoint(1, required=True)
+        k.save(1, blocks, required=True)
         k.wait()
 END
 for count in 2 1; do timeout -s KILL 60 "$K" local exec --dir "$T/k" -- /usr/bin/python3 prog.py $count >log 2>&1 || { cat log; exit 2; }; done
