@@ -12,6 +12,7 @@ from ._errors import InvalidError, ResourceError
 
 PIN, REQUIRED, REPLACE = 2, 4, 8
 CHECKPOINT_NOW, STOP_NOW = 1, 2
+SAVED_ORDER = 0
 RUN_BYTES = 256
 PATH_BYTES = 4096
 

@@ -114,7 +114,8 @@ class Saved(Mapping[str, Any]):
 
     def _fill(self, name: str, memory: Memory, place: Place | None = None, same: bool = False) -> None:
         field = _fields.field(name, memory, "", place, same)
-        field.order = 0  # as it was saved
+        if self._form(name).type:  # plain bytes, which are all that release 0.1.0 saved, lie in the array's own order
+            field.order = _core.SAVED_ORDER
         self._handle.check(self._lib.kedge_fields(self._handle, field, 1))
 
     def _require_open(self) -> None:

@@ -13,19 +13,20 @@ ARRAYS = {
     "clock": np.array(2.5),
     "raw": bytearray(b"a\0"),
 }
-# These need a setter, which came with 0.3.0, as blocks did.
+# These need a setter, which came with 0.3.0.
 VALUES = {"time": 0.1, "seed": 2**63 + 1, "case": "é", "flags": b"a\0\0", "days": [1, 2], "inner": np.eye(4)[1:3, ::2]}
 cells = 12 // comm.size
 own = np.arange(12.0)[comm.rank * cells :][:cells]
 
 
 def save(k):
-    same = {"same": True} if release >= 3 else {}
+    same = {"same": True} if release >= 2 else {}
     for name, array in ARRAYS.items():
         k.protect(name, array, **same)
     if release >= 3:
         for name, value in VALUES.items():
             k.protect(name, lambda value=value: value, setter=print, same=True)
+    if release >= 2:
         k.protect("u", own, global_shape=12, offset=comm.rank * cells)
     k.restore()
     k.checkpoint(7, required=True)
@@ -46,6 +47,7 @@ def load(k):
             for name, value in VALUES.items():
                 found = saved[name] if name == "inner" else type(value)(saved[name])
                 assert repr(found) == repr(value), (name, found)
+        if release >= 2:
             saved.into("u", kedge.Block(u := np.zeros(cells), 12, comm.rank * cells))
             np.testing.assert_equal(u, own)
     if sys.argv[3:] == ["on"]:
