@@ -25,6 +25,7 @@ _REMOVED = {
     "checkpoint": 'call `k.save(step, {"u": u})`',
     "restore": 'write `with k.load() as saved:`, and inside it `if saved: saved.into("u", u)`',
     "unprotect": "leave the value out of the next save, and call `k.drop(name)` if it was saved and is not loaded",
+    "protect_output": "call `k.output_path(name)`, and open the path that it returns",
     "before_write": "delete the call, since a value may change as soon as `save` has returned",
 }
 
@@ -220,12 +221,17 @@ class Client:
             raise InvalidError(f"{size} is no size in bytes")
         self._handle.check(self._lib.kedge_reserve(self._handle, size))
 
-    def protect_output(self, path: str | os.PathLike[str]) -> None:
-        """Marks the end of an appended file with each checkpoint, and has a restore cut it back.
+    def output_path(self, name: str | os.PathLike[str]) -> Path:
+        """Where this run appends to the output of that name, so that a resumed job has each step in it once.
 
-        Call it before restore, on the one rank that writes the file, and flush the file before each checkpoint.
+        Call it before load, on the one rank that writes the file. Open the path after the load, and flush it before
+        each save.
         """
-        self._handle.check(self._lib.kedge_protect_output(self._handle, _core.text(path)))
+        path = ctypes.create_string_buffer(_core.PATH_BYTES)
+        self._handle.check(
+            self._lib.kedge_output_path(self._handle, _core.text(name), path, ctypes.c_size_t(len(path)))
+        )
+        return Path(os.fsdecode(path.value))
 
     def skip(self, why: str) -> None:
         """Takes the place of a save on a rank that cannot make it. No rank's is saved."""
