@@ -237,6 +237,24 @@ func TestNothingGoesThatARecordWithUnknownVersionsMayNeed(t *testing.T) {
 	require.Equal(t, []int64{2, 30}, j.steps(alive))
 }
 
+// The names meet every 60 steps, so the ends of all earlier rounds are then dispensable. Until then, none leaves the nodes.
+func TestRoundEndsDoNotPileUpWhileTheStoreIsDown(t *testing.T) {
+	j, versions, kept := newJob(retention.Rule{Last: 1}), map[string]int64{}, []int{}
+	for step := int64(1); step < 600; step++ {
+		for i, period := range []int64{4, 4, 3, 5, 6} {
+			if step%period == 0 {
+				j.saveName(versions, fmt.Sprint("name", i), step)
+				j.collect()
+			}
+		}
+		kept = append(kept, len(j.Checkpoints))
+	}
+	require.Equal(t, slices.Max(kept[:180]), slices.Max(kept))
+	for _, k := range j.Checkpoints {
+		require.True(t, j.Retained(j.limits, notLost).Local[k.Record.Id])
+	}
+}
+
 func TestARoundOfManyNamesIsKept(t *testing.T) {
 	j, versions := newJob(retention.Rule{Last: 1}), map[string]int64{}
 	for i := range 450 {
