@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/ops/archive"
 )
 
@@ -69,9 +66,9 @@ func filesSaveCommand() *cobra.Command {
 				o.Step = &step
 			}
 			if cmd.Flags().Changed("after") {
-				id, err := strconv.ParseUint(strings.TrimSpace(after), 10, 64)
+				id, err := archive.ParseAfter(after)
 				if err != nil {
-					return errcode.New(errcode.Invalid, "--after is %q; give the ID that the script's last `kedge files restore` or `save` printed", after)
+					return err
 				}
 				o.After = &id
 			}

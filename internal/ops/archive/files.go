@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -26,6 +27,20 @@ type SaveOptions struct {
 	After        *uint64 // the checkpoint that the script goes on from, or 0 for none; nil only under `kedge run`
 	Pin, Durable bool
 	AllowEmpty   bool
+}
+
+// ParseAfter returns the ID in what an earlier command printed. A site's task prolog may have added lines of its own.
+func ParseAfter(printed string) (uint64, error) {
+	var ids []uint64
+	for line := range strings.Lines(printed) {
+		if id, err := strconv.ParseUint(strings.TrimSpace(line), 10, 64); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) != 1 {
+		return 0, errcode.New(errcode.Invalid, "--after is %.200q; give the ID that the script's last `kedge files restore` or `save` printed", printed)
+	}
+	return ids[0], nil
 }
 
 // SaveDir commits a directory of each process as one checkpoint. A %d in dir
