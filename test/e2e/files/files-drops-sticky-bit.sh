@@ -8,6 +8,6 @@ mkdir -p restart/common && echo 1 >restart/state || no_setup "no directory"
 control || { chmod 1777 restart/common && ln -s state restart/latest && touch -h -d 2001-01-01 restart/latest; } || no_setup "no link"
 listing() { find restart -printf '%p %m %T@\n' | sort; }
 listing >before
-on "$K" files save restart && on "$K" files restore --delete restart || no_setup "the commands failed"
+on "$K" files save --after 0 restart && on "$K" files restore --delete restart || no_setup "the commands failed"
 listing | diff before - && right "modes and times came back"
 wrong "modes or times differ after the restore"

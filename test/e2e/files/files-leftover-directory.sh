@@ -5,8 +5,8 @@
 cat >loop.sh <<'END'
 mkdir -p d; [ -z "$CONTROL" ] || rm -f d/*
 echo "$1" >d/input
-kedge files restore --delete d || exit
-until [ -e d/finished ]; do cp d/input d/result; touch d/finished; kedge files save d || exit; done
+at=$(kedge files restore --delete d) || exit
+until [ -e d/finished ]; do cp d/input d/result; touch d/finished; at=$(kedge files save --after "$at" d) || exit; done
 END
 cluster up --nodes 2 --racks 2
 on sh loop.sh first || no_setup "the first job failed"

@@ -7,15 +7,15 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
 mkdir restart
-echo 9000 >restart/day; on kedge files save --durable --step 9000 restart || exit 2
-on kedge files restore --delete restart || exit 2
+at=0; echo 9000 >restart/day; at=$(on kedge files save --after "$at" --durable --step 9000 restart) || exit 2
+at=$(on kedge files restore --delete restart) || exit 2
 day=0; [ -z "$CONTROL" ] || day=$(cat restart/day)
 for _ in 1 2 3; do
   echo $((day += 30)) >restart/day
-  on kedge files save --durable --step $day restart || break
+  at=$(on kedge files save --after "$at" --durable --step $day restart) || break
 done
 sleep 2
 steps=$(on kedge list --json | python3 -c "import json,sys; print(*(c['step'] for c in json.load(sys.stdin)))")
 echo "step 9000 was durable; the kept steps are now $steps"
 [ "${steps##* }" -ge 9000 ] || exit 1
-on kedge files restore --delete restart && on kedge files save --durable --step 9100 restart || { echo "a later step cannot be saved"; exit 1; }
+at=$(on kedge files restore --delete restart) && at=$(on kedge files save --after "$at" --durable --step 9100 restart) || { echo "a later step cannot be saved"; exit 1; }

@@ -8,13 +8,13 @@
 on() { local m=$1; shift; $K local exec --dir $T/cluster$m -- $K "$@"; }
 for m in A B; do
   $K local up --dir $T/cluster$m --nodes 2 --racks 2 >/dev/null || exit 2
-  mkdir restart$m
+  mkdir restart$m; at=0
   for round in 1 2 3 $([ -n "$CONTROL" -a $m = B ] && echo 4); do
-    echo "member $m, round $round" >restart$m/state; on $m files save --durable restart$m >/dev/null || exit 2
+    echo "member $m, round $round" >restart$m/state; at=$(on $m files save --after "$at" --durable restart$m) || exit 2
   done
 done
 for round in 4 5 6; do
-  echo "member A, round $round" >restartA/state; on B files save --durable restartA || break
+  echo "member A, round $round" >restartA/state; at=$(on B files save --after "$at" --durable restartA) || break
 done
 on B files restore newest >/dev/null || exit 2
 echo "B's newest checkpoint holds \"$(cat newest/state)\""

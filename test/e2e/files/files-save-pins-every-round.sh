@@ -6,7 +6,7 @@
 unset SLURM_JOB_ID
 cluster up --nodes 2 --racks 2
 launcher="timeout 60"; control && launcher=
-on sh -c "$launcher kedge files restore --delete d"'; for day in 30 60 90 120 150 180; do mkdir -p d; echo "day $day" >d/restart; '"$launcher"' kedge files save --durable d || exit; done' || no_setup "the script failed"
+on sh -c "at=\$($launcher kedge files restore --delete d)"'; for day in 30 60 90 120 150 180; do mkdir -p d; echo "day $day" >d/restart; at=$('"$launcher"' kedge files save --after "$at" --durable d) || exit; done' || no_setup "the script failed"
 on kedge list >list || no_setup "cannot list"
 grep -q pinned list && wrong "a script that restored and went on has $(grep -c pinned list) pins: $(cat list)"
 right "nothing is pinned"

@@ -1,14 +1,14 @@
 #!/bin/bash
 # A driver with no job control, as under cron or a batch system, starts a script three times. The first saves day 9000, and the second restores and dies before it saves.
 # The third leaves its restore out and begins at day 0. The driver is then taken for the script, since all share its process group, and day 9000 is deleted with no pin.
-# Right (promise 12, and "If a launch saves with no restore and no --step, the checkpoint before is pinned"): day 9000 is kept. With CONTROL=1 there is no second launch.
+# Right (promise 12): day 9000 is kept. With CONTROL=1 there is no second launch.
 . "$(dirname "$0")/../../lib/lib.sh" local
 unset SLURM_JOB_ID
 cluster up --nodes 2 --racks 2
 cat >job.sh <<'M'
-[ "$1" = afresh ] || kedge files restore d || exit
+[ "$1" = afresh ] || at=$(kedge files restore d) || exit
 shift
-for day; do mkdir -p d; echo "day $day" >d/restart; kedge files save --durable d || exit; done
+for day; do mkdir -p d; echo "day $day" >d/restart; at=$(kedge files save --after "${at:-0}" --durable d) || exit; done
 M
 second="sh job.sh restore"; control && second=true
 on sh -c "sh job.sh restore 8940 8970 9000 && $second && touch ready && sh job.sh afresh 0 30 60 90 && true"

@@ -4,11 +4,11 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 unset SLURM_JOB_ID
 cluster up --nodes 2 --racks 2
-rounds='for day; do mkdir -p d; echo "day $day" >d/restart; kedge files save --durable d || exit; done'
+rounds='for day; do mkdir -p d; echo "day $day" >d/restart; at=$(kedge files save --after "${at:-0}" --durable d) || exit; done'
 on sh -c "$rounds" - 8940 8970 9000 || no_setup "the first script failed"
 on kedge list | grep pinned && wrong "a script that went on has caused a pin"
 if control; then
-  on sh -c "kedge files restore d; $rounds" - 9030 9060 9090 || wrong "a script that restored was refused"
+  on sh -c "at=\$(kedge files restore d); $rounds" - 9030 9060 9090 || wrong "a script that restored was refused"
   on kedge list | grep pinned && wrong "a script that restored has caused a pin"
   right "nothing is pinned"
 fi

@@ -5,10 +5,10 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 unset SLURM_JOB_ID
 cluster up --nodes 2 --racks 2
-echo 'for day; do mkdir -p d; echo "day $day" >d/restart; kedge files save --durable d || exit; done' >rounds.sh
+echo 'for day; do mkdir -p d; echo "day $day" >d/restart; at=$(kedge files save --after "${at:-0}" --durable d) || exit; done' >rounds.sh
 again="sh rounds.sh 0 30 60 90"; later=true
 control && later=$again && again=true
-on sh -c "kedge files restore d; . ./rounds.sh; touch ready; $again && true" - 8940 8970 9000 && on sh -c "$later"
+on sh -c "at=\$(kedge files restore d); . ./rounds.sh; touch ready; $again && true" - 8940 8970 9000 && on sh -c "$later"
 status=$?
 [ -e ready ] || no_setup "the first script failed"
 [ $status = 0 ] || right "the second script was refused"

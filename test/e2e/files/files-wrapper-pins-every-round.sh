@@ -8,8 +8,8 @@ cluster up --nodes 2 --racks 2
 cat >lib.sh <<'M'
 files() { if [ -n "$CONTROL" ]; then mpirun -n 1 kedge files "$@" d0; else mpirun -n 1 sh -c "exec kedge files $* d\$OMPI_COMM_WORLD_RANK"; fi; }
 M
-echo '. ./lib.sh; files restore || exit; mkdir -p d0; echo "day 0" >d0/restart; files save --durable || exit' >spin-up.sh
-on sh -c '. ./lib.sh; sh spin-up.sh; for day; do echo "day $day" >d0/restart; files save --durable || exit; done' - 30 60 90 120 </dev/null || no_setup "the script failed"
+echo '. ./lib.sh; at=$(files restore) || exit; mkdir -p d0; echo "day 0" >d0/restart; files save --after "$at" --durable || exit' >spin-up.sh
+on sh -c '. ./lib.sh; at=$(sh spin-up.sh); for day; do echo "day $day" >d0/restart; at=$(files save --after "$at" --durable) || exit; done' - 30 60 90 120 </dev/null || no_setup "the script failed"
 on kedge list >list || no_setup "cannot list"
 pins=$(grep -c '^[0-9].*pinned' list)
 [ "$pins" -le 1 ] && right "$pins pins"

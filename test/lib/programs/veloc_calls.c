@@ -1,7 +1,8 @@
 /* A VeloC program that makes the calls that its arguments name, and ends with status 3 if one fails.
  * "restart:NAME" restarts from the newest version, "save:NAME:N" checkpoints memory, and "write:NAME:N" routes the file NAME.RANK.
- * "restart:NAME:N" names the version, "test:NAME" only asks for the newest, and "spoil:NAME:N" reports a checkpoint as not valid.
+ * "restart:NAME:N" takes the newest up to N, "test:NAME" only asks for the newest, and "spoil:NAME:N" reports a checkpoint as not valid.
  * "offered:NAME:N" fails unless N is the newest, or is -1 and there is none.
+ * "exactly:NAME:N" restarts from version N without asking. "holds:N" fails unless the memory is that of a "save" of version N.
  * "wait" waits for the last of those, and "drain" until it is durable. "crash" waits until Kedge has saved it, by polling, and ends the process. */
 #include <mpi.h>
 #include <stdio.h>
@@ -23,6 +24,10 @@ int main(int argc, char **argv) {
   for (char **call = argv + 1; *call; call++) {
     if (sscanf(*call, "restart:%63[^:]:%d", name, &version) == 2) {
       MUST(VELOC_Restart(name, VELOC_Restart_test(name, version)));
+    } else if (sscanf(*call, "exactly:%63[^:]:%d", name, &version) == 2) {
+      MUST(VELOC_Restart(name, version));
+    } else if (sscanf(*call, "holds:%d", &version) == 1) {
+      MUST(step - version);
     } else if (sscanf(*call, "test:%63s", name) == 1) {
       VELOC_Restart_test(name, 0);
     } else if (sscanf(*call, "offered:%63[^:]:%d", name, &version) == 2) {

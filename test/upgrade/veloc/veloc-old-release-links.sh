@@ -1,7 +1,7 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC job takes over "mesh" in `persistent`, which it never writes, and begins a slow name, "stats", after step 20. No checkpoint of "stats" is kept.
 # It is upgraded and rolled back to step 20. It goes on without asking for "stats", until the checkpoints that it left are gone.
-# Right (P3a, B12, D5): it is offered "mesh" and not "stats", then and later. If the links have lost their times, it is refused until they have one again.
+# Right (P3a, B12, D5): it is refused until it adopts "mesh". It is offered that and not "stats", then and later, whatever the links' times.
 # OLD is release 0.3, installed. With CONTROL=1 the job never wrote "stats".
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
@@ -27,10 +27,11 @@ cluster up --nodes 2 --racks 2
 
 date_mesh now
 run restart:ocean offered:mesh:-1 save:ocean:25 && wrong "the run went on without its mesh"
-date_mesh '1 hour ago'
-run restart:ocean offered:mesh:1000 save:ocean:{25,26,27,28} || wrong "$(cat log)"
+KEDGE_VELOC_ADOPT=mesh run restart:ocean offered:mesh:1000 save:ocean:{25,26,27,28} || wrong "$(cat log)"
 await is_gone 70
 run restart:ocean offered:mesh:1000 offered:stats:-1 save:ocean:30 write:stats:1 || wrong "$(cat log)"
 "$K" rollback "$(step 20)" --store "$T/k/store" || no_setup "no second rollback"
+run restart:ocean && wrong "a checkpoint from before the choice went on without it"
+export KEDGE_VELOC_ADOPT=mesh
 run restart:ocean offered:mesh:1000 offered:stats:-1 save:ocean:30 || wrong "after the second rollback: $(cat log)"
 right "only what the job took over is offered"

@@ -18,8 +18,9 @@ rm -r k && mv at-20 k
 P=$new K=$new/bin/kedge
 build veloc_calls.c
 cluster up --nodes 2 --racks 2
-run restart:ocean offered:ocean:20 || no_setup "$(cat log)"
-run restart:ocean offered:stats:-1 || wrong "$(grep offered log)"
+control || { ! run restart:ocean && grep -q KEDGE_VELOC_ADOPT log; } || wrong "the job was not asked about its links: $(cat log)"
+KEDGE_VELOC_ADOPT=none run restart:ocean offered:ocean:20 || no_setup "$(cat log)"
+KEDGE_VELOC_ADOPT=none run restart:ocean offered:stats:-1 || wrong "$(grep offered log)"
 rm -f persistent/stats-*
 run restart:ocean offered:stats:-1 save:ocean:30 write:stats:30 || wrong "$(grep ^kedge log)"
 right "the version from after the checkpoint was not offered"

@@ -19,7 +19,8 @@ under "$new"
 id=$("$K" list --store "$T/k/store" | awk '$2 == 20 { print $1 }')
 "$K" rollback "$id" --store "$T/k/store" || no_setup "no rollback"
 control && rm -r persistent
-run 40; status=$?
+control || { ! run 40 && grep -q KEDGE_VELOC_ADOPT log; } || wrong "the job was not asked about its links: $(cat log)"
+KEDGE_VELOC_ADOPT=none run 40; status=$?
 grep -E '^(kedge|started|result)' log
 grep -q '^started with ocean 20' log || no_setup "status $status"
 [ $status = 0 ] && grep -q '^result 610$' log && right "the result of an unbroken run"

@@ -25,11 +25,12 @@ cluster up --nodes 2 --racks 2
 "$K" rollback "$(step 20)" --store "$T/k/store" || no_setup "no rollback"
 
 run restart:ocean offered:mesh:-1 save:ocean:25 && wrong "the run went on without its mesh"
-date_mesh '1 hour ago'
-run restart:ocean offered:mesh:1 save:ocean:{25,26,27,28} || wrong "$(cat log)"
+KEDGE_VELOC_ADOPT=mesh run restart:ocean offered:mesh:1 save:ocean:{25,26,27,28} || wrong "$(cat log)"
 await is_gone 70
 run restart:ocean offered:mesh:1 offered:stats:-1 || wrong "$(cat log)"
 "$K" rollback "$(step 20)" --store "$T/k/store" || no_setup "no second rollback"
+run restart:ocean && wrong "a checkpoint from before the choice went on without it"
+export KEDGE_VELOC_ADOPT=mesh
 run restart:ocean offered:mesh:1 offered:stats:-1 || wrong "after the second rollback: $(cat log)"
 rm persistent/stats-*
 run restart:ocean offered:mesh:1 offered:stats:-1 save:ocean:30 write:stats:2 || wrong "$(cat log)"

@@ -14,7 +14,7 @@ build veloc_calls.c
 cluster up --nodes 2 --racks 2
 first_is_gone() { "$K" list --store "$T/k/store" >list && [ -z "$(awk '$2 == 15' list)" ]; }
 await first_is_gone
-control || ! ranks 2 ./model restart:ocean:20 >log 2>&1 || wrong "it restarted from a version that never was"
+control || ! ranks 2 ./model exactly:ocean:20 >log 2>&1 || wrong "it restarted from a version that never was"
 grep ^kedge log
 ranks 2 ./model restart:ocean:30 offered:ocean:30 offered:ice:20 save:ocean:45 >log 2>&1 || wrong "$(grep ^kedge log)"
 right "the job went on from step 30"
