@@ -22,7 +22,7 @@ static int describe(kedge_t *k, struct attempt *a) {
   if (!code) code = kdg_check_records(k, !(a->flags & KEDGE_REQUIRED));
   if (!code) code = kdg_mark_outputs(k, a->deadline, a->flags & KEDGE_REQUIRED, &a->snapshot.gate);
   int64_t listing = kdg_now();
-  if (!code) code = kdg_list_files(k, a->step, &a->files);
+  if (!code) code = kdg_list_files(k, a->step, a->flags & KEDGE_REQUIRED, &a->files);
   extend(a, listing);
   if (code) return code;
   kdg_sum_same(k);

@@ -11,6 +11,8 @@
 
 /* The time of the files that a failed call has left. Writing a file again changes it. */
 enum { LEFT_OVER = 424242 };
+/* A call takes about 20 microseconds for each file, so only one that may wait can have more. */
+enum { MAX_BRIEF_FILES = 4096 };
 /* Starts the name of a copy: see hold_still. No file that is saved can have it. */
 #define COPY_PREFIX '\1'
 
@@ -196,19 +198,19 @@ int kedge_read_path(kedge_t *k, const char *name, char *path, size_t capacity) {
   return give_path(k, &k->reading, clean, path, capacity);
 }
 
-static int list_directory(kedge_t *k, const char *directory, struct items *files);
+static int list_directory(kedge_t *k, const char *directory, size_t most, struct items *files);
 
 static void note_written(kedge_t *k, const char *name) {
   struct item *asked = kdg_find(&k->asked, name);
   if (asked) asked->placed = true;
 }
 
-static int list_entry(kedge_t *k, const char *name, struct items *files) {
+static int list_entry(kedge_t *k, const char *name, size_t most, struct items *files) {
   struct stat info;
   if (!kdg_is_name(name, MAX_FILE_NAME))
     return kdg_fail(k, KEDGE_EINVAL, "a file's name in %s is over %d bytes or is not plain UTF-8; rename it", k->writing.path, MAX_FILE_NAME);
   if (fstatat(k->writing.fd, name, &info, AT_SYMLINK_NOFOLLOW)) return file_error(k, "examine", name);
-  if (S_ISDIR(info.st_mode)) return list_directory(k, name, files);
+  if (S_ISDIR(info.st_mode)) return list_directory(k, name, most, files);
   if (!S_ISREG(info.st_mode)) return kdg_fail(k, KEDGE_EINVAL, "\"%s\" is a link or a special file; only regular files can be saved", name);
   if (kdg_find(&k->regions, name)) return name_clash(k, name);
   if (k->regions.count + files->count >= MAX_ENTRIES)
@@ -224,30 +226,40 @@ static int list_entry(kedge_t *k, const char *name, struct items *files) {
 static int is_child(const struct dirent *e) { return strcmp(e->d_name, ".") && strcmp(e->d_name, ".."); }
 static int by_name(const struct dirent **a, const struct dirent **b) { return strcmp((*a)->d_name, (*b)->d_name); }
 
-static int list_directory(kedge_t *k, const char *directory, struct items *files) {
+static int list_directory(kedge_t *k, const char *directory, size_t most, struct items *files) {
   struct dirent **children;
   int code = KEDGE_OK, count = scandirat(k->writing.fd, *directory ? directory : ".", &children, is_child, by_name);
   if (count < 0) return file_error(k, "list", directory);
   size_t before = files->count;
   for (int i = 0; i < count; free(children[i++])) {
     char *name;
-    if (code) continue;
+    if (code || files->count > most) continue;
     if (asprintf(&name, "%s%s%s", directory, *directory ? "/" : "", children[i]->d_name) < 0) code = kdg_fail_errno(k, "list the files");
-    else code = list_entry(k, name, files), free(name);
+    else code = list_entry(k, name, most, files), free(name);
   }
   free(children);
   if (files->count > before) note_written(k, directory);
   return code;
 }
 
+/* To keep or delete so many would take as long as to save them. The agent deletes a directory whose lock is free. */
+static int refuse_many(kedge_t *k, int64_t step) {
+  kdg_close(&k->writing.fd);
+  kdg_spend_files(k, step);
+  return kdg_fail(k, KEDGE_EINVAL, "rank %d has over %d files, for which a call cannot be brief; write them again and pass KEDGE_REQUIRED, or merge some",
+                  k->rank, MAX_BRIEF_FILES);
+}
+
 /* Lists every file, not only those whose paths were asked for: a library may
  * write others beside them. */
-int kdg_list_files(kedge_t *k, int64_t step, struct items *files) {
+int kdg_list_files(kedge_t *k, int64_t step, bool required, struct items *files) {
   if (k->files_lost || is_deleted(&k->writing))
     return kdg_fail(k, KEDGE_SKIPPED, "something deleted this checkpoint's files in %s, as logind's RemoveIPC does; the next starts anew", staging());
   if (step != k->left_at) drop_leftovers(k, "");
   for (size_t i = 0; i < k->asked.count; i++) k->asked.at[i].placed = false;
-  int code = k->writing.fd < 0 ? KEDGE_OK : list_directory(k, "", files);
+  size_t most = required ? SIZE_MAX : MAX_BRIEF_FILES;
+  int code = k->writing.fd < 0 || k->asked.count > most ? KEDGE_OK : list_directory(k, "", most, files);
+  if (k->asked.count > most || files->count > most) return refuse_many(k, step);
   struct list missing = {0};
   for (const struct item *asked = k->asked.at; asked < k->asked.at + k->asked.count; asked++)
     if (!asked->placed) kdg_list(&missing, *asked->name ? asked->name : ".");

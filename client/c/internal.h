@@ -464,7 +464,7 @@ void kdg_expect(kedge_t *k);
 void kdg_want_huge_pages(kedge_t *k, struct item *region);
 
 /* files.c */
-int kdg_list_files(kedge_t *k, int64_t step, struct items *files);
+int kdg_list_files(kedge_t *k, int64_t step, bool required, struct items *files);
 int kdg_take_files(kedge_t *k, const struct items *files);
 void kdg_leave_files(kedge_t *k, int64_t step);
 void kdg_spend_files(kedge_t *k, int64_t step);

@@ -6,6 +6,7 @@
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/ptrace.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -14,10 +15,12 @@
 
 static char path[4096];
 
+static int is_refused(kedge_t *k, int code, int files) { return files > 4096 && code == KEDGE_EINVAL && strstr(kedge_error(k), "KEDGE_REQUIRED"); }
+
 static kedge_t *write_files(int files) {
-  kedge_t *k;
+  static kedge_t *k;
   char name[64];
-  if (kedge_open(&k, NULL) || kedge_restore(k, NULL) < 0) exit(2);
+  if (!k && (kedge_open(&k, NULL) || kedge_restore(k, NULL) < 0)) exit(2);
   for (int i = 0; i < files; i++) {
     snprintf(name, sizeof name, "level0/box%05d/cells", i);
     FILE *file = kedge_write_path(k, name, path, sizeof path) ? NULL : fopen(path, "w");
@@ -51,9 +54,9 @@ static int time_call(int files, int looks, const char *command) {
   if (system(command)) return 2;
   double asleep = asleep_ms(), busy = ms(CLOCK_THREAD_CPUTIME_ID);
   int code = kedge_checkpoint(k, 1, 0);
-  printf("%s %.0f %.0f %.0f\n", code == KEDGE_SKIPPED ? "skipped" : "taken", ms(CLOCK_THREAD_CPUTIME_ID) - busy, asleep_ms() - asleep, looking);
+  printf("%s %.0f %.0f %.0f\n", code == KEDGE_EINVAL ? "refused" : code == KEDGE_SKIPPED ? "skipped" : "taken", ms(CLOCK_THREAD_CPUTIME_ID) - busy, asleep_ms() - asleep, looking);
   fflush(stdout);
-  _exit(code < 0 ? 2 : 0);
+  _exit(code < 0 && !is_refused(k, code, files) ? 2 : 0);
 }
 
 /* It stops for its tracer before the call, and after it. */
@@ -63,7 +66,8 @@ static int save(int files) {
   raise(SIGURG);
   int code = kedge_checkpoint(k, 1, 0);
   raise(SIGURG);
-  if (code || kedge_wait(k, KEDGE_SAVED, -1, NULL)) return puts(kedge_error(k)), 2;
+  if (is_refused(k, code, files)) code = kedge_checkpoint(write_files(files), 1, KEDGE_REQUIRED);
+  if (code || kedge_wait(k, KEDGE_SAVED, -1, NULL) || kedge_restore(k, NULL)) return puts(kedge_error(k)), 2;
   return kedge_close(k);
 }
 

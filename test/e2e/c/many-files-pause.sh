@@ -1,8 +1,8 @@
 #!/bin/bash
-# A rank saves 65,536 files of one byte, each in its own directory, which is within the documented limit. A plain kedge_checkpoint visits each of them
+# A rank saves 65,536 files of one byte, each in its own directory. Wrong: a plain kedge_checkpoint visits each of them
 # before it returns, which takes over a second. One that is skipped also deletes them. No bound here depends on the machine's speed.
-# Right (P6, C19): the calling thread makes fewer than 65,536 system calls. Whether the call is taken or skipped, it computes for less
-# time than 65,536 lstat calls take, and sleeps for at most 0.6 s. CONTROL=1 saves 100 files.
+# Right (P6, C19): the calling thread makes fewer than 65,536 system calls. Whether its agent answers or not, it computes for less
+# time than 65,536 lstat calls take, and sleeps for at most 0.6 s. It may be refused, if a call with KEDGE_REQUIRED then saves the files, and 4,096 need no flag. CONTROL=1 saves 100 files.
 . "$(dirname "$0")/../../lib/lib.sh" local
 most=65536 files=65536; control && files=100
 build many-files-pause.c
@@ -21,16 +21,19 @@ timed() {
   call "$@" >log 2>&1
   local status=$? result busy slept looking
   read -r result busy slept looking <log
-  [ $status = 0 ] && [[ $1 = taken || $result = skipped ]] || no_setup "the call that was to be $1: $(cat log)"
+  [ $status = 0 ] && [[ $1 = taken || $result != taken ]] || no_setup "the call that was to be $1: $(cat log)"
   ((busy < looking && slept <= 600)) || faults+=("a call that was $result computed for $busy ms and slept for $slept ms, where the lstat calls take $looking ms;")
 }
 timed taken CONT
 timed skipped STOP
 
-cluster up --nodes 2 --racks 2
-# The count slows the call down, and it must not be skipped for that.
-KEDGE_MAX_STALL=60 on ./model $files $most >log 2>&1 || no_setup "the program failed: $(cat log)"
-calls=$(awk '/^system calls/ { print $3 }' log)
-[ "$calls" -lt $most ] || faults+=("a call made $calls system calls or more;")
-[ ${#faults[@]} = 0 ] && right "the calls were brief, and one made $calls system calls"
+for count in $files 4096; do
+  C=$T/k$count
+  cluster up --nodes 2 --racks 2
+  # The count slows the call down, and it must not be skipped for that.
+  KEDGE_MAX_STALL=60 on ./model $count $most >log 2>&1 || no_setup "the program failed: $(cat log)"
+  calls=$(awk '/^system calls/ { print $3 }' log)
+  [ "$calls" -lt $most ] || faults+=("a call with $count files made $calls system calls or more;")
+done
+[ ${#faults[@]} = 0 ] && right "the calls were brief, and one with 4,096 files made $calls system calls"
 wrong "${faults[*]} all to save $files bytes"
