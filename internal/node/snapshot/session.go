@@ -188,6 +188,7 @@ func (s *session) answer(connected context.Context, r request) {
 		err = s.begin(connected, r)
 	case kindSkip:
 		s.skip(r, &Skipped{Cause: r.text[0], Detail: r.text[1]})
+		s.sweepSoon() // the call may have had too many files to delete them itself
 	case kindWait:
 		err = s.wait(r)
 	case kindProbe:

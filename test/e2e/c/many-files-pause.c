@@ -66,7 +66,10 @@ static int save(int files) {
   raise(SIGURG);
   int code = kedge_checkpoint(k, 1, 0);
   raise(SIGURG);
-  if (is_refused(k, code, files)) code = kedge_checkpoint(write_files(files), 1, KEDGE_REQUIRED);
+  if (is_refused(k, code, files)) {
+    while (!access(path, F_OK)) usleep(10000); /* the agent must free their memory */
+    code = kedge_checkpoint(write_files(files), 1, KEDGE_REQUIRED);
+  }
   if (code || kedge_wait(k, KEDGE_SAVED, -1, NULL) || kedge_restore(k, NULL)) return puts(kedge_error(k)), 2;
   return kedge_close(k);
 }
