@@ -14,7 +14,7 @@
 #   export KEDGE_STORE=kedge://s0:7400,s1:7400 KEDGE_STORE_SECRET=$(openssl rand -hex 16)
 #   all() { hosts.sh hosts.txt "$@"; }
 #   launch() { all ranks "$1" --even --mode auto --patience 10m; }
-#   hosts.sh stripes.txt store --rate 26MB/s --knee 4
+#   hosts.sh stripes.txt store --rate 26MB/s --knee 4; kedge init "$KEDGE_STORE"
 #   all agents; ONLY=s0 hosts.sh stripes.txt watch; launch first
 #   ONLY=c017 all slow 110
 #   ONLY=rack4 all wipe; all agents; launch second

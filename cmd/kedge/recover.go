@@ -9,6 +9,7 @@ import (
 )
 
 func init() {
+	var from string
 	addConsoleCommand(&cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild the store's log, or go on without nodes that are gone for good",
@@ -18,9 +19,20 @@ Agents do not start on a store whose log is missing or damaged, or is older or n
 than its data, as in a backup. This lists every whole checkpoint again, pins those
 that might have been pinned, and deletes nothing. The job resumes from the newest.
 
+If a purge has taken all the store's files, run it with --from on one of the job's
+nodes. The job then goes on from the nodes' copies.
+
 A cluster that restarts with under half of its nodes waits for the others, as
 they may still be running the job. Make sure that they are not, then recover.
 It lists the checkpoints that the remaining nodes and the store hold.`,
-		Example: "  kedge recover --store /scratch/job1",
-	}, usualTimeout, func(ctx context.Context, c *console.Console, _ uint64) error { return c.Recover(ctx) })
+		Example: `  kedge recover --store /scratch/job1
+  kedge recover --store /scratch/job1 --from /local/kedge/store-3f2a91c07be45d18`,
+	}, usualTimeout, func(ctx context.Context, c *console.Console, _ uint64) error {
+		if from != "" {
+			if err := c.Refound(ctx, from); err != nil {
+				return err
+			}
+		}
+		return c.Recover(ctx)
+	}).Flags().StringVar(&from, "from", "", "for a store with no log: its store-* directory under this node's --dir")
 }

@@ -1,6 +1,7 @@
 #!/bin/bash
 # One script for the first run, every restart and every requeue:
 #
+#   kedge init checkpoints    (once, and not in this script)
 #   sbatch job.sbatch ./model ARGS...
 #
 # The job runs on 4 nodes, and the fifth is a spare.

@@ -24,7 +24,7 @@ func (s *site) openAlone(ctx context.Context, emit func(Event)) error {
 	}
 	s.alone = true
 	s.AgentFlags = slices.Concat([]string{"--domain", host, "--listen", "127.0.0.1:0"}, s.AgentFlags)
-	return s.startAgents([]string{host}, newAllocation(), ownAgent, emit)
+	return s.startAgents(ctx, []string{host}, newAllocation(), ownAgent, emit)
 }
 
 // startedByHand reports whether the store's last agents belonged to no allocation. They

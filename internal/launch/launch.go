@@ -131,7 +131,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	defer abort(nil)
 	r := &runner{Config: c, wake: make(chan struct{}, 1), abort: abort}
 	go r.countSignals(ctx)
-	result, err := r.run(ctx)
+	result, err := r.runOnceStoreAnswers(ctx)
 	if errors.Is(context.Cause(ctx), errReplaced) {
 		return Result{Outcome: GaveUp, Reason: errReplaced.Error(), Launches: result.Launches}, nil
 	} else if ctx.Err() != nil {

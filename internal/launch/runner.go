@@ -32,6 +32,8 @@ type runner struct {
 	waited bool          // status has been told that the job waits
 	wake   chan struct{} // a signal came, or news from the leader
 
+	launched bool
+
 	abort  context.CancelCauseFunc // ends the job with no drain
 	tenure tenure
 
@@ -152,6 +154,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		for _, e := range d.events {
 			r.emit(e)
 			if e.Kind == "launch" {
+				r.launched = true
 				r.poster.post(post{state: notice.Running, reason: e.Text, last: r.last})
 			} else if e.Kind == "wait" && answered {
 				r.waited = true

@@ -3,15 +3,11 @@ package launch
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/operator"
@@ -126,14 +122,14 @@ func (s *site) openHosts(ctx context.Context, hosts []string, allocation string,
 	if s.shape.names = serving(peek(ctx, s.Store), hosts); s.shape.names != nil {
 		return nil
 	}
-	return s.startAgents(hosts, allocation, start, emit)
+	return s.startAgents(ctx, hosts, allocation, start, emit)
 }
 
-func (s *site) startAgents(hosts []string, allocation string, start agentStarter, emit func(Event)) error {
+func (s *site) startAgents(ctx context.Context, hosts []string, allocation string, start agentStarter, emit func(Event)) error {
 	if s.Spares >= len(hosts) {
 		return tooManySpares(s.Spares, len(hosts))
 	}
-	if err := checkWritable(s.Store); err != nil {
+	if err := probeStore(ctx, s.Store); err != nil {
 		return err
 	}
 	s.shape.names, s.shape.joining, s.allocation = hosts, true, allocation
@@ -153,23 +149,6 @@ func (s *site) checkFree(status *pb.Status) error {
 	launched := strings.HasPrefix(status.GetRun().GetId(), runPrefix) && status.Run.Connected > 0
 	if strings.HasPrefix(allocation, runPrefix) && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
 		return errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own")
-	}
-	return nil
-}
-
-// checkWritable refuses a store that cannot be made, which agents would wait for as for one that is down.
-func checkWritable(store string) error {
-	if !filepath.IsAbs(store) {
-		return nil // a server
-	}
-	dir := store
-	err := unix.Access(dir+"/", unix.W_OK)
-	for errors.Is(err, unix.ENOENT) {
-		dir = filepath.Dir(dir)
-		err = unix.Access(dir, unix.W_OK)
-	}
-	if err != nil {
-		return errcode.New(errcode.Invalid, "the store cannot be written in %s: %w; give --store a directory of your own", dir, err)
 	}
 	return nil
 }

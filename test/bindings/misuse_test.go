@@ -98,7 +98,8 @@ func TestAnAgentRefusesAnUnwritableStore(t *testing.T) {
 	dir := localtest.Dir(t)
 	kedge, store := filepath.Join(dir, "kedge"), filepath.Join(dir, "store")
 	require.NoError(t, os.Chmod(dir, os.ModeSticky|0o777))
-	require.NoError(t, os.Mkdir(store, 0o555))
+	testenv.Output(t, testenv.Command(t, "chmod", "-R", "a=rX", testenv.NewStore(t, store)))
+	defer func() { testenv.Output(t, testenv.Command(t, "chmod", "-R", "u+w", store)) }()
 	testenv.Output(t, testenv.Command(t, "install", testenv.Kedge(t), kedge))
 	agent := testenv.Command(t, kedge, "agent", "--store", store, "--dir", filepath.Join(dir, "disk"),
 		"--domain", "rack0", "--socket", filepath.Join(dir, "agent.sock"), "--listen", "127.0.0.1:0")

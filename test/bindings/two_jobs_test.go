@@ -17,6 +17,7 @@ exec 3<"$1" 4<"$2"
 mount -t tmpfs private /tmp && cd /tmp && ip link set lo up || exit
 cat <&3 >/tmp/kedge && cat <&4 >/tmp/count && chmod +x /tmp/kedge /tmp/count || exit
 agent() {
+  /tmp/kedge init $1 >/dev/null || exit
   /tmp/kedge agent --store $1 --diskless --memory 64MiB --name node --domain rack --listen 127.0.0.1:0 2>$1.log &
   until grep -qs 'agent started' $1.log; do kill -0 $! || exit; sleep 0.05; done
 }

@@ -22,7 +22,7 @@ func TestOneMachineNeedsOnlyAStore(t *testing.T) {
 				testenv.Need(t, "openmpi-bin")
 			}
 			dir := localtest.Dir(t)
-			store := filepath.Join(dir, "store")
+			store := testenv.NewStore(t, dir, "store")
 			// The agent's directory is named only to keep the test's files together.
 			command := append(words("run --store", store, "--agent=--dir="+filepath.Join(dir, "disk"), "--"), words(launcher)...)
 			j := start(t, command, model(t))

@@ -223,12 +223,12 @@ func TestOnlyAFinishedJobIsCleanedAway(t *testing.T) {
 
 func TestMistakesAreNamed(t *testing.T) {
 	t.Parallel()
-	store := t.TempDir()
+	store := testenv.NewStore(t, t.TempDir())
 	for args, want := range map[string]string{
 		"":                    "put it after --",
 		"-- ./absent":         "give the program's path",
 		"--shell ssh -- true": "no agent has used this store",
-		"--store /dev/null/store --hosts a --shell false -- true": "cannot be written",
+		"--store /dev/null/store --hosts a --shell false -- true": "names a directory",
 		"--no-retry 0 -- true":                    "from 1 to 255",
 		"--spares -1 -- true":                     "negative",
 		"--hosts a,b -- true":                     "--shell ssh",

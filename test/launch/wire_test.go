@@ -11,12 +11,13 @@ import (
 
 	"halyard.example/kedge/internal/lab/ocean"
 	"halyard.example/kedge/internal/launch/local/localtest"
+	"halyard.example/kedge/test/testenv"
 )
 
 func TestAJobOnAPlainWireOutlivesANode(t *testing.T) {
 	t.Parallel()
 	dir := localtest.Dir(t)
-	shell, store, log := filepath.Join(dir, "shell"), filepath.Join(dir, "store"), filepath.Join(dir, "agents.log")
+	shell, store, log := filepath.Join(dir, "shell"), testenv.NewStore(t, dir, "store"), filepath.Join(dir, "agents.log")
 	require.NoError(t, os.WriteFile(shell, []byte(`here=$(dirname "$0")
 export KEDGE_AGENT_SOCKET="$here/$1.sock" KEDGE_AGENT_DOMAIN="rack-$1"
 [ -e "$here/$1.pid" ] || echo $$ >"$here/$1.pid"

@@ -32,6 +32,7 @@ type job struct {
 // start runs the agents with disks under nodes. Each command goes through prepare.
 func start(t *testing.T, nodes string, prepare ...func(*exec.Cmd)) *job {
 	j := &job{t: t, dir: localtest.Dir(t)}
+	testenv.NewStore(t, j.dir, "store")
 	for _, name := range []string{"a", "b"} {
 		cmd := testenv.Command(t, testenv.Kedge(t), "agent", "--store", filepath.Join(j.dir, "store"), "--dir", filepath.Join(nodes, name),
 			"--name", name, "--domain", name, "--nodes", "2", "--listen", "127.0.0.1:0", "--socket", filepath.Join(j.dir, name))

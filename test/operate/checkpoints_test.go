@@ -186,7 +186,7 @@ func TestBadInputIsRefusedWithItsCause(t *testing.T) {
 		{2, "--token-file", []string{"dashboard", "--token-file", os.DevNull, "--store", unused}},
 		{2, "--sample", []string{"doctor", "--sample", "1TB"}},
 		{3, "no agent has used this store", []string{"list", "--store", unused}},
-		{3, "no agent has used this store", []string{"recover", "--store", unused}},
+		{2, "there is no store", []string{"recover", "--store", unused}},
 	} {
 		p := command(t, c.args...).exits(c.status)
 		require.Contains(t, p.err.String(), c.says)

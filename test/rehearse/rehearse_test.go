@@ -106,7 +106,7 @@ func TestTheRealJobIsLeftAlone(t *testing.T) {
 	require.NoError(t, os.Symlink(model, filepath.Join(home, "model")))
 	require.NoError(t, os.WriteFile(filepath.Join(elsewhere, "old"), []byte("a month's work"), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(home, "settings"), []byte("store = "+store+"\n"), 0o600))
-	job := testenv.Command(t, testenv.Kedge(t), "run", "--store", store, "--agent", "--diskless", "--", "mpirun", "-n", "2", model, "10")
+	job := testenv.Command(t, testenv.Kedge(t), "run", "--store", testenv.NewStore(t, store), "--agent", "--diskless", "--", "mpirun", "-n", "2", model, "10")
 	job.Dir = work
 	testenv.Output(t, job)
 	inventory := func() string {

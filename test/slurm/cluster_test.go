@@ -106,6 +106,7 @@ PartitionName=urgent Nodes=ALL PriorityTier=2 State=UP
 	s.run("sh", "-ec", `mkdir local state; chmod +x epilog; hostname head; mount --bind hosts /etc/hosts; ip link set lo up
 		ip link add switch type bridge; ip address add 10.9.0.1/24 dev switch; ip link set switch up`)
 	t.Cleanup(s.showLogs)
+	s.run("kedge", "init", "checkpoints")
 
 	s.run("sh", testenv.Path("test/slurm/testdata/munge.sh"), s.dir)
 	s.daemon("slurmctld", "slurmctld", "-D")

@@ -99,7 +99,7 @@ func TestMPIRun(t *testing.T) {
 	s := startSlurm(t)
 	// The ranks on its own node have no step, and must be in one run with the others all the same.
 	files := s.run("sbatch", "--parsable", "--output=files.log", "--nodes=3", "--wrap",
-		`mkdir d; date >d/f; kedge run --store files -- mpirun --allow-run-as-root --bind-to none kedge files save d`)
+		`mkdir d; date >d/f; kedge init files; kedge run --store files -- mpirun --allow-run-as-root --bind-to none kedge files save d`)
 	s.await("kedge files", func() bool { return s.state(files) == "COMPLETED" })
 	require.Contains(t, s.read("files.log"), "(step 1) is durable")
 

@@ -1,6 +1,6 @@
 ! Heat on a ring, with a restart file every 10 steps through SCR's interface.
 !
-!   mpifort ring.f90 -lscrf -o ring && kedge run -- mpirun ./ring 1000
+!   mpifort ring.f90 -lscrf -o ring && kedge init store && kedge run --store store -- mpirun ./ring 1000
 module scr_constants
   implicit none
   include 'scrf.h'

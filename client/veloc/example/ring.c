@@ -1,6 +1,6 @@
 /* Heat on a ring, with a checkpoint every 10 steps through VeloC's interface.
  *
- *   mpicc ring.c -lveloc-client -o ring && kedge run -- mpirun ./ring 1000 */
+ *   mpicc ring.c -lveloc-client -o ring && kedge init store && kedge run --store store -- mpirun ./ring 1000 */
 #include <stdio.h>
 #include <stdlib.h>
 #include <veloc.h>

@@ -53,12 +53,6 @@ const maxLayers = 8
 // Check returns the flaw of dir, which must exist.
 func Check(dir string) Flaw { return ofDir(dir, maxLayers) }
 
-// Shared reports whether other machines may see dir, as on a network's file system, or one that a program serves through FUSE.
-func Shared(dir string) bool {
-	var fs unix.Statfs_t
-	return unix.Statfs(dir, &fs) == nil && (fs.Type == unix.FUSE_SUPER_MAGIC || strings.HasPrefix(string(fileSystems[uint32(fs.Type)]), "shared"))
-}
-
 func ofDir(dir string, layers int) Flaw {
 	var fs unix.Statfs_t
 	if layers == 0 || unix.Statfs(dir, &fs) != nil {
@@ -145,13 +139,10 @@ func mountOf(dir string) procfs.MountInfo {
 	return mountAbove(dir)
 }
 
-// MountPoint returns where the file system is mounted that holds path, or would hold it. The path is absolute, and has no links.
-func MountPoint(path string) string { return unescape(mountAbove(path).MountPoint) }
-
 func mountAbove(dir string) (found procfs.MountInfo) {
 	mounts, _ := procfs.GetMounts()
 	for _, m := range mounts {
-		if Within(dir, unescape(m.MountPoint)) && len(m.MountPoint) >= len(found.MountPoint) {
+		if strings.HasPrefix(dir+"/", strings.TrimSuffix(unescape(m.MountPoint), "/")+"/") && len(m.MountPoint) >= len(found.MountPoint) {
 			found = *m
 		}
 	}

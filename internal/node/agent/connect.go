@@ -2,21 +2,15 @@ package agent
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
-	"errors"
-	"fmt"
-	"io/fs"
 	"path/filepath"
-	"strings"
 	"time"
 	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/timing"
-	"halyard.example/kedge/internal/node/whereabouts"
-	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 const (
@@ -30,14 +24,7 @@ const (
 // knownStore is what tells an agent's store from any other.
 type knownStore struct {
 	credentials *tls.Config
-	identity    []byte
-	whereabouts.Store
-}
-
-// name differs for a copy of the store, and for a new store in the same place.
-func (s knownStore) name() string {
-	sum := sha256.Sum256(append([]byte(s.Location), s.identity...))
-	return fmt.Sprintf("%x", sum[:8])
+	setup.Origin
 }
 
 // connect waits for the store, and takes up the bundles that the disk has for it. It also returns the directory for commit records.
@@ -51,10 +38,7 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 		}
 		cancel()
 		if err == nil {
-			records, err := a.held.Mount(known.name())
-			if err == nil {
-				a.noteStore(known.Store)
-			}
+			records, err := a.mount(known.Origin)
 			return known, records, err
 		}
 		if code := errcode.CodeOf(err); code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom {
@@ -76,50 +60,37 @@ func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
 	if known.Location, err = a.store.Location(ctx); err != nil {
 		return known, err
 	}
-	if known.Path = known.Location; !strings.Contains(a.config.Store, "://") {
-		if known.Path, err = filepath.Abs(a.config.Store); err != nil {
-			return known, err
-		}
-	}
 	if !utf8.ValidString(known.Location) {
 		return known, errcode.New(errcode.Invalid, "the store's path, %q, is not valid UTF-8: rename the directory, or give another --store", known.Location)
 	}
-	if _, err = creds.Load(ctx, a.store); errors.Is(err, fs.ErrNotExist) {
-		err = a.checkNewStore(known.Store)
-	}
-	if err != nil {
+	if err := setup.Check(ctx, a.store); err != nil {
 		return known, err
 	}
 	if known.credentials, err = creds.Ensure(ctx, a.store); err != nil {
 		return known, err
 	}
-	known.identity, err = creds.Identity(ctx, a.store, known.credentials)
+	known.Identity, err = creds.Identity(ctx, a.store, known.credentials)
 	return known, err
 }
 
-// noteStore only warns, since a job with a full disk, or with no home, must still be restored.
-func (a *Agent) noteStore(where whereabouts.Store) {
-	if a.held.Disk != nil {
-		if err := a.held.Disk.NoteStore(where); err != nil {
-			a.Log.Warn("cannot note in --dir where the store is", "error", err)
+// mount refuses a store that has taken the place of one which lacks work that this node has.
+func (a *Agent) mount(origin setup.Origin) (records string, err error) {
+	if a.held.Disk == nil {
+		return a.held.Mount(origin.Name())
+	}
+	for _, home := range a.held.Disk.Undrained(origin.Name()) {
+		if setup.OriginOf(home).Location == origin.Location {
+			return "", errcode.New(errcode.Invalid, "this node has copies for an earlier store at %s, which may be the only ones of that job's last checkpoint. "+
+				"To go on with that job, mount its store or put it back; if it is gone, move the new store away and run `kedge recover --from` on %s. "+
+				"If that job is over, delete that directory on each node", origin.Location, home)
 		}
 	}
-	if store.IsDirectory(a.store) {
-		go func() { // a home can hang
-			if err := where.NoteForUser(); err != nil {
-				a.Log.Warn("cannot note in the home directory where the store is", "error", err)
-			}
-		}()
+	if records, err = a.held.Mount(origin.Name()); err != nil {
+		return "", err
 	}
-}
-
-// checkNewStore fails if a note shows that an empty store only lacks its file system.
-func (a *Agent) checkNewStore(where whereabouts.Store) (err error) {
-	if a.held.Disk != nil {
-		err = a.held.Disk.CheckNewStore(where)
+	// A job with a full disk must still be restored.
+	if err := origin.Note(filepath.Dir(records)); err != nil {
+		a.Log.Warn("cannot note in --dir which store its copies are for", "error", err)
 	}
-	if err == nil && store.IsDirectory(a.store) {
-		err = where.CheckNewForUser()
-	}
-	return err
+	return records, nil
 }

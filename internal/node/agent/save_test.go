@@ -15,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 // frozen is a peer that accepts connections and never answers.
@@ -302,6 +303,7 @@ func TestADiskRemembersOnlyItsOwnStoresBundles(t *testing.T) {
 	b := saveAndEnd(t, state(1, shardBytes), a, s.start("b"))
 	a.stop()
 
+	require.NoError(t, setup.InitAt(t.Context(), filepath.Join(s.dir, "store-other")))
 	a = s.start("a", func(c *Config) { c.Store += "-other" })
 	assert.Empty(t, a.Report().Holdings)
 	a.Obey(&pb.Orders{Drop: []uint64{b.Id}})

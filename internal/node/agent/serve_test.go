@@ -14,12 +14,14 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 func testConfig(t *testing.T) Config {
 	c, dir := Defaults(), t.TempDir()
 	c.Store, c.Dir, c.Socket = filepath.Join(dir, "store"), filepath.Join(dir, "disk"), filepath.Join(dir, "socket")
 	c.Domain, c.Listen, c.Log = "rack", "127.0.0.1:0", slog.New(slog.NewTextHandler(t.Output(), nil))
+	require.NoError(t, setup.InitAt(t.Context(), c.Store))
 	return c
 }
 

@@ -10,6 +10,7 @@ import (
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/stored"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 // Recover rebuilds a bad store log, has the cluster serve with the nodes that it has, and lists what they hold.
@@ -27,6 +28,9 @@ func (c *Console) Recover(ctx context.Context) error {
 		return err == nil
 	})
 	if err != nil {
+		return timedOut(limited, err)
+	}
+	if err := setup.Check(limited, c.client.Store()); err != nil {
 		return timedOut(limited, err)
 	}
 	if salvaged {

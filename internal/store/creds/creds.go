@@ -14,7 +14,6 @@ import (
 	"io/fs"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/store"
 )
@@ -39,9 +38,6 @@ func Ensure(ctx context.Context, s store.Store) (*tls.Config, error) {
 }
 
 func create(ctx context.Context, s store.Store) (*tls.Config, error) {
-	if err := checkMounted(ctx, s); err != nil {
-		return nil, err
-	}
 	file, err := generate()
 	if err == nil {
 		err = s.Create(ctx, Key, file)
@@ -50,19 +46,6 @@ func create(ctx context.Context, s store.Store) (*tls.Config, error) {
 		return nil, fmt.Errorf("create credentials: %w", err)
 	}
 	return Load(ctx, s)
-}
-
-// checkMounted fails if a new store would lie in the bare mount point of a file system, where the job's real store may be.
-func checkMounted(ctx context.Context, s store.Store) error {
-	location, err := s.Location(ctx)
-	if err != nil || !store.IsDirectory(s) {
-		return err
-	}
-	if mount := medium.Unmounted(location); mount != "" {
-		return errcode.New(errcode.Invalid, "the store %s is empty, and the file system that /etc/fstab lists for it is not mounted at %s: "+
-			"mount it, or give a --store outside that directory", location, mount)
-	}
-	return nil
 }
 
 // Load returns a configuration for mutual authentication, as client or server.

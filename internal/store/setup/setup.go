@@ -57,7 +57,7 @@ func Check(ctx context.Context, st store.Store) error {
 	if err != nil || p.hasLog {
 		return err
 	} else if len(p.traces) == 0 {
-		return errcode.New(errcode.Invalid, "there is no store at %s. If the job has ever saved, check that the path is right and its file system is mounted; "+
+		return errcode.New(errcode.Invalid, "there is no store at %s. If the job has ever saved, the path may be wrong, or its file system not mounted; "+
 			"if its files are gone, %s. For a new job, run `kedge init` on that path first, once", p.location, waysBack)
 	}
 	if top, err := ledger.Top(ctx, st); err != nil || top > 0 {

@@ -6,6 +6,7 @@
 # CONTROL=1 gives the real job another port.
 # Takes about 50 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair
+new_store "$T/real"
 net=127.$((RANDOM % 200 + 20)).$((RANDOM % 250))
 agent() { # STORE NODE ADDRESS
   "$K" agent --store "$T/$1" --name "$2" --domain "$2" --dir "$T/$2" --socket "$T/$1-$2.s" --listen "$3" --restore-wait 2s >>agents.log 2>&1 &

@@ -4,6 +4,7 @@
 # Right (S12: "A copy of the store counts as a job of its own"): the real store keeps its checkpoints.
 # CONTROL=1 runs the experiment on another port.
 . "$(dirname "$0")/../../lib/lib.sh" pair
+new_store "$T/real"
 ip=127.$((RANDOM % 200 + 20)).$((RANDOM % 250)).$((RANDOM % 250 + 1))
 run() { # STORE PORT WORD...
   exec timeout -k 5 100 "$K" run --store "$T/$1" --ranks 1 --max-failures 1 --agent "--dir $T/disk --listen $ip:$2" -- "$T/rank" "${@:3}" >>log 2>&1

@@ -4,6 +4,7 @@
 # Right (promise 6): the plain call takes at most one copy plus 0.5 s. The script allows 0.1 s more.
 # CONTROL=1: the first call is only KEDGE_DEFERRED.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 build lazy-required.c lazy-required; export KEDGE_STORE=$T/store
 no_huge_pages='import ctypes, os, sys; ctypes.CDLL(None).prctl(41, 1, 0, 0, 0); os.execv(sys.argv[1], sys.argv[1:])'

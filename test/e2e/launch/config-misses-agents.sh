@@ -6,6 +6,7 @@
 # Right (promise 8, and install.md: "A missing flag comes from the environment, or else from the file"): all 8 are kept.
 # With CONTROL=1 the shell passes the environment on.
 . "$(dirname "$0")/../../lib/lib.sh" agents
+new_store
 export WAIT=30
 cd $T; unset KEDGE_STORE KEDGE_SOCKET KEDGE_CONFIG
 printf '%s\n' "store = $S" "keep-durable = 10" >kedge.conf

@@ -3,6 +3,7 @@
 # Right (R8; docs/run.md: "If standard input is a file, each launch reads it from the start"): it gets the file.
 # CONTROL=1 runs it on this machine, with no --shell.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 printf '%s\n' 'exec sh -c "$2"' > shell
 echo 42 > input

@@ -4,6 +4,7 @@
 # Right (promises.md: killing a node may cost time; "a new cluster forms once half of the nodes have joined it"): the job resumes on the five.
 # CONTROL=1: that node dies a moment after the others have started.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 declare -A pid
 build steps.c steps
 export KEDGE_STORE=$T/store

@@ -6,6 +6,7 @@
 # Right (promises.md, "A second allocation starts on a store that is in use"): the second refuses, and the first is not disturbed.
 # With CONTROL=1 both are on the same machine.
 . "$(dirname "$0")/../../lib/lib.sh" agents
+new_store
 export WAIT=30
 go() { local n=$1; shift; exec "$@" timeout -k 5 70 $K run --store $S --agent "--dir $T/$n --socket $T/$n.sock" --agent-log $T/$n.log -- $T/rank upto60 >$T/$n.out 2>&1; }
 go one & one=$!

@@ -11,7 +11,7 @@ for i in 0 1; do agent "n$i" "r$i" A --diskless --memory 9MiB; done; up 2
 play probe "n0 n1" 1
 memory=$(sed -n 's/.*set it to \([0-9]*MiB\) or more.*/\1/p' "$T/probe" | head -1)
 [ -n "$memory" ] || no_setup "the agent named no size: $(cat "$T/probe")"
-stop n0 n1; rm -rf "$S"
+stop n0 n1; rm -rf "$S"; new_store
 flags=(--diskless --memory "$memory" --drain-rate 100KB/s --restore-wait 2s)
 start() { agent "$1" "r$((${1#?} % 2))" A "${flags[@]}"; }
 for n in s0 s1 s2; do start $n; done; up 3

@@ -5,6 +5,7 @@
 # Right (R16; docs/rehearse.md: "Each run has its own store"; --help: "cannot write elsewhere"): the real store is unchanged.
 # CONTROL=1: the script leaves the two variables alone if they are set.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 "$K" agent --store "$T/store" --dir "$T/disk" --socket "$T/real.sock" --nodes 1 --domain here --listen 127.0.0.1:0 >agent.log 2>&1 & agent=$!
 mkdir real test
 cat > model.c <<'M'

@@ -10,7 +10,7 @@ for i in 0 1; do agent "n$i" "r$i" A --keep 4 --disk 1MiB; done; up 2
 play probe "n0 n1" 1
 disk=$(sed -n 's/.*set it to \([0-9]*MiB\) or more.*/\1/p' "$T/probe" | head -1)
 [ -n "$disk" ] || no_setup "the agent named no size: $(cat "$T/probe")"
-stop n0 n1; rm -rf "$S" "$T/n0" "$T/n1"
+stop n0 n1; rm -rf "$S" "$T/n0" "$T/n1"; new_store
 for i in 0 1; do agent "n$i" "r$i" A --keep 4 --disk "$disk"; done; up 2
 play first "n0 n1" p10 durable 20 durable 30 durable 40 durable 50 durable 60 durable || no_setup "the first run: $(cat "$T/first")"
 [ -n "$CONTROL" ] || op rollback "$(saved_id first 10)" --timeout 30s || no_setup "the rollback"

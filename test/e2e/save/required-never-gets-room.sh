@@ -11,7 +11,7 @@ for i in 0 1; do agent "n$i" "r$i" A --disk 1MiB; done; up 2
 play probe "n0 n1" 1
 disk=$(sed -n 's/.*set it to \([0-9]*MiB\) or more.*/\1/p' "$T/probe" | head -1)
 [ -n "$disk" ] || no_setup "the agent named no size: $(cat "$T/probe")"
-stop n0 n1; rm -rf "$S" "$T/n0" "$T/n1"
+stop n0 n1; rm -rf "$S" "$T/n0" "$T/n1"; new_store
 flags=(--disk "$disk" --drain-rate 100KB/s --restore-wait 2s --nodes 5)
 start() { agent "n$1" "r$(($1 % 2))" A "${flags[@]}"; }
 for i in 0 1 2 3 4; do start $i; done; up 5

@@ -12,7 +12,7 @@ for i in 0 1 2; do agent a$i r$i A --nodes 3; done; up 3
 launch old a0 $(for s in $(seq 9001 9020); do echo $s durable; done) sleep8 touch$T/ready await$T/go t9021 sleep1 t9022 sleep1 t9023 sleep1; old=("${job[@]}")
 within 60 test -e $T/ready || no_setup "job A"
 [ -z "$CONTROL" ] || stop a0 a1 a2
-mv $S $S.old; sleep 1
+mv $S $S.old; sleep 1; new_store
 for i in 0 1 2; do agent b$i r$i B --nodes 3; done
 within 30 are_up 3 && play new b0 1 durable 2 durable || { tail -qn1 $T/b?.log $T/new | cut -c1-250; echo "B could not run on its new store"; exit 1; }
 cat $T/new; [ "$(restored new)" = 0 ] || no_setup "B did not start from nothing"

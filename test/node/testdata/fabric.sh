@@ -10,6 +10,7 @@ ip address add 10.8.0.1/24 dev ib0
 for link in lo eth0 ib0; do ip link set $link up; done
 until [ "$(ip -oneline link show up | grep -c 'state UP')" = 2 ]; do sleep 0.05; done
 export KEDGE_STORE=$dir/store
+"$kedge" init "$KEDGE_STORE" >/dev/null
 for n in 1 2; do
   "$kedge" agent --diskless --name n$n --host 10.9.0.1 --domain r$n --nodes 2 --listen :7${n}00 --socket "$dir/s$n" "$@" 2>"$dir/log$n" &
 done

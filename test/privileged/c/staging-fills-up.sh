@@ -6,6 +6,7 @@
 # Right (R1, and integrate.md: the checkpoint "takes the file away"): the job finishes, and leaves nothing behind.
 # With CONTROL=1 the shell passes the environment on.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 at_exit 'umount -l $T/staging'
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 mkdir staging && mount -t tmpfs -o size=64m tmpfs staging || { echo "could not be set up: mount"; exit 2; }

@@ -5,6 +5,7 @@
 # Right (promises.md: "Most of the voters are lost. The agents form a new cluster through the store, once half of the nodes have joined it"): the job saves.
 # CONTROL=1: the idle half is killed as well as cut off.
 . "$(dirname "$0")/../../lib/lib.sh" own-network agents
+new_store
 for i in 0 1 2 3; do # each agent gets a group, by which the firewall knows its packets
     setpriv --regid "700$i" --clear-groups "$K" agent --store "$S" --name "n$i" --domain "r$i" --allocation A --nodes 4 \
         --dir "$T/n$i" --socket "$T/n$i.sock" --listen 127.0.0.1:0 >"$T/n$i.log" 2>&1 &

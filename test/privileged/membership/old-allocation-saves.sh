@@ -7,6 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh"
 export KEDGE_SOCKET=$T/own.sock
 build_rank; export KB=2048 NOWAIT=1 OPTIONAL=1; mkdir store; export KEDGE_STORE_SECRET_FILE=$T/secret; (umask 077; head -c 24 /dev/urandom | base64 > secret)
+new_store
 port=$(/usr/bin/python3 -c "import socket; s = socket.socket(); s.bind(('127.0.0.1', 0)); print(s.getsockname()[1])")
 "$K" store serve --dir "$T/store" --listen 127.0.0.1:$port >serve.log 2>&1 & way=$!; own+=($way); sleep 1
 agents() {

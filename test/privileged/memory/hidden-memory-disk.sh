@@ -4,6 +4,7 @@
 # Right (promise 1; install.md: an agent refuses a --dir "that is really memory"): the agent refuses, or the checkpoint survives.
 # CONTROL=1: the tmpfs stays in view.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts
+new_store
 export KEDGE_SOCKET=$T/own.sock
 export KEDGE_STORE=$T/store; build_rank; export KB=2048 NOWAIT=1 OPTIONAL=1
 off() { kill -9 "${own[@]}"; wait "${own[@]}"; own=(); umount -l "$T/root" "$T/ram"; } 2>/dev/null

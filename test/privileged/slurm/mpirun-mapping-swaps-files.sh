@@ -6,6 +6,7 @@
 # It starts a Slurm of its own, in namespaces of its own.
 # Takes about 40 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
+new_store
 export SLURM_CONF=$T/slurm.conf PATH=$P/bin:$PATH:/usr/sbin TMPDIR=$T/local KEDGE_AGENT_DIR=$T/local/kedge KEDGE_AGENT_SOCKET=$T/local/agent.sock KEDGE_AGENT_MEMORY=64MiB
 { echo 127.0.0.1 localhost; echo 10.9.0.1 head; for i in 0 1 2 3 4; do echo 10.9.0.1$i n$i; done; } > hosts
 head -c 64 /dev/urandom > munge.key; chmod 600 munge.key

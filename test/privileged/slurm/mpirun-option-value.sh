@@ -13,6 +13,7 @@ start_slurm 3
 cd "$T/job"
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 value=$([ -n "$CONTROL" ] && echo 1 || echo true)
+new_store checkpoints
 J=$(sbatch --parsable -o job.out --nodes=3 --exclusive --wrap \
   "kedge run --store checkpoints --spares 1 -- mpirun --bind-to none --oversubscribe --mca btl_openib_allow_ib $value -n 4 ./heat 200; echo status \$?") || exit 2
 for i in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done

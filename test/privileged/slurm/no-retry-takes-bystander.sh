@@ -18,6 +18,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 8); do
   [ "$KEDGE_LAUNCH $SLURM_PROCID $step" != "1 1 5" ] || kill -9 $$
 done
 E
+new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=1 --no-kill --wrap \
   "kedge run --store checkpoints --spares 1 --no-retry 1 --watch 'restart.{step}' -- srun sh rank.sh; echo status \$?" || exit 2
 for i in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done

@@ -16,6 +16,7 @@ cat >model.sh <<E
 echo model runs
 while sleep $([ -n "$CONTROL" ] && echo 1 || echo 300); do date >state.new; mv state.new state.cpt; done
 E
+new_store checkpoints
 J=$(sbatch --parsable -o job.out --open-mode=append --nodes=3 --ntasks-per-node=2 --time=12:00:00 --no-kill --requeue \
   --wrap 'exec kedge run --store checkpoints --spares 1 --requeue --watch state.cpt -- srun -n 1 sh model.sh') || exit 2
 for i in $(seq 120); do grep -qs 'model runs' job.out && break; sleep 0.25; done

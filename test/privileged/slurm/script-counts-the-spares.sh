@@ -12,6 +12,7 @@ start_slurm 3
 cd "$T/job" || exit 2
 count='-n $SLURM_NTASKS'; [ -z "$CONTROL" ] || count=
 printf '#!/bin/bash -e\nsrun %s hostname >hosts\n' "$count" >model.sh; chmod +x model.sh
+new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap 'kedge run --store checkpoints --spares 1 -- ./model.sh; echo status $?' || exit 2
 for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done
 cat job.out

@@ -12,6 +12,7 @@ export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 launcher='mpirun --bind-to none -n 4'; [ -z "$CONTROL" ] || launcher=srun
 printf '#!/bin/sh\nhostname >>hosts.$KEDGE_LAUNCH; [ $KEDGE_LAUNCH != 1 ] || sleep 300\n' >model
 printf '#!/bin/bash -e\n%s ./model\n' "$launcher" >model.sh; chmod +x model model.sh
+new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --no-kill --exclusive --wrap \
   'kedge run --store checkpoints --spares 1 --max-failures 2 -- ./model.sh; echo status $?' || exit 2
 for _ in $(seq 240); do grep -qs n1 hosts.1 && break; grep -qs '^status' job.out && break; sleep 0.25; done

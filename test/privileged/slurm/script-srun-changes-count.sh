@@ -10,6 +10,7 @@ cd "$T/job" || exit 2
 finish() { for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done; cat job.out; }
 option=--ntasks-per-node=${PER:-2}; [ -z "$CONTROL" ] || option=
 printf '#!/bin/bash -e\nsrun %s printenv SLURM_PROCID >$1\n' "$option" >model.sh; chmod +x model.sh
+new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks=5 --exclusive --wrap './model.sh plain; kedge run --store checkpoints -- ./model.sh kedged; echo status $?' || exit 2
 finish
 grep -q '^status' job.out && [ "$(wc -l <plain)" = 5 ] || { echo "not set up"; exit 2; }

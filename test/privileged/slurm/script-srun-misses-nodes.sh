@@ -16,6 +16,7 @@ srun -n \$SLURM_NNODES ${CONTROL:+-N \$SLURM_NNODES} --ntasks-per-node=1 cp inpu
 srun sh -c 'echo \$(hostname) \$(cat $T/local/input)' >\$1
 E
 chmod +x model.sh
+new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap \
   'echo old >input; ./model.sh plain; echo new >input; kedge run --store checkpoints -- ./model.sh kedged; echo status $?' || exit 2
 for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done

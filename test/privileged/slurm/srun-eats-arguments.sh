@@ -14,6 +14,7 @@ printf '#!/bin/sh\n[ $SLURM_PROCID != 0 ] || echo "model got: $*"\n' >model; chm
 one="srun -n 2 model"; two="srun -n 2 --chdir=run ./ocean"
 [ -z "$CONTROL" ] || { one="srun -n 2 ./model"; two="srun -n 2 --chdir=run $PWD/run/ocean"; }
 args="-m implicit -N 2 --days 30"
+new_store one; new_store two
 sbatch -Q -o job.out --nodes=2 --exclusive --wrap "$one $args >plain; $two $args >>plain
   kedge run --store one -- $one $args >kedged; a=\$?; kedge run --store two -- $two $args >>kedged; echo status \$a \$?" || exit 2
 for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done

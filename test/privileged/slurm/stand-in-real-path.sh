@@ -11,6 +11,7 @@ cd "$T/job" || exit 2
 finish() { for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done; cat job.out; }
 resolve="readlink -f"; [ -z "$CONTROL" ] || resolve="echo"
 printf '#!/bin/bash -e\nSRUN=$(%s "$(command -v srun)")\n$SRUN hostname >$1\nln -sf "$SRUN" go\n./go true\n' "$resolve" >model.sh; chmod +x model.sh
+new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --exclusive --wrap './model.sh plain; kedge run --store checkpoints --max-failures 1 -- ./model.sh kedged; echo status $?' || exit 2
 finish
 grep -q '^status' job.out && [ "$(wc -l <plain)" = 3 ] || { echo "not set up"; exit 2; }

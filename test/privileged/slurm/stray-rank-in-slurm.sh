@@ -13,6 +13,7 @@ build member.c job/member
 start_slurm 2
 unset KEDGE_AGENT_SOCKET # the default, as a user has it
 cd "$T/job"
+new_store checkpoints
 sbatch -Q -o a.out -w n0 -n 1 --wrap 'kedge run --store checkpoints -- srun ./member 1 100; echo status $?' || exit 2
 for i in $(seq 120); do grep -qs 'starts at' a.out && break; sleep 0.25; done
 sleep 2

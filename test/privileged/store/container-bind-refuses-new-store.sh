@@ -6,7 +6,7 @@
 # CONTROL=1: the container binds nothing.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 unshare --mount true || no_setup "no mount namespace"
-mkdir "$T/home"; S=$T/home/first
+mkdir "$T/home"; S=$T/home/first; new_store
 unshare --mount --propagation private bash -c '[ -n "$CONTROL" ] || mount --bind "$0" "$0" || exit; exec "$@"' "$T/home" \
     "$K" agent --store "$S" --name n0 --domain r0 --allocation A --nodes 1 --dir "$T/n0" --socket "$T/n0.sock" --listen 127.0.0.1:0 >"$T/first.log" 2>&1 &
 pid[n0]=$!

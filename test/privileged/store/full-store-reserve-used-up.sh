@@ -8,6 +8,7 @@
 mkdir $T/fs; truncate -s 24M $T/img; mkfs.ext4 -q -m0 -b 4096 $T/img && mount -o loop $T/img $T/fs || no_setup "no loop device"
 at_exit 'umount -l $T/fs'
 S=$T/fs/store; export KEDGE_SOCKET=$T/own.sock WAIT=5
+new_store
 allocation() { timeout -k 3 20 $K run --store $S --max-failures 1 --agent "--dir $T/disk" -- $T/rank "$@" >$T/said 2>&1; }
 allocation p10 durable 20 durable 30 durable sleep1 || no_setup "$(cat $T/said)"
 fill() { head -c 64M /dev/zero >>$T/fs/output; for _ in $(seq 300); do head -c 4k /dev/zero >>$T/fs/output || break; done; sync -f $T/fs; } 2>/dev/null

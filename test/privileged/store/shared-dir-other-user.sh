@@ -9,6 +9,7 @@
 chmod 755 "$T"; agents=
 owner="setpriv --reuid 61801 --regid 61801 --clear-groups"; other="setpriv --reuid 61802 --regid 61802 --clear-groups"
 install -d -m 700 -o 61801 home; install -d -m 1777 a b c
+$owner "$K" init "$T/home/store" || no_setup "no store"
 start() {
     allocation=$1; shift; agents=
     for n; do

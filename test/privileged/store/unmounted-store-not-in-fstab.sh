@@ -26,5 +26,5 @@ play third c0; cat "$T/third"
 [ "$(restored third)" = 10 ] || exit 1
 # A container sees only a part of the file system.
 stop c0; rm -r "$S"; umount -l "$T/scratch"; mkdir -p "$T/scratch/me"; share "$T/shared/me" "$T/scratch/me"
-agent e0 r0 E --nodes 1
-within 60 test -e "$S/log" || { cat "$T/e0.log"; exit 1; }
+new_store; agent e0 r0 E --nodes 1
+within 60 are_up 1 || { cat "$T/e0.log"; exit 1; }

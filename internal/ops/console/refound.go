@@ -1,0 +1,67 @@
+package console
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/setup"
+)
+
+// Refound gives a store that has lost its whole log a new one, under which the nodes find their copies. home is one node's directory for it.
+func (c *Console) Refound(ctx context.Context, home string) error {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	st := c.client.Store()
+	location, err := st.Location(ctx)
+	if err != nil {
+		return timedOut(ctx, err)
+	}
+	if exists, err := ledger.Exists(ctx, st); err != nil {
+		return timedOut(ctx, err)
+	} else if exists {
+		return errcode.New(errcode.Invalid, "%s has a log, so leave out --from; if it is a new store that was made by mistake, move it away first", location)
+	}
+	if home, err = filepath.Abs(home); err == nil {
+		err = vfs.CheckOwn(home, vfs.Private)
+	}
+	if err != nil {
+		return errcode.New(errcode.Invalid, "--from: %w", err)
+	}
+	origin, records := setup.OriginOf(home), recordsIn(home)
+	switch {
+	case !strings.HasSuffix(home, origin.Name()):
+		return errcode.New(errcode.Invalid, "%s does not say which store it is for: give a store-* directory under a node's --dir, which an agent later than release 0.4 has used", home)
+	case origin.Location != location:
+		return errcode.New(errcode.Invalid, "%s is for the store %s, not %s: give that as --store, or another store-* directory", home, origin.Location, location)
+	case len(records) == 0:
+		return errcode.New(errcode.Invalid, "%s has no record of a checkpoint: run this on a node that has *.record files under that directory", home)
+	}
+	if err = store.Probe(ctx, st); err == nil {
+		err = epoch.Refound(ctx, st, origin.Identity, records)
+	}
+	if err == nil {
+		c.remark("the store has a new log. Start the job on the nodes that it last ran on, and it goes on from their copies. Whatever only the store had is gone")
+	}
+	return timedOut(ctx, err)
+}
+
+func recordsIn(home string) (records []*pb.Record) {
+	files := os.DirFS(home)
+	names, _ := fs.Glob(files, "records/records/*.record")
+	for _, name := range names {
+		record := &pb.Record{}
+		if data, err := fs.ReadFile(files, name); err == nil && ledger.Decode(data, record) == nil {
+			records = append(records, record)
+		}
+	}
+	return records
+}

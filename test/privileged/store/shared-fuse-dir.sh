@@ -1,0 +1,20 @@
+#!/bin/bash
+# Two nodes get a --dir on a shared file system that is served through FUSE, as DAOS is: first the same one, and then one each.
+# A directory's lock stays on its client, and no list of file systems has this one.
+# Wrong: both agents serve, and one file system counts as the disks of two domains.
+# Right (promise 1): an agent is refused, by a message that names --dir.
+# CONTROL=1: each node has a FUSE file system of its own.
+. "$(dirname "$0")/../../lib/lib.sh" own-mounts agents site
+view view0
+! control || { mv server server0; mkdir server; }
+view view1
+refused() { grep -hs -- '--dir' n0.log n1.log; }
+ranks_ended() { ! jobs -rp | grep -qx "${job[0]}"; }
+settled() { refused || "$@"; }
+for dirs in "kedge kedge" "n0/kedge n1/kedge"; do
+  n=0; for dir in $dirs; do agent n$n r$n "$dirs" --nodes 2 --restore-wait 1s --dir "$T/view$n/$dir"; n=1; done
+  await settled are_up 2
+  refused || { launch out "n0 n1" 1; await settled ranks_ended; }
+  if control; then ! refused && said out "saved step 1"; else refused; fi || wrong "with --dir $dirs: $(cat out)"
+  end_all; rm -rf n?.log out "$S" server*/*; new_store
+done
