@@ -33,7 +33,7 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 			open = append(open, s.path)
 		}
 	}
-	for _, link := range regexp.MustCompile(`\((test/[^)]+\.sh)\)`).FindAllStringSubmatch(read(t, "README.md"), -1) {
+	for _, link := range regexp.MustCompile(`\(\.\./\.\./(test/[^)]+\.sh)\)`).FindAllStringSubmatch(read(t, "docs/reference/known-issues.md"), -1) {
 		listed = append(listed, link[1])
 	}
 	require.ElementsMatch(t, open, listed)
