@@ -176,8 +176,12 @@ func (d *directory) Get(ctx context.Context, key string) ([]byte, error) {
 		return nil, err
 	}
 	var data []byte
-	if err := d.do(ctx, func() (err error) {
-		data, err = os.ReadFile(d.path(key))
+	if err := d.do(ctx, func() error {
+		file, err := d.openToRead(ctx, key)
+		if err == nil {
+			defer file.Close()
+			data, err = io.ReadAll(file)
+		}
 		return d.found(key, err)
 	}); err != nil {
 		return nil, err

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
+	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
@@ -23,7 +25,7 @@ func (d *directory) Read(ctx context.Context, key string, offset, length int64) 
 	}
 	var size int64
 	file, err := d.open(ctx, func() (*vfs.File, error) {
-		file, err := vfs.Open(d.path(key))
+		file, err := d.openToRead(ctx, key)
 		if err := d.found(key, err); err != nil {
 			return nil, err
 		}
@@ -43,6 +45,21 @@ func (d *directory) Read(ctx context.Context, key string, offset, length int64) 
 		offset = max(0, size+offset)
 	}
 	return &fileReader{ctx: ctx, dir: d, file: file, offset: offset, left: min(length, size-offset)}, nil
+}
+
+type unnoticed struct{}
+
+// Unnoticed returns a context whose reads ask to leave access times alone. Some sites purge by those, and forbid keeping files young.
+func Unnoticed(ctx context.Context) context.Context { return context.WithValue(ctx, unnoticed{}, true) }
+
+func (d *directory) openToRead(ctx context.Context, key string) (*vfs.File, error) {
+	if ctx.Value(unnoticed{}) != nil {
+		// Only a file's owner may ask that.
+		if file, err := vfs.OpenFile(d.path(key), os.O_RDONLY|vfs.NoAccessTime, 0); !errors.Is(err, syscall.EPERM) {
+			return file, err
+		}
+	}
+	return vfs.Open(d.path(key))
 }
 
 func closeFile(file *vfs.File) { file.Close() }

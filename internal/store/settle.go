@@ -16,7 +16,8 @@ const (
 	beeGFSMagic = 0x19830326
 	// A BeeGFS metadata server never syncs a name. It leaves that to its own file system: ext4 commits within 5 s, and XFS within 30.
 	beeGFSSettle = 35 * time.Second
-	mostSettle   = time.Minute
+	// MostSettle is less than the time after which a drain counts as stopped.
+	MostSettle = 45 * time.Second
 )
 
 // SettleTime returns how long after a write a power cut at the store's servers can still take the file's name.
@@ -40,8 +41,8 @@ func (d *directory) readSettle() error {
 		return nil
 	}
 	settle, err := time.ParseDuration(text)
-	if err != nil || settle < 0 || settle > mostSettle {
-		return errcode.New(errcode.Invalid, "%s is %q: give a time from 0 to %v, such as 35s", SettleEnv, text, mostSettle)
+	if err != nil || settle < 0 || settle > MostSettle {
+		return errcode.New(errcode.Invalid, "%s is %q: give a time from 0 to %v, such as 35s", SettleEnv, text, MostSettle)
 	}
 	d.settle = &settle
 	return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/launch/local/localtest"
+	"halyard.example/kedge/test/testenv"
 )
 
 // A wrapper starts two models, one in a session of its own, and one with no environment. They hold a lock for as long as
@@ -26,7 +27,7 @@ func TestNoProcessOutlivesItsLaunch(t *testing.T) {
 			t.Run(where+" "+how, func(t *testing.T) {
 				t.Parallel()
 				dir := localtest.Dir(t)
-				flags := words("run --no-retry 3 --store", dir+"/store", "--agent", "--dir "+dir+"/disk --socket "+dir+"/socket --domain here --listen 127.0.0.1:0")
+				flags := words("run --no-retry 3 --store", testenv.NewStore(t, dir, "store"), "--agent", "--dir "+dir+"/disk --socket "+dir+"/socket --domain here --listen 127.0.0.1:0")
 				if where != "here" { // as under sshd, only pipes join the command to its caller
 					flags = append(flags, "--hosts", "h1", "--shell", `bash -c 'set -o pipefail; setsid --fork --wait sh -c "$1" | cat'`)
 				}

@@ -184,6 +184,7 @@ func TestADeadlineStopsTheJob(t *testing.T) {
 func TestAgentsAreStartedOnHostsAndStartedAgain(t *testing.T) {
 	t.Parallel()
 	dir := localtest.Dir(t)
+	testenv.NewStore(t, dir, "the store")
 	shell := filepath.Join(dir, "shell")
 	require.NoError(t, os.WriteFile(shell, []byte(`here=$(dirname "$0")
 export KEDGE_AGENT_DIR="$here/$1" KEDGE_AGENT_SOCKET="$here/$1.sock" KEDGE_AGENT_DOMAIN="rack-$1"

@@ -41,11 +41,11 @@ func SiteOf(dir, name string) (site Site, err error) {
 }
 
 // Shows reports whether the file system of s has another mount's file, known by contents that no other file has. That proves
-// the two to be one file system, of whatever kind. Two sites on one mount are on one machine, as in a local cluster.
-func (s Site) Shows(other Site, contents []byte) bool {
-	path := filepath.Join(s.mountPoint, other.Path)
+// the two to be one file system, of whatever kind.
+func (s Site) Shows(otherPath string, contents []byte) bool {
+	path := filepath.Join(s.mountPoint, otherPath)
 	var stat unix.Stat_t
-	if other.Mount == s.Mount || unix.Stat(path, &stat) != nil || stat.Dev != s.device {
+	if unix.Stat(path, &stat) != nil || stat.Dev != s.device {
 		return false
 	}
 	found, err := os.ReadFile(path)

@@ -13,3 +13,6 @@ func (f *File) SetDirect(on bool) {
 		_ = conn.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, flags) })
 	}
 }
+
+// NoAccessTime is a flag for OpenFile.
+const NoAccessTime = unix.O_NOATIME

@@ -8,3 +8,6 @@ func (f *File) SetDirect(bool) {}
 func (*Request) submit() bool { return false }
 
 func reap() {}
+
+// NoAccessTime is a flag for OpenFile.
+const NoAccessTime = 0

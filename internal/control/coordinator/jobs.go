@@ -25,7 +25,7 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 	}
 	switch job := job.(type) {
 	case *storejob.Append:
-		c.finishAppend(job, err)
+		c.finishAppend(err)
 	case *storejob.Check:
 		if c.checking = false; err == nil {
 			c.confirm(job.Version)

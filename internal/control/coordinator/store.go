@@ -38,11 +38,7 @@ func (c *Coordinator) stepStore() {
 	}
 	if entry := c.cat.Pending; entry != nil && !c.appending {
 		c.appending = true
-		job := &storejob.Append{Entry: entry}
-		for _, k := range newlyListed(c.cat) {
-			job.New = append(job.New, &storejob.Look{Dir: k.Dir, Record: k.Record})
-		}
-		c.askStore(job)
+		c.askStore(&storejob.Append{Entry: entry})
 	}
 	stored := c.cat.Stored
 	c.stepLease()
@@ -60,27 +56,12 @@ func (c *Coordinator) stepStore() {
 	}
 }
 
-func (c *Coordinator) finishAppend(job *storejob.Append, err error) {
+func (c *Coordinator) finishAppend(err error) {
 	if c.appending, c.appendError = false, ""; err != nil {
 		c.appendError = err.Error()
-		return
+	} else {
+		c.noteStored()
 	}
-	for _, look := range job.New {
-		if k := c.cat.Find(look.Record.Id); k != nil {
-			c.noteFlaws(k, look.Missing, look.NoManifest, "missing from the store")
-		}
-	}
-	c.noteStored()
-}
-
-// newlyListed returns the checkpoints that the pending entry makes durable.
-func newlyListed(cat catalog.Catalog) (found []*pb.Checkpoint) {
-	for _, d := range cat.Pending.Durable {
-		if k := cat.Find(d.Id); k != nil && !k.Durable {
-			found = append(found, k)
-		}
-	}
-	return found
 }
 
 func (c *Coordinator) finishSweep(job *storejob.Sweep, err error) {
@@ -104,7 +85,12 @@ func (c *Coordinator) finishSweep(job *storejob.Sweep, err error) {
 }
 
 func (c *Coordinator) noteStored() {
-	nowDurable := newlyListed(c.cat)
+	var nowDurable []*pb.Checkpoint
+	for _, d := range c.cat.Pending.Durable {
+		if k := c.cat.Find(d.Id); k != nil && !k.Durable {
+			nowDurable = append(nowDurable, k)
+		}
+	}
 	c.log(&pb.Entry{Op: &pb.Entry_Stored{Stored: c.cat.Pending.Number}})
 	for _, k := range nowDurable {
 		c.awaitRecord(k)

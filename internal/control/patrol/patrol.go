@@ -25,15 +25,15 @@ const (
 // Patrol is one leader's pace. Its zero value is ready.
 type Patrol struct {
 	busy  bool
-	ended time.Time
+	since time.Time // when busy was last set
 }
 
 // Next returns the job that is due, if any. None follows it until Done.
 func (p *Patrol) Next(now time.Time, cat catalog.Catalog) *storejob.Patrol {
-	if p.busy || now.Sub(p.ended) < rest {
+	if p.busy || now.Sub(p.since) < rest {
 		return nil
 	}
-	p.ended = now
+	p.since = now
 	kept := slices.DeleteFunc(slices.Clone(cat.Checkpoints), func(k *pb.Checkpoint) bool { return !k.Durable || k.Lost })
 	if len(kept) == 0 {
 		return nil
@@ -55,7 +55,15 @@ func (p *Patrol) Next(now time.Time, cat catalog.Catalog) *storejob.Patrol {
 }
 
 // Done says that the last job has ended, well or not.
-func (p *Patrol) Done(now time.Time) { p.busy, p.ended = false, now }
+func (p *Patrol) Done(now time.Time) { p.busy, p.since = false, now }
+
+// Waited returns how long the job in hand has taken so far, or 0.
+func (p *Patrol) Waited(now time.Time) time.Duration {
+	if !p.busy {
+		return 0
+	}
+	return now.Sub(p.since)
+}
 
 // after returns the next files of a lap, and the place that they lead to.
 func after(from *pb.Patrol, kept []*pb.Checkpoint) (files []storejob.KeptFile, reached *pb.Patrol) {

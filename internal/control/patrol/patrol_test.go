@@ -67,6 +67,7 @@ func (s *site) pass(t *testing.T, d time.Duration) (spoiled []storejob.KeptFile)
 	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(time.Second / 10) {
 		if job := s.patrol.Next(s.now, s.cat); job != nil {
 			require.Nil(t, s.patrol.Next(s.now.Add(time.Hour), s.cat), "one job at a time")
+			require.Equal(t, time.Hour, s.patrol.Waited(s.now.Add(time.Hour)))
 			if storejob.Run(t.Context(), s, s.cat.Stored, job) == nil {
 				s.cat.Apply(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Patrolled{Patrolled: job.Reached}}))
 			}

@@ -37,6 +37,7 @@ type Patrol struct {
 // Run implements Job. A store that is away lacks every file. So one counts as spoiled only if
 // it is found so twice, and the store shows the leader's own log entry after each time.
 func (j *Patrol) Run(ctx context.Context, st store.Store) error {
+	ctx = store.Unnoticed(ctx)
 	suspects := slices.Clone(j.Files)
 	for range 2 {
 		if suspects = slices.DeleteFunc(suspects, func(f KeptFile) bool { return !f.spoiled(ctx, st) }); len(suspects) == 0 {

@@ -43,6 +43,8 @@ func Timeout(job Job) time.Duration {
 	switch job.(type) {
 	case *Sweep:
 		return timing.Sweep // drains wait for it, and the next goes on where it stopped
+	case *WriteManifest:
+		return timing.StoreWork + store.MostSettle
 	case *Patrol:
 		return math.MaxInt64 // nothing waits for it, and each try at a file that hangs would leave a thread behind
 	}
@@ -50,32 +52,11 @@ func Timeout(job Job) time.Duration {
 }
 
 // Append adds an entry to the store log.
-type Append struct {
-	Entry *pb.Ledger
-	// New has the checkpoints that it makes durable. If no sync makes the store's names last, they are looked at once time has.
-	New []*Look
-}
+type Append struct{ Entry *pb.Ledger }
 
 // Run implements Job.
 func (j *Append) Run(ctx context.Context, st store.Store) error {
-	if err := ledger.Append(ctx, st, j.Entry); err != nil || len(j.New) == 0 {
-		return err
-	}
-	settle, err := store.SettleTime(ctx, st)
-	if err != nil || settle == 0 {
-		return err
-	}
-	select {
-	case <-time.After(settle):
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	for _, look := range j.New {
-		if err := look.Run(ctx, st); err != nil {
-			return err
-		}
-	}
-	return ledger.Check(ctx, st, j.Entry)
+	return ledger.Append(ctx, st, j.Entry)
 }
 
 // Check shows that no later epoch had claimed the store when the catalog reached Version.
@@ -181,7 +162,27 @@ func (j *WriteManifest) Run(ctx context.Context, st store.Store) (err error) {
 	if j.Missing, err = ledger.MissingBundles(ctx, st, j.Dir, j.Record); err != nil || len(j.Missing) > 0 {
 		return err
 	}
-	return ledger.WriteManifest(ctx, st, j.Dir, j.Record)
+	if err := ledger.WriteManifest(ctx, st, j.Dir, j.Record); err != nil {
+		return err
+	}
+	return j.settle(ctx, st)
+}
+
+// settle is for a store where no sync makes a name last. It looks for the files again once time has.
+func (j *WriteManifest) settle(ctx context.Context, st store.Store) error {
+	wait, err := store.SettleTime(ctx, st)
+	if err != nil || wait == 0 {
+		return err
+	}
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if _, err = ledger.ReadManifest(ctx, st, &pb.DurableEntry{Id: j.Record.Id, Dir: j.Dir}); err == nil {
+		j.Missing, err = ledger.MissingBundles(ctx, st, j.Dir, j.Record)
+	}
+	return err
 }
 
 // ReadManifest looks again for a manifest that was missing or damaged.

@@ -194,6 +194,9 @@ func (t *trial) openStore() {
 	t.placeStore()
 	if t.meet(); t.hosts.first && t.isKedge() {
 		t.check(setup.InitAt(t.ctx, t.store))
+		if t.StoreHosts == 0 && t.dropsRoot() {
+			t.check(filepath.WalkDir(t.store, func(path string, _ os.DirEntry, _ error) error { return os.Lchown(path, nobody, nobody) }))
+		}
 	}
 	t.meet()
 }

@@ -55,6 +55,7 @@ func (a *Agent) Report() *pb.Report {
 	a.held.Report(report)
 	a.sources.Report(report)
 	a.tasks.Report(report)
+	a.disk.withhold(report)
 	return report
 }
 
@@ -63,7 +64,7 @@ func (a *Agent) Obey(orders *pb.Orders) {
 	a.Lock()
 	defer a.Unlock()
 	a.Orders = orders
-	a.disk.check(orders)
+	a.disk.check(a.Board)
 	a.runs.Obey()
 	a.tasks.Obey()
 	a.held.Obey()
