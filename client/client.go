@@ -203,12 +203,14 @@ func (c *Client) Describe(name, description string) error {
 	return c.result(C.kedge_describe(c.k, s.add(name), s.add(description)))
 }
 
-// ProtectOutput marks the end of an appended file with each checkpoint, and has a
-// restore cut it back. Call it before Restore, on the one rank that writes the file.
-func (c *Client) ProtectOutput(path string) error {
+// OutputPath returns the path of this run's own file for an appended output. Call it before Restore,
+// which leaves in the file what it held at the checkpoint, and open the path afterwards. Close renames it to name.
+func (c *Client) OutputPath(name string) (string, error) {
 	var s cStrings
 	defer s.free()
-	return c.result(C.kedge_protect_output(c.k, s.add(path)))
+	var path [maxPath]C.char
+	err := c.result(C.kedge_output_path(c.k, s.add(name), &path[0], maxPath))
+	return C.GoString(&path[0]), err
 }
 
 // Unprotect leaves a name out of later checkpoints on purpose: a region, a saved

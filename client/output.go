@@ -14,7 +14,7 @@ const NoOutput = C.NO_OUTPUT
 // SummedBlock is the least by which a mark's chain grows.
 const SummedBlock = C.SUMMED_BLOCK
 
-// OutputMark is what an appended file held at a checkpoint. A program needs only ProtectOutput.
+// OutputMark is what an appended file held at a checkpoint. A program needs only OutputPath.
 //
 // This type, NoOutput, SummedBlock, MarkOutput and RewindOutput serve `kedge run --watch`. They may change in any release.
 type OutputMark struct {

@@ -67,7 +67,8 @@ static int open_handle(kedge_t *k, const kedge_options_t *options) {
   k->mode = k->uffd < 0 ? COPY : COW;
   strcpy(k->mode_reason, k->uffd < 0 ? k->no_cow : "no checkpoint has been taken yet");
   code = kdg_start_helper(k);
-  return code ? code : kdg_connect(k, SOCKET_PATIENCE, NEVER);
+  if (!code) code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
+  return code ? code : kdg_admit_given_outputs(k);
 }
 
 int kedge_open(kedge_t **handle, const kedge_options_t *options) {
@@ -108,11 +109,12 @@ int kedge_close(kedge_t *k) {
   int code = KEDGE_OK;
   if (!k->forked) {
     code = kdg_end_loop(k);
+    kdg_claim_outputs_at_last(k);
     shut_down(k);
-    kdg_leave_outputs(k);
+    code = kdg_leave_outputs(k);
     kdg_leave_pins(k);
     kdg_end_run(k);
-    if (!k->broken && k->told < k->calls && k->saved_seq < k->calls && k->skipped_seq >= k->calls) code = KEDGE_SKIPPED;
+    if (!code && !k->broken && k->told < k->calls && k->saved_seq < k->calls && k->skipped_seq >= k->calls) code = KEDGE_SKIPPED;
     lock_handles();
     kedge_t **link = &handles;
     while (*link != k) link = &(*link)->next;

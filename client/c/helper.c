@@ -6,7 +6,6 @@
 #include <poll.h>
 #include <sys/timerfd.h>
 
-#include "fence.h"
 #include "history.h"
 
 enum { RESEND_MS = 100 };
@@ -24,7 +23,7 @@ static void hear_agent(kedge_t *k, struct chores *c) {
     if (m.kind == BUFFER) kdg_map(k, &m, fd);
     struct mapping *buffer = m.kind == ALLOCATED ? kdg_mapped(k, m.arg[0]) : NULL;
     if (buffer) buffer->allocated = true, buffer->wanted = (struct range){0, kdg_min(buffer->bytes, c->asked_bytes)};
-    if (m.kind == VOUCH) kdg_hear_vouch((int64_t)m.arg[0]);
+    if (m.kind == VOUCH) k->vouched = (int64_t)kdg_max((uint64_t)k->vouched, m.arg[0]);
     if (m.kind == PREPARED) c->prepared = true;
     if (m.kind == COPIED && k->snapshot.view.table && m.arg[0] == k->snapshot.seq) k->snapshot.finishing = true;
     kdg_close(&fd);
@@ -91,14 +90,12 @@ static void *help(void *handle) {
     if (busy) kdg_finish_step(k);
     if (k->ended) k->ended = false, kdg_send(k->side, &(struct message){.kind = ENDED}, NULL, 0);
     if (resting) busy = prepare_step(k, &chores);
-    int asking = kdg_ask_for_vouch(k);
     struct pollfd fds[] = {{k->wake, POLLIN, 0}, {k->uffd, POLLIN, 0}, {k->side, POLLIN, 0}, {resting ? k->collapse[0] : -1, POLLIN, 0}};
     pthread_mutex_unlock(&k->lock);
 
     if (resting && !busy) busy = collapse_step(k, &chores.collapsing);
     int timeout = resting ? milliseconds_until(k->prepare_at) : -1;
     if (unsent) timeout = RESEND_MS;
-    if (asking >= 0 && (timeout < 0 || asking < timeout)) timeout = asking;
     /* Mutexes are unfair: without a nap the caller could wait for all the chores. */
     if (busy) timeout = k->contended;
     uint64_t expiries;

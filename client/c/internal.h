@@ -145,7 +145,6 @@ struct kedge {
   int rank, size;
   enum mode wanted;
   bool huge_pages;
-  int64_t renew_outputs; /* a number for this launch, if an earlier one's ranks may be left; else 0 */
   int64_t max_stall, required_timeout;
   uint64_t rehearsed; /* how many checkpoint calls a rehearsal keeps, or 0 */
   uint64_t replaces; /* the newest checkpoint that KEDGE_REPLACE lets this run push out, or 0 */
@@ -171,7 +170,9 @@ struct kedge {
   uint64_t restored_after; /* so many calls */
   struct items outputs;  /* see output.c */
   struct survey *survey; /* of them; NULL until there is one */
-  bool uncut;            /* the latest restore failed on this rank alone, as it cut one back */
+  bool uncut;            /* the latest restore failed on this rank alone, as it took one over */
+  struct roll *roll;     /* see roll.c; may be NULL */
+  _Atomic int64_t vouched; /* the latest time at which the run is known to have been current */
   struct items asked; /* the names given to kedge_write_path */
   struct items taken; /* those of the last call, if its files have gone and only such names have been given since */
   bool asked_before;  /* all of those were for an earlier call */
@@ -375,11 +376,23 @@ const char *kdg_late_block(const kedge_t *k);
 /* output.c */
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate);
 int kdg_fit_outputs(kedge_t *k, bool to_saved); /* gives their regions the probed checkpoint's size, or again their own */
-int kdg_claim_outputs(kedge_t *k);
-int kdg_rewind_outputs(kedge_t *k, bool trial); /* a trial changes nothing */
+int kdg_withdraw_output(kedge_t *k, const char *name); /* once its region has gone */
+int kdg_admit_given_outputs(kedge_t *k);
+int kdg_claim_outputs(kedge_t *k); /* has those that no restore is to fill begin */
+void kdg_claim_outputs_at_last(kedge_t *k);
+int kdg_rewind_outputs(kedge_t *k, bool trial); /* a trial changes only this run's own files */
 void kdg_trust_outputs(kedge_t *k);
 void kdg_settle_outputs(kedge_t *k);
-void kdg_leave_outputs(kedge_t *k);
+int kdg_leave_outputs(kedge_t *k);
+
+/* roll.c */
+bool kdg_enrol_output(kedge_t *k, const char *name, bool present);
+void kdg_update_roll(kedge_t *k, int64_t deadline);
+void kdg_leave_roll(kedge_t *k);
+
+/* vouch.c */
+void kdg_ask_for_vouch(kedge_t *k);
+bool kdg_await_vouch(kedge_t *k, int64_t patience);
 
 /* gate.c */
 #define NOT_SYNCED "its outputs were not synced within KEDGE_REQUIRED_TIMEOUT; check their file system"

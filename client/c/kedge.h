@@ -100,7 +100,8 @@ typedef struct {
  * failure, for kedge_error and kedge_close. */
 int kedge_open(kedge_t **k, const kedge_options_t *options);
 /* Finishes the rank's copies and the syncs of its outputs, and frees the handle. NULL is allowed. It gives
- * KEDGE_SKIPPED if the last checkpoint call seemed to succeed, and has since been skipped or lost its agent. */
+ * KEDGE_SKIPPED if the last checkpoint call seemed to succeed, and has since been skipped or lost its agent,
+ * and KEDGE_ESYSTEM if an output could not be put in place. */
 int kedge_close(kedge_t *k);
 const char *kedge_error(const kedge_t *k);
 
@@ -121,11 +122,13 @@ int kedge_protect_block(kedge_t *k, const char *name, void *ptr, const char *typ
                         const kedge_block_t *block);
 /* The same for an array whose bytes are equal on every rank that protects it. Each checkpoint checks that. */
 int kedge_protect_same(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order);
-/* Marks the end of an appended file with each checkpoint. A restore cuts it back, and keeps what it cut
- * as PATH.cut-N. Call it before kedge_restore, on the one rank that writes the file. Open the file after
- * the restore, only append to it, and flush it before each checkpoint. NetCDF and HDF5 files are refused.
- * A checkpoint is saved only once the file is synced. kedge_unprotect withdraws it. */
-int kedge_protect_output(kedge_t *k, const char *path);
+/* Gives the path of this run's own file for the appended output `name`, which is a link to that file until kedge_close
+ * or kedge_unprotect renames it into place. Call it before kedge_restore, which leaves in the file what it held at the
+ * checkpoint; with no checkpoint it is empty. What else was there is kept as NAME.cut-N. Open the path after the restore,
+ * only append to it, and flush it before each checkpoint. See docs/reference/outputs.md. */
+int kedge_output_path(kedge_t *k, const char *name, char *path, size_t size);
+/* Makes the call of releases up to 0.4 a compile error that says what to do. */
+#define kedge_protect_output(k, name) kedge_protect_output_has_gone_so_open_the_path_that_kedge_output_path_gives
 /* Leaves a name out of later checkpoints on purpose: a region, a saved region that
  * was not restored, or a file whose path was asked for and that is not written. */
 int kedge_unprotect(kedge_t *k, const char *name);

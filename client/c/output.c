@@ -1,17 +1,16 @@
 /* Keeps appended output in step with a restore. Each output has a region of the same name, which holds its mark. */
 #include "internal.h"
-#include "claim.h"
-#include "fence.h"
 #include "survey.h"
 
-#include <dirent.h>
+/* How long a call waits for the leader before it leaves an output's link to a later one. */
+#define VOUCH_PATIENCE (5 * SECOND)
 
 /* An item's text, so that it is freed with the item. */
 struct output {
   struct mark mark;
-  bool renewed;
-  struct lookout *lookout;
-  char path[]; /* absolute, since the program may change its directory */
+  struct berth *berth;
+  bool unsaved;       /* the restore that is under way has no mark for it, so its region is withdrawn meanwhile */
+  uint64_t marked_in; /* the latest checkpoint call that had it, or that preceded its naming; UINT64_MAX once it is off the roll */
 };
 
 /* Release 0.2.0 saved a mark's first word, and 0.3.0 its first three. */
@@ -29,57 +28,95 @@ static struct output *protected_output(const kedge_t *k, const struct item *item
   return region && item->text && region->address == (uintptr_t)item->text ? (struct output *)item->text : NULL;
 }
 
-/* Refuses now what a checkpoint would, unless that means waiting for a sync, and raises the fence. */
-static int admit_output(kedge_t *k, struct output *o) {
+static int no_answer(kedge_t *k, bool required) {
+  return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
+                  k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");
+}
+
+/* For a run that has its state. An output that the restored checkpoint holds still waits for a restore. */
+static void enliven_outputs(kedge_t *k) {
+  for (size_t i = 0; i < k->outputs.count; i++) {
+    const struct output *o = protected_output(k, &k->outputs.at[i]);
+    if (o && !kdg_find(&k->unfilled, k->outputs.at[i].name)) o->berth->t.live = true;
+  }
+}
+
+static int advance_outputs(kedge_t *k, int64_t vouched) {
+  struct survey *s = k->survey;
+  s->accepted = true, s->vouched = vouched;
+  int code = kdg_advance_berths(s, kdg_after(k->required_timeout));
+  return code == KEDGE_ETIMEOUT ? no_answer(k, true) : code ? kdg_fail(k, code, "%s", s->error) : KEDGE_OK;
+}
+
+/* The program can write without the links. So while the leader is silent, they wait for a later call. */
+int kdg_claim_outputs(kedge_t *k) {
+  if (!k->survey) return KEDGE_OK;
+  if (!kdg_await_idle(k->survey->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  bool silent = k->survey->unsettled && k->survey->accepted && k->survey->vouched == k->vouched;
+  enliven_outputs(k);
+  int code = advance_outputs(k, k->vouched);
+  if (code || !k->survey->unsettled) return code;
+  return kdg_await_vouch(k, silent ? k->max_stall : VOUCH_PATIENCE) ? advance_outputs(k, k->vouched) : KEDGE_OK;
+}
+
+int kdg_add_output(kedge_t *k, const char *name, const char *directory, struct berth **berth) {
+  char absolute[PATH_MAX + MAX_NAME + 2];
+  snprintf(absolute, sizeof absolute, "%s%s%s", *name == '/' ? "" : directory, *name == '/' ? "" : "/", name);
   if (!k->survey && !(k->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
   struct survey *s = k->survey;
-  bool idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));
-  if (idle && kdg_check_output(s, o->path) == KEDGE_EINVAL) return kdg_fail(k, KEDGE_EINVAL, "%s", s->error);
-  if (!kdg_raise_fence(k, o->path, &o->lookout)) return kdg_fail_errno(k, "look at the directories above the output");
-  if (!kdg_fence_has_gaps()) return KEDGE_OK;
-  return kdg_fail(k, KEDGE_ESYSTEM, "cannot make a timer for each thread, to keep this rank from its outputs if its node is lost; raise `ulimit -i`");
+  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  if (kdg_admit_output(s, absolute, k->run, k->rank)) return kdg_fail(k, s->code, "%s", s->error);
+  struct item *item = kdg_add(&k->outputs, name);
+  if (!item || (!item->text && !(item->text = calloc(1, sizeof(struct output))))) return kdg_fail_errno(k, "remember the output");
+  struct output *o = (struct output *)item->text;
+  *berth = s->berth;
+  if (protected_output(k, item) && o->berth == s->berth) return kdg_remove(&k->refused, name), KEDGE_OK;
+  if ((o->berth && !kdg_enrol_output(k, o->berth->name, false)) || !kdg_enrol_output(k, s->berth->name, true)) return kdg_fail_errno(k, "remember the output");
+  o->berth = s->berth, o->marked_in = k->calls;
+  kdg_update_roll(k, 0);
+  return protect_mark(k, name, o, sizeof o->mark);
 }
 
-/* Only for a run that the leader has accepted, since the ranks that it shuts out never go on. */
-static int claim_outputs(kedge_t *k, const struct item *items, size_t count) {
-  if (!kdg_strayed_launch()) return KEDGE_OK;
-  struct items unconfirmed = {0};
-  int code = KEDGE_OK;
-  kdg_heed_fence();
-  for (size_t i = 0; !code && i < count; i++) {
-    const struct output *o = protected_output(k, &items[i]);
-    if (o && !kdg_claim_place(o->path, kdg_earlier_launch(o->lookout), &unconfirmed))
-      code = kdg_fail(k, KEDGE_ESYSTEM, "cannot write in the directories above the output \"%.200s\" (%s), to shut out the ranks of a lost node; "
-                      "make room there, or mend its file system", o->path, strerror(errno));
-  }
-  if (!code) kdg_confirm_claims(&unconfirmed);
-  kdg_free_items(&unconfirmed);
-  return code;
-}
-
-int kdg_claim_outputs(kedge_t *k) { return claim_outputs(k, k->outputs.at, k->outputs.count); }
-
-int kedge_protect_output(kedge_t *k, const char *path) {
+static int give_output_path(kedge_t *k, const char *name, char *path, size_t size) {
   char directory[PATH_MAX] = "";
+  struct berth *b = NULL;
+  if (!kdg_is_name(name, MAX_NAME) || name[strlen(name) - 1] == '/')
+    return kdg_fail(k, KEDGE_EINVAL, "an output's name must be a file's path, of 1 to %d bytes of UTF-8; give a relative one", MAX_NAME);
+  if (*name != '/' && !getcwd(directory, sizeof directory)) return kdg_fail_errno(k, "find the current directory");
+  int code = kdg_check_not_given(k, name);
+  if (!code) code = kdg_add_output(k, name, directory, &b);
+  if (code) return code;
+  const char *own = b->fed ? b->place : b->file;
+  if (!path || strlen(own) >= size) return kdg_fail(k, KEDGE_EINVAL, "the path of the output \"%s\" needs %zu bytes; give a larger buffer", name, strlen(own) + 1);
+  /* No restore may follow, and the program is about to write. */
+  if (k->started && !b->t.settled && (code = kdg_claim_outputs(k))) return code;
+  strcpy(path, own);
+  return KEDGE_OK;
+}
+
+int kedge_output_path(kedge_t *k, const char *name, char *path, size_t size) {
+  if (path && size) *path = 0;
   int code = kdg_usable(k);
   if (code) return code;
-  if (!kdg_is_name(path, MAX_NAME))
-    return kdg_refuse(k, path, kdg_fail(k, KEDGE_EINVAL, "an output's path must be 1 to %d bytes of UTF-8; give a relative one", MAX_NAME));
-  if (*path != '/' && !getcwd(directory, sizeof directory)) return kdg_refuse(k, path, kdg_fail_errno(k, "find the current directory"));
-  struct item *item = kdg_add(&k->outputs, path);
-  struct output *o = item ? calloc(1, sizeof *o + strlen(directory) + strlen(path) + 2) : NULL;
-  if (!o) return kdg_refuse(k, path, kdg_fail_errno(k, "remember the output"));
-  sprintf(o->path, "%s%s%s", directory, *directory ? "/" : "", path);
-  const struct output *before = protected_output(k, item);
-  o->renewed = before && before->renewed && !strcmp(before->path, o->path);
-  if ((code = admit_output(k, o))) kdg_refuse(k, path, code);
-  if (!code) code = protect_mark(k, path, o, sizeof o->mark);
-  const struct item *region = kdg_find(&k->regions, path);
-  if (region && region->address == (uintptr_t)o) free(item->text), item->text = (char *)o;
-  else free(o);
-  /* No restore may follow, and the program is about to write. */
-  if (!code && k->started && (code = claim_outputs(k, item, 1))) kdg_refuse(k, path, code);
-  return code;
+  code = give_output_path(k, name, path, size);
+  return code ? kdg_refuse(k, name, code) : KEDGE_OK;
+}
+
+int(kedge_protect_output)(kedge_t *k, const char *path) { return kedge_refuse(k, path, "is an output; open the path that kedge_output_path gives"); }
+
+/* The program may move the file as soon as this returns, so the rename does not wait for the clerk's syncs. A clerk that is stuck before
+ * its report may yet touch the berth. It is then left to rename the file itself, as it is if the run has not taken the output over. */
+int kdg_withdraw_output(kedge_t *k, const char *name) {
+  const struct item *item = kdg_find(&k->outputs, name);
+  const struct output *o = item ? (const struct output *)item->text : NULL;
+  if (!o || !o->berth || o->unsaved || !kdg_await_report(k->survey->clerk, kdg_after(k->max_stall))) return KEDGE_OK;
+  for (size_t i = 0; i < k->outputs.count; i++) {
+    const struct output *other = (const struct output *)k->outputs.at[i].text;
+    if (other && other->berth == o->berth && protected_output(k, &k->outputs.at[i])) return KEDGE_OK;
+  }
+  char why[KEDGE_ERROR_BYTES];
+  int code = kdg_is_listed(k->survey, o->berth->file) && o->berth->t.settled ? kdg_leave_berth(o->berth, why) : KEDGE_OK;
+  return code ? kdg_fail(k, code, "%s", why) : KEDGE_OK;
 }
 
 static size_t count_outputs(const kedge_t *k) {
@@ -88,47 +125,47 @@ static size_t count_outputs(const kedge_t *k) {
   return count;
 }
 
-static int no_answer(kedge_t *k, bool required) {
-  return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
-                  k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");
-}
-
 static int list_outputs(kedge_t *k) {
   for (size_t i = 0; i < k->outputs.count; i++) {
-    const struct output *o = protected_output(k, &k->outputs.at[i]);
-    if (o && !kdg_list_file(k->survey, o->path)) return kdg_fail_errno(k, "look at the outputs");
+    struct output *o = protected_output(k, &k->outputs.at[i]);
+    if (o && !kdg_list_file(k->survey, o->berth->file)) return kdg_fail_errno(k, "look at the outputs");
+    if (o) o->marked_in = k->calls;
   }
   return KEDGE_OK;
 }
 
-static void drop_needless_lookouts(const kedge_t *k) {
-  for (size_t i = 0; i < k->outputs.count; i++) {
-    const struct output *o = protected_output(k, &k->outputs.at[i]);
-    if (o) kdg_keep_lookout(o->lookout);
+/* A withdrawn output stays on the roll until a checkpoint without it is saved. */
+static void review_roll(kedge_t *k) {
+  for (size_t i = 0; k->roll && i < k->outputs.count; i++) {
+    struct output *o = (struct output *)k->outputs.at[i].text;
+    if (o && o->berth && o->marked_in < k->saved_seq && !protected_output(k, &k->outputs.at[i]) && kdg_enrol_output(k, o->berth->name, false)) o->marked_in = UINT64_MAX;
   }
-  kdg_drop_other_lookouts(k);
+  kdg_update_roll(k, 0);
 }
 
 /* Sets *gate if the snapshot may be completed only once the outputs are synced. */
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate) {
   struct survey *s = k->survey;
-  if (!s) return KEDGE_OK;
+  int code = k->saved_seq ? KEDGE_OK : kdg_check_given_writers(k);
+  if (code || !s) return code;
   /* To withdraw the outputs is the way to save while their file system hangs. */
   bool any = count_outputs(k), idle = kdg_await_idle(s->clerk, any ? deadline : 0);
-  drop_needless_lookouts(k);
+  kdg_read_status(k);
+  review_roll(k);
   if (s->gate.spoilt) return kdg_fail(k, KEDGE_ESYSTEM, "%s", s->gate.why);
   if (!any && (!idle || !s->files.count)) return KEDGE_OK;
   if (!idle) return no_answer(k, required);
   kdg_unlist_files(s);
-  int code = list_outputs(k);
-  if (code) return code;
-  s->gate.seq = k->calls;
+  if ((code = list_outputs(k))) return code;
+  s->gate.seq = k->calls, s->vouched = k->vouched, s->accepted |= k->saved_seq > 0;
+  if (k->saved_seq) enliven_outputs(k);
   kdg_start_survey(s);
   if (any && !kdg_await_report(s->clerk, deadline)) return no_answer(k, required);
   for (size_t i = 0; i < k->outputs.count; i++) {
     struct output *o = protected_output(k, &k->outputs.at[i]);
-    if (o) o->mark = kdg_surveyed_mark(s, o->path);
+    if (o) o->mark = kdg_surveyed_mark(s, o->berth->file);
   }
+  if (any && s->unsettled) kdg_ask_for_vouch(k);
   *gate = &s->gate;
   return any && s->code ? kdg_fail(k, s->code, "%s", s->error) : KEDGE_OK;
 }
@@ -149,72 +186,55 @@ void kdg_settle_outputs(kedge_t *k) {
   if (s->gate.state == SYNCED) kdg_await_idle(s->clerk, deadline); /* the clerk may be about to mark the snapshot complete */
 }
 
-void kdg_leave_outputs(kedge_t *k) {
-  if (k->survey) kdg_leave_fence(k), kdg_end_survey(k->survey, kdg_after(k->max_stall));
-  k->survey = NULL;
+/* While the agent is still there to ask. A run that was refused for not having restored leaves the outputs' names alone. */
+void kdg_claim_outputs_at_last(kedge_t *k) {
+  if (k->survey && !k->broken && k->started && !k->unsafe && kdg_await_idle(k->survey->clerk, kdg_after(k->max_stall))) kdg_claim_outputs(k);
 }
 
+/* A clerk that is stuck leaves when it can. Until then, each name is a link to its file. */
+int kdg_leave_outputs(kedge_t *k) {
+  struct survey *s = k->survey;
+  if (!s) return KEDGE_OK;
+  review_roll(k);
+  kdg_leave_roll(k);
+  int code = kdg_await_idle(s->clerk, kdg_after(k->max_stall)) ? kdg_leave_berths(s, kdg_after(count_outputs(k) ? k->required_timeout : k->max_stall)) : KEDGE_OK;
+  kdg_end_survey(s);
+  k->survey = NULL;
+  return code == KEDGE_ETIMEOUT ? KEDGE_OK : code;
+}
+
+/* On another number of ranks, a new rank's output begins empty. So does one that the command line has gained. */
 int kdg_fit_outputs(kedge_t *k, bool to_saved) {
   int code = KEDGE_OK;
   for (size_t i = 0; !code && i < k->outputs.count; i++) {
     const struct item *item = &k->outputs.at[i], *saved = kdg_find(&k->saved_items, item->name);
-    struct output *o = protected_output(k, item);
-    if (!o || !saved || (saved->bytes != offsetof(struct mark, sum) && saved->bytes != offsetof(struct mark, summed))) continue;
-    memset((char *)&o->mark + saved->bytes, 0, sizeof o->mark - saved->bytes);
-    code = protect_mark(k, item->name, o, to_saved ? saved->bytes : sizeof o->mark);
+    struct output *o = (struct output *)item->text;
+    if (!o || (!o->unsaved && !protected_output(k, item))) continue;
+    if (o->unsaved && !to_saved) {
+      o->unsaved = false, o->mark = (struct mark){.bytes = NO_OUTPUT};
+      code = protect_mark(k, item->name, o, sizeof o->mark);
+    } else if (!saved && to_saved && !o->unsaved && (k->saved_ranks || o->berth->fed)) {
+      o->unsaved = true;
+      code = kedge_unprotect(k, item->name);
+    } else if (saved && (saved->bytes == offsetof(struct mark, sum) || saved->bytes == offsetof(struct mark, summed))) {
+      memset((char *)&o->mark + saved->bytes, 0, sizeof o->mark - saved->bytes);
+      code = protect_mark(k, item->name, o, to_saved ? saved->bytes : sizeof o->mark);
+    }
   }
   return code;
 }
 
-/* A program that keeps an output open through a restore would go on at its old end, and leave a hole or write over what was put back.
- * Each item has the file's length before the restore. */
-static void seek_to_ends(const struct items *files) {
-  DIR *fds = files->count ? opendir("/proc/self/fd") : NULL;
-  for (const struct dirent *e; fds && (e = readdir(fds));) {
-    char name[PATH_MAX] = "";
-    struct stat info;
-    int fd = atoi(e->d_name);
-    const struct item *file = readlinkat(dirfd(fds), e->d_name, name, sizeof name - 1) > 0 ? kdg_find(files, name) : NULL;
-    if (!file || fstat(fd, &info)) continue;
-    int access = fcntl(fd, F_GETFL) & O_ACCMODE;
-    off_t at = lseek(fd, 0, SEEK_CUR);
-    if (access != O_RDONLY && (at > info.st_size || at == (off_t)file->bytes)) lseek(fd, 0, SEEK_END);
-  }
-  if (fds) closedir(fds);
-}
-
-static void list_lengths(const kedge_t *k, struct items *files) {
-  char real[PATH_MAX];
-  struct stat info;
+/* The restore's own verdict shows that the run was current after every rank had staged. */
+int kdg_rewind_outputs(kedge_t *k, bool trial) {
+  struct survey *s = k->survey;
+  if (!count_outputs(k)) return KEDGE_OK;
+  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  if (!trial) return enliven_outputs(k), advance_outputs(k, kdg_now());
   for (size_t i = 0; i < k->outputs.count; i++) {
     const struct output *o = protected_output(k, &k->outputs.at[i]);
-    struct item *file = o && realpath(o->path, real) && !stat(real, &info) ? kdg_add(files, real) : NULL;
-    if (file) file->bytes = (uint64_t)info.st_size;
-  }
-}
-
-static int rewind_each(kedge_t *k, bool trial) {
-  struct survey *s = k->survey;
-  for (size_t i = 0; i < k->outputs.count; i++) {
-    struct output *o = protected_output(k, &k->outputs.at[i]);
-    if (!o) continue;
-    if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
-    if (trial && kdg_try_restore(s, o->path, o->mark)) return kdg_fail(k, s->code, "%s", s->error);
-    if (trial) continue;
-    if (!kdg_list_file(s, o->path)) return kdg_fail_errno(k, "look at the outputs");
-    if (kdg_restore_output(s, o->path, o->mark, o->renewed ? 0 : k->renew_outputs)) return kdg_fail(k, s->code, "%s", s->error);
-    o->renewed = true;
+    if (o && kdg_restore_output(s, o->berth, o->mark)) return kdg_fail(k, s->code, "%s", s->error);
   }
   return KEDGE_OK;
-}
-
-int kdg_rewind_outputs(kedge_t *k, bool trial) {
-  struct items files = {0};
-  int code = trial ? kdg_claim_outputs(k) : KEDGE_OK;
-  if (!trial) list_lengths(k, &files);
-  if (!code && !(code = rewind_each(k, trial))) seek_to_ends(&files);
-  kdg_free_items(&files);
-  return code;
 }
 
 /* The job has gone back to a time before any sync failed. */

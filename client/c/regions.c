@@ -163,7 +163,7 @@ int kedge_unprotect(kedge_t *k, const char *name) {
   if (region) kdg_unwatch(region);
   if (region) k->region_bytes -= kdg_up(region->bytes, ALIGN);
   int found = kdg_remove(&k->regions, name) + kdg_remove(&k->refused, name) + kdg_remove(&k->unfilled, name) + kdg_forget_path(k, name);
-  return found ? KEDGE_OK : no_such_region(k, name);
+  return found ? kdg_withdraw_output(k, name) : no_such_region(k, name);
 }
 
 int kedge_before_write(kedge_t *k, const char *name) {

@@ -1,5 +1,5 @@
 /* Marks an appended file, and brings it back to a mark. Nothing is ever deleted: what is cut
- * from NAME goes to NAME.cut-N. The hidden file .NAME.kedge-cuts has a line for each event:
+ * from NAME goes to NAME.cut-N. The file NAME.kedge-cuts, or else .NAME.kedge-cuts, has a line for each event:
  *
  *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
  *   moved N 0        the file itself was about to become NAME.cut-N, which is empty if it did not; a cut line follows
@@ -10,18 +10,17 @@
 #include "internal.h"
 #include "rewind.h"
 
-#include <dirent.h>
 #include <inttypes.h>
 #include <stdarg.h>
 
 /* A format that is no plain stream keeps a count in its header, or an index at its end. */
-enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, NO_CUT = -1, CUT_PATH_BYTES = PATH_MAX + 32 };
+enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, NO_CUT = -1, NO_VERSION = -1, UNREADABLE = -2, CUT_PATH_BYTES = PATH_MAX + 32 };
 
 #define COPY_PATIENCE (600 * SECOND)
 
 #define NOT_A_STREAM \
   "is a NetCDF or HDF5 file, which no cut leaves whole; do not give it as an output, and either take each record's index from the step, " \
-  "or write a file for each period: see docs/integrate.md#output"
+  "or write a file for each period: see docs/reference/outputs.md"
 
 /* Version 0 is the file as it is. Version i is what it was before its i-th latest cut. */
 struct past {
@@ -31,12 +30,12 @@ struct past {
     int64_t from;
     bool moved; /* that cut took the whole file away, after it was marked */
   } at[1 + UNDONE_CUTS];
-  int uncut;       /* the newest version whose marked bytes nothing has cut yet; it may be out of reach */
-  bool begun_anew; /* by a run that found the marked file gone */
-  bool trial;      /* nothing is to be changed */
+  int uncut;        /* the newest version whose marked bytes nothing has cut yet; it may be out of reach */
+  bool begun_anew;  /* by a run that found the marked file gone */
+  const char *file; /* of version 0 */
 };
 
-__attribute__((format(printf, 3, 4))) static int say(char *text, int code, const char *format, ...) {
+int kdg_say(char *text, int code, const char *format, ...) {
   va_list arguments;
   va_start(arguments, format);
   vsnprintf(text, KEDGE_ERROR_BYTES, format, arguments);
@@ -44,8 +43,8 @@ __attribute__((format(printf, 3, 4))) static int say(char *text, int code, const
   return code;
 }
 
-static int output_error(char *text, const char *action, const char *path) {
-  return say(text, KEDGE_ESYSTEM, "cannot %s the output \"%s\": %s", action, path, strerror(errno));
+int kdg_output_error(char *text, const char *action, const char *path) {
+  return kdg_say(text, KEDGE_ESYSTEM, "cannot %s the output \"%s\": %s", action, path, strerror(errno));
 }
 
 /* Returns 1, or 0 if the version ends too soon, or -1. */
@@ -106,15 +105,31 @@ static int has_mark(const struct past *p, int version, struct mark mark, bool *s
 
 int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]) {
   *text = 0, *info = (struct stat){0};
-  if ((*fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0) return errno == ENOENT ? KEDGE_OK : output_error(text, "open", path);
-  if (fstat(*fd, info)) return output_error(text, "measure", path);
-  return S_ISREG(info->st_mode) ? KEDGE_OK : say(text, KEDGE_EINVAL, "the output \"%s\" is not a plain file; do not give it as an output", path);
+  if ((*fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "open", path);
+  if (fstat(*fd, info)) return kdg_output_error(text, "measure", path);
+  return S_ISREG(info->st_mode) ? KEDGE_OK : kdg_say(text, KEDGE_EINVAL, "the output \"%s\" is not a plain file; do not give it as an output", path);
 }
 
 static int directory_bytes(const char *path) { return strrchr(path, '/') ? (int)(strrchr(path, '/') + 1 - path) : 0; }
 
-static void name_events(char events[CUT_PATH_BYTES], const char *path) {
+static void name_hidden_events(char events[CUT_PATH_BYTES], const char *path) {
   snprintf(events, CUT_PATH_BYTES, "%.*s.%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+}
+
+static void name_open_events(char events[CUT_PATH_BYTES], const char *path) {
+  snprintf(events, CUT_PATH_BYTES, "%.*s%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+}
+
+static void name_events(char events[CUT_PATH_BYTES], const char *path) {
+  name_open_events(events, path);
+  if (access(events, F_OK)) name_hidden_events(events, path);
+}
+
+/* A library job leaves nothing hidden. A watched job's list stays so, since its patterns might match the other name. */
+static void show_events(const char *path, bool adding) {
+  char hidden[CUT_PATH_BYTES], shown[CUT_PATH_BYTES];
+  name_hidden_events(hidden, path), name_open_events(shown, path);
+  if (access(shown, F_OK) && rename(hidden, shown) && errno == ENOENT && adding) kdg_close(&(int){open(shown, O_WRONLY | O_CREAT | O_CLOEXEC, 0666)});
 }
 
 int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
@@ -122,16 +137,16 @@ int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, ch
   bool stream;
   *mark = (struct mark){.bytes = NO_OUTPUT};
   if (fd < 0 || bytes == NO_OUTPUT) return KEDGE_OK;
-  if (fstat(fd, &info)) return output_error(text, "measure", path);
+  if (fstat(fd, &info)) return kdg_output_error(text, "measure", path);
   *mark = (struct mark){.bytes = bytes < 0 ? info.st_size : bytes, .inode = info.st_ino};
   char events[CUT_PATH_BYTES];
   name_events(events, path);
   if (!stat(events, &info)) mark->events = info.st_size;
-  else if (errno != ENOENT && errno != ENAMETOOLONG) return output_error(text, "find the cuts of", path);
+  else if (errno != ENOENT && errno != ENAMETOOLONG) return kdg_output_error(text, "find the cuts of", path);
   int got = sample(&(struct past){.at[0].fd = fd}, 0, mark->bytes, &mark->sum, &stream);
-  if (got < 0) return output_error(text, "read", path);
-  if (!got) return say(text, KEDGE_EMISMATCH, "the output \"%s\" has become shorter than %" PRId64 " bytes; only append to it", path, mark->bytes);
-  return stream ? KEDGE_OK : say(text, KEDGE_EINVAL, "the output \"%s\" " NOT_A_STREAM, path);
+  if (got < 0) return kdg_output_error(text, "read", path);
+  if (!got) return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has become shorter than %" PRId64 " bytes; only append to it", path, mark->bytes);
+  return stream ? KEDGE_OK : kdg_say(text, KEDGE_EINVAL, "the output \"%s\" " NOT_A_STREAM, path);
 }
 
 int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
@@ -143,7 +158,7 @@ int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char tex
   return code;
 }
 
-static bool sync_directory(const char *path) {
+bool kdg_sync_directory(const char *path) {
   char directory[CUT_PATH_BYTES];
   snprintf(directory, sizeof directory, "%.*s.", directory_bytes(path), path);
   int fd = open(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -155,7 +170,7 @@ static bool sync_directory(const char *path) {
 
 bool kdg_sync_name(const char *path) {
   char real[PATH_MAX];
-  return realpath(path, real) && sync_directory(real);
+  return realpath(path, real) && kdg_sync_directory(real);
 }
 
 static FILE *open_events(const char *path, const char *mode) {
@@ -170,7 +185,7 @@ static bool add_event(const char *path, const char *kind, int64_t first, uint64_
   if (!events) return false;
   bool synced = fprintf(events, "%s %" PRId64 " %" PRIu64 "\n", kind, first, second) > 0 && !fflush(events) && !fsync(fileno(events));
   fclose(events);
-  return synced && sync_directory(path);
+  return synced && kdg_sync_directory(path);
 }
 
 static bool has_bytes(const char *path, int64_t cut) {
@@ -207,18 +222,26 @@ static void read_past(const char *path, struct mark mark, struct past *p) {
   }
 }
 
+bool kdg_copy_bytes(int from, int64_t at, int64_t end, int to, int64_t to_at) {
+  /* This clones the bytes, or copies them on the server, where the file system can. It refuses to cross file systems. */
+  while (at < end && copy_file_range(from, &at, to, &to_at, (size_t)(end - at), 0) > 0) continue;
+  char *piece = at < end ? malloc(PIECE) : NULL;
+  for (ssize_t bytes; piece && at < end; at += bytes, to_at += bytes) {
+    errno = ENODATA;
+    if ((bytes = pread(from, piece, kdg_min((uint64_t)(end - at), PIECE), at)) <= 0 || (bytes = pwrite(to, piece, (size_t)bytes, to_at)) <= 0) break;
+  }
+  free(piece);
+  return at >= end;
+}
+
 /* Writes a version's bytes from `at` up to `end` at the end of a file, and syncs it. */
 static bool append_version(const struct past *p, int version, int64_t at, int64_t end, int fd) {
-  char *piece = malloc(PIECE);
-  ssize_t wrote = 1;
-  for (; piece && wrote > 0 && at < end; at += wrote) {
-    int64_t bytes = (int64_t)kdg_min((uint64_t)(end - at), PIECE);
-    errno = ENODATA;
-    wrote = read_version(p, version, piece, bytes, at) > 0 ? write(fd, piece, (size_t)bytes) : 0;
+  for (int64_t to_at = lseek(fd, 0, SEEK_END), until; at < end; to_at += until - at, at = until) {
+    const struct version *v = &p->at[version];
+    for (until = end; at < v->from; v--) until = (int64_t)kdg_min((uint64_t)until, (uint64_t)v->from);
+    if (!kdg_copy_bytes(v->fd, at - v->from, until - v->from, fd, to_at)) return false;
   }
-  bool whole = piece && wrote > 0 && !fsync(fd);
-  free(piece);
-  return whole;
+  return !fsync(fd);
 }
 
 /* Opens for writing the file that was examined, or a new one if there was none. A process that is
@@ -231,66 +254,59 @@ static int open_examined(const char *path, const struct past *p, const struct st
   return errno = ESTALE, -1;
 }
 
-/* Moves what lies from `offset` on to the first free PATH.cut-N, or with NO_OUTPUT the file itself, for which writer may be -1. */
+/* Creates the first free PATH.cut-N. */
+static int new_cut(const char *path, const struct stat *info, char kept[CUT_PATH_BYTES], int *number) {
+  for (*number = 1;; ++*number) {
+    snprintf(kept, CUT_PATH_BYTES, "%s.cut-%d", path, *number);
+    int fd = open(kept, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, info->st_mode & 0666);
+    if (fd >= 0 || errno != EEXIST) return fd;
+  }
+}
+
+/* Moves what lies from `offset` on to a new cut, or with NO_OUTPUT the file itself, for which writer may be -1. */
 static int cut(const char *path, const struct past *p, const struct stat *info, int writer, int64_t offset, char *text) {
   char kept[CUT_PATH_BYTES];
-  int fd = -1, number = 0;
-  while (fd < 0) {
-    snprintf(kept, sizeof kept, "%s.cut-%d", path, ++number);
-    if ((fd = open(kept, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, info->st_mode & 0666)) < 0 && errno != EEXIST) return output_error(text, "cut back", path);
-  }
+  int number, fd = new_cut(path, info, kept, &number);
+  if (fd < 0) return kdg_output_error(text, "cut back", path);
   bool whole = offset == NO_OUTPUT, copied = whole ? add_event(path, "moved", number, 0) && !rename(path, kept) : append_version(p, 0, offset, info->st_size, fd);
   bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) && (whole || (!ftruncate(writer, offset) && !fsync(writer)));
-  int code = done ? KEDGE_OK : output_error(text, "cut back", path);
+  int code = done ? KEDGE_OK : kdg_output_error(text, "cut back", path);
   if (!copied && !whole) unlink(kept); /* a line may name the other, so no later cut must get its number */
   close(fd);
   if (code) return code;
-  if (whole) return say(text, KEDGE_OK, "moved %s, which was begun after the checkpoint, to %s", path, kept);
-  return say(text, KEDGE_OK, "cut %s back to %" PRId64 " bytes; the rest is in %s", path, offset, kept);
+  if (whole) return kdg_say(text, KEDGE_OK, "moved %s, which was begun after the checkpoint, to %s", path, kept);
+  return kdg_say(text, KEDGE_OK, "cut %s back to %" PRId64 " bytes; the rest is in %s", path, offset, kept);
 }
 
 /* Makes the file the first bytes of a version. */
 static int bring_back(const char *path, const struct past *p, const struct stat *info, int version, int64_t bytes, char *text) {
   int64_t common = bytes;
   for (int i = 1; i <= version; i++) common = (int64_t)kdg_min((uint64_t)common, (uint64_t)p->at[i].from);
-  if (info->st_size < common) return say(text, KEDGE_EMISMATCH, "the output \"%s\" has been shortened; put it back, or move it away to begin a new one", path);
-  if (p->trial || (info->st_size == bytes && common == bytes)) return KEDGE_OK;
-  int fd = open_examined(path, p, info);
-  if (fd < 0) return output_error(text, "write to", path);
+  if (info->st_size < common) return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has been shortened; put it back, or move it away to begin a new one", path);
+  if (info->st_size == bytes && common == bytes) return KEDGE_OK;
+  if (p->file != path) show_events(path, true);
+  int fd = open_examined(p->file, p, info);
+  if (fd < 0) return kdg_output_error(text, "write to", path);
   int code = info->st_size > common ? cut(path, p, info, fd, common, text) : KEDGE_OK;
   if (code || common == bytes) return close(fd), code;
   /* From here the versions' bytes past `common` all come from cuts, so the file itself is not read. */
-  code = append_version(p, version, common, bytes, fd) ? KEDGE_OK : output_error(text, "put back", path);
+  code = append_version(p, version, common, bytes, fd) ? KEDGE_OK : kdg_output_error(text, "put back", path);
   kdg_close(&fd);
-  return code ? code : say(text, KEDGE_OK, "put back %" PRId64 " bytes of %s that an earlier restore had cut", bytes - common, path);
-}
-
-/* From the clerk too, these are the program's descriptors. The modes of their links say whether they read or write. */
-static bool is_open_here(const char *real, mode_t uses) {
-  DIR *fds = opendir("/proc/self/fd");
-  bool open = false;
-  for (const struct dirent *e; fds && !open && (e = readdir(fds));) {
-    char name[PATH_MAX];
-    struct stat link;
-    ssize_t bytes = readlinkat(dirfd(fds), e->d_name, name, sizeof name);
-    open = bytes == (ssize_t)strlen(real) && !memcmp(name, real, (size_t)bytes) && !fstatat(dirfd(fds), e->d_name, &link, AT_SYMLINK_NOFOLLOW) && link.st_mode & uses;
-  }
-  if (fds) closedir(fds);
-  return open;
+  return code ? code : kdg_say(text, KEDGE_OK, "put back %" PRId64 " bytes of %s that an earlier restore had cut", bytes - common, path);
 }
 
 /* For a file that was begun after the checkpoint. */
 static int move_aside(const char *path, const struct past *p, const struct stat *info, char *text) {
-  if (p->trial || !info->st_size) return KEDGE_OK;
+  if (!info->st_size) return KEDGE_OK;
   /* The job must go on writing where a link points, or to the file that it has open. */
   char real[PATH_MAX];
-  bool stays = readlink(path, &(char){0}, 1) > 0 || (realpath(path, real) && is_open_here(real, S_IWUSR));
+  bool stays = p->file != path || readlink(path, &(char){0}, 1) > 0 || (realpath(path, real) && kdg_is_open_here(real, OPEN_TO_WRITE));
   return stays ? bring_back(path, p, info, 0, 0, text) : cut(path, p, info, -1, NO_OUTPUT, text);
 }
 
-static int rewind_to(const char *path, struct mark mark, const struct past *p, const struct stat *info, char *text) {
-  bool missing = p->at[0].fd < 0, found = !missing;
-  if (mark.bytes == NO_OUTPUT) return move_aside(path, p, info, text);
+/* Returns the newest version that can be cut at the mark, or NO_VERSION, or UNREADABLE with errno set. */
+static int find_version(const struct past *p, struct mark mark) {
+  bool found = p->at[0].fd >= 0;
   /* A length alone cannot tell one version from another. But only release 0.2.0 saved no sum, so such a mark is older than every event. */
   for (int version = mark.sum ? 0 : p->uncut; version < p->versions && (mark.sum || version == p->uncut); version++) {
     struct stat kept;
@@ -300,34 +316,119 @@ static int rewind_to(const char *path, struct mark mark, const struct past *p, c
     if (!found) continue;
     bool stream;
     int got = has_mark(p, version, mark, &stream);
-    if (got < 0) return output_error(text, "read", path);
-    if (!got) continue;
-    if (stream || !read_version(p, version, &(char){0}, 1, mark.bytes)) return bring_back(path, p, info, version, mark.bytes, text);
+    if (got < 0) return UNREADABLE;
+    if (got && (stream || !read_version(p, version, &(char){0}, 1, mark.bytes))) return version;
   }
-  if (missing && !p->trial && mark.bytes && !p->begun_anew && !add_event(path, "away", mark.bytes, mark.sum) && errno != ENOENT) return output_error(text, "note", path);
-  if (missing) return KEDGE_OK;
-  if (p->begun_anew) return move_aside(path, p, info, text);
-  if (kdg_mark_output(path, WHOLE_OUTPUT, &(struct mark){0}, text) == KEDGE_EINVAL) return KEDGE_EMISMATCH;
-  if (!mark.sum && p->uncut >= p->versions)
-    return say(text, KEDGE_EMISMATCH, "the output \"%s\" has been cut or begun anew since the checkpoint, which knows only its length; move it away to begin a new one, "
-               "or put the old one back and delete the .kedge-cuts file beside it", path);
-  return say(text, KEDGE_EMISMATCH, "the output \"%s\" has %jd bytes, and does not begin with the %" PRId64 " that it had at the checkpoint; put it back, "
-             "or move it away to begin a new one. Open an output only after the restore, and only append to it", path, (intmax_t)info->st_size, mark.bytes);
+  return NO_VERSION;
 }
 
-static int rewind_or_try(const char *path, struct mark mark, bool trial, char *text) {
-  struct past p = {.versions = 1, .trial = trial};
+static int refuse_unmarked(const char *path, struct mark mark, const struct past *p, char *text) {
+  struct mark now;
+  if (kdg_mark_file(path, p->at[0].fd, WHOLE_OUTPUT, &now, text) == KEDGE_EINVAL) return KEDGE_EMISMATCH;
+  if (!mark.sum && p->uncut >= p->versions)
+    return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has been cut or begun anew since the checkpoint, which knows only its length; move it away to begin a new one, "
+                   "or put the old one back and delete the .kedge-cuts file beside it", path);
+  return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has %" PRId64 " bytes, and does not begin with the %" PRId64 " that it had at the checkpoint; put it back, "
+                 "or move it away to begin a new one. Open an output only after the restore, and only append to it", path, now.bytes, mark.bytes);
+}
+
+static int note_away(const char *path, struct mark mark, const struct past *p, char *text) {
+  if (mark.bytes <= 0 || p->begun_anew) return KEDGE_OK;
+  if (p->file != path) show_events(path, true);
+  return add_event(path, "away", mark.bytes, mark.sum) || errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "note", path);
+}
+
+static int rewind_to(const char *path, struct mark mark, const struct past *p, const struct stat *info, char *text) {
+  if (mark.bytes == NO_OUTPUT) return move_aside(path, p, info, text);
+  int version = find_version(p, mark);
+  if (version == UNREADABLE) return kdg_output_error(text, "read", path);
+  if (version != NO_VERSION) return bring_back(path, p, info, version, mark.bytes, text);
+  if (p->at[0].fd < 0) return note_away(path, mark, p, text);
+  return p->begun_anew ? move_aside(path, p, info, text) : refuse_unmarked(path, mark, p, text);
+}
+
+static void close_cuts(struct past *p) {
+  for (int i = 1; i < p->versions; i++) kdg_close(&p->at[i].fd);
+}
+
+int kdg_rewind_file(const char *name, const char *file, struct mark mark, char text[KEDGE_ERROR_BYTES]) {
+  struct past p = {.versions = 1, .file = file};
   struct stat info;
-  int code = kdg_open_output(path, &p.at[0].fd, &info, text);
-  if (!code) read_past(path, mark, &p);
-  if (!code) code = rewind_to(path, mark, &p, &info, text);
-  for (int i = 0; i < p.versions; i++) kdg_close(&p.at[i].fd);
+  int code = kdg_open_output(file, &p.at[0].fd, &info, text);
+  if (!code) read_past(name, mark, &p);
+  if (!code) code = rewind_to(name, mark, &p, &info, text);
+  close_cuts(&p);
+  kdg_close(&p.at[0].fd);
   return code;
 }
 
-int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return rewind_or_try(path, mark, false, text); }
+int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return kdg_rewind_file(path, path, mark, text); }
 
-int kdg_try_rewind(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return rewind_or_try(path, mark, true, text); }
+int kdg_copy_marked(const char *name, int from, struct mark mark, int to, int64_t *common, char text[KEDGE_ERROR_BYTES]) {
+  struct past p = {.versions = 1, .at[0].fd = from};
+  read_past(name, mark, &p);
+  int version = find_version(&p, mark), code = KEDGE_OK;
+  if (version == UNREADABLE) code = kdg_output_error(text, "read", name);
+  else if (version == NO_VERSION) code = from < 0 || p.begun_anew ? KEDGE_NONE : refuse_unmarked(name, mark, &p, text);
+  else if (!append_version(&p, version, 0, mark.bytes, to))
+    code = kdg_say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\" for this run: %s; make room for its %" PRId64 " bytes, or mend its file system", name,
+                   strerror(errno), mark.bytes);
+  *common = code ? 0 : mark.bytes;
+  for (int i = 1; i <= version; i++) *common = (int64_t)kdg_min((uint64_t)*common, (uint64_t)p.at[i].from);
+  close_cuts(&p);
+  return code;
+}
+
+int kdg_note_away(const char *name, struct mark mark, char text[KEDGE_ERROR_BYTES]) {
+  struct past p = {.versions = 1};
+  read_past(name, mark, &p);
+  close_cuts(&p);
+  return note_away(name, mark, &p, text);
+}
+
+void kdg_show_cuts(const char *name) { show_events(name, false); }
+
+/* Gives an open file the name of a new cut, and returns its number, or 0 where links cannot be made. */
+static int link_cut(const char *name, int fd) {
+  char own[64], kept[CUT_PATH_BYTES];
+  snprintf(own, sizeof own, "/proc/thread-self/fd/%d", fd);
+  for (int number = 1;; number++) {
+    snprintf(kept, sizeof kept, "%s.cut-%d", name, number);
+    if (!linkat(AT_FDCWD, own, AT_FDCWD, kept, AT_SYMLINK_FOLLOW)) return number;
+    if (errno != EEXIST) return 0;
+  }
+}
+
+int kdg_keep_rest(const char *name, int fd, int64_t offset, unsigned how, char text[KEDGE_ERROR_BYTES]) {
+  char kept[CUT_PATH_BYTES];
+  struct stat info;
+  if (fstat(fd, &info)) return kdg_output_error(text, "measure", name);
+  if (info.st_size <= offset) return KEDGE_OK;
+  int number = offset || !(how & KEEP_ITSELF) ? 0 : link_cut(name, fd), code = KEDGE_OK;
+  if (!number) {
+    int to = new_cut(name, &info, kept, &number);
+    if (to < 0 || !kdg_copy_bytes(fd, offset, info.st_size, to, 0) || fsync(to)) code = kdg_output_error(text, "cut back", name);
+    if (code && to >= 0) unlink(kept);
+    kdg_close(&to);
+  }
+  if (code) return code;
+  if (how & KEEP_LISTED) show_events(name, true);
+  bool named = how & KEEP_LISTED ? add_event(name, "cut", number, (uint64_t)offset) : kdg_sync_directory(name);
+  return named ? KEDGE_OK : kdg_output_error(text, "cut back", name);
+}
+
+bool kdg_are_equal(int a, int64_t a_at, int b, int64_t b_at, int64_t bytes) {
+  char x[SAMPLE_BYTES], y[SAMPLE_BYTES];
+  for (ssize_t done = 0, got; done < bytes; done += got)
+    if ((got = pread(a, x, kdg_min((uint64_t)(bytes - done), sizeof x), a_at + done)) <= 0 || pread(b, y, (size_t)got, b_at + done) != got || memcmp(x, y, (size_t)got))
+      return false;
+  return true;
+}
+
+int kdg_keep_unless_begins(const char *name, int fd, int longer, unsigned how, char text[KEDGE_ERROR_BYTES]) {
+  struct stat info;
+  return !fstat(fd, &info) && kdg_are_equal(fd, 0, longer, 0, info.st_size) ? KEDGE_OK : kdg_keep_rest(name, fd, 0, how, text);
+}
 
 /* See internal/launch/scriptfiles.go. */
 static bool is_scripts(const char *real) {
@@ -381,7 +482,7 @@ static bool copy_once(const char *real, const struct past *p, const struct stat 
     bool same_group = !fchown(fd, (uid_t)-1, info->st_gid);
     renamed = add_event(real, "copy", launch, 0) && !fchmod(fd, info->st_mode & (same_group ? 0777 : 0707)) && append_version(p, 0, 0, info->st_size, fd) &&
               add_event(real, "copy", launch, 1) && !rename(copy, real);
-    done = renamed && sync_directory(real);
+    done = renamed && kdg_sync_directory(real);
   }
   int error = errno;
   kdg_close(&fd);
@@ -392,14 +493,14 @@ static bool copy_once(const char *real, const struct past *p, const struct stat 
 int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYTES]) {
   char real[PATH_MAX];
   *text = 0;
-  if (!realpath(path, real)) return errno == ENOENT ? KEDGE_OK : output_error(text, "find", path);
+  if (!realpath(path, real)) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "find", path);
   /* A program or script that opened it before the restore would write to the old file for ever. */
-  if (is_open_here(real, S_IRUSR | S_IWUSR) || is_scripts(real)) return KEDGE_OK;
+  if (kdg_is_open_here(real, OPEN_AT_ALL) || is_scripts(real)) return KEDGE_OK;
   struct past p = {.versions = 1};
   struct stat info;
   int code = kdg_open_output(path, &p.at[0].fd, &info, text);
   if (!code && p.at[0].fd >= 0 && !copy_once(real, &p, &info, launch))
-    code = say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
+    code = kdg_say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
                "make room for a copy, or run again once those ranks have ended", path, strerror(errno));
   kdg_close(&p.at[0].fd);
   return code;

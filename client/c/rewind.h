@@ -16,7 +16,7 @@ struct mark {
   uint64_t inode; /* which a copy of the directory changes */
   int64_t summed; /* how many of the first bytes chain covers, in whole blocks */
   uint64_t chain; /* each block's sum, seeded with that of the block before */
-  int64_t held;   /* 1 if the rank itself was seen to keep the file open for writing */
+  int64_t held;   /* only release 0.4.0 set and read it */
   int64_t events; /* the length of its list of cuts, which tells a file that Kedge moved aside from a later one with the same bytes */
 };
 
@@ -26,8 +26,6 @@ struct mark {
 int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]);
 /* Brings a file back to its mark, or leaves it as it is and fails. text says why, or what was done. */
 int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]);
-/* Fails as that would for a file that does not fit its mark, and changes nothing. */
-int kdg_try_rewind(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]);
 /* Puts a copy in the file's place, so that a process that still has it open can no longer add to it.
  * That happens once for each launch's number. */
 int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYTES]);
@@ -39,6 +37,34 @@ int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, ch
 int64_t kdg_sum_further(int fd, struct mark *mark, int64_t most);
 /* Syncs the directory that has the file, or the file that a link leads to. */
 bool kdg_sync_name(const char *path);
+/* Syncs the directory that has the name. */
+bool kdg_sync_directory(const char *path);
+
+/* For an output whose bytes lie elsewhere than at its name. Its cuts go by the name. */
+int kdg_rewind_file(const char *name, const char *file, struct mark mark, char text[KEDGE_ERROR_BYTES]);
+/* Adds the marked bytes to the empty file `to`, from the output's latest version and its cuts. `from` is -1 if that version has gone.
+ * The first *common bytes are that version's. KEDGE_NONE says that the marked file was moved away, so that a new one begins. */
+int kdg_copy_marked(const char *name, int from, struct mark mark, int to, int64_t *common, char text[KEDGE_ERROR_BYTES]);
+int kdg_note_away(const char *name, struct mark mark, char text[KEDGE_ERROR_BYTES]);
+/* Brings a hidden list of cuts into the open. */
+void kdg_show_cuts(const char *name);
+enum {
+  KEEP_LISTED = 1, /* the file is the latest version, so a restore may want to undo the cut */
+  KEEP_ITSELF = 2  /* it is about to lose its name, so the whole of it needs no copy */
+};
+/* Keeps what a file has from `offset` on, if anything, as a new cut. */
+int kdg_keep_rest(const char *name, int fd, int64_t offset, unsigned how, char text[KEDGE_ERROR_BYTES]);
+/* Keeps all of a file, unless `longer` begins with its bytes. */
+int kdg_keep_unless_begins(const char *name, int fd, int longer, unsigned how, char text[KEDGE_ERROR_BYTES]);
+
+bool kdg_copy_bytes(int from, int64_t at, int64_t end, int to, int64_t to_at);
+bool kdg_are_equal(int a, int64_t a_at, int b, int64_t b_at, int64_t bytes);
+__attribute__((format(printf, 3, 4))) int kdg_say(char *text, int code, const char *format, ...);
+int kdg_output_error(char *text, const char *action, const char *path);
+
+/* opened.c. Whether the program has such a descriptor for a file, whose path has no links. It asks no file system. */
+enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_AND_WRITTEN };
+bool kdg_is_open_here(const char *real, enum opened how);
 #pragma GCC visibility pop
 
 #endif

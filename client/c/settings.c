@@ -128,7 +128,6 @@ int kdg_configure(kedge_t *k, const kedge_options_t *o) {
   const char *job = setting(o->job, "KEDGE_JOB"), *run = setting(o->run, "KEDGE_RUN");
   int rehearsed = env_number("KEDGE_REHEARSAL_CALLS");
   k->rank = o->rank, k->size = o->size, k->rehearsed = rehearsed > 0 ? (uint64_t)rehearsed : 0;
-  k->renew_outputs = env_number("KEDGE_RENEW_OUTPUTS") > 0 ? env_number("KEDGE_RENEW_OUTPUTS") : 0;
   if (o->size && (o->rank < 0 || o->rank >= o->size))
     return kdg_fail(k, KEDGE_EINVAL, "there is no rank %d among %d; ranks count from 0", o->rank, o->size);
   int code = o->size ? KEDGE_OK : find_rank(k);

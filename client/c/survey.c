@@ -1,10 +1,7 @@
 /* Marks a rank's outputs for a checkpoint call, and syncs what the marks count. The clerk does all of it. */
 #include "internal.h"
-#include "fence.h"
 #include "survey.h"
 
-#include <dirent.h>
-#include <glob.h>
 #include <sys/resource.h>
 
 /* How much a call waits to have summed. The rest is summed after it, for the next call's marks. */
@@ -13,6 +10,7 @@ enum { SUMMED_IN_CALL = 1 << 20, SPARE_DESCRIPTORS = 96 };
 /* An item's text. */
 struct followed {
   bool listed, dropped; /* the handle wants it marked; or it did not, and the clerk has let go of it */
+  struct berth *berth;
   struct mark reported; /* for the handle, since mark goes on being summed */
   struct mark mark;
   int fd; /* kept, since Linux tells of a failed write only those who had the file open */
@@ -55,12 +53,14 @@ static bool is_same_file(int fd, const struct stat *info) {
 static int mark_file(const char *path, struct followed *f, int64_t *allowance, char *why) {
   struct mark before = f->mark, now;
   struct stat info;
-  int fd, code = kdg_open_output(path, &fd, &info, why);
+  int fd = -1, code = f->berth->fed ? kdg_feed_ends(f->berth, SUMMED_IN_CALL, why) : KEDGE_OK;
+  if (!code) code = kdg_open_output(f->berth->file, &fd, &info, why);
+  if (!code && fd < 0) code = kdg_check_berth(f->berth, why);
   if (!code) code = kdg_mark_file(path, fd, info.st_size, &now, why);
   if (code) return kdg_close(&fd), code;
   if (f->fd >= 0 && fd >= 0 && is_same_file(f->fd, &info)) kdg_close(&fd);
   else f->former_fd = f->fd, f->fd = fd, f->unnamed |= f->former_fd >= 0 || now.inode != before.inode;
-  now.held = before.held, f->mark = now;
+  f->mark = now;
   code = judge_change(path, f, before, why);
   f->restored = false;
   *allowance -= kdg_sum_further(f->fd, &f->mark, *allowance);
@@ -68,40 +68,12 @@ static int mark_file(const char *path, struct followed *f, int64_t *allowance, c
   return code;
 }
 
-/* Lists the files that a process has open for writing. Even from the clerk, "self" has the program's descriptors. */
-static void list_written(const char *process, struct items *written) {
-  char path[PATH_MAX];
-  snprintf(path, sizeof path, "/proc/%s/fd", process);
-  DIR *fds = opendir(path);
-  for (const struct dirent *e; fds && (e = readdir(fds));) {
-    char name[PATH_MAX];
-    struct stat link;
-    ssize_t bytes = readlinkat(dirfd(fds), e->d_name, name, sizeof name - 1);
-    if (bytes <= 0 || *name != '/' || fstatat(dirfd(fds), e->d_name, &link, AT_SYMLINK_NOFOLLOW) || !(link.st_mode & S_IWUSR)) continue;
-    name[bytes] = 0;
-    kdg_add(written, name);
-  }
-  if (fds) closedir(fds);
-}
-
-static void note_held(const struct items *files) {
-  struct items written = {0};
-  bool looked = false;
-  for (const struct item *i = files->at; i < files->at + files->count; i++) {
-    struct followed *f = followed(i);
-    char real[PATH_MAX];
-    if (!f->listed || f->mark.held || f->mark.bytes == NO_OUTPUT) continue;
-    if (!looked) list_written("self", &written), looked = true;
-    f->reported.held = f->mark.held = kdg_find(&written, i->name) || (realpath(i->name, real) && kdg_find(&written, real));
-  }
-  kdg_free_items(&written);
-}
-
 /* EINVAL is from a file system that has nothing to sync. */
 static bool is_synced(int fd) { return fd < 0 || !fdatasync(fd) || errno == EINVAL; }
 
 static bool sync_file(const char *path, struct followed *f) {
   /* What was written to a file before it was withdrawn or moved away is not written again after this checkpoint. */
+  if (!f->listed && !f->dropped && f->fd < 0) f->fd = open(f->berth->t.joined ? path : f->berth->place, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
   if (!f->listed) f->former_fd = f->fd, f->fd = -1, f->dropped = true;
   bool due = f->listed && f->mark.bytes > 0 && (f->unsynced || f->unnamed);
   if (due && f->fd < 0 && (f->fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0 && errno != ENOENT) return false;
@@ -117,33 +89,45 @@ static void sum_rest(const struct survey *s, const char *path, struct followed *
   if (fd != f->fd) kdg_close(&fd);
 }
 
+static int advance_berth(struct survey *s, struct berth *b, char *why) {
+  if (!b->t.live || b->t.settled) return KEDGE_OK;
+  int code = b->t.staged_at || !s->accepted ? KEDGE_OK : kdg_stage_berth(b, why);
+  if (b->t.staged_at && b->t.staged_at <= s->vouched) code = kdg_take_over(b, why);
+  s->unsettled |= !b->t.settled;
+  return code;
+}
+
 static void take_survey(void *survey) {
   struct survey *s = survey;
   const struct item *first = s->files.at, *end = first + s->files.count;
   char why[KEDGE_ERROR_BYTES];
   int64_t allowance = SUMMED_IN_CALL;
   for (const struct item *i = first; i < end; i++) {
-    int code = followed(i)->listed ? mark_file(i->name, followed(i), &allowance, why) : KEDGE_OK;
+    struct berth *b = followed(i)->berth;
+    int code = advance_berth(s, b, why);
+    if (!code && followed(i)->listed) code = mark_file(b->name, followed(i), &allowance, why);
     if (code && !s->code) s->code = code, strcpy(s->error, why);
     followed(i)->reported = followed(i)->mark;
   }
-  note_held(&s->files);
   kdg_report(s->clerk);
   for (const struct item *i = first; i < end; i++) {
-    if (!sync_file(i->name, followed(i)) && !s->gate.spoilt) {
+    if (!(kdg_feed_rest(followed(i)->berth) && sync_file(i->name, followed(i))) && !s->gate.spoilt) {
       snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%s), so what was written since the last checkpoint may be lost; "
-               "mend its file system, and restore or run again", i->name, strerror(errno));
+               "mend its file system, and restore or run again", followed(i)->berth->name, strerror(errno));
       s->gate.spoilt = true;
     }
     kdg_close(&followed(i)->former_fd);
   }
+  /* Before the checkpoint can be saved, since a run that restores it will not know of them. */
+  for (const struct item *i = first; i < end; i++)
+    if (!followed(i)->listed && (followed(i)->berth->t.settled || !followed(i)->berth->t.live)) kdg_leave_berth(followed(i)->berth, why);
   kdg_open_gate(&s->gate);
   for (const struct item *i = first; i < end; i++)
     if (followed(i)->listed && followed(i)->mark.bytes - followed(i)->mark.summed >= SUMMED_BLOCK) sum_rest(s, i->name, followed(i));
 }
 
 void kdg_start_survey(struct survey *s) {
-  s->code = KEDGE_OK, s->gate.state = SYNCING;
+  s->code = KEDGE_OK, s->unsettled = false, s->gate.state = SYNCING;
   kdg_assign(s->clerk, take_survey, s);
 }
 
@@ -151,7 +135,7 @@ void kdg_unlist_files(struct survey *s) {
   for (size_t i = s->files.count; i--;) {
     struct followed *f = followed(&s->files.at[i]);
     f->listed = false;
-    if (f->dropped) kdg_remove(&s->files, s->files.at[i].name);
+    if (f->dropped && !f->berth->t.joined) kdg_remove(&s->files, s->files.at[i].name);
   }
 }
 
@@ -159,87 +143,90 @@ bool kdg_list_file(struct survey *s, const char *path) {
   struct item *item = kdg_add(&s->files, path);
   if (item && (!item->text || followed(item)->dropped)) {
     if (!item->text && !(item->text = malloc(sizeof(struct followed)))) return kdg_remove(&s->files, path), false;
-    *followed(item) = (struct followed){.fd = -1, .former_fd = -1};
+    *followed(item) = (struct followed){.berth = (struct berth *)kdg_find(&s->berths, path)->text, .fd = -1, .former_fd = -1};
   }
   return item && (followed(item)->listed = true);
 }
 
 struct mark kdg_surveyed_mark(const struct survey *s, const char *path) { return followed(kdg_find(&s->files, path))->reported; }
 
-static int run_task(struct survey *s, void (*task)(void *)) {
+bool kdg_is_listed(const struct survey *s, const char *path) { return kdg_find(&s->files, path) && followed(kdg_find(&s->files, path))->listed; }
+
+static int run_task(struct survey *s, void (*task)(void *), int64_t deadline) {
+  s->code = KEDGE_OK;
   kdg_assign(s->clerk, task, s);
-  kdg_await_idle(s->clerk, NEVER);
-  return s->code;
+  return kdg_await_idle(s->clerk, deadline) ? s->code : KEDGE_ETIMEOUT;
 }
 
-static void check_task(void *survey) {
+/* Two spellings of one name share a berth. */
+static int find_berth(struct survey *s) {
+  int code = kdg_new_berth(s->name, s->run, s->rank, &s->berth, s->error);
+  if (code) return code;
+  struct item *item = kdg_add(&s->berths, s->berth->file);
+  if (!item || item->text) free(s->berth);
+  if (!item) return kdg_output_error(s->error, "remember", s->name);
+  if (item->text) s->berth = (struct berth *)item->text;
+  else item->text = (char *)s->berth;
+  return KEDGE_OK;
+}
+
+/* Refuses now what a checkpoint would. */
+static int check_place(const struct berth *b, char *why) {
+  struct stat info;
+  bool found = !b->t.joined && !lstat(b->place, &info);
+  if (found && S_ISDIR(info.st_mode)) kdg_look_surely(b->place, &found, &info);
+  return found && kdg_mark_output(b->name, WHOLE_OUTPUT, &(struct mark){0}, why) == KEDGE_EINVAL ? KEDGE_EINVAL : KEDGE_OK;
+}
+
+/* An output that the rank has withdrawn and names again goes on where it was. */
+static void admit_task(void *survey) {
   struct survey *s = survey;
-  s->code = kdg_mark_output(s->path, WHOLE_OUTPUT, &s->mark, s->error);
+  if ((s->code = find_berth(s)) || (s->code = check_place(s->berth, s->error)) || (s->code = kdg_join_berth(s->berth, s->error))) return;
+  struct berth *b = s->berth;
+  struct mark left;
+  struct stat info;
+  if (b->left && !stat(b->file, &info) && !info.st_size && !(s->code = kdg_mark_output(b->place, WHOLE_OUTPUT, &left, s->error)))
+    s->code = kdg_fill_berth(b, left, s->error);
+  if (!s->code) b->left = false;
+  if (!s->code && !kdg_list_file(s, b->file)) s->code = kdg_output_error(s->error, "remember", b->name);
 }
 
-int kdg_check_output(struct survey *s, const char *path) {
-  s->path = path;
-  return run_task(s, check_task);
-}
-
-static void trial_task(void *survey) {
-  struct survey *s = survey;
-  s->code = kdg_try_rewind(s->path, s->mark, s->error);
-}
-
-int kdg_try_restore(struct survey *s, const char *path, struct mark mark) {
-  s->path = path, s->mark = mark;
-  return run_task(s, trial_task);
-}
-
-static bool has_clerk(const char *process) {
-  char pattern[PATH_MAX], name[32];
-  snprintf(pattern, sizeof pattern, "/proc/%s/task/*/comm", process);
-  glob_t threads = {0};
-  bool found = false;
-  glob(pattern, GLOB_NOSORT, NULL, &threads);
-  for (size_t i = 0; !found && i < threads.gl_pathc; i++) {
-    FILE *file = fopen(threads.gl_pathv[i], "re");
-    found = file && fgets(name, sizeof name, file) && !strcmp(name, "kedge-clerk\n");
-    if (file) fclose(file);
-  }
-  globfree(&threads);
-  return found;
-}
-
-/* Whether a process of this machine that is no rank, such as a wrapper script, has the file open. It would never write to a copy. */
-static bool has_other_writer(const char *path) {
-  char real[PATH_MAX];
-  bool found = false;
-  DIR *all = realpath(path, real) ? opendir("/proc") : NULL;
-  for (const struct dirent *e; all && !found && (e = readdir(all));) {
-    struct items written = {0};
-    if (atoi(e->d_name) > 0) list_written(e->d_name, &written);
-    found = kdg_find(&written, real) && !has_clerk(e->d_name);
-    kdg_free_items(&written);
-  }
-  if (all) closedir(all);
-  return found;
+int kdg_admit_output(struct survey *s, const char *name, const char *run, int rank) {
+  s->name = name, s->run = run, s->rank = rank;
+  return run_task(s, admit_task, NEVER);
 }
 
 static void restore_task(void *survey) {
   struct survey *s = survey;
-  struct followed *f = followed(kdg_find(&s->files, s->path));
-  kdg_heed_fence();
+  struct followed *f = followed(kdg_find(&s->files, s->berth->file));
   kdg_close(&f->fd);
-  *f = (struct followed){.listed = true, .fd = -1, .former_fd = -1, .restored = true, .unsynced = true, .unnamed = true};
-  /* A file that the rank did not hold may be written by its script or launcher, which has it open already, and would never write to a copy. */
-  s->code = s->renew && s->mark.held && !has_other_writer(s->path) ? kdg_renew_output(s->path, s->renew, s->error) : KEDGE_OK;
-  if (!s->code) s->code = kdg_rewind_output(s->path, s->mark, s->error);
-  if (s->code || kdg_mark_output(s->path, WHOLE_OUTPUT, &f->mark, s->error)) return;
-  f->mark.held = s->mark.held;
-  if (f->mark.bytes == s->mark.bytes && f->mark.sum == s->mark.sum) f->mark.summed = s->mark.summed, f->mark.chain = s->mark.chain;
+  *f = (struct followed){.berth = s->berth, .listed = true, .fd = -1, .former_fd = -1, .restored = true, .unsynced = true, .unnamed = true};
+  s->code = kdg_fill_berth(s->berth, s->mark, s->error);
+  /* The sums go on from the mark's, if the next survey finds the file to begin so. Another rank may still be filling it. */
+  struct stat info;
+  if (!s->code && !stat(s->berth->file, &info)) f->mark = s->mark, f->mark.inode = info.st_ino;
 }
 
-int kdg_restore_output(struct survey *s, const char *path, struct mark mark, int64_t renew) {
-  s->path = path, s->mark = mark, s->renew = renew;
-  return run_task(s, restore_task);
+int kdg_restore_output(struct survey *s, struct berth *b, struct mark mark) {
+  s->berth = b, s->mark = mark;
+  return run_task(s, restore_task, NEVER);
 }
+
+static void advance_task(void *survey) {
+  struct survey *s = survey;
+  s->unsettled = false;
+  for (size_t i = 0; !s->code && i < s->files.count; i++) s->code = advance_berth(s, followed(&s->files.at[i])->berth, s->error);
+}
+
+int kdg_advance_berths(struct survey *s, int64_t deadline) { return run_task(s, advance_task, deadline); }
+
+static void leave_task(void *survey) {
+  struct survey *s = survey;
+  for (size_t i = 0; i < s->berths.count; i++)
+    if (kdg_leave_berth((struct berth *)s->berths.at[i].text, s->error)) s->code = KEDGE_ESYSTEM;
+}
+
+int kdg_leave_berths(struct survey *s, int64_t deadline) { return run_task(s, leave_task, deadline); }
 
 struct survey *kdg_new_survey(void) {
   struct survey *s = calloc(1, sizeof *s);
@@ -250,11 +237,10 @@ struct survey *kdg_new_survey(void) {
 static void free_survey(void *survey) {
   struct survey *s = survey;
   for (size_t i = 0; i < s->files.count; i++) kdg_close(&followed(&s->files.at[i])->fd);
+  leave_task(s);
   kdg_free_items(&s->files);
+  kdg_free_items(&s->berths);
   free(s);
 }
 
-void kdg_end_survey(struct survey *s, int64_t deadline) {
-  kdg_await_idle(s->clerk, deadline);
-  kdg_dismiss(s->clerk, free_survey, s);
-}
+void kdg_end_survey(struct survey *s) { kdg_dismiss(s->clerk, free_survey, s); }

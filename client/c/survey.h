@@ -2,34 +2,50 @@
 #ifndef KEDGE_SURVEY_H
 #define KEDGE_SURVEY_H
 
-#include "rewind.h"
+#include "berth.h"
 
 struct survey {
   struct clerk *clerk;
   struct gate gate;
-  struct items files; /* by absolute path; the handle changes the list only while the clerk is idle */
-  int code;           /* of the latest task */
+  /* The handle touches these lists only while the clerk is idle. Both go by the path of the run's file. */
+  struct items files;  /* those that are followed */
+  struct items berths; /* each item's text is one; none is ever removed */
+  int code;            /* of the latest task */
   char error[KEDGE_ERROR_BYTES];
   /* A task's arguments. */
-  const char *path;
+  struct berth *berth;
+  const char *name, *run;
+  int rank;
   struct mark mark;
-  int64_t renew; /* the launch's number, or 0 for no copy */
+  bool accepted;   /* the leader has accepted the run */
+  int64_t vouched; /* the latest time at which the run is known to have been current */
+  bool unsettled;  /* after a survey: some berth waits for a later time */
 };
 
 #pragma GCC visibility push(hidden)
+/* output.c */
+int kdg_add_output(kedge_t *k, const char *name, const char *directory, struct berth **berth);
+/* given.c. Both refuse a file that --output gives to rank 0, on any other rank that names it or has written to it. */
+int kdg_check_not_given(kedge_t *k, const char *name);
+int kdg_check_given_writers(kedge_t *k);
+
 struct survey *kdg_new_survey(void); /* NULL with errno set */
-void kdg_end_survey(struct survey *s, int64_t deadline);
+void kdg_end_survey(struct survey *s);
 /* After the clerk's report. */
 struct mark kdg_surveyed_mark(const struct survey *s, const char *path);
+bool kdg_is_listed(const struct survey *s, const char *path);
 
 /* The rest need an idle clerk. */
 void kdg_unlist_files(struct survey *s);
 bool kdg_list_file(struct survey *s, const char *path);
 /* Has the listed files marked, which the clerk reports, and then synced, which opens the gate. */
 void kdg_start_survey(struct survey *s);
-int kdg_check_output(struct survey *s, const char *path);
-int kdg_try_restore(struct survey *s, const char *path, struct mark mark);
-int kdg_restore_output(struct survey *s, const char *path, struct mark mark, int64_t renew); /* of a listed file */
+/* Finds or makes the berth for an absolute name, joins it, and lists its file. It is then s->berth. */
+int kdg_admit_output(struct survey *s, const char *name, const char *run, int rank);
+int kdg_restore_output(struct survey *s, struct berth *b, struct mark mark);
+/* These two give KEDGE_ETIMEOUT if the clerk is still at it. The first takes each live berth as far as s->accepted and s->vouched allow. */
+int kdg_advance_berths(struct survey *s, int64_t deadline);
+int kdg_leave_berths(struct survey *s, int64_t deadline);
 #pragma GCC visibility pop
 
 #endif

@@ -45,8 +45,6 @@ const (
 	minSilence = 10 * time.Minute
 	// minOrphaned is the least silence allowed to ranks that have outlived a dead one.
 	minOrphaned = 5 * time.Second
-	// fenceLease is how long a restore waits for lost nodes' ranks to be held: LEASE in client/c/claim.h.
-	fenceLease = 5 * time.Second
 	// maxSuspended is longer than the leader takes to see that a whole node is frozen.
 	maxSuspended = 4 * time.Second
 )

@@ -35,11 +35,10 @@ type pulse struct {
 	left    bool      // every rank has
 	excused time.Time // the last time that the ranks waited for Kedge
 	began   time.Time // the last time that they waited so before any checkpoint call, which is for a restore
-	fencing bool      // they may be waiting out an earlier launch's lease, until their first save
 }
 
-func (p *pulse) start(now time.Time, fencing bool) {
-	p.seen, p.left, p.heard, p.died, p.fencing = false, false, now, time.Time{}, fencing
+func (p *pulse) start(now time.Time) {
+	p.seen, p.left, p.heard, p.died = false, false, now, time.Time{}
 }
 
 func (p *pulse) update(o observation, run *pb.RunStatus) {
@@ -72,7 +71,7 @@ func (p *pulse) update(o observation, run *pb.RunStatus) {
 		return
 	}
 	if run.LastId > p.lastID {
-		p.lastID, p.saves, p.fencing = run.LastId, p.saves+1, false
+		p.lastID, p.saves = run.LastId, p.saves+1
 	}
 	if !died {
 		p.died = time.Time{}
@@ -105,9 +104,6 @@ func (p *pulse) hang(now time.Time, run *pb.RunStatus) string {
 	limit := p.hangAfter
 	if limit == 0 && p.saves >= rhythmSaves {
 		limit = max(minSilence, silenceFactor*p.longest)
-	}
-	if limit > 0 && p.fencing {
-		limit += fenceLease
 	}
 	if limit == 0 || min(silence, now.Sub(p.excused)) <= limit {
 		return ""

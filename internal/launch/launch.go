@@ -23,6 +23,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/launch/outputs"
 	"halyard.example/kedge/internal/launch/watched"
 )
 
@@ -170,6 +171,11 @@ func (c *Config) complete() (err error) {
 	}
 	if err := cmp.Or(c.Watch.Check(), findProgram(c.Command[0])); err != nil {
 		return err
+	}
+	if !c.watching() {
+		if err := outputs.Check(c.Watch.Output); err != nil {
+			return err
+		}
 	}
 	// A rank or an agent may have another working directory.
 	if c.Store != "" && !strings.Contains(c.Store, "://") {

@@ -24,12 +24,11 @@ type poster struct {
 	done chan struct{}
 }
 
-func startPoster(ctx context.Context, location string, ranksStay func() uint64, fence *fence, before *pb.Notice) (*poster, error) {
+func startPoster(ctx context.Context, location string, ranksStay func() uint64) (*poster, error) {
 	st, err := store.Open(location)
 	if err != nil {
 		return nil, err
 	}
-	fence.follow(ctx, st, before)
 	p := &poster{make(chan post, 1), make(chan struct{})}
 	go func() {
 		defer close(p.done)
@@ -45,7 +44,7 @@ func startPoster(ctx context.Context, location string, ranksStay func() uint64, 
 				}
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), postTimeout)
-			n := fence.describe(&pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays})
+			n := &pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays}
 			if retry = nil; notice.PostWith(ctx, st, due.last, n) != nil {
 				retry = time.After(postRetry)
 			}

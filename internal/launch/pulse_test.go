@@ -11,7 +11,7 @@ import (
 
 func TestAWaitForARestoreIsNoStep(t *testing.T) {
 	var p pulse
-	p.start(start, false)
+	p.start(start)
 	see := func(after, idle time.Duration, run *pb.RunStatus) {
 		node := &pb.NodeStatus{Up: true, Connected: 1, IdleMs: idle.Milliseconds()}
 		p.update(observation{now: start.Add(after), status: &pb.Status{Nodes: []*pb.NodeStatus{node}}}, run)
@@ -28,7 +28,7 @@ func TestAWaitForARestoreIsNoStep(t *testing.T) {
 
 func TestTheSilenceBeforeARestoreIsAStep(t *testing.T) {
 	var p pulse
-	p.start(start, false)
+	p.start(start)
 	status := &pb.Status{Nodes: []*pb.NodeStatus{{Up: true, Connected: 1}}}
 	p.update(observation{now: start.Add(time.Second), status: status}, &pb.RunStatus{})
 	p.update(observation{now: start.Add(time.Second + time.Hour), status: status}, &pb.RunStatus{Waiting: true})

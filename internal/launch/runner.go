@@ -58,18 +58,23 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	defer func() { r.client.Close() }()
 	before, strays := lastRun(ctx, r.Store)
 	r.site.afterFinish, r.site.stayed = before.GetState() == notice.Finished, before.GetRanksStay()
-	r.site.fence.inherit(before, strays)
-	if r.poster, err = startPoster(ctx, r.Store, r.site.stayingScript, &r.site.fence, before); err != nil {
+	if r.poster, err = startPoster(ctx, r.Store, r.site.stayingScript); err != nil {
 		return Result{}, err
 	}
 	defer r.poster.close()
 	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
 	s.strays = strays
 	result, err := r.supervise(ctx, s)
+	// The outputs of a job that another `kedge run` has taken are no longer this one's to move.
+	var misplaced error
+	if !result.ousted && s.launches > 0 {
+		misplaced = r.site.outputs.PutInPlace(ctx, s.ownRun, err == nil && result.Outcome == Finished)
+	}
 	// Even with no launch, the nodes may hold what an earlier one could not drain.
 	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
 		err = r.finish(ctx, &result)
 	}
+	err = cmp.Or(err, misplaced)
 	if !result.ousted && !errors.Is(context.Cause(ctx), errReplaced) && (s.launches > 0 || r.waited) {
 		r.poster.post(lastPost(result, err, r.last, s.leavesStrays()))
 	}
@@ -96,6 +101,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 	due := time.Now()   // when the next look should begin
 	askedSlurm := due   // whether it has requeued the job
 	var outlived uint32 // signals, by the agents
+	var unused unusedOutputs
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
 		o := observation{exit: job.exit(), suspended: job.suspended(), ranksMustStay: r.site.ranksMustStay()}
@@ -148,9 +154,6 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		}
 
 		d := s.decide(o)
-		if d.launch != nil {
-			r.site.fence.raise(r.site.alone, d.launch.renew, cmp.Or(d.launch.storeID, r.Store)) // before its notice is posted
-		}
 		for _, e := range d.events {
 			r.emit(e)
 			if e.Kind == "launch" {
@@ -186,12 +189,19 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		}
 		if d.launch != nil {
 			go r.reportEarlierPins(ctx) // a store that hangs must hold up neither the launch nor the end
+			unused.reset()
+			if err := r.site.outputs.SetAside(ctx, len(d.launch.byRank())); err != nil {
+				return Result{}, err
+			}
 			if job, err = r.site.launch(*d.launch); err != nil {
 				return Result{}, err
 			}
 		}
 		if d.launch == nil {
 			r.site.unstick(ctx, job, s.run())
+			if job != nil {
+				unused.review(ctx, r, s.before, o.status)
+			}
 		}
 		pause := pollEvery + time.Duration(len(o.status.GetNodes()))*pollPerNode
 		if s.calm(calmEvery) {

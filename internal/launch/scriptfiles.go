@@ -18,20 +18,11 @@ const (
 	mostScriptFiles     = 1024
 )
 
-// scriptFiles returns that variable for a launch. A script that has yet to start may open anything. Its ranks
-// have their lease to keep them from the files, but a watched program's are copied before it starts.
-func (s *site) scriptFiles() string {
-	if s.launcher == script && !s.alone && !s.watching() {
-		return scriptFilesVariable + "=" + anyFile
-	}
-	return openFiles()
-}
-
 // openFiles lists what is being written on this machine, except by other launches than this process's own.
 func openFiles() string {
 	var hashes []string
 	for _, path := range leftovers.Written(func(p leftovers.Process) bool {
-		return slices.Contains([]string{"", os.Getenv(fenceVariable)}, p.Getenv(fenceVariable))
+		return slices.Contains([]string{"", os.Getenv("KEDGE_LAUNCH")}, p.Getenv("KEDGE_LAUNCH"))
 	}) {
 		hash := fnv.New64a()
 		hash.Write([]byte(path))

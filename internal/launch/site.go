@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/outputs"
 )
 
 // site is where a job runs. It knows how to start processes there.
@@ -35,7 +36,7 @@ type site struct {
 	input      *input
 	notes      pinNotes
 	scratch    string // holds what a launcher reads at its start
-	fence      fence
+	outputs    *outputs.Keeper
 
 	afterFinish  bool        // the store's last `kedge run` finished
 	stayed       uint64      // what its stayingScript gave
@@ -70,6 +71,9 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	}
 	if err == nil {
 		s.notes, err = s.pinNotes()
+	}
+	if err == nil {
+		s.outputs, err = s.keepOutputs()
 	}
 	s.shape.ordered, s.shape.direct, s.shape.scheduled = s.needsOrder(), s.launcher > script, s.job != nil
 	if err == nil && s.launcher != none {

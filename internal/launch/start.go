@@ -28,10 +28,10 @@ func (s *site) launch(p plan) (*job, error) {
 	if s.launcher != script || !s.inSlurm() {
 		env = append(env, "KEDGE_RUN="+p.run)
 	}
-	if p.renew { // the ranks that share an output tell by the number that their launch has copied it
-		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)), s.scriptFiles())
+	if p.renew && s.watching() { // the nodes that share an output tell by the number that their launch has copied it
+		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)), openFiles())
 	}
-	env = append(env, s.fence.env(s.alone)...)
+	env = append(env, s.outputs.Env()...)
 	if err := s.startWitness(p.nodes[0].Host); err != nil {
 		return nil, fmt.Errorf("start a step: %w", err)
 	}

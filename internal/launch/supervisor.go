@@ -61,12 +61,11 @@ type decision struct {
 
 // plan is one launch.
 type plan struct {
-	run     string
-	number  int // 1 for the first
-	nodes   []*pb.Hello
-	counts  []int // of each node's ranks
-	renew   bool  // ranks of an earlier launch may still have the outputs open
-	storeID string
+	run    string
+	number int // 1 for the first
+	nodes  []*pb.Hello
+	counts []int // of each node's ranks
+	renew  bool  // ranks of an earlier launch may still have a watched job's outputs open
 }
 
 // byRank returns each rank's node.
@@ -340,10 +339,10 @@ func (s *supervisor) launch() {
 	if s.launches++; s.launches == 1 {
 		s.first = s.status
 	}
-	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), renew: s.strays, storeID: s.status.StoreId}
+	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), renew: s.strays}
 	s.out.launch, s.before, s.waitingFor, s.ownRun = p, s.status, "", p.run
 	s.narrator.resumed, s.signalled = 0, stepSignals{}
-	s.pulse.start(s.now, p.renew)
+	s.pulse.start(s.now)
 	s.enter(running)
 	s.out.events = append(s.out.events, Event{Kind: "launch", Run: p.run, Nodes: slices.Clone(s.layout.slots),
 		Text: fmt.Sprintf("launch %d: %d ranks on %s", s.launches, s.layout.ranks, list(s.layout.slots))})

@@ -79,16 +79,6 @@ func TestAStopPassesStraysOnToTheNextRun(t *testing.T) {
 	}
 }
 
-func TestTheWaitForALostNodesLeaseIsNoHang(t *testing.T) {
-	w := newWorld(t, 3, Config{Spares: 1, HangAfter: 3 * time.Second})
-	w.down(0)
-	w.pass(time.Second + fenceLease)
-	require.Equal(t, 2, w.launches)
-	w.save(10)
-	w.pass(4 * time.Second)
-	require.Equal(t, 3, w.launches)
-}
-
 func TestOnlyALauncherIsEndedOnceTheRanksHaveClosed(t *testing.T) {
 	for _, launcher := range []bool{false, true} {
 		w := newWorld(t, 2, Config{HangAfter: time.Minute})

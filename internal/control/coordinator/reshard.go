@@ -169,7 +169,9 @@ func (c *Coordinator) keepsAll(source, next *pb.Record, pieces []piece) *pb.Skip
 	}
 	var uncovered string
 	for _, saved := range source.Atlas.GetArrays() {
-		if array := atlas.Find(next.Atlas, saved.Name); array == nil {
+		if array := atlas.Find(next.Atlas, saved.Name); array == nil && saved.Output && next.Size < source.Size {
+			continue // it may be that of a rank that has gone, and its file stays
+		} else if array == nil {
 			return &pb.Skip{Cause: "unrestored", Detail: fmt.Sprintf("no rank has the array %q, which checkpoint %d holds; "+
 				"protect it before kedge_restore, or if you mean to drop it, launch with KEDGE_REPLACE=%d", saved.Name, source.Id, source.Id)}
 		} else if array.Uncovered {

@@ -2,8 +2,8 @@ package coordinator
 
 import "halyard.example/kedge/internal/format/pb"
 
-// vouching tells nodes that their run is still the current one. A rank asks that when its outputs' file system
-// cannot tell it. As with a command, the answer waits for a barrier and a confirmation that follow the question.
+// vouching tells nodes that their run is still the current one. A rank asks that before it takes an output
+// over with no restore. As with a command, the answer waits for a barrier and a confirmation that follow the question.
 type vouching struct {
 	vouched     map[*node]uint64 // the last question of each that has its answer
 	questions   map[*node]uint64 // those that wait for barrierFrom

@@ -317,11 +317,6 @@ type Notice struct {
 	Id            uint64                 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`                                 // and the newest checkpoint's ID
 	RanksStay     uint64                 `protobuf:"fixed64,6,opt,name=ranks_stay,json=ranksStay,proto3" json:"ranks_stay,omitempty"` // a hash of the Slurm job and the command, if a spare must move no other node's ranks
 	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`                         // ranks may have outlived their launch, and no later one has taken their outputs over
-	Fence         int64                  `protobuf:"varint,60,opt,name=fence,proto3" json:"fence,omitempty"`                          // the number of the last launch whose ranks had a lease
-	Strayed       int64                  `protobuf:"varint,61,opt,name=strayed,proto3" json:"strayed,omitempty"`                      // launches up to this number may have left ranks behind
-	Claim         string                 `protobuf:"bytes,62,opt,name=claim,proto3" json:"claim,omitempty"`                           // what the last launch's claims were named for
-	Location      string                 `protobuf:"bytes,63,opt,name=location,proto3" json:"location,omitempty"`                     // of the store, then
-	Inode         uint64                 `protobuf:"varint,64,opt,name=inode,proto3" json:"inode,omitempty"`                          // of its directory, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,41 +398,6 @@ func (x *Notice) GetStrays() bool {
 		return x.Strays
 	}
 	return false
-}
-
-func (x *Notice) GetFence() int64 {
-	if x != nil {
-		return x.Fence
-	}
-	return 0
-}
-
-func (x *Notice) GetStrayed() int64 {
-	if x != nil {
-		return x.Strayed
-	}
-	return 0
-}
-
-func (x *Notice) GetClaim() string {
-	if x != nil {
-		return x.Claim
-	}
-	return ""
-}
-
-func (x *Notice) GetLocation() string {
-	if x != nil {
-		return x.Location
-	}
-	return ""
-}
-
-func (x *Notice) GetInode() uint64 {
-	if x != nil {
-		return x.Inode
-	}
-	return 0
 }
 
 type NodeStatus struct {
@@ -1180,7 +1140,7 @@ const file_status_proto_rawDesc = "" +
 	"\x04fork\x18[ \x01(\tR\x04fork\x12!\n" +
 	"\frolling_back\x18Z \x01(\bR\vrollingBack\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x00R\x0estoreFreeBytes\x88\x01\x01B\x13\n" +
-	"\x11_store_free_bytes\"\xa0\x02\n" +
+	"\x11_store_free_bytes\"\xae\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1189,12 +1149,7 @@ const file_status_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"ranks_stay\x18\x06 \x01(\x06R\tranksStay\x12\x16\n" +
-	"\x06strays\x18\a \x01(\bR\x06strays\x12\x14\n" +
-	"\x05fence\x18< \x01(\x03R\x05fence\x12\x18\n" +
-	"\astrayed\x18= \x01(\x03R\astrayed\x12\x14\n" +
-	"\x05claim\x18> \x01(\tR\x05claim\x12\x1a\n" +
-	"\blocation\x18? \x01(\tR\blocation\x12\x14\n" +
-	"\x05inode\x18@ \x01(\x04R\x05inode\"\xa3\x04\n" +
+	"\x06strays\x18\a \x01(\bR\x06straysJ\x04\b<\x10A\"\xa3\x04\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +

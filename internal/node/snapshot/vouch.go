@@ -1,6 +1,6 @@
 package snapshot
 
-// Voucher is a Rank that can renew the lease of client/c/fence.c.
+// Voucher is a Rank that can answer client/c/vouch.c.
 type Voucher interface {
 	// Vouch calls yes only if the run is shown to be the current one at some time after this call.
 	Vouch(yes func())

@@ -1,0 +1,30 @@
+package client
+
+// #include "c/aside.h"
+import "C"
+
+// These functions serve `kedge run`, and may change in any release. c/aside.h describes them.
+
+// SetOutputAside frees an output's name for a program that is starting.
+func SetOutputAside(name string) error {
+	var s cStrings
+	defer s.free()
+	var text [C.KEDGE_ERROR_BYTES]C.char
+	return errorOf(C.kdg_set_aside(s.add(name), &text[0]), &text[0])
+}
+
+// PutOutputInPlace leaves an output at its name, once the given run has ended.
+func PutOutputInPlace(name, run string) error {
+	var s cStrings
+	defer s.free()
+	var text [C.KEDGE_ERROR_BYTES]C.char
+	return errorOf(C.kdg_put_in_place(s.add(name), s.add(run), &text[0]), &text[0])
+}
+
+// PutUnusedOutputBack undoes SetOutputAside, or returns ErrNone if the name has been taken.
+func PutUnusedOutputBack(name string) error {
+	var s cStrings
+	defer s.free()
+	var text [C.KEDGE_ERROR_BYTES]C.char
+	return errorOf(C.kdg_put_back_unused(s.add(name), &text[0]), &text[0])
+}

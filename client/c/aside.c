@@ -1,0 +1,93 @@
+/* See aside.h. */
+#include "berth.h"
+
+#include <dirent.h>
+
+#include "aside.h"
+
+/* Has this machine's cache of names agree with the server, on all that the steps below look up. */
+static int look_afresh(const struct berth *b, bool *placed, bool *aside, char *text) {
+  char run[RUN_DIGITS + 1], note[BERTH_PATH_BYTES];
+  struct stat info;
+  if (!kdg_look_surely(b->aside, aside, &info) || !kdg_look_surely(b->place, placed, &info)) return kdg_output_error(text, "look for", b->name);
+  if (*placed && !S_ISREG(info.st_mode) && !S_ISLNK(info.st_mode))
+    return kdg_say(text, KEDGE_EINVAL, "the output \"%s\" is not a plain file; do not give it as an output", b->name);
+  if (*aside && kdg_linked_run(b, b->aside, run)) kdg_look_surely(kdg_run_entry(b, run, ".fed", note), &(bool){0}, &info);
+  return KEDGE_OK;
+}
+
+/* For a file that a program made as it started, and that no restore followed. */
+static int keep_unrestored(const struct berth *b, char *text) {
+  struct stat info;
+  int own = -1, latest = -1, code = kdg_open_output(b->place, &own, &info, text);
+  if (!code) code = kdg_open_output(b->aside, &latest, &info, text);
+  if (!code && own >= 0) code = kdg_keep_unless_begins(b->name, own, latest, KEEP_ITSELF, text);
+  if (!code && own >= 0 && unlink(b->place)) code = kdg_output_error(text, "move", b->name);
+  kdg_close(&own);
+  kdg_close(&latest);
+  return code;
+}
+
+/* Leaves the latest version at one of its two names, and nothing at the other. */
+static int move_latest(const struct berth *b, const char *to, char *text) {
+  char run[RUN_DIGITS + 1];
+  bool placed, aside;
+  int code = look_afresh(b, &placed, &aside, text);
+  if (code || (!placed && !aside)) return code;
+  /* A run makes its link only once it has kept what was aside. */
+  const char *latest = !aside || kdg_linked_run(b, b->place, run) ? b->place : b->aside;
+  if (latest == b->aside && ((code = kdg_finish_feed(b, text)) || (code = keep_unrestored(b, text)))) return code;
+  bool moved = latest != to ? !rename(latest, to) : to == b->aside || !aside || !unlink(b->aside);
+  return moved ? KEDGE_OK : kdg_output_error(text, "move", b->name);
+}
+
+/* A run that died before it reached the leader has left an empty file, which no successor could tell from a later run's. */
+static void remove_empty_runs(const struct berth *b, const struct items *runs) {
+  char file[BERTH_PATH_BYTES];
+  struct stat info;
+  for (size_t i = 0; i < runs->count; i++)
+    if (stat(kdg_run_file(b, runs->at[i].name, file), &info) ? errno == ENOENT : !info.st_size) kdg_remove_run(b, runs->at[i].name);
+  rmdir(b->home);
+}
+
+static int moor_for_run(const struct berth *b, char *text) {
+  char run[RUN_DIGITS + 1];
+  struct items runs = {0};
+  DIR *home = opendir(b->home);
+  for (const struct dirent *e; home && (e = readdir(home));)
+    if (strspn(e->d_name, "0123456789abcdef") == RUN_DIGITS && snprintf(run, sizeof run, "%.*s", RUN_DIGITS, e->d_name)) kdg_add(&runs, run);
+  if (home) closedir(home);
+  bool linked = kdg_linked_run(b, b->place, run), own = linked && !strcmp(run, b->run);
+  int code = own ? kdg_moor(b, text) : KEDGE_OK;
+  if (!code && (own || !linked)) remove_empty_runs(b, &runs);
+  kdg_free_items(&runs);
+  struct stat info;
+  return code || own || stat(b->file, &info) || !info.st_size ? code : kdg_tell_of_hidden_rows(b, KEDGE_EUNSAFE, text);
+}
+
+static int aside_step(const struct berth *b, char *text) { return move_latest(b, b->aside, text); }
+
+static int place_step(const struct berth *b, char *text) {
+  int code = move_latest(b, b->place, text);
+  return code ? code : moor_for_run(b, text);
+}
+
+static int unused_step(const struct berth *b, char *text) {
+  if (link(b->aside, b->place)) return KEDGE_NONE;
+  return kdg_sync_directory(b->place) && !unlink(b->aside) ? KEDGE_OK : kdg_output_error(text, "move", b->name);
+}
+
+static int take_step(int (*step)(const struct berth *, char *), const char *name, const char *run, char *text) {
+  struct berth *b;
+  *text = 0;
+  if (kdg_new_berth(name, run, NO_RANK, &b, text)) return errno == ENOENT || errno == ENOTDIR ? KEDGE_OK : KEDGE_ESYSTEM;
+  int code = step(b, text);
+  free(b);
+  return code;
+}
+
+int kdg_set_aside(const char *name, char text[KEDGE_ERROR_BYTES]) { return take_step(aside_step, name, "", text); }
+
+int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]) { return take_step(place_step, name, run, text); }
+
+int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]) { return take_step(unused_step, name, "", text); }

@@ -1,0 +1,16 @@
+/* What `kedge run` does with a library job's outputs while no rank runs. Each name is absolute, and text says why a call failed. */
+#ifndef KEDGE_ASIDE_H
+#define KEDGE_ASIDE_H
+
+#include "kedge.h"
+
+#pragma GCC visibility push(hidden)
+/* Frees the name, so that a program which empties that file as it starts cannot empty the saved rows. */
+int kdg_set_aside(const char *name, char text[KEDGE_ERROR_BYTES]);
+/* Undoes that, if no run has. If the output is this run's, its file is renamed into place. */
+int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]);
+/* Undoes it while the job runs, and so only if the name is still free. Otherwise it gives KEDGE_NONE. */
+int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]);
+#pragma GCC visibility pop
+
+#endif

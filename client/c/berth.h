@@ -1,0 +1,100 @@
+/* A run's own file for an output, and the names around it. For the output NAME, and a run whose ID has the hash RUN:
+ *
+ *   NAME                     a link to the current run's file; once the job has ended, that file itself
+ *   .NAME.kedge-aside        the same, while `kedge run` keeps it from a program that is starting
+ *   .NAME.kedge/RUN/NAME     the run's file. A later run removes its directory, so that the path leads nowhere.
+ *   .NAME.kedge/RUN.ranks/   an entry for each rank that uses the file
+ *   .NAME.kedge/RUN.keeper   names the rank that acts for them all, and shows that the leader has accepted the run
+ *   .NAME.kedge/RUN.left     shows that too, once that rank has left
+ *   .NAME.kedge/RUN.link1-2  links that wait to become NAME
+ *   .NAME.kedge/RUN.fed      see feed.c
+ */
+#ifndef KEDGE_BERTH_H
+#define KEDGE_BERTH_H
+
+#include "internal.h"
+#include "rewind.h"
+
+enum { RUN_DIGITS = 16, NO_RANK = -1, BERTH_PATH_BYTES = PATH_MAX + 512 };
+
+/* How long a file system's client may go on denying a name that its server has. */
+#define CACHE_PATIENCE (120 * SECOND)
+
+/* How a program's own file goes into the run's. */
+struct feed {
+  int64_t base, skipped; /* the run's file has at `base` what the program's has at `skipped` */
+  int64_t taken;         /* how far the program's file has been copied */
+  struct mark seen;      /* the program's file, when it was last measured */
+  int fd;                /* of that file, while a copy is unfinished */
+};
+
+struct berth {
+  char *name;  /* absolute, as the program spelt it; the cuts go by it */
+  char *place; /* where the user's own links lead */
+  char *aside, *home, *file;
+  char run[RUN_DIGITS + 1];
+  int rank;
+  bool fed, flushed; /* as --output and --output-flushed say */
+
+  /* The rest is cleared when the rank leaves. */
+  struct tenure {
+    bool joined, keeper;
+    bool live;         /* the file has begun as this run's version of the output */
+    int64_t staged_at; /* when the earlier runs were listed, or 0 */
+    bool settled;      /* the leader has since shown the run to be current, and the rank has done its part of taking over */
+    struct items earlier;
+    bool filled, away; /* by a restore to `mark`, which may have found no file */
+    struct mark mark;
+    ino_t source;   /* of the version that the file follows on from */
+    int64_t common; /* how many bytes they share */
+  } t;
+  struct feed feed;
+  bool lost; /* its directory went after it had settled */
+  bool left; /* the rank has left it while it was live */
+  char paths[];
+};
+
+#pragma GCC visibility push(hidden)
+/* berth.c. A result's text says why it failed. */
+int kdg_new_berth(const char *name, const char *run, int rank, struct berth **b, char *text); /* for the caller to free; a rank's makes missing directories */
+/* Makes the run's file if need be, and counts the rank among its users. */
+int kdg_join_berth(struct berth *b, char *text);
+/* The last rank to leave renames the file into place. */
+int kdg_leave_berth(struct berth *b, char *text);
+/* Fails if the run's directory has gone. */
+int kdg_check_berth(const struct berth *b, char *text);
+const char *kdg_run_entry(const struct berth *b, const char *run, const char *ending, char path[BERTH_PATH_BYTES]);
+const char *kdg_run_file(const struct berth *b, const char *run, char path[BERTH_PATH_BYTES]);
+const char *kdg_link_text(const struct berth *b);
+/* Whether a name is a link to a run's file, and to which run's. */
+bool kdg_linked_run(const struct berth *b, const char *link, char run[RUN_DIGITS + 1]);
+/* Takes from a run the means to change the output's name. */
+bool kdg_disarm_run(const struct berth *b, const char *run);
+bool kdg_remove_run(const struct berth *b, const char *run);
+/* As lstat, but a name counts as missing only if the server lets it be taken. */
+bool kdg_look_surely(const char *path, bool *found, struct stat *info);
+int kdg_tell_of_hidden_rows(const struct berth *b, int code, char *text);
+/* Renames the run's file into place, and removes the rest. */
+int kdg_moor(const struct berth *b, char *text);
+
+/* takeover.c */
+/* For a run that the leader has accepted. */
+int kdg_stage_berth(struct berth *b, char *text);
+/* Stages, and makes the run's file what the mark describes. It changes no other run's. */
+int kdg_fill_berth(struct berth *b, struct mark mark, char *text);
+/* Only once the leader has shown the run to be current at some time after it was staged. */
+int kdg_take_over(struct berth *b, char *text);
+
+/* feed.c */
+int kdg_check_feed(const struct berth *b, char *text);
+/* Has all that the program writes from now on follow what the run's file holds. */
+int kdg_restart_feed(struct berth *b, char *text);
+int kdg_note_feed(const struct berth *b, char *text);
+/* Together these bring the run's file up to date. The first is brief, and copies all that a checkpoint call reads. */
+int kdg_feed_ends(struct berth *b, int64_t first_bytes, char *text);
+bool kdg_feed_rest(struct berth *b);
+/* For `kedge run`, once the program has gone. */
+int kdg_finish_feed(const struct berth *b, char *text);
+#pragma GCC visibility pop
+
+#endif

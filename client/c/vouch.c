@@ -1,0 +1,16 @@
+/* Asks the leader whether this run is still the current one. The answer is the time of asking, so a late one proves nothing new. */
+#include "internal.h"
+
+void kdg_ask_for_vouch(kedge_t *k) {
+  kdg_lock(k);
+  if (k->side >= 0) kdg_send(k->side, &(struct message){.kind = VOUCH, .arg = {(uint64_t)kdg_now()}}, NULL, 0);
+  kdg_unlock(k);
+}
+
+/* It asks again and again, since the agent ignores a rank's question while an earlier one is open. */
+bool kdg_await_vouch(kedge_t *k, int64_t patience) {
+  int64_t since = kdg_now(), deadline = kdg_after(patience);
+  for (int naps = 0; k->vouched < since && kdg_now() < deadline && !kdg_is_cut_off(k); naps++, usleep(1000))
+    if (naps % 100 == 0) kdg_ask_for_vouch(k);
+  return k->vouched >= since;
+}
