@@ -3,9 +3,12 @@ package bindings_test
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"hash/fnv"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,9 +23,8 @@ import (
 func TestARestoreCutsOutputBack(t *testing.T) {
 	const python = `
 import kedge, pathlib, sys
-path = pathlib.Path(sys.argv[1])
 with kedge.Client("job") as k:
-    k.protect_output(path)
+    path = pathlib.Path(k.output_path(sys.argv[1]))
     k.restore()
     path.write_text("kept\n")
     k.checkpoint(1, required=True)
@@ -44,90 +46,209 @@ with kedge.Client("job") as k:
 	}
 }
 
-func TestOutputThatChangedBetweenRuns(t *testing.T) {
-	cluster, path := localtest.Up(t, local.Config{Nodes: 2}), filepath.Join(t.TempDir(), "out")
-	resume := func(text string) (*client.Client, error) {
-		if require.NoError(t, os.WriteFile(path, []byte(text), 0o600)); text == "" {
-			require.NoError(t, os.Remove(path))
-		}
-		k, err := client.Open(client.Options{Run: rand.Text(), Size: 1, Socket: cluster.Socket(0)})
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = k.Close() }) // a later run has replaced it
-		require.NoError(t, k.ProtectOutput(path))
-		_, err = k.Restore()
-		return k, err
-	}
-	k, err := resume("one\n")
-	require.ErrorIs(t, err, client.ErrNone)
-	require.NoError(t, k.Checkpoint(1, client.Required))
-	_, err = k.Wait(client.Saved, client.Forever)
-	require.NoError(t, err)
+// outputJob is a job of one rank, with one output.
+type outputJob struct {
+	t       *testing.T
+	cluster *local.Cluster
+	name    string
+}
 
-	for _, text := range []string{"one\ntwo\n", "one\n", "one\nthree\n"} {
-		_, err = resume(text)
-		require.NoError(t, err)
-		wantText(t, path, "one\n")
+func newOutputJob(t *testing.T) outputJob {
+	t.Parallel()
+	return outputJob{t, localtest.Up(t, local.Config{Nodes: 2}), filepath.Join(t.TempDir(), "out")}
+}
+
+// outputRun is one of its runs. path is the run's own file.
+type outputRun struct {
+	*client.Client
+	t    *testing.T
+	path string
+}
+
+func (j outputJob) open() *outputRun {
+	k, err := client.Open(client.Options{Run: rand.Text(), Size: 1, Socket: j.cluster.Socket(0)})
+	require.NoError(j.t, err)
+	j.t.Cleanup(func() { _ = k.Close() }) // a later run may have replaced it
+	return &outputRun{Client: k, t: j.t}
+}
+
+func (r *outputRun) name(name string) *outputRun {
+	var err error
+	r.path, err = r.OutputPath(name)
+	require.NoError(r.t, err)
+	return r
+}
+
+func (r *outputRun) restore() *outputRun {
+	if _, err := r.Restore(); !errors.Is(err, client.ErrNone) {
+		require.NoError(r.t, err)
 	}
-	wantText(t, path+".cut-1", "two\n")
-	wantText(t, path+".cut-2", "three\n")
+	return r
+}
+
+func (j outputJob) resume() *outputRun { return j.open().name(j.name).restore() }
+
+// refuses checks that a restore fails, and leaves the output's directory as it was.
+func (j outputJob) refuses() {
+	before, r := j.files(), j.open().name(j.name)
+	_, err := r.Restore()
+	require.ErrorIs(j.t, err, client.ErrMismatch)
+	r.end()
+	require.Equal(j.t, before, j.files())
+}
+
+func appendTo(path, text string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteString(text)
+	return errors.Join(err, f.Close())
+}
+
+func (r *outputRun) add(text string) *outputRun {
+	require.NoError(r.t, appendTo(r.path, text))
+	return r
+}
+
+func (r *outputRun) save() *outputRun {
+	require.NoError(r.t, r.Checkpoint(1, client.Required))
+	_, err := r.Wait(client.Saved, client.Forever)
+	require.NoError(r.t, err)
+	return r
+}
+
+func (r *outputRun) end() { require.NoError(r.t, r.Close()) }
+
+// files returns the text of all in the output's directory but its list of cuts. Whatever is not a plain file has its type instead.
+func (j outputJob) files() map[string]string {
+	entries, err := os.ReadDir(filepath.Dir(j.name))
+	require.NoError(j.t, err)
+	files := map[string]string{}
+	for _, e := range entries {
+		text := []byte(e.Type().String())
+		if e.Type().IsRegular() {
+			text, err = os.ReadFile(filepath.Join(filepath.Dir(j.name), e.Name()))
+			require.NoError(j.t, err)
+		}
+		files[e.Name()] = string(text)
+	}
+	delete(files, "out.kedge-cuts")
+	return files
+}
+
+func TestOutputThatChangedBetweenRuns(t *testing.T) {
+	j := newOutputJob(t)
+	j.resume().add("one\n").save().end()
+	for _, text := range []string{"one\ntwo\n", "one\n", "one\nthree\n"} {
+		require.NoError(t, os.WriteFile(j.name, []byte(text), 0o600))
+		j.resume().end()
+	}
+	require.Equal(t, map[string]string{"out": "one\n", "out.cut-1": "two\n", "out.cut-2": "three\n"}, j.files())
 
 	for _, text := range []string{"on", "1\n2\n3\n"} {
-		_, err = resume(text)
-		require.ErrorIs(t, err, client.ErrMismatch)
-		wantText(t, path, text)
+		require.NoError(t, os.WriteFile(j.name, []byte(text), 0o600))
+		j.refuses()
 	}
-	_, err = resume("")
-	require.NoError(t, err, "a file that was moved away")
-	_, err = resume("a new one, from a run that died\n")
-	require.NoError(t, err)
-	require.NoFileExists(t, path)
-	wantText(t, path+".cut-3", "a new one, from a run that died\n")
+	require.NoError(t, os.Remove(j.name))
+	j.resume().add("a new one, from a run that died\n")
+	j.resume().end()
+	wantText(t, j.name, "")
+	wantText(t, j.name+".cut-3", "a new one, from a run that died\n")
 }
 
-func openWithOutput(t *testing.T, path string) *client.Client {
-	k, err := client.Open(client.Options{Run: rand.Text(), Size: 1, Socket: localtest.Up(t, local.Config{Nodes: 2}).Socket(0)})
+func TestAFirstRunKeepsTheFileThatItFinds(t *testing.T) {
+	j := newOutputJob(t)
+	require.NoError(t, os.WriteFile(j.name, []byte("private\n"), 0o600))
+	j.resume().add("1\n") // it dies before its first checkpoint
+	j.resume().add("1\n").save().end()
+	require.Equal(t, map[string]string{"out": "1\n", "out.cut-1": "private\n", "out.cut-2": "1\n"}, j.files())
+	info, err := os.Stat(j.name)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, k.Close()) })
-	require.NoError(t, k.ProtectOutput(path))
-	return k
+	require.Equal(t, os.FileMode(0o600), info.Mode())
 }
 
-func TestAnOutputThatStaysOpenThroughARestoreGoesOnAtItsEnd(t *testing.T) {
-	for _, kept := range []string{"kept\n", ""} {
-		path := filepath.Join(t.TempDir(), "out")
-		k := openWithOutput(t, path)
-		save := func() {
-			require.NoError(t, k.Checkpoint(1, client.Required))
-			_, err := k.Wait(client.Saved, client.Forever)
+func TestSavedRowsOutliveTheirLink(t *testing.T) {
+	j := newOutputJob(t)
+	j.resume().add("1\n").save()
+	require.NoError(t, os.Remove(j.name))
+	j.resume().add("2\n").save()
+	require.NoError(t, errors.Join(os.Remove(j.name), appendTo(j.name, "another\n")))
+	j.resume().end()
+	require.Equal(t, map[string]string{"out": "1\n2\n", "out.cut-1": "another\n"}, j.files())
+}
+
+func TestAnOutputGoesWhereTheUsersLinkLeads(t *testing.T) {
+	j, target := newOutputJob(t), filepath.Join(t.TempDir(), "not yet made", strings.Repeat("n", 250))
+	require.NoError(t, os.Symlink(target, j.name))
+	j.resume().add("1\n").save().add("cut\n")
+	j.resume().add("2\n").end()
+	wantText(t, target, "1\n2\n")
+	require.Equal(t, map[string]string{"out": os.ModeSymlink.String(), "out.cut-1": "cut\n"}, j.files())
+}
+
+func TestAWithdrawnOutputIsInPlaceAndCanBeNamedAgain(t *testing.T) {
+	j := newOutputJob(t)
+	r := j.resume().add("1\n").save()
+	require.NoError(t, r.Unprotect(j.name))
+	require.Equal(t, map[string]string{"out": "1\n"}, j.files())
+	r.save().name(j.name).add("2\n").save().add("cut\n")
+	j.resume().end()
+	require.Equal(t, map[string]string{"out": "1\n2\n", "out.cut-1": "cut\n"}, j.files())
+}
+
+func TestASavedOutputThatIsNamedLateWaitsForARestore(t *testing.T) {
+	j := newOutputJob(t)
+	j.resume().add("1\n").save().end()
+	r := j.open().restore().name(j.name)
+	require.ErrorIs(t, r.Checkpoint(2, client.Required), client.ErrUnsafe)
+	wantText(t, j.name, "1\n")
+	r.restore().add("2\n").end()
+	require.Equal(t, map[string]string{"out": "1\n2\n"}, j.files())
+}
+
+func TestBadOutputsAreRefusedAndLeftAlone(t *testing.T) {
+	j := newOutputJob(t)
+	require.NoError(t, errors.Join(os.Mkdir(j.name, 0o700), os.Symlink("out-loop", j.name+"-loop"), appendTo(j.name+"-file", "mine")))
+	before, r := j.files(), j.open()
+	for _, name := range []string{"", j.name, j.name + "/", j.name + "/.", j.name + "-loop", j.name + "-file/out", strings.Repeat("n", 256)} {
+		_, err := r.OutputPath(name)
+		require.Error(t, err, name)
+		require.Error(t, r.Checkpoint(1, client.Required), "no checkpoint goes on without it")
+		require.NoError(t, r.Unprotect(name))
+	}
+	require.Equal(t, before, j.files())
+}
+
+func TestAnOutputMayStayOpenThroughARestoreOnlyToAppend(t *testing.T) {
+	j := newOutputJob(t)
+	r := j.resume().add("kept\n").save()
+	for _, flag := range []int{0, os.O_APPEND} {
+		out, err := os.OpenFile(r.add("cut\n").path, os.O_WRONLY|flag, 0)
+		require.NoError(t, err)
+		if _, err = r.Restore(); flag == 0 {
+			require.ErrorContains(t, err, "O_APPEND")
+		} else {
+			require.NoError(t, err)
+			_, err = out.WriteString("again\n")
 			require.NoError(t, err)
 		}
-		if kept == "" {
-			save() // before there is a file
-		}
-		out, err := os.Create(path)
-		require.NoError(t, err)
-		write := func(text string) {
-			_, err := out.WriteString(text)
-			require.NoError(t, err)
-		}
-		if write(kept); kept != "" {
-			save()
-		}
-		write("cut\n")
-		_, err = k.Restore()
-		require.NoError(t, err)
-		write("again\n")
 		require.NoError(t, out.Close())
-		wantText(t, path, kept+"again\n")
-		wantText(t, path+".cut-1", "cut\n")
 	}
+	r.end()
+	require.Equal(t, map[string]string{"out": "kept\nagain\n", "out.cut-1": "cut\ncut\n"}, j.files())
+
+	public, err := os.OpenFile(j.name, os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	defer public.Close()
+	_, err = j.open().name(j.name).Restore()
+	require.ErrorContains(t, err, "by that name")
 }
 
 func TestAnOutputThatIsRewrittenIsRefusedEarly(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "frames")
-	k := openWithOutput(t, path)
+	k := newOutputJob(t).resume()
 	for step, text := range []string{"old", "rotated", "rotated, and appended", "count=1; the first frame", "count=1; the first frame", "count=2; the first frame, the second"} {
-		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		require.NoError(t, os.WriteFile(k.path, []byte(text), 0o600))
 		if err := k.Checkpoint(int64(step), client.Required); step < 5 {
 			require.NoError(t, err)
 		} else {
@@ -136,14 +257,21 @@ func TestAnOutputThatIsRewrittenIsRefusedEarly(t *testing.T) {
 	}
 }
 
+// injecting goes before a command whose own file for an output is to have a fault.
+func injecting(name, fault string) []string {
+	hash := fnv.New64a()
+	hash.Write([]byte("faulty"))
+	own := fmt.Sprintf("%s/.%s.kedge/%016x/%[2]s", filepath.Dir(name), filepath.Base(name), hash.Sum64())
+	return []string{"env", "KEDGE_RUN=faulty", "strace", "-f", "-o", os.DevNull, "-P", own, "-e", "inject=" + fault}
+}
+
 // strace stands in for a file server that takes 3 s to stat the output, which the program holds open.
 func TestASlowFileSystemCostsACheckpointAndNotTheJob(t *testing.T) {
 	const python = `
 import kedge, numpy, os, sys
 with kedge.Client("job", max_stall_s=0.1) as k:
     k.protect("u", u := numpy.ones(1 << 19))
-    k.protect_output(sys.argv[1])
-    os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY)
+    os.open(k.output_path(sys.argv[1]), os.O_WRONLY)
     for step in 1, 2:
         assert not k.checkpoint(step) and "did not answer" in k.status().skip_reason and k.status().pause_s < 2, k.status()
     k.unprotect(sys.argv[1])
@@ -152,28 +280,26 @@ with kedge.Client("job", max_stall_s=0.1) as k:
 `
 	testenv.Need(t, "openmpi-bin", "python3-numpy", "strace")
 	path := filepath.Join(t.TempDir(), "out")
-	slow := []string{"strace", "-f", "-o", os.DevNull, "-P", path, "-e", "inject=%fstat:delay_exit=3000000"}
+	slow := injecting(path, "%fstat:delay_exit=3000000")
 	testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 2}).Dir(), 1, slices.Concat(slow, testenv.Python(t), []string{"-c", python, path})...))
 }
 
-func TestAMarkOfRelease020IsALength(t *testing.T) {
-	cluster, path := localtest.Up(t, local.Config{Nodes: 2}), filepath.Join(t.TempDir(), "out")
-	require.NoError(t, os.WriteFile(path, []byte("one\ntwo\n"), 0o600))
-	for _, protect := range []func(*client.Client) error{
-		func(k *client.Client) error { length := int64(4); return k.ProtectSame(path, &length) },
-		func(k *client.Client) error { return k.ProtectOutput(path) },
-		func(k *client.Client) error { return k.ProtectOutput(path) },
-	} {
-		k, err := client.Open(client.Options{Run: rand.Text(), Size: 1, Socket: cluster.Socket(0)})
-		require.NoError(t, err)
-		require.NoError(t, protect(k))
-		if _, err = k.Restore(); !errors.Is(err, client.ErrNone) {
+// Release 0.2.0 saved a length, and 0.3.0 three words.
+func TestAMarkOfAnOldReleaseIsShorter(t *testing.T) {
+	for _, words := range []int{1, 3} {
+		t.Run(fmt.Sprint(words), func(t *testing.T) {
+			j := newOutputJob(t)
+			require.NoError(t, appendTo(j.name, "one\ntwo\n"))
+			mark, err := client.MarkOutput(j.name, 4)
 			require.NoError(t, err)
-			wantText(t, path, "one\n")
-		}
-		require.NoError(t, k.Checkpoint(1, client.Required))
-		_, err = k.Wait(client.Saved, client.Forever)
-		require.NoError(t, errors.Join(err, k.Close()))
+			old := j.open()
+			require.NoError(t, old.ProtectSame(j.name, map[int]any{1: &mark.Bytes, 3: []int64{mark.Bytes, int64(mark.Sum), int64(mark.Inode)}}[words]))
+			old.restore().save().end()
+			for range 2 {
+				j.resume().save().end()
+				require.Equal(t, map[string]string{"out": "one\n", "out.cut-1": "two\n"}, j.files())
+			}
+		})
 	}
 }
 

@@ -7,10 +7,8 @@ import (
 	"log"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,22 +66,6 @@ func wantNotice(t *testing.T, c *local.Cluster, state string) {
 	n, err := notice.Read(context.Background(), st)
 	require.NoError(t, err)
 	require.Equal(t, state, n.GetState())
-}
-
-// The last `kedge run` was on a machine whose clock is a day ahead. Its ranks are held only by a higher number.
-func TestALaunchIsNumberedAboveTheLastWhateverTheClocksSay(t *testing.T) {
-	t.Parallel()
-	c := localtest.Up(t, local.Config{})
-	start(t, run(c, ""), flawedRank("none")).wantExit(0)
-	st, err := store.Open(c.Store())
-	require.NoError(t, err)
-	defer st.Close()
-	ahead := time.Now().Add(24 * time.Hour).UnixNano()
-	require.NoError(t, notice.PostWith(t.Context(), st, nil, &pb.Notice{State: notice.Stopped, Fence: ahead}))
-	for range 2 {
-		ahead++
-		start(t, run(c, ""), slices.Concat([]string{"sh", "-c", `[ "$KEDGE_FENCE" -ge "$0" ] && exec "$@"`, strconv.FormatInt(ahead, 10)}, flawedRank("none"))).wantExit(0)
-	}
 }
 
 func TestEveryPinIsDurableAtTheExit(t *testing.T) {

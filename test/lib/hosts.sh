@@ -25,10 +25,3 @@ faulty_view() {
   first_at_exit 'rm -f "$T"/{hangs,slow,fails}; umount -l "$T/view"'
   within 20 mountpoint -q "$T/view" || no_setup "no FUSE"
 }
-# wrote_or_held FILE PID: a thawed rank has made FILE, or the library holds it: it has SIGURG blocked, and has not run for half a second.
-wrote_or_held() {
-  local before; before=$(grep -e ^SigBlk -e ctxt_switches "/proc/$2/status"); sleep 0.5
-  test -e "$1" && return
-  [ "$before" = "$(grep -e ^SigBlk -e ctxt_switches "/proc/$2/status")" ] && grep -q '^State:.S' "/proc/$2/status" &&
-    ((0x0$(sed -n 's/^SigBlk:\s*//p' <<<"$before") >> 22 & 1))
-}

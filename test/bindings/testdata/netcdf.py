@@ -55,10 +55,10 @@ def refusal(call: Callable[[], object]) -> str:
 
 if way == "refused":
     with kedge.Client("job") as k:
-        k.protect_output("history.nc")
-        create("history.nc").close()
+        create(str(k.output_path("history.nc"))).close()
         assert "NetCDF" in refusal(lambda: k.checkpoint(1))
-        assert "NetCDF" in refusal(lambda: k.protect_output("history.nc"))
+        create("other.nc").close()
+        assert "NetCDF" in refusal(lambda: k.output_path("other.nc"))
     sys.exit()
 
 if os.fork() == 0:

@@ -4,12 +4,12 @@ program output
   implicit none
   type(kedge_t) :: k
   type(kedge_info_t) :: info
-  character(255) :: path
+  character(4096) :: name, path
   integer :: ierr
 
-  call get_command_argument(1, path)
+  call get_command_argument(1, name)
   call kedge_open(k, ierr)
-  call kedge_protect_output(k, path, ierr)
+  call kedge_output_path(k, name, path, ierr)
   call kedge_restore(k, info, ierr)
   call append('kept')
   call kedge_checkpoint(k, 1, ierr, KEDGE_REQUIRED)

@@ -7,9 +7,9 @@ cat >model.py <<'END'
 import contextlib, kedge, os, pathlib, signal
 k = kedge.Client()
 k.protect("u", u := bytearray(8))
-k.protect_output("out")
+out = k.output_path("out")
 k.restore()
-pathlib.Path("out").write_text("1\n")
+pathlib.Path(out).write_text("1\n")
 for step in [1] if os.environ.get("CONTROL") else [1, 2]:
     k.checkpoint(step, required=step == 1)
     if os.environ.get("CONTROL"):

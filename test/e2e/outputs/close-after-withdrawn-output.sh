@@ -7,9 +7,9 @@ cat >model.py <<'END'
 import kedge, os, pathlib, signal
 k = kedge.Client()
 k.protect("u", u := bytearray(8))
-k.protect_output("out")
+out = k.output_path("out")
 k.restore()
-pathlib.Path("out").write_text("1\n")
+pathlib.Path(out).write_text("1\n")
 k.checkpoint(1, required=True)
 k.unprotect("out")
 k.checkpoint(2, required=True)

@@ -3,13 +3,16 @@
 #include <stdio.h>
 #include <stdlib.h>
 
+static char path[4096];
+
 int main(int argc, char **argv) {
   kedge_t *k;
   int step = 0, early = argc > 2;
-  FILE *out = fopen("history", "r+");
+  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || kedge_output_path(k, "history", path, sizeof path)) return puts(kedge_error(k)), 1;
+  FILE *out = early ? fopen(path, "r+") : NULL;
   if (early) fseek(out, 0, SEEK_END);
-  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || kedge_protect_output(k, "history") || kedge_restore(k, NULL) < 0) return puts(kedge_error(k)), 1;
-  if (!early) fseek(out, 0, SEEK_END);
+  if (kedge_restore(k, NULL) < 0) return puts(kedge_error(k)), 1;
+  if (!early) out = fopen(path, "a");
   while (step < atoi(argv[1])) {
     fprintf(out, "%d\n", ++step), fflush(out);
     if (kedge_checkpoint(k, step, KEDGE_REQUIRED | KEDGE_PIN) || kedge_wait(k, KEDGE_DURABLE, 60, NULL)) return puts(kedge_error(k)), 1;

@@ -1,4 +1,4 @@
-/* Prints each step, which its script appends to the protected file history. In the first launch it hangs once step 3 is saved. */
+/* Prints each step, which its script appends to the file history. In the first launch it hangs once step 3 is saved. */
 #include <kedge.h>
 #include <stdio.h>
 #include <sys/stat.h>
@@ -7,12 +7,12 @@
 int main(void) {
   kedge_t *k;
   int step = 0;
-  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || kedge_protect_output(k, "history") || kedge_restore(k, NULL) < 0)
+  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || kedge_restore(k, NULL) < 0)
     return fputs(kedge_error(k), stderr), 1;
-  while (step < 6) {
+  for (int from = step; step < 6;) {
     printf("%d\n", ++step), fflush(stdout);
     struct stat info; /* the line has reached the file before the checkpoint */
-    for (int i = 0; i < (step > 3 ? 100 : 6000) && !stat("history", &info) && info.st_size < 2 * step; i++) usleep(10000);
+    for (int i = 0; i < 6000 && !stat("history", &info) && info.st_size < 2 * (step - from); i++) usleep(10000);
     if (kedge_checkpoint(k, step, KEDGE_REQUIRED) || kedge_wait(k, KEDGE_SAVED, 60, NULL)) return fputs(kedge_error(k), stderr), 1;
     if (step == 3) fclose(fopen("at-3", "w"));
     while (step == 3) pause();

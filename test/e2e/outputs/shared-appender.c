@@ -4,12 +4,16 @@
 #include <stdlib.h>
 #include <unistd.h>
 
+static char path[4096];
+
 int main(void) {
   kedge_t *k;
   int step = 0, rank = atoi(getenv("KEDGE_RANK"));
-  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || kedge_protect_output(k, "history") || kedge_restore(k, NULL) < 0)
+  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || kedge_output_path(k, "history", path, sizeof path) || kedge_restore(k, NULL) < 0)
     return puts(kedge_error(k)), 1;
-  FILE *out = fopen("history", "a");
+  FILE *out = fopen(path, "a");
+  for (int line = 0; !rank && !step && line < 3000000; line++) fputs("an earlier campaign\n", out);
+  fflush(out);
   while (step < 6) {
     /* Each checkpoint with its wait is a barrier, so no rank writes while another restores or takes the file's length. */
     for (int write = 0; write < 3; write++) {

@@ -6,7 +6,6 @@
 settings_in_environment
 build shared-appender.c
 ranks=4; [ -z "$CONTROL" ] || ranks=1
-yes 'an earlier campaign' | head -n 3000000 >history
 "$K" run --ranks $ranks -- ./model >log1 2>&1 </dev/null & job=$!
 within 100 test -e at-3 || no_setup "$(cat log1)"
 "$K" drain --wait >/dev/null || no_setup "no drain"

@@ -9,13 +9,15 @@ cat > ../model.c <<'M'
 #include <kedge.h>
 #include <stdio.h>
 #include <unistd.h>
+
+static char path[4096];
 int main(void) {
   long x = 1, due = 5; /* due is not protected */
   kedge_t *k;
   kedge_info_t from;
-  if (kedge_open(&k, NULL) || kedge_protect(k, "x", &x, sizeof x) || kedge_protect_output(k, "history.txt") || kedge_restore(k, &from) < 0)
+  if (kedge_open(&k, NULL) || kedge_protect(k, "x", &x, sizeof x) || kedge_output_path(k, "history.txt", path, sizeof path) || kedge_restore(k, &from) < 0)
     return fprintf(stderr, "%s\n", kedge_error(k)), 1;
-  FILE *history = fopen("history.txt", "a");
+  FILE *history = fopen(path, "a");
   for (long step = from.step + 1; step <= 150; step++) {
     x = (x * 31 + step) % 1000003, usleep(2000);
     if (step == due) fprintf(history, "%ld %ld\n", step, x), fflush(history), due += 5;

@@ -39,6 +39,8 @@ static int drop(const char *p) { return result(unlinkat(AT(p), 0)); }
 static int drop_dir(const char *p) { return result(unlinkat(AT(p), AT_REMOVEDIR)); }
 static int move(const char *a, const char *b, unsigned flags) { return flags ? -EINVAL : result(renameat(AT(a), AT(b))); }
 static int hard(const char *a, const char *b) { return result(linkat(AT(a), AT(b), 0)); }
+static int soft(const char *to, const char *p) { return result(symlinkat(to, AT(p))); }
+static int follow(const char *p, char *to, size_t n) { long got = readlinkat(AT(p), to, n - 1); return got < 0 ? -errno : (to[got] = 0); }
 static int cut(const char *p, off_t n, struct fuse_file_info *i) { return i ? result(ftruncate(i->fh, n)) : -ENOSYS; }
 static int mode(const char *p, mode_t m, struct fuse_file_info *i) { return result(i ? fchmod(i->fh, m) : fchmodat(AT(p), m, 0)); }
 static int times(const char *p, const struct timespec t[2], struct fuse_file_info *i) { return result(i ? futimens(i->fh, t) : utimensat(AT(p), t, 0)); }
@@ -46,7 +48,7 @@ static int times(const char *p, const struct timespec t[2], struct fuse_file_inf
 int main(int argc, char **argv) {
     static const struct fuse_operations ops = {.init = start, .getattr = get, .create = make, .open = opened, .release = closed, .opendir = opened,
         .releasedir = closed, .readdir = list, .read = in, .write = out, .mkdir = new_dir, .unlink = drop, .rmdir = drop_dir, .rename = move,
-        .link = hard, .truncate = cut, .chmod = mode, .utimens = times};
+        .link = hard, .symlink = soft, .readlink = follow, .truncate = cut, .chmod = mode, .utimens = times};
     if (argc != 3 || (root = open(argv[1], O_RDONLY | O_DIRECTORY)) < 0) return 2;
     return fuse_main(3, ((char *[]){argv[0], "-f", argv[2], NULL}), &ops, NULL);
 }

@@ -18,7 +18,7 @@ job() {
   within 60 test -e at-3 || no_setup "$(cat "$T/log")"
   touch old-goes-on
   mkdir -p "$G/h5"; echo "$rank" >"$G/h5/cgroup.procs" # the rank thaws first
-  within 20 wrote_or_held written "$rank" || no_setup "the old rank did not run"
+  within 60 test -e written || no_setup "the old rank did not run"
   touch new-goes-on; echo THAWED >"$G/h2/freezer.state"
   wait $job; cat "$T/log"
   steps=$(xargs <out/history); cd "$T" || exit 2

@@ -7,7 +7,7 @@
 #include <unistd.h>
 
 static kedge_t *k;
-static char path[64];
+static char day[64], path[4096];
 
 static void touch(const char *name) { fclose(fopen(name, "w")); }
 static void await(const char *name) {
@@ -18,10 +18,10 @@ static void check(int code) {
 }
 
 static void protect_day(int step) {
-  if (*path) check(kedge_unprotect(k, path));
-  snprintf(path, sizeof path, "day%d", (step + 1) / 2), mkdir(path, 0777);
-  snprintf(path, sizeof path, "day%d/history", (step + 1) / 2);
-  check(kedge_protect_output(k, path));
+  if (*day) check(kedge_unprotect(k, day));
+  snprintf(day, sizeof day, "day%d", (step + 1) / 2), mkdir(day, 0777);
+  snprintf(day, sizeof day, "day%d/history", (step + 1) / 2);
+  check(kedge_output_path(k, day, path, sizeof path));
 }
 
 int main(void) {

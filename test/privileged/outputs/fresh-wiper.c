@@ -4,6 +4,8 @@
 #include <stdlib.h>
 #include <unistd.h>
 
+static char path[4096];
+
 static void touch(const char *name) { fclose(fopen(name, "w")); }
 static void await(const char *name) {
   while (access(name, F_OK)) usleep(5000);
@@ -12,12 +14,12 @@ static void await(const char *name) {
 int main(void) {
   kedge_t *k;
   int code, step = 0, first = atoi(getenv("KEDGE_LAUNCH")) == 1, writes = atoi(getenv("KEDGE_RANK")) == 1;
-  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || (writes && kedge_protect_output(k, "out/history")) || (code = kedge_restore(k, NULL)) < 0)
+  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || (writes && kedge_output_path(k, "out/history", path, sizeof path)) || (code = kedge_restore(k, NULL)) < 0)
     return puts(kedge_error(k)), 1;
-  if (writes && code == KEDGE_NONE && system(getenv("WIPE"))) return 1;
+  if (writes && code == KEDGE_NONE && (system(getenv("WIPE")) || kedge_output_path(k, "out/history", path, sizeof path))) return 1;
   while (step < 4) {
     step++;
-    FILE *out = writes ? fopen("out/history", "a") : NULL;
+    FILE *out = writes ? fopen(path, "a") : NULL;
     if (out) fprintf(out, "%d\n", step), fclose(out);
     if (out && first && step == 2) touch("appended");
     if (step == 2 - first && writes) touch(first ? "at-1" : "at-2");

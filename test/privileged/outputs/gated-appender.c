@@ -4,6 +4,8 @@
 #include <stdlib.h>
 #include <unistd.h>
 
+static char path[4096];
+
 static const char *gate(const char *name) {
   static char path[4096];
   return snprintf(path, sizeof path, "%s/%s", getenv("GATES"), name), path;
@@ -16,13 +18,13 @@ static void await(const char *name) {
 int main(void) {
   kedge_t *k;
   int step = 0, first = atoi(getenv("KEDGE_LAUNCH")) == 1, writes = atoi(getenv("KEDGE_RANK")) == 1;
-  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || (writes && kedge_protect_output(k, "history")) || kedge_restore(k, NULL) < 0)
+  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || (writes && kedge_output_path(k, "history", path, sizeof path)) || kedge_restore(k, NULL) < 0)
     return puts(kedge_error(k)), 1;
   if (writes && !first) touch("restored");
   if (!first) await("new-goes-on");
   while (step < 6) {
     step++;
-    FILE *out = writes ? fopen("history", "a") : NULL;
+    FILE *out = writes ? fopen(path, "a") : NULL;
     if (out) fprintf(out, "%d\n", step), fclose(out);
     if (out && first && step == 4) touch("appended");
     if (kedge_checkpoint(k, step, KEDGE_REQUIRED) || kedge_wait(k, KEDGE_SAVED, 60, NULL)) return puts(kedge_error(k)), 1;

@@ -4,6 +4,8 @@
 #include <stdlib.h>
 #include <unistd.h>
 
+static char path[4096];
+
 static void touch(const char *name) { fclose(fopen(name, "w")); }
 static void await(const char *name) {
   while (access(name, F_OK)) usleep(5000);
@@ -12,12 +14,12 @@ static void await(const char *name) {
 int main(void) {
   kedge_t *k;
   int step = 0, first = atoi(getenv("KEDGE_LAUNCH")) == 1, writes = atoi(getenv("KEDGE_RANK")) == 1, early = *getenv("CONTROL");
-  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || (writes && early && kedge_protect_output(k, "history")) || kedge_restore(k, NULL) < 0)
+  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || (writes && early && kedge_output_path(k, "history", path, sizeof path)) || kedge_restore(k, NULL) < 0)
     return puts(kedge_error(k)), 1;
   while (step < 7) {
     step++;
-    if (writes && step == 4 && !early && kedge_protect_output(k, "history")) return puts(kedge_error(k)), 1;
-    FILE *out = writes && step >= 4 ? fopen("history", step == 4 ? "w" : "a") : NULL;
+    if (writes && step == 4 && !early && kedge_output_path(k, "history", path, sizeof path)) return puts(kedge_error(k)), 1;
+    FILE *out = writes && step >= 4 ? fopen(path, step == 4 ? "w" : "a") : NULL;
     if (out) fprintf(out, "%d\n", step), fclose(out);
     if (out && first) touch("appended");
     if (writes && step == 5) touch("at-5"), await("new-goes-on");

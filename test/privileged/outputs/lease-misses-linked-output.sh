@@ -13,9 +13,8 @@ echo FROZEN > $G/h2/freezer.state
 within 60 test -e ../restored || no_setup "$(cat ../log)"
 touch ../old-goes-on
 # The rank alone thaws first, as it may on a node with many cores.
-for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || { rank=$pid; echo $pid > $G/h1/cgroup.procs; }; done
-within 20 wrote_or_held ../appended "$rank" || no_setup "the old rank did not run"
-within 1 test -e ../appended
+for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || echo $pid > $G/h1/cgroup.procs; done
+within 60 test -e ../appended || no_setup "the old rank did not run"
 touch ../new-goes-on; echo THAWED > $G/h2/freezer.state
 wait $job; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"

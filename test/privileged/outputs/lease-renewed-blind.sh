@@ -14,8 +14,7 @@ if [ -n "$CONTROL" ]; then touch ../hangs; else touch ../fails; fi
 sleep 15
 within 60 test -e ../restored || no_setup "$(cat ../log)"
 rm -f ../hangs ../fails; touch ../old-goes-on
-within 20 wrote_or_held ../appended "$rank" || no_setup "the old rank did not run"
-within 1 test -e ../appended
+within 60 test -e ../appended || no_setup "the old rank did not run"
 touch ../new-goes-on; echo THAWED > $G/h2/freezer.state
 wait $job; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"

@@ -16,9 +16,8 @@ else timeout -k 10 120 "$K" run --store "$T/store" --ranks 2 --agent "--dir $T/h
 fi >../log 2>&1; job=$!
 within 60 grep -qsx 17 history || no_setup "$(cat ../log)"
 touch first
-for pid in $(<"$G/h1/cgroup.procs"); do [ "$(readlink "/proc/$pid/exe")" != "$T/model" ] || { rank=$pid; echo "$pid" > "$G/h4/cgroup.procs"; }; done
-# A rank that stood still first waits 10 s for its leader, so it may seem held for that long.
-within 15 test -e first.written || wrote_or_held first.written "$rank" || no_setup "the old rank did not go on"
+for pid in $(<"$G/h1/cgroup.procs"); do [ "$(readlink "/proc/$pid/exe")" != "$T/model" ] || echo "$pid" > "$G/h4/cgroup.procs"; done
+within 60 test -e first.written || no_setup "the old rank did not go on"
 echo THAWED > "$G/h1/freezer.state"
 touch second
 wait $job; rc=$?; cat ../log

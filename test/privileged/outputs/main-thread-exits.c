@@ -4,15 +4,17 @@
 #include <stdio.h>
 #include <stdlib.h>
 
+static char path[4096];
+
 static void *report(void *name) { return fclose(fopen(name, "w")), NULL; }
 
 int main(void) {
   static int step;
   kedge_t *k;
   int rank = atoi(getenv("KEDGE_RANK")), writes = rank == 0 && !*getenv("CONTROL");
-  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || (writes && kedge_protect_output(k, "history")) || kedge_restore(k, NULL) < 0)
+  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || (writes && kedge_output_path(k, "history", path, sizeof path)) || kedge_restore(k, NULL) < 0)
     return puts(kedge_error(k)), 1;
-  FILE *out = writes ? fopen("history", "a") : NULL;
+  FILE *out = writes ? fopen(path, "a") : NULL;
   while (step < 3) {
     step++;
     if (out) fprintf(out, "%d\n", step), fflush(out);

@@ -17,13 +17,13 @@ int main(void) {
   kedge_t *k;
   static int step;
   int writes = atoi(getenv("KEDGE_RANK")) == 0;
-  char path[256];
+  char path[256], own[4096];
   if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || kedge_restore(k, NULL) < 0) return puts(kedge_error(k)), 1;
   for (int month = 0; writes && month < atoi(getenv("MONTHS")); month++) {
     if (month) kedge_unprotect(k, path);
     snprintf(path, sizeof path, "%s/%d", getenv("OUT"), month), mkdir(path, 0777);
     snprintf(path, sizeof path, "%s/%d/history", getenv("OUT"), month), fclose(fopen(path, "w"));
-    if (kedge_protect_output(k, path)) return puts(kedge_error(k)), 1;
+    if (kedge_output_path(k, path, own, sizeof own)) return puts(kedge_error(k)), 1;
   }
   if (kedge_checkpoint(k, ++step, KEDGE_REQUIRED) || kedge_wait(k, KEDGE_SAVED, 60, NULL)) return puts(kedge_error(k)), 1;
   FILE *steps = writes ? fopen("steps", "w") : NULL;

@@ -15,10 +15,8 @@ member b "$T/bound${CONTROL:+-b}" h5,h6,h7,h8 & b=$!
 for name in a b; do within 60 grep -qsx 12 $name/history || no_setup "$(cat $name/log)"; done
 echo FROZEN >"$G/h2/freezer.state"
 within 60 grep -q 'launch 2' a/log && touch a/go-on && wait $a || no_setup "$(cat a/log)"
-for pid in $(<"$G/h5/cgroup.procs"); do [ "$(readlink "/proc/$pid/exe")" != "$T/model" ] || rank=$pid; done
 touch b/go-on
 within 20 test -e b/go-on.written && wait $b && right "both members finished"
 cat b/log
-wrote_or_held b/go-on.written "$rank" || no_setup "the rank is not held"
 kill $b
 wrong "the member that lost no node is held at step $(tail -1 b/history)"

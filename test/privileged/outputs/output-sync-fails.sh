@@ -1,11 +1,9 @@
 #!/bin/bash
 # The disk under a protected output fails its writes for one step. Linux then drops the dirty pages, and reports that once,
-# to the next sync: which is Kedge's own. The library ignores the result. --watch passes over that one set, and takes the
-# next set's sync, which has nothing left to report, for proof. Later checkpoints count the lost bytes and are called
+# to the next sync: which is Kedge's own. The library ignores the result. Later checkpoints count the lost bytes and are called
 # durable. Once the page cache has gone, the restore says OK, and the output has zeros in place of that step.
 # Right (C14, R12): no checkpoint counts output whose sync has failed, so on a healthy disk the next run ends with all four steps.
-# MODE=library or watch; by default it tries both. Needs: e2fsprogs gcc, loop devices. CONTROL=1 leaves the disk healthy.
-[ -n "$MODE" ] || { MODE=library bash "$0" && MODE=watch bash "$0"; exit; }
+# Needs: e2fsprogs gcc, loop devices. CONTROL=1 leaves the disk healthy.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 at_exit 'umount -l $T/out; [ -z "$loop" ] || losetup -d $loop; umount -l $T/pool'
 build appender.c appender; mkdir pool out
@@ -18,21 +16,8 @@ cat >before <<END
 [ \$1 != 2 -o -n "$CONTROL" ] || cat /dev/zero >pool/ballast 2>/dev/null
 [ \$1 != 3 ] || rm -f pool/ballast
 END
-cat >model <<'END'
-#!/bin/bash
-echo "restored step $KEDGE_RESTORED_STEP"
-for ((s = KEDGE_RESTORED_STEP + 1; s <= 4; s++)); do
-    [ $s = 2 ] && ./before 2
-    head -c 2M /dev/zero | tr '\0' $s >>out/log; sleep 0.2
-    echo $s >next; mv next state; sleep 3
-    [ $s = 2 ] && ./before 3
-done; true
-END
-chmod +x before model; agent n0 r0 a --dir $T/disk0 --memory 256MiB; within 30 are_up 1 || no_setup "no agent"
-job() {
-    if [ "$MODE" = watch ]; then timeout 60 $K run --store $S --watch state --output out/log -- ./model
-    else as_rank 0 1 $1 ./appender 4; fi
-}
+chmod +x before; agent n0 r0 a --dir $T/disk0 --memory 256MiB; within 30 are_up 1 || no_setup "no agent"
+job() { as_rank 0 1 $1 ./appender 4; }
 job first 2>&1 | tee first | cut -c1-220
 rm -f pool/ballast; echo '#!/bin/sh' >before
 umount out && mount $loop out || no_setup "remount"

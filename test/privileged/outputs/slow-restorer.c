@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+static char paths[2][4096];
 static int launch, writes;
 static void touch(const char *name) { fclose(fopen(name, "w")); }
 static void await(const char *name) {
@@ -20,7 +21,7 @@ int main(void) {
   kedge_t *k;
   int step = 0;
   launch = atoi(getenv("KEDGE_LAUNCH")), writes = atoi(getenv("KEDGE_RANK")) == 1;
-  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || (writes && (kedge_protect_output(k, "a") || kedge_protect_output(k, "b"))))
+  if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || (writes && (kedge_output_path(k, "a", paths[0], 4096) || kedge_output_path(k, "b", paths[1], 4096))))
     return puts(kedge_error(k)), 1;
   int code = kedge_restore(k, NULL);
   if (launch == 2 && writes) touch("returned");
@@ -30,7 +31,7 @@ int main(void) {
   while (step < 6) {
     step++;
     for (int i = 0; writes && i < 2; i++) {
-      if (!out[i]) out[i] = fopen(i ? "b" : "a", "a");
+      if (!out[i]) out[i] = fopen(paths[i], "a");
       fprintf(out[i], "%d\n", step), fflush(out[i]);
       if (getenv("REOPEN")) fclose(out[i]), out[i] = NULL;
     }

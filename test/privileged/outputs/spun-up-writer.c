@@ -5,6 +5,8 @@
 #include <stdlib.h>
 #include <unistd.h>
 
+static char path[4096];
+
 int main(int argc, char **argv) {
   kedge_t *k;
   char written[256];
@@ -14,8 +16,8 @@ int main(int argc, char **argv) {
   if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || kedge_restore(k, NULL) < 0) return puts(kedge_error(k)), 1;
   while (step < last) {
     for (step++; step == slow && access(argv[4], F_OK);) usleep(20000);
-    if (!rank && step == 11 && kedge_protect_output(k, "history")) return puts(kedge_error(k)), 1;
-    FILE *out = rank || step < 11 ? NULL : fopen("history", step == 11 ? "w" : "a");
+    if (!rank && step == 11 && kedge_output_path(k, "history", path, sizeof path)) return puts(kedge_error(k)), 1;
+    FILE *out = rank || step < 11 ? NULL : fopen(path, step == 11 ? "w" : "a");
     if (out) fprintf(out, "%d\n", step), fclose(out);
     if (!rank && step == slow) snprintf(written, sizeof written, "%s.written", argv[4]), fclose(fopen(written, "w"));
     if ((step == save || step == last) && (kedge_checkpoint(k, step, KEDGE_REQUIRED) || kedge_wait(k, KEDGE_SAVED, 60, NULL))) return puts(kedge_error(k)), 1;

@@ -6,6 +6,8 @@
 #include <string.h>
 #include <unistd.h>
 
+static char path[4096];
+
 #define MUST(ok) if (!(ok)) perror(#ok), MPI_Abort(MPI_COMM_WORLD, 1)
 
 enum { CELLS = 600, EVERY = 10 };
@@ -24,10 +26,10 @@ int main(int argc, char **argv) {
   MUST(kedge_open_mpi(&k, "model", MPI_COMM_WORLD) == KEDGE_OK);
   MUST(kedge_protect_block(k, "u", u, "u8", 1, &cells, KEDGE_ORDER_C, &(kedge_block_t){.global_shape = &global, .offset = &offset}) == KEDGE_OK);
   if (has("seed")) seed = getpid(), kedge_protect(k, "seed", &seed, sizeof seed);
-  if (rank == 0 && !has("uncut")) MUST(kedge_protect_output(k, "track.txt") == KEDGE_OK);
+  if (rank == 0 && !has("uncut")) MUST(kedge_output_path(k, "track.txt", path, sizeof path) == KEDGE_OK);
   MUST(kedge_restore(k, &from) >= 0);
   MUST(!(has("crash") && from.step));
-  FILE *track = rank == 0 ? fopen("track.txt", from.step ? "a" : "w") : NULL;
+  FILE *track = rank == 0 ? fopen(path, from.step ? "a" : "w") : NULL;
   if (has("bound")) steps += from.step;
   if (has("stray") && from.step) fclose(fopen("stray.txt", "w"));
   for (int64_t step = from.step + 1; step <= steps; step++) {

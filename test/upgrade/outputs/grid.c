@@ -5,6 +5,8 @@
 #include <stdio.h>
 #include <stdlib.h>
 
+#include "../../lib/programs/output_path.h"
+
 #define CHECK(call) do { int e = (call); if (e < 0) return printf("rank %d: %s: %d %s\n", rank, #call, e, kedge_error(k)), kedge_close(k), 1; } while (0)
 
 int main(int argc, char **argv) {
@@ -17,7 +19,8 @@ int main(int argc, char **argv) {
     CHECK(kedge_open(&k, NULL));
     CHECK(kedge_protect_block(k, "u", u, "f8", 1, &shape, 'C', &(kedge_block_t){.global_shape = &global, .offset = &offset, .halo = &halo}));
     CHECK(kedge_protect_same(k, "step", &step, "i8", 1, &one, 'C'));
-    if (out) CHECK(kedge_protect_output(k, out));
+    char path[4096];
+    if (out) CHECK(kedge_output_path(k, out, path, sizeof path));
     CHECK(kedge_restore(k, &from));
     int bad = 0;
     for (int i = 0; from.id && i < shape; i++) bad += !isnan(u[i]) && u[i] != step * 1000 + offset + i;
@@ -27,7 +30,7 @@ int main(int argc, char **argv) {
         for (int i = 0; i < shape; i++) u[i] = step * 1000 + offset + i;
         if (!rank && getenv("NAN_FROM") && step >= atol(getenv("NAN_FROM"))) u[2] = NAN;
         if (out) {
-            FILE *f = fopen(out, "a");
+            FILE *f = fopen(path, "a");
             fprintf(f, "%ld\n", (long)step);
             fclose(f);
         }

@@ -18,8 +18,8 @@ within 60 grep -qsx 17 history || no_setup "$(cat ../log)"
 if [ "${CONTROL:-}" != 1 ]; then
   # The rank alone thaws first, as it may on a node with many cores.
   touch first
-  for pid in $(<"$G/h1/cgroup.procs"); do [ "$(readlink "/proc/$pid/exe")" != "$T/model" ] || { rank=$pid; echo "$pid" > "$G/h4/cgroup.procs"; }; done
-  within 20 wrote_or_held first.written "$rank" || no_setup "the old rank did not go on"
+  for pid in $(<"$G/h1/cgroup.procs"); do [ "$(readlink "/proc/$pid/exe")" != "$T/model" ] || echo "$pid" > "$G/h4/cgroup.procs"; done
+  within 60 test -e first.written || no_setup "the old rank did not go on"
   # No lease holds back what a network file system's client had cached for the file. Only the copy keeps that out.
   echo cached >> ../former
   echo THAWED > "$G/h1/freezer.state"

@@ -1,8 +1,7 @@
 #!/bin/bash
 # A program with a protected output is started without `kedge run`, on agents that are there already. Its node freezes, and it is started again
-# on another. That restore only cuts the output back. The node thaws, and the old rank appends its steps among the new run's.
-# Right (promise 0; docs/integrate.md: "After a node was lost, the restore replaces the file with a copy that the old ranks cannot reach"):
-# each step once. With CONTROL=1 the node never thaws.
+# on another. The node thaws, and the old rank appends its steps. Wrong: they are among the new run's.
+# Right: each step once. With CONTROL=1 the node never thaws.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build paused-appender.c
 cluster up --nodes 4 --racks 4

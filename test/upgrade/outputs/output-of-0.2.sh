@@ -1,0 +1,4 @@
+#!/bin/bash
+# OLD is release 0.2.0. See adoption.sh.inc.
+. "$(dirname "$0")/../../lib/lib.sh" local statistics
+. "$HERE/adoption.sh.inc"
