@@ -7,4 +7,5 @@
 # and use nIter0 and nEndIter. In data.diagnostics, set diagMdsDir to a shared
 # directory's full path.
 export LOCAL=/local/mitgcm
+# Before the first submission: kedge init checkpoints
 exec kedge run --store checkpoints --spares 1 --watch "$LOCAL/{rank}/pickup*.{step}.*" --prune -- srun --wait=20 sh -e mitgcm-rank.sh

@@ -7,3 +7,5 @@ and the node has no note in the home directory. Its agent makes a new store, and
 
 **Why it is open.** Take the script's second allocation, and a job's first run with `--store` in the same empty directory. The node has the same command, disk, home, mounts and `/etc/fstab` in both.
 It must refuse the one and make a store for the other, and nothing that it can read tells them apart. Only a separate command that makes the store could, and that would refuse every first run that the manual shows.
+
+**Closed.** [Only `kedge init` makes a store](../making-a-store.md), so no evidence is needed.
