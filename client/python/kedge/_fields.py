@@ -24,7 +24,7 @@ def field(name: str, memory: Memory, note: str, place: Place | None, same: bool)
         kind.encode() or None,
         len(memory.shape),
         _integers(memory.shape),
-        _integers(memory.strides),
+        _integers(memory.strides) if memory.strides else None,
         ord("F" if memory.fortran else "C"),
         ctypes.pointer(_block(place, len(memory.shape))) if place else None,
         same,

@@ -21,7 +21,7 @@ class Memory(NamedTuple):
     address: int
     type: str  # "" for plain bytes
     shape: tuple[int, ...]
-    strides: tuple[int, ...]
+    strides: tuple[int, ...]  # may be empty if it is dense
     fortran: bool  # it is dense with the first index varying fastest, and not in C's order too
 
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import ctypes
 import os
+import struct
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -46,22 +47,17 @@ class Saved(Mapping[str, Any]):
         self._require_open()
         if name not in self._descriptions:
             raise KeyError(f"checkpoint {self.id} has no value {name!r} for this rank; list(saved) gives the names")
-        keys, form = self._descriptions[name], self._form(name)
-        if "global" in keys or "divided" in keys:
+        if self._descriptions[name].keys() & {"global", "divided"}:
             raise self._fail(MismatchError(f'"{name}" was saved in blocks; load it with saved.into(name, Block(...))'))
-        shape = tuple(int(extent) for extent in keys.get("shape", "").split(",") if extent)
-        if not form.needs_numpy:
-            data = bytearray(self._sizes[name])
-            memory = _memory.of_buffer(data)
-            self._fill(name, memory._replace(type=form.type, shape=shape) if form.type else memory)
-            return form.from_bytes(data, self.__getitem__)
-        import numpy
-
-        if " " in form.type and not form.dtype.names:
-            raise self._fail(MismatchError(f'the checkpoint cannot tell the fields of "{name}"; use saved.into'))
-        array: Any = numpy.ndarray(shape, form.dtype, order="F" if keys["order"] == "F" else "C")
-        self._fill(name, _memory.of_array(array)._replace(type=form.type))
-        return form.from_array(array)
+        try:
+            return self._make(name)
+        except Error:
+            raise
+        except (UnfitError, LookupError, SyntaxError, TypeError, ValueError, struct.error) as error:
+            # A KeyError would make `get` answer with its default.
+            raise self._fail(
+                MismatchError(f'"{name}" cannot be made from what was saved ({error}); use saved.into')
+            ) from error
 
     def __contains__(self, name: object) -> bool:
         return name in self._descriptions
@@ -79,8 +75,26 @@ class Saved(Mapping[str, Any]):
     def __repr__(self) -> str:
         return f"<kedge.Saved {self.id} at step {self.step}: {', '.join(self)}>"
 
+    def _make(self, name: str) -> Any:
+        keys, form = self._descriptions[name], self._form(name)
+        shape = tuple(int(extent) for extent in keys.get("shape", "").split(",") if extent)
+        if not form.needs_numpy:
+            data = bytearray(self._sizes[name])
+            memory = _memory.of_buffer(data)
+            self._fill(name, memory._replace(type=form.type, shape=shape, strides=()) if form.type else memory)
+            return form.from_bytes(data, self.__getitem__)
+        import numpy
+
+        if " " in form.type and not form.dtype.names:
+            raise UnfitError("the checkpoint does not list the fields of its records")
+        array: Any = numpy.ndarray(shape, form.dtype, order="F" if keys["order"] == "F" else "C")
+        self._fill(name, _memory.of_array(array)._replace(type=form.type))
+        return form.from_array(array)
+
     def _parts(self, name: str) -> list[str]:
         """The fields that hold the arrays of a list, tuple or dict."""
+        if self._form(name).word != "json":
+            return []
         return [part for part in self._descriptions if part.startswith(f"{name}/") and self._owner(part) == name]
 
     def _owner(self, part: str) -> str:

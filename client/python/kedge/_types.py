@@ -49,14 +49,17 @@ def parse(name: str, detail: str) -> Any:
     """Undoes spell. A record whose fields cannot be told from these is opaque bytes."""
     import numpy
 
-    if detail:
-        return from_plain(json.loads(detail))
     kind, _, fields = name.partition(" ")
-    if not fields.startswith("["):
-        return numpy.dtype(kind)
-    record: Any = {**_record(ast.literal_eval(fields)), "itemsize": int(kind[2:])}
-    dtype = numpy.dtype(record)
-    return dtype if _is_certain(dtype, dtype.itemsize) else numpy.dtype(kind)
+    dtype = stored = numpy.dtype(kind)
+    if detail:
+        dtype = from_plain(json.loads(detail))
+    elif fields.startswith("["):
+        members: Any = {**_record(ast.literal_eval(fields)), "itemsize": stored.itemsize}
+        record = numpy.dtype(members)
+        dtype = record if _is_certain(record, record.itemsize) else stored
+    if dtype.hasobject or dtype.itemsize != stored.itemsize:  # an export may have been edited
+        raise ValueError(f"elements of {kind} cannot be read as {dtype}")
+    return dtype
 
 
 def to_plain(dtype: Any) -> Any:

@@ -145,3 +145,35 @@ def test_records_with_very_many_fields_need_an_array(connect, save):
         with k.load() as saved:
             saved.into("x", x := np.zeros(3, VAST))
     assert x.tobytes() == noise(VAST).tobytes()
+
+
+@pytest.mark.parametrize(
+    ("note", "data"),
+    [
+        ("json", b"[1,"),
+        ("json", b'{"$set": []}'),
+        ("json", b'{"$array": "absent"}'),
+        ("number", b"ab"),
+        ('array "O"', np.ones(2)),
+        ('array "u1"', np.ones(2)),
+    ],
+)
+def test_a_value_that_was_edited_wrongly_fails_the_load(k, monkeypatch, note, data):
+    ((_, memory, _),) = kedge._values.split("x", data)
+    monkeypatch.setattr("kedge._values.split", lambda name, _: [(name, memory, note)])
+    k.save(1, {"x": None}, required=True)
+    k.wait()
+    with pytest.raises(kedge.MismatchError, match='"x" cannot be made'), k.load() as saved:
+        saved.get("x")
+
+
+def test_mapped_and_record_arrays_are_plain_ones(k, tmp_path):
+    state = {"mapped": np.memmap(tmp_path / "u", "f8", "w+", shape=GRID.shape), "cells": np.rec.array([(1, 0.5)])}
+    state["mapped"][:] = GRID
+    k.save(1, state, required=True)
+    state["mapped"][:] = 0
+    k.wait()
+    with k.load() as saved:
+        saved.into("mapped", state["mapped"])
+        assert saved["cells"].tolist() == [(1, 0.5)]
+    assert np.array_equal(state["mapped"], GRID)
