@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
 
 from . import _core
-from ._errors import BY_CODE, InvalidError, SkippedError
+from ._errors import BY_CODE, InvalidError, ResourceError, SkippedError
 from ._fields import Lister
 from ._handle import Entry, Handle
 from ._saved import Saved
@@ -27,6 +27,13 @@ _REMOVED = {
     "unprotect": "leave the value out of the next save, and call `k.drop(name)` if it was saved and is not loaded",
     "protect_output": "call `k.output_path(name)`, and open the path that it returns",
     "before_write": "delete the call, since a value may change as soon as `save` has returned",
+}
+
+# The core's own message goes with its handle.
+_CLOSING = {
+    SkippedError.code: "the last checkpoint was skipped; call wait before close to learn why",
+    InvalidError.code: "the client was closed during a load; close it after the `with` block",
+    ResourceError.code: "an output could not be put in place; call drop with its name before close to learn why",
 }
 
 
@@ -135,9 +142,9 @@ class Client:
             self._close()
 
     def close(self) -> None:
-        """Finishes this rank's copies, and lets go of its buffers."""
+        """Finishes this rank's copies, and puts its outputs in place."""
         if code := self._close():
-            raise BY_CODE[code]("the last checkpoint was skipped; call wait before close to learn why")
+            raise BY_CODE[code](_CLOSING.get(code, _CLOSING[SkippedError.code]))
 
     if not TYPE_CHECKING:  # or a type checker would accept any name
 
@@ -224,13 +231,11 @@ class Client:
     def output_path(self, name: str | os.PathLike[str]) -> Path:
         """Where this run appends to the output of that name, so that a resumed job has each step in it once.
 
-        Call it before load, on the one rank that writes the file. Open the path after the load, and flush it before
-        each save.
+        Call it before or inside load, on the one rank that writes the file. Open the path after the load, and flush
+        it before each save.
         """
         path = ctypes.create_string_buffer(_core.PATH_BYTES)
-        self._handle.check(
-            self._lib.kedge_output_path(self._handle, _core.text(name), path, ctypes.c_size_t(len(path)))
-        )
+        self._handle.check(self._lib.kedge_output_path(self._handle, _core.text(name), path, len(path)))
         return Path(os.fsdecode(path.value))
 
     def skip(self, why: str) -> None:

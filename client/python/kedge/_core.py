@@ -130,6 +130,7 @@ def library() -> ctypes.CDLL:
     lib.kedge_saved_description.argtypes = (handle, c_char_p, POINTER(c_char_p))
     lib.kedge_write_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
     lib.kedge_read_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
+    lib.kedge_output_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
     lib.kedge_new_run.argtypes = (c_char_p,)
     lib.kedge_new_run.restype = None
     return lib

@@ -37,7 +37,8 @@ def dump(name: str, value: object) -> tuple[bytes, dict[str, Any]]:
                 return dict(pairs)
             return {"$dict": [(plain(key, path), item) for key, item in pairs]}
         if _memory.is_array(value):
-            arrays[part := "/".join(map(str, path))] = value
+            part = "/".join(map(str, path))
+            arrays[part] = value
             return {"$array": part}
         return _leaf(value)
 

@@ -277,9 +277,24 @@ def test_refuses_bad_arguments(k, step, state, problem):
         k.save(step, state)
 
 
-@pytest.mark.parametrize("name", ["protect", "unprotect", "checkpoint", "restore", "before_write"])
+def test_an_output_is_cut_back_and_is_no_value(connect, tmp_path):
+    with connect() as k:
+        path = k.output_path(tmp_path / "log")
+        path.write_text("1\n")
+        k.save(1, {"n": 1}, required=True)
+        k.wait()
+        with path.open("a") as log:
+            log.write("2\n")
+    with connect() as k:
+        path = k.output_path(tmp_path / "log")
+        with k.load() as saved:
+            assert dict(saved) == {"n": 1}
+        assert path.read_text() == "1\n"
+
+
+@pytest.mark.parametrize("name", ["protect", "protect_output", "unprotect", "checkpoint", "restore", "before_write"])
 def test_a_removed_call_names_the_way_on(k, name):
-    with pytest.raises(AttributeError, match=r"removed.*(save|load)"):
+    with pytest.raises(AttributeError, match=r"removed.*(save|load|output_path)"):
         getattr(k, name)
 
 
