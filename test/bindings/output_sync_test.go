@@ -21,15 +21,15 @@ def outcome(step):
     with path.open("a") as out:
         print(step, file=out)
     try:
-        k.checkpoint(step, required=True)
+        k.save(step, {}, required=True)
         return k.wait().step
     except kedge.Error as error:
         assert "cannot sync" in str(error), error
 with kedge.Client("job") as k:
     path = pathlib.Path(k.output_path(sys.argv[1]))
-    k.restore()
+    with k.load(): pass
     assert [outcome(step) for step in (1, 2, 3, 4)] == [1, None, None, None]
-    assert k.restore().step == 1
+    with k.load() as saved: assert saved.step == 1
     assert outcome(2) == 2
 `
 	testenv.Need(t, "openmpi-bin", "strace")

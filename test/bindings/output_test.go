@@ -25,12 +25,12 @@ func TestARestoreCutsOutputBack(t *testing.T) {
 import kedge, pathlib, sys
 with kedge.Client("job") as k:
     path = pathlib.Path(k.output_path(sys.argv[1]))
-    k.restore()
+    with k.load(): pass
     path.write_text("kept\n")
-    k.checkpoint(1, required=True)
+    k.save(1, {}, required=True)
     k.wait()
     path.write_text("kept\ncut\n")
-    k.restore()
+    with k.load(): pass
 `
 	testenv.Need(t, "libopenmpi-dev", "gfortran", "python3-numpy")
 	for name, program := range map[string][]string{
@@ -270,12 +270,12 @@ func TestASlowFileSystemCostsACheckpointAndNotTheJob(t *testing.T) {
 	const python = `
 import kedge, numpy, os, sys
 with kedge.Client("job", max_stall_s=0.1) as k:
-    k.protect("u", u := numpy.ones(1 << 19))
+    state = {"u": numpy.ones(1 << 19)}
     os.open(k.output_path(sys.argv[1]), os.O_WRONLY)
     for step in 1, 2:
-        assert not k.checkpoint(step) and "did not answer" in k.status().skip_reason and k.status().pause_s < 2, k.status()
-    k.unprotect(sys.argv[1])
-    k.checkpoint(3)  # it looks at every descriptor, if it may write-protect
+        assert not k.save(step, state) and "did not answer" in k.status().skip_reason and k.status().pause_s < 2, k.status()
+    k.drop(sys.argv[1])
+    k.save(3, state)  # it looks at every descriptor, if it may write-protect
     assert k.status().pause_s < 2, k.status()
 `
 	testenv.Need(t, "openmpi-bin", "python3-numpy", "strace")

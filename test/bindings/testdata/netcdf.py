@@ -26,8 +26,9 @@ def create(path: str) -> netCDF4.Dataset:
 def model(run: str, dies_at: int) -> None:
     with kedge.Client("job", run=run) as k:
         sst = np.zeros(2000)
-        k.protect("sst", sst)
-        saved = k.restore()
+        with k.load() as saved:
+            if saved:
+                saved.into("sst", sst)
         if way == "indexed":
             history = netCDF4.Dataset("history.nc", "a") if saved else create("history.nc")
         for step in range(saved.step + 1 if saved else 1, STEPS + 1):
@@ -41,7 +42,7 @@ def model(run: str, dies_at: int) -> None:
             if step % PERIOD == 0:
                 if way == "periods":
                     history.close()
-                k.checkpoint(step, required=True)
+                k.save(step, {"sst": sst}, required=True)
                 k.wait()
 
 
@@ -56,7 +57,7 @@ def refusal(call: Callable[[], object]) -> str:
 if way == "refused":
     with kedge.Client("job") as k:
         create(str(k.output_path("history.nc"))).close()
-        assert "NetCDF" in refusal(lambda: k.checkpoint(1))
+        assert "NetCDF" in refusal(lambda: k.save(1, {}))
         create("other.nc").close()
         assert "NetCDF" in refusal(lambda: k.output_path("other.nc"))
     sys.exit()

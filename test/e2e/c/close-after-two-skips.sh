@@ -6,12 +6,11 @@
 cat >model.py <<'END'
 import contextlib, kedge, os, pathlib, signal
 k = kedge.Client()
-k.protect("u", u := bytearray(8))
 out = k.output_path("out")
-k.restore()
+with k.load(): pass
 pathlib.Path(out).write_text("1\n")
 for step in [1] if os.environ.get("CONTROL") else [1, 2]:
-    k.checkpoint(step, required=step == 1)
+    k.save(step, {"u": 0}, required=step == 1)
     with contextlib.suppress(kedge.SkippedError):
         k.wait()
 print("decided", flush=True)
@@ -25,6 +24,7 @@ export KEDGE_STORE=$T/store KEDGE_SOCKET=$T/agent.sock KEDGE_RUN=a KEDGE_RANK=0 
 # The rank's sync blocks in this library, which stands in for a file system that hangs.
 echo '#include <unistd.h>
 int fdatasync(int fd) { for (;;) pause(); }' | cc -shared -fPIC -o hang.so -x c - || no_setup "cannot build"
+new_store
 "$K" agent --dir "$T/disk" --domain r0 --nodes 1 --listen 127.0.0.1:0 --attempt-deadline 3s 2>agent.log &
 agent=$!
 LD_PRELOAD=$T/hang.so timeout -s KILL 90 /usr/bin/python3 model.py >log 2>&1

@@ -6,13 +6,12 @@
 cat >model.py <<'END'
 import kedge, os, pathlib, signal
 k = kedge.Client()
-k.protect("u", u := bytearray(8))
 out = k.output_path("out")
-k.restore()
+with k.load(): pass
 pathlib.Path(out).write_text("1\n")
-k.checkpoint(1, required=True)
-k.unprotect("out")
-k.checkpoint(2, required=True)
+k.save(1, {"u": 0}, required=True)
+k.drop("out")
+k.save(2, {"u": 0}, required=True)
 print("saved step", k.wait().step, flush=True)
 signal.signal(signal.SIGALRM, signal.SIG_DFL)
 signal.alarm(20)
@@ -21,6 +20,7 @@ print("closed", flush=True)
 os._exit(0)
 END
 export KEDGE_STORE=$T/store KEDGE_SOCKET=$T/agent.sock KEDGE_RUN=a KEDGE_RANK=0 KEDGE_SIZE=1
+new_store
 "$K" agent --dir "$T/disk" --domain r0 --nodes 1 --listen 127.0.0.1:0 --attempt-deadline 3s 2>agent.log &
 agent=$!
 # The rank's sync blocks in this library, which stands in for a file system that hangs.

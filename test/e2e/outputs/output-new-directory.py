@@ -20,20 +20,20 @@ with kedge.Client("model") as k:
     def enter():
         os.makedirs(f"{home}/year{year[0]}", exist_ok=True)
         os.chdir(f"{home}/year{year[0]}")
-        k.protect_output(name())
+        return k.output_path(name())
 
-    k.protect("year", year)
-    k.restore()  # which year?
-    enter()
-    saved = k.restore()  # with its output
+    with k.load() as saved:
+        if saved:
+            saved.into("year", year)
+        path = enter()
     for step in range(saved.step + 1 if saved else 1, last + 1):
-        with open("diag.txt", "a") as diag:
+        with open(path, "a") as diag:
             print("step", step, file=diag)
         if step % 10 == 0:  # the year is over: archive it
-            k.unprotect(name())
+            k.drop(name())
             shutil.move("diag.txt", f"{home}/archive{year[0]}.txt")
             year += 1
-            enter()
+            path = enter()
         if step % 5 == 0:
-            k.checkpoint(step, required=True)
+            k.save(step, {"year": year}, required=True)
             k.wait(kedge.Level.DURABLE)

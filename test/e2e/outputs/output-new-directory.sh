@@ -3,7 +3,7 @@
 # Kedge goes on marking the file in the FIRST directory. Here that has been archived, so each checkpoint says "no file yet", and a
 # restore moves the whole of the current file aside: the output silently loses steps from before the checkpoint.
 # (If the first file is still in place, the restore fails instead, and the job cannot resume.)
-# Right (kedge.h: the same name again replaces it; integrate.md#output): each step once. CONTROL=1 gives absolute paths.
+# Right (kedge.h: the same name again replaces it; docs/reference/outputs.md): each step once. CONTROL=1 gives absolute paths.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
 how=relative; [ "$CONTROL" = 1 ] && how=absolute

@@ -2,22 +2,23 @@
 # A job goes back from step 20 to step 10, then to step 0, before which its output did not exist, and writes nothing (as with
 # --fall-back and a job that fails at its start). Then it returns to step 20. Kedge has every byte of the output in its own cuts,
 # but takes the file for one that the user moved away: the restore gives KEDGE_OK, and the output begins anew, without steps 1 to 20.
-# Right (integrate.md#output: "a later restore can put it back"): steps 1 to 20. CONTROL=1 leaves out the stop at step 10.
+# Right (docs/reference/outputs.md: "a later restore can put it back"): steps 1 to 20. CONTROL=1 leaves out the stop at step 10.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
 cat >prog.py <<'END'
 import sys, kedge, numpy
 u = numpy.zeros(4)
 with kedge.Client("model") as k:
-    k.protect("u", u)
-    k.protect_output("energy.txt")
-    if not k.restore():
+    path = k.output_path("energy.txt")
+    with k.load() as saved:
+        pass
+    if not saved:
         for step in range(21):
             if step:
-                with open("energy.txt", "a") as out:
+                with open(path, "a") as out:
                     print(step, file=out)
             if step % 10 == 0:
-                k.checkpoint(step, required=True, pin=True)
+                k.save(step, {"u": u}, required=True, pin=True)
                 print(step, k.wait(kedge.Level.DURABLE).id)
 END
 on /usr/bin/python3 prog.py >ids || exit 2

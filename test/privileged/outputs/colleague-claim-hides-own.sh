@@ -11,6 +11,7 @@ job() {
   local as=(setpriv --reuid "$1" --regid 61000 --clear-groups) own=$T/user$1 pid rank job
   install -d -o "$1" "$own"; cp "$T/shell" "$own"; chown "$1" "$G"/h?/cgroup.procs
   "${as[@]}" mkdir -p "$2/out" && cd "$2" || no_setup "mkdir"
+  new_store "$2/store"
   HOME=$own "${as[@]}" timeout -k 10 120 "$K" run --store "$2/store" --hosts h1,h2,h3,h4 --spares 2 --shell "bash $own/shell" --agent "--listen 127.0.0.1:0" -- "$T/model" 2>&1 </dev/null | cat >"$T/log" & job=$!
   within 60 test -e spinning-up || no_setup "$(cat "$T/log")"
   echo FROZEN >"$G/h2/freezer.state"

@@ -35,7 +35,7 @@ int main(void) {
     if (writes && step % 2) protect_day(step);
     FILE *out = writes ? fopen(path, step % 2 ? "w" : "a") : NULL;
     if (out) fprintf(out, "%d\n", step), fclose(out);
-    if (out && first && step == 10) touch("appended");
+    if (writes && first && step == 10) touch("appended");
     if (step == saved || step == 10) check(kedge_checkpoint(k, step, KEDGE_REQUIRED)), check(kedge_wait(k, KEDGE_SAVED, 60, NULL));
     if (step == 9 && writes) touch(first ? "old-at-9" : "new-at-9");
     if (step == 9) await(first ? "old-goes-on" : "new-goes-on");

@@ -21,7 +21,7 @@ int main(void) {
     step++;
     FILE *out = writes ? fopen(path, "a") : NULL;
     if (out) fprintf(out, "%d\n", step), fclose(out);
-    if (out && first && step == 2) touch("appended");
+    if (writes && first && step == 2) touch("appended");
     if (step == 2 - first && writes) touch(first ? "at-1" : "at-2");
     if (step == 2 - first) await(first ? "old-goes-on" : "new-goes-on");
   }

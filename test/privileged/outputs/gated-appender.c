@@ -26,7 +26,7 @@ int main(void) {
     step++;
     FILE *out = writes ? fopen(path, "a") : NULL;
     if (out) fprintf(out, "%d\n", step), fclose(out);
-    if (out && first && step == 4) touch("appended");
+    if (writes && first && step == 4) touch("appended");
     if (kedge_checkpoint(k, step, KEDGE_REQUIRED) || kedge_wait(k, KEDGE_SAVED, 60, NULL)) return puts(kedge_error(k)), 1;
     if (writes && first && step == 3) touch("at-3");
     if (first && step == 3) await("old-goes-on");

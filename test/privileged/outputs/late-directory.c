@@ -24,7 +24,7 @@ int main(void) {
     if (writes && step == 1) mkdir("out", 0777);
     FILE *out = writes ? fopen(path, step == 1 ? "w" : "a") : NULL;
     if (out) fprintf(out, "%d\n", step), fclose(out);
-    if (out && first) touch("written");
+    if (writes && first) touch("written");
     if (first) await("never"); /* for the other ranks */
     if (writes && step == 3) touch("at-3");
     if (step == 3) await("new-goes-on");

@@ -21,7 +21,7 @@ int main(void) {
     if (writes && step == 4 && !early && kedge_output_path(k, "history", path, sizeof path)) return puts(kedge_error(k)), 1;
     FILE *out = writes && step >= 4 ? fopen(path, step == 4 ? "w" : "a") : NULL;
     if (out) fprintf(out, "%d\n", step), fclose(out);
-    if (out && first) touch("appended");
+    if (writes && first) touch("appended");
     if (writes && step == 5) touch("at-5"), await("new-goes-on");
     if (kedge_checkpoint(k, step, KEDGE_REQUIRED) || kedge_wait(k, KEDGE_SAVED, 60, NULL)) return puts(kedge_error(k)), 1;
     if (writes && first && step == 3) touch("at-3");

@@ -7,6 +7,7 @@
 faulty_view
 build gated-appender.c
 mkdir $G/h5
+new_store "$T/view/store"
 job=(timeout -k 10 120 "$K" run --store "$T/view/store" --shell "bash $T/shell" --agent "--listen 127.0.0.1:0")
 { echo $BASHPID > $G/h5/cgroup.procs; exec "${job[@]}" --hosts h1,h2 -- env GATES="$T" "$T/model"; } >../old 2>&1 </dev/null &
 within 60 test -e ../at-3 && "$K" drain --wait --store "$T/view/store" >/dev/null || no_setup "$(cat ../old)"

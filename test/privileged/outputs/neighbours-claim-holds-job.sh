@@ -5,6 +5,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build paused-appender.c
 mkdir -p "$G"/h{5,6,7,8} {a,b}/store ../bound ../bound-b
+new_store a/store; new_store b/store
 # member NAME PATH HOSTS
 member() {
   cd "$1" && exec unshare -m sh -c 'mount --bind store "$0" && exec "$@"' "$2" timeout -k 10 120 \

@@ -12,10 +12,10 @@ import numpy as np
 what, path = sys.argv[1:3]
 u = np.zeros(10)
 with kedge.Client("model") as k:
-    k.protect("u", u)
-    k.protect_output(path)
+    path = k.output_path(path)
     try:
-        saved = k.restore()
+        with k.load() as saved:
+            pass
     except kedge.Error as error:
         sys.exit(f"cannot restore: {error}")
     if what == "load":
@@ -27,7 +27,7 @@ with kedge.Client("model") as k:
             out.flush()  # as the manual asks
             if step == 1 or len(sys.argv) > 3:
                 os.fsync(out.fileno())
-            k.checkpoint(step, required=True)
+            k.save(step, {"u": u}, required=True)
             k.wait(kedge.Level.DURABLE)
         print("step 2 is durable", flush=True)
         fcntl.ioctl(

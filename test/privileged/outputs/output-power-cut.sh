@@ -3,7 +3,7 @@
 # the output in a detached thread that nothing waits for. If the writer's node dies in that time (here its file system, which
 # writes 10 MB/s, loses power), the output is shorter than its mark. Steps are gone from it, and EVERY restore fails with
 # KEDGE_EMISMATCH until someone steps in. The program did all that the manual asks: it flushed before each checkpoint.
-# Right (promises 1 and 2; integrate.md#output): the job resumes from step 2 with all 41 MiB. CONTROL=1 has the program fsync.
+# Right (promises 1 and 2; docs/reference/outputs.md): the job resumes from step 2 with all 41 MiB. CONTROL=1 has the program fsync.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts local
 G=/sys/fs/cgroup/blkio/$(basename "$T"); dev=
 at_exit 'umount "$T/out"; [ -n "$dev" ] && losetup -d "$dev"; rmdir "$G"'

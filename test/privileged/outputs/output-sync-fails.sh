@@ -10,7 +10,7 @@ build appender.c appender; mkdir pool out
 # A thin disk: its first MiB, with all the metadata, is backed, and the rest only while the pool has room.
 truncate -s 48M image; mkfs.ext4 -q -b 4096 -N 64 -O ^has_journal,^resize_inode image && mount -t tmpfs -o size=64m pool pool || no_setup "mkfs"
 head -c 1M image >pool/image; truncate -s 48M pool/image
-loop=$(losetup --find --show pool/image) && mount -o errors=continue $loop out || no_setup "loop"
+loop=$(losetup --find --show pool/image) && mount -o errors=continue,dioread_lock $loop out || no_setup "loop"
 cat >before <<END
 #!/bin/sh
 [ \$1 != 2 -o -n "$CONTROL" ] || cat /dev/zero >pool/ballast 2>/dev/null
