@@ -9,3 +9,6 @@ Script: review/python-aliases-by-generator. A model that tested the third round 
 **Fix.** The code inside a function counts as the function's.
 
 **Tests.** The script, and `alias_globals_in_a_generator` in `client/python/tests/test_guards.py`. Both failed before. **Cost.** None.
+
+**Since then.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter.
+Deleted with what it tested: python-aliases-by-generator.

@@ -9,3 +9,6 @@ Script: clients/python-failed-protect. A model that tested the client libraries 
 **Fix.** A protect drops the old function before it checks anything.
 
 **Test.** The script, which fails on 0.3.0. **Cost.** None.
+
+**Since then.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter.
+Deleted with what it tested: python-failed-protect.

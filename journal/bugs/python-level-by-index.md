@@ -18,3 +18,6 @@ A restore in two steps was rejected, since every rank would have to take both, a
 **One level over another.** The same model found review/python-setter-fills-other-level: a setter that fills in place wrote over a level that had yet to be moved, or over the array that another setter had kept.
 Values now move before any setter whose array overlaps them, and a setter always gets a copy. That costs one more copy of each setter's value during a restore.
 `test_levels_come_back_with_any_mix_of_setters` tries every kind and order for three levels.
+
+**Since then.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter.
+Deleted with what they tested: python-setter-fills-other-level, python-setter-shares-levels.

@@ -1,4 +1,4 @@
-# A Python function was asked for its array before the program had set its step (partly open)
+# A Python function was asked for its array before the program had set its step
 
 Scripts: libraries/python-level-by-step, which a model that tested the clients found, and libraries/python-level-by-step-unsaved, which is still open. Release 0.3.0 has both.
 
@@ -22,3 +22,6 @@ It also refused a program whose setter keeps the value, to place it once the ste
 
 **One refusal is still wrong.** A setter seems to have placed its value if the function returned that value already, as for a field that is still zero (review/python-setter-level-still-zero, open).
 Leaving such values unjudged was tried and undone: a setter that did fill the wrong level then gave a wrong sum with status 0 (review/python-unchanged-level-misplaced).
+
+**Closed.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter. The open scripts are ported to `save` and `load`, and pass.
+Deleted with what they tested: python-duration-breaks-restore, python-setter-level-placed-later, python-unchanged-level-misplaced.

@@ -19,3 +19,6 @@ The variables were dead in the caller, but on their way back through the call. S
 
 **Cost.** The code is read once, and only where a checkpoint would have been refused. The tests pass on Python 3.9, 3.11 and 3.13.
 A program that prints `new.u` after its loop is still refused, rightly: a launch that resumes from the last step would print the other array.
+
+**Since then.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter.
+Deleted with what they tested: python-object-aliases, python-swap-through-call.

@@ -33,3 +33,5 @@ These are the peaks of a restart's resident memory in MiB, for a field of 374 Mi
 **What stays open.** Script: `libraries/python-setter-second-copy`, found while fixing this. A contiguous array still needs one more copy than in 0.3.0, and the other functions' arrays are still copied aside.
 A setter may change or keep its argument, and may have to be called again once a level has moved, so the restore keeps the saved value apart. No fix was built.
 A large value could be handed over itself, and copied only afterwards if the setter has kept it. But a restore would then have to be refused if such a setter changes its argument and is needed again, and those programs are restored today.
+
+**Closed.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter. The open script is ported to `save` and `load`, and passes.

@@ -33,3 +33,6 @@ Its message advised a setter for the level, which turned it into a wrong answer.
 **An attempt that failed.** Once anything had moved, the restore called every setter once more, in order, and let their changes stand.
 That mended the first and third of these scripts, and not the second. Of 30,000 generated programs, it mended 4,124 and gave a wrong answer for 106 that were right.
 It also calls the setters of every program with `lambda: levels[now]` twice, so one that adds the saved time to its clock resumed at 18 and not 9, with no error. It was not landed.
+
+**Closed.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter. The open scripts are ported to `save` and `load`, and pass.
+Deleted with what they tested: python-index-taken-for-step, python-large-level-refused, python-setter-boundary-set-again, python-setter-boundary-undone, python-setter-clears-level, python-setter-converts-misplaced, python-setter-copy-spoils-level.

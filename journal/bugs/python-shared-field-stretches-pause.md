@@ -1,4 +1,4 @@
-# Many references to one array stretch a Python checkpoint (still open)
+# Many references to one array stretch a Python checkpoint
 
 Script: review/python-shared-field-stretches-pause. A model that tested the fixes of python-swap-behind-lists.md found it. Release 0.3.0 has no guard against swaps, and no such pause.
 
@@ -10,3 +10,6 @@ Script: review/python-shared-field-stretches-pause. A model that tested the fixe
 A region that is protected through a function has no names to look up.
 
 **The script** counts the calls that Python makes, for two numbers of cells, so it does not depend on the machine's speed.
+
+**Closed.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter. The open script is ported to `save` and `load`, and passes.
+Deleted with what it tested: python-swap-behind-tiles.

@@ -11,3 +11,6 @@ Script: libraries/python-swap-after-probe. A model that tested the clients and c
 **Tests.** The script, which failed before, and two cases in `client/python/tests/test_guards.py`.
 
 **Cost.** A few milliseconds for each of the first 64 regions. After those, `protect` searches only when their number has doubled, so with neither a probe nor a restore the last ones go unguarded.
+
+**Since then.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter.
+Deleted with what it tested: python-swap-after-probe.

@@ -20,3 +20,6 @@ Only what holds a protected array is now a lead, and the leads have a budget too
 
 That lost sight of a scratch array in another object, as a model that tested it found: review/python-scratch-behind-lists. A checkpoint now first looks up every name that was noted, by its keys,
 so nothing that the program has added since can hide one. `swap_with_a_scratch_array_behind_trails` shows it too. That also cures review/python-swap-behind-tiles, where the leads used their budget up.
+
+**Since then.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter.
+Deleted with what they tested: python-scratch-behind-lists, python-swap-behind-lists, python-swap-behind-tiles, python-trails-stretch-pause.

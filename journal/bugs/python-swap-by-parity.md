@@ -1,4 +1,4 @@
-# Python refuses a program that swaps names back after a restore (still open)
+# Python refuses a program that swaps names back after a restore
 
 Script: review/python-swap-by-parity. The author of python-swap.md foresaw it, and a model that checked that fix reproduced it.
 
@@ -21,3 +21,6 @@ That passed the script. But a model that tested it found two wrong programs that
 - review/python-swap-back-wrong-parity: the code does not say whether a relaunch repeats the rest of the step, and for two arrays the two choices allow any parity.
 
 It also still refused a program that swaps back in a function, or restores only after a probe. A wrong answer is worse than this refusal, so it was taken out, and both scripts pass again.
+
+**Closed.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter. The open script is ported to `save` and `load`, and passes.
+Deleted with what they tested: python-swap-back-stale-flag, python-swap-back-wrong-parity.

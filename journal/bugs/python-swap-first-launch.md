@@ -16,3 +16,6 @@ A restore that failed left no names at all.
 A swap before any probe or restore is still taken to happen in every launch, and protecting a name again with another array still ends its check.
 
 **A false refusal.** A model that tested this fix found review/python-late-region-false-trade: a new region brought back the check of arrays that the program protects again before each call. Only a restore does that now.
+
+**Since then.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter.
+Deleted with what they tested: python-late-region-false-trade, python-swap-first-launch.

@@ -16,3 +16,6 @@ A first attempt searched a function's globals as if they were its variables. It 
 **Cost.** A right program is refused if its aliases are attributes of an object that does not hold the arrays' own names, or if only a helper that it calls names the arrays. The message gives the way on.
 
 **What remains.** Code that can reach lasting names, and swaps aliases all the same without working them out after a restore, still looks like a right program.
+
+**Since then.** Python now passes its state [by value](../python-by-value.md), so there is no search for names, and no setter.
+Deleted with what it tested: python-swap-in-function.

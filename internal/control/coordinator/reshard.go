@@ -173,7 +173,7 @@ func (c *Coordinator) keepsAll(source, next *pb.Record, pieces []piece) *pb.Skip
 			continue // it may be that of a rank that has gone, and its file stays
 		} else if array == nil {
 			return &pb.Skip{Cause: "unrestored", Detail: fmt.Sprintf("no rank has the array %q, which checkpoint %d holds; "+
-				"protect it before kedge_restore, or if you mean to drop it, launch with KEDGE_REPLACE=%d", saved.Name, source.Id, source.Id)}
+				"restore and save it, or if you mean to drop it, launch with KEDGE_REPLACE=%d", saved.Name, source.Id, source.Id)}
 		} else if array.Uncovered {
 			uncovered = array.Name
 		}

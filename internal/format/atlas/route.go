@@ -51,7 +51,7 @@ func Accepts(saved *pb.Atlas, b *Block) error {
 		return errcode.New(errcode.Mismatch, "%q lies elsewhere than it did in the checkpoint, whose region or file %q does not say where in a global array it lies; "+
 			"restore on the saved layout, describe every region, and save again", b.Array, saved.Undescribed)
 	case array == nil:
-		return errcode.New(errcode.Mismatch, "the checkpoint has no array %q; protect a new region after the restore, and see `kedge show` for what it has", b.Array)
+		return errcode.New(errcode.Mismatch, "the checkpoint has no array %q; leave a new array out of the restore, and see `kedge show` for what it has", b.Array)
 	case !alike(array, b.Describe()):
 		return errcode.New(errcode.Mismatch, "%q is %s, but was saved as %s; restore into an array like the saved one, and convert that", b.Array, spell(b.Describe()), spell(array))
 	}

@@ -3,10 +3,10 @@
 # main array turns to NaN altogether. It gets no pin and no warning of its own, and the last clean checkpoints are deleted.
 # Right (S11: "Kedge pins the checkpoint before"): step 29 is kept.
 # CONTROL=1: only two diagnostics gain a NaN.
-. "$(dirname "$0")/../../lib/lib.sh"
-export KEDGE_SOCKET=$T/own.sock
-timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" -- /usr/bin/python3 "$HERE/nan-guard.py" fourth >log 2>&1; rc=$?; cut -c1-220 log
-kept=$(timeout 60 "$K" list --store store 2>/dev/null | awk '$1 ~ /^[0-9]+$/ { print $2 }' | xargs)
+. "$(dirname "$0")/../../lib/lib.sh" run
+run_limit=100
+run -- /usr/bin/python3 "$HERE/nan-guard.py" fourth >log 2>&1; rc=$?; cut -c1-220 log
+kept=$(timeout 60 "$K" list --store "$S" 2>/dev/null | awk '$1 ~ /^[0-9]+$/ { print $2 }' | xargs)
 [[ " $kept " = *" 40 "* ]] || no_setup "the job did not finish"
 for step in $kept; do ((step >= 29 && step < 30)) && right "the clean step $step is kept (steps: $kept)"; done
 wrong "the blow-up at step 30 got no pin; the steps kept are $kept, and kedge run exited with $rc"

@@ -3,10 +3,10 @@
 # names Kedge counts by hash groups, so the shrinking masks hide the gain: there is no pin and no warning.
 # Right (S11): step 29 is kept.
 # CONTROL=1: there are 1,000 patches.
-. "$(dirname "$0")/../../lib/lib.sh"
-export KEDGE_SOCKET=$T/own.sock
-timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" -- /usr/bin/python3 "$HERE/nan-guard.py" groups >log 2>&1; rc=$?; cut -c1-220 log
-kept=$(timeout 60 "$K" list --store store 2>/dev/null | awk '$1 ~ /^[0-9]+$/ { print $2 }' | xargs)
+. "$(dirname "$0")/../../lib/lib.sh" run
+run_limit=100
+run -- /usr/bin/python3 "$HERE/nan-guard.py" groups >log 2>&1; rc=$?; cut -c1-220 log
+kept=$(timeout 60 "$K" list --store "$S" 2>/dev/null | awk '$1 ~ /^[0-9]+$/ { print $2 }' | xargs)
 [[ " $kept " = *" 40 "* ]] || no_setup "the job did not finish"
 for step in $kept; do ((step >= 29 && step < 30)) && right "the clean step $step is kept (steps: $kept)"; done
 wrong "the NaN at step 30 got no pin; the steps kept are $kept, and kedge run exited with $rc"

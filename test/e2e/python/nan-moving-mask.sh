@@ -4,10 +4,10 @@
 # one to go back to is already ruined, and every clean one of the last 25 steps is deleted. operate.md admits the quarter.
 # Right (S11): a clean checkpoint from shortly before step 30 is kept.
 # CONTROL=1: the mask stands still.
-. "$(dirname "$0")/../../lib/lib.sh"
-export KEDGE_SOCKET=$T/own.sock
-timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" -- /usr/bin/python3 "$HERE/nan-guard.py" mask >log 2>&1; rc=$?; cut -c1-220 log
-kept=$(timeout 60 "$K" list --store store 2>/dev/null | awk '$1 ~ /^[0-9]+$/ { print $2 }' | xargs)
+. "$(dirname "$0")/../../lib/lib.sh" run
+run_limit=100
+run -- /usr/bin/python3 "$HERE/nan-guard.py" mask >log 2>&1; rc=$?; cut -c1-220 log
+kept=$(timeout 60 "$K" list --store "$S" 2>/dev/null | awk '$1 ~ /^[0-9]+$/ { print $2 }' | xargs)
 [[ " $kept " = *" 40 "* ]] || no_setup "the job did not finish"
 for step in $kept; do ((step >= 20 && step < 30)) && right "the clean step $step is kept (steps: $kept)"; done
 wrong "the NaNs began at step 30, and no clean checkpoint near it is left; the steps kept are $kept, and kedge run exited with $rc"
