@@ -13,6 +13,7 @@ call() (
   export KEDGE_STORE=$T/$1 KEDGE_SOCKET=$T/$1.sock KEDGE_STAGING
   KEDGE_STAGING=$(mktemp -d /dev/shm/case.XXXXXX) || exit
   trap '{ kill -KILL %%; wait; } 2>/dev/null; rm -rf "$KEDGE_STAGING"' EXIT
+  new_store "$KEDGE_STORE"
   "$K" agent --dir "$T/$1.disk" --domain r0 --nodes 1 --listen 127.0.0.1:0 2>agent.log &
   await "$K" status
   KEDGE_RUN=a KEDGE_RANK=0 KEDGE_SIZE=1 timeout -s KILL 90 ./model $files $most "kill -$2 $!"

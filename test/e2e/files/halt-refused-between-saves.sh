@@ -14,6 +14,7 @@ for round in 1 2 3 4 5 6; do
 done
 M
 chmod +x loop.sh; S=$T/store
+new_store
 "$K" run --store "$S" --agent "--dir $T/disk" -- ./loop.sh >log 2>&1 &
 run=$!
 within 60 test -e computing || no_setup "$(cat log)"

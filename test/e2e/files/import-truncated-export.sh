@@ -9,7 +9,7 @@ run -- "$K" files save restart >../log 2>&1 && "$K" export --store "$T/store" ou
 cat out/checkpoint.json
 cp -a out whole
 [ -n "$CONTROL" ] || truncate -s 500000 out/rank0/files/ocean
-mv "$T/store" "$T/first-store"
+mv "$T/store" "$T/first-store"; new_store
 run --max-failures 1 -- "$K" import out >../log 2>&1; rc=$?; cat ../log
 if [ $rc != 0 ]; then
   [ -z "$CONTROL" -a $rc = 70 ] && ! grep -q '^panic' ../log || wrong "the import failed with $rc"

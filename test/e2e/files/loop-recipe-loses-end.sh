@@ -16,6 +16,7 @@ awk '/^#+ Saving between runs/ { found = 1 } found && /^```/ { if (inside++) exi
   sed -e 's|/local/restart|restart|g' -e '1a srun() { SLURM_PROCID=0 KEDGE_RUN=step-$RANDOM$RANDOM "$@"; }' > loop.sh
 grep -q '^#!' loop.sh && grep -q 'kedge files save' loop.sh && grep -q '\./model' loop.sh || { echo "the manual's loop was not found"; exit 2; }
 chmod +x model loop.sh
+new_store
 timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" -- ./loop.sh >log 2>&1; rc=$?
 cat log
 [ $rc = 0 ] || exit 2
