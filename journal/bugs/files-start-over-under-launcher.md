@@ -39,3 +39,5 @@ The late pin finds nothing to keep with `--keep 1`, unless the store's rule has 
 A model that tested the fix found that. Counting any process there as a launcher was tried first, and let work be deleted with no pin (libraries/files-single-saves-after-launcher).
 A process now also counts if it is given one line for a shell, and that line is only the command. The script and a new case of the test failed before.
 A line with other commands in it, or a wrapper in a file, still gets a pin each time, since it may be a whole launch that runs the program and saves once.
+
+**Closed.** files-start-over-remote passes, since [a save must give `--after`](../files-after.md). The ancestry is gone.

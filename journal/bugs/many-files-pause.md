@@ -1,4 +1,4 @@
-# A call with 65,536 files pauses for over a second (still open)
+# A call with 65,536 files pauses for over a second
 
 Script: libraries/many-files-pause. A model that tested the clients and connectors found it.
 
@@ -17,3 +17,6 @@ return the error for a missing file that kedge.h promises. Listing files as they
 **The script** once judged by CPU time, so a fast machine would have passed it. It now traces the calling thread, and fails if that makes as many system calls as there are files. Today it makes about twelve for each.
 It also times a call that is taken and one that is skipped, with the default `max_stall`. Each may sleep for 0.6 s, and compute for as long as one `lstat` of each file takes on that machine.
 That was about 0.12 s where the first script allowed 0.6 s.
+
+**Closed.** A call with over 4,096 files is refused unless it has `KEDGE_REQUIRED`. One with 4,096, each in its own directory, makes 49,217 system calls. An ordinary refusal marks each file for a second try, which would be as slow as the save,
+so this one leaves the files for the agent to delete. The script accepts that refusal within the same bounds, and checks that a required call then saves all 65,536.

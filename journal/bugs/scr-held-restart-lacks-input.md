@@ -1,6 +1,6 @@
 # An SCR restart got no path for its input if Kedge held the checkpoint
 
-Script: review/scr-held-restart-lacks-input (also with `FORM=abort`), which is **open**. A model that tested the clients found it. 0.3.0 does the same.
+Script: review/scr-held-restart-lacks-input (also with `FORM=abort`). A model that tested the clients found it. 0.3.0 does the same.
 
 **How it showed.** Between `SCR_Start_restart` and `SCR_Complete_restart`, a program routed its state and `input/rate`, which was there. The second route failed, with no message.
 A program for which that input is optional went on with its default, and ended with 0 and a wrong result. One that exits on the failure could never restart.
@@ -16,3 +16,5 @@ by design while Kedge holds the checkpoint, and that table does not know every w
 
 With `SCR_CACHE_BYPASS=0` the same rule failed review/scr-upgrade-stale-file, since nothing tells a leftover file of 0.3.0 from an input.
 Wrong state is worse than a route that fails, so the fix was undone. All four scripts pass again, and stay as guards.
+
+**Closed.** By default, [every checkpoint is now at its own paths](../scr-two-modes.md), so an input routes. scr-takeover-stale-file now guards only `SCR_CACHE_BYPASS=0`.

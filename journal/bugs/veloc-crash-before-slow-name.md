@@ -1,7 +1,7 @@
 # The rules for a VeloC name that a run had not read barred two right programs, and let one slip through
 
 Scripts: review/veloc-crash-before-slow-name, review/veloc-unread-regions-bar-job and review/veloc-late-versions-replaced.
-A model that tested the clients saw the first. A model that reviewed [the earlier fixes](veloc-history-ahead.md) wrote the scripts. **The first is open.**
+A model that tested the clients saw the first. A model that reviewed [the earlier fixes](veloc-history-ahead.md) wrote the scripts.
 
 **How it showed.**
 
@@ -16,7 +16,7 @@ the checkpoint before is pinned, once, and the run says so. A name's marker now 
 
 A bound on the pins was rejected, since the oldest pin is the one that holds the work of a program that never restores.
 
-**Why the first is open.** An attempt let a run begin again, with a pin, if it had asked for a name with no version above 0. A model that read it showed that a program which never restores
+**Why the first stayed open.** An attempt let a run begin again, with a pin, if it had asked for a name with no version above 0. A model that read it showed that a program which never restores
 could then write version 1 over version 1000, against promise 12. Kedge cannot tell the two apart, so that was undone. A run that has restored nothing may write no version earlier than a saved one.
 
 That also refuses the loop of VeloC's manual if it is offered version 0 and has since saved several versions of a history. It refuses a program that finds no common version although each name has one, too.
@@ -25,3 +25,5 @@ The refusal loses nothing, and names the `KEDGE_REPLACE` with which the job begi
 **Tests.** The scripts, which failed before, and cases of `TestVeloC`. Its short history now costs a pin, since it cannot be told from the third script.
 
 **Cost.** A run that reads one name and forgets another that has regions was refused, and is now accepted with a pin. A history that 0.3.0 wrote may cost a pin at the first crashes.
+
+**Closed.** A run that has asked for every saved name, and was told that some name has no version, may begin again. The saved work is pinned, so a program that asks and never restores loses nothing either. Promise 12 has this case.

@@ -27,3 +27,5 @@ A job with no token now takes its part of the tokens from the store's name, so i
 
 **What cannot be told apart.** Suppose that a name counts apart, below the job's step, and the checkpoints of the run that wrote it were lost, or deleted under 0.3.0. Its links and the store are then the same as if the job had taken that name over
 and its files had been staged in again, so it is offered. **That is open**, as libraries/veloc-old-release-own-counter.
+
+**Closed.** Kedge [asks with `KEDGE_VELOC_ADOPT`](../veloc-versions.md#links-in-persistent), and no longer goes by times or labels. veloc-old-release-own-counter and veloc-old-release-links pass, and veloc-adopts-names covers the setting.

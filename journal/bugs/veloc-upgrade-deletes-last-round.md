@@ -20,3 +20,5 @@ A model that tested the fixes found two more cases. [One is fixed](veloc-upgrade
   No limit was set, since names with different periods look the same until they meet, and a wrong limit would delete their only common version.
   A second look built nothing, since the labels cannot decide it. `odd` 7, `even` 8 and `odd` 8, `even` 8 leave the same labels once the first call is deleted.
   If `odd` 9 and `even` 10 follow, only the second job needs `even` 8. The markers tell them apart, but the catalog could learn that only from a new stored field.
+
+**Closed.** [Records now list their versions](../veloc-versions.md), which for old ones are read from their markers, so veloc-upgrade-turns-fill-store passes. veloc-upgrade-keeps-round-before-init checks that a round of 0.4.0 stays before any program has run.

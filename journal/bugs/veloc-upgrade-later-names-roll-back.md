@@ -22,3 +22,5 @@ A name that began later with that version shared it with the second, so the cata
 
 **One case is open** again, as review/veloc-upgrade-moved-on-after-log. If 0.3.0's last call counts apart, and all names of its round have been written since, their markers and labels are those of the second script.
 The version is then called not kept, as it was before that search. Nothing is deleted, and `kedge rollback` to that checkpoint lets the job go on.
+
+**Closed.** [Records now list their versions](../veloc-versions.md), which for old ones are read from their markers, so veloc-upgrade-moved-on-after-log passes.

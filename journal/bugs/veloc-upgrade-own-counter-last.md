@@ -21,3 +21,5 @@ It checks the entries before the program gets any data, as before, and takes no 
 
 **One case is open**, as review/veloc-upgrade-mid-round-after-log. If 0.3.0 itself wrote `ocean` 30, no marker has the version before. Nothing is deleted, and `kedge rollback` to `log` 2 lets the job go on.
 It fails under 0.3.0 too. No fix was built, since the library could only guess.
+
+**Closed.** [Records now list their versions](../veloc-versions.md), which for old ones are read from their markers, so veloc-upgrade-mid-round-after-log passes. veloc-upgrade-round-only-on-nodes covers a round that had not reached the store.
