@@ -36,7 +36,7 @@ A link whose note names its job, and a file of regions, which Kedge never writes
 
 | Lead | What was found |
 |---|---|
-| The search could offer a version that a slow name never had, and roll back twice. A limit above 0.3.0's last round missed it. | Both came from the guesses. veloc-upgrade-round-only-on-nodes tries both, and fails with 0.4.0. |
+| The search could offer a version that a slow name never had, and roll back twice. A limit above 0.3.0's last round missed it. | Both came from the guesses. veloc-upgrade-uneven-names checks the first, and veloc-upgrade-round-only-on-nodes the second. Each fails with 0.4.0. |
 | In an outage, the nodes spare only the newest checkpoint, and not the end of its round. | That holds only for an end that is already durable. To restart from it takes a rollback, which waits for the store anyway, so sparing it would cost saves and gain nothing. |
 | Round ends that wait for the store do not count towards the eight that may. | True, and it stays so: the job could not restart without them, and full nodes only skip checkpoints. Their number depends on the names, and not on the outage's length, which `TestRoundEndsDoNotPileUpWhileTheStoreIsDown` checks. |
 | Five histories keep many checkpoints. | Promise 8 and the manual keep the last version of any two names. With periods of 4, 4, 3, 5, 7, 9 and 11 steps and no store at all, the most over 14,000 steps was 44. |

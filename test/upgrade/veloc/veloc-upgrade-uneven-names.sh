@@ -16,5 +16,6 @@ first_is_gone() { "$K" list --store "$T/k/store" >list && [ -z "$(awk '$2 == 15'
 await first_is_gone
 control || ! ranks 2 ./model exactly:ocean:20 >log 2>&1 || wrong "it restarted from a version that never was"
 grep ^kedge log
+on "$K" list | grep pinned && wrong "the search has rolled the job back, and left pins"
 ranks 2 ./model restart:ocean:30 offered:ocean:30 offered:ice:20 save:ocean:45 >log 2>&1 || wrong "$(grep ^kedge log)"
 right "the job went on from step 30"
