@@ -21,7 +21,7 @@ func PutOutputInPlace(name, run string) error {
 	return errorOf(C.kdg_put_in_place(s.add(name), s.add(run), &text[0]), &text[0])
 }
 
-// PutUnusedOutputBack undoes SetOutputAside, or returns ErrNone if the name has been taken.
+// PutUnusedOutputBack undoes SetOutputAside, or returns ErrNone if a run has taken the output over.
 func PutUnusedOutputBack(name string) error {
 	var s cStrings
 	defer s.free()

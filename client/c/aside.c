@@ -73,17 +73,19 @@ static int place_step(const struct berth *b, char *text) {
 }
 
 static int unused_step(const struct berth *b, char *text) {
-  if (link(b->aside, b->place)) return KEDGE_NONE;
+  if (link(b->aside, b->place)) return errno == ENOENT ? KEDGE_NONE : kdg_output_error(text, "move", b->name);
   return kdg_sync_directory(b->place) && !unlink(b->aside) ? KEDGE_OK : kdg_output_error(text, "move", b->name);
 }
 
 static int take_step(int (*step)(const struct berth *, char *), const char *name, const char *run, char *text) {
   struct berth *b;
   *text = 0;
-  if (kdg_new_berth(name, run, NO_RANK, &b, text)) return errno == ENOENT || errno == ENOTDIR ? KEDGE_OK : KEDGE_ESYSTEM;
-  int code = step(b, text);
+  int code = kdg_new_berth(name, run, NO_RANK, &b, text);
+  if (code && errno == ENOENT) return KEDGE_OK;
+  if (!code) code = step(b, text);
+  bool lasting = errno == EACCES || errno == EPERM || errno == EROFS || errno == ENOTDIR || errno == ELOOP || errno == ENAMETOOLONG;
   free(b);
-  return code;
+  return code == KEDGE_ESYSTEM && lasting ? KEDGE_EINVAL : code;
 }
 
 int kdg_set_aside(const char *name, char text[KEDGE_ERROR_BYTES]) { return take_step(aside_step, name, "", text); }

@@ -9,7 +9,7 @@
 int kdg_set_aside(const char *name, char text[KEDGE_ERROR_BYTES]);
 /* Undoes that, if no run has. If the output is this run's, its file is renamed into place. */
 int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]);
-/* Undoes it while the job runs, and so only if the name is still free. Otherwise it gives KEDGE_NONE. */
+/* Undoes it while the job runs, and so only if the name is still free. It gives KEDGE_NONE if nothing is aside. */
 int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]);
 #pragma GCC visibility pop
 

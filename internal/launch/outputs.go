@@ -5,12 +5,17 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/outputs"
 )
+
+// unfinishedOutputsWait is how long a job that will be resumed waits for its outputs to be put in place.
+const unfinishedOutputsWait = 30 * time.Second
 
 // keepOutputs returns nil for a job that has no ranks of the library.
 func (s *site) keepOutputs() (*outputs.Keeper, error) {
@@ -35,6 +40,49 @@ func (s *site) keepOutputs() (*outputs.Keeper, error) {
 	return outputs.New(roll, s.Watch.Output, s.Watch.Flushed)
 }
 
+// setOutputsAside returns a result if the job has to stop instead. To launch it anyway might cost the saved rows.
+func (r *runner) setOutputsAside(ctx context.Context, p plan) (*Result, error) {
+	err := r.awaitOutputs(ctx, 0, func(ctx context.Context) error { return r.site.outputs.SetAside(ctx, len(p.byRank())) })
+	if err == nil || ctx.Err() != nil || errcode.CodeOf(err) == errcode.Invalid {
+		return nil, err
+	}
+	return &Result{Outcome: Stopped, Reason: err.Error(), Launches: p.number - 1}, nil
+}
+
+// putOutputsInPlace fails only for a job that has finished. The next run finds the others' outputs wherever they are.
+func (r *runner) putOutputsInPlace(ctx context.Context, run string, finished bool) error {
+	if !finished {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, unfinishedOutputsWait)
+		defer cancel()
+	}
+	err := r.awaitOutputs(ctx, len(r.signalsSoFar()), func(ctx context.Context) error { return r.site.outputs.PutInPlace(ctx, run) })
+	if !finished {
+		return nil
+	}
+	return err
+}
+
+// awaitOutputs gives a move as long as a node would get, or until there are more signals than so many.
+func (r *runner) awaitOutputs(ctx context.Context, signals int, move func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, r.NodeWait+quietWait)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- move(ctx) }()
+	for told := false; ; told = true {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(quietWait):
+		}
+		if len(r.signalsSoFar()) > signals {
+			cancel()
+		} else if !told {
+			r.emit(Event{Kind: "wait", Text: "waiting for the file system of the job's outputs"})
+		}
+	}
+}
+
 // unusedOutputs puts back the outputs that a launch has not taken over, once that launch has saved.
 type unusedOutputs struct {
 	cancel context.CancelFunc // nil until then
@@ -45,7 +93,7 @@ func (u *unusedOutputs) review(ctx context.Context, r *runner, before, now *pb.S
 		return
 	}
 	ctx, u.cancel = context.WithCancel(ctx)
-	go r.site.outputs.ReturnUnused(ctx) //nolint:errcheck // the job's end tries again
+	go r.site.outputs.ReturnUnused(ctx) //nolint:errcheck // it fails only once it is cancelled
 }
 
 // reset comes before the outputs are moved again.

@@ -65,16 +65,13 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
 	s.strays = strays
 	result, err := r.supervise(ctx, s)
-	// The outputs of a job that another `kedge run` has taken are no longer this one's to move.
-	var misplaced error
-	if !result.ousted && s.launches > 0 {
-		misplaced = r.site.outputs.PutInPlace(ctx, s.ownRun, err == nil && result.Outcome == Finished)
-	}
 	// Even with no launch, the nodes may hold what an earlier one could not drain.
 	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
 		err = r.finish(ctx, &result)
 	}
-	err = cmp.Or(err, misplaced)
+	if !result.ousted && s.launches > 0 { // or else the outputs are another `kedge run`'s to move
+		err = cmp.Or(err, r.putOutputsInPlace(ctx, s.ownRun, err == nil && result.Outcome == Finished))
+	}
 	if !result.ousted && !errors.Is(context.Cause(ctx), errReplaced) && (s.launches > 0 || r.waited) {
 		r.poster.post(lastPost(result, err, r.last, s.leavesStrays()))
 	}
@@ -190,8 +187,8 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		if d.launch != nil {
 			go r.reportEarlierPins(ctx) // a store that hangs must hold up neither the launch nor the end
 			unused.reset()
-			if err := r.site.outputs.SetAside(ctx, len(d.launch.byRank())); err != nil {
-				return Result{}, err
+			if result, err := r.setOutputsAside(ctx, *d.launch); result != nil || err != nil {
+				return *cmp.Or(result, &Result{}), err
 			}
 			if job, err = r.site.launch(*d.launch); err != nil {
 				return Result{}, err

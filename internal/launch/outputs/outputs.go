@@ -3,13 +3,13 @@
 package outputs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,8 +21,8 @@ import (
 const (
 	// atOnce is how many outputs are moved at a time. Each move waits for a server.
 	atOnce = 32
-	// A file system's fault is waited out for so long.
-	patience, retryEvery = 30 * time.Second, time.Second
+	// retryEvery spaces the tries while a file system fails.
+	retryEvery = time.Second
 )
 
 // Keeper has the outputs of one `kedge run`. A nil Keeper has none.
@@ -31,6 +31,8 @@ type Keeper struct {
 	dir     string // from which they are named
 	flushed bool
 	roll    *roll
+
+	failure atomic.Pointer[error] // the latest of the move in hand
 
 	mu    sync.Mutex      // is held while files move
 	named map[string]bool // each output that was set aside, and whether the command line gives it
@@ -71,9 +73,7 @@ func (k *Keeper) Env() []string {
 // SetAside frees the outputs' names for a launch of so many ranks.
 func (k *Keeper) SetAside(ctx context.Context, ranks int) error {
 	return k.move(ctx, func() error {
-		for _, name := range k.roll.names() {
-			k.named[name] = false
-		}
+		k.readRoll()
 		for _, p := range k.given {
 			for _, name := range p.names(k.dir, ranks) {
 				k.named[name] = true
@@ -92,33 +92,34 @@ func (k *Keeper) ReturnUnused(ctx context.Context) error {
 				continue
 			}
 			if err := client.PutUnusedOutputBack(name); err == nil {
-				delete(k.named, name)
 				k.roll.strike(name)
 			} else if !errors.Is(err, client.ErrNone) {
-				return err
+				continue // the job's end tries again
 			}
+			delete(k.named, name) // the roll has it for as long as the job does
 		}
 		return nil
 	})
 }
 
 // PutInPlace leaves each output at its name, as a plain file if the job's last run had it.
-// If that run has finished, it is an error for any of its rows to stay hidden.
-func (k *Keeper) PutInPlace(ctx context.Context, run string, finished bool) error {
+// It is an error for any of that run's rows to stay hidden.
+func (k *Keeper) PutInPlace(ctx context.Context, run string) error {
 	return k.move(ctx, func() error {
-		for _, name := range k.roll.names() {
-			k.named[name] = false
-		}
-		return k.each(ctx, func(name string) error {
-			if err := client.PutOutputInPlace(name, run); finished || !errors.Is(err, client.ErrUnsafe) {
-				return err
-			}
-			return nil
-		})
+		k.readRoll()
+		return k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) })
 	})
 }
 
-// move gives up on a file system that hangs once ctx has ended.
+func (k *Keeper) readRoll() {
+	for _, name := range k.roll.names() {
+		if _, known := k.named[name]; !known {
+			k.named[name] = false
+		}
+	}
+}
+
+// move gives up on a file system that hangs or fails once ctx has ended.
 func (k *Keeper) move(ctx context.Context, files func() error) error {
 	if k == nil {
 		return nil
@@ -133,24 +134,35 @@ func (k *Keeper) move(ctx context.Context, files func() error) error {
 	case err := <-done:
 		return err
 	case <-ctx.Done():
-		return ctx.Err()
+		if failure := k.failure.Load(); failure != nil {
+			return *failure
+		}
+		return errors.New("the file system of the job's outputs does not answer")
 	}
 }
 
+// each tries until ctx ends. It passes over a former output that can never be moved: a rank that names it is refused.
 func (k *Keeper) each(ctx context.Context, step func(name string) error) error {
 	var group errgroup.Group
 	group.SetLimit(atOnce)
-	deadline := time.Now().Add(patience)
-	for _, name := range slices.Sorted(maps.Keys(k.named)) {
+	k.failure.Store(nil)
+	for name, given := range k.named {
 		group.Go(func() error {
-			for ; ctx.Err() == nil; time.Sleep(retryEvery) {
-				if err := step(name); errors.Is(err, client.ErrInvalid) {
+			for err := ctx.Err(); ; time.Sleep(retryEvery) {
+				if ctx.Err() != nil {
+					return cmp.Or(err, ctx.Err())
+				}
+				failure := step(name)
+				switch err = failure; {
+				case errors.Is(err, client.ErrInvalid) && given:
 					return errcode.New(errcode.Invalid, "%w", err)
-				} else if !errors.Is(err, client.ErrSystem) || time.Now().After(deadline) {
+				case errors.Is(err, client.ErrInvalid):
+					return nil
+				case !errors.Is(err, client.ErrSystem):
 					return err
 				}
+				k.failure.Store(&failure)
 			}
-			return ctx.Err()
 		})
 	}
 	return group.Wait()

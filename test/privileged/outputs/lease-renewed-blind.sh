@@ -6,7 +6,8 @@
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 faulty_view
 build gated-appender.c
-run -- env GATES="$T" sh -c '[ "$KEDGE_LAUNCH.$KEDGE_RANK" != 1.1 ] || cd "$GATES/view"; exec "$GATES/model"' >../log 2>&1 </dev/null & job=$!
+echo 'mount --bind "$GATES/view" "$PWD" && cd "$PWD" && exec "$GATES/model"' >../in-view # only that node has the fault
+run -- env GATES="$T" sh -c '[ "$KEDGE_LAUNCH.$KEDGE_RANK" != 1.1 ] || exec unshare --mount sh "$GATES/in-view"; exec "$GATES/model"' >../log 2>&1 </dev/null & job=$!
 within 60 test -e ../at-3 || no_setup "$(cat ../log)"
 for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || rank=$pid; done
 mkdir $G/h5; echo "$rank" > $G/h5/cgroup.procs; echo FROZEN > $G/h2/freezer.state # nothing reaches the rank, but it runs

@@ -16,7 +16,7 @@ delay=2000000; [ -z "$CONTROL" ] || delay=1000
 timeout -k 10 120 strace -f -b execve -o ../trace -P "$T/store/notice" -e trace=read -e inject=read:delay_enter=$delay:when=1 \
   "$K" run --store "$T/store" --ranks 2 --agent "--dir $T/h2 --socket $T/own.sock" -- "$T/model" 17 second </dev/null >../log 2>&1 & job=$!
 within 60 grep -qsx 17 history || no_setup "$(cat ../log)"
-grep -q DELAYED ../trace || no_setup "nothing was delayed"
+within 60 grep -q DELAYED ../trace || no_setup "nothing was delayed"
 touch first
 for pid in $(<"$G/h1/cgroup.procs"); do [ "$(readlink "/proc/$pid/exe")" != "$T/model" ] || echo "$pid" > "$G/h4/cgroup.procs"; done
 within 60 test -e first.written || no_setup "the old rank did not go on"
