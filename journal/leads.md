@@ -39,7 +39,7 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - With a spare, a script's `srun -n $SLURM_NNODES --ntasks-per-node=1` ran twice on the first node.
 - The stand-in for `sbatch` fails under `ulimit -v 400000`.
 - On a relaunch, making a missing slot's directory early seems to cost that slot's first set, which 0.3.0 saved.
-- A job with an output for each rank cannot resume on more ranks, and on fewer it refuses to checkpoint.
+- If a job crashes and resumes on fewer ranks, the outputs of the ranks that have gone keep their rows past the checkpoint.
 - Python's guard against a step that is set late cannot fire for a restore from step 1.
 - A Python list of 200,000 small lists behind a setter once paused a call for 0.8 s on a busy machine, against 0.11 s in 0.3.0.
 - A program with no communicator that closes Kedge and opens it again got `KEDGE_EREPLACED` at each launch when one rank's last call was 14 s late.
