@@ -27,10 +27,12 @@ const (
 
 // resharding is the part of a round that gives ranks other blocks than they saved.
 type resharding struct {
-	waiting []*wish        // for the other ranks
-	blocks  []*atlas.Block // of every wish that has been sent
-	sent    *pb.Wish
-	stops   []context.CancelFunc // one for each gathering
+	waiting  []*wish             // for the other ranks
+	blocks   []*atlas.Block      // that the leader has been asked about
+	needs    map[atlas.Need]bool // of those
+	sent     *pb.Wish
+	stops    []context.CancelFunc // one for each gathering
+	revisits *restore.Revisits    // nil until a rank wishes again, as one that loads by value does for each field
 }
 
 // wish is the blocks that one rank wants.
@@ -39,6 +41,7 @@ type wish struct {
 	recovery *recovery
 	blocks   []*atlas.Block
 	buffer   *tier.Buffer // the gathering's own pin
+	bytes    int64
 	memory   []byte
 	targets  []*atlas.Target
 }
@@ -88,13 +91,19 @@ func (k *rank) Reshard(ctx context.Context, regions []snapshot.Region, bytes int
 		return nil, errNoProbe
 	}
 	// The rank's own shard, which may be on its way, is of no use.
-	rd := k.restore.round
+	rd, again := k.restore.round, k.restore.wished
+	if again && rd.resharding.revisits == nil {
+		rd.resharding.revisits = &restore.Revisits{}
+	}
 	k.restore.stop()
 	rs := &recovery{round: rd, wished: true}
 	k.restore = rs
 	w, err := k.newWish(ctx, regions, bytes)
 	if err == nil {
 		rd.resharding.waiting = append(rd.resharding.waiting, w)
+		if again { // the other ranks may be waiting for this one
+			rd.sendWishes()
+		}
 		rd.reviewWishes()
 		defer time.AfterFunc(wishGrace, func() {
 			k.host.Lock()
@@ -124,7 +133,7 @@ func (k *rank) Reshard(ctx context.Context, regions []snapshot.Region, bytes int
 }
 
 func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int64) (*wish, error) {
-	w := &wish{rank: k, recovery: k.restore}
+	w := &wish{rank: k, recovery: k.restore, bytes: bytes}
 	for _, r := range regions {
 		b, err := atlas.Parse(r)
 		if b == nil {
@@ -157,18 +166,19 @@ func (rd *round) reviewWishes() {
 func (rd *round) sendWishes() {
 	host, r := rd.run.host, &rd.resharding
 	wishes := r.waiting
-	for _, w := range wishes {
-		r.blocks = append(r.blocks, w.blocks...)
+	var err error
+	if r.addNeeds(rd.choice.GetRoute().GetAtlas(), wishes) || r.sent == nil {
+		// A random start keeps the answer to an earlier agent's wish from passing for this one's.
+		r.sent = &pb.Wish{Serial: cmp.Or(r.sent.GetSerial(), rand.Uint32N(1<<31)) + 1}
+		r.sent.Atlas, err = atlas.Wish(r.blocks)
+		host.Notify()
 	}
-	boxes, err := atlas.Wish(r.blocks)
-	// A random start keeps the answer to an earlier agent's wish from passing for this one's.
-	serial := cmp.Or(r.sent.GetSerial(), rand.Uint32N(1<<31)) + 1
 	ctx, cancel := context.WithCancel(host.Life)
-	r.waiting, r.sent, r.stops = nil, &pb.Wish{Serial: serial, Atlas: boxes}, append(r.stops, cancel)
-	host.Notify()
+	serial, revisits := r.sent.Serial, r.revisits
+	r.waiting, r.stops = nil, append(r.stops, cancel)
 	go func() {
 		if err == nil {
-			err = rd.gather(ctx, serial, wishes)
+			err = rd.gather(ctx, serial, wishes, revisits)
 		}
 		host.Lock()
 		defer host.Unlock()
@@ -183,6 +193,26 @@ func (rd *round) sendWishes() {
 	}()
 }
 
+// addNeeds reports whether the wishes may need bundles that no earlier one did.
+func (r *resharding) addNeeds(saved *pb.Atlas, wishes []*wish) bool {
+	before := len(r.blocks)
+	if r.needs == nil {
+		r.needs = map[atlas.Need]bool{}
+	}
+	for _, w := range wishes {
+		for _, b := range w.blocks {
+			need, known := atlas.NeedOf(saved, b)
+			if !known || !r.needs[need] {
+				r.blocks = append(r.blocks, b)
+			}
+			if known {
+				r.needs[need] = true
+			}
+		}
+	}
+	return len(r.blocks) > before
+}
+
 // stop is called when the round has no ranks left.
 func (r *resharding) stop() {
 	for _, stop := range r.stops {
@@ -191,11 +221,11 @@ func (r *resharding) stop() {
 	for _, w := range r.waiting {
 		w.buffer.Release()
 	}
-	r.waiting = nil
+	r.waiting, r.revisits = nil, nil
 }
 
 // gather fills the wishes' buffers, once the leader has answered.
-func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish) error {
+func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish, revisits *restore.Revisits) error {
 	host := rd.run.host
 	host.Lock()
 	err := host.Await(ctx, func() bool {
@@ -222,16 +252,29 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish) erro
 	}
 	plan := atlas.NewPlan(route.Atlas, targets)
 	if plan.HasHalos() {
-		// The indexes are not kept, since a node may take cells from thousands of bundles.
-		if err := rd.eachSource(ctx, route, func(_ context.Context, r *restore.Reader) error { return plan.Survey(r.Index) }); err != nil {
+		// Not all indexes can be kept, since a node may take cells from thousands of bundles.
+		err := rd.eachSource(ctx, route, func(ctx context.Context, r *restore.Reader) error {
+			index, err := revisits.ReadIndex(ctx, r, plan)
+			if err != nil {
+				return err
+			}
+			return plan.Survey(index)
+		})
+		if err != nil {
 			return err
 		}
 		plan.Settle()
 	}
 	err = rd.eachSource(ctx, route, func(ctx context.Context, r *restore.Reader) error {
-		reads, err := plan.Reads(r.Index)
+		index, err := revisits.ReadIndex(ctx, r, plan)
 		if err != nil {
 			return err
+		}
+		reads, err := plan.Reads(index)
+		if err != nil {
+			return err
+		} else if revisits != nil && wishes[0].bytes < bundle.ChunkBytes {
+			return revisits.ReadCells(ctx, r, reads)
 		}
 		return r.ReadCells(ctx, reads)
 	})
@@ -241,7 +284,7 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish) erro
 	return plan.Complete()
 }
 
-// eachSource visits a route's bundles, a few at a time, with their indexes read.
+// eachSource visits a route's bundles, a few at a time.
 func (rd *round) eachSource(ctx context.Context, route *pb.Route, visit func(context.Context, *restore.Reader) error) error {
 	turns := make(chan struct{}, bundlesAtOnce)
 	workers := cellWorkers / max(1, min(bundlesAtOnce, len(route.Sources)))
@@ -257,9 +300,6 @@ func (rd *round) eachSource(ctx context.Context, route *pb.Route, visit func(con
 			defer reader.Close()
 			defer rd.run.host.Sched.Restoring.Hold()()
 			reader.Workers = workers
-			if err := reader.ReadIndex(ctx); err != nil {
-				return err
-			}
 			return visit(ctx, reader)
 		})
 	}
