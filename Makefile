@@ -28,7 +28,6 @@ TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : 4)))
 SCRIPT_JOBS ?= $(shell nproc)
 
 HAVE_MPICC := $(shell $(MPICC) --version >/dev/null 2>&1 && echo yes)
-HAVE_MPIFC := $(shell $(MPIFC) --version >/dev/null 2>&1 && echo $(HAVE_MPICC))
 
 .DEFAULT_GOAL := all
 .DELETE_ON_ERROR:

@@ -15,7 +15,6 @@
 #include "c/fields.c"
 #include "c/files.c"
 #include "c/finish.c"
-#include "c/freed.c"
 #include "c/gate.c"
 #include "c/given.c"
 #include "c/guard.c"

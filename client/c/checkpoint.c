@@ -19,7 +19,6 @@ static void extend(struct attempt *a, int64_t since) {
 
 static int describe(kedge_t *k, struct attempt *a) {
   int code = kdg_check_regions(k, false);
-  if (!code) code = kdg_check_records(k, !(a->flags & KEDGE_REQUIRED));
   if (!code) code = kdg_mark_outputs(k, a->deadline, a->flags & KEDGE_REQUIRED, &a->snapshot.gate);
   int64_t listing = kdg_now();
   if (!code) code = kdg_list_files(k, a->step, a->flags & KEDGE_REQUIRED, &a->files);

@@ -17,6 +17,7 @@ struct fields {
   int failure;           /* the first in this save or load */
   char error[KEDGE_ERROR_BYTES];
   char stray[MAX_NAME + 1]; /* a field that was named outside any loop */
+  struct items arrays;      /* the global ones of which this load's shard has blocks under other names */
   struct items dropped;     /* the names given to kedge_drop in this load */
   struct attempt attempt;
   struct fetched fetched;
@@ -41,15 +42,7 @@ static enum turn turn_of(const kedge_t *k) { return k && k->fields ? k->fields->
 bool kdg_is_saving(const kedge_t *k) { return turn_of(k) == LISTING || turn_of(k) == COPYING; }
 int kedge_is_loading(const kedge_t *k) { return turn_of(k) == LOADING; }
 
-int kedge_has(const kedge_t *k, const char *name) {
-  if (!name || !kedge_is_loading(k)) return false;
-  bool found = kdg_find(&k->saved_items, name);
-  for (size_t i = 0; !found && i < k->saved_items.count; i++) {
-    struct value array = kdg_value(k->saved_items.at[i].text, "array=");
-    found = array.bytes && !strncmp(name, array.text, (size_t)array.bytes) && !name[array.bytes];
-  }
-  return found;
-}
+int kedge_has(const kedge_t *k, const char *name) { return kedge_is_loading(k) && (kdg_find(&k->saved_items, name) || kdg_find(&k->fields->arrays, name)); }
 
 /* Ends the loop that is under way with this code and k->error, once the program has finished it. */
 int kdg_fail_loop(kedge_t *k, int code) { return note_failure(k, code); }
@@ -151,9 +144,10 @@ static int fill_field(kedge_t *k, struct item *r, const kedge_field_t *field, co
   return code;
 }
 
+/* Plain bytes have none, which is an error. A name that this rank did not save can only be a block, and takes either. */
 static int64_t saved_order(const kedge_t *k, const char *name) {
   const struct item *saved = kdg_find(&k->saved_items, name);
-  return saved && *kdg_value(saved->text, "order=").text == KEDGE_ORDER_F ? KEDGE_ORDER_F : KEDGE_ORDER_C;
+  return saved ? *kdg_value(saved->text, "order=").text : KEDGE_ORDER_C;
 }
 
 static int take_field(kedge_t *k, kedge_field_t field) {
@@ -251,6 +245,15 @@ int kedge_save_fields(kedge_t *k, int64_t step, unsigned flags, const kedge_fiel
   return result;
 }
 
+static int list_saved_arrays(kedge_t *k) {
+  for (const struct item *saved = k->saved_items.at; saved < k->saved_items.at + k->saved_items.count; saved++) {
+    char array[MAX_NAME + 1];
+    kdg_array_name(saved, array);
+    if (strcmp(array, saved->name) && saved->text && !kdg_add(&k->fields->arrays, array)) return kdg_fail_errno(k, "list the saved arrays");
+  }
+  return KEDGE_OK;
+}
+
 static int begin_load(kedge_t *k) {
   struct fields *f = k->fields;
   int code = kdg_begin_load(k, &f->fetched);
@@ -259,7 +262,9 @@ static int begin_load(kedge_t *k) {
   f->fetched.anew = f->loaded_id != k->saved_info.id || k->restored_after != k->calls;
   if (f->fetched.anew) forget_fields_before(k, UINT64_MAX);
   begin_turn(f, LOADING);
-  if (!note_failure(k, check_stray(k))) note_failure(k, kdg_load_files(k, &f->fetched));
+  code = check_stray(k);
+  if (!code) code = list_saved_arrays(k);
+  note_failure(k, code ? code : kdg_load_files(k, &f->fetched));
   return KEDGE_OK;
 }
 
@@ -271,6 +276,7 @@ static int end_load(kedge_t *k, kedge_info_t *info) {
   forget_fields_before(k, code ? UINT64_MAX : 1);
   for (size_t i = 0; !code && i < f->dropped.count; i++) kdg_remove(&k->unfilled, f->dropped.at[i].name);
   kdg_free_items(&f->dropped);
+  kdg_free_items(&f->arrays);
   kdg_expect(k);
   f->turn = NO_TURN, f->failure = KEDGE_OK;
   return code;

@@ -268,9 +268,9 @@ int kdg_list_files(kedge_t *k, int64_t step, bool required, struct items *files)
     if (!kdg_find(&k->asked, taken->name) && !kdg_find(files, taken->name)) kdg_list(&missing, *taken->name ? taken->name : ".");
   if (code || !missing.count) return code;
   if (all_written || (k->spent && !k->leftovers))
-    return kdg_fail(k, KEDGE_EINVAL, "rank %d's last call had this step too, and took its files; write %s again, or withdraw it with kedge_unprotect",
+    return kdg_fail(k, KEDGE_EINVAL, "rank %d's last call had this step too, and took its files; write %s again, or withdraw it with kedge_unprotect or kedge_drop",
                     k->rank, missing.text);
-  return kdg_fail(k, KEDGE_EINVAL, "rank %d asked for the path of %s, and wrote no file there; write it, or withdraw it with kedge_unprotect", k->rank,
+  return kdg_fail(k, KEDGE_EINVAL, "rank %d asked for the path of %s, and wrote no file there; write it, or withdraw it with kedge_unprotect or kedge_drop", k->rank,
                   missing.text);
 }
 

@@ -108,10 +108,11 @@ int kedge_close(kedge_t *k) {
   if (!k) return KEDGE_OK;
   int code = KEDGE_OK;
   if (!k->forked) {
-    code = kdg_end_loop(k);
+    int unfinished = kdg_end_loop(k);
     kdg_claim_outputs_at_last(k);
     shut_down(k);
     code = kdg_leave_outputs(k);
+    if (!code) code = unfinished;
     kdg_leave_pins(k);
     kdg_end_run(k);
     if (!code && !k->broken && k->told < k->calls && k->saved_seq < k->calls && k->skipped_seq >= k->calls) code = KEDGE_SKIPPED;
@@ -122,7 +123,6 @@ int kedge_close(kedge_t *k) {
     unlock_handles();
     pthread_mutex_destroy(&k->lock);
   }
-  for (size_t i = 0; i < k->regions.count; i++) kdg_unwatch(&k->regions.at[i]);
   struct items *lists[] = {&k->regions, &k->refused, &k->unfilled, &k->asked, &k->taken, &k->outputs, &k->saved_items};
   for (size_t i = 0; i < sizeof lists / sizeof *lists; i++) kdg_free_items(lists[i]);
   free(k->fields);

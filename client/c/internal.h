@@ -60,7 +60,6 @@ struct item {
   int64_t uncovered; /* cells that the latest restore had nothing for */
   uint64_t filled;   /* a hash of the description with which a restore last filled it */
   int collapses;   /* times that it was queued for huge pages */
-  struct watch *watch; /* see freed.c; may be NULL */
   uint64_t pass;   /* 0 unless it is a field: see fields.c. Its address is then only where it last lay, or 0. */
 };
 
@@ -335,15 +334,9 @@ void kdg_end_run(const kedge_t *k);
 /* Changes an ID that this process has used up: for the job and rank of k, or with NULL for any. */
 void kdg_renew_run(char run[KEDGE_RUN_BYTES], const kedge_t *k);
 
-/* freed.c */
-bool kdg_watch(struct item *region);
-void kdg_unwatch(struct item *region);
-bool kdg_was_freed(const struct item *region);
-
 /* lifetime.c */
 int kdg_check_frames(kedge_t *k, const void *call);
 int kdg_check_heap(kedge_t *k, bool pausing);
-int kdg_check_records(kedge_t *k, bool pausing);
 
 /* array.c */
 struct value {
@@ -431,7 +424,7 @@ void kdg_drop_notice(kedge_t *k);
 /* buffers.c */
 struct mapping *kdg_mapped(kedge_t *k, uint64_t id);
 struct mapping *kdg_map(kedge_t *k, const struct message *m, int fd);
-#define PAGES_NOT_READY "the pages of its buffer were not ready within KEDGE_MAX_STALL; protect the regions earlier, or checkpoint less often"
+#define PAGES_NOT_READY "the pages of its buffer were not ready within KEDGE_MAX_STALL; protect the regions earlier, call kedge_reserve, or checkpoint less often"
 void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes);
 bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t deadline);
 void kdg_unmap_all(kedge_t *k);

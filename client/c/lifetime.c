@@ -3,10 +3,8 @@
 
 /* glibc maps each larger allocation by itself, so freeing one leaves a hole that kdg_check_regions finds. */
 enum { LARGEST_ON_HEAP = 32 << 20, PROBES = 4, PROBED_IN_PAUSE = 64 };
-/* Records are searched in pieces. A pause has time for a first record's two ends, and a few milliseconds' worth besides. */
-enum { SEARCHED_PIECE = 4 << 10, END_BYTES = 64 << 10, SEARCHED_IN_PAUSE = 8 << 20 };
 
-#define TEMPORARY "unprotect a region before it ends. In Fortran, pass it through a pointer dummy, since any other may get a copy"
+#define TEMPORARY "unprotect a region before it ends"
 
 /* This thread's stack, or nothing if the call comes from a coroutine's. */
 static struct range stack_of(const void *call) {
@@ -58,15 +56,12 @@ static bool is_free(const struct item *r) {
 }
 
 static int refuse_freed(kedge_t *k, const struct item *r) {
-  kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed; protect it again when it moves, as a Fortran allocatable array may in any assignment "
-           "to all of it or to a type that holds it, and " TEMPORARY, r->name);
+  kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed; protect it again when it moves, and " TEMPORARY, r->name);
   return kdg_refuse(k, r->name, KEDGE_EINVAL); /* a later call may find the memory in other use */
 }
 
 /* A pause has time to probe only some of the regions, so they take turns. */
 int kdg_check_heap(kedge_t *k, bool pausing) {
-  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++)
-    if (kdg_was_freed(r)) return refuse_freed(k, r);
   uint64_t start = heap_start(), end = (uintptr_t)sbrk(0);
   for (size_t looked = 0, probed = 0; looked < k->regions.count && (!pausing || probed < PROBED_IN_PAUSE); looked++) {
     const struct item *r = &k->regions.at[k->next_probed++ % k->regions.count];
@@ -75,87 +70,6 @@ int kdg_check_heap(kedge_t *k, bool pausing) {
     if (!is_free(r)) continue;
     k->next_probed--;
     return refuse_freed(k, r);
-  }
-  return KEDGE_OK;
-}
-
-/* How gfortran, from version 8, keeps an allocatable or pointer array. Its dimensions follow. */
-struct fortran_array {
-  uint64_t address, offset, element_bytes;
-  int32_t version;
-  uint8_t rank, type;
-  int16_t attribute;
-  uint64_t span;
-};
-struct fortran_dimension {
-  int64_t stride, lower, upper;
-};
-enum { LARGEST_RANK = 15, LARGEST_DESCRIPTOR = sizeof(struct fortran_array) + LARGEST_RANK * sizeof(struct fortran_dimension) };
-
-/* An address alone could be padding, or a number. A whole descriptor whose fields agree is neither. */
-static bool is_fortran_array(const char *at, uint64_t room) {
-  struct fortran_array a;
-  struct fortran_dimension d;
-  if (room < sizeof a) return false;
-  memcpy(&a, at, sizeof a);
-  if (a.version || !a.rank || a.rank > LARGEST_RANK || !a.type || !a.element_bytes || a.element_bytes > INT32_MAX) return false;
-  if (room < sizeof a + a.rank * sizeof d) return false;
-  for (int i = 0; i < a.rank; i++) {
-    memcpy(&d, at + sizeof a + i * sizeof d, sizeof d);
-    if (!d.stride || d.upper < d.lower) return false;
-    a.offset += (uint64_t)d.stride * (uint64_t)d.lower;
-  }
-  return !a.offset && a.address < INT64_MAX && a.address >= kdg_page() && kdg_is_mapped(a.address, 1);
-}
-
-/* The size of a region's records, or 0 if it has none that can be searched. */
-static uint64_t record_bytes(const struct item *r, struct range frames) {
-  /* The parts of a local record that are not set yet hold the descriptors that earlier calls have left there. */
-  if (r->pass || (r->address >= frames.start && r->address < frames.end)) return 0;
-  struct value type = kdg_value(r->text, "type=|V");
-  uint64_t bytes = type.bytes ? kdg_min(strtoull(type.text, NULL, 10), r->bytes) : 0;
-  return bytes < sizeof(struct fortran_array) + sizeof(struct fortran_dimension) ? 0 : bytes;
-}
-
-/* No component lies across the end of a record. */
-static bool has_array_across(const struct item *r, uint64_t end) {
-  for (uint64_t back = sizeof(uint64_t); back <= end && back < LARGEST_DESCRIPTOR; back += sizeof(uint64_t)) {
-    const char *start = kdg_pointer(r->address + end - back);
-    if (is_fortran_array(start, r->bytes - end + back) && !is_fortran_array(start, back)) return true;
-  }
-  return false;
-}
-
-/* Records that are not in use may hold what an earlier allocation left. Only proof of that, in a record or next to it, excuses its descriptor. */
-static bool is_component(const struct item *r, uint64_t record, uint64_t at) {
-  if (!is_fortran_array(kdg_pointer(r->address + at), record - at % record)) return false;
-  for (uint64_t index = at / record, end = index - 1; index && end <= index + 2 && end * record < r->bytes; end++)
-    if (has_array_across(r, end * record)) return false;
-  return true;
-}
-
-static bool piece_has_array(const struct item *r, uint64_t record, uint64_t start) {
-  for (uint64_t at = start; at < start + SEARCHED_PIECE && at + sizeof(struct fortran_array) <= r->bytes; at += sizeof(uint64_t))
-    if (is_fortran_array(kdg_pointer(r->address + at), r->bytes - at) && is_component(r, record, at)) return true;
-  return false;
-}
-
-/* If a pause has no time for all of the records, it takes evenly spaced pieces, and the next call takes others. The regions must be readable. */
-int kdg_check_records(kedge_t *k, bool pausing) {
-  const void *call = __builtin_frame_address(0);
-  struct range frames = {(uintptr_t)call, stack_of(call).end};
-  uint64_t total = 0;
-  for (const struct item *r = k->regions.at; pausing && r < k->regions.at + k->regions.count; r++) total += record_bytes(r, frames) ? r->bytes : 0;
-  uint64_t turns = total / SEARCHED_IN_PAUSE + 1;
-  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
-    uint64_t record = record_bytes(r, frames);
-    for (uint64_t at = 0; record && at < r->bytes; at += SEARCHED_PIECE) {
-      /* A large record's descriptors mostly lie before or after its fixed arrays. */
-      bool at_end = at < record && (at < END_BYTES || at + SEARCHED_PIECE + END_BYTES > record);
-      if ((at_end || (at / SEARCHED_PIECE + k->calls) % turns == 0) && piece_has_array(r, record, at))
-        return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has an allocatable or pointer component, whose values a checkpoint would lack; "
-                        "unprotect it, and protect its components one by one", r->name);
-    }
   }
   return KEDGE_OK;
 }

@@ -133,7 +133,7 @@ static int set_region(kedge_t *k, const char *name, uint64_t address, uint64_t b
   region = kdg_find(&k->regions, name);
   free(region->text);
   region->text = description ? strdup(description) : NULL;
-  return (description && !region->text) || !kdg_watch(region) ? kdg_fail_errno(k, "remember the region") : KEDGE_OK;
+  return description && !region->text ? kdg_fail_errno(k, "remember the region") : KEDGE_OK;
 }
 
 /* description is NULL for plain bytes. */
@@ -160,7 +160,6 @@ int kedge_unprotect(kedge_t *k, const char *name) {
   struct item *region = kdg_find(&k->regions, name);
   if (region && region->pass) return kdg_fail(k, KEDGE_EINVAL, "\"%s\" is a field; to leave it out of a save, do not name it", name);
   if (region && region->placed) secure_region(k, region, kdg_release_patiently);
-  if (region) kdg_unwatch(region);
   if (region) k->region_bytes -= kdg_up(region->bytes, ALIGN);
   int found = kdg_remove(&k->regions, name) + kdg_remove(&k->refused, name) + kdg_remove(&k->unfilled, name) + kdg_forget_path(k, name);
   return found ? kdg_withdraw_output(k, name) : no_such_region(k, name);

@@ -186,9 +186,9 @@ int kdg_check_filled(kedge_t *k) {
     if (kdg_find(&k->unfilled, k->regions.at[i].name) || (k->saved_ranks && kdg_find(&k->unfilled, array))) kdg_list(&names, k->regions.at[i].name);
   }
   if (!names.count) return KEDGE_OK;
-  return kdg_fail(k, KEDGE_EUNSAFE, "rank %d has not restored %s, which checkpoint %lld holds; protect each region before kedge_restore, "
-                  "or drop it with kedge_unprotect, or if you mean it, set KEDGE_REPLACE=%lld", k->rank, names.text, (long long)k->restored_id,
-                  (long long)k->restored_id);
+  const char *way_on = kdg_is_saving(k) ? "load each field, or drop it with kedge_drop" : "protect each region before kedge_restore, or drop it with kedge_unprotect";
+  return kdg_fail(k, KEDGE_EUNSAFE, "rank %d has not restored %s, which checkpoint %lld holds; %s, or if you mean it, set KEDGE_REPLACE=%lld",
+                  k->rank, names.text, (long long)k->restored_id, way_on, (long long)k->restored_id);
 }
 
 /* Returns the name of a block that was protected, or moved, only after a restore on another layout. The leader goes

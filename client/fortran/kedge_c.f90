@@ -14,6 +14,16 @@ module kedge_c
     real(c_double) :: max_stall_s = 0, required_timeout_s = 0
   end type
 
+  type, bind(c) :: c_field_t
+    type(c_ptr) :: name = c_null_ptr, ptr = c_null_ptr, type = c_null_ptr
+    integer(c_int64_t) :: dimensions = 0
+    type(c_ptr) :: shape = c_null_ptr, strides = c_null_ptr
+    integer(c_int64_t) :: order = 0
+    type(c_ptr) :: block = c_null_ptr
+    integer(c_int64_t) :: same = 0
+    type(c_ptr) :: note = c_null_ptr
+  end type
+
   type, bind(c) :: c_status_t
     type(kedge_info_t) :: saved, durable
     integer(c_int64_t) :: skips = 0
@@ -45,16 +55,63 @@ module kedge_c
       type(c_ptr), value :: k
     end function
 
-    integer(c_int) function c_protect_output(k, path) bind(c, name='kedge_protect_output')
+    integer(c_int) function c_saving(k, step, flags, code) bind(c, name='kedge_saving')
       import
       type(c_ptr), value :: k
-      character(kind=c_char), intent(in) :: path(*)
+      integer(c_int64_t), value :: step
+      integer(c_int), value :: flags
+      integer(c_int), intent(out) :: code
     end function
 
-    integer(c_int) function c_unprotect(k, name) bind(c, name='kedge_unprotect')
+    integer(c_int) function c_loading(k, info, code) bind(c, name='kedge_loading')
+      import
+      type(c_ptr), value :: k
+      type(kedge_info_t), intent(out) :: info
+      integer(c_int), intent(out) :: code
+    end function
+
+    pure integer(c_int) function c_is_loading(k) bind(c, name='kedge_is_loading')
+      import
+      type(c_ptr), value :: k
+    end function
+
+    pure integer(c_int) function c_has(k, name) bind(c, name='kedge_has')
       import
       type(c_ptr), value :: k
       character(kind=c_char), intent(in) :: name(*)
+    end function
+
+    integer(c_int) function c_fields(k, list, count) bind(c, name='kedge_fields')
+      import
+      type(c_ptr), value :: k
+      type(c_field_t), intent(in) :: list
+      integer(c_size_t), value :: count
+    end function
+
+    integer(c_int) function c_cancel(k, why) bind(c, name='kedge_cancel')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: why(*)
+    end function
+
+    integer(c_int) function c_drop(k, name) bind(c, name='kedge_drop')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+
+    integer(c_int) function c_reserve(k, bytes) bind(c, name='kedge_reserve')
+      import
+      type(c_ptr), value :: k
+      integer(c_size_t), value :: bytes
+    end function
+
+    integer(c_int) function c_output_path(k, name, path, capacity) bind(c, name='kedge_output_path')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: name(*)
+      character(kind=c_char), intent(inout) :: path(*)
+      integer(c_size_t), value :: capacity
     end function
 
     integer(c_int) function c_layout_changed(k, changed) bind(c, name='kedge_layout_changed')
@@ -70,23 +127,10 @@ module kedge_c
       integer(c_int64_t), intent(inout) :: cells
     end function
 
-    integer(c_int) function c_checkpoint(k, step, flags) bind(c, name='kedge_checkpoint')
-      import
-      type(c_ptr), value :: k
-      integer(c_int64_t), value :: step
-      integer(c_int), value :: flags
-    end function
-
     integer(c_int) function c_skip(k, why) bind(c, name='kedge_skip')
       import
       type(c_ptr), value :: k
       character(kind=c_char), intent(in) :: why(*)
-    end function
-
-    integer(c_int) function c_before_write(k, name) bind(c, name='kedge_before_write')
-      import
-      type(c_ptr), value :: k
-      character(kind=c_char), intent(in), optional :: name(*)
     end function
 
     integer(c_int) function c_wait(k, level, timeout_s, info) bind(c, name='kedge_wait')
@@ -136,12 +180,6 @@ module kedge_c
       type(c_ptr), intent(inout) :: name
       integer(c_size_t), intent(inout) :: bytes
       integer(c_int), intent(inout) :: is_file
-    end function
-
-    integer(c_int) function c_restore(k, info) bind(c, name='kedge_restore')
-      import
-      type(c_ptr), value :: k
-      type(kedge_info_t), intent(inout), optional :: info
     end function
 
     integer(c_int) function c_write_path(k, name, path, capacity) bind(c, name='kedge_write_path')

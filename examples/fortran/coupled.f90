@@ -13,9 +13,9 @@ program coupled
     real(real64) :: thickness = 0.5, age = 0
   end type
 
-  real(real64), allocatable, target :: temperature(:, :, :) ! with a halo of one cell in x and y
-  real(real64), target :: heat_lost = 0
-  type(floe_t), allocatable, target :: floes(:, :)
+  real(real64), allocatable :: temperature(:, :, :) ! with a halo of one cell in x and y
+  real(real64) :: heat_lost = 0
+  type(floe_t), allocatable :: floes(:, :)
 
   type(MPI_Comm) :: component
   type(kedge_t) :: k
@@ -43,13 +43,11 @@ program coupled
       temperature(i, j, z) = mod(7*(offset(1) + i) + 3*(offset(2) + j) + z, 41)/10d0 - 2
     end do
     call exchange_halos()
-    call kedge_protect_block(k, 'ocean/temperature', temperature, [grid, nz], [offset, 0], ierr, halo=[1, 1, 0]); call check()
-    call kedge_protect_same(k, 'ocean/heat_lost', heat_lost, ierr); call check()
   else
     allocate (floes(nx, ny))
-    call kedge_protect_block(k, 'ice/floes', floes, grid, offset, ierr); call check()
   end if
-  call kedge_restore(k, from, ierr); call check()
+  do while (kedge_loading(k, from, ierr)); call state(); end do
+  call check()
   step = int(from%step)
 
   if (rank == 0) print '(a, i0)', 'starting at step ', step
@@ -61,10 +59,12 @@ program coupled
       call step_ice()
     end if
     if (mod(step, 100) == 0 .and. step < steps) then
-      call kedge_checkpoint(k, step, ierr); call check()
+      do while (kedge_saving(k, step, ierr)); call state(); end do
+      call check()
     end if
   end do
-  call kedge_checkpoint(k, step, ierr, KEDGE_REQUIRED); call check()
+  do while (kedge_saving(k, step, ierr, KEDGE_REQUIRED)); call state(); end do
+  call check()
   call kedge_wait(k, KEDGE_DURABLE, ierr)
   if (ierr /= KEDGE_OK) call fail()
   call kedge_close(k, ierr)
@@ -83,6 +83,17 @@ program coupled
   call MPI_Finalize()
 
 contains
+
+  ! Names all that a later step reads. The same routine saves it and loads it.
+  subroutine state()
+    if (is_ocean) then
+      call kedge_field(k, 'ocean/temperature', temperature, [grid, nz], [offset, 0], halo=[1, 1, 0])
+      call kedge_field(k, 'ocean/heat_lost', heat_lost, same=.true.)
+    else
+      call kedge_field(k, 'ice/thickness', floes%thickness, grid, offset)
+      call kedge_field(k, 'ice/age', floes%age, grid, offset)
+    end if
+  end subroutine
 
   subroutine check()
     if (ierr < 0) call fail()

@@ -1,4 +1,4 @@
-# A derived type's allocatable scalar is saved as an address (still open)
+# A derived type's allocatable scalar is saved as an address
 
 Script: leads/fortran-allocatable-scalar. A model that followed up a tester's lead wrote it. Release 0.3.0 has the bug too.
 
@@ -35,3 +35,5 @@ That did tell an allocatable scalar from a handle. It was not landed, for these 
 - gfortran rejects that specific beside today's assumed-rank one as ambiguous, so arrays need one specific for each rank.
 - A routine that passes on an assumed-rank dummy, such as `real(8), pointer, intent(in) :: field(..)`, then no longer compiles. It follows the manual, and compiles with 0.3.0.
 - It sees neither a pointer scalar nor anything in an array of records. So it would stop right programs to refuse a part of those that the manual forbids.
+
+**Closed.** `kedge_field` has no specific procedure for a derived type (../state-by-value.md), so neither of the two programs compiles until it names its components.

@@ -12,3 +12,5 @@ Refusing any mapped address was rejected, because padding and fields that are no
 **Test.** The script, which fails on 0.3.0.
 
 **Cost.** None. Scalar pointers, deferred-length strings, local records (see fortran-unset-record.md) and other compilers' descriptors are not seen. fortran-later-record.md extends the search to later records.
+
+**Superseded.** A derived type no longer compiles (../state-by-value.md). The search for descriptors has gone, and this script with it. TestFortranRefusesExpressionsAndDerivedTypes takes its place.

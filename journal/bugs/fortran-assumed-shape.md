@@ -1,4 +1,4 @@
-# gfortran's temporary copy is protected in place of a record's field (still open)
+# gfortran's temporary copy is protected in place of a record's field
 
 Script: clients/fortran-assumed-shape. A model that tested the client libraries found it.
 
@@ -63,3 +63,5 @@ The pair above is the same only as machine code, so this attempt looked for some
 | Have `-fsanitize-address-use-after-scope` mark the copy's end. | The compiler's dumps have no mark for the copy, and no clobber of it at `-O2`. |
 | Pass `-g`, and refuse memory in a frame that no variable covers. | The copy has no name in the debug information, so this could be sure. It needs an unwinder and a DWARF reader in every rank, and was not built. |
 | Fork at the call, and see where the child copies a marker to. | The child would run the user's code with MPI's shared memory mapped. It was not built. |
+
+**Closed.** Fortran now passes its state by value (../state-by-value.md), so Kedge keeps no address. The script demands the exact values, and no longer accepts a refusal.

@@ -19,3 +19,5 @@ Leftovers that line up with the records, or lie far apart, are still refused: re
 
 The first rule asked the neighbouring records and the first for a descriptor or a null address in the same place. A model that tested it found review/fortran-empty-first-record:
 an array of no elements is neither, so it hid all the others, and the checkpoint lacked them. A pointer that was never set would have done the same.
+
+**Closed.** A derived type no longer compiles (../state-by-value.md), so the search has gone. That closes fortran-leftovers-line-up. The other three scripts tested only the search, and TestFortranRefusesExpressionsAndDerivedTypes takes their place.

@@ -29,3 +29,5 @@ These other ideas were not built:
 | Have an allocatable array reach Kedge with its own descriptor, and follow that. | Fortran cannot tell such an argument from a plain one in a generic call, and a plain dummy gets a temporary descriptor. |
 | Search the program's data for the descriptor, and refuse once it points elsewhere. | A pointer has the same descriptor. A right program may protect its arrays through one, and then point it at another. |
 | Compare the block's header with the one at the protect. | A block that is used again for the same size has the same header. |
+
+**Closed,** with fortran-move-unseen. Fortran now passes its state by value (../state-by-value.md), and the interception of `free` is gone. Both scripts demand the exact values.

@@ -11,3 +11,5 @@ The check is never wrong about live memory. It misses memory that the program ha
 fortran-same-shape-moves.md adds an exact check, which sees each `free`.
 
 **Test.** The script, which fails on 0.3.0. **Cost.** Up to 256 allocations in the pause; 64 regions take their turn in each call.
+
+**Closed.** Fortran now passes its state by value (../state-by-value.md), so Kedge keeps no address. The script demands the exact values, and no longer accepts a refusal.

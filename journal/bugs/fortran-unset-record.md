@@ -11,3 +11,5 @@ Script: review/fortran-unset-record. A model that checked the fixes of the clien
 **Test.** The script, which fails without the fix.
 
 **Cost.** A local record that does have an allocatable component is accepted, as it was in 0.3.0. A record elsewhere can still be refused if it was assigned from a local one with unset parts; setting them is the way on.
+
+**Superseded.** A derived type no longer compiles (../state-by-value.md). The search for descriptors has gone, and this script with it. TestFortranRefusesExpressionsAndDerivedTypes takes its place.

@@ -2,10 +2,8 @@
 package bindings_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -25,51 +23,6 @@ func read(t *testing.T, path string) string {
 	text, err := os.ReadFile(testenv.Path(path))
 	require.NoError(t, err)
 	return string(text)
-}
-
-func TestFortran(t *testing.T) {
-	testenv.Need(t, "libopenmpi-dev", "gfortran")
-	program := testenv.Compile(t, "mpifort", "-O3", testdata("api.f90"), "-lkedge_fortran")
-	cluster := localtest.Up(t, local.Config{Nodes: 3})
-	for _, mode := range []string{"save", "restore"} {
-		require.Contains(t, testenv.Output(t, testenv.MPIRun(t, cluster.Dir(), 1, program, mode)), mode+" passed")
-	}
-}
-
-func TestFortranRefusesAnotherCompilersDescriptors(t *testing.T) {
-	testenv.Need(t, "libopenmpi-dev", "gfortran")
-	program := testenv.Compile(t, "mpicc", testdata("descriptor.c"), "-lkedge_fortran")
-	out := testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 3}).Dir(), 1, program))
-	require.Regexp(t, `^0 \n(-1 .*"u" comes from another compiler.*\n){3}$`, out)
-}
-
-// These can only be passed as temporary copies, so they must not compile.
-func TestFortranRefusesExpressions(t *testing.T) {
-	testenv.Need(t, "libopenmpi-dev", "gfortran")
-	for _, argument := range []string{"a", "a + 1", "(a)", "a([1, 3], 1)", "transpose(a)", "2.0"} {
-		cmd := testenv.Command(t, "mpifort", "-fsyntax-only", "-ffree-form", "-I"+filepath.Join(testenv.Prefix(t), "include"), "-x", "f95", "-")
-		cmd.Stdin = strings.NewReader(fmt.Sprintf("use kedge\ntype(kedge_t) k\nreal a(3, 3)\ncall kedge_protect(k, 'a', %s, ierr)\nend\n", argument))
-		out, err := cmd.CombinedOutput()
-		if argument == "a" {
-			require.NoError(t, err, "%s", out)
-		} else {
-			require.Contains(t, string(out), "INTENT", argument)
-			require.Error(t, err, argument)
-		}
-	}
-}
-
-func TestFortranFollowsTheHeader(t *testing.T) {
-	header, module := read(t, "client/c/kedge.h"), read(t, "client/fortran/kedge.f90")
-	header, _, _ = strings.Cut(header, "/* For bindings")
-	names := regexp.MustCompile(`KEDGE_\w+ = -?\d+|kedge_\w+\(`).FindAllString(header, -1)
-	require.Greater(t, len(names), 30)
-	for _, name := range names {
-		if name == "kedge_protect_array(" || strings.HasPrefix(name, "KEDGE_ORDER") {
-			continue // Fortran's kedge_protect knows the array
-		}
-		require.Regexp(t, `public ::.*\b`+strings.TrimSuffix(name, "(")+`\b`, module)
-	}
 }
 
 func TestPython(t *testing.T) {

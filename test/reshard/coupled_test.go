@@ -50,7 +50,7 @@ func TestTheCoupledModelChangesItsRanks(t *testing.T) {
 	_, want := run(unbroken, 8, resumed+100)
 	require.Equal(t, want, digest)
 	fields := globalFields(t, cluster)
-	require.Len(t, fields, 3)
+	require.Len(t, fields, 4)
 	for name, field := range globalFields(t, unbroken) {
 		require.True(t, bytes.Equal(field, fields[name]), name)
 	}

@@ -1,18 +1,21 @@
-! Calls every procedure of the module. `api save` and then `api restore`, on a fresh job.
+! Calls every procedure of the module, with every type. `api save` and then `api load`, on a fresh job.
 ! No array here has the target attribute, as in most existing models.
 program api
   use, intrinsic :: iso_c_binding, only: c_size_t
   use, intrinsic :: iso_fortran_env, only: int8, int64, real64
   use kedge
-  use mpi
   implicit none
+  include 'mpif.h'
 
   type :: cell_t
-    real(real64) :: salt = 0, heat = 0
+    real(real64) :: salt = 0, heat = 0, depth = 0
     integer :: levels(4) = 0
+    character(3) :: code = ''
+    logical :: wet = .false.
   end type
 
   type(kedge_t) :: k
+  type(kedge_info_t) :: info
   integer :: ierr, i, unit, advice
   character(16) :: mode
   character(:), allocatable :: path
@@ -20,10 +23,13 @@ program api
   real(real64), allocatable :: field(:, :, :), unallocated(:), empty(:, :)
   real :: columns(5, 6) = 0
   complex :: waves(3) = 0
-  integer(int8) :: deep(2, 1, 2, 1, 2, 1, 2, 1, 2) = 0
-  logical :: flag = .false.
+  integer(int8) :: deep(2, 1, 2, 1, 2, 1, 2, 1, 3) = 0
   character(7) :: words(3) = ''
   type(cell_t) :: cells(9)
+  integer(2) :: i2 = 0; integer(8) :: i8 = 0; integer(16) :: i16 = 0
+  real(10) :: r10 = 0; real(16) :: r16 = 0
+  complex(8) :: c8 = 0; complex(10) :: c10 = 0; complex(16) :: c16 = 0
+  logical(1) :: l1 = .false.; logical(2) :: l2 = .false.; logical(8) :: l8 = .false.
 
   call MPI_Init(ierr)
   call get_command_argument(1, mode)
@@ -35,23 +41,11 @@ program api
   call kedge_open(k, ierr, socket=repeat('/x', 3000), max_stall_s=1d0, required_timeout_s=1d0)
   call expect(KEDGE_EINVAL, "socket's path")
   call kedge_close(k, ierr)
-  call kedge_checkpoint(k, 1, ierr); call expect(KEDGE_EINVAL)
+  call assert(.not. kedge_saving(k, 1, ierr), 'a closed handle saves'); call expect(KEDGE_EINVAL)
 
   call kedge_open_mpi(k, 'api   ', MPI_COMM_WORLD, ierr); call expect(KEDGE_OK)
-  call refusals()
-  call kedge_protect(k, 'field   ', field, ierr); call expect(KEDGE_OK)
-  call kedge_protect(k, 'columns', columns(:, 2:3), ierr); call expect(KEDGE_OK)
-  call kedge_protect(k, 'one column', columns(:, 5:5:2), ierr); call expect(KEDGE_OK)
-  call kedge_protect(k, 'waves', waves, ierr); call expect(KEDGE_OK)
-  call kedge_protect(k, 'deep', deep, ierr); call expect(KEDGE_OK)
-  call kedge_protect(k, 'flag', flag, ierr); call expect(KEDGE_OK)
-  call kedge_protect(k, 'words', words, ierr); call expect(KEDGE_OK)
-  call kedge_protect(k, 'cells', cells, ierr); call expect(KEDGE_OK)
-  call kedge_protect(k, 'empty', empty, ierr); call expect(KEDGE_OK)
-  call kedge_protect(k, 'dropped', columns(1, 1), ierr); call expect(KEDGE_OK)
-  call kedge_unprotect(k, 'dropped', ierr); call expect(KEDGE_OK)
   if (mode == 'save') call save()
-  if (mode == 'restore') call restore()
+  if (mode == 'load') call load()
   call kedge_close(k, ierr); call expect(KEDGE_OK)
   call MPI_Finalize(ierr)
   print '(a)', trim(mode)//' passed'
@@ -71,56 +65,69 @@ contains
     if (.not. condition) error stop what
   end subroutine
 
-  ! gfortran would pass most of these to a Fortran procedure as a contiguous copy.
-  subroutine refusals()
-    type(cell_t), target :: pointed(4)
-    real(real64), pointer :: heat(:)
-    heat => pointed%heat
-    call kedge_protect(k, 'x', field(1:128, :, :), ierr); call expect(KEDGE_EINVAL, '"x" is not contiguous')
-    call kedge_protect(k, 'x', columns(2, :), ierr); call expect(KEDGE_EINVAL, 'not contiguous')
-    call kedge_protect(k, 'x', waves(3:1:-1), ierr); call expect(KEDGE_EINVAL, 'not contiguous')
-    call kedge_protect(k, 'x', cells%salt, ierr); call expect(KEDGE_EINVAL, 'not contiguous')
-    call kedge_protect(k, 'x', cells%levels(2), ierr); call expect(KEDGE_EINVAL, 'not contiguous')
-    call kedge_protect(k, 'x', words(:) (1:2), ierr); call expect(KEDGE_EINVAL, 'not contiguous')
-    call kedge_protect(k, 'x', waves%im, ierr); call expect(KEDGE_EINVAL, 'not contiguous')
-    call kedge_protect(k, 'x', heat, ierr); call expect(KEDGE_EINVAL, 'not contiguous')
-    associate (salt => cells%salt)
-      call kedge_protect(k, 'x', salt, ierr); call expect(KEDGE_EINVAL, 'not contiguous')
+  subroutine state()
+    call kedge_field(k, 'field   ', field(1:128, :, :))
+    call kedge_field(k, 'columns', columns(:, 2:3))
+    call kedge_field(k, 'one column', columns(:, 5:5:2))
+    call kedge_field(k, 'waves', waves(3:1:-1))
+    call kedge_field(k, 'deep', deep(:, :, :, :, :, :, :, :, ::2))
+    call kedge_field(k, 'words', words(:) (2:3))
+    call kedge_field(k, 'salt', cells%salt)
+    call kedge_field(k, 'level', cells%levels(2))
+    call kedge_field(k, 'code', cells%code)
+    call kedge_field(k, 'wet', cells%wet)
+    associate (heat => cells%heat)
+      call kedge_field(k, 'heat', heat)
     end associate
-    call kedge_protect(k, 'x', unallocated, ierr); call expect(KEDGE_EINVAL, 'not allocated')
-    call assumed_size(columns)
-    call kedge_checkpoint(k, 1, ierr); call expect(KEDGE_EINVAL, 'the last kedge_protect of "x" failed')
-    call kedge_unprotect(k, 'x', ierr); call expect(KEDGE_OK)
-    call kedge_unprotect(k, 'stranger', ierr); call expect(KEDGE_EINVAL, 'stranger')
+    call kedge_field(k, 'empty', empty)
+    call kedge_field(k, 'i2', i2); call kedge_field(k, 'i8', i8); call kedge_field(k, 'i16', i16)
+    call kedge_field(k, 'r10', r10); call kedge_field(k, 'r16', r16)
+    call kedge_field(k, 'c8', c8); call kedge_field(k, 'c10', c10); call kedge_field(k, 'c16', c16)
+    call kedge_field(k, 'l1', l1); call kedge_field(k, 'l2', l2); call kedge_field(k, 'l8', l8)
   end subroutine
 
   subroutine assumed_size(a)
     real, intent(inout) :: a(5, *)
-    call kedge_protect(k, 'x', a, ierr); call expect(KEDGE_EINVAL, 'assumed-size')
+    call kedge_field(k, 'x', a, ierr=ierr); call expect(KEDGE_EINVAL, 'assumed-size')
+  end subroutine
+
+  subroutine refusals()
+    integer(int8), allocatable :: bytes(:)
+    do while (kedge_saving(k, 1, ierr)); call kedge_field(k, 'x', unallocated); call state(); end do
+    call expect(KEDGE_EINVAL, '"x" is not allocated')
+    do while (kedge_saving(k, 1, ierr)); call assumed_size(columns); end do
+    call expect(KEDGE_EINVAL, 'assumed-size')
+    do while (kedge_saving(k, 1, ierr)); call kedge_old_bytes(k, 'x', bytes); end do
+    call expect(KEDGE_EINVAL, 'cannot save')
+    do while (kedge_saving(k, 1, ierr)); call kedge_cancel(k, 'no ice', ierr); end do
+    call expect(KEDGE_EINVAL, 'no ice')
   end subroutine
 
   subroutine save()
-    type(kedge_info_t) :: info
     type(kedge_status_t) :: status
-    call kedge_restore(k, info, ierr); call expect(KEDGE_NONE)
-    call kedge_checkpoint(k, 1, ierr, KEDGE_REQUIRED); call expect(KEDGE_OK)
+    call assert(.not. kedge_loading(k, info, ierr), 'a new job loads'); call expect(KEDGE_NONE)
+    call kedge_reserve(k, 8*size(field, kind=c_size_t), ierr); call expect(KEDGE_OK)
+    call refusals()
+    do while (kedge_saving(k, 1, ierr, KEDGE_REQUIRED)); call state(); end do
+    call expect(KEDGE_OK)
     call kedge_skip(k, 'the ice is unstable', ierr); call expect(KEDGE_SKIPPED, 'the ice is unstable')
 
-    field(:, :, :) = reshape([(i, i=1, size(field))], shape(field))
+    do i = 1, 40
+      field(:, :, i) = i
+    end do
     columns = 3
-    waves = (1, 2)
+    waves = [(1, 2), (3, 4), (5, 6)]
     deep = 7
-    flag = .true.
     words = ['sea', 'ice', 'air']
-    cells = cell_t(35, 4, [1, 2, 3, 4])
+    cells = [(cell_t(35 + i, 4*i, 9, [1, i, 3, 4], repeat(achar(64 + i), 3), i > 6), i=1, 9)]
+    i2 = 1; i8 = 2; i16 = 3; r10 = 4; r16 = 5; c8 = (0, 6); c10 = (0, 7); c16 = (0, 8); l1 = .true.; l2 = .true.; l8 = .true.
     call kedge_write_path(k, 'notes/a.txt', path, ierr); call expect(KEDGE_OK)
     open (newunit=unit, file=path)
     write (unit, '(i0)') 42
     close (unit)
-    call kedge_checkpoint(k, 2_int64**40, ierr, KEDGE_REQUIRED + KEDGE_DEFERRED); call expect(KEDGE_OK)
-    call kedge_before_write(k, ierr, 'field'); call expect(KEDGE_OK)
+    do while (kedge_saving(k, 2_int64**40, ierr, KEDGE_REQUIRED)); call state(); end do
+    call expect(KEDGE_OK)
     field = -1
-    call kedge_before_write(k, ierr); call expect(KEDGE_OK)
     deep = -1
     call kedge_wait(k, KEDGE_SAVED, ierr, timeout_s=120d0, info=info); call expect(KEDGE_OK)
     call assert(info%step == 2_int64**40, 'the step waited for')
@@ -134,27 +141,24 @@ contains
 
   ! Each has the size of what was saved, and another meaning.
   subroutine mismatches()
-    type(kedge_info_t) :: info
-    integer, target :: counts(5, 2)
-    real, target :: turned(2, 5), parts(6)
-    call kedge_protect(k, 'columns', counts, ierr); call expect(KEDGE_OK)
-    call kedge_restore(k, info, ierr); call expect(KEDGE_EMISMATCH, 'type=(<i4), but was saved with type=(<f4)')
-    call kedge_protect(k, 'columns', turned, ierr); call expect(KEDGE_OK)
-    call kedge_restore(k, info, ierr); call expect(KEDGE_EMISMATCH, 'shape=(2,5), but was saved with shape=(5,2)')
-    call kedge_protect(k, 'columns', columns(:, 2:3), ierr); call expect(KEDGE_OK)
-    call kedge_protect(k, 'waves', parts, ierr); call expect(KEDGE_OK)
-    call kedge_restore(k, info, ierr); call expect(KEDGE_EMISMATCH, 'saved with type=(<c8)')
-    call kedge_protect(k, 'waves', waves, ierr); call expect(KEDGE_OK)
+    integer :: counts(5, 2)
+    real :: turned(2, 5), parts(6)
+    do while (kedge_loading(k, info, ierr)); call kedge_field(k, 'columns', counts); end do
+    call expect(KEDGE_EMISMATCH, 'type=(<i4), but was saved with type=(<f4)')
+    do while (kedge_loading(k, info, ierr)); call kedge_field(k, 'columns', turned); end do
+    call expect(KEDGE_EMISMATCH, 'shape=(2,5), but was saved with shape=(5,2)')
+    do while (kedge_loading(k, info, ierr)); call kedge_field(k, 'waves', parts); end do
+    call expect(KEDGE_EMISMATCH, 'saved with type=(<c8)')
   end subroutine
 
-  subroutine restore()
-    type(kedge_info_t) :: info
+  subroutine load()
     integer(c_size_t) :: bytes
+    integer(int8), allocatable :: raw(:)
     character(:), allocatable :: name, files
     logical :: is_file
     call kedge_probe(k, info, ierr); call expect(KEDGE_OK)
     call kedge_saved_size(k, 'field', bytes, ierr); call expect(KEDGE_OK)
-    call assert(bytes == 8*size(field), 'saved size')
+    call assert(bytes == 8*128*100*40, 'saved size')
     files = ''
     do i = 1, 100
       call kedge_saved_entry(k, i, name, bytes, is_file, ierr)
@@ -162,16 +166,29 @@ contains
       if (is_file) files = files//name
     end do
     call expect(KEDGE_NONE)
-    call assert(i == 11 .and. files == 'notes/a.txt', 'nine regions and a file')
+    call assert(i == 25 .and. files == 'notes/a.txt', '23 fields and a file')
 
     call mismatches()
-    call kedge_restore(k, info, ierr); call expect(KEDGE_OK)
-    call assert(info%step == 2_int64**40, 'step')
-    call assert(all(nint(field) == reshape([(i, i=1, size(field))], shape(field))), 'field')
+    do while (kedge_loading(k, info, ierr))
+      call assert(kedge_is_loading(k) .and. kedge_has(k, 'i2') .and. .not. kedge_has(k, 'i3'), 'has')
+      call kedge_old_bytes(k, 'i8', raw)
+      call state()
+      call kedge_drop(k, 'never saved', ierr); call expect(KEDGE_OK)
+    end do
+    call expect(KEDGE_OK)
+    call assert(info%step == 2_int64**40 .and. transfer(raw, i8) == 2, 'step and bytes')
+    call assert(all([(all(nint(field(1:128, :, i)) == i), i=1, 40)]) .and. count(field > 0) == 128*100*40, 'field')
     call assert(all(nint(sum(columns, 1)) == [0, 15, 15, 0, 15, 0]), 'columns')
-    call assert(all(nint(aimag(waves)) == 2) .and. all(deep == 7) .and. flag, 'waves, deep and flag')
-    call assert(all(words == ['sea', 'ice', 'air']), 'words')
-    call assert(all(nint(cells%salt) == 35 .and. cells%levels(4) == 4), 'cells')
+    call assert(all(nint(aimag(waves)) == [2, 4, 6]) .and. count(deep == 7) == 32, 'waves and deep')
+    call assert(all(words == [' ea', ' ce', ' ir']), 'words')
+    do i = 1, 9
+      call assert(all(nint([cells(i)%salt, cells(i)%heat, cells(i)%depth]) == [35 + i, 4*i, 0]), 'reals of cells')
+      call assert(all(cells(i)%levels == [0, i, 0, 0]) .and. (cells(i)%wet .eqv. i > 6), 'levels of cells')
+      call assert(cells(i)%code == repeat(achar(64 + i), 3), 'codes of cells')
+    end do
+    call assert(all([int(i2), int(i8), int(i16), int(r10), int(r16)] == [1, 2, 3, 4, 5]), 'kinds of numbers')
+    call assert(all([int(aimag(c8)), int(aimag(c10)), int(aimag(c16))] == [6, 7, 8]), 'kinds of complex numbers')
+    call assert(logical(l1 .and. l2 .and. l8), 'kinds of logicals')
     call kedge_read_path(k, 'notes/a.txt', path, ierr); call expect(KEDGE_OK)
     open (newunit=unit, file=path, action='read')
     read (unit, *) i

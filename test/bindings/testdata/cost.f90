@@ -7,19 +7,19 @@ program cost
   type(kedge_info_t) :: info
   type(kedge_status_t) :: status
   real(real64) :: seconds(3)
-  real(real64), allocatable, target :: state(:)
+  real(real64), allocatable :: state(:)
   integer(int64) :: start, called, saved, cleared, restored, rate
   integer :: round, i, ierr
 
   allocate (state(argument(1)/8))
   call kedge_open(k, ierr); call must()
-  call kedge_protect(k, 'state', state, ierr); call must()
   do round = 1, argument(2)
     do i = 1, size(state)
       state(i) = i + round
     end do
     call system_clock(start, rate)
-    call kedge_checkpoint(k, round, ierr, KEDGE_REQUIRED); call must()
+    do while (kedge_saving(k, round, ierr, KEDGE_REQUIRED)); call kedge_field(k, 'state', state); end do
+    call must()
     call system_clock(called)
     call kedge_wait(k, KEDGE_SAVED, ierr); call must()
     call system_clock(saved)
@@ -29,7 +29,8 @@ program cost
     state = 0
     call system_clock(cleared)
     call kedge_probe(k, info, ierr); call must()
-    call kedge_restore(k, info, ierr); call must()
+    do while (kedge_loading(k, info, ierr)); call kedge_field(k, 'state', state); end do
+    call must()
     call system_clock(restored)
     seconds = real([called - start, saved - start, restored - cleared], real64)/real(rate, real64)
     print '(4f16.9)', seconds, seconds(1) - status%pause_s

@@ -1,9 +1,9 @@
-/* Protects an array through this compiler's descriptors, and then through three that differ. */
+/* Saves an array through this compiler's descriptors, and then through three that differ. */
 #include <ISO_Fortran_binding.h>
 #include <kedge.h>
 #include <stdio.h>
 
-void kedge_fortran_protect(kedge_t **k, const CFI_cdesc_t *name, const CFI_cdesc_t *array, int *ierr);
+void kedge_field_real8(kedge_t **k, const CFI_cdesc_t *name, const CFI_cdesc_t *array, void *, void *, void *, void *, void *, void *, int *ierr);
 
 int main(void) {
   static double u;
@@ -15,7 +15,7 @@ int main(void) {
     if (difference == 1) name.version = array.version = 20180515;
     if (difference == 2) name.rank = 2; /* the same version, with the fields in other places */
     if (difference == 3) array.rank = -1;
-    kedge_fortran_protect(&k, &name, &array, &ierr);
+    while (kedge_saving(k, 1, KEDGE_REQUIRED, &ierr)) kedge_field_real8(&k, &name, &array, NULL, NULL, NULL, NULL, NULL, NULL, NULL);
     printf("%d %s\n", ierr, ierr ? kedge_error(k) : "");
   }
   return kedge_close(k);

@@ -1,22 +1,23 @@
-! Appends "kept" to the file that its argument names, checkpoints, appends "cut", and restores.
+! Appends "kept" to the file that its argument names, saves, appends "cut", and loads.
 program output
   use kedge
   implicit none
   type(kedge_t) :: k
   type(kedge_info_t) :: info
-  character(4096) :: name, path
+  character(255) :: name
+  character(:), allocatable :: path
   integer :: ierr
 
   call get_command_argument(1, name)
   call kedge_open(k, ierr)
   call kedge_output_path(k, name, path, ierr)
-  call kedge_restore(k, info, ierr)
+  do while (kedge_loading(k, info, ierr)); end do
   call append('kept')
-  call kedge_checkpoint(k, 1, ierr, KEDGE_REQUIRED)
+  do while (kedge_saving(k, 1, ierr, KEDGE_REQUIRED)); end do
   call kedge_wait(k, KEDGE_SAVED, ierr)
   call append('cut')
-  call kedge_restore(k, info, ierr)
-  if (ierr /= KEDGE_OK) error stop 'the restore failed'
+  do while (kedge_loading(k, info, ierr)); end do
+  if (ierr /= KEDGE_OK) error stop 'the load failed'
   call kedge_close(k, ierr)
 contains
   subroutine append(line)

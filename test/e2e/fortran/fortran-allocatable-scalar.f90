@@ -1,4 +1,4 @@
-! A model whose state has an allocatable scalar. With "whole" it protects the state, and otherwise its components.
+! A model whose state has an allocatable scalar. With -DWHOLE it names the state, and otherwise its components.
 program model
   use kedge
   implicit none
@@ -9,18 +9,10 @@ program model
   type(state_t), target, save :: s
   type(kedge_t) :: k
   type(kedge_info_t) :: from
-  character(8) :: how
   integer :: ierr
-  call get_command_argument(1, how)
   s%time = 0
   call kedge_open(k, ierr)
-  if (how == 'whole') then
-    call kedge_protect(k, 's', s, ierr)
-  else
-    call kedge_protect(k, 'step', s%step, ierr)
-    call kedge_protect(k, 'time', s%time, ierr)
-  end if
-  if (ierr == KEDGE_OK) call kedge_restore(k, from, ierr)
+  do while (kedge_loading(k, from, ierr)); call state(); end do
   if (ierr == KEDGE_OK) then
     print '(a,i0)', 'restored step ', s%step
     flush (6)
@@ -28,10 +20,19 @@ program model
   else if (ierr == KEDGE_NONE) then
     s%step = 7
     s%time = 3.5
-    call kedge_checkpoint(k, 7, ierr, KEDGE_REQUIRED)
+    do while (kedge_saving(k, 7, ierr, KEDGE_REQUIRED)); call state(); end do
     if (ierr == KEDGE_OK) call kedge_wait(k, KEDGE_DURABLE, ierr)
     if (ierr == KEDGE_OK) print '(a)', 'durable'
   end if
   if (ierr < 0) print '(2a)', 'refused: ', kedge_error(k)
   call kedge_close(k, ierr)
+contains
+  subroutine state()
+#ifdef WHOLE
+    call kedge_field(k, 's', s)
+#else
+    call kedge_field(k, 'step', s%step)
+    call kedge_field(k, 'time', s%time)
+#endif
+  end subroutine
 end program

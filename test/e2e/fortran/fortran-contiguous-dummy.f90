@@ -1,4 +1,4 @@
-! Protects the interior of a field, or all of it, through an assumed-shape dummy that is TARGET and CONTIGUOUS.
+! Names the interior of a field, or all of it, through an assumed-shape dummy that is TARGET and CONTIGUOUS.
 module state
   use kedge
   implicit none
@@ -8,7 +8,7 @@ contains
   subroutine register(name, field)
     character(*), intent(in) :: name
     real(8), intent(inout), target, contiguous :: field(:, :)
-    call kedge_protect(k, name, field, ierr)
+    call kedge_field(k, name, field)
   end subroutine
 
   subroutine check()
@@ -29,17 +29,11 @@ program model
   u = 0
   call kedge_open(k, ierr)
   if (ierr /= 0) error stop kedge_error(k)
-  if (how == 'interior') then
-    call register('u', u(1:20, 1:20))
-  else
-    call register('u', u)
-  end if
-  call check()
-  call kedge_restore(k, from, ierr)
+  do while (kedge_loading(k, from, ierr)); call fields(); end do
   call check()
   if (ierr == KEDGE_NONE) then
     u = 7
-    call kedge_checkpoint(k, 100, ierr, KEDGE_REQUIRED)
+    do while (kedge_saving(k, 100, ierr, KEDGE_REQUIRED)); call fields(); end do
     call check()
     call kedge_wait(k, KEDGE_DURABLE, ierr)
     if (ierr == 0) print '(a)', 'durable'
@@ -48,4 +42,9 @@ program model
   end if
   flush (6)
   call kedge_close(k, ierr)
+contains
+  subroutine fields()
+    if (how == 'interior') call register('u', u(1:20, 1:20))
+    if (how /= 'interior') call register('u', u)
+  end subroutine
 end program

@@ -34,9 +34,18 @@ program main
   allocate (particles(200))
   used = merge(200, 20, command_argument_count() > 0)
   particles(:used) = particle(1, 2, 1, 5)
-  call kedge_protect(k, 'particles', particles, ierr)
-  call kedge_checkpoint(k, 1, ierr)
+  do while (kedge_saving(k, 1, ierr, KEDGE_REQUIRED)); call state(); end do
   if (ierr < 0) print '(2a)', 'refused: ', kedge_error(k)
   if (ierr == 0) print '(a)', 'accepted'
   call kedge_close(k, ierr)
+contains
+  subroutine state()
+    integer :: i
+    do i = 1, 3
+      call kedge_field(k, 'x'//achar(48 + i), particles%x(i))
+      call kedge_field(k, 'v'//achar(48 + i), particles%v(i))
+    end do
+    call kedge_field(k, 'mass', particles%mass)
+    call kedge_field(k, 'age', particles%age)
+  end subroutine
 end program

@@ -1,4 +1,4 @@
-! Advects a field up to step argv(1), and checkpoints there. The field is a target, is protected where it is declared, and never changes its shape.
+! Advects a field up to step argv(1), and checkpoints there. The field never changes its shape.
 module advection
 contains
   subroutine advance(u, flux)
@@ -29,14 +29,15 @@ program advect
   allocate (u(1000), flux(1000))
   u = [(mod(i * i, 97), i=1, 1000)]
   call kedge_open(k, ierr)
-  call kedge_protect(k, 'u', u, ierr)
-  call kedge_restore(k, from, ierr)
+  do while (kedge_loading(k, from, ierr)); call kedge_field(k, 'u', u); end do
   if (ierr < 0) error stop 'refused: '//kedge_error(k)
   do step = int(from%step) + 1, steps
     call advance(u, flux)
   end do
   print '(a, i0, 1x, es24.16)', 'state ', steps, sum(u * [(i, i=1, 1000)])
-  if (steps > from%step) call kedge_checkpoint(k, steps, ierr, KEDGE_REQUIRED)
+  if (steps > from%step) then
+    do while (kedge_saving(k, steps, ierr, KEDGE_REQUIRED)); call kedge_field(k, 'u', u); end do
+  end if
   if (ierr < 0) error stop 'refused: '//kedge_error(k)
   call kedge_wait(k, KEDGE_DURABLE, ierr)
   call kedge_close(k, ierr)

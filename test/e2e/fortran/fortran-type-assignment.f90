@@ -1,4 +1,4 @@
-! A model with two time levels of one derived type. Its component is protected as docs/integrate.md says, and never changes shape.
+! A model with two time levels of one derived type. Its component never changes shape.
 program model
   use kedge
   implicit none
@@ -15,9 +15,7 @@ program model
   allocate (now%u(1000), next%u(1000), source=0d0)
   call kedge_open(k, ierr)
   if (ierr /= 0) error stop kedge_error(k)
-  call kedge_protect(k, 'u', now%u, ierr)
-  call check()
-  call kedge_restore(k, from, ierr)
+  do while (kedge_loading(k, from, ierr)); call kedge_field(k, 'u', now%u); end do
   call check()
   if (ierr == KEDGE_NONE) then
     do step = 1, 5
@@ -28,7 +26,7 @@ program model
         now%u = next%u
       end if
     end do
-    call kedge_checkpoint(k, 5, ierr, KEDGE_REQUIRED)
+    do while (kedge_saving(k, 5, ierr, KEDGE_REQUIRED)); call kedge_field(k, 'u', now%u); end do
     call check()
     call kedge_wait(k, KEDGE_DURABLE, ierr)
     if (ierr == 0) print '(a)', 'durable'

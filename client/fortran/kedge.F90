@@ -1,24 +1,25 @@
-! Kedge for Fortran: the calls of kedge.h as subroutines. See docs/integrate.md.
+! Kedge for Fortran: the calls of kedge.h as subroutines. See docs/reference/fortran.md.
 !
 ! Each takes the C call's arguments, then ierr for its result, then the optional ones.
 module kedge
   use kedge_c
-  use mpi_f08, only: MPI_Comm
   implicit none
   private
 
   public :: kedge_info_t, kedge_open, kedge_open_mpi, kedge_close, kedge_error
-  public :: kedge_protect, kedge_protect_block, kedge_protect_same, kedge_protect_output
+  public :: kedge_field, kedge_saving, kedge_loading, kedge_is_loading, kedge_has, kedge_old_bytes
   public :: kedge_layout_changed, kedge_uncovered
-  public :: kedge_unprotect, kedge_checkpoint, kedge_skip, kedge_before_write, kedge_wait
+  public :: kedge_drop, kedge_reserve, kedge_cancel, kedge_skip, kedge_wait
   public :: kedge_status, kedge_advise, kedge_advise_mpi
-  public :: kedge_probe, kedge_saved_size, kedge_saved_entry, kedge_restore, kedge_write_path, kedge_read_path
+  public :: kedge_probe, kedge_saved_size, kedge_saved_entry, kedge_write_path, kedge_read_path, kedge_output_path
+  public :: kedge_protect, kedge_protect_block, kedge_protect_same, kedge_protect_output, kedge_unprotect ! see gone.inc
+  public :: kedge_checkpoint, kedge_before_write, kedge_restore
 
   integer, parameter, public :: KEDGE_OK = 0, KEDGE_NONE = 1, KEDGE_SKIPPED = 2
   integer, parameter, public :: KEDGE_EINVAL = -1, KEDGE_ENOAGENT = -2, KEDGE_EMISMATCH = -3, KEDGE_EREPLACED = -4
   integer, parameter, public :: KEDGE_ETIMEOUT = -5, KEDGE_ELOST = -6, KEDGE_EUNREACHABLE = -7, KEDGE_ENOROOM = -8
   integer, parameter, public :: KEDGE_EDENIED = -9, KEDGE_EUNSAFE = -10, KEDGE_ESYSTEM = -11
-  integer, parameter, public :: KEDGE_DEFERRED = 1, KEDGE_PIN = 2, KEDGE_REQUIRED = 4, KEDGE_REPLACE = 8
+  integer, parameter, public :: KEDGE_PIN = 2, KEDGE_REQUIRED = 4, KEDGE_REPLACE = 8
   integer, parameter, public :: KEDGE_SAVED = 1, KEDGE_DURABLE = 2
   integer, parameter, public :: KEDGE_CHECKPOINT_NOW = 1, KEDGE_STOP_NOW = 2
 
@@ -30,6 +31,11 @@ module kedge
     type(c_ptr) :: core = c_null_ptr
   end type
 
+  ! MPI defines it so, which makes it the same type as mpi_f08's. That module may be built for another compiler.
+  type, bind(c) :: MPI_Comm
+    integer(c_int) :: MPI_VAL
+  end type
+
   type, public :: kedge_status_t
     type(kedge_info_t) :: saved, durable
     integer(c_int64_t) :: skips
@@ -37,36 +43,12 @@ module kedge
     character(:), allocatable :: mode, mode_reason, skip_reason
   end type
 
+  interface kedge_field
+#include "specifics.inc"
+  end interface
+
   interface
-    ! intent(inout) makes an expression or a vector subscript a compile-time error.
-    subroutine kedge_protect(k, name, array, ierr) bind(c, name='kedge_fortran_protect')
-      import
-      type(kedge_t), intent(inout) :: k
-      character(len=*, kind=c_char), intent(in) :: name
-      type(*), dimension(..), intent(inout), target :: array
-      integer(c_int), intent(out) :: ierr
-    end subroutine
-
-    ! offset counts the cells before the block's first, without its halo. The lists are integers of 4 or 8 bytes.
-    subroutine kedge_protect_block(k, name, array, global_shape, offset, ierr, halo, halo_after, array_name) &
-      bind(c, name='kedge_fortran_protect_block')
-      import
-      type(kedge_t), intent(inout) :: k
-      character(len=*, kind=c_char), intent(in) :: name
-      type(*), dimension(..), intent(inout), target :: array
-      type(*), dimension(..), intent(in) :: global_shape, offset
-      integer(c_int), intent(out) :: ierr
-      type(*), dimension(..), intent(in), optional :: halo, halo_after
-      character(len=*, kind=c_char), intent(in), optional :: array_name
-    end subroutine
-
-    subroutine kedge_protect_same(k, name, array, ierr) bind(c, name='kedge_fortran_protect_same')
-      import
-      type(kedge_t), intent(inout) :: k
-      character(len=*, kind=c_char), intent(in) :: name
-      type(*), dimension(..), intent(inout), target :: array
-      integer(c_int), intent(out) :: ierr
-    end subroutine
+#include "gone.inc"
   end interface
 
   interface kedge_open_mpi
@@ -77,8 +59,8 @@ module kedge
     module procedure advise_mpi, advise_mpi_f08
   end interface
 
-  interface kedge_checkpoint
-    module procedure checkpoint_32, checkpoint_64
+  interface kedge_saving
+    module procedure saving_32, saving_64
   end interface
 
 contains
@@ -140,59 +122,99 @@ contains
     message = from_c_pointer(c_error(k%core))
   end function
 
-  subroutine kedge_protect_output(k, path, ierr)
-    type(kedge_t), intent(inout) :: k
-    character(*), intent(in) :: path
-    integer, intent(out) :: ierr
-    ierr = c_protect_output(k%core, to_c(path))
-  end subroutine
-
-  subroutine kedge_unprotect(k, name, ierr)
-    type(kedge_t), intent(inout) :: k
-    character(*), intent(in) :: name
-    integer, intent(out) :: ierr
-    ierr = c_unprotect(k%core, to_c(name))
-  end subroutine
-
-  subroutine checkpoint_64(k, step, ierr, flags)
-    type(kedge_t), intent(inout) :: k
+  logical function saving_64(k, step, ierr, flags)
+    type(kedge_t), intent(in) :: k
     integer(c_int64_t), intent(in) :: step
     integer, intent(out) :: ierr
     integer, intent(in), optional :: flags
     integer(c_int) :: bits
     bits = 0
     if (present(flags)) bits = flags
-    ierr = c_checkpoint(k%core, step, bits)
-  end subroutine
+    saving_64 = c_saving(k%core, step, bits, ierr) /= 0
+  end function
 
-  subroutine checkpoint_32(k, step, ierr, flags)
-    type(kedge_t), intent(inout) :: k
+  logical function saving_32(k, step, ierr, flags)
+    type(kedge_t), intent(in) :: k
     integer(c_int32_t), intent(in) :: step
     integer, intent(out) :: ierr
     integer, intent(in), optional :: flags
-    call checkpoint_64(k, int(step, c_int64_t), ierr, flags)
+    saving_32 = saving_64(k, int(step, c_int64_t), ierr, flags)
+  end function
+
+  logical function kedge_loading(k, info, ierr)
+    type(kedge_t), intent(in) :: k
+    type(kedge_info_t), intent(out) :: info
+    integer, intent(out) :: ierr
+    kedge_loading = c_loading(k%core, info, ierr) /= 0
+  end function
+
+  pure logical function kedge_is_loading(k)
+    type(kedge_t), intent(in) :: k
+    kedge_is_loading = c_is_loading(k%core) /= 0
+  end function
+
+  pure logical function kedge_has(k, name)
+    type(kedge_t), intent(in) :: k
+    character(*), intent(in) :: name
+    kedge_has = c_has(k%core, to_c(name)) /= 0
+  end function
+
+  ! Loads any saved field as bytes, such as a derived type that an earlier release saved whole. A failure gives none.
+  subroutine kedge_old_bytes(k, name, bytes, ierr)
+    type(kedge_t), intent(in) :: k
+    character(*), intent(in) :: name
+    integer(c_int8_t), allocatable, target, intent(out) :: bytes(:)
+    integer, intent(out), optional :: ierr
+    character(:, c_char), allocatable, target :: c_name
+    integer(c_size_t), target :: length
+    type(c_field_t) :: field
+    integer :: code
+
+    c_name = to_c(name)
+    length = 0
+    if (.not. kedge_is_loading(k)) then
+      code = c_cancel(k%core, to_c('kedge_old_bytes cannot save; call it only if kedge_has the name'))
+    else if (c_saved_size(k%core, c_name, length) /= KEDGE_OK) then
+      code = c_cancel(k%core, to_c(kedge_error(k)))
+    end if
+    allocate (bytes(length))
+    field = c_field_t(name=c_loc(c_name), dimensions=1, shape=c_loc(length))
+    if (length > 0) field%ptr = c_loc(bytes)
+    code = c_fields(k%core, field, 1_c_size_t)
+    if (code /= KEDGE_OK) bytes = bytes(:0)
+    if (present(ierr)) ierr = code
+  end subroutine
+
+  subroutine kedge_drop(k, name, ierr)
+    type(kedge_t), intent(in) :: k
+    character(*), intent(in) :: name
+    integer, intent(out) :: ierr
+    ierr = c_drop(k%core, to_c(name))
+  end subroutine
+
+  subroutine kedge_reserve(k, bytes, ierr)
+    type(kedge_t), intent(in) :: k
+    integer(c_size_t), intent(in) :: bytes
+    integer, intent(out) :: ierr
+    ierr = c_reserve(k%core, bytes)
+  end subroutine
+
+  subroutine kedge_cancel(k, why, ierr)
+    type(kedge_t), intent(in) :: k
+    character(*), intent(in) :: why
+    integer, intent(out) :: ierr
+    ierr = c_cancel(k%core, to_c(why))
   end subroutine
 
   subroutine kedge_skip(k, why, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     character(*), intent(in) :: why
     integer, intent(out) :: ierr
     ierr = c_skip(k%core, to_c(why))
   end subroutine
 
-  subroutine kedge_before_write(k, ierr, name)
-    type(kedge_t), intent(inout) :: k
-    integer, intent(out) :: ierr
-    character(*), intent(in), optional :: name
-    if (present(name)) then
-      ierr = c_before_write(k%core, to_c(name))
-    else
-      ierr = c_before_write(k%core)
-    end if
-  end subroutine
-
   subroutine kedge_wait(k, level, ierr, timeout_s, info)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     integer, intent(in) :: level
     integer, intent(out) :: ierr
     real(c_double), intent(in), optional :: timeout_s
@@ -204,7 +226,7 @@ contains
   end subroutine
 
   subroutine kedge_status(k, status, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     type(kedge_status_t), intent(out) :: status
     integer, intent(out) :: ierr
     type(c_status_t) :: raw
@@ -220,14 +242,14 @@ contains
   end subroutine
 
   subroutine kedge_advise(k, advice, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     integer, intent(out) :: advice, ierr
     advice = 0
     ierr = c_advise(k%core, advice)
   end subroutine
 
   subroutine advise_mpi(k, advice, comm, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     integer, intent(in) :: comm
     integer, intent(out) :: advice, ierr
     advice = 0
@@ -235,21 +257,21 @@ contains
   end subroutine
 
   subroutine advise_mpi_f08(k, advice, comm, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     type(MPI_Comm), intent(in) :: comm
     integer, intent(out) :: advice, ierr
     call advise_mpi(k, advice, comm%MPI_VAL, ierr)
   end subroutine
 
   subroutine kedge_probe(k, info, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     type(kedge_info_t), intent(out) :: info
     integer, intent(out) :: ierr
     ierr = c_probe(k%core, info)
   end subroutine
 
   subroutine kedge_saved_size(k, name, bytes, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     character(*), intent(in) :: name
     integer(c_size_t), intent(out) :: bytes
     integer, intent(out) :: ierr
@@ -259,7 +281,7 @@ contains
 
   ! index counts from 1.
   subroutine kedge_saved_entry(k, index, name, bytes, is_file, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     integer, intent(in) :: index
     character(:), allocatable, intent(out) :: name
     integer(c_size_t), intent(out) :: bytes
@@ -275,15 +297,8 @@ contains
     is_file = file /= 0
   end subroutine
 
-  subroutine kedge_restore(k, info, ierr)
-    type(kedge_t), intent(inout) :: k
-    type(kedge_info_t), intent(out) :: info
-    integer, intent(out) :: ierr
-    ierr = c_restore(k%core, info)
-  end subroutine
-
   subroutine kedge_layout_changed(k, changed, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     logical, intent(out) :: changed
     integer, intent(out) :: ierr
     integer(c_int) :: answer
@@ -293,7 +308,7 @@ contains
   end subroutine
 
   subroutine kedge_uncovered(k, name, cells, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     character(*), intent(in) :: name
     integer(c_int64_t), intent(out) :: cells
     integer, intent(out) :: ierr
@@ -302,7 +317,7 @@ contains
   end subroutine
 
   subroutine kedge_write_path(k, name, path, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     character(*), intent(in) :: name
     character(:), allocatable, intent(out) :: path
     integer, intent(out) :: ierr
@@ -313,12 +328,23 @@ contains
   end subroutine
 
   subroutine kedge_read_path(k, name, path, ierr)
-    type(kedge_t), intent(inout) :: k
+    type(kedge_t), intent(in) :: k
     character(*), intent(in) :: name
     character(:), allocatable, intent(out) :: path
     integer, intent(out) :: ierr
     character(kind=c_char) :: buffer(path_max)
     ierr = c_read_path(k%core, to_c(name), buffer, path_max)
+    if (ierr /= KEDGE_OK) buffer(1) = c_null_char
+    path = from_c(buffer)
+  end subroutine
+
+  subroutine kedge_output_path(k, name, path, ierr)
+    type(kedge_t), intent(in) :: k
+    character(*), intent(in) :: name
+    character(:), allocatable, intent(out) :: path
+    integer, intent(out) :: ierr
+    character(kind=c_char) :: buffer(path_max)
+    ierr = c_output_path(k%core, to_c(name), buffer, path_max)
     if (ierr /= KEDGE_OK) buffer(1) = c_null_char
     path = from_c(buffer)
   end subroutine
