@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 	"halyard.example/kedge/internal/store/setup"
 )
 
@@ -37,6 +38,12 @@ func (c *Console) Refound(ctx context.Context, home string) error {
 		return errcode.New(errcode.Invalid, "--from: %w", err)
 	}
 	origin, records := setup.OriginOf(home), recordsIn(home)
+	if origin.Identity == nil { // release 0.4.0 noted none, but the purge may have spared the store's
+		if config, err := creds.Load(ctx, st); err == nil {
+			origin.Location = location
+			origin.Identity, _ = creds.Identity(ctx, st, config)
+		}
+	}
 	switch {
 	case !strings.HasSuffix(home, origin.Name()):
 		return errcode.New(errcode.Invalid, "%s does not say which store it is for: give a store-* directory under a node's --dir, which an agent later than release 0.4 has used", home)

@@ -12,7 +12,7 @@ stop a b; mv "$S" away; new_store
 both B
 within 60 grep -qs 'agent started\|^kedge: ' a.log || no_setup "$(cat a.log)"
 control && { up 2; right "the new store was taken"; }
-grep "$T/a/store-" a.log || wrong "the node took a new store in place of one that lacks its checkpoint"
+grep "^kedge: .*$T/a/store-" a.log || wrong "the node took a new store in place of one that lacks its checkpoint"
 wait; rm -r "$S"; mv away "$S"
 both C; up 2
 play second a; [ "$(restored second)" = 10 ] || wrong "the job did not resume: $(cat second)"

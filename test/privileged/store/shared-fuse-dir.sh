@@ -8,7 +8,7 @@
 view view0
 ! control || { mv server server0; mkdir server; }
 view view1
-refused() { grep -hs -- '--dir' n0.log n1.log; }
+refused() { grep -hsE -- "is using this agent's --dir|--dir is on a file system that n. uses too" n0.log n1.log; }
 ranks_ended() { ! jobs -rp | grep -qx "${job[0]}"; }
 settled() { refused || "$@"; }
 for dirs in "kedge kedge" "n0/kedge n1/kedge"; do
@@ -16,5 +16,6 @@ for dirs in "kedge kedge" "n0/kedge n1/kedge"; do
   await settled are_up 2
   refused || { launch out "n0 n1" 1; await settled ranks_ended; }
   if control; then ! refused && said out "saved step 1"; else refused; fi || wrong "with --dir $dirs: $(cat out)"
-  end_all; rm -rf n?.log out "$S" server*/*; new_store
+  for n in n0 n1; do ! jobs -rp | grep -qx "${pid[$n]}" || stop $n; done
+  rm -rf n?.log out "$S" server*/*; new_store
 done
