@@ -102,8 +102,6 @@ int kedge_output_path(kedge_t *k, const char *name, char *path, size_t size) {
   return code ? kdg_refuse(k, name, code) : KEDGE_OK;
 }
 
-int(kedge_protect_output)(kedge_t *k, const char *path) { return kedge_refuse(k, path, "is an output; open the path that kedge_output_path gives"); }
-
 /* The program may move the file as soon as this returns, so the rename does not wait for the clerk's syncs. A clerk that is stuck before
  * its report may yet touch the berth. It is then left to rename the file itself, as it is if the run has not taken the output over. */
 int kdg_withdraw_output(kedge_t *k, const char *name) {

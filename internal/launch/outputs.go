@@ -3,6 +3,7 @@ package launch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -15,7 +16,7 @@ import (
 )
 
 // unfinishedOutputsWait is how long a job that will be resumed waits for its outputs to be put in place.
-const unfinishedOutputsWait = 30 * time.Second
+const unfinishedOutputsWait = 10 * time.Second
 
 // keepOutputs returns nil for a job that has no ranks of the library.
 func (s *site) keepOutputs() (*outputs.Keeper, error) {
@@ -51,9 +52,11 @@ func (r *runner) setOutputsAside(ctx context.Context, p plan) (*Result, error) {
 
 // putOutputsInPlace fails only for a job that has finished. The next run finds the others' outputs wherever they are.
 func (r *runner) putOutputsInPlace(ctx context.Context, run string, finished bool) error {
-	if !finished {
+	if errors.Is(context.Cause(ctx), errReplaced) {
+		return nil
+	} else if !finished {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, unfinishedOutputsWait)
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), unfinishedOutputsWait)
 		defer cancel()
 	}
 	err := r.awaitOutputs(ctx, len(r.signalsSoFar()), func(ctx context.Context) error { return r.site.outputs.PutInPlace(ctx, run) })

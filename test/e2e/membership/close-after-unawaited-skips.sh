@@ -25,7 +25,7 @@ export KEDGE_STORE=$T/store KEDGE_SOCKET=$T/agent.sock KEDGE_RUN=a KEDGE_RANK=0 
 # The rank's sync blocks in this library, which stands in for a file system that hangs.
 echo '#include <unistd.h>
 int fdatasync(int fd) { for (;;) pause(); }' | cc -shared -fPIC -o hang.so -x c - || no_setup "cannot build"
-new_store
+new_store "$KEDGE_STORE"
 "$K" agent --dir "$T/disk" --domain r0 --nodes 1 --listen 127.0.0.1:0 --attempt-deadline 3s 2>agent.log &
 agent=$!
 LD_PRELOAD=$T/hang.so timeout -s KILL 90 /usr/bin/python3 model.py >log 2>&1

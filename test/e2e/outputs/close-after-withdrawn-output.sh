@@ -20,7 +20,7 @@ print("closed", flush=True)
 os._exit(0)
 END
 export KEDGE_STORE=$T/store KEDGE_SOCKET=$T/agent.sock KEDGE_RUN=a KEDGE_RANK=0 KEDGE_SIZE=1
-new_store
+new_store "$KEDGE_STORE"
 "$K" agent --dir "$T/disk" --domain r0 --nodes 1 --listen 127.0.0.1:0 --attempt-deadline 3s 2>agent.log &
 agent=$!
 # The rank's sync blocks in this library, which stands in for a file system that hangs.

@@ -8,6 +8,7 @@ settings_in_environment
 printf '%s\n' a b >cases; ran=
 while [ ${#ran} -lt 3 ] && read -r case; do
   ran+=$case
+  new_store "$T/$case" </dev/null
   timeout -k 10 100 "$K" run --store "$T/$case" -- true <&$((CONTROL ? 3 : 0)) || no_setup "status $?"
 done <cases
 [ $ran = ab ] && right "each case ran once"

@@ -18,8 +18,8 @@ int main(void) {
   for (int i = 0; !first && i < 100 && access("appended", F_OK); i++) usleep(50000);
   while (step < 6) {
     step++;
-    if (writes && getenv("REOPEN")) out = freopen(path, "a", out);
-    if (writes) fprintf(out, "%d\n", step), fflush(out);
+    if (out && getenv("REOPEN")) out = freopen(path, "a", out);
+    if (out) fprintf(out, "%d\n", step), fflush(out);
     if (writes && first && step == 4) touch("appended");
     if (kedge_checkpoint(k, step, KEDGE_REQUIRED) || kedge_wait(k, KEDGE_SAVED, 60, NULL)) return puts(kedge_error(k)), 1;
     if (writes && step == 3) touch("at-3");

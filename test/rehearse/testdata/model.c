@@ -6,7 +6,7 @@
 #include <string.h>
 #include <unistd.h>
 
-static char path[4096];
+static char path[4096] = "track.txt";
 
 #define MUST(ok) if (!(ok)) perror(#ok), MPI_Abort(MPI_COMM_WORLD, 1)
 
