@@ -6,7 +6,7 @@ run=$PWD
 mkdir -p "$LOCAL/$SLURM_PROCID"
 cd "$LOCAL/$SLURM_PROCID"
 ln -sf "$run"/input/* .
-[ -z "$KEDGE_RESTORED_SET" ] || sed -i "s/^ nIter0=.*/ nIter0=$KEDGE_RESTORED_STEP,/" data
+[ "$KEDGE_RESTORED_STEP" = 0 ] || sed -i "s/^ nIter0=.*/ nIter0=$KEDGE_RESTORED_STEP,/" data
 "$run/mitgcmuv"
 # MITgcm exits with 0 after an error, hence this line and srun's --wait.
 grep -q "Execution ended Normally" STDOUT.*

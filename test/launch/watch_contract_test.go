@@ -46,6 +46,18 @@ func TestStepsThatBeginAgainAreNotCalledSaved(t *testing.T) {
 	}
 }
 
+func TestTheUserMayTendOldSets(t *testing.T) {
+	s := newScripted(t)
+	s.gates("saved", "pause")
+	const flags = "--watch DIR/r.{step}.nc"
+	const tend = `pause; touch r.1.nc; chmod 400 r.1.nc; gzip r.2.nc; pause; gunzip r.2.nc; pause; `
+	s.run(flags, `for step in 1 2 3; do echo a >r.$step.nc; done`).wantExit(0)
+	j := s.run(flags, tend+`cat r.3.nc >r.4.nc; echo a >r.5.nc; gate saved; `+tend+`gzip r.3.nc`)
+	s.awaitStep(j, 4)
+	s.open(j, "saved")
+	j.wantExit(0)
+}
+
 func TestOldSetsMayBeCompressed(t *testing.T) {
 	s := newScripted(t)
 	s.gates("saved", "pause")
@@ -75,6 +87,21 @@ func TestARunThatDoesNotReadItsSetCannotPushItOut(t *testing.T) {
 				}
 			}
 			require.Equal(t, c.pins, pins)
+		})
+	}
+}
+
+// The script starts two ranks, and kedge run knows of one. The second has not finished its part of set 2, or not begun it.
+func TestEveryRankOfASetCounts(t *testing.T) {
+	for name, second := range map[string]string{"unmarked": `echo 2 >r.2.1`, "absent": `true`} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t)
+			const flags = "--ranks 1 --watch DIR/r.{step}.{rank} --done DIR/done.{step}.{rank} --check true"
+			s.run(flags, `echo 1 | tee r.1.0 r.1.1`).wantExit(0)
+			s.run(flags, `
+				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >seen; exit; fi
+				`+second+`; echo 2 >r.2.0; : >done.2.0; sleep 3; exit 1`).wantExit(0)
+			require.Equal(t, "1\n", s.read("seen"))
 		})
 	}
 }

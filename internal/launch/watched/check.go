@@ -7,9 +7,12 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/complete"
 )
 
@@ -38,7 +41,7 @@ func (w *watcher) suggest() (r report) {
 	return r
 }
 
-func (w *watcher) check(ctx context.Context) report {
+func (w *watcher) check(ctx context.Context) (report, error) {
 	v, known := w.verdicts[w.inspected.key]
 	if !known || !slices.Equal(v.files, w.inspected.files) {
 		var checks errgroup.Group
@@ -47,26 +50,44 @@ func (w *watcher) check(ctx context.Context) report {
 			checks.Go(func() error { return runCheck(ctx, w.Checker, paths) })
 		}
 		v = verdict{files: w.inspected.files}
-		if err := checks.Wait(); err != nil {
+		if err := checks.Wait(); errors.Is(err, errCannotCheck) {
+			return report{}, errcode.New(errcode.Unsafe, "%w", err)
+		} else if err != nil {
 			v.against = "--check fails: " + err.Error()
 		}
 		w.verdicts[w.inspected.key] = v
 	}
 	// The program may have purged or replaced what the check was reading.
 	if v.against != "" && slices.ContainsFunc(v.files, func(f slice) bool { return !f.isLink() && stampOf(f.Path) != f.stamp() }) {
-		return report{Against: changedMeanwhile.why}
+		return report{Against: changedMeanwhile.why}, nil
 	}
-	return report{Against: v.against, Kind: short}
+	return report{Against: v.against, Kind: short}, nil
 }
+
+var errCannotCheck = errors.New("the job would run unprotected, since its --check")
 
 func runCheck(ctx context.Context, checker string, paths []string) error {
 	if slices.Contains(complete.Names(), checker) {
 		return complete.Check(checker, paths)
 	}
+	limit := checkWait
+	for _, path := range paths {
+		limit += time.Duration(stampOf(path).Bytes/checkPace) * time.Second
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
 	var said tail
 	cmd := exec.CommandContext(ctx, "sh", append([]string{"-c", checker, "check"}, paths...)...)
 	cmd.Stdout, cmd.Stderr = &said, &said
-	if err := cmd.Run(); err != nil {
+	cmd.SysProcAttr, cmd.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, closeWait
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	switch err := cmd.Run(); {
+	case err == nil || errors.Is(err, exec.ErrWaitDelay):
+	case errors.Is(err, syscall.E2BIG):
+		return fmt.Errorf("%w cannot be given %d files at once; put {rank} in the pattern, or use a built-in check", errCannotCheck, len(paths))
+	case ctx.Err() != nil:
+		return fmt.Errorf("%w has not ended after %v for %s", errCannotCheck, limit, paths[0])
+	default:
 		return errors.New(strings.TrimSuffix(fmt.Sprintf("%v for %s: %s", err, paths[0], strings.Join(strings.Fields(string(said)), " ")), ": "))
 	}
 	return nil

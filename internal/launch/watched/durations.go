@@ -16,8 +16,8 @@ const (
 	maxStall = time.Minute
 	// patience is how long a job may write sets that can never be saved.
 	patience = time.Minute
-	// clockTick is how far a file's time may lag behind the clock.
-	clockTick = 20 * time.Millisecond
+	// checkWait is how long --check may take for one rank's files, and a second more for each checkPace bytes.
+	checkWait, checkPace = 10 * time.Minute, 1 << 20
 	// straysAfter lets one line of the log name the files that a program writes together.
 	straysAfter = 2 * time.Second
 )

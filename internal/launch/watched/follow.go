@@ -32,6 +32,10 @@ func (s *Session) Follow(ctx context.Context, finished <-chan struct{}) error {
 				return err
 			}
 			continue
+		case <-s.readersDue:
+			if err := s.askForReaders(ctx); err != nil {
+				return err
+			}
 		case <-soon:
 		case <-retry:
 		}
@@ -55,8 +59,8 @@ func (s *Session) finish(ctx context.Context) error {
 	if s.sayStrays(); s.step < 0 {
 		s.Say("the job wrote no set of " + strings.Join(s.Restart, ", ") + ", so it has no checkpoint")
 	}
-	if s.backwards != "" {
-		return errcode.New(errcode.Unsafe, "the program exited with 0, but %s", s.backwards)
+	if s.behind != "" {
+		return errcode.New(errcode.Unsafe, "the program exited with 0, but %s", backwards(s.behind))
 	}
 	return nil
 }
@@ -66,7 +70,7 @@ func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 	if s.naming == byRename {
 		return s.saveVersion(ctx, ended)
 	}
-	sets, err := s.look(ctx, ended)
+	sets, err := s.look(ctx)
 	if err != nil {
 		return err
 	}
@@ -76,10 +80,10 @@ func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 		s.ledger.meet(c, present[c.key])
 	}
 	finished := s.finished(sets, ended)
-	for i, c := range finished {
-		if err := s.measureFirst(ctx, finished[i+1:]); err != nil {
-			return err
-		}
+	if err := s.measure(ctx, finished); err != nil {
+		return err
+	}
+	for _, c := range finished {
 		if c.step = max(s.step, 0) + int64(len(s.ledger.setsBefore(c.key))) + 1; s.naming == byStep {
 			c.step, _ = strconv.ParseInt(c.label, 10, 64) // 18 digits always fit
 		}
@@ -97,16 +101,19 @@ func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 	return nil
 }
 
-// measureFirst notes the shape of the first of some sets, while nothing else says what a whole one is like.
-func (s *Session) measureFirst(ctx context.Context, sets []set) error {
-	if len(sets) == 0 || s.whole != nil || s.Checker != "" {
-		return nil
+// measure notes the shapes of finished sets, while nothing else says what a whole one is like.
+func (s *Session) measure(ctx context.Context, finished []set) error {
+	for _, c := range slices.Backward(finished) {
+		if e := s.ledger.entries[c.key]; e.shape == nil && s.whole == nil && s.Checker == "" {
+			files, against, err := s.inspect(ctx, c.key, nil)
+			if err != nil {
+				return err
+			} else if against.why == "" {
+				e.shape = s.shapeOf(c.key, files)
+			}
+		}
 	}
-	files, against, err := s.inspect(ctx, sets[0].key, nil)
-	if err == nil && against.why == "" {
-		s.ledger.shapeBefore(sets[0].key, s.shapeOf(sets[0].key, files))
-	}
-	return err
+	return nil
 }
 
 // notePartial objects to the labels that have never had every pattern and rank, but for those that may still be written. The log names only the first.

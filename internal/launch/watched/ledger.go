@@ -85,15 +85,14 @@ func (l *ledger) setsBefore(key string) []string {
 
 func (l *ledger) isNewest(key string) bool { return slices.Max(l.sets()) == key }
 
-// shapeBefore notes a set's shape, and returns that of the nearest earlier one whose shape is known.
-func (l *ledger) shapeBefore(key string, own shape) shape {
-	l.entries[key].shape = own
-	for _, earlier := range slices.Backward(l.setsBefore(key)) {
-		if known := l.entries[earlier].shape; known != nil {
-			return known
+// largestBefore returns the shape with the most bytes among the earlier sets that were measured.
+func (l *ledger) largestBefore(key string) (largest shape) {
+	for _, earlier := range l.setsBefore(key) {
+		if known := l.entries[earlier].shape; known != nil && known.bytes() >= largest.bytes() {
+			largest = known
 		}
 	}
-	return nil
+	return largest
 }
 
 // noteRemoved objects to the sets that are no longer there. The log names only the first.

@@ -24,7 +24,7 @@ type lister struct {
 	floor    string   // that of the newest set that is of no more interest
 	sets     map[string]listed
 	changed  time.Time
-	sequence *sequence       // nil until the program may start
+	sequence sequence        // empty until the program may start
 	strays   map[string]bool // the names that match nothing; nil once one has matched
 	unsaid   []string        // the new ones among them
 }
@@ -58,12 +58,12 @@ func (l *lister) list() error {
 	if !maps.EqualFunc(sets, l.sets, func(a, b listed) bool { return maps.Equal(a.Files, b.Files) && slices.Equal(a.paths, b.paths) }) {
 		l.changed = time.Now()
 	}
-	if l.sets = sets; l.sequence == nil {
+	if l.sets = sets; l.sequence.witnesses == nil {
 		return nil
 	} else if len(sets) > 0 {
 		l.strays = nil
 	}
-	return l.sequence.follow(sets, past)
+	return l.sequence.follow(sets, past, l.floor)
 }
 
 func (c listed) with(path string, n name, node int) listed {
@@ -107,9 +107,9 @@ func (l *lister) eachOf(wanted func(key string) bool, visit func(path string, n 
 func (l *lister) release(floor string) error {
 	from := l.floor
 	l.floor = floor
-	return l.eachOf(func(key string) bool { return from <= key && key < floor && !l.sequence.hasWitness(key) }, func(path string, n name, isDir bool) {
+	return l.eachOf(func(key string) bool { return from <= key && key < floor && l.sequence.witnesses[key].path == "" }, func(path string, n name, isDir bool) {
 		if !isDir && !n.marker {
-			l.sequence.witnesses[n.key] = witness{path, stampOf(path)}
+			l.sequence.witnesses[n.key] = witnessOf(path)
 		}
 	})
 }

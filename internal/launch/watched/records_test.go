@@ -34,7 +34,7 @@ func TestWhereAnOutputIsCut(t *testing.T) {
 			by = byTime
 		}
 		// The file grows byte by byte, and is searched after each.
-		w := watcherOf(t, "a-1", Patterns{Restart: []string{"r." + string(by)}, Output: []string{`T\=3=` + c.mark}})
+		w := watcherOf(t, Patterns{Restart: []string{"r." + string(by)}, Output: []string{`T\=3=` + c.mark}})
 		w.lister = &lister{}
 		text := strings.Replace(c.text, "|", "", 1)
 		var at cut

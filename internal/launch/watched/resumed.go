@@ -62,6 +62,8 @@ func (s *Session) askForReaders(ctx context.Context) error {
 	reports, err := s.askAll(ctx, recall)
 	if s.resumed = unreadSet; slices.ContainsFunc(reports, func(r report) bool { return r.Read }) {
 		s.resumed = readSet
+	} else if err == nil && s.touched != "" {
+		err = errStartedOver(s.touched)
 	}
 	return err
 }

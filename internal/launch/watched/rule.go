@@ -29,10 +29,12 @@ const (
 )
 
 // look returns what has a later label than the last checkpoint, oldest first.
-func (s *Session) look(ctx context.Context, ended bool) (sets []set, err error) {
-	reports, err := s.ask(ctx, func(int) order { return order{Verb: list, Ended: ended} })
+func (s *Session) look(ctx context.Context) (sets []set, err error) {
+	reports, err := s.askAll(ctx, list)
 	byKey := map[string]set{}
+	s.behind = ""
 	for _, r := range reports {
+		s.behind = cmp.Or(s.behind, r.Behind)
 		for key, found := range r.Sets {
 			if byKey[key].files == nil {
 				byKey[key] = set{key: key, label: found.Label, files: map[part]int{}}
@@ -82,7 +84,13 @@ func (s *Session) isMarked(c set) bool {
 	}
 	needed := 1
 	if done := s.restart[s.watches]; done.hasRank() {
+		// A script may start more ranks than `kedge run` knows of.
 		needed = max(s.Ranks, 1)
+		for i, p := range s.restart {
+			if p.hasRank() {
+				needed = max(needed, c.partsOf(i))
+			}
+		}
 	} else if !slices.Contains(s.shared, done.dir) {
 		needed = len(s.Nodes)
 	}

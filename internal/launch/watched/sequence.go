@@ -8,97 +8,91 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// sequence catches a program that breaks its contract, by labels that fall or by names that it uses again.
-// It can only end a job: no set is saved because of what it finds.
+// sequence catches a program that breaks its contract, by labels that fall or by names that it uses again. No set is
+// saved because of what it finds. The user may touch, pack and unpack earlier sets meanwhile, and no two clocks are compared.
 type sequence struct {
-	began     time.Time
 	last      map[string]listed // the sets of the listing before
 	known     map[string]bool   // all the keys in it
 	highest   map[part]string   // each part's key in those before that, since one listing may see a file and miss an earlier one
-	advanced  bool              // the launch has begun a later set
+	top       string            // the highest key that the launch has written
 	witnesses map[string]witness
+	touched   string      // a witness that changed before the launch wrote a set
+	behind    string      // a file of an earlier set that was written since top was begun
+	falls     []time.Time // when new labels below it were found since then
 }
 
 // witness is one file of an earlier set.
 type witness struct {
 	path string
 	stamp
+	sum uint64
 }
 
 const resumeAdvice = "have its script start from $KEDGE_RESTORED_STEP or $KEDGE_RESTORED_SET"
 
-func newSequence() *sequence {
-	return &sequence{began: time.Now().Add(-clockTick), highest: map[part]string{}, witnesses: map[string]witness{}}
+func witnessOf(path string) witness {
+	w := witness{path: path, stamp: stampOf(path)}
+	m, _, _ := markOf(path, w.Bytes) // one that cannot be read is known by its size
+	w.sum = m.Sum
+	return w
 }
 
-func (q *sequence) hasWitness(key string) bool { return q.witnesses[key].path != "" }
+func errStartedOver(path string) error {
+	return errcode.New(errcode.Unsafe, "the job was given a later set, but wrote %s; %s, or remove the sets that are not its input", path, resumeAdvice)
+}
 
-func (q *sequence) fell(path string) string {
-	if !q.advanced {
-		return "the job was given a later set, but wrote " + path + "; " + resumeAdvice + ", or remove the sets that are not its input"
-	}
+func backwards(path string) string {
 	return path + " is not saved: it was written after a set with a higher label; give each set new names, with labels that rise " +
 		"as steps and year-month-day do, or start a new job with a store of its own"
 }
 
-// follow takes a listing: its sets, and a path of each that is of no more interest.
-func (q *sequence) follow(sets map[string]listed, past map[string]string) error {
-	var fallen []string
-	known := map[string]bool{}
-	for key, path := range past {
-		if known[key] = true; q.known != nil && !q.known[key] {
-			fallen = append(fallen, path)
-		}
-	}
+// follow takes a listing: its sets, and a path of each one up to the floor.
+func (q *sequence) follow(sets map[string]listed, past map[string]string, floor string) error {
+	fresh, known := q.top == "", map[string]bool{}
 	for key, c := range sets {
-		known[key] = true
+		if known[key] = true; key > q.top {
+			q.top, q.behind, q.falls = key, "", nil
+		}
 		for p := range c.Files {
-			if key < q.highest[p] && !q.known[key] {
-				fallen = append(fallen, c.paths...)
+			// The higher label would make this set look finished.
+			if key < q.highest[p] && !q.known[key] && len(c.paths) > 0 {
+				return errcode.New(errcode.Unsafe, "%s", backwards(c.paths[0]))
 			}
 		}
 	}
-	// A script may link in an old input.
-	fallen = where(fallen, func(path string) bool { return stampOf(path).ModifiedNs >= q.began.UnixNano() })
-	if !q.advanced {
-		fallen = append(fallen, q.rewritten(func(was, is stamp) bool { return was.Inode == is.Inode || is.ModifiedNs < newestTime(sets) })...)
+	for key, path := range past {
+		// An old set that is unpacked or linked in keeps its time.
+		if known[key] = true; q.known == nil || q.known[key] || stampOf(path).ModifiedNs <= stampOf(past[floor]).ModifiedNs {
+			continue
+		} else if fresh {
+			return errStartedOver(path)
+		} else if q.behind, q.falls = path, append(q.falls, time.Now()); len(q.falls) >= hopeless && time.Since(q.falls[0]) > patience {
+			return errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", backwards(path))
+		}
 	}
-	if len(fallen) > 0 {
-		return errcode.New(errcode.Unsafe, "%s", q.fell(slices.Min(fallen)))
-	}
+	q.hearWitnesses(fresh)
 	for key, c := range q.last {
 		for p := range c.Files {
 			q.highest[p] = max(q.highest[p], key)
 		}
 	}
-	q.last, q.known, q.advanced = sets, known, q.advanced || len(sets) > 0
+	q.last, q.known = sets, known
 	return nil
 }
 
-// atExit says why the set with the highest label is not the last that the program wrote, if so. It takes the time of the last saved file.
-func (q *sequence) atExit(savedNs int64) string {
-	if paths := q.rewritten(func(_, is stamp) bool { return q.advanced && is.ModifiedNs > max(savedNs, newestTime(q.last)) }); len(paths) > 0 {
-		return q.fell(paths[len(paths)-1])
-	}
-	return ""
-}
-
-// rewritten returns the witnesses that have changed in a way that counts, oldest first.
-func (q *sequence) rewritten(counts func(was, is stamp) bool) (paths []string) {
+func (q *sequence) hearWitnesses(fresh bool) {
 	for _, key := range slices.Sorted(maps.Keys(q.witnesses)) {
-		w := q.witnesses[key]
-		if now := stampOf(w.path); now != w.stamp && now != (stamp{}) && counts(w.stamp, now) {
-			paths = append(paths, w.path)
+		was := q.witnesses[key]
+		if stampOf(was.path) == was.stamp {
+			continue
+		}
+		is := witnessOf(was.path)
+		if q.witnesses[key] = is; stampOf(was.path) == (stamp{}) {
+			delete(q.witnesses, key)
+		} else if fresh {
+			q.touched = is.path
+		} else if is.Bytes != was.Bytes || is.sum != was.sum {
+			q.behind = is.path
 		}
 	}
-	return paths
-}
-
-func newestTime(sets map[string]listed) (ns int64) {
-	for _, c := range sets {
-		for _, path := range c.paths {
-			ns = max(ns, stampOf(path).ModifiedNs)
-		}
-	}
-	return ns
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strconv"
 	"time"
@@ -44,20 +45,21 @@ type Session struct {
 	Config
 	matcher
 	// ask gives each node its order, and returns their answers.
-	ask         func(ctx context.Context, orderFor func(node int) order) ([]report, error)
-	arrived     chan arrival
-	stirred     bool     // some node's sets have changed since the last look
-	shared      []string // directories
-	step        int64    // of the newest checkpoint, or -1
-	whole       shape    // of that, or else of the starting set
-	prunable    []string // the labels of that checkpoint, and of the sets before it that may be left
-	ledger      ledger
-	fixed       fixed
-	toldPartial bool
-	backwards   string // why the highest set is not the program's last
-	strays      strays
-	resumed     resumed
-	notes       int
+	ask             func(ctx context.Context, orderFor func(node int) order) ([]report, error)
+	arrived         chan arrival
+	stirred         bool     // some node's sets have changed since the last look
+	shared          []string // directories
+	step            int64    // of the newest checkpoint, or -1
+	whole           shape    // of that, or else of the starting set
+	prunable        []string // the labels of that checkpoint, and of the sets before it that may be left
+	ledger          ledger
+	fixed           fixed
+	toldPartial     bool
+	behind, touched string           // as in a report
+	readersDue      <-chan time.Time // once a file was touched
+	strays          strays
+	resumed         resumed
+	notes           int
 }
 
 // maxNotes keeps thousands of nodes from each telling the log what they have moved.
@@ -103,8 +105,13 @@ func (s *Session) askByLinks(ctx context.Context, orderFor func(node int) order)
 	}
 	// A write can block on a frozen node. If one fails, that link's reports end too.
 	go func() {
+		alike, told := !slices.ContainsFunc(orders, func(o order) bool { return !reflect.DeepEqual(o, orders[0]) }), map[*Link]bool{}
 		for i, node := range s.Nodes {
-			_ = node.Link.orders.send(node.Name, orders[i])
+			if !alike {
+				_ = node.Link.orders.send(node.Name, orders[i])
+			} else if !told[node.Link] {
+				told[node.Link], _ = true, node.Link.orders.send(everyNode, orders[i])
+			}
 		}
 	}()
 	answers := make([]report, len(s.Nodes))
@@ -143,8 +150,15 @@ func (s *Session) hear(a arrival) error {
 	for _, path := range a.Strays {
 		s.strays.note(path)
 	}
-	s.stirred, s.backwards = s.stirred || a.Stirred, cmp.Or(s.backwards, a.Backwards)
+	if s.stirred = s.stirred || a.Stirred; a.Touched != "" && s.touched == "" {
+		s.touched, s.readersDue = a.Touched, time.After(patience)
+	}
 	return nil
+}
+
+// HasLocalOutputs reports whether some output is on the nodes' own storage. It is known once the session has restored.
+func (s *Session) HasLocalOutputs() bool {
+	return slices.ContainsFunc(s.output, func(p output) bool { return !slices.Contains(s.shared, p.dir) })
 }
 
 func (s *Session) isShared(path string) bool { return slices.Contains(s.shared, s.dirOf(path)) }

@@ -16,7 +16,7 @@ func (s *Session) findStart(ctx context.Context) (label, floor string, err error
 	if s.naming == byRename {
 		return "", "", nil
 	}
-	sets, err := s.look(ctx, false)
+	sets, err := s.look(ctx)
 	if err != nil {
 		return "", "", err
 	}

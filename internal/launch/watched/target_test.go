@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func watcherOf(t *testing.T, run string, p Patterns) *watcher {
+func watcherOf(t *testing.T, p Patterns) *watcher {
 	w := newWatcher()
-	w.greeting = greeting{Patterns: p, Run: run, Store: "/store", Rank: 1}
+	w.greeting = greeting{Patterns: p, Run: "a-1", Store: "/store", Rank: 1}
 	var err error
 	w.matcher, err = p.compile()
 	require.NoError(t, err)
@@ -21,7 +21,7 @@ func watcherOf(t *testing.T, run string, p Patterns) *watcher {
 }
 
 func TestForgedNamesAreRefused(t *testing.T) {
-	w := watcherOf(t, "a-1", Patterns{Restart: []string{"r.{step}"}, Output: []string{"out={step}"}})
+	w := watcherOf(t, Patterns{Restart: []string{"r.{step}"}, Output: []string{"out={step}"}})
 	link := slice{Path: "r.1/l", Mode: fs.ModeSymlink}
 	require.NoError(t, w.checkNames(&record{Slices: []slice{link, {Path: "r.1/f"}}, Marks: map[string]mark{"out": {}}}))
 	for _, path := range []string{"r.1/l/f", "r.1/l/../f", "r.1/../../f", "/r.1/f", "r.1/"} {
@@ -35,7 +35,7 @@ func TestARestoreFollowsOnlyLinksThatLeadToSets(t *testing.T) {
 	disk, outside := t.TempDir(), t.TempDir()
 	require.NoError(t, os.Symlink(disk, "rank0"))
 	require.NoError(t, os.Symlink(outside, "rank0/r.2"))
-	w := watcherOf(t, "a-1", Patterns{Restart: []string{"rank{rank}/r.{step}"}})
+	w := watcherOf(t, Patterns{Restart: []string{"rank{rank}/r.{step}"}})
 	write := func(root *os.Root, name string) error { return root.WriteFile(name, nil, 0o600) }
 	require.NoError(t, w.inTarget("rank0/r.1", write))
 	require.FileExists(t, filepath.Join(disk, "r.1"))
@@ -51,7 +51,7 @@ func TestTheStartNoteOfRelease030IsRead(t *testing.T) {
 	text, err := json.Marshal(map[string]any{"store": "/store", "output": []string{"out"}, "inputs": map[string]int64{"r.0": stampOf("r.0").ModifiedNs}, "lengths": map[string]int64{}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(".kedge-first.json", text, 0o600))
-	w := watcherOf(t, "a-1", Patterns{Restart: []string{"r.{step}"}, Output: []string{"out={step}"}})
+	w := watcherOf(t, Patterns{Restart: []string{"r.{step}"}, Output: []string{"out={step}"}})
 	_, _, err = w.firstState(".")
 	require.ErrorContains(t, err, "may have written r.1")
 

@@ -39,7 +39,6 @@ type watcher struct {
 	inspected inspection
 	verdicts  map[string]verdict  // by key
 	searches  map[string]searches // by output
-	savedNs   int64               // the time of the newest file that was saved
 	staged    staging
 	marks     map[string]mark // of the outputs in this node's care, at the last set
 	marked    map[string]stamp
@@ -78,7 +77,7 @@ func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer
 	go func() {
 		defer ended()
 		// The Session learns of an error from this process's exit.
-		_ = receive(orders, func(to string) bool { return to == node }, func(_ string, o order) { queue <- o })
+		_ = receive(orders, func(to string) bool { return to == node || to == everyNode }, func(_ string, o order) { queue <- o })
 	}()
 	done := make(chan struct{})
 	go func() {
@@ -111,7 +110,7 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 		if err != nil {
 			r.Failed, r.Code = err.Error(), errcode.CodeOf(err)
 		}
-		if r.Answer || r.Failed != "" || r.Stirred || len(r.Strays) > 0 {
+		if r.Answer || r.Failed+r.Touched != "" || r.Stirred || len(r.Strays) > 0 {
 			_ = send(r) // if the Session has gone, so will its orders
 		}
 	}
@@ -137,6 +136,8 @@ func (w *watcher) lookAround() (r report, err error) {
 		if now := stampOf(w.fixedName()); now != w.present {
 			w.present, w.lister.changed = now, began
 		}
+	} else {
+		r.Touched, w.lister.sequence.touched = w.lister.sequence.touched, ""
 	}
 	r.Stirred, w.told = w.lister.changed.After(w.told), w.lister.changed
 	r.Strays, w.lister.unsaid = w.lister.unsaid, nil
@@ -163,7 +164,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case observe:
 		return w.observe(o.Key, o.Paths)
 	case list:
-		return w.list(o.Ended)
+		return w.list()
 	case recall:
 		r.Read = w.sawReader()
 	case inspect:
@@ -172,7 +173,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 			err = w.syncOutputs()
 		}
 	case check:
-		r = w.check(ctx)
+		return w.check(ctx)
 	case suggest:
 		r = w.suggest()
 	case search:
@@ -208,7 +209,7 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	l := w.lister
 	l.start, l.strays, l.changed = floor, map[string]bool{}, time.Now()
 	if w.naming != byRename {
-		l.sequence = newSequence()
+		l.sequence = sequence{highest: map[part]string{}, witnesses: map[string]witness{}}
 		err = l.release(floor)
 	} else if w.renames, err = hearRenames(w.fixedName(), w.news); err == nil {
 		r.Version, err = w.version()
@@ -219,14 +220,13 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	return r, err
 }
 
-func (w *watcher) list(ended bool) (r report, err error) {
+func (w *watcher) list() (r report, err error) {
 	if w.naming == byRename {
 		r.Version, err = w.version()
-	} else if err = w.lister.list(); err == nil && ended {
-		r.Backwards = w.lister.sequence.atExit(w.savedNs)
+		return r, err
 	}
-	r.Sets = w.lister.sets
-	return r, err
+	err = w.lister.list()
+	return report{Sets: w.lister.sets, Behind: w.lister.sequence.behind, Touched: w.lister.sequence.touched}, err
 }
 
 // release forgets what concerns the sets before the one that was saved.
@@ -237,9 +237,6 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 	maps.DeleteFunc(w.verdicts, func(key string, _ verdict) bool { return key <= floor })
 	for _, s := range w.searches {
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
-	}
-	for _, f := range w.inspected.files {
-		w.savedNs = max(w.savedNs, f.ModifiedNs)
 	}
 	err = w.lister.release(floor)
 	if err := w.lister.prune(superseded); err != nil {

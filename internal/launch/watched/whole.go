@@ -35,6 +35,15 @@ func (s *Session) shapeOf(key string, files [][]slice) shape {
 	return all
 }
 
+func (sh shape) bytes() (total int64) {
+	for _, files := range sh {
+		for _, f := range files {
+			total += f.Bytes
+		}
+	}
+	return total
+}
+
 func (sh shape) parts() []part {
 	return slices.SortedFunc(maps.Keys(sh), func(a, b part) int {
 		return cmp.Or(a.Pattern-b.Pattern, cmp.Compare(a.Rank, b.Rank), a.Node-b.Node)
@@ -89,7 +98,8 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 	}
 	like, whose := s.whole, "the last whole set"
 	if like == nil {
-		like, whose = s.ledger.shapeBefore(c.key, own), "the set before"
+		s.ledger.entries[c.key].shape = own
+		like, whose = s.ledger.largestBefore(c.key), "an earlier set"
 	}
 	if like == nil && c.proof != exited {
 		return objection{why: "only the next can show that its sizes are those of a whole set; --check would save it", kind: harmless}, nil
@@ -115,14 +125,15 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 	return objection{why: why, kind: short}, err
 }
 
-// judgeByCheck has the watchers check the files that they last inspected. A built-in check cannot miss a file, and no check runs on a node that has none.
+// judgeByCheck has the watchers check the files that they last inspected.
+// A built-in check cannot notice a missing file, and no check runs for a rank or node that has none.
 func (s *Session) judgeByCheck(ctx context.Context, own shape) (objection, error) {
 	needed := maps.Clone(s.whole)
 	if !slices.Contains(complete.Names(), s.Checker) {
-		maps.DeleteFunc(needed, func(p part, _ []slice) bool { return p.Rank != "" || own[p] != nil })
+		maps.DeleteFunc(needed, func(p part, _ []slice) bool { return own[p] != nil })
 	}
 	if less, _ := s.differences(own, needed); less != "" {
-		return objection{why: less + " as in the last checkpoint", kind: short}, nil
+		return objection{why: less + " as in the last checkpoint; if whole sets differ so, give a command as --check, or use a new store", kind: short}, nil
 	}
 	reports, err := s.askAll(ctx, check)
 	return s.objections(reports), err

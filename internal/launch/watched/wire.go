@@ -45,7 +45,6 @@ type order struct {
 	Greeting   greeting         // begin
 	Shared     []string         // prepare: the directories that every node sees
 	Key        string           // of the set that the order is about
-	Ended      bool             // list: the program has exited with 0
 	Label      string           // commit
 	Step       int64            // commit
 	Hold       string           // commit: why the checkpoint before it must be pinned
@@ -78,13 +77,14 @@ type report struct {
 	Saved     *record  // fetch: nil if the job has no checkpoint
 	Differing []string // fetch: files that are not in place as they were saved
 
-	Sets      map[string]listed // list: by key
-	Version   version           // observe and list: of a fixed name
-	Backwards string            // list, at the end: why the highest set is not the last
-	Read      bool              // recall
-	Files     []slice           // settle and the inspections: those in its care, whole
-	Checker   string            // suggest
-	Cuts      map[string]cut    // search: of the outputs in its care
+	Sets    map[string]listed // list: by key
+	Version version           // observe and list: of a fixed name
+	Behind  string            // list: a file of an earlier set that was written after the highest was begun
+	Touched string            // or one that changed before the launch wrote any set
+	Read    bool              // recall
+	Files   []slice           // settle and the inspections: those in its care, whole
+	Checker string            // suggest
+	Cuts    map[string]cut    // search: of the outputs in its care
 
 	Against string // why the set cannot be saved now
 	Kind    kind   // of that
@@ -114,6 +114,7 @@ func (s slice) stamp() stamp { return stamp{s.Inode, s.Bytes, s.ModifiedNs} }
 const (
 	linePrefix = "kedge-watch"
 	lineBytes  = 540
+	everyNode  = "*"
 )
 
 type sender struct {
