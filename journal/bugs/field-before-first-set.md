@@ -14,3 +14,5 @@ and once it has saved, promise 4 lets only the user go back. A launch from such 
 which is when a launch gives that advice.
 
 **Cost.** A program whose input has other names gets that line at each relaunch.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`field-before-first-set`): plots differ from the starting set, so the job ends with 70 and none is saved. `set.{step}/state` leaves them out.

@@ -16,3 +16,5 @@ shorter than files without them. To trust no trailer was weighed too. But a job'
 **Cost.** A job with over 2,048 bytes of sums, which is about 128 energy terms, may again need `kedge unpin` after its last set.
 
 **Not covered.** Sums of that size can still hide one failed write, if all of the last eight sets lack them.
+
+Under [the one rule](../one-rule-for-watched-sets.md), a fixed name's size is not judged. This script and `gromacs-sums-hide-lost-write` pass only with the recipe's `--check`. Without it, the stump is saved.

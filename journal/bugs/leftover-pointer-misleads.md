@@ -13,3 +13,5 @@ The pointer is in the checkpoint, so a restore puts it back if the user removes 
 **Fix and cost.** Those of `lagging-pointer-saved-old`.
 
 **Test.** The script, which fails without the fix.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `leftover-pointer-misleads`.

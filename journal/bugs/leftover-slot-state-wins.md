@@ -16,3 +16,5 @@ and the script still failed in every run. The changed files that are found only 
 
 **Cost.** Settings whose name differs from a written file's only in its numbers are moved aside from the other slots, as in 0.3.0.
 An earlier run's state with a wholly different name cannot be told from settings, and is still saved.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `leftover-slot-state-wins`.

@@ -13,3 +13,9 @@ Scripts: review/leftover-slot-state-with-label-wins, review/numbered-settings-ta
 **What was tried.** [Keeping all such files](other-slot-loses-unchanged.md) passes the second and third scripts, and fails every leftover. Leaving out those that look like state, as now, mends
 the plain leftovers and fails these three. A trial's `state_C.nc` and a slot's `mesh_C.nc` make the same calls, so no rule on names can pass them all.
 Undoing both fixes would mend the first script, but would lose every slot's settings and every fixed pointer under the manual's own patterns, which takes no leftover.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`fixed-pointer-has-a-label-by-chance`): a pattern for a pointer is refused, and the job's script writes it from the restored label.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`leftover-slot-state-with-label-wins`): `{slot}` is refused. With steps, a trial's set is the user's input: the first launch takes it and says so, and no crash changes that.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`numbered-settings-taken-for-state`): `{slot}` is refused, and with steps in the names, files go together by their label.

@@ -14,3 +14,5 @@ Script: `review/leftover-temporary-bars-set`. A model that tested the clients an
 
 **Still open.** A model that tested the fix showed the same for a temporary directory, in `review/leftover-directory-bars-set`. 0.3.0 is right there too.
 No event comes from inside that directory, so its files are dated by their births. To ignore a birth from before the launch would hide a writer in the background.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`leftover-directory-bars-set`): an output is cut before its first record with a later label, and a bare `--output` is refused.

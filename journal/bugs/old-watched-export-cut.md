@@ -11,3 +11,5 @@ Script: `test/upgrade/watch/old-watched-export-cut.sh`. A model that tested the 
 **Test.** The script, which also imports the whole export.
 
 **Cost.** None.
+
+`old-sets-resume` and `old-slots-export` check that what 0.4.0 saved still resumes or exports under [the one rule](../one-rule-for-watched-sets.md).

@@ -22,3 +22,5 @@ Kedge then miscounted the sets, probably since both had one time, and the script
 
 **Cost.** Each checkpoint holds every slot's unchanged files, also those of a directory that matches the pattern and never takes a turn. `leftover-slot-state-wins` and `other-slots-fill-staging` have since narrowed that.
 A checkpoint from before the fix still lacks these files. So does one whose launch wrote them itself in its first turns; the later sets are then passed over, as `slot-directory-lacks-unchanged` says.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `rehearse-slots-with-settings`, `other-slot-loses-unchanged`, `other-slots-lost-with-storage`.

@@ -14,3 +14,5 @@ Script: `review/other-slots-fill-staging`, which needs `unshare -m`. A model tha
 
 **Cost.** If the file that such a link leads to is lost too, the link comes back without it. In 0.3.0 neither came back.
 Staging still needs room for the other slots' unchanged plain files, since no checkpoint could give those back otherwise.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `other-slots-fill-staging`.

@@ -10,3 +10,5 @@ Script: assumptions/output-sync-fails, with `MODE=watch`; output-sync-fails-libr
 the program's own sync has consumed, was not built: the watcher's descriptor would make a closed output look open.
 
 **Test.** The script. **Cost.** One relaunch.
+
+`watched-output-sync-fails` is the half of this for `--watch`, with a mark and steps in its names.

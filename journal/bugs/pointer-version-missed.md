@@ -13,3 +13,5 @@ A file that has been written over after a pause is no longer called late for hav
 **Tests.** The scripts, and `TestASetWhosePointerWasMissedGetsNoOther`.
 
 **Cost.** Such a set is not saved, even if the pointer has only the slot's name.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `slot-gets-stale-pointer`, `pointer-skips-a-version`.

@@ -12,3 +12,5 @@ This one is a regression of 17eba788: 0.3.0 moves the pointer aside, and the pro
 Up to the crash, the second looks like that of `unchanged-pointer-moved-aside`, which must stay. That job goes wrong after any crash, and this one only after a crash in its second set, so 17eba788 was kept.
 
 **The way around.** Keep a fixed pointer outside the patterns. Give each of the others a `--watch` of its own, since a set waits for some pointer of each pattern.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`fixed-pointer-names-old-set`, `lagging-pointer-names-input`): a pattern for a pointer is refused, and the job's script writes it from the restored label.

@@ -19,3 +19,5 @@ patched, but an early refusal with a simple way on is safer than a rule that kep
 
 **A later refusal.** The script's writes are the first eight of `series-lacks-a-tile`, which 0.3.0 resumed from two tiles of four. So both jobs could only be let run, and be stopped at their relaunch.
 That was not built: the tiled job would learn of its pattern after a crash, with no whole set in the store.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`quarters-taken-for-tiles`): `{time}.*` is refused, and `ocn.{time}.nc` says that the last number belongs to the time.

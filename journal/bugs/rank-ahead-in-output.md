@@ -43,3 +43,5 @@ sees only its own processes. The holder had counted only if every file's rank wa
 
 Two checks after the restore were also weighed, and not built. A resumed program that appends before its first set may be ahead, or may write a header. One that writes the disputed bytes again
 may have repeated a step, or may log the step that it starts from, as LAMMPS does. Each would refuse programs that follow the manual.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`reopener-always-ahead`): an output is cut before its first record with a later label, and a bare `--output` is refused.

@@ -10,3 +10,5 @@ It is the case that `read-only-set-stops-relaunch.md` calls not covered.
 **Cause.** 323527ef lends write permission only to `move`. `prepare` and `publish` (watched/putback.go) make and rename a file in the same directory.
 
 **Why it is open.** No fix was built. The permission would have to be lent across three orders to several nodes, and given back if a launch ends between them. The job fails loudly and loses nothing.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`read-only-slot-stops-rollback`): a restore makes a read-only directory writable while it puts a file back there.

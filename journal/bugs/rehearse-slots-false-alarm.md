@@ -9,3 +9,5 @@ Script: launcher/rehearse-slots-false-alarm. A model that tested the launcher fo
 **Fix.** They are matched by the path without the slot. Pointers to a slot are not compared, and `--compare` passes over slots, which the last checkpoint covers.
 
 **Test.** The script, which fails on 0.3.0. **Cost.** None.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `rehearse-slots-false-alarm`.

@@ -16,3 +16,5 @@ The script passed, but a model that tested the fix found two programs that 0.3.0
 
 In both the first of those and this bug, a listing sees a small file go from a finished set. One needs it saved, and the other needs it left out.
 The kernel's events could tell a move from a removal, but not from a copy that is followed by a removal.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`removed-marker-comes-back`): only the files that are there once a set is finished are copied.

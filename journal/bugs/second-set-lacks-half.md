@@ -7,3 +7,5 @@ Script: `test/e2e/watch/second-set-lacks-half.sh`. A model that checked the fixe
 **Cause.** With only one size known, a last set is doubted only if it has under a quarter of that.
 
 **It is open.** To doubt it from a half was [built and undone](second-set-stump-exit-0.md), since it ended a healthy job with 70. One size does not say what is usual.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`second-set-lacks-half`): a set of other sizes is never saved, and the job ends with 70.

@@ -12,3 +12,5 @@ A state with the step in its name was left out too, and the job could not resume
 **Tests.** The scripts, the first also with `FORM=copy` and `FORM=link`.
 
 **Cost.** Each inspection lists the slot's directories. A file that is heard of only in the first turns, or has a new name each time, can still have whole sets passed over.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `slot-directory-lacks-unchanged`.

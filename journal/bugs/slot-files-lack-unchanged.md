@@ -12,3 +12,5 @@ That job starts from an earlier run's `pickup.ckptA.data` and writes tiles, and 
 
 **Why no rule fits both.** In both jobs a file of the slot is there before the launch, is read at its start, and is never written. One job needs it back after a crash, and the other needs it gone.
 Only the pattern can tell them apart, and a directory that matches is the way to say that all of its files belong to the set.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`slot-files-lack-unchanged`): `{slot}` is refused, and with steps in the names, files go together by their label.

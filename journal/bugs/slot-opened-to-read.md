@@ -14,3 +14,5 @@ Script: `review/slot-opened-to-read`. A model that tested the clients and `kedge
 `review/both-slots-read-at-start`. A rank that reads another slot has now left the one that it was in.
 
 **Cost.** A job with slots and outputs has each file looked at when it is closed. On a file system whose times are whole seconds, such a close still counts as a write.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `both-slots-read-at-start`, `slot-opened-to-read`.

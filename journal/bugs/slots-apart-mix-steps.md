@@ -25,3 +25,5 @@ and that the wrong guess about rank 1 had hidden this. The script also still fai
 
 **Why waiting for a proof was not built.** Let rank 0 write four sets. Let rank 1 then write either two or four between two listings, and after that one for each of rank 0's.
 Both jobs show the same names, sizes and times for as long as they run, but only the second has its ranks at one step. No later listing proves either, so that right job would get no more checkpoints.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`slots-far-apart`): `{slot}` is refused, and with steps in the names, files go together by their label.

@@ -16,3 +16,5 @@ In the other, the program writes A, begins B in the same tick, and closes A last
 
 **What is left.** The slot that was written last cannot break the tie: its write may be the end of its turn, or the start of its next. An event for every write would give the order in a directory that is already followed on the writer's node.
 That was not built, and nor was a rule that lets neither set prove the other.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`slots-in-one-tick`): `{slot}` is refused, and with steps in the names, files go together by their label.

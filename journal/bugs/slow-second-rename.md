@@ -14,3 +14,7 @@ no warning (review/mispaired-set-exported). A checkpoint that may mix steps reac
 
 **Letting it run.** Kedge could leave the job running, and save only the files that it exits with, which do belong together. The script would pass, but a long job would then
 have no checkpoint, and a crash would send it back to its start. The early end costs three sets.
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`slow-second-rename`): several fixed names are refused, and with steps in them, files go together by their label.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `mispaired-set-exported`, `two-slow-renames-stop-relaunch`.

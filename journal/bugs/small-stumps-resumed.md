@@ -31,3 +31,5 @@ Three more scripts showed holes in the fix that was undone: `fifth-doubt-has-no-
 
 **What a rule would need.** A healthy program whose file shrinks by a twentieth makes the same calls, with the same bytes, up to the relaunch. The manual allows it, and 0.3.0 relaunched it from the
 third set, as it does the stumps. So whatever stops this job stops that one. Only knowledge of the format helps, and Kedge has [that of GROMACS](gromacs-last-set-shorter.md).
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`small-stumps-resumed`): no number of short sets makes them whole, and the job ends with 70.

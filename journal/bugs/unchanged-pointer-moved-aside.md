@@ -17,3 +17,5 @@ so a set still waits for some pointer of each pattern to name it, and for every 
 
 **Cost.** At first a pointer that names a set was saved too, which caused `lagging-pointer-saved-old` and `leftover-pointer-misleads`. `pointers-that-look-alike.md` has what is still open.
 A checkpoint from before the fix still lacks the unchanged pointers.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `unchanged-pointer-moved-aside`.

@@ -19,3 +19,5 @@ cannot tell them apart, and a refusal would stop both.
 |---|---|
 | Look for the label in the next line | Outputs may be binary, or count time, and their other numbers match by chance. |
 | Compare what the resumed program appends with what was cut | A header or a time of day defeats it, and the job has gone on by then. |
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`watch-logs-after-its-set`): an output is cut before its first record with a later label, and a bare `--output` is refused.

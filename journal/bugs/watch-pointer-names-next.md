@@ -49,3 +49,7 @@ To save no set whose label stands in two versions was built too, and never lande
 |---|---|
 | See whether a launch's first version comes before its first set. | The other program may begin with `last=0 next=10`. |
 | Give each version to the set that is nearest in time. | A set may take longer to write than the steps between two sets. |
+
+Closed by [the one rule](../one-rule-for-watched-sets.md) (`pointer-beside-backup`, `pointer-names-removed-set`, `resumed-set-marked-after-output`): a pattern for a pointer is refused, and the job's script writes it from the restored label.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `pointer-has-time-of-day`, `pointer-just-before-set`, `pointer-rivals`, `watch-pointer-keeps-previous`.

@@ -15,3 +15,5 @@ The watcher now opens and closes the file once more before it reads, which ends 
 
 **Cost.** A node reads its outputs back once in each launch, at most 1 GiB for each set, and a restore reads what the sum covers. What it has not reached yet is not checked.
 Marks in records gain `summed` and `chain`.
+
+Removed with the inference that [the one rule](../one-rule-for-watched-sets.md) replaced: `own-sum-holds-output-open`.

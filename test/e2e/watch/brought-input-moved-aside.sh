@@ -5,6 +5,7 @@
 # Right (docs/run.md: it "keeps restart files that you have brought since"): the program starts from restart.100, or Kedge
 # refuses, moves nothing, and names a way on that works. CONTROL=1 writes the file before the first launch.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 mkdir job; cd job || exit 2
 run() { timeout -k 10 60 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 --watch 'restart.{step}' -- sh -c "$1"; }

@@ -5,6 +5,7 @@
 # Right (R9, docs/run.md: only "what earlier launches wrote" is moved aside): the program starts from restart.100.
 # CONTROL=1 has the right pattern in both runs.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 mkdir job; cd job || exit 2
 echo 7000 >restart.100; echo restart.100 >rpointer
@@ -14,7 +15,7 @@ if [ -e rpointer ]; then name=$(cat rpointer); step=${name#restart.}; x=$(cat "$
 echo $((x + 1)) >restart.$((step + 10)); echo restart.$((step + 10)) >rpointer; echo $((x + 1)) >result
 M
 run() { timeout -k 10 60 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 "$@"; }
-right=(--watch 'restart.{step}' --watch rpointer) first=(--watch 'restart_{step}')
+right=(--watch 'restart.{step}') first=(--watch 'restart_{step}')
 [ -z "$CONTROL" ] || first=("${right[@]}")
 run "${first[@]}" -- false; [ $? = 70 ] || exit 2
 run "${right[@]}" -- sh ../model.sh; rc=$?

@@ -14,7 +14,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 6); do
 done
 wait
 M
-run --watch 'restart.{step}' --output out.txt -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'launch 2' ../log || no_setup "there was no relaunch"
 [ "$(xargs <out.txt)" = "1 2 3 4 5 6" ] && right "each step is there once, with status $rc"
 wrong "status $rc, and the output has $(xargs <out.txt)"

@@ -10,10 +10,10 @@ for s in $(seq 15); do
   head -c $((s < 5 ? 1000000 : 700000)) /dev/urandom >r.$s.ocean
   [ $s = 1 ] || sh ../await $((s - 1)) || exit 3
 done
-touch ../crashed; exit 1
+exit 1
 M
-GROWTH=$([ -n "$CONTROL" ] && echo 0 || echo 20000) run --watch 'r.{step}.*' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
-[ -e ../crashed ] || no_setup "the model did not come to its crash"
+GROWTH=$([ -n "$CONTROL" ] && echo 0 || echo 20000) run --watch 'r.{step}.*' --check '[ $(wc -c <"$2") = 1000000 ]' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
+[ -e r.7.ocean ] || no_setup "the model did not come to its stumps"
 [ $rc = 70 ] && [ ! -e ../got ] && right "the relaunch was stopped"
 [ -e ../got ] || no_setup "there was no relaunch"
 [ "$(cat ../got)" = 1000000 ] && right "the relaunch has a whole set"

@@ -4,6 +4,7 @@
 # restarts the job at step 0 with the output uncut.) A requeue after the first node's death meets the same.
 # Right (R2, R1, R12): the same command resumes, and each step is there once. CONTROL=1 stops the job after its third set.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 cat > model.sh <<'M'
 step=$KEDGE_RESTORED_STEP
@@ -13,7 +14,7 @@ while [ $step -lt 40 ]; do
   if [ $((step % 10)) = 0 ]; then sleep 0.05; echo "state $step" > restart.$step; fi
 done
 M
-cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --stop-wait 1s --watch 'restart.{step}' --output out.txt -- sh model.sh)
+cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --stop-wait 1s --watch 'restart.{step}' --output 'out.txt={step}' -- sh model.sh)
 LONG_STEP=$([ -n "$CONTROL" ] && echo 35 || echo 15) "${cmd[@]}" >log 2>&1 & first=$!
 for _ in $(seq 300); do [ -e busy ] && break; sleep 0.1; done
 kill -TERM $first; wait $first; rc=$?

@@ -13,7 +13,7 @@ done
 head -c 600000 /dev/urandom > r.9; sh ../await 8 || exit 3
 head -c 1000 /dev/urandom > r.10; sh ../await 9; exit 1
 M
-GROWTH=$([ "${CONTROL:-}" = 1 ] && echo 0 || echo 200000) run --watch 'r.{step}' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?
+GROWTH=$([ "${CONTROL:-}" = 1 ] && echo 0 || echo 200000) run --watch 'r.{step}' --check '[ $(wc -c <"$1") -ge 1000000 ]' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?
 cat ../log; read -r step bytes < ../got || no_setup "the job was not relaunched"
 [ "$step" = 8 ] && right "the relaunch got set $step, of $bytes bytes"
 [ "$step" = 9 ] || no_setup "the relaunch got set $step"

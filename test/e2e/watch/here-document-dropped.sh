@@ -7,6 +7,7 @@
 # CONTROL=1 gives the same text from a file.
 # Needs: lammps openmpi-bin
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store checkpoints
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 command -v lmp >/dev/null || { echo "needs lammps"; exit 2; }
 printf '%s\n' 'units lj' 'lattice fcc 0.8442' 'region box block 0 5 0 5 0 5' 'create_box 1 box' 'create_atoms 1 box' 'mass 1 1.0' \

@@ -26,7 +26,7 @@ for step in range(start + 1, 9):
         f.write("state")
     if first and step == 6: time.sleep(2); os._exit(1)
 M
-run --ranks 2 --watch 'restart.{step}.{rank}' --output log.txt --output-flushed -- python3 model.py >log 2>&1; rc=$?; cat log
+run --ranks 2 --watch 'restart.{step}.{rank}' --output 'log.txt={step}' --output-flushed -- python3 model.py >log 2>&1; rc=$?; cat log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && [ "$(cat started)" -gt 0 ] && [ "$(xargs <log.txt)" = "$(seq 8 | xargs)" ] && right "the job resumed from step $(cat started)"
 wrong "status $rc, and the last launch started from step $(cat started)"

@@ -5,6 +5,7 @@
 # Right (promise 13, R2, R11): exit 0 only if the last set is durable; otherwise end the job, and say why.
 # CONTROL=1 writes the dates as year-month-day.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 mkdir job; cd job
 cat > ../model.sh <<'M'

@@ -3,8 +3,11 @@
 # The job crashes just then, in its second set. A component with no pointer takes its newest file.
 # Wrong: the first set is saved with rpointer.ice as the launch found it, so the ocean resumes at day 2 and the ice at day 1, and the job ends with 0 and a wrong result.
 # Right (promise 3): the result is that of a run with no crash, as with CONTROL=1.
-. "$(dirname "$0")/../../lib/lib.sh" run
+# A pattern for the pointer is refused, so the script writes it before each launch.
+. "$(dirname "$0")/../../lib/lib.sh" run refusals
+refused 'KEDGE_RESTORED_SET' --watch '*.r.{time}.nc' --watch 'rpointer.*'
 cat > ../model.sh <<'M'
+[ -z "$KEDGE_RESTORED_SET" ] || for c in ocn ice; do echo $c.r.$KEDGE_RESTORED_SET.nc >rpointer.$c; done
 start() { cat "$(cat rpointer.$1 2>/dev/null || ls $1.r.*.nc | tail -1)"; }
 set -- $(start ocn) $(start ice); day=$1 ocn=$2 ice=$4 first=$(($1 + 1))
 echo "the ocean starts at day $1, and the ice at day $3"
@@ -20,7 +23,7 @@ echo ice.r.2000-01-0$day.nc >rpointer.ice
 echo $ocn $ice >result
 M
 for c in ocn ice; do echo 1 101 >$c.r.2000-01-01.nc; echo $c.r.2000-01-01.nc >rpointer.$c; done; touch -d yesterday ./*
-run --watch '*.r.{time}.nc' --watch 'rpointer.*' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch '*.r.{time}.nc' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ -n "$CONTROL" ] || grep -q 'launch 2' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(cat result)" = "105 105" ] && right "it is exact"
 wrong "status $rc, and the result is $(cat result), not 105 105"

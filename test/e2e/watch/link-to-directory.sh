@@ -4,6 +4,7 @@
 # Right (R10, R11, promise 13; docs/run.md: "A directory that matches stands for all that is in it"): the files come back, or the job is ended with the reason.
 # CONTROL=1 has the link name the file in that directory, which Kedge does save.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 mkdir job elsewhere
 cat > model.sh <<'M'

@@ -16,7 +16,7 @@ for step in $(seq $((last + 1)) 7); do
   [ $KEDGE_LAUNCH$step != 15 ] || { sh ../await 4; exit 1; }
 done
 M
-run --watch 'restart.{step}' --output out.txt -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "1 2 3 4 5 6 7" ] && right "each step is there once"
 wrong "status $rc, and the output has $(xargs <out.txt)"

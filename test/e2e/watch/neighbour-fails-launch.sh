@@ -9,6 +9,7 @@ member() {
     sh -c "touch $T/$1.began; echo state > $1.1" >"$T/$1.log" 2>&1
 }
 wait_for() { for _ in $(seq 400); do compgen -G "$1" >/dev/null && return; sleep 0.05; done; return 1; }
+new_store "$T/store-a"; new_store "$T/store-b"
 mkdir ../other; echo input > a.0
 { wait_for "$T/b.began"; } >> a.0 &
 member a & a=$!

@@ -2,7 +2,8 @@
 # A program makes the empty directory of its next set when it begins an interval, appends its steps to an output, and then writes the set's file there.
 # Kedge dates the set by its directory, and finds that the output has grown since. Release 0.3.0 saved these sets.
 # Wrong: no set is saved, and the job ends with 70. Right (R12): it resumes, and has each step once. With CONTROL=1 the directory is made just before its file.
-. "$(dirname "$0")/../../lib/lib.sh" run
+. "$(dirname "$0")/../../lib/lib.sh" run refusals
+refused 'out.txt={step}' --watch 'restart.{step}' --output out.txt
 cat > ../model.sh <<'M'
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 5); do
   [ -n "$CONTROL" ] || mkdir -p restart.$step
@@ -11,7 +12,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 5); do
   [ $KEDGE_LAUNCH$step != 14 ] || { sh ../await 3; exit 1; }
 done
 M
-run --watch 'restart.{step}' --output out.txt -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'launch 2' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && grep -q 'resumed from' ../log && [ "$(xargs <out.txt)" = "1 2 3 4 5" ] && right "it resumed, and each step is there once"
 wrong "status $rc, $(grep -c 'is not saved' ../log) sets were not saved, and the output has $(xargs <out.txt)"

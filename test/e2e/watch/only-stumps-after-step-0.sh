@@ -12,11 +12,10 @@ for step in 0 1 2 3 4; do
 done
 exit 1
 M
-run --watch 'restart.{step}' --output out.txt -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 if [ $rc = 70 ] && [ -z "$CONTROL" ] && [ ! -e ../restored ]; then
-  "$K" unpin --store "$T/store" "$(grep -o 'kedge unpin [0-9]*' ../log | tail -1 | cut -d' ' -f3)" &&
-    run --watch 'restart.{step}' --output out.txt -- sh -c '[ $KEDGE_RESTORED_STEP = 3 ]' || wrong "an unpin does not let the job go on"
-  right "the relaunch was stopped until an unpin"
+  [ -z "$(steps durable)" ] || wrong "a stump was saved"
+  right "the job was ended, with no stump saved"
 fi
 read -r step bytes <../restored || no_setup "there was no relaunch"
 [ "$step" = 0 ] || [ "$bytes" = 100000 ] || wrong "the relaunch was given $bytes of 100000 bytes"

@@ -7,6 +7,7 @@
 # CONTROL=1 has the function object write together with the solver.
 # Needs: openfoam openfoam-examples openmpi-bin
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store checkpoints
 export WM_PROJECT_DIR=/usr/share/openfoam OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_mpi_yield_when_idle=1
 cp -r /usr/share/doc/openfoam-examples/examples/incompressible/icoFoam/cavity/cavity/* . || exit 2
 find . -name '*.gz' -exec gunzip {} +
@@ -16,7 +17,7 @@ echo "functions { v { type vorticity; libs (fieldFunctionObjects); writeControl 
 sed -i 's/(20 20 1)/(100 100 1)/' system/blockMeshDict
 echo 'FoamFile { version 2.0; format ascii; class dictionary; object decomposeParDict; } numberOfSubdomains 2; method simple; coeffs { n (2 1 1); }' >system/decomposeParDict
 { blockMesh && decomposePar; } >setup.log 2>&1 || { echo "OpenFOAM could not set the case up"; exit 2; }
-kedge run --store checkpoints --agent "--dir $T/node" --watch 'processor{rank}/{time}' -- mpirun --bind-to none --oversubscribe -n 2 icoFoam -parallel >out 2>&1 &
+kedge run --store checkpoints --agent "--dir $T/node" --watch 'processor{rank}/{time}' --watch 'processor{rank}/{time}/phi*' --check openfoam -- mpirun --bind-to none --oversubscribe -n 2 icoFoam -parallel >out 2>&1 &
 running=$!
 for i in $(seq 2400); do grep -q '^Time = 0.285' out || ! kill -0 $running 2>/dev/null && break; sleep 0.05; done
 if ! kill -0 $running 2>/dev/null; then

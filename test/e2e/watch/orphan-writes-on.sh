@@ -5,6 +5,7 @@
 # Right (R1, R12, promise 14): the second run finishes, and the output has each step once.
 # CONTROL=1 has the wrapper exec the model, so that nothing is left over.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 first_at_exit 'for p in $(cat "$T/pids"); do [ "$(readlink /proc/$p/cwd)" = "$T" ] && kill -9 $p; done'
 cat > model.py <<'M'
@@ -23,7 +24,7 @@ while step < 60:
 M
 printf '#!/bin/bash -e\n%s python3 model.py\n' "$([ -n "$CONTROL" ] && echo exec)" > model.sh
 echo 'echo "the model has ended"' >> model.sh; chmod +x model.sh
-cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --output out.txt -- ./model.sh)
+cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --output 'out.txt={step}' -- ./model.sh)
 "${cmd[@]}" >log1 2>&1 & first=$!
 for _ in $(seq 300); do [ -e restart.15 ] && break; sleep 0.1; done
 [ -e restart.15 ] || { kill $first; cat log1; exit 2; }

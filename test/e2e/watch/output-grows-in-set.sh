@@ -6,6 +6,7 @@
 # not grow while the set is written"; R12): each step once, or the set is not saved.
 # CONTROL=1 has the model wait for the set.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 cat > model.py <<'M'
 import os, threading, time
@@ -25,7 +26,7 @@ while step < 24:
         if os.environ.get("CONTROL"): writer.join()
 if writer: writer.join()
 M
-timeout -k 10 150 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}.data' --watch 'restart.{step}.meta' --output out.txt -- python3 model.py >log 2>&1; rc=$?
+timeout -k 10 150 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}.data' --watch 'restart.{step}.meta' --output 'out.txt={step}' -- python3 model.py >log 2>&1; rc=$?
 cat log
 [ $rc = 124 ] && exit 2
 [ $rc = 70 ] && [ -z "$CONTROL" ] && grep -q "not saved" log && [ -z "$(sort out.txt | uniq -d)" ] && { echo "RIGHT: the sets were refused, with status $rc"; exit 0; }

@@ -2,8 +2,11 @@
 # A watched program writes "last=30 next=40" after the set 30, and its script copies all restart files before each start.
 # The set 30 comes back with "last=20". It has been read, so Kedge takes the program to continue it, and the job ends with 0 and has a step twice.
 # Right (R9, R12): each step once. With CONTROL=1 the script copies nothing.
-. "$(dirname "$0")/../../lib/lib.sh" run
+# A pattern for the pointer is refused, so the script writes it before each launch.
+. "$(dirname "$0")/../../lib/lib.sh" run refusals
+refused 'KEDGE_RESTORED_SET' --watch 'restart.{step}' --watch latest
 cat >../model.sh <<'M'
+[ -z "$KEDGE_RESTORED_SET" ] || echo last=$KEDGE_RESTORED_SET >latest
 [ -n "$CONTROL" ] || cat restart.* >../backup 2>/dev/null
 last=0; [ ! -e latest ] || . ./latest
 [ $last = 0 ] || read -r last <restart.$last
@@ -13,7 +16,7 @@ for s in $(seq $((last + 10)) 10 60); do
   [ $KEDGE_LAUNCH$s != 140 ] || { sh ../await 30; exit 1; }
 done
 M
-run --watch 'restart.{step}' --watch latest --output out.txt -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from.*step 30' ../log || no_setup "the job was not relaunched from 30"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "10 20 30 40 50 60" ] && right "each step is there once"
 wrong "status $rc, and the output has $(xargs <out.txt)"

@@ -3,10 +3,14 @@
 # the set 5 with the pointer of the set 4.5 (or of 5.5, if that has been written). After a crash it puts back the set 5, cuts the output to time 5, and
 # makes the pointer name another set. The program resumes from there, and exits with 0 with a record twice; on new nodes it could not start at all.
 # Right (B12, R9, R10): the pointer that is put back names the set that is put back. CONTROL=1 crashes one set earlier.
-. "$(dirname "$0")/../../lib/lib.sh"
+# A pattern for the pointer is refused, so the script writes it before each launch.
+. "$(dirname "$0")/../../lib/lib.sh" refusals
+refused 'KEDGE_RESTORED_SET' --watch 'restart.{time}' --watch rpointer
+new_store
 export KEDGE_SOCKET=$T/own.sock
 cat > model.py <<'M'
 import os, time
+if given := os.environ["KEDGE_RESTORED_SET"]: print("restart." + given, file=open("rpointer", "w"), flush=True)
 name = open("rpointer").read().strip() if os.path.exists("rpointer") else ""
 if name: print("was given the set", os.environ["KEDGE_RESTORED_SET"], "and a pointer to", name, flush=True)
 t = float(open(name).read()) if name else 0
@@ -20,7 +24,7 @@ while t < 7:
         f.write("%8.1f" % t)
     with open("rpointer", "w") as f: print("restart.%g" % t, file=f)
 M
-timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{time}' --watch rpointer --output out.txt -- python3 model.py >log 2>&1; rc=$?
+timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{time}' --output 'out.txt={time}' -- python3 model.py >log 2>&1; rc=$?
 cat log
 said=$(grep -m1 '^was given' log) || exit 2
 set -- $said

@@ -4,6 +4,7 @@
 # Right (B12, promise 14, R11: "a job that rewrites its only file in place is ended with the reason"): the unbroken run's result, or a refusal.
 # CONTROL=1 writes a new file, and removes the old one.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 cat > model.sh <<'M'
 step=$KEDGE_RESTORED_STEP x=1

@@ -4,18 +4,19 @@
 # the relaunch has the good ice.cpt moved aside and is given that mix.
 # Right (B12, "It never mixes versions"; promise 14): both files from one step, or a refusal that names them.
 # CONTROL=1 leaves out the ice's initial write.
-. "$(dirname "$0")/../../lib/lib.sh" run
+# Several fixed names are refused, so the program has the step in them.
+. "$(dirname "$0")/../../lib/lib.sh" run refusals
+refused 'put {step}' --watch ocean.cpt --watch ice.cpt
 cat > ../model.sh <<'M'
-put() { echo $2 > $1.tmp; mv $1.tmp $1.cpt; }
-[ $KEDGE_LAUNCH = 1 ] || { echo $(cat ocean.cpt ice.cpt) > ../restored; exit 0; }
+put() { echo $2 > $1.tmp; mv $1.tmp $1.$2.cpt; }
+[ $KEDGE_LAUNCH = 1 ] || { echo $(cat ocean.$KEDGE_RESTORED_SET.cpt ice.$KEDGE_RESTORED_SET.cpt) > ../restored; exit 0; }
 [ -n "$CONTROL" ] || put ice 0
 for step in 1 2 3; do sleep 1.5; put ocean $step; sleep 0.7; put ice $step; done
 sleep 1.5; exit 1
 M
-run --watch ocean.cpt --watch ice.cpt -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'ocean.{step}.cpt' --watch 'ice.{step}.cpt' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 if [ ! -e ../restored ]; then
-  [ -z "$CONTROL" -a $rc = 70 ] && grep -qE '(ice|ocean)\.cpt' ../log && right "the job was ended with the reason"
   wrong "the job was not relaunched, and ended with status $rc"
 fi
 read ocean ice < ../restored

@@ -2,10 +2,13 @@
 # A program writes "30 previous 20" to its pointer after the set 30. It reads the set that it resumes from through a writable mapping, and sets a flag in it.
 # Wrong: Kedge sees no read, takes the launch for one that went back, and gives later ones a pointer to a set that is not there.
 # Right (R9, R12): it finishes with each step once. With CONTROL=1 it sets no flag.
-. "$(dirname "$0")/../../lib/lib.sh" run
+# A pattern for the pointer is refused, so the script writes it before each launch.
+. "$(dirname "$0")/../../lib/lib.sh" run refusals
+refused 'KEDGE_RESTORED_SET' --watch 'r.{step}' --watch latest
 cat >../model.py <<'M'
 import mmap, os, time
 last = 0
+if given := os.environ["KEDGE_RESTORED_SET"]: print(given, file=open("latest", "w"), flush=True)
 if os.path.exists("latest"):
     with open("r." + open("latest").read().split()[0], "r+b") as f, mmap.mmap(f.fileno(), 0) as state:
         last = int(state[:4])
@@ -18,7 +21,7 @@ for step in range(last + 10, 70, 10):
     time.sleep(0.8)
     if step == 40 and os.environ["KEDGE_LAUNCH"] == "1": os.system("sh ../await 30"); os._exit(1)
 M
-run --watch 'r.{step}' --watch latest --output out.txt -- python3 ../model.py >../log 2>&1; rc=$?; cat ../log
+run --watch 'r.{step}' --output 'out.txt={step}' -- python3 ../model.py >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "10 20 30 40 50 60" ] && right "each step is there once"
 wrong "status $rc, and the output has $(xargs <out.txt)"

@@ -2,8 +2,11 @@
 # As resumed-set-marked, but the script first writes a line to the output, then appends its note to the restored set, and the program then reads that set.
 # A write to the set after one to an output is what a misled program does too. So Kedge gives the file up, misses the read, and takes the launch for one that went back.
 # Wrong: the job is given up, and so is each rerun. Right (R9, R12): it finishes with each step once. With CONTROL=1 the note comes before the line.
-. "$(dirname "$0")/../../lib/lib.sh" run
+# A pattern for the pointer is refused, so the script writes it before each launch.
+. "$(dirname "$0")/../../lib/lib.sh" run refusals
+refused 'KEDGE_RESTORED_SET' --watch 'r.{step}' --watch latest
 cat > ../model.sh <<'M'
+[ -z "$KEDGE_RESTORED_SET" ] || echo $KEDGE_RESTORED_SET >latest
 last=0
 if [ -e latest ]; then
   read -r last _ <latest; [ -e r.$last ] || exit 3
@@ -17,7 +20,7 @@ for s in $(seq $((last + 10)) 10 70); do
 done
 exit 0
 M
-job() { run --watch 'r.{step}' --watch latest --output out.txt -- sh ../model.sh >>../log 2>&1; rc=$?; }
+job() { run --watch 'r.{step}' --output 'out.txt={step}' -- sh ../model.sh >>../log 2>&1; rc=$?; }
 job; [ $rc = 0 ] || job; cat ../log
 grep -q 'resumed from' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(grep -v '#' out.txt | xargs)" = "10 20 30 40 50 60 70" ] && right "each step is there once"

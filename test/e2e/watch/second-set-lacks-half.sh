@@ -12,5 +12,5 @@ M
 job() { run --watch 'r.{step}' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; [ $rc != 124 ] || no_setup "timed out"; }
 job; first=$rc; job
 [ "$(cat ../got 2>/dev/null)" = 400000 ] && wrong "the first run ended with $first, and the next was started from the stump"
-[ $first = 0 ] && wrong "the first run ended with 0"
+[ $first = 70 ] || wrong "the first run ended with $first"
 right "the first run ended with $first, and no run was started from the stump"

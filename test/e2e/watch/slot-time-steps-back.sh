@@ -3,16 +3,18 @@
 # Wrong: the last set is taken for late news and dropped with no word. `kedge run` exits with 0, and the next one puts the set BEFORE back over it.
 # Right (R2, promise 13; S17, "wrong clocks cost only speed"): the last set is durable, and the exit status is 0.
 # CONTROL=1 leaves the times alone.
-. "$(dirname "$0")/../../lib/lib.sh" run
+# {slot} is refused, so the program has the step in those names instead.
+. "$(dirname "$0")/../../lib/lib.sh" run refusals
+refused 'put {step}' --watch 'pickup.{slot}'
 cat > ../model.sh <<'M'
 for step in 1 2 3 4; do
-  sleep 0.8; slot=$((step % 2)); echo "step $step" > new
+  sleep 0.8; echo "step $step" > new
   [ $step -lt 4 -o -n "$CONTROL" ] || touch -d '1 minute ago' new
-  mv new pickup.$slot
+  mv new pickup.$step
 done
 M
-run --watch 'pickup.{slot}' -- sh ../model.sh; rc=$?
+run --watch 'pickup.{step}' -- sh ../model.sh; rc=$?
 [ $rc = 124 ] && no_setup "timed out"; [ $rc = 0 ] || wrong "the job was ended with status $rc"
-run --watch 'pickup.{slot}' -- sh -c 'cat pickup.$KEDGE_RESTORED_SET > ../restored' || no_setup "the second run"
+run --watch 'pickup.{step}' -- sh -c 'cat pickup.$KEDGE_RESTORED_SET > ../restored' || no_setup "the second run"
 [ "$(cat ../restored)" = "step 4" ] && right "the last set, of step 4, was restored"
 wrong "exit 0 and no warning after step 4, but the next run was given '$(cat ../restored)'"

@@ -5,6 +5,7 @@
 # Right (promise 14: saved "only once the program has gone on to the next set"): the result of an unbroken run.
 # CONTROL=1 leaves out the drift.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 cat > model.py <<'M'
 import os, struct, time

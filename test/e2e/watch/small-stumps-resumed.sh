@@ -14,7 +14,7 @@ done
 exit 1
 M
 run --watch 'restart.{step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
-[ $rc = 70 ] && [ -z "$CONTROL" ] && [ ! -e ../restored ] && right "the relaunch was stopped"
+[ $rc = 70 ] && [ -z "$CONTROL" ] && [ ! -e ../restored ] && [[ $(steps durable) = *4 ]] && right "the job was ended, and its last whole set is kept"
 [ -e ../restored ] || no_setup "there was no relaunch"
 [ "$(cat ../restored)" = 100000 ] && right "the relaunch has a whole set"
 wrong "the relaunch was given $(cat ../restored) of 100000 bytes"

@@ -5,6 +5,7 @@
 # "shell" stands in for ssh: as under sshd, the command is in a process group of its own, and is joined to the caller only by its pipes.
 # Right (R12, promise 14, promise 0, R4): the job finishes, with each step once. CONTROL=1: the wrapper uses exec.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 first_at_exit 'for p in $(cat "$T"/pids.*); do [ "$(readlink /proc/$p/cwd)" = "$T" ] && kill -9 $p; done'
 cat > shell <<'M'
 here=$(dirname "$0")
@@ -28,7 +29,7 @@ while step < 80:
 M
 printf '#!/bin/bash -e\n%s python3 model.py\necho "the model has ended"\n' "$([ -n "$CONTROL" ] && echo exec)" > model.sh; chmod +x model.sh
 timeout -k 10 120 "$K" run --store "$T/store" --hosts h1,h2 --shell "bash $T/shell" --agent "--listen 127.0.0.1:0" \
-  --watch 'restart.{step}.{rank}' --output 'out.*' -- ./model.sh >log 2>&1; rc=$?
+  --watch 'restart.{step}.{rank}' --output 'out.*={step}' -- ./model.sh >log 2>&1; rc=$?
 cat log
 [ $rc = 124 ] || [ ! -e pids.0 ] && exit 2
 [ $rc = 0 ] && [ "$(xargs < out.0)" = "$(seq 80 | xargs)" ] && { echo "RIGHT: exit $rc, and each of the 80 steps is there once"; exit 0; }

@@ -7,7 +7,7 @@ cat > ../model.py <<'M'
 import os, subprocess, time
 start = int(os.environ["KEDGE_RESTORED_STEP"])
 for step in range(start + 1, 8):
-    with open("history", "ab") as f: f.write(bytes([step]) * (3 << 20))
+    with open("history", "ab") as f: f.write(b"%d\n" % step + bytes([step]) * ((3 << 20) - 3) + b"\n")
     if step == 4 and not os.environ.get("CONTROL"):
         with open("history", "r+b") as f: f.seek(100000); f.write(b"index")
     time.sleep(0.05)
@@ -16,7 +16,7 @@ for step in range(start + 1, 8):
     time.sleep(0.2)
     if step == 7 and not start: open("../crashed", "w"); os._exit(1)
 M
-run --watch 'restart.{step}' --output history -- python3 ../model.py >../log 2>&1 </dev/null; rc=$?; cat ../log
+run --watch 'restart.{step}' --output 'history={step}' -- python3 ../model.py >../log 2>&1 </dev/null; rc=$?; cat ../log
 [ $rc = 0 ] && [ "$(stat -c %s history)" = $((21 << 20)) ] && right "the job resumed"
 [ $rc = 70 ] || no_setup "status $rc"
 [ ! -e ../crashed ] && [ -z "$CONTROL" ] && right "the job was told while it ran"

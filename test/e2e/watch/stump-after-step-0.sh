@@ -12,7 +12,7 @@ for step in 0 1 2; do
 done
 exit 1
 M
-run --watch 'restart.{step}' --output out.txt -- sh ../model.sh >../log 2>&1; cat ../log
+run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; cat ../log
 read -r step bytes <../restored || no_setup "there was no relaunch"
 [ "$step" = 0 ] || [ "$bytes" = 100000 ] || wrong "the relaunch was given $bytes of 100000 bytes"
 right "the relaunch starts from step $step"

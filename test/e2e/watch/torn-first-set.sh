@@ -6,6 +6,7 @@
 # Right (R9, docs/run.md "moves newer and partial sets to kedge-aside-TIME"): the partial set is moved aside, and the job finishes (R2).
 # CONTROL=1 stops the job in its third set instead, when a checkpoint exists.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 mkdir job plain
 cat > model.py <<'M'

@@ -4,6 +4,7 @@
 # wrote for input: its output is not cut back, and it exits with 0 with steps in it twice.
 # Right (R12, R9): both jobs finish, and a.out has each step once. CONTROL=1 leaves job b out.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store store-a; new_store store-b
 first_at_exit 'touch "$T/go"'
 cat > model.sh <<'M'
 step=$KEDGE_RESTORED_STEP
@@ -14,7 +15,7 @@ while [ $step -lt 30 ]; do
   if [ $((step % 10)) = 0 ]; then sleep 0.05; echo "state $step" > $1.restart.$step; fi
 done
 M
-job() { KEDGE_SOCKET=$T/$1.sock timeout -k 10 90 "$K" run --store "$T/store-$1" --agent "--dir $T/disk-$1" --watch "$1.restart.{step}" --output $1.out -- sh model.sh $1 >$1.log 2>&1; }
+job() { KEDGE_SOCKET=$T/$1.sock timeout -k 10 90 "$K" run --store "$T/store-$1" --agent "--dir $T/disk-$1" --watch "$1.restart.{step}" --output "$1.out={step}" -- sh model.sh $1 >$1.log 2>&1; }
 wait_for() { for _ in $(seq 300); do [ -e $1 ] && return; sleep 0.1; done; return 1; }
 job a & a=$!
 wait_for a.out || { cat a.log; exit 2; }

@@ -3,7 +3,8 @@
 # `fresh ? "w" : "a"` does, and a rank is killed before the first set is saved. Kedge tries to cut the file back to the trial's bytes,
 # finds that it does not begin with them, and gives the job up.
 # Right (P0, R4, R12): the job is relaunched, and finishes with each step once. With CONTROL=1 there is no old output.
-. "$(dirname "$0")/../../lib/lib.sh" local
+. "$(dirname "$0")/../../lib/lib.sh" local refusals
+refused 'out.txt={step}' --watch 'restart.{step}' --output out.txt
 cat >model <<'E'
 #!/bin/bash
 [ $KEDGE_RESTORED_STEP != 0 ] || : >out.txt
@@ -16,7 +17,7 @@ E
 chmod +x model
 control || echo "a short trial" >out.txt
 cluster up --nodes 2 --racks 2
-timeout -k 5 90 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --output out.txt -- ./model </dev/null 2>&1 | tee log
+timeout -k 5 90 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --output 'out.txt={step}' -- ./model </dev/null 2>&1 | tee log
 status=${PIPESTATUS[0]}
 grep -q 'launch 2' log || no_setup "the job was not relaunched"
 [ "$status" = 0 ] && seq 30 | cmp -s - out.txt && right "each step once"

@@ -3,9 +3,12 @@
 # Kedge saves each set with the first version of the pointer that mentions its label, which is the version of the set before.
 # After a crash it puts back set 30 with "last=20", and cuts the output to step 30. The program goes on from 20, and the job exits with 0 with ten steps twice.
 # Right (R9, R10, R12, B12): the pointer names the restored set, and the output has each step once. With CONTROL=1 the pointer has no "next".
-. "$(dirname "$0")/../../lib/lib.sh" local
+# A pattern for the pointer is refused, so the script writes it before each launch.
+. "$(dirname "$0")/../../lib/lib.sh" local refusals
+refused 'KEDGE_RESTORED_SET' --watch 'restart.{step}' --watch latest
 cat >model <<'E'
 #!/bin/bash
+[ -z "$KEDGE_RESTORED_SET" ] || echo last=$KEDGE_RESTORED_SET >latest
 last=0; [ ! -e latest ] || . ./latest
 [ $last = 0 ] || read -r last <restart.$last
 echo "given $KEDGE_RESTORED_STEP, starts from $last"
@@ -23,7 +26,7 @@ E
 chmod +x model
 next=yes; control && next=
 cluster up --nodes 2 --racks 2
-timeout -k 5 90 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --watch latest --output out.txt -- ./model $next </dev/null 2>&1 | tee log
+timeout -k 5 90 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --output 'out.txt={step}' -- ./model $next </dev/null 2>&1 | tee log
 status=${PIPESTATUS[0]}
 grep -q '^given 30' log || no_setup "the job was not relaunched from 30"
 [ "$status" = 0 ] && seq 50 | cmp -s - out.txt && right "each step once"

@@ -4,6 +4,7 @@
 # Right (promise 14): the short set is not saved and the exit status is 70, as in a launch that has seen two whole ones.
 # CONTROL=1: there is no relaunch.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 cat > model.sh <<'M'
 if [ "$KEDGE_LAUNCH" = 1 ]; then

@@ -4,6 +4,7 @@
 # Right (promise 14): a set with a file that is clearly shorter than usual is not saved, so the relaunch gets set 3.
 # CONTROL=1: the whole sets all have one size.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 cat > model.sh <<'M'
 if [ "$KEDGE_LAUNCH" != 1 ]; then echo "$KEDGE_RESTORED_STEP $(stat -c %s r.$KEDGE_RESTORED_STEP)" > got; exit 0; fi
@@ -11,7 +12,7 @@ for s in 1 2 3; do head -c $((1000000 + s * GROWTH)) /dev/urandom > r.$s; sleep 
 head -c 1000 /dev/urandom > r.4; sleep 1.5
 head -c 1000 /dev/urandom > r.5; sleep 3; exit 1
 M
-GROWTH=$([ -n "$CONTROL" ] && echo 0 || echo 1000) timeout -k 10 90 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' -- sh model.sh >log 2>&1; rc=$?
+GROWTH=$([ -n "$CONTROL" ] && echo 0 || echo 1000) timeout -k 10 90 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' --check '[ $(wc -c <"$1") -ge 1000000 ]' -- sh model.sh >log 2>&1; rc=$?
 cat log; read -r step bytes < got || no_setup "the job was not relaunched"
 [ "$step" = 3 ] && ((bytes >= 1000000)) && right "the relaunch got set $step, of $bytes bytes"
 wrong "the relaunch got set $step, of $bytes bytes where each earlier one had a million; kedge run exited with $rc"

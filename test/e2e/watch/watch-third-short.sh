@@ -5,6 +5,7 @@
 # dropped"): sets that Kedge has reason to doubt do not cost the last whole one, which is restored, or else kept while the job is stopped. No relaunch computes from a stump.
 # CONTROL=1: only two sets are short.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock
 cat > model.sh <<'M'
 if [ "$KEDGE_LAUNCH" != 1 ]; then echo "$KEDGE_RESTORED_STEP $(stat -c %s r.$KEDGE_RESTORED_STEP)" > got; exit 0; fi

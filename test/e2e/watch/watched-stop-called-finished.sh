@@ -14,7 +14,7 @@ for s in $(seq 100); do
 done
 touch finished
 M
-chmod +x model.sh; S=$T/store
+chmod +x model.sh; S=$T/store; new_store
 "$K" run --store "$S" --agent "--dir $T/disk" --watch state.cpt -- ./model.sh >log 2>&1 &
 run=$!
 has() { [[ " $(steps durable --store-only 2>/dev/null) " = *" $1 "* ]]; }

@@ -8,16 +8,15 @@
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm
 cat >model <<'END'
 #!/bin/bash
-# Resumes from the slot that Kedge names, and does $1 more steps.
+# Resumes from the set that Kedge names, and does $1 more steps.
 step=0; [ -z "$KEDGE_RESTORED_SET" ] || step=$(cat pickup.$KEDGE_RESTORED_SET)
 echo "model starts at step $((10#$step))"
-slots=(B A)
-for ((s = 10#$step + 1; s <= 10#$step + $1; s++)); do printf '%08d' $s >pickup.${slots[s % 2]}; sleep 0.7; done
+for ((s = 10#$step + 1; s <= 10#$step + $1; s++)); do printf '%08d' $s >pickup.$s; sleep 0.7; done
 END
 chmod +x model
 option=--export=NONE; [ -z "$CONTROL" ] || option=--export=ALL
 allocation() {
-    printf '#!/bin/bash\nexport SLURM_CONF=%s\n%s\n' $SLURM_CONF "$run --watch 'pickup.{slot}' -- srun -n 1 $T/model $1" >job
+    printf '#!/bin/bash\nexport SLURM_CONF=%s\n%s\n' $SLURM_CONF "$run --watch 'pickup.{step}' -- srun -n 1 $T/model $1" >job
     id=$(sbatch --parsable $option -o out$2 job) && within 70 over $id || no_setup "the job did not end: $(cat out$2)"
 }
 allocation 10 1

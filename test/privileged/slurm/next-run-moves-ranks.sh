@@ -11,14 +11,14 @@ cat >model <<'M'
 step=$KEDGE_RESTORED_STEP; mkdir -p local/run
 while [ $step -lt $END ]; do
   step=$((step + 1)); sleep 0.5
-  echo "$step of rank $SLURM_PROCID" >>local/run/log; sleep 0.1; echo $step >local/run/restart.$step
+  echo "$step of rank $SLURM_PROCID" >>local/run/log; sleep 0.1; printf %2d $step >local/run/restart.$step
   while [ $step = 5 ] && [ $END = 8 ] && [ $KEDGE_LAUNCH = 1 ]; do sleep 1; done
 done
 cp local/run/log log.$SLURM_PROCID
 M
 chmod +x model
 command="sh -c 'srun ./model'"; [ -z "$CONTROL" ] || command="srun ./model"
-k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --output local/run/log -- $command"
+k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --output local/run/log={step} -- $command"
 submit_on_five "END=8 $k && END=12 $k"
 saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?4\b'; }
 within 100 saved || no_setup "$(cat job.out)"

@@ -5,6 +5,7 @@
 # CONTROL=1 gives it room.
 # Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh"
+new_store
 export KEDGE_SOCKET=$T/own.sock KEDGE_STAGING=$T/staging
 at_exit 'umount -l "$T/staging"'
 mkdir staging && mount -t tmpfs -o size=$([ -n "$CONTROL$MODE" ] && echo 256M || echo 1M) tmpfs staging || exit 2

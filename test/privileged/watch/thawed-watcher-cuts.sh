@@ -23,7 +23,7 @@ while [ $step -lt 30 ]; do
   [ $step != 27 ] || touch at-27
 done
 M
-run --watch 'restart.{step}' --output history -- sh ../model.sh >../log 2>&1 & job=$!
+run --watch 'restart.{step}' --output 'history={step}' -- sh ../model.sh >../log 2>&1 & job=$!
 within 90 test -e at-27 -a -e frozen || no_setup "$(cat ../log)"
 [ -n "$CONTROL" ] || echo THAWED > $G/h1/freezer.state
 wait $job; rc=$?; cat ../log; ls

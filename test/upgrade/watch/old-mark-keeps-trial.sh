@@ -6,10 +6,11 @@
 cat > ../model.sh <<'M'
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) "$2"); do echo "$1 $step" >>log.txt; sleep 0.5; echo state >restart.$step; done
 M
-job() { run --watch 'restart.{step}' --output log.txt -- sh ../model.sh "$@" </dev/null; }
+job() { run --watch 'restart.{step}' --output "log.txt$mark" -- sh ../model.sh "$@" </dev/null; }
 must() { "$K" "$1" --store "$T/store" "${@:2}" || no_setup "$1 failed"; }
-first=${OLD:?}/bin/kedge; [ -z "$CONTROL" ] || first=$K
-for step in 1 3; do K=$first job own $step || no_setup "the first release did not run"; done
+mark='=* {step}' first=${OLD:?}/bin/kedge first_mark=
+[ -z "$CONTROL" ] || first=$K first_mark=$mark
+for step in 1 3; do K=$first mark=$first_mark job own $step || no_setup "the first release did not run"; done
 id() { must list | awk -v step="$1" '$2 == step { print $1 }'; }
 one=$(id 1) three=$(id 3)
 must pin "$one"; must pin "$three"

@@ -4,8 +4,8 @@
 # Right (R12): the job is refused, and ends well once its script does what the refusal says. With CONTROL=1 the pointer has no "next".
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat >../model.sh <<'M'
+[ "$1" != advised ] || echo last=$KEDGE_RESTORED_SET >latest
 last=0; [ ! -e latest ] || . ./latest
-[ "$1" != advised ] || last=$KEDGE_RESTORED_STEP
 [ $last = 0 ] || read -r last <restart.$last
 for s in $(seq $((last + 10)) 10 60); do
   echo $s >>out.txt; sleep 0.3; echo $s >restart.$s
@@ -13,10 +13,11 @@ for s in $(seq $((last + 10)) 10 60); do
   [ "$1$s" != fails40 ] || { sh ../await 30; exit 1; }
 done
 M
-job() { run --no-retry 1 --watch 'restart.{step}' --watch latest --output out.txt -- sh ../model.sh "$1" >../log 2>&1; rc=$?; cat ../log; }
-K=${OLD:?}/bin/kedge job fails
-job resumes
-grep -q 'resumed from.*step 30' ../log || no_setup "the job was not resumed from 30"
-[ $rc = 70 ] && grep -q KEDGE_RESTORED_STEP ../log && job advised
+job() { run --no-retry 1 --watch 'restart.{step}' "${@:2}" -- sh ../model.sh "$1" >../log 2>&1; rc=$?; cat ../log; }
+K=${OLD:?}/bin/kedge job fails --watch latest --output out.txt
+job resumes --watch latest --output 'out.txt={step}'
+[ $rc = 2 ] && grep -q KEDGE_RESTORED_SET ../log || wrong "the pointer's pattern was not refused"
+job advised --output 'out.txt={step}'
+grep -q 'resumed from.*step 30' ../log || wrong "the job was not resumed from 30"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "10 20 30 40 50 60" ] && right "each step is there once"
 wrong "status $rc, and the output has $(xargs <out.txt)"

@@ -21,7 +21,7 @@ for step in range(start + 1, 11):
     save(step, logger)
     if first and step == 8: time.sleep(2); os._exit(1)
 M
-run --watch 'restart.{step}.{rank}' --output log.txt -- python3 model.py >log 2>&1; rc=$?; cat log
+run --watch 'restart.{step}.{rank}' --output 'log.txt={step}' -- python3 model.py >log 2>&1; rc=$?; cat log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && [ "$(cat started)" -gt 0 ] && [ "$(xargs <log.txt)" = "$(seq 10 | xargs)" ] && right "the job resumed from step $(cat started)"
 wrong "status $rc, and the last launch started from step $(cat started)"

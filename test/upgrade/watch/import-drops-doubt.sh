@@ -2,6 +2,7 @@
 # A watched program's last set is a stump, so Kedge pins the checkpoint before it and will not start from it. The user exports the job, and imports it into a new store.
 # Wrong: that store has no pin, which Kedge takes for the user's word, and the program is started from the stump with status 0.
 # Right (promise 14): the import or the launch is refused, and the way on that it names works. CONTROL=1 finishes the last set.
+# OLD is release 0.4, which saved such sets.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 [ "$KEDGE_RESTORED_STEP" = 0 ] || { wc -c <"r.$KEDGE_RESTORED_STEP" >../got; exit 0; }
@@ -12,9 +13,11 @@ for step in 1 2 3; do
 done
 M
 job() { run --watch 'r.{step}' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; }
-job
+K=${OLD:?}/bin/kedge job
 [ $rc = 70 ] || [ -n "$CONTROL" ] || no_setup "the first run ended with $rc"
+control || { job; [ $rc = 70 ] && grep -q "kedge rollback" ../log || wrong "the new release started from the doubted set"; }
 "$K" export --store "$T/store" ../out && rm -r "$T/store" "$T/disk" r.* || no_setup "no export"
+new_store
 if ! run -- "$K" import ../out >../said 2>&1 </dev/null; then
   cat ../said; grep -q 'may be unfinished.*--edited' ../said && [ -z "$CONTROL" ] || no_setup "the import failed"
   run -- "$K" import --edited ../out </dev/null && job && [ "$rc $(cat ../got)" = "0 95000" ] && right "the set was imported only on the user's word"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # LAMMPS deletes some atoms before it writes its last set, and exits with 0. Kedge does not save the shorter set. Each rerun moves it aside,
 # computes it again and refuses it again, so the job can never finish.
-# Right (R2): the job finishes, at once or after the `kedge unpin` that the log names.
+# Right (R2): the job finishes, at once or with the --check that the log names.
 # CONTROL=1 deletes no atoms.
 # Needs: lammps
 . "$(dirname "$0")/../../lib/lib.sh" run
@@ -17,13 +17,12 @@ write_restart restart.*
 shell sleep 1
 if "$(step) < 50" then "jump SELF again"
 M
-job() { run --watch 'restart.{step}' -- sh -c "lmp -in in -screen none -var from \$KEDGE_RESTORED_STEP -var few $([ -n "$CONTROL" ] && echo 0 || echo 20)" >../log 2>&1; rc=$?; cat ../log; }
+job() { run --watch 'restart.{step}' "$@" -- sh -c "lmp -in in -screen none -var from \$KEDGE_RESTORED_STEP -var few $([ -n "$CONTROL" ] && echo 0 || echo 20)" >../log 2>&1; rc=$?; cat ../log; }
 job
 [ -e restart.50 ] || no_setup "LAMMPS did not finish"
 if [ $rc = 70 ]; then
-  id=$(grep -o 'kedge unpin [0-9]*' ../log | tr -dc 0-9)
-  [ -z "$id" ] || "$K" unpin --store "$T/store" "$id" || no_setup "the unpin failed"
-  job
+  grep -q "give --check" ../log || wrong "the log names no way on"
+  job --check 'tail -c 16 "$1" | grep -q "LammpS RestartT"'
 fi
 [ $rc = 0 ] && right "the job finished"
 wrong "the job still ends with status $rc"

@@ -1,8 +1,9 @@
 #!/bin/bash
 # Of two watched ranks on one node, rank 1 opens a log anew for each line. At every set it has written its file, and logged the next step, just before rank 0 begins.
 # Wrong: from the third set on, Kedge takes the late rank 0 for the writer, so the next step stays in the log after a restore.
-# Right (R12, P14c): each step once, or a refusal. With CONTROL=1 rank 1 is ahead at every second set only.
-. "$(dirname "$0")/../../lib/lib.sh" run
+# Right (R12, P14c): each step once. With CONTROL=1 rank 1 is ahead at every second set only.
+. "$(dirname "$0")/../../lib/lib.sh" run refusals
+refused 'out.txt={step}' --watch 'restart.{step}' --output out.txt
 settings_in_environment
 cat >model.py <<'M'
 import os, time
@@ -22,8 +23,7 @@ for step in range(start + 1, 10):
     save(step, 0)
     if first and step == 8: time.sleep(2); os._exit(1)
 M
-run --watch 'restart.{step}.{rank}' --output log.txt -- python3 model.py >log 2>&1; rc=$?; cat log
-[ $rc = 70 ] && [ -z "$CONTROL" ] && grep -q 'not saved' log && right "the job was refused"
-[ $rc = 0 ] || no_setup "status $rc"
+run --watch 'restart.{step}.{rank}' --output 'log.txt={step}' -- python3 model.py >log 2>&1; rc=$?; cat log
+[ $rc = 0 ] && grep -q "resumed from" log || wrong "status $rc, or no set was saved"
 [ "$(xargs <log.txt)" = "$(seq 9 | xargs)" ] && right "each step is there once"
 wrong "status 0, and the log has $(xargs <log.txt)"
