@@ -6,11 +6,11 @@ import "C"
 // These functions serve `kedge run`, and may change in any release. c/aside.h describes them.
 
 // SetOutputAside frees an output's name for a program that is starting.
-func SetOutputAside(name string) error {
+func SetOutputAside(name string, asCopy bool) error {
 	var s cStrings
 	defer s.free()
 	var text [C.KEDGE_ERROR_BYTES]C.char
-	return errorOf(C.kdg_set_aside(s.add(name), &text[0]), &text[0])
+	return errorOf(C.kdg_set_aside(s.add(name), C.bool(asCopy), &text[0]), &text[0])
 }
 
 // PutOutputInPlace leaves an output at its name, once the given run has ended.

@@ -67,6 +67,22 @@ static int moor_for_run(const struct berth *b, char *text) {
 
 static int aside_step(const struct berth *b, char *text) { return move_latest(b, b->aside, text); }
 
+/* Another node's cache may still lead from the old name to the file, as that of NFS can for a minute. It cannot lead to a copy. */
+static int copied_aside_step(const struct berth *b, char *text) {
+  char copy[BERTH_PATH_BYTES];
+  struct stat info;
+  int code = aside_step(b, text), from = code ? -1 : open(b->aside, O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
+  if (from < 0) return code || errno == ENOENT || errno == ELOOP ? code : kdg_output_error(text, "open", b->name);
+  snprintf(copy, sizeof copy, "%s-copy", b->home);
+  int to = fstat(from, &info) ? -1 : open(copy, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  if (to >= 0) kdg_inherit_access(to, &info);
+  if (to < 0 || !kdg_copy_bytes(from, 0, info.st_size, to, 0) || fsync(to) || rename(copy, b->aside)) code = kdg_output_error(text, "copy", b->name);
+  if (code && to >= 0) unlink(copy);
+  kdg_close(&to);
+  close(from);
+  return code;
+}
+
 static int place_step(const struct berth *b, char *text) {
   int code = move_latest(b, b->place, text);
   return code ? code : moor_for_run(b, text);
@@ -88,7 +104,7 @@ static int take_step(int (*step)(const struct berth *, char *), const char *name
   return code == KEDGE_ESYSTEM && lasting ? KEDGE_EINVAL : code;
 }
 
-int kdg_set_aside(const char *name, char text[KEDGE_ERROR_BYTES]) { return take_step(aside_step, name, "", text); }
+int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]) { return take_step(as_copy ? copied_aside_step : aside_step, name, "", text); }
 
 int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]) { return take_step(place_step, name, run, text); }
 

@@ -42,6 +42,11 @@ bool kdg_look_surely(const char *path, bool *found, struct stat *info) {
   return errno = ESTALE, false;
 }
 
+void kdg_inherit_access(int fd, const struct stat *info) {
+  bool same_group = !fchown(fd, (uid_t)-1, info->st_gid);
+  fchmod(fd, (info->st_mode & (same_group ? 0777 : 0707)) | 0600);
+}
+
 static bool make_synced_directory(const char *path) { return mkdir(path, 0777) ? errno == EEXIST : kdg_sync_directory(path); }
 
 static bool make_directories_above(char *path) {

@@ -73,6 +73,8 @@ bool kdg_disarm_run(const struct berth *b, const char *run);
 bool kdg_remove_run(const struct berth *b, const char *run);
 /* As lstat, but a name counts as missing only if the server lets it be taken. */
 bool kdg_look_surely(const char *path, bool *found, struct stat *info);
+/* Gives a new file the group and mode of the one that it follows. */
+void kdg_inherit_access(int fd, const struct stat *info);
 int kdg_tell_of_hidden_rows(const struct berth *b, int code, char *text);
 /* Renames the run's file into place, and removes the rest. */
 int kdg_moor(const struct berth *b, char *text);

@@ -84,17 +84,12 @@ static int open_latest(const struct berth *b, int *fd, struct stat *info, char *
   return code || *fd >= 0 || b->fed ? code : open_surely(b->place, fd, info, text);
 }
 
-static void inherit_access(int fd, const struct stat *info) {
-  bool same_group = !fchown(fd, (uid_t)-1, info->st_gid);
-  fchmod(fd, (info->st_mode & (same_group ? 0777 : 0707)) | 0600);
-}
-
 /* What the program wrote before the restore has no place in the output. */
 static int copy_version(struct berth *b, int from, const struct stat *info, int own, char *text) {
   int code = kdg_keep_unless_begins(b->name, own, from, 0, text);
   if (code) return code;
   if (ftruncate(own, 0)) return kdg_output_error(text, "cut back", b->name);
-  if (from >= 0) inherit_access(own, info);
+  if (from >= 0) kdg_inherit_access(own, info);
   b->t.source = info->st_ino, b->t.common = 0;
   code = b->t.mark.bytes > 0 ? kdg_copy_marked(b->name, from, b->t.mark, own, &b->t.common, text) : KEDGE_OK;
   return code && ftruncate(own, 0) ? kdg_output_error(text, "cut back", b->name) : code;
@@ -189,7 +184,7 @@ static int keep_version(struct berth *b, struct clearance *c, const char *path, 
 static int follow_latest(struct berth *b, int own, char *text) {
   struct stat info;
   int fd = -1, code = open_latest(b, &fd, &info, text);
-  if (!code && fd >= 0) b->t.source = info.st_ino, inherit_access(own, &info);
+  if (!code && fd >= 0) b->t.source = info.st_ino, kdg_inherit_access(own, &info);
   kdg_close(&fd);
   return code;
 }

@@ -39,7 +39,7 @@ type Keeper struct {
 }
 
 // New returns the keeper of the outputs that the job's ranks name, and of those that --output gives.
-// notes is a directory that the ranks can write in, or "" if only the given outputs are to be kept.
+// notes is a directory that the ranks can write in.
 func New(notes string, given []string, flushed bool) (*Keeper, error) {
 	patterns, err := parse(given)
 	if err != nil {
@@ -79,7 +79,7 @@ func (k *Keeper) SetAside(ctx context.Context, ranks int) error {
 				k.named[name] = true
 			}
 		}
-		return k.each(ctx, client.SetOutputAside)
+		return k.each(ctx, func(name string) error { return client.SetOutputAside(name, k.named[name]) })
 	})
 }
 

@@ -75,3 +75,18 @@ func TestOnlyAGivenOutputMustBeAFile(t *testing.T) {
 	require.Equal(t, errcode.Invalid, errcode.CodeOf(setAside(t.Context(), dir)))
 	require.NoError(t, os.Remove(dir), "it is still there, and empty")
 }
+
+// The descriptor stands for another node's cache of the name.
+func TestTheFileThatHadAGivenNameNoLongerHasItsRows(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "out")
+	require.NoError(t, os.WriteFile(name, []byte("rows\n"), 0o600))
+	cached, err := os.OpenFile(name, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer cached.Close()
+	k, err := New(t.TempDir(), []string{name}, false)
+	require.NoError(t, err)
+	require.NoError(t, k.SetAside(t.Context(), 1))
+	require.NoError(t, cached.Truncate(0))
+	require.NoError(t, k.PutInPlace(t.Context(), "run"))
+	wantText(t, name, "rows\n")
+}

@@ -23,9 +23,6 @@ func newRoll(dir string) *roll { return &roll{dir, map[string]string{}} }
 
 // names returns the outputs. While the store is down, those are the ones that it last knew.
 func (r *roll) names() []string {
-	if r.dir == "" {
-		return nil
-	}
 	answered, read := make(chan struct{}, 1), make(chan map[string]string, 1)
 	go func(known map[string]string) { read <- readLinks(r.dir, known, answered) }(maps.Clone(r.targets))
 	for {
@@ -62,9 +59,7 @@ func readLinks(dir string, known map[string]string, answered chan<- struct{}) ma
 // strike takes an output off the roll. One that stays is only set aside once more.
 func (r *roll) strike(name string) {
 	delete(r.targets, linkName(name))
-	if r.dir != "" {
-		go os.Remove(filepath.Join(r.dir, linkName(name)))
-	}
+	go os.Remove(filepath.Join(r.dir, linkName(name)))
 }
 
 func linkName(output string) string {
