@@ -10,7 +10,7 @@ cat >$T/enter <<END
 set -e
 [ -z "$CONTROL" ] || exec "\$@"
 for path in /*; do
-    if [ -L \$path ]; then cp -PfT \$path $T/root; elif [ -d \$path ]; then mkdir -p $T/root\$path; mount --rbind \$path $T/root\$path 2>/dev/null || true; fi
+    if [ -L \$path ]; then cp -PfT \$path $T/root\$path; elif [ -d \$path ]; then mkdir -p $T/root\$path; mount --rbind \$path $T/root\$path 2>/dev/null || true; fi
 done
 exec chroot $T/root "\$@"
 END
