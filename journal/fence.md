@@ -1,5 +1,7 @@
 # Shutting a replaced rank out of the outputs
 
+This was the design of release 0.4.0. [A file for each run](a-file-for-each-run.md) has replaced it.
+
 **Problem.** A node that is frozen or cut off is replaced in 3 s, but its ranks are not dead. One that opens an output by name writes into the file that the next launch
 is using, with no call to Kedge. Nothing on its node can end it first, since all of that wakes at the same moment.
 

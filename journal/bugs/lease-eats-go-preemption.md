@@ -11,3 +11,5 @@ Script: `test/privileged/outputs/lease-eats-go-preemption.sh`. A model that test
 **Test.** The script.
 
 **Cost.** In such a program, gdb stops for that signal after a long breakpoint.
+
+**Since then.** [The lease has gone](../a-file-for-each-run.md), and Kedge sends a rank no signals. The test went with it.

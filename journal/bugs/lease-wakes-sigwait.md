@@ -14,3 +14,5 @@ No signal that the C library leaves to programs is outside the set that `sigfill
 **Cost.** A renewal reads one small file for each thread.
 
 **Not covered.** In such a program, a thread has no timer for up to 2 s after it starts. A thread that reads a `signalfd`, or one of several waiting threads that was [busy at a renewal](suspension-wakes-sigwait.md), can still get the signal.
+
+**Since then.** [The lease has gone](../a-file-for-each-run.md), and Kedge sends a rank no signals. The test went with it.

@@ -11,3 +11,5 @@ Script: `test/e2e/launch/own-launch-cuts-script-off.sh`. A model that tested [a 
 **Test.** The script.
 
 **Cost.** The older bug is open again.
+
+**Since then.** [Each run has its own file](../a-file-for-each-run.md), so no script can keep an output open through a restore. The manual says so, and the scripts for this have gone.

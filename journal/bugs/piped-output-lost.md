@@ -16,3 +16,5 @@ Such a program's outputs are no longer renewed, nor is one whose checkpoint is f
 
 **Not covered.** If ranks that do not write a file protect it too,
 their cut can fail the writer's copy, which costs a launch. The manual asks for one writer. A file that both a rank and its script hold open is [a bug of its own](script-shares-output.md).
+
+**Since then.** Such a file is [given to `kedge run --output`](../a-file-for-each-run.md), and the script tests that.

@@ -11,3 +11,5 @@ Script: `test/e2e/outputs/suspension-wakes-sigwait.sh`. A model that tested [the
 **Test.** The script.
 
 **Cost.** A renewal reads one more file in such a program.
+
+**Since then.** [The lease has gone](../a-file-for-each-run.md), and Kedge sends a rank no signals. The test went with it.
