@@ -28,6 +28,9 @@ type fact struct {
 	forStudy bool  // a pin that was drained after it was passed over
 	buriedBy *fact // a rank has heard of this checkpoint of that run
 	lastAway time.Time
+
+	logEntry   uint64 // the last that its leader knew the store to have
+	allocation string
 }
 
 // truth is the record that the promises are checked against.
@@ -45,6 +48,9 @@ type truth struct {
 	resumed   uint64    // what a run has just gone back to
 	released  uint64    // up to which an operator has left checkpoints to the store
 	restores  int
+	fork      *fork
+	forgotten map[string]time.Time // when a leader last dropped each node
+	reverted  time.Time            // when a node last came back with an old disk
 }
 
 func (w *world) violate(format string, args ...any) {
@@ -79,7 +85,12 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 	}
 	w.checkOnce(g, entry)
 	if record := entry.GetAdopt(); record != nil {
-		w.fact(record.Id).logged = true
+		// After a backup, two checkpoints can have one ID. It now means this one.
+		i := slices.IndexFunc(w.facts, func(f *fact) bool { return f.id == record.Id && f.record.EpochNonce == record.EpochNonce })
+		f := w.facts[i]
+		if f.logged = true; w.fact(f.id) != f {
+			w.facts = append(slices.Delete(w.facts, i, i+1), f)
+		}
 	}
 	id := entry.GetSave()
 	if f := w.fact(entry.GetManifest()); f != nil && g.cat.Find(f.id).ViaStore {
@@ -96,8 +107,8 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 	if record == nil {
 		return
 	}
-	f := &fact{id: g.cat.LastId, record: record, call: w.callOf[record.Bundles[0].Id]}
-	if w.fact(f.id) != nil {
+	f := &fact{id: g.cat.LastId, record: record, call: w.callOf[record.Bundles[0].Id], logEntry: g.cat.Stored.Number, allocation: g.cat.Stored.Allocation}
+	if other := w.fact(f.id); other != nil && !w.beforeFork(other) {
 		w.violate("ID %d was used twice", f.id)
 	}
 	w.facts = append(w.facts, f)
@@ -124,7 +135,7 @@ func (w *world) checkSaved(c *call, o *pb.Outcome) {
 		w.checkNotReplaced(f)
 		w.bury(f)
 		for _, other := range w.facts {
-			if !other.saved.IsZero() && other.saved.Before(c.at) && other.id > f.id {
+			if !other.saved.IsZero() && other.saved.Before(c.at) && other.id > f.id && !w.beforeFork(other) {
 				w.violate("checkpoint %d was taken after %d was saved", f.id, other.id)
 			}
 		}
@@ -250,7 +261,7 @@ func (w *world) ledger() *pb.Ledger {
 func (w *world) newer(f *fact) int {
 	count := 0
 	for _, other := range w.facts {
-		if other.id > f.id && other.logged {
+		if other.id > f.id && other.logged && !w.beforeFork(other) {
 			count++
 		}
 	}
@@ -327,6 +338,9 @@ func (w *world) checkStore() {
 		w.violate("agents would refuse a store that only they have written: %v", err)
 	}
 	for _, d := range stored.Durable {
+		if d.Lost && w.beforeFork(w.fact(d.Id)) {
+			continue // it was being deleted under a later log
+		}
 		if d.PassedOver && d.Id == stored.Floor && w.fact(d.Id).forStudy {
 			w.violate("checkpoint %d became the floor after it was passed over", d.Id)
 		}

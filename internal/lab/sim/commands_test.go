@@ -56,6 +56,9 @@ func (w *world) checkAnswer(r request, answer *pb.Answer) {
 	}
 	again := w.finished[r.command.Nonce]
 	w.finished[r.command.Nonce] = r.command.Nonce != 0
+	if r.command.Nonce != 0 && !again && w.fork != nil {
+		w.fork.chosen = w.now
+	}
 	switch {
 	case verb == pb.Command_RESET && !again && len(stored.Resets) == 0:
 		w.violate("a reset succeeded, though the store log does not have it")
@@ -66,8 +69,8 @@ func (w *world) checkAnswer(r request, answer *pb.Answer) {
 				w.violate("a rollback to %d succeeded, though the store log still offers %d", info.Parent, d.Id)
 			}
 		}
-		if info.State == "durable" && !info.PassedOver && stored.Floor < info.Id {
-			w.violate("rollback %d was called durable, but the floor is %d", info.Id, stored.Floor)
+		if !info.PassedOver && stored.Floor < info.Id {
+			w.violate("rollback %d has succeeded, but the floor is %d", info.Id, stored.Floor)
 		}
 	case verb == pb.Command_DRAIN && len(answer.Checkpoints) > 0:
 		w.checkInStore(stored, answer.Checkpoints[0].Id, r.sent)

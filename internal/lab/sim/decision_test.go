@@ -11,8 +11,10 @@ import (
 // a check of outcomes alone would forgive a leader that had taken a risk.
 func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	cat := l.group.cat
+	w.checkFork(l, entry)
+	w.checkRoster(l, entry)
 	short := func(b *pb.Bundle) bool {
-		return l.domains(holds(b, false)) < 2 || l.domains(holds(b, true)) == 0 && !w.node(b.Holders[0]).diskless
+		return l.domains(owns(b)) < 2 || l.domains(holds(b, true)) == 0 && !w.node(b.Holders[0]).diskless
 	}
 	if op := entry.GetCommit(); op != nil && op.CopyOf == 0 {
 		for _, b := range op.Record.Bundles {
@@ -49,10 +51,10 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	if choice := entry.GetChoose(); choice != nil && cat.Round(choice.Round) == nil {
 		w.checkNotBuried(l, choice.Id, "chosen")
 	}
-	// A pin that was passed over still goes to the store, but no restore may then have to reach it.
+	// A pin or a rollback's source that was passed over still goes to the store, but no restore may then have to reach it.
 	if k := cat.Find(entry.GetManifest()); !k.GetPassedOver() {
 		w.checkNotBuried(l, entry.GetManifest(), "made the floor")
-	} else if !cat.Pinned(k.Record.Id) {
+	} else if !cat.Pinned(k.Record.Id) && k != cat.RollbackSource() {
 		w.violate("checkpoint %d was made durable, though it was passed over and is not pinned", k.Record.Id)
 	} else {
 		w.fact(k.Record.Id).forStudy = true
@@ -140,6 +142,13 @@ func (w *world) intactInStore(k *pb.Checkpoint) bool {
 func holds(b *pb.Bundle, synced bool) func(*pb.Up) bool {
 	return func(up *pb.Up) bool {
 		return slices.ContainsFunc(up.Report.Holdings, func(h *pb.Holding) bool { return h.Bundle == b.Id && (h.Synced || !synced) })
+	}
+}
+
+// owns leaves out the copies that are lent.
+func owns(b *pb.Bundle) func(*pb.Up) bool {
+	return func(up *pb.Up) bool {
+		return slices.ContainsFunc(up.Report.Holdings, func(h *pb.Holding) bool { return h.Bundle == b.Id && !h.Lent })
 	}
 }
 

@@ -19,6 +19,7 @@ type run struct {
 	parts    []*part
 	broken   bool
 	stuck    bool // a probe failed for good
+	asked    bool // one asked the operator to choose
 	calls    []*call
 	nextCall time.Time
 	// fenced is when a later run first had an answer.
@@ -187,6 +188,7 @@ func (w *world) obeyRun(p *part, o *pb.RunOrders) {
 			w.logf("%s rank %d: %s", p.run.id, p.rank, choice.Error)
 			p.run.stuck = p.run.stuck || choice.Id == 0 && strings.Contains(choice.Error, "has saved, but cannot be restored: ") ||
 				w.swapped && w.lastCalm.Equal(w.now.Add(-tick)) && strings.Contains(choice.Error, "has saved, but")
+			p.run.asked = p.run.asked || asksOperator(choice)
 			p.run.broken = p.run.broken || p.round.Round > 2
 			p.round, p.choice, p.probed = &pb.RoundReport{Round: p.round.Round + 1}, nil, w.now
 		case choice.Id == 0 || choice.Restored:

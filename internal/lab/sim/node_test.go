@@ -23,16 +23,20 @@ type bundleCopy struct {
 }
 
 type disk struct {
+	id      uint64
 	copies  map[uint64]bundleCopy
 	records map[uint64]*pb.Record
 	notices *pb.Notices
 }
 
-func newDisk() disk { return disk{map[uint64]bundleCopy{}, map[uint64]*pb.Record{}, nil} }
+func (w *world) newDisk() disk {
+	w.serial++
+	return disk{w.serial, map[uint64]bundleCopy{}, map[uint64]*pb.Record{}, nil}
+}
 
 // afterPowerCut returns what a process would find on the disk.
 func (d disk) afterPowerCut() disk {
-	d = disk{maps.Clone(d.copies), maps.Clone(d.records), d.notices}
+	d = disk{d.id, maps.Clone(d.copies), maps.Clone(d.records), d.notices}
 	maps.DeleteFunc(d.copies, func(_ uint64, c bundleCopy) bool { return !c.synced })
 	return d
 }
@@ -43,6 +47,7 @@ type node struct {
 	disk
 	backup       *disk
 	diskless     bool
+	slow, deaf   bool // its disk takes no copies, or no notices
 	up, frozen   bool
 	side         int
 	cutFromStore bool
@@ -72,7 +77,7 @@ func (w *world) start(n *node) {
 		return
 	}
 	w.logf("start %s", n.name)
-	hello := &pb.Hello{Name: n.name, Domain: n.domain, Incarnation: w.rand.Uint64() | 1, ControlAddress: n.name, Allocation: w.allocation, Diskless: n.diskless, Settings: w.settings}
+	hello := &pb.Hello{Name: n.name, Domain: n.domain, Incarnation: w.rand.Uint64() | 1, ControlAddress: n.name, Allocation: w.allocation, Diskless: n.diskless, Disk: n.id, Settings: w.settings}
 	n.up = true
 	n.process = process{hello: hello, watcher: &epoch.Watcher{Hello: hello, Rand: w.rand}, down: &pb.Down{}, tasks: map[uint64]*pb.TaskReport{}}
 }
@@ -92,7 +97,7 @@ func (w *world) kill(n *node) {
 	}
 	n.up, n.frozen, n.disk, n.parts = false, false, n.afterPowerCut(), nil
 	if n.diskless {
-		n.disk = newDisk()
+		n.disk = w.newDisk()
 	}
 }
 
@@ -156,7 +161,7 @@ func (w *world) seekLeader(n *node) {
 	first := w.withAges(n, n.sent)
 	first.Hello, first.Epoch, first.Lineage = n.hello, n.epoch, n.lineage
 	for _, id := range first.Records {
-		if catalog.EpochOf(id) < n.epoch {
+		if of := catalog.EpochOf(id); of < n.epoch || of == n.epoch && n.records[id].EpochNonce != l.group.cat.Stored.Nonce {
 			first.Inherited = append(first.Inherited, n.records[id])
 		}
 	}
@@ -214,29 +219,36 @@ func (w *world) report(n *node) *pb.Up {
 		if c.synced || n.diskless {
 			w.settled[copyOn{n.name, id}] = n.domain
 		}
-		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced})
+		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced, Lent: w.lent(n, c)})
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.tasks)) {
 		report.Tasks = append(report.Tasks, n.tasks[id])
 	}
 	for _, p := range n.parts {
-		report.Runs = append(report.Runs, p.report())
+		r := p.report()
+		for i, a := range r.Attempts {
+			if w.stranded(a.Bundle) {
+				r.Attempts[i] = proto.CloneOf(a)
+				r.Attempts[i].Stranded = true
+			}
+		}
+		report.Runs = append(report.Runs, r)
 	}
 	return &pb.Up{Report: report, Records: slices.Sorted(maps.Keys(n.records)), Fence: n.fence, Confirm: n.confirm, Notices: n.notices}
 }
 
 // work does a little of everything that the node has been told to, one disk operation at a time.
 func (w *world) work(n *node) {
-	if notices := n.down.Notices; notices != nil && w.rand.IntN(2) == 0 {
+	if notices := n.down.Notices; notices != nil && !n.deaf && w.rand.IntN(2) == 0 {
 		n.notices = notices
 	}
 	for _, record := range n.down.Keep {
-		if w.rand.IntN(2) == 0 {
+		if w.rand.IntN(2) == 0 && n.records[record.Id] == nil {
 			n.records[record.Id] = record
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.copies)) {
-		if c := n.copies[id]; !c.synced && !n.diskless && w.rand.IntN(3) == 0 {
+		if c := n.copies[id]; !c.synced && !n.diskless && !n.slow && w.rand.IntN(3) == 0 {
 			c.synced = true
 			n.copies[id] = c
 		}

@@ -21,6 +21,17 @@ const (
 	oneDomainEvery = 8
 )
 
+// twist is a further kind of trouble, which a quarter of the seeds each have.
+type twist int
+
+const (
+	plain twist = iota
+	backups
+	lending
+	growing
+	twists
+)
+
 var epochStart = time.Unix(1_800_000_000, 0)
 
 type world struct {
@@ -33,6 +44,8 @@ type world struct {
 	size, keepers         int
 	storeSpeed, taskTicks int
 	allocation, location  string
+	twist                 twist
+	nextTwist             time.Time
 	ambushed              bool
 	swapped               bool // an allocation has left nodes behind
 
@@ -71,11 +84,12 @@ func newWorld(seed uint64, log func(string)) *world {
 	w := &world{
 		rand: random, now: epochStart, log: log, files: map[string][]byte{"checkpoints/1-1/theirs": {1}, "log/theirs": {1}},
 		storeSpeed: 3 + random.IntN(30), taskTicks: 2 + random.IntN(30), allocation: "first", location: "store",
+		twist: twist((seed + seed/oneDomainEvery) % uint64(twists)), nextTwist: epochStart.Add(time.Duration(seed%10) * time.Second),
 		commands:   commands{finished: map[uint64]bool{}, purged: map[string]time.Time{}, taken: map[string][]byte{}},
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{
 			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, drained: map[string]bool{}, harmed: map[uint64]bool{},
-			settled: map[copyOn]string{}, short: map[uint64]bool{},
+			settled: map[copyOn]string{}, short: map[uint64]bool{}, forgotten: map[string]time.Time{},
 		},
 	}
 	domains, diskless := 2+random.IntN(3), []int{0, 0, 0, 0, 0, 0, 30, 100}[random.IntN(8)]
@@ -87,7 +101,7 @@ func newWorld(seed uint64, log func(string)) *world {
 		if i >= domains {
 			domain = random.IntN(domains)
 		}
-		w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", i), domain: fmt.Sprint("rack", domain), disk: newDisk(), diskless: random.IntN(100) < diskless})
+		w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", i), domain: fmt.Sprint("rack", domain), disk: w.newDisk(), diskless: random.IntN(100) < diskless})
 	}
 	w.keepers = 2 + random.IntN(len(w.nodes))
 	w.size = 1 + random.IntN(len(w.nodes))
@@ -139,6 +153,7 @@ func (w *world) play() {
 		if w.rand.IntN(60) == 0 {
 			w.operate()
 		}
+		w.addTwist()
 		w.step()
 		if w.resumed != 0 {
 			w.ambush(w.resumed)
@@ -154,6 +169,25 @@ func (w *world) play() {
 	for w.violation == "" && !slices.ContainsFunc(w.facts, func(f *fact) bool { return !f.durable.IsZero() && f.call.at.After(healed) }) {
 		if w.step(); w.now.Sub(healed) > healTime {
 			w.violate("nothing has been saved and drained since the faults stopped")
+		}
+	}
+}
+
+func (w *world) addTwist() {
+	if w.twist == plain || w.now.Before(w.nextTwist) {
+		return
+	}
+	w.nextTwist = w.now.Add(time.Duration(20+w.rand.IntN(20)) * time.Second)
+	switch w.twist {
+	case backups:
+		w.backUp()
+	case growing:
+		w.addNodes()
+	default:
+		if w.nextTwist = w.now.Add(time.Duration(w.rand.IntN(3000)) * time.Millisecond); w.rand.IntN(4) == 0 {
+			w.slowDisks(w.victims())
+		} else {
+			w.takeMemoryBack(w.victims())
 		}
 	}
 }
@@ -175,10 +209,13 @@ func (w *world) step() {
 		}
 	}
 	if len(w.runs) == 0 || w.runs[len(w.runs)-1].broken && w.rand.IntN(10) == 0 {
-		// Only the loss of every allowed checkpoint needs a person.
+		// Only a fork, or the loss of every allowed checkpoint, needs a person.
 		if len(w.runs) > 0 && w.runs[len(w.runs)-1].stuck && w.request.command.GetVerb() != pb.Command_RESET {
 			w.checkStuck()
 			w.command(&pb.Command{Verb: pb.Command_RESET})
+		}
+		if len(w.runs) > 0 && w.runs[len(w.runs)-1].asked {
+			w.takeSide()
 		}
 		w.launch()
 	}
@@ -243,11 +280,10 @@ func (w *world) fault() {
 				w.amnesia = w.now
 			}
 			if kind == 2 {
-				w.logf("wipe %s", n.name)
-				n.disk = newDisk()
+				w.wipe(n)
 			} else if kind == 3 && n.backup != nil {
 				w.logf("old disk on %s", n.name)
-				n.disk = n.backup.afterPowerCut()
+				n.disk, w.reverted = n.backup.afterPowerCut(), w.now
 			} else {
 				n.backup = new(n.afterPowerCut())
 			}
@@ -312,7 +348,7 @@ func (w *world) reallocate() {
 	for _, n := range w.nodes {
 		if w.rand.IntN(2) < share {
 			w.logf("%s is left behind", n.name)
-			n.name, n.disk, n.backup, w.swapped = n.name+"'", newDisk(), nil, true
+			n.name, n.disk, n.backup, w.swapped = n.name+"'", w.newDisk(), nil, true
 		}
 	}
 }

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// fork is what the world knows of the last backup that was put back.
+type fork struct {
+	at      time.Time
+	before  []*fact // all that were committed by then
+	newest  *fact   // of those that the job had heard of and not left
+	unknown []*fact // those from after the log had moved on, if the whole store is from the backup
+	acted   bool    // a save, rollback or reset may have taken effect since
+	chosen  time.Time
+}
+
+// backUp copies the store as it is, and puts all of that back a while later, or its log alone.
+func (w *world) backUp() {
+	files, taken, top, location := maps.Clone(w.files), maps.Clone(w.taken), w.ledger().Number, w.location
+	prefix, facts := []string{"", "log/"}[w.rand.IntN(2)], len(w.facts)
+	w.logf("back up %q at log entry %d", prefix, top)
+	w.undo = append(w.undo, timed{w.now.Add(time.Duration(w.rand.IntN(15_000)) * time.Millisecond), func() {
+		if w.location != location {
+			return
+		}
+		for _, n := range w.nodes {
+			w.cutPower(n)
+		}
+		w.logf("put %q back", prefix)
+		maps.DeleteFunc(w.files, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) })
+		for key, data := range files {
+			if strings.HasPrefix(key, prefix) {
+				w.files[key] = data
+			}
+		}
+		maps.Copy(w.taken, taken)
+		if _, err := epoch.Salvage(context.Background(), &storeClient{w: w}, w.rand, nil); err != nil {
+			w.violate("the store cannot be recovered: %v", err)
+		}
+		w.excuse()
+		if w.noteFork(); prefix == "" {
+			w.fork.unknown = slices.DeleteFunc(slices.Clone(w.facts[facts:]), func(f *fact) bool { return f.logEntry <= top })
+		}
+		if w.rand.IntN(2) == 0 {
+			w.allocation += "'"
+		}
+		for _, n := range w.nodes {
+			w.start(n)
+		}
+	}})
+}
+
+// noteFork leaves the checkpoints so far to checkFork, since the log no longer has what the other checks go by.
+func (w *world) noteFork() {
+	w.fork = &fork{at: w.now, before: slices.Clone(w.facts)}
+	for _, f := range w.facts {
+		if !f.saved.IsZero() && !f.passed && f.call.at.After(w.resetAt) {
+			w.fork.newest = f
+		}
+		f.buriedBy, f.forStudy = nil, false
+	}
+	w.resetAt, w.amnesia, w.groups, w.request, w.unanswered, w.released = w.now, w.now, nil, request{}, nil, 0
+	clear(w.finished)
+}
+
+// beforeFork reports whether f is from before the last backup was put back.
+func (w *world) beforeFork(f *fact) bool { return w.fork != nil && slices.Contains(w.fork.before, f) }
+
+func asksOperator(choice *pb.Choice) bool {
+	return strings.Contains(choice.Error, "the store is older than the nodes")
+}
+
+// checkFork holds a leader to asking the operator when the store's history and the nodes' have parted, and only then.
+func (w *world) checkFork(l *leader, entry *pb.Entry) {
+	choice, cat, fork := entry.GetChoose(), l.group.cat, w.fork
+	if fork != nil && (entry.GetCommit() != nil || entry.GetResetJob()) {
+		fork.acted = true
+	}
+	switch chosen := w.fact(choice.GetId()); {
+	case choice == nil || cat.Round(choice.Round) != nil || cat.Epoch() != w.ledger().Epoch:
+	case asksOperator(choice) && fork == nil:
+		w.violate("the operator was asked to choose, though no backup was put back: %s", choice.Error)
+	case asksOperator(choice) && !fork.chosen.IsZero():
+		w.violate("the operator was asked to choose again: %s", choice.Error)
+	case fork == nil || choice.Error != "":
+	case slices.Contains(fork.unknown, chosen):
+		w.violate("checkpoint %d, which the backup never had, was chosen unasked", choice.Id)
+	case !fork.acted && fork.newest != nil && choice.Id < fork.newest.id && !fork.newest.excused && len(l.heard) == len(w.nodes) && w.resetAt.Equal(fork.at):
+		w.violate("checkpoint %d was chosen unasked, though the nodes have all of %d", choice.Id, fork.newest.id)
+	}
+}
+
+// takeSide is the operator's answer to a restore that has asked for one.
+func (w *world) takeSide() {
+	if len(w.groups) == 0 || w.request.command != nil {
+		return
+	}
+	cat := w.groups[len(w.groups)-1].cat
+	if i := w.rand.IntN(len(cat.Checkpoints) + 1); i < len(cat.Checkpoints) {
+		w.command(&pb.Command{Verb: pb.Command_ROLLBACK, Id: cat.Checkpoints[i].Record.Id})
+	} else {
+		w.command(&pb.Command{Verb: pb.Command_RESET})
+	}
+}
