@@ -18,5 +18,14 @@ holds() { [ "$(ask "$1" "bool($2)")" = True ]; }
 steps() { op list --json "${@:2}" 2>/dev/null | python3 -S -c "import json,sys; print(*[c['step'] for c in json.load(sys.stdin) if c['state']=='$1'])"; }
 # id_of STEP: prints the ID of the oldest checkpoint of that step.
 id_of() { op list --json 2>/dev/null | python3 -S -c "import json,sys; print([c['id'] for c in json.load(sys.stdin) if c['step']==$1][0])"; }
+# choose STEP: waits until the status asks which side of a fork the job goes on from, and rolls back to the one of that step.
+choose() {
+  local id
+  within 60 holds status "j.get('fork')" || wrong "the status does not ask the operator to choose: $(op list)"
+  within 60 ask status "[c['id'] for c in j['checkpoints'] if c['step'] == $1 and str(c['id']) in j['fork']][0]" >"$T/offered" ||
+    wrong "step $1 is not offered: $(ask status "j['fork']")"
+  id=$(cat "$T/offered")
+  op rollback "$id" || wrong "the rollback to step $1 fails"
+}
 # flip FILE OFFSET: inverts one byte. A negative offset counts from the end.
 flip() { python3 -S -c "import sys; f=open(sys.argv[1],'r+b'); n=int(sys.argv[2]); f.seek(n, 2*(n<0)); b=f.read(1); f.seek(-1,1); f.write(bytes([b[0]^255])); f.close()" "$@"; }

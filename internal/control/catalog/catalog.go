@@ -16,6 +16,10 @@ import (
 // rise across epochs, read well in decimal, and stay below 2^53 for 9 million epochs.
 const epochSpan = 1_000_000_000
 
+// Runs and drains count on from one of so many random thousands. After a backup is put back, an epoch's number
+// can come again, and the two epochs' directories must not have the same names.
+const serialStarts = 900_000
+
 const (
 	keptEvents   = 1024
 	keptUnpinned = 1024
@@ -34,7 +38,7 @@ type Catalog struct{ *pb.Catalog }
 func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 	c := Catalog{&pb.Catalog{
 		LastId:        claim.Epoch * epochSpan,
-		Serial:        claim.Epoch * epochSpan,
+		Serial:        claim.Epoch*epochSpan + claim.Nonce%serialStarts*1000,
 		Members:       slices.Clone(claim.Roster),
 		Stored:        claim,
 		Electorate:    Present(claim.Roster),

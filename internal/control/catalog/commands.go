@@ -26,9 +26,8 @@ type Reach struct {
 // Change is what a command does.
 type Change struct {
 	Entries []*pb.Entry
-	EndsRun bool           // the current run must be ended before the entries are applied
-	ID      uint64         // the checkpoint to answer with, if any
-	Source  *pb.Checkpoint // of a rollback, unless an earlier try has made it
+	EndsRun bool   // the current run must be ended before the entries are applied
+	ID      uint64 // the checkpoint to answer with, if any
 }
 
 func (ch *Change) add(entry *pb.Entry, event *pb.Event) {

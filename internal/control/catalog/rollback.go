@@ -65,7 +65,7 @@ func (c Catalog) rollback(source *pb.Checkpoint, command *pb.Command, reach Reac
 	if !reach.Whole(source) {
 		return nil, errcode.New(errcode.Lost, "checkpoint %d is not whole; bring back its nodes or files and run `kedge verify`, or pick another from `kedge list`", id)
 	}
-	change := &Change{EndsRun: true, ID: c.LastId + 1, Source: source}
+	change := &Change{EndsRun: true, ID: c.LastId + 1}
 	record := proto.CloneOf(source.Record)
 	record.Parent, record.Run, record.Pin, record.Holds, record.Foreign = id, 0, false, nil, false
 	c.InheritHolds(record)

@@ -36,7 +36,7 @@ func (c Catalog) changeMembers(change *pb.Entry_Members) {
 	if change.Announced != 0 {
 		c.Next.ShortRoster = short && len(Present(c.Members)) < int(change.Announced)
 	}
-	if len(change.Forget) > 0 && !c.HasSaved && c.MayHaveSaved() {
+	if len(change.Forget) > 0 && !c.HasSaved && c.JobHasSaved() {
 		c.Next.Unheard, c.Next.Rebuilt, c.ForgotUnheard = true, false, true
 	}
 	slices.SortFunc(c.Members, byName)
@@ -60,8 +60,8 @@ func (c Catalog) UnloggedMembers() (members []*pb.Member) {
 	return members
 }
 
-// MayHaveSaved reports whether the job has saved, or a part of the log is lost that could have said so.
-func (c Catalog) MayHaveSaved() bool { return c.Next.Job != "" || c.Next.Unheard }
+// JobHasSaved reports whether the job has ever saved. A log that was rebuilt may know that, and not the job's name.
+func (c Catalog) JobHasSaved() bool { return c.Next.Job != "" || c.Next.Unheard }
 
 func (c Catalog) doubtRoster(doubt bool) {
 	if c.Next.RosterDoubted, c.NextChanged = 0, true; doubt {

@@ -6,10 +6,10 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// viaStore lets a commit drain before it is saved.
+// viaStore lets a commit drain before it is saved. Only its manifest saves a lone one.
 func (c Catalog) viaStore(op *pb.Entry_ViaStore) {
 	k := c.Find(op.Id)
-	k.ViaStore, k.Lone = !op.Off, op.Lone
+	k.ViaStore, k.Lone, k.Saved = !op.Off, op.Lone, k.Saved && !op.Lone
 }
 
 // abandon takes back a lone commit or a rollback. Nobody has heard of it, so its call is a skip.

@@ -67,7 +67,7 @@ func (c *Coordinator) stepRequest(r *request) *pb.Answer {
 		return nil
 	case !c.cat.Active && c.since(c.started) > c.restoreWait():
 		return failure(errcode.New(errcode.Unreachable, "the cluster cannot serve yet: %s", c.blocker()))
-	case !c.cat.Recalled, !c.gathered() && verb != pb.Command_STAGE && verb != pb.Command_HALT:
+	case !c.cat.Recalled, c.behind, !c.gathered() && verb != pb.Command_STAGE && verb != pb.Command_HALT:
 		return nil
 	case r.poll == nil && (c.awaitsJudgement(r.command.RunId) || verb == pb.Command_ROLLBACK && c.savingPin(r.asked)):
 		return nil

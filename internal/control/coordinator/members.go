@@ -204,7 +204,7 @@ func (c *Coordinator) admit() {
 	c.callRoll()
 	joining := false
 	for _, n := range c.all {
-		member := &pb.Member{Name: n.name(), Domain: n.domain()}
+		member := &pb.Member{Name: n.name(), Domain: n.domain(), Disk: n.hello.Disk}
 		if n.joining && !c.cat.HasMember(member) {
 			change.Join = append(change.Join, member)
 		}
@@ -346,7 +346,7 @@ func (c *Coordinator) awaitRoster() {
 	if c.cat.NewAllocation && c.allAnnouncedCame() {
 		c.forget(func(n *node) bool { return n.hello.Incarnation == 0 })
 	}
-	if !c.cat.MayHaveSaved() || !c.awaitsNodes() || c.recover || c.since(c.started) > c.restoreWait() {
+	if !c.cat.JobHasSaved() || !c.awaitsNodes() || c.recover || c.since(c.started) > c.restoreWait() {
 		c.log(&pb.Entry{Op: &pb.Entry_Recalled{Recalled: true}})
 	}
 }

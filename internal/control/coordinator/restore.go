@@ -140,7 +140,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 		return
 	}
 	// Absent nodes may keep the only records of an earlier epoch's last checkpoints.
-	inherited := c.cat.MayHaveSaved() && catalog.EpochOf(chosen.GetRecord().GetId()) < c.cat.Epoch()
+	inherited := c.cat.JobHasSaved() && catalog.EpochOf(chosen.GetRecord().GetId()) < c.cat.Epoch()
 	began := c.active
 	if run.Origin != run.Number {
 		began = time.UnixMilli(run.StartedUnixMs) // in this epoch
@@ -152,7 +152,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 		c.fail(choice, err)
 		return
 	}
-	if chosen == nil && c.cat.Next.Job != "" {
+	if chosen == nil && c.cat.JobHasSaved() {
 		c.fail(choice, c.nothingToRestore(passed))
 		return
 	}
@@ -169,9 +169,9 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	c.needConfirmation()
 }
 
-// fork returns what the operator must choose before any restore, once the nodes that are up have been heard.
+// fork returns what the operator must choose before any restore.
 func (c *Coordinator) fork() string {
-	if err := c.cat.Undecided(c.whole); err != nil && c.cat.Recalled && c.gathered() && !c.cat.RollingBack() {
+	if err := c.cat.Undecided(c.whole); err != nil && c.cat.Recalled && !c.cat.RollingBack() {
 		return err.Error()
 	}
 	return ""
@@ -232,7 +232,10 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 			c.noteFailedRestore(t.failedOn)
 		}
 		if t.failure.CorruptBundle != 0 {
-			c.noteRotten(k, t.failure.CorruptBundle, r.chosen)
+			// A reader that blames no file in the store has had old orders, which named none.
+			if i := positionOf(k, t.failure.CorruptBundle); i < 0 || !inStore(k, i) || catalog.IsBad(k, i) {
+				c.noteRotten(k, t.failure.CorruptBundle, r.chosen)
+			}
 			code = errcode.Lost
 		}
 		c.fail(choice, errcode.New(cmp.Or(code, errcode.System), "%s (on %s)", t.failure.Error, t.failedOn.name()))

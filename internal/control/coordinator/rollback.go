@@ -42,7 +42,7 @@ func (c *Coordinator) stepRollbacks() {
 	for _, k := range slices.Clone(c.cat.Checkpoints) {
 		switch {
 		case !catalog.IsRollback(k) || k.Manifest:
-		case !k.Saved && !c.mayComplete(k) && (k.Lost || !c.worthWaiting(k, k, c.lastLoss)):
+		case !k.Saved && k.PassedOver, !k.Saved && !c.mayComplete(k) && (k.Lost || !c.worthWaiting(k, k, c.lastLoss)):
 			c.log(&pb.Entry{Op: &pb.Entry_Abandon_{Abandon: &pb.Entry_Abandon{Id: k.Record.Id}}})
 			c.again = true
 		case c.cat.Drainable(k) && c.cat.Announced(k) && catalog.Filled(k):

@@ -87,7 +87,7 @@ func (c *Coordinator) disksVouch() bool {
 
 // doubtRoster comes before the epoch's first log entry, which names the new disks, and so must carry the doubt to later epochs.
 func (c *Coordinator) doubtRoster() {
-	if c.cat.Next.RosterDoubted == 0 && c.cat.MayHaveSaved() && !c.disksVouch() {
+	if c.cat.Next.RosterDoubted == 0 && c.cat.JobHasSaved() && !c.disksVouch() {
 		c.log(&pb.Entry{Op: &pb.Entry_DoubtRoster{DoubtRoster: true}})
 	}
 }

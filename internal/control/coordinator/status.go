@@ -67,6 +67,9 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 		s.Waiting = "giving " + awaited + " time to return with their checkpoints"
 	}
 	s.Gathering, s.FirstSave, s.RollingBack = !c.gathered(), s.Job != "" && !c.cat.JobStored(), c.cat.RollingBack()
+	if s.Waiting == "" && c.behind {
+		s.Waiting = "starting again, since the nodes know of later epochs than the store does"
+	}
 	s.Fork = c.fork()
 	s.UnansweredMs = c.since(cmp.Or(c.unanswered, c.now)).Milliseconds()
 	// The floor rises with a manifest, a moment before its checkpoint is durable.

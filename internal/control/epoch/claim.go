@@ -174,8 +174,10 @@ func adoptFinished(ctx context.Context, st store.Store, cat catalog.Catalog, u *
 		resumed.Positions = append(resumed.Positions, uint32(position))
 	}
 	cat.Apply(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
-	// It may never have had a second domain.
-	cat.Apply(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: u.Id}}})
+	// It may never have had a second domain. A rollback that the log lacks goes on from where it was, and so takes effect as a whole.
+	k := cat.Find(u.Id)
+	pending := catalog.IsRollback(k) && !k.PassedOver && !cat.RolledBack(u.Id)
+	cat.Apply(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: u.Id, Lone: pending}}})
 	cat.Apply(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Resumed_{Resumed: resumed}}))
 	return nil
 }

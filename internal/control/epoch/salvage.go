@@ -28,7 +28,11 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand, led func() 
 		return false, err
 	}
 	s := &salvage{st: st, entry: proto.CloneOf(good), damaged: good.Number != top, led: led}
-	if err := s.rebuild(ctx); err != nil || !s.damaged && proto.Equal(s.entry, good) {
+	if s.marked, err = ledger.HasJobMark(ctx, st); err != nil {
+		return false, err
+	}
+	lost := good.Number == 0 && s.marked
+	if err := s.rebuild(ctx); err != nil || !s.damaged && !lost && proto.Equal(s.entry, good) {
 		return false, err
 	}
 	claim, err := successor(ctx, st, s.entry, top+1, 0, random)
@@ -37,7 +41,7 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand, led func() 
 	}
 	claim.LastDrain = max(claim.LastDrain, s.lastDrain)
 	// The roster went with the lost part of the log, and so may the word that the job has saved.
-	if s.astray || s.damaged {
+	if (s.astray || s.damaged) && (claim.Job != "" || s.marked) {
 		claim.Unheard, claim.Rebuilt, claim.RosterDoubted = true, claim.Rebuilt || !claim.Unheard, claim.Epoch
 	}
 	if err = appendClaim(ctx, st, claim); errors.Is(err, ledger.ErrFenced) {
@@ -53,6 +57,7 @@ type salvage struct {
 	entry     *pb.Ledger
 	damaged   bool // later entries are unreadable
 	astray    bool // entry is from another time than the data, so its tombstones prove nothing
+	marked    bool // the store has the mark of a job that has saved
 	lastDrain uint64
 	led       func() bool
 }
@@ -89,11 +94,7 @@ func (s *salvage) rebuild(ctx context.Context) error {
 		}
 	}
 	// Files that the last reset has deleted were put back to undo it, if the job has saved nothing since. Those with a tombstone may never have left.
-	marked, err := ledger.HasJobMark(ctx, s.st)
-	if err != nil {
-		return err
-	}
-	putBack := slices.ContainsFunc(found, func(d *pb.DurableEntry) bool { return marked || !doomed(d) })
+	putBack := slices.ContainsFunc(found, func(d *pb.DurableEntry) bool { return s.marked || !doomed(d) })
 	if putBack && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
 		s.undoReset(found[0].Id, found[len(found)-1].Id)
 	}

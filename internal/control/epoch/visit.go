@@ -98,7 +98,7 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 		return 0, err
 	}
 	switch k := cat.Find(change.ID); {
-	case change.Source != nil:
+	case command.Verb == pb.Command_ROLLBACK && k != nil && !k.Saved:
 		if err = ledger.WriteManifest(ctx, st, k.Dir, k.Record); err == nil {
 			err = flush(ctx, st, cat, &pb.Entry{Op: &pb.Entry_Manifest{Manifest: change.ID}})
 		}

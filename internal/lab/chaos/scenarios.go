@@ -108,6 +108,8 @@ func scenarios() []scenario {
 		scenario{name: "unrestored", script: (*runner).unrestored},
 		scenario{name: "old-log", script: (*runner).oldLog, plainStore: true},
 		scenario{name: "old-data", script: (*runner).oldData, plainStore: true},
+		scenario{name: "fork", script: (*runner).fork, plainStore: true},
+		scenario{name: "added-nodes", script: (*runner).addedNodes, root: true, layout: []int{2, 2, 1}, ranks: 2, flags: []string{"--restore-wait", "20s"}},
 		scenario{name: "late-file", script: (*runner).lateFile, plainStore: true},
 		scenario{name: "pins", script: (*runner).pins, flags: slowDrains},
 		scenario{name: "stranded-pins", script: (*runner).strandedPins, flags: slowDrains},

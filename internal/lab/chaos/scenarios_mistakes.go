@@ -116,6 +116,7 @@ func (r *runner) mismatch(otherNodes bool, change func()) {
 		r.expect(strings.Contains(fmt.Sprint(err), "kedge recover"), "agents to refuse the store, and name the way out", err)
 		r.typed(history.Recover, 0)
 	})
+	r.takeNodesSide()
 	r.whole(newest, func() { r.steps(0) })
 	r.findSpared(bundles)
 	r.outlive()
@@ -137,7 +138,7 @@ func (r *runner) oldLog() {
 		putBack := r.backUp("log")
 		r.ageStore()
 		r.mismatch(otherNodes, func() {
-			r.note(history.Corrupt, "an old log", theStore)
+			r.note(history.Backup, "an old log", theStore)
 			putBack()
 		})
 		r.mismatch(otherNodes, func() {

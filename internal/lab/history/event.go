@@ -76,6 +76,7 @@ const (
 	Freeze   Harm = "freeze"    // the agent or the store stands still
 	Cut      Harm = "cut"       // some of its traffic is dropped
 	Corrupt  Harm = "corrupt"   // bytes that it holds were changed or removed
+	Backup   Harm = "backup"    // the store, or its log alone, was put back to what it once was
 	Slow     Harm = "slow"      // its disk or its link is slow, or its disk hangs
 	Full     Harm = "full"      // it has no room
 	StopRank Harm = "stop-rank" // ranks on the node were frozen or killed

@@ -171,7 +171,7 @@ func skipTorn(line []byte) []byte {
 var (
 	knownOps = []Op{Open, Probe, Restore, Checkpoint, Saved, Durable, Skip, Final, Exit, List, Pin, Unpin, Rollback, Verify,
 		Drain, Arrays, Rule, Wrote, Marked, Resumed, Reset, Recover, Header, Node, Fault, Stop, Ended, Repaired, Whole, Sample, Steady, Reference, Foreign, Spared, Intrusion, Crash, Await, Status}
-	knownHarms = []Harm{Kill, Wipe, Freeze, Cut, Corrupt, Slow, Full, StopRank, Clock}
+	knownHarms = []Harm{Kill, Wipe, Freeze, Cut, Corrupt, Backup, Slow, Full, StopRank, Clock}
 )
 
 // parse is strict, because a misspelt line that was passed over could hide a violation.

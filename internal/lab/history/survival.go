@@ -48,7 +48,7 @@ func (c *checker) harmTo(k *commit, e *Event) harm {
 		}
 		since := func(t Time) bool { return !c.before(f.end(), t) }
 		lost := f.Harm == Wipe || f.Harm == Kill && c.diskless[f.Node]
-		bad := lost && !c.before(f.Call, lostSince) || f.Harm == Corrupt && since(changedSince)
+		bad := lost && !c.before(f.Call, lostSince) || (f.Harm == Corrupt || f.Harm == Backup) && since(changedSince)
 		away := since(e.Call) && f.silences()
 		if f.Node == "" {
 			h.store, h.storeAway = h.store || bad, h.storeAway || away
@@ -144,7 +144,11 @@ func (c *checker) checkChoices() {
 				c.fail(4, e.Return, "run %s was told that there is no checkpoint yet, after %d was saved", e.Run, k.id)
 			}
 		case Lost, Unreachable:
-			c.judgeFailure(&round)
+			if round.asksOperator() {
+				c.judgeQuestion(&round)
+			} else {
+				c.judgeFailure(&round)
+			}
 		}
 	}
 }

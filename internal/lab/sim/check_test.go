@@ -72,6 +72,9 @@ func (w *world) fact(id uint64) *fact {
 func (w *world) goodInStore(key string) bool { return string(w.files[key]) == "good" }
 
 func (w *world) checkClaim(g *group) {
+	for _, k := range g.cat.Checkpoints {
+		w.fact(k.Record.Id).logged = true // some are found in the store
+	}
 	for _, other := range w.groups {
 		if other.cat.Epoch() == g.cat.Epoch() {
 			w.violate("epoch %d was claimed twice", g.cat.Epoch())

@@ -306,7 +306,7 @@ func (w *world) runTask(n *node, t *pb.Task) *pb.TaskReport {
 		case t.Kind == pb.Task_FETCH:
 			c.synced = !n.diskless
 			n.copies[c.bundle.Id] = *c
-		case !w.reachesStore(n) || w.flaky():
+		case !w.reachesStore(n) || w.flaky() || w.readOnly && t.Kind == pb.Task_DRAIN:
 			report.Error = errStore.Error()
 		case t.Kind == pb.Task_DRAIN:
 			w.files[t.StoreKey] = fmt.Append(nil, "good")

@@ -44,7 +44,7 @@ plant() {
 plant no-confirmation control/coordinator/confirm.go 's/{ c.wanted = c.cat.Version }/{ c.confirm(c.cat.Version) }/'
 plant no-wait-for-half control/coordinator/members.go 's/have >= need/have >= 0/'
 plant no-barrier control/coordinator/members.go 's/} else if joining {/} else if false {/'
-plant no-recall control/coordinator/members.go 's/c.cat.Next.Job == "" || !c.awaitsNodes()/true || !c.awaitsNodes()/'
+plant no-recall control/coordinator/members.go 's/!c.cat.JobHasSaved() || !c.awaitsNodes()/true || !c.awaitsNodes()/'
 plant no-restore-wait control/coordinator/restore.go 's/if len(passed) > 0 && /if false \&\& /'
 plant sweep-before-tombstone control/catalog/ledger.go 's/dirs\[dir\] = true/_ = dir/'
 plant manifest-unannounced control/coordinator/drain.go 's/case catalog.Filled(k) && c.cat.Announced(k):/case catalog.Filled(k):/'
@@ -67,4 +67,13 @@ plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince()
 plant replaced-run-resumes control/coordinator/runs.go 's/case c.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
 plant saved-before-durable control/coordinator/viastore.go 's/return k.GetViaStore() && /return false \&\& /'
 plant rescued-too-soon control/coordinator/viastore.go 's/return c.stranded(k) && !slices/return c.stranded(k) || false \&\& !slices/' TestALentCopyIsNoDomainAndTheStoreStandsInOnceNoPeerCan
+plant fork-guessed control/catalog/fork.go 's/if theirs == nil {/if true {/'
+plant fork-never-decided control/catalog/fork.go 's/return EpochOf(latest) > /return false \&\& EpochOf(latest) > /'
+plant backup-believes-nodes control/catalog/foreign.go 's/return record.Foreign || unlisted(c.Next, record) ||/return/'
+plant restart-taken-for-backup control/epoch/claim.go 's/EndEpoch(claim, number-1)/EndEpoch(claim, number-2)/'
+plant members-unwitnessed control/coordinator/confirm.go 's/needed.members = c.cat.UnloggedMembers()/needed.members = nil/'
+plant members-unheard-of control/coordinator/roster.go 's/if !witness.joining {/if true {/'
+plant empty-disks-vouch control/coordinator/roster.go 's/m.Disk == 0 ||/true ||/'
+plant lent-copy-counts control/coordinator/copies.go 's/h.Lent && !lent ||/false \&\& !lent ||/'
+plant rollback-ahead-of-store control/catalog/rollback.go 's/k.ViaStore, k.Lone = true, true/k.ViaStore, k.Lone = source.Manifest, source.Manifest/'
 exit $missed

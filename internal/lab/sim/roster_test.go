@@ -8,23 +8,24 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// addNodes has two more join while the store is down. After the job has saved on them all nodes lose power,
+// addNodes has two more join while the store is read-only. After the job has saved on them all nodes lose power,
 // some of the others lose their disks, and the two return last.
 func (w *world) addNodes() {
 	old := slices.Clone(w.nodes)
 	after := func(ms int, do func()) {
 		w.undo = append(w.undo, timed{w.now.Add(time.Duration(ms) * time.Millisecond), do})
 	}
-	w.logf("the store goes down, and two nodes are added")
-	w.storeDown = true
+	w.logf("the store turns read-only, and two nodes are added")
+	w.readOnly = true
 	for i := range 2 {
 		n := &node{name: fmt.Sprint("node", len(w.nodes)), domain: old[i%len(old)].domain, disk: w.newDisk()}
 		w.nodes = append(w.nodes, n)
 		w.start(n)
 	}
-	wipe, cut := w.rand.IntN(3) > 0, 3000+w.rand.IntN(3000)
+	kind, cut := w.rand.IntN(3), 3000+w.rand.IntN(3000)
+	wipe := kind == 0
 	for _, n := range old {
-		n.deaf = !wipe
+		n.deaf = kind == 1
 	}
 	after(500, w.launch)
 	after(cut, func() {
@@ -37,7 +38,7 @@ func (w *world) addNodes() {
 			}
 			w.start(n)
 		}
-		w.storeDown = false
+		w.readOnly = false
 		w.excuse()
 	})
 	after(cut+w.rand.IntN(12_000), func() {

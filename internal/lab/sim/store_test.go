@@ -60,15 +60,25 @@ func (s *storeClient) do(op func() error) error {
 	return err
 }
 
+// write is do for an operation that changes the store.
+func (s *storeClient) write(op func() error) error {
+	return s.do(func() error {
+		if s.w.readOnly && s.node != nil {
+			return errStore
+		}
+		return op()
+	})
+}
+
 func (s *storeClient) Location(context.Context) (string, error) { return s.w.location, nil }
 
 func (s *storeClient) Put(_ context.Context, key string, body io.Reader) error {
 	data, _ := io.ReadAll(body)
-	return s.do(func() error { s.w.files[key] = data; return nil })
+	return s.write(func() error { s.w.files[key] = data; return nil })
 }
 
 func (s *storeClient) Create(_ context.Context, key string, data []byte) error {
-	return s.do(func() error {
+	return s.write(func() error {
 		if _, exists := s.w.files[key]; exists {
 			return fs.ErrExist
 		}
@@ -111,7 +121,7 @@ func (s *storeClient) List(_ context.Context, dir string) (names []string, err e
 }
 
 func (s *storeClient) Delete(_ context.Context, key string) error {
-	return s.do(func() error {
+	return s.write(func() error {
 		if _, exists := s.w.files[key]; exists {
 			s.w.checkDelete(key)
 			delete(s.w.files, key)

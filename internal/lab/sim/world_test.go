@@ -54,6 +54,7 @@ type world struct {
 	runs       []*run
 	files      map[string][]byte
 	storeDown  bool
+	readOnly   bool
 	flakiness  int // percent
 	request    request
 	serial     uint64

@@ -13,6 +13,7 @@ pair_down; rm -rf "$S"; mv backup "$S"
 op verify || no_setup "the backup is bad"
 [ -z "$CONTROL" ] || rm -rf k/node?/store-*
 pair_up || wrong "the agents do not start"
+control || choose 9000
 pair_job +1 durable | tee log; sleep 2; op list
 got=$(grep -m1 -o "restored step [0-9]*" log); kept=$(steps durable)
 [[ $got == "restored step 9000" && " $kept " == *" 9001 "* ]] && right "$got; the store has steps $kept"

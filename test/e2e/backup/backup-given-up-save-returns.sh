@@ -1,8 +1,8 @@
 #!/bin/bash
 # The store is backed up at step 10, and the run makes steps 20 and 30 durable. The backup is put back. Kedge believes step 20, which came straight
-# after it, and lists step 30 as passed over and pinned. The operator unpins 30 to give it up. A run restores 20 and ends before it saves. The agents restart.
-# Wrong: step 20 has drained meanwhile and is the floor, so step 30 now "follows the floor" (e87f8ea5). The job resumes from step 30.
-# Right (operate.md, "After a backup is put back": "`kedge unpin` to give it up"; format.md: "Newer checkpoints on the nodes are passed over"): it resumes from 20.
+# after it, and lists step 30 as passed over and pinned. The operator unpins 30, and chooses 20. A run restores 20 and ends before it saves. The agents restart.
+# Wrong: step 20 has drained meanwhile and is the floor, so step 30 now "follows the floor". The job resumes from step 30.
+# Right: it resumes from 20.
 # With CONTROL=1 the agents do not restart.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=1024
@@ -18,6 +18,7 @@ start B --drain-rate 400KB/s
 within 30 holds list "[c for c in j if c['step'] == 30 and c['pinned'] and c.get('passed_over')]" || no_setup "step 30 is not passed over: $(op list)"
 op unpin "$(saved_id first 30)" || no_setup "unpin"
 within 60 holds list "[c for c in j if c['step'] == 20 and c['state'] == 'durable']" || no_setup "step 20 did not drain"
+choose 20
 play second "a b"; op list
 [ "$(restored second)" = 20 ] || no_setup "the second run: $(cat "$T/second")"
 [ -n "$CONTROL" ] || { stop a b; start C; }

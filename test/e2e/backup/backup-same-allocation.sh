@@ -14,6 +14,7 @@ pair_down
 rm -rf "$S"; cp -a backup "$S"
 op recover || no_setup "recover"
 pair_up || wrong "the agents do not start"
+choose 9000
 TAG=3 pair_job +1 durable +2 durable +3 durable | tee log; op list
 got=$(grep -m1 -o "restored step [0-9]* tag [0-9]*" log)
 [ "$got" = "restored step 9000 tag 1" ] && right "$got"

@@ -17,5 +17,6 @@ stop a b
 rm -rf "$S"; cp -a "$T/backup" "$S"
 op recover || no_setup "recover"
 start C
+choose 9000
 play second "a b" 9010 durable 9020 durable; grep '^rank 0 restored' "$T/second"; op list
 [ "$(restored second)" = 9000 ] || { echo "the job resumed from step $(restored second), and not from the backup's 9000"; exit 1; }

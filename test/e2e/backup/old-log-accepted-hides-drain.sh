@@ -19,6 +19,7 @@ ended || no_setup "the second run: $(cat "$T/first")"
 stop a b
 [ -n "$CONTROL" ] || { rm -r "$S/log"; mv "$T/log" "$S/log"; }
 start C "a b" --drain-rate 10KB/s
+control || choose 20
 play second "a b" 60 70 || no_setup "the third run: $(cat "$T/second")"
 op list; stop a b
 echo "the manifest of step 20: $(manifest)"

@@ -20,6 +20,7 @@ stop a b
 [ -n "$CONTROL" ] || { rm -r "$S/log"; mv "$T/log" "$S/log"; }
 op recover || no_setup "recover"
 start C "a b" --drain-rate 10KB/s
+control || choose 20
 play second "a b" 60 70 || no_setup "the third run: $(cat "$T/second")"
 op list; stop a b
 echo "the manifest of step 20: $(manifest)"

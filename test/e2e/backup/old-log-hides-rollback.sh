@@ -21,6 +21,7 @@ stop a b
 [ -n "$CONTROL" ] || { rm -r "$S/log"; mv "$T/log" "$S/log"; }
 op recover || no_setup "recover"; op list
 start C "a b" --drain-rate 10KB/s
+control || choose 20
 play third "a b" 70 80 || no_setup "the third run: $(cat "$T/third")"
 op list; stop a b
 start D "c e"; play last "c e" || { cat "$T/last"; grep -q "cannot be restored" "$T/last" || no_setup "the last run"; exit 1; }

@@ -2,7 +2,7 @@
 # Step 10 is durable. A run saves step 20, which a slow store begins to drain, and the store's log is copied. On the same agents, a later run saves steps 30 and 40,
 # whose drains have not begun when the agents die. The log is replaced by the copy, and the operator runs `kedge recover`. No node has lost anything.
 # Wrong: steps 30 and 40 are taken for work from after a backup. The job resumes from step 20, though step 40 is pinned.
-# Right (promise 4): it resumes from step 40. With CONTROL=1 the log stays.
+# Right (promise 4): the restore asks which is wanted, and the job then resumes from step 40. With CONTROL=1 the log stays.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=1024
 start() { local n; for n in a b; do agent $n r$n "$1" --nodes 2 "${@:2}"; done; up 2; }
@@ -21,6 +21,11 @@ stop a b
 [ -n "$CONTROL" ] || { rm -r "$S/log"; mv "$T/log" "$S/log"; }
 op recover || no_setup "recover"
 start C
+if ! control; then
+  ! play unasked "a b" || wrong "the job resumed from step $(restored unasked), unasked"
+  grep -q "kedge rollback $(saved_id second 40)" "$T/unasked" || wrong "the refusal does not name the way on: $(cat "$T/unasked")"
+  choose 40
+fi
 play third "a b" || no_setup "the last run: $(cat "$T/third")"
 op list
 [ "$(restored third)" = 40 ] || { echo "the job resumed from step $(restored third), and not from 40"; exit 1; }

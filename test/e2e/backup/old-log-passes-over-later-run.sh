@@ -16,6 +16,7 @@ stop a b
 [ -n "$CONTROL" ] || { rm -r "$S/log"; mv "$T/log" "$S/log"; }
 op recover || no_setup "recover"
 start D
+control || choose 30
 play third "a b" || no_setup "the last run: $(cat "$T/third")"
 op list
 [ "$(restored third)" = 30 ] || { echo "the job resumed from step $(restored third), and not from 30"; exit 1; }

@@ -15,5 +15,6 @@ stop a b
 [ -n "$CONTROL" ] || { rm -r "$S/log"; mv "$T/log" "$S/log"; }
 op recover || no_setup "recover"
 start C
+control || choose 50
 play second "a b"; op list
 [ "$(restored second)" = 50 ] || { echo "the job resumed from step $(restored second), and not from 50"; exit 1; }

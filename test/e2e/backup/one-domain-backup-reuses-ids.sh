@@ -14,6 +14,7 @@ play second "a b" 20 durable 30 durable || no_setup "the second run: $(cat "$T/s
 stop a b; rm -rf "$S"; cp -a "$T/backup" "$S"
 op recover || no_setup "recover"
 start C
+choose 10
 play third "a b" 15 durable || no_setup "the third run: $(cat "$T/third")"
 op list; rc=0
 within 5 holds list "[c for c in j if c['step'] == 30 and c['pinned']]" || { echo "WRONG: step 30 is not kept"; rc=1; }

@@ -15,11 +15,12 @@ if [ -n "$CONTROL" ]; then pin; op drain --wait; fi
 stop a0 b0; start "a0 b0" 100KB/s
 pin
 op rollback --step 10 || no_setup "no rollback"
-play second "a0 b0" 15 || no_setup "$(cat "$T/second")"
 within 120 holds list "j[0]['state'] == 'durable'" || no_setup "the pin did not drain"
+stop a0 b0; start "a0 b0" 1KB/s
+play second "a0 b0" 15 || no_setup "$(cat "$T/second")"
 stop a0 b0
 op list --store-only; op export "$T/export"
 start "a1 b1" 100MB/s
 play third "a1 b1"; cat "$T/third"
-[ -n "$(restored third)" ] || { echo "WRONG: the store has step 10, to which the operator went back, and the job cannot resume"; exit 1; }
+[ "$(restored third)" = 10 ] || { echo "WRONG: the store has step 10, to which the operator went back, and the job cannot resume"; exit 1; }
 echo "RIGHT: it resumed from step $(restored third)"

@@ -3,10 +3,11 @@
 # lose power, and a0 and a1 their disks. The first three return first, and the two well within --restore-wait.
 # Wrong: neither --nodes, the store log nor a record tells of the two, so the restore does not wait for them, and takes step 10.
 # Right (promise 4): step 20 is restored. With CONTROL=1 the store stays writable.
+# Takes about 55 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
 at_exit 'umount -l "$S/log"'
 export KB=64 GOMAXPROCS=2
-start() { local n; for n; do agent "$n" "${n:0:1}" A --nodes 3 --restore-wait 100s; done; }
+start() { local n; for n; do agent "$n" "${n:0:1}" A --nodes 3 --restore-wait 45s; done; }
 start a0 a1 b0; up 3
 play first "a0 b0" 10 durable || no_setup "the first run: $(cat "$T/first")"
 mount --bind "$S/log" "$S/log" || no_setup "no bind mount"

@@ -18,6 +18,7 @@ stop a b
 rm -r "$S/log"; mv "$T/log" "$S/log"
 op recover || no_setup "recover"
 start C
+choose 50
 play second "a b" || no_setup "the last run: $(cat "$T/second")"
 op list
 [ "$(restored second)" = 50 ] || { echo "the job resumed from step $(restored second), and not from 50"; exit 1; }

@@ -1,0 +1,110 @@
+package chaos
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/lab/history"
+	"halyard.example/kedge/internal/store"
+)
+
+// fork puts a backup of the store back. No run may resume until the operator has chosen a side, and none may ask after that.
+func (r *runner) fork() {
+	for _, nodesSide := range []bool{true, false} {
+		want := r.steps(2).saved
+		r.drain()
+		r.awaitSwept()
+		log, data := r.backUp("log"), r.backUp("checkpoints")
+		r.outlive()
+		if later := r.steps(1).saved; nodesSide {
+			want = later
+		}
+		r.awaitSynced(r.drain())
+		r.reallocate(func() {
+			r.note(history.Backup, "", theStore)
+			log()
+			data()
+		})
+		r.unrestorable()
+		r.kill(r.nodes...)
+		r.heal()
+		r.unrestorable()
+		r.command(history.Rollback, pb.Command_ROLLBACK, want.ID)
+		r.kill(r.nodes...)
+		r.heal()
+		r.resumes(want)
+		r.unpinAll()
+		r.outlive()
+	}
+	r.conclude()
+}
+
+// takeNodesSide goes on from the nodes' newest checkpoint, if the status asks for a choice.
+func (r *runner) takeNodesSide() {
+	status := r.awaitStatus("a list", func(s *pb.Status) string { return s.Waiting })
+	whole := slices.DeleteFunc(status.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.State == "lost" || k.BundlesUnreachable > 0 })
+	if status.Fork != "" {
+		r.command(history.Rollback, pb.Command_ROLLBACK, whole[len(whole)-1].Id)
+	}
+}
+
+// addedNodes saves on two nodes that join while the store log cannot be written. After a power cut they return last, to nodes with their own disks or with empty ones.
+func (r *runner) addedNodes() {
+	added := []int{r.racks[0][0], r.racks[1][0]}
+	logged := r.except(added)
+	for _, lose := range []func(...int){r.kill, r.wipe} {
+		r.kill(added...)
+		r.relaunch()
+		r.saving()
+		r.awaitRosterOf(len(logged))
+		r.steps(0)
+		r.drain()
+		unlock := r.lockLog()
+		r.revive(added)
+		r.avoid(logged)
+		id := r.steps(1).saved.ID
+		r.awaitSynced(id)
+		r.kill(added...)
+		lose(logged...)
+		unlock()
+		r.revive(logged)
+		r.whole(id, func() {
+			j := r.relaunch()
+			r.sleep(addedLate)
+			r.heal()
+			r.until("a restore", 0, func(now *job, h heard) bool { return now != j || h.started == r.ranks })
+		})
+		r.recovered()
+	}
+	r.conclude()
+}
+
+// lockLog lets the store be read, so that nodes can join, and its log not be written.
+func (r *runner) lockLog() (unlock func()) {
+	log := filepath.Join(r.storeDir(), "log")
+	r.note(history.Full, "a read-only log", theStore)
+	r.must(tool("", "chattr", "+i", log))
+	return func() { r.must(tool("", "chattr", "-i", log)) }
+}
+
+// addedLate is long enough for the others to form a cluster, and well within the scenario's --restore-wait.
+const addedLate = 10 * time.Second
+
+// awaitRosterOf waits until the store log lists so many nodes.
+func (r *runner) awaitRosterOf(size int) {
+	st, err := store.Open(r.storeDir())
+	r.must(err)
+	defer st.Close()
+	r.owed("absent nodes to be forgotten", 0, func(ctx context.Context) error {
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			if entry, err := ledger.Read(ctx, st); err == nil && len(entry.Roster) == size {
+				return nil
+			}
+		}
+		return ctx.Err()
+	})
+}
