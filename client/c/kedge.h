@@ -174,7 +174,7 @@ int kedge_uncovered(kedge_t *k, const char *name, int64_t *cells);
 
 /* Where to write the file `name` (relative, may have directories) for the next
  * kedge_checkpoint, which takes it away. Close it before that call, which fails
- * if the file is missing. */
+ * if the file is missing. A call with over 4,096 files needs KEDGE_REQUIRED. */
 int kedge_write_path(kedge_t *k, const char *name, char *path, size_t capacity);
 /* Where the restored file `name` can be read, until the next checkpoint or restore. */
 int kedge_read_path(kedge_t *k, const char *name, char *path, size_t capacity);

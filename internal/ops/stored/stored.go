@@ -62,7 +62,7 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 		k := &Checkpoint{dir: d.Dir, record: r, bundles: r.GetBundles(), Info: &pb.CheckpointInfo{
 			Id: d.Id, Step: r.GetStep(), State: "durable", Pinned: slices.Contains(entry.Pins, d.Id), PassedOver: d.PassedOver,
 			Parent: r.GetParent(), Job: r.GetJob(), Size: r.GetSize(), StoredBytes: d.StoredBytes,
-			Label: r.GetLabel(), PinNote: catalog.PinNote(entry, d.Id),
+			Label: r.GetLabel(), Versions: r.GetVersions(), PinNote: catalog.PinNote(entry, d.Id),
 			TakenUnixMs: r.GetTakenUnixMs(), ClockMs: r.GetClockMs(), Bundles: uint32(len(r.GetBundles())),
 		}}
 		for _, b := range k.bundles {
