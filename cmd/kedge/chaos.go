@@ -103,6 +103,7 @@ Ranks need no launcher and no shared files. To relaunch, start them all with a n
 	flags.Int64Var(&config.PinEvery, "pin-every", 0, "pin each checkpoint whose step is a multiple of this")
 	flags.BoolVar(&config.WrongStep, "wrong-step", false, "name a wrong step at every third checkpoint")
 	flags.StringVar(&config.Start, "start", chaos.StartRestore, "restore; or blind (no restore), probe (only that) or rewind (restore, then count from step 1)")
+	flags.StringVar(&config.Outputs, "outputs", "", "append each step to an output in this directory")
 	flags.BoolVar(&config.Heedless, "heedless", false, "wait for no checkpoint, and exit with 0 whatever they return")
 	flags.BoolVar(&config.Replace, "replace", false, "let checkpoints push out work that this run does not continue")
 	flags.DurationVar(&config.Patience, "patience", time.Minute, "how long to wait for the agent, and for the first and last checkpoints")

@@ -16,4 +16,4 @@ has_rows() {
   done
 }
 # hides_nothing: ends the script if the current directory has a hidden file.
-hides_nothing() { [ -z "$(find . -mindepth 1 -name '.*')" ] || wrong "hidden files are left: $(find . -mindepth 1 -path '*/.*' | xargs)"; }
+hides_nothing() { [ -z "$(find . -mindepth 1 -name '.*')" ] || wrong "hidden files are left: $(find . -mindepth 1 -path '*/.*')"; }

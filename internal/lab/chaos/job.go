@@ -151,7 +151,7 @@ func (r *runner) launch(flags func(rank int) []string) *job {
 	for rank := range r.ranks {
 		node := usable[(rank*len(usable)/r.ranks+rotate)%len(usable)]
 		args := []string{"--run", j.run, "--rank", fmt.Sprint(rank), "--size", fmt.Sprint(r.ranks), "--history", historyPath(r.Dir),
-			"--node", local.NodeName(node), "--bytes", fmt.Sprint(r.bytes), "--pace", r.pace.String(), "--mode", rankMode(rank),
+			"--node", local.NodeName(node), "--bytes", fmt.Sprint(r.bytes), "--pace", r.pace.String(), "--mode", rankMode(rank), "--outputs", r.outputs,
 			"--grid", fmt.Sprint(r.gridLayout), "--nans-from", fmt.Sprint(r.nansFrom), fmt.Sprint("--spin=", r.fullNodes), fmt.Sprint("--smooth=", r.smooth), fmt.Sprint("--even=", r.even)}
 		if flags != nil {
 			args = append(args, flags(rank)...)

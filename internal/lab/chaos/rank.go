@@ -41,6 +41,7 @@ type Rank struct {
 	Grid         uint64 // if not 0, the state is blocks of global arrays, and this picks their layout
 	NaNsFrom     int64  // the step at which those arrays blow up; 0 for never
 	Spin         bool   // keep one core busy
+	Outputs      string // if not empty, the directory of the ranks' outputs
 }
 
 // The ways in which a rank can start.
@@ -60,6 +61,7 @@ type recordingRank struct {
 	record   *history.Recorder
 	kedge    *client.Client
 	model    state
+	output   string        // the run's own file, if it has one
 	work     time.Duration // see history.Event
 	threads  threads
 	reported map[history.Op]uint64
@@ -119,10 +121,14 @@ func (r *recordingRank) live() (err error) {
 	if err := r.model.protect(r.kedge); err != nil {
 		return err
 	}
+	if err := r.nameOutput(); err != nil {
+		return err
+	}
 	from, err := r.start()
 	if err != nil {
 		return fmt.Errorf("restore: %w", err)
 	}
+	r.recordRows(from.Step)
 	r.model.sign(r.Run)
 	r.threads = findThreads()
 	clock := r.threads.start()
@@ -233,6 +239,9 @@ func (r *recordingRank) ask(op history.Op, call func() (client.Info, error)) (cl
 
 // checkpoint snapshots step, and at once overwrites it with the next.
 func (r *recordingRank) checkpoint(step int64) error {
+	if err := r.appendRow(step); err != nil {
+		return err
+	}
 	e := r.event(history.Checkpoint)
 	e.Step, e.Digest, e.Pinned = step, r.model.shard(), r.PinEvery > 0 && step%r.PinEvery == 0
 	if r.WrongStep && step%3 == 0 {

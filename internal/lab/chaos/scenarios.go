@@ -35,6 +35,7 @@ type scenario struct {
 	gridLayout      uint64 // if not 0, ranks hold blocks of global arrays
 	reshards        bool   // in a layout that changes between launches
 	ownFiles        bool   // each node sees a directory of its own at one path
+	outputs         string // see Rank
 }
 
 func (s scenario) withDefaults() scenario {

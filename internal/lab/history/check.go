@@ -128,6 +128,7 @@ func Check(events []Event, options Options) Verdict {
 	c.checkRules()
 	c.checkSets()
 	c.checkSetsLeftBehind()
+	c.checkOutputs()
 	c.checkContinuity()
 	c.checkPinsStored()
 	c.checkExitStatus()

@@ -22,6 +22,7 @@ const (
 	Saved      Op = "saved"      // ID and Step were reported saved
 	Durable    Op = "durable"    // ID and Step were reported durable
 	Skip       Op = "skip"       // kedge_wait said that Step was skipped, and why in Error
+	Rows       Op = "rows"       // its output had the rows in Note once Step was restored, or with no Run once the job had ended there
 	Final      Op = "final"      // the Digest of the model after its last Step
 	Exit       Op = "exit"       // the rank's process is gone; if its launcher killed it, Call is when
 )

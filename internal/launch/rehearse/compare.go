@@ -121,7 +121,7 @@ func (r *rehearsal) leftOut(path string) bool {
 	return matches(r.Ignore, path) || kedgesOwn.MatchString(path)
 }
 
-var kedgesOwn = regexp.MustCompile(`\.cut-\d+$|\.kedge-|kedge-aside-`)
+var kedgesOwn = regexp.MustCompile(`\.cut-\d+$|\.kedge[-/]|kedge-aside-`)
 
 func (k checkpoint) against(twin checkpoint) (differences []difference) {
 	theirs := map[string]item{}
