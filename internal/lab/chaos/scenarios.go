@@ -91,6 +91,7 @@ func scenarios() []scenario {
 		scenario{name: "repair", script: (*runner).repair, flags: noDrains, layout: []int{1, 2, 1, 2}},
 		scenario{name: "five-restores", script: (*runner).fiveRestores},
 		scenario{name: "rival-runs", script: (*runner).rivalRuns},
+		scenario{name: "outputs", script: (*runner).withOutputs},
 		scenario{name: "wrong-step", script: (*runner).wrongStep},
 		scenario{name: "full-memory", script: (*runner).fullMemory, memory: 16 << 20},
 		scenario{name: "full-cap", script: (*runner).fullCap, flags: noDrains, diskCap: 48 << 20},
