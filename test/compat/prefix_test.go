@@ -1,6 +1,7 @@
 package compat_test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -166,9 +167,18 @@ func TestSCRLosesNoWork(t *testing.T) {
 
 func TestSCRFallsBackBeforeAnythingIsDurable(t *testing.T) {
 	t.Parallel()
-	j := newJobOn(t, local.Config{AgentArgs: []string{"--drain-rate", "10KB/s"}}, compile(t, "test/compat/testdata/counter.c", "scr"))
-	j.count(0, "3 large quit")
+	j := newJobOn(t, local.Config{PlainStore: true}, compile(t, "test/compat/testdata/counter.c", "scr"))
+	// No drain can make its directory until the job has chosen to go back. The rollback then needs the store.
+	obstacle := filepath.Join(j.StoreDir(), "checkpoints")
+	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
+	j.count(0, "3 quit")
+	kept, cleared := j.list(), make(chan error, 1)
+	go func() {
+		_, err := j.AwaitEvent(t.Context(), "rollback", kept[len(kept)-1].Id+1)
+		cleared <- errors.Join(err, os.Remove(obstacle))
+	}()
 	j.count(2, "0 reject quit")
+	require.NoError(t, <-cleared)
 	require.Equal(t, []int64{3}, j.pinnedSteps())
 	j.count(2, "0 quit")
 }

@@ -9,7 +9,7 @@
  *   stall    it dies as its last checkpoint's files move to their own paths
  *   direct   it opens fixed paths to restart, with no SCR call
  *   root     only rank 0 routes the shared file, and tells the others its path
- *   output   it ends with output at fixed paths      large    noise follows the step */
+ *   output   it ends with output at fixed paths */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
@@ -18,7 +18,6 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/random.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -50,8 +49,6 @@ static bool move_digit(const char *path, int *step, bool writing) {
   char digit = (char)('0' + *step);
   off_t at = has("shared") ? rank : 0;
   int fd = open(path, writing ? O_WRONLY | O_CREAT : O_RDONLY, 0640);
-  static char noise[8 << 20];
-  if (writing && has("large") && (getrandom(noise, sizeof noise, 0) < 0 || write(fd, noise, sizeof noise) < 0)) return false;
   bool ok = (writing ? pwrite(fd, &digit, 1, at) : pread(fd, &digit, 1, at)) == 1 && close(fd) == 0 && digit >= '0' && digit <= '9';
   if (ok) *step = digit - '0';
   return ok;
