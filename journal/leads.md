@@ -12,20 +12,15 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - A diskless node near its memory limit drops copies of durable checkpoints even while the store is down. Eight restores in one recorded run failed, perhaps for that.
 - With `--keep 1000`, saves slow to 100 ms each and worse.
 - Under faults, `kedge verify` once said that a node does not hold a bundle, which may have been a false alarm.
-- A backup that is copied over a store which has used its epoch numbers again can have the same directory names, and then replaces that store's checkpoint without a word. One model saw that happen. `kedge events --follow` may miss events after a backup is put back.
-- With the last six log entries damaged after a reset, a job once started over though the nodes had saves. If the log is lost before anything is durable, `kedge recover` says that no agent has used the store.
-- After a backup was put back and the log was then lost, the rule once kept the abandoned checkpoint for a period, and deleted the job's own.
-- An old node may keep its own record under the ID of the job's checkpoint, and still count as holding that.
-- A drain that ends between a rollback's start and its save may clear the list of what the rollback spares. One try did not show it.
+- `kedge events --follow` may miss events after a backup is put back.
 - `kedge recover` twice listed a checkpoint as durable while its manifest's second copy was missing, and `kedge verify --store-only` then exited with 7.
 - A checkpoint that the rule was owed was dropped after a restart with full disks, perhaps since the room for those goes by the smallest node's cap.
 - An agent that was restarted on an old disk once logged nothing and never joined. The test's own harness may be to blame.
 - With the test store `kedge://`, notes of unheard pins outlive a reset, which gives a false status 11.
 - A node's old record of a checkpoint that was rightly deleted twice came back as lost, and `kedge verify` then exited with 7.
 - With agents running, `kedge recover` drops an unpinned checkpoint whose directory is away, and `kedge verify` does not find it once that is back.
-- After a backup was put back and the log was then lost, `kedge recover` twice made the pin of the passed-over work the newest checkpoint.
 - Without `kedge run`, a pin that was skipped 0.15 s before a power cut was once forgotten.
-- By the code, `--pin-newer` misses checkpoints with lower IDs on the way to an abandoned branch, and `kedge export ID` has no time limit for a drain that cannot end.
+- By the code, `kedge export ID` has no time limit for a drain that cannot end.
 - By the code, a third check that waits 30 s behind two others on one node may make `kedge verify` report a false failure.
 - By the code, a run that outlives its epoch, and commits before its parent's record is known, may reset the job's clock and miss a comparison of NaNs.
 - `kedge status` does not say that a restore waits for the store. By the code, that wait can also hold a checkpoint that was reported saved, if only the nodes know of an earlier gap.

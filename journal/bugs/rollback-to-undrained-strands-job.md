@@ -1,6 +1,6 @@
 # After a rollback to an undrained pin, other nodes could not resume
 
-Script: `core/rollback-to-undrained-strands-job`. A model that tested the operator's tools found it. **It is open.**
+Script: `core/rollback-to-undrained-strands-job`. A model that tested the operator's tools found it.
 
 **How it showed.** Step 20 was durable, and step 10 only saved. The operator pinned step 10 and went back to it. The pin drained, the job saved step 15, and the allocation ended with no last drain.
 On other nodes every restore failed with `KEDGE_EUNREACHABLE`, though the store had the very bytes of the rollback. `kedge export` said that the files of step 20, which were there, are
@@ -19,3 +19,5 @@ The copy has a drain of its own, of the same bytes, and a later save takes its t
 - The copy could share its source's directory once that has a manifest. But the copy may have been collected, or have a drain of its own under way. The allocation could also end between the two manifests.
 - The floor could drop to the source in the entry that makes that durable, or a restore could go behind the floor to that one checkpoint. But the floor is taken to rise within an epoch: `kedge drain`, the test for foreign records and the pruning of notices rely on that.
   Going behind it would have to be taught to restores, drains, export, the launcher and both checkers.
+
+**Fix.** [A rollback now drains its source first.](../rollback-drains-first.md)

@@ -19,7 +19,9 @@ The log now says whether its roster has yet to reach `--nodes`. If so, the next 
 The first version judged that afresh at every join, so a node that came back made later epochs wait for a dead one. A model that tested the fix showed it with `core/once-full-roster-waits`.
 The tests are the script and `TestANewEpochWaitsForAnnouncedNodesOnlyIfTheLogMayHaveMissedThem`. It costs one field, and one `--restore-wait` in each new epoch while a node that `--nodes` counts has never started.
 
-**What remains is open,** as `core/added-nodes-alone-have-record`. The late nodes may be ones that `--nodes` does not count, or that the roster had dropped after a long absence.
+**What remained in 0.4.0,** as `core/added-nodes-alone-have-record`. The late nodes may be ones that `--nodes` does not count, or that the roster had dropped after a long absence.
 Suppose that b0 went down before they joined. The store, b0's disk and the two empty disks are then the same as if they had never come, so no restore can tell the two histories apart.
 One way out is to wait for the whole `--restore-wait` in every new epoch, which promise 4 rules out for nodes that Slurm has removed. The other is to call nothing saved until logged nodes in two domains have its record.
 That would stop a job from saving on a replacement rack while the store is away, which takes two faults where this bug takes four. Neither was built.
+
+**Fix.** [A quorum of disks](../quorum-of-disks.md) has replaced the record's list.

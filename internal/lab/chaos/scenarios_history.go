@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/format/ledger"
@@ -66,8 +67,9 @@ func (r *runner) addedNodes() {
 		unlock := r.lockLog()
 		r.revive(added)
 		r.avoid(logged)
+		before := bundleFiles(r.Dir)
 		id := r.steps(1).saved.ID
-		r.awaitSynced(id)
+		r.awaitNewCopies(before, 2*len(added))
 		r.kill(added...)
 		lose(logged...)
 		unlock()
@@ -81,6 +83,20 @@ func (r *runner) addedNodes() {
 		r.recovered()
 	}
 	r.conclude()
+}
+
+// awaitNewCopies waits until the nodes' disks have so many files of bundles that they did not have before, and syncs them.
+func (r *runner) awaitNewCopies(before []string, count int) {
+	old := func(path string) bool {
+		return strings.HasPrefix(path, r.storeDir()) || slices.ContainsFunc(before, func(other string) bool { return filepath.Base(other) == filepath.Base(path) })
+	}
+	r.owed("all holders to flush", 0, func(ctx context.Context) error {
+		for ctx.Err() == nil && len(slices.DeleteFunc(bundleFiles(r.Dir), old)) < count {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return ctx.Err()
+	})
+	r.must(tool("", append([]string{"sync", "-f"}, r.disks()...)...))
 }
 
 // lockLog lets the store be read, so that nodes can join, and its log not be written.

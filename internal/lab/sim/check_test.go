@@ -131,7 +131,8 @@ func (w *world) checkSaved(c *call, o *pb.Outcome) {
 		w.violate("call %d of %s was given checkpoint %d, which is another call's", c.seq, c.run.id, o.Id)
 	}
 	if f.saved.IsZero() {
-		if f.lone && !o.Durable && w.ledger().Floor <= f.id {
+		// Its files can be spoiled between its manifest and its log entry. It has then been durable, and is no more.
+		if floor := w.ledger().Floor; f.lone && !o.Durable && (floor < f.id || floor == f.id && !w.spoiledInStore(f)) {
 			w.violate("checkpoint %d was called saved with one domain, before it was durable", f.id)
 		}
 		f.saved, f.pinned = w.now, c.pin && !w.unpinned[f.id]
@@ -149,6 +150,12 @@ func (w *world) checkSaved(c *call, o *pb.Outcome) {
 			w.violate("checkpoint %d was called durable, but the store does not have it", f.id)
 		}
 	}
+}
+
+func (w *world) spoiledInStore(f *fact) bool {
+	return slices.ContainsFunc(w.ledger().Durable, func(d *pb.DurableEntry) bool {
+		return d.Id == f.id && slices.ContainsFunc(f.call.bundles, func(b uint64) bool { return w.everDrained(b) && !w.goodInStore(w.keyOf(d.Dir, b)) })
+	})
 }
 
 func (w *world) everDrained(bundle uint64) bool {

@@ -5,9 +5,11 @@
 # CONTROL=1: the disk does not hang.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts confined
 export KB=$((64 << 10)); disk n0
-for n in 0 1 2 3; do agent "n$n" "r$((n % 2))" A --drain-rate 100KB/s --memory 80MiB --restore-wait 2s; done; up 4
-launch first "n0 n1" 1 "await$T/go" 2 "await$T/never"
-within 60 said first "saved step 1" || no_setup "the first save: $(cat "$T/first")"
+start() { local n; for n in 0 1 2 3; do agent "n$n" "r$((n % 2))" "$@" --memory 80MiB --restore-wait 2s; done; up 4; }
+start A; play zeroth "n0 n1" 1 durable || no_setup "the first save: $(cat "$T/zeroth")"
+stop n0 n1 n2 n3; start B --drain-rate 100KB/s
+launch first "n0 n1" "await$T/go" 2 "await$T/never"
+within 60 said first "restored step 1" || no_setup "the first restore: $(cat "$T/first")"
 sleep 2
 [ -n "$CONTROL" ] || fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 touch "$T/go"; within 60 said first "saved step 2" || no_setup "the second save: $(cat "$T/first")"
