@@ -23,15 +23,17 @@ WERROR ?= -Werror
 WARN   := -Wall -Wextra $(WERROR)
 RACE   ?=
 # Packages tested at once. Most start several clusters, which all share one disk.
-TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : 4)))
-# Scripts that run at once. They mostly wait.
-SCRIPT_JOBS ?= $(shell nproc)
+TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : n < 16 ? 4 : n / 4)))
+# The scripts that `make test` runs, and how many at once. They mostly wait. Some Go tests measure pauses, so the scripts start after those.
+SCRIPTS ?= test/e2e
+SCRIPT_JOBS ?= $(shell echo $$(($$(nproc) * 5 / 4)))
+PLANT_JOBS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 
 HAVE_MPICC := $(shell $(MPICC) --version >/dev/null 2>&1 && echo yes)
 
 .DEFAULT_GOAL := all
 .DELETE_ON_ERROR:
-.PHONY: all demo install test test-privileged test-upgrade lint lint-go lint-shell needs clean FORCE
+.PHONY: all demo install test test-privileged test-upgrade test-planted lint lint-go lint-shell needs clean FORCE
 
 PARTS :=
 LINTS := lint-go lint-shell
@@ -68,10 +70,14 @@ needs:
 # A program with the race detector sleeps for a second as it exits, and the tests start hundreds.
 test: needs all
 	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m ./...
-	$(GO) run ./test/run -j $(SCRIPT_JOBS) test/e2e
+	$(GO) run ./test/run -j $(SCRIPT_JOBS) $(SCRIPTS)
 
 test-privileged test-upgrade: test-%:
 	$(GO) run ./test/run -j $(SCRIPT_JOBS) test/$*
+
+# Each planted bug must be caught. Needs root.
+test-planted:
+	awk '$$1 == "plant" { print FILENAME, $$2 }' internal/lab/*/plant.sh | xargs -P $(PLANT_JOBS) -L 1 bash
 
 lint: $(LINTS)
 
