@@ -26,4 +26,8 @@ The record gives the job's name, so the log says that the job has saved, and a s
 **One probe.** The doctor had tried an exclusive create, but never read the file back, so a link to nothing passed. `store.Probe` serves `init`, the doctor and `kedge run`. The last is needed because `init` runs on a login node,
 whose mount may differ. A full or slow store passes there, since a job must still be restored from it.
 
+**What one machine cannot try.** A real `weed mount` passes the probe, and serves one node. Across two mounts, both of two racing links succeeded in 89 of 100 tries. Four nodes then hung in 3 of 3 first runs:
+their race for the credentials left them with different ones, or left a mount hanging. Having `init` make the credentials would hide that, and leave the log's claims just as unsafe.
+So the first agents read the credentials again for 7 s, and name the fault if they have changed. A mount that hangs still shows only as a store that does not answer.
+
 **Deleted:** the package `whereabouts`, and the reading of `/etc/fstab`.

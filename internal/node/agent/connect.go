@@ -9,6 +9,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/store/creds"
 	"halyard.example/kedge/internal/store/setup"
 )
@@ -24,6 +25,7 @@ const (
 // knownStore is what tells an agent's store from any other.
 type knownStore struct {
 	credentials *tls.Config
+	isNew       bool // no agent had claimed it
 	setup.Origin
 }
 
@@ -64,6 +66,10 @@ func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
 		return known, errcode.New(errcode.Invalid, "the store's path, %q, is not valid UTF-8: rename the directory, or give another --store", known.Location)
 	}
 	if err := setup.Check(ctx, a.store); err != nil {
+		return known, err
+	}
+	top, err := ledger.Top(ctx, a.store)
+	if known.isNew = top == 0; err != nil {
 		return known, err
 	}
 	if known.credentials, err = creds.Ensure(ctx, a.store); err != nil {

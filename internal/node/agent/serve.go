@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/transfer"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 )
 
 // Run is an agent, until ctx ends.
@@ -69,6 +70,13 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	defer refuse(nil)
 	if hello.DiskSite, err = a.disk.begin(records, refuse); err != nil {
 		return err
+	}
+	if known.isNew {
+		go func() {
+			if err := creds.CheckRace(membership, a.store, credentials); err != nil {
+				refuse(err)
+			}
+		}()
 	}
 	a.serving.Go(func() {
 		c.Wire.Serve(a.Life, data, transfer.Named(credentials, hello.DataAddress), a.held, a.Sched, c.AttemptDeadline)
