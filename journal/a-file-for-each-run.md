@@ -37,6 +37,9 @@ The old files must stay until the new link is synced. A stale rank that is closi
 | Take the names from the checkpoint | They are relative to a directory that `kedge run` does not know, and only 4,096 reach the leader. |
 | **The ranks link each name in the store, and `kedge run` moves those aside** | The list's name comes from the store's place, or a copy of the store would move the original job's files. |
 
+If the leader says that the newest checkpoint has outputs, a launch waits until that list has been read. A relaunch may use the reading from after the last save, since a job must go on while its store is down.
+The list also notes the store's place and the working directory, so that it can follow a job that has moved.
+
 For `--output`, the model holds the file open through its restore.
 
 | Way | Why not |
@@ -74,5 +77,6 @@ On the same number a missing output is still refused, since it is more likely a 
 ## What went wrong
 - `kedge_unprotect` first left the rename to the next checkpoint. A program that archives last year's file straight away would have moved a link.
 - `kedge run` first gave a failing file system 30 s, and then ended the job. An old script of the fence showed that.
+- A first launch went ahead if the store took 2 s to list the outputs, and a moved store had no list. A model that read the code saw that both would lose rows.
 - A rehearsal ends its runs with three signals, which left only links to compare.
 - Release 0.1.0 had no outputs. `test/upgrade/outputs/output-of-0.2.sh`, `output-of-0.3.sh` and `output-of-0.4.sh` take over what the others left.

@@ -28,14 +28,23 @@ static int keep_unrestored(const struct berth *b, char *text) {
   return code;
 }
 
+static bool leads_nowhere(const struct berth *b) {
+  char run[RUN_DIGITS + 1], directory[BERTH_PATH_BYTES];
+  struct stat info;
+  bool found;
+  if (!kdg_linked_run(b, b->aside, run) || !kdg_look_surely(b->home, &found, &info)) return false;
+  return !found || (kdg_look_surely(kdg_run_entry(b, run, "", directory), &found, &info) && !found);
+}
+
 /* Leaves the latest version at one of its two names, and nothing at the other. */
 static int move_latest(const struct berth *b, const char *to, char *text) {
   char run[RUN_DIGITS + 1];
   bool placed, aside;
   int code = look_afresh(b, &placed, &aside, text);
   if (code || (!placed && !aside)) return code;
-  /* A run makes its link only once it has kept what was aside. */
-  const char *latest = !aside || kdg_linked_run(b, b->place, run) ? b->place : b->aside;
+  /* A run makes its link only once it has kept what was aside. A link there leads nowhere once its file has been renamed into place. */
+  bool spent = aside && placed && leads_nowhere(b);
+  const char *latest = !aside || spent || kdg_linked_run(b, b->place, run) ? b->place : b->aside;
   if (latest == b->aside && ((code = kdg_finish_feed(b, text)) || (code = keep_unrestored(b, text)))) return code;
   bool moved = latest != to ? !rename(latest, to) : to == b->aside || !aside || !unlink(b->aside);
   return moved ? KEDGE_OK : kdg_output_error(text, "move", b->name);

@@ -29,7 +29,7 @@ func (s *site) keepOutputs() (*outputs.Keeper, error) {
 	}
 	// A copy of the store is a job of its own, which must leave the original's outputs alone. So the roll's name comes from where the store lies.
 	resolved, _ := filepath.EvalSymlinks(location)
-	name := fmt.Sprintf("outputs-%016x", xxh3.HashString(cmp.Or(resolved, location)))
+	name := fmt.Sprintf("%s%016x", outputs.RollPrefix, xxh3.HashString(cmp.Or(resolved, location)))
 	roll := filepath.Join(location, name)
 	if !filepath.IsAbs(location) { // a rank cannot write to a store's server
 		roll = ".kedge-" + name
@@ -42,7 +42,10 @@ func (s *site) keepOutputs() (*outputs.Keeper, error) {
 }
 
 // setOutputsAside returns a result if the job has to stop instead. To launch it anyway might cost the saved rows.
-func (r *runner) setOutputsAside(ctx context.Context, p plan) (*Result, error) {
+func (r *runner) setOutputsAside(ctx context.Context, p plan, status *pb.Status) (*Result, error) {
+	if status.GetOutputs() {
+		r.site.outputs.NoteSaved()
+	}
 	err := r.awaitOutputs(ctx, 0, func(ctx context.Context) error { return r.site.outputs.SetAside(ctx, len(p.byRank())) })
 	if err == nil || ctx.Err() != nil || errcode.CodeOf(err) == errcode.Invalid {
 		return nil, err
@@ -89,9 +92,14 @@ func (r *runner) awaitOutputs(ctx context.Context, signals int, move func(contex
 // unusedOutputs puts back the outputs that a launch has not taken over, once that launch has saved.
 type unusedOutputs struct {
 	cancel context.CancelFunc // nil until then
+	newest uint64             // the checkpoint after which the outputs were last read
 }
 
 func (u *unusedOutputs) review(ctx context.Context, r *runner, before, now *pb.Status) {
+	if id := newest(now).GetId(); id != u.newest && now.GetOutputs() {
+		u.newest = id
+		r.site.outputs.NoteSaved()
+	}
 	if u.cancel != nil || newest(now).GetId() <= newest(before).GetId() || now.GetRun().GetId() == before.GetRun().GetId() {
 		return
 	}

@@ -187,7 +187,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		if d.launch != nil {
 			go r.reportEarlierPins(ctx) // a store that hangs must hold up neither the launch nor the end
 			unused.reset()
-			if result, err := r.setOutputsAside(ctx, *d.launch); result != nil || err != nil {
+			if result, err := r.setOutputsAside(ctx, *d.launch, o.status); result != nil || err != nil {
 				return *cmp.Or(result, &Result{}), err
 			}
 			if job, err = r.site.launch(*d.launch); err != nil {

@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -81,8 +79,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 			}
 		}
 	}
-	id := sha256.Sum256(append([]byte(c.cat.Stored.Location), c.cat.Stored.Identity...))
-	s.StoreId = hex.EncodeToString(id[:8])
+	s.Outputs = c.newestSaved().GetAtlas().GetOutputs()
 	s.MissedPins, s.FencedRuns, s.HaltUnixMs = c.cat.MissedPins(), c.fencedRuns(), c.haltUnixMs
 	for _, r := range c.requests {
 		if v := r.verification; v != nil {

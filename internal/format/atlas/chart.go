@@ -23,6 +23,7 @@ const MaxArrays = 4096
 type chart struct {
 	arrays      map[string]*charted
 	undescribed string
+	outputs     bool // some array was one
 	ownOutputs  bool // see bindOutputs
 	name        func(owner uint32) string
 }
@@ -42,6 +43,7 @@ type owned struct {
 
 func (c *chart) add(array *pb.Array, part owned) (*charted, error) {
 	known := c.arrays[array.Name]
+	c.outputs = c.outputs || array.Output
 	if known == nil && len(c.arrays) == MaxArrays || known != nil && known.Output && array.Output && known.Sum != array.Sum {
 		c.bindOutputs()
 		known = c.arrays[array.Name]
@@ -84,7 +86,7 @@ func (c *chart) bindOutputs() {
 
 // finish lists the arrays. It has tile make a tiling for the first of those that are divided alike.
 func (c *chart) finish(tile func(*charted) (*pb.Tiling, error)) (*pb.Atlas, error) {
-	all := &pb.Atlas{Undescribed: c.undescribed}
+	all := &pb.Atlas{Undescribed: c.undescribed, Outputs: c.outputs}
 	tilings := map[string]uint32{}
 	for _, name := range slices.Sorted(maps.Keys(c.arrays)) {
 		a := c.arrays[name]
@@ -184,7 +186,7 @@ func Of(shards []bundle.Shard) (*pb.Atlas, error) {
 func Join(bundles []*pb.Atlas, name func(position uint32) string, earlier *pb.Atlas) (*pb.Atlas, error) {
 	c := &chart{arrays: map[string]*charted{}, name: name}
 	for position, b := range bundles {
-		c.undescribed = cmp.Or(c.undescribed, b.GetUndescribed())
+		c.undescribed, c.outputs = cmp.Or(c.undescribed, b.GetUndescribed()), c.outputs || b.GetOutputs()
 		for _, array := range b.GetArrays() {
 			a, err := c.add(array, owned{uint32(position), func() []Box { return unpack(b.Tilings[array.Tiling]) }})
 			if err != nil {

@@ -30,6 +30,7 @@ type Atlas struct {
 	Arrays        []*Array               `protobuf:"bytes,1,rep,name=arrays,proto3" json:"arrays,omitempty"` // by name
 	Tilings       []*Tiling              `protobuf:"bytes,2,rep,name=tilings,proto3" json:"tilings,omitempty"`
 	Undescribed   string                 `protobuf:"bytes,3,opt,name=undescribed,proto3" json:"undescribed,omitempty"` // a region or file that is no part of an array, and so binds the checkpoint to its layout
+	Outputs       bool                   `protobuf:"varint,20,opt,name=outputs,proto3" json:"outputs,omitempty"`       // some rank has an output, even if arrays leaves it out; absent up to release 0.4.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +84,13 @@ func (x *Atlas) GetUndescribed() string {
 		return x.Undescribed
 	}
 	return ""
+}
+
+func (x *Atlas) GetOutputs() bool {
+	if x != nil {
+		return x.Outputs
+	}
+	return false
 }
 
 type Array struct {
@@ -344,11 +352,12 @@ var File_atlas_proto protoreflect.FileDescriptor
 
 const file_atlas_proto_rawDesc = "" +
 	"\n" +
-	"\vatlas.proto\x12\x05kedge\"x\n" +
+	"\vatlas.proto\x12\x05kedge\"\x92\x01\n" +
 	"\x05Atlas\x12$\n" +
 	"\x06arrays\x18\x01 \x03(\v2\f.kedge.ArrayR\x06arrays\x12'\n" +
 	"\atilings\x18\x02 \x03(\v2\r.kedge.TilingR\atilings\x12 \n" +
-	"\vundescribed\x18\x03 \x01(\tR\vundescribed\"\x93\x02\n" +
+	"\vundescribed\x18\x03 \x01(\tR\vundescribed\x12\x18\n" +
+	"\aoutputs\x18\x14 \x01(\bR\aoutputs\"\x93\x02\n" +
 	"\x05Array\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +

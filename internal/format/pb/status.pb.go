@@ -47,7 +47,7 @@ type Status struct {
 	Refusal         string                 `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`                                              // why a run that has ranks on the nodes may not begin
 	MissedPins      []*MissedPin           `protobuf:"bytes,40,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`                      // of the whole job, until their steps are pinned or they are given up
 	FencedRuns      []string               `protobuf:"bytes,41,rep,name=fenced_runs,json=fencedRuns,proto3" json:"fenced_runs,omitempty"`                      // that still have ranks, but can save nothing more
-	StoreId         string                 `protobuf:"bytes,80,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`                               // differs for a copy of the store elsewhere, and for another store at the same path
+	Outputs         bool                   `protobuf:"varint,120,opt,name=outputs,proto3" json:"outputs,omitempty"`                                            // the newest saved checkpoint has some
 	HaltUnixMs      int64                  `protobuf:"varint,70,opt,name=halt_unix_ms,json=haltUnixMs,proto3" json:"halt_unix_ms,omitempty"`                   // when this leader last took a HALT that no rank could hear
 	Gathering       bool                   `protobuf:"varint,50,opt,name=gathering,proto3" json:"gathering,omitempty"`                                         // the leader is new, and may not have heard from all nodes that are up
 	FirstSave       bool                   `protobuf:"varint,51,opt,name=first_save,json=firstSave,proto3" json:"first_save,omitempty"`                        // the job's first checkpoint is listed once the store log has heard of it
@@ -244,11 +244,11 @@ func (x *Status) GetFencedRuns() []string {
 	return nil
 }
 
-func (x *Status) GetStoreId() string {
+func (x *Status) GetOutputs() bool {
 	if x != nil {
-		return x.StoreId
+		return x.Outputs
 	}
-	return ""
+	return false
 }
 
 func (x *Status) GetHaltUnixMs() int64 {
@@ -1100,7 +1100,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\xca\b\n" +
+	"node.proto\x1a\rlisting.proto\"\xcf\b\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1128,8 +1128,8 @@ const file_status_proto_rawDesc = "" +
 	"\vmissed_pins\x18( \x03(\v2\x10.kedge.MissedPinR\n" +
 	"missedPins\x12\x1f\n" +
 	"\vfenced_runs\x18) \x03(\tR\n" +
-	"fencedRuns\x12\x19\n" +
-	"\bstore_id\x18P \x01(\tR\astoreId\x12 \n" +
+	"fencedRuns\x12\x18\n" +
+	"\aoutputs\x18x \x01(\bR\aoutputs\x12 \n" +
 	"\fhalt_unix_ms\x18F \x01(\x03R\n" +
 	"haltUnixMs\x12\x1c\n" +
 	"\tgathering\x182 \x01(\bR\tgathering\x12\x1d\n" +
@@ -1140,7 +1140,7 @@ const file_status_proto_rawDesc = "" +
 	"\x04fork\x18[ \x01(\tR\x04fork\x12!\n" +
 	"\frolling_back\x18Z \x01(\bR\vrollingBack\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x00R\x0estoreFreeBytes\x88\x01\x01B\x13\n" +
-	"\x11_store_free_bytes\"\xae\x01\n" +
+	"\x11_store_free_bytesJ\x04\bP\x10Q\"\xae\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +

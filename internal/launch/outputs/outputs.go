@@ -7,9 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,10 +27,10 @@ const (
 
 // Keeper has the outputs of one `kedge run`. A nil Keeper has none.
 type Keeper struct {
-	given   []pattern
-	dir     string // from which they are named
-	flushed bool
-	roll    *roll
+	given    []pattern
+	dir      string // from which they are named
+	flushed  bool
+	register *register
 
 	failure atomic.Pointer[error] // the latest of the move in hand
 
@@ -45,11 +45,11 @@ func New(notes string, given []string, flushed bool) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{given: patterns, flushed: flushed, roll: newRoll(notes), named: map[string]bool{}}
-	if len(given) > 0 {
-		k.dir, err = os.Getwd()
+	dir, err := syscall.Getwd() // with no links, as the ranks see it
+	if err != nil && len(given) > 0 {
+		return nil, fmt.Errorf("find the working directory: %w", err)
 	}
-	return k, err
+	return &Keeper{given: patterns, dir: dir, flushed: flushed, register: newRegister(notes, dir), named: map[string]bool{}}, nil
 }
 
 // Env returns the variables for the ranks.
@@ -57,7 +57,7 @@ func (k *Keeper) Env() []string {
 	if k == nil {
 		return nil
 	}
-	env := []string{"KEDGE_OUTPUT_ROLL=" + k.roll.dir}
+	env := []string{"KEDGE_OUTPUT_ROLL=" + k.register.own.dir}
 	if len(k.given) == 0 {
 		return env
 	}
@@ -73,7 +73,9 @@ func (k *Keeper) Env() []string {
 // SetAside frees the outputs' names for a launch of so many ranks.
 func (k *Keeper) SetAside(ctx context.Context, ranks int) error {
 	return k.move(ctx, func() error {
-		k.readRoll()
+		if err := k.readRoll(ctx); err != nil {
+			return err
+		}
 		for _, p := range k.given {
 			for _, name := range p.names(k.dir, ranks) {
 				k.named[name] = true
@@ -86,18 +88,19 @@ func (k *Keeper) SetAside(ctx context.Context, ranks int) error {
 // ReturnUnused puts back the outputs that the launch has not taken over, and forgets them. Call it once the launch has saved.
 func (k *Keeper) ReturnUnused(ctx context.Context) error {
 	return k.move(ctx, func() error {
-		k.roll.names() // in case the store is down at the next launch
+		var unused []string
 		for name, given := range k.named {
 			if ctx.Err() != nil || given {
 				continue
 			}
 			if err := client.PutUnusedOutputBack(name); err == nil {
-				k.roll.strike(name)
+				unused = append(unused, name)
 			} else if !errors.Is(err, client.ErrNone) {
 				continue // the job's end tries again
 			}
 			delete(k.named, name) // the roll has it for as long as the job does
 		}
+		go k.register.strike(ctx, unused)
 		return nil
 	})
 }
@@ -106,17 +109,29 @@ func (k *Keeper) ReturnUnused(ctx context.Context) error {
 // It is an error for any of that run's rows to stay hidden.
 func (k *Keeper) PutInPlace(ctx context.Context, run string) error {
 	return k.move(ctx, func() error {
-		k.readRoll()
+		if err := k.readRoll(ctx); err != nil {
+			return err
+		}
 		return k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) })
 	})
 }
 
-func (k *Keeper) readRoll() {
-	for _, name := range k.roll.names() {
+// NoteSaved says that a checkpoint with outputs has been saved. No launch then goes ahead until their names have been read.
+// That begins now, in case the store is down by then.
+func (k *Keeper) NoteSaved() {
+	if k != nil {
+		k.register.refresh()
+	}
+}
+
+func (k *Keeper) readRoll(ctx context.Context) error {
+	names, err := k.register.current(ctx)
+	for _, name := range names {
 		if _, known := k.named[name]; !known {
 			k.named[name] = false
 		}
 	}
+	return err
 }
 
 // move gives up on a file system that hangs or fails once ctx has ended.
@@ -137,7 +152,7 @@ func (k *Keeper) move(ctx context.Context, files func() error) error {
 		if failure := k.failure.Load(); failure != nil {
 			return *failure
 		}
-		return errors.New("the file system of the job's outputs does not answer")
+		return errors.New("the store, or the file system of the job's outputs, does not answer")
 	}
 }
 

@@ -3,9 +3,11 @@ package outputs
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,6 +24,7 @@ func TestPatterns(t *testing.T) {
 
 // enrol does as a rank does, for a file with some rows.
 func enrol(t *testing.T, roll, name string) {
+	require.NoError(t, os.MkdirAll(roll, 0o700))
 	require.NoError(t, os.WriteFile(name, []byte("rows\n"), 0o600))
 	require.NoError(t, os.Symlink(name, filepath.Join(roll, linkName(name))))
 }
@@ -34,14 +37,14 @@ func wantText(t *testing.T, path, want string) {
 }
 
 func TestLaunchesThatNeverRestoreLoseNothing(t *testing.T) {
-	roll, name := t.TempDir(), filepath.Join(t.TempDir(), "out")
+	roll, name := filepath.Join(t.TempDir(), "roll"), filepath.Join(t.TempDir(), "out")
 	enrol(t, roll, name)
 	k, err := New(roll, nil, false)
 	require.NoError(t, err)
 	for _, header := range []string{"one\n", "ro", "two\n"} {
 		require.NoError(t, k.SetAside(t.Context(), 1))
 		require.NoError(t, os.WriteFile(name, []byte(header), 0o600))
-		require.NoError(t, os.RemoveAll(roll)) // the store is down
+		require.NoError(t, os.RemoveAll(filepath.Dir(roll))) // the store is down
 	}
 	require.NoError(t, k.PutInPlace(t.Context(), "run"))
 	for ending, text := range map[string]string{"": "rows\n", ".cut-1": "one\n", ".cut-2": "two\n"} {
@@ -89,4 +92,53 @@ func TestTheFileThatHadAGivenNameNoLongerHasItsRows(t *testing.T) {
 	require.NoError(t, cached.Truncate(0))
 	require.NoError(t, k.PutInPlace(t.Context(), "run"))
 	wantText(t, name, "rows\n")
+}
+
+func TestAFirstLaunchWaitsForTheRoll(t *testing.T) {
+	roll, name := filepath.Join(t.TempDir(), "store", "roll"), filepath.Join(t.TempDir(), "out")
+	k, err := New(roll, nil, false)
+	require.NoError(t, err)
+	require.NoError(t, k.SetAside(t.Context(), 1), "a job with no outputs needs no store")
+	k.NoteSaved()
+	brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	require.Error(t, k.SetAside(brief, 1))
+	enrol(t, roll, name)
+	require.NoError(t, k.SetAside(t.Context(), 1))
+	require.NoFileExists(t, name)
+}
+
+// The job has run in a, with its store there too. Each script leaves the store and the working directory that it names.
+func TestAJobThatHasMovedKeepsItsOutputsAndACopyLeavesTheOriginals(t *testing.T) {
+	for script, c := range map[string]struct{ store, work, aside, stays string }{
+		"mv a b":                        {"b/store", "b", "b/out", ""},
+		"mv a/store store":              {"store", "a", "a/out", ""},
+		"mkdir b; mv a/out b":           {"a/store", "b", "b/out", ""},
+		"cp -a a b":                     {"b/store", "b", "b/out", "a/out"},
+		"cp -a a/store a/another-store": {"a/another-store", "a", "", "a/out"},
+	} {
+		t.Run(script, func(t *testing.T) {
+			top, err := filepath.EvalSymlinks(t.TempDir())
+			require.NoError(t, err)
+			rollOf := func(store string) string { return filepath.Join(top, store, RollPrefix+linkName(store)) }
+			launch := func(store, work string) *Keeper {
+				t.Chdir(filepath.Join(top, work))
+				k, err := New(rollOf(store), nil, false)
+				require.NoError(t, err)
+				require.NoError(t, k.SetAside(t.Context(), 1))
+				return k
+			}
+			enrol(t, rollOf("a/store"), top+"/a/out")
+			require.NoError(t, launch("a/store", "a").PutInPlace(t.Context(), "run"))
+			t.Chdir(top)
+			require.NoError(t, exec.Command("sh", "-ec", script).Run())
+			launch(c.store, c.work)
+			if c.aside != "" {
+				require.NoFileExists(t, filepath.Join(top, c.aside))
+			}
+			if c.stays != "" {
+				require.FileExists(t, filepath.Join(top, c.stays))
+			}
+		})
+	}
 }

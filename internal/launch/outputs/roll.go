@@ -1,69 +1,94 @@
 package outputs
 
 import (
+	"errors"
 	"fmt"
 	"hash/fnv"
-	"maps"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"time"
+	"strings"
 )
 
-// rollSilence is how long a launch waits for each answer of a store that may hang.
-const rollSilence = 2 * time.Second
+const (
+	// RollPrefix starts the name of each roll in a store. The rest comes from where the store lay.
+	RollPrefix = "outputs-"
+	// These start the names of the links that `kedge run` adds: to its working directory, and to the roll's own place.
+	workLink, homeLink = "work-", "home-"
+)
 
-// roll is the directory in which the ranks keep a link to each of their outputs: see client/c/roll.c.
+// roll is a directory in which the ranks keep a link to each of their outputs: see client/c/roll.c.
 type roll struct {
 	dir     string
-	targets map[string]string // by link, as they were last read
+	targets map[string]string // by the name of the link, which a hash of the target ends
 }
 
-func newRoll(dir string) *roll { return &roll{dir, map[string]string{}} }
-
-// names returns the outputs. While the store is down, those are the ones that it last knew.
-func (r *roll) names() []string {
-	answered, read := make(chan struct{}, 1), make(chan map[string]string, 1)
-	go func(known map[string]string) { read <- readLinks(r.dir, known, answered) }(maps.Clone(r.targets))
-	for {
-		select {
-		case <-answered:
-			continue
-		case r.targets = <-read:
-		case <-time.After(rollSilence):
-		}
-		return slices.Collect(maps.Values(r.targets))
-	}
+func linkName(target string) string {
+	hash := fnv.New64a()
+	hash.Write([]byte(target))
+	return fmt.Sprintf("%016x", hash.Sum64())
 }
 
-func readLinks(dir string, known map[string]string, answered chan<- struct{}) map[string]string {
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return known
+func (r *roll) read() error {
+	entries, err := os.ReadDir(r.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	targets := map[string]string{}
 	for _, e := range entries {
-		if target, ok := known[e.Name()]; ok {
-			targets[e.Name()] = target
-		} else if target, _ := os.Readlink(filepath.Join(dir, e.Name())); filepath.IsAbs(target) && linkName(target) == e.Name() {
+		target, known := r.targets[e.Name()]
+		if !known && e.Type() == fs.ModeSymlink {
+			if target, err = os.Readlink(filepath.Join(r.dir, e.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		if filepath.IsAbs(target) && strings.HasSuffix(e.Name(), linkName(target)) {
 			targets[e.Name()] = target
 		}
-		select {
-		case answered <- struct{}{}:
-		default:
+	}
+	r.targets = targets
+	return nil
+}
+
+// links returns the targets of one kind. The outputs' kind is "".
+func (r *roll) links(kind string) (targets []string) {
+	for name, target := range r.targets {
+		if name == kind+linkName(target) {
+			targets = append(targets, target)
 		}
 	}
 	return targets
 }
 
-// strike takes an output off the roll. One that stays is only set aside once more.
-func (r *roll) strike(name string) {
-	delete(r.targets, linkName(name))
-	go os.Remove(filepath.Join(r.dir, linkName(name)))
+// sign notes where the job is, for the day when it has moved. What fails is tried again at the next read.
+func (r *roll) sign(work string) {
+	for kind, target := range map[string]string{workLink: work, homeLink: r.dir} {
+		if name := kind + linkName(target); len(r.targets) > 0 && r.targets[name] == "" {
+			_ = os.Symlink(target, filepath.Join(r.dir, name))
+		}
+	}
 }
 
-func linkName(output string) string {
-	hash := fnv.New64a()
-	hash.Write([]byte(output))
-	return fmt.Sprintf("%016x", hash.Sum64())
+// movedTo returns the outputs that lay below an earlier working directory, as they would lie below this one.
+func (r *roll) movedTo(work string) (names []string) {
+	outputs := r.links("")
+	for _, before := range r.links(workLink) {
+		for _, name := range outputs {
+			if rest, below := strings.CutPrefix(name, before+"/"); below && before != work {
+				names = append(names, work+"/"+rest)
+			}
+		}
+	}
+	return names
+}
+
+// isCopy reports whether the roll is still in its first place too. Its outputs are then those of the job that is there.
+func (r *roll) isCopy() bool {
+	homes := r.links(homeLink)
+	for _, home := range homes {
+		if _, err := os.Lstat(home); !errors.Is(err, fs.ErrNotExist) {
+			return true
+		}
+	}
+	return len(homes) == 0
 }
