@@ -68,6 +68,15 @@ Seconds from naming the outputs to the end of the restore, for one rank. The two
 An earlier set of three on ext4 gave 1.4 to 2.1 s for the GiB, against 0.55 to 0.82. Both releases read the whole file for its checksums. After a lost node, 0.4.0 also waited 5.25 s, and copied too.
 The first run of 200 outputs took 0.45 s against 0.03, which is a few syncs of directories for each. A parallel file system's metadata server, under an output for each of 100,000 ranks, was not measured.
 
+The time grows in proportion to the outputs. These are seconds for one rank that resumes under `kedge run`, on tmpfs, in one run each:
+
+| Outputs | Naming | Restore | Save | Close | The rest of `kedge run` |
+|---|---|---|---|---|---|
+| 2,500 | 0.29 | 0.72 | 0.19 | 0.28 | 0.44 |
+| 10,000 | 1.15 | 2.70 | 0.53 | 1.08 | 1.33 |
+
+In such a launch, a rank makes about 117 system calls on files for each output. Of those, 29 make, rename or remove a link, a directory or a name, and 9 are syncs. That is the first thing to trim if a metadata server suffers.
+
 A finished file could be taken over with no copy, by a hard link. A rank that has closed Kedge may still have it open, though, and be frozen before its last line.
 
 ## Other numbers of ranks
