@@ -28,6 +28,7 @@ whose mount may differ. A full or slow store passes there, since a job must stil
 
 **What one machine cannot try.** A real `weed mount` passes the probe, and serves one node. Across two mounts, both of two racing links succeeded in 89 of 100 tries. Four nodes then hung in 3 of 3 first runs:
 their race for the credentials left them with different ones, or left a mount hanging. Having `init` make the credentials would hide that, and leave the log's claims just as unsafe.
-So the first agents read the credentials again for 7 s, and name the fault if they have changed. A mount that hangs still shows only as a store that does not answer.
+So the first agents read the credentials again for 7 s, and name the fault if they have changed. That was expected to catch it, and did not: in four more runs a mount hung first, each time.
+The check stays for file systems that are not known, and this one is refused by its type.
 
 **Deleted:** the package `whereabouts`, and the reading of `/etc/fstab`.

@@ -139,6 +139,9 @@ func mountOf(dir string) procfs.MountInfo {
 	return mountAbove(dir)
 }
 
+// Type returns the type under which the file system of path is mounted. The path is absolute, and has no links.
+func Type(path string) string { return mountAbove(path).FSType }
+
 func mountAbove(dir string) (found procfs.MountInfo) {
 	mounts, _ := procfs.GetMounts()
 	for _, m := range mounts {

@@ -68,6 +68,9 @@ func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
 	if err := setup.Check(ctx, a.store); err != nil {
 		return known, err
 	}
+	if err := setup.CheckForSeveralNodes(known.Location); err != nil && a.config.Nodes > 1 {
+		return known, err
+	}
 	top, err := ledger.Top(ctx, a.store)
 	if known.isNew = top == 0; err != nil {
 		return known, err

@@ -22,6 +22,7 @@ import (
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 const (
@@ -100,6 +101,10 @@ func (c Config) store(ctx context.Context) []Finding {
 		return append(found, fail("store", err.Error(), fix))
 	}
 	defer st.Close()
+	real, _ := st.Location(ctx) // the probe says why there is none
+	if err := setup.CheckForSeveralNodes(real); err != nil {
+		found = append(found, fail("store links", err.Error(), fix))
+	}
 	if err := store.Probe(ctx, st); err != nil {
 		return append(found, fail("store write", err.Error(), fix))
 	}
