@@ -22,7 +22,7 @@ The program never waits more than 5 s for the answer, since it can write without
 
 The old files must stay until the new link is synced. A stale rank that is closing in that moment can rename its file over the link, so the link is renamed into place twice: before the old directories go, and after.
 
-`test/e2e/outputs/frozen-at-each-change.sh` freezes a rank before each of its 42 changes to a directory, and then kills it, or thaws it during or after its successor's run. All 126 cases pass. If the successor leaves the earlier runs alone, the script fails at change 9.
+`frozen-at-each-change.sh` freezes a rank before each of its 42 changes to a directory, and then kills it, or thaws it during or after its successor's run. All 126 cases pass. If the successor leaves the earlier runs alone, the script fails at change 9.
 
 **Caches.** Every step that keeps a stale rank out is a change that the server makes or refuses. Two look-ups remain. A listing counts only if it shows the link that the rank has just made. A name counts as missing only if `mkdir` can take it, since a false "missing" would begin the output anew.
 
@@ -80,7 +80,7 @@ In such a launch, a rank makes about 117 system calls on files for each output. 
 A finished file could be taken over with no copy, by a hard link. A rank that has closed Kedge may still have it open, though, and be frozen before its last line.
 
 ## Other numbers of ranks
-On another number of ranks, an output that the checkpoint lacks begins empty. On fewer, the leader no longer demands that some rank has each output: `test/e2e/outputs/outputs-on-other-ranks.sh`.
+On another number of ranks, an output that the checkpoint lacks begins empty. On fewer, the leader no longer demands that some rank has each output: `outputs-on-other-ranks.sh`.
 On the same number a missing output is still refused, since it is more likely a name that is spelt another way.
 
 ## What went wrong

@@ -9,7 +9,7 @@ times, for at least 15 s, and ends the job with the digest of an unbroken run. T
 Two faults are new. A firewall answers with resets, which look like dead agents where dropped packets do not. A disk gives I/O errors under a live agent. Two layouts are new too: racks of 6 and 2, and 20 nodes, which is more than the 16 that keep commit records.
 
 With the same scenarios built into 0.3.0, `lasting-refused-leader` never saves again and `lasting-leader-without-store` never drains. The other ten pass there too, so they only guard against regressions.
-A disk that turns read-only is left to `datapath/readonly-leaks-disk`, because a remount fails while the agent has a file open for writing.
+A disk that turns read-only is left to `readonly-leaks-disk`, because a remount fails while the agent has a file open for writing.
 
 ## A power cut that gave back the dead file system
 

@@ -53,5 +53,5 @@ A halt that races a leader's death, resharding on a sick node, a real sshd and r
 
 ## Tests that are less strict than they were
 
-- `programs_test.go` in `internal/launch/watched` allows a set of plots before a program's first whole set. `review/field-before-first-set` shows that bug.
-- `TestRetentionAgreesWithANaiveModel` lets a rollback keep every durable checkpoint until the next save, as the fix of `tools/undone-rollback-deletes` does.
+- `programs_test.go` in `internal/launch/watched` allows a set of plots before a program's first whole set. `field-before-first-set` shows that bug.
+- `TestRetentionAgreesWithANaiveModel` lets a rollback keep every durable checkpoint until the next save, as the fix of `undone-rollback-deletes` does.

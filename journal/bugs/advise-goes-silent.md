@@ -1,6 +1,6 @@
 # A job was never again advised to checkpoint
 
-Script: clients/advise-goes-silent. A model that tested the client libraries found it.
+Script: advise-goes-silent. A model that tested the client libraries found it.
 
 **How it showed.** An agent froze during a call and was restarted. From then on `kedge_advise` gave no advice, and the job did not hear `kedge halt`.
 

@@ -1,6 +1,6 @@
 # agent-gets-rank-killed
 
-Script: `known/agent-gets-rank-killed`. It was a known issue, which a model that tested the known issues reproduced.
+Script: `agent-gets-rank-killed`. It was a known issue, which a model that tested the known issues reproduced.
 
 **How it showed.** A rank grew slowly after a save, within its memory limit, and the kernel killed it. The agent still held the snapshot's
 buffer, which a sound disk of 25 MB/s had yet to take.

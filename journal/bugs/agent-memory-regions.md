@@ -1,6 +1,6 @@
 # Very many regions took an agent past its memory bound
 
-Script: `known/agent-memory-regions`. A model that tested the limits that the manual admitted found it.
+Script: `agent-memory-regions`. A model that tested the limits that the manual admitted found it.
 
 **How it showed.** With 8 ranks of 65,536 arrays each, an agent took 1,300 to 1,550 MiB, where promise 7 allows 600.
 

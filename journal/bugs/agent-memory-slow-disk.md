@@ -1,6 +1,6 @@
 # agent-memory-slow-disk
 
-Script: `known/agent-memory-slow-disk`. It was a known issue, which a model that tested the known issues reproduced.
+Script: `agent-memory-slow-disk`. It was a known issue, which a model that tested the known issues reproduced.
 
 **How it showed.** With no `--memory`, an agent whose disk wrote 5 MB/s took about ten times its node's state.
 

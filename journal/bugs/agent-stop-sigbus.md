@@ -1,6 +1,6 @@
 # agent-stop-sigbus
 
-Script: `clients/agent-stop-sigbus`. A model that tested the client libraries found it.
+Script: `agent-stop-sigbus`. A model that tested the client libraries found it.
 
 **How it showed.** SIGTERM to an agent killed, with SIGBUS, a rank that was inside `kedge_checkpoint` or `kedge_restore`.
 

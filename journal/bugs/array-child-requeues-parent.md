@@ -1,6 +1,6 @@
 # A job requeued the array task that had submitted it
 
-Script: `test/privileged/slurm/array-child-requeues-parent.sh`. A model that tested the fixes to `kedge run` found it. It is older than the fixes.
+Script: `array-child-requeues-parent.sh`. A model that tested the fixes to `kedge run` found it. It is older than the fixes.
 
 **How it showed.** `--requeue` ran the finished task again, and the stopped job failed. The job had also read the task's time limit for its own.
 

@@ -1,6 +1,6 @@
 # Checkpoints that were copied back from a backup were deleted again
 
-Script: `operator/backup-copied-over-is-deleted`, also with `VERB=reset`. A model that tested the operator's tools found it.
+Script: `backup-copied-over-is-deleted`, also with `VERB=reset`. A model that tested the operator's tools found it.
 
 **How it showed.** After a mistaken `unpin` or `reset`, the operator copied a backup over the store and ran `kedge recover`. It listed nothing new, and
 the next agents deleted what had come back.

@@ -1,6 +1,6 @@
 # After a backup was put back, records of release 0.3.0 still won
 
-Script: `core/backup-nodes-of-old-release`. It is what [the first fix](backup-old-nodes.md) had left, and the README admitted it. A model that fixed the leader repeated it.
+Script: `backup-nodes-of-old-release`. It is what [the first fix](backup-old-nodes.md) had left, and the README admitted it. A model that fixed the leader repeated it.
 
 **How it showed.** A backup was put back after the upgrade, and the job made step 900 durable. On nodes that had last run 0.3.0, it then resumed from their step 25.
 

@@ -1,7 +1,7 @@
 # After a backup was put back, the nodes' old records won
 
-**Found by** a model that tested the operator's tools (`operator/backup-old-nodes`, `operator/backup-after-reset` and
-`operator/backup-rollback-ignored`).
+**Found by** a model that tested the operator's tools (`backup-old-nodes`, `backup-after-reset` and
+`backup-rollback-ignored`).
 
 **How it showed.** The job resumed from a line that had been abandoned with the old store, even after a rollback or a reset, and
 retention then deleted the backup's newest checkpoints.

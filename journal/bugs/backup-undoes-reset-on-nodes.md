@@ -1,6 +1,6 @@
 # Undoing a reset also brought back what came after the backup
 
-Scripts: `tools/backup-undoes-reset-on-nodes` and `tools/backup-behind-old-rollback`. A model that tested the operator's tools found them. Both came with [the fix that undoes a reset](backup-copied-over-is-deleted.md).
+Scripts: `backup-undoes-reset-on-nodes` and `backup-behind-old-rollback`. A model that tested the operator's tools found them. Both came with [the fix that undoes a reset](backup-copied-over-is-deleted.md).
 
 **How it showed.** A backup was copied over a store that had been reset. The job resumed from a later trial that the nodes still had, or from the target of a later rollback.
 

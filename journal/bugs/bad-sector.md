@@ -1,6 +1,6 @@
 # bad-sector
 
-Scripts: `assumptions/bad-sector` and `assumptions/bad-sector-restore`. A model that tested Kedge's assumptions about its site found them.
+Scripts: `bad-sector` and `bad-sector-restore`. A model that tested Kedge's assumptions about its site found them.
 
 **How it showed.** A copy with a bad sector was never mended. If it was the last one, every launch failed with "bring those back", and none
 went on to the checkpoint before.

@@ -1,6 +1,6 @@
 # big-sectors
 
-Script: `assumptions/big-sectors`. A model that tested Kedge's assumptions about its site found it.
+Script: `big-sectors`. A model that tested Kedge's assumptions about its site found it.
 
 **How it showed.** On a disk with 16 KiB sectors every write failed with EINVAL, and nothing was ever saved.
 

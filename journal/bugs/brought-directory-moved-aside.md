@@ -1,6 +1,6 @@
 # A directory of input was taken for what a failed launch had written
 
-Script: review/brought-directory-moved-aside. A model that tested the second round of fixes found it. No release had it.
+Script: brought-directory-moved-aside. A model that tested the second round of fixes found it. No release had it.
 
 **How it showed.** A watched job failed for want of input. The user moved a spin-up's directory in and ran it again. The directory was moved aside, and the program started cold and ended with 0.
 

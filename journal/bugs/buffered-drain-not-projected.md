@@ -1,6 +1,6 @@
 # A drain whose bytes come in one advance does not count until it ends
 
-Script: `tools/buffered-drain-not-projected` (with `cachingfs.c`). A model that tested the latest fixes found it. It takes one lasting condition, and no error.
+Script: `buffered-drain-not-projected` (with `cachingfs.c`). A model that tested the latest fixes found it. It takes one lasting condition, and no error.
 
 **How it shows.** The store takes the bytes at once and needs 28 s to sync them. With a deadline of 54 s, `kedge run` stopped the job only when the first drain had ended, with 26 s left,
 and the last checkpoint was durable 2 s after the deadline. The earlier code stops it with 36 s left, and ends 7 s before the deadline.

@@ -1,6 +1,6 @@
 # Agents never started on a busy store
 
-Script: `review/busy-store-never-starts`. A model that reviewed the fixes to the store found it.
+Script: `busy-store-never-starts`. A model that reviewed the fixes to the store found it.
 
 **How it showed.** Six agents on a store that took 0.4 s for each file operation logged "waiting for the store" without end. With release 0.3.0 they started in 29 s.
 

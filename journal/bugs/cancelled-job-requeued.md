@@ -1,6 +1,6 @@
 # A cancelled job came back
 
-Script: `test/privileged/slurm/cancelled-job-requeued.sh`. The model that fixed [the requeue's retry](requeue-asked-once.md) saw it in Slurm's source, and the script repeats it.
+Script: `cancelled-job-requeued.sh`. The model that fixed [the requeue's retry](requeue-asked-once.md) saw it in Slurm's source, and the script repeats it.
 
 **How it showed.** A job with `--requeue` was cancelled while it drained its last checkpoint. It went back into the queue.
 

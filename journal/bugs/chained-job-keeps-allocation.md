@@ -1,6 +1,6 @@
 # Two allocations of a chained job had one name
 
-Script: `test/privileged/slurm/chained-job-keeps-allocation.sh`. A model that tested the fixes to `kedge run` found it. It is older than the fixes.
+Script: `chained-job-keeps-allocation.sh`. A model that tested the fixes to `kedge run` found it. It is older than the fixes.
 
 **How it showed.** A job that a requeued job had submitted did not resume after its own requeue. Its agents waited for the first allocation's nodes.
 

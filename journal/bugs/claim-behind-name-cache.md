@@ -1,6 +1,6 @@
 # A cache of missing names hid the claim
 
-Script: `test/privileged/outputs/claim-behind-name-cache.sh`. A model that read file systems' manuals found it in 0.4.0.
+Script: `claim-behind-name-cache.sh`. A model that read file systems' manuals found it in 0.4.0.
 
 **How it showed.** On a FUSE file system whose clients remember a missing name, a replaced rank added 152 lines to the new launch's output, and the job exited with 0.
 

@@ -1,6 +1,6 @@
 # After the log is rebuilt, `kedge clean` can be refused
 
-Script: `core/clean-refused-after-recover`. A model that tested [the fix that brought it](rebuilt-log-awaits-no-nodes.md) found it. Release 0.3.0 does not have it.
+Script: `clean-refused-after-recover`. A model that tested [the fix that brought it](rebuilt-log-awaits-no-nodes.md) found it. Release 0.3.0 does not have it.
 
 **How it shows.** A node has a copy from a call that never committed, and `kedge recover` rebuilds the log. Every node returns, but `kedge clean` is refused, and says to bring back nodes that the job never had.
 Nothing is lost. The refusal ends once the job has saved, and you can also delete `--dir` on each node.

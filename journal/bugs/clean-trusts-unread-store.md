@@ -1,6 +1,6 @@
 # `kedge clean` gave up the copies of absent nodes without reading the store's
 
-Script: `core/clean-trusts-unread-store`. A model that tested the core read it in the code, and one that fixed the leader repeated it.
+Script: `clean-trusts-unread-store`. A model that tested the core read it in the code, and one that fixed the leader repeated it.
 
 **How it showed.** Both holders of the newest checkpoint were down, and a byte of its file in the store had flipped. `kedge clean` succeeded, the holders returned and deleted their copies, and the job could not be restored.
 

@@ -1,6 +1,6 @@
 # kedge_close waited for the sync of a skipped checkpoint, once a later one was skipped too
 
-Scripts: review/close-after-two-skips, which a model that tested the second round of fixes found, and review/close-after-unawaited-skips, which its fixer added. No release had it.
+Scripts: close-after-two-skips, which a model that tested the second round of fixes found, and close-after-unawaited-skips, which its fixer added. No release had it.
 
 **How it showed.** An output's sync hung, and two checkpoints were skipped. `kedge_close` then waited ten minutes for the first one's sync.
 

@@ -1,6 +1,6 @@
 # kedge_close waited for the sync of a checkpoint that was of no more use
 
-Script: review/close-after-withdrawn-output. A model that checked the fixes of the client libraries found it.
+Script: close-after-withdrawn-output. A model that checked the fixes of the client libraries found it.
 
 **How it showed.** An output's sync hung. The program withdrew the output and saved a later checkpoint. `kedge_close` then waited for `KEDGE_REQUIRED_TIMEOUT`, which is ten minutes. Release 0.3.0 closed at once.
 

@@ -1,6 +1,6 @@
 # kedge_close hid a skipped last checkpoint
 
-Script: clients/close-hides-skip. A model that tested the client libraries found it.
+Script: close-hides-skip. A model that tested the client libraries found it.
 
 **How it showed.** The agent died, or a staged file changed, after a call that had succeeded. `kedge_close` gave `KEDGE_OK`, and `kedge_status` counted no skip.
 

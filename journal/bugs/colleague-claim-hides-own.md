@@ -1,6 +1,6 @@
 # A colleague's old claim kept a job from making its own
 
-Script: `test/privileged/outputs/colleague-claim-hides-own.sh`. A model that tested [the claim's new place](../fence.md#where-the-claim-lies) found it. It was never released.
+Script: `colleague-claim-hides-own.sh`. A model that tested [the claim's new place](../fence.md#where-the-claim-lies) found it. It was never released.
 
 **How it showed.** Two users of a project ran the same case at the same path, one after the other, and each lost a node. The second one's old rank was not held, and the job ended with 0 and lacked two steps.
 

@@ -1,6 +1,6 @@
 # The check of directories refused two harmless ones
 
-Script: `review/container-refuses-tmp`. A model that reviewed the fixes to the store found both, and release 0.3.0 had neither.
+Script: `container-refuses-tmp`. A model that reviewed the fixes to the store found both, and release 0.3.0 had neither.
 
 **How it showed.** In a rootless container, an agent refused the node's scratch directory as belonging to user 65534. It also refused a `--dir` behind a link
 to `current/../x`, where `current` was a link too, as missing.

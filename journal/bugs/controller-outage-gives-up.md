@@ -1,6 +1,6 @@
 # A job gave up while Slurm's controller was away
 
-Script: `test/privileged/slurm/controller-outage-gives-up.sh`. A model that tested Kedge under Slurm saw it once, and the script repeats it.
+Script: `controller-outage-gives-up.sh`. A model that tested Kedge under Slurm saw it once, and the script repeats it.
 
 **How it showed.** The controller was away for 40 s between two sruns of a script. Three launches failed, and the job ended with 70.
 

@@ -1,6 +1,6 @@
 # In a copy of the job's directory, an output that was moved aside did not come back
 
-Script: `test/e2e/watch/copied-job-loses-moved-output.sh`. A model that tested the operator's tools found it. 0.3.0 has the same rule.
+Script: `copied-job-loses-moved-output.sh`. A model that tested the operator's tools found it. 0.3.0 has the same rule.
 
 **How it showed.** A rollback moved two outputs aside. The directory was copied, and the job was rolled forward. It finished with 0, and without those files.
 

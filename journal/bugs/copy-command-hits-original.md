@@ -1,6 +1,6 @@
 # A command on a copy of the store reached the original job
 
-Scripts: `tools/copy-command-hits-original` and `tools/copy-agent-joins-original`. A model that tested the operator's tools found both.
+Scripts: `copy-command-hits-original` and `copy-agent-joins-original`. A model that tested the operator's tools found both.
 
 **How it showed.** The agents had a fixed port. A store was copied, and the copy was run once. While the original job ran again, `kedge reset --store COPY`
 emptied the original, and left the copy as it was. An agent that was started by hand on the copy could join the original's cluster in the same way.

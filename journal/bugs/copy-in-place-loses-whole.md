@@ -1,6 +1,6 @@
 # Agents deleted the only whole checkpoint of a backup that was put in the store's place
 
-Script: `review/copy-in-place-loses-whole`. A model that reviewed the fixes to the store found it.
+Script: `copy-in-place-loses-whole`. A model that reviewed the fixes to the store found it.
 
 **How it showed.** A backup had the manifests of steps 30 and 40 without all their bundles, and step 20 whole. It was moved to the store's path, and agents started before
 anyone ran `kedge recover`. They deleted step 20.

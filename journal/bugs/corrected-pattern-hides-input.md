@@ -1,6 +1,6 @@
 # A watched job's input was taken for what a failed launch had written
 
-Scripts: review/corrected-pattern-hides-input, review/brought-input-moved-aside and review/input-after-kill-moved-aside. A model that checked the fix of
+Scripts: corrected-pattern-hides-input, brought-input-moved-aside and input-after-kill-moved-aside. A model that checked the fix of
 [torn-first-set](torn-first-set.md) found them. That fix brought all three, and no release had them.
 
 **How it showed.** A job with no checkpoint was run a second time. Its input was moved aside, the program started cold, and the job ended with 0 and a wrong result.

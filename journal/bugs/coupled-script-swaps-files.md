@@ -1,6 +1,6 @@
 # After a spare, ranks resumed from each other's files
 
-Scripts: `test/privileged/slurm/coupled-script-swaps-files.sh` and `test/privileged/slurm/mpirun-mapping-swaps-files.sh`. A model that tested the
+Scripts: `coupled-script-swaps-files.sh` and `mpirun-mapping-swaps-files.sh`. A model that tested the
 launcher found both.
 
 **How it showed.** A watched job kept its restart files on the nodes' own disks, and lost a node. After the relaunch, three of four

@@ -1,6 +1,6 @@
 # One freed region ended all checkpoints under KEDGE_SNAPSHOT=cow
 
-Script: libraries/cow-never-again. A model that tested the clients and connectors found it.
+Script: cow-never-again. A model that tested the clients and connectors found it.
 
 **How it showed.** A region was freed during a snapshot. That one was skipped, and every later call gave `KEDGE_EUNSAFE`.
 

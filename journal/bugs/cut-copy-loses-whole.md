@@ -1,6 +1,6 @@
 # A bundle that was cut short counted as whole
 
-Script: `review/cut-copy-loses-whole`. A model that tested [an earlier fix](copy-in-place-loses-whole.md) found it.
+Script: `cut-copy-loses-whole`. A model that tested [an earlier fix](copy-in-place-loses-whole.md) found it.
 
 **How it showed.** A backup's copy was interrupted within a file of its newest checkpoint. Agents started on it, and deleted the only checkpoint that was whole.
 

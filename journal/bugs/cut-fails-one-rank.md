@@ -1,6 +1,6 @@
 # A retry after a failed cut waited for ever
 
-Script: `test/e2e/outputs/cut-fails-one-rank.sh`. The model that fixed [a like bug](sum-fails-one-rank.md) found it by looking for the same mistake.
+Script: `cut-fails-one-rank.sh`. The model that fixed [a like bug](sum-fails-one-rank.md) found it by looking for the same mistake.
 
 **How it showed.** The disk failed as rank 0's output was cut back. Rank 1 had been told OK, and rank 0's second try never returned.
 

@@ -1,6 +1,6 @@
 # A link to nothing was left out of its set
 
-Script: `review/dangling-link-left-out`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+Script: `dangling-link-left-out`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
 
 **How it showed.** A link in a set's directory, whose target did not exist, was not saved, and the restore moved it aside.
 
@@ -10,6 +10,6 @@ Script: `review/dangling-link-left-out`. A model that tested the clients and `ke
 
 **Test.** The script.
 
-**A wrong turn.** At first the listing took such a link for a part. A model that tested the fix showed, in `review/lock-link-comes-back`, that a lock was then held once it was removed, and came back with its set.
+**A wrong turn.** At first the listing took such a link for a part. A model that tested the fix showed, in `lock-link-comes-back`, that a lock was then held once it was removed, and came back with its set.
 
 **Cost.** Each inspection lists the set's directories. Such a link is still lost if the program removes the set before it is saved.

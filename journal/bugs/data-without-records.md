@@ -1,6 +1,6 @@
 # An allocation had all of a checkpoint's data and no record of it
 
-Script: `core/data-without-records`. A model that tested the core under load and faults found it, from an earlier tester's lead.
+Script: `data-without-records`. A model that tested the core under load and faults found it, from an earlier tester's lead.
 
 **How it showed.** A job ran on 20 nodes, and the next allocation got four of them, which held every bundle of the newest saved checkpoint. It resumed
 from an older one, and said nothing.

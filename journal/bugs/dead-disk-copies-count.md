@@ -1,6 +1,6 @@
 # dead-disk-copies-count
 
-Script: `core/dead-disk-copies-count`. A model that tested the core under load and faults found it.
+Script: `dead-disk-copies-count`. A model that tested the core under load and faults found it.
 
 **How it showed.** A node's disk died, and the node stayed up. A pin that waited for the store had one copy there, which still counted, so
 nothing was repaired. The pin was lost with its other holder.

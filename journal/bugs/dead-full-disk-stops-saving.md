@@ -1,6 +1,6 @@
 # A disk that died while it was full stopped all saving
 
-Script: `core/dead-full-disk-stops-saving`, also with `HANG=1`. A model that tested the core under load and faults found it.
+Script: `dead-full-disk-stops-saving`, also with `HANG=1`. A model that tested the core under load and faults found it.
 
 **How it showed.** Pins had filled one node's `--disk`, and the disk died or hung. Every later call of the job was skipped, with the advice to raise `--disk`.
 

@@ -1,6 +1,6 @@
 # `kedge run` forgets a dead rank after 10 s
 
-Script: tools/dead-rank-forgotten, which is **open**. A model that tested the last fixes to `kedge run` found it. 0.3.0 does the same.
+Script: dead-rank-forgotten, which is **open**. A model that tested the last fixes to `kedge run` found it. 0.3.0 does the same.
 
 **How it showed.** Two ranks on two nodes took a step of 10 s and saved it. Rank 0 was killed behind a wrapper that stayed, and rank 1 went silent. After 70 s the job had not been relaunched.
 With a step of 1 s it was relaunched after 5 s. No data is lost.

@@ -1,6 +1,6 @@
 # A job's last checkpoint waited behind the drain in hand
 
-Script: `launcher/deadline-behind-drain`. A model that tested `kedge run` found it.
+Script: `deadline-behind-drain`. A model that tested `kedge run` found it.
 
 **How it showed.** A job that had waited for durability with a timeout got its last checkpoint into the store after 88 s, for a deadline of 76 s.
 

@@ -1,6 +1,6 @@
 # An allocation that had saved was said to have saved nothing
 
-Script: `tools/deadline-denies-last-save`. A model that tested the operator's tools found it. It takes only plain use.
+Script: `deadline-denies-last-save`. A model that tested the operator's tools found it. It takes only plain use.
 
 **How it showed.** A job on one machine took its allocation's only checkpoint when it was advised to stop. `kedge run` ended in time with "it saved no checkpoint, so it needs a longer allocation. Checkpoint
 2000000001 (step 1000) is durable". The code that adds those words also cancels `--requeue`, so the campaign would leave the queue. The script checks the words, and was not run in Slurm.

@@ -1,6 +1,6 @@
 # A stop for the deadline threw away the job's first checkpoint
 
-Script: `tools/deadline-drops-first-save`. A model that tested the operator's tools found it. It takes only plain use.
+Script: `deadline-drops-first-save`. A model that tested the operator's tools found it. It takes only plain use.
 
 **How it showed.** A job on one machine was advised to stop 16 s before its deadline, took its first checkpoint, and exited with 0. The drain needed 13 s. After 4 s, `kedge run` ended its agents, and exited
 with 75: "it saved no checkpoint, so it needs a longer allocation". The next run started from the beginning. After `kedge halt`, the same checkpoint became durable.

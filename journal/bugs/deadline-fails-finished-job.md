@@ -1,6 +1,6 @@
 # A job that finished near its deadline was given up
 
-Script: `tools/deadline-fails-finished-job`. A model that tested the operator's tools found it. It takes only plain use.
+Script: `deadline-fails-finished-job`. A model that tested the operator's tools found it. It takes only plain use.
 
 **How it showed.** A job on one machine took its last checkpoint and exited with 0. The drain ended about 15 s before the deadline. `kedge run` exited with 70: "the job exited with status 0, but its last
 checkpoint is not saved yet; `kedge status` says why. Checkpoint 2000000001 (step 1000) is durable". With a far deadline it exited with 0.

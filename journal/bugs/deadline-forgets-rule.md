@@ -1,6 +1,6 @@
 # A job overran its deadline while the store was owed checkpoints
 
-Script: `test/e2e/deadline/deadline-forgets-rule.sh`. A model that tested the operator's tools found it. 0.3.0 has it too.
+Script: `deadline-forgets-rule.sh`. A model that tested the operator's tools found it. 0.3.0 has it too.
 
 **How it showed.** With a rule in steps and a slow store, `kedge run --deadline 30s` ended after 42 s.
 

@@ -1,6 +1,6 @@
 # disk-back-still-skips
 
-Script: `datapath/disk-back-still-skips`. A model that tested the node's data path found it.
+Script: `disk-back-still-skips`. A model that tested the node's data path found it.
 
 **How it showed.** A disk hung for 9 s during a save. With the documented `--memory`, every later checkpoint was skipped until a whole drain had ended.
 

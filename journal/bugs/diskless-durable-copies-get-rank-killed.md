@@ -1,6 +1,6 @@
 # A diskless node kept copies that the store had, and its rank was killed
 
-Script: `core/diskless-durable-copies-get-rank-killed`. A model that tested the core under load and faults found it. Release 0.3.0 has it too.
+Script: `diskless-durable-copies-get-rank-killed`. A model that tested the core under load and faults found it. Release 0.3.0 has it too.
 
 **How it showed.** A node with 1 GiB held 256 MiB of copies of two durable checkpoints. Its rank grew slowly, and the kernel killed it at 736 MiB.
 

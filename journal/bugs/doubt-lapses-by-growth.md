@@ -1,6 +1,6 @@
 # Another file's growth ended a grave doubt
 
-Script: review/doubt-lapses-by-growth. A model that tested the fixes to watched sets found it.
+Script: doubt-lapses-by-growth. A model that tested the fixes to watched sets found it.
 
 **How it showed.** The ocean's file lacked 30% for ten sets, while the floats' file grew at its usual pace. The doubt ended by itself, and the job resumed from a stump.
 

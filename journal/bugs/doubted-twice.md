@@ -1,6 +1,6 @@
 # One short set counted as two
 
-Script: leads/doubted-twice. A model that followed up other testers' leads found it.
+Script: doubted-twice. A model that followed up other testers' leads found it.
 
 **How it showed.** A set that was looked at again for each late file used up the doubts, so the second short set was saved.
 

@@ -1,6 +1,6 @@
 # `kedge drain --wait` ended just before the last owed checkpoint was durable
 
-A model that fixed the launcher saw `core/small-spare-drops-rule` fail once under load.
+A model that fixed the launcher saw `small-spare-drops-rule` fail once under load.
 
 **How it showed.** The command exited with 0, and `kedge list` then showed a checkpoint that the rule names as only saved.
 

@@ -1,6 +1,6 @@
 # A late node made the leader overlook a job's last checkpoint
 
-Scripts: `core/drain-wait-misses-last-call` and `core/new-leader-drops-last-save`. A model that tested the core under load and faults found both.
+Scripts: `drain-wait-misses-last-call` and `new-leader-drops-last-save`. A model that tested the core under load and faults found both.
 
 **How it showed.** All ranks pinned step 20 and closed, while one agent was paused for a moment. `kedge drain --wait` exited with 0 at once, for step 10.
 And when the leader changed while a new run waited for the last one's final save, that save was thrown away.

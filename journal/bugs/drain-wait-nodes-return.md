@@ -1,6 +1,6 @@
 # `kedge drain --wait` said that all was in the store when it was not
 
-Scripts: `review/drain-wait-nodes-return`, `review/drain-wait-forgets-lone-pin` and `review/drain-wait-silent-on-missed-pin`. A model that tested the core found all three.
+Scripts: `drain-wait-nodes-return`, `drain-wait-forgets-lone-pin` and `drain-wait-silent-on-missed-pin`. A model that tested the core found all three.
 
 **How they showed.** The command exited with 0, so a job script would give up its nodes, in three cases:
 
@@ -13,7 +13,7 @@ A commit that goes through the store is neither saved nor skipped, so after the 
 
 **Fix.** Only a checkpoint that was committed after the command, by a job that is still running, need not be waited for. If another comes within reach, the command chooses again. It also waits for each commit that is on its way through the store.
 After their work, `kedge drain --wait` and `kedge clean` name each missed pin that stands, and fail if the job has saved nothing since, as then no later call may have told it.
-Failing for every missed pin was tried first, and broke the script of a job that had been told and had gone on (`stress/missed-pins-forgotten`). That check is in the console and not in the leader, because a run that is stopping uses the same request, and must still be requeued.
+Failing for every missed pin was tried first, and broke the script of a job that had been told and had gone on (`missed-pins-forgotten`). That check is in the console and not in the leader, because a run that is stopping uses the same request, and must still be requeued.
 
 **Test.** The three scripts. Each failed before the fix.
 

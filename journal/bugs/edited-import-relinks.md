@@ -1,6 +1,6 @@
 # A restore undid an edit to a hard link's second name
 
-Script: tools/edited-import-relinks. A model that tested the operator's tools found it. It came with [the fix that keeps hard links](files-hard-links.md).
+Script: edited-import-relinks. A model that tested the operator's tools found it. It came with [the fix that keeps hard links](files-hard-links.md).
 
 **How it showed.** An export has each name as a file of its own. The user edited the second and imported it, and `kedge files restore` replaced it with a link to the first.
 

@@ -1,6 +1,6 @@
 # An edited restart file was put back at its old length
 
-Script: tools/edited-watched-import-cut. A model that tested the operator's tools found it.
+Script: edited-watched-import-cut. A model that tested the operator's tools found it.
 
 **How it showed.** A watched set was exported, edited so that a file grew, and imported with `--edited`. The program was given only as many bytes as the file had at the export, and finished with status 0.
 

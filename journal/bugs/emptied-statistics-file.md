@@ -1,6 +1,6 @@
 # A model emptied its statistics file at each launch
 
-Scripts: `test/e2e/outputs/emptied-statistics-file.sh` and `test/e2e/outputs/emptied-protected-output.sh`. A model that tried 0.4.0 with MITgcm found it.
+Scripts: `emptied-statistics-file.sh` and `emptied-protected-output.sh`. A model that tried 0.4.0 with MITgcm found it.
 
 **How it showed.** After one kill the file had 350 of its 660 lines, and the job reported success. As a protected output it made the restore fail, and the rows were gone by then.
 

@@ -1,6 +1,6 @@
 # A stale `KEDGE_LOCAL_DIR` beat `--store`
 
-Script: `test/e2e/store/env-overrides-store.sh`. A model that tested the operator's tools found it.
+Script: `env-overrides-store.sh`. A model that tested the operator's tools found it.
 
 **How it showed.** A new job that was given `--store` resumed from a local cluster's job, pushed that job's checkpoints out, and exited with 0.
 

@@ -1,6 +1,6 @@
 # An export ended the warning of a blow-up
 
-Script: `test/e2e/export/export-dismisses-blow-up.sh`. A model that tested the operator's tools found it. 0.3.0 has it too.
+Script: `export-dismisses-blow-up.sh`. A model that tested the operator's tools found it. 0.3.0 has it too.
 
 **How it showed.** The last clean checkpoint was exported before it was durable. `kedge status` then said OK, while the job went on with NaNs. `kedge pin` did the same.
 The export also advised an unpin, which would have given up a pin that it had not set.

@@ -1,6 +1,6 @@
 # An export failed because an old pin was lost
 
-Script: `core/export-fails-for-lost-pin`. A model that tested the operator's tools found it.
+Script: `export-fails-for-lost-pin`. A model that tested the operator's tools found it.
 
 **How it showed.** `kedge export` drained the newest checkpoint, and then exited with 7 and advised giving up a pin that had nothing to do with it.
 

@@ -1,6 +1,6 @@
 # An export gave an older step while the cluster was starting
 
-Script: `core/export-ignores-waiting-cluster`. A model that tested the operator's tools found it.
+Script: `export-ignores-waiting-cluster`. A model that tested the operator's tools found it.
 
 **How it showed.** Step 10 was durable and step 20 saved when all nodes lost power. With fewer than half of the agents back, `kedge export` wrote step 10 as the newest,
 exited with 0 and gave no warning. `kedge drain --wait` waits or fails in the same state. `kedge status` is CRITICAL, but also says "nothing that was saved: step 10 is safe".

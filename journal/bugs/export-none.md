@@ -1,7 +1,7 @@
 # Some processes never got Kedge's settings
 
-Scripts: `test/privileged/slurm/export-none.sh`, `test/e2e/launch/config-misses-agents.sh` and
-`test/privileged/c/staging-fills-up.sh`. A model that tested Kedge's assumptions about Slurm found the first, and one that
+Scripts: `export-none.sh`, `config-misses-agents.sh` and
+`staging-fills-up.sh`. A model that tested Kedge's assumptions about Slurm found the first, and one that
 stressed the whole system found the others.
 
 **How it showed.** Under `sbatch --export=NONE`, a watched program did not learn of its restored set. It began at step 0, and its

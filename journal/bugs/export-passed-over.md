@@ -1,6 +1,6 @@
 # A saved checkpoint could not be exported after a rollback
 
-Script: operator/export-passed-over. A model that tested the operator's tools found it.
+Script: export-passed-over. A model that tested the operator's tools found it.
 
 **How it showed.** `kedge export ID` said that the checkpoint was not found, though `kedge list` showed it as saved.
 

@@ -1,6 +1,6 @@
 # An export gave an older checkpoint for a lost one
 
-Script: `test/e2e/export/export-passes-lost-saved.sh`. A model that tested the operator's tools found it. 0.3.0 has it too.
+Script: `export-passes-lost-saved.sh`. A model that tested the operator's tools found it. 0.3.0 has it too.
 
 **How it showed.** The newest checkpoint was lost before it was durable. `kedge export` wrote the one before, and ended with 0.
 

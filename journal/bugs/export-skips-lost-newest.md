@@ -1,6 +1,6 @@
 # Readers gave an older step for the newest
 
-Script: `review/export-skips-lost-newest`. A model that tested the operator's tools found it.
+Script: `export-skips-lost-newest`. A model that tested the operator's tools found it.
 
 **How it showed.** With a file of the newest checkpoint purged and known to be lost, `kedge export` and `kedge.open` gave the one before, and said nothing. A restore refuses to do that.
 

@@ -1,6 +1,6 @@
 # `--fall-back` jumped over a whole checkpoint
 
-Script: `test/e2e/restore/fall-back-skips-whole.sh`. A model that tested the operator's tools found it.
+Script: `fall-back-skips-whole.sh`. A model that tested the operator's tools found it.
 
 **How it showed.** With step 300 damaged, the job went back to step 100 and never tried step 200. If the store kept only two, it gave up.
 

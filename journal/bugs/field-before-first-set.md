@@ -1,6 +1,6 @@
 # A plot is taken for the first restart set
 
-Script: review/field-before-first-set. A model that tested the second round of fixes to watched sets found it.
+Script: field-before-first-set. A model that tested the second round of fixes to watched sets found it.
 
 **How it showed.** A program wrote a plot into each step's directory, and crashed before its first restart set. Every launch was given the plot to start from.
 

@@ -1,6 +1,6 @@
 # A restored directory lacked its sticky bit, and a link its time
 
-Script: libraries/files-drops-sticky-bit. A model that tested the clients and connectors found it.
+Script: files-drops-sticky-bit. A model that tested the clients and connectors found it.
 
 **How it showed.** After `kedge files restore`, a directory of mode 1777 had mode 777, and each symbolic link had the time of the restore.
 

@@ -1,6 +1,6 @@
 # Half of a first round became a checkpoint
 
-Script: connectors/files-first-round-torn. A model that tested the connectors found it.
+Script: files-first-round-torn. A model that tested the connectors found it.
 
 **How it showed.** A model died between its two restart files, before any save. The relaunch kept the directory, and an ocean of day 90 was saved with the ice of day 60.
 

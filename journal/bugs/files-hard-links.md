@@ -1,6 +1,6 @@
 # Hard links came back as copies
 
-Script: libraries/files-hard-links. A model that tested the client libraries suspected it from reading the code, and the script then showed it.
+Script: files-hard-links. A model that tested the client libraries suspected it from reading the code, and the script then showed it.
 
 **How it showed.** A restart directory had two names for one file. After `kedge files restore`, what the program wrote through one could not be read through the other.
 

@@ -1,6 +1,6 @@
 # A new job started from an earlier job's directory
 
-Script: libraries/files-leftover-directory. A model that tested the client libraries suspected it from reading the code, and the script then showed it.
+Script: files-leftover-directory. A model that tested the client libraries suspected it from reading the code, and the script then showed it.
 
 **How it showed.** Two jobs with stores of their own ran the manual's loop in one directory, as they do on a node's disk. The second found the first's mark of the end, and exited with 0 and the first's result.
 
@@ -9,7 +9,7 @@ Script: libraries/files-leftover-directory. A model that tested the client libra
 **Fix.** The note beside the directory says when its files had last changed at that save or restore. If the job has no checkpoint, the note names another store, and a file is still that old, the restore stops, and names `--as-is`.
 A directory that was emptied and filled again passes, and so does a copy, since their files are newer. The note alone would not do, since it outlives them.
 
-A model that tested this found review/files-kept-input-refused: a directory that was cleaned of all but its input was refused too. So the note keeps the checksums of what the job
+A model that tested this found files-kept-input-refused: a directory that was cleaned of all but its input was refused too. So the note keeps the checksums of what the job
 started from, and those files do not count.
 
 A lead said that the same happens after `kedge reset`, and it did: ranks whose nodes had the old files went on from them, and any others began again. A note that names a checkpoint,

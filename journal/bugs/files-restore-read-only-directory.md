@@ -1,6 +1,6 @@
 # A read-only subdirectory ended every relaunch
 
-Script: connectors/files-restore-read-only-directory. A model that tested the connectors found it.
+Script: files-restore-read-only-directory. A model that tested the connectors found it.
 
 **How it showed.** `kedge files restore --delete` restored the directory, could not delete the old one, and failed. The job was given up.
 

@@ -1,6 +1,6 @@
 # `kedge files save` vouched for directories that did not continue the job
 
-Scripts: connectors/files-save-earlier-step, connectors/files-save-into-other-store and known/files-start-over. A model that tested the connectors found the first two, and the third was a known issue.
+Scripts: files-save-earlier-step, files-save-into-other-store and files-start-over. A model that tested the connectors found the first two, and the third was a known issue.
 
 **How it showed.** Step 30 pushed out step 9000. One ensemble member's directory pushed out another's checkpoints. A launch that restored nothing began at day 0, and pushed out a month.
 
@@ -16,8 +16,8 @@ A save of an unchanged directory under a later step is still accepted. It stores
 
 ## Outside `kedge run` and Slurm
 
-Script: libraries/files-start-over-by-hand, which failed before this. There nothing named the launch, so all launches passed for one, and a script that began again pushed out the old work.
+Script: files-start-over-by-hand, which failed before this. There nothing named the launch, so all launches passed for one, and a script that began again pushed out the old work.
 The launch is now the process that runs the command, known by its ID and its start time. That errs towards a pin. The session and the process group were considered, but two starts of a script can share either.
 
-A model that tested this found review/files-save-pins-every-round. Under `mpirun` each command has a new parent, so the manual's loop pinned every checkpoint, though it had restored.
+A model that tested this found files-save-pins-every-round. Under `mpirun` each command has a new parent, so the manual's loop pinned every checkpoint, though it had restored.
 The next rule gave up telling launches apart under a launcher. [files-start-over-under-launcher.md](files-start-over-under-launcher.md) has the one that replaced it.

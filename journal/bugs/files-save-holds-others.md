@@ -1,6 +1,6 @@
 # One rank's error in `kedge files` held the others for two minutes
 
-Script: leads/files-save-holds-others. A model that followed up the testers' leads found it.
+Script: files-save-holds-others. A model that followed up the testers' leads found it.
 
 **How it showed.** One rank could not read a file. The others waited for the deadline, and were told only that time had run out.
 

@@ -1,6 +1,6 @@
 # A firewall keeps a replaced allocation from being told
 
-Script: `core/firewall-hides-replacement`. It is what the fix for [old-allocation-saves](old-allocation-saves.md) had left, and a model that fixed the leader made it repeat.
+Script: `firewall-hides-replacement`. It is what the fix for [old-allocation-saves](old-allocation-saves.md) had left, and a model that fixed the leader made it repeat.
 
 **How it shows.** An allocation has lost the store, and a firewall refuses connections to it while its successor starts. After the firewall is gone, the old run is told that its checkpoints are saved. None becomes durable, or is ever restored.
 

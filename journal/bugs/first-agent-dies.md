@@ -1,6 +1,6 @@
 # An allocation waited for ever for its first agent
 
-Script: `history/first-agent-dies`. A model that checked recorded histories found it.
+Script: `first-agent-dies`. A model that checked recorded histories found it.
 
 **How it showed.** The first agent of a new allocation of six started an epoch, and died before the others came. They then waited for half of a roster of one.
 

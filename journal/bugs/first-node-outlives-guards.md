@@ -1,6 +1,6 @@
 # Nobody requeued a job whose guards had died first
 
-Script: `test/privileged/slurm/first-node-outlives-guards.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
+Script: `first-node-outlives-guards.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
 
 **How it showed.** The spare died, and later the first rack. The job kept its last node, empty, until its time limit.
 

@@ -1,6 +1,6 @@
 # A node that kept coming and going stopped repairs and saves
 
-Scripts: `core/flapping-node-stops-repair` and `core/flapping-spare-stops-saving`. A model that tested the core under load and faults found both.
+Scripts: `flapping-node-stops-repair` and `flapping-spare-stops-saving`. A model that tested the core under load and faults found both.
 
 **How it showed.** An idle spare's agent was killed and restarted about once a second. A checkpoint that had lost a holder was never repaired, and went
 with its other holder. In a cluster of one rack, no checkpoint was saved at all.

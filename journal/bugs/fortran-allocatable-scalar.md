@@ -1,6 +1,6 @@
 # A derived type's allocatable scalar is saved as an address
 
-Script: leads/fortran-allocatable-scalar. A model that followed up a tester's lead wrote it. Release 0.3.0 has the bug too.
+Script: fortran-allocatable-scalar. A model that followed up a tester's lead wrote it. Release 0.3.0 has the bug too.
 
 **How it shows.** A program protects a whole type that has `real(8), allocatable :: time`, which the manual forbids. The checkpoint becomes durable without the value, and the restore puts the old process's address there.
 

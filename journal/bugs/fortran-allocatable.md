@@ -1,6 +1,6 @@
 # A derived type's allocatable component was saved as an address
 
-Script: known/fortran-allocatable. A model that reproduced the known bugs wrote it.
+Script: fortran-allocatable. A model that reproduced the known bugs wrote it.
 
 **How it showed.** Every resume crashed, since the restore put the old process's address into the component.
 

@@ -1,6 +1,6 @@
 # gfortran's temporary copy is protected in place of a record's field
 
-Script: clients/fortran-assumed-shape. A model that tested the client libraries found it.
+Script: fortran-assumed-shape. A model that tested the client libraries found it.
 
 **How it shows.** `cells%salt` is passed to a routine with an assumed-shape dummy, which protects it. Nothing is saved or restored, and every call succeeds.
 

@@ -1,6 +1,6 @@
 # A section is protected through a contiguous dummy
 
-Script: libraries/fortran-contiguous-dummy. A model that tested the clients and connectors found it.
+Script: fortran-contiguous-dummy. A model that tested the clients and connectors found it.
 
 **How it shows.** `u(1:20, 1:20)` is passed to a `contiguous` dummy, which is protected. Nothing is saved or restored, and every call succeeds.
 

@@ -1,6 +1,6 @@
 # An assignment of the same shape moved a protected array (partly open)
 
-Scripts: libraries/fortran-same-shape-moves, which a model that tested the clients found, and libraries/fortran-move-unseen, which is still open. Release 0.3.0 has both.
+Scripts: fortran-same-shape-moves, which a model that tested the clients found, and fortran-move-unseen, which is still open. Release 0.3.0 has both.
 
 **How it showed.** A routine with an allocatable dummy does `u = cshift(flux, -3)`. The checkpoint succeeded, and a restore gave other values than `u` had.
 

@@ -1,6 +1,6 @@
 # Assigning a derived type moved a protected component
 
-Script: libraries/fortran-type-assignment. A model that tested the clients and connectors found it.
+Script: fortran-type-assignment. A model that tested the clients and connectors found it.
 
 **How it showed.** After `now = next`, Kedge saved the freed memory of `now%u`, and the restore gave that back.
 

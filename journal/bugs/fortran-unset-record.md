@@ -1,6 +1,6 @@
 # A local Fortran record was refused for what lay in its unset part
 
-Script: review/fortran-unset-record. A model that checked the fixes of the client libraries found it.
+Script: fortran-unset-record. A model that checked the fixes of the client libraries found it.
 
 **How it showed.** A routine protected a local record of a counter and 365 daily means, and had set only the first mean. Every checkpoint was refused for an allocatable component. It had worked with 0.3.0.
 

@@ -1,6 +1,6 @@
 # An output that was moved aside on a full disk did not come back
 
-Script: `test/privileged/watch/full-disk-loses-moved-output.sh`. A model that tested [the fix for copied directories](copied-job-loses-moved-output.md) found it.
+Script: `full-disk-loses-moved-output.sh`. A model that tested [the fix for copied directories](copied-job-loses-moved-output.md) found it.
 
 **How it showed.** A restore renamed an output, had no room to note that, and failed. After a roll forward the job began the file anew, and finished without its earlier steps.
 

@@ -1,6 +1,6 @@
 # full-disk-not-told
 
-Script: `datapath/full-disk-not-told`. A model that tested the node's data path found it.
+Script: `full-disk-not-told`. A model that tested the node's data path found it.
 
 **How it showed.** Another program filled one node's disk. The checkpoint stayed open for two minutes, and its skip blamed the healthy node.
 

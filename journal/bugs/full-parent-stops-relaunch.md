@@ -1,6 +1,6 @@
 # A full quota above the job's directory stopped its relaunch
 
-Script: `test/privileged/outputs/full-parent-stops-relaunch.sh`. A model that tested [the claim's new place](../fence.md#where-the-claim-lies) found it. It was never released.
+Script: `full-parent-stops-relaunch.sh`. A model that tested [the claim's new place](../fence.md#where-the-claim-lies) found it. It was never released.
 
 **How it showed.** A job's directory had room, and the project's above it had none. After a lost node every restore failed, and the job was given up.
 

@@ -1,6 +1,6 @@
 # A diskless spare that is full cannot restore
 
-Script: `core/full-spare-cannot-restore`, also with `STORE=up`. It **is open**. A model that tested the core under load and faults found it.
+Script: `full-spare-cannot-restore`, also with `STORE=up`. It **is open**. A model that tested the core under load and faults found it.
 
 **How it shows.** A diskless spare is the only partner of four nodes, with the `--memory` that a node with one partner needs. One of the four dies, and its rank's restore on the spare fails with `KEDGE_ENOROOM`.
 The leader then gives up copies that the store has, so the next launch works. While the store is down it has none to give up, and every launch fails. Nothing is lost.

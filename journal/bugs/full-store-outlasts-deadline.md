@@ -1,6 +1,6 @@
 # With a full store, `kedge run` never ended after a first save
 
-Scripts: tools/full-store-outlasts-deadline (also with `FORM=finish`), and tools/full-store-holds-last-drain, which is **open**. A model that tested the fixes to `kedge run` found it. It takes one domain, and a store with room for part of the checkpoint.
+Scripts: full-store-outlasts-deadline (also with `FORM=finish`), and full-store-holds-last-drain, which is **open**. A model that tested the fixes to `kedge run` found it. It takes one domain, and a store with room for part of the checkpoint.
 
 **How it showed.** A job was stopped for its deadline of 15 s, with `--node-wait 10s`, and took its first checkpoint. 76 s and 21 tries later `kedge run` still waited.
 Its log had only "drained 1.9 MiB of 12 MiB", and did not say that the store was full. A job that had finished waited likewise.
@@ -18,7 +18,7 @@ This is judged only as a try begins, so one that is under way is never given up 
 **Tests.** The script, which fails without the fix, and `TestOnlyADrainThatRepeatsItsFailureIsInVain`. By hand, a store was given room after three tries, and a drain that then outlasted `--node-wait` became durable.
 
 **What was undone.** The rule first held for every last drain. A model that tested it found two drains that would have ended, and were given up with a saved pin still on the nodes.
-In tools/old-store-error-ends-drain, the store had long had room again, and a writer's death counted as its next failure. On a store that needs 150 s for a sync, the leader's own ever longer tries counted,
+In old-store-error-ends-drain, the store had long had room again, and a writer's death counted as its next failure. On a store that needs 150 s for a sync, the leader's own ever longer tries counted,
 and the drain was left as the one that had time enough began. That script takes 7 minutes, so it is not in the suite.
 Failed tries do not prove that the next will fail. So the rule now ends only the waits that 0.3.0 did not make at all: for a first save, and for an open save after the deadline.
 The drain of a later checkpoint waits for room, as it did before, and that is the open bug.

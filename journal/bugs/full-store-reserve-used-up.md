@@ -1,6 +1,6 @@
 # Allocations used up a full store's reserve
 
-Script: `leads/full-store-reserve-used-up`. A model that followed up other testers' leads found it.
+Script: `full-store-reserve-used-up`. A model that followed up other testers' leads found it.
 
 **How it showed.** On a full store, each allocation cost one of the sixteen reserve files. After the last, nothing could restore, and the `kedge unpin`
 that the error advised failed in the same way.

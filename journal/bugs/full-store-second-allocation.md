@@ -1,6 +1,6 @@
 # A second allocation took over a full store
 
-Script: `control/full-store-second-allocation`. A model that tested the control plane found it.
+Script: `full-store-second-allocation`. A model that tested the control plane found it.
 
 **How it showed.** The store's file system was full, and the job went on saving to its nodes. A second allocation, started by mistake, claimed the
 store with the reserve, ended the running job, and restored an old step.

@@ -1,6 +1,6 @@
 # A checkpoint of GROMACS that lacked a fifth was saved
 
-Script: `test/e2e/watch/gromacs-stump-has-trailer.sh`. A model that tested [the fix for its shorter sets](gromacs-last-set-shorter.md) found it. 0.3.0 saved it too.
+Script: `gromacs-stump-has-trailer.sh`. A model that tested [the fix for its shorter sets](gromacs-last-set-shorter.md) found it. 0.3.0 saved it too.
 
 **How it showed.** Four writes failed for want of room. The file had 70,720 of 87,120 bytes and its trailer, and the job ended with 0.
 

@@ -1,6 +1,6 @@
 # A stump of a growing file was saved
 
-Scripts: review/growing-stump-saved and review/yearly-means-stop-relaunch. A model that tested the clients found it. 0.3.0 has it too.
+Scripts: growing-stump-saved and yearly-means-stop-relaunch. A model that tested the clients found it. 0.3.0 has it too.
 
 **How it showed.** Eight sets grew from 1.0 to 2.4 MB, and the ninth was given up at 0.6 MB. It was saved with no word, and the job resumed from it.
 

@@ -1,6 +1,6 @@
 # An idle half of the nodes kept the lease from a job on the other
 
-Script: `core/half-keeps-the-lease-between-runs`. A model that tested the core under load and faults found it. It is what [an earlier fix](half-keeps-the-lease.md) had left.
+Script: `half-keeps-the-lease-between-runs`. A model that tested the core under load and faults found it. It is what [an earlier fix](half-keeps-the-lease.md) had left.
 
 **How it showed.** The network split four nodes in halves between two runs. The job was launched on the half without the leader, and never restored.
 
@@ -9,9 +9,9 @@ Script: `core/half-keeps-the-lease-between-runs`. A model that tested the core u
 **Fix.** Such a leader with no whole run says so in its lease. An agent that has a new run and no leader takes that lease as standing still, and claims.
 Letting the lease lapse would have had two idle halves take turns for as long as the cut lasts, and each claim stays in the log.
 
-The first version went by any rank. A model that tested it showed, with `core/idle-half-yields-to-dead-run`, that the hung ranks of a dead run then took the store from the half where the job was launched again.
+The first version went by any rank. A model that tested it showed, with `idle-half-yields-to-dead-run`, that the hung ranks of a dead run then took the store from the half where the job was launched again.
 A run now makes an agent claim only until a leader has taken it up, and only a whole run keeps the lease.
-`core/half-keeps-the-lease-later` then showed that the leader soon forgot the other half, and so was no half any more. It now forgets nobody while it is an idle half.
+`half-keeps-the-lease-later` then showed that the leader soon forgot the other half, and so was no half any more. It now forgets nobody while it is an idle half.
 
 **Tests.** The scripts.
 

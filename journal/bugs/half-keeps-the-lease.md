@@ -1,6 +1,6 @@
 # The idle half of a split cluster kept the lease
 
-Script: `review/half-keeps-the-lease`. A model that tested the fixes to the store found it, from another's lead.
+Script: `half-keeps-the-lease`. A model that tested the fixes to the store found it, from another's lead.
 
 **How it showed.** Four nodes were cut into two pairs, and all still reached the store. The job lay whole on one pair and the leader on the other. Nothing was saved while the cut lasted.
 

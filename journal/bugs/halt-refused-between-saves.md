@@ -1,6 +1,6 @@
 # `kedge halt` could not stop a job between its runs
 
-Script: `test/e2e/files/halt-refused-between-saves.sh`. A model that tested the operator's tools found it.
+Script: `halt-refused-between-saves.sh`. A model that tested the operator's tools found it.
 
 **How it showed.** A script that saves with `kedge files` was in a round of its model. `kedge halt` said that no run was going on, and the job ran to its end.
 

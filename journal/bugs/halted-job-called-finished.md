@@ -1,6 +1,6 @@
 # A halted job was called finished
 
-Script: `test/e2e/launch/halted-job-called-finished.sh`. A model that tested the operator's tools found it.
+Script: `halted-job-called-finished.sh`. A model that tested the operator's tools found it.
 
 **How it showed.** `kedge halt` stopped a job at step 1 of 9 while `kedge run` was paused. When that went on, no leader answered for some seconds. It logged the halt, and still exited with 0.
 

@@ -1,6 +1,6 @@
 # A loop device in hidden memory passed for a disk
 
-Script: `known/hidden-memory-disk`. A model that tested the limits that the manual admitted found it.
+Script: `hidden-memory-disk`. A model that tested the limits that the manual admitted found it.
 
 **How it showed.** A node's `--dir` was on a loop device whose file lay in a tmpfs that was no longer mounted in view, as on a stateless node. The agent
 took it, and a saved checkpoint was gone after a power cut.

@@ -1,6 +1,6 @@
 # Calls that could never fit cost a checkpoint
 
-Script: `test/e2e/retention/hopeless-call-deletes-copies.sh`. A model that tested the leader and the nodes saw it by reading, and the script repeats it.
+Script: `hopeless-call-deletes-copies.sh`. A model that tested the leader and the nodes saw it by reading, and the script repeats it.
 
 **How it showed.** After a rollback, every call failed with `KEDGE_ENOROOM`. The nodes deleted the only copies of the checkpoint that the rollback had passed over, and nothing was saved in its place.
 

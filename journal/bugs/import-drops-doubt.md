@@ -1,6 +1,6 @@
 # An import started a job from a set that was in doubt
 
-Script: review/import-drops-doubt. A model that tested the operator's tools suspected it from the code.
+Script: import-drops-doubt. A model that tested the operator's tools suspected it from the code.
 
 **How it showed.** A job whose last set was a stump was exported, and imported into a new store. The next launch started from the stump, with status 0.
 

@@ -1,6 +1,6 @@
 # An import mixed the ranks of two exports
 
-Script: `review/import-mixes-two-exports`. A model that tested the operator's tools found it.
+Script: `import-mixes-two-exports`. A model that tested the operator's tools found it.
 
 **How it showed.** A new export was copied over an old one, and the copy stopped between two ranks. The import succeeded, and the job resumed with its ranks at different steps.
 

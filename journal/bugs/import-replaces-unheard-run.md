@@ -1,6 +1,6 @@
 # An import replaced a running job just after a change of leader
 
-Script: `core/import-replaces-unheard-run`. A model found it while it looked for siblings of `core/export-ignores-waiting-cluster`.
+Script: `import-replaces-unheard-run`. A model found it while it looked for siblings of `export-ignores-waiting-cluster`.
 
 **How it showed.** The leader died, and the job's node had yet to find the next one. `kedge import --force` was not refused. It replaced the run, whose next checkpoint failed.
 

@@ -1,6 +1,6 @@
 # An export that was cut short was imported
 
-Script: leads/import-truncated-export. A model that followed up the testers' leads found it.
+Script: import-truncated-export. A model that followed up the testers' leads found it.
 
 **How it showed.** Half of a file was missing from a copied export. The import was durable, and the restore gave the short file with no error.
 

@@ -1,6 +1,6 @@
 # A new job saved nothing for an hour
 
-Script: review/input-has-other-names. A model that checked the fixes to watched sets found it.
+Script: input-has-other-names. A model that checked the fixes to watched sets found it.
 
 **How it showed.** A job started from `set.0/initial` and wrote `set.STEP/state`. A crash sent it back to the start. Release 0.3.0 saved these sets.
 

@@ -1,6 +1,6 @@
 # The tasks of a killed srun appended to the next launch's output
 
-Script: `test/privileged/slurm/killed-srun-writes-on.sh`. A model that reviewed the launcher's fixes found it.
+Script: `killed-srun-writes-on.sh`. A model that reviewed the launcher's fixes found it.
 
 **How it showed.** srun and its helper process were killed, and Slurm was slow to cancel the step. An old rank wrote a step after the next launch's restore, and the job ended with status 0.
 

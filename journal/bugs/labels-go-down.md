@@ -1,6 +1,6 @@
 # Sets with lower labels were ignored
 
-Script: launcher/labels-go-down. A model that tested the launcher found it.
+Script: labels-go-down. A model that tested the launcher found it.
 
 **How it showed.** Sets named month-day-year passed New Year. None was saved from then on, nothing was said, and the job exited with 0.
 

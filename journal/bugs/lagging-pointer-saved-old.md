@@ -1,6 +1,6 @@
 # A launch's first set was saved with a lagging pointer's old text
 
-Script: `review/lagging-pointer-saved-old`. A model that tested the last fixes of `--watch` found it. Rank 1 in effect (status 0, wrong result), but the crash must come before the launch's second set is saved. **A regression of 17eba788: the commit before it and 0.3.0 are exact.** 3 of 3 runs; CONTROL=1 passes.
+Script: `lagging-pointer-saved-old`. A model that tested the last fixes of `--watch` found it. Rank 1 in effect (status 0, wrong result), but the crash must come before the launch's second set is saved. **A regression of 17eba788: the commit before it and 0.3.0 are exact.** 3 of 3 runs; CONTROL=1 passes.
 
 **How it showed.** Under `--watch '*.r.{time}.nc' --watch 'rpointer.*'`, the ice moves its pointer to a file once it has begun the next. The first set was saved with the new `rpointer.ocn`, and with `rpointer.ice` as the launch found it.
 After a crash the ocean resumed at day 2 and the ice at day 1, and the job ended with 0 and a wrong result. Before, the restore moved `rpointer.ice` aside, so the program took its newest file; one with no such fallback would have failed loudly.

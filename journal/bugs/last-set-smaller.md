@@ -1,6 +1,6 @@
 # A job whose last set was smaller could never finish
 
-Script: review/last-set-smaller. A model that checked the fixes to watched sets found it.
+Script: last-set-smaller. A model that checked the fixes to watched sets found it.
 
 **How it showed.** LAMMPS deleted atoms before its last set. Each run ended with 70, and the next moved that set aside and wrote it again.
 Release 0.3.0 did that to sets of a steady size, and the newer rules also to those whose size varies.

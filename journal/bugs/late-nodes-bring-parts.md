@@ -1,6 +1,6 @@
 # A checkpoint that was to be pinned was deleted as its nodes joined
 
-Script: `core/late-nodes-bring-parts`, also with `HOW=rollback`. A model that tested the operator's tools found it.
+Script: `late-nodes-bring-parts`, also with `HOW=rollback`. A model that tested the operator's tools found it.
 
 **How it showed.** After a backup was put back, or after `kedge rollback --pin-newer`, the job went on on other nodes. When the four old nodes joined, their newest checkpoint was deleted with no pin.
 
@@ -8,7 +8,7 @@ Script: `core/late-nodes-bring-parts`, also with `HOW=rollback`. A model that te
 
 **Fix.** Retention leaves a checkpoint that would be pinned if it were whole. It does so for `--restore-wait` after any node has joined, and for as long as a part of it is here and a node that it names is away.
 
-A model that tested this showed with `core/awaited-part-keeps-dead-node` that no dead node then left the roster, since that waited for a repair of the part, which is never made. It no longer waits for that.
+A model that tested this showed with `awaited-part-keeps-dead-node` that no dead node then left the roster, since that waited for a repair of the part, which is never made. It no longer waits for that.
 
 **Tests.** The scripts.
 

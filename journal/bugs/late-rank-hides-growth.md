@@ -1,6 +1,6 @@
 # A late rank hid that an output had grown during a set
 
-Scripts: `review/slots-apart-output-twice` and `review/renamed-apart-output-twice`. A model that tested the clients and `kedge run` found both. 0.3.0 has them too.
+Scripts: `slots-apart-output-twice` and `renamed-apart-output-twice`. A model that tested the clients and `kedge run` found both. 0.3.0 has them too.
 
 **How it showed.** One rank wrote its part after another had logged the next step. The set was saved with that length, and after a crash the output had the step twice.
 
@@ -12,7 +12,7 @@ Counting was rejected for slots: a Fortran rank that opens the restored slot for
 
 **Tests.** The scripts.
 
-**A wrong turn.** At first a rank also joined a span that only an early `mkdir` of its slot had begun, so the first set of each slot was refused. A model that tested the fix showed that in `review/slots-made-early`.
-The mend for that took a full directory that is renamed into a slot for an empty one, as `review/slot-directories-apart` showed.
+**A wrong turn.** At first a rank also joined a span that only an early `mkdir` of its slot had begun, so the first set of each slot was refused. A model that tested the fix showed that in `slots-made-early`.
+The mend for that took a full directory that is renamed into a slot for an empty one, as `slot-directories-apart` showed.
 
 **Cost.** Those sets are not saved. By reading, a rank that is two whole sets behind can still begin a slot's span anew; see [slots-apart-mix-steps](slots-apart-mix-steps.md).

@@ -1,6 +1,6 @@
 # kedge_layout_changed missed a dropped block
 
-Script: clients/layout-changed-dropped-block. A model that tested the client libraries found it.
+Script: layout-changed-dropped-block. A model that tested the client libraries found it.
 
 **How it showed.** A rank saved two blocks of an array and resumed with one. The call gave 0. No data was at risk, since checkpoints are refused until the other block is restored or unprotected.
 

@@ -1,6 +1,6 @@
 # A leader that alone had lost the store stayed the leader
 
-Script: `control/leader-without-store`. A model that tested the control plane found it.
+Script: `leader-without-store`. A model that tested the control plane found it.
 
 **How it showed.** The leader's node lost its mount, and nothing became durable again, though the store and the five other nodes were well.
 

@@ -1,6 +1,6 @@
 # The lease swallowed Go's own signal
 
-Script: `test/privileged/outputs/lease-eats-go-preemption.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `lease-eats-go-preemption.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** After a pause of 6 s, a Go rank's next garbage collection waited for ever.
 

@@ -1,6 +1,6 @@
 # A thawed rank that protected its first output was not held
 
-Script: `test/privileged/outputs/lease-ignores-first-claim.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `lease-ignores-first-claim.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** A replaced rank woke, protected its first output, and emptied the file that the new launch was writing. The job ended with 0.
 

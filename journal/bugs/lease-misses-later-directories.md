@@ -1,6 +1,6 @@
 # The lease missed a rank that was three directories ahead
 
-Script: `test/privileged/outputs/lease-misses-later-directories.sh`. A model that tested [the lease](../fence.md) found it. 0.3.0 has no lease.
+Script: `lease-misses-later-directories.sh`. A model that tested [the lease](../fence.md) found it. 0.3.0 has no lease.
 
 **How it showed.** A program had a directory for each day. A rank that was cut off was never held, and the job ended with 0 and a step twice.
 

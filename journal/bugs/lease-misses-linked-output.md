@@ -1,6 +1,6 @@
 # The lease missed an output behind a link
 
-Script: `test/privileged/outputs/lease-misses-linked-output.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `lease-misses-linked-output.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** Each node ran in a directory of its own, with a link to the shared output. A thawed rank appended a step, and the job ended with 0.
 

@@ -1,6 +1,6 @@
 # A program that ended with `pthread_exit` never exited
 
-Script: `test/privileged/outputs/lease-outlives-program.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `lease-outlives-program.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** A rank with an output closed Kedge and ended its main thread, and the job hung.
 

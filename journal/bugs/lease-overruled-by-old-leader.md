@@ -1,6 +1,6 @@
 # An old allocation's leader overruled a later launch's claim
 
-Script: `test/privileged/outputs/lease-overruled-by-old-leader.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `lease-overruled-by-old-leader.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** A suspended allocation was resumed, with the store slow, after the job had finished elsewhere. Its rank appended a step to the finished output.
 

@@ -1,6 +1,6 @@
 # A rank that was cut off renewed its lease with no answer
 
-Script: `test/privileged/outputs/lease-renewed-blind.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `lease-renewed-blind.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** A cut-off node's file system gave errors for 15 s. When the network returned, its rank appended a step to the next launch's output, and the job ended with 0.
 

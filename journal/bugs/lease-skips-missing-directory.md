@@ -1,6 +1,6 @@
 # The lease missed an output whose directory did not exist yet
 
-Script: `test/privileged/outputs/lease-skips-missing-directory.sh`. A model that tested [the lease](../fence.md) found it. 0.3.0 has no lease.
+Script: `lease-skips-missing-directory.sh`. A model that tested [the lease](../fence.md) found it. 0.3.0 has no lease.
 
 **How it showed.** A program made its output's directory only when it first wrote. A rank that was cut off before that emptied the next launch's file, and the job ended with 0.
 

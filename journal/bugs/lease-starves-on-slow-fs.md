@@ -1,6 +1,6 @@
 # A slow file system held a rank for good
 
-Script: `test/privileged/outputs/lease-starves-on-slow-fs.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `lease-starves-on-slow-fs.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** A rank had had outputs in 16 directories. With 0.1 s for each request it never ran again.
 

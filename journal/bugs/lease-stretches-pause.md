@@ -1,6 +1,6 @@
 # A hung file system held a rank inside a checkpoint call
 
-Script: `test/privileged/outputs/lease-stretches-pause.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `lease-stretches-pause.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** The outputs' file system hung for 15 s, and a call took 10 s where promise 6 allows half of one.
 

@@ -1,6 +1,6 @@
 # An earlier run's pointer stayed, and the job could not resume
 
-Script: `review/leftover-pointer-misleads`. A model that tested the last fixes of `--watch` found it. Rank 3: one crash, at any time. **A regression of 17eba788: the commit before it and 0.3.0 are exact.** 3 of 3 runs; CONTROL=1 passes.
+Script: `leftover-pointer-misleads`. A model that tested the last fixes of `--watch` found it. Rank 3: one crash, at any time. **A regression of 17eba788: the commit before it and 0.3.0 are exact.** 3 of 3 runs; CONTROL=1 passes.
 
 **How it showed.** A job on two ranks continues a spin-up that left `rpointer.0` to `rpointer.2`, under `--watch 'restart.{step}' --watch 'rpointer.*'`. Its script starts from the oldest step that a pointer names.
 After a crash the checkpoint of step 12 had `rpointer.2`, which names step 10. The program began there, and Kedge gave up with 70: "the job was given a later set, but wrote restart.11".

@@ -1,6 +1,6 @@
 # An earlier run's state in another slot was saved with each set, and the job resumed from it
 
-Script: `review/leftover-slot-state-wins`. A model that tested the last fixes of `--watch` found it. Status 0 and a wrong result after one crash. **A regression of b6083633: the commit before it and 0.3.0 are exact.** 3 of 3 runs; CONTROL=1 passes.
+Script: `leftover-slot-state-wins`. A model that tested the last fixes of `--watch` found it. Status 0 and a wrong result after one crash. **A regression of b6083633: the commit before it and 0.3.0 are exact.** 3 of 3 runs; CONTROL=1 passes.
 
 **How it showed.** Under `--watch 'ckpt{slot}'` a job writes `state.STEP` into A and B. It starts from nothing, and after a restore takes the highest step that it finds. A trial had left `ckptC/state.90`.
 The checkpoint of step 5 had that file, the relaunch began at step 90, and the job ended with 0 and the trial's result. Kedge had said at the first launch to remove an earlier run's files to start over, so the user is partly at fault. A script that reads only `$KEDGE_RESTORED_SET` is safe.

@@ -1,6 +1,6 @@
 # An unchanged file may be settings, or an earlier run's state
 
-Scripts: review/leftover-slot-state-with-label-wins, review/numbered-settings-taken-for-state and review/fixed-pointer-has-a-label-by-chance. A model that tested the fixes to `--watch` found them. All are **open**.
+Scripts: leftover-slot-state-with-label-wins, numbered-settings-taken-for-state and fixed-pointer-has-a-label-by-chance. A model that tested the fixes to `--watch` found them. All are **open**.
 
 **How it showed.** Each job ended with 0 and a wrong result.
 

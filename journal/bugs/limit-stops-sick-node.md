@@ -1,6 +1,6 @@
 # A limit on a sick node's memory stopped saving for good
 
-Scripts: `review/lone-sick-rack-never-saves`, `review/undrained-copy-blocks-sick-node` and `review/late-rank-loses-pin`. A model that checked the fixes
+Scripts: `lone-sick-rack-never-saves`, `undrained-copy-blocks-sick-node` and `late-rank-loses-pin`. A model that checked the fixes
 to the node's data path found them. No release had them.
 
 **How it showed.** With racks of three nodes and one, the lone node's disk hung, and no checkpoint was saved again, though the store was idle. On two nodes

@@ -1,6 +1,6 @@
 # A link to a directory was saved without the files
 
-Script: launcher/link-to-directory. A model that tested the launcher found it.
+Script: link-to-directory. A model that tested the launcher found it.
 
 **How it showed.** With `--watch latest`, each checkpoint held the link's text alone, and was called durable.
 

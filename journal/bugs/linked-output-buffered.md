@@ -1,6 +1,6 @@
 # An output that is a link hid its writer
 
-Script: launcher/linked-output-buffered. A model that tested the launcher found it.
+Script: linked-output-buffered. A model that tested the launcher found it.
 
 **How it showed.** The program held the output open with its lines in a buffer. Sets were saved with a length of 0, and a crash lost those steps.
 

@@ -1,6 +1,6 @@
 # A set that was published by a link counted as written at once
 
-Script: review/linked-set-output. A model that checked the fixes to watched sets found it.
+Script: linked-set-output. A model that checked the fixes to watched sets found it.
 
 **How it showed.** A set was written in the background and given its name with `ln`. After a crash, the output had a step twice, and the job exited with 0.
 

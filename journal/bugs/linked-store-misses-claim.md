@@ -1,6 +1,6 @@
 # A run that named the store through a link made a claim that no old rank saw
 
-Script: `test/privileged/outputs/linked-store-misses-claim.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `linked-store-misses-claim.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** A node froze and the job stopped. The next `kedge run` spelt the store's path another way. The old rank thawed and appended, and the job ended with 0.
 

@@ -1,6 +1,6 @@
 # A shell loop that read its cases from a file ran the first for ever
 
-Script: `test/e2e/outputs/list-of-jobs-rewound.sh`. A model that reviewed the launcher's fixes found it.
+Script: `list-of-jobs-rewound.sh`. A model that reviewed the launcher's fixes found it.
 
 **How it showed.** `while read case; do kedge run ...; done <cases` never got to the second line.
 

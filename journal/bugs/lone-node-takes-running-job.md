@@ -1,7 +1,7 @@
 # A leader that nobody could join kept the lease
 
-Scripts: `history/lone-node-takes-running-job` and `history/lone-node-keeps-the-lease`, from a model that checked recorded histories, and
-`leads/spare-rack-cut-off`, from one that followed up other testers' leads.
+Scripts: `lone-node-takes-running-job` and `lone-node-keeps-the-lease`, from a model that checked recorded histories, and
+`spare-rack-cut-off`, from one that followed up other testers' leads.
 
 **How it showed.** One node, or a rack of spares, was cut off from the rest but reached the store. It led an epoch and renewed the lease for as long
 as the cut lasted. The healthy majority waited for it, and saved nothing.

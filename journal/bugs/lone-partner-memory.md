@@ -1,6 +1,6 @@
 # The partner of many nodes went past its memory bound
 
-Script: `core/lone-partner-memory`. A model that tested the core under load and faults found it.
+Script: `lone-partner-memory`. A model that tested the core under load and faults found it.
 
 **How it showed.** An idle node was the partner of 32, on a slow network. Its agent took 544 MiB, where promise 7 allows 384.
 

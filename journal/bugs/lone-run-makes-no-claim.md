@@ -1,6 +1,6 @@
 # A run on one machine did not shut out the ranks of a lost node
 
-Script: `test/privileged/outputs/lone-run-makes-no-claim.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `lone-run-makes-no-claim.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** A job lost a node and stopped, and was resumed on a single machine. The old rank thawed and appended, and the job ended with 0.
 

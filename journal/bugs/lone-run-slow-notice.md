@@ -1,6 +1,6 @@
 # A run on one machine made no claim if the store was slow
 
-Script: `test/privileged/outputs/lone-run-slow-notice.sh`. A model that tested [the fix for runs on one machine](lone-run-makes-no-claim.md) found it. It was never released.
+Script: `lone-run-slow-notice.sh`. A model that tested [the fix for runs on one machine](lone-run-makes-no-claim.md) found it. It was never released.
 
 **How it showed.** The store took 2 s to give its notice. A rank of the run before thawed and appended, and the job ended with 0.
 

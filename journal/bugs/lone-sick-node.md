@@ -1,6 +1,6 @@
 # A sick node that has nobody to hand its copy to
 
-Scripts: `known/lone-sick-node-restore` and `known/lone-sick-node-saves`. The fix for [sick-disk-two-racks](sick-disk-two-racks.md) left this as a known
+Scripts: `lone-sick-node-restore` and `lone-sick-node-saves`. The fix for [sick-disk-two-racks](sick-disk-two-racks.md) left this as a known
 issue, and the model that fixed it wrote the scripts.
 
 **How it showed.** On two nodes with the documented `--memory`, one disk hung, and the job crashed. Every restore failed with `KEDGE_ENOROOM` until the drain

@@ -1,6 +1,6 @@
 # The manual's loop could lose its last round
 
-Script: `test/e2e/files/loop-recipe-loses-end.sh`. A model that tested the launcher found it.
+Script: `loop-recipe-loses-end.sh`. A model that tested the launcher found it.
 
 **How it showed.** The job failed between the model's last round and its `kedge files save`. The relaunch restored the round before, skipped the loop, and exited with 0.
 

@@ -1,6 +1,6 @@
 # A task prolog ended the manual's loop before it began
 
-Script: `test/e2e/files/loop-recipe-prolog.sh`. A model that checked [the loop's last fix](loop-recipe-on-spare.md) saw it by reading, and the script repeats it.
+Script: `loop-recipe-prolog.sh`. A model that checked [the loop's last fix](loop-recipe-on-spare.md) saw it by reading, and the script repeats it.
 
 **How it showed.** At a site whose task prolog prints a line, the job exited with 0 and the model never ran.
 

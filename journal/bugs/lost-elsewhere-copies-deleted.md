@@ -1,6 +1,6 @@
 # Good copies of a checkpoint that was lost elsewhere were deleted
 
-Script: `review/lost-elsewhere-copies-deleted`. A model that tested the core found it.
+Script: `lost-elsewhere-copies-deleted`. A model that tested the core found it.
 
 **How it showed.** An allocation on other nodes found a file of an older durable checkpoint missing, and listed it as lost. The next allocation had the first nodes again, and deleted their good copies after one restore.
 

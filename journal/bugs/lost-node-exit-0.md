@@ -1,6 +1,6 @@
 # A job that a node's death had killed was reported as finished
 
-Script: `test/e2e/launch/lost-node-exit-0.sh`. A model that tested the launcher found it.
+Script: `lost-node-exit-0.sh`. A model that tested the launcher found it.
 
 **How it showed.** The job was `mpirun ./model | tee log`, so its status was tee's. A node died at step 33 of 200, and `kedge run` exited with 0.
 

@@ -1,6 +1,6 @@
 # A call with 65,536 files pauses for over a second
 
-Script: libraries/many-files-pause. A model that tested the clients and connectors found it.
+Script: many-files-pause. A model that tested the clients and connectors found it.
 
 **How it showed.** Each plain call took over 2 s, was skipped, and blamed the agent.
 

@@ -1,6 +1,6 @@
 # A program that mapped its restart file was said not to read it
 
-Script: review/mapped-set-called-unread. A model that checked the fixes of the rehearsal found it. No release had it.
+Script: mapped-set-called-unread. A model that checked the fixes of the rehearsal found it. No release had it.
 
 **How it showed.** A correct program mapped its restart file and kept the mapping. The rehearsal gave 22, and each relaunch pinned a checkpoint.
 

@@ -1,6 +1,6 @@
 # mended-copy-deleted
 
-Script: `datapath/mended-copy-deleted`. A model that tested the node's data path found it.
+Script: `mended-copy-deleted`. A model that tested the node's data path found it.
 
 **How it showed.** The power failed just after `kedge verify` had mended a node's copy. The node came back with the old file and the new
 one, and half of the time deleted the new one. It counted the other as good, so the loss of the second rack lost a saved checkpoint.

@@ -1,6 +1,6 @@
 # A pin that was mended stayed listed as lost
 
-Script: `core/mended-stays-logged-as-lost`. A model that tested the operator's tools found it.
+Script: `mended-stays-logged-as-lost`. A model that tested the operator's tools found it.
 
 **How it showed.** A purge took a pin's files, and `kedge drain --wait` had them written again and said "it is durable". The agents then ended. `kedge list` called the pin lost, and
 `kedge rollback` refused it. With no delay of the log, one of three tries of `kedge run` ended so, with status 0. The files are whole, and `kedge verify` puts the log right.
@@ -16,4 +16,4 @@ An online `kedge verify` that finds a lost checkpoint again answers early too.
 
 **Cost.** After a mending, those commands wait for one more log entry.
 
-**0.3.0** does not notice the purge at all (`operator/purged-called-durable`), so the script cannot be set up there.
+**0.3.0** does not notice the purge at all (`purged-called-durable`), so the script cannot be set up there.

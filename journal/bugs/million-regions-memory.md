@@ -1,6 +1,6 @@
 # A million regions take an agent past its memory bound
 
-Script: `core/million-regions-memory`. It **is open**. It is what the fix for [agent-memory-regions](agent-memory-regions.md) had left, and a model that fixed the agent wrote the script.
+Script: `million-regions-memory`. It **is open**. It is what the fix for [agent-memory-regions](agent-memory-regions.md) had left, and a model that fixed the agent wrote the script.
 
 **How it shows.** With 32 ranks of 65,536 arrays on each of two nodes, an agent peaked at 1,030 MiB, where promise 7 allows 552. With 16 ranks and a smaller cap it took 487 MiB, where 452 are allowed.
 

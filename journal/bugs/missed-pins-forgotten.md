@@ -1,7 +1,7 @@
 # Missed pins were forgotten
 
-**Found by** a model that tested large and long jobs (`stress/missed-pins-forgotten`), and by another in
-`leads/reused-run-hides-missed-pin`.
+**Found by** a model that tested large and long jobs (`missed-pins-forgotten`), and by another in
+`reused-run-hides-missed-pin`.
 
 **How it showed.** Of 92 skipped pins, Kedge listed 64. Once those were taken again it reported none. In the second script, a miss
 was hidden by an older one of a run with the same ID.

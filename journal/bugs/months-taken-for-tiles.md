@@ -1,6 +1,6 @@
 # Months were taken for tiles
 
-Script: review/months-taken-for-tiles. A model that checked the fixes to watched sets found it.
+Script: months-taken-for-tiles. A model that checked the fixes to watched sets found it.
 
 **How it showed.** A job that wrote `ocn.2030.12.nc` under `ocn.{time}.*` was ended at New Year. Release 0.3.0 ran it.
 

@@ -1,6 +1,6 @@
 # A store that was moved during a write was made again at its old path
 
-Script: `test/e2e/store/moved-store-becomes-second-store.sh`. A model that tested the core under faults found it. 0.3.0 has the same code, but the script cannot be set up there.
+Script: `moved-store-becomes-second-store.sh`. A model that tested the core under faults found it. 0.3.0 has the same code, but the script cannot be set up there.
 
 **How it showed.** In 11 of about 700 renames of the store under a busy job, the agents made its directory again. If the write was a log entry, they went on in that new directory,
 and called checkpoints durable that the real store never got. That case showed only when strace widened the gap.

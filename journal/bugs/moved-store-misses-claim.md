@@ -1,6 +1,6 @@
 # After the store was renamed, no old rank saw the claim
 
-Script: `test/privileged/outputs/moved-store-misses-claim.sh`. A model that tested [the claim's name](neighbours-claim-holds-job.md) found it. 0.3.0 has the stray steps too.
+Script: `moved-store-misses-claim.sh`. A model that tested [the claim's name](neighbours-claim-holds-job.md) found it. 0.3.0 has the stray steps too.
 
 **How it showed.** A node froze, and the job was stopped. Its store was renamed, and it resumed elsewhere. The old rank thawed and appended, and the job ended with 0.
 

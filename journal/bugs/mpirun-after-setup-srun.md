@@ -1,6 +1,6 @@
 # An mpirun after a set-up srun gives ranks the files of others
 
-Script: `review/mpirun-after-setup-srun`. A model that tested the fixes to Slurm found it. 0.3.0 has it too.
+Script: `mpirun-after-setup-srun`. A model that tested the fixes to Slurm found it. 0.3.0 has it too.
 
 **How it showed.** A watched script ran `srun mkdir`, and then its model under `mpirun`. A node died during the srun of a resumed run. Ranks went on from other ranks' restart files, and the job ended with 0.
 

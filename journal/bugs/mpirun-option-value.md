@@ -1,6 +1,6 @@
 # An option's value was taken for the program
 
-Script: `test/privileged/slurm/mpirun-option-value.sh`. A model that tested Kedge as a new user found it.
+Script: `mpirun-option-value.sh`. A model that tested Kedge as a new user found it.
 
 **How it showed.** With `mpirun --mca NAME true -n 4 ./model`, Kedge laid out the wrong number of ranks, and every launch failed.
 

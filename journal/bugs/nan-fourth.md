@@ -1,6 +1,6 @@
 # The fourth blow-up got no pin
 
-Script: known/nan-fourth. A model that tested the known limits found it.
+Script: nan-fourth. A model that tested the known limits found it.
 
 **How it showed.** Three diagnostics each gained a harmless NaN. When the main array then blew up, there was no warning, and its last clean checkpoint was deleted.
 

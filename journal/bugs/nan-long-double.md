@@ -1,6 +1,6 @@
 # Long doubles were not checked for NaNs
 
-Script: clients/nan-long-double. A model that tested the client libraries found it.
+Script: nan-long-double. A model that tested the client libraries found it.
 
 **How it showed.** An array of `numpy.longdouble` turned to NaN, and the last clean checkpoint was deleted.
 

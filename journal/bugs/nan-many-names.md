@@ -1,6 +1,6 @@
 # Shrinking masks hid a first NaN among many arrays
 
-Script: known/nan-many-names. A model that tested the known limits found it.
+Script: nan-many-names. A model that tested the known limits found it.
 
 **How it showed.** With 4,000 patches whose masks shrank, the first NaN in another array caused no pin.
 

@@ -1,6 +1,6 @@
 # A moving mask hid a blow-up until every clean checkpoint was gone
 
-Script: known/nan-moving-mask. A model that tested the known limits found it.
+Script: nan-moving-mask. A model that tested the known limits found it.
 
 **How it showed.** An array's mask moved between 200 and 210 cells. NaNs began to spread at step 30, the guard pinned step 35, and the newest clean checkpoint left was of step 4.
 

@@ -1,6 +1,6 @@
 # Blocks with new names were taken for new masks
 
-Script: clients/nan-renamed-blocks. A model that tested the client libraries found it.
+Script: nan-renamed-blocks. A model that tested the client libraries found it.
 
 **How it showed.** A job named each block after its cells, resumed on three ranks in place of two, and blew up at once. Nothing was pinned.
 

@@ -1,6 +1,6 @@
 # Jobs in one directory failed each other's launches
 
-Script: review/neighbour-fails-launch. A model that tested the second round of fixes to watched sets found it.
+Script: neighbour-fails-launch. A model that tested the second round of fixes to watched sets found it.
 
 **How it showed.** Of eight watched jobs that started together in one directory, five gave up. Release 0.3.0 finished them all.
 

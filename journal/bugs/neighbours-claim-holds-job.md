@@ -1,6 +1,6 @@
 # One job's claim held its neighbour
 
-Script: `test/privileged/outputs/neighbours-claim-holds-job.sh`. A model that tested [the claim's new place](../fence.md#where-the-claim-lies) found it. It was never released.
+Script: `neighbours-claim-holds-job.sh`. A model that tested [the claim's new place](../fence.md#where-the-claim-lies) found it. It was never released.
 
 **How it showed.** Two jobs ran side by side, each in a container that bound its own store at the same path. One lost a node, and the other was held for good.
 

@@ -1,6 +1,6 @@
 # A job that could save nothing ran on
 
-Script: launcher/never-saved-runs-on. A model that tested the launcher found it.
+Script: never-saved-runs-on. A model that tested the launcher found it.
 
 **How it showed.** No set fitted in the staging directory. Each got a line in the log, and the job ran unprotected until it crashed.
 

@@ -1,6 +1,6 @@
 # A new leader dropped checkpoints that the rule names
 
-Script: `core/new-leader-drops-rule`. A model that tested the leader saw it by reading, and another made it repeat.
+Script: `new-leader-drops-rule`. A model that tested the leader saw it by reading, and another made it repeat.
 
 **How it showed.** Five checkpoints waited for a slow store, and calls were being skipped for want of disk. The leader died, and its successor deleted step 2.
 

@@ -1,6 +1,6 @@
 # After a change of leader, the stop for a deadline went by an earlier, faster drain
 
-Script: `tools/new-leader-forgets-slow-drain`. A model that tested the latest fixes found it.
+Script: `new-leader-forgets-slow-drain`. A model that tested the latest fixes found it.
 
 **How it showed.** The job's first drain was quick, and its second took over 40 s. The leader died during the second. Once that had ended, `kedge run` went back to the first drain's time, and stopped the job too late for its deadline.
 

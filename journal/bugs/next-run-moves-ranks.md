@@ -1,6 +1,6 @@
 # The next `kedge run` in an allocation moved ranks away from their outputs
 
-Script: `test/privileged/slurm/next-run-moves-ranks.sh`. A model that tested the second round of fixes to `kedge run` found it. It came with [the ordering of a script's nodes](coupled-script-swaps-files.md), and was never released.
+Script: `next-run-moves-ranks.sh`. A model that tested the second round of fixes to `kedge run` found it. It came with [the ordering of a script's nodes](coupled-script-swaps-files.md), and was never released.
 
 **How it showed.** A watched script with logs on its nodes finished on a spare. A second `kedge run` in the allocation sorted the nodes, found other ranks' logs, and gave up with status 70.
 

@@ -1,6 +1,6 @@
 # `--no-retry` went by a bystander's exit status
 
-Script: `test/privileged/slurm/no-retry-takes-bystander.sh`. A model that tested Kedge as a new user found it.
+Script: `no-retry-takes-bystander.sh`. A model that tested Kedge as a new user found it.
 
 **How it showed.** One rank was killed, and another exited with 1 when srun ended it. With `--no-retry 1`, the job was given up.
 

@@ -1,6 +1,6 @@
 # Agents were not reached if Slurm's node names were not host names
 
-Script: `test/privileged/slurm/node-alias.sh`. A model that tested Kedge's assumptions about Slurm found it.
+Script: `node-alias.sh`. A model that tested Kedge's assumptions about Slurm found it.
 
 **How it showed.** srun worked, but no cluster formed, and the job never started.
 

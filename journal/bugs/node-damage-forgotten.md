@@ -1,6 +1,6 @@
 # node-damage-forgotten
 
-Script: `known/node-damage-forgotten`. It was a known issue, which a model that tested the known issues reproduced.
+Script: `node-damage-forgotten`. It was a known issue, which a model that tested the known issues reproduced.
 
 **How it showed.** `kedge verify` found a bad copy while the other holder was paused. In the next allocation the checkpoint was called safe,
 nothing was mended, and the loss of one rack lost it.

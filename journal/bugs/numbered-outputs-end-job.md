@@ -1,6 +1,6 @@
 # Outputs with numbers in their names were taken for those ranks' own
 
-Script: `test/e2e/watch/numbered-outputs-end-job.sh`. A model that tested the second round of fixes to `kedge run` found it. It came with [the rule for a rank's own output](rank-ahead-in-output.md), and was never released.
+Script: `numbered-outputs-end-job.sh`. A model that tested the second round of fixes to `kedge run` found it. It came with [the rule for a rank's own output](rank-ahead-in-output.md), and was never released.
 
 **How it showed.** Rank 0 appended to `probe1.txt` and `probe2.txt` after ranks 1 and 2 had begun the set. No set was saved, and the job was given up.
 

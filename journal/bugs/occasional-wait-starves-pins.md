@@ -1,6 +1,6 @@
 # A job that waits for the store now and then keeps pins out of it
 
-**Found by** a model that tested the core (`core/occasional-wait-starves-pins`). It takes no fault. It is a sibling of `core/polling-starves-pins`.
+**Found by** a model that tested the core (`occasional-wait-starves-pins`). It takes no fault. It is a sibling of `polling-starves-pins`.
 
 **How it showed.** The job pinned step 2, and called `kedge_wait(KEDGE_DURABLE)` at every fifth step. Six later checkpoints became durable. The pin's drain
 was begun six times and never finished, so the pin stayed on the nodes alone while the job ran. With the rule `2,10steps:20` and a wait at steps 5, 15, 25 and so on,

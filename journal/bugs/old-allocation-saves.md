@@ -1,6 +1,6 @@
 # A replaced allocation went on reporting saves
 
-Script: `known/old-allocation-saves`. A model that tested the limits that the manual admitted found it.
+Script: `old-allocation-saves`. A model that tested the limits that the manual admitted found it.
 
 **How it showed.** An old allocation that could not reach the store reported three checkpoints as saved, after a new one had made its own durable. None of the three could ever be restored.
 

@@ -1,6 +1,6 @@
 # Sets that were written again in old directories went unheard
 
-Script: review/old-directories-rewritten. A model that checked the fixes to watched sets found it.
+Script: old-directories-rewritten. A model that checked the fixes to watched sets found it.
 
 **How it showed.** A second phase counted from 1 again, and wrote into the first phase's directories. The job exited with 0 without its last set.
 

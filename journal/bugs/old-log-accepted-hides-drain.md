@@ -1,6 +1,6 @@
 # Agents that accept an old log delete the newest durable checkpoint
 
-Script: `core/old-log-accepted-hides-drain`. [The fix for `kedge recover`](old-log-hides-finished-drain.md) said that this might remain, and a model that tested it showed that.
+Script: `old-log-accepted-hides-drain`. [The fix for `kedge recover`](old-log-hides-finished-drain.md) said that this might remain, and a model that tested it showed that.
 
 **How it shows.** The store's log is replaced by one that was copied while step 20 drained, and no later drain has a manifest. New agents accept it, so nothing asks for `kedge recover`.
 The nodes have newer saves, and the agents delete step 20, which the ranks had heard was durable. On other nodes, the job resumes from step 10. That breaks promises 4 and 11. Release 0.3.0 does the same.

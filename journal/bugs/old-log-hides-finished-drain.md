@@ -1,6 +1,6 @@
 # An old log cost the newest durable checkpoint
 
-Script: `core/old-log-hides-finished-drain`. A model that tested the release found it in a recorded run under faults.
+Script: `old-log-hides-finished-drain`. A model that tested the release found it in a recorded run under faults.
 
 **How it shows.** The store's log is replaced by one that was copied while step 20 drained. The ranks had since heard that step 20 was durable, and its files are whole. `kedge recover` neither lists nor pins it.
 The nodes have newer saves, and the agents delete step 20 as soon as they start. If the job moves to other nodes before another drain ends, it resumes from step 10. That breaks promises 4 and 11.

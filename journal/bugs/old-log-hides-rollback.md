@@ -1,6 +1,6 @@
 # An old log hides a durable rollback
 
-Script: `core/old-log-hides-rollback`. A model that tested [the fix for an unlogged rollback](recover-keeps-abandoned.md) found it.
+Script: `old-log-hides-rollback`. A model that tested [the fix for an unlogged rollback](recover-keeps-abandoned.md) found it.
 
 The store's log is replaced by one that was copied during a rollback from step 30 to step 20, which was then reported durable. `kedge recover` does not list the rollback, since `finishedUnlogged` leaves it to the agents.
 They have newer saves, pass step 30 over, and drop the rollback. If the job moves to other nodes before a drain ends, the restore is refused, against promise 4. The first step 20 is still listed as durable.

@@ -1,6 +1,6 @@
 # An old log makes an abandoned checkpoint the newest durable one
 
-Script: `core/old-log-revives-abandoned`. A model that tested the latest fixes found it.
+Script: `old-log-revives-abandoned`. A model that tested the latest fixes found it.
 
 **How it shows.** The store's log is replaced by one that was copied while step 30 drained. Since then the operator has rolled back to step 20, and the job has saved steps 21 to 23 on the nodes.
 New agents accept the log, so nothing asks for `kedge recover` or warns that a rollback is lost. The job resumes from step 23 and saves on. The agents log step 30 as durable, and on other nodes the job resumes from step 30.

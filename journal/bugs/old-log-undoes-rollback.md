@@ -1,6 +1,6 @@
 # An old log undid a durable rollback
 
-Script: `core/old-log-undoes-rollback`. The model that fixed [old-log-hides-rollback](old-log-hides-rollback.md) found it, by varying that script.
+Script: `old-log-undoes-rollback`. The model that fixed [old-log-hides-rollback](old-log-hides-rollback.md) found it, by varying that script.
 
 **How it showed.** The store's log was replaced by one that was copied during a rollback from step 30 to step 20, which was then reported durable. The agents started again in the same allocation, and the job resumed from step 30, against promise 4.
 `kedge recover` made no difference. Release 0.3.0 passes the script.

@@ -1,7 +1,7 @@
 # Rolling forward to a checkpoint of 0.2.0 kept a trial's output
 
-Script: review/old-mark-keeps-trial. A model that tested upgrades saw the refusal once, and the model that followed that up found the wrong answer.
-A model that tested the operator's tools found the same in an output of the library, as tools/old-mark-takes-trial-output.
+Script: old-mark-keeps-trial. A model that tested upgrades saw the refusal once, and the model that followed that up found the wrong answer.
+A model that tested the operator's tools found the same in an output of the library, as old-mark-takes-trial-output.
 
 **How it showed.** A job of 0.2.0 was rolled back for a trial, and then forward again. If the trial had written less than was cut, the output was refused.
 If it had written more, the job went on from the middle of the trial's line, with status 0.

@@ -1,6 +1,6 @@
 # Release 0.2.0 took newer files for damaged ones, and its verdict stuck
 
-Script: `operator/old-release-calls-it-lost`. A model that tested the operator's tools found it.
+Script: `old-release-calls-it-lost`. A model that tested the operator's tools found it.
 
 **How it showed.** One allocation ran 0.2.0 by mistake, and logged the newest checkpoint as lost. `kedge export` then gave the step before, and said nothing. No file was deleted.
 

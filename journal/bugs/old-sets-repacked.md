@@ -1,6 +1,6 @@
 # Packing old sets anew ended the job with 70
 
-Scripts: review/old-sets-repacked and review/second-phase-ends-at-floor. A model that tested the second round of fixes to watched sets found it.
+Scripts: old-sets-repacked and second-phase-ends-at-floor. A model that tested the second round of fixes to watched sets found it.
 
 **How it showed.** A script compressed its older sets under their own names after the model had finished. Release 0.3.0 exited with 0.
 

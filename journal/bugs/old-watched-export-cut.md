@@ -1,6 +1,6 @@
 # A cut copy of an old export gave a watched program a stump
 
-Script: `test/upgrade/watch/old-watched-export-cut.sh`. A model that tested the operator's tools found it. 0.3.0 refused the launch.
+Script: `old-watched-export-cut.sh`. A model that tested the operator's tools found it. 0.3.0 refused the launch.
 
 **How it showed.** An export by 0.3.0 had lost most of its restart file. It was imported without `--edited`, and the program was started from 4,096 of 100,000 bytes.
 

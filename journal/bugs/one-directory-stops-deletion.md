@@ -1,6 +1,6 @@
 # One directory stopped all deletion
 
-Script: `control/one-directory-stops-deletion`. A model that tested the control plane found it.
+Script: `one-directory-stops-deletion`. A model that tested the control plane found it.
 
 **How it showed.** After one old checkpoint's directory was write-protected, no later one was deleted, and status said that nothing became durable.
 

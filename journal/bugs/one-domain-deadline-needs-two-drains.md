@@ -1,6 +1,6 @@
 # With one domain, the last checkpoint waited behind an earlier drain
 
-Script: `tools/one-domain-deadline-needs-two-drains`. A model that tested the operator's tools found it. It takes only plain use. **It is open.**
+Script: `one-domain-deadline-needs-two-drains`. A model that tested the operator's tools found it. It takes only plain use. **It is open.**
 
 **How it showed.** A drain took 34 s, and the stop came 53 s before the deadline, early in the drain of step 1. The last checkpoint waited for all of that, and `kedge run` overran its deadline by 6 s.
 With two racks it ended 19 s early. In Slurm the last checkpoint would be cut off by the time limit. The margins are 3 minutes and a step at most, so by the code they stop hiding this once a drain takes about 6 minutes.

@@ -1,6 +1,6 @@
 # Nodes in one domain kept no commit records
 
-Scripts: `core/one-domain-purge-not-mended` and `core/one-domain-backup-reuses-ids`. A model that tested the core found them.
+Scripts: `one-domain-purge-not-mended` and `one-domain-backup-reuses-ids`. A model that tested the core found them.
 
 **How it showed.** The store lost the newest checkpoint's directory between allocations. The nodes had good copies, but it was called lost, and every restore failed.
 After a backup was put back, the nodes' later checkpoints were deleted with no pin, and their IDs were used again.

@@ -1,7 +1,7 @@
 # A drain that was passed over stopped all saving
 
-**Found by** a model that tested the control plane (`control/one-domain-never-saves`), and by one that tested the operator's tools
-(`operator/rollback-retried-never-saves`).
+**Found by** a model that tested the control plane (`one-domain-never-saves`), and by one that tested the operator's tools
+(`rollback-retried-never-saves`).
 
 **How it showed.** An agent or a command ended between a manifest and its log entry, and the user then rolled back. In one domain
 the next allocation skipped every checkpoint, and in more its last drain hung.

@@ -1,6 +1,6 @@
 # In one domain, a checkpoint is reported durable before the nodes have its record
 
-Script: `core/one-domain-record-follows-durable`. A model that tested the release found it, when it ran the scripts of [an earlier bug](one-domain-keeps-no-records.md) without the wait that they gained with its fix.
+Script: `one-domain-record-follows-durable`. A model that tested the release found it, when it ran the scripts of [an earlier bug](one-domain-keeps-no-records.md) without the wait that they gained with its fix.
 
 **How it shows.** All agents are killed as soon as the ranks hear that a checkpoint is durable. If the store then loses that checkpoint's directory, it is listed as lost and every restore fails, though the nodes have good copies of every bundle.
 If a backup is put back instead, it is neither listed nor pinned, and its ID can be given out again. The manual promises otherwise under "When the store loses a file" and "After a backup is put back".

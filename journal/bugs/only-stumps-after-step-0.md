@@ -1,6 +1,6 @@
 # Three stumps after the set of step 0 were resumed from
 
-Script: `test/e2e/watch/only-stumps-after-step-0.sh`. A model that tested [the fix for step 0](watch-set-of-step-0.md) found it. Before that fix, the relaunch was stopped with 70.
+Script: `only-stumps-after-step-0.sh`. A model that tested [the fix for step 0](watch-set-of-step-0.md) found it. Before that fix, the relaunch was stopped with 70.
 
 **How it showed.** The set of step 0 was whole, and the next three lacked most of their bytes. The third was saved, and a relaunch started from it. A short last set likewise ended the job with 0.
 

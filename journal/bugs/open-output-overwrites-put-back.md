@@ -1,6 +1,6 @@
 # An open output was written over after a roll forward
 
-Script: `test/e2e/outputs/open-output-overwrites-put-back.sh`. A model that tested [the fix for open outputs](open-output-gets-hole.md) found it.
+Script: `open-output-overwrites-put-back.sh`. A model that tested [the fix for open outputs](open-output-gets-hole.md) found it.
 
 **How it showed.** The program had its output open at the end through a restore that put three steps back. Its next step replaced the first of them.
 

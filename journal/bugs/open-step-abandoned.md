@@ -1,6 +1,6 @@
 # A step was read from the line that the job had abandoned
 
-Script: leads/open-step-abandoned. A model that followed up the testers' leads found it.
+Script: open-step-abandoned. A model that followed up the testers' leads found it.
 
 **How it showed.** After a rollback, `kedge.open(step=10)` returned the spoilt step 10, though the job's own was in the store.
 

@@ -1,6 +1,6 @@
 # An OpenFOAM case with compressed input saved nothing for an hour
 
-Script: review/openfoam-compressed-input. A model that tested the second round of fixes to watched sets found it.
+Script: openfoam-compressed-input. A model that tested the second round of fixes to watched sets found it.
 
 **How it showed.** The input was `0/U.gz` and `0/p.gz`, and the solver wrote `U` and `p`. A crash went back to the start. Release 0.3.0 saved these sets.
 

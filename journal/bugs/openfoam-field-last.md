@@ -1,6 +1,6 @@
 # An OpenFOAM job that ended with a lone field could never finish
 
-Script: review/openfoam-field-last. A model that tested the second round of fixes to watched sets found it.
+Script: openfoam-field-last. A model that tested the second round of fixes to watched sets found it.
 
 **How it showed.** `writeObjects` wrote `p` at the end time, where the solver wrote nothing. The job and every rerun ended with 70.
 

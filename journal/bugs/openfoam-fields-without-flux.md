@@ -1,6 +1,6 @@
 # OpenFOAM was resumed without its flux, and gave another result
 
-Script: review/openfoam-fields-without-flux. A model that tested the second round of fixes to watched sets found it.
+Script: openfoam-fields-without-flux. A model that tested the second round of fixes to watched sets found it.
 
 **How it showed.** `writeObjects` wrote `U` and `p` more often than the solver wrote its sets. After a crash icoFoam started from such a directory,
 made up `phi`, and exited with 0.

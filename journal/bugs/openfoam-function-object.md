@@ -1,6 +1,6 @@
 # OpenFOAM's field-only directories displaced its restart sets
 
-Script: user/openfoam-function-object. A model that used Kedge as a newcomer would found it.
+Script: openfoam-function-object. A model that used Kedge as a newcomer would found it.
 
 **How it showed.** A function object wrote its field ten times as often as the solver. Those time directories were saved, no kept checkpoint had the
 velocity, and the job could not resume.

@@ -1,6 +1,6 @@
 # OpenFOAM was resumed from a directory with only the pressure
 
-Script: review/openfoam-partial-first. A model that checked the fixes to watched sets found it.
+Script: openfoam-partial-first. A model that checked the fixes to watched sets found it.
 
 **How it showed.** The function object `writeObjects` wrote `p` often. After a crash before the first whole set, icoFoam found no `U`.
 

@@ -1,6 +1,6 @@
 # A wrapper's model outlived its launch
 
-Scripts: `test/e2e/watch/orphan-writes-on.sh` and `test/e2e/watch/ssh-ranks-write-on.sh`. A model that tested the launcher found both.
+Scripts: `orphan-writes-on.sh` and `ssh-ranks-write-on.sh`. A model that tested the launcher found both.
 
 **How it showed.** The job's command was a script that ran the model as its child. After `kedge run` was killed, or after a
 relaunch over ssh, the old model ran on beside the new one. Both appended to one output, and the job ended with status 0.

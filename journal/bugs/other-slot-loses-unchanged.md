@@ -1,6 +1,6 @@
 # A restore took the other slot's unchanged files away for good
 
-Scripts: `review/other-slot-loses-unchanged`, `review/other-slots-lost-with-storage` and `launcher/rehearse-slots-with-settings`. A model that tested the clients found the first. Rank 1: two crashes, or two allocations. 0.3.0 gives a wrong result too.
+Scripts: `other-slot-loses-unchanged`, `other-slots-lost-with-storage` and `rehearse-slots-with-settings`. A model that tested the clients found the first. Rank 1: two crashes, or two allocations. 0.3.0 gives a wrong result too.
 
 **How it showed.** Under `--watch 'ckpt{slot}'`, each slot's directory has a file of settings that was put there before the job. The first restore took `ckptA`, and moved every file of `ckptB` aside.
 The program wrote its state there again, but not the settings, so the next checkpoint of `ckptB` lacked them. After a second crash the program went on with its defaults, and the job ended with 0 and a wrong result.

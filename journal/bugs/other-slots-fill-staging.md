@@ -1,6 +1,6 @@
 # The other slots' unchanged files left no room to save any set
 
-Script: `review/other-slots-fill-staging`, which needs `unshare -m`. A model that tested the last fixes of `--watch` found it. Rank 3, and the error says what to do. **A regression of b6083633: the commit before it and 0.3.0 save the sets.** 3 of 3 runs; CONTROL=1 passes.
+Script: `other-slots-fill-staging`, which needs `unshare -m`. A model that tested the last fixes of `--watch` found it. Rank 3, and the error says what to do. **A regression of b6083633: the commit before it and 0.3.0 save the sets.** 3 of 3 runs; CONTROL=1 passes.
 
 **How it showed.** Each of three slots has a link to one mesh of 20 MB. A link counts as its file, so each set now stages 60 MB in place of 20. With 48 MB for staging, no set was saved, and the job ended with 70.
 

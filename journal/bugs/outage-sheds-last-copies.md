@@ -1,6 +1,6 @@
 # A store's outage undid what the leader knew of the nodes' room
 
-Scripts: `core/outage-sheds-last-copies` and `core/store-blips-stop-saving`. A model that tested [the fixes for room](room-is-never-made.md) found them. No release had the second.
+Scripts: `outage-sheds-last-copies` and `store-blips-stop-saving`. A model that tested [the fixes for room](room-is-never-made.md) found them. No release had the second.
 
 **How it showed.** Racks of nine nodes and one saved through the store. During an outage the nodes gave up every copy, and a relaunch could not restore. And if the store refused one write between any two calls, nothing was ever saved.
 

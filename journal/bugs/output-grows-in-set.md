@@ -1,6 +1,6 @@
 # An output was cut after a step too many
 
-Script: launcher/output-grows-in-set. A model that tested the launcher found it.
+Script: output-grows-in-set. A model that tested the launcher found it.
 
 **How it showed.** The model appended one step while a thread wrote the set. After a crash, that step was in the output twice.
 

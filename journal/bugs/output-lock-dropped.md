@@ -1,6 +1,6 @@
 # A checkpoint released the program's lock on its output
 
-Script: assumptions/output-lock-dropped. A model that tested Kedge's assumptions about the kernel found it.
+Script: output-lock-dropped. A model that tested Kedge's assumptions about the kernel found it.
 
 **How it showed.** After the first checkpoint call, a second process could take the `lockf` lock that the program held.
 

@@ -1,6 +1,6 @@
 # Another experiment's file passed for the output
 
-Script: known/output-middle. The documents of 0.3.0 listed it as a limit, and a model that reproduced the known bugs wrote the script.
+Script: output-middle. The documents of 0.3.0 listed it as a limit, and a model that reproduced the known bugs wrote the script.
 
 **How it showed.** Two files of ocean fields began and ended with land. The restore cut the wrong one and the job appended to it.
 

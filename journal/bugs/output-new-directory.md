@@ -1,6 +1,6 @@
 # An output stayed bound to its first directory
 
-Script: clients/output-new-directory. A model that tested the client libraries found it.
+Script: output-new-directory. A model that tested the client libraries found it.
 
 **How it showed.** A model protected `diag.txt` again in each year's directory. Checkpoints went on marking the first year's file, and a restore moved the current one aside.
 

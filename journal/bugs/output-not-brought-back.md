@@ -1,6 +1,6 @@
 # An output that Kedge had moved aside was not put back
 
-Script: clients/output-not-brought-back. A model that tested the client libraries found it.
+Script: output-not-brought-back. A model that tested the client libraries found it.
 
 **How it showed.** A job went back to step 10, then to a step before the file existed, then forward to step 20. The restore succeeded with no file.
 

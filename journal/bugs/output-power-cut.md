@@ -1,6 +1,6 @@
 # A checkpoint was durable before its output was
 
-Script: clients/output-power-cut. A model that tested the client libraries found it.
+Script: output-power-cut. A model that tested the client libraries found it.
 
 **How it showed.** A program appended 40 MiB, flushed, and waited until its checkpoint was durable. The output's file system then lost power. The file had 1 MiB, and every restore failed.
 

@@ -1,6 +1,6 @@
 # The library ignored a failed sync of an output
 
-Script: assumptions/output-sync-fails, with `MODE=library`. A model that tested Kedge's assumptions about the kernel found it.
+Script: output-sync-fails, with `MODE=library`. A model that tested Kedge's assumptions about the kernel found it.
 
 **How it showed.** The output's disk refused writes during one step. Later checkpoints were durable, and after a remount the file had 2 MiB of zeros.
 

@@ -1,6 +1,6 @@
 # A watched job counted output whose sync had failed
 
-Script: assumptions/output-sync-fails, with `MODE=watch`; output-sync-fails-library.md has its other half. A model that tested Kedge's assumptions about the kernel found it.
+Script: output-sync-fails, with `MODE=watch`; output-sync-fails-library.md has its other half. A model that tested Kedge's assumptions about the kernel found it.
 
 **How it showed.** The output's disk failed its writes for one step. That set was passed over and the later ones were saved. After a remount the output had 2 MiB of zeros.
 

@@ -1,6 +1,6 @@
 # An allocation that saved nothing deleted the newest checkpoint
 
-**Found by** a model that tested the control plane (`control/overlap-deletes-saved-copies` and `control/restore-does-not-wait`).
+**Found by** a model that tested the control plane (`overlap-deletes-saved-copies` and `restore-does-not-wait`).
 
 **How it showed.** A small allocation came between two large ones, on nodes that kept no commit record. It deleted its copies of
 the newest checkpoint. In the second script it deleted nothing, but the next allocation did not wait for its own late nodes, and

@@ -1,6 +1,6 @@
 # A rule in steps kept pins out of the store
 
-**Found by** a model that tested the core (`core/owed-newest-starves-pins`). It takes no fault and no wait, and does not depend on the cluster's size.
+**Found by** a model that tested the core (`owed-newest-starves-pins`). It takes no fault and no wait, and does not depend on the cluster's size.
 
 **How it showed.** The rule was the manual's `2,6h:4,1000steps:5`, the job checkpointed every 1,000 steps, and the store was slower than the job. A pin of step 3,000
 stayed on the nodes alone while eight later checkpoints became durable. Its drain never began.

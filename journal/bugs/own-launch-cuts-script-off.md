@@ -1,6 +1,6 @@
 # Without `kedge run`, a copy cut off a script on another machine
 
-Script: `test/e2e/launch/own-launch-cuts-script-off.sh`. A model that tested [a fix for programs that are started by hand](own-launch-keeps-stray.md) found it. It was never released.
+Script: `own-launch-cuts-script-off.sh`. A model that tested [a fix for programs that are started by hand](own-launch-keeps-stray.md) found it. It was never released.
 
 **How it showed.** After a lost node, the script's last line was in no file.
 

@@ -1,6 +1,6 @@
 # Without `kedge run`, a thawed rank wrote into the next run's output
 
-Script: `test/e2e/outputs/own-launch-keeps-stray.sh`. A model that tested the clients found it. 0.3.0 has it too.
+Script: `own-launch-keeps-stray.sh`. A model that tested the clients found it. 0.3.0 has it too.
 
 **How it showed.** A program was started by hand on running agents. Its node froze, it was started again elsewhere, and the old rank thawed and appended three steps.
 

@@ -1,6 +1,6 @@
 # A plain call paid for the pages of a required one
 
-Script: known/pause-after-lazy-required. A model that reproduced the known bugs wrote it.
+Script: pause-after-lazy-required. A model that reproduced the known bugs wrote it.
 
 **How it showed.** After a deferred and required call into a new buffer, the next plain call took longer than promise 6 allows.
 

@@ -1,6 +1,6 @@
 # A pin that the user had given up was reported as missed
 
-Scripts: `test/e2e/rollback/pin-note-outlives-reset.sh`, `pin-note-outlives-pin.sh` and `pin-note-undoes-unpin.sh`. A model that reviewed the launcher's fixes found them.
+Scripts: `pin-note-outlives-reset.sh`, `pin-note-outlives-pin.sh` and `pin-note-undoes-unpin.sh`. A model that reviewed the launcher's fixes found them.
 They came with [the notes of pins](pin-reaches-no-agent.md), and were never released.
 
 **How it showed.** A job finished with status 11 for a pin from before `kedge reset`, for one that was saved and then released, and for one that `kedge unpin --missed` had given up.

@@ -1,6 +1,6 @@
 # The library's side of a pin that reached no agent
 
-Script: known/pin-reaches-no-agent. A model that reproduced the known bugs wrote it.
+Script: pin-reaches-no-agent. A model that reproduced the known bugs wrote it.
 
 **How it showed.** A rank made a `KEDGE_PIN` call as its agent hung and died. The job finished on a spare with exit status 0, no pin, and no record of the miss.
 

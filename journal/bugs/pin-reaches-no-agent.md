@@ -1,6 +1,6 @@
 # A pin that died with its agent was never reported
 
-Script: `test/e2e/pins/pin-reaches-no-agent.sh`. It was a known issue, which a model that tested the known issues reproduced.
+Script: `pin-reaches-no-agent.sh`. It was a known issue, which a model that tested the known issues reproduced.
 
 **How it showed.** A job of one node asked for a pin as its agent hung and died. It finished on a spare with status 0 and no pin.
 

@@ -1,6 +1,6 @@
 # An agent's memory grew with every pin
 
-Script: `stress/pins-take-memory`. A model that tested large and long jobs found it.
+Script: `pins-take-memory`. A model that tested large and long jobs found it.
 
 **How it showed.** After 200 pins of a model with 4,000 arrays, a voter had about 700 MiB resident. With larger records, and from about 480 pins on, no second voter could join.
 

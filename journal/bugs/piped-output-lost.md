@@ -1,6 +1,6 @@
 # What a script appended to an output went to a deleted file
 
-Script: `test/e2e/outputs/piped-output-lost.sh`. A model that tested the second round of fixes to `kedge run` found it. It came with [the renewal of outputs](thawed-rank-appends.md), and was never released.
+Script: `piped-output-lost.sh`. A model that tested the second round of fixes to `kedge run` found it. It came with [the renewal of outputs](thawed-rank-appends.md), and was never released.
 
 **How it showed.** A script ran `{ ./model | cat; } >>history`, and the model protected that file. After a killed `kedge run`, the second run ended with status 0, but its steps were in no file.
 
@@ -9,7 +9,7 @@ Script: `test/e2e/outputs/piped-output-lost.sh`. A model that tested the second 
 **Fix.** A mark now records whether the rank itself had the file open for writing, and a restore renews only such a file. Any other is cut back in place, as in 0.3.0.
 Looking for the script's descriptor at the restore was rejected: the script may be on another node. Keeping the old file under a name would have saved the lines, but in the wrong file.
 
-**Tests.** The script. `test/privileged/outputs/thawed-rank-appends.sh` shows that a file which a rank holds is still renewed.
+**Tests.** The script. `thawed-rank-appends.sh` shows that a file which a rank holds is still renewed.
 
 **Cost.** A mark has a sixth word. A checkpoint call lists the program's descriptors until it has seen each output among them, so at every call for a program that opens its outputs for each write.
 Such a program's outputs are no longer renewed, nor is one whose checkpoint is from 0.3.0.

@@ -1,6 +1,6 @@
 # The set 5 got the pointer of 4.5
 
-Script: launcher/pointer-names-other-set. A model that tested the launcher found it.
+Script: pointer-names-other-set. A model that tested the launcher found it.
 
 **How it showed.** After a crash, the pointer that was put back named another set than the files and the output did.
 

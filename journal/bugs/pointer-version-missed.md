@@ -1,6 +1,6 @@
 # A set whose pointer was never read got another set's
 
-Scripts: `review/slot-gets-stale-pointer` and `review/pointer-skips-a-version`. A model that tested the clients and `kedge run` found both. 0.3.0 has them too.
+Scripts: `slot-gets-stale-pointer` and `pointer-skips-a-version`. A model that tested the clients and `kedge run` found both. 0.3.0 has them too.
 
 **How it showed.** Two sets came close together, so no listing found the pointer of the first. Slot A of step 30 was saved with `restart.A 10`, and the job ended with 0 and a wrong sum.
 Set 30 was saved with `restart.31 restart.30`, and the job could not resume.

@@ -1,6 +1,6 @@
 # An unchanged pointer may be fixed, late or left over
 
-Scripts: `review/fixed-pointer-names-old-set` and `review/lagging-pointer-names-input`, which are both open. The model that fixed `lagging-pointer-saved-old` found them. Each ends with 0 and a wrong result.
+Scripts: `fixed-pointer-names-old-set` and `lagging-pointer-names-input`, which are both open. The model that fixed `lagging-pointer-saved-old` found them. Each ends with 0 and a wrong result.
 
 **How it showed.** In the first, a pointer that the program never writes names a file of an earlier set, and a restore moves it aside. 0.3.0 does the same.
 In the second, a pointer names an input until the program has begun its second set, and the job crashes just then. The first set is restored with that text.

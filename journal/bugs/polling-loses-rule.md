@@ -1,6 +1,6 @@
 # A job that asked whether it was durable kept pins out of the store
 
-**Found by** a model that tested the core under load and faults (`core/polling-loses-rule` and `core/polling-starves-pins`).
+**Found by** a model that tested the core under load and faults (`polling-loses-rule` and `polling-starves-pins`).
 
 **How it showed.** The job called `kedge_wait` with no timeout to speak of after each save. Pins were never drained, and
 checkpoints that the rule names were deleted while they waited.

@@ -1,6 +1,6 @@
 # A preempted job with agents of its own was called finished
 
-Script: `test/privileged/slurm/preempted-beside-own-agents.sh`. A model that tested the operator's tools found it.
+Script: `preempted-beside-own-agents.sh`. A model that tested the operator's tools found it.
 
 **How it showed.** A batch script started its own agent, and then `kedge run`. The program left with 0 for a preemption's `SIGTERM`, at step 3 of 9. The job was completed, and not requeued.
 

@@ -1,6 +1,6 @@
 # A job that was cancelled in its grace time came back
 
-Script: `test/privileged/slurm/preempted-cancelled-requeued.sh`. A model that tested the fixes to `kedge run` found it. It is [an earlier bug](cancelled-job-requeued.md) by another path.
+Script: `preempted-cancelled-requeued.sh`. A model that tested the fixes to `kedge run` found it. It is [an earlier bug](cancelled-job-requeued.md) by another path.
 
 **How it showed.** The user cancelled a preempted job while it drained, and Kedge requeued it.
 

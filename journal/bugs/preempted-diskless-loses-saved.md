@@ -1,6 +1,6 @@
 # A preemption lost the saved checkpoints of a job with no disks
 
-Script: `test/privileged/slurm/preempted-diskless-loses-saved.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
+Script: `preempted-diskless-loses-saved.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
 
 **How it showed.** A `--diskless` job was preempted with 40 s of grace. No node failed, but its saved checkpoints were gone before they could be drained.
 
@@ -11,7 +11,7 @@ Script: `test/privileged/slurm/preempted-diskless-loses-saved.sh`. A model that 
 Its agents now end when their standard input does. Before, a shell beside each waited for that and sent `SIGTERM`.
 
 **An attempt that failed.** The first fix ignored the signal, and inferred a preemption from the job's end having moved. Slurm does not move it if less time is left than the grace time,
-or for `scancel --signal=TERM`. A program that left with 0 for the signal was then called finished at step 3 of 9, as `review/diskless-term-called-finished` showed, and the fix was undone.
+or for `scancel --signal=TERM`. A program that left with 0 for the signal was then called finished at step 3 of 9, as `diskless-term-called-finished` showed, and the fix was undone.
 
 **Tests.** Both scripts, and `TestASignalThatEndsTheRanksIsNoCrashAndCountsForOneLaunch`.
 

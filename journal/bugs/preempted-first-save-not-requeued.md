@@ -1,6 +1,6 @@
 # A preempted job that waited for its first save was not requeued
 
-Script: review/preempted-first-save-not-requeued. A model that tested the fixes to `kedge run` found it. It takes `PreemptMode=CANCEL`, `--diskless` agents, one domain, and a drain that outlasts the grace time and `KillWait`.
+Script: preempted-first-save-not-requeued. A model that tested the fixes to `kedge run` found it. It takes `PreemptMode=CANCEL`, `--diskless` agents, one domain, and a drain that outlasts the grace time and `KillWait`.
 
 **How it showed.** The job was preempted, took its first checkpoint, and exited. `kedge run --requeue` waited for that drain through Slurm's `SIGTERM`, until it was killed. The job left the queue as PREEMPTED.
 

@@ -1,6 +1,6 @@
 # A preempted job left the queue
 
-Scripts: `test/privileged/slurm/preempted-gives-up.sh` and `test/privileged/slurm/preempted-not-requeued.sh`. A model that tested Kedge's assumptions about
+Scripts: `preempted-gives-up.sh` and `preempted-not-requeued.sh`. A model that tested Kedge's assumptions about
 Slurm found the first, and one that tested Kedge as a new user found the second.
 
 **How it showed.** A job with `--requeue` failed in place of being requeued, if its model exited with 0 at Slurm's SIGTERM, or if it had not yet saved in that allocation.

@@ -1,6 +1,6 @@
 # A preempted job whose last drain outlasts `KillWait` is not requeued
 
-Script: review/preempted-later-save-not-requeued. A model that tested the fixes to `kedge run` found it. It is open, and is older than 1c00f3fb.
+Script: preempted-later-save-not-requeued. A model that tested the fixes to `kedge run` found it. It is open, and is older than 1c00f3fb.
 
 **How it shows.** As in [preempted-first-save-not-requeued](preempted-first-save-not-requeued.md), but the job has saved before. It leaves the queue as PREEMPTED, and has to be submitted again.
 

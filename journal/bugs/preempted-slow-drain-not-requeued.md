@@ -1,6 +1,6 @@
 # A preempted job was not requeued once its grace time was over
 
-Script: `test/privileged/slurm/preempted-slow-drain-not-requeued.sh`. A model that tested [the fix for cancelled jobs](preempted-cancelled-requeued.md) found it. 0.3.0 did not requeue it either.
+Script: `preempted-slow-drain-not-requeued.sh`. A model that tested [the fix for cancelled jobs](preempted-cancelled-requeued.md) found it. 0.3.0 did not requeue it either.
 
 **How it showed.** The site cancelled preempted jobs, and the drain outlasted the grace time. The log said that the job was requeued, and it left the queue.
 

@@ -1,6 +1,6 @@
 # A relaunch let other users read private sets
 
-Scripts: leads/private-directory-opened and leads/aside-directory-opened. A model that followed up the testers' leads found both.
+Scripts: private-directory-opened and aside-directory-opened. A model that followed up the testers' leads found both.
 
 **How it showed.** A program hid its files in directories of mode 0700. After a crash, another user could read the set that had been moved aside, or the one that had been put back.
 

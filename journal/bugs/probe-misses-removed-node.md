@@ -1,6 +1,6 @@
 # A job waited for a node that Slurm had removed
 
-Script: `test/privileged/slurm/probe-misses-removed-node.sh`. A model that tested the fixes to `kedge run` found it. It came with [the probe](controller-outage-gives-up.md), and was never released.
+Script: `probe-misses-removed-node.sh`. A model that tested the fixes to `kedge run` found it. It came with [the probe](controller-outage-gives-up.md), and was never released.
 
 **How it showed.** A slurmd hung, a rank crashed, and Slurm then gave the node up. The job stopped after `--node-wait` with its spare idle.
 

@@ -1,6 +1,6 @@
 # One crash stopped a job whose script had made its directory anew
 
-Script: `test/privileged/slurm/probe-needs-own-directory.sh`. A model that tested the fixes to `kedge run` found it. It came with [the probe](controller-outage-gives-up.md), and was never released.
+Script: `probe-needs-own-directory.sh`. A model that tested the fixes to `kedge run` found it. It came with [the probe](controller-outage-gives-up.md), and was never released.
 
 **How it showed.** The job ended with 75 and no relaunch. With `--requeue`, it came back in every allocation and saved nothing.
 

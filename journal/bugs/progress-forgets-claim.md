@@ -1,6 +1,6 @@
 # A lost node was forgotten before any launch had made a claim
 
-Script: `test/privileged/outputs/progress-forgets-claim.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
+Script: `progress-forgets-claim.sh`. A model that tested [the lease](../fence.md) found it. It was never released.
 
 **How it showed.** A program protected its output only after a spin-up. A node froze, and the next run saved a step of the spin-up and ended. The third run began the output, and the old rank thawed and appended to it.
 

@@ -1,6 +1,6 @@
 # A checkpoint whose files were purged was called durable
 
-**Found by** a model that tested the operator's tools (`operator/purged-called-durable` and `operator/found-again-not-in-store`).
+**Found by** a model that tested the operator's tools (`purged-called-durable` and `found-again-not-in-store`).
 
 **How it showed.** A purge took files from the store between two allocations, while the nodes still had copies. The next agents
 listed the checkpoints as durable, wrote nothing, and let `kedge run` exit with 0. On other nodes, the job could not resume.

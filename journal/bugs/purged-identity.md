@@ -1,6 +1,6 @@
 # A purge of the identity hid the nodes' copies
 
-Script: `known/purged-identity`. A model that tested the limits that the manual admitted found it.
+Script: `purged-identity`. A model that tested the limits that the manual admitted found it.
 
 **How it showed.** A purge took `credentials.pem` and `identity.pem` between two allocations. The job resumed from the older, durable step and said
 nothing, although the same nodes held a newer one.

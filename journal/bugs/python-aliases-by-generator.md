@@ -1,6 +1,6 @@
 # Python refused aliases that came from a generator expression
 
-Script: review/python-aliases-by-generator. A model that tested the third round of fixes to the libraries found it. Release 0.3.0 gave the exact result.
+Script: python-aliases-by-generator. A model that tested the third round of fixes to the libraries found it. Release 0.3.0 gave the exact result.
 
 **How it showed.** `old, new = (U[(step + i) % 2] for i in (0, 1))`, with a global `U`, was refused for traded names.
 

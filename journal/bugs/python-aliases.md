@@ -1,6 +1,6 @@
 # Python refused aliases that moved
 
-Script: review/python-aliases. A model that checked the fixes of the client libraries found it.
+Script: python-aliases. A model that checked the fixes of the client libraries found it.
 
 **How it showed.** A model updated two protected arrays in place, and chose by the step's parity which was `old` and which `new`. Its checkpoint was refused for traded names,
 though it had worked with 0.3.0. So were views of time levels, a solver's pointers to a work array, a list that was reordered, and a variable that was used again.

@@ -1,6 +1,6 @@
 # Python forgot a failed protect
 
-Script: clients/python-failed-protect. A model that tested the client libraries found it.
+Script: python-failed-protect. A model that tested the client libraries found it.
 
 **How it showed.** A block with a function was protected again with a bad offset. The next checkpoint saved it at the old one.
 

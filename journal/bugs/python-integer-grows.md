@@ -1,6 +1,6 @@
 # A Python number that changed its type could not be restored
 
-Script: libraries/python-integer-grows. A model that tested the clients and connectors found it.
+Script: python-integer-grows. A model that tested the clients and connectors found it.
 
 **How it showed.** A generator's 64-bit state was saved as `u8` once its top bit was set. Every launch began with a small seed, an `i8`, and failed to restore it.
 

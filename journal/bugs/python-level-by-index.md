@@ -1,6 +1,6 @@
 # A Python restore filled the array that a function no longer returned
 
-Script: libraries/python-level-by-index. A model that tested the clients and connectors found it.
+Script: python-level-by-index. A model that tested the clients and connectors found it.
 
 **How it showed.** A model protected `lambda: levels[now]`, and `now` with a setter. After an odd step the restore filled the other level, and succeeded.
 
@@ -13,9 +13,9 @@ A restore in two steps was rejected, since every rank would have to take both, a
 
 **Cost.** A restore calls each function a few more times, and holds a copy of what moves. The array that a function returned beforehand is filled too.
 
-**Two levels in one array.** A model that tested this fix found review/python-setter-shares-levels: a setter that keeps its array was given the same one twice. The second call now gets a copy.
+**Two levels in one array.** A model that tested this fix found python-setter-shares-levels: a setter that keeps its array was given the same one twice. The second call now gets a copy.
 
-**One level over another.** The same model found review/python-setter-fills-other-level: a setter that fills in place wrote over a level that had yet to be moved, or over the array that another setter had kept.
+**One level over another.** The same model found python-setter-fills-other-level: a setter that fills in place wrote over a level that had yet to be moved, or over the array that another setter had kept.
 Values now move before any setter whose array overlaps them, and a setter always gets a copy. That costs one more copy of each setter's value during a restore.
 `test_levels_come_back_with_any_mix_of_setters` tries every kind and order for three levels.
 

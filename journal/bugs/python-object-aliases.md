@@ -1,6 +1,6 @@
 # Python refused aliases of objects that hold arrays
 
-Script: review/python-object-aliases. A model that tested the second round of fixes found it.
+Script: python-object-aliases. A model that tested the second round of fixes found it.
 
 **How it showed.** A model keeps two objects in a list, and works out from the step which is `old` and which `new`. Its checkpoints of odd steps were refused. Release 0.3.0 gave the exact result.
 
@@ -12,7 +12,7 @@ A variable that another function can use never counts, and a test for `None` is 
 
 Two simpler rules were dropped. That the variable is dead is not enough, since a generator may do the swap and yield the result. Nor is a lasting name within reach, since the aliases need not come from it.
 
-A model that tested this rule found a wrong program that passed it, review/python-swap-through-call: `old, new = model.advance(old, new)`, with the checkpoint inside `advance`.
+A model that tested this rule found a wrong program that passed it, python-swap-through-call: `old, new = model.advance(old, new)`, with the checkpoint inside `advance`.
 The variables were dead in the caller, but on their way back through the call. So what the statement that is under way has read counts as used, and an assignment may not read any other variable that has come to hold the array.
 
 **Tests.** The script, and the cases `alias_states_*` in `client/python/tests/test_guards.py`, which failed before. Seven wrong programs beside them, from `swap_states_in_a_loop` on, are still refused.

@@ -1,6 +1,6 @@
 # A pin that Python refused was not remembered
 
-Script: libraries/python-pin-forgotten. A model that tested the clients and connectors found it.
+Script: python-pin-forgotten. A model that tested the clients and connectors found it.
 
 **How it showed.** `checkpoint(10, pin=True)` raised for an array that had been rebound, and `kedge run` later exited with 0.
 

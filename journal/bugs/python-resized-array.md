@@ -1,6 +1,6 @@
 # A NumPy array that was resized in place was saved from freed memory
 
-Script: libraries/python-resized-array. A model that tested the clients and connectors found it.
+Script: python-resized-array. A model that tested the clients and connectors found it.
 
 **How it showed.** After `x.resize(n, refcheck=False)`, the checkpoint was durable and held the old, freed cells.
 

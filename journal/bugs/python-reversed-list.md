@@ -1,6 +1,6 @@
 # Python missed a list of objects that was reversed
 
-Script: libraries/python-reversed-list. It was noticed while fixing python-object-aliases.md. Release 0.3.0 had no guard at all.
+Script: python-reversed-list. It was noticed while fixing python-object-aliases.md. Release 0.3.0 had no guard at all.
 
 **How it showed.** A model kept two objects in a list, and did `levels.reverse()` and `old, new = levels` at each step. It resumed with its arrays exchanged, and ended with 49 and 80 in place of 55 and 89.
 The manual says that such a trade is seen three levels down.

@@ -1,6 +1,6 @@
 # A Python restore through a setter needed two more copies of the array
 
-Script: `libraries/python-setter-restore-memory`. A model that tested the clients found it. Rank 2: plain use, a job that saves and cannot resume. 0.3.0 resumes, so it was a regression.
+Script: `python-setter-restore-memory`. A model that tested the clients found it. Rank 2: plain use, a job that saves and cannot resume. 0.3.0 resumes, so it was a regression.
 
 **How it showed.** A field's interior, `lambda: u[1:-1, 1:-1]`, is protected with a setter, as both manuals say for a slice with gaps. With a field of 190 MiB, a first run peaked at 796 MiB in both releases.
 A restart peaked at 796 MiB with 0.3.0, and at 1,177 MiB since. Under a memory limit that left the 256 MiB that the changelog asked for, the job saved, and every restart ended with `MemoryError`.
@@ -30,7 +30,7 @@ These are the peaks of a restart's resident memory in MiB, for a field of 374 Mi
 
 **Cost.** The first checkpoint after a restore gathers a slice with gaps into new pages. These restores took 2.1 to 3.4 s on a busy machine, against 3.1 to 5.5 s before the fix and 0.1 to 0.5 s with 0.3.0.
 
-**What stays open.** Script: `libraries/python-setter-second-copy`, found while fixing this. A contiguous array still needs one more copy than in 0.3.0, and the other functions' arrays are still copied aside.
+**What stays open.** Script: `python-setter-second-copy`, found while fixing this. A contiguous array still needs one more copy than in 0.3.0, and the other functions' arrays are still copied aside.
 A setter may change or keep its argument, and may have to be called again once a level has moved, so the restore keeps the saved value apart. No fix was built.
 A large value could be handed over itself, and copied only afterwards if the setter has kept it. But a restore would then have to be refused if such a setter changes its argument and is needed again, and those programs are restored today.
 

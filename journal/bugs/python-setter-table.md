@@ -1,6 +1,6 @@
 # A table's large integers and a list's masks were lost on the way to a setter
 
-Script: libraries/python-setter-table. A model that tested the clients found it. Release 0.3.0 has the bug too.
+Script: python-setter-table. A model that tested the clients found it. Release 0.3.0 has the bug too.
 
 **How it showed.** A pandas table with 64-bit IDs beside floats came back with rounded IDs, and a list of masked arrays without its masks.
 

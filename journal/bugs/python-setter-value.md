@@ -1,6 +1,6 @@
 # Values came back changed through a setter
 
-Script: clients/python-setter-value. A model that tested the client libraries found it.
+Script: python-setter-value. A model that tested the client libraries found it.
 
 **How it showed.** Bytes lost their trailing zeros, and a list of 64-bit integers came back rounded.
 

@@ -1,6 +1,6 @@
 # Python setters left other values than were saved
 
-Scripts: libraries/python-setter-copy-spoils-level, libraries/python-setter-clears-level, libraries/python-setter-converts-misplaced and libraries/python-index-taken-for-step. A model that tested the clients found them.
+Scripts: python-setter-copy-spoils-level, python-setter-clears-level, python-setter-converts-misplaced and python-index-taken-for-step. A model that tested the clients found them.
 
 **How it showed.** A setter wrote over a restored level, or a setter that converts its value left it at the old index, and every call succeeded. In the last script a right job was refused at every launch.
 
@@ -14,20 +14,20 @@ A setter is called again if its getter has changed since its call. The guard lea
 
 **Cost.** Those copies, a checksum of each such value, and more calls of each getter.
 
-**Changes that are meant.** A model that tested this fix found review/python-setter-boundary-undone and review/python-large-level-refused.
+**Changes that are meant.** A model that tested this fix found python-setter-boundary-undone and python-large-level-refused.
 A change to a value that does not move now stays, and values again move before a setter whose array overlaps them.
-Nor is a setter called again for a change in its own array while nothing has moved (review/python-setter-boundary-set-again).
+Nor is a setter called again for a change in its own array while nothing has moved (python-setter-boundary-set-again).
 
 **Still open.** A model that tested the fix showed more programs whose setters change another region on purpose. 0.3.0 resumes each exactly, and its manual did not rule them out.
 Each looks like a setter that has missed its array or spoilt another, so to keep the change would be one more guess.
 
-In review/python-setter-boundary-behind-copy, the region's getter returns a copy. The restore cannot see that nothing has moved, and calls that region's setter again with the stale halo.
+In python-setter-boundary-behind-copy, the region's getter returns a copy. The restore cannot see that nothing has moved, and calls that region's setter again with the stale halo.
 
-In review/python-setter-boundary-in-new-array, the setter makes a new array with the halo filled. The restore takes that for another level, and fills it with the saved value.
+In python-setter-boundary-in-new-array, the setter makes a new array with the halo filled. The restore takes that for another level, and fills it with the saved value.
 
-In review/python-setter-boundary-in-moved-level, the index's setter carries the level over, and a later one fills its halo. The restore moves the level after both, and finds the old place unchanged, so it calls no setter again.
+In python-setter-boundary-in-moved-level, the index's setter carries the level over, and a later one fills its halo. The restore moves the level after both, and finds the old place unchanged, so it calls no setter again.
 
-In review/python-setter-boundary-in-large-level, those two setters come in the other order, and the level has no copy. Every restore from an odd step is refused. That refusal came with this fix.
+In python-setter-boundary-in-large-level, those two setters come in the other order, and the level has no copy. Every restore from an odd step is refused. That refusal came with this fix.
 Its message advised a setter for the level, which turned it into a wrong answer. It now gives the manual's rule.
 
 **An attempt that failed.** Once anything had moved, the restore called every setter once more, in order, and let their changes stand.

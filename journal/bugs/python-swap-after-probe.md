@@ -1,6 +1,6 @@
 # Python's guard missed a swap in a launch that never called `restore`
 
-Script: libraries/python-swap-after-probe. A model that tested the clients and connectors found it.
+Script: python-swap-after-probe. A model that tested the clients and connectors found it.
 
 **How it showed.** A program restored only if `probe` found a checkpoint. Its first launch swapped two arrays, and they came back exchanged.
 

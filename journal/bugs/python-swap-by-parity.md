@@ -1,6 +1,6 @@
 # Python refuses a program that swaps names back after a restore
 
-Script: review/python-swap-by-parity. The author of python-swap.md foresaw it, and a model that checked that fix reproduced it.
+Script: python-swap-by-parity. The author of python-swap.md foresaw it, and a model that checked that fix reproduced it.
 
 **How it shows.** A model does `u, v = v, u` at each step, and once more after it has restored an odd step. That gave exact results with 0.3.0. Its checkpoints of odd steps are now refused.
 
@@ -17,8 +17,8 @@ A leapfrog model has just such an assignment in its first step, `if not info: eu
 **A fix that was undone.** The guard ran the program's own assignments, from the restore to the loop, on stand-ins for the arrays, and accepted the swap if a new launch would get the right names.
 That passed the script. But a model that tested it found two wrong programs that it accepted, and that resumed exchanged with no error:
 
-- review/python-swap-back-stale-flag: the assignments depend on a variable that has another value in the next launch.
-- review/python-swap-back-wrong-parity: the code does not say whether a relaunch repeats the rest of the step, and for two arrays the two choices allow any parity.
+- python-swap-back-stale-flag: the assignments depend on a variable that has another value in the next launch.
+- python-swap-back-wrong-parity: the code does not say whether a relaunch repeats the rest of the step, and for two arrays the two choices allow any parity.
 
 It also still refused a program that swaps back in a function, or restores only after a probe. A wrong answer is worse than this refusal, so it was taken out, and both scripts pass again.
 

@@ -1,6 +1,6 @@
 # Python arrays came back exchanged if the caller had names for them
 
-Script: review/python-swap-in-function. A model that tested the second round of fixes found it. Release 0.3.0 had it too.
+Script: python-swap-in-function. A model that tested the second round of fixes found it. Release 0.3.0 had it too.
 
 **How it showed.** A function protected its two arguments and did `u, v = v, u` at each step. Its caller knew the arrays as `u0` and `v0`. The job resumed with them exchanged and no error.
 

@@ -1,6 +1,6 @@
 # Python arrays came back exchanged
 
-Script: known/python-swap. A model that reproduced the known bugs wrote it.
+Script: python-swap. A model that reproduced the known bugs wrote it.
 
 **How it showed.** A model protected `u` and `v` and did `u, v = v, u` at each step. A relaunch got each array's values under the other's name.
 

@@ -1,6 +1,6 @@
 # Quarters are taken for tiles
 
-Script: review/quarters-taken-for-tiles. A model that tested the second round of fixes to watched sets found it.
+Script: quarters-taken-for-tiles. A model that tested the second round of fixes to watched sets found it.
 
 **How it showed.** A job that wrote `ocn.2030.4.nc` and then `ocn.2031.1.nc` under `ocn.{time}.*` was ended. Release 0.3.0 ran it.
 
@@ -14,7 +14,7 @@ loses the others. The refusal names the way on, which is the pattern `ocn.{time}
 **Cost.** Slow tiles whose last number is 52, 53 or 364 go unnoticed.
 
 **A fix that was built, and undone.** Where either could be meant, only the last file of each series was saved, with the others beside it. The script passed, but two models that tested
-it each had a job resumed from two tiles of four: once after a set that was given up (review/series-lacks-a-tile), and once after a slow save (review/slow-save-forgets-tiles). Both could be
+it each had a job resumed from two tiles of four: once after a set that was given up (series-lacks-a-tile), and once after a slow save (slow-save-forgets-tiles). Both could be
 patched, but an early refusal with a simple way on is safer than a rule that kept giving wrong answers.
 
 **A later refusal.** The script's writes are the first eight of `series-lacks-a-tile`, which 0.3.0 resumed from two tiles of four. So both jobs could only be let run, and be stopped at their relaunch.

@@ -1,7 +1,7 @@
 # The output of a rank that was a step ahead was cut a step too late
 
 Scripts: `rank-ahead-in-output.sh`, `rank-ahead-in-sole-output.sh`, `holder-ahead-in-output.sh`, `holder-announces-set.sh`, `last-rank-logs.sh`, `short-launches-never-save.sh`, and `reopener-always-ahead.sh`, which is open.
-A model that reviewed the launcher's fixes found it, when `test/e2e/watch/ssh-ranks-write-on.sh` failed once on a busy machine. 0.3.0 has it too.
+A model that reviewed the launcher's fixes found it, when `ssh-ranks-write-on.sh` failed once on a busy machine. 0.3.0 has it too.
 
 **How it showed.** After a restore of set 15, one rank's log had step 16 twice, and the job ended with status 0.
 

@@ -1,6 +1,6 @@
 # Nodes did not hear of sets in directories that were already there
 
-Script: launcher/rank-directories-unheard. A model that tested the launcher found it.
+Script: rank-directories-unheard. A model that tested the launcher found it.
 
 **How it showed.** After a relaunch no set was saved, for the false reason that the output's writer wrote no restart file.
 

@@ -1,6 +1,6 @@
 # A file could not be put back into a read-only slot
 
-Script: `review/read-only-slot-stops-rollback`. A model that tested the last fixes of `--watch` found it. Rank 3: the job cannot resume until the user runs `chmod`. 0.3.0 fails too. 3 of 3 runs; CONTROL=1 passes.
+Script: `read-only-slot-stops-rollback`. A model that tested the last fixes of `--watch` found it. Rank 3: the job cannot resume until the user runs `chmod`. 0.3.0 fails too. 3 of 3 runs; CONTROL=1 passes.
 It is the case that `read-only-set-stops-relaunch.md` calls not covered.
 
 **How it showed.** An ordinary user's program makes each finished slot read-only. After `kedge rollback` to a set whose slot had been written again, each launch failed with `openat restart.1/.kedge-scratch-...: permission denied`, and the job gave up with 70.

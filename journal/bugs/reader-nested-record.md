@@ -1,6 +1,6 @@
 # The reader took padded inner records for packed ones
 
-Script: libraries/reader-nested-record. A model that tested the clients and connectors found it.
+Script: reader-nested-record. A model that tested the clients and connectors found it.
 
 **How it showed.** `kedge.open` gave wrong values for a record that holds an array of records with padding at their end.
 

@@ -1,6 +1,6 @@
 # The reader gave zero for a record's floats over land
 
-Script: libraries/reader-record-land. A model that tested the clients and connectors found it.
+Script: reader-record-land. A model that tested the clients and connectors found it.
 
 **How it showed.** In a global array of records, the float fields of a cell that no block has read as 0.0, and not as NaN. A mean in xarray then counted those cells.
 

@@ -1,6 +1,6 @@
 # readonly-leaks-disk
 
-Script: `datapath/readonly-leaks-disk`. A model that tested the node's data path found it.
+Script: `readonly-leaks-disk`. A model that tested the node's data path found it.
 
 **How it showed.** After a disk had been read-only for six checkpoints, the node had 161 MiB of files under a cap of 130 MiB, and all saving
 stopped until its agent was restarted.

@@ -1,6 +1,6 @@
 # After the log was rebuilt, a restore waited for nobody
 
-Script: `core/rebuilt-log-awaits-no-nodes`. A model that tested the operator's tools found it.
+Script: `rebuilt-log-awaits-no-nodes`. A model that tested the operator's tools found it.
 
 **How it showed.** The store lost its log, and `kedge recover` rebuilt it. The nodes that held the newest checkpoint joined a few seconds after the others, and the job had resumed from an older one.
 

@@ -1,6 +1,6 @@
 # A second `kedge recover` did not bring back a rollback to a pin
 
-Script: `tools/recover-again-misses-rollback`, also with `HOW=back`. A model that tested the operator's tools found it.
+Script: `recover-again-misses-rollback`, also with `HOW=back`. A model that tested the operator's tools found it.
 
 **How it showed.** `recover` ran before a pin's directory had been copied, and again after. The newest checkpoint was a rollback to that pin. The job resumed from an older step, or not at all.
 

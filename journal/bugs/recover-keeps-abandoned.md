@@ -1,6 +1,6 @@
 # Recover leaves abandoned checkpoints on the job's line
 
-Script: `core/recover-keeps-abandoned`. A model that tested [the fix for an old log's last drain](old-log-hides-finished-drain.md) found it. That fix brought it.
+Script: `recover-keeps-abandoned`. A model that tested [the fix for an old log's last drain](old-log-hides-finished-drain.md) found it. That fix brought it.
 
 **How it shows.** The rule keeps the last 3. The agents die between the manifest of a rollback from step 30 to step 20 and its log entry, and the operator runs `kedge recover`. No log was lost.
 The job resumes from step 20, but step 30 is never listed as passed over. Once step 40 is durable, step 10 is deleted, which breaks promise 8. Restores, `--fall-back` and a VeloC restart still took the right checkpoint.

@@ -1,6 +1,6 @@
 # `kedge recover` listed a checkpoint that lacked a file as durable
 
-Scripts: `core/recover-lists-torn-as-durable` and `tools/recover-trusts-partial-backup`. A model that tested the fixes to the leader saw it once, and one that tested the operator's tools found it again.
+Scripts: `recover-lists-torn-as-durable` and `recover-trusts-partial-backup`. A model that tested the fixes to the leader saw it once, and one that tested the operator's tools found it again.
 
 **How it showed.** A backup lacked a bundle of its newest checkpoint. `recover` listed all three as durable, and said that the store was ready.
 

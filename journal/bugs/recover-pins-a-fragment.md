@@ -1,6 +1,6 @@
 # `kedge recover` left pins that could never be whole
 
-Scripts: `tools/recover-pins-a-fragment` and `tools/recover-pins-what-is-being-deleted`. A model that tested the operator's tools found them. Both came with [bringing a backup's checkpoints back](backup-copied-over-is-deleted.md).
+Scripts: `recover-pins-a-fragment` and `recover-pins-what-is-being-deleted`. A model that tested the operator's tools found them. Both came with [bringing a backup's checkpoints back](backup-copied-over-is-deleted.md).
 
 **How it showed.** `recover` pinned a part of an old checkpoint in a copy of a running job's store, or one that a living leader was just deleting. Every `kedge run` then ended with 7, for the lost pin.
 

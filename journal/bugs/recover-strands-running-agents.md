@@ -1,6 +1,6 @@
 # Running agents refused the log that `kedge recover` had rebuilt
 
-Script: `core/recover-strands-running-agents`. A model that tested the operator's tools found it.
+Script: `recover-strands-running-agents`. A model that tested the operator's tools found it.
 
 **How it showed.** The store lost its log under a running job. `kedge recover` succeeded, and the job saved nothing more until its agents were restarted.
 

@@ -1,6 +1,6 @@
 # A file that was used again was saved under its old step
 
-Script: launcher/recycled-file. A model that tested the launcher found it.
+Script: recycled-file. A model that tested the launcher found it.
 
 **How it showed.** The program renamed its one file to the next step and wrote over it. Each checkpoint held the next step's bytes.
 

@@ -1,6 +1,6 @@
 # A refused connection was taken for a dead cluster
 
-Scripts: `control/refused-node-stops-cluster` and `control/second-run-other-machine`. A model that tested the control plane found both.
+Scripts: `refused-node-stops-cluster` and `second-run-other-machine`. A model that tested the control plane found both.
 
 **How it showed.** One idle node behind a firewall that resets connections claimed an epoch, the others claimed it back, and so on, with no save in
 between. A one-machine job that was submitted twice did the same: the second machine found its own loopback port closed, and took the store.

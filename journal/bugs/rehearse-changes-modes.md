@@ -1,6 +1,6 @@
 # A rehearsal changed a real file's mode and time
 
-Script: leads/rehearse-changes-modes. A model that followed up other testers' leads found it.
+Script: rehearse-changes-modes. A model that followed up other testers' leads found it.
 
 **How it showed.** A job's script ran `chmod` and `touch` on a link to a real input, and both took effect.
 

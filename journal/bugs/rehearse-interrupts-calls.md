@@ -1,6 +1,6 @@
 # A signal can fail a rehearsed job's change of a file's time
 
-Script: review/rehearse-interrupts-calls. A model that tested [the supervisor of system calls](rehearse-without-namespace.md) found it, and it came with that fix.
+Script: rehearse-interrupts-calls. A model that tested [the supervisor of system calls](rehearse-without-namespace.md) found it, and it came with that fix.
 
 **How it shows.** At a site with no user namespace, a Python job with a 10 ms timer touched its own file 20,000 times. 45 of the calls failed with `EINTR`, so the rehearsal failed a job that is right.
 A child that outlives the job's first process gets `ENOSYS` from the same calls.

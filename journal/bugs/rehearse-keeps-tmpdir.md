@@ -1,6 +1,6 @@
 # The killed node kept its temporary directory
 
-Script: launcher/rehearse-keeps-tmpdir. A model that tested the launcher found it.
+Script: rehearse-keeps-tmpdir. A model that tested the launcher found it.
 
 **How it showed.** A model built a table in `$TMPDIR` only at a cold start. A spare would lack it, but the verdict was EXACT.
 

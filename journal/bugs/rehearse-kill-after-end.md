@@ -1,6 +1,6 @@
 # A rehearsal credited the resumed job with the killed one's files
 
-Script: launcher/rehearse-kill-after-end. A model that tested the launcher found it.
+Script: rehearse-kill-after-end. A model that tested the launcher found it.
 
 **How it showed.** A watched model wrote no history after a resume. With only three sets, the verdict was EXACT.
 

@@ -1,6 +1,6 @@
 # An output that had stopped growing counted as equal
 
-Script: launcher/rehearse-missing-output. A model that tested the launcher found it.
+Script: rehearse-missing-output. A model that tested the launcher found it.
 
 **How it showed.** With `--checkpoints`, the resumed run's history had half the records, and the verdict was EXACT.
 

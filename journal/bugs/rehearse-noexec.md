@@ -1,6 +1,6 @@
 # On a noexec file system, Slurm's tasks ran with no guard
 
-Script: assumptions/rehearse-noexec. A model that tested Kedge's assumptions about its surroundings found it.
+Script: rehearse-noexec. A model that tested Kedge's assumptions about its surroundings found it.
 
 **How it showed.** A rehearsed task wrote over a real result, and the verdict was EXACT.
 

@@ -1,6 +1,6 @@
 # A rehearsed script joined the real job
 
-Script: launcher/rehearse-reaches-real-store. A model that tested the launcher found it.
+Script: rehearse-reaches-real-store. A model that tested the launcher found it.
 
 **How it showed.** A job's script set `KEDGE_STORE` and `KEDGE_SOCKET` itself. Its rehearsal saved to the real store, and pushed the real checkpoints out.
 

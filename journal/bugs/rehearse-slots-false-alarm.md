@@ -1,6 +1,6 @@
 # The same set in the other slot was called a bad restart
 
-Script: launcher/rehearse-slots-false-alarm. A model that tested the launcher found it.
+Script: rehearse-slots-false-alarm. A model that tested the launcher found it.
 
 **How it showed.** A correct program began each launch with slot A, so its last set had another name after a resume. The verdict was BAD RESTART.
 

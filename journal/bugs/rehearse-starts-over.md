@@ -1,6 +1,6 @@
 # A program that never read its restart files was called exact
 
-Scripts: launcher/rehearse-starts-over and known/rehearse-dated-set. Models that tested the launcher and the known limits found them.
+Scripts: rehearse-starts-over and rehearse-dated-set. Models that tested the launcher and the known limits found them.
 
 **How it showed.** A watched program began at step 0 in every launch. It passed if it was resumed from its first set, or if its set was left out with `--ignore`.
 

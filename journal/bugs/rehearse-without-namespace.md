@@ -1,6 +1,6 @@
 # With no user namespace, a rehearsal could change a real file's mode and time
 
-Script: review/rehearse-without-namespace. It is what [the guard's last fix](rehearse-changes-modes.md) left, as the model that made that fix saw.
+Script: rehearse-without-namespace. It is what [the guard's last fix](rehearse-changes-modes.md) left, as the model that made that fix saw.
 
 **How it showed.** Where `unshare` is refused, a job's `chmod` and `touch` on a link to a real input took effect. The rehearsal warned of that, and contents were safe.
 

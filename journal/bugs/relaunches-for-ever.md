@@ -1,6 +1,6 @@
 # A job that could not restore was relaunched for ever
 
-Script: `test/e2e/launch/relaunches-for-ever.sh`. A model that tested the operator's tools found it.
+Script: `relaunches-for-ever.sh`. A model that tested the operator's tools found it.
 
 **How it showed.** After a rollback to a damaged pin, every launch failed, and `--max-failures` never took effect.
 

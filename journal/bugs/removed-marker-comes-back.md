@@ -1,6 +1,6 @@
 # A marker that the program had removed came back with its set
 
-Script: `review/removed-marker-comes-back`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+Script: `removed-marker-comes-back`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
 
 **How it showed.** The program kept `UNFINISHED` in a set's directory while it wrote. The restore put that file back, so the program skipped the set, and its output had a step twice.
 
@@ -11,8 +11,8 @@ The script passed, but a model that tested the fix found two programs that 0.3.0
 
 | Script | What the fix did |
 |---|---|
-| `review/small-part-taken-for-marker` | A script moves its set's small clock file into the next segment's input. Every checkpoint lacked that file, with no warning. |
-| `review/last-set-lacks-marker` | A marker that goes just before the next set stayed in all sets but the last, which was then refused for lacking it. |
+| `small-part-taken-for-marker` | A script moves its set's small clock file into the next segment's input. Every checkpoint lacked that file, with no warning. |
+| `last-set-lacks-marker` | A marker that goes just before the next set stayed in all sets but the last, which was then refused for lacking it. |
 
 In both the first of those and this bug, a listing sees a small file go from a finished set. One needs it saved, and the other needs it left out.
 The kernel's events could tell a move from a removal, but not from a copy that is followed by a removal.

@@ -1,6 +1,6 @@
 # `kedge run` finds no leader in an allocation that has lost a node
 
-Script: `test/privileged/slurm/removed-node-before-start.sh`. A model that tested Kedge under Slurm found it. It is open, and 0.3.0 has it too.
+Script: `removed-node-before-start.sh`. A model that tested Kedge under Slurm found it. It is open, and 0.3.0 has it too.
 
 **How it showed.** Slurm had taken a dead spare out of the job before `kedge run` began. No agent started, and the job was not requeued.
 

@@ -1,6 +1,6 @@
 # A job was given up on a node that Slurm had removed
 
-Script: `test/privileged/slurm/removed-node-keeps-ranks.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
+Script: `removed-node-keeps-ranks.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
 
 **How it showed.** One node's slurmd hung, and Slurm took the node out of the job. Its agent still answered, so Kedge launched there three times in two seconds and gave up, with a spare idle.
 

@@ -1,6 +1,6 @@
 # A directory that was made early kept every set from being saved
 
-Script: review/renamed-directory-output. A model that checked the fixes to watched sets found it.
+Script: renamed-directory-output. A model that checked the fixes to watched sets found it.
 
 **How it showed.** A script made `RESTART`, ran the model, and renamed the directory. With `--output`, no set was saved. Release 0.3.0 saved them.
 

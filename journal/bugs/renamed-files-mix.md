@@ -1,6 +1,6 @@
 # Renamed files of different steps were paired
 
-Script: leads/renamed-files-mix. A model that followed up other testers' leads found it.
+Script: renamed-files-mix. A model that followed up other testers' leads found it.
 
 **How it showed.** The ice model renamed its file once more than the ocean did. Every set then had the ice of the step before.
 

@@ -1,6 +1,6 @@
 # A renamed set was not looked at again when it proved to be the last
 
-Scripts: review/renamed-last-set-assumed and review/renamed-last-set-falls-back. A model that tested the fixes to watched sets found it.
+Scripts: renamed-last-set-assumed and renamed-last-set-falls-back. A model that tested the fixes to watched sets found it.
 
 **How it showed.** A healthy job ended with 70 at every rerun, if its last set had [a late logger](rank-ahead-in-output.md) or [had fallen back in size](growing-stump-saved.md).
 

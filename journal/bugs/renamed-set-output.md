@@ -1,6 +1,6 @@
 # A renamed set was taken to be written in an instant
 
-Script: launcher/renamed-set-output. A model that tested the launcher found it.
+Script: renamed-set-output. A model that tested the launcher found it.
 
 **How it showed.** A thread wrote the set under a temporary name while the model appended three steps. After a crash they were there twice.
 

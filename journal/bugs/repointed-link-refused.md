@@ -1,6 +1,6 @@
 # A link to a new store was refused for the old one's file system
 
-Script: `core/repointed-link-refused`. A model that reviewed the fixes to the store read it in the code, and one that fixed the store repeated it.
+Script: `repointed-link-refused`. A model that reviewed the fixes to the store read it in the code, and one that fixed the store repeated it.
 
 **How it showed.** `--store` was a link to a file system that had been removed. The user pointed it at a new directory, and the agent refused to start.
 

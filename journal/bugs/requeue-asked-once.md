@@ -1,6 +1,6 @@
 # A job left the queue while Slurm's controller restarted
 
-Script: `test/privileged/slurm/requeue-asked-once.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
+Script: `requeue-asked-once.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
 
 **How it showed.** A job stopped for `SIGUSR1` while the controller was away for 10 s. In spite of `--requeue` it ended as failed.
 

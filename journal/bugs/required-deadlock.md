@@ -1,6 +1,6 @@
 # Two required checkpoints waited for each other
 
-Script: `datapath/required-deadlock`. A model that tested the data path found it.
+Script: `required-deadlock`. A model that tested the data path found it.
 
 **How it showed.** Two ranks shared a node with the documented `--memory`. Each made two calls with `KEDGE_REQUIRED`, and one was half a second
 behind. All ranks stood still for two minutes, and both checkpoints were skipped.

@@ -1,7 +1,7 @@
 # Copies in doubt filled the nodes, and nothing freed them
 
-**Found by** a model that tested the core under load and faults (`core/required-never-gets-room` and
-`core/diskless-restore-no-room`).
+**Found by** a model that tested the core under load and faults (`required-never-gets-room` and
+`diskless-restore-no-room`).
 
 **How it showed.** After a restart with one node missing, a job that passes `KEDGE_REQUIRED` never saved again, and a diskless job
 could not even restore.

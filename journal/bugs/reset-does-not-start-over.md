@@ -1,6 +1,6 @@
 # After a reset, a watched job went on from its old sets
 
-Script: tools/reset-does-not-start-over. A model that tested the operator's tools found it. 0.3.0 has it too.
+Script: reset-does-not-start-over. A model that tested the operator's tools found it. 0.3.0 has it too.
 
 **How it showed.** Both `kedge reset` and the next run said that the job would start from the beginning. The program found its old restart files, and went on from them with new parameters.
 

@@ -1,6 +1,6 @@
 # Blocks that were protected too late pushed out their saved cells
 
-Script: clients/reshard-late-block. A model that tested the client libraries found it.
+Script: reshard-late-block. A model that tested the client libraries found it.
 
 **How it showed.** A restart on fewer ranks protected two of four tiles only after its restore. Nothing was refused or pinned, and the last checkpoint with their cells was deleted.
 

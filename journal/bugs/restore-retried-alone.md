@@ -1,6 +1,6 @@
 # A wrong output failed the restore on one rank only
 
-Script: libraries/restore-retried-alone. A model that tested the clients and connectors found it.
+Script: restore-retried-alone. A model that tested the clients and connectors found it.
 
 **How it showed.** Rank 0's output had been replaced. It got `KEDGE_EMISMATCH` while the others succeeded, and its second try waited for ever.
 

@@ -1,6 +1,6 @@
 # Retried restores stayed one round apart
 
-Script: clients/restore-retry-never-meets. A model that tested the client libraries found it.
+Script: restore-retry-never-meets. A model that tested the client libraries found it.
 
 **How it showed.** One agent was down for a restore, and was then started. Every later try by all ranks timed out.
 

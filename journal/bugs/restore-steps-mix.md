@@ -1,6 +1,6 @@
 # A restore in two steps got two checkpoints
 
-Script: `libraries/restore-steps-mix`. A model that tested the clients and connectors found it.
+Script: `restore-steps-mix`. A model that tested the clients and connectors found it.
 
 **How it showed.** A program restored a mesh file, sized its field from that, and restored again. The nodes with the newest checkpoint joined in between,
 so the mesh was of step 100 and the field of step 200. Both calls succeeded, and the mixture was saved.

@@ -1,6 +1,6 @@
 # restore-waits-for-own-disk
 
-Script: `datapath/restore-waits-for-own-disk`. A model that tested the node's data path found it.
+Script: `restore-waits-for-own-disk`. A model that tested the node's data path found it.
 
 **How it showed.** With the documented `--memory` and sound disks of 40 MB/s, a job that crashed just after a save failed to restore, with `KEDGE_ENOROOM`.
 

@@ -1,6 +1,6 @@
 # A run restored a withheld save, and what that had passed over came back
 
-Script: `core/restored-save-passes-nothing-over`. The simulation found it, at seed 2742 of 3,000. 0.3.0 has it too.
+Script: `restored-save-passes-nothing-over`. The simulation found it, at seed 2742 of 3,000. 0.3.0 has it too.
 
 **How it showed.** The job fell back past step 20 and took step 11 while the store was down. It crashed, and the next run restored step 11.
 The next allocation had only the holders of step 20, and restored that.

@@ -1,6 +1,6 @@
 # A second try was saved without its files
 
-Script: libraries/retry-saves-no-files. A model that tested the client libraries found it. Release 0.3.0 had it too.
+Script: retry-saves-no-files. A model that tested the client libraries found it. Release 0.3.0 had it too.
 
 **How it showed.** The agent stalled, and a required call timed out. The program called again with the same step, and that checkpoint became durable with the regions and no file.
 

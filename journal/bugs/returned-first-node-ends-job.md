@@ -1,6 +1,6 @@
 # A first node that returns ends the requeued job
 
-Script: `test/privileged/slurm/returned-first-node-ends-job.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
+Script: `returned-first-node-ends-job.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
 
 **How it showed.** The first node was frozen, and the job was requeued. When the node returned, its old `kedge run` launched into the new allocation, and the new one gave up with 70.
 

@@ -1,6 +1,6 @@
 # A restore gave up before a hung disk was found sick
 
-Script: `core/rollback-before-disk-is-sick`. A model that tested the node's data path saw it now and then, and one that fixed the agent made it repeat.
+Script: `rollback-before-disk-is-sick`. A model that tested the node's data path saw it now and then, and one that fixed the agent made it repeat.
 
 **How it showed.** A disk hung, a checkpoint was saved, and the job was at once rolled back and launched. The restore failed for want of memory. After a gap of 3 s it did not.
 

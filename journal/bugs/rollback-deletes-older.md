@@ -1,7 +1,7 @@
 # A rollback pushed other checkpoints out
 
-**Found by** a model that tested the control plane (`control/rollback-deletes-older`), and by others in
-`leads/rollback-deletes-newest` and `operator/rollback-twice`.
+**Found by** a model that tested the control plane (`rollback-deletes-older`), and by others in
+`rollback-deletes-newest` and `rollback-twice`.
 
 **How it showed.** A rollback deleted the oldest kept checkpoint at once. With `--keep 1`, or when it was given twice, it deleted
 the newest, so that a mistaken rollback could not be undone.

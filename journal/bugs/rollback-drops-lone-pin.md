@@ -1,6 +1,6 @@
 # A rollback deleted a pin that was on its way to the store
 
-Script: `review/rollback-drops-lone-pin`. A model that tested the core found it.
+Script: `rollback-drops-lone-pin`. A model that tested the core found it.
 
 **How it showed.** In one domain, a job pinned its last step and closed. During that drain, `kedge rollback --pin-newer` and `kedge drain --wait` both succeeded. The pin was gone, and nothing said so.
 

@@ -1,6 +1,6 @@
 # A job that was rolled back as it finished exited with 0
 
-Script: `test/e2e/deadline/rollback-in-last-drain-exit-0.sh`. A model that tested the operator's tools found it.
+Script: `rollback-in-last-drain-exit-0.sh`. A model that tested the operator's tools found it.
 
 **How it showed.** An operator rolled a job back to step 100 while its last checkpoint, of step 200, waited for the store. `kedge run` exited with 0, and step 200 never became durable.
 

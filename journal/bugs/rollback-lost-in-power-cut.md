@@ -1,7 +1,7 @@
 # A rollback that was cut short left a job that could not be restored
 
-**Found by** a model that tested the record of a job's history (`history/rollback-lost-in-power-cut`,
-`history/rollback-not-durable`), and by others in `operator/rollback-interrupted` and `connectors/rejection-waits-for-drain`.
+**Found by** a model that tested the record of a job's history (`rollback-lost-in-power-cut`,
+`rollback-not-durable`), and by others in `rollback-interrupted` and `rejection-waits-for-drain`.
 
 **How it showed.** After a rollback and a restart of the agents, every restore failed, though the store had every byte. The
 command could also exit with 0 and name "checkpoint 0", and a program that rejected its newest checkpoint had to wait until that

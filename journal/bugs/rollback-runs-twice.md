@@ -1,7 +1,7 @@
 # One rollback was carried out twice
 
-**Found by** a model that tested the control plane (`control/rollback-runs-twice`), and by one that tested the operator's tools
-(`operator/rollback-leader-dies`).
+**Found by** a model that tested the control plane (`rollback-runs-twice`), and by one that tested the operator's tools
+(`rollback-leader-dies`).
 
 **How it showed.** The command was still waiting when its leader died. By then the job had gone on and made a new checkpoint
 durable. The next leader rolled back again, and the job lost that work.

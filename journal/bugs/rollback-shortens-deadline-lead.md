@@ -1,6 +1,6 @@
 # After a rollback, the stop for a deadline came too late
 
-Script: `tools/rollback-shortens-deadline-lead`. A model that tested the operator's tools found it.
+Script: `rollback-shortens-deadline-lead`. A model that tested the operator's tools found it.
 
 **How it showed.** Drains took 17 s. After `kedge rollback` to a durable checkpoint, `kedge run` said "the deadline is in 16s, and a drain takes 217ms", and overran
 its deadline. Without the rollback it stopped 42 s before. In Slurm the last checkpoint would be cut off by the time limit, and the job not requeued.

@@ -1,6 +1,6 @@
 # After a rollback to another job's checkpoint, that job was refused
 
-A model that tested the fixes to the leader saw this once. One that tested the operator's tools found its second half, which `tools/backup-of-other-name-deleted` shows.
+A model that tested the fixes to the leader saw this once. One that tested the operator's tools found its second half, which `backup-of-other-name-deleted` shows.
 
 **How it showed.** `kedge recover` had pinned what a reset left, and a job of another name then saved. A rollback to one of the pins succeeded, but its own job was refused, with the advice to reset.
 And if the other job had saved first, `recover` left such a backup out, and the agents deleted it.

@@ -1,6 +1,6 @@
 # After a rollback to an undrained pin, other nodes could not resume
 
-Script: `core/rollback-to-undrained-strands-job`. A model that tested the operator's tools found it.
+Script: `rollback-to-undrained-strands-job`. A model that tested the operator's tools found it.
 
 **How it showed.** Step 20 was durable, and step 10 only saved. The operator pinned step 10 and went back to it. The pin drained, the job saved step 15, and the allocation ended with no last drain.
 On other nodes every restore failed with `KEDGE_EUNREACHABLE`, though the store had the very bytes of the rollback. `kedge export` said that the files of step 20, which were there, are

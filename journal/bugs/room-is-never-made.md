@@ -1,7 +1,7 @@
 # The leader guessed at shortages, and missed five kinds
 
-Scripts: `core/late-small-rack-never-saves`, `core/third-rack-full-stops-saving`, `core/diskless-required-never-gets-room`, `core/undrained-older-stops-saving` and
-`core/pin-skipped-beside-durable-copies`. A model that tested the core under load and faults found them.
+Scripts: `late-small-rack-never-saves`, `third-rack-full-stops-saving`, `diskless-required-never-gets-room`, `undrained-older-stops-saving` and
+`pin-skipped-beside-durable-copies`. A model that tested the core under load and faults found them.
 
 **How it showed.** On racks of unequal size, with the caps that the agents ask for, a job never saved again, or lost a pin, while the nodes held copies of durable checkpoints or the store stood idle.
 
@@ -16,8 +16,8 @@ call came after its partners' copies. It acted only after a skip. And it turned 
 - Partners then drop their copies of the calls that are open, so a required call that waits for that room gets it. Such a call is saved only through the store, since a copy that is being dropped must not count.
 
 The first version gave copies up at every refusal. One full disk would then have cost every node its copies of a durable checkpoint, though another partner had room.
-It also turned to the store, for 12 hours, when a job's own growth had left a diskless node no memory for a few calls. A model that tested the fix showed that with `review/diskless-squeeze-needs-store`.
-A node's own refusal now leads there only if its copies take as much room as its state, and the run tries two domains again whenever the store fails. `review/one-peak-needs-store` checks the same for a passing peak in the size of the state.
+It also turned to the store, for 12 hours, when a job's own growth had left a diskless node no memory for a few calls. A model that tested the fix showed that with `diskless-squeeze-needs-store`.
+A node's own refusal now leads there only if its copies take as much room as its state, and the run tries two domains again whenever the store fails. `one-peak-needs-store` checks the same for a passing peak in the size of the state.
 
 **Tests.** The scripts, and `TestARefusalCostsADurableCheckpointsCopiesAndNoCall`. `TestRoomIsMadeForARequiredCallThatWaitsForIt` now has its node report the refusal.
 

@@ -1,6 +1,6 @@
 # The end of a VeloC round left no room for the next call
 
-Script: `review/round-ends-fill-disks`. A model that tested the fix for [veloc-three-names](veloc-three-names.md) found it. No release had it.
+Script: `round-ends-fill-disks`. A model that tested the fix for [veloc-three-names](veloc-three-names.md) found it. No release had it.
 
 **How it showed.** With three names, a slow store and the disk that the agents ask for, each call from the sixth on stood until its deadline. The skip said to check or replace the nodes.
 

@@ -1,6 +1,6 @@
 # An inconsistent copy of a store lost its only whole checkpoint
 
-Script: `leads/rsync-copy-loses-whole`. A model that followed up other testers' leads found it.
+Script: `rsync-copy-loses-whole`. A model that followed up other testers' leads found it.
 
 **How it showed.** A slow second pass of rsync got the manifests of steps 30 and 40, but not all their bundles. Nothing refused the copy, `kedge recover`
 left out the whole step 20, and the agents deleted it.

@@ -1,6 +1,6 @@
 # `kedge run --clean` found damage, and still exited with 0
 
-Script: `core/run-clean-hides-damage`. A model that tested the operator's tools found it. It takes two faults.
+Script: `run-clean-hides-damage`. A model that tested the operator's tools found it. It takes two faults.
 
 **How it showed.** A byte of the last checkpoint went bad in a store with no room to write the file again. The read-back of `--clean` found that. After `--node-wait`, `kedge run` said
 "the nodes' disks were not freed: its drain made no progress", then "Checkpoint 1000000001 (step 10) is durable", and exited with 0. Nothing in its log named the damage.

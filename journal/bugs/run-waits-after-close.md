@@ -1,6 +1,6 @@
 # `kedge run` waited for ever for a launcher whose ranks had closed
 
-Script: `test/e2e/launch/run-waits-after-close.sh`. It was a known issue, which a model that tested the known issues reproduced.
+Script: `run-waits-after-close.sh`. It was a known issue, which a model that tested the known issues reproduced.
 
 **How it showed.** A rank hung between `kedge_close` and `MPI_Finalize`, and the job held its allocation to the end in spite of `--hang-after`.
 

@@ -1,6 +1,6 @@
 # A job that saved its last step twice and then crashed was relaunched for ever
 
-Script: `test/e2e/launch/same-step-for-ever.sh`. A model that reviewed the launcher's fixes found it.
+Script: `same-step-for-ever.sh`. A model that reviewed the launcher's fixes found it.
 
 **How it showed.** Each launch restored step 5, saved it twice and crashed. `--max-failures` never took effect.
 

@@ -1,6 +1,6 @@
 # Different sparse arrays had one checksum
 
-Script: clients/same-sum-collision. A model that tested the client libraries found it.
+Script: same-sum-collision. A model that tested the client libraries found it.
 
 **How it showed.** Two ranks declared a region the same, with one value at index 1 and at index 8. The checkpoint was saved.
 

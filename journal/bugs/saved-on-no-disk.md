@@ -1,6 +1,6 @@
 # Diskless spares stood in for a disk, and a power cut lost a saved checkpoint
 
-Script: `review/saved-on-no-disk`. A model that tested [lent copies](sick-node-gets-rank-killed.md) found it. No release had it.
+Script: `saved-on-no-disk`. A model that tested [lent copies](sick-node-gets-rank-killed.md) found it. No release had it.
 
 **How it showed.** A node with a slow disk sent its large bundle to two `--diskless` spares. The checkpoint was called saved while no disk had it, and a power cut lost it.
 

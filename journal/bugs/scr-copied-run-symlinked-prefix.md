@@ -1,6 +1,6 @@
 # A copied SCR run wrote into the first job's directory
 
-Script: `test/e2e/scr/scr-copied-run-symlinked-prefix.sh`. A model that tested the connectors found it.
+Script: `scr-copied-run-symlinked-prefix.sh`. A model that tested the connectors found it.
 
 **How it showed.** `SCR_PREFIX` went through a symbolic link. A copy of the run restarted from stale files, and replaced the first
 job's final ones.

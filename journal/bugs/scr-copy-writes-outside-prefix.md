@@ -1,6 +1,6 @@
 # A copied SCR job put its checkpoint over the first job's files
 
-Script: `test/e2e/scr/scr-copy-writes-outside-prefix.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found
+Script: `scr-copy-writes-outside-prefix.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found
 it.
 
 **How it showed.** The restart files were in `../restart`. `SCR_Init` in a copy made at step 3 set the first job's step 8 aside and

@@ -1,6 +1,6 @@
 # A crash in a restart erased the user's edit
 
-Script: `test/e2e/scr/scr-crash-erases-edit.sh`. A model that tested the connectors found it.
+Script: `scr-crash-erases-edit.sh`. A model that tested the connectors found it.
 
 **How it showed.** A launch that had announced that it would read edited files was killed. The next one replaced them with Kedge's
 copies.

@@ -1,6 +1,6 @@
 # SCR_Delete removed files that the run had not written
 
-Script: `test/e2e/scr/scr-delete-removes-older-files.sh`. A model that tested the connectors found it.
+Script: `scr-delete-removes-older-files.sh`. A model that tested the connectors found it.
 
 **How it showed.** An output routed an existing directory and added one file. Deleting the output also took a file from the year
 before.

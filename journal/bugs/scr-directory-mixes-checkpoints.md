@@ -1,6 +1,6 @@
 # A routed SCR directory kept the blocks of the step before
 
-Script: `test/e2e/scr/scr-directory-mixes-checkpoints.sh`. A model that tested the connectors found it.
+Script: `scr-directory-mixes-checkpoints.sh`. A model that tested the connectors found it.
 
 **How it showed.** Step 1 wrote four blocks and step 2 two. The restart found four.
 

@@ -1,6 +1,6 @@
 # An edit of an SCR file was ignored after a second rollback
 
-Script: `test/e2e/scr/scr-edit-ignored-after-rollback.sh`. A model that tested the connectors found it.
+Script: `scr-edit-ignored-after-rollback.sh`. A model that tested the connectors found it.
 
 **How it showed.** The user went back to step 2 twice and edited its files. The restart read Kedge's copy without a word, and
 `SCR_Finalize` erased the edit.

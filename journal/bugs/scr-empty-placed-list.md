@@ -1,6 +1,6 @@
 # A crash left SCR's list of placed files empty
 
-Script: `test/e2e/scr/scr-empty-placed-list.sh`. A model that followed up the other testers' leads found it.
+Script: `scr-empty-placed-list.sh`. A model that followed up the other testers' leads found it.
 
 **How it showed.** A kill between truncating and writing `.kedge-placed` made a program that opens its own files start behind the
 durable checkpoint.

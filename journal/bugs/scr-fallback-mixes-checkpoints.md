@@ -1,6 +1,6 @@
 # A fallback mixed two SCR checkpoints that had used one directory
 
-Script: `test/e2e/scr/scr-fallback-mixes-checkpoints.sh`. A model that tested the connectors found it.
+Script: `scr-fallback-mixes-checkpoints.sh`. A model that tested the connectors found it.
 
 **How it showed.** Two directories were used in turn and freed with `SCR_Delete`. The nodes were lost while step 3 moved into step
 1's directory, and the restart from step 1 gave one rank step 3.

@@ -1,6 +1,6 @@
 # SCR_Finalize copied the last checkpoint over the job's result
 
-Script: `test/e2e/scr/scr-finalize-overwrites-output.sh`. A model that tested the connectors found it.
+Script: `scr-finalize-overwrites-output.sh`. A model that tested the connectors found it.
 
 **How it showed.** The final state went to the restart paths as an output. The flush at the end replaced it with step 3, and the
 job exited with 0.

@@ -1,7 +1,7 @@
 # A program that opens its own files was left with a lost checkpoint's
 
-Scripts: `test/e2e/scr/scr-half-moved-new-allocation.sh` and
-`test/e2e/scr/scr-own-paths-stuck-after-new-allocation.sh`. A model that tested the connectors found both.
+Scripts: `scr-half-moved-new-allocation.sh` and
+`scr-own-paths-stuck-after-new-allocation.sh`. A model that tested the connectors found both.
 
 **How it showed.** The nodes were lost with step 3 saved but not durable. If its files were half moved, the ranks started at
 different steps. If they were whole, every later checkpoint was refused.

@@ -1,6 +1,6 @@
 # A rank that read its file late left a pin
 
-Script: `test/e2e/scr/scr-late-reader-pins.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
+Script: `scr-late-reader-pins.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
 
 **How it showed.** In one of many launches, a program whose ranks had all read their files was said not to have, and its checkpoint
 was pinned.

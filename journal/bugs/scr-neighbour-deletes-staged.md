@@ -1,6 +1,6 @@
 # One SCR job deleted another's staged files
 
-Script: `test/e2e/scr/scr-neighbour-deletes-staged.sh`. A model that followed up the other testers' leads found it.
+Script: `scr-neighbour-deletes-staged.sh`. A model that followed up the other testers' leads found it.
 
 **How it showed.** Two jobs shared a directory. One cleaned all of `.kedge-new`, and the other's checkpoint succeeded with no
 files.

@@ -1,6 +1,6 @@
 # A rank that asked for its neighbour's file got its own
 
-Script: `test/e2e/scr/scr-other-ranks-file.sh`. A model that tested the connectors found it.
+Script: `scr-other-ranks-file.sh`. A model that tested the connectors found it.
 
 **How it showed.** In a checkpoint with no name, rank 0 routed `processor1/field` and was given `processor0/field`.
 

@@ -5,6 +5,6 @@
 - **Cause.** client/scr/restart.c, restart_complete: `may_share ||`, which holds for any uneven checkpoint.
 - **Fix.** The second offer is made only if some rank routed a path during the failed restart. Comparing how many each routed was not
   built: ranks that stop at their first failure may have routed equally many, and the job would go back for nothing.
-- **Test.** `test/e2e/scr/scr-rejected-offered-again.sh`, which failed before the fix.
+- **Test.** `scr-rejected-offered-again.sh`, which failed before the fix.
 - **Cost.** None. A program with uneven ranks that rejects a checkpoint after routing its files is still offered it once more, since
   that looks just like a shared file out of reach. A second rejection goes back, and `SCR_CACHE_BYPASS=0` avoids the second offer.

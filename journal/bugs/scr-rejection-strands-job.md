@@ -1,6 +1,6 @@
 # One rejected restart left an SCR job on a checkpoint with no files
 
-Script: `test/e2e/scr/scr-rejection-strands-job.sh`. A model that followed up the other testers' leads found it.
+Script: `scr-rejection-strands-job.sh`. A model that followed up the other testers' leads found it.
 
 **How it showed.** With `SCR_CACHE_BYPASS=1` and fixed names, a passing read error rolled the job back to an overwritten
 checkpoint, and every later run failed.

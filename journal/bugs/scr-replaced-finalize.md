@@ -1,6 +1,6 @@
 # A replaced SCR launch put its old files back
 
-Script: review/scr-replaced-finalize. A model that tested the fixes suspected it from reading the code, and the script then showed it.
+Script: scr-replaced-finalize. A model that tested the fixes suspected it from reading the code, and the script then showed it.
 
 **How it showed.** A launch froze in `SCR_Finalize`, while it copied its last checkpoint to its own paths. A second launch went on and finished. When the first thawed, it moved the
 finished job's files to `.kedge-kept`, put its own older ones in their place, and exited with 0.

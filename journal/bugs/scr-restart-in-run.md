@@ -1,6 +1,6 @@
 # SCR_Have_restart offered a checkpoint only once
 
-Scripts: libraries/scr-restart-in-run and libraries/scr-restart-twice. A model that tested the client libraries found them.
+Scripts: scr-restart-in-run and scr-restart-twice. A model that tested the client libraries found them.
 
 **How it showed.** A program that went back to its newest checkpoint within a run was told that there was none, started over, and pushed out its saved work.
 So was the second of two components that each read in a restart phase of their own. Both ended with status 0.

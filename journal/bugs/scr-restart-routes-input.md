@@ -1,6 +1,6 @@
 # An SCR restart was refused its mesh and its input
 
-Script: `test/e2e/scr/scr-restart-routes-input.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
+Script: `scr-restart-routes-input.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
 
 **How it showed.** With `SCR_CACHE_BYPASS=1`, a restart routed a mesh that the job had written as an output, or `input/state` beside
 `step1/state`. The route failed without a word, and the job could not restart. It could with 0.3.0.

@@ -1,6 +1,6 @@
 # An SCR job's result hid its campaign
 
-Script: `test/e2e/scr/scr-result-hides-campaign.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
+Script: `scr-result-hides-campaign.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
 
 **How it showed.** A job ended with an output at its checkpoint's paths. Launched with an empty store, it started afresh and
 replaced that result. Release 0.3.0 refused.

@@ -1,6 +1,6 @@
 # A later SCR checkpoint passed for an edit of an earlier one
 
-Script: `test/e2e/scr/scr-rollback-reads-later-files.sh`. A model that tested the connectors found it.
+Script: `scr-rollback-reads-later-files.sh`. A model that tested the connectors found it.
 
 **How it showed.** A job script archived the restart directory between two runs. Going back to step 3 then gave the ranks step 6,
 under step 3's name.

@@ -1,6 +1,6 @@
 # A torn SCR output passed for the finished one before it
 
-Script: `test/e2e/scr/scr-second-output-torn.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
+Script: `scr-second-output-torn.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
 
 **How it showed.** A program that opens its own files wrote two outputs at its checkpoint's paths, and died in the second. The next
 launch gave rank 0 the second output and rank 1 the first. Release 0.3.0 did the same.

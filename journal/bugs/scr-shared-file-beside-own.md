@@ -1,6 +1,6 @@
 # A file that rank 0 routed for all made every checkpoint fail
 
-Script: `test/e2e/scr/scr-shared-file-beside-own.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
+Script: `scr-shared-file-beside-own.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
 
 **How it showed.** Each rank routed its own file, and rank 0 one more that all opened. From the second checkpoint that one got a
 path on rank 0's node. The script stands in for other nodes by refusing such a path.

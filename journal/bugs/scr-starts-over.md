@@ -1,7 +1,7 @@
 # An SCR run that had read nothing pushed out the campaign
 
-Scripts: `test/e2e/scr/scr-global-restart-starts-over.sh` and `test/e2e/scr/scr-current-starts-over.sh` and
-`test/e2e/scr/scr-opens.sh`. A model that tested the connectors found the first two, and the third was a known issue.
+Scripts: `scr-global-restart-starts-over.sh` and `scr-current-starts-over.sh` and
+`scr-opens.sh`. A model that tested the connectors found the first two, and the third was a known issue.
 
 **How it showed.** A run started from step 0 and its checkpoints were accepted, because `SCR_GLOBAL_RESTART` or `SCR_CURRENT` was
 set, or because one rank had opened its file.

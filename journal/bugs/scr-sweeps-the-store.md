@@ -1,6 +1,6 @@
 # An SCR checkpoint swept away the job's store
 
-Script: `test/e2e/scr/scr-sweeps-the-store.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
+Script: `scr-sweeps-the-store.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
 
 **How it showed.** The store lay in the directory that the checkpoints route. The first checkpoint moved its files to `.kedge-kept`.
 With 0.3.0 the job worked.

@@ -1,6 +1,6 @@
 # Files swept out of a routed directory were lost to their checkpoint
 
-Scripts: `test/e2e/scr/scr-swept-checkpoint-unusable.sh` and `test/e2e/scr/scr-delete-misses-earlier.sh`. A model that
+Scripts: `scr-swept-checkpoint-unusable.sh` and `scr-delete-misses-earlier.sh`. A model that
 reviewed the fixes to the SCR and VeloC libraries found it.
 
 **How it showed.** Each checkpoint added files with new names to one routed directory. The job could not go back to an earlier one

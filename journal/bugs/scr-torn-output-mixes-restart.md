@@ -1,6 +1,6 @@
 # A torn SCR output passed for an edit
 
-Script: `test/e2e/scr/scr-torn-output-mixes-restart.sh`. A model that tested the connectors found it.
+Script: `scr-torn-output-mixes-restart.sh`. A model that tested the connectors found it.
 
 **How it showed.** An output went to the checkpoint's paths, and one rank died first. The restart succeeded with one rank at step
 103 and one at step 3.

@@ -5,6 +5,6 @@
 - **Cause.** client/scr/dataset.c, prepare_own_path: it waits on the routed directory's own time, which a rename into a subdirectory does not change.
 - **Fix.** If a routed directory's time is a whole second, the library also waits out the second in which the last dataset was
   completed, or `SCR_Init` was called. Looking at every file below it was not built: each rank would walk a directory that all share.
-- **Test.** `test/privileged/scr/scr-whole-seconds-subdirectory.sh`, which failed before the fix.
+- **Test.** `scr-whole-seconds-subdirectory.sh`, which failed before the fix.
 - **Cost.** On such a file system, a checkpoint that routes a directory waits up to a second if it closely follows another dataset
   or `SCR_Init`.

@@ -1,6 +1,6 @@
 # Two SCR writes in one second were taken for one
 
-Scripts: `test/privileged/scr/scr-whole-seconds-delete.sh` and `test/privileged/scr/scr-whole-seconds-torn.sh`. A model that reviewed the
+Scripts: `scr-whole-seconds-delete.sh` and `scr-whole-seconds-torn.sh`. A model that reviewed the
 fixes to the SCR and VeloC libraries found it.
 
 **How it showed.** On ext4 with 128-byte inodes, which keeps whole seconds as Lustre does, `SCR_Delete` of an older checkpoint

@@ -1,6 +1,6 @@
 # A script's `srun -n $SLURM_NTASKS` failed with no reason given
 
-Script: `test/privileged/slurm/script-counts-the-spares.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+Script: `script-counts-the-spares.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
 
 **How it showed.** With `--spares`, each launch failed with "Too few NodeNames in Slurm Hostfile".
 

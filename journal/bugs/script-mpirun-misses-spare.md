@@ -1,6 +1,6 @@
 # A script's mpirun does not go on on a spare
 
-Script: `test/privileged/slurm/script-mpirun-misses-spare.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+Script: `script-mpirun-misses-spare.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
 
 **How it shows.** A Slurm script has `mpirun -n 4 ./model`. A node dies, and each later launch tries it again. The job ends with 70 beside an idle spare.
 

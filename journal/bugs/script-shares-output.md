@@ -1,6 +1,6 @@
 # A script's lines were lost from an output that a rank held open too
 
-Scripts: `test/privileged/outputs/script-shares-output.sh` and `test/privileged/outputs/wrapper-shares-output.sh`. The model that fixed [a like bug](piped-output-lost.md) named it as a limit, and the scripts confirmed it. It was never released.
+Scripts: `script-shares-output.sh` and `wrapper-shares-output.sh`. The model that fixed [a like bug](piped-output-lost.md) named it as a limit, and the scripts confirmed it. It was never released.
 
 **How it showed.** A job script and a rank both had `history` open. After a lost node the job ended with 0, but the script's last line was in no file.
 

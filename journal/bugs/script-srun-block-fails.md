@@ -1,6 +1,6 @@
 # A script's srun with a plain distribution did not start
 
-Script: `test/privileged/slurm/script-srun-block-fails.sh`. A model that tested the fixes to `kedge run` found it. It is older than those fixes.
+Script: `script-srun-block-fails.sh`. A model that tested the fixes to `kedge run` found it. It is older than those fixes.
 
 **How it showed.** With `--spares`, a script's `srun --distribution=block` with no `-n` failed with "Too few NodeNames in Slurm Hostfile", and the job ended with 70.
 

@@ -1,6 +1,6 @@
 # A script's srun started more ranks than its job had
 
-Script: `test/privileged/slurm/script-srun-changes-count.sh`. A model that tested [an earlier fix](script-srun-misses-nodes.md) found it. It came with that fix, and was never released.
+Script: `script-srun-changes-count.sh`. A model that tested [an earlier fix](script-srun-misses-nodes.md) found it. It came with that fix, and was never released.
 
 **How it showed.** In a job of 5 tasks, `srun --ntasks-per-node=2` started 6.
 

@@ -1,6 +1,6 @@
 # A script's srun with few tasks is not placed as Slurm would
 
-Script: `test/privileged/slurm/script-srun-few-tasks.sh`, which is open. A model that tested the fixes for a script's sruns found it.
+Script: `script-srun-few-tasks.sh`, which is open. A model that tested the fixes for a script's sruns found it.
 
 **How it shows.** In a job of three nodes and six tasks, `srun -n 2 -c 2` does not start, and `srun -n 1 -r 1` runs on the first node and not the second. Without Kedge both work.
 

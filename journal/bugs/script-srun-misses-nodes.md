@@ -1,6 +1,6 @@
 # A script's srun for each node missed some
 
-Script: `test/privileged/slurm/script-srun-misses-nodes.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+Script: `script-srun-misses-nodes.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
 
 **How it showed.** `srun -n $SLURM_NNODES --ntasks-per-node=1 cp input /local` ran twice on the first node, and not on the last. Its ranks read an old input, and the job ended with 0.
 

@@ -1,6 +1,6 @@
 # A script's mpirun gave ranks the restart files of others
 
-Script: `test/privileged/slurm/script-turns-to-mpirun.sh`. A model that tested the launcher saw it by reading, and the script repeats it. It was never released.
+Script: `script-turns-to-mpirun.sh`. A model that tested the launcher saw it by reading, and the script repeats it. It was never released.
 
 **How it showed.** A watched script finished on a spare, and was rewritten to use mpirun for the next `kedge run` of the allocation. Ranks went on from other ranks' files, and the job ended with 0.
 

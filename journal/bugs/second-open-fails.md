@@ -1,6 +1,6 @@
 # A program that opened Kedge a second time could not restore
 
-Script: libraries/second-open-fails. A model that tested the clients found it. Release 0.3.0 has the bug too.
+Script: second-open-fails. A model that tested the clients found it. Release 0.3.0 has the bug too.
 
 **How it showed.** Under `kedge run`, a program with two phases closed Kedge and opened it again. Its second restore failed, and blamed a `KEDGE_RUN` that the user had not set.
 

@@ -1,6 +1,6 @@
 # Every restore failed if a bundle's second reader was cut off
 
-Script: `test/privileged/membership/second-reader-cut-off.sh`. A model that tested the leader and the nodes saw it by reading, and the script repeats it.
+Script: `second-reader-cut-off.sh`. A model that tested the leader and the nodes saw it by reading, and the script repeats it.
 
 **How it showed.** Two ranks of one node resumed on two, and the second could not reach the copy. Each restore failed, though an older checkpoint was in the store.
 

@@ -1,6 +1,6 @@
 # A second rollback deleted a checkpoint
 
-Script: `tools/second-rollback-deletes`. A model that tested the operator's tools found it.
+Script: `second-rollback-deletes`. A model that tested the operator's tools found it.
 
 **How it showed.** Under `100steps:3`, a rollback within a trial at once deleted a checkpoint of the line that the first rollback had left. The manual says that a rollback deletes nothing by itself.
 

@@ -1,6 +1,6 @@
 # `kedge run` found no leader in an allocation that had lost a node
 
-Scripts: `test/privileged/slurm/second-run-lacks-node.sh` and `test/privileged/slurm/removed-node-before-start.sh`. A model that tested the launcher saw it once, and one that tested Kedge under Slurm found it again.
+Scripts: `second-run-lacks-node.sh` and `removed-node-before-start.sh`. A model that tested the launcher saw it once, and one that tested Kedge under Slurm found it again.
 
 **How it showed.** Slurm had taken a dead node out of a job with `--no-kill`. The script's next `kedge run` waited for a leader that never came, though it had a spare.
 

@@ -1,6 +1,6 @@
 # A second and last set that lacks over half gives status 0
 
-Script: `test/e2e/watch/second-set-lacks-half.sh`. A model that checked the fixes to watched sets found it.
+Script: `second-set-lacks-half.sh`. A model that checked the fixes to watched sets found it.
 
 **How it shows.** A set of 1 MB is followed by one of 400 kB, and the program exits with 0. Kedge pins the first, but ends with 0, and starts the next run from the second. If that lacks half or less, nothing is pinned.
 

@@ -1,6 +1,6 @@
 # A stump as the second and last set gave status 0
 
-Script: review/second-set-stump-exit-0. A model that tested the clients found it. 0.3.0 has it too.
+Script: second-set-stump-exit-0. A model that tested the clients found it. 0.3.0 has it too.
 
 **How it showed.** A set of 1 MB was followed by one of 200 kB, and the program exited with 0. So did Kedge, and the next run was given the stump.
 

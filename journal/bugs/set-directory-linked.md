@@ -1,6 +1,6 @@
 # A set behind a link was moved aside and not put back
 
-Script: leads/set-directory-linked. A model that followed up the testers' leads found it.
+Script: set-directory-linked. A model that followed up the testers' leads found it.
 
 **How it showed.** The user moved the newest set to another disk and left a link. The job resumed from the set before, and its output had a step twice.
 

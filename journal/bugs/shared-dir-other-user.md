@@ -1,6 +1,6 @@
 # Directories that another user made first
 
-Scripts: `operator/shared-dir-other-user` and `operator/premade-dir-other-user`. A model that tested the operator's tools found both.
+Scripts: `shared-dir-other-user` and `premade-dir-other-user`. A model that tested the operator's tools found both.
 
 **How it showed.** In a node's scratch space with mode 1777, a second user made the job's `store-*` directory before the job did, with empty
 `.part` files in it. The agent reused those files, so the stranger could read the state and delete the copies. Likewise `kedge local up` took

@@ -1,6 +1,6 @@
 # Ranks that shared an output destroyed it as they renewed it
 
-Script: `test/e2e/outputs/shared-output-renewed.sh`. A model that reviewed the launcher's fixes found it. It came with [the renewal of outputs](thawed-rank-appends.md), and was never released.
+Script: `shared-output-renewed.sh`. A model that reviewed the launcher's fixes found it. It came with [the renewal of outputs](thawed-rank-appends.md), and was never released.
 
 **How it showed.** Four ranks appended to one file, and each protected it, which 0.3.0 had allowed although the header asks for one writer. After a killed `kedge run`, the restore failed, and a third of the file was gone for good.
 

@@ -1,6 +1,6 @@
 # Agents deleted other nodes' staged files
 
-Script: assumptions/shared-staging. A model that tested Kedge's assumptions about file systems found it.
+Script: shared-staging. A model that tested Kedge's assumptions about file systems found it.
 
 **How it showed.** With `KEDGE_STAGING` on a shared file system, checkpoints were saved with files missing.
 

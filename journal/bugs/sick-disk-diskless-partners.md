@@ -1,6 +1,6 @@
 # Diskless nodes skipped every call when the only disk hung
 
-Script: `core/sick-disk-diskless-partners`. A model that tested the fixes to the leader found it.
+Script: `sick-disk-diskless-partners`. A model that tested the fixes to the leader found it.
 
 **How it showed.** One node had a disk, and two were `--diskless`. The disk hung, and every call was skipped with "no disk can take the copy", though the store was well.
 

@@ -1,6 +1,6 @@
 # sick-disk-two-racks
 
-Scripts: `known/sick-disk-two-racks` and `datapath/restore-no-room`. The first was a known issue, which a model that tested the known issues
+Scripts: `sick-disk-two-racks` and `restore-no-room`. The first was a known issue, which a model that tested the known issues
 reproduced. A model that tested the node's data path found the second.
 
 **How it showed.** On two racks, with the documented `--memory`, one hung disk stopped all saving until a whole drain had ended. If the job

@@ -1,6 +1,6 @@
 # A missed pin was recorded as step 0
 
-Script: clients/skip-misses-pin-of-step-0. A model that tested the client libraries found it.
+Script: skip-misses-pin-of-step-0. A model that tested the client libraries found it.
 
 **How it showed.** One rank called `kedge_skip` where the others pinned. `kedge run` named step 0 as missed, so pinning the real step again never cleared it.
 

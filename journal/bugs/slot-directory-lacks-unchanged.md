@@ -1,6 +1,6 @@
 # A slot's directory was saved without some of its files
 
-Scripts: `review/slot-directory-lacks-unchanged`, `review/slot-directory-step-in-names` and `review/slot-lacks-occasional-file`. A model that tested the clients and `kedge run` found them. 0.3.0 has them too.
+Scripts: `slot-directory-lacks-unchanged`, `slot-directory-step-in-names` and `slot-lacks-occasional-file`. A model that tested the clients and `kedge run` found them. 0.3.0 has them too.
 
 **How it showed.** Under `ckpt{slot}`, a file of settings that never changed was not saved, and the restore moved it aside. The job ended with 0 and a wrong result.
 A state with the step in its name was left out too, and the job could not resume. So was a file that only one slot ever has.

@@ -1,6 +1,6 @@
 # A slot that is named by its files loses the unchanged ones
 
-Scripts: `review/slot-files-lack-unchanged`, which is open, and `review/slot-input-in-other-layout`. A model that tested the clients found it, as did the one that fixed `other-slot-loses-unchanged`.
+Scripts: `slot-files-lack-unchanged`, which is open, and `slot-input-in-other-layout`. A model that tested the clients found it, as did the one that fixed `other-slot-loses-unchanged`.
 
 **How it showed.** Under `--watch 'ckpt{slot}/*'`, a file of settings that was put there before the job was not saved, and the restore moved it aside. The job ended with 0 and a wrong result.
 

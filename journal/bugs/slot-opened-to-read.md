@@ -1,6 +1,6 @@
 # A slot that was only read was taken to be written
 
-Script: `review/slot-opened-to-read`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+Script: `slot-opened-to-read`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
 
 **How it showed.** The program read both slots through descriptors that could write, as Fortran's do. A slot was saved with the next step in the output, which then had that step twice.
 
@@ -11,7 +11,7 @@ Script: `review/slot-opened-to-read`. A model that tested the clients and `kedge
 **Test.** The script.
 
 **A wrong turn.** At first such a close was ignored altogether, so a launch that began by looking at both slots had its first set dated from that look. A model that tested the fix showed that in
-`review/both-slots-read-at-start`. A rank that reads another slot has now left the one that it was in.
+`both-slots-read-at-start`. A rank that reads another slot has now left the one that it was in.
 
 **Cost.** A job with slots and outputs has each file looked at when it is closed. On a file system whose times are whole seconds, such a close still counts as a write.
 

@@ -1,6 +1,6 @@
 # A slot with an earlier time was dropped
 
-Script: leads/slot-time-steps-back. A model that followed up other testers' leads found it.
+Script: slot-time-steps-back. A model that followed up other testers' leads found it.
 
 **How it showed.** The files' clock went back before the last set. It was not saved, and the job exited with 0.
 

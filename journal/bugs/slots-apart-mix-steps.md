@@ -1,6 +1,6 @@
 # A late rank's slot was paired with a later step
 
-Scripts: `review/slots-apart-mix-steps`, and `review/slots-far-apart`, which is open. A model that tested the clients and `kedge run` found the first. 0.3.0 has it too.
+Scripts: `slots-apart-mix-steps`, and `slots-far-apart`, which is open. A model that tested the clients and `kedge run` found the first. 0.3.0 has it too.
 
 **How it showed.** Under `restart.{slot}.{rank}`, rank 0's step 5 was saved with rank 1's step 3, and the job resumed from that.
 
@@ -18,7 +18,7 @@ before it falls behind again, so times go on deciding. With a shared directory, 
 
 **An attempt that failed.** The listing node numbered each file's turns by the kernel's events. Where that number equalled the listings' count, no turn had been missed, so the times were not asked.
 The events never moved a rank on, since a file that Fortran only reads looks like a turn. They were set aside once the program made a slot's directory, the kernel dropped events, or the times moved any part on.
-`review/slots-far-apart` then passed, as did the other scripts with slots. Of 240 random jobs with crashes, whose ranks drift up to four sets apart, 4 mixed steps, where 16 had before.
+`slots-far-apart` then passed, as did the other scripts with slots. Of 240 random jobs with crashes, whose ranks drift up to four sets apart, 4 mixed steps, where 16 had before.
 But one of the 4 had been right: it mixed steps in 10 of 12 runs with the change, and in none of 12 without. Its writes were 2:1-2, 2:3, 0:1-2, 0:3-4, 2:4, 1:1-3, 0:5-7, 2:5-7 and 1:4-5, each a rank and the steps that it writes at once.
 Without the change it got no checkpoint and started over. With it, step 6 of ranks 0 and 2 was saved with step 4 of rank 1. The likely cause is that a listing takes their step 6 for the end of step 4,
 and that the wrong guess about rank 1 had hidden this. The script also still failed when the program made the slots' directories, and the listing node has no events of another node's writes to shared files. So the change was not landed.

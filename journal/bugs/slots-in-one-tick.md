@@ -1,6 +1,6 @@
 # Two slots that were written in one clock tick were counted in the wrong order
 
-Script: `review/slots-in-one-tick`, also with `FORM=exit`. A model that tested the last fixes of `--watch` found it. Status 0 and a wrong result, but it needs two sets in one tick of the file system's clock (a few ms here). 0.3.0 does the same. It is **open**.
+Script: `slots-in-one-tick`, also with `FORM=exit`. A model that tested the last fixes of `--watch` found it. Status 0 and a wrong result, but it needs two sets in one tick of the file system's clock (a few ms here). 0.3.0 does the same. It is **open**.
 
 **How it showed.** A launch wrote `ckptB`, and began `ckptA` in the same tick. Kedge took A for the first set, proven by B, and saved it half written. After a crash the job resumed from it, and ended with 0 and a wrong result.
 If the program exits with 0 instead, the older set is the last checkpoint, and the next run moves the newer aside and loses a step. Each form failed 4 of 4 runs, and the controls pass. With plain `echo`s, and no pause or `touch`, it failed 6 of 6.

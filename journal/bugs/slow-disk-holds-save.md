@@ -1,6 +1,6 @@
 # slow-disk-holds-save
 
-Script: `review/slow-disk-holds-save`. A model that checked the fixes to the node's data path found it. No release had it.
+Script: `slow-disk-holds-save`. A model that checked the fixes to the node's data path found it. No release had it.
 
 **How it showed.** On two nodes, a disk that wrote a steady 10 MB/s made a save take 33 s, where it had taken 3 s.
 

@@ -1,6 +1,6 @@
 # slow-holder-restore
 
-Scripts: `datapath/slow-holder-restore` and `datapath/busy-disk-passed-over`. A model that tested the node's data path found them.
+Scripts: `slow-holder-restore` and `busy-disk-passed-over`. A model that tested the node's data path found them.
 
 **How it showed.** A restore from a partner's sound disk of 25 MB/s failed as unreachable, while that disk read at full speed for readers who
 had left. A node with such a disk of its own left it for a much slower store.

@@ -1,6 +1,6 @@
 # A slow rank's unfinished file was saved
 
-Script: launcher/slow-rank-torn. A model that tested the launcher found it.
+Script: slow-rank-torn. A model that tested the launcher found it.
 
 **How it showed.** Rank 0 was two sets ahead. A set was saved as soon as rank 1 had created its file, and the job later resumed from zeros.
 

@@ -1,6 +1,6 @@
 # A store that took over 30 s to sync a bundle never got a checkpoint
 
-**Found by** a model that tested the core (`core/slow-sync-never-drains`, with `cachingfs.c`). It takes one lasting condition, and no error.
+**Found by** a model that tested the core (`slow-sync-never-drains`, with `cachingfs.c`). It takes one lasting condition, and no error.
 
 **How it showed.** The store took a bundle's bytes at once and needed 40 s for the sync. The leader ended each drain for making "no progress". The sync then succeeded, the file
 was thrown away, and the next try fared the same. After four tries of each bundle nothing was durable, and status said "the store fails". With 20 s it was durable at the first try.

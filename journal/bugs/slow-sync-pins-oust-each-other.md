@@ -1,6 +1,6 @@
 # On a store that is slow to sync, two pins oust each other's drains for ever
 
-Script: `core/slow-sync-pins-oust-each-other` (with `cachingfs.c`). A model that tested the latest fixes found it. It takes one lasting condition, and no error.
+Script: `slow-sync-pins-oust-each-other` (with `cachingfs.c`). A model that tested the latest fixes found it. It takes one lasting condition, and no error.
 
 **How it shows.** The store needs 20 s to sync a bundle, and `--attempt-deadline` is 10 s. The job pins steps 2 and 3, and ends. The leader then drains 2, 3, 2, 3 and so on, leaving each
 after 10 s. The store synced 12 bundles without an error, and nothing became durable. With `kedge drain --wait` running, step 3's drain is left and begun again every 10 s.

@@ -1,6 +1,6 @@
 # A guard page or a file size limit killed the program
 
-Script: clients/small-causes-of-abort. A model that tested the client libraries found it.
+Script: small-causes-of-abort. A model that tested the client libraries found it.
 
 **How it showed.** `kedge_checkpoint` died of SIGSEGV on an arena with a guard page, and of SIGXFSZ under a low `ulimit -f`.
 

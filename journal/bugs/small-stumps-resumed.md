@@ -1,6 +1,6 @@
 # Three stumps that each lack little are resumed from
 
-Script: review/small-stumps-resumed.
+Script: small-stumps-resumed.
 lammps-closing-text-unseen, small-exchange-stops-relaunch and stump-ends-at-section guard against the fix that was tried. Models that checked the fixes to watched sets found them.
 
 **How it shows.** Three sets in a row lack a twentieth of their only file. The third is saved, and a relaunch starts from it. The checkpoint before

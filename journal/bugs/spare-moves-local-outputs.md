@@ -1,6 +1,6 @@
 # After a spare, a script's ranks left their outputs behind
 
-Script: `test/privileged/slurm/spare-moves-local-outputs.sh`. A model that reviewed the launcher's fixes found it. It came with [the ordering of a script's nodes](coupled-script-swaps-files.md), and was never released.
+Script: `spare-moves-local-outputs.sh`. A model that reviewed the launcher's fixes found it. It came with [the ordering of a script's nodes](coupled-script-swaps-files.md), and was never released.
 
 **How it showed.** A watched script's ranks appended to logs on their nodes' own disks. After one node's death the job ended with status 70, where 0.3.0 had finished.
 

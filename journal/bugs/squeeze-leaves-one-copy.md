@@ -1,6 +1,6 @@
 # squeeze-leaves-one-copy
 
-Scripts: `review/squeeze-leaves-one-copy` and `review/squeeze-hands-over`. A model that checked the fixes to the node's data path found it.
+Scripts: `squeeze-leaves-one-copy` and `squeeze-hands-over`. A model that checked the fixes to the node's data path found it.
 No release had it.
 
 **How it showed.** After a save, a job grew until 45 MiB of its limit were left, and stayed there, so no rank was in danger. The partner died,

@@ -1,6 +1,6 @@
 # A filter for squeue hid the time limit
 
-Script: `test/privileged/slurm/squeue-defaults.sh`. A model that tested Kedge's assumptions about Slurm found it.
+Script: `squeue-defaults.sh`. A model that tested Kedge's assumptions about Slurm found it.
 
 **How it showed.** With `SQUEUE_PARTITION` in the user's profile, Slurm killed the job at its limit, with no drain and no requeue.
 

@@ -1,6 +1,6 @@
 # A model under srun lost some of its arguments
 
-Script: `test/privileged/slurm/srun-eats-arguments.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+Script: `srun-eats-arguments.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
 
 **How it showed.** `kedge run -- srun -n 2 model -m implicit -N 2` ran the model with neither argument, and ended with 0.
 

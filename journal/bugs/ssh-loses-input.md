@@ -1,6 +1,6 @@
 # A job's standard input was dropped
 
-Scripts: `test/e2e/launch/ssh-loses-input.sh` and `test/e2e/veloc/here-document-dropped.sh`. A model that tested the launcher found the
+Scripts: `ssh-loses-input.sh` and `here-document-dropped.sh`. A model that tested the launcher found the
 first, and one that tested Kedge as a new user found the second.
 
 **How it showed.** With `--shell`, or with input from a pipe or a here-document, the program read `/dev/null`. It ran with its

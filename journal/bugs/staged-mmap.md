@@ -1,6 +1,6 @@
 # A staged file's later bytes were saved
 
-Scripts: known/staged-mmap and known/staged-same-tick. A model that reproduced the known bugs wrote them.
+Scripts: staged-mmap and staged-same-tick. A model that reproduced the known bugs wrote them.
 
 **How it showed.** A rank wrote to a staged file after the call, through a mapping or within one tick of the clock. The later bytes were saved and restored.
 

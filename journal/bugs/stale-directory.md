@@ -1,6 +1,6 @@
 # A failed call's files were saved with a later step
 
-Script: clients/stale-directory. A model that tested the client libraries found it.
+Script: stale-directory. A model that tested the client libraries found it.
 
 **How it showed.** A call failed at step 100. The checkpoint of step 200 had one file of its own and one of step 100.
 

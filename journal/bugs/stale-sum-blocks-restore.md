@@ -1,6 +1,6 @@
 # A change in the middle of an output blocked the restore
 
-Script: review/stale-sum-blocks-restore. A model that tested the fixes to watched sets found it. Release 0.3.0 resumed such a job.
+Script: stale-sum-blocks-restore. A model that tested the fixes to watched sets found it. Release 0.3.0 resumed such a job.
 
 **How it showed.** A program filled in five bytes in the middle of its `--output`. Later sets were saved with no word, and after a crash the restore refused the file.
 

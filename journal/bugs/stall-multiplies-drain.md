@@ -1,6 +1,6 @@
 # A stall early in a drain was counted up to ten times
 
-Script: `test/e2e/deadline/stall-multiplies-drain.sh`. CI found it, as a rare failure of [store-pause-ends-job](store-pause-ends-job.md). 0.3.0 has it too.
+Script: `stall-multiplies-drain.sh`. CI found it, as a rare failure of [store-pause-ends-job](store-pause-ends-job.md). 0.3.0 has it too.
 
 **How it showed.** Drains took 0.1 s. The store had stood still for about 6 s when `kedge run` said "a drain takes 51.246s", and stopped a job that had 93 s of its 100 left.
 No work was lost, but the rest of the allocation was.
@@ -14,7 +14,7 @@ slow throughout is still believed before the drain ends. The older script is unc
 **Other ways.** Leaving out only the stall that the status reports misses up to 5 s of it, since polls are that far apart, and that error is multiplied too.
 Dropping the projection would notice a store that has become slow only after a whole drain.
 
-**A regression.** A model that tested the fix found `test/e2e/deadline/slow-after-outage-overruns.sh`. When writes fail, a drain's progress falls, and the first fix kept the old rate until the drain had passed its old mark.
+**A regression.** A model that tested the fix found `slow-after-outage-overruns.sh`. When writes fail, a drain's progress falls, and the first fix kept the old rate until the drain had passed its old mark.
 With a store that came back ten times slower, the last checkpoint was durable after 240 s, for a deadline of 215 s. The rate is now measured anew when progress falls.
 
 **Tests.** Both scripts, `TestAStallCountsOnceInTheDrainUnderWay`, `TestASlowDrainIsBelievedEarly` and `TestAStoreThatComesBackSlowIsMeasuredAnew`.

@@ -1,6 +1,6 @@
 # One stall is counted for each drain that waits
 
-Scripts: `test/e2e/deadline/stall-multiplies-pins.sh` and `test/e2e/deadline/stall-in-first-drain.sh`. A model that tested [a related fix](stall-multiplies-drain.md) found them. Both are **open**.
+Scripts: `stall-multiplies-pins.sh` and `stall-in-first-drain.sh`. A model that tested [a related fix](stall-multiplies-drain.md) found them. Both are **open**.
 
 **How it showed.** Drains took 6 s. After one stall of 40 s, with four pins waiting, a job was stopped at 49 s of its 300, and all was drained at 82 s. A stall in the first drain did the same
 with four checkpoints that the rule was owed. No work is lost, but the rest of the allocation is.

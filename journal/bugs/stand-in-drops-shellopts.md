@@ -1,6 +1,6 @@
 # A script's tasks lost its shell options
 
-Script: `test/privileged/slurm/stand-in-drops-shellopts.sh`. A model that tested the fixes to `kedge run` found it. It came with [one of them](submitted-job-loses-variables.md), and was never released.
+Script: `stand-in-drops-shellopts.sh`. A model that tested the fixes to `kedge run` found it. It came with [one of them](submitted-job-loses-variables.md), and was never released.
 
 **How it showed.** A script had `set -e` and `export SHELLOPTS`. Its task went on past an error, and the job ended with 0.
 

@@ -1,6 +1,6 @@
 # srun's real path led to kedge
 
-Script: `test/privileged/slurm/stand-in-real-path.sh`. A model that tested [an earlier fix](stand-in-drops-shellopts.md) found it. It came with that fix, and was never released.
+Script: `stand-in-real-path.sh`. A model that tested [an earlier fix](stand-in-drops-shellopts.md) found it. It came with that fix, and was never released.
 
 **How it showed.** A script ran `$(readlink -f $(command -v srun))`, and got an unknown command.
 

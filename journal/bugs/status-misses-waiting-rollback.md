@@ -1,6 +1,6 @@
 # The status did not say that a rollback held the job
 
-Script: `test/e2e/rollback/status-misses-waiting-rollback.sh`. A model that tested the operator's tools found it. 0.3.0 has it too.
+Script: `status-misses-waiting-rollback.sh`. A model that tested the operator's tools found it. 0.3.0 has it too.
 
 **How it showed.** A rollback had timed out while the store was down, and the relaunched job stood in its restore. `kedge status` gave only the warning that nothing becomes durable.
 

@@ -1,6 +1,6 @@
 # A step was taken from an abandoned trial
 
-Script: `review/step-takes-abandoned-trial`. A model that tested the operator's tools found it.
+Script: `step-takes-abandoned-trial`. A model that tested the operator's tools found it.
 
 **How it showed.** A job was rolled back for a trial, and then rolled forward again. `kedge.open(step=200)` and `kedge rollback --step 200` took the trial's step 200, and not the job's own.
 

@@ -1,6 +1,6 @@
 # A step named an abandoned trial when the job's own checkpoint was lost
 
-Script: `tools/step-takes-trial-for-lost`. A model that tested the operator's tools found it.
+Script: `step-takes-trial-for-lost`. A model that tested the operator's tools found it.
 
 **How it showed.** The job's own step 20 had lost a file, and a trial's step 20 was pinned. `kedge rollback --step 20` resumed the job from the trial, and `kedge.open(step=20)` read it, with no word.
 

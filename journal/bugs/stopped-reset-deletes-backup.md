@@ -1,6 +1,6 @@
 # A backup was deleted after a reset that had been cut short
 
-Script: `review/stopped-reset-deletes-backup`. A model that tested the second round of fixes to the store found it.
+Script: `stopped-reset-deletes-backup`. A model that tested the second round of fixes to the store found it.
 
 **How it showed.** The agents were ended while a mistaken reset was deleting. The operator copied a backup over the store and ran `kedge recover`, which listed nothing. The next agents deleted the files again.
 

@@ -1,6 +1,6 @@
 # A node that froze during a stop wrote into the next run's output
 
-Script: `test/privileged/outputs/stopped-run-leaves-stray.sh`. A model that tested the clients found it. 0.3.0 has it too.
+Script: `stopped-run-leaves-stray.sh`. A model that tested the clients found it. 0.3.0 has it too.
 
 **How it showed.** A node froze after `kedge halt`, and the run ended with 75. The next run only cut the output back. The node thawed, its rank appended three steps, and the job ended with 0.
 

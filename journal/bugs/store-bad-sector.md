@@ -1,6 +1,6 @@
 # store-bad-sector
 
-Script: `review/store-bad-sector`. A model that checked the fixes to the node's data path found it. The fix for [bad-sector](bad-sector.md) had left it out.
+Script: `store-bad-sector`. A model that checked the fixes to the node's data path found it. The fix for [bad-sector](bad-sector.md) had left it out.
 
 **How it showed.** A durable checkpoint's file in the store gave EIO. `kedge verify` said that it could not be read, and left it, although both nodes
 had good copies. Once those had gone, so had the checkpoint.

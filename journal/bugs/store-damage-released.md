@@ -1,7 +1,7 @@
 # The nodes' good copies were deleted while the store's was known to be bad
 
-**Found by** a model that tested the limits that the manual admitted (`known/store-damage-released` and
-`known/store-damage-forgotten`).
+**Found by** a model that tested the limits that the manual admitted (`store-damage-released` and
+`store-damage-forgotten`).
 
 **How it showed.** `kedge verify` found a bad chunk in a pin, and the rewrite began. The job saved on, or the leader changed, and
 the nodes dropped the only good copies.

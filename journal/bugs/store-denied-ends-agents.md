@@ -1,6 +1,6 @@
 # A store that denied access ended every agent
 
-Scripts: `control/store-denied-ends-agents`, from a model that tested the control plane, and `history/store-readonly-agents-exit`, from one that checked recorded histories.
+Scripts: `store-denied-ends-agents`, from a model that tested the control plane, and `store-readonly-agents-exit`, from one that checked recorded histories.
 
 **How it showed.** The store answered "permission denied" or "read-only" for a while, and the leader died meanwhile. Every other agent looked at the
 store and exited. Diskless ones took saved work with them.

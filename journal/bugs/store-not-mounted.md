@@ -1,6 +1,6 @@
 # A job started over because its store was not mounted
 
-Script: `known/store-not-mounted`. A model that tested the limits that the manual admitted found it.
+Script: `store-not-mounted`. A model that tested the limits that the manual admitted found it.
 
 **How it showed.** With the store's file system unmounted, the agents made a new store in the mount point, and the job ran from step 0 and exited
 with 0. The node's disk held the real job's copies all the while.

@@ -1,6 +1,6 @@
 # A store whose path is not UTF-8 made the agent panic
 
-Script: `control/store-path-panics`. A model that tested the control plane found it.
+Script: `store-path-panics`. A model that tested the control plane found it.
 
 **How it showed.** With a Latin-1 letter in the store's path, the agent panicked as it wrote its first claim.
 

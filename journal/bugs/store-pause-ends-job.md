@@ -1,6 +1,6 @@
 # A short stall of the store stopped a job early
 
-Script: `test/e2e/deadline/store-pause-ends-job.sh`. A model that tested [an earlier fix](deadline-forgets-rule.md) found it. It came with that fix, and was never released.
+Script: `store-pause-ends-job.sh`. A model that tested [an earlier fix](deadline-forgets-rule.md) found it. It came with that fix, and was never released.
 
 **How it showed.** The store stood still for 8 s, and the job stopped after 10 s of its 100.
 

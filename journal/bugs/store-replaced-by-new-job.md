@@ -1,6 +1,6 @@
 # A leader wrote into a store that was no longer its own
 
-Scripts: `leads/store-replaced-by-new-job` and `leads/store-put-back-called-safe`. A model that followed up other testers' leads found both.
+Scripts: `store-replaced-by-new-job` and `store-put-back-called-safe`. A model that followed up other testers' leads found both.
 
 **How it showed.** A running job's store was moved away, and a new job began at the same path. The old leader appended its entries, which had
 higher numbers, to the new log, and the new job then resumed from the old job's data. When a backup replaced the store under running agents,

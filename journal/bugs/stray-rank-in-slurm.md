@@ -1,6 +1,6 @@
 # A stray program joined another Slurm job's agent
 
-Script: `test/privileged/slurm/stray-rank-in-slurm.sh`. A model that tested Kedge as a new user found it.
+Script: `stray-rank-in-slurm.sh`. A model that tested Kedge as a new user found it.
 
 **How it showed.** Two jobs shared a node, and the second was started without `kedge run`. It resumed from the first job's
 checkpoint and saved its own state there. The first job was relaunched from that, and ended with status 0 and a wrong sum.

@@ -1,6 +1,6 @@
 # A job that a script submitted could not start its steps
 
-Script: `test/privileged/slurm/submitted-job-inherits-hosts.sh`. A model that tested Kedge under Slurm saw it once, and the script repeats it.
+Script: `submitted-job-inherits-hosts.sh`. A model that tested Kedge under Slurm saw it once, and the script repeats it.
 
 **How it showed.** A script under `kedge run` submitted a smaller job, whose srun failed.
 

@@ -1,6 +1,6 @@
 # A submitted job lost variables and functions
 
-Script: `test/privileged/slurm/submitted-job-loses-variables.sh`. A model that tested the fixes to `kedge run` found it. It came with [the stand-in for sbatch](submitted-job-inherits-hosts.md), and was never released.
+Script: `submitted-job-loses-variables.sh`. A model that tested the fixes to `kedge run` found it. It came with [the stand-in for sbatch](submitted-job-inherits-hosts.md), and was never released.
 
 **How it showed.** A job that a script submitted got other values in `list` and `bin`, and had no `module` function.
 

@@ -1,6 +1,6 @@
 # A change in the middle of an output failed the restore on one rank only
 
-Script: `test/e2e/outputs/sum-fails-one-rank.sh`. A model that tested [the fix for a replaced output](restore-retried-alone.md) saw it by reading, and the script confirmed it.
+Script: `sum-fails-one-rank.sh`. A model that tested [the fix for a replaced output](restore-retried-alone.md) saw it by reading, and the script confirmed it.
 
 **How it showed.** Rank 0 got `KEDGE_EMISMATCH` while rank 1 succeeded, and its second try waited for ever.
 

@@ -1,6 +1,6 @@
 # A job that Slurm had suspended was stopped, or called hung
 
-Scripts: `test/privileged/slurm/suspended.sh` and `test/privileged/slurm/suspended-called-hung.sh`. A model that tested Kedge's assumptions about Slurm found both.
+Scripts: `suspended.sh` and `suspended-called-hung.sh`. A model that tested Kedge's assumptions about Slurm found both.
 
 **How it showed.** After `scontrol resume`, `kedge run` stopped the job for a deadline that had since moved, or killed it for its silence.
 

@@ -1,6 +1,6 @@
 # A thread in `sigwait` got the lease's signal after a suspension
 
-Script: `test/e2e/outputs/suspension-wakes-sigwait.sh`. A model that tested [the first fix](lease-wakes-sigwait.md) found it. It was never released.
+Script: `suspension-wakes-sigwait.sh`. A model that tested [the first fix](lease-wakes-sigwait.md) found it. It was never released.
 
 **How it showed.** A rank was stopped for longer than its lease. When it went on, its waiting thread got `SIGURG`.
 

@@ -1,6 +1,6 @@
 # A thawed rank appended to the running job's output
 
-Script: `test/privileged/outputs/thawed-rank-appends.sh`. A model that followed up the other testers' leads found it.
+Script: `thawed-rank-appends.sh`. A model that followed up the other testers' leads found it.
 
 **How it showed.** A node froze, and a spare took over. When the node thawed, its rank wrote one more step to a protected output before it
 was ended. Later checkpoints counted that step in, and the job ended with status 0.

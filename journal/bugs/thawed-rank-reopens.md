@@ -1,6 +1,6 @@
 # A thawed rank that opens its output by name appended to it
 
-Script: `test/privileged/outputs/thawed-rank-reopens.sh`. A model that reviewed the launcher's fixes found it.
+Script: `thawed-rank-reopens.sh`. A model that reviewed the launcher's fixes found it.
 
 **How it showed.** A program opened its protected output anew for each step. Its node froze, a spare took over, and the node thawed. The old rank appended one step before it
 was ended, and the job finished with status 0 and that step twice.

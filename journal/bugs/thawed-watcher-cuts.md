@@ -1,6 +1,6 @@
 # A thawed watcher carried out an old order
 
-Script: `test/privileged/watch/thawed-watcher-cuts.sh`. A model that followed up the other testers' leads found it.
+Script: `thawed-watcher-cuts.sh`. A model that followed up the other testers' leads found it.
 
 **How it showed.** The first node froze as its watcher was told to prepare the shared directory. The job went on with a spare. After the thaw,
 the watcher cut the running job's output back to the old set, and moved the newer sets aside.

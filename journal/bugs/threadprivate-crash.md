@@ -1,6 +1,6 @@
 # The library's thread overflowed its stack
 
-Script: clients/threadprivate-crash. A model that tested the client libraries found it.
+Script: threadprivate-crash. A model that tested the client libraries found it.
 
 **How it showed.** A Fortran program with 4 MB of threadprivate data and an output died of SIGSEGV at its first checkpoint.
 

@@ -1,6 +1,6 @@
 # With three copies in three racks, one partner had no stand-in
 
-Script: `core/three-copies-no-other-partner`. A model that tested the core under load and faults found it.
+Script: `three-copies-no-other-partner`. A model that tested the core under load and faults found it.
 
 **How it showed.** A spare's disk was too small for a copy. With `--copies 3` and three racks, every checkpoint waited for its deadline and was skipped.
 

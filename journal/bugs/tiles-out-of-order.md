@@ -1,6 +1,6 @@
 # Tiles that did not count up by one each passed for a set
 
-Script: review/tiles-out-of-order. A model that checked the fixes to watched sets found it.
+Script: tiles-out-of-order. A model that checked the fixes to watched sets found it.
 
 **How it showed.** With `ocn.{time}.*` and tiles numbered by row and column, the job exited with 0 and its last checkpoint had one tile of four.
 

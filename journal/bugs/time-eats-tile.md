@@ -1,6 +1,6 @@
 # {time} took in a tile's number
 
-Script: launcher/time-eats-tile. A model that tested the launcher found it.
+Script: time-eats-tile. A model that tested the launcher found it.
 
 **How it showed.** With `ocn.{time}.*`, each of four tiles counted as a set, so every checkpoint held one.
 

@@ -1,6 +1,6 @@
 # A job resumed from its own half-written first set
 
-Scripts: launcher/torn-first-set, launcher/early-stop-refused and launcher/two-jobs-one-directory. A model that tested the launcher found them.
+Scripts: torn-first-set, early-stop-refused and two-jobs-one-directory. A model that tested the launcher found them.
 
 **How it showed.** A job that was stopped in its first set resumed from the stump, and finished with a wrong result. With an output, the same command failed for ever instead. Two jobs in one directory overwrote each other's start note, so one's output was not cut back.
 

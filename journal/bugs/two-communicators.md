@@ -1,6 +1,6 @@
 # Two components opened one run, and one was told of the other's checkpoint
 
-Script: `libraries/two-communicators`. A model that tested the clients and connectors found it.
+Script: `two-communicators`. A model that tested the clients and connectors found it.
 
 **How it showed.** Under one `kedge run`, an ocean and an ice model each opened Kedge on their own communicator, on different nodes. The quicker
 component completed a checkpoint by itself, and the ranks of both heard that it was durable.

@@ -1,6 +1,6 @@
 # Dead disks on a node and its partner stopped all saving
 
-Scripts: `core/two-dead-disks-stop-saving` and `core/all-dead-disks-stop-saving`. A model that tested the core under load and faults found it. Release 0.3.0 has it too.
+Scripts: `two-dead-disks-stop-saving` and `all-dead-disks-stop-saving`. A model that tested the core under load and faults found it. Release 0.3.0 has it too.
 
 **How it showed.** The disks of a node and of its only partner died. Every call was skipped with "no disk can take the copy", though a neighbor's disk and the store were well.
 

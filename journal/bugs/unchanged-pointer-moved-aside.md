@@ -1,6 +1,6 @@
 # A restore moved aside a matching file that the job had never written
 
-Script: `review/unchanged-pointer-moved-aside`. A model that tested the clients found it. Rank 1: the manual's own patterns, and one crash or a second allocation. 0.3.0 does the same.
+Script: `unchanged-pointer-moved-aside`. A model that tested the clients found it. Rank 1: the manual's own patterns, and one crash or a second allocation. 0.3.0 does the same.
 
 **How it showed.** Under `--watch 'ocn.r.{time}.nc' --watch 'rpointer.*'`, `rpointer.ice` names the fixed state of a prescribed component, and the job never writes it. No checkpoint had it, and the first restore moved it aside,
 saying only "moved what the job does not resume from". The program went on with its default, and the job ended with 0 and a wrong result. The same befalls an unchanged `pickup.ckptA.ice` under `pickup.ckpt{slot}.*`, which is still open as `slot-files-lack-unchanged`.

@@ -1,6 +1,6 @@
 # A rollback that undoes another could delete old checkpoints
 
-Script: tools/undone-rollback-deletes. A model that worked on retention found it, when the check that [another fix](second-rollback-deletes.md) had added to `TestRetentionAgreesWithANaiveModel` failed in about one run of ten.
+Script: undone-rollback-deletes. A model that worked on retention found it, when the check that [another fix](second-rollback-deletes.md) had added to `TestRetentionAgreesWithANaiveModel` failed in about one run of ten.
 
 **How it showed.** Under `100steps:2`, a job is rolled back from step 300 to 200, so the rule names 100 and 200. A rollback to 300 then deletes step 100. The manual says that a rollback deletes nothing by itself.
 

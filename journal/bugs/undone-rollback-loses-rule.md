@@ -1,7 +1,7 @@
 # Undoing a rollback lost checkpoints that the rule names
 
-**Found by** a model that tested the operator's tools (`tools/undone-rollback-loses-rule`), and by one that tested the core under
-load and faults (`core/undone-rollback-loses-rule`).
+**Found by** a model that tested the operator's tools (`undone-rollback-loses-rule-under-run`), and by one that tested the core under
+load and faults (`undone-rollback-loses-rule`).
 
 **How it showed.** The operator went back by mistake, and then forward again. Checkpoints between the two, from which the job now
 descended, were deleted though the rule's terms named them.
@@ -15,5 +15,3 @@ candidates for a restore.
 **Tests.** Both scripts. The naive model of retention now has the same notion, and its job branches as a real one does.
 
 **Cost.** None.
-
-`undone-rollback-loses-rule-under-run.sh` shows the same under `kedge run`.

@@ -1,6 +1,6 @@
 # A node got more ranks than it had CPUs
 
-Script: `test/privileged/slurm/uneven-nodes.sh`. A model that tested Kedge's assumptions about Slurm found it.
+Script: `uneven-nodes.sh`. A model that tested Kedge's assumptions about Slurm found it.
 
 **How it showed.** In an allocation of 4 CPUs on one node and 1 on another, the second node ran two ranks.
 

@@ -1,6 +1,6 @@
 # A spare moved a rank of an uneven step away from its files
 
-Script: `test/privileged/slurm/uneven-step-moves-after-spare.sh`. A model that tested [an earlier fix](script-srun-misses-nodes.md) found it. It came with that fix, and was never released.
+Script: `uneven-step-moves-after-spare.sh`. A model that tested [an earlier fix](script-srun-misses-nodes.md) found it. It came with that fix, and was never released.
 
 **How it showed.** `srun -n 6 -m block:block` had 2, 2, 1 and 1 ranks on its nodes, and after a spare 2, 1, 2 and 1. The job ended with 70.
 

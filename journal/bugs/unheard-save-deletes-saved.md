@@ -1,6 +1,6 @@
 # A save that nobody heard of deleted the copies of a saved checkpoint
 
-Script: `core/unheard-save-deletes-saved`. A model that tested the core under load and faults found it.
+Script: `unheard-save-deletes-saved`. A model that tested the core under load and faults found it.
 
 **How it showed.** An allocation had the only copies of one bundle of step 20, and no record of that checkpoint. It resumed from step 10, and took step 11 while the store was down, so step 11 was withheld.
 It deleted those copies all the same, and a later allocation on all of the old nodes could not restore step 20.

@@ -1,6 +1,6 @@
 # `kedge drain --wait` waited for ever for a checkpoint that lacked its log entry
 
-Script: `core/unlogged-lone-blocks-drain-wait`. A model that tested the core under load and faults found it.
+Script: `unlogged-lone-blocks-drain-wait`. A model that tested the core under load and faults found it.
 
 **How it showed.** Step 10 went through the store, which took its manifest and refused the log's entry. Step 20 was committed, the agents restarted, and step 20 became durable. `kedge drain --wait` never ended.
 

@@ -1,6 +1,6 @@
 # A node drained into a bare mount point
 
-Script: `control/unmounted-node-durable`. A model that tested the control plane found it.
+Script: `unmounted-node-durable`. A model that tested the control plane found it.
 
 **How it showed.** One node lost its mount of the store. It wrote its bundles into the empty directory underneath, and reported success. Two
 checkpoints were called durable without them, and retention deleted the only whole one.

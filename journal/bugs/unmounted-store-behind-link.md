@@ -1,7 +1,7 @@
 # An unmounted store passed for a new one if its path had a link
 
-Scripts: `review/unmounted-store-behind-link`, from a model that reviewed the fixes to the store, and `review/container-bind-refuses-new-store` and
-`review/link-to-other-mount`, from one that tested the first fix of this bug.
+Scripts: `unmounted-store-behind-link`, from a model that reviewed the fixes to the store, and `container-bind-refuses-new-store` and
+`link-to-other-mount`, from one that tested the first fix of this bug.
 
 **How it showed.** `--store` was a link on the shared file system. With that file system unmounted, the agents made a new store in the bare mount point, in which the job would start from the beginning.
 

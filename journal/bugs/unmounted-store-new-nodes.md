@@ -1,6 +1,6 @@
 # A job on new nodes started over because its store was not mounted
 
-Script: `core/unmounted-store-new-nodes`. It is what [the first fix](store-not-mounted.md) had left, and the README admitted it. A model that fixed the store repeated it.
+Script: `unmounted-store-new-nodes`. It is what [the first fix](store-not-mounted.md) had left, and the README admitted it. A model that fixed the store repeated it.
 
 **How it showed.** The next allocation was on nodes that had never served the job. They made a new store in the bare mount point, and the restore answered "no checkpoint yet".
 

@@ -1,6 +1,6 @@
 # A job on new nodes started over on a file system that `/etc/fstab` does not list
 
-Script: `core/unmounted-store-not-in-fstab`. It is what [the second fix](unmounted-store-new-nodes.md) had left, and the README admitted it. A model that fixed the store repeated it.
+Script: `unmounted-store-not-in-fstab`. It is what [the second fix](unmounted-store-new-nodes.md) had left, and the README admitted it. A model that fixed the store repeated it.
 
 **How it showed.** The next allocation was on nodes that had never served the job, and where nothing had mounted the store's file system. They made a new store
 in the bare mount point, and the restore answered "no checkpoint yet".

@@ -1,6 +1,6 @@
 # A pin that was released just after a relaunch was reported as missed
 
-Script: `test/e2e/pins/unpin-at-relaunch-missed.sh`. A model that tested the operator's tools saw it once, and the script repeats it. It was never released.
+Script: `unpin-at-relaunch-missed.sh`. A model that tested the operator's tools saw it once, and the script repeats it. It was never released.
 
 **How it showed.** A job crashed just after a pin was saved. The user released the pin within 5 s of the relaunch, and the job finished with 11.
 

@@ -1,6 +1,6 @@
 # `kedge unpin` said that a checkpoint on the nodes was deleted
 
-Script: `core/unpin-says-deleted`. A model that tested the fixes to the leader saw it, and one that fixed the store repeated it.
+Script: `unpin-says-deleted`. A model that tested the fixes to the leader saw it, and one that fixed the store repeated it.
 
 **How it showed.** With no agents running, the operator unpinned a checkpoint that only the nodes had. The command said that it was deleted, and the next run resumed from it.
 

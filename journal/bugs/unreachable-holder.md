@@ -1,6 +1,6 @@
 # A restore did not fall back from a holder that it could not reach
 
-Script: `history/unreachable-holder`. A model that checked recorded histories found it.
+Script: `unreachable-holder`. A model that checked recorded histories found it.
 
 **How it showed.** A checkpoint's owner died, and its partner's data port was cut off while its control link worked. Every restore chose that checkpoint and failed, though an older one was whole in the store.
 
@@ -11,7 +11,7 @@ does not come within the restore wait is left out, as if its holders were down. 
 
 Remembering the bundle that had failed was the first idea. It would give up the newest checkpoint of an operator who mends the link and tries again, which the error tells them to do.
 
-The first trial read only the index. A model that tested it showed, with `core/holder-passes-trial`, that a link which loses large packets passes that.
+The first trial read only the index. A model that tested it showed, with `holder-passes-trial`, that a link which loses large packets passes that.
 
 **Tests.** The scripts, and `TestARestoreFallsBackOnlyFromHoldersThatAreStillOutOfReach`.
 

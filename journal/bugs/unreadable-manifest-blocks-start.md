@@ -1,6 +1,6 @@
 # One unreadable file stopped an agent or an allocation
 
-Scripts: `control/unreadable-manifest-blocks-start`, from a model that tested the control plane, and `leads/record-io-error`, from one that followed up other testers' leads.
+Scripts: `unreadable-manifest-blocks-start`, from a model that tested the control plane, and `record-io-error`, from one that followed up other testers' leads.
 
 **How it showed.** An I/O error on an old pin's manifest kept every later allocation from serving, though its `.copy` was good. An I/O error on one
 commit record kept that node's agent from starting. With wrong bytes in either file, all was well.

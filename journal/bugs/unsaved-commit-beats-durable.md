@@ -1,6 +1,6 @@
 # A save that nobody had heard of displaced a durable checkpoint
 
-Scripts: `core/unsaved-commit-beats-durable` and `core/unsaved-notice-voids-durable`. A model that tested the core under load and faults found them. Both are regressions from [withholding the save after a fall back](passed-over-returns.md).
+Scripts: `unsaved-commit-beats-durable` and `unsaved-notice-voids-durable`. A model that tested the core under load and faults found them. Both are regressions from [withholding the save after a fall back](passed-over-returns.md).
 
 **How it showed.** The job fell back past step 20 and took step 11 while the store was down, so that was never reported. The next allocation restored step 20, and made it durable. When the old nodes returned,
 step 11 was restored, or, if only word of it was left, step 20 was passed over and every restore failed.

@@ -1,6 +1,6 @@
 # After an upgrade, a rank was started away from its files
 
-Script: `test/privileged/slurm/upgrade-moves-rank-from-files.sh`. A model that tested [an earlier fix](script-srun-misses-nodes.md) found it. It came with that fix, and was never released.
+Script: `upgrade-moves-rank-from-files.sh`. A model that tested [an earlier fix](script-srun-misses-nodes.md) found it. It came with that fix, and was never released.
 
 **How it showed.** A watched script ran `srun -n 4` on three nodes of two tasks, with its files on their disks, and began under 0.3.0. After the upgrade one rank ran on another node, began again, and the sum was wrong.
 

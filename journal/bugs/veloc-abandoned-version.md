@@ -1,6 +1,6 @@
 # A restart took a version that the job had left and written anew
 
-Script: libraries/veloc-abandoned-version. A model that tested the clients and connectors found it.
+Script: veloc-abandoned-version. A model that tested the clients and connectors found it.
 
 **How it showed.** A job went back from version 50 to 40 with a corrected setting, and ran to 90. Asked for the newest version up to 70, Kedge gave the first version 50, which was pinned.
 

@@ -1,6 +1,6 @@
 # A copied VeloC run read the first job's file
 
-Script: `test/e2e/veloc/veloc-copied-run-reads-other-job.sh`. A model that tested the connectors found it.
+Script: `veloc-copied-run-reads-other-job.sh`. A model that tested the connectors found it.
 
 **How it showed.** A copy made at version 3 restarted with the first job's step 8.
 

@@ -1,6 +1,6 @@
 # The rules for a VeloC name that a run had not read barred two right programs, and let one slip through
 
-Scripts: review/veloc-crash-before-slow-name, review/veloc-unread-regions-bar-job and review/veloc-late-versions-replaced.
+Scripts: veloc-crash-before-slow-name, veloc-unread-regions-bar-job and veloc-late-versions-replaced.
 A model that tested the clients saw the first. A model that reviewed [the earlier fixes](veloc-history-ahead.md) wrote the scripts.
 
 **How it showed.**

@@ -1,6 +1,6 @@
 # A crash in the first VeloC checkpoint stopped the job for good
 
-Script: `test/e2e/veloc/veloc-crash-in-first-checkpoint.sh`. A model that tested the connectors found it.
+Script: `veloc-crash-in-first-checkpoint.sh`. A model that tested the connectors found it.
 
 **How it showed.** Some ranks had linked their first file when another died. Every relaunch took those links for a campaign that
 it had failed to restart.

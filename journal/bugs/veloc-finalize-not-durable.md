@@ -1,6 +1,6 @@
 # VELOC_Finalize(1) did not wait for a restored checkpoint
 
-Script: `test/e2e/veloc/veloc-finalize-not-durable.sh`. A model that tested the connectors found it.
+Script: `veloc-finalize-not-durable.sh`. A model that tested the connectors found it.
 
 **How it showed.** A relaunch restarted from a version that was still draining, and finalized at once. Losing the nodes then lost
 that version.

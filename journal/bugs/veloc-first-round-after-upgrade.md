@@ -1,6 +1,6 @@
 # A VeloC job that crashed in its first round after an upgrade could not restart
 
-Script: review/veloc-first-round-after-upgrade. A model that tested the clients met it with random faults.
+Script: veloc-first-round-after-upgrade. A model that tested the clients met it with random faults.
 
 **How it showed.** Release 0.3.0 had left a whole round, 20. The next run crashed between `ocean` 30 and `ice` 30, and every restart was told that `ocean` 20 is not kept.
 

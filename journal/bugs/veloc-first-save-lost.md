@@ -1,6 +1,6 @@
 # A VeloC job that had saved nothing could not start
 
-Script: libraries/veloc-first-save-lost. A model that tested the client libraries found it.
+Script: veloc-first-save-lost. A model that tested the client libraries found it.
 
 **How it showed.** Each checkpoint had a routed file and a region. The allocation ended before the first was saved. Every later launch was offered version 1 from `persistent`, and failed for want of the region.
 

@@ -1,6 +1,6 @@
 # A guess at a VeloC round's end pushed out the real one
 
-Script: review/veloc-guess-ousts-whole-round. A model that tested [an earlier fix](veloc-upgrade-deletes-last-round.md) found this regression of it.
+Script: veloc-guess-ousts-whole-round. A model that tested [an earlier fix](veloc-upgrade-deletes-last-round.md) found this regression of it.
 
 **How it showed.** A job was rolled back to its first checkpoint, finished that round, began another name, and crashed in the next round. No kept checkpoint had one version of the names that it reads.
 

@@ -1,6 +1,6 @@
 # A VeloC job was refused the history that it had to write again
 
-Scripts: libraries/veloc-history-ahead and libraries/veloc-first-pair. A model that tested the clients and connectors found both.
+Scripts: veloc-history-ahead and veloc-first-pair. A model that tested the clients and connectors found both.
 
 **How it showed.** A program wrote `history` more often than `state`. After a crash, every launch was refused its first history version. Another died between two names of its first round, rightly began again, and was refused too.
 
@@ -21,13 +21,13 @@ Comparing with the version that the run restarted from was rejected, since names
 
 A model that tested this fix wrote two scripts, which failed before these changes.
 
-- review/veloc-mesh-only-replaces: a run read only its mesh, began its state again just after the version that the mesh's marker named, and pushed out the job with no pin. A name with regions is now refused as it was before,
+- veloc-mesh-only-replaces: a run read only its mesh, began its state again just after the version that the mesh's marker named, and pushed out the job with no pin. A name with regions is now refused as it was before,
   since regions serve only a restart. A name with only a file pins the checkpoint before if the run gives up more than half of its versions, counted from 0.
   Both rules have since been [replaced](veloc-crash-before-slow-name.md).
-- review/veloc-state-before-history: a state that was saved before the next history took the abandoned history for its own. A marker now says how far its run had come, and not what Kedge carried.
+- veloc-state-before-history: a state that was saved before the next history took the abandoned history for its own. A marker now says how far its run had come, and not what Kedge carried.
 
 Another model that tested those changes wrote two more, which failed before.
 
-- review/veloc-invalid-history-bars-job: an attempt to write the history made the run forget how far it had come, even if it failed. Now only a saved version does.
-- review/veloc-history-after-restart-in-run: the run remembered its abandoned history after a restart within the run. Such a restart now forgets what the run has written, as a new launch would.
+- veloc-invalid-history-bars-job: an attempt to write the history made the run forget how far it had come, even if it failed. Now only a saved version does.
+- veloc-history-after-restart-in-run: the run remembered its abandoned history after a restart within the run. Such a restart now forgets what the run has written, as a new launch would.
   It costs one more read of the other names at the next checkpoint.

@@ -1,6 +1,6 @@
 # The last version that a VeloC program's names shared was deleted
 
-Scripts: review/veloc-history-loses-round, review/veloc-slow-name-first and review/veloc-slow-name-first-with-history.
+Scripts: veloc-history-loses-round, veloc-slow-name-first and veloc-slow-name-first-with-history.
 A model that reviewed the VeloC fixes found them, by crashing programs with random names and periods.
 
 **How it showed.** A program wrote `ocean` and `ice` in rounds, and a history between them. After a crash in the middle of a round, no kept checkpoint had one version of both,

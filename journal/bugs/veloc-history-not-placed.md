@@ -1,6 +1,6 @@
 # A saved VeloC file of another name never reached its original path
 
-Script: `test/e2e/veloc/veloc-history-not-placed.sh`. A model that tested [the first fix](veloc-saved-file-not-placed.md) found it.
+Script: `veloc-history-not-placed.sh`. A model that tested [the first fix](veloc-saved-file-not-placed.md) found it.
 
 **How it showed.** A program saved its state and then a history, and crashed. It restarted from the state and finished, and the history's path kept the version before.
 

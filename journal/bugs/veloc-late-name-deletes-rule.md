@@ -1,6 +1,6 @@
 # A VeloC program's second name cost the rule a checkpoint
 
-Script: libraries/veloc-late-name-deletes-rule. A model that tested [the fix to the rule](veloc-rule-keeps-half-round.md) found it. Release 0.3.0 has it too.
+Script: veloc-late-name-deletes-rule. A model that tested [the fix to the rule](veloc-rule-keeps-half-round.md) found it. Release 0.3.0 has it too.
 
 **How it showed.** A program wrote `ocean` up to step 500, and then version 1 of `result`. `100steps:3` deleted step 300.
 

@@ -1,6 +1,6 @@
 # A VeloC link led to a temporary file that was used again
 
-Script: `test/e2e/veloc/veloc-link-to-temporary-file.sh`. A model that tested the connectors found it.
+Script: `veloc-link-to-temporary-file.sh`. A model that tested the connectors found it.
 
 **How it showed.** After two crashes, one rank restarted from a version that had never been saved.
 

@@ -1,6 +1,6 @@
 # A lost VeloC checkpoint was hidden by another name's
 
-Script: `test/e2e/veloc/veloc-lost-name-reported-saved.sh`. A model that tested the connectors found it.
+Script: `veloc-lost-name-reported-saved.sh`. A model that tested the connectors found it.
 
 **How it showed.** Ocean 20 was skipped and ice 20 was saved. The wait and `VELOC_Finalize` both succeeded.
 

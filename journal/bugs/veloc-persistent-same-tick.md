@@ -1,6 +1,6 @@
 # A VeloC link passed for whole though the next version had its file
 
-Script: `test/e2e/veloc/veloc-persistent-same-tick.sh`. A model that tested the clients and connectors found it.
+Script: `veloc-persistent-same-tick.sh`. A model that tested the clients and connectors found it.
 
 **How it showed.** With an empty store, both ranks restarted from version 2, and one read version 3.
 

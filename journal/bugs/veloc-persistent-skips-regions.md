@@ -1,6 +1,6 @@
 # A restart from `persistent` claimed to restore regions that it did not have
 
-Script: `test/e2e/veloc/veloc-persistent-skips-regions.sh`. A model that tested the connectors found it.
+Script: `veloc-persistent-skips-regions.sh`. A model that tested the connectors found it.
 
 **How it showed.** With an empty store, the file came from step 3, memory stayed at step 0, and every call succeeded.
 

@@ -1,6 +1,6 @@
 # Going back in one VeloC name went too far, or found nothing
 
-Scripts: `test/e2e/veloc/veloc-rejection-undoes-other-name.sh` and `test/e2e/veloc/veloc-two-names-cannot-restart.sh`.
+Scripts: `veloc-rejection-undoes-other-name.sh` and `veloc-two-names-cannot-restart.sh`.
 A model that tested the connectors found both.
 
 **How it showed.** Rejecting ocean 50 also undid the durable ice 40. And after a crash between the two names, ocean 40 was said

@@ -1,6 +1,6 @@
 # An abandoned VeloC version passed for an edit
 
-Script: `test/e2e/veloc/veloc-restart-reads-later-version.sh`. A model that tested the connectors found it.
+Script: `veloc-restart-reads-later-version.sh`. A model that tested the connectors found it.
 
 **How it showed.** The job went back from 5 to 4 and crashed while saving the new 5. The restart from 4 read the old 5.
 

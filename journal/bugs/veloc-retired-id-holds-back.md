@@ -1,6 +1,6 @@
 # Retired VeloC ids held a restart back
 
-Script: review/veloc-retired-id-holds-back. A model that tested the third round of fixes to the libraries found it. Release 0.3.0 did not have it.
+Script: veloc-retired-id-holds-back. A model that tested the third round of fixes to the libraries found it. Release 0.3.0 did not have it.
 
 **How it showed.** Two `VELOC_Init_single` processes took versions 1 and 2, and then one alone took 3 to 5. With an empty store, it restarted from version 2 in `persistent`.
 

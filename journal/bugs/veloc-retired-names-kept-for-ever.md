@@ -1,6 +1,6 @@
 # The store grew without bound for a VeloC program that left names behind
 
-Script: libraries/veloc-retired-names-kept-for-ever. A model that tested [the fix to the rule](veloc-rule-keeps-half-round.md) found it. That fix had caused it.
+Script: veloc-retired-names-kept-for-ever. A model that tested [the fix to the rule](veloc-rule-keeps-half-round.md) found it. That fix had caused it.
 
 **How it showed.** A program had a name for each year, and the step for its version. `100steps:2` kept every multiple of 100. Another put the step in some of its names, and each of those checkpoints stayed.
 

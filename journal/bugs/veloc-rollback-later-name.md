@@ -1,6 +1,6 @@
 # After a rollback, a name came back from the abandoned run
 
-Script: libraries/veloc-rollback-later-name. A model that tested the clients found it. Release 0.3.0 has the bug too.
+Script: veloc-rollback-later-name. A model that tested the clients found it. Release 0.3.0 has the bug too.
 
 **How it showed.** A job's second name began after its spin-up. Rolled back to step 20, it restarted with ocean 20 and statistics 30, and exited with 0 and a wrong sum.
 

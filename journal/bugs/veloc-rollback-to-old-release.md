@@ -1,6 +1,6 @@
 # After a rollback to a checkpoint of 0.3.0, a name came back from the abandoned run
 
-Scripts: libraries/veloc-rollback-to-old-release, libraries/veloc-old-release-links, libraries/veloc-old-release-lost-links and libraries/veloc-rollback-before-upgrade.
+Scripts: veloc-rollback-to-old-release, veloc-old-release-links, veloc-old-release-lost-links and veloc-rollback-before-upgrade.
 A model that reviewed the VeloC fixes wrote the first, for the case that [the fix](veloc-rollback-later-name.md) had left.
 
 **How it showed.** Under 0.3.0, a job's second name began after step 20. Upgraded and rolled back to step 20, it restarted with ocean 20 and statistics 30, and exited with 0 and a wrong sum.
@@ -26,6 +26,6 @@ A job with no token now takes its part of the tokens from the store's name, so i
 **Cost.** The reply that lists checkpoints is longer, and `kedge list --json` has `clock_ms`. A job of 0.3.0 that took over a name and has not saved it can be refused if the links have lost their times, or if the checkpoints cannot be listed.
 
 **What cannot be told apart.** Suppose that a name counts apart, below the job's step, and the checkpoints of the run that wrote it were lost, or deleted under 0.3.0. Its links and the store are then the same as if the job had taken that name over
-and its files had been staged in again, so it is offered. **That is open**, as libraries/veloc-old-release-own-counter.
+and its files had been staged in again, so it is offered. **That is open**, as veloc-old-release-own-counter.
 
 **Closed.** Kedge [asks with `KEDGE_VELOC_ADOPT`](../veloc-versions.md#links-in-persistent), and no longer goes by times or labels. veloc-old-release-own-counter and veloc-old-release-links pass, and veloc-adopts-names covers the setting.

@@ -1,6 +1,6 @@
 # The store's rule kept the wrong checkpoints of a VeloC program with several names
 
-Scripts: `libraries/veloc-rule-keeps-half-round` and `libraries/veloc-own-counters-lose-rule`. A model that tested the operator's tools found both. Release 0.3.0 has them too.
+Scripts: `veloc-rule-keeps-half-round` and `veloc-own-counters-lose-rule`. A model that tested the operator's tools found both. Release 0.3.0 has them too.
 
 **How it showed.** With two names that share their versions, none of the checkpoints that `100steps:4` had kept could be restarted from. Where one name counted its own calls, the term kept only the last four calls.
 

@@ -1,6 +1,6 @@
 # A saved VeloC file never reached its original path
 
-Script: libraries/veloc-saved-file-not-placed. A model that tested the client libraries found it.
+Script: veloc-saved-file-not-placed. A model that tested the client libraries found it.
 
 **How it showed.** A job crashed after a version was saved, restarted from it, and finished. The original paths still had the version before. With a name for each version, that one was missing for good.
 

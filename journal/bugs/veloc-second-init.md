@@ -1,6 +1,6 @@
 # A second VELOC_Init failed under `kedge run`
 
-Script: `test/e2e/veloc/veloc-second-init.sh`. A model that followed up the other testers' leads found it.
+Script: `veloc-second-init.sh`. A model that followed up the other testers' leads found it.
 
 **How it showed.** A program's second phase had no checkpoints, and the job exited with 0.
 

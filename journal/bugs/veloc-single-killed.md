@@ -1,6 +1,6 @@
 # A killed VELOC_Init_single job could not restart from `persistent`
 
-Script: `test/e2e/veloc/veloc-single-killed.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
+Script: `veloc-single-killed.sh`. A model that reviewed the fixes to the SCR and VeloC libraries found it.
 
 **How it showed.** Each version had a file of its own. After a kill, a launch with an empty store found no version, though the
 earlier ones were whole. With 0.3.0 it restarted.

@@ -6,7 +6,7 @@
 - **Fix.** A lone process lists the ids that have a file of that name in `persistent`, and passes over a version unless every one of them
   has it and has noted it as saved. They all read one directory, so they agree. Accepting another process's note for one's own file was
   not built, since it could mix two runs.
-- **Test.** `test/e2e/veloc/veloc-single-pair-killed.sh`, which failed before the fix.
+- **Test.** `veloc-single-pair-killed.sh`, which failed before the fix.
 - **Cost.** Such a restart may be a version behind, and each process reads every other's notes.
   A process whose own file is damaged, or that never linked one, still finds no version
   while the others do; its checkpoints are then refused.

@@ -1,6 +1,6 @@
 # A crash in the first round after a takeover left no version of all names
 
-Script: leads/veloc-takeover-half-round. A model that followed up a tester's lead wrote it.
+Script: veloc-takeover-half-round. A model that followed up a tester's lead wrote it.
 
 **How it showed.** A job read version 100 of two names from `persistent`, saved version 110 of one, and crashed. Every later launch asked for 100 and failed.
 

@@ -1,6 +1,6 @@
 # A VeloC program with three names had no version left that all had
 
-Script: libraries/veloc-three-names. A model that tested the clients and connectors found it.
+Script: veloc-three-names. A model that tested the clients and connectors found it.
 
 **How it showed.** A program wrote `ocean`, `ice` and `air` at each step, and restarted from the newest version that all had. After a crash between the second and third calls, no launch could restart.
 

@@ -1,6 +1,6 @@
 # An upgraded VeloC job was given a checkpoint that it had left
 
-Scripts: review/veloc-upgrade-abandoned-round and review/veloc-upgrade-abandoned-slow-name. A model that tested the libraries' fixes found the first, a regression of
+Scripts: veloc-upgrade-abandoned-round and veloc-upgrade-abandoned-slow-name. A model that tested the libraries' fixes found the first, a regression of
 [the search for 0.3.0's last round](veloc-upgrade-mid-round.md). The second is the same mistake in the plain search, and came from looking for it.
 
 **How it showed.** A job pinned step 60, was rolled back, and came as far as step 80 with a corrected rate. After the upgrade it asked for version 60, and got the abandoned one with no error.

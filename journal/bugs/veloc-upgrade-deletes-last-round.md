@@ -1,6 +1,6 @@
 # The first round after an upgrade deleted a VeloC job's last whole one
 
-Scripts: review/veloc-upgrade-deletes-last-round and review/veloc-upgrade-slow-name-first. A model that tested the clients found the first, and one that tested its fix found the second.
+Scripts: veloc-upgrade-deletes-last-round and veloc-upgrade-slow-name-first. A model that tested the clients found the first, and one that tested its fix found the second.
 
 **How it showed.** Release 0.3.0 had left version 20 of three names. The upgraded job saved version 30 of two and crashed. No kept checkpoint then had one version of all three.
 
@@ -15,7 +15,7 @@ The first version counted it only while some name still had its version, which l
 
 A model that tested the fixes found two more cases. [One is fixed](veloc-upgrade-own-counter-last.md), and **the other is open**.
 
-- review/veloc-upgrade-turns-fill-store: the cost above, which came with the second fix. With two names in turn, a store with room for one more than it keeps is full for good, and `kedge status` says so.
+- veloc-upgrade-turns-fill-store: the cost above, which came with the second fix. With two names in turn, a store with room for one more than it keeps is full for good, and `kedge status` says so.
   A rollback's copy of a checkpoint with one name can stay in the same way. A program that puts the step in its names, against the manual, keeps up to eight checkpoints of 0.3.0.
   No limit was set, since names with different periods look the same until they meet, and a wrong limit would delete their only common version.
   A second look built nothing, since the labels cannot decide it. `odd` 7, `even` 8 and `odd` 8, `even` 8 leave the same labels once the first call is deleted.

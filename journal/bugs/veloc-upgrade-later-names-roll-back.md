@@ -1,6 +1,6 @@
 # Asking for a name that began after the upgrade rolled the job back to 0.3.0's last checkpoint
 
-Scripts: review/veloc-upgrade-later-names-roll-back, review/veloc-upgrade-later-names-apart and review/veloc-upgrade-pinned-round.
+Scripts: veloc-upgrade-later-names-roll-back, veloc-upgrade-later-names-apart and veloc-upgrade-pinned-round.
 A model that tested [the search for 0.3.0's last round](veloc-upgrade-own-counter-last.md) found it. It came with that fix.
 
 **How it showed.** 0.3.0's `ocean` 20 was pinned before the upgrade. The program gained `wave` and `swell` at 30, and went on to 50. A run asked for `wave` 30, which is not kept.
@@ -20,7 +20,7 @@ A name that began later with that version shared it with the second, so the cata
 
 **Cost.** A later name may have begun with the very version of 0.3.0's last call. Asking for that version once it is gone still goes to that checkpoint and back, but it is of the step that the program named.
 
-**One case is open** again, as review/veloc-upgrade-moved-on-after-log. If 0.3.0's last call counts apart, and all names of its round have been written since, their markers and labels are those of the second script.
+**One case is open** again, as veloc-upgrade-moved-on-after-log. If 0.3.0's last call counts apart, and all names of its round have been written since, their markers and labels are those of the second script.
 The version is then called not kept, as it was before that search. Nothing is deleted, and `kedge rollback` to that checkpoint lets the job go on.
 
 **Closed.** [Records now list their versions](../veloc-versions.md), which for old ones are read from their markers, so veloc-upgrade-moved-on-after-log passes.

@@ -1,6 +1,6 @@
 # An upgraded VeloC job cannot find its last round if its log counts from 1 again
 
-Script: review/veloc-upgrade-log-counts-again. A model that tested [the search for 0.3.0's last round](veloc-upgrade-own-counter-last.md) found it. It failed before that search too.
+Script: veloc-upgrade-log-counts-again. A model that tested [the search for 0.3.0's last round](veloc-upgrade-own-counter-last.md) found it. It failed before that search too.
 
 **How it showed.** 0.3.0 left `ocean` 20, `ice` 20 and `log` 2. The upgraded job saved `ocean` 30 and `log` 1, and crashed. The restart is told that `ocean` 20 is not kept,
 though `kedge list` has `log` 2 as the last version of all names. Nothing is deleted.

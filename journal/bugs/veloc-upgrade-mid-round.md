@@ -1,6 +1,6 @@
 # A VeloC job that 0.3.0 left in the middle of a round could not name its common version
 
-Scripts: review/veloc-upgrade-mid-round and review/veloc-upgrade-uneven-names. A testing model saw it, and one that reviewed the VeloC fixes wrote the first script.
+Scripts: veloc-upgrade-mid-round and veloc-upgrade-uneven-names. A testing model saw it, and one that reviewed the VeloC fixes wrote the first script.
 
 **How it showed.** Under 0.3.0 a program crashed between `ocean` 30 and `ice` 30. After the upgrade it asked for `ocean` 20, and was told that this is not kept. It fails under 0.3.0 too.
 

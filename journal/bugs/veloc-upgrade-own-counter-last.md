@@ -1,6 +1,6 @@
 # An upgraded VeloC job could not find its last round in 0.3.0's last checkpoint
 
-Scripts: review/veloc-upgrade-own-counter-last, review/veloc-upgrade-all-names-moved-on and review/veloc-upgrade-round-long-gone.
+Scripts: veloc-upgrade-own-counter-last, veloc-upgrade-all-names-moved-on and veloc-upgrade-round-long-gone.
 A model that tested [the catalog's fixes](veloc-upgrade-deletes-last-round.md) found the first. The second came from looking for the same mistake.
 
 **How it showed.** Release 0.3.0 had saved `ocean` 20, `ice` 20 and then `log` 2. The upgraded job saved `ocean` 30 and crashed, and every restart was told that `ocean` 20 is not kept.
@@ -19,7 +19,7 @@ It checks the entries before the program gets any data, as before, and takes no 
 
 **Cost.** A program may ask for that version when 0.3.0's last checkpoint is gone and an earlier one is kept. The restart fails as before, but `VELOC_Restart_test` names the version, and two rollbacks leave pins.
 
-**One case is open**, as review/veloc-upgrade-mid-round-after-log. If 0.3.0 itself wrote `ocean` 30, no marker has the version before. Nothing is deleted, and `kedge rollback` to `log` 2 lets the job go on.
+**One case is open**, as veloc-upgrade-mid-round-after-log. If 0.3.0 itself wrote `ocean` 30, no marker has the version before. Nothing is deleted, and `kedge rollback` to `log` 2 lets the job go on.
 It fails under 0.3.0 too. No fix was built, since the library could only guess.
 
 **Closed.** [Records now list their versions](../veloc-versions.md), which for old ones are read from their markers, so veloc-upgrade-mid-round-after-log passes. veloc-upgrade-round-only-on-nodes covers a round that had not reached the store.

@@ -1,6 +1,6 @@
 # A pinned round of 0.3.0 is called not kept if its last call counts apart
 
-Script: review/veloc-upgrade-pinned-log-last. A model that tested the VeloC fixes found it. 0.3.0 does the same.
+Script: veloc-upgrade-pinned-log-last. A model that tested the VeloC fixes found it. 0.3.0 does the same.
 
 **How it showed.** 0.3.0 saved `ocean` 20, `ice` 20 and `log` 2, and the operator pinned the last. The upgraded job went on to 50. Version 20 was then called not kept. Nothing is deleted.
 

@@ -1,6 +1,6 @@
 # An upgraded VeloC job took links that were not its own for abandoned ones
 
-Scripts: review/veloc-upgrade-staged-in-again and review/veloc-upgrade-other-jobs-name. Both show regressions of [an earlier fix](veloc-rollback-to-old-release.md).
+Scripts: veloc-upgrade-staged-in-again and veloc-upgrade-other-jobs-name. Both show regressions of [an earlier fix](veloc-rollback-to-old-release.md).
 That fix's author named the first risk, and a model that tested the libraries' fixes found the second.
 
 **How it showed.** A job of 0.3.0 had taken over a mesh, and staged it in again in a run that was later rolled back. It was offered no mesh, and went on without it.
@@ -15,5 +15,5 @@ Undoing the earlier fix was rejected, since a plain rollback would then give a w
 
 **Tests.** The scripts, which failed before.
 
-**Cost.** A job whose abandoned links have outlived their checkpoints is refused until they are moved away. **That is open**, as libraries/veloc-old-release-links, which passed while times decided.
+**Cost.** A job whose abandoned links have outlived their checkpoints is refused until they are moved away. **That is open**, as veloc-old-release-links, which passed while times decided.
 The first script has both kinds of link, with the same kind of times and no label, so no rule can offer the one and pass over the other.

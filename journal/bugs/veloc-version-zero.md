@@ -1,6 +1,6 @@
 # One early crash barred the loop of VeloC's manual for good
 
-Script: libraries/veloc-version-zero. A model that tested the clients found it.
+Script: veloc-version-zero. A model that tested the clients found it.
 
 **How it showed.** That loop saves version 0, and restarts only from a version above 0. After a crash in the first interval it began again, and all of its checkpoints were refused, in every later launch too.
 

@@ -1,6 +1,6 @@
 # With no agents, `kedge verify` missed a damaged manifest
 
-Script: `test/e2e/damage/verify-misses-twin.sh`. A model that tested the operator's tools found it. 0.3.0 has it too.
+Script: `verify-misses-twin.sh`. A model that tested the operator's tools found it. 0.3.0 has it too.
 
 **How it showed.** One of a manifest's two copies was damaged, or one of the newest log entry's. The verdict was "intact".
 

@@ -1,6 +1,6 @@
 # `kedge verify` took a log entry's copy for damaged while it was written
 
-Script: `core/verify-races-log-copy`. A model that tested the core found it.
+Script: `verify-races-log-copy`. A model that tested the core found it.
 
 **How it showed.** About one `kedge verify --store-only` in a few hundred exited with 7 on the healthy store of a running job.
 

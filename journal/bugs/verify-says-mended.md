@@ -1,7 +1,7 @@
 # `kedge verify` said "mended" of a copy that was still damaged
 
-**Found by** a model that tested the core under load and faults (`core/verify-says-mended`), and by one that tested the operator's
-tools (`tools/verify-mended-node-died`).
+**Found by** a model that tested the core under load and faults (`verify-says-mended`), and by one that tested the operator's
+tools (`verify-mended-node-died`).
 
 **How it showed.** A node died or restarted while its damaged copy was being mended. The command exited with 0.
 

@@ -1,6 +1,6 @@
 # A running job's healthy store was called damaged
 
-Script: `test/e2e/damage/verify-takes-retired-for-damaged.sh`. A model that tested [the check of twins](verify-misses-twin.md) found it.
+Script: `verify-takes-retired-for-damaged.sh`. A model that tested [the check of twins](verify-misses-twin.md) found it.
 
 **How it showed.** `kedge verify --store-only` ended with 7 in 12 of 60 runs, beside a job that saved often.
 

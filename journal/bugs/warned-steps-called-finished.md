@@ -1,6 +1,6 @@
 # A program that left for Slurm's warning was called finished
 
-Script: `test/privileged/slurm/warned-steps-called-finished.sh`. A model that tested Kedge under Slurm saw it once, and one that tested the operator's tools found it again with a script of its own, which passes too. 0.3.0 has it too.
+Script: `warned-steps-called-finished.sh`. A model that tested Kedge under Slurm saw it once, and one that tested the operator's tools found it again with a script of its own, which passes too. 0.3.0 has it too.
 
 **How it showed.** `scancel --signal=USR1` reached a program that leaves with 0 for that signal. `kedge run` exited with 0 at step 3 of 9. `#SBATCH --signal=USR1@600` does the same.
 

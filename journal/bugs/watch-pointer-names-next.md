@@ -1,6 +1,6 @@
 # A set is saved with the pointer of the set before
 
-Scripts: `libraries/watch-pointer-names-next`, `review/pointer-has-time-of-day`, `review/pointer-rivals`, `review/old-pointer-names-next`, and the open `review/pointer-names-removed-set` and `review/pointer-beside-backup`.
+Scripts: `watch-pointer-names-next`, `pointer-has-time-of-day`, `pointer-rivals`, `old-pointer-names-next`, and the open `pointer-names-removed-set` and `pointer-beside-backup`.
 A model that tested the clients and `kedge run` found the first two. 0.3.0 has them too.
 
 **How it showed.** The pointer reads `last=30 next=40`. Set 30 came back with `last=20 next=30`, so the program went on from 20, and the output had ten steps twice.
@@ -22,7 +22,7 @@ version now gets the one that the program left, if that has the label in a new p
 `pointer-rivals` also runs three programs that must not be relaunched for this.
 
 **A wrong turn.** A model that tested the fix found right programs that were taken for misled ones, and given up. One appends a note to the restored file before it reads that
-(`review/resumed-set-marked`), and one changes it through a mapping (`review/resumed-set-mapped`). A write now hides later reads only once its node has appended to an output, and any mapping counts as reading.
+(`resumed-set-marked`), and one changes it through a mapping (`resumed-set-mapped`). A write now hides later reads only once its node has appended to an output, and any mapping counts as reading.
 
 **Cost.** Each recovery of such a program takes one more launch and two more intervals, and counts one more crash, so `--max-failures 1` gives it up. Records gain `rivals`.
 A program whose pointer lists earlier sets, and that writes its starting set again, is given too late a pointer if it reads that set where no watcher runs. It then finds no such set.
@@ -32,7 +32,7 @@ To try the next version after any failed launch would hand it to a right program
 The test is also blind to a script that reads every set before it starts, and steps are then still repeated. A right program with that script, which
 writes a header and then its starting set again, makes the same calls in both launches.
 
-A model that tested the fix showed that a right program can still be taken for a misled one (`review/resumed-set-marked-after-output`, which is open). Its pointer lists an earlier set, and its script
+A model that tested the fix showed that a right program can still be taken for a misled one (`resumed-set-marked-after-output`, which is open). Its pointer lists an earlier set, and its script
 writes a line to an output and then a note to the restored file, before anything reads that. The job is given up, and so is each rerun, though 0.3.0 resumes it.
 A misled program that reads its set back makes the same calls, so to count that read would let it repeat steps with no word.
 
@@ -40,8 +40,8 @@ A misled program that reads its set back makes the same calls, so to count that 
 
 | Tried | What it broke |
 |---|---|
-| A version from before the set gives way to a later one that has the label in another place. | A pointer that lists the newest two sets, a second before the set. The job could not resume (`libraries/watch-pointer-keeps-previous`). |
-| A version that is heard of while its set is the newest, with the label in a new place, wins. | `checkpoint 9 previous 8` just before set 9. The job ended with 0, and its output lacked a step (`review/pointer-just-before-set`). |
+| A version from before the set gives way to a later one that has the label in another place. | A pointer that lists the newest two sets, a second before the set. The job could not resume (`watch-pointer-keeps-previous`). |
+| A version that is heard of while its set is the newest, with the label in a new place, wins. | `checkpoint 9 previous 8` just before set 9. The job ended with 0, and its output lacked a step (`pointer-just-before-set`). |
 
 To save no set whose label stands in two versions was built too, and never landed. `watch-pointer-keeps-previous`, which 0.3.0 resumes, then saved nothing before its crash.
 

@@ -1,6 +1,6 @@
 # A job whose first node died kept its allocation, empty
 
-Script: `test/privileged/veloc/watch-recipe-first-node.sh`. A model that tested Kedge as a new user found it.
+Script: `watch-recipe-first-node.sh`. A model that tested Kedge as a new user found it.
 
 **How it showed.** With the shipped recipes, Slurm showed the job as running until its time limit, with no script and no ranks.
 

@@ -1,6 +1,6 @@
 # A restore of step 0 looked like a first start
 
-Script: `test/e2e/watch/watch-set-of-step-0.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+Script: `watch-set-of-step-0.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
 
 **How it showed.** The program logged step 0 and wrote `restart.0`. After a crash it was given `KEDGE_RESTORED_STEP=0`, began afresh, and logged step 0 again.
 

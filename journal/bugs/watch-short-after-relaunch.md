@@ -1,6 +1,6 @@
 # A relaunch forgot how large sets are
 
-Script: known/watch-short-after-relaunch. A model that tested the limits in the manual found it.
+Script: watch-short-after-relaunch. A model that tested the limits in the manual found it.
 
 **How it showed.** The first set after a relaunch had a thousandth of the usual size, and was saved as the job's result with exit status 0.
 

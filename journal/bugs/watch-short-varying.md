@@ -1,6 +1,6 @@
 # A stump passed among files of varying size
 
-Script: known/watch-short-varying. A model that tested the limits in the manual found it.
+Script: watch-short-varying. A model that tested the limits in the manual found it.
 
 **How it showed.** The restart file grew by a thousandth in each set. One was given up after 1 kB of 1 MB, and the job was restarted from it.
 

@@ -1,6 +1,6 @@
 # Whole sets were passed over if their files had the step in their names
 
-Script: `test/e2e/watch/watch-step-in-file-names.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+Script: `watch-step-in-file-names.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
 
 **How it showed.** Under `--watch 'output_{step}'`, with files such as `output_00003/amr_00003.out00001`, two sets of three were not saved, and the finished job ended with 70.
 

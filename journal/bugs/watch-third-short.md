@@ -1,6 +1,6 @@
 # Short sets pushed out every whole one
 
-Script: known/watch-third-short. A model that tested the limits in the manual found it.
+Script: watch-third-short. A model that tested the limits in the manual found it.
 
 **How it showed.** A full quota cut four sets in a row short. The third and fourth were saved with no message, retention deleted the whole ones, and
 the relaunch read a stump.

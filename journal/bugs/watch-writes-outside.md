@@ -1,6 +1,6 @@
 # A checkpoint's names made a restore write outside its directory
 
-Script: operator/watch-writes-outside. A model that tested the operator's tools found it.
+Script: watch-writes-outside. A model that tested the operator's tools found it.
 
 **How it showed.** An imported checkpoint had a link, and a file whose name went through that link and back up. `kedge run --watch` replaced a file in the user's home with it, and exited with 0.
 

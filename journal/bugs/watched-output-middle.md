@@ -1,6 +1,6 @@
 # Another experiment's file passed for a watched job's output
 
-Scripts: review/watched-output-middle and review/own-sum-holds-output-open. A model that tested the clients found it. 0.3.0 has it too.
+Scripts: watched-output-middle and own-sum-holds-output-open. A model that tested the clients found it. 0.3.0 has it too.
 
 **How it showed.** A file with the same first and last 16 KiB had taken the output's name. The restore cut it, and the job appended to it.
 

@@ -1,6 +1,6 @@
 # A program that left for the stop signal was called finished
 
-Script: `test/e2e/watch/watched-stop-called-finished.sh`. A model that tested the operator's tools found it.
+Script: `watched-stop-called-finished.sh`. A model that tested the operator's tools found it.
 
 **How it showed.** SIGTERM reached both `kedge run` and a watched model, which exited with 0 at step 3 of 100. So did `kedge run`.
 

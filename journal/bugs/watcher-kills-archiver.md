@@ -1,6 +1,6 @@
 # The next run killed what a finished job had left running
 
-Script: `test/e2e/watch/watcher-kills-archiver.sh`. A model that reviewed the launcher's fixes found it. It came with [the ending of leftovers](../leftovers.md), and was never released.
+Script: `watcher-kills-archiver.sh`. A model that reviewed the launcher's fixes found it. It came with [the ending of leftovers](../leftovers.md), and was never released.
 
 **How it showed.** A watched script started an archiver in a session of its own, and exited with 0. The next segment's `kedge run` killed the archiver.
 

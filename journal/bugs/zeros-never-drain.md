@@ -1,6 +1,6 @@
 # A state of zeros never drained
 
-Script: `datapath/zeros-never-drain`. A model that tested the data path found it.
+Script: `zeros-never-drain`. A model that tested the data path found it.
 
 **How it showed.** A rank saved 3,000 MiB of zeros in a fraction of a second. The drain stayed at 0%, the leader ended it after 30 s for making
 no progress, and the next holder fared the same, for ever. Status blamed the store.
