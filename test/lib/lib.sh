@@ -11,8 +11,9 @@ HERE=$(cd "$(dirname "$0")" && pwd) LIB=$(cd "$(dirname "${BASH_SOURCE[0]}")" &&
 PROGRAMS=$LIB/programs ROOT=${LIB%/test/lib}
 P=${PREFIX:?start the script with go run ./test/run} K=$P/bin/kedge
 unset KEDGE_STORE KEDGE_SOCKET KEDGE_CONFIG KEDGE_LOCAL_DIR KEDGE_RUN KEDGE_REPLACE KEDGE_SNAPSHOT
-# The tests need the system's python3, with its packages.
-export HERE PATH=$P/bin:/usr/bin:$PATH:/usr/sbin PYTHONPATH=$P/share/kedge/python PYTHONDONTWRITEBYTECODE=1
+# The tests need the system's python3, with its packages. A script that runs another may put its own directory before these.
+[[ :$PATH == *":$P/bin:/usr/bin:"* ]] || PATH=$P/bin:/usr/bin:$PATH:/usr/sbin
+export HERE PYTHONPATH=$P/share/kedge/python PYTHONDONTWRITEBYTECODE=1
 
 # need PART...: loads the parts that are not loaded yet.
 need() {

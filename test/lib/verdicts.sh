@@ -1,7 +1,7 @@
 # Verdicts, and waiting for events. Always loaded.
 right() { echo "RIGHT: $*"; exit 0; }
 wrong() { echo "WRONG: $*"; exit 1; }
-no_setup() { echo "NOT SET UP: $*"; exit 2; }
+no_setup() { echo "NOT SET UP at line ${BASH_LINENO[-2]}: $*"; exit 2; }
 # control: whether the script is to leave its trigger out.
 control() { [ -n "${CONTROL:-}" ]; }
 # within SECONDS COMMAND...: tries it until it succeeds, and fails once the time is up.

@@ -23,4 +23,4 @@ play second "a b"; op list
 [ "$(restored second)" = 20 ] || no_setup "the second run: $(cat "$T/second")"
 [ -n "$CONTROL" ] || { stop a b; start C; }
 play third "a b"; op list
-[ "$(restored third)" = 20 ] || { echo "WRONG: the job resumed from step $(restored third), which was passed over and given up"; exit 1; }
+[ "$(restored third)" = 20 ] || wrong "the job resumed from step $(restored third), which was passed over and given up"

@@ -16,4 +16,4 @@ stop a b c; rm -rf "$S"; cp -a "$T/backup" "$S"
 op recover || no_setup "recover"
 start B "a b $([ -n "$CONTROL" ] && echo c || echo e)"
 within 15 kept; op drain --wait --timeout 30s; op list
-kept || { echo "step 50 is whole on the nodes, and is not listed"; exit 1; }
+kept || wrong "step 50 is whole on the nodes, and is not listed"

@@ -21,4 +21,4 @@ within 20 holds list "[c for c in j if c['step'] == 50]" || no_setup "step 50 is
 [ -n "$CONTROL" ] || holds list "[c for c in j if c['step'] == 15 and c['state'] == 'saved']" || no_setup "step 15 drained too soon"
 sleep 2; play third "c e" 16 17 durable || no_setup "the third run: $(cat "$T/third")"
 sleep 2; op list
-holds list "[c for c in j if c['step'] == 50 and c['pinned']]" || { echo "WRONG: step 50 was not pinned"; exit 1; }
+holds list "[c for c in j if c['step'] == 50 and c['pinned']]" || wrong "step 50 was not pinned"

@@ -19,4 +19,4 @@ op recover || no_setup "recover"
 start C
 choose 9000
 play second "a b" 9010 durable 9020 durable; grep '^rank 0 restored' "$T/second"; op list
-[ "$(restored second)" = 9000 ] || { echo "the job resumed from step $(restored second), and not from the backup's 9000"; exit 1; }
+[ "$(restored second)" = 9000 ] || wrong "the job resumed from step $(restored second), and not from the backup's 9000"

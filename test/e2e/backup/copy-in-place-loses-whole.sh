@@ -18,7 +18,7 @@ rm -r $S; mv $T/backup $S
 [ -z "$CONTROL" ] || op recover
 for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 1s; done; up 2
 play third "m0 m1"; cat $T/third
-within 3 lacks 1000000001 && { echo "the agents deleted step 20"; exit 1; }
+within 3 lacks 1000000001 && wrong "the agents deleted step 20"
 op recover; op list
 op rollback 1000000001 || exit 1
 play fourth "m0 m1"; cat $T/fourth

@@ -21,4 +21,4 @@ start D "a b" --nodes 4; up 2; within 30 op list
 start D "c e" --nodes 4; up 4
 play fourth "c e" || no_setup "the fourth run: $(cat "$T/fourth")"
 op list
-[ "$(restored fourth)" = 30 ] || { echo "step 30 was saved, and the job resumed from step $(restored fourth)"; exit 1; }
+[ "$(restored fourth)" = 30 ] || wrong "step 30 was saved, and the job resumed from step $(restored fourth)"

@@ -20,4 +20,4 @@ op recover || no_setup "recover"
 start B
 choose 9000
 play third "a b"; grep '^rank 0' "$T/third"; op list
-[ "$(restored third)" = 9000 ] || { echo "the job resumed from step $(restored third), and not from the backup's 9000"; exit 1; }
+[ "$(restored third)" = 9000 ] || wrong "the job resumed from step $(restored third), and not from the backup's 9000"

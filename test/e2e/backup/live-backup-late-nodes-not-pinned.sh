@@ -23,4 +23,4 @@ start a b; up 5
 within 10 holds list "[c for c in j if c['step'] == 50 and c['pinned']]"; op list
 play third "c e" 16 17 durable || no_setup "the third run: $(cat "$T/third")"
 sleep 2; op list
-holds list "[c for c in j if c['step'] == 50 and c['pinned']]" || { echo "step 50 was not pinned"; exit 1; }
+holds list "[c for c in j if c['step'] == 50 and c['pinned']]" || wrong "step 50 was not pinned"

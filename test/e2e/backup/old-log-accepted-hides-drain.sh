@@ -25,4 +25,4 @@ op list; stop a b
 echo "the manifest of step 20: $(manifest)"
 start D "c e"
 play third "c e" || no_setup "the last run: $(cat "$T/third")"
-[ "$(restored third)" -ge 20 ] || { echo "the job resumed from step $(restored third), though step 20 was durable"; exit 1; }
+[ "$(restored third)" -ge 20 ] || wrong "the job resumed from step $(restored third), though step 20 was durable"

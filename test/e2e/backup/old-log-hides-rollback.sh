@@ -26,4 +26,4 @@ play third "a b" 70 80 || no_setup "the third run: $(cat "$T/third")"
 op list; stop a b
 start D "c e"; play last "c e" || { cat "$T/last"; grep -q "cannot be restored" "$T/last" || no_setup "the last run"; exit 1; }
 op list
-case $(restored last) in 10 | 30 | "") echo "the job resumed from step $(restored last), after a rollback to step 20"; exit 1 ;; esac
+case $(restored last) in 10 | 30 | "") wrong "the job resumed from step $(restored last), after a rollback to step 20" ;; esac

@@ -21,4 +21,4 @@ start C
 choose 50
 play second "a b" || no_setup "the last run: $(cat "$T/second")"
 op list
-[ "$(restored second)" = 50 ] || { echo "the job resumed from step $(restored second), and not from 50"; exit 1; }
+[ "$(restored second)" = 50 ] || wrong "the job resumed from step $(restored second), and not from 50"

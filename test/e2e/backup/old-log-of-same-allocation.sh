@@ -28,4 +28,4 @@ if ! control; then
 fi
 play third "a b" || no_setup "the last run: $(cat "$T/third")"
 op list
-[ "$(restored third)" = 40 ] || { echo "the job resumed from step $(restored third), and not from 40"; exit 1; }
+[ "$(restored third)" = 40 ] || wrong "the job resumed from step $(restored third), and not from 40"

@@ -19,4 +19,4 @@ start D
 control || choose 30
 play third "a b" || no_setup "the last run: $(cat "$T/third")"
 op list
-[ "$(restored third)" = 30 ] || { echo "the job resumed from step $(restored third), and not from 30"; exit 1; }
+[ "$(restored third)" = 30 ] || wrong "the job resumed from step $(restored third), and not from 30"

@@ -17,4 +17,4 @@ op recover || no_setup "recover"
 start C
 control || choose 50
 play second "a b"; op list
-[ "$(restored second)" = 50 ] || { echo "the job resumed from step $(restored second), and not from 50"; exit 1; }
+[ "$(restored second)" = 50 ] || wrong "the job resumed from step $(restored second), and not from 50"

@@ -27,4 +27,4 @@ play third "a b" 24 25 && [ "$(restored third)" = $from ] || no_setup "the fourt
 op list; stop a b
 start E "c e"
 play fourth "c e" || no_setup "the last run: $(cat "$T/fourth")"
-[ "$(restored fourth)" = 20 ] || { echo "the job resumed from step $(restored fourth), which the operator had abandoned for step 20"; exit 1; }
+[ "$(restored fourth)" = 20 ] || wrong "the job resumed from step $(restored fourth), which the operator had abandoned for step 20"

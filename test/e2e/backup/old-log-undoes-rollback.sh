@@ -20,4 +20,4 @@ stop a b
 [ -n "$CONTROL" ] || { rm -r "$S/log"; mv "$T/log" "$S/log"; }
 start; play second "a b" || no_setup "the second run: $(cat "$T/second")"
 op list
-[ "$(restored second)" = 20 ] || { echo "the job resumed from step $(restored second), after a rollback to step 20"; exit 1; }
+[ "$(restored second)" = 20 ] || wrong "the job resumed from step $(restored second), after a rollback to step 20"

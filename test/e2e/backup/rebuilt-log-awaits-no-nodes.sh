@@ -19,4 +19,4 @@ within 5 said third "durable"
 start C "a b" --nodes 4 --restore-wait 60s; up 4
 ended || no_setup "the third run: $(cat "$T/third")"
 op list
-[ "$(restored third)" = 50 ] || { echo "step 50 was saved, and the job resumed from step $(restored third)"; exit 1; }
+[ "$(restored third)" = 50 ] || wrong "step 50 was saved, and the job resumed from step $(restored third)"

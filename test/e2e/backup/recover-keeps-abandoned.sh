@@ -16,4 +16,4 @@ stop rollback a b; rm -r "$manifest.copy"
 start B; play second "a b" 40 durable || no_setup "the second run: $(cat "$T/second")"
 [ "$(restored second)" = 20 ] || no_setup "the rollback did not take effect"
 within 10 gone; op list
-! gone || { echo "step 10 was deleted, and the abandoned step 30 counts in its place"; exit 1; }
+! gone || wrong "step 10 was deleted, and the abandoned step 30 counts in its place"

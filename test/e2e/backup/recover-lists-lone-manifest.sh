@@ -17,4 +17,4 @@ stop a b; rm -r "$manifest.copy"
 [ -n "$CONTROL" ] || op recover || no_setup "recover"
 start C; op drain --wait || no_setup "the drain"
 stop a b
-op verify --store-only || { echo "a durable checkpoint lacks a file"; exit 1; }
+op verify --store-only || wrong "a durable checkpoint lacks a file"

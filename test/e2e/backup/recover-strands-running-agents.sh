@@ -16,4 +16,4 @@ within 30 quiet || no_setup "the log does not come to rest"
 touch "$T/on"; within 30 said first "saved step 30" || no_setup "the run: $(cat "$T/first")"
 op recover || no_setup "recover"
 touch "$T/go"
-within 35 said first "durable step 40" || { grep -h ERROR "$T"/[abc].log | tail -n 1; echo "the agents are up, and step 40 is not saved"; exit 1; }
+within 35 said first "durable step 40" || { grep -h ERROR "$T"/[abc].log | tail -n 1; wrong "the agents are up, and step 40 is not saved"; }

@@ -7,10 +7,10 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 build advise-goes-silent.c prog
 cluster up --nodes 3 --racks 3 -- --interval 2s
-agent=$(pgrep -f -- "agent .*--socket $T/k/run/sockets/node0 ") || exit 2
+agent=$(pgrep -f -- "agent .*--socket $T/k/run/sockets/node0 ") || no_setup
 "$K" local exec --dir "$T/k" -- ./prog >log 2>&1 & job=$!
 calls() { grep -c 'gave 0' log; }
-wait_for() { for _ in $(seq 100); do [ "$(calls)" -ge "$1" ] && return; sleep 0.1; done; cat log; exit 2; }
+wait_for() { for _ in $(seq 100); do [ "$(calls)" -ge "$1" ] && return; sleep 0.1; done; no_setup "$(cat log)"; }
 wait_for 2; sleep 1
 [ "$CONTROL" = 1 ] || { kill -STOP "$agent"; wait_for 3; }
 kill -KILL "$agent"; sleep 1
@@ -19,5 +19,5 @@ before=$(calls); sleep 12; after=$(calls)
 "$K" local exec --dir "$T/k" -- "$K" status | head -12
 "$K" local exec --dir "$T/k" -- "$K" halt >/dev/null 2>&1
 wait $job; job=
-[ $((after - before)) -ge 2 ] && grep -q 'told to stop' log && { echo "RIGHT: $((after - before)) checkpoints in the 12 s after the agent was back"; exit 0; }
-echo "WRONG: $((after - before)) checkpoints in the 12 s after the agent was back, and $(grep -q 'told to stop' log || echo "no word of the halt; ")$(tail -1 log)"; exit 1
+[ $((after - before)) -ge 2 ] && grep -q 'told to stop' log && right "$((after - before)) checkpoints in the 12 s after the agent was back"
+wrong "$((after - before)) checkpoints in the 12 s after the agent was back, and $(grep -q 'told to stop' log || echo "no word of the halt; ")$(tail -1 log)"

@@ -11,13 +11,13 @@ cluster up --nodes 3 --racks 3
 agent() { [ "$CONTROL" = 1 ] && echo 0 || pgrep -f -- "agent .*--socket $T/k/run/sockets/node0 "; }
 seen=
 for call in checkpoint restore checkpoint restore checkpoint restore checkpoint; do
-  pid=$(agent); [ -n "$pid" ] || exit 2
+  pid=$(agent); [ -n "$pid" ] || no_setup
   { KEDGE_SNAPSHOT=copy timeout -s KILL 70 "$K" local exec --dir "$T/k" -- ./prog $call "$pid" >log 2>&1; rc=$?; } 2>/dev/null
-  grep -q calling log || { cat log; exit 2; }
+  grep -q calling log || no_setup "$(cat log)"
   grep -q survived log || seen="$seen kedge_$call (status $rc, SIG$(kill -l $((rc - 128)) 2>/dev/null))"
   tail -1 log
   [ -z "$seen" ] || break
   [ "$CONTROL" = 1 ] || { sleep 1; cluster start node0; }
 done
-[ -z "$seen" ] && { echo "RIGHT: every call returned"; exit 0; }
-echo "WRONG: stopping the agent killed the rank in$seen"; exit 1
+[ -z "$seen" ] && right "every call returned"
+wrong "stopping the agent killed the rank in$seen"

@@ -7,15 +7,15 @@
 build close-hides-skip.c prog
 seen=
 for fault in file agent; do
-  "$K" local up --dir "$T/k" --nodes 3 --racks 3 >/dev/null || exit 2
-  pid=$(pgrep -f -- "agent .*--socket $T/k/run/sockets/node0 ") || exit 2
+  "$K" local up --dir "$T/k" --nodes 3 --racks 3 >/dev/null || no_setup
+  pid=$(pgrep -f -- "agent .*--socket $T/k/run/sockets/node0 ") || no_setup
   [ "$CONTROL" = 1 ] && fault=none
-  said=$(timeout -s KILL 30 "$K" local exec --dir "$T/k" -- ./prog $fault "$pid") || { echo "$said"; exit 2; }
-  [ $fault = agent ] && { "$K" local start --dir "$T/k" node0 >/dev/null || exit 2; }
+  said=$(timeout -s KILL 30 "$K" local exec --dir "$T/k" -- ./prog $fault "$pid") || no_setup "$said"
+  [ $fault = agent ] && { "$K" local start --dir "$T/k" node0 >/dev/null || no_setup; }
   sleep 3; "$K" local exec --dir "$T/k" -- "$K" list >list 2>&1
   grep -Eq '^ *[0-9]+ +7 ' list || case $said in *"checkpoint=0 close=0"|"status=0 checkpoint=0"*) seen="$seen [$fault: $said]";; esac
-  [ $fault != none ] || [ "$said" = "checkpoint=0 close=0" ] || { echo "WRONG: with no fault, the library said: $said"; exit 1; }
+  [ $fault != none ] || [ "$said" = "checkpoint=0 close=0" ] || wrong "with no fault, the library said: $said"
   "$K" local down --dir "$T/k" >/dev/null; rm -rf "$T/k"
 done
-[ -z "$seen" ] && { echo "RIGHT: each checkpoint was saved, or its skip was reported"; exit 0; }
-echo "WRONG: nothing was saved, and the library said:$seen"; exit 1
+[ -z "$seen" ] && right "each checkpoint was saved, or its skip was reported"
+wrong "nothing was saved, and the library said:$seen"

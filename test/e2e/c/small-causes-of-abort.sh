@@ -27,8 +27,8 @@ ulimit -c 0; seen=
 for how in guard-page file-limit; do
   [ "$CONTROL" = 1 ] && how=none
   { timeout -s KILL 60 "$K" local exec --dir "$T/k" -- ./prog $how >log 2>&1; rc=$?; } 2>/dev/null
-  [ $rc = 2 ] && exit 2
+  [ $rc = 2 ] && no_setup
   grep -q 'the call gave' log || seen="$seen $how (SIG$(kill -l $((rc - 128))))"
 done
-[ -z "$seen" ] && { echo "RIGHT: each call returned"; exit 0; }
-echo "WRONG: kedge_checkpoint killed the program:$seen"; exit 1
+[ -z "$seen" ] && right "each call returned"
+wrong "kedge_checkpoint killed the program:$seen"

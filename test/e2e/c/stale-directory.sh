@@ -26,7 +26,7 @@ with kedge.Client("model") as k:
         pass
     print("restored", saved and saved.step, saved and {f.name: f.read_text() for f in k.read_path("restart").iterdir()})
 END
-on /usr/bin/python3 prog.py >log 2>&1 || { cat log; exit 2; }
-[ "$(tail -1 log)" = "restored 200 {'ocean': 'step 200'}" ] && { echo "RIGHT: $(tail -1 log)"; exit 0; }
-[ "$CONTROL" != 1 ] && grep -q '^call 200 failed' log && [ "$(tail -1 log)" = "restored None None" ] && { echo "RIGHT: $(grep '^call 200' log)"; exit 0; }
-echo "WRONG: $(tail -1 log)"; exit 1
+on /usr/bin/python3 prog.py >log 2>&1 || no_setup "$(cat log)"
+[ "$(tail -1 log)" = "restored 200 {'ocean': 'step 200'}" ] && right "$(tail -1 log)"
+[ "$CONTROL" != 1 ] && grep -q '^call 200 failed' log && [ "$(tail -1 log)" = "restored None None" ] && right "$(grep '^call 200' log)"
+wrong "$(tail -1 log)"

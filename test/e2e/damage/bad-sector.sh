@@ -21,6 +21,6 @@ sleep 1.5
 for try in 1 2; do timeout 40 $K verify --store $S 2>&1 | cut -c1-250; done
 grep -q INJECTED trace || no_setup "the file was not read"
 sleep 3; $K status --store $S | head -5 | cut -c1-200
-if [ -e $file ]; then echo "after two verifies, the copy that gives $error is still n0's copy, and damage was logged $(grep -c 'damaged copy' n0.log) times"; exit 1; fi
-[ $(copies) -ge $had ] || { echo "the copy that gave $error was dropped, and not mended"; exit 1; }
+if [ -e $file ]; then wrong "after two verifies, the copy that gives $error is still n0's copy, and damage was logged $(grep -c 'damaged copy' n0.log) times"; fi
+[ $(copies) -ge $had ] || wrong "the copy that gave $error was dropped, and not mended"
 echo "the copy that gave $error was replaced"

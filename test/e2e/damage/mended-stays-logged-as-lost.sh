@@ -19,6 +19,6 @@ if [ -z "$CONTROL" ]; then
     within 10 test -s "$T/status" || rmdir "$next" # it waits for the log, as it should
 fi
 wait $drain; stop a b; [ ! -d "$next" ] || rmdir "$next"
-[ "$(cat "$T/status")" = 0 ] || { echo "RIGHT: the command failed"; exit 0; }
-if stored lost; then op list --store-only; op rollback --step 10; echo "WRONG: drain --wait succeeded, and the store lists the pin as lost"; exit 1; fi
+[ "$(cat "$T/status")" = 0 ] || right "the command failed"
+if stored lost; then op list --store-only; op rollback --step 10; wrong "drain --wait succeeded, and the store lists the pin as lost"; fi
 echo "RIGHT: the pin is durable"

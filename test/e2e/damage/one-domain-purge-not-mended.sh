@@ -13,5 +13,5 @@ start B
 op verify
 play second "a b"; cat "$T/second"; op list
 echo "copies on the nodes: $(find "$T/a" "$T/b" -name '*.bundle' | wc -l)"
-[ "$(restored second)" = 20 ] || { echo "WRONG: step 20 was not restored"; exit 1; }
-op drain --wait --timeout 30s && op verify --store-only || { echo "WRONG: the store was not mended"; exit 1; }
+[ "$(restored second)" = 20 ] || wrong "step 20 was not restored"
+op drain --wait --timeout 30s && op verify --store-only || wrong "the store was not mended"

@@ -21,5 +21,4 @@ op verify --timeout 30s
 replaced() { [ -f "$file" ] && ! [ "$file" -ef "$T/bad" ]; }
 within 10 replaced && exit 0
 op list
-echo "the store's file was not written again"
-exit 1
+wrong "the store's file was not written again"

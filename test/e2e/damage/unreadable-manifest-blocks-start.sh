@@ -17,4 +17,4 @@ start B m
 if within 30 are_up 3; then play second m0; else tail -1 $T/m0.log | cut -c1-300; fi
 echo "after $(ls $S/log | grep -vc copy) log entries, the next allocation restored step '$(restored second 2>/dev/null)'"
 [ "$(restored second 2>/dev/null)" = 30 ] || exit 1
-[ "$(ask list "[c['state'] for c in j if c['step'] == 10]")" = "['durable']" ] || { echo "the pin is not durable, though its .copy is good"; exit 1; }
+[ "$(ask list "[c['state'] for c in j if c['step'] == 10]")" = "['durable']" ] || wrong "the pin is not durable, though its .copy is good"

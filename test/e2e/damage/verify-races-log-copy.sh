@@ -11,5 +11,5 @@ if [ -n "$CONTROL" ]; then play job "a b" 1 durable; else launch job "a b" 1 dur
 within 30 said job "durable step 1" || no_setup "the run"
 for ((end = SECONDS + 40, n = 1; SECONDS < end; n++)); do
     op verify --store-only >"$T/said" 2>&1
-    if grep "missing or damaged" "$T/said"; then echo "WRONG: at try $n"; exit 1; fi
+    if grep "missing or damaged" "$T/said"; then wrong "at try $n"; fi
 done

@@ -21,5 +21,5 @@ within 30 failed || no_setup "no mending was tried: $(cat "$T/verify")"
 [ -n "$CONTROL" ] || { stop "$node"; start; }
 wait "$verify"; rc=$?
 cat "$T/verify"; echo "verify exited with $rc"
-[ "$rc" = 0 ] && [ -f "$file" ] && [ "$(cksum <"$file")" = "$sum" ] && { echo "the damaged file is still there"; exit 1; }
+[ "$rc" = 0 ] && [ -f "$file" ] && [ "$(cksum <"$file")" = "$sum" ] && wrong "the damaged file is still there"
 exit 0

@@ -32,8 +32,8 @@ cluster up --nodes 3 --racks 3 --store-rate 100kB/s
 SECONDS=0
 timeout -k 10 150 "$K" run --dir "$T/k" --ranks 1 --deadline 76s -- ./model >log 2>&1; rc=$?
 took=$SECONDS; cat log
-[ $rc = 75 ] || exit 2
-durable=$("$K" local exec --dir "$T/k" -- "$K" list --json | python3 -c "import json,sys; print(max([0] + [c['step'] for c in json.load(sys.stdin) if c['state'] == 'durable']))") || exit 2
-grep -qx "the last step is $durable" log || { echo "WRONG: exit 75 after $took s, but the newest durable step, $durable, is not the job's last"; exit 1; }
-[ $took -le 77 ] && { echo "RIGHT: durable after $took s of 76"; exit 0; }
-echo "WRONG: the deadline was 76 s, and the last checkpoint was durable after $took s"; exit 1
+[ $rc = 75 ] || no_setup
+durable=$("$K" local exec --dir "$T/k" -- "$K" list --json | python3 -c "import json,sys; print(max([0] + [c['step'] for c in json.load(sys.stdin) if c['state'] == 'durable']))") || no_setup
+grep -qx "the last step is $durable" log || wrong "exit 75 after $took s, but the newest durable step, $durable, is not the job's last"
+[ $took -le 77 ] && right "durable after $took s of 76"
+wrong "the deadline was 76 s, and the last checkpoint was durable after $took s"

@@ -10,4 +10,4 @@ op clean || no_setup "clean"
 [ -n "$CONTROL" ] || rm "$S"/checkpoints/"$(saved_id first 10)"-*/00/*.bundle || no_setup "no file to lose"
 play second "a b" 20 durable 30 40 || no_setup "the second run: $(cat "$T/second")"
 holds list "j[-1]['state'] == 'saved'" || no_setup "step 40 is durable already"
-op export "$T/out" && grep -q '"step": *40' "$T/out/checkpoint.json" || { op list; echo "step 40 was not exported"; exit 1; }
+op export "$T/out" && grep -q '"step": *40' "$T/out/checkpoint.json" || { op list; wrong "step 40 was not exported"; }

@@ -19,6 +19,6 @@ within 60 holds status "j['leader'] != '$leader'" || no_setup "no new leader"
 [ -z "$CONTROL" ] || within 60 holds status "j['run']['connected']" || no_setup "the job's node is not back"
 KEDGE_SOCKET=$T/$other.sock "$K" import --store "$S" --force --job job --step 7 --ranks 1 --file "file=$T/file" &
 while read -r gathering now <<<"$(ask status "j['gathering'], j['run']['id']")" && [ "$gathering" = True ]; do
-    [ "$now" = "$run" ] || { echo "WRONG: the import replaced the run before the leader had heard from its node"; exit 1; }
+    [ "$now" = "$run" ] || wrong "the import replaced the run before the leader had heard from its node"
 done
 echo "RIGHT"

@@ -16,18 +16,18 @@ M
 chmod +x job.sh
 for try in 1 2 3 4 5; do
   "$K" local down --dir "$T/k" >/dev/null 2>&1; rm -rf k at-33 finished
-  "$K" local up --dir "$T/k" --nodes 5 --racks 5 >/dev/null || exit 2
+  "$K" local up --dir "$T/k" --nodes 5 --racks 5 >/dev/null || no_setup
   victim=2; "$K" local exec --dir "$T/k" -- "$K" status | grep -q 'leader node2' && victim=1
   timeout -k 5 60 "$K" run --dir "$T/k" --ranks 4 --spares 1 --launcher -- ./job.sh >log 2>&1 & run=$!
   for _ in $(seq 1000); do [ -e at-33 ] && break; sleep 0.02; done
-  [ -e at-33 ] || { kill $run; cat log; exit 2; }
+  [ -e at-33 ] || { kill $run; no_setup "$(cat log)"; }
   kill -STOP $(cat supervisor)
   if [ -n "$CONTROL" ]; then kill -9 $(cat pid.$victim); else "$K" local kill --dir "$T/k" node$victim >/dev/null; fi
   sleep 1; kill -CONT $(cat supervisor)
   wait $run; rc=$?; statuses="$statuses $rc"
   grep '^kedge' log
-  [ $rc = 124 ] && exit 2
-  case $rc in 0|70|75) ;; *) echo "WRONG: kedge run failed with status $rc: $(tail -1 log)"; exit 1;; esac
-  [ $rc = 0 ] && [ ! -e finished ] && { echo "WRONG: exit 0, though the model was killed at step 33 of 200: $(tail -1 log)"; exit 1; }
+  [ $rc = 124 ] && no_setup
+  case $rc in 0|70|75) ;; *) wrong "kedge run failed with status $rc: $(tail -1 log)";; esac
+  [ $rc = 0 ] && [ ! -e finished ] && wrong "exit 0, though the model was killed at step 33 of 200: $(tail -1 log)"
 done
 echo "RIGHT: never 0 for an unfinished job; the statuses were$statuses"

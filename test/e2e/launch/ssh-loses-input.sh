@@ -10,7 +10,7 @@ echo 42 > input
 remote=(--hosts h1 --shell "sh $T/shell"); [ -n "$CONTROL" ] && remote=()
 timeout -k 10 60 "$K" run --store "$T/store" "${remote[@]}" --agent "--dir $T/disk --domain here --listen 127.0.0.1:0" -- sh -c 'read x; echo ${x:-default} > result' <input >log 2>&1; rc=$?
 cat log
-[ $rc = 2 ] && grep -qi input log && { echo "WRONG: the input was refused"; exit 1; }
-[ -e result ] || exit 2
-[ $rc = 0 ] && [ "$(cat result)" = 42 ] && { echo "RIGHT: it read its input"; exit 0; }
-echo "WRONG: exit $rc, and the model ran with the $(cat result), not 42"; exit 1
+[ $rc = 2 ] && grep -qi input log && wrong "the input was refused"
+[ -e result ] || no_setup
+[ $rc = 0 ] && [ "$(cat result)" = 42 ] && right "it read its input"
+wrong "exit $rc, and the model ran with the $(cat result), not 42"

@@ -20,4 +20,4 @@ play fourth "a f g g" 18 19 durable 20 durable || no_setup "the fourth run: $(ca
 sleep 12; op list
 stop a f g; start B "a f g" --restore-wait 100s; up 3
 launch fifth "a f g g"
-within 15 said fifth restored || { echo "the restore waits for a node that died long before the last saves"; exit 1; }
+within 15 said fifth restored || wrong "the restore waits for a node that died long before the last saves"

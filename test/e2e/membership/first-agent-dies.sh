@@ -9,13 +9,13 @@ declare -A pid
 build steps.c steps
 export KEDGE_STORE=$T/store
 start() { for n in "${@:2}"; do
-    $K agent --allocation $1 --nodes 6 --name $1$n --domain rack$n --dir $T/$1$n --socket $T/$1$n.sock --listen 127.0.0.1:0 --restore-wait 5s 2>>$T/log & pid[$1$n]=$!; disown
+    $K agent --allocation $1 --nodes 6 --name $1$n --domain rack$n --dir $T/$1$n --socket $T/$1$n.sock --listen 127.0.0.1:0 --restore-wait 5s 2>>$T/log & pid[$1$n]=$!
 done; }
 job() { KEDGE_SOCKET=$T/$1.sock KEDGE_RUN=run-$1 KEDGE_RANK=0 KEDGE_SIZE=1 timeout 60 $T/steps "${@:2}"; }
-start a 0 1 2 3 4 5; sleep 2; job a1 100 durable || exit 2
+start a 0 1 2 3 4 5; sleep 2; job a1 100 durable || no_setup
 kill -9 ${pid[@]}; pid=(); sleep 0.5
 start b 0
-for _ in $(seq 200); do grep -q 'epoch 2 started' $T/log && break; sleep 0.1; done; sleep 0.5
+await grep -q 'epoch 2 started' $T/log; sleep 0.5
 [ -z "$CONTROL" ] || { start b 1 2 3 4 5; sleep 2; }
 kill -9 ${pid[b0]}; unset 'pid[b0]'
 [ -n "$CONTROL" ] || start b 1 2 3 4 5

@@ -13,4 +13,4 @@ sleep 12
 play third "a b" 40 durable 50 durable || no_setup "the third run: $(cat "$T/third")"
 stop a b c e; start "a b c e" 100s; up 4
 launch fourth "a b"
-within 15 said fourth restored || { echo "the restore waits for a node that died long before the last saves"; exit 1; }
+within 15 said fourth restored || wrong "the restore waits for a node that died long before the last saves"

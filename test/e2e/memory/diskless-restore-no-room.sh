@@ -29,5 +29,4 @@ for try in 1 2 3 4; do
     [ "$(restored "try$try")" = 30 ] && exit 0
 done
 op list; op status
-echo "with --memory $memory, four launches in a row could not restore"
-exit 1
+wrong "with --memory $memory, four launches in a row could not restore"

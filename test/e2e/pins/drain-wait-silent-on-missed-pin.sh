@@ -11,7 +11,7 @@ play first a 10 durable || no_setup "the first run: $(cat "$T/first")"
 stop a b
 disk=1MiB; [ -z "$CONTROL" ] || disk=100MiB
 agent a ra B --nodes 2; agent c rb B --nodes 2 --disk $disk; up 2
-play second a q20 || { echo "the job was told: $(cat "$T/second")"; exit 0; }
+play second a q20 || right "the job was told: $(cat "$T/second")"
 op drain --wait --timeout 30s >"$T/drain" 2>&1; rc=$?
 echo "drain --wait exited with $rc: $(cat "$T/drain")"
 holds list "[c for c in j if c['step'] == 20 and c['state'] == 'durable']" && exit 0

@@ -17,5 +17,4 @@ within 300 holds status "j['totals']['durable'] >= 6" || no_setup "too few drain
 op list
 holds list "[c for c in j if c['step'] == 2 and c['state'] == 'durable']" && exit 0
 echo "the pin's drain was begun $(op events | grep '"drain"' | grep -c '"step": *2\b') times"
-echo "six checkpoints have become durable, and the pin of step 2 is not one of them"
-exit 1
+wrong "six checkpoints have become durable, and the pin of step 2 is not one of them"

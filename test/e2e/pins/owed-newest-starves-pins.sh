@@ -16,5 +16,4 @@ within 60 said first "saved step 4000" || no_setup "the run: $(cat "$T/first")"
 within 300 holds status "j['totals']['durable'] >= 8" || no_setup "too few drains"
 op list
 holds list "[c for c in j if c['step'] == 3000 and c['state'] == 'durable']" && exit 0
-echo "eight checkpoints have become durable, and the pin of step 3000 is not one of them"
-exit 1
+wrong "eight checkpoints have become durable, and the pin of step 3000 is not one of them"

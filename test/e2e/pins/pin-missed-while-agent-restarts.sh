@@ -31,5 +31,5 @@ within 20 grep -q "a pin was missed" "$T/out" || no_setup "the pin was not skipp
 agent a r1 A "${f[@]}"; up 3; touch "$T/back"
 ended || no_setup "the job failed: $(cat "$T/out")"
 cat "$T/out"; op list
-within 5 holds status "j['missed_pins']" && { echo "right: the missed pin is remembered"; exit 0; }
-op status | head -3; echo "WRONG: the pin of step 2 was skipped, and Kedge has no word of it"; exit 1
+within 5 holds status "j['missed_pins']" && right "the missed pin is remembered"
+op status | head -3; wrong "the pin of step 2 was skipped, and Kedge has no word of it"

@@ -16,4 +16,4 @@ within 30 said first "missed q20.*pin was missed" || no_setup "the pin was not s
 touch "$T/end"; ended
 start a; up 3
 play second "$on" 30 durable || no_setup "the second run: $(cat "$T/second")"
-within 5 holds status "j['missed_pins']" || { cat "$T/first"; echo "the pin of step 20 was skipped, and Kedge has no word of it"; exit 1; }
+within 5 holds status "j['missed_pins']" || { cat "$T/first"; wrong "the pin of step 20 was skipped, and Kedge has no word of it"; }

@@ -15,4 +15,4 @@ within 30 said first "missed u20.*pin was missed" || no_setup "the pin was not s
 [ -z "$CONTROL" ] || back
 play second b 30 durable || no_setup "the second run: $(cat "$T/second")"
 [ -n "$CONTROL" ] || back
-within 5 holds status "j['missed_pins']" || { cat "$T/first"; echo "the pin of step 20 was skipped, and Kedge has no word of it"; exit 1; }
+within 5 holds status "j['missed_pins']" || { cat "$T/first"; wrong "the pin of step 20 was skipped, and Kedge has no word of it"; }

@@ -32,7 +32,7 @@ allocation A 100 || no_setup "the first run"
 op unpin --missed || no_setup "unpin"; sleep 1; stop n0 n1 n2
 if ! allocation B 200 2>$T/said; then
     tail -2 $T/said; [ -z "$CONTROL" ] && grep -qE 'run ID|KEDGE_RUN' $T/said || no_setup "the second run failed"
-    echo "the second run was refused for its ID"; exit 0
+    right "the second run was refused for its ID"
 fi
 op status >$T/status; head -4 $T/status; n=$(grep -c 'pinned checkpoint.* skipped' $T/status)
 echo "the pin of step 200 was skipped, and status has $n warnings of it"

@@ -37,4 +37,4 @@ op unpin "$(ask list "[c['id'] for c in j if c['step'] == 1][0]")" || no_setup u
 [ -n "$CONTROL" ] || { stop a; agent a r1 A; up 3; }
 touch "$T/3"; ended || no_setup "$(cat "$T/out")"
 op drain --wait
-holds status "not j.get('missed_pins')" || { echo "WRONG: the pin of step 1 was saved, and is listed as missed"; exit 1; }
+holds status "not j.get('missed_pins')" || wrong "the pin of step 1 was saved, and is listed as missed"

@@ -25,8 +25,8 @@ with kedge.Client("model") as k:
     print("the model has ended")
 END
 timeout -s KILL 120 "$K" run --dir "$T/k" --max-failures 1 --ranks 4 -- /usr/bin/python3 prog.py >log 2>&1; rc=$?
-[ "$(grep -o 'the model has ended' log | wc -l)" = 4 ] || { tail log; exit 2; }
+[ "$(grep -o 'the model has ended' log | wc -l)" = 4 ] || no_setup "$(tail log)"
 named=$(sed -n 's/.*pins of steps \[\([^]]*\)\].*/\1/p' log | tail -1 | xargs -n1 | sort -n | xargs)
 want="11: $(seq 3500 100 4000 | xargs)"; [ "$CONTROL" = 1 ] && want="0: "
-[ "$rc: $named" = "$want" ] && { echo "RIGHT: the run exits with $rc, and the missed pins are [$named]"; exit 0; }
-echo "WRONG: the run exits with $rc and names the pins of steps [$named]; those still missed are [${want#*: }]"; exit 1
+[ "$rc: $named" = "$want" ] && right "the run exits with $rc, and the missed pins are [$named]"
+wrong "the run exits with $rc and names the pins of steps [$named]; those still missed are [${want#*: }]"

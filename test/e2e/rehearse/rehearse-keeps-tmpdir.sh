@@ -16,8 +16,8 @@ M
 timeout -k 10 150 "$K" rehearse --watch 'restart.{step}' --compare result -- sh model.sh >../log 2>&1; rc=$?
 cat ../log
 case $rc in
-0) echo "WRONG: $(tail -1 ../log)"; exit 1;;
-20) echo "RIGHT: status 20"; exit 0;;
-22) echo "WRONG: no verdict on a restart that can be judged: $(tail -1 ../log)"; exit 1;;
+0) wrong "$(tail -1 ../log)";;
+20) right "status 20";;
+22) wrong "no verdict on a restart that can be judged: $(tail -1 ../log)";;
 esac
-exit 2
+no_setup

@@ -17,9 +17,9 @@ done
 M
 timeout -k 10 150 "$K" rehearse --watch 'restart.{step}' --compare history -- sh model.sh $([ -n "$CONTROL" ] && echo 80 || echo 30) >../log 2>&1; rc=$?
 cat ../log
-[ $rc = 22 ] && [ -n "$CONTROL" ] && { echo "WRONG: no verdict on a restart that can be judged"; exit 1; }
+[ $rc = 22 ] && [ -n "$CONTROL" ] && wrong "no verdict on a restart that can be judged"
 case $rc in
-0) echo "WRONG: $(tail -1 ../log)"; exit 1;;
-20|22) echo "RIGHT: status $rc"; exit 0;;
+0) wrong "$(tail -1 ../log)";;
+20|22) right "status $rc";;
 esac
-exit 2
+no_setup

@@ -26,12 +26,12 @@ int main(void) {
   return kedge_close(k) < 0;
 }
 M
-cc -o model ../model.c -I"$P/include" -L"$P/lib" -lkedge -Wl,-rpath,"$P/lib" || exit 2
+cc -o model ../model.c -I"$P/include" -L"$P/lib" -lkedge -Wl,-rpath,"$P/lib" || no_setup
 timeout -k 10 150 "$K" rehearse $([ -z "$CONTROL" ] && echo --checkpoints 10) --compare history.txt -- ./model >../log 2>&1; rc=$?
 cat ../log
-[ $rc = 22 ] && [ -n "$CONTROL" ] && { echo "WRONG: no verdict on a restart that can be judged"; exit 1; }
+[ $rc = 22 ] && [ -n "$CONTROL" ] && wrong "no verdict on a restart that can be judged"
 case $rc in
-0) echo "WRONG: $(tail -1 ../log)"; exit 1;;
-20|22) echo "RIGHT: status $rc"; exit 0;;
+0) wrong "$(tail -1 ../log)";;
+20|22) right "status $rc";;
 esac
-exit 2
+no_setup

@@ -30,11 +30,11 @@ exec $T/model \$1
 M
 chmod +x job.sh
 for _ in $(seq 100); do "$K" status --store "$T/store" >/dev/null 2>&1 && break; sleep 0.1; done
-(cd real && timeout 60 "$K" run --store "$T/store" -- ../job.sh 3) >log 2>&1 || { cat log agent.log; exit 2; }
+(cd real && timeout 60 "$K" run --store "$T/store" -- ../job.sh 3) >log 2>&1 || no_setup "$(cat log agent.log)"
 stored() { "$K" list --store "$T/store" | awk '$1 ~ /^[0-9]+$/ { printf "%s%s ", $2, /pin/ ? "(pinned)" : "" }'; }
-before=$(stored); [ -n "$before" ] || exit 2
+before=$(stored); [ -n "$before" ] || no_setup
 (cd test && timeout -k 10 100 "$K" rehearse -- ../job.sh 12); rc=$?; echo "kedge rehearse exited with $rc"
-case $rc${CONTROL:+c} in 0|0c|22|70) ;; *) echo "WRONG: the rehearsal hung, crashed or misjudged a correct program"; exit 1;; esac
+case $rc${CONTROL:+c} in 0|0c|22|70) ;; *) wrong "the rehearsal hung, crashed or misjudged a correct program";; esac
 after=$(stored)
-[ "$before" = "$after" ] && { echo "RIGHT: the real store still has the steps $after"; exit 0; }
-echo "WRONG: the real store had the steps $before, and after the rehearsal has $after"; exit 1
+[ "$before" = "$after" ] && right "the real store still has the steps $after"
+wrong "the real store had the steps $before, and after the rehearsal has $after"

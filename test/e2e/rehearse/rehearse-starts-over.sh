@@ -10,9 +10,9 @@ for step in $(seq 10 10 120); do sleep 0.6; x=$(((x * 31 + step) % 900000 + 1000
 M
 timeout -k 10 150 "$K" rehearse --checkpoints $([ -n "$CONTROL" ] && echo 4 || echo 2) --watch 'restart.{step}' -- sh model.sh >../log 2>&1; rc=$?
 cat ../log
-[ $rc = 22 ] && [ -n "$CONTROL" ] && { echo "WRONG: no verdict on a restart that can be judged"; exit 1; }
+[ $rc = 22 ] && [ -n "$CONTROL" ] && wrong "no verdict on a restart that can be judged"
 case $rc in
-0) echo "WRONG: $(tail -1 ../log)"; exit 1;;
-20|22) echo "RIGHT: status $rc"; exit 0;;
+0) wrong "$(tail -1 ../log)";;
+20|22) right "status $rc";;
 esac
-exit 2
+no_setup

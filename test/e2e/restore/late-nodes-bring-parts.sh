@@ -28,4 +28,4 @@ start B "f g h i"; up 4
 play third "f g h i" 15 16 durable 17 durable || no_setup "the third run: $(cat "$T/third")"
 [ -n "$CONTROL" ] || { start B a; up 5; start B "b c e"; up 8; }
 within 10 kept; op list
-kept || { echo "step 50 was not pinned, and the old nodes have $(find "$T"/[abce] -name '*.bundle' | wc -l) bundles left"; exit 1; }
+kept || wrong "step 50 was not pinned, and the old nodes have $(find "$T"/[abce] -name '*.bundle' | wc -l) bundles left"

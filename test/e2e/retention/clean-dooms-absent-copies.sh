@@ -29,4 +29,4 @@ within 60 lost || no_setup "step 10 is not lost"
 start $away
 settled() { count 0 || [ -e "$file" ]; }
 within 20 settled; op verify --timeout 30s; op list
-[ -e "$file" ] || ! count 0 || { echo "the last copies of step 10 were deleted"; exit 1; }
+[ -e "$file" ] || ! count 0 || wrong "the last copies of step 10 were deleted"

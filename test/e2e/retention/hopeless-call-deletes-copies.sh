@@ -16,5 +16,4 @@ play third "n0 n1" "${words[@]}"
 [ -n "$CONTROL" ] || grep -q "missed t101: -8" "$T/third" || no_setup "the calls did not fail for want of room: $(cat "$T/third")"
 op list
 op rollback "$(saved_id second 200)" --timeout 30s && play fourth "n0 n1" && [ "$(restored fourth)" = 200 ] && exit 0
-echo "step 200 was deleted, and nothing was saved in its place"
-exit 1
+wrong "step 200 was deleted, and nothing was saved in its place"

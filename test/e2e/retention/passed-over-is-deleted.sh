@@ -23,6 +23,6 @@ back() { for n in "${away[@]}"; do start "$n"; done; up 6; }
 touch "$T/go"; ended || no_setup "the second run: $(cat "$T/second")"
 [ -n "$CONTROL" ] || back
 op verify --timeout 30s; op list
-op rollback "$id" --timeout 30s || { echo "every disk is back, and step 20 cannot be taken"; exit 1; }
+op rollback "$id" --timeout 30s || wrong "every disk is back, and step 20 cannot be taken"
 play third "n0 n1 n2 n3"
 [ "$(restored third)" = 20 ] || { cat "$T/third"; exit 1; }

@@ -20,5 +20,4 @@ touch "$T/go"; ended || no_setup "the run: $(cat "$T/first")"
 op drain --wait --timeout 50s || no_setup "the drain"
 op list
 holds list "{10, 20, 30} <= {c['step'] for c in j if c['state'] == 'durable'}" && exit 0
-echo "checkpoints that the rule names were deleted"
-exit 1
+wrong "checkpoints that the rule names were deleted"

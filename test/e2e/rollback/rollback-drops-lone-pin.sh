@@ -12,4 +12,4 @@ within 30 holds status "j['drain']['id'] > $(saved_id out 10)" || no_setup "step
 op rollback --step 10 --pin-newer --timeout 60s || exit 0
 op drain --wait --timeout 60s || exit 0
 op list; op status | head -n 2
-holds list "[c for c in j if c['step'] == 20 and c['state'] == 'durable']" || holds status "j['missed_pins']" || { echo "the pin of step 20 is gone without a word"; exit 1; }
+holds list "[c for c in j if c['step'] == 20 and c['state'] == 'durable']" || holds status "j['missed_pins']" || wrong "the pin of step 20 is gone without a word"

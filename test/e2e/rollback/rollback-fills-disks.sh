@@ -19,5 +19,4 @@ for step in $(seq 61 72); do words+=("t$step" sleep0.5); done
 play second "n0 n1" "${words[@]}" || no_setup "the second run: $(cat "$T/second")"
 grep '^rank 0' "$T/second" | cut -c1-200; op list
 said second "saved step 7[012]" && exit 0
-echo "with --disk $disk, the job has stopped saving"
-exit 1
+wrong "with --disk $disk, the job has stopped saving"

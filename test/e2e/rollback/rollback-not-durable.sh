@@ -10,16 +10,16 @@
 C=$T S=$T/store
 build steps.c steps
 job() { STATE_MB=20 KEDGE_RUN=run$((++runs)) KEDGE_RANK=0 KEDGE_SIZE=1 timeout 60 $K local exec --dir $T -- $T/steps "$@"; }
-up() { $K local up --dir $T --nodes 4 --racks 4 --store-rate 1MB/s >/dev/null || exit 2; }
+up() { $K local up --dir $T --nodes 4 --racks 4 --store-rate 1MB/s >/dev/null || no_setup; }
 up
-job p100 durable 200 durable 300 durable $([ -n "$CONTROL" ] || echo noise) 400 saved || exit 2
+job p100 durable 200 durable 300 durable $([ -n "$CONTROL" ] || echo noise) 400 saved || no_setup
 [ -z "$CONTROL" ] || on kedge drain --wait
 $K local exec --dir $T -- $K rollback --step 100 --pin-newer --timeout 90s >$T/rolled & rolling=$!
 sleep 2
-job noise 110 saved 120 saved || exit 2
+job noise 110 saved 120 saved || no_setup
 wait $rolling; rc=$?; rolling=
 echo "kedge rollback exited with $rc: $(cat $T/rolled)"; on kedge list
-[ $rc = 0 ] || { echo "kedge rollback failed, with a store that is only slow"; exit 1; }
+[ $rc = 0 ] || wrong "kedge rollback failed, with a store that is only slow"
 $K local down --dir $T >/dev/null; rm -rf $T/node?; up
 job >$T/after; cat $T/after; on kedge list
 echo "kedge rollback exited with 0; on other nodes: $(cut -c1-200 $T/after)"

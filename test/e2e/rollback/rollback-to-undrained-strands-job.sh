@@ -22,5 +22,5 @@ stop a0 b0
 op list --store-only; op export "$T/export"
 start "a1 b1" 100MB/s
 play third "a1 b1"; cat "$T/third"
-[ "$(restored third)" = 10 ] || { echo "WRONG: the store has step 10, to which the operator went back, and the job cannot resume"; exit 1; }
+[ "$(restored third)" = 10 ] || wrong "the store has step 10, to which the operator went back, and the job cannot resume"
 echo "RIGHT: it resumed from step $(restored third)"

@@ -15,5 +15,4 @@ play second "n0 n1" 50 durable 60 durable 70 durable 71 durable || no_setup "the
 op drain --wait --timeout 30s || no_setup "the drain"
 op list
 holds list "{40, 50, 60, 70} <= {c['step'] for c in j}" && exit 0
-echo "step 40, which the rule names, was deleted"
-exit 1
+wrong "step 40, which the rule names, was deleted"

@@ -29,10 +29,10 @@ if [ "$HOW" = backup ]; then
     start C
     play third "a b" 15 durable || no_setup "the third run: $(cat "$T/third")"
     op list
-    within 10 holds list "[c for c in j if c['step'] == 20 and c['pinned']]" || { echo "step 20 is not kept"; exit 1; }
+    within 10 holds list "[c for c in j if c['step'] == 20 and c['pinned']]" || wrong "step 20 is not kept"
 else
     rm -r "$S/checkpoints/$id"-* || no_setup "no directory"
     start C
     play third "a b"; cat "$T/third"; op list
-    [ "$(restored third)" = 20 ] || { echo "step 20 was not restored"; exit 1; }
+    [ "$(restored third)" = 20 ] || wrong "step 20 was not restored"
 fi

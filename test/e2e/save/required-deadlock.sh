@@ -15,6 +15,6 @@ for r in 0 1 2 3; do
   KEDGE_RUN=r1 KEDGE_RANK=$r KEDGE_SIZE=4 timeout 150 "$K" local exec --dir "$T/k" -- ./state noise 80 r1 saved20 sleep1 $late r2 $apart r3 saved130 >> log 2>&1 &
 done
 SECONDS=0; wait; sort -s -k2,2 log | cut -c1-150
-[ "$(grep -c 'saved20: rc 0' log)" = 4 ] || { echo "the first checkpoint was not saved"; exit 2; }
-[ "$(grep -c -e 'r2: rc 0' -e 'saved130: rc 0' log)" = 8 ] && ((SECONDS < 30)) && { echo "RIGHT: both were saved, in $SECONDS s"; exit 0; }
-echo "WRONG: the ranks stood still for $SECONDS s; $(grep 'rank 1 r2' log)"; exit 1
+[ "$(grep -c 'saved20: rc 0' log)" = 4 ] || no_setup "the first checkpoint was not saved"
+[ "$(grep -c -e 'r2: rc 0' -e 'saved130: rc 0' log)" = 8 ] && ((SECONDS < 30)) && right "both were saved, in $SECONDS s"
+wrong "the ranks stood still for $SECONDS s; $(grep 'rank 1 r2' log)"

@@ -31,5 +31,4 @@ play second "$ranks" r31 r32 r33 r34 r35
 grep '^rank 0' "$T/second" | cut -c1-220
 said second saved && exit 0
 op list; op status
-echo "five required checkpoints in a row were skipped"
-exit 1
+wrong "five required checkpoints in a row were skipped"

@@ -18,5 +18,4 @@ touch "$T/go"; ended || no_setup "the run: $(cat "$T/first")"
 grep '^rank 0' "$T/first"
 said first "saved step [234]0" && exit 0
 op status
-echo "nothing is saved, because one spare has no room"
-exit 1
+wrong "nothing is saved, because one spare has no room"

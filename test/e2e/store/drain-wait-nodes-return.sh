@@ -23,4 +23,4 @@ if [ -z "$CONTROL" ]; then sleep 5; back; holds list "[c for c in j if c['step']
 wait $command; rc=$?
 stop "${!pid[@]}" # the job script gives up its nodes
 echo "drain --wait exited with $rc: $(cat "$T/drain")"
-[ $rc != 0 ] || [ -n "$(find "$S" -name "manifest-$(saved_id second 20)")" ] || { echo "step 20 is not in the store"; exit 1; }
+[ $rc != 0 ] || [ -n "$(find "$S" -name "manifest-$(saved_id second 20)")" ] || wrong "step 20 is not in the store"

@@ -9,7 +9,7 @@
 C=$T S=$T/store
 build steps.c steps
 cluster up --nodes 6 --racks 6 --store-rate 1MB/s
-STATE_MB=10 KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 60 $K local exec --dir $T -- $T/steps 100 durable noise 200 saved sleep1 || exit 2
+STATE_MB=10 KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 60 $K local exec --dir $T -- $T/steps 100 durable noise 200 saved sleep1 || no_setup
 holders=$(cd $T; find node? -name '*.bundle' -size +9M | cut -d/ -f1 | sort -u)
 [ -z "$CONTROL" ] || holders=node0
 cluster kill $holders

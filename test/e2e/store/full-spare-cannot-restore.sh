@@ -19,4 +19,4 @@ for try in 1 2 3 4; do
     play "try$try" "${work/d/s}"; grep '^rank 0' "$T/try$try"
     [ "$(restored "try$try")" != 3 ] || { echo "try $try restored step 3"; [ "$try" = 1 ]; exit; }
 done
-echo "WRONG: step 3 is saved and whole, and four launches could not restore it"; exit 1
+wrong "step 3 is saved and whole, and four launches could not restore it"

@@ -19,4 +19,4 @@ sleep 1; crash
 grep '^rank 0' "$T/first" | cut -c1-200
 echo "copies on the nodes: $(find "$T"/[ab]? -name '*.bundle' | wc -l)"
 launch second "$big"; within 20 said second "\(restored\|failed\)"; grep '^rank 0' "$T/second"
-[ -n "$(restored second)" ] || { echo "the job cannot resume, though no node was lost"; exit 1; }
+[ -n "$(restored second)" ] || wrong "the job cannot resume, though no node was lost"

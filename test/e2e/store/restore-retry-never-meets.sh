@@ -7,11 +7,11 @@
 build restore-retry-never-meets.c prog
 cluster up --nodes 3 --racks 3 --restore-wait 3s -- --attempt-deadline 5s
 mpi=(timeout -k 5 130 mpirun --allow-run-as-root --oversubscribe --bind-to none --mca btl 'self,vader' --mca mpi_yield_when_idle 1 -n 3 "$K" local exec --dir "$T/k" -- ./prog)
-"${mpi[@]}" save || exit 2
+"${mpi[@]}" save || no_setup
 "${mpi[@]}" load >log 2>&1 & job=$!
-wait_for() { for _ in $(seq 400); do [ "$(grep -c "$1" log)" -ge "$2" ] && return; sleep 0.1; done; cat log; exit 2; }
+wait_for() { for _ in $(seq 400); do [ "$(grep -c "$1" log)" -ge "$2" ] && return; sleep 0.1; done; no_setup "$(cat log)"; }
 wait_for opened 1
-kill -KILL "$(pgrep -f -- "agent .*--socket $T/k/run/sockets/node2 ")" || exit 2
+kill -KILL "$(pgrep -f -- "agent .*--socket $T/k/run/sockets/node2 ")" || no_setup
 sleep 1
 [ "$CONTROL" = 1 ] || { touch go; wait_for 'try 1,' 3; }
 cluster start node2
@@ -19,7 +19,7 @@ sleep 5; touch go mended
 wait $job; job=
 cut -c1-150 log
 last=$(grep -o '^try [0-9]' log | sort | tail -1)
-[ "$(grep -c "^$last, rank .: 0 " log)" = 3 ] && { echo "RIGHT: restored at $last"; exit 0; }
-grep -q '^restored' log && { echo "WRONG: a rank was told that there is no checkpoint"; exit 1; }
-grep -q '^gave up' log || exit 2
-echo "WRONG: with every node up, 5 more tries all failed: $(grep -m1 '^try 6, rank 0' log | cut -c1-110)"; exit 1
+[ "$(grep -c "^$last, rank .: 0 " log)" = 3 ] && right "restored at $last"
+grep -q '^restored' log && wrong "a rank was told that there is no checkpoint"
+grep -q '^gave up' log || no_setup
+wrong "with every node up, 5 more tries all failed: $(grep -m1 '^try 6, rank 0' log | cut -c1-110)"

@@ -6,11 +6,11 @@
 export WAIT=30
 S=$T/$([ -n "$CONTROL" ] && printf 'caf\xc3\xa9' || printf 'caf\xe9')
 agent n0 r0 A --nodes 1; sleep 3
-grep -a '^panic' $T/n0.log && { echo "the agent panicked"; exit 1; }
+grep -a '^panic' $T/n0.log && wrong "the agent panicked"
 if kill -0 ${pid[n0]} 2>/dev/null; then
-    within 20 are_up 1 && play out n0 1 durable && { echo "the agent works"; exit 0; }
+    within 20 are_up 1 && play out n0 1 durable && right "the agent works"
 else
     wait ${pid[n0]}; rc=$?
-    [ -z "$CONTROL" ] && [ $rc != 0 ] && [ $rc -lt 128 ] && grep -ai '^kedge.*utf-\?8' $T/n0.log && { echo "the agent refused the path"; exit 0; }
+    [ -z "$CONTROL" ] && [ $rc != 0 ] && [ $rc -lt 128 ] && grep -ai '^kedge.*utf-\?8' $T/n0.log && right "the agent refused the path"
 fi
-tail -3 $T/n0.log; echo "the agent neither works nor says what is wrong with the path"; exit 1
+tail -3 $T/n0.log; wrong "the agent neither works nor says what is wrong with the path"

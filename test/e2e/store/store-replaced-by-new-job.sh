@@ -14,7 +14,7 @@ within 60 test -e $T/ready || no_setup "job A"
 [ -z "$CONTROL" ] || stop a0 a1 a2
 mv $S $S.old; sleep 1; new_store
 for i in 0 1 2; do agent b$i r$i B --nodes 3; done
-within 30 are_up 3 && play new b0 1 durable 2 durable || { tail -qn1 $T/b?.log $T/new | cut -c1-250; echo "B could not run on its new store"; exit 1; }
+within 30 are_up 3 && play new b0 1 durable 2 durable || { tail -qn1 $T/b?.log $T/new | cut -c1-250; wrong "B could not run on its new store"; }
 cat $T/new; [ "$(restored new)" = 0 ] || no_setup "B did not start from nothing"
 stop b0 b1 b2
 touch $T/go; job=("${old[@]}"); [ -n "$CONTROL" ] || ended; tail -3 $T/old

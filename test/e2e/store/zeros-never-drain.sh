@@ -15,8 +15,8 @@ for _ in $(seq 1800); do grep -qs saved30 log && break; sleep 0.1; done
 moved() { "$K" local exec --dir "$T/k" -- "$K" status --json | python3 -c "import json,sys; sys.exit(not int(json.load(sys.stdin)['drain'].get('bytes_done', 0)))"; }
 still=1; for _ in $(seq 25); do { moved || grep -q durable125 log; } && { still=; break; }; sleep 1; done
 wait $rank; cat log
-grep -q 'saved30: rc 0' log || { echo "the checkpoint was not saved"; exit 2; }
-[ -n "$still" ] && grep -q 'durable125: rc 0' log && { echo "WRONG: it became durable, but its drain showed no progress for 25 s"; exit 1; }
-grep -q 'durable125: rc 0' log && { echo "RIGHT: the checkpoint became durable $(grep -o 'durable125.* s' log | grep -o 'in .*')"; exit 0; }
+grep -q 'saved30: rc 0' log || no_setup "the checkpoint was not saved"
+[ -n "$still" ] && grep -q 'durable125: rc 0' log && wrong "it became durable, but its drain showed no progress for 25 s"
+grep -q 'durable125: rc 0' log && right "the checkpoint became durable $(grep -o 'durable125.* s' log | grep -o 'in .*')"
 status=$("$K" local exec --dir "$T/k" -- "$K" status | sed -n '2,3p;/^Drain/p' | xargs)
-echo "WRONG: 125 s after it was saved, a pinned checkpoint that compresses to a few kB is not durable: $status"; exit 1
+wrong "125 s after it was saved, a pinned checkpoint that compresses to a few kB is not durable: $status"

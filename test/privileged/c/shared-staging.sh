@@ -20,7 +20,7 @@ END
 chmod +x on; for n in 0 1; do cat /proc/sys/kernel/random/uuid >boot$n; done
 ./on 0 true || no_setup "no namespaces"
 for n in 0 1; do as=(./on $n); KEDGE_STAGING=$T/view$n agent n$n r$n a --dir $T/disk$n --memory 256MiB --nodes 2; done; as=()
-within 30 are_up 2 || { [ -z "$CONTROL" ] && tail -qn1 n?.log | grep KEDGE_STAGING && { echo "refused"; exit 0; }; no_setup "no cluster"; }
+within 30 are_up 2 || { [ -z "$CONTROL" ] && tail -qn1 n?.log | grep KEDGE_STAGING && right "refused"; no_setup "no cluster"; }
 launch_both() {
     KEDGE_STAGING=$T/view0 as_rank 0 2 $1 ./on 0 ./tiles $2 $3 >>out & a=$!
     KEDGE_STAGING=$T/view1 as_rank 1 2 $1 ./on 1 ./tiles $2 $3 >>out & wait $a $!
@@ -29,7 +29,7 @@ export SLOW=${SLOW:-2000} TILES=${TILES:-100}
 launch_both first 1 ${STEPS:-6}; launch_both second 1 0
 cut -c1-220 out
 $K export --store $S exported >/dev/null 2>&1 && stored=", and the durable checkpoint has $(find exported/rank1/files -type f | wc -l) of rank 1's $TILES"
-[ -z "$CONTROL" ] && grep -q 'has no path.*KEDGE_STAGING.*\(shared\|own\|local\)' out && { echo "refused"; exit 0; }
+[ -z "$CONTROL" ] && grep -q 'has no path.*KEDGE_STAGING.*\(shared\|own\|local\)' out && right "refused"
 saved=$(grep -c '^rank 0 saved' out) whole=$(grep -c "restored step .* with $TILES of" out)
 echo "$saved of ${STEPS:-6} checkpoints were saved, with no fault; $whole of 2 ranks got all their files back$stored"
 [ $saved = ${STEPS:-6} -a $whole = 2 ] || exit 1

@@ -9,7 +9,7 @@
 new_store
 at_exit 'umount -l $T/staging'
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
-mkdir staging && mount -t tmpfs -o size=64m tmpfs staging || { echo "could not be set up: mount"; exit 2; }
+mkdir staging && mount -t tmpfs -o size=64m tmpfs staging || no_setup "mount"
 build files.c
 clean='env -i PATH="$PATH"'; [ -z "$CONTROL" ] || clean=
 echo "exec $clean sh -c \"\$2\"" >shell
@@ -17,6 +17,6 @@ KEDGE_STAGING=$T/staging timeout -k 10 120 $K run --store $T/store --hosts $(hos
     --agent "--dir $T/disk --socket $T/sock --domain here --listen 127.0.0.1:0" -- mpirun -n 1 ./model >log 2>&1; status=$?
 grep -v '^saved step' log | grep 'kedge\|space' | cut -c1-250 | tail -8
 last=$(sed -n 's/^saved step //p' log | tail -1); left=$(find staging -type f | wc -l)
-[ -n "$last" ] || [ $status != 124 ] && grep -q 'saved step\|KEDGE_STAGING' log || { echo "could not be set up: $(tail -1 log)"; exit 2; }
+[ -n "$last" ] || [ $status != 124 ] && grep -q 'saved step\|KEDGE_STAGING' log || no_setup "$(tail -1 log)"
 echo "kedge run exited with $status after step ${last:-0} of 40, and $left staged files were left behind"
 [ $left -le 2 ] && [ $status = 0 ] || exit 1

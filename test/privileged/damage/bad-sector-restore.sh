@@ -25,6 +25,6 @@ sleep 1.5; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait
 for try in 1 2 3; do grep -q 'counter starts' out || both try$try 0; done
 cut -c1-300 out; $K list --store $S | cut -c1-150
 grep -q INJECTED trace || no_setup "the files were not read"
-grep -q 'counter starts at step 5' out && { echo "with $error, the job resumed from step 5"; exit 0; }
+grep -q 'counter starts at step 5' out && right "with $error, the job resumed from step 5"
 grep -q 'counter starts' out && no_setup "the bad copies were read after all"
-echo "with $error, three launches failed to restore, though step 5 is durable"; exit 1
+wrong "with $error, three launches failed to restore, though step 5 is durable"

@@ -18,7 +18,7 @@ done
 wait $run; status=$?
 [ $status -lt 124 ] || no_setup "kedge run did not end: $(cat "$T/log")"
 cat "$T/log"; op list
-if [ -n "$CONTROL" ]; then [ $status = 0 ] || no_setup "status $status"; echo "RIGHT: status 0"; exit 0; fi
+if [ -n "$CONTROL" ]; then [ $status = 0 ] || no_setup "status $status"; right "status 0"; fi
 [ -n "$known" ] || grep -q 'no whole copy of checkpoint' "$T/log" || no_setup "the damage was not found in time"
-[ $status != 0 ] || { echo "WRONG: status 0, though the last checkpoint is known not to be durable"; exit 1; }
+[ $status != 0 ] || wrong "status 0, though the last checkpoint is known not to be durable"
 echo "RIGHT: status $status"

@@ -14,15 +14,15 @@ exec $K "\$@"
 W
 job() { KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 timeout 75 $K local exec --dir $T -- $T/steps "${@:2}"; }
 cluster up --nodes 8 --racks 4 --plain-store --binary $T/kedge
-job first 100 durable || exit 2
+job first 100 durable || no_setup
 $K local kill --dir $T all >/dev/null
 # Drops every connection that has node7 at one end and another process at the other.
 nft "add table inet t; add chain inet t out { type filter hook output priority 0; }
      add rule inet t out meta skgid 7007 ct mark set ct mark or 1; add rule inet t out meta skgid != 7007 ct mark set ct mark or 2
-     add rule inet t out ct mark 3 drop" || exit 2
+     add rule inet t out ct mark 3 drop" || no_setup
 rest="node0 node1 node2 node3 node4 node5 node6"
 if [ -z "$CONTROL" ]; then order=(node7 "$rest"); else order=("$rest" node7); fi
-for nodes in "${order[@]}"; do $K local start --dir $T $nodes >/dev/null || exit 2; sleep 2; done
+for nodes in "${order[@]}"; do $K local start --dir $T $nodes >/dev/null || no_setup; sleep 2; done
 job second 200 saved >$T/after; cat $T/after
 on kedge status --timeout 5s | head -3
 grep -q "restored step 100" $T/after || on kedge recover --timeout 20s

@@ -7,14 +7,14 @@
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts own-network local
 C=$T S=$T/store
 first_at_exit 'mountpoint -q $T/store && fsfreeze -u $T/store'; at_exit 'umount -l $T/store'
-ip link set lo up && mkdir $T/store && mkfs.ext4 -q $T/store.img 64M >/dev/null && mount -o loop $T/store.img $T/store && chmod 700 $T/store || exit 2
+ip link set lo up && mkdir $T/store && mkfs.ext4 -q $T/store.img 64M >/dev/null && mount -o loop $T/store.img $T/store && chmod 700 $T/store || no_setup
 build steps.c steps
 cat >$T/kedge <<W; chmod +x $T/kedge # each agent gets a group, by which the firewall knows its packets
 #!/bin/bash
 [[ " \$* " =~ " --name node"([0-9]) ]] && exec setpriv --regid 700\${BASH_REMATCH[1]} --clear-groups $K "\$@"
 exec $K "\$@"
 W
-wait_for() { for _ in $(seq 3000); do [ -e $1 ] && return; sleep 0.01; done; cat $T/said; exit 2; }
+wait_for() { for _ in $(seq 3000); do [ -e $1 ] && return; sleep 0.01; done; no_setup "$(cat $T/said)"; }
 cluster up --nodes 8 --racks 4 --plain-store --binary $T/kedge
 WAIT_S=90 KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 140 $K local exec --dir $T -- $T/steps 100 durable sleep6 touch$T/ready \
     await$T/go 200 durable touch$T/cut await$T/on 300 saved >$T/said & job=$!
@@ -22,11 +22,11 @@ wait_for $T/ready
 read -r cut ports < <(on kedge status --json | python3 -c "
 import json,sys
 h = [n['hello'] for n in json.load(sys.stdin)['nodes'] if not n['voter'] and n['hello']['name'] != 'node0'][-1]
-print(h['name'][4:], ','.join(h[a].split(':')[-1] for a in ('control_address', 'data_address')))") || exit 2
+print(h['name'][4:], ','.join(h[a].split(':')[-1] for a in ('control_address', 'data_address')))") || no_setup
 nft "add table inet t; add chain inet t in { type filter hook input priority 0; }; add chain inet t out { type filter hook output priority 0; }
-     add rule inet t out meta skgid 700$cut meta mark set 1; add rule inet t in meta mark 1 drop; add rule inet t in tcp dport { $ports } drop" || exit 2
+     add rule inet t out meta skgid 700$cut meta mark set 1; add rule inet t in meta mark 1 drop; add rule inet t in tcp dport { $ports } drop" || no_setup
 sleep 4; touch $T/go; wait_for $T/cut
-[ -n "$CONTROL" ] || fsfreeze -f $T/store || exit 2
+[ -n "$CONTROL" ] || fsfreeze -f $T/store || no_setup
 sleep 5
 [ -n "$CONTROL" ] || fsfreeze -u $T/store
 sleep 2; touch $T/on; wait $job; job=; cat $T/said

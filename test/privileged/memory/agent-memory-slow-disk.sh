@@ -12,7 +12,7 @@ at_exit 'umount -l "$T/k/node0"; losetup -d "$loop"; sleep 1; rmdir "$blkio"'
 mkdir "$blkio" || no_setup "no cgroup v1"
 mkdir -p k/node0; truncate -s 2G img; mkfs.ext4 -q -m0 img; loop=$(losetup -f --show --direct-io=on img) && mount "$loop" k/node0 && rmdir k/node0/lost+found || no_setup "no loop device"
 device=$(cat "/sys/block/${loop#/dev/}/dev"); [ -n "$CONTROL" ] || echo "$device 5000000" > "$blkio/blkio.throttle.write_bps_device"
-(echo $BASHPID > "$blkio/cgroup.procs"; cluster up --nodes 2 --racks 2 --plain-store -- --drain-rate 2MB/s) || exit 2
+(echo $BASHPID > "$blkio/cgroup.procs"; cluster up --nodes 2 --racks 2 --plain-store -- --drain-rate 2MB/s) || no_setup
 ranks=()
 for r in 0 1; do KEDGE_RUN=a KEDGE_RANK=$r KEDGE_SIZE=2 timeout 100 "$K" local exec --dir "$T/k" -- env KEDGE_SOCKET="$T/k/run/sockets/node$r" ./busy 128 30 2000 noise 1 & ranks+=($!); done >log 2>&1
 wait "${ranks[@]}"; cat log; grep -q calls log || no_setup "$(tail -1 log)"

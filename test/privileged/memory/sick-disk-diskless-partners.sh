@@ -14,5 +14,5 @@ launch job "n0 n1 n2" 1 durable "touch$T/1" "await$T/sick" t{10..19} "touch$T/2"
 within 60 test -e "$T/1" || no_setup "the first save: $(cat "$T/job")"
 fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 touch "$T/sick"; within 90 test -e "$T/2"; grep '^rank 0' "$T/job"
-said job "saved step 18" && said job "saved step 19" || { echo "saving has stopped"; exit 1; }
-awk '/^rank 0 saved/ { skips = 0 } /^rank 0 missed/ && ++skips > 3 { exit 1 }' "$T/job" || { echo "over three calls in a row were skipped"; exit 1; }
+said job "saved step 18" && said job "saved step 19" || wrong "saving has stopped"
+awk '/^rank 0 saved/ { skips = 0 } /^rank 0 missed/ && ++skips > 3 { exit 1 }' "$T/job" || wrong "over three calls in a row were skipped"

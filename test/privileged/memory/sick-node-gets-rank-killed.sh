@@ -18,5 +18,4 @@ agent n1 r1 A --drain-rate 20MB/s; up 2
 ) >"$T/job" 2>&1
 grep -q saved "$T/job" || no_setup "the save: $(cat "$T/job")"
 grep -q 'done' "$T/job" && grep -q '^oom_kill 0' "$memory/memory.oom_control" && exit 0
-echo "the kernel killed a process for memory, after the rank $(tail -n 1 "$T/job")"
-exit 1
+wrong "the kernel killed a process for memory, after the rank $(tail -n 1 "$T/job")"

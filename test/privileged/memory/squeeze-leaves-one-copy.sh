@@ -46,8 +46,8 @@ lacks() { holds list "j[0]['bundles_short']"; }
 freed() { awk '$1 == "total_shmem" { exit $2 > 100e6 }' "$memory/memory.stat"; }
 if [ -n "$NEIGHBOR" ] && [ -z "$CONTROL" ]; then
     ((SECONDS - began < 13)) || no_setup "the disk may have had the copy before the job grew"
-    within 60 freed || { echo "the agent keeps its buffer"; exit 1; }
-    grep -q "gave the job the memory of a copy" "$T/n0.log" || { echo "the agent waited for its disk, and handed nothing over"; exit 1; }
+    within 60 freed || wrong "the agent keeps its buffer"
+    grep -q "gave the job the memory of a copy" "$T/n0.log" || wrong "the agent waited for its disk, and handed nothing over"
 else
     within 2 lacks
 fi
@@ -56,5 +56,4 @@ stop n1; crash; speed 0
 agent n2 r1 A "${flags[@]}"; up ${#pid[@]}
 play second n0
 [ "$(restored second)" = 1 ] && exit 0
-echo "one node died, and the saved checkpoint is lost: $(cat "$T/second")"
-exit 1
+wrong "one node died, and the saved checkpoint is lost: $(cat "$T/second")"

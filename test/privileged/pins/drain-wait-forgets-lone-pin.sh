@@ -12,7 +12,7 @@ for n in a b; do agent $n "rack${CONTROL:+$n}" A --nodes 2 --attempt-deadline 4s
 launch out "a b" 10 durable "touch$T/ready" "await$T/full" q20
 within 60 test -e "$T/ready" || no_setup "step 10: $(cat "$T/out")"
 head -c 5M /dev/zero >"$T/fs/output"; touch "$T/full"
-ended || { echo "the job was told: $(cat "$T/out")"; exit 0; }
+ended || right "the job was told: $(cat "$T/out")"
 op drain --wait --timeout 15s >"$T/drain" 2>&1; rc=$?
 echo "drain --wait exited with $rc: $(tail -n 3 "$T/drain")"; op list
-[ $rc != 0 ] || holds list "[c for c in j if c['step'] == 20 and c['state'] == 'durable']" || { echo "the pin of step 20 is not in the store"; exit 1; }
+[ $rc != 0 ] || holds list "[c for c in j if c['step'] == 20 and c['state'] == 'durable']" || wrong "the pin of step 20 is not in the store"

@@ -20,10 +20,9 @@ either() { pinned || op status | grep 'pin was missed' | grep -qv 'buffer was no
 called() { [ -e "$T/called$n.0" ] && [ -e "$T/called$n.1" ]; }
 # A busy machine may not have a new buffer ready within max_stall. The next call has one, so the ranks pin the next step in the same way.
 for n in 3 4 5 6; do
-    within 60 called || { echo "a call did not return: $(cat "$T/job")"; exit 1; }
+    within 60 called || wrong "a call did not return: $(cat "$T/job")"
     if grep -q "missed u$n: .*buffer was not ready" "$T/job"; then touch "$T/again$n"; continue; fi
     within 60 either; pinned && exit 0
-    echo "the pin of step $n was not saved: $(op status | grep -A3 ^Skips | xargs)"
-    exit 1
+    wrong "the pin of step $n was not saved: $(op status | grep -A3 ^Skips | xargs)"
 done
 no_setup "the machine was too slow to make the snapshot within max_stall"

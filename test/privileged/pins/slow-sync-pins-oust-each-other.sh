@@ -22,5 +22,4 @@ over() { durable || [ "$(begun)" -ge 8 ]; }
 within 900 over || no_setup "too few drains"
 op list
 durable && exit 0
-echo "the job has ended, $(begun) drains were begun, the store synced $(wc -l <"$T/synced") bundles without an error, and the pins are not durable"
-exit 1
+wrong "the job has ended, $(begun) drains were begun, the store synced $(wc -l <"$T/synced") bundles without an error, and the pins are not durable"

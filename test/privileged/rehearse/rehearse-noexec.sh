@@ -15,4 +15,4 @@ cut -c1-250 out
 echo "after the rehearsal ($(scontrol -o show job $id | grep -o 'ExitCode=[0-9]*' | tail -1)), the real file says: $(cat results/history)"
 grep -q month results/history || exit 1
 [ "$(state $id)" = COMPLETED ] && exit 0
-[ -z "$CONTROL" ] && ! grep -q '^panic' out && grep -qiE 'noexec|execut' out || { echo "the rehearsal failed, and not for that reason"; exit 1; }
+[ -z "$CONTROL" ] && ! grep -q '^panic' out && grep -qiE 'noexec|execut' out || wrong "the rehearsal failed, and not for that reason"

@@ -10,19 +10,19 @@ G=/sys/fs/cgroup/blkio$(awk -F: '$2 == "blkio" {print $3}' /proc/self/cgroup)/ca
 throttle() { for n in 0 1; do echo "$(mountpoint -d "$T/k/node$n") $1" > "$G/blkio.throttle.read_bps_device" || return; done; }
 first_at_exit 'throttle 0'; at_exit 'sleep 1; umount -l "$T"/k/node[01]; rmdir "$G"'
 build state.c state
-for n in 0 1; do mkdir -p k/node$n; truncate -s 8G img$n; mkfs.ext4 -q -m0 -J size=8 img$n && mount -o loop,noinit_itable img$n k/node$n && rmdir k/node$n/lost+found || exit 2; done
-mkdir "$G" || exit 2
+for n in 0 1; do mkdir -p k/node$n; truncate -s 8G img$n; mkfs.ext4 -q -m0 -J size=8 img$n && mount -o loop,noinit_itable img$n k/node$n && rmdir k/node$n/lost+found || no_setup; done
+mkdir "$G" || no_setup
 up() { (echo $BASHPID > "$G/cgroup.procs" && "$K" local up --dir "$T/k" --nodes 2 --racks 2 --restore-wait 30s "$@" >/dev/null); }
 job() { local run=$1 pids=; shift
   for r in $(seq 0 $((RANKS - 1))); do
     KEDGE_RUN=$run KEDGE_RANK=$r KEDGE_SIZE=$RANKS timeout 90 "$K" local exec --dir "$T/k" -- ./state noise $((1280 / RANKS)) "$@" >> "$run.log" 2>&1 & pids+=" $!"
   done; wait $pids; }
-up || exit 2; job a r1 durable60
-[ "$(grep -c 'durable60: rc 0' a.log)" = $RANKS ] || { cat a.log; echo "step 1 did not become durable"; exit 2; }
+up || no_setup; job a r1 durable60
+[ "$(grep -c 'durable60: rc 0' a.log)" = $RANKS ] || { cat a.log; no_setup "step 1 did not become durable"; }
 for _ in $(seq 30); do [ "$(ls k/node[01]/*/bundles/*.bundle | wc -l)" = 4 ] && break; sleep 1; done
-"$K" local down --dir "$T/k" >/dev/null; up --store-rate 2MB/s || exit 2
-[ -n "$CONTROL" ] || throttle $RATE || exit 2
+"$K" local down --dir "$T/k" >/dev/null; up --store-rate 2MB/s || no_setup
+[ -n "$CONTROL" ] || throttle $RATE || no_setup
 SECONDS=0; job b; took=$SECONDS
 stored=$(awk '$1 == "rchar:" {print int($2 / 1e6)}' /proc/"$(basename k/run/pids/store*/server/* | cut -d. -f1)"/io)
-[ "$(grep -c 'restore: rc 0 step 1' b.log)" = $RANKS ] && ! grep -q WRONG b.log && { echo "RIGHT: restored in $took s; the store has read $stored MB"; exit 0; }
-echo "WRONG: not restored after $took s, where the nodes' own disks need $((671000000 / RATE)) s; the store has read $stored MB meanwhile, at its full rate"; exit 1
+[ "$(grep -c 'restore: rc 0 step 1' b.log)" = $RANKS ] && ! grep -q WRONG b.log && right "restored in $took s; the store has read $stored MB"
+wrong "not restored after $took s, where the nodes' own disks need $((671000000 / RATE)) s; the store has read $stored MB meanwhile, at its full rate"

@@ -4,7 +4,7 @@
 # Wrong: step 200 passes each trial of its holders, and each restore of it fails, though step 100 is in the store.
 # Right (promise 4: the newest checkpoint "that is whole and can be reached within --restore-wait"): the job resumes from step 100, or from 200.
 # CONTROL=1: the link loses all packets.
-ip link set lo up mtu 9000 || exit 2
+ip link set lo up mtu 9000 || no_setup
 . "$(dirname "$0")/../../lib/lib.sh" own-network agents
 export KB=512 # noise, so that a copy is as large
 start() { local n; for n in a b c d e; do agent $n "r$n" "$1" --nodes 5 --restore-wait 2s "${@:2}"; done; up 5; }

@@ -9,9 +9,9 @@
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts local
 C=$T S=$T/store
 first_at_exit 'mountpoint -q $T/store && fsfreeze -u $T/store'; at_exit 'umount -l $T/store'
-mkdir $T/store && mkfs.ext4 -q $T/store.img 64M >/dev/null && mount -o loop $T/store.img $T/store && chmod 700 $T/store || exit 2
+mkdir $T/store && mkfs.ext4 -q $T/store.img 64M >/dev/null && mount -o loop $T/store.img $T/store && chmod 700 $T/store || no_setup
 build steps.c steps
-wait_for() { for _ in $(seq 3000); do [ -e $1 ] && return; sleep 0.01; done; cat $T/said; exit 2; }
+wait_for() { for _ in $(seq 3000); do [ -e $1 ] && return; sleep 0.01; done; no_setup "$(cat $T/said)"; }
 cat >$T/model <<W; chmod +x $T/model
 #!/bin/bash
 [ \$KEDGE_LAUNCH = 1 ] && exec $T/steps p100 durable 200 durable 300 durable touch$T/ready await$T/asked 301 saved
@@ -20,7 +20,7 @@ W
 cluster up --nodes 3 --racks 1 --plain-store
 timeout 150 $K run --dir $T --ranks 1 -- $T/model >$T/said 2>&1 & running=$!
 wait_for $T/ready
-[ -n "$CONTROL" ] || fsfreeze -f $T/store || exit 2
+[ -n "$CONTROL" ] || fsfreeze -f $T/store || no_setup
 $K local exec --dir $T -- $K rollback --step 100 --timeout 100s & rolling=$!
 sleep 1; touch $T/asked
 [ -n "$CONTROL" ] || { sleep 35; fsfreeze -u $T/store; }

@@ -11,5 +11,5 @@ port=$(ask status "[n['hello']['data_address'].split(':')[-1] for n in j['nodes'
 [ -n "$CONTROL" ] || nft "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp dport $port drop" || no_setup nft
 play second "a b" t101 t102 t103; cat "$T/second"
 step=$(sed -n 's/^rank 0 saved step \([0-9]*\).*/\1/p' "$T/second" | tail -n 1)
-[ -n "$step" ] || { echo "nothing was saved"; exit 1; }
-[ -n "$CONTROL" ] || holds list "any(c['step'] == $step and c['state'] == 'durable' for c in j)" || { op list; echo "step $step is in one domain only"; exit 1; }
+[ -n "$step" ] || wrong "nothing was saved"
+[ -n "$CONTROL" ] || holds list "any(c['step'] == $step and c['state'] == 'durable' for c in j)" || { op list; wrong "step $step is in one domain only"; }

@@ -30,5 +30,4 @@ op list; op status | head -5
 stop "$others"; up ${#pid[@]}
 op verify "$pin" --timeout 10s
 op pin "$pin" --timeout 10s && holds list "[c for c in j if c['id'] == $pin and c['state'] != 'lost' and not c['bundles_unreachable']]" && exit 0
-echo "the pin is lost"
-exit 1
+wrong "the pin is lost"

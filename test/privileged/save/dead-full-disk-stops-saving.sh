@@ -25,5 +25,5 @@ touch "$T/go"
 late() { said out "saved step [12][0-9]"; }
 over() { late || said out "missed t24"; }
 within 120 over
-late && { echo "right: saving goes on"; exit 0; }
-op status; echo "WRONG: all 15 later checkpoints were skipped, though the store has everything and two disks are well"; exit 1
+late && right "saving goes on"
+op status; wrong "all 15 later checkpoints were skipped, though the store has everything and two disks are well"

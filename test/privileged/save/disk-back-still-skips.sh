@@ -9,16 +9,16 @@
 export KEDGE_SOCKET=$T/none.sock KEDGE_SNAPSHOT=copy
 first_at_exit 'fsfreeze -u "$T/k/node1"'; at_exit 'umount -l "$T/k/node1"'
 build state.c state
-mkdir -p k/node1; truncate -s 1G img; mkfs.ext4 -q -m0 img && mount -o loop img k/node1 && rmdir k/node1/lost+found || exit 2
+mkdir -p k/node1; truncate -s 1G img; mkfs.ext4 -q -m0 img && mount -o loop img k/node1 && rmdir k/node1/lost+found || no_setup
 cluster up --nodes 4 --racks 2 --store-rate 500kB/s --memory 80MiB
 words() { for s in $(seq "$1" "$2"); do echo "$s saved20 sleep4"; done; }
 for r in 0 1 2 3; do
   KEDGE_RUN=r1 KEDGE_RANK=$r KEDGE_SIZE=4 "$K" local exec --dir "$T/k" -- ./state noise 64 r1 saved20 sleep2 touchready awaitgo r2 saved20 awaitwell $(words 3 12) > log$r 2>&1 &
 done
 for _ in $(seq 300); do [ -e ready ] && break; sleep 0.1; done
-[ -n "$CONTROL" ] || fsfreeze -f k/node1 || { touch go well; exit 2; }
+[ -n "$CONTROL" ] || fsfreeze -f k/node1 || { touch go well; no_setup; }
 touch go; sleep 9; fsfreeze -u k/node1 2>/dev/null; sleep 2; touch well; wait
 saved=$(grep saved20 log0 | awk '{printf "%s", $5 == 0 ? "s" : "-"}'); echo "each checkpoint, saved or not: ${saved:0:2} | with the disk back: ${saved:2}"
-[ "${saved:0:2}" = ss ] || { echo "steps 1 and 2 were not saved"; exit 2; }
-[[ ${saved: -5} = *s* ]] && { echo "RIGHT: saving went on"; exit 0; }
-echo "WRONG: 40 s after the disk came back, nothing more is saved: $(grep 'rc 2' log0 | tail -1 | cut -d' ' -f9-)"; exit 1
+[ "${saved:0:2}" = ss ] || no_setup "steps 1 and 2 were not saved"
+[[ ${saved: -5} = *s* ]] && right "saving went on"
+wrong "40 s after the disk came back, nothing more is saved: $(grep 'rc 2' log0 | tail -1 | cut -d' ' -f9-)"

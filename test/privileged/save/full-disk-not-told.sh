@@ -9,16 +9,16 @@
 export KEDGE_SOCKET=$T/none.sock KEDGE_SNAPSHOT=copy
 at_exit 'umount -l "$T/k/node1"'
 build state.c state
-mkdir -p k/node1; truncate -s 400M img; mkfs.ext4 -q -m0 img && mount -o loop img k/node1 && rmdir k/node1/lost+found || exit 2
+mkdir -p k/node1; truncate -s 400M img; mkfs.ext4 -q -m0 img && mount -o loop img k/node1 && rmdir k/node1/lost+found || no_setup
 cluster up --nodes 2 --racks 2 --plain-store --disk 200MiB
 for r in 0 1; do
   KEDGE_RUN=r1 KEDGE_RANK=$r KEDGE_SIZE=2 "$K" local exec --dir "$T/k" -- ./state noise 16 1 saved20 touchready$r awaitgo 2 saved135 > log$r 2>&1 &
 done
 for _ in $(seq 300); do [ -e ready0 -a -e ready1 ] && break; sleep 0.1; done
-grep -q 'saved20: rc 0' log0 || { touch go; echo "step 1 was not saved"; exit 2; }
-sleep 1; [ -n "$CONTROL" ] || fallocate -l $(($(df -B1 --output=avail k/node1 | tail -1) - 4000000)) k/node1/other-program || { touch go; exit 2; }
+grep -q 'saved20: rc 0' log0 || { touch go; no_setup "step 1 was not saved"; }
+sleep 1; [ -n "$CONTROL" ] || fallocate -l $(($(df -B1 --output=avail k/node1 | tail -1) - 4000000)) k/node1/other-program || { touch go; no_setup; }
 touch go; SECONDS=0; wait; took=$SECONDS; result=$(grep saved135 log0)
 "$K" local exec --dir "$T/k" -- "$K" status
-[[ $result = *'rc 0'* ]] && { echo "RIGHT: step 2 was saved"; exit 0; }
-((took < 30)) && grep -iE 'room|space|full' <<< "$result" | grep -q node1 && { echo "RIGHT: $result"; exit 0; }
-echo "WRONG: with node1's disk full: $result"; exit 1
+[[ $result = *'rc 0'* ]] && right "step 2 was saved"
+((took < 30)) && grep -iE 'room|space|full' <<< "$result" | grep -q node1 && right "$result"
+wrong "with node1's disk full: $result"

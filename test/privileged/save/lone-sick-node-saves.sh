@@ -16,5 +16,4 @@ agent n0 r0 A "${flags[@]}"; agent n1 r1 A "${flags[@]}"; up 2
 launch job n0 1 2
 within 60 said job "saved step 1" || no_setup "the first save: $(cat "$T/job")"
 within 90 said job "saved step 2" && exit 0
-echo "90 s after the first save, there is no second: $(tail -n 1 "$T/job")"
-exit 1
+wrong "90 s after the first save, there is no second: $(tail -n 1 "$T/job")"

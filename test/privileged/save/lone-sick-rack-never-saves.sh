@@ -16,5 +16,4 @@ saves() { [ "$(grep '^rank 0 saved' "$T/job" | sort -u | wc -l)" -ge 3 ]; }
 skips() { [ "$(grep -c "^rank 0 missed .*: 2 " "$T/job")" -ge 10 ]; }
 either() { saves || skips; }
 within 120 either; saves && exit 0
-echo "checkpoints are not saved any more: $(tail -n 1 "$T/job")"
-exit 1
+wrong "checkpoints are not saved any more: $(tail -n 1 "$T/job")"

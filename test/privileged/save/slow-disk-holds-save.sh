@@ -16,5 +16,4 @@ launch job n0 1
 synced() { [ -n "$(find "$T/n1" -name '*.bundle')" ]; }
 within 60 synced || no_setup "the partner has no copy: $(cat "$T/job")"
 within 20 said job "saved step 1" && exit 0
-echo "20 s after the partner synced its copy, the checkpoint is not saved: $(op status | head -n 2)"
-exit 1
+wrong "20 s after the partner synced its copy, the checkpoint is not saved: $(op status | head -n 2)"

@@ -21,5 +21,5 @@ done
 touch "$T/go"
 over() { said out "saved step 1[0-9]" || said out "missed t19"; }
 within 240 over
-said out "saved step 1[0-9]" && { echo "right: saving goes on"; exit 0; }
-op status; echo "WRONG: all 10 later checkpoints were skipped"; exit 1
+said out "saved step 1[0-9]" && right "saving goes on"
+op status; wrong "all 10 later checkpoints were skipped"

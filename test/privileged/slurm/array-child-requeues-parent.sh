@@ -15,11 +15,10 @@ echo prepared >>prepared
 M
 array=--array=1; [ -z "$CONTROL" ] || array=--comment=plain
 submit --nodes=1 "$array" prepare.sh
-within 60 test -s next.id && within 60 job_ended && J=$(cat next.id) && within 60 job_said 'saved step 3' || { show_job; exit 2; }
-scancel --batch --signal=USR1 "$J" && within 60 job_ended || { show_job; exit 2; }
+within 60 test -s next.id && within 60 job_ended && J=$(cat next.id) && within 60 job_said 'saved step 3' || no_setup "$(show_job)"
+scancel --batch --signal=USR1 "$J" && within 60 job_ended || no_setup "$(show_job)"
 show_job; squeue -t all -o '%i %j %T'
-[ "$(squeue -h -t all -j "$J" -O RestartCnt | xargs)" = 1 ] && { echo "right: the job was requeued"; exit 0; }
+[ "$(squeue -h -t all -j "$J" -O RestartCnt | xargs)" = 1 ] && right "the job was requeued"
 twice() { [ "$(wc -l <prepared)" -gt 1 ]; }
 within 20 twice
-echo "WRONG: the job is $(job_state), and the array's task has run $(wc -l <prepared) times"
-exit 1
+wrong "the job is $(job_state), and the array's task has run $(wc -l <prepared) times"

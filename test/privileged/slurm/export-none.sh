@@ -20,7 +20,7 @@ allocation() {
     id=$(sbatch --parsable $option -o out$2 job) && within 70 over $id || no_setup "the job did not end: $(cat out$2)"
 }
 allocation 10 1
-[ "$(state $id)" = COMPLETED ] || { cat out1; grep -qi export out1 && { echo "the job was refused"; exit 1; }; no_setup "the first job failed"; }
+[ "$(state $id)" = COMPLETED ] || { cat out1; grep -qi export out1 && wrong "the job was refused"; no_setup "the first job failed"; }
 allocation 5 2
 cat out2
 furthest=0

@@ -6,32 +6,7 @@
 # It starts a Slurm of its own, in namespaces of its own.
 # Takes about 40 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
-new_store
-export SLURM_CONF=$T/slurm.conf PATH=$P/bin:$PATH:/usr/sbin TMPDIR=$T/local KEDGE_AGENT_DIR=$T/local/kedge KEDGE_AGENT_SOCKET=$T/local/agent.sock KEDGE_AGENT_MEMORY=64MiB
-{ echo 127.0.0.1 localhost; echo 10.9.0.1 head; for i in 0 1 2 3 4; do echo 10.9.0.1$i n$i; done; } > hosts
-head -c 64 /dev/urandom > munge.key; chmod 600 munge.key
-printf '%s\n' 'SwitchName=r0 Nodes=n[0-1]' 'SwitchName=r1 Nodes=n[2-3]' 'SwitchName=r2 Nodes=n4' 'SwitchName=top Switches=r[0-2]' > topology.conf
-printf '%s\n' ClusterName=test SlurmctldHost=head SlurmUser=root SlurmdUser=root AuthInfo=socket=$T/local/munge.socket StateSaveLocation=$T/state \
-  SlurmctldPidFile=$T/slurmctld.pid SlurmdSpoolDir=$T/local/spool SlurmdPidFile=$T/local/slurmd.pid TmpFS=$T/local MailProg=/bin/true \
-  ProctrackType=proctrack/linuxproc TaskPlugin=task/none MpiDefault=none SelectType=select/cons_tres SlurmdParameters=config_overrides \
-  TopologyPlugin=topology/tree SchedulerParameters=batch_sched_delay=0,sched_interval=1 'NodeName=n[0-4] CPUs=2' 'PartitionName=all Nodes=ALL Default=YES State=UP' > slurm.conf
-cat > munge.sh <<'M'
-at=$1/local/munge
-exec munged --force --key-file "$1/munge.key" --socket "$at.socket" --pid-file "$at.pid" --seed-file "$at.seed" --log-file "$at.log"
-M
-cat > node.sh <<'M'
-set -eu; dir=$1 name=n$2; hostname $name
-ip link add eth0 type veth peer name $name netns 1; nsenter --target 1 --net ip link set $name master switch up
-ip address add 10.9.0.1$2/24 dev eth0; ip link set eth0 up; ip link set lo up
-mkdir $dir/disk-$name; mount --bind $dir/disk-$name $dir/local; mount -t tmpfs shm /dev/shm
-exec unshare --pid --fork --kill-child --mount-proc sh -ec 'sh $1/munge.sh $1; slurmd -D -N $0 & wait' $name $dir
-M
-mkdir local state && hostname head && mount --bind hosts /etc/hosts && ip link set lo up && ip link add switch type bridge &&
-  ip address add 10.9.0.1/24 dev switch && ip link set switch up && sh munge.sh "$T" 2>munge.log || exit 2
-slurmctld -D >ctld.log 2>&1 &
-for i in 0 1 2 3 4; do unshare --net --uts --mount sh node.sh "$T" $i >n$i.log 2>&1 & node[$i]=$!; done
-wait_for() { for _ in $(seq 600); do eval "$1" && return; sleep 0.1; done; tail -n 20 job.out *.log; exit 2; }
-wait_for '[ "$(sinfo -h -o "%D %t" 2>/dev/null)" = "5 idle" ]'
+five_nodes
 cat > model <<'M'
 #!/bin/bash -e
 me=rank$OMPI_COMM_WORLD_RANK step=$KEDGE_RESTORED_STEP; owner=$me
@@ -50,12 +25,12 @@ cat > job.sbatch <<M
 kedge run --store $T/store --spares 1 --watch 'local/run/restart.{step}' -- mpirun -n 4 --bind-to none $([ -n "$CONTROL" ] || echo "${MAP:---npernode 1}") ./model
 echo \$? > status
 M
-sbatch job.sbatch >/dev/null || exit 2
-wait_for '[ -e at-5 ] || [ -s status ]'
-[ "$(cat status 2>/dev/null)" = 2 ] && { cat job.out; echo "WRONG: the launcher's option was refused"; exit 1; }
-ip link set n1 down; kill -9 ${node[1]}
-wait_for '[ -s status ]'
+sbatch job.sbatch >/dev/null || no_setup
+within 90 test -e at-5 -o -s status || no_setup "$(cat job.out)"
+[ "$(cat status 2>/dev/null)" = 2 ] && { cat job.out; wrong "the launcher's option was refused"; }
+node_off 1
+within 90 test -s status || no_setup "$(cat job.out)"
 grep -E '^kedge|resumes' job.out
-grep -q 'resumed from' job.out || exit 2
-[ "$(cat status)" = 0 ] && awk -F= '$1 != $2 { bad = 1 } END { exit bad || NR != 4 }' result.* && { echo "RIGHT: each rank resumed from its own file"; exit 0; }
-echo "WRONG: exit $(cat status), and the ranks ended with these ranks' states:" $(cat result.*); exit 1
+grep -q 'resumed from' job.out || no_setup
+[ "$(cat status)" = 0 ] && awk -F= '$1 != $2 { bad = 1 } END { exit bad || NR != 4 }' result.* && right "each rank resumed from its own file"
+wrong "exit $(cat status), and the ranks ended with these ranks' states:" $(cat result.*)

@@ -15,10 +15,9 @@ export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 value=$([ -n "$CONTROL" ] && echo 1 || echo true)
 new_store checkpoints
 J=$(sbatch --parsable -o job.out --nodes=3 --exclusive --wrap \
-  "kedge run --store checkpoints --spares 1 -- mpirun --bind-to none --oversubscribe --mca btl_openib_allow_ib $value -n 4 ./heat 200; echo status \$?") || exit 2
+  "kedge run --store checkpoints --spares 1 -- mpirun --bind-to none --oversubscribe --mca btl_openib_allow_ib $value -n 4 ./heat 200; echo status \$?") || no_setup
 for i in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done
 grep -E '^(kedge|A seq|step|status)' job.out
-grep -q '^status' job.out || { echo "the job did not end"; exit 2; }
-grep -q '^status 0' job.out && grep -q 'launch 1: 4 ranks' job.out && { echo "right: 4 ranks ran to the end"; exit 0; }
-echo "WRONG: for -n 4, Kedge's $(grep -o 'launch 1: [0-9]* ranks' job.out), and the job ended with $(grep '^status' job.out)"
-exit 1
+grep -q '^status' job.out || no_setup "the job did not end"
+grep -q '^status 0' job.out && grep -q 'launch 1: 4 ranks' job.out && right "4 ranks ran to the end"
+wrong "for -n 4, Kedge's $(grep -o 'launch 1: [0-9]* ranks' job.out), and the job ended with $(grep '^status' job.out)"

@@ -20,10 +20,9 @@ done
 E
 new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=1 --no-kill --wrap \
-  "kedge run --store checkpoints --spares 1 --no-retry 1 --watch 'restart.{step}' -- srun sh rank.sh; echo status \$?" || exit 2
+  "kedge run --store checkpoints --spares 1 --no-retry 1 --watch 'restart.{step}' -- srun sh rank.sh; echo status \$?" || no_setup
 for i in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done
 grep -E '^(kedge|srun: error|status)' job.out
-grep -q '^status' job.out || { echo "the job did not end"; exit 2; }
-grep -q '^status 0' job.out && { echo "right: the job was relaunched, and finished"; exit 0; }
-echo "WRONG: after one rank was killed, the job ended with $(grep '^status' job.out) and $(grep -c ' launch [0-9]*:' job.out) launch"
-exit 1
+grep -q '^status' job.out || no_setup "the job did not end"
+grep -q '^status 0' job.out && right "the job was relaunched, and finished"
+wrong "after one rank was killed, the job ended with $(grep '^status' job.out) and $(grep -c ' launch [0-9]*:' job.out) launch"

@@ -12,17 +12,16 @@ start_slurm 4 40
 export KEDGE_AGENT_DRAIN_RATE=1500KB/s
 [ -n "$CONTROL" ] || export KEDGE_AGENT_DISKLESS=true
 submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue -- srun ./stepper 3 4'
-within 60 job_said 'saved step 3' || { show_job; exit 2; }
+within 60 job_said 'saved step 3' || no_setup "$(show_job)"
 id=$(kedge list | awk '$2 == 3 && $3 == "saved" { print $1 }')
-[ -n "$id" ] || { echo "step 3 is not waiting for the store"; exit 2; }
-sbatch -Q --partition=urgent -o /dev/null --nodes=4 --exclusive --wrap 'sleep 100' || exit 2
+[ -n "$id" ] || no_setup "step 3 is not waiting for the store"
+sbatch -Q --partition=urgent -o /dev/null --nodes=4 --exclusive --wrap 'sleep 100' || no_setup
 preempted() { scontrol show job "$J" | grep -q 'PreemptTime=[0-9]'; }
 durable() { kedge list 2>/dev/null | grep -qE "^$id +3 +durable"; }
 over() { durable || [ "$(grep -c 'from step [0-2]$' job.out)" -gt 1 ] || job_said 'cannot be restored|gave up|requeueing'; }
-within 30 preempted || { echo "the job was not preempted"; exit 2; }
-durable && { echo "step 3 was durable before the preemption"; exit 2; }
+within 30 preempted || no_setup "the job was not preempted"
+durable && no_setup "step 3 was durable before the preemption"
 within 60 over
 show_job; kedge list
-durable && { echo "right: the saved checkpoint was drained in the grace time"; exit 0; }
-echo "WRONG: checkpoint $id (step 3) was saved, no node failed, and it is gone"
-exit 1
+durable && right "the saved checkpoint was drained in the grace time"
+wrong "checkpoint $id (step 3) was saved, no node failed, and it is gone"

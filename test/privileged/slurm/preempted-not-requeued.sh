@@ -18,18 +18,17 @@ while sleep $([ -n "$CONTROL" ] && echo 1 || echo 300); do date >state.new; mv s
 E
 new_store checkpoints
 J=$(sbatch --parsable -o job.out --open-mode=append --nodes=3 --ntasks-per-node=2 --time=12:00:00 --no-kill --requeue \
-  --wrap 'exec kedge run --store checkpoints --spares 1 --requeue --watch state.cpt -- srun -n 1 sh model.sh') || exit 2
+  --wrap 'exec kedge run --store checkpoints --spares 1 --requeue --watch state.cpt -- srun -n 1 sh model.sh') || no_setup
 for i in $(seq 120); do grep -qs 'model runs' job.out && break; sleep 0.25; done
 sleep 3
-sbatch -Q --partition=urgent -o /dev/null --nodes=3 --exclusive --wrap 'sleep 60' || exit 2
+sbatch -Q --partition=urgent -o /dev/null --nodes=3 --exclusive --wrap 'sleep 60' || no_setup
 for i in $(seq 120); do
   state=$(squeue -h -t all -j "$J" -o %T)
   case $state in RUNNING|SIGNALING|COMPLETING) sleep 1;; *) break;; esac
 done
 grep '^kedge' job.out
 case $state in
-  PENDING|REQUEUED) echo "right: the preempted job is in the queue again"; exit 0;;
-  RUNNING|SIGNALING|COMPLETING) echo "the job was not preempted"; exit 2;;
+  PENDING|REQUEUED) right "the preempted job is in the queue again";;
+  RUNNING|SIGNALING|COMPLETING) no_setup "the job was not preempted";;
 esac
-echo "WRONG: the preempted job has left the queue as $state, in spite of --requeue"
-exit 1
+wrong "the preempted job has left the queue as $state, in spite of --requeue"

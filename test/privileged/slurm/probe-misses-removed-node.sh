@@ -9,14 +9,14 @@
 stepper_job
 start_slurm 4
 submit --nodes=4 --wrap 'kedge run --spares 1 --node-wait 20s -- srun ./stepper 2 4; echo "status $?"'
-within 60 job_said 'saved step 2' || { show_job; exit 2; }
-down() { scontrol update nodename=n1 state=down reason='Not responding' || exit 2; }
-slurmd=$(pgrep -of '^slurmd -D -N n1') && kill -STOP "$slurmd" || exit 2 # only this script's processes are in sight
+within 60 job_said 'saved step 2' || no_setup "$(show_job)"
+down() { scontrol update nodename=n1 state=down reason='Not responding' || no_setup; }
+slurmd=$(pgrep -of '^slurmd -D -N n1') && kill -STOP "$slurmd" || no_setup # only this script's processes are in sight
 [ -z "$CONTROL" ] || down
 pgrep -x stepper | xargs -r kill -KILL
 touch go
-if [ -z "$CONTROL" ]; then within 150 job_said 'cannot start a step|launch 2' || { show_job; exit 2; }; down; fi
-within 150 job_said '^status' || { show_job; exit 2; }
+if [ -z "$CONTROL" ]; then within 150 job_said 'cannot start a step|launch 2' || no_setup "$(show_job)"; down; fi
+within 150 job_said '^status' || no_setup "$(show_job)"
 show_job
-job_said '^status 0' || { echo "WRONG: $(grep '^status' job.out), though the spare n3 was idle"; exit 1; }
+job_said '^status 0' || wrong "$(grep '^status' job.out), though the spare n3 was idle"
 echo "right: the job went on without n1"

@@ -12,14 +12,13 @@ stepper_job
 start_slurm 4
 # The wait is longer than the 30 s for which Kedge lets agents join.
 submit --nodes=4 --wrap 'echo staging; until [ -e go ]; do sleep 0.2; done; exec kedge run --spares 1 --requeue --node-wait 40s -- srun ./stepper 2 4'
-within 60 job_said staging || exit 2
+within 60 job_said staging || no_setup
 if [ -z "$CONTROL" ]; then
   node_off 3
-  scontrol update nodename=n3 state=down reason='Not responding' || exit 2
+  scontrol update nodename=n3 state=down reason='Not responding' || no_setup
 fi
 touch go
 within 120 job_said 'the job finished|gave up|stopped|requeueing|^kedge: '
 show_job
-job_said 'the job finished|requeueing' && { echo "right: the job went on without n3"; exit 0; }
-echo "WRONG: the job never ran and was not requeued, though only its spare was lost"
-exit 1
+job_said 'the job finished|requeueing' && right "the job went on without n3"
+wrong "the job never ran and was not requeued, though only its spare was lost"

@@ -11,16 +11,16 @@
 stepper_job
 start_slurm 5
 submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue --node-wait 1m -- srun ./stepper 2 4'
-within 60 job_said 'saved step 2' || { show_job; exit 2; }
-job_said 'agents on n0,' || exit 2
+within 60 job_said 'saved step 2' || no_setup "$(show_job)"
+job_said 'agents on n0,' || no_setup
 durable() { kedge list | grep -qE '^[0-9]+ +2 +durable'; }
-within 30 durable || exit 2
-old=$(pgrep -of '^kedge run ') || exit 2 # only this script's processes are in sight
+within 30 durable || no_setup
+old=$(pgrep -of '^kedge run ') || no_setup # only this script's processes are in sight
 mapfile -t n0 < <(pgrep --ns "$old" --nslist pid)
 ip link set n0 down
 kill -STOP "${n0[@]}"
-scontrol update nodename=n0 state=down reason='Not responding' || exit 2
-within 120 job_said 'from step 2' || { show_job; echo "the job was not started again"; exit 2; }
+scontrol update nodename=n0 state=down reason='Not responding' || no_setup
+within 120 job_said 'from step 2' || { show_job; no_setup "the job was not started again"; }
 if [ -z "$CONTROL" ]; then
   echo '--- n0 wakes' >>job.out
   ip link set n0 up
@@ -31,6 +31,5 @@ fi
 touch go
 within 90 job_ended
 show_job
-[ "$(job_state)" = COMPLETED ] && ! job_said 'taken over' && { echo "right: the requeued job finished"; exit 0; }
-echo "WRONG: the old kedge run has disturbed the new allocation, and the job is $(job_state)"
-exit 1
+[ "$(job_state)" = COMPLETED ] && ! job_said 'taken over' && right "the requeued job finished"
+wrong "the old kedge run has disturbed the new allocation, and the job is $(job_state)"

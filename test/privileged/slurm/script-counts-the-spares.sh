@@ -9,15 +9,14 @@
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"
 start_slurm 3
-cd "$T/job" || exit 2
+cd "$T/job" || no_setup
 count='-n $SLURM_NTASKS'; [ -z "$CONTROL" ] || count=
 printf '#!/bin/bash -e\nsrun %s hostname >hosts\n' "$count" >model.sh; chmod +x model.sh
 new_store checkpoints
-sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap 'kedge run --store checkpoints --spares 1 -- ./model.sh; echo status $?' || exit 2
-for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done
+sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap 'kedge run --store checkpoints --spares 1 -- ./model.sh; echo status $?' || no_setup
+within 100 grep -qs '^status' job.out
 cat job.out
-grep -q '^status' job.out || { echo "the job did not end"; exit 2; }
-grep -q '^status 0' job.out && [ "$(wc -l <hosts)" = 4 ] && { echo "right: 4 ranks ran"; exit 0; }
-[ -z "$CONTROL" ] && grep -q 'leave out -n' job.out && grep -q '^status 70' job.out && [ ! -s hosts ] && { echo "right: the srun was refused"; exit 0; }
-echo "WRONG: $(grep '^status' job.out)"
-exit 1
+grep -q '^status' job.out || no_setup "the job did not end"
+grep -q '^status 0' job.out && [ "$(wc -l <hosts)" = 4 ] && right "4 ranks ran"
+[ -z "$CONTROL" ] && grep -q 'leave out -n' job.out && grep -q '^status 70' job.out && [ ! -s hosts ] && right "the srun was refused"
+wrong "$(grep '^status' job.out)"

@@ -7,20 +7,19 @@
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"
 start_slurm 3
-cd "$T/job" || exit 2
+cd "$T/job" || no_setup
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 launcher='mpirun --bind-to none -n 4'; [ -z "$CONTROL" ] || launcher=srun
 printf '#!/bin/sh\nhostname >>hosts.$KEDGE_LAUNCH; [ $KEDGE_LAUNCH != 1 ] || sleep 300\n' >model
 printf '#!/bin/bash -e\n%s ./model\n' "$launcher" >model.sh; chmod +x model model.sh
 new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --no-kill --exclusive --wrap \
-  'kedge run --store checkpoints --spares 1 --max-failures 2 -- ./model.sh; echo status $?' || exit 2
+  'kedge run --store checkpoints --spares 1 --max-failures 2 -- ./model.sh; echo status $?' || no_setup
 for _ in $(seq 240); do grep -qs n1 hosts.1 && break; grep -qs '^status' job.out && break; sleep 0.25; done
-grep -qs n1 hosts.1 || { cat job.out; grep -q 'kedge.*mpirun' job.out && { echo "right: refused"; exit 0; }; exit 2; }
+grep -qs n1 hosts.1 || { cat job.out; grep -q 'kedge.*mpirun' job.out && right "refused"; no_setup; }
 node_off 1
 for _ in $(seq 600); do grep -qs '^status' job.out && break; sleep 0.25; done
 grep -E '^(kedge|status|srun)' job.out
-grep -q 'takes the place of n1' job.out && grep -q '^status' job.out || { echo "not set up"; exit 2; }
-grep -q '^status 0' job.out && grep -q n2 hosts.* && { echo "right: it went on on the spare"; exit 0; }
-echo "WRONG: $(grep '^status' job.out), and the spare never ran a rank"
-exit 1
+grep -q 'takes the place of n1' job.out && grep -q '^status' job.out || no_setup
+grep -q '^status 0' job.out && grep -q n2 hosts.* && right "it went on on the spare"
+wrong "$(grep '^status' job.out), and the spare never ran a rank"

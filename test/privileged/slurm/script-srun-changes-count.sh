@@ -6,13 +6,13 @@
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"
 start_slurm 3
-cd "$T/job" || exit 2
-finish() { for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done; cat job.out; }
+cd "$T/job" || no_setup
+finish() { within 100 grep -qs '^status' job.out; cat job.out; }
 option=--ntasks-per-node=${PER:-2}; [ -z "$CONTROL" ] || option=
 printf '#!/bin/bash -e\nsrun %s printenv SLURM_PROCID >$1\n' "$option" >model.sh; chmod +x model.sh
 new_store checkpoints
-sbatch -Q -o job.out --nodes=3 --ntasks=5 --exclusive --wrap './model.sh plain; kedge run --store checkpoints -- ./model.sh kedged; echo status $?' || exit 2
+sbatch -Q -o job.out --nodes=3 --ntasks=5 --exclusive --wrap './model.sh plain; kedge run --store checkpoints -- ./model.sh kedged; echo status $?' || no_setup
 finish
-grep -q '^status' job.out && [ "$(wc -l <plain)" = 5 ] || { echo "not set up"; exit 2; }
-[ "$(wc -l <kedged)" = 5 ] && { echo "right: 5 ranks"; exit 0; }
-echo "WRONG: $(grep '^status' job.out), with $(wc -l <kedged) ranks for Slurm's 5"; exit 1
+grep -q '^status' job.out && [ "$(wc -l <plain)" = 5 ] || no_setup
+[ "$(wc -l <kedged)" = 5 ] && right "5 ranks"
+wrong "$(grep '^status' job.out), with $(wc -l <kedged) ranks for Slurm's 5"

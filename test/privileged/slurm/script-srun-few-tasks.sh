@@ -6,13 +6,13 @@
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"
 start_slurm 3
-cd "$T/job" || exit 2
-finish() { for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done; cat job.out; }
+cd "$T/job" || no_setup
+finish() { within 100 grep -qs '^status' job.out; cat job.out; }
 steps=("-n 2 -c 2" "-n 1 -r 1"); [ -z "$CONTROL" ] || steps=("-N 3 -n 3")
 { echo '#!/bin/bash'; printf 'srun %s printenv SLURMD_NODENAME | sort >>$1\n' "${steps[@]}"; } >model.sh; chmod +x model.sh
 new_store checkpoints
-sbatch -Q -o job.out --nodes=3 --ntasks=6 --exclusive --wrap './model.sh plain; kedge run --store checkpoints --max-failures 1 -- ./model.sh kedged; echo status $?' || exit 2
+sbatch -Q -o job.out --nodes=3 --ntasks=6 --exclusive --wrap './model.sh plain; kedge run --store checkpoints --max-failures 1 -- ./model.sh kedged; echo status $?' || no_setup
 finish
-grep -q '^status' job.out && [ "$(wc -l <plain)" = 3 ] || { echo "not set up"; exit 2; }
-cmp -s plain kedged && { echo "right: the tasks ran where they do without Kedge"; exit 0; }
-echo "WRONG: they ran on $(xargs <kedged), and not on $(xargs <plain)"; exit 1
+grep -q '^status' job.out && [ "$(wc -l <plain)" = 3 ] || no_setup
+cmp -s plain kedged && right "the tasks ran where they do without Kedge"
+wrong "they ran on $(xargs <kedged), and not on $(xargs <plain)"

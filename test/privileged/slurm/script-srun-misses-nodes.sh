@@ -9,7 +9,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"
 start_slurm 3
-cd "$T/job" || exit 2
+cd "$T/job" || no_setup
 cat >model.sh <<E
 #!/bin/bash -e
 srun -n \$SLURM_NNODES ${CONTROL:+-N \$SLURM_NNODES} --ntasks-per-node=1 cp input $T/local/input
@@ -18,10 +18,9 @@ E
 chmod +x model.sh
 new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap \
-  'echo old >input; ./model.sh plain; echo new >input; kedge run --store checkpoints -- ./model.sh kedged; echo status $?' || exit 2
-for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done
+  'echo old >input; ./model.sh plain; echo new >input; kedge run --store checkpoints -- ./model.sh kedged; echo status $?' || no_setup
+within 100 grep -qs '^status' job.out
 cat job.out; sort kedged | xargs
-grep -q '^status' job.out && [ "$(grep -c old plain)" = 6 ] || { echo "not set up"; exit 2; }
-grep -q '^status 0' job.out && [ "$(grep -c new kedged)" = 6 ] && { echo "right: every rank read the new input"; exit 0; }
-echo "WRONG: $(grep '^status' job.out), and $(grep -c old kedged) ranks read the old input"
-exit 1
+grep -q '^status' job.out && [ "$(grep -c old plain)" = 6 ] || no_setup
+grep -q '^status 0' job.out && [ "$(grep -c new kedged)" = 6 ] && right "every rank read the new input"
+wrong "$(grep '^status' job.out), and $(grep -c old kedged) ranks read the old input"

@@ -13,7 +13,6 @@ id=$(env $profile EVERY=250 sbatch --parsable --partition=debug --time=1 --reque
 ended() { over $id || grep -q requeueing out 2>/dev/null; }
 within 150 ended || no_setup "the job did not end"
 cat out
-if grep -q 'counter stops' out && grep -q requeueing out; then echo "the job was stopped in time, at step $(sed -n 's/^counter stops at step //p' out)"; exit 0; fi
+if grep -q 'counter stops' out && grep -q requeueing out; then right "the job was stopped in time, at step $(sed -n 's/^counter stops at step //p' out)"; fi
 grep -q 'counter starts' out || no_setup "the job did not start"
-echo "the job was not stopped and requeued: the job ended as $(state $id)"
-exit 1
+wrong "the job was not stopped and requeued: the job ended as $(state $id)"

@@ -9,17 +9,16 @@
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir -p "$T/job/run"
 start_slurm 2
-cd "$T/job" || exit 2
+cd "$T/job" || no_setup
 printf '#!/bin/sh\n[ $SLURM_PROCID != 0 ] || echo "model got: $*"\n' >model; chmod +x model; cp model run/ocean
 one="srun -n 2 model"; two="srun -n 2 --chdir=run ./ocean"
 [ -z "$CONTROL" ] || { one="srun -n 2 ./model"; two="srun -n 2 --chdir=run $PWD/run/ocean"; }
 args="-m implicit -N 2 --days 30"
 new_store one; new_store two
 sbatch -Q -o job.out --nodes=2 --exclusive --wrap "$one $args >plain; $two $args >>plain
-  kedge run --store one -- $one $args >kedged; a=\$?; kedge run --store two -- $two $args >>kedged; echo status \$a \$?" || exit 2
-for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done
+  kedge run --store one -- $one $args >kedged; a=\$?; kedge run --store two -- $two $args >>kedged; echo status \$a \$?" || no_setup
+within 100 grep -qs '^status' job.out
 cat job.out; tail plain kedged
-grep -q '^status' job.out && [ "$(grep -c "got: $args" plain)" = 2 ] || { echo "not set up"; exit 2; }
-grep -v "got: $args" kedged | grep -q got || { echo "right: no model ran with other arguments"; exit 0; }
-echo "WRONG: the model ran without some of its arguments; $(grep '^status' job.out)"
-exit 1
+grep -q '^status' job.out && [ "$(grep -c "got: $args" plain)" = 2 ] || no_setup
+grep -v "got: $args" kedged | grep -q got || right "no model ran with other arguments"
+wrong "the model ran without some of its arguments; $(grep '^status' job.out)"

@@ -7,13 +7,13 @@
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"
 start_slurm 3
-cd "$T/job" || exit 2
-finish() { for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done; cat job.out; }
+cd "$T/job" || no_setup
+finish() { within 100 grep -qs '^status' job.out; cat job.out; }
 resolve="readlink -f"; [ -z "$CONTROL" ] || resolve="echo"
 printf '#!/bin/bash -e\nSRUN=$(%s "$(command -v srun)")\n$SRUN hostname >$1\nln -sf "$SRUN" go\n./go true\n' "$resolve" >model.sh; chmod +x model.sh
 new_store checkpoints
-sbatch -Q -o job.out --nodes=3 --exclusive --wrap './model.sh plain; kedge run --store checkpoints --max-failures 1 -- ./model.sh kedged; echo status $?' || exit 2
+sbatch -Q -o job.out --nodes=3 --exclusive --wrap './model.sh plain; kedge run --store checkpoints --max-failures 1 -- ./model.sh kedged; echo status $?' || no_setup
 finish
-grep -q '^status' job.out && [ "$(wc -l <plain)" = 3 ] || { echo "not set up"; exit 2; }
-grep -q '^status 0' job.out && [ "$(wc -l <kedged)" = 3 ] && { echo "right: the step ran"; exit 0; }
-echo "WRONG: $(grep '^status' job.out)"; exit 1
+grep -q '^status' job.out && [ "$(wc -l <plain)" = 3 ] || no_setup
+grep -q '^status 0' job.out && [ "$(wc -l <kedged)" = 3 ] && right "the step ran"
+wrong "$(grep '^status' job.out)"

@@ -14,15 +14,14 @@ start_slurm 2
 unset KEDGE_AGENT_SOCKET # the default, as a user has it
 cd "$T/job"
 new_store checkpoints
-sbatch -Q -o a.out -w n0 -n 1 --wrap 'kedge run --store checkpoints -- srun ./member 1 100; echo status $?' || exit 2
+sbatch -Q -o a.out -w n0 -n 1 --wrap 'kedge run --store checkpoints -- srun ./member 1 100; echo status $?' || no_setup
 for i in $(seq 120); do grep -qs 'starts at' a.out && break; sleep 0.25; done
 sleep 2
-[ -n "$CONTROL" ] || sbatch -Q -o b.out -w n0 -n 1 --wrap 'srun ./member 1000 100' || exit 2
+[ -n "$CONTROL" ] || sbatch -Q -o b.out -w n0 -n 1 --wrap 'srun ./member 1000 100' || no_setup
 for i in $(seq 400); do grep -qs '^status' a.out && break; sleep 0.25; done
 grep -hsE '^(kedge|member|status)' a.out b.out | cut -c1-200
-grep -q '^status' a.out || { echo "the job did not end"; exit 2; }
-[ -n "$CONTROL" ] || [ -s b.out ] || { echo "the second job did not run"; exit 2; }
+grep -q '^status' a.out || no_setup "the job did not end"
+[ -n "$CONTROL" ] || [ -s b.out ] || no_setup "the second job did not run"
 sum=$(sed -n 's/^member 1 ends with //p' a.out)
-[ "$sum" = 100 ] && ! grep -qs 'starts at step [1-9]' b.out && { echo "right: the job's sum is 100"; exit 0; }
-echo "WRONG: the stray $(grep -o 'starts at step [0-9]*' b.out) of the job's checkpoint; the job's sum is $sum for 100, with $(grep '^status' a.out)"
-exit 1
+[ "$sum" = 100 ] && ! grep -qs 'starts at step [1-9]' b.out && right "the job's sum is 100"
+wrong "the stray $(grep -o 'starts at step [0-9]*' b.out) of the job's checkpoint; the job's sum is $sum for 100, with $(grep '^status' a.out)"

@@ -9,8 +9,8 @@ export OLD; [ -z "$CONTROL" ] || OLD=$PREFIX
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"
 start_slurm 3
-cd "$T/job" || exit 2
-finish() { for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done; cat job.out; }
+cd "$T/job" || no_setup
+finish() { within 100 grep -qs '^status' job.out; cat job.out; }
 cat >rank.sh <<R
 #!/bin/bash
 mkdir -p $T/local/run; cd $T/local/run; sum=0; [ ! -e restart.\$KEDGE_RESTORED_STEP.\$SLURM_PROCID ] || read -r sum <restart.\$KEDGE_RESTORED_STEP.\$SLURM_PROCID
@@ -19,8 +19,8 @@ echo "rank \$SLURM_PROCID on \$(hostname): sum \$sum at step \$1"
 R
 printf '#!/bin/bash -e\nsrun -n 4 ./rank.sh $1\n' >model.sh; chmod +x model.sh rank.sh
 run="run --store checkpoints --max-failures 1 --watch '$T/local/run/restart.{step}.*' -- ./model.sh"
-sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap "$OLD/bin/kedge $run 3; kedge $run 6; echo status \$?" || exit 2
+sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap "$OLD/bin/kedge $run 3; kedge $run 6; echo status \$?" || no_setup
 finish
-grep -q '^status' job.out && [ "$(grep -c 'sum 6 at step 3' job.out)" = 4 ] && grep -q 'resumed from.*step 3' job.out || { echo "not set up"; exit 2; }
-grep -q '^status 0' job.out && [ "$(grep -c 'sum 21 at step 6' job.out)" = 4 ] && { echo "right: every rank went on"; exit 0; }
-echo "WRONG: $(grep '^status' job.out), and $(grep -c 'sum 21 at step 6' job.out) of 4 ranks have the right sum"; exit 1
+grep -q '^status' job.out && [ "$(grep -c 'sum 6 at step 3' job.out)" = 4 ] && grep -q 'resumed from.*step 3' job.out || no_setup
+grep -q '^status 0' job.out && [ "$(grep -c 'sum 21 at step 6' job.out)" = 4 ] && right "every rank went on"
+wrong "$(grep '^status' job.out), and $(grep -c 'sum 21 at step 6' job.out) of 4 ranks have the right sum"

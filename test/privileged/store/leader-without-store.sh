@@ -21,4 +21,4 @@ op drain --wait --timeout 90s; rc=$?
 op status | head -7
 echo "$victim alone lost the store, and after 90 s at most kedge drain --wait exited with $rc"
 [ $rc = 0 ] || exit 1
-op list --store-only --json | python3 -c "import json,sys; sys.exit(not any(c['step'] == 30 and c['state'] == 'durable' for c in json.load(sys.stdin)))" || { echo "but the store does not have step 30"; exit 1; }
+op list --store-only --json | python3 -c "import json,sys; sys.exit(not any(c['step'] == 30 and c['state'] == 'durable' for c in json.load(sys.stdin)))" || wrong "but the store does not have step 30"

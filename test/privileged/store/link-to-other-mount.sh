@@ -16,5 +16,4 @@ within 30 grep -qs 'agent started\|not mounted' "$T/n0.log" || no_setup "$(cat "
 grep 'not mounted' "$T/n0.log" && exit 0
 play second n0; cat "$T/second"
 [ "$(restored second)" = 0 ] || no_setup "the second run"
-echo "the job had a durable step 10, and starts from the beginning"
-exit 1
+wrong "the job had a durable step 10, and starts from the beginning"

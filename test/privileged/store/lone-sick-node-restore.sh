@@ -16,7 +16,7 @@ play first n0 field 160 r1 saved60 die
 grep -q 'saved60: rc 0' "$T/first" || no_setup "the first run: $(cat "$T/first")"
 resumes() {
     play "$1" "$2" field 160 die
-    grep -q 'restore: rc 0 step 1' "$T/$1" && ! grep -q WRONG "$T/$1" || { echo "the $1 run did not resume: $(cat "$T/$1")"; exit 1; }
+    grep -q 'restore: rc 0 step 1' "$T/$1" && ! grep -q WRONG "$T/$1" || wrong "the $1 run did not resume: $(cat "$T/$1")"
 }
 resumes second n0
 agent n2 r1 A "${flags[@]}"; up 3; stop n1

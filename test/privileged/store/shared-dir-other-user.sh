@@ -19,17 +19,17 @@ start() {
 }
 save() { KEDGE_STAGING=$T/home KEDGE_SOCKET=$T/home/a.sock timeout 60 $owner "$K" import --store "$T/home/store" --force --step $1 --region state=home/state; }
 { head -c 100000 /dev/urandom; printf THE-OWNERS-SECRET; head -c 100000 /dev/urandom; } >home/state
-start one a b; sleep 2; save 1 || { cat log; exit 2; }
+start one a b; sleep 2; save 1 || no_setup "$(cat log)"
 kill $agents; wait
-name=$($other ls b | grep -m1 ^store-) || { echo "could not be set up: no store-* directory"; exit 2; }
+name=$($other ls b | grep -m1 ^store-) || no_setup "no store-* directory"
 [ -n "$CONTROL" ] || $other sh -c "umask 0; mkdir -p c/$name/bundles; cd c/$name/bundles; for i in 1 2 3; do : >000000000000000\$i-00000000.part; done"
 : >log; start two a c; sleep 12; save 2 && save 3; saved=$?
 ls -lnR c
 read=$($other grep -rls THE-OWNERS-SECRET a b c home | wc -l)
 deleted=$($other find c -name '*.bundle' -delete -print 2>/dev/null | wc -l)
 if [ $read = 0 ] && [ $deleted = 0 ]; then
-    [ $saved = 0 ] && { echo "RIGHT: the job saves, and the other user reads nothing"; exit 0; }
-    [ -z "$CONTROL" ] && ! grep -q '^panic' log && grep -F "$T/c/$name" log && { echo "RIGHT: the directory is refused"; exit 0; }
-    echo "WRONG: the job does not save, and no agent names the directory"; exit 1
+    [ $saved = 0 ] && right "the job saves, and the other user reads nothing"
+    [ -z "$CONTROL" ] && ! grep -q '^panic' log && grep -F "$T/c/$name" log && right "the directory is refused"
+    wrong "the job does not save, and no agent names the directory"
 fi
-echo "WRONG: another user read the job's state from $read files, and left $(find c -name '*.bundle' | wc -l) of the node's copies"; exit 1
+wrong "another user read the job's state from $read files, and left $(find c -name '*.bundle' | wc -l) of the node's copies"

@@ -11,18 +11,18 @@ G=/sys/fs/cgroup/blkio$(awk -F: '$2 == "blkio" {print $3}' /proc/self/cgroup)/ca
 throttle() { for n in 1 2; do echo "$(mountpoint -d "$T/k/node$n") $1" > "$G/blkio.throttle.read_bps_device" || return; done; }
 first_at_exit 'throttle 0'; at_exit 'sleep 1; umount -l "$T"/k/node[12]; rmdir "$G"'
 build state.c state
-for n in 1 2; do mkdir -p k/node$n; truncate -s 8G img$n; mkfs.ext4 -q -m0 -J size=8 img$n && mount -o loop,noinit_itable img$n k/node$n && rmdir k/node$n/lost+found || exit 2; done
-mkdir "$G" || exit 2
-(echo $BASHPID > "$G/cgroup.procs" && "$K" local up --dir "$T/k" --nodes 3 --racks 3 --store-rate 200kB/s --restore-wait 30s >/dev/null) || exit 2
+for n in 1 2; do mkdir -p k/node$n; truncate -s 8G img$n; mkfs.ext4 -q -m0 -J size=8 img$n && mount -o loop,noinit_itable img$n k/node$n && rmdir k/node$n/lost+found || no_setup; done
+mkdir "$G" || no_setup
+(echo $BASHPID > "$G/cgroup.procs" && "$K" local up --dir "$T/k" --nodes 3 --racks 3 --store-rate 200kB/s --restore-wait 30s >/dev/null) || no_setup
 job() { local run=$1 pids=; shift
   for r in $(seq 0 $((RANKS - 1))); do
     KEDGE_NODES=node0 KEDGE_RUN=$run KEDGE_RANK=$r KEDGE_SIZE=$RANKS timeout 75 "$K" local exec --dir "$T/k" -- ./state noise $((${MIB:-640} / RANKS)) "$@" >> "$run.log" 2>&1 & pids+=" $!"
   done; wait $pids; }
 job a r1 saved30
-[ "$(grep -c 'saved30: rc 0' a.log)" = $RANKS ] || { cat a.log; echo "step 1 was not saved"; exit 2; }
-[ -n "$CONTROL" ] || throttle $RATE || exit 2
-"$K" local kill --dir "$T/k" --wipe node0 >/dev/null && "$K" local start --dir "$T/k" node0 >/dev/null || exit 2
+[ "$(grep -c 'saved30: rc 0' a.log)" = $RANKS ] || { cat a.log; no_setup "step 1 was not saved"; }
+[ -n "$CONTROL" ] || throttle $RATE || no_setup
+"$K" local kill --dir "$T/k" --wipe node0 >/dev/null && "$K" local start --dir "$T/k" node0 >/dev/null || no_setup
 SECONDS=0; job b; result=$(grep 'rank 0 restore' b.log)
-[ "$(grep -c 'restore: rc 0 step 1' b.log)" = $RANKS ] && ! grep -q WRONG b.log && { echo "RIGHT: $result"; exit 0; }
+[ "$(grep -c 'restore: rc 0 step 1' b.log)" = $RANKS ] && ! grep -q WRONG b.log && right "$result"
 echo "meanwhile the disks read $(awk '$2 == "Read" {n += $3} END {print int(n / 1e6)}' "$G/blkio.throttle.io_service_bytes") MB"
-echo "WRONG: a saved checkpoint was not restored after the loss of one node: ${result:-no answer in $SECONDS s}"; exit 1
+wrong "a saved checkpoint was not restored after the loss of one node: ${result:-no answer in $SECONDS s}"

@@ -19,5 +19,4 @@ over() { durable || [ "$(wc -l <"$T/synced")" -ge 8 ]; }
 within 600 over || no_setup "the store has synced too few files"
 durable && exit 0
 op status
-echo "the store has synced each of the two bundles four times without an error, and the checkpoint is not durable"
-exit 1
+wrong "the store has synced each of the two bundles four times without an error, and the checkpoint is not durable"

@@ -12,12 +12,12 @@ build steps.c steps
 job() { KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 timeout 100 $K local exec --dir $T -- $T/steps "${@:2}"; }
 agents() { for f in $T/run/pids/node*/server/*; do pid=${f##*/}; grep -qs '^State:.[^Z]' /proc/${pid%%.*}/status && echo; done | wc -l; }
 cluster up --nodes 6 --racks 2 --plain-store --diskless
-job first 100 durable || exit 2
+job first 100 durable || no_setup
 sleep 1
 dies=$(on kedge status --json | python3 -c "
-import json,sys,statistics; print(statistics.mode(n['hello']['domain'] for n in json.load(sys.stdin)['nodes'] if n['voter']))") || exit 2
-if [ -z "$CONTROL" ]; then mount --bind $T/store $T/store && mount -o remount,bind,ro $T/store; else mv $T/store $T/away; fi || exit 2
-job second 200 saved || exit 2
+import json,sys,statistics; print(statistics.mode(n['hello']['domain'] for n in json.load(sys.stdin)['nodes'] if n['voter']))") || no_setup
+if [ -z "$CONTROL" ]; then mount --bind $T/store $T/store && mount -o remount,bind,ro $T/store; else mv $T/store $T/away; fi || no_setup
+job second 200 saved || no_setup
 $K local kill --dir $T $dies >/dev/null; sleep 8
 left=$(agents); tail -qn1 $T/logs/node[05].log | cut -c1-250
 mend; $K local start --dir $T all >/dev/null

@@ -20,5 +20,4 @@ saves() { sed -n '/^rank 0 durable step 3/,$p' "$T/job" | grep -q '^rank 0 saved
 either() { saves || said job "missed t9"; }
 within 120 either; saves && exit 0
 op list
-echo "the drain is idle, and checkpoints are not saved any more: $(tail -n 1 "$T/job")"
-exit 1
+wrong "the drain is idle, and checkpoints are not saved any more: $(tail -n 1 "$T/job")"

@@ -16,4 +16,4 @@ op list; stop a b
 K=$P/bin/kedge; mv "$T/new-rank" "$T/rank"; start C
 play third "a b" || no_setup "the third run: $(cat "$T/third")"
 op list
-[ "$(restored third)" = 60 ] || { echo "step 60 was saved, and the job resumed from step $(restored third)"; exit 1; }
+[ "$(restored third)" = 60 ] || wrong "step 60 was saved, and the job resumed from step $(restored third)"
