@@ -50,6 +50,7 @@ type truth struct {
 	restores  int
 	fork      *fork
 	forgotten map[string]time.Time // when a leader last dropped each node
+	told      map[[2]string]bool   // the first node has had the second's name on its disk
 	reverted  time.Time            // when a node last came back with an old disk
 }
 

@@ -13,6 +13,7 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	cat := l.group.cat
 	w.checkFork(l, entry)
 	w.checkRoster(l, entry)
+	w.checkHoldersKnown(cat.Stored, cat.Find(entry.GetSave()).GetRecord())
 	short := func(b *pb.Bundle) bool {
 		return l.domains(owns(b)) < 2 || l.domains(holds(b, true)) == 0 && !w.node(b.Holders[0]).diskless
 	}

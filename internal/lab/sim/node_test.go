@@ -241,6 +241,9 @@ func (w *world) report(n *node) *pb.Up {
 func (w *world) work(n *node) {
 	if notices := n.down.Notices; notices != nil && !n.deaf && w.rand.IntN(2) == 0 {
 		n.notices = notices
+		for _, m := range notices.Members {
+			w.told[[2]string{n.name, m.Name}] = true
+		}
 	}
 	for _, record := range n.down.Keep {
 		if w.rand.IntN(2) == 0 && n.records[record.Id] == nil {

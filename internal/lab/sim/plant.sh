@@ -51,7 +51,7 @@ plant manifest-unannounced control/coordinator/drain.go 's/case catalog.Filled(k
 plant passed-pin-is-floor control/catalog/checkpoints.go 's/if !k.PassedOver {/if true {/'
 plant pins-ignored control/catalog/retain.go 's/pinned: c.Pinned(id)/pinned: false/'
 plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
-plant gaps-ignored control/catalog/policy.go 's/k.Saved && !k.Lost && !k.PassedOver && k.Record.Id/k.Saved \&\& !k.Lost \&\& k.Record.Id/'
+plant gaps-ignored control/catalog/policy.go 's/k.Saved && !k.Lost && !k.PassedOver && k.Record.Id/k.Saved \&\& !k.Lost \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
 plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(k)/return alive(k)/'
 plant record-in-one-domain control/coordinator/save.go 's/countDomains(keepers) >= 2/countDomains(keepers) >= 1/'
 plant unsynced-commit control/coordinator/copies.go 's/(synced || !disk)/(synced || !disk || true)/'

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -76,6 +77,20 @@ func (w *world) checkRoster(l *leader, entry *pb.Entry) {
 				if w.forgotten[name].Before(f.call.at) && !slices.ContainsFunc(cat.Members, func(m *pb.Member) bool { return m.Name == name }) {
 					w.violate("checkpoint %d was chosen early by an epoch that knew nothing of %s, which holds a part of %d", choice.Id, name, f.id)
 				}
+			}
+		}
+	}
+}
+
+// checkHoldersKnown requires that a save, if there is one, rests only on nodes that the store log or most of its roster have had word of.
+func (w *world) checkHoldersKnown(stored *pb.Ledger, saved *pb.Record) {
+	for _, b := range saved.GetBundles() {
+		for _, name := range b.Holders {
+			roster := catalog.Present(stored.Roster)
+			told := slices.DeleteFunc(slices.Clone(roster), func(m *pb.Member) bool { return !w.told[[2]string{m.Name, name}] })
+			logged := !w.forgotten[name].IsZero() || slices.ContainsFunc(stored.Roster, func(m *pb.Member) bool { return m.Name == name })
+			if !logged && 2*len(told) <= len(roster) {
+				w.violate("checkpoint %d was saved on %s, of which only %d of %d logged nodes knew", saved.Id, name, len(told), len(roster))
 			}
 		}
 	}

@@ -90,7 +90,7 @@ func newWorld(seed uint64, log func(string)) *world {
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{
 			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, drained: map[string]bool{}, harmed: map[uint64]bool{},
-			settled: map[copyOn]string{}, short: map[uint64]bool{}, forgotten: map[string]time.Time{},
+			settled: map[copyOn]string{}, short: map[uint64]bool{}, forgotten: map[string]time.Time{}, told: map[[2]string]bool{},
 		},
 	}
 	domains, diskless := 2+random.IntN(3), []int{0, 0, 0, 0, 0, 0, 30, 100}[random.IntN(8)]
