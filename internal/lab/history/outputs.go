@@ -4,14 +4,16 @@ import "fmt"
 
 // Spans spells a list of rows as a Rows event has it: "1-3 3-5" for 1, 2, 3, 3, 4 and 5.
 func Spans(rows []int64) (text string) {
-	for first, last := 0, 0; first < len(rows); first = last + 1 {
-		for last = first; last+1 < len(rows) && rows[last+1] == rows[last]+1; {
+	for first := 0; first < len(rows); {
+		last := first
+		for last+1 < len(rows) && rows[last+1] == rows[last]+1 {
 			last++
 		}
 		if first > 0 {
 			text += " "
 		}
 		text += fmt.Sprint(rows[first], "-", rows[last])
+		first = last + 1
 	}
 	return text
 }
