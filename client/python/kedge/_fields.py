@@ -53,7 +53,7 @@ class Lister:
     is used again, with the new address. A listing is valid until the next."""
 
     def __init__(self) -> None:
-        self._made: dict[object, _core.Field] = {}
+        self._made: dict[str, tuple[object, _core.Field]] = {}
 
     def __call__(self, state: Mapping[str, object]) -> Listing:
         if not isinstance(state, Mapping):
@@ -66,8 +66,13 @@ class Lister:
                     raise UnfitError("is no name: use a string")
                 value, place, same = unwrap(wrapped)
                 for part, memory, note in _values.split(name, value):
-                    key = part, memory[2:], note, place, same
-                    made[key] = structure = earlier.get(key) or field(part, memory, note, place, same)
+                    if part in made:  # which alone keeps each structure's names and shapes alive
+                        raise InvalidError(f'"{part}" is named twice, once as an array inside another value; rename it')
+                    arguments = memory.type, memory.shape, memory.strides, memory.fortran, note, place, same
+                    last = earlier.get(part)
+                    if not last or last[0] != arguments:
+                        last = arguments, field(part, memory, note, place, same)
+                    _, structure = made[part] = last
                     structure.ptr = memory.address
                     fields.append(structure)
                     owners.append(memory.owner)

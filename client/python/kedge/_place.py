@@ -47,7 +47,7 @@ class Place(NamedTuple):
 def place_of(block: Block) -> Place:
     global_shape = _numbers(block.global_shape)
     halo: Any = block.halo
-    if _is_list(halo):
+    if type(halo) is not int and _is_list(halo):
         pairs = [_numbers(width) if _is_list(width) else _numbers(width) * 2 for width in halo]
         if any(len(pair) != 2 for pair in pairs):
             raise UnfitError("needs a width, or a pair of widths (before, after), for each dimension of its halo")
@@ -65,6 +65,6 @@ def _numbers(value: Any) -> tuple[int, ...]:
     if type(value) is int:
         return (value,)
     try:
-        return tuple(map(operator.index, value if _is_list(value) else [value]))
+        return tuple(map(operator.index, value if type(value) is tuple or _is_list(value) else [value]))
     except TypeError:
         raise UnfitError(f"needs whole numbers for its place, not {value!r}") from None
