@@ -56,5 +56,5 @@ Veros 1.6.2 ran its ACC set-up for 200 steps, on 2 by 2 ranks under Open MPI 5, 
 that Veros marks for restarts, and its diagnostics' 53 in one nested dict. Veros replaces its arrays at each step, so the load assigned from `saved[name]`.
 
 `kedge run` had four nodes in two racks, and a spare. At step 90 a node was killed and its disk wiped. The spare took its rank, and the job resumed from step 75.
-The SHA-256 of all 80 variables on all ranks equalled that of a run with no Kedge. As a control, the same trial with one tendency left unassigned gave another digest.
+The SHA-256 of all 80 variables on all ranks equalled that of a run with no Kedge. So it did when rank 0's node was killed at step 130. As a control, the same trial with one tendency left unassigned gave another digest.
 Veros was not tried with JAX, or on another number of ranks.
