@@ -108,7 +108,9 @@ func (r *runner) play(ctx context.Context) (err error) {
 	r.plant()
 	crashed := map[int]bool{}
 	r.watch(500*time.Millisecond, func(context.Context) func() { return func() { r.sample(crashed) } })
-	r.watch(150*time.Millisecond, r.lister)
+	if !r.unlisted {
+		r.watch(150*time.Millisecond, r.lister)
+	}
 	r.watch(250*time.Millisecond, r.onlooker)
 	r.script(r)
 	r.findPlanted("")

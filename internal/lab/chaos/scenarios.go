@@ -19,6 +19,7 @@ type scenario struct {
 
 	layout          []int // nodes in each rack
 	diskless        bool
+	unlisted        bool // no operator keeps asking for the list, which has the leader look at the store
 	plainStore      bool
 	memory, diskCap int64
 	defaultCaps     bool     // agents get no --memory or --disk
@@ -99,6 +100,7 @@ func scenarios() []scenario {
 		scenario{name: "damage-log", script: (*runner).damageLog},
 		scenario{name: "damage", script: (*runner).damageTiers},
 		scenario{name: "damage-all", script: (*runner).damageAll},
+		scenario{name: "purge", script: (*runner).purge, unlisted: true},
 		scenario{name: "torn-writes", script: (*runner).tornWrites},
 		// Its last save must not drain in the moment before the power cut.
 		scenario{name: "passed-over", script: (*runner).passedOver, layout: []int{1, 1, 1, 1, 1, 1, 1}, ranks: 1,
