@@ -26,7 +26,8 @@ int main(void) {
 }
 C
 build "$T/model.c"
-S=$T/store deadline=80s; [ -z "$CONTROL" ] || deadline=1h
+S=$T/store; new_store
+deadline=80s; [ -z "$CONTROL" ] || deadline=1h
 SECONDS=0
 timeout -k 5 120 "$K" run --store "$S" --agent "--dir $T/node --drain-rate 1MB/s" --ranks 1 --deadline $deadline -- "$T/model" >log 2>&1 & run=$!
 [ -z "$CONTROL" ] || { within 60 test -e running && within 60 op halt; } || no_setup "$(cat log)"

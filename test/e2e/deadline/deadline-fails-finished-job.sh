@@ -21,7 +21,8 @@ int main(int argc, char **argv) {
 }
 C
 build "$T/model.c"
-S=$T/store deadline=50s; [ -z "$CONTROL" ] || deadline=1h
+S=$T/store; new_store
+deadline=50s; [ -z "$CONTROL" ] || deadline=1h
 run() { timeout -k 5 $((SECONDS < 139 ? 140 - SECONDS : 1)) "$K" run --store "$S" --agent "--dir $T/node --drain-rate 500KB/s" --ranks 1 "$@" >log 2>&1; }
 run -- "$T/model" zeros || no_setup "$(cat log)"
 began=$SECONDS

@@ -20,7 +20,7 @@ END
 chmod +x on; for n in 0 1; do cat /proc/sys/kernel/random/uuid >boot$n; done
 ./on 0 true || no_setup "no namespaces"
 for n in 0 1; do as=(./on $n); KEDGE_STAGING=$T/view$n agent n$n r$n a --dir $T/disk$n --memory 256MiB --nodes 2; done; as=()
-within 30 are_up 2 || { [ -z "$CONTROL" ] && tail -qn1 n?.log | grep KEDGE_STAGING && right "refused"; no_setup "no cluster"; }
+within 30 are_up 2 || { [ -z "$CONTROL" ] && tail -qn1 n?.log | grep KEDGE_STAGING && right "refused"; no_setup "no cluster: $(tail -n 3 n?.log)"; }
 launch_both() {
     KEDGE_STAGING=$T/view0 as_rank 0 2 $1 ./on 0 ./tiles $2 $3 >>out & a=$!
     KEDGE_STAGING=$T/view1 as_rank 1 2 $1 ./on 1 ./tiles $2 $3 >>out & wait $a $!

@@ -26,6 +26,7 @@ build "$T/model.c"
 S=$T/store size=10M; [ -z "$CONTROL" ] || size=100M
 { mkdir "$S" && mount -t tmpfs -o size=$size,mode=700 store "$S"; } || no_setup "no tmpfs"
 at_exit 'umount -l "$S"'
+new_store
 flags=(--store "$S" --agent "--dir $T/node --drain-rate 4MB/s" --ranks 1 --node-wait "${WAIT:-10s}")
 [ "$FORM" != later ] || timeout -k 5 60 "$K" run "${flags[@]}" -- "$T/model" zeros >log 2>&1 || no_setup "$(cat log)"
 "$K" run "${flags[@]}" --deadline 15s -- "$T/model" "${FORM:-stop}" >log 2>&1 & run=$!
