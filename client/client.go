@@ -40,7 +40,7 @@ type Flags uint
 
 const (
 	Deferred Flags = C.KEDGE_DEFERRED // the caller will call BeforeWrite before it changes a region
-	Pin      Flags = C.KEDGE_PIN      // keep the checkpoint until it is unpinned
+	Pin      Flags = C.KEDGE_PIN      // keep the checkpoint until it is unpinned; implies Required
 	Required Flags = C.KEDGE_REQUIRED // wait for room instead of skipping
 	Replace  Flags = C.KEDGE_REPLACE  // may push out saved work that this run does not continue
 )

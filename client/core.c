@@ -28,7 +28,6 @@
 #include "c/notice.c"
 #include "c/opened.c"
 #include "c/output.c"
-#include "c/pins.c"
 #include "c/plan.c"
 #include "c/regions.c"
 #include "c/rehearsal.c"

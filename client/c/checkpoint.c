@@ -114,7 +114,7 @@ static int ask_for_buffer(kedge_t *k, struct attempt *a, struct message *m) {
   if (!code) code = kdg_await(k, m, &a->buffer_fd, a->deadline);
   k->unsafe = code == KEDGE_SKIPPED && m->arg[0];
   if (code == KEDGE_ETIMEOUT && a->announced && a->flags & KEDGE_REQUIRED)
-    return kdg_fail(k, code, "the agent found no room within KEDGE_REQUIRED_TIMEOUT; see `kedge status`");
+    return kdg_fail(k, code, "the agent found no room%s within KEDGE_REQUIRED_TIMEOUT; see `kedge status`", k->pinning ? ", or no leader to record the pin," : "");
   return code;
 }
 
@@ -179,12 +179,10 @@ static int start_call(kedge_t *k, struct attempt *a) {
   if (!required && a->deadline != NEVER) a->deadline -= paged;
   int code = kdg_connect(k, required ? (int64_t)kdg_min((uint64_t)k->required_timeout, SOCKET_PATIENCE) : 0, a->deadline);
   kdg_read_status(k);
-  kdg_review_pins(k, false);
   k->calls++, k->restores = 0;
   k->skipped = k->unsafe = k->probed = false;
   k->told_sizes = 0;
   k->pinning = a->flags & KEDGE_PIN;
-  if (k->pinning) kdg_note_pin(k, a->step);
   if (a->step != k->left_at) kdg_free_items(&k->taken);
   if (a->step != k->left_at && k->spent) kdg_drop_files(k);
   k->stall = 0;
@@ -242,6 +240,7 @@ static int open_call(kedge_t *k, struct attempt *a, int failure, const void *fra
     a->started += kdg_now() - waiting;
   }
   a->flags |= kdg_rehearse(k);
+  if (a->flags & KEDGE_PIN) a->flags |= KEDGE_REQUIRED;
   k->calling = true;
   int code = start_call(k, a);
   code = check_call(k, a, failure ? kdg_fail(k, failure, "%s", why) : code);

@@ -38,7 +38,6 @@ __attribute__((destructor)) static void finish_at_exit(void) {
     kdg_send_notice(k);
     kdg_unlock(k);
     kdg_settle_outputs(k);
-    kdg_await_pins(k);
   }
   unlock_handles();
 }
@@ -113,7 +112,6 @@ int kedge_close(kedge_t *k) {
     shut_down(k);
     code = kdg_leave_outputs(k);
     if (!code) code = unfinished;
-    kdg_leave_pins(k);
     kdg_end_run(k);
     if (!code && !k->broken && k->told < k->calls && k->saved_seq < k->calls && k->skipped_seq >= k->calls) code = KEDGE_SKIPPED;
     lock_handles();

@@ -198,11 +198,6 @@ struct kedge {
   uint64_t told;                   /* the latest whose skip a checkpoint call or a wait has returned */
   int64_t restores;                /* that have ended, well or not, since the latest call */
   int64_t reconnect_at;
-  struct pins *pins; /* see pins.c */
-  struct pinned_call { /* the latest that are not known to be saved, by rising seq; then zeros */
-    uint64_t seq;
-    int64_t step;
-  } pinned[16];
   enum mode mode;
   char mode_reason[REASON_BYTES];
   int64_t pause;
@@ -309,13 +304,6 @@ bool kdg_is_cut_off(const kedge_t *k);
 void kdg_note_loss(kedge_t *k);
 void kdg_note_saved(kedge_t *k);
 const char *kdg_mode_name(enum mode mode);
-
-/* pins.c */
-void kdg_note_pin(kedge_t *k, int64_t step);
-void kdg_review_pins(kedge_t *k, bool lost);
-void kdg_repeat_pins(kedge_t *k);
-void kdg_await_pins(kedge_t *k);
-void kdg_leave_pins(kedge_t *k);
 
 /* items.c */
 struct item *kdg_find(const struct items *items, const char *name);

@@ -33,7 +33,7 @@ enum {
 /* Flags of kedge_checkpoint. */
 enum {
   KEDGE_DEFERRED = 1, /* the caller will call kedge_before_write before it changes a region */
-  KEDGE_PIN = 2,      /* keep this checkpoint until it is unpinned */
+  KEDGE_PIN = 2,      /* keep this checkpoint until it is unpinned; implies KEDGE_REQUIRED */
   KEDGE_REQUIRED = 4, /* wait for room instead of skipping */
   KEDGE_REPLACE = 8   /* may push out saved work that this run does not continue */
 };

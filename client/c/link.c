@@ -18,7 +18,6 @@ void kdg_hang_up(kedge_t *k) {
   kdg_wake(k);
   kdg_close(&k->link);
   kdg_read_status(k);
-  kdg_review_pins(k, true);
   if (k->status_page) munmap(k->status_page, sizeof *k->status_page);
   k->status_page = NULL, k->posted = k->hello_id = 0;
   k->probed = false;
@@ -106,7 +105,6 @@ static int await_welcome(kedge_t *k, int64_t deadline) {
   if (page == MAP_FAILED) code = kdg_fail_errno(k, "map the agent's status");
   else k->status_page = page, k->hello_id = 0, madvise(page, sizeof *k->status_page, MADV_DONTFORK);
   kdg_close(&fd);
-  kdg_repeat_pins(k);
   kdg_expect(k);
   return code;
 }

@@ -15,15 +15,15 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// statusTries is how often a busy leader is asked what a failed clean has found. With no answer, the drain's word stands.
+// statusTries is how often a busy leader is asked how the job stands after its drain.
 const statusTries = 3
 
-// finish drains the job, and completes its result with the pins that only the notes knew of.
+// finish drains the job, and completes its result with what has become of its pins.
 func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 	if result.Outcome == Stopped {
 		r.awaitFirstSave(ctx, r.Requeue && result.requeue)
 	}
-	if result.Outcome != Finished { // a stop has no time to spare, and the next run reports the notes
+	if result.Outcome != Finished {
 		if result.Durable, err = r.drain(ctx, false); result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable {
 			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it failed
 			return nil
@@ -31,25 +31,22 @@ func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 		result.creditLastSave()
 		return err
 	}
-	steps, unknown := r.site.notes.steps()
-	if unknown == nil {
-		unknown = r.reportPins(ctx, steps)
+	if result.Durable, err = r.drain(ctx, r.Clean); err != nil {
+		return err
 	}
-	if result.Durable, err = r.drain(ctx, r.Clean); err != nil || unknown != nil {
-		return errors.Join(err, unknown)
+	status, err := r.status(ctx)
+	for try := 1; err != nil && try < statusTries; try++ {
+		status, err = r.status(ctx)
 	}
-	r.site.notes.forget(steps)
-	if len(steps) > 0 || r.notesSeen.Load() || result.wentBack() {
-		status, err := r.status(ctx)
-		if err != nil {
-			return fmt.Errorf("it is not known whether the last checkpoint and every pin are durable: %w", err)
-		}
-		result.lastKept = slices.ContainsFunc(status.Checkpoints, func(c *pb.CheckpointInfo) bool { return c.Id == result.last.GetId() && c.State == "durable" })
-		for _, m := range status.MissedPins {
-			if !slices.Contains(result.missed, m.Step) {
-				result.missed = append(result.missed, m.Step)
-				r.emit(Event{Kind: "saving", Text: fmt.Sprintf("step %d: %s", m.Step, m.Detail)})
-			}
+	if err != nil {
+		return fmt.Errorf("it is not known whether the last checkpoint and every pin are durable: %w", err)
+	}
+	result.lastKept = slices.ContainsFunc(status.Checkpoints, func(c *pb.CheckpointInfo) bool { return c.Id == result.last.GetId() && c.State == "durable" })
+	told := result.missed
+	result.missed = nil
+	for _, m := range status.MissedPins {
+		if result.missed = append(result.missed, m.Step); !slices.Contains(told, m.Step) {
+			r.emit(Event{Kind: "saving", Text: fmt.Sprintf("step %d: %s", m.Step, m.Detail)})
 		}
 	}
 	return result.shortfall()

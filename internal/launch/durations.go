@@ -20,8 +20,6 @@ const (
 	askTimeout = 3 * time.Second
 	// hedgeEvery starts another search for the leader while an answer is late.
 	hedgeEvery = 400 * time.Millisecond
-	// reportTimeout lets a new leader be found, and then record a missed pin.
-	reportTimeout = 10 * askTimeout
 	// peekTimeout is all that a job with no cluster yet spends looking for one.
 	peekTimeout = time.Second
 )

@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -36,8 +35,6 @@ type runner struct {
 
 	abort  context.CancelCauseFunc // ends the job with no drain
 	tenure tenure
-
-	notesSeen atomic.Bool // a launch has found notes of pins
 
 	emitting sync.Mutex
 
@@ -185,7 +182,6 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 			return *cmp.Or(d.result, &Result{}), d.err
 		}
 		if d.launch != nil {
-			go r.reportEarlierPins(ctx) // a store that hangs must hold up neither the launch nor the end
 			unused.reset()
 			if result, err := r.setOutputsAside(ctx, *d.launch, o.status); result != nil || err != nil {
 				return *cmp.Or(result, &Result{}), err

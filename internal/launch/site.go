@@ -34,7 +34,6 @@ type site struct {
 	unguard    func()
 	emit       func(Event)
 	input      *input
-	notes      pinNotes
 	scratch    string // holds what a launcher reads at its start
 	outputs    *outputs.Keeper
 
@@ -68,9 +67,6 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 		err = s.openSlurm(ctx, emit)
 	default:
 		err = s.openAlone(ctx, emit)
-	}
-	if err == nil {
-		s.notes, err = s.pinNotes()
 	}
 	if err == nil {
 		s.outputs, err = s.keepOutputs()

@@ -23,7 +23,7 @@ import (
 const hostfileName = "hosts"
 
 func (s *site) launch(p plan) (*job, error) {
-	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.number), "KEDGE_UNHEARD_PINS=" + string(s.notes)}, s.Env)
+	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.number)}, s.Env)
 	// A script may have many steps, and each must be a run of its own, as it is by Slurm's IDs.
 	if s.launcher != script || !s.inSlurm() {
 		env = append(env, "KEDGE_RUN="+p.run)

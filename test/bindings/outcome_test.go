@@ -2,8 +2,6 @@ package bindings_test
 
 import (
 	"crypto/rand"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -23,22 +21,21 @@ func openRank(t *testing.T, cluster *local.Cluster, run string, rank, size int) 
 	return k
 }
 
-func TestAPinIsNotedUntilItIsKnownToBeSaved(t *testing.T) {
-	notes := filepath.Join(t.TempDir(), "pins")
-	t.Setenv("KEDGE_UNHEARD_PINS", notes)
-	k := openRank(t, localtest.Up(t, local.Config{Nodes: 2}), rand.Text(), 0, 1)
+func TestAPinIsOwedUntilItIsSaved(t *testing.T) {
+	cluster := localtest.Up(t, local.Config{Nodes: 2})
+	k := openRank(t, cluster, rand.Text(), 0, 1)
 	require.ErrorIs(t, k.SkipCall(-1, client.Pin, "it has not converged"), client.ErrSkipped)
 	require.ErrorIs(t, k.SkipCall(2, client.Pin, "it has not converged"), client.ErrSkipped)
 	for _, step := range []int64{2, 3} {
-		require.NoError(t, k.Checkpoint(step, client.Pin|client.Required))
+		require.NoError(t, k.Checkpoint(step, client.Pin))
 		_, err := k.Wait(client.Saved, client.Forever)
 		require.NoError(t, err)
 	}
 	require.NoError(t, k.Close())
-	left, err := os.ReadDir(notes)
+	status, err := cluster.Status(t.Context())
 	require.NoError(t, err)
-	require.Len(t, left, 1)
-	require.Equal(t, "-1", left[0].Name())
+	require.Len(t, status.MissedPins, 1)
+	require.EqualValues(t, -1, status.MissedPins[0].Step)
 }
 
 func TestCloseReportsASkipThatNoOtherCallHas(t *testing.T) {

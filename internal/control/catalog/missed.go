@@ -11,22 +11,35 @@ import (
 // keptMissed bounds the missed pins that stand, and those that are closed. One more stands for all that follow.
 const keptMissed = 64
 
+// neverSaved is the reason that an owed pin gives, if nothing else has become of it.
+const neverSaved = pb.PinMissed + "its run or one of its agents ended before the checkpoint was saved"
+
 func hasMiss(n *pb.Notices, m *pb.MissedPin) bool {
 	return slices.ContainsFunc(n.GetMissed(), func(other *pb.MissedPin) bool {
-		return other.RunId == m.RunId && other.Run == m.Run && other.Seq == m.Seq
+		return sameCall(other, m) && other.Owed == m.Owed
 	})
 }
 
-// MissedPins returns the pins that the job has missed and not made good, oldest first.
+func sameCall(a, b *pb.MissedPin) bool { return a.Seq == b.Seq && a.Run == b.Run && a.RunId == b.RunId }
+
+// MissedPins returns the pins that the job has missed or still owes, and has not made good, oldest first.
 func (c Catalog) MissedPins() []*pb.MissedPin {
 	return slices.DeleteFunc(slices.Clone(c.Next.MissedPins), c.madeGood)
 }
 
 func (c Catalog) madeGood(m *pb.MissedPin) bool {
-	return m.Closed || !m.More && slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
+	return m.Closed || m.Owed && c.decided(m) || !m.More && slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
 		return c.pinsStep(k, m.Step) && !slices.Contains(m.Unlike, k.Record.Id)
 	})
 }
+
+// decided reports whether another notice says that an owed call was saved, or why it was skipped.
+func (c Catalog) decided(m *pb.MissedPin) bool {
+	return c.savedPin(m) || slices.ContainsFunc(c.Next.MissedPins, func(other *pb.MissedPin) bool { return !other.Owed && sameCall(other, m) })
+}
+
+// MissUnstored reports whether the store log has yet to list m.
+func (c Catalog) MissUnstored(m *pb.MissedPin) bool { return hasMiss(c.Unstored, m) }
 
 func (c Catalog) pinsStep(k *pb.Checkpoint, step int64) bool {
 	return k.Record.Step == step && alive(k) && c.Pinned(k.Record.Id)
@@ -38,45 +51,63 @@ func (c Catalog) ofThisRun(k *pb.Checkpoint) bool {
 	return k.Record.Run == c.Run.Origin || restored != nil && k.Record.RunId == restored.RunId && k.Record.Seq == restored.Seq
 }
 
+// Owe returns the entry that records a pinned call of the current run before it is saved, or nil if none is needed.
+func (c Catalog) Owe(seq uint64, step int64) *pb.Entry {
+	m := c.newMiss(seq, step, neverSaved, true)
+	if m == nil {
+		return nil
+	}
+	// Most are soon saved, so they get more room than skips before one has to stand for good.
+	return listMiss(m, c.MissedPins(), 2*keptMissed)
+}
+
+// OweStep has a claim owe a pin of which only the step is known. source stands for its run.
+func OweStep(claim *pb.Ledger, source string, step int64) {
+	listed := slices.ContainsFunc(claim.MissedPins, func(m *pb.MissedPin) bool { return m.Step == step && !m.Closed })
+	AddNotices(claim, &pb.Notices{Missed: []*pb.MissedPin{{
+		Before: claim.Epoch*epochSpan + 1, RunId: source, Seq: uint64(step), Step: step, Detail: neverSaved, Owed: true, Closed: listed,
+	}}})
+}
+
 // Miss returns the entry that records a skipped pin of the current run, or nil if none is needed, and whether the skip is news.
 func (c Catalog) Miss(o *pb.Outcome) (entry *pb.Entry, news bool) {
-	m := &pb.MissedPin{Before: c.LastId + 1, RunId: c.Run.Id, Run: c.Run.Origin, Seq: o.Seq, Step: o.Step, Detail: o.Skip.Detail}
-	if hasMiss(&pb.Notices{Missed: c.Next.MissedPins}, m) || c.savedPin(o.Seq) {
+	m := c.newMiss(o.Seq, o.Step, o.Skip.Detail, false)
+	if m == nil {
 		return nil, false
+	}
+	return listMiss(m, slices.DeleteFunc(c.MissedPins(), (*pb.MissedPin).GetOwed), keptMissed), true
+}
+
+// newMiss describes the current run's call seq, unless that is listed already or was saved.
+func (c Catalog) newMiss(seq uint64, step int64, detail string, owed bool) *pb.MissedPin {
+	m := &pb.MissedPin{Before: c.LastId + 1, RunId: c.Run.Id, Run: c.Run.Origin, Seq: seq, Step: step, Detail: detail, Owed: owed}
+	if hasMiss(&pb.Notices{Missed: c.Next.MissedPins}, m) || c.savedPin(m) {
+		return nil
 	}
 	for _, k := range c.Checkpoints {
 		if c.pinsStep(k, m.Step) && !c.ofThisRun(k) {
 			m.Unlike = append(m.Unlike, k.Record.Id)
 		}
 	}
-	return c.listMiss(m), true
+	return m
 }
 
-// savedPin reports whether the current run's call seq was saved as a pin. A new agent takes any old call that it does not know of for skipped.
-func (c Catalog) savedPin(seq uint64) bool {
+// savedPin reports whether m's call was saved as a pin. An agent takes an old call whose outcome it never heard for skipped.
+func (c Catalog) savedPin(m *pb.MissedPin) bool {
 	return slices.ContainsFunc(c.Next.PinnedCalls, func(p *pb.PinnedCall) bool {
-		return p.RunId == c.Run.Id && p.Seq == seq && EpochOf(p.Id) >= EpochOf(c.Run.Origin)
+		return p.Seq == m.Seq && p.RunId == m.RunId && EpochOf(p.Id) >= EpochOf(m.Run) && (!m.Owed || EpochOf(p.Id) <= EpochOf(m.Before))
 	})
 }
 
-// listMiss returns the entry that adds m to the list, or nil if one that stands for it is there already.
-func (c Catalog) listMiss(m *pb.MissedPin) *pb.Entry {
-	if standing := c.MissedPins(); len(standing) >= keptMissed {
-		if slices.ContainsFunc(standing, (*pb.MissedPin).GetMore) {
-			return nil
-		}
-		m.More, m.Detail = true, m.Detail+"; any later ones are too many to list, so this stands even if its step is pinned"
-	}
-	return &pb.Entry{Op: &pb.Entry_Notices{Notices: &pb.Notices{Missed: []*pb.MissedPin{m}}}}
-}
-
-// MissUnheard returns the entry that records a pin of which no agent heard, or nil if its step is pinned or listed already.
-func (c Catalog) MissUnheard(step int64, detail string) *pb.Entry {
-	m := &pb.MissedPin{Before: c.LastId + 1, RunId: "unheard", Seq: c.Epoch()*epochSpan + c.Version, Step: step, Detail: detail}
-	if c.madeGood(m) || slices.ContainsFunc(c.MissedPins(), func(other *pb.MissedPin) bool { return other.Step == step }) {
+// listMiss returns the entry that adds m to those that stand, or nil if one of them stands for it already.
+func listMiss(m *pb.MissedPin, standing []*pb.MissedPin, limit int) *pb.Entry {
+	if len(standing) >= keptMissed && slices.ContainsFunc(standing, (*pb.MissedPin).GetMore) {
 		return nil
 	}
-	return c.listMiss(m)
+	if len(standing) >= limit {
+		m.More, m.Owed, m.Detail = true, false, m.Detail+"; any later ones are too many to list, so this stands even if its step is pinned"
+	}
+	return &pb.Entry{Op: &pb.Entry_Notices{Notices: &pb.Notices{Missed: []*pb.MissedPin{m}}}}
 }
 
 // closeMissed closes some missed pins for good. They stay listed for a while, since nodes and records may bring them again.
@@ -84,7 +115,7 @@ func (c Catalog) closeMissed(which func(*pb.MissedPin) bool) {
 	for i, m := range c.Next.MissedPins {
 		if !m.Closed && which(m) {
 			c.Next.MissedPins[i], c.NextChanged = proto.CloneOf(m), true
-			c.Next.MissedPins[i].Closed = true
+			c.Next.MissedPins[i].Closed, c.Next.MissedPins[i].Detail = true, ""
 		}
 	}
 }

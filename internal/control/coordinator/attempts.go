@@ -35,6 +35,7 @@ type timeline struct {
 	pauseUs    int64
 	slowdownUs int64
 	skipped    bool
+	debt       debt
 	storeOnly  bool      // partners are told to drop their copies, so those do not count
 	stranded   bool      // it was committed without copies that may yet come
 	costly     bool      // a later call was skipped while it was open

@@ -112,8 +112,6 @@ func (c *Coordinator) start(r *request) (poll, error) {
 		return c.clean(r), nil
 	case pb.Command_VERIFY:
 		return c.verify(r)
-	case pb.Command_MISS_PIN:
-		return c.missUnheardPin(command), nil
 	case pb.Command_HALT:
 		return c.halt()
 	case pb.Command_STAGE:

@@ -123,6 +123,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 		c.stepRuns()
 		c.stepSaves()
 		c.witnessNotices()
+		c.owePins()
 		c.stepRounds()
 		c.stepVouch()
 		c.collect()

@@ -42,7 +42,7 @@ func (c *Coordinator) drain(r *request) poll {
 		stranded, coming := c.strandedPins(pins, asked)
 		var err error
 		switch fate := c.fateOf(newest, asked); {
-		case coming || fate == storeAwaits || len(c.cat.Unstored.GetMissed()) > 0 || slices.ContainsFunc(owed, c.onItsWay):
+		case coming || fate == storeAwaits || c.missesUntold() || slices.ContainsFunc(owed, c.onItsWay):
 			return nil
 		case len(stranded) > 0:
 			err = errcode.New(errcode.Lost, "pinned checkpoints %v are not in the store, and no whole copy of them is in reach; "+

@@ -175,15 +175,6 @@ func TestAReplacedRunCannotRollBack(t *testing.T) {
 	require.Equal(t, []int64{2, 3, 2}, s.steps())
 }
 
-func TestAPinOfWhichNoAgentHeardIsRecordedOnce(t *testing.T) {
-	s, _ := threeDrained(t)
-	for range 2 {
-		require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_MISS_PIN, Step: new(int64(9)), Note: "no agent"}).Error)
-	}
-	s.claim("second", "c", "d")
-	require.Len(t, s.c.cat.MissedPins(), 1)
-}
-
 func TestARollbackPinsWhatItLeavesThoughThatIsOutOfReachOrUnknown(t *testing.T) {
 	for _, unknown := range []bool{false, true} {
 		s := newStory(t)

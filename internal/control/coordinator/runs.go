@@ -257,7 +257,6 @@ func (c *Coordinator) begin(s *sighting) {
 	if c.failed() {
 		event.Cause = "failure"
 	}
-	c.missUnsavedPins()
 	run := &pb.Run{Id: s.id, Job: s.job, Size: s.size, StartedUnixMs: c.now.UnixMilli()}
 	c.log(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: run, Resumes: c.lineageOf(s.number)}}})
 	c.needConfirmation()
@@ -271,7 +270,6 @@ func (c *Coordinator) begin(s *sighting) {
 
 func (c *Coordinator) endRun(id string) {
 	if c.cat.Running().GetId() == id {
-		c.missUnsavedPins()
 		active := c.active
 		c.resetRun()
 		c.active = active

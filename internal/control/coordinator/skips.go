@@ -130,17 +130,3 @@ func (c *Coordinator) missPin(o *pb.Outcome) {
 		c.event(&pb.Event{Kind: "pin-missed", Step: o.Step, Node: o.Skip.Node, Cause: o.Skip.Cause, Detail: o.Skip.Detail})
 	}
 }
-
-// missUnheardPin records a pin of which no agent heard. It answers once a later epoch is sure to learn of that.
-func (c *Coordinator) missUnheardPin(command *pb.Command) poll {
-	if entry := c.cat.MissUnheard(command.GetStep(), command.Note); entry != nil {
-		c.log(entry)
-		c.event(&pb.Event{Kind: "pin-missed", Step: command.GetStep(), Detail: command.Note})
-	}
-	return func() *pb.Answer {
-		if c.cat.Unwitnessed {
-			return nil
-		}
-		return &pb.Answer{}
-	}
-}

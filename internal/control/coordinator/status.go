@@ -80,7 +80,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 		}
 	}
 	s.Outputs = c.newestSaved().GetAtlas().GetOutputs()
-	s.MissedPins, s.FencedRuns, s.HaltUnixMs = c.cat.MissedPins(), c.fencedRuns(), c.haltUnixMs
+	s.MissedPins, s.FencedRuns, s.HaltUnixMs = c.missedPins(), c.fencedRuns(), c.haltUnixMs
 	for _, r := range c.requests {
 		if v := r.verification; v != nil {
 			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.bytes, s.VerifyBytesDone+v.bytesDone

@@ -5,42 +5,82 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/format/ranks"
 )
 
-// unsavedPins returns the current run's pinned calls that would end with it. It counts a call that so many ranks have made.
-func (c *Coordinator) unsavedPins(callers int) (pins []*pb.Outcome) {
+// A call with KEDGE_PIN returns only once a notice says that the job owes that pin. So whatever
+// then becomes of the ranks, the agents or the leader, the pin is either saved or listed as missed.
+type debt int
+
+const (
+	debtUnknown debt = iota
+	debtLogged
+	debtWitnessed // every later epoch will learn of it
+)
+
+// owePins must follow witnessNotices, whose verdict covers only what earlier steps logged here.
+func (c *Coordinator) owePins() {
+	witnessed := !c.cat.Unwitnessed || c.nodesKnow
+	for _, a := range c.attempts {
+		switch t := c.timelines[a.seq]; {
+		case a.pin && t.debt == debtUnknown:
+			if entry := c.cat.Owe(a.seq, a.step); entry != nil {
+				c.log(entry)
+			}
+			t.debt, c.again = debtLogged, true
+		case t.debt == debtLogged && witnessed:
+			t.debt = debtWitnessed
+		}
+	}
+}
+
+// owedPins returns the seqs of the pinned calls that may go on.
+func (c *Coordinator) owedPins() (seqs []uint64) {
+	for _, a := range c.attempts {
+		if c.timelines[a.seq].debt == debtWitnessed {
+			seqs = append(seqs, a.seq)
+		}
+	}
+	return seqs
+}
+
+// unsavedPins returns the seqs of the current run's pinned calls that are still open. It counts a call that so many ranks have made.
+func (c *Coordinator) unsavedPins(callers int) (seqs []uint64) {
 	run := c.cat.Running()
 	if run == nil {
 		return nil
 	}
 	for _, k := range c.cat.Checkpoints {
 		if r := k.Record; !k.Saved && r.Pin && r.Run == run.Origin {
-			pins = append(pins, &pb.Outcome{Seq: r.Seq, Step: r.Step})
+			seqs = append(seqs, r.Seq)
 		}
 	}
 	for _, a := range c.attempts {
 		if a.pin && a.skip == nil && a.captured >= callers && c.cat.Outcome(a.seq) == nil {
-			pins = append(pins, &pb.Outcome{Seq: a.seq, Step: a.step})
+			seqs = append(seqs, a.seq)
 		}
 	}
-	return pins
+	return seqs
 }
 
 // savingPin reports whether a pin that was taken before the time asked is still getting on.
 func (c *Coordinator) savingPin(asked time.Time) bool {
 	return c.still(c.saves, asked) < c.attemptDeadline() &&
-		slices.ContainsFunc(c.unsavedPins(int(c.cat.Run.GetSize())), func(o *pb.Outcome) bool { return !c.timelines[o.Seq].after(asked) })
+		slices.ContainsFunc(c.unsavedPins(int(c.cat.Run.GetSize())), func(seq uint64) bool { return !c.timelines[seq].after(asked) })
 }
 
-// missUnsavedPins comes before whatever ends the current run.
-func (c *Coordinator) missUnsavedPins() {
-	present := 0 // a node that has died cannot say that its ranks made the call
-	for _, p := range c.parts {
-		present += ranks.Count(p.Ranks)
+// missedPins leaves out the owed ones that may yet be saved.
+func (c *Coordinator) missedPins() []*pb.MissedPin {
+	callers := 0
+	if c.failed() {
+		callers = int(c.cat.Run.Size)
 	}
-	for _, o := range c.unsavedPins(present) {
-		o.Skip = &pb.Skip{Cause: "replaced", Detail: "its run was ended before the checkpoint was saved"}
-		c.missPin(o)
-	}
+	open := c.unsavedPins(callers)
+	return slices.DeleteFunc(c.cat.MissedPins(), func(m *pb.MissedPin) bool {
+		return m.Owed && (!c.gathered() || m.Run == c.cat.Run.GetOrigin() && slices.Contains(open, m.Seq))
+	})
+}
+
+// missesUntold reports whether the store lacks word of a missed pin, or this leader is too new to judge an owed one.
+func (c *Coordinator) missesUntold() bool {
+	return slices.ContainsFunc(c.missedPins(), c.cat.MissUnstored) || !c.gathered() && slices.ContainsFunc(c.cat.MissedPins(), (*pb.MissedPin).GetOwed)
 }

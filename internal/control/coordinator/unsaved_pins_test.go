@@ -36,3 +36,63 @@ func TestAPinThatEndsWithItsRunIsListedAsMissed(t *testing.T) {
 		})
 	}
 }
+
+func (s *story) owedPins() []uint64 { return s.c.nodes["a"].sent.Orders.Runs[0].OwedPins }
+
+func TestAPinnedCallGoesOnOnlyOnceALaterEpochWillKnowOfIt(t *testing.T) {
+	for _, by := range []string{"the store", "the nodes"} {
+		s := newStory(t)
+		s.claim("first", "a", "b")
+		run := s.launch("run1")
+		s.saveOne(run)
+		s.storeDown, s.fullDisk = true, 2
+		run.Attempts = append(run.Attempts, &pb.AttemptReport{Seq: 2, Step: 7, Pin: true})
+		s.pass(30 * time.Second)
+		require.Empty(t, s.owedPins(), by)
+		if by == "the store" {
+			s.storeDown = false
+			s.lead(s.c.cat)
+		} else {
+			s.fullDisk = 0
+			s.lead(s.c.cat)
+		}
+		s.pass(30 * time.Second)
+		require.Equal(t, []uint64{2}, s.owedPins(), by)
+		require.Empty(t, s.c.status(true).MissedPins, "it may yet be saved")
+
+		// A power cut leaves only the disks.
+		notices := s.ups[1].Notices
+		s.storeDown = false
+		s.claim("second", "a", "b")
+		s.ups[1].Notices = notices
+		s.pass(time.Minute)
+		missed := s.c.status(true).MissedPins
+		require.Len(t, missed, 1, by)
+		require.EqualValues(t, 7, missed[0].Step)
+	}
+}
+
+func TestAnOwedPinIsMissedIfItsAgentComesBackWithoutIt(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.launch("run1").Attempts = []*pb.AttemptReport{{Seq: 1, Step: 7, Pin: true}}
+	s.pass(10 * time.Second)
+	require.Equal(t, []uint64{1}, s.owedPins())
+	s.ups[0].Report.Runs = nil
+	s.pass(5 * time.Second)
+	require.Len(t, s.c.status(true).MissedPins, 1)
+}
+
+func TestASavedPinIsOwedNoMoreThoughItIsUnpinnedBeforeTheStoreKnows(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.saveOne(run)
+	s.storeDown = true
+	s.saveOne(run, func(a *pb.AttemptReport) { a.Pin = true })
+	s.pass(30 * time.Second)
+	s.c.Command(1, &pb.Command{Verb: pb.Command_UNPIN, Id: s.c.cat.LastId})
+	s.pass(10 * time.Second)
+	require.Empty(t, s.c.cat.Next.Pins)
+	require.Empty(t, s.c.status(true).MissedPins)
+}

@@ -61,7 +61,11 @@ func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *ra
 	if err != nil {
 		return nil, err
 	}
-	return successor(ctx, st, entry, entry.Number+1, 0, random)
+	claim, err := successor(ctx, st, entry, entry.Number+1, 0, random)
+	if err != nil {
+		return nil, err
+	}
+	return claim, takeOldPinNotes(ctx, st, claim)
 }
 
 // successor returns a vacant claim that follows entry, for an epoch later than after. Any entry between the two may have been a
@@ -103,10 +107,13 @@ func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
 	}
 	// A claimant that slept can find its number free only because the log was compacted.
 	top, err := ledger.Top(ctx, st)
-	if err == nil && top != claim.Number {
+	if err != nil {
+		return err
+	} else if top != claim.Number {
 		return ledger.ErrFenced
 	}
-	return err
+	deleteOldPinNotes(ctx, st, claim)
+	return nil
 }
 
 // Vacate ends the epoch own, so that the next is later than the epoch after. It fails with ledger.ErrFenced once that is done.

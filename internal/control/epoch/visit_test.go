@@ -208,3 +208,24 @@ func TestOnlyTheLeaseThatWasSeenIsSkipped(t *testing.T) {
 		require.Zero(t, time.Since(start))
 	})
 }
+
+func TestAClaimTakesInThePinNotesOfRelease04Once(t *testing.T) {
+	j := newJob(t)
+	j.log(&pb.Entry{Op: &pb.Entry_Pin{Pin: j.drain(10)}})
+	other := j.drain(30)
+	j.ended()
+	for _, step := range []string{"10", "-20"} {
+		require.NoError(t, j.store.Put(t.Context(), "unheard-pins/"+step, strings.NewReader("")))
+	}
+	missed := func() []*pb.MissedPin {
+		cat, err := NewVisitor(j.store).open(t.Context())
+		require.NoError(t, err)
+		return cat.MissedPins()
+	}
+	j.do(&pb.Command{Verb: pb.Command_PIN, Id: other})
+	require.NoFileExists(t, filepath.Join(j.dir, "unheard-pins", "-20"))
+	require.Len(t, missed(), 1)
+	require.EqualValues(t, -20, missed()[0].Step)
+	j.do(&pb.Command{Verb: pb.Command_UNPIN, Missed: true})
+	require.Empty(t, missed())
+}

@@ -1946,6 +1946,7 @@ type RunOrders struct {
 	Choices       []*Choice              `protobuf:"bytes,7,rep,name=choices,proto3" json:"choices,omitempty"`                             // for the rounds in the Report
 	Stop          bool                   `protobuf:"varint,8,opt,name=stop,proto3" json:"stop,omitempty"`                                  // advice: take a last checkpoint and exit
 	Vouched       uint64                 `protobuf:"varint,20,opt,name=vouched,proto3" json:"vouched,omitempty"`                           // a question of the report, after which the run was shown to be the current one
+	OwedPins      []uint64               `protobuf:"varint,21,rep,packed,name=owed_pins,json=owedPins,proto3" json:"owed_pins,omitempty"`  // the open attempts with KEDGE_PIN of which every later epoch will learn
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2041,6 +2042,13 @@ func (x *RunOrders) GetVouched() uint64 {
 		return x.Vouched
 	}
 	return 0
+}
+
+func (x *RunOrders) GetOwedPins() []uint64 {
+	if x != nil {
+		return x.OwedPins
+	}
+	return nil
 }
 
 type Outcome struct {
@@ -2756,7 +2764,7 @@ const file_node_proto_rawDesc = "" +
 	"\bdiskless\x18\x04 \x01(\bR\bdiskless\x12\x1b\n" +
 	"\tin_memory\x18\x05 \x01(\bR\binMemory\x12\x12\n" +
 	"\x04disk\x18\x06 \x01(\x06R\x04disk\x12,\n" +
-	"\tdisk_site\x18\a \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\"\x94\x02\n" +
+	"\tdisk_site\x18\a \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\"\xb1\x02\n" +
 	"\tRunOrders\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -2767,7 +2775,8 @@ const file_node_proto_rawDesc = "" +
 	"settledSeq\x12'\n" +
 	"\achoices\x18\a \x03(\v2\r.kedge.ChoiceR\achoices\x12\x12\n" +
 	"\x04stop\x18\b \x01(\bR\x04stop\x12\x18\n" +
-	"\avouched\x18\x14 \x01(\x04R\avouched\"\x8e\x01\n" +
+	"\avouched\x18\x14 \x01(\x04R\avouched\x12\x1b\n" +
+	"\towed_pins\x18\x15 \x03(\x04R\bowedPins\"\x8e\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x0e\n" +

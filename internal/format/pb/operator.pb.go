@@ -40,7 +40,6 @@ const (
 	Command_PLAN_RESTORE     Command_Verb = 11 // answers plan
 	Command_STAGE            Command_Verb = 12 // node fetches the newest checkpoint's shards of ranks
 	Command_CLEAN            Command_Verb = 13 // DRAIN with wait; then the nodes drop their copies
-	Command_MISS_PIN         Command_Verb = 22 // a rank's call with KEDGE_PIN at step reached no agent; note says why
 	Command_KEEP             Command_Verb = 20 // rule replaces the store's
 	Command_GIVE_UP          Command_Verb = 21 // the scheduler has taken the nodes in assume_dead away for good, so nothing waits for them
 )
@@ -62,7 +61,6 @@ var (
 		11: "PLAN_RESTORE",
 		12: "STAGE",
 		13: "CLEAN",
-		22: "MISS_PIN",
 		20: "KEEP",
 		21: "GIVE_UP",
 	}
@@ -81,7 +79,6 @@ var (
 		"PLAN_RESTORE":     11,
 		"STAGE":            12,
 		"CLEAN":            13,
-		"MISS_PIN":         22,
 		"KEEP":             20,
 		"GIVE_UP":          21,
 	}
@@ -527,7 +524,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\x81\x05\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xf9\x04\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -546,7 +543,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x05nonce\x18< \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06run_id\x18= \x01(\tR\x05runId\x12 \n" +
 	"\vsupervising\x18F \x01(\bR\vsupervising\x12\x16\n" +
-	"\x06missed\x18( \x01(\bR\x06missed\"\xda\x01\n" +
+	"\x06missed\x18( \x01(\bR\x06missed\"\xd2\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -564,10 +561,9 @@ const file_operator_proto_rawDesc = "" +
 	"\x12\x10\n" +
 	"\fPLAN_RESTORE\x10\v\x12\t\n" +
 	"\x05STAGE\x10\f\x12\t\n" +
-	"\x05CLEAN\x10\r\x12\f\n" +
-	"\bMISS_PIN\x10\x16\x12\b\n" +
+	"\x05CLEAN\x10\r\x12\b\n" +
 	"\x04KEEP\x10\x14\x12\v\n" +
-	"\aGIVE_UP\x10\x15B\a\n" +
+	"\aGIVE_UP\x10\x15\"\x04\b\x16\x10\x16B\a\n" +
 	"\x05_step\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +

@@ -1134,7 +1134,7 @@ func (x *PinnedCall) GetSeq() uint64 {
 	return 0
 }
 
-// MissedPin is a call with KEDGE_PIN that was skipped.
+// MissedPin is a call with KEDGE_PIN that was skipped, or that has yet to be saved.
 type MissedPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Before        uint64                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"` // the ID that was next at the time
@@ -1146,6 +1146,7 @@ type MissedPin struct {
 	Run           uint64                 `protobuf:"varint,60,opt,name=run,proto3" json:"run,omitempty"`              // the run's first number, since a run ID may come again
 	More          bool                   `protobuf:"varint,61,opt,name=more,proto3" json:"more,omitempty"`            // it also stands for later ones that did not fit in the list, so only a user can close it
 	Unlike        []uint64               `protobuf:"varint,62,rep,packed,name=unlike,proto3" json:"unlike,omitempty"` // pins of its step from another line of work, which do not make it good
+	Owed          bool                   `protobuf:"varint,63,opt,name=owed,proto3" json:"owed,omitempty"`            // recorded before the call returned; if the call is then skipped, a second entry says why
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1242,13 @@ func (x *MissedPin) GetUnlike() []uint64 {
 		return x.Unlike
 	}
 	return nil
+}
+
+func (x *MissedPin) GetOwed() bool {
+	if x != nil {
+		return x.Owed
+	}
+	return false
 }
 
 type DurableEntry struct {
@@ -2154,7 +2162,7 @@ const file_record_proto_rawDesc = "" +
 	"PinnedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xce\x01\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xe2\x01\n" +
 	"\tMissedPin\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12\x10\n" +
@@ -2164,7 +2172,8 @@ const file_record_proto_rawDesc = "" +
 	"\x06closed\x18\x06 \x01(\bR\x06closed\x12\x10\n" +
 	"\x03run\x18< \x01(\x04R\x03run\x12\x12\n" +
 	"\x04more\x18= \x01(\bR\x04more\x12\x16\n" +
-	"\x06unlike\x18> \x03(\x04R\x06unlike\"\xbb\x01\n" +
+	"\x06unlike\x18> \x03(\x04R\x06unlike\x12\x12\n" +
+	"\x04owed\x18? \x01(\bR\x04owed\"\xbb\x01\n" +
 	"\fDurableEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\tR\x03dir\x12\x12\n" +

@@ -25,12 +25,22 @@ func (c *checker) checkExitStatus() {
 		}
 		for _, r := range c.runs {
 			for _, a := range r.attempts {
-				if a.pinned && a.first < e.Return && !stored(a.step, true) && !c.redone(a, e) && !c.released(a, e) {
+				if a.owed() && a.first < e.Return && !stored(a.step, true) && !c.redone(a, e) && !c.released(a, e) {
 					c.fail(13, e.Return, "kedge run exited with 0, but the store lacks the pin of step %d in run %s; it had %v", a.step, r.name, e.Entries)
 				}
 			}
 		}
 	}
+}
+
+// owed reports whether some rank's pinned call returned with no error. An error has told the program, and a call that never returned has promised nothing.
+func (a *attempt) owed() bool {
+	for _, call := range a.calls {
+		if call.Pinned && call.Return != 0 && call.Code >= 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // redone reports whether, before e, a later run started from before a, and so made that call anew or never.

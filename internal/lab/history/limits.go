@@ -9,7 +9,7 @@ import (
 
 // checkPauses judges promise 6. A pause runs from the call until the rank has
 // rewritten all its bytes, so it includes every stall, and one step's work too.
-// The promise assumes a core for each rank, so a wait for one does not count.
+// The promise assumes a core for each rank, so a wait for one does not count. Nor does it cover a pin, which is a required call.
 func (c *checker) checkPauses() {
 	stops := slices.DeleteFunc(slices.Clone(c.events[Fault]), func(f *Event) bool { return f.Harm != StopRank })
 	var pauses []time.Duration
@@ -19,7 +19,7 @@ func (c *checker) checkPauses() {
 		if exit := r.exits[e.Rank]; end == 0 && exit != nil {
 			end = exit.Call
 		}
-		if end == 0 || slices.ContainsFunc(stops, func(f *Event) bool {
+		if end == 0 || e.Pinned || slices.ContainsFunc(stops, func(f *Event) bool {
 			return f.Node == r.nodes[e.Rank] && !c.before(end, f.Call) && !c.before(f.end(), e.Call)
 		}) {
 			continue

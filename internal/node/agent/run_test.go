@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -84,12 +85,24 @@ func TestARunThatDoesNotContinueIsRefusedUntilItMeansIt(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestAPinIsNotTakenUntilTheLeaderHasRecordedIt(t *testing.T) {
+	t.Parallel()
+	k := newSite(t).start("a").open(t, "run", 0, 1)
+	pin := request(1, 0)
+	pin.Pin = true
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := k.Begin(ctx, pin)
+	require.ErrorContains(t, err, "waiting for the leader to record its pin")
+}
+
 func TestARankHearsThatItsPinWasMissed(t *testing.T) {
 	t.Parallel()
 	a := newSite(t).start("a")
 	k := a.open(t, "run", 0, 1)
 	pin := request(1, 0)
 	pin.Pin = true
+	a.Obey(&pb.Orders{Runs: []*pb.RunOrders{{Id: "run", Number: 1, OwedPins: []uint64{1}}}})
 	c, err := k.Begin(timeout(t), pin)
 	require.NoError(t, err)
 	c.Void(&snapshot.Skipped{Cause: "void", Detail: "a region was freed"})

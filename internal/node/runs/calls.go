@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -18,12 +19,13 @@ func (r *run) notePin(seq uint64, step int64) {
 	}
 }
 
-// NotePin implements snapshot.Rank.
-func (k *rank) NotePin(seq uint64, step int64) {
-	k.host.Lock()
-	defer k.host.Unlock()
-	k.run.notePin(seq, step)
-	k.host.Notify()
+// awaitDebt holds a pinned call until the leader has recorded that the job owes the pin, or skips it.
+func (at *attempt) awaitDebt(ctx context.Context) {
+	r := at.run
+	settled := func() bool { return at.skip != nil || at.outcome != nil || slices.Contains(r.orders.OwedPins, at.seq) }
+	if r.host.Await(ctx, settled) != nil {
+		at.Fail("stalled", "a rank on node %s gave up waiting for the leader to record its pin; see `kedge status`", r.host.Name)
+	}
 }
 
 // notePin follows join. A missed pin has the step of a rank that asked for it, since kedge_skip has none.

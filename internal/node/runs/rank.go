@@ -258,6 +258,9 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 		return !errors.Is(full, tier.ErrFull)
 	}
 	k.waiting = request.Seq
+	if request.Pin {
+		at.awaitDebt(ctx)
+	}
 	if request.Required {
 		_ = host.Await(ctx, admitted)
 	} else {

@@ -220,10 +220,10 @@ func TestSkipsAndRefusals(t *testing.T) {
 	h.locked(func() {
 		h.onBegin = func(ctx context.Context, r Request) error {
 			switch {
+			case r.Pin && r.Required:
+				return errcode.New(errcode.Replaced, "a newer run")
 			case r.Required:
 				<-ctx.Done()
-			case r.Pin:
-				return errcode.New(errcode.Replaced, "a newer run")
 			}
 			return &Skipped{Cause: "memory", Detail: "no room"}
 		}

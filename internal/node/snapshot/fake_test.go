@@ -253,8 +253,6 @@ func (r *fakeRank) Begin(ctx context.Context, request Request) (Capture, error) 
 	return c, nil
 }
 
-func (r *fakeRank) NotePin(uint64, int64) {}
-
 func (r *fakeRank) Skip(seq uint64, step int64, why *Skipped) {
 	c := r.newAttempt(Request{Seq: seq, Step: step})
 	c.Void(why)

@@ -106,13 +106,11 @@ type Rank interface {
 	// them ahead of its pause. Their pages need not be allocated yet.
 	Prepare(ctx context.Context, bytes int64) (buffers []Buffer, release func())
 	// Begin reserves the snapshot's whole buffer, or fails with *Skipped. It
-	// waits for room only if the request is Required. The host takes a Seq that
+	// waits for room only if the request is Required, and for the leader only if it is a Pin. The host takes a Seq that
 	// never reaches Begin as skipped, once it sees a higher one.
 	Begin(ctx context.Context, r Request) (Capture, error)
 	// Skip reports a call that the rank gave up before Begin.
 	Skip(seq uint64, step int64, why *Skipped)
-	// NotePin tells of an earlier call that asked for a pin, perhaps of another agent.
-	NotePin(seq uint64, step int64)
 	// Wait blocks until attempt seq is saved, or durable, or fails with *Skipped.
 	Wait(ctx context.Context, seq uint64, durable bool) (Info, error)
 	// Probe returns the run's checkpoint and this rank's regions in it.

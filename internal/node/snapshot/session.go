@@ -202,9 +202,6 @@ func (s *session) answer(connected context.Context, r request) {
 	case kindHistory:
 		err = s.history(r)
 	case kindCancel:
-		if r.has(flagPin) {
-			s.rank.NotePin(r.arg[0], int64(r.arg[1]))
-		}
 	default:
 		err = errMalformed
 	}

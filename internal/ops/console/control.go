@@ -5,13 +5,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/ops/plainjson"
 )
 
@@ -30,11 +28,6 @@ func (c *Console) Pin(ctx context.Context, id uint64, note string) error {
 
 // Unpin undoes Pin.
 func (c *Console) Unpin(ctx context.Context, id uint64) error {
-	// The note of a step that is pinned has nothing to tell, whatever comes of the command.
-	c.forgetPins(ctx, func(step int64) bool {
-		answer, _ := c.list(ctx, false)
-		return slices.ContainsFunc(answer.GetCheckpoints(), func(k *pb.CheckpointInfo) bool { return k.Id == id && k.Pinned && k.Step == step })
-	})
 	return c.change(ctx, &pb.Command{Verb: pb.Command_UNPIN, Id: id}, func(k *pb.CheckpointInfo) string {
 		if k.State == "deleted" {
 			return fmt.Sprintf("Unpinned checkpoint %d. Nothing else kept it, so it is deleted.", k.Id)
@@ -48,19 +41,7 @@ func (c *Console) GiveUpMissed(ctx context.Context) error {
 	if _, err := c.amend(ctx, &pb.Command{Verb: pb.Command_UNPIN, Missed: true}); err != nil {
 		return err
 	}
-	c.forgetPins(ctx, anyStep)
 	return c.print(done, line("The pins that were skipped are given up."))
-}
-
-func anyStep(int64) bool { return true }
-
-// forgetPins does not fail its command, which may succeed while the store is down. A note that stays costs only a false report.
-func (c *Console) forgetPins(ctx context.Context, givenUp func(step int64) bool) {
-	ctx, cancel := context.WithTimeout(ctx, forgetTimeout)
-	defer cancel()
-	if err := notice.ForgetPins(ctx, c.client.Store(), givenUp); err != nil {
-		c.remark("`kedge run` may report a missed pin, as Kedge could not %v", err)
-	}
 }
 
 // Drain has the newest checkpoint copied to the store next.
@@ -174,7 +155,6 @@ func (c *Console) Reset(ctx context.Context, yes bool) error {
 	if _, err := c.amend(ctx, &pb.Command{Verb: pb.Command_RESET}); err != nil {
 		return err
 	}
-	c.forgetPins(ctx, anyStep)
 	return c.print(done, "The job has no checkpoints. Its next run starts from the beginning, or from any restart files of its own that you leave in place.\n")
 }
 

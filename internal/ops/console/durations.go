@@ -16,8 +16,6 @@ const (
 const (
 	// glanceTimeout bounds a read that a command can do without.
 	glanceTimeout = time.Second
-	// forgetTimeout is what a store that may be down gets to delete the notes of pins.
-	forgetTimeout = 10 * time.Second
 	// noticeTimeout, added to dashboard.LookTimeout, stays under Prometheus's 10 s for a scrape.
 	noticeTimeout = 3 * time.Second
 )

@@ -16,8 +16,9 @@ int main(int argc, char **argv) {
     kedge_t *k; long x = 0;
     setvbuf(stdout, NULL, _IOLBF, 0);
     if (kedge_open(&k, NULL) || kedge_protect(k, "x", &x, 8) || kedge_restore(k, NULL) < 0) return 1;
-    SAVE(0, KEDGE_DURABLE); puts("ready"); AWAIT(1);
+    SAVE(0, KEDGE_DURABLE); puts("ready"); AWAIT(4);
     if (kedge_checkpoint(k, 1, KEDGE_PIN)) return 1;
+    puts("pinned"); AWAIT(1);
     kedge_skip(k, "busy");
     if (kedge_checkpoint(k, 3, KEDGE_REQUIRED)) return 1;
     puts("called"); AWAIT(2);
@@ -28,9 +29,9 @@ int main(int argc, char **argv) {
 }
 C
 build $T/job.c rank
-launch out a "$T/1" "$T/2" "$T/3"
+launch out a "$T/1" "$T/2" "$T/3" "$T/0"
 heard() { within 60 grep -qs "$1" "$T/out" || no_setup "$(cat "$T/out")"; }
-heard ready; kill -STOP "${pid[b]}" "${pid[c]}"; touch "$T/1"; heard called; kill -CONT "${pid[b]}" "${pid[c]}"
+heard ready; touch "$T/0"; heard pinned; kill -STOP "${pid[b]}" "${pid[c]}"; touch "$T/1"; heard called; kill -CONT "${pid[b]}" "${pid[c]}"
 within 30 holds list "any(c['step'] == 3 for c in j) and any(c['step'] == 1 and c['pinned'] and c['state'] == 'durable' for c in j)" || no_setup "the pin was not saved"
 touch "$T/2"; heard "went on"
 op unpin "$(ask list "[c['id'] for c in j if c['step'] == 1][0]")" || no_setup unpin
