@@ -181,6 +181,9 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 func (c Catalog) collect(id uint64) {
 	i, _ := c.position(id)
 	c.NextChanged = c.NextChanged || c.Checkpoints[i].Dir != ""
+	if alive(c.Checkpoints[i]) {
+		c.Next.Outdated = max(c.Next.Outdated, id)
+	}
 	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
 	if EpochOf(id) < c.Epoch() {
 		c.Collected = append(c.Collected, id)

@@ -60,7 +60,7 @@ func (c *Coordinator) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 			}
 			lineage.SavedSince = o.Seq > catalog.CallsBefore(run.Verdict.GetRound())
 			k := c.cat.Find(o.Id)
-			durable := catalog.Secure(k) || k == nil && o.Id == c.newestDurable()
+			durable := catalog.Secure(k) && !c.cat.AwaitsMendingEntry(k) || k == nil && o.Id == c.newestDurable()
 			o = &pb.Outcome{Seq: o.Seq, Step: o.Step, Id: o.Id, Durable: durable, Gone: !durable && (k == nil || c.lost(k) || k.PassedOver)}
 		}
 		orders.Outcomes = append(orders.Outcomes, o)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -79,7 +81,7 @@ func (c *Coordinator) stepRuns() {
 		}
 	}
 	c.newcomers = slices.ContainsFunc(newcomers, func(s *sighting) bool { return c.refusal(s.id, s.job, s.size) == nil })
-	if newest != nil && (c.handedOver(newest) || !c.finishing(newest.active)) {
+	if newest != nil && !c.reopening(newest) && (c.handedOver(newest) || !c.finishing(newest.active)) {
 		c.begin(newest)
 		c.sightRuns()
 		c.noteStanding()
@@ -153,8 +155,9 @@ func (c *Coordinator) reusesID(r *pb.RunReport) bool {
 
 // judge reports whether a run may begin now, and ends one that never may.
 func (c *Coordinator) judge(s *sighting) bool {
-	// A run that has outlived its epoch needs no record that absent nodes may keep, so it saves on without them.
-	if c.refusal(s.id, s.job, s.size) != nil || !c.cat.Recalled && (!s.alive || s.number == 0 || c.behind || !c.gathered()) {
+	// A run that has outlived its epoch needs no record that absent nodes may keep, so it saves on without them,
+	// provided that some earlier checkpoint gives it the job's clock, and counts of NaNs to compare with.
+	if c.refusal(s.id, s.job, s.size) != nil || !c.cat.Recalled && (!s.alive || s.number == 0 || c.behind || !c.gathered() || len(c.newestSaved().GetBundles()) == 0) {
 		return false
 	}
 	if _, known := c.waiting[s.id]; !known {
@@ -209,6 +212,23 @@ func (c *Coordinator) lineageOf(number uint64) (latest *pb.Lineage) {
 		latest.Stop = true
 	}
 	return latest
+}
+
+// reopening reports whether s is the current run's own program, some of whose ranks have yet to close and open again.
+// Ending the run would only refuse them their last calls, since s can do nothing without them.
+func (c *Coordinator) reopening(s *sighting) bool {
+	run := c.cat.Running()
+	return run != nil && s.size == run.Size && s.id == reopened(run.Id) && !c.failed() && c.connectedRanks() > 0
+}
+
+// reopened returns the ID that client/c/reopen.c gives a process which has closed a run.
+func reopened(id string) string {
+	if i := strings.LastIndexByte(id, '+'); i >= 0 {
+		if count, err := strconv.ParseUint(id[i+1:], 10, 32); err == nil {
+			return fmt.Sprintf("%s+%d", id[:i], count+1)
+		}
+	}
+	return id + "+1"
 }
 
 // handedOver reports whether a new run has waited long enough for the current one's last checkpoint. It waits

@@ -53,7 +53,7 @@ func (c *Coordinator) info(k *pb.Checkpoint) *pb.CheckpointInfo {
 
 func (c *Coordinator) status(brief bool) *pb.Status {
 	s := &pb.Status{
-		Epoch: c.cat.Epoch(), Leader: c.config.Hello.Name, NowUnixMs: c.now.UnixMilli(), Waiting: c.blocker(),
+		Epoch: c.cat.Epoch(), EpochNonce: c.cat.Stored.Nonce, Leader: c.config.Hello.Name, NowUnixMs: c.now.UnixMilli(), Waiting: c.blocker(),
 		StoreError: cmp.Or(c.storeError, c.drainError), Job: c.cat.Next.Job, Checkpoints: c.list(),
 		Run: c.runStatus(), Drain: c.drainStatus(), Totals: proto.CloneOf(c.cat.Totals), Settings: c.settings(), IntervalMs: c.interval().Milliseconds(),
 	}

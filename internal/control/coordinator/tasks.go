@@ -34,6 +34,11 @@ func (t *task) bundle() *pb.Bundle { return t.checkpoint.Record.Bundles[t.positi
 // usesSlot reports whether the task counts against the store's slots.
 func (t *task) usesSlot() bool { return t.kind == pb.Task_DRAIN || t.kind == pb.Task_CHECK_STORE }
 
+// mayWaitFor reports whether t may not have begun because its node is busy with other. Drains have a queue of their own.
+func (t *task) mayWaitFor(other *task) bool {
+	return t.done == 0 && other.kind != pb.Task_STAGE && t.kind != pb.Task_DRAIN && other.kind != pb.Task_DRAIN
+}
+
 type taskState struct {
 	tasks    []*task
 	lastTask uint64
@@ -99,6 +104,11 @@ func (c *Coordinator) watchTask(t *task) {
 		}
 		if r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
 			t.done, t.moved = r.BytesDone, c.now
+			for _, other := range t.node.tasks {
+				if other.mayWaitFor(t) {
+					other.moved = c.now
+				}
+			}
 		}
 		if r.Done {
 			c.endTask(t, r)

@@ -194,6 +194,10 @@ func (c *Coordinator) startCheck(v *verification, k check) bool {
 	t := &task{kind: pb.Task_CHECK, node: k.node, checkpoint: k.checkpoint, position: k.position}
 	finding := &pb.Finding{Id: k.checkpoint.Record.Id, Bundle: b.Id}
 	if k.node != nil {
+		if k.node.live() && len(c.checksOf(k.checkpoint, k.position)) > 0 && !slices.ContainsFunc(c.copies[b.Id], func(h held) bool { return h.node == k.node }) {
+			v.bytesDone += b.Bytes // the node has given its copy up since the check was queued
+			return true
+		}
 		finding.Node = k.node.name()
 	} else if !c.slotFree(k.position) || len(c.live) == 0 {
 		return false

@@ -98,9 +98,10 @@ func (s *salvage) rebuild(ctx context.Context) error {
 	if putBack && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
 		s.undoReset(found[0].Id, found[len(found)-1].Id)
 	}
-	// A pin's directory may be on its way back, and a search then finds it again, with any rollback that shares it.
+	// A directory may be on its way back, and a search then finds it again, with any rollback that shares it.
+	// Only a part of the log that is gone can have deleted it, and even then a pin stays.
 	for _, d := range entry.Durable {
-		if slices.Contains(entry.Pins, d.Id) && !slices.ContainsFunc(found, func(f *pb.DurableEntry) bool { return f.Id == d.Id }) {
+		if (!s.astray && !s.damaged || slices.Contains(entry.Pins, d.Id)) && !slices.ContainsFunc(found, func(f *pb.DurableEntry) bool { return f.Id == d.Id }) {
 			dirs[d.Dir] = true
 		}
 	}
@@ -246,6 +247,9 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 		entry.Job, entry.Size = record.Job, record.Size
 	case record.Job != entry.Job && entry.Job != "" && d.Id > entry.ResetAt:
 		return nil // from before a reset that the log has lost
+	}
+	if !d.Lost {
+		_, _ = ledger.MendManifest(ctx, s.st, d.Dir, record) // one copy will do, if the store is full
 	}
 	for _, b := range record.Bundles {
 		d.StoredBytes += b.Bytes // at most

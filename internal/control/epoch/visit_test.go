@@ -229,3 +229,27 @@ func TestAClaimTakesInThePinNotesOfRelease04Once(t *testing.T) {
 	j.do(&pb.Command{Verb: pb.Command_UNPIN, Missed: true})
 	require.Empty(t, missed())
 }
+
+func TestSalvageKeepsListingACheckpointWhoseDirectoryIsAway(t *testing.T) {
+	j := newJob(t)
+	away := j.cat.Find(j.drain(10))
+	j.drain(20)
+	require.NoError(t, os.Rename(filepath.Join(j.dir, away.Dir), filepath.Join(t.TempDir(), "away")))
+	_, err := Salvage(t.Context(), j.store, newRand(), func() bool { return true })
+	require.NoError(t, err)
+	entry, err := ledger.Read(t.Context(), j.store)
+	require.NoError(t, err)
+	require.Len(t, entry.Durable, 2)
+	require.True(t, entry.Durable[0].Lost)
+}
+
+func TestSalvageMendsTheManifestOfWhatItLists(t *testing.T) {
+	j := newJob(t)
+	copies, err := filepath.Glob(filepath.Join(j.dir, j.cat.Find(j.drain(10)).Dir, "manifest-*.copy"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(copies[0]))
+	require.NoError(t, os.RemoveAll(filepath.Join(j.dir, "log")))
+	_, err = Salvage(t.Context(), watcher(t, j.dir, "b").Store, newRand(), nil)
+	require.NoError(t, err)
+	require.FileExists(t, copies[0])
+}

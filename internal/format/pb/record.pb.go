@@ -1638,6 +1638,7 @@ type Ledger struct {
 	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                            // the nonces of the last few commands that reset the job
 	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                 // the certificate of identity.pem, from which a purged one is put back
 	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                 // tells the claimant's kernel and network from all others, for as long as that kernel runs
+	Outdated         uint64                 `protobuf:"varint,71,opt,name=outdated,proto3" json:"outdated,omitempty"`                                // the newest checkpoint of the job's own line that was deleted; it goes with the next entry
 	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                  // since the last save, nodes have left the roster that may keep records of which the others know nothing
 	Rebuilt          bool                   `protobuf:"varint,66,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`                                  // unheard is set only because `kedge recover` has rebuilt the log
 	RosterDoubted    uint64                 `protobuf:"varint,67,opt,name=roster_doubted,json=rosterDoubted,proto3" json:"roster_doubted,omitempty"` // the first epoch since the last save that could not rule out members of which it knew nothing
@@ -1901,6 +1902,13 @@ func (x *Ledger) GetIdentity() []byte {
 func (x *Ledger) GetMachine() uint64 {
 	if x != nil {
 		return x.Machine
+	}
+	return 0
+}
+
+func (x *Ledger) GetOutdated() uint64 {
+	if x != nil {
+		return x.Outdated
 	}
 	return 0
 }
@@ -2205,7 +2213,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x88\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xa4\n" +
 	"\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
@@ -2250,7 +2258,8 @@ const file_record_proto_rawDesc = "" +
 	"\tlast_hold\x18  \x01(\x04R\blastHold\x12\x16\n" +
 	"\x06resets\x18< \x03(\x06R\x06resets\x12\x1a\n" +
 	"\bidentity\x18! \x01(\fR\bidentity\x12\x18\n" +
-	"\amachine\x18\" \x01(\x06R\amachine\x12\x18\n" +
+	"\amachine\x18\" \x01(\x06R\amachine\x12\x1a\n" +
+	"\boutdated\x18G \x01(\x04R\boutdated\x12\x18\n" +
 	"\aunheard\x18= \x01(\bR\aunheard\x12\x18\n" +
 	"\arebuilt\x18B \x01(\bR\arebuilt\x12%\n" +
 	"\x0eroster_doubted\x18C \x01(\x04R\rrosterDoubted\x12!\n" +

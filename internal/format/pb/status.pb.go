@@ -54,6 +54,7 @@ type Status struct {
 	RanksWaiting    uint32                 `protobuf:"varint,52,opt,name=ranks_waiting,json=ranksWaiting,proto3" json:"ranks_waiting,omitempty"`               // connected and active, in runs that have not begun in this epoch
 	UnansweredMs    int64                  `protobuf:"varint,53,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`               // for this long, some node has owed the leader an answer
 	Fork            string                 `protobuf:"bytes,91,opt,name=fork,proto3" json:"fork,omitempty"`                                                    // asks the operator to choose between the store's history and the nodes'; restores fail until then
+	EpochNonce      uint64                 `protobuf:"fixed64,92,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`                    // tells two epochs of one number apart, as after a backup is put back
 	RollingBack     bool                   `protobuf:"varint,90,opt,name=rolling_back,json=rollingBack,proto3" json:"rolling_back,omitempty"`                  // a rollback has yet to take effect, and no restore begins before then
 	StoreFreeBytes  *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"` // added by the command that asked; unset if the store cannot tell
 	unknownFields   protoimpl.UnknownFields
@@ -291,6 +292,13 @@ func (x *Status) GetFork() string {
 		return x.Fork
 	}
 	return ""
+}
+
+func (x *Status) GetEpochNonce() uint64 {
+	if x != nil {
+		return x.EpochNonce
+	}
+	return 0
 }
 
 func (x *Status) GetRollingBack() bool {
@@ -1100,7 +1108,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\xcf\b\n" +
+	"node.proto\x1a\rlisting.proto\"\xf0\b\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1137,7 +1145,9 @@ const file_status_proto_rawDesc = "" +
 	"first_save\x183 \x01(\bR\tfirstSave\x12#\n" +
 	"\rranks_waiting\x184 \x01(\rR\franksWaiting\x12#\n" +
 	"\runanswered_ms\x185 \x01(\x03R\funansweredMs\x12\x12\n" +
-	"\x04fork\x18[ \x01(\tR\x04fork\x12!\n" +
+	"\x04fork\x18[ \x01(\tR\x04fork\x12\x1f\n" +
+	"\vepoch_nonce\x18\\ \x01(\x06R\n" +
+	"epochNonce\x12!\n" +
 	"\frolling_back\x18Z \x01(\bR\vrollingBack\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x00R\x0estoreFreeBytes\x88\x01\x01B\x13\n" +
 	"\x11_store_free_bytesJ\x04\bP\x10Q\"\xae\x01\n" +

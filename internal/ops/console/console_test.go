@@ -94,3 +94,18 @@ func TestAFollowerRepeatsNothingAndMarksEveryGap(t *testing.T) {
 		})
 	})
 }
+
+func TestAFollowerMissesNoEventsAfterABackupIsPutBack(t *testing.T) {
+	status := func(epoch, nonce, serial uint64) *pb.Status {
+		return &pb.Status{Epoch: epoch, EpochNonce: nonce, Events: []*pb.Event{{Serial: serial}}}
+	}
+	for _, epoch := range []uint64{2, 3} {
+		var at cursor
+		require.Len(t, at.advance(status(3, 7, 900)), 1)
+		fresh := at.advance(status(epoch, 8, 5))
+		require.Len(t, fresh, 2)
+		require.Equal(t, "gap", fresh[0].Kind)
+		require.Empty(t, at.advance(status(3, 7, 900)), "the old leader lingers")
+		require.Len(t, at.advance(status(epoch, 8, 6)), 1)
+	}
+}

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,7 +17,18 @@ import (
 
 // cursor is the last event printed. Events are in the commit log, so every
 // leader of an epoch gives an event the same serial.
-type cursor struct{ epoch, serial uint64 }
+type cursor struct {
+	epoch, serial uint64
+	nonces        []uint64 // of the epochs followed so far, since a backup that is put back can take their numbers back
+}
+
+// stale reports whether s is of an epoch before the cursor's.
+func (c *cursor) stale(s *pb.Status) bool {
+	if i := slices.Index(c.nonces, s.EpochNonce); len(c.nonces) > 0 {
+		return i >= 0 && i < len(c.nonces)-1
+	}
+	return s.Epoch < c.epoch
+}
 
 func parseCursor(text string) (cursor, error) {
 	if text == "" {
@@ -28,23 +40,27 @@ func parseCursor(text string) (cursor, error) {
 	if errLeft != nil || errRight != nil {
 		return cursor{}, errcode.New(errcode.Invalid, "--after %q: give the epoch and serial of the last event that you have, as in 3:1207", text)
 	}
-	return cursor{epoch, serial}, nil
+	return cursor{epoch: epoch, serial: serial}, nil
 }
 
 // advance returns the events of s that are new. If some may have been missed,
 // the first is a gap, numbered so that it is a valid cursor itself.
 func (c *cursor) advance(s *pb.Status) []*pb.Event {
-	if s.Epoch < c.epoch || len(s.Events) == 0 {
+	if c.stale(s) || len(s.Events) == 0 {
 		return nil
 	}
 	var fresh []*pb.Event
 	gap := &pb.Event{Kind: "gap", Serial: s.EventsAfter, UnixMs: s.Events[0].UnixMs}
-	if s.Epoch > c.epoch {
+	unseen := s.EpochNonce != 0 && !slices.Contains(c.nonces, s.EpochNonce)
+	if unseen {
+		c.nonces = append(c.nonces, s.EpochNonce)
+	}
+	if s.Epoch > c.epoch || unseen && len(c.nonces) > 1 {
 		if c.epoch != 0 {
 			gap.Detail = fmt.Sprintf("epoch %d has ended, and any events after its serial %d went with it", c.epoch, c.serial)
 			fresh = append(fresh, gap)
 		}
-		*c = cursor{epoch: s.Epoch}
+		c.epoch, c.serial = s.Epoch, 0
 	} else if c.serial < s.EventsAfter {
 		gap.Detail = fmt.Sprintf("the leader no longer keeps the events just after serial %d", c.serial)
 		fresh = append(fresh, gap)
@@ -67,7 +83,7 @@ func (c *Console) Events(ctx context.Context, after string, follow bool) error {
 	c.JSON = c.JSON || !isTerminal(c.Out)
 	for told := false; ; {
 		s, err := c.Look(ctx, true)
-		if err == nil && s.Epoch < at.epoch {
+		if err == nil && at.stale(s) {
 			err = errcode.New(errcode.Invalid, "the leader is in epoch %d, before epoch %d; check --after and --store", s.Epoch, at.epoch)
 		}
 		switch {
