@@ -18,3 +18,5 @@ A model that tested the fix showed with `saved-pin-called-missed` that a new age
 **What remains.** Without `kedge run`, a job that ends before any agent has heard of the pin leaves no record. Only its call has said so.
 That is open, as `pin-unheard-before-run-ends`. So is the case in which the run is replaced first, `pin-unheard-before-run-is-replaced`, which a model's record of a run under faults showed. No fix was built for either.
 In the first, nothing lives that the rank could tell. In the second, the agent turns the replaced rank away before it can name its pins, so a fix needs a new way to the leader for runs that have ended.
+
+**Closed.** [A pin is now recorded before its call returns](../owed-pins.md), which replaces this fix and covers what it left open.

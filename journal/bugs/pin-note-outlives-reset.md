@@ -16,3 +16,5 @@ so a local cluster now keeps its notes in the directory that its store servers s
 
 **Not covered.** With any other store server, the notes are in the job's working directory, where those commands do not look. The false report then needs one more `kedge unpin --missed`.
 That was seen with `kedge store serve`, which is only for tests and benchmarks. It costs no checkpoint.
+
+**Closed.** [A pin is now recorded before its call returns](../owed-pins.md), which replaces this fix and covers what it left open.

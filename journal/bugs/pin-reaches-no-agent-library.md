@@ -14,3 +14,5 @@ Python, and `kedge files save`, used to turn a pin that they refused into a plai
 **Test.** `TestAPinIsNotedUntilItIsKnownToBeSaved`, and the script.
 
 **Cost.** One file is made and deleted for each pin. A pin that only other ranks than rank 0 ask for still depends on their agents.
+
+**Closed.** [A pin is now recorded before its call returns](../owed-pins.md), which replaces this fix and covers what it left open.

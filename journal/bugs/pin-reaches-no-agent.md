@@ -16,3 +16,5 @@ outlast `kedge run`. A line on standard error, or a datagram, would have needed 
 **Cost.** A store gains the directory `unheard-pins`. If the store is a server, the notes go to the working directory, which rank 0 must then share with `kedge run`.
 
 **Not covered.** A job that runs without `kedge run` keeps no notes. Its ranks [tell their next agent](pin-missed-while-agent-restarts.md).
+
+**Closed.** [A pin is now recorded before its call returns](../owed-pins.md), which replaces this fix and covers what it left open.

@@ -57,10 +57,8 @@ func TestARunThatOutlivesItsEpochSavesWhileNodesAreAwaited(t *testing.T) {
 	run := s.launch("run1")
 	s.save(run, 0, 1)
 	run.Number, run.Attempts[0] = s.c.cat.Run.Number, &pb.AttemptReport{Seq: 1, Step: 1, Skip: &pb.Skip{Cause: "void"}}
-	ups := s.ups[:2]
-	s.claim("first", "a", "b")
-	s.ups = ups
-	s.lead(s.c.cat)
+	s.ups = s.ups[:2]
+	s.restart()
 	s.pass(4 * time.Second)
 	s.save(run, 0, 1)
 	require.False(t, s.c.cat.Recalled)
