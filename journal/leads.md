@@ -1,51 +1,67 @@
-# Leads with no script
+# Leads
 
-Models that tested Kedge or its fixes saw each of these once, or only by reading. None is a confirmed bug yet.
+Models that tested Kedge or its fixes saw each of these once, or only by reading. A model then tried those that could be a loss or a wrong answer.
 
-## The leader and the nodes
+## Still open
+
+One repeats, and has a script: [the output of a rank that has gone is not cut back](bugs/gone-rank-keeps-later-rows.md).
+The rest cost time or end in an error, as far as is known. They were not tried again unless the line says so.
+
+### The leader and the nodes
 
 - When the leader's rack lost a third of its packets, saves stood still for 30 to 40 s in two runs, until a leader outside it had taken over. Why that takes so long was not diagnosed.
   With ranks in that rack, nothing was saved in the 90 s that the loss lasted, and saving resumed after it.
 - When two racks lose each other and the leader has its majority in the smaller one, the larger stays down for as long as that lasts. Whether `kedge run` copes was not tried.
   A job under `kedge run` once stood still for 75 s, when one rack had just thawed and the leader's was then cut off. The leader kept its lease with 3 of 9 nodes up.
-- `savedPin` may hide a missed pin, if a later record carried the notice of a pin that was committed and never saved.
-- A diskless node near its memory limit drops copies of durable checkpoints even while the store is down. Eight restores in one recorded run failed, perhaps for that.
 - With `--keep 1000`, saves slow to 100 ms each and worse.
-- Under faults, `kedge verify` once said that a node does not hold a bundle, which may have been a false alarm.
-- `kedge events --follow` may miss events after a backup is put back.
-- `kedge recover` twice listed a checkpoint as durable while its manifest's second copy was missing, and `kedge verify --store-only` then exited with 7.
-- A checkpoint that the rule was owed was dropped after a restart with full disks, perhaps since the room for those goes by the smallest node's cap.
+- A diskless node near its memory limit drops copies of durable checkpoints even while the store is down. Eight restores in one recorded run failed, perhaps for that.
+  By the code it still does. Promise 7 allows it, and the kernel would otherwise kill the ranks.
 - An agent that was restarted on an old disk once logged nothing and never joined. The test's own harness may be to blame.
-- With the test store `kedge://`, notes of unheard pins outlive a reset, which gives a false status 11.
-- A node's old record of a checkpoint that was rightly deleted twice came back as lost, and `kedge verify` then exited with 7.
-- With agents running, `kedge recover` drops an unpinned checkpoint whose directory is away, and `kedge verify` does not find it once that is back.
-- Without `kedge run`, a pin that was skipped 0.15 s before a power cut was once forgotten.
-- By the code, `kedge export ID` has no time limit for a drain that cannot end.
-- By the code, a third check that waits 30 s behind two others on one node may make `kedge verify` report a false failure.
-- By the code, a run that outlives its epoch, and commits before its parent's record is known, may reset the job's clock and miss a comparison of NaNs.
+- By the code, `kedge export ID` has no time limit for a drain that cannot end. It says that it waits.
 - `kedge status` does not say that a restore waits for the store. By the code, that wait can also hold a checkpoint that was reported saved, if only the nodes know of an earlier gap.
-- A rank's wait for durability does not wait for the log entry of a mending, though `kedge drain --wait` does.
+- `kedge events --after` cannot tell that a backup has brought an epoch's number back, since its argument has no nonce.
 
-## The launcher and the libraries
+### The launcher and the libraries
 
-- Rolling forward after more than 64 cuts of an output should fail. If a user deletes the empty `NAME.cut-N` of a failed move, a later cut may be misread.
-- Watched files named like `t{step}/amr_{step}.{rank}` had whole sets passed over in two runs, which ended with 70.
-  Fifteen later runs of such names all ended with 0. They had four or five ranks on one or two nodes, and some had outputs, a crash, or ranks that drifted apart.
+- Rolling forward over more than 64 cuts of an output fails. A try with 66 ended in an error that does not name this limit, and every cut was kept. With 10 it gave the right rows.
+- If a user deletes the empty `NAME.cut-N` of a failed move, a later cut of a watched job may be misread. By the code, the mark's checksum then fails the restore.
 - With a spare, a script's `srun -n $SLURM_NNODES --ntasks-per-node=1` ran twice on the first node.
-- The stand-in for `sbatch` fails under `ulimit -v 400000`.
-- On a relaunch, making a missing slot's directory early seems to cost that slot's first set, which 0.3.0 saved.
-- If a job crashes and resumes on fewer ranks, the outputs of the ranks that have gone keep their rows past the checkpoint.
-- Python's guard against a step that is set late cannot fire for a restore from step 1.
-- A Python list of 200,000 small lists behind a setter once paused a call for 0.8 s on a busy machine, against 0.11 s in 0.3.0.
-- A program with no communicator that closes Kedge and opens it again got `KEDGE_EREPLACED` at each launch when one rank's last call was 14 s late.
 - In a job of four nodes with one spare and two tasks a node, a script's `srun -n 4` places its ranks 2, 1, 1. 0.3.0 gave 2, 2, as a plain `srun kedge files` does.
-- A watched program that writes a slot's mesh only when it is missing once had whole sets passed over.
-- A link in another slot is saved as a link, so it comes back dangling if its target is lost too. A slot that a restore has emptied gets the newest time, which misleads `ls -td`.
+- The stand-in for `sbatch` fails under `ulimit -v 400000`.
 - With a full store and one domain, a job with no deadline waits for room for its first save even after a signal or `kedge halt`.
 - A stop during a restore that waits for the store says "stopped, to be resumed", but exits with 1 after `--node-wait` if the store stays down.
 - By the code, a program that probes and never restores could have a real hang excused while the store is down and most nodes are away.
 - A rank that called only `kedge_advise` was reported as silent, also by 0.3.0.
-- By the code, with slots named `a` and `b`, almost any pointer's text counts as naming a set.
+
+## Repeated, and fixed
+
+Each test failed before its fix.
+
+| What went wrong | The fix | Test |
+|---|---|---|
+| A run that outlived its epoch committed before any earlier record was known. Its NaNs were compared with nothing, so the clean checkpoint got no pin. | Such a run waits for the nodes, as a new one does. If no record comes within `--restore-wait`, there is still nothing to compare with. | `TestARunThatOutlivesItsEpochIsComparedWithItsLastCheckpoint` |
+| `kedge recover` dropped an unpinned checkpoint whose directory was away. | It stays listed as lost, unless the log is damaged or from another time. | `TestSalvageKeepsListingACheckpointWhoseDirectoryIsAway` |
+| `kedge recover` listed a checkpoint as durable whose manifest had only one copy. | It writes the other. | `TestSalvageMendsTheManifestOfWhatItLists` |
+| A rank heard that a mended checkpoint was durable while the store log still called it damaged. | The rank waits for the log, as `kedge drain --wait` does. | `TestARankHearsOfAMendingOnlyOnceTheStoreLogHasIt` |
+| A program that closed Kedge and opened it again replaced its own run, if one rank's last call was late. | The next run waits while the last has ranks, and none has died. | `TestAProgramThatOpensKedgeAgainWaitsForItsOwnLateRank` |
+| A node's old record of a deleted checkpoint came back as lost. | The log keeps the ID of the newest deleted one. An older record that is not whole is not among the last saved. Refusing all such records could have dropped one that the rule is owed. | `TestAnOldRecordOfADeletedCheckpointIsNotListedAsLost` |
+| `kedge verify` said that a node does not hold a bundle. | A check is left out if its node has given the copy up since it was queued. A copy that goes during its own check is still reported. | `TestVerifyDoesNotAskForACopyThatHasGoneSinceItBegan` |
+| A check that waited 30 s behind others on its node counted as failed. | Their progress counts for it until it begins. | `TestACheckThatWaitsBehindOthersOnItsNodeHasNotStalled` |
+| `kedge events --follow` missed events after a backup was put back. | It tells epochs apart by their nonces. | `TestAFollowerMissesNoEventsAfterABackupIsPutBack` |
+| Without `kedge run`, a pin just before a power cut was forgotten. | [It is recorded before its call succeeds](owed-pins.md). | `test/e2e/pins/pin-dies-with-its-node.sh` |
+
+Those about backups, lost logs and rollbacks are in [a file of their own](bugs/rollback-and-record-leads.md).
+
+## Struck
+
+| Lead | Why |
+|---|---|
+| A later record's notice might hide a pin that was committed and never saved. | The pin is then listed as lost, and the drain fails. `TestAPinThatOnlyALaterRecordTellsOfFailsTheDrain` passed with no change. |
+| A checkpoint that the rule was owed was dropped after a restart with full disks. | A new leader keeps all that wait already, whatever the caps say. `TestANewLeaderKeepsWhatIsOwedThoughTheDisksAreFull` passed with no change. |
+| With the test store `kedge://`, notes of pins outlived a reset. | The notes are gone. |
+| Watched files named like `t{step}/amr_{step}.{rank}` had whole sets passed over. | `--watch` no longer goes by the order of writes. Five runs of five drifting ranks, each with a crash, ended with 0 at their last step. |
+| Five leads about a watched job's slots: a directory that was made early, a mesh that was written once, a link in another slot, an emptied slot's time, and pointers to slots named `a` and `b`. | `--watch` has no slots or pointers any more. |
+| Python's guard against a late step could not fire at step 1, and a long list behind a setter paused a call for 0.8 s. | The guard and the setters are gone. |
 
 ## Not tried
 
@@ -53,5 +69,5 @@ A halt that races a leader's death, resharding on a sick node, a real sshd and r
 
 ## Tests that are less strict than they were
 
-- `programs_test.go` in `internal/launch/watched` allows a set of plots before a program's first whole set. `field-before-first-set` shows that bug.
 - `TestRetentionAgreesWithANaiveModel` lets a rollback keep every durable checkpoint until the next save, as the fix of `undone-rollback-deletes` does.
+- The history checker leaves pinned calls out of promise 6. It and four scripts no longer ask that a pin is listed as missed if its call failed or never returned.
