@@ -31,8 +31,8 @@ func (r *runner) exitStatus() {
 			r.heal()
 		})
 		r.settle()
-		// An agent stands still over several calls, and has no buffer for some. It is back before its node counts as lost.
-		r.supervised(calls, func() {
+		// An agent stands still over several calls, and is back before its node counts as lost. A pin waits for it, so a rank's wrong step has one skipped.
+		r.supervisedWith("--pin-every 2 --wrong-step=$((KEDGE_RANK == 1))", calls, func() {
 			r.freezeAgent(0)
 			r.sleep(5 * r.pace)
 			r.heal()
@@ -45,7 +45,7 @@ func (r *runner) exitStatus() {
 		r.expect(r.supervised(0, func() {}) == 0, "a job that owes no pin to finish", r.cluster.LogTail("run", 3))
 	}
 	// With no pin to miss, only the last call itself can keep the status from being 0.
-	r.supervisedPinning(0, supervisedSteps-3, func() {
+	r.supervisedWith("", supervisedSteps-3, func() {
 		r.freezeAgent(0)
 		r.sleep(5 * r.pace)
 		r.heal()
@@ -54,16 +54,16 @@ func (r *runner) exitStatus() {
 
 // supervised runs kedge run to its end, strikes after some of the program's calls, and returns the exit status.
 func (r *runner) supervised(calls int, strike func()) int {
-	return r.supervisedPinning(2, calls, strike)
+	return r.supervisedWith("--pin-every 2", calls, strike)
 }
 
-// supervisedPinning is supervised for a program that pins every so many steps, or with 0 none.
-func (r *runner) supervisedPinning(every, calls int, strike func()) int {
+// supervisedWith is supervised with other flags for the ranks, as text for their shell.
+func (r *runner) supervisedWith(flags string, calls int, strike func()) int {
 	log, err := os.OpenFile(r.cluster.LogPath("run"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	r.must(err)
 	defer log.Close()
 	rank := fmt.Sprintf(`KEDGE_MAX_STALL=0.05 exec "$0" chaos rank --history "$1" --run $KEDGE_RUN --rank $KEDGE_RANK --size $KEDGE_SIZE --node "${KEDGE_SOCKET##*/}" `+
-		"--bytes 64KiB --mode copy --heedless --pin-every %d --pace %v --steps %d", every, r.pace, supervisedSteps)
+		"--bytes 64KiB --mode copy --heedless %s --pace %v --steps %d", flags, r.pace, supervisedSteps)
 	launcher := exec.CommandContext(r.watching, r.cluster.Binary(), "run", "--dir", r.Dir, "--ranks", fmt.Sprint(r.ranks), "--", "sh", "-c", rank, r.cluster.Binary(), historyPath(r.Dir))
 	launcher.Stdout, launcher.Stderr = log, log
 	ended := history.Event{Op: history.Ended, Call: r.record.Now()}
