@@ -54,7 +54,7 @@ func (c *Coordinator) info(k *pb.Checkpoint) *pb.CheckpointInfo {
 func (c *Coordinator) status(brief bool) *pb.Status {
 	s := &pb.Status{
 		Epoch: c.cat.Epoch(), EpochNonce: c.cat.Stored.Nonce, Leader: c.config.Hello.Name, NowUnixMs: c.now.UnixMilli(), Waiting: c.blocker(),
-		StoreError: cmp.Or(c.storeError, c.drainError), Job: c.cat.Next.Job, Checkpoints: c.list(),
+		StoreError: cmp.Or(c.storeError, c.drainError), PatrolWaitMs: c.patrol.Waited(c.now).Milliseconds(), Job: c.cat.Next.Job, Checkpoints: c.list(),
 		Run: c.runStatus(), Drain: c.drainStatus(), Totals: proto.CloneOf(c.cat.Totals), Settings: c.settings(), IntervalMs: c.interval().Milliseconds(),
 	}
 	if s.Waiting == "" && !c.cat.Recalled {

@@ -56,6 +56,7 @@ type Status struct {
 	Fork            string                 `protobuf:"bytes,91,opt,name=fork,proto3" json:"fork,omitempty"`                                                    // asks the operator to choose between the store's history and the nodes'; restores fail until then
 	EpochNonce      uint64                 `protobuf:"fixed64,92,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`                    // tells two epochs of one number apart, as after a backup is put back
 	RollingBack     bool                   `protobuf:"varint,90,opt,name=rolling_back,json=rollingBack,proto3" json:"rolling_back,omitempty"`                  // a rollback has yet to take effect, and no restore begins before then
+	PatrolWaitMs    int64                  `protobuf:"varint,100,opt,name=patrol_wait_ms,json=patrolWaitMs,proto3" json:"patrol_wait_ms,omitempty"`            // for this long, the leader has been looking for the same few kept files
 	StoreFreeBytes  *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"` // added by the command that asked; unset if the store cannot tell
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -306,6 +307,13 @@ func (x *Status) GetRollingBack() bool {
 		return x.RollingBack
 	}
 	return false
+}
+
+func (x *Status) GetPatrolWaitMs() int64 {
+	if x != nil {
+		return x.PatrolWaitMs
+	}
+	return 0
 }
 
 func (x *Status) GetStoreFreeBytes() int64 {
@@ -1108,7 +1116,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\xf0\b\n" +
+	"node.proto\x1a\rlisting.proto\"\x96\t\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1148,7 +1156,8 @@ const file_status_proto_rawDesc = "" +
 	"\x04fork\x18[ \x01(\tR\x04fork\x12\x1f\n" +
 	"\vepoch_nonce\x18\\ \x01(\x06R\n" +
 	"epochNonce\x12!\n" +
-	"\frolling_back\x18Z \x01(\bR\vrollingBack\x12-\n" +
+	"\frolling_back\x18Z \x01(\bR\vrollingBack\x12$\n" +
+	"\x0epatrol_wait_ms\x18d \x01(\x03R\fpatrolWaitMs\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x00R\x0estoreFreeBytes\x88\x01\x01B\x13\n" +
 	"\x11_store_free_bytesJ\x04\bP\x10Q\"\xae\x01\n" +
 	"\x06Notice\x12\x14\n" +

@@ -68,6 +68,7 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 	}
 	m.note(Warning, s.StoreError != "" && !needsStore, "the store fails, so nothing becomes durable: %s", s.StoreError)
 	still := drainStillMs(s, saved)
+	m.note(Warning, s.StoreError == "" && s.PatrolWaitMs > stuckDrainMs, "a read of a kept file has hung for %s, so a part of the store may be down, and a purge would go unnoticed", Span(s.PatrolWaitMs))
 	m.note(Warning, s.StoreError == "" && still > stuckDrainMs, "the drain has stood still for %s, so nothing becomes durable", Span(still))
 	if newest := len(s.Checkpoints) - 1; saved != nil && s.Checkpoints[newest] != saved && !s.Checkpoints[newest].PassedOver {
 		m.note(Warning, true, "checkpoint %d, the newest, is lost or out of reach", s.Checkpoints[newest].Id)

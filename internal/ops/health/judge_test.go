@@ -33,6 +33,7 @@ func TestTheVerdictIsTrue(t *testing.T) {
 		"critical: the job stopped 20m00s ago for want of nodes: why": told(notice.OutOfNodes),
 		"critical: `kedge run` gave up 20m00s ago: why":               told(notice.GaveUp),
 		"warning: `kedge run` launched the job 20m00s ago":            told(notice.Running),
+		"warning: a read of a kept file has hung for 3m00s":           func(s *pb.Status) { s.PatrolWaitMs = 3 * minute },
 		"critical: the run broke off":                                 func(s *pb.Status) { s.Run.Connected, s.Run.Failed = 0, true },
 		"critical: the run has lost ranks":                            func(s *pb.Status) { s.Run.Connected, s.Run.Failed = 7, true },
 		"critical: the job's checkpoints are refused: other job":      func(s *pb.Status) { s.Run, s.Refusal = nil, "other job" },
