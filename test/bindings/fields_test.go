@@ -1,6 +1,7 @@
 package bindings_test
 
 import (
+	"bufio"
 	"strings"
 	"testing"
 
@@ -22,6 +23,33 @@ func TestFields(t *testing.T) {
 			cmd := localtest.Up(t, local.Config{Nodes: 2, Racks: 2}).Command(t.Context(), 0, program, trial)
 			cmd.Env = append(append(cmd.Env, local.RankEnv("run", 0, 1)...), "KEDGE_SNAPSHOT="+mode)
 			require.Equal(t, "passed\n", testenv.Output(t, cmd))
+		})
+	}
+}
+
+func TestTheAgentDiesBetweenTwoFields(t *testing.T) {
+	program := testenv.Compile(t, "cc", testdata("fields.c"))
+	for _, mode := range []string{"copy", "cow"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			needMode(t, mode)
+			cluster := localtest.Up(t, local.Config{Nodes: 3, Racks: 3})
+			cmd := testenv.Command(t, program, "orphan")
+			cmd.Env = append(append(cmd.Env, local.RankEnv("run", 0, 1)...), "KEDGE_SNAPSHOT="+mode, "KEDGE_SOCKET="+cluster.Socket(2))
+			in, err := cmd.StdinPipe()
+			require.NoError(t, err)
+			out, err := cmd.StdoutPipe()
+			require.NoError(t, err)
+			require.NoError(t, cmd.Start())
+			lines := bufio.NewScanner(out)
+			for lines.Scan() && lines.Text() == "now" {
+				require.NoError(t, cluster.Kill("node2"))
+				require.NoError(t, cluster.Start(t.Context(), "node2"))
+				_, err = in.Write([]byte("\n"))
+				require.NoError(t, err)
+			}
+			require.Equal(t, "passed", lines.Text())
+			require.NoError(t, cmd.Wait())
 		})
 	}
 }

@@ -38,7 +38,7 @@ func (p pauser) run(b *testing.B, setting string, fields, bytes int) (seconds fl
 	}()
 	var cores unix.CPUSet
 	require.NoError(b, unix.SchedGetaffinity(0, &cores))
-	args := []string{"local", "exec", "--dir", dir, "--", "env", "-u", "KEDGE_RANK", "-u", "KEDGE_SIZE", "OMPI_MCA_mpi_yield_when_idle=0", "mpirun"}
+	args := []string{"local", "exec", "--dir", dir, "--", "env", "-u", "KEDGE_RANK", "-u", "KEDGE_SIZE", "KEDGE_SNAPSHOT=" + setting, "OMPI_MCA_mpi_yield_when_idle=0", "mpirun"}
 	for core := 0; cores.Count() > 0; core++ {
 		if cores.IsSet(core) {
 			args = append(args, "-n", "1", "taskset", "-c", fmt.Sprint(core), p.program, fmt.Sprint(fields), fmt.Sprint(bytes), fmt.Sprint(rounds), ":")

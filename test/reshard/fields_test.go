@@ -2,6 +2,7 @@ package reshard_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -15,23 +16,45 @@ import (
 
 const fieldNodes = 3
 
-// runFields runs testdata/fields.c, and returns the seconds that the slowest rank's load took, or 0 if it saved.
-func runFields(t testing.TB, cluster *local.Cluster, program string, ranks, fields, side int) (slowest float64) {
+// launchFields runs testdata/fields.c, and returns what each rank printed.
+func launchFields(t testing.TB, cluster *local.Cluster, program string, ranks int, args ...string) (printed []string, err error) {
 	run, outs := rand.Text(), make([]testenv.Buffer, ranks)
 	var cmds []*exec.Cmd
 	for rank := range ranks {
-		cmd := testenv.Command(t, program, fmt.Sprint(fields), fmt.Sprint(side))
+		cmd := testenv.Command(t, program, args...)
 		cmd.Env = slices.Concat(cmd.Env, cluster.Env(rank%fieldNodes), local.RankEnv(run, rank, ranks))
 		cmd.Stdout, cmds = &outs[rank], append(cmds, cmd)
 		require.NoError(t, cmd.Start())
 	}
 	for rank, cmd := range cmds {
-		require.NoError(t, cmd.Wait(), "%s", &outs[rank])
+		err = errors.Join(err, cmd.Wait())
+		printed = append(printed, outs[rank].String())
+	}
+	return printed, err
+}
+
+// runFields returns the seconds that the slowest rank's load took, or 0 if the ranks saved.
+func runFields(t testing.TB, cluster *local.Cluster, program string, ranks, fields, side int) (slowest float64) {
+	printed, err := launchFields(t, cluster, program, ranks, fmt.Sprint(fields), fmt.Sprint(side))
+	require.NoError(t, err, "%s", printed)
+	for _, text := range printed {
 		var seconds float64
-		_, _ = fmt.Sscan(outs[rank].String(), &seconds) // a save prints nothing
+		_, _ = fmt.Sscan(text, &seconds) // a save prints nothing
 		slowest = max(slowest, seconds)
 	}
 	return slowest
+}
+
+func TestARankThatForgetsAFieldCannotSave(t *testing.T) {
+	program, cluster := testenv.Compile(t, "cc", "testdata/fields.c"), up(t, local.Config{Nodes: fieldNodes})
+	runFields(t, cluster, program, 2, 3, 12)
+	for _, ranks := range []int{2, 3} {
+		printed, err := launchFields(t, cluster, program, ranks, "3", "12", "forget")
+		require.Error(t, err)
+		for _, text := range printed {
+			require.Contains(t, text, `rank 1 has not restored "f2"`)
+		}
+	}
 }
 
 func TestFieldsAreReshardedOneByOne(t *testing.T) {

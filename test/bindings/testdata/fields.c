@@ -197,11 +197,36 @@ static void beside(void) {
   GIVES(KEDGE_EINVAL, "names both");
 }
 
+/* Has the test end the agent, and start another. */
+static void lose_agent(void) { CHECK(puts("now") >= 0 && !fflush(stdout) && getchar() == '\n'); }
+
+/* The agent dies between two fields of a save, and then of a load. */
+static void orphan(void) {
+  int64_t *first = map(), *second = map();
+  for (int step = 1; step <= 2; step++) {
+    fill(first, ROOM, step), fill(second, ROOM, step);
+    SAVE(step, KEDGE_REQUIRED) {
+      words("first", first, ROOM);
+      if (turn && step == 2) lose_agent(), fill(first, ROOM, 0);
+      words("second", second, ROOM);
+    }
+    if (!result) result = kedge_wait(k, KEDGE_DURABLE, -1, NULL);
+    CHECK(result == (step == 1 ? KEDGE_OK : KEDGE_SKIPPED));
+  }
+  LOAD words("first", first, ROOM), lose_agent(), words("second", second, ROOM);
+  CHECK(result == KEDGE_ENOAGENT);
+  SAVE(3, KEDGE_REQUIRED) words("first", first, ROOM), words("second", second, ROOM);
+  GIVES(KEDGE_EUNSAFE, "could not restore");
+  reopen();
+  LOAD words("first", first, ROOM), words("second", second, ROOM);
+  CHECK(!result && is_filled(first, ROOM, 1) && is_filled(second, ROOM, 1));
+}
+
 int main(int argc, char **argv) {
-  const char *names[] = {"moves", "strides", "misuse", "unloaded", "beside"};
-  void (*trials[])(void) = {moves, strides, misuse, unloaded, beside};
+  const char *names[] = {"moves", "strides", "misuse", "unloaded", "beside", "orphan"};
+  void (*trials[])(void) = {moves, strides, misuse, unloaded, beside, orphan};
   CHECK(argc == 2 && !kedge_open(&k, NULL));
-  for (int i = 0; i < 5; i++)
+  for (size_t i = 0; i < sizeof names / sizeof *names; i++)
     if (!strcmp(argv[1], names[i])) trials[i](), puts("passed");
   return kedge_close(k);
 }
