@@ -31,6 +31,8 @@ never sees the call. And a polymorphic array must be passed inside `select type`
 One gap is left. A derived type with allocatable or pointer components has the same descriptor as a plain one, so it
 cannot be refused. It is the same mistake as protecting a C struct that holds pointers.
 
+Fortran has since moved to state by value, and the direct call proved unsafe in gfortran: see state-by-value.md.
+
 ## Python
 
 ctypes, not an extension module: no compiler or Python headers are needed at install time, and one file serves every

@@ -1,4 +1,4 @@
-# An assignment of the same shape moved a protected array (partly open)
+# An assignment of the same shape moved a protected array
 
 Scripts: fortran-same-shape-moves, which a model that tested the clients found, and fortran-move-unseen, which is still open. Release 0.3.0 has both.
 
