@@ -12,9 +12,16 @@ import (
 	"halyard.example/kedge/internal/lab/history"
 )
 
-// purge deletes or empties every file that the store has of the newest checkpoint, and then cuts the power. No command
-// is given until the files are back. The next allocation, on other nodes, has only the store to go by.
+// purge is met once by the leader that made the files, and once by a new cluster after a power cut.
 func (r *runner) purge() {
+	r.purgeAnd(func() {})
+	r.purgeAnd(func() { r.kill(r.nodes...) })
+	r.conclude()
+}
+
+// purgeAnd deletes or empties every file that the store has of the newest checkpoint. No command
+// is given until the files are back. The next allocation, on other nodes, has only the store to go by.
+func (r *runner) purgeAnd(fault func()) {
 	r.steps(2)
 	id := r.drain()
 	r.awaitSynced(id)
@@ -30,7 +37,7 @@ func (r *runner) purge() {
 			r.must(os.Truncate(path, 0))
 		}
 	}
-	r.kill(r.nodes...)
+	fault()
 	r.heal()
 	r.owed("the purged files to be written again", 0, func(ctx context.Context) error {
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
@@ -44,5 +51,4 @@ func (r *runner) purge() {
 	r.drain()
 	r.reallocate(r.emptyDisks)
 	r.whole(id, func() { r.steps(0) })
-	r.conclude()
 }
