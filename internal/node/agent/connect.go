@@ -43,7 +43,7 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 			records, err := a.mount(known.Origin)
 			return known, records, err
 		}
-		if code := errcode.CodeOf(err); code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom {
+		if code := errcode.CodeOf(err); code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom || code == errcode.Unsafe {
 			return known, "", err
 		}
 		if time.Since(warned) > storeWarnInterval {
