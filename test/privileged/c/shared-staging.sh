@@ -4,9 +4,9 @@
 # Lustre under localflock. So each agent deletes the files that the other nodes' ranks are writing, or have just restored.
 # Checkpoints are skipped with the blame on logind, and one can be saved with files missing that its rank wrote without error.
 # Right (C13, P3a): every checkpoint is saved whole; or such a KEDGE_STAGING is refused by name.
-# Two FUSE mounts of one directory stand for two clients, and each node has its own host name and boot ID. Needs: libfuse3-dev fuse3 pkg-config gcc.
+# Two FUSE mounts of one directory stand for two clients, and each node has its own host name, boot ID and disk. Needs: libfuse3-dev fuse3 pkg-config gcc.
 # CONTROL=1 gives each node a directory of its own, through the same FUSE program.
-. "$(dirname "$0")/../../lib/lib.sh" agents
+. "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
 at_exit 'umount -l $T/view0 $T/view1'
 build tiles.c tiles; build localfs.c localfs
 mkdir server0 server1 view0 view1
@@ -19,6 +19,9 @@ exec unshare --uts --mount sh -ec 'hostname n$0; mount --bind boot$0 /proc/sys/k
 END
 chmod +x on; for n in 0 1; do cat /proc/sys/kernel/random/uuid >boot$n; done
 ./on 0 true || no_setup "no namespaces"
+for n in 0 1; do
+    mkdir disk$n && truncate -s 2G image$n && mkfs.ext4 -q image$n && mount -o loop image$n disk$n || no_setup "no ext4 image"
+done
 for n in 0 1; do as=(./on $n); KEDGE_STAGING=$T/view$n agent n$n r$n a --dir $T/disk$n --memory 256MiB --nodes 2; done; as=()
 within 30 are_up 2 || { [ -z "$CONTROL" ] && tail -qn1 n?.log | grep KEDGE_STAGING && right "refused"; no_setup "no cluster: $(tail -n 3 n?.log)"; }
 launch_both() {
