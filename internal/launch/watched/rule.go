@@ -12,10 +12,11 @@ import (
 
 // set is the files with one label, as the watchers have listed them.
 type set struct {
-	key, label string
-	files      map[part]int
-	proof      proof
-	step       int64
+	key, label  string
+	files       map[part]int
+	proof       proof
+	step        int64
+	outnumbered bool // some part has finished more files under a later label, so a purge may have begun on this set
 }
 
 // proof is what shows that a set is finished. Each says more than the one before.
@@ -100,12 +101,17 @@ func (s *Session) isMarked(c set) bool {
 // finished returns those of the sets that the program has finished, newest first. One that is still open is found out later.
 func (s *Session) finished(sets []set, ended bool) (all []set) {
 	later, least := map[part]int{}, unfinished // the most files that each part has under one later label
+	closed := map[part]int{}                   // the same, without a newest label that has no marker and so may have temporary files
 	if ended {
 		least = exited
 	}
 	for _, c := range slices.Backward(sets) {
 		c.proof = followed
+		hasMarker := c.partsOf(s.watches) > 0
 		for p, count := range c.files {
+			if c.outnumbered = c.outnumbered || count < closed[p]; later[p] > 0 || hasMarker {
+				closed[p] = max(closed[p], count)
+			}
 			if p.Pattern < s.watches && later[p] < count {
 				c.proof, later[p] = unfinished, count
 			}

@@ -32,6 +32,9 @@ func TestNoLaunchStartsFromATornSet(t *testing.T) {
 	require.Greater(t, resumed, seeds)
 }
 
+// In this trial, the job's first two finished sets are each met when the program has purged the same one of their files.
+func TestAHalfPurgedSetIsNoFirstCheckpoint(t *testing.T) { require.Empty(t, newTrial(t, 949).run()) }
+
 // Each case hides from the Session what one part of the rule goes by.
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -93,7 +93,9 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 			return changedMeanwhile, nil
 		}
 	}
-	if s.Checker != "" {
+	if s.whole == nil && c.outnumbered {
+		return objection{why: "a later set has more files", kind: gone}, nil
+	} else if s.Checker != "" {
 		return s.judgeByCheck(ctx, own)
 	}
 	like, whose := s.whole, "the last whole set"

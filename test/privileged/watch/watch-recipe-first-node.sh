@@ -22,6 +22,8 @@ printf '%s\n' 'units lj' 'lattice fcc 0.8442' 'region box block 0 13 0 13 0 13' 
 J=$(sbatch --parsable --no-kill --open-mode=append -o job.out lammps.sbatch) || exit 2
 for i in $(seq 240); do [ -e restart.3000 ] && break; sleep 0.25; done
 [ -e restart.3000 ] || { cat job.out; echo "LAMMPS did not get going"; exit 2; }
+saved() { kedge list --store checkpoints --json | grep -q '"step"'; }
+await saved
 victim=$([ -n "$CONTROL" ] && echo 1 || echo 0)
 node_off $victim
 sleep 3
