@@ -105,3 +105,10 @@ func TestEveryRankOfASetCounts(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangedSizeNamesTheCheckForItsFormat(t *testing.T) {
+	s := newScripted(t)
+	j := s.run("--watch DIR/r.{step}", `printf 'CDF\1%99s' >r.1; printf 'CDF\1%999s' >r.2`)
+	j.wantExit(70)
+	require.Contains(t, j.said(), "give --check netcdf")
+}
