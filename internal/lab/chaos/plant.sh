@@ -52,7 +52,7 @@ plant rewound-run-saves unrestored 12 internal/control/coordinator/continues.go 
 plant good-run-refused kill-rank 12 internal/control/coordinator/continues.go 's/ || run.Verdict != nil//'
 plant log-trusted old-data "agents to refuse the store" "internal/format/ledger/drains.go internal/format/ledger/sweep.go" 's/len(unlisted) == 0/len(unlisted) >= 0/; s/case !slices.Contains(stored.Tombstones, d.Dir):/case false:/'
 plant recovered-unpinned old-log 11 internal/control/epoch/salvage.go 's/s.pin(d.Id, foundNote)/_ = d/'
-plant fork-guessed fork "an error for every rank" internal/control/catalog/fork.go 's/if theirs == nil {/if true {/'
+plant fork-guessed fork 4 internal/control/catalog/fork.go 's/if theirs == nil {/if true {/'
 plant members-unheard-of added-nodes 4 internal/control/coordinator/roster.go 's/if !witness.joining {/if true {/'
 plant empty-disks-vouch added-nodes 4 internal/control/coordinator/roster.go 's/m.Disk == 0 ||/true ||/'
 plant lost-for-good late-file 2 internal/control/coordinator/search.go 's/c.noteFound(k.Record)/_ = k/'
