@@ -32,6 +32,7 @@ type pulse struct {
 	seen    bool      // the leader has shown a run of this launch
 	heard   time.Time // the last sign of life
 	died    time.Time // when a dead rank was first seen
+	diedIn  string    // the ID of that rank's run
 	left    bool      // every rank has
 	excused time.Time // the last time that the ranks waited for Kedge
 	began   time.Time // the last time that they waited so before any checkpoint call, which is for a restore
@@ -73,10 +74,12 @@ func (p *pulse) update(o observation, run *pb.RunStatus) {
 	if run.LastId > p.lastID {
 		p.lastID, p.saves = run.LastId, p.saves+1
 	}
-	if !died {
+	// An agent soon forgets a run that has no rank left on its node, so the death is kept here.
+	if run.Id != p.diedIn || !died && run.Connected == run.Size { // the second had only lost its connection
 		p.died = time.Time{}
-	} else if p.died.IsZero() {
-		p.died = now
+	}
+	if died && p.died.IsZero() {
+		p.died, p.diedIn = now, run.Id
 	}
 	// Once every rank has left, what still runs is a script's own business.
 	if idleMs == math.MaxInt64 {

@@ -339,6 +339,24 @@ func TestSilence(t *testing.T) {
 		w.pass(minOrphaned + time.Second)
 		require.Equal(t, 1, w.kills)
 	})
+	t.Run("a death outlasts its agent's report, unless the rank is back or its run is over", func(t *testing.T) {
+		for _, c := range []struct {
+			then  func(*pb.RunStatus)
+			kills int
+		}{
+			{func(*pb.RunStatus) {}, 1},
+			{func(run *pb.RunStatus) { run.Connected = run.Size }, 0},
+			{func(run *pb.RunStatus) { run.Id = "the script's next" }, 0},
+		} {
+			w := rhythm(Config{}, time.Minute)
+			w.state.Nodes[0].Died, w.state.Nodes[0].Connected, w.state.Run.Connected, w.state.Run.Size = 1, 0, 1, 2
+			w.pass(10 * time.Second)
+			w.state.Nodes[0].Died = 0
+			c.then(w.state.Run)
+			w.pass(3 * time.Minute)
+			require.Equal(t, c.kills, w.kills)
+		}
+	})
 	t.Run("a script may go on after its ranks", func(t *testing.T) {
 		w := rhythm(Config{HangAfter: time.Minute}, time.Second)
 		for _, n := range w.state.Nodes {
