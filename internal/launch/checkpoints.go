@@ -31,6 +31,12 @@ func pins(status *pb.Status, state string) []*pb.CheckpointInfo {
 	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool { return !c.Pinned || c.State != state })
 }
 
+// onlyInMemory reports whether a saved checkpoint may end with the agents.
+func onlyInMemory(status *pb.Status) bool {
+	undrained := newest(status) != newestDurable(status) || len(pins(status, "saved"))+countOwed(status) > 0
+	return undrained && slices.ContainsFunc(status.GetNodes(), func(n *pb.NodeStatus) bool { return n.Hello.GetDiskless() })
+}
+
 // noLongerDurable returns what a drain made durable, which is checkpoint last and the pins before it, but is not so now.
 func noLongerDurable(status *pb.Status, last uint64) []*pb.CheckpointInfo {
 	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool {

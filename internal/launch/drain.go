@@ -18,6 +18,8 @@ import (
 // statusTries is how often a busy leader is asked how the job stands after its drain.
 const statusTries = 3
 
+var errDeadline = errors.New("the deadline has passed, so the copies are left on the nodes")
+
 // finish drains the job, and completes its result with what has become of its pins.
 func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 	if result.Outcome == Stopped {
@@ -64,18 +66,18 @@ func (r *runner) awaitFirstSave(ctx context.Context, requeue bool) {
 			cancel(errors.New("the allocation has ended"))
 		}()
 	}
-	var between setbacks
+	var headway headway
 	for asked, began := false, time.Now(); ctx.Err() == nil; asked = true {
 		status, _ := r.status(ctx)
 		inHand := status.GetDrain()
 		if status.GetJob() != "" || status.GetRun().GetOpenAttempts() == 0 || asked && inHand.GetId() == 0 || inHand.GetStillMs() > r.NodeWait.Milliseconds() {
 			return
 		}
-		if between.update(time.Now(), began, status) > r.NodeWait {
+		if headway.update(time.Now(), status); asked && headway.stuckAfter(r.Deadline, time.Now(), began, status) {
 			return
 		}
 		// The leader finds nothing to drain if the save cannot end, and also if the store pauses.
-		if _, err := r.awaitDrain(ctx, false, new(setbacks)); errcode.CodeOf(err) != errcode.Invalid {
+		if _, err := r.awaitDrain(ctx, false); errcode.CodeOf(err) != errcode.Invalid {
 			if err != nil {
 				r.emit(Event{Kind: "drain", Text: "no longer waiting for the first save: " + err.Error()})
 			}
@@ -86,7 +88,7 @@ func (r *runner) awaitFirstSave(ctx context.Context, requeue bool) {
 }
 
 // drain makes the newest checkpoint and the pins durable, and returns the newest. It
-// takes as long as the store needs, but gives up once no byte has moved for NodeWait.
+// takes as long as the store needs, but gives up once no byte has moved for NodeWait, or if it is stuck after the deadline.
 func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {
 	status, err := r.status(ctx)
 	if err == nil && status.Waiting == "" && status.Job == "" {
@@ -98,12 +100,10 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 	if pinned := pins(status, "saved"); len(pinned) > 0 {
 		r.emit(Event{Kind: "drain", Text: "draining the pins: " + describe(pinned...)})
 	}
-	return r.awaitDrain(ctx, clean, nil)
+	return r.awaitDrain(ctx, clean)
 }
 
-// awaitDrain counts failed tries as no progress only if it is given setbacks. They do not prove that the next try
-// will fail, so a checkpoint that the job has heard is saved is never given up for them.
-func (r *runner) awaitDrain(ctx context.Context, clean bool, setbacks *setbacks) (*pb.CheckpointInfo, error) {
+func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {
 	// The poller may close its client at any time.
 	leader, err := operator.Dial(ctx, r.Store)
 	if err != nil {
@@ -114,7 +114,7 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool, setbacks *setbacks)
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
-		stalled(r.watchDrain(moving, setbacks))
+		stalled(r.watchDrain(moving))
 	}()
 	var uncleaned error
 	answer, err := leader.Do(moving, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
@@ -150,7 +150,7 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool, setbacks *setbacks)
 }
 
 // watchDrain reports progress until ctx ends or the drain stalls.
-func (r *runner) watchDrain(ctx context.Context, setbacks *setbacks) error {
+func (r *runner) watchDrain(ctx context.Context) error {
 	var headway headway
 	began, reported := time.Now(), time.Now()
 	for {
@@ -165,15 +165,22 @@ func (r *runner) watchDrain(ctx context.Context, setbacks *setbacks) error {
 		status, err := r.status(ctx)
 		r.site.agents.revive(status, time.Now())
 		d := status.GetDrain()
-		if headway.update(time.Now(), status); max(headway.still(time.Now(), began), setbacks.update(time.Now(), began, status)) > r.NodeWait {
-			if problem := status.GetStoreError() + status.GetWaiting(); problem != "" {
-				err = errors.New(problem)
-			}
+		if problem := status.GetStoreError() + status.GetWaiting(); problem != "" {
+			err = errors.New(problem)
+		}
+		headway.update(time.Now(), status)
+		if headway.stuckAfter(r.Deadline, time.Now(), began, status) && (r.site.agents == nil || !onlyInMemory(r.last)) {
+			return fmt.Errorf("%w: %w", errDeadline, cmp.Or(err, errors.New("the drain stands still")))
+		} else if headway.still(time.Now(), began) > r.NodeWait {
 			return errors.Join(fmt.Errorf("its drain made no progress for %v", r.NodeWait), err)
 		}
 		if d.GetId() != 0 && time.Since(reported) > progressEvery {
 			reported = time.Now()
-			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("drained %s of %s, at %s", units.Size(d.BytesDone), units.Size(d.Bytes), units.Rate(d.BytesPerS))})
+			text := fmt.Sprintf("drained %s of %s, at %s", units.Size(d.BytesDone), units.Size(d.Bytes), units.Rate(d.BytesPerS))
+			if err != nil {
+				text += "; " + err.Error()
+			}
+			r.emit(Event{Kind: "drain", Text: text})
 		}
 	}
 }

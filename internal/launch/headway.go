@@ -25,39 +25,8 @@ func (h *headway) still(now, began time.Time) time.Duration {
 	return min(now.Sub(began), now.Sub(h.moved))
 }
 
-// vainTries is how often a drain must have fallen back before that is held against it.
-const vainTries = 3
-
-// setbacks tells a drain that only repeats itself, as into a full store, from one that gets on. Both move bytes.
-type setbacks struct {
-	id      uint64
-	done    int64
-	falling bool
-	kept    int64     // the most that a setback has left
-	since   time.Time // of the first setback that left so much
-	count   int       // since then
-}
-
-// update returns for how long the drain has failed and kept nothing more, counting from began at the earliest. It is 0
-// except as the drain starts over, so a try that is under way is never judged by earlier ones. A stored bundle clears the error.
-func (b *setbacks) update(now, began time.Time, status *pb.Status) (vain time.Duration) {
-	if b == nil || status == nil {
-		return 0
-	}
-	d := status.Drain
-	switch {
-	case status.StoreError == "" || d.GetId() != b.id:
-		*b = setbacks{id: d.GetId()}
-	case d.GetBytesDone() < b.done:
-		b.falling = true
-	case d.GetBytesDone() > b.done && b.falling:
-		if b.count == 0 || b.done > b.kept {
-			b.kept, b.since, b.count = b.done, now, 0
-		}
-		if b.falling, b.count = false, b.count+1; b.count >= vainTries {
-			vain = min(now.Sub(began), now.Sub(b.since))
-		}
-	}
-	b.done = d.GetBytesDone()
-	return vain
+// stuckAfter reports whether a deadline has passed, and the store fails or nothing moves. A drain that is getting on is no
+// wait, and to cut it short could cost a whole allocation's work. Tries at a full store move bytes too, so its error counts.
+func (h *headway) stuckAfter(deadline, now, began time.Time, status *pb.Status) bool {
+	return !deadline.IsZero() && now.After(deadline) && (status.GetStoreError() != "" || h.still(now, began) >= settleWait)
 }

@@ -9,26 +9,34 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-func TestOnlyADrainThatRepeatsItsFailureIsInVain(t *testing.T) {
-	for name, c := range map[string]struct {
-		problem string
-		done    []int64 // at each minute
-		want    time.Duration
-	}{
-		"a full store":                 {"full", []int64{9, 0, 9, 0, 9, 0, 9}, 4 * time.Minute},
-		"after some bundles":           {"full", []int64{9, 5, 9, 7, 5, 9, 5, 9}, 5 * time.Minute},
-		"no write has failed":          {"", []int64{9, 0, 9, 0, 9, 0, 9}, 0},
-		"two failures":                 {"full", []int64{9, 0, 3, 6, 9, 0, 1}, 0},
-		"a slow try after failures":    {"full", []int64{9, 0, 9, 0, 9, 0, 1, 2, 3, 4}, 0},
-		"other streams keep their way": {"full", []int64{90, 0, 9, 0, 9, 0, 9, 8, 20, 18, 30, 28, 40}, 0},
-	} {
-		var b setbacks
-		var vain time.Duration
-		for i, done := range c.done {
-			now := start.Add(time.Duration(i) * time.Minute)
-			b.update(now, start, nil)
-			vain = b.update(now, start, &pb.Status{StoreError: c.problem, Drain: &pb.DrainStatus{Id: 1, BytesDone: done}})
-		}
-		require.Equal(t, c.want, vain, name)
+func TestPastTheDeadlineOnlyADrainThatGetsOnIsAwaited(t *testing.T) {
+	deadline, later := start.Add(time.Hour), start.Add(2*time.Hour)
+	moving, full := &pb.Status{Drain: &pb.DrainStatus{BytesDone: 1}}, &pb.Status{StoreError: "full"}
+	var h headway
+	require.False(t, h.stuckAfter(deadline, deadline, start, full))
+	require.False(t, h.stuckAfter(time.Time{}, later, start, full))
+	require.True(t, h.stuckAfter(deadline, later, start, nil))
+	h.update(later, moving)
+	require.False(t, h.stuckAfter(deadline, later, start, moving))
+	require.True(t, h.stuckAfter(deadline, later, start, full))
+}
+
+func TestDisklessAgentsMayHaveTheOnlyCopies(t *testing.T) {
+	status := &pb.Status{Nodes: []*pb.NodeStatus{{Hello: &pb.Hello{}}}, Checkpoints: []*pb.CheckpointInfo{{State: "saved"}, {State: "saved"}}}
+	require.False(t, onlyInMemory(status))
+	status.Nodes[0].Hello.Diskless = true
+	require.True(t, onlyInMemory(status))
+	status.Checkpoints[1].State = "durable"
+	require.False(t, onlyInMemory(status))
+	status.Checkpoints[0].Pinned = true
+	require.True(t, onlyInMemory(status))
+}
+
+func TestAJobThatIsLeftUndrainedIsRequeuedOnlyIfTheStoreGained(t *testing.T) {
+	for durable, requeued := range map[uint64]bool{1: false, 2: true} {
+		r := Result{Outcome: Finished, began: 1}
+		r.leaveUndrained(errDeadline, &pb.Status{Checkpoints: []*pb.CheckpointInfo{{Id: durable, State: "durable"}, {Id: 3, State: "saved"}}})
+		require.Equal(t, Stopped, r.Outcome)
+		require.Equal(t, requeued, r.requeue)
 	}
 }

@@ -98,7 +98,7 @@ type Result struct {
 	lastKept bool               // that checkpoint is durable, though the job was taken back from it
 	missed   []int64            // the steps of pins that were skipped
 	barren   string             // the part of Reason that says why it is not requeued
-	began    uint64             // with that, the newest checkpoint at the first launch
+	began    uint64             // the newest checkpoint at the first launch
 }
 
 // String is a line for the job's log.

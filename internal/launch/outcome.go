@@ -38,11 +38,11 @@ func (s *supervisor) settle() {
 	default:
 		s.doubtFinish()
 	}
-	s.result.Launches = s.launches
+	s.result.Launches, s.result.began = s.launches, newest(s.first).GetId()
 	// An allocation too short to get anywhere would be requeued for ever.
-	if s.result.requeue && !s.result.starved && !s.stop.cutShort && s.status != nil && (s.launches == 0 || newest(s.status).GetId() <= newest(s.first).GetId()) {
+	if s.result.requeue && !s.result.starved && !s.stop.cutShort && s.status != nil && (s.launches == 0 || newest(s.status).GetId() <= s.result.began) {
 		s.result.requeue = false
-		s.result.barren, s.result.began = "; it saved no checkpoint"+cmp.Or(skips(run), ", so it needs a longer allocation"), newest(s.first).GetId()
+		s.result.barren = "; it saved no checkpoint" + cmp.Or(skips(run), ", so it needs a longer allocation")
 		s.result.Reason += s.result.barren
 	}
 	for _, m := range s.last.GetMissedPins() {
@@ -80,8 +80,11 @@ func (s *supervisor) unsettled(run *pb.RunStatus) bool {
 func (s *supervisor) pressed() bool {
 	stopped := s.stop.advised && !s.watching() || len(s.signals) > 0 || s.signalled.any || s.stop.cutShort && !s.witnessed()
 	undrained := newest(s.last) != newestDurable(s.last) || s.stop.pins+s.stop.owed > 0
-	hopeless := s.now.After(s.stop.deadline) && max(s.headway.still(s.now, s.since), s.savedInVain) >= settleWait
-	return s.stop.late(s.observation) && (stopped || undrained || hopeless || s.unclosed(s.last.GetRun()))
+	return s.stop.late(s.observation) && (stopped || undrained || s.outOfTime() || s.unclosed(s.last.GetRun()))
+}
+
+func (s *supervisor) outOfTime() bool {
+	return s.headway.stuckAfter(s.stop.deadline, s.now, s.since, s.status)
 }
 
 // unclosed reports whether ranks are still connected. A watched job's are its watchers, which
@@ -149,6 +152,8 @@ func (s *supervisor) doubtFinish() {
 	case !s.witnessed():
 		giveUp("no agent can say whether its last checkpoint was saved; `kedge list` shows what was")
 	case call == nil:
+	case call.Outcome == nil && s.outOfTime():
+		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0, but its last checkpoint was not saved by the deadline", requeue: true}
 	case call.Outcome == nil:
 		giveUp("its last checkpoint is not saved yet; `kedge status` says why")
 	case call.Outcome.Id == 0:
@@ -166,6 +171,16 @@ func (r *Result) creditLastSave() {
 	if r.barren != "" && r.Launches > 0 && r.Durable.GetId() > r.began {
 		r.Reason, r.barren, r.requeue = strings.Replace(r.Reason, r.barren, "", 1), "", true
 	}
+}
+
+// leaveUndrained takes in that the deadline has ended the wait for the last drain. A job that
+// has got nothing into the store is not requeued, since it would redo the same work for ever.
+func (r *Result) leaveUndrained(why error, last *pb.Status) {
+	r.requeue = (r.requeue || r.Outcome == Finished) && newestDurable(last).GetId() > r.began
+	if r.Outcome == Finished {
+		r.Outcome = Stopped
+	}
+	r.Reason += ", but " + why.Error()
 }
 
 // shortfall returns an error if the store lacks something of a job that has finished and was drained.

@@ -64,7 +64,10 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	result, err := r.supervise(ctx, s)
 	// Even with no launch, the nodes may hold what an earlier one could not drain.
 	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
-		err = r.finish(ctx, &result)
+		if err = r.finish(ctx, &result); errors.Is(err, errDeadline) {
+			result.leaveUndrained(err, r.last)
+			err = nil
+		}
 	}
 	if !result.ousted && s.launches > 0 { // or else the outputs are another `kedge run`'s to move
 		err = cmp.Or(err, r.putOutputsInPlace(ctx, s.ownRun, err == nil && result.Outcome == Finished))

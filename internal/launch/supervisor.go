@@ -116,8 +116,6 @@ type supervisor struct {
 	waitingFor        string // as last reported
 	ownRun            string // the last of this launch that the leader has shown
 	headway           headway
-	setbacks          setbacks
-	savedInVain       time.Duration // see setbacks.update; only if the drain in hand is an open save
 
 	observation
 	out decision
@@ -141,9 +139,6 @@ func (s *supervisor) decide(o observation) decision {
 	s.excuseSleep()
 	s.layout.observe(o.now, o.status)
 	s.headway.update(o.now, o.status)
-	if s.savedInVain = s.setbacks.update(o.now, s.since, o.status); o.status.GetDrain().GetId() <= newest(o.status).GetId() {
-		s.savedInVain = 0
-	}
 	s.ownRun = cmp.Or(s.run().GetId(), s.ownRun)
 	s.hearSignals()
 	s.hearProbe()

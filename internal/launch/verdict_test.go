@@ -247,7 +247,7 @@ func TestASaveThatStandsStillDoesNotKeepAFinishedJobPastItsDeadline(t *testing.T
 	w.step(&exit{})
 	w.pass(DefaultNodeWait / 2)
 	w.pass(time.Second)
-	w.wantEnd(GaveUp, "not saved yet")
+	w.wantEnd(Stopped, "not saved by the deadline")
 }
 
 func TestASaveThatEndsInTheLastDrainEarnsTheRequeue(t *testing.T) {

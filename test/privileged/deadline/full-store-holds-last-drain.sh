@@ -1,5 +1,4 @@
 #!/bin/bash
 # As full-store-outlasts-deadline, but the job has saved before.
 # Wrong: `kedge run` waits past its deadline and --node-wait for as long as the store is full. Right (R6): it ends. CONTROL=1 has room.
-# Takes about 90 s.
 FORM=later exec bash "$(dirname "$0")/full-store-outlasts-deadline.sh"

@@ -47,4 +47,5 @@ while jobs -rp | grep -qx $run; do
 done
 wait $run; status=$?
 cat log
+[ -n "$CONTROL" ] || { [ $status = 75 ] && grep -q 'no space left' log; } || wrong "status $status, or no word of the full store"
 right "it ended with $status, $SECONDS s after the job"
