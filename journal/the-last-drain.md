@@ -19,3 +19,18 @@ This deletes `setbacks`, and the status is 75 even if the job had finished, sinc
 - There is no deadline. A first save now waits for room as later ones always did, and the log names the store's error every 30 s.
 
 A job is requeued after such an exit only if the store has gained a checkpoint in this allocation. Otherwise a full store would have it redo the same work for ever.
+
+## Stalls
+
+One stall of 40 s, with drains of 6 s and four pins waiting, stopped a job at 49 s of its 300. The stop now allows one drain with its stall, and the others without.
+Only the leader can measure that, since `kedge run` asks every 5 s and may miss a whole drain. What is a stall?
+
+| Definition | Verdict |
+|---|---|
+| All the time in which no byte moves | Rejected. A store that takes the bytes at once and syncs for 28 s would seem to need no time, and pins would miss the deadline. |
+| The longest pause, less the longest pause of the drain before | Chosen. A pause that every drain has is no stall. For a leader's first drain, the pause after the last byte stands in for the drain before. |
+
+Bytes that are written again after a failure are no progress, or a retry into a socket's buffer would split one stall in two. "The shorter of the last two drains" is gone.
+Two errors remain. A second stall in one drain, or one in the first drain's last sync, counts as slowness, and stops the job early. A sync that has just become slow counts as a stall for one drain.
+
+`kedge run` used to find what the store is owed by matching the words that `kedge list` prints. The listing now has a field for it.

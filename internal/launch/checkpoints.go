@@ -44,10 +44,10 @@ func noLongerDurable(status *pb.Status, last uint64) []*pb.CheckpointInfo {
 	})
 }
 
-// countOwed leaves out the pins. A checkpoint that ends a round is owed too.
+// countOwed leaves out the pins.
 func countOwed(status *pb.Status) (n int) {
 	for _, c := range status.GetCheckpoints() {
-		if c.State == "saved" && !c.Pinned && (slices.Contains(c.KeptFor, "owed to the store") || slices.Contains(c.KeptFor, "last version of all names")) {
+		if c.State == "saved" && !c.Pinned && c.Owed {
 			n++
 		}
 	}

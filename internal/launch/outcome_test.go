@@ -120,18 +120,16 @@ func TestTheDeadlineLeavesTimeForWhatTheStoreIsOwed(t *testing.T) {
 	for step := range int64(3) {
 		w.save(step)
 	}
-	w.state.Checkpoints[0].KeptFor = []string{"owed to the store"}
+	w.state.Checkpoints[0].Owed = true
 	for w.halts == 0 {
 		w.pass(10 * time.Second)
 	}
 	require.InDelta(t, 2*1.5*time.Hour.Seconds(), end.Sub(w.clock).Seconds(), 2*maxMargin.Seconds())
 }
 
-func TestOneStalledDrainDoesNotCountForAllThatIsOwed(t *testing.T) {
-	s := stopper{started: start, deadline: start.Add(12 * time.Hour), owed: 8}
-	for _, took := range []time.Duration{time.Minute, time.Hour} {
-		s.measure(&pb.DrainStatus{LastTookMs: took.Milliseconds()})
-	}
+func TestOneStalledDrainDoesNotCountForAllThatWait(t *testing.T) {
+	s := stopper{started: start, deadline: start.Add(12 * time.Hour), owed: 5, pins: 3}
+	s.measure(&pb.DrainStatus{LastTookMs: time.Hour.Milliseconds(), LastStallMs: (59 * time.Minute).Milliseconds()})
 	require.Equal(t, (time.Hour+8*time.Minute)*3/2+s.margin()/2, s.drainLead())
 }
 

@@ -20,11 +20,11 @@ type drainPace struct {
 	longest advance // between two statuses
 }
 
-// project returns how long the whole drain will take, or 0 if too little is known.
+// project returns how long the whole drain will take, and would without its stall, or 0 if too little is known.
 // The rate leaves out the longest wait for an advance, so a stall counts once, and not for every byte that is left.
-func (p *drainPace) project(d *pb.DrainStatus) time.Duration {
+func (p *drainPace) project(d *pb.DrainStatus) (takes, unstalled time.Duration) {
 	if d.GetBytesPerS() == 0 {
-		return 0
+		return 0, 0
 	}
 	age := time.Duration(float64(d.BytesDone) / float64(d.BytesPerS) * float64(time.Second))
 	now := advance{d.BytesDone, age - time.Duration(d.StillMs)*time.Millisecond}
@@ -42,7 +42,8 @@ func (p *drainPace) project(d *pb.DrainStatus) time.Duration {
 	// The rate of a drain's first moments says little.
 	steady := advance{p.all.bytes - p.from.bytes - p.longest.bytes, p.all.took - p.from.took - p.longest.took}
 	if steady.bytes <= d.Bytes/10 {
-		return 0
+		return 0, 0
 	}
-	return age + time.Duration(float64(steady.took)*float64(d.Bytes-d.BytesDone)/float64(steady.bytes))
+	perByte := float64(steady.took) / float64(steady.bytes)
+	return age + time.Duration(perByte*float64(d.Bytes-d.BytesDone)), time.Duration(perByte * float64(d.Bytes))
 }

@@ -26,11 +26,11 @@ type stopper struct {
 	allocationEnd *time.Time // as last seen
 	cutShort      bool       // that has moved earlier, as by a preemption
 
-	drainTakes time.Duration    // 0 until one has been measured
-	lastTook   [2]time.Duration // the last two whole drains
-	pace       drainPace        // of the one under way
-	pins       int              // that have yet to drain
-	owed       int              // other checkpoints that the last drain waits for
+	drainTakes time.Duration // 0 until one has been measured
+	unstalled  time.Duration // the same without its stall
+	pace       drainPace     // of the one under way
+	pins       int           // that have yet to drain
+	owed       int           // other checkpoints that the last drain waits for
 
 	reason  string // empty until a stop is due
 	requeue bool
@@ -85,7 +85,7 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 		if s.pins > 0 {
 			s.reason += fmt.Sprintf(", with %s to drain first", health.Count(s.pins, "pin"))
 		}
-		if s.owed > 0 && s.lastTook[1] > 0 {
+		if s.owed > 0 && s.unstalled > 0 {
 			s.reason += fmt.Sprintf(", with %s owed to the store", health.Count(s.owed, "checkpoint"))
 		}
 		s.requeue = true
@@ -106,11 +106,10 @@ func (s *stopper) due(at time.Time, step time.Duration) bool {
 // leader knows of neither, so the figure is kept here.
 func (s *stopper) measure(d *pb.DrainStatus) {
 	takes := time.Duration(d.GetLastTookMs()) * time.Millisecond
-	if takes > 0 && takes != s.lastTook[1] {
-		s.lastTook = [2]time.Duration{cmp.Or(s.lastTook[1], takes), takes}
-	}
-	if takes = max(takes, s.pace.project(d)); takes > 0 {
-		s.drainTakes = takes
+	projected, unstalled := s.pace.project(d)
+	if max(takes, projected) > 0 {
+		s.drainTakes = max(takes, projected)
+		s.unstalled = max(takes-time.Duration(d.LastStallMs)*time.Millisecond, unstalled, time.Millisecond)
 	}
 	// A store that takes the bytes at once and then syncs them shows no rate, but the drain takes at least as long as it has so far.
 	if d.GetBytesPerS() > 0 && d.BytesDone > d.Bytes/10 {
@@ -126,12 +125,14 @@ func (s *stopper) margin() time.Duration { return min(maxMargin, s.deadline.Sub(
 // drainLead is how long before the deadline the drains of the pins, of what the store is owed, and of the last checkpoint
 // have to start. Other jobs share the store, so it allows half as much again as was measured.
 func (s *stopper) drainLead() time.Duration {
-	drains := time.Duration(1 + s.pins)
-	if s.drainTakes == 0 {
-		return drains * s.deadline.Sub(s.started) / 10
+	unmeasured := s.deadline.Sub(s.started) / 10
+	allow := func(measured time.Duration) time.Duration { return cmp.Or(measured*3/2, unmeasured) }
+	// A stall makes one drain long and leaves many waiting, so it counts once.
+	lead := allow(s.drainTakes) + time.Duration(s.pins)*allow(s.unstalled) + time.Duration(s.owed)*s.unstalled*3/2
+	if s.drainTakes > 0 {
+		lead += s.margin() / 2
 	}
-	// A stall makes one drain long and leaves many owed, and must not end the job. So those go by the shorter of two.
-	return (drains*s.drainTakes+time.Duration(s.owed)*min(s.lastTook[0], s.lastTook[1]))*3/2 + s.margin()/2
+	return lead
 }
 
 // late reports whether any more waiting would put the last drain at risk.

@@ -19,4 +19,4 @@ With a store that came back ten times slower, the last checkpoint was durable af
 
 **Tests.** Both scripts, `TestAStallCountsOnceInTheDrainUnderWay`, `TestASlowDrainIsBelievedEarly` and `TestAStoreThatComesBackSlowIsMeasuredAnew`.
 
-**Cost.** A slow drain is projected one advance later, which is about 5 s. A second stall in one drain still counts as slowness, and [two cases stay open](stall-multiplies-pins.md).
+**Cost.** A slow drain is projected one advance later, which is about 5 s. A second stall in one drain still counts as slowness, and [two cases were fixed later](stall-multiplies-pins.md).

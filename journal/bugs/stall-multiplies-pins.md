@@ -1,11 +1,13 @@
 # One stall is counted for each drain that waits
 
-Scripts: `stall-multiplies-pins.sh` and `stall-in-first-drain.sh`. A model that tested [a related fix](stall-multiplies-drain.md) found them. Both are **open**.
+Scripts: `stall-multiplies-pins.sh` and `stall-in-first-drain.sh`. A model that tested [a related fix](stall-multiplies-drain.md) found them.
 
 **How it showed.** Drains took 6 s. After one stall of 40 s, with four pins waiting, a job was stopped at 49 s of its 300, and all was drained at 82 s. A stall in the first drain did the same
 with four checkpoints that the rule was owed. No work is lost, but the rest of the allocation is.
 
 **Cause.** `drainLead` allows each pin the time of the last drain, which has the stall in it. Owed checkpoints go by the shorter of the last two drains, but after the first there is only one.
 
-**No fix was built.** A whole drain's time does not say whether the store stood still or has become slow. Letting pins go by the shorter of two drains would believe a slow store
+**Why 0.4.0 left it.** A whole drain's time does not say whether the store stood still or has become slow. Letting pins go by the shorter of two drains would believe a slow store
 a drain later, and pins that miss the deadline are lost, which is worse than an early stop. A fix needs the leader to report each drain's time without its stalls.
+
+**Closed** in that way: the leader measures the stall, and the stop allows for it once. See [the last drain](../the-last-drain.md#stalls).

@@ -67,6 +67,11 @@ func (r Retention) Why(id uint64) (all []string) {
 	return all
 }
 
+// Owes reports whether the store has to get a checkpoint for the rule, or as the end of a round.
+func (r Retention) Owes(id uint64) bool {
+	return slices.ContainsFunc(r.reasons, func(why reasons) bool { return why.id == id && (why.owed || why.endsRound) })
+}
+
 // Rule returns the store's rule for durable checkpoints.
 func (c Catalog) Rule() retention.Rule { return retention.Stored(c.Next.KeepRule) }
 

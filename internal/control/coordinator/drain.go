@@ -26,6 +26,8 @@ type drainState struct {
 	drainError  string
 	stoodStill  time.Duration // how long, in all, drains that were writing stood still before they were left, since one last ended
 	lastDrain   time.Duration
+	lastStall   time.Duration // a part of that
+	stalls      stallMeter
 	headStart   bool      // the last drain found bundles in the store, as a rollback's does, so lastDrain is no measure of a drain
 	streamRates []float64 // bytes a second of the latest drain tasks
 	manifesting []uint64  // the checkpoints whose manifests are being written
@@ -72,6 +74,8 @@ func (c *Coordinator) stepDrain() {
 		c.servedWait = k == urgent
 		c.event(&pb.Event{Kind: "drain", Id: k.Record.Id, Step: k.Record.Step})
 	}
+	done, _ := c.drainedBytes(k)
+	c.stalls.reach(done, c.now)
 	switch {
 	case k.Resumable:
 	case slices.Contains(k.InStore, false):
@@ -79,6 +83,25 @@ func (c *Coordinator) stepDrain() {
 	case catalog.Filled(k) && c.cat.Announced(k):
 		c.writeManifest(k)
 	}
+}
+
+// drainedBytes returns how much of k the store has taken, and its size.
+func (c *Coordinator) drainedBytes(k *pb.Checkpoint) (done, all int64) {
+	partial := map[int]int64{}
+	for _, t := range c.tasks {
+		if t.kind == pb.Task_DRAIN && t.checkpoint == k && !k.InStore[t.position] {
+			partial[t.position] = max(partial[t.position], t.done)
+		}
+	}
+	for _, bytes := range partial {
+		done += bytes
+	}
+	for position, b := range k.Record.Bundles {
+		if all += b.Bytes; k.InStore[position] {
+			done += b.Bytes
+		}
+	}
+	return done, all
 }
 
 // finishUnlogged ends the drains of earlier epochs that have all their bundles. They do not wait their turn, since a newer one's may take an hour.
@@ -189,6 +212,7 @@ func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {
 			drain.StartedUnixMs = c.now.UnixMilli()
 		}
 		c.drainMoved = c.now
+		c.stalls.begin(c.now)
 		clear(c.writers)
 	}
 	c.log(&pb.Entry{Op: &pb.Entry_Drain{Drain: drain}})

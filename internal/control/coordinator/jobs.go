@@ -78,7 +78,7 @@ func (c *Coordinator) finishManifest(job *storejob.WriteManifest, err error) {
 		if c.drainError = ""; id == c.cat.Drain.Id {
 			c.lastDrain = c.since(time.UnixMilli(c.cat.Drain.StartedUnixMs))
 			c.headStart = slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return c.writers[b.Id] == nil })
-			c.stoodStill = 0
+			c.stoodStill, c.lastStall = 0, c.stalls.end(c.now)
 			c.setDrain(nil, false)
 		}
 	}

@@ -143,4 +143,5 @@ func (c *Coordinator) holdClean() {
 // explain adds to info why k is kept, and what has gone wrong in it.
 func (c *Coordinator) explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
 	info.KeptFor, info.BlowUps = c.kept.Why(k.Record.Id), c.cat.BlowUps(k.Record)
+	info.Owed = !k.Durable && c.kept.Owes(k.Record.Id)
 }

@@ -175,37 +175,25 @@ func (c *Coordinator) runStatus() *pb.RunStatus {
 	return s
 }
 
-// lastTookMs returns the time of the last drain that has one, or 0.
-func (c *Coordinator) lastTookMs() int64 {
+// lastTookMs returns the time of the last drain that has one, or 0, and how much of that was a stall.
+func (c *Coordinator) lastTookMs() (took, stall int64) {
 	for _, e := range slices.Backward(c.cat.Events) {
 		if e.Kind == "durable" && e.TookMs > 0 {
-			return e.TookMs
+			return e.TookMs, e.StallMs
 		}
 	}
-	return 0
+	return 0, 0
 }
 
 func (c *Coordinator) drainStatus() *pb.DrainStatus {
-	s := &pb.DrainStatus{Slots: uint32(c.slots.total()), SlotsBusy: uint32(c.busy), LastTookMs: c.lastTookMs()}
+	s := &pb.DrainStatus{Slots: uint32(c.slots.total()), SlotsBusy: uint32(c.busy)}
+	s.LastTookMs, s.LastStallMs = c.lastTookMs()
 	k := c.cat.Find(c.cat.Drain.Id)
 	if k == nil {
 		return s
 	}
-	partial := map[int]int64{}
-	for _, t := range c.tasks {
-		if t.kind == pb.Task_DRAIN && t.checkpoint == k {
-			partial[t.position] = max(partial[t.position], t.done)
-		}
-	}
 	s.Id, s.StillMs = k.Record.Id, c.since(c.drainMoved).Milliseconds()
-	for position, b := range k.Record.Bundles {
-		s.Bytes += b.Bytes
-		if k.InStore[position] {
-			s.BytesDone += b.Bytes
-		} else {
-			s.BytesDone += partial[position]
-		}
-	}
+	s.BytesDone, s.Bytes = c.drainedBytes(k)
 	s.BytesPerS = int64(float64(s.BytesDone) / max(c.since(time.UnixMilli(c.cat.Drain.StartedUnixMs)), time.Millisecond).Seconds())
 	return s
 }

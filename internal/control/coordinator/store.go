@@ -96,8 +96,10 @@ func (c *Coordinator) noteStored() {
 		c.awaitRecord(k)
 		event := &pb.Event{Kind: "durable", Id: k.Record.Id, Step: k.Record.Step, Bytes: k.StoredBytes}
 		// A whole drain takes at least as long as one with a head start, so that may raise the figure.
-		if last := c.lastTookMs(); !c.headStart || last > 0 && c.lastDrain.Milliseconds() > last {
-			event.TookMs = c.lastDrain.Milliseconds()
+		if took := c.lastDrain.Milliseconds(); !c.headStart {
+			event.TookMs, event.StallMs = took, c.lastStall.Milliseconds()
+		} else if last, stall := c.lastTookMs(); last > 0 && took > last {
+			event.TookMs, event.StallMs = took, min(c.lastStall.Milliseconds(), took-(last-stall))
 		}
 		c.event(event)
 	}

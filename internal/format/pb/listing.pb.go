@@ -44,6 +44,7 @@ type CheckpointInfo struct {
 	Label              string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`
 	Versions           *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`
 	KeptFor            []string               `protobuf:"bytes,21,rep,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"` // each reason, such as "last 2 saved", "6h:4" or "pinned"
+	Owed               bool                   `protobuf:"varint,23,opt,name=owed,proto3" json:"owed,omitempty"`                     // the last drain waits for it, although there are newer ones
 	BlowUps            []*BlowUp              `protobuf:"bytes,22,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"` // that it comes after, and that nobody has dismissed
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -212,6 +213,13 @@ func (x *CheckpointInfo) GetKeptFor() []string {
 	return nil
 }
 
+func (x *CheckpointInfo) GetOwed() bool {
+	if x != nil {
+		return x.Owed
+	}
+	return false
+}
+
 func (x *CheckpointInfo) GetBlowUps() []*BlowUp {
 	if x != nil {
 		return x.BlowUps
@@ -223,7 +231,7 @@ var File_listing_proto protoreflect.FileDescriptor
 
 const file_listing_proto_rawDesc = "" +
 	"\n" +
-	"\rlisting.proto\x12\x05kedge\x1a\frecord.proto\"\xcc\x04\n" +
+	"\rlisting.proto\x12\x05kedge\x1a\frecord.proto\"\xe0\x04\n" +
 	"\x0eCheckpointInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -245,7 +253,8 @@ const file_listing_proto_rawDesc = "" +
 	"\bpin_note\x18\x0f \x01(\tR\apinNote\x12\x14\n" +
 	"\x05label\x18\x14 \x01(\tR\x05label\x12+\n" +
 	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\x12\x19\n" +
-	"\bkept_for\x18\x15 \x03(\tR\akeptFor\x12(\n" +
+	"\bkept_for\x18\x15 \x03(\tR\akeptFor\x12\x12\n" +
+	"\x04owed\x18\x17 \x01(\bR\x04owed\x12(\n" +
 	"\bblow_ups\x18\x16 \x03(\v2\r.kedge.BlowUpR\ablowUpsB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (

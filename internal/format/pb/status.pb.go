@@ -760,8 +760,9 @@ type DrainStatus struct {
 	BytesPerS     int64                  `protobuf:"varint,4,opt,name=bytes_per_s,json=bytesPerS,proto3" json:"bytes_per_s,omitempty"` // of checkpoint bytes, before compression
 	Slots         uint32                 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	SlotsBusy     uint32                 `protobuf:"varint,6,opt,name=slots_busy,json=slotsBusy,proto3" json:"slots_busy,omitempty"`
-	LastTookMs    int64                  `protobuf:"varint,7,opt,name=last_took_ms,json=lastTookMs,proto3" json:"last_took_ms,omitempty"` // the last whole drain
-	StillMs       int64                  `protobuf:"varint,8,opt,name=still_ms,json=stillMs,proto3" json:"still_ms,omitempty"`            // since the drain in hand last moved a byte
+	LastTookMs    int64                  `protobuf:"varint,7,opt,name=last_took_ms,json=lastTookMs,proto3" json:"last_took_ms,omitempty"`    // the last whole drain
+	StillMs       int64                  `protobuf:"varint,8,opt,name=still_ms,json=stillMs,proto3" json:"still_ms,omitempty"`               // since the drain in hand last moved a byte
+	LastStallMs   int64                  `protobuf:"varint,9,opt,name=last_stall_ms,json=lastStallMs,proto3" json:"last_stall_ms,omitempty"` // the part of last_took_ms that was a stall
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +849,13 @@ func (x *DrainStatus) GetLastTookMs() int64 {
 func (x *DrainStatus) GetStillMs() int64 {
 	if x != nil {
 		return x.StillMs
+	}
+	return 0
+}
+
+func (x *DrainStatus) GetLastStallMs() int64 {
+	if x != nil {
+		return x.LastStallMs
 	}
 	return 0
 }
@@ -986,6 +994,7 @@ type Event struct {
 	Tiers         *TierBytes `protobuf:"bytes,11,opt,name=tiers,proto3" json:"tiers,omitempty"`
 	Cause         string     `protobuf:"bytes,12,opt,name=cause,proto3" json:"cause,omitempty"`                              // of a skip
 	SlowdownUs    int64      `protobuf:"varint,13,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"` // saved: the most that an agent took from its ranks' cores since the call before
+	StallMs       int64      `protobuf:"varint,14,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`          // durable: the part of took_ms that was a stall
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1120,13 @@ func (x *Event) GetSlowdownUs() int64 {
 	return 0
 }
 
+func (x *Event) GetStallMs() int64 {
+	if x != nil {
+		return x.StallMs
+	}
+	return 0
+}
+
 var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
@@ -1210,7 +1226,7 @@ const file_status_proto_rawDesc = "" +
 	"\vskip_detail\x18\x0e \x01(\tR\n" +
 	"skipDetail\x12\x18\n" +
 	"\awaiting\x18( \x01(\bR\awaiting\x12\x1a\n" +
-	"\bprogress\x18) \x01(\x03R\bprogress\"\xe4\x01\n" +
+	"\bprogress\x18) \x01(\x03R\bprogress\"\x88\x02\n" +
 	"\vDrainStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1222,7 +1238,8 @@ const file_status_proto_rawDesc = "" +
 	"slots_busy\x18\x06 \x01(\rR\tslotsBusy\x12 \n" +
 	"\flast_took_ms\x18\a \x01(\x03R\n" +
 	"lastTookMs\x12\x19\n" +
-	"\bstill_ms\x18\b \x01(\x03R\astillMs\"\x88\x03\n" +
+	"\bstill_ms\x18\b \x01(\x03R\astillMs\x12\"\n" +
+	"\rlast_stall_ms\x18\t \x01(\x03R\vlastStallMs\"\x88\x03\n" +
 	"\x06Totals\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x18\n" +
@@ -1238,7 +1255,7 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc5\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe0\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x12\n" +
@@ -1254,7 +1271,8 @@ const file_status_proto_rawDesc = "" +
 	"\x05tiers\x18\v \x01(\v2\x10.kedge.TierBytesR\x05tiers\x12\x14\n" +
 	"\x05cause\x18\f \x01(\tR\x05cause\x12\x1f\n" +
 	"\vslowdown_us\x18\r \x01(\x03R\n" +
-	"slowdownUsB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"slowdownUs\x12\x19\n" +
+	"\bstall_ms\x18\x0e \x01(\x03R\astallMsB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_status_proto_rawDescOnce sync.Once
