@@ -34,3 +34,16 @@ Bytes that are written again after a failure are no progress, or a retry into a 
 Two errors remain. A second stall in one drain, or one in the first drain's last sync, counts as slowness, and stops the job early. A sync that has just become slow counts as a stall for one drain.
 
 `kedge run` used to find what the store is owed by matching the words that `kedge list` prints. The listing now has a field for it.
+
+## One domain
+
+There a checkpoint is saved only by its drain, and the last one waited for all of the one before. That is up to two drains, where the stop allows one and a half.
+
+The first design was to skip a periodic checkpoint if its drain and the last one's could not both end in time. It was not built. The leader would have to know the deadline,
+and in the bug's own script the earlier call is required and no drain has been measured yet, so nothing would be skipped.
+
+The same skip is made later instead, when no estimate is needed. Once the run is told to stop and its last checkpoint is whole on the nodes, an earlier save gives way if under half of it has drained, and so do the calls that queue behind it.
+So the two take one and a half drains at most. A pin never gives way. The last checkpoint is one that is required, or after which the ranks have left. A job that ignores the advice gets three such turns, as with two domains.
+
+The earlier call may have been required, but every rank has made a later call, so none waits for it, and nobody was told that it is saved.
+The cost shows if the allocation ends within one drain of the last call: the earlier checkpoint might have got there, and now neither does. A skip in advance has the same cost.

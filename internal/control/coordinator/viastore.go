@@ -89,12 +89,35 @@ func (c *Coordinator) storeBusy() bool {
 
 // overtakenInQueue returns a skip if a waits for the store with a later call ready behind it.
 func (c *Coordinator) overtakenInQueue(a *attempt, later []*attempt) *pb.Skip {
-	if a.pin || a.required || !c.needsStore(a) || !c.storeBusy() ||
-		!slices.ContainsFunc(later, func(b *attempt) bool { return b.skip == nil && c.held(b) }) {
+	switch {
+	case a.pin || !c.needsStore(a):
+		return nil
+	case slices.ContainsFunc(later, c.answersStop):
+		return madeWay()
+	case a.required || !c.storeBusy() || !slices.ContainsFunc(later, func(b *attempt) bool { return b.skip == nil && c.held(b) }):
 		return nil
 	}
 	return &pb.Skip{Cause: "store", Detail: c.whyViaStore(a) + ", a checkpoint is saved once it is in the store, " +
 		"and the store was still taking an earlier one; checkpoint less often"}
+}
+
+// answersStop reports whether a is ready, and may be the last checkpoint of a run that was told to stop.
+// Every rank has made its call, so none waits for an earlier one.
+func (c *Coordinator) answersStop(a *attempt) bool {
+	return c.cat.Run.Stop && a.skip == nil && (a.required || c.connectedRanks() == 0) && c.held(a) && c.discontinued(c.cat.Run, a) == nil
+}
+
+// holdsUpStop reports whether k and the last checkpoint would take more than the one and a half drains that a deadline allows.
+func (c *Coordinator) holdsUpStop(k *pb.Checkpoint) bool {
+	if !slices.ContainsFunc(c.attempts, c.answersStop) || k.Record.Pin || c.mustDrain(k.Record.Id) || c.overtaken >= lastCalls {
+		return false
+	}
+	done, all := c.drainedBytes(k)
+	return done < all/2
+}
+
+func madeWay() *pb.Skip {
+	return &pb.Skip{Cause: "store", Detail: "the job is stopping, and its last checkpoint goes to the store in place of this one"}
 }
 
 // routeViaStore is given the oldest commit that is not saved. It sends it through the store
@@ -116,6 +139,8 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 		skip = &pb.Skip{Cause: "store", Detail: "the only copy of a part of the checkpoint was lost before it reached the store"}
 	case next != nil && !k.Record.Pin && c.recorded(next):
 		skip = &pb.Skip{Cause: "store", Detail: "a later checkpoint was saved in two domains before this one reached the store"}
+	case c.holdsUpStop(k):
+		skip, c.overtaken = madeWay(), c.overtaken+1
 	}
 	if skip != nil {
 		c.announceSkip(&pb.Outcome{Seq: k.Record.Seq, Step: k.Record.Step, Skip: skip.Of(k.Record.Pin)}, k.Record.Pin)

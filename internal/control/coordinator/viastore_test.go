@@ -52,6 +52,39 @@ func TestCallsThatWaitForTheStoreGiveWayToLaterOnesUnlessPinned(t *testing.T) {
 	require.Equal(t, []string{"", "store", "", "store", ""}, causes)
 }
 
+func TestInOneDomainTheLastCheckpointWaitsForHalfADrainAtMost(t *testing.T) {
+	for name, c := range map[string]struct {
+		stop, pin bool
+		done      int64
+		want      []string
+	}{
+		"early in the drain": {stop: true, done: 40, want: []string{"store", "store", ""}},
+		"late in the drain":  {stop: true, done: 60, want: []string{"", "store", ""}},
+		"behind pins":        {stop: true, pin: true, want: []string{"", "", ""}},
+		"with no stop":       {want: []string{"", "", ""}},
+	} {
+		s, run := alone(t)
+		call := func(a *pb.AttemptReport) { a.Required, a.Pin, a.Bundle.Bytes = true, c.pin, 100 }
+		s.capture(run, call)()
+		s.pass(3 * time.Second)
+		s.ups[0].Report.Tasks = []*pb.TaskReport{{Id: s.c.tasks[0].id, BytesDone: c.done}}
+		s.capture(run, call)()
+		s.capture(run, call)()
+		if c.stop {
+			s.c.Command(1, &pb.Command{Verb: pb.Command_HALT})
+		}
+		s.pass(3 * time.Second)
+		for range 3 {
+			s.finishTasks(drained)
+		}
+		var causes []string
+		for _, o := range s.outcomes() {
+			causes = append(causes, o.Skip.GetCause())
+		}
+		require.Equal(t, c.want, causes, name)
+	}
+}
+
 func TestAClusterThatDropsToOneDomainGoesOnSaving(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b")
