@@ -22,6 +22,11 @@ var errDeadline = errors.New("the deadline has passed, so the copies are left on
 
 // finish drains the job, and completes its result with what has become of its pins.
 func (r *runner) finish(ctx context.Context, result *Result) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if r.Requeue && result.requeue {
+		go r.requeueAtTerm(ctx, result.Reason)
+	}
 	if result.Outcome == Stopped {
 		r.awaitFirstSave(ctx, r.Requeue && result.requeue)
 	}

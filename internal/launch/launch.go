@@ -139,13 +139,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 		return result, context.Cause(ctx)
 	}
 	if c.Requeue && result.requeue {
-		// Slurm may end this process before the caller can report anything.
-		r.emit(Event{Kind: "requeue", Text: "requeueing the Slurm job: " + result.Reason})
-		if failed := requeueWithin(ctx, r.site.limit.grantedUnix(), c.NodeWait, retryEvery); errors.Is(failed, errCancelled) {
-			r.emit(Event{Kind: "requeue", Text: failed.Error()})
-		} else {
-			err = errors.Join(err, failed)
-		}
+		err = errors.Join(err, r.requeue(ctx, result.Reason))
 	}
 	return result, err
 }

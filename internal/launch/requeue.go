@@ -3,9 +3,12 @@ package launch
 import (
 	"context"
 	"errors"
+	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/control/rpc"
@@ -46,6 +49,29 @@ var errCancelled = errors.New("the Slurm job was cancelled, so it is not requeue
 
 // requeueTries is how often a controller that answers may fail to requeue the job. It may have been away in between.
 const requeueTries = 3
+
+// requeue does no harm if Slurm has requeued the job already.
+func (r *runner) requeue(ctx context.Context, reason string) error {
+	// Slurm may end this process before the caller can report anything.
+	r.emit(Event{Kind: "requeue", Text: "requeueing the Slurm job: " + reason})
+	err := requeueWithin(ctx, r.site.limit.grantedUnix(), r.NodeWait, retryEvery)
+	if errors.Is(err, errCancelled) {
+		r.emit(Event{Kind: "requeue", Text: err.Error()})
+		return nil
+	}
+	return err
+}
+
+// requeueAtTerm runs beside the last drain, which may go on until Slurm kills this process. It asks
+// once Slurm has begun to end the allocation, since a requeue before that would cut the drain short.
+func (r *runner) requeueAtTerm(ctx context.Context, reason string) {
+	for r.site.limit.await(ctx); ctx.Err() == nil; rpc.Sleep(ctx, pollEvery) {
+		if slices.Contains(r.signalsSoFar(), os.Signal(syscall.SIGTERM)) {
+			_ = r.requeue(ctx, reason) // Run tries again, and reports
+			return
+		}
+	}
+}
 
 // requeueWithin requeues the job, and waits up to limit for a controller that is away. Slurm would also
 // requeue the job's next allocation, or a job that was cancelled, so each try first asks how it stands.
