@@ -47,3 +47,11 @@ So the two take one and a half drains at most. A pin never gives way. The last c
 
 The earlier call may have been required, but every rank has made a later call, so none waits for it, and nobody was told that it is saved.
 The cost shows if the allocation ends within one drain of the last call: the earlier checkpoint might have got there, and now neither does. A skip in advance has the same cost.
+
+## The requeue
+
+`kedge run` asked for the requeue after the last drain, so a drain that lasted until `SIGKILL` cost a preempted job its place in the queue. To ask at the allocation's end would cut the drain short,
+since Slurm looks at its limits only every 30 s, and a site may allow more. So it asks at the `SIGTERM` that comes after that end, and goes on draining.
+
+In a trial with Slurm 22.05, `PreemptMode=CANCEL` and the default `KillWait`, the signal came 17 s after the end. Slurm took the requeue of the job that it was already ending, the drain was still moving 12 s later, and the job was requeued once.
+This needs `exec kedge run`, as in the example, since a batch script's shell dies of that signal. So a first save, which nobody was told is saved, still gives way to the requeue at the allocation's end.
