@@ -24,6 +24,7 @@
 #include "c/items.c"
 #include "c/lifetime.c"
 #include "c/link.c"
+#include "c/loop.c"
 #include "c/message.c"
 #include "c/notice.c"
 #include "c/opened.c"

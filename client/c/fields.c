@@ -2,65 +2,12 @@
  *
  * A field has an item among the regions, so that it is placed, listed and accounted for as they are.
  * Its memory is read or written only inside the call that names it, or under a guard that this call has set. */
-#include "fields.h"
-
-/* Which run of the routine is under way. */
-enum turn { NO_TURN, LISTING, COPYING, LOADING };
-
-struct fields {
-  enum turn turn;
-  uint64_t pass;         /* counts the runs, from 1 */
-  size_t next;           /* the index of the item that is likely to be named next */
-  size_t count, copied;  /* of the items that are fields */
-  uint64_t bytes_before; /* of all regions, when the save began */
-  int64_t loaded_id;     /* the checkpoint of the latest load, if that succeeded */
-  int failure;           /* the first in this save or load */
-  char error[KEDGE_ERROR_BYTES];
-  char stray[MAX_NAME + 1]; /* a field that was named outside any loop */
-  struct items arrays;      /* the global ones of which this load's shard has blocks under other names */
-  struct items dropped;     /* the names given to kedge_drop in this load */
-  struct attempt attempt;
-  struct fetched fetched;
-};
-
-/* Keeps the first failure and its message, which later calls may overwrite. Returns that failure. */
-static int note_failure(kedge_t *k, int code) {
-  struct fields *f = k->fields;
-  if (f->failure) return kdg_fail(k, f->failure, "%s", f->error);
-  if (code) strcpy(f->error, k->error);
-  return f->failure = code;
-}
+#include "loop.h"
 
 static int have_fields(kedge_t *k) {
   int code = kdg_usable(k);
   if (!code && !k->fields && !(k->fields = calloc(1, sizeof *k->fields))) code = k->broken = kdg_fail_errno(k, "list the fields");
   return code;
-}
-
-static enum turn turn_of(const kedge_t *k) { return k && k->fields ? k->fields->turn : NO_TURN; }
-
-bool kdg_is_saving(const kedge_t *k) { return turn_of(k) == LISTING || turn_of(k) == COPYING; }
-int kedge_is_loading(const kedge_t *k) { return turn_of(k) == LOADING; }
-
-int kedge_has(const kedge_t *k, const char *name) { return kedge_is_loading(k) && (kdg_find(&k->saved_items, name) || kdg_find(&k->fields->arrays, name)); }
-
-/* Ends the loop that is under way with this code and k->error, once the program has finished it. */
-int kdg_fail_loop(kedge_t *k, int code) { return note_failure(k, code); }
-
-/* Fails the call, and the loop too, if one is under way. */
-int kdg_check_no_loop(kedge_t *k, const char *call) {
-  if (!turn_of(k)) return KEDGE_OK;
-  char why[KEDGE_ERROR_BYTES];
-  snprintf(why, sizeof why, "%s was called before the loop of %s had ended; let that loop finish, and use kedge_cancel to give it up", call,
-           kdg_is_saving(k) ? "kedge_saving" : "kedge_loading");
-  note_failure(k, kdg_fail(k, KEDGE_EINVAL, "%s", why));
-  return kdg_fail(k, KEDGE_EINVAL, "%s", why);
-}
-
-/* Fails a call that would leave the handle's fields out. */
-int kdg_check_no_fields(kedge_t *k) {
-  if (!k->fields || !k->fields->count) return KEDGE_OK;
-  return kdg_fail(k, KEDGE_EINVAL, "rank %d has fields, which only kedge_saving and kedge_loading can reach; use those", k->rank);
 }
 
 /* A program that names a field once, as it would protect a region, must not go on to save without it. */
@@ -175,7 +122,7 @@ int kedge_fields(kedge_t *k, const kedge_field_t *list, size_t count) {
   }
   if (!list) code = kdg_fail(k, KEDGE_EINVAL, "kedge_fields needs a list of fields");
   for (size_t i = 0; !code && !f->failure && i < count; i++) code = take_field(k, list[i]);
-  return note_failure(k, code);
+  return kdg_fail_loop(k, code);
 }
 
 /* The routine runs again even after a failure, so that any collective calls in it stay matched. */
@@ -183,8 +130,8 @@ static void end_listing(kedge_t *k) {
   struct fields *f = k->fields;
   if (f->failure) forget_fields_before(k, 1); /* the run stopped short, so it only counts them */
   else forget_fields_before(k, f->pass);
-  if (k->regions.count > MAX_ENTRIES) forget_fields_before(k, UINT64_MAX), note_failure(k, too_many_fields(k));
-  note_failure(k, kdg_open_call(k, &f->attempt, note_failure(k, KEDGE_OK)));
+  if (k->regions.count > MAX_ENTRIES) forget_fields_before(k, UINT64_MAX), kdg_fail_loop(k, too_many_fields(k));
+  kdg_fail_loop(k, kdg_open_call(k, &f->attempt, kdg_fail_loop(k, KEDGE_OK)));
   begin_turn(f, COPYING);
 }
 
@@ -192,8 +139,8 @@ static int end_save(kedge_t *k) {
   struct fields *f = k->fields;
   if (f->turn == LISTING) end_listing(k);
   for (size_t i = 0; !f->failure && f->copied < f->count && i < k->regions.count; i++)
-    if (k->regions.at[i].pass == f->pass - 1) note_failure(k, runs_differ(k, k->regions.at[i].name));
-  int code = kdg_close_call(k, &f->attempt, note_failure(k, KEDGE_OK));
+    if (k->regions.at[i].pass == f->pass - 1) kdg_fail_loop(k, runs_differ(k, k->regions.at[i].name));
+  int code = kdg_close_call(k, &f->attempt, kdg_fail_loop(k, KEDGE_OK));
   if (code && k->region_bytes != f->bytes_before) kdg_expect(k);
   f->turn = NO_TURN, f->failure = KEDGE_OK;
   return code;
@@ -204,8 +151,8 @@ static void begin_save(kedge_t *k, int64_t step, unsigned flags) {
   f->attempt = (struct attempt){.step = step, .flags = flags, .by_value = true, .started = kdg_now(), .table_fd = -1, .buffer_fd = -1};
   f->bytes_before = k->region_bytes;
   begin_turn(f, LISTING);
-  note_failure(k, check_stray(k));
-  if (flags & KEDGE_DEFERRED) note_failure(k, kdg_fail(k, KEDGE_EINVAL, "fields cannot be deferred; leave KEDGE_DEFERRED out"));
+  kdg_fail_loop(k, check_stray(k));
+  if (flags & KEDGE_DEFERRED) kdg_fail_loop(k, kdg_fail(k, KEDGE_EINVAL, "fields cannot be deferred; leave KEDGE_DEFERRED out"));
 }
 
 /* Both saves count as calls, as they do on the ranks that finished their loops. */
@@ -264,13 +211,13 @@ static int begin_load(kedge_t *k) {
   begin_turn(f, LOADING);
   code = check_stray(k);
   if (!code) code = list_saved_arrays(k);
-  note_failure(k, code ? code : kdg_load_files(k, &f->fetched));
+  kdg_fail_loop(k, code ? code : kdg_load_files(k, &f->fetched));
   return KEDGE_OK;
 }
 
 static int end_load(kedge_t *k, kedge_info_t *info) {
   struct fields *f = k->fields;
-  int code = kdg_end_load(k, &f->fetched, info, note_failure(k, KEDGE_OK));
+  int code = kdg_end_load(k, &f->fetched, info, kdg_fail_loop(k, KEDGE_OK));
   /* Any field may be torn after a failure, so the next load must take them all again. */
   f->loaded_id = code ? 0 : k->saved_info.id;
   forget_fields_before(k, code ? UINT64_MAX : 1);
@@ -294,22 +241,13 @@ int kedge_loading(kedge_t *k, kedge_info_t *info, int *result) {
   return 1;
 }
 
-int kedge_cancel(kedge_t *k, const char *why) {
-  int code = kdg_usable(k);
-  if (code) return code;
-  char reason[KEDGE_ERROR_BYTES];
-  snprintf(reason, sizeof reason, "%s", why && *why ? why : "the application called kedge_cancel");
-  code = kdg_fail(k, KEDGE_EINVAL, "%s", reason);
-  return turn_of(k) ? note_failure(k, code) : code;
-}
-
 int kedge_drop(kedge_t *k, const char *name) {
   int code = kdg_usable(k);
   if (code) return code;
   if (!name) return kdg_fail(k, KEDGE_EINVAL, "kedge_drop needs a name");
   const struct item *region = kdg_find(&k->regions, name);
   if (region && !region->pass && (code = kedge_unprotect(k, name))) return code;
-  if (kedge_is_loading(k)) return kdg_add(&k->fields->dropped, name) ? KEDGE_OK : note_failure(k, kdg_fail_errno(k, "drop the field"));
+  if (kedge_is_loading(k)) return kdg_add(&k->fields->dropped, name) ? KEDGE_OK : kdg_fail_loop(k, kdg_fail_errno(k, "drop the field"));
   kdg_remove(&k->unfilled, name);
   kdg_forget_path(k, name);
   return KEDGE_OK;

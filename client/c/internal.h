@@ -157,7 +157,7 @@ struct kedge {
   struct published published; /* the last that was read whole */
 
   struct items regions;
-  struct fields *fields; /* see fields.c; NULL until it is needed */
+  struct fields *fields; /* see loop.h; NULL until it is needed */
   bool disjoint;         /* no region has moved since they were found not to overlap */
   size_t next_probed;    /* see kdg_check_heap */
   struct items refused;  /* names whose latest protect failed */
@@ -336,11 +336,13 @@ bool kdg_differ(const struct item *a, const struct item *b, const char *key);
 void kdg_sum_same(kedge_t *k);
 int kdg_check_meaning(kedge_t *k, const struct item *region, const struct item *saved);
 
-/* fields.c */
+/* loop.c */
 bool kdg_is_saving(const kedge_t *k);
 int kdg_fail_loop(kedge_t *k, int code);
 int kdg_check_no_loop(kedge_t *k, const char *call);
 int kdg_check_no_fields(kedge_t *k);
+
+/* fields.c */
 int kdg_end_loop(kedge_t *k);
 
 /* reshard.c */
