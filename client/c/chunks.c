@@ -28,7 +28,7 @@ static bool read_chunk(kedge_t *k, uint32_t chunk, char *to, struct range truste
   for (const struct span *s = v->spans + kdg_span_after(v, start); s < v->spans + v->table->spans && s->offset < end; s++) {
     uint64_t from = kdg_max(s->offset, start), bytes = kdg_min(s->offset + s->bytes, end) - from;
     uint64_t address = s->address + (from - s->offset);
-    if (kdg_is_unguarded(&k->snapshot, s, address)) continue; /* a field whose own call copies this part */
+    if (*kdg_lifted(&k->snapshot, s, address / BLOCK)) continue; /* a field whose own call copies this part */
     if (read_memory(to + (from - start), address, bytes, trusted)) continue;
     kdg_void(k, "a region was freed before its copy had finished; call kedge_unprotect or kedge_wait first");
     return false;

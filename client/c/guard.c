@@ -14,13 +14,9 @@ static struct range block_range(const struct span *span, uint64_t block) {
   return (struct range){kdg_max(span->address, block * BLOCK), kdg_min(span->address + span->bytes, (block + 1) * BLOCK)};
 }
 
-static unsigned char *lifted(const struct snapshot *s, const struct span *span, uint64_t block) {
-  return &s->lifted[s->first_block[span - s->view.spans] + (block - span->address / BLOCK)];
-}
-
 static void set_lifted(const struct snapshot *s, const struct span *span, bool value) {
   uint64_t first = span->address / BLOCK;
-  memset(lifted(s, span, first), value, (span->address + span->bytes - 1) / BLOCK - first + 1);
+  memset(kdg_lifted(s, span, first), value, (span->address + span->bytes - 1) / BLOCK - first + 1);
 }
 
 /* What anyone has read from memory that changed under its guard is in doubt. */
@@ -32,7 +28,7 @@ static void on_change(kedge_t *k, const struct uffd_msg *m) {
     const struct span *span = &s->view.spans[i];
     uint64_t start = kdg_max(span->address, changed.start), end = kdg_min(span->address + span->bytes, changed.end);
     for (uint64_t block = start / BLOCK; start < end && block * BLOCK < end; block++) {
-      if (*lifted(s, span, block)) continue;
+      if (*kdg_lifted(s, span, block)) continue;
       kdg_void(k, remapped);
       return;
     }
@@ -97,8 +93,6 @@ void kdg_guard_nothing_yet(kedge_t *k) {
   for (uint32_t i = 0; i < k->snapshot.view.table->spans; i++) set_lifted(&k->snapshot, &k->snapshot.view.spans[i], true);
 }
 
-bool kdg_is_unguarded(const struct snapshot *s, const struct span *span, uint64_t address) { return *lifted(s, span, address / BLOCK); }
-
 /* On failure, either none of the span is protected or the snapshot is void. */
 bool kdg_guard_span(kedge_t *k, const struct span *span) {
   if (!enrol(k, whole_mapping(&k->snapshot, span)) && !enrol(k, (struct uffdio_range){span->address, span->bytes})) {
@@ -113,7 +107,7 @@ bool kdg_guard_span(kedge_t *k, const struct span *span) {
 
 static bool can_lift(const struct snapshot *s, const struct span *span, uint64_t block) {
   struct range r = block_range(span, block);
-  return r.start < r.end && !*lifted(s, span, block) && kdg_is_secure(s, span->offset + (r.start - span->address), r.end - r.start);
+  return r.start < r.end && !*kdg_lifted(s, span, block) && kdg_is_secure(s, span->offset + (r.start - span->address), r.end - r.start);
 }
 
 /* Lifts a block and its neighbours, as far as they have been copied. */
@@ -124,7 +118,7 @@ static void lift_around(kedge_t *k, const struct span *span, uint64_t block) {
   while (first && can_lift(s, span, first - 1)) first--;
   while (can_lift(s, span, last + 1)) last++;
   if (!set_protection(k, (struct range){block_range(span, first).start, block_range(span, last).end}, false)) kdg_void(k, remapped);
-  else memset(lifted(s, span, first), 1, last - first + 1);
+  else memset(kdg_lifted(s, span, first), 1, last - first + 1);
 }
 
 /* Lifts the spans that start in these bytes of the shard. They must be secure. */

@@ -240,6 +240,11 @@ static inline uint64_t kdg_up(uint64_t n, uint64_t unit) { return kdg_down(n + u
 static inline uint64_t kdg_page(void) { return (uint64_t)getpagesize(); }
 static inline char *kdg_pointer(uint64_t address) { return (char *)(uintptr_t)address; }
 
+/* Whether the block with this number, which is part of the span, is without write protection. */
+static inline unsigned char *kdg_lifted(const struct snapshot *s, const struct span *span, uint64_t block) {
+  return &s->lifted[s->first_block[span - s->view.spans] + (block - span->address / BLOCK)];
+}
+
 #pragma GCC visibility push(hidden)
 
 /* util.c */
@@ -444,7 +449,6 @@ void kdg_orphan(kedge_t *k);
 bool kdg_guard(kedge_t *k);
 void kdg_guard_nothing_yet(kedge_t *k);
 bool kdg_guard_span(kedge_t *k, const struct span *span);
-bool kdg_is_unguarded(const struct snapshot *s, const struct span *span, uint64_t address);
 void kdg_lift(kedge_t *k, uint64_t offset, uint64_t bytes);
 void kdg_unguard(kedge_t *k);
 void kdg_serve_faults(kedge_t *k);
