@@ -85,7 +85,7 @@ func Tether(ctx context.Context, argv []string, rope *os.File) (status int, err 
 		}
 	}()
 	exited := make(chan int, 1)
-	go func() { exited <- Reap(cmd.Process.Pid) }()
+	go func() { exited <- reap(cmd.Process.Pid) }()
 	select {
 	case status = <-exited:
 	case <-ctx.Done():
@@ -100,8 +100,8 @@ func Tether(ctx context.Context, argv []string, rope *os.File) (status int, err 
 // signalled is what a shell adds to the number of the signal that ended a process.
 const signalled = 128
 
-// Reap waits for any child, until that is rank, and returns its status as a shell would.
-func Reap(rank int) (status int) {
+// reap waits for any child, until that is rank, and returns its status as a shell would.
+func reap(rank int) (status int) {
 	for {
 		var how syscall.WaitStatus
 		switch pid, err := syscall.Wait4(-1, &how, 0, nil); {

@@ -27,3 +27,26 @@ func TestASupervisedJobChangesOnlyItsOwnFiles(t *testing.T) {
 	require.Equal(t, "./own refused 0 of 15\n./link refused 13 of 15\n"+precious+" refused 15 of 15\n", string(out))
 	require.Equal(t, 7, cmd.ProcessState.ExitCode())
 }
+
+func TestASupervisedJobGetsItsSignals(t *testing.T) {
+	if err := rehearsal.CanConfine(); err != nil {
+		t.Skip(err)
+	}
+	const job = `
+import os, signal
+child = os.fork()
+if not child:
+    os.kill(os.getpid(), signal.SIGSTOP)
+    os._exit(3 if os.path.exists("continued") else 1)
+print(os.WIFSTOPPED(os.waitpid(child, os.WUNTRACED)[1]))
+open("continued", "w").close()
+os.kill(child, signal.SIGCONT)
+print(os.WEXITSTATUS(os.waitpid(child, 0)[1]), flush=True)
+os.kill(os.getpid(), signal.SIGTERM)`
+	work := t.TempDir()
+	cmd := testenv.Command(t, testenv.Kedge(t), "rehearsal", "supervise", work, work, "python3", "-c", job)
+	cmd.Dir = work
+	out, _ := cmd.CombinedOutput()
+	require.Equal(t, "True\n3\n", string(out))
+	require.Equal(t, 143, cmd.ProcessState.ExitCode())
+}

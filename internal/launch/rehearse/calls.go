@@ -25,13 +25,11 @@ type change struct {
 
 const none = -1
 
-// call is the kernel's struct seccomp_notif.
+// call is a system call at which a thread has stopped.
 type call struct {
-	id        uint64
-	thread, _ uint32
-	number, _ uint32
-	_         uint64
-	args      [6]uint64
+	thread int
+	number uint32
+	args   [6]uint64
 }
 
 // ownEntries begins the paths that mean something else in each process.
@@ -63,7 +61,7 @@ func (c *call) open() (fd int, err error) {
 // text reads a string of the caller's. The read ends early where its memory does.
 func (c *call) text(address uint64) (string, error) {
 	text := make([]byte, unix.PathMax)
-	n, err := unix.ProcessVMReadv(int(c.thread), []unix.Iovec{{Base: unsafe.SliceData(text), Len: unix.PathMax}}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(text)}}, 0)
+	n, err := unix.ProcessVMReadv(c.thread, []unix.Iovec{{Base: unsafe.SliceData(text), Len: unix.PathMax}}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(text)}}, 0)
 	text, _, _ = bytes.Cut(text[:max(n, 0)], []byte{0})
 	return string(text), err
 }

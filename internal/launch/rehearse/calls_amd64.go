@@ -1,6 +1,10 @@
 package rehearse
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 const auditArch = unix.AUDIT_ARCH_X86_64
 
@@ -26,4 +30,21 @@ var changes = map[uint32]change{
 	unix.SYS_FCHMODAT2:     {path: 1, flags: 3},
 	unix.SYS_UTIMENSAT:     {path: 1, flags: 3},
 	unix.SYS_FCHOWNAT:      {path: 1, flags: 4},
+}
+
+// judgeCall has the kernel skip a stopped thread's call, and return an error, unless it passes the check.
+func judgeCall(thread int, writable []string) error {
+	var r unix.PtraceRegs
+	if err := unix.PtraceGetRegs(thread, &r); err != nil {
+		return err
+	}
+	c := call{thread, uint32(r.Orig_rax), [6]uint64{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9}}
+	err := c.check(writable)
+	if err == nil {
+		return nil
+	}
+	refusal := unix.EPERM
+	errors.As(err, &refusal)
+	r.Orig_rax, r.Rax = ^uint64(0), -uint64(refusal)
+	return unix.PtraceSetRegs(thread, &r)
 }
