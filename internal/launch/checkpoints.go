@@ -26,14 +26,13 @@ func newestDurable(status *pb.Status) *pb.CheckpointInfo {
 	return newestWith(status, func(c *pb.CheckpointInfo) bool { return c.State == "durable" })
 }
 
-// pins returns the pinned checkpoints that are in a state.
-func pins(status *pb.Status, state string) []*pb.CheckpointInfo {
-	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool { return !c.Pinned || c.State != state })
+func undrainedPins(status *pb.Status) []*pb.CheckpointInfo {
+	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool { return !c.Pinned || c.State != "saved" })
 }
 
 // onlyInMemory reports whether a saved checkpoint may end with the agents.
 func onlyInMemory(status *pb.Status) bool {
-	undrained := newest(status) != newestDurable(status) || len(pins(status, "saved"))+countOwed(status) > 0
+	undrained := newest(status) != newestDurable(status) || len(undrainedPins(status))+countOwed(status) > 0
 	return undrained && slices.ContainsFunc(status.GetNodes(), func(n *pb.NodeStatus) bool { return n.Hello.GetDiskless() })
 }
 

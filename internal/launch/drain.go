@@ -102,7 +102,7 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 	if last := newest(status); last != nil && last.State != "durable" {
 		r.emit(Event{Kind: "drain", Text: fmt.Sprintf("draining checkpoint %d (step %d, %s)", last.Id, last.Step, units.Size(last.Bytes))})
 	}
-	if pinned := pins(status, "saved"); len(pinned) > 0 {
+	if pinned := undrainedPins(status); len(pinned) > 0 {
 		r.emit(Event{Kind: "drain", Text: "draining the pins: " + describe(pinned...)})
 	}
 	return r.awaitDrain(ctx, clean)
@@ -142,7 +142,7 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 			return nil, fmt.Errorf("the store has no whole copy of %s any more; keep the nodes' disks, and run `kedge verify` with agents on them", describe(damaged...))
 		}
 	}
-	switch stranded := pins(r.last, "saved"); {
+	switch stranded := undrainedPins(r.last); {
 	case err == nil:
 		return durable, nil
 	case len(stranded) > 0 && errcode.CodeOf(err) != errcode.Lost: // which names them itself

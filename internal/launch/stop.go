@@ -55,7 +55,7 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 	s.allocationEnd = new(o.allocationEnd)
 	s.measure(o.status.GetDrain())
 	if o.status != nil {
-		s.pins, s.owed = len(pins(o.status, "saved")), countOwed(o.status)
+		s.pins, s.owed = len(undrainedPins(o.status)), countOwed(o.status)
 	}
 	halt := o.status.GetHaltUnixMs()
 	if o.status != nil && s.earlierHalt == nil {
