@@ -44,7 +44,7 @@ Each test failed before its fix.
 | `kedge recover` listed a checkpoint as durable whose manifest had only one copy. | It writes the other. | `TestSalvageMendsTheManifestOfWhatItLists` |
 | A rank heard that a mended checkpoint was durable while the store log still called it damaged. | The rank waits for the log, as `kedge drain --wait` does. | `TestARankHearsOfAMendingOnlyOnceTheStoreLogHasIt` |
 | A program that closed Kedge and opened it again replaced its own run, if one rank's last call was late. | The next run waits while the last has ranks, and none has died. | `TestAProgramThatOpensKedgeAgainWaitsForItsOwnLateRank` |
-| A node's old record of a deleted checkpoint came back as lost. | The log keeps the ID of the newest deleted one. An older record that is not whole is not among the last saved. Refusing all such records could have dropped one that the rule is owed. | `TestAnOldRecordOfADeletedCheckpointIsNotListedAsLost` |
+| A node's old record of a deleted checkpoint came back as lost. | The log keeps the ID of the newest deleted one. An older record that is not whole is not listed. The first fix deleted it, and so broke retention in 11 of the simulation's 600 seeds. | `TestAnOldRecordOfADeletedCheckpointIsNotListedAsLost` |
 | `kedge verify` said that a node does not hold a bundle. | A check is left out if its node has given the copy up since it was queued. A copy that goes during its own check is still reported. | `TestVerifyDoesNotAskForACopyThatHasGoneSinceItBegan` |
 | A check that waited 30 s behind others on its node counted as failed. | Their progress counts for it until it begins. | `TestACheckThatWaitsBehindOthersOnItsNodeHasNotStalled` |
 | `kedge events --follow` missed events after a backup was put back. | It tells epochs apart by their nonces. | `TestAFollowerMissesNoEventsAfterABackupIsPutBack` |

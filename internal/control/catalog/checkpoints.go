@@ -181,11 +181,17 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 func (c Catalog) collect(id uint64) {
 	i, _ := c.position(id)
 	c.NextChanged = c.NextChanged || c.Checkpoints[i].Dir != ""
-	if alive(c.Checkpoints[i]) {
+	if alive(c.Checkpoints[i]) && !slices.ContainsFunc(c.Checkpoints[:i], func(k *pb.Checkpoint) bool { return !k.Durable }) {
 		c.Next.Outdated = max(c.Next.Outdated, id)
 	}
 	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
 	if EpochOf(id) < c.Epoch() {
 		c.Collected = append(c.Collected, id)
 	}
+}
+
+// Relic reports whether k may be only the record of a checkpoint that was deleted, which a node has brought back.
+func (c Catalog) Relic(k *pb.Checkpoint) bool {
+	id := k.Record.Id
+	return id <= c.Next.Outdated && id < c.Stored.Floor && !k.Manifest && !k.PassedOver && !c.Pinned(id)
 }

@@ -102,9 +102,8 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
 		held := id > c.Released
-		relic := id <= c.Next.Outdated && !k.Manifest && !k.PassedOver && !whole(k) // a node has brought back the record of one that was deleted
 		why := reasons{
-			id: id, lastSaved: saved < limits.Saved && (held && !relic || k.Manifest) && !slices.Contains(carried, id), lastDurable: k.Manifest && durable < limits.Durable.Last,
+			id: id, lastSaved: saved < limits.Saved && (held || k.Manifest) && !slices.Contains(carried, id), lastDurable: k.Manifest && durable < limits.Durable.Last,
 			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.Manifest) || c.Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
 		}

@@ -56,13 +56,15 @@ func TestAnOldRecordOfADeletedCheckpointIsNotListedAsLost(t *testing.T) {
 	require.Nil(t, s.c.cat.Find(deleted.Id))
 	s.finishTasks(s.writeBundle)
 	s.finishTasks(s.writeBundle)
+	s.saveOne(run)
+	s.finishTasks(s.writeBundle)
 
 	s.claim("second", "c", "d")
 	s.hello.Settings.Keep = 3
 	s.ups[0].Records, s.ups[0].Inherited = []uint64{deleted.Id}, []*pb.Record{deleted}
 	s.lead(s.c.cat)
 	s.pass(3 * time.Minute)
-	require.Equal(t, []int64{1, 6}, s.steps())
+	require.Equal(t, []int64{6, 7}, s.steps())
 }
 
 func TestARankHearsOfAMendingOnlyOnceTheStoreLogHasIt(t *testing.T) {

@@ -159,7 +159,7 @@ func (c *Coordinator) runStatus() *pb.RunStatus {
 		}
 	}
 	for _, k := range c.cat.Checkpoints {
-		if k.Record.Run == run.Origin && !c.visible(k) {
+		if k.Record.Run == run.Origin && !c.visible(k) && !c.cat.Relic(k) {
 			s.OpenAttempts++
 		}
 	}
