@@ -80,6 +80,7 @@ static int aside_step(const struct berth *b, char *text) { return move_latest(b,
 static int copied_aside_step(const struct berth *b, char *text) {
   char copy[BERTH_PATH_BYTES];
   struct stat info;
+  if (kdg_check_not_held(b, text)) return KEDGE_EINVAL;
   int code = aside_step(b, text), from = code ? -1 : open(b->aside, O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
   if (from < 0) return code || errno == ENOENT || errno == ELOOP ? code : kdg_output_error(text, "open", b->name);
   snprintf(copy, sizeof copy, "%s-copy", b->home);

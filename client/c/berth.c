@@ -178,7 +178,7 @@ static bool remove_run_directory(const struct berth *b, const char *run) {
 }
 
 bool kdg_remove_run(const struct berth *b, const char *run) {
-  static const char *const endings[] = {".fed-new", ".fed", ".left", ".keeper"};
+  static const char *const endings[] = {".fed-new", ".fed", ".spare-new", ".spare", ".left", ".keeper"};
   char path[BERTH_PATH_BYTES];
   bool removed = kdg_disarm_run(b, run) && remove_run_directory(b, run);
   for (size_t i = 0; removed && i < sizeof endings / sizeof *endings; i++) removed = is_unlinked(kdg_run_entry(b, run, endings[i], path));
@@ -187,13 +187,15 @@ bool kdg_remove_run(const struct berth *b, const char *run) {
 
 int kdg_moor(const struct berth *b, char *text) {
   char run[RUN_DIGITS + 1];
+  int code = kdg_leave_spare(b, text);
+  if (code && code != KEDGE_EUNSAFE) return code;
   if (rename(b->file, b->place)) {
     if (errno != ENOENT || !kdg_linked_run(b, b->place, run) || strcmp(run, b->run)) return kdg_output_error(text, "rename this run's file to", b->name);
     return KEDGE_OK; /* the program has moved its file elsewhere */
   }
   if (!kdg_sync_directory(b->place)) return kdg_output_error(text, "sync the directory of", b->name);
   if (kdg_remove_run(b, b->run)) rmdir(b->home);
-  return KEDGE_OK;
+  return code;
 }
 
 int kdg_tell_of_hidden_rows(const struct berth *b, int code, char *text) {

@@ -8,6 +8,7 @@
  *   .NAME.kedge/RUN.left     shows that too, once that rank has left
  *   .NAME.kedge/RUN.link1-2  links that wait to become NAME
  *   .NAME.kedge/RUN.fed      see feed.c
+ *   .NAME.kedge/RUN.spare    see spare.c; it may be left as NAME.kedge-spare
  */
 #ifndef KEDGE_BERTH_H
 #define KEDGE_BERTH_H
@@ -19,6 +20,8 @@ enum { RUN_DIGITS = 16, NO_RANK = -1, BERTH_PATH_BYTES = PATH_MAX + 512 };
 
 /* How long a file system's client may go on denying a name that its server has. */
 #define CACHE_PATIENCE (120 * SECOND)
+
+#define NOT_APPENDED "has been emptied, moved or rewritten; open its path only to append, as with \"a\" or position='append'"
 
 /* How a program's own file goes into the run's. */
 struct feed {
@@ -41,9 +44,11 @@ struct berth {
     bool joined, keeper;
     bool live;         /* the file has begun as this run's version of the output */
     int64_t staged_at; /* when the earlier runs were listed, or 0 */
+    enum voucher by;   /* the store, if the run would take the place of any file */
     bool settled;      /* the leader has since shown the run to be current, and the rank has done its part of taking over */
     struct items earlier;
     bool filled, away; /* by a restore to `mark`, which may have found no file */
+    bool spared;       /* the rank keeps RUN.spare */
     struct mark mark;
     ino_t source;   /* of the version that the file follows on from */
     int64_t common; /* how many bytes they share */
@@ -79,7 +84,20 @@ int kdg_tell_of_hidden_rows(const struct berth *b, int code, char *text);
 /* Renames the run's file into place, and removes the rest. */
 int kdg_moor(const struct berth *b, char *text);
 
+/* spare.c */
+bool kdg_is_spare_lasting(const struct berth *b);
+bool kdg_make_spare_lasting(const struct berth *b);
+int kdg_renew_spare(struct berth *b, char *text);
+/* For a file that has been seen to grow to so many bytes by appending. It removes a spare that is not lasting. */
+bool kdg_update_spare(const struct berth *b, int64_t bytes);
+/* Changes the open version, which has that name, for its spare, if it has lost any of the spare's rows. */
+int kdg_prefer_spare(const struct berth *b, const char *name, int *fd, struct stat *info, char *text);
+/* KEDGE_EUNSAFE says that the run's file has lost rows, and that the spare has been left for that reason. */
+int kdg_leave_spare(const struct berth *b, char *text);
+
 /* takeover.c */
+/* Fails if the program or a script has the output open by its public name. */
+int kdg_check_not_held(const struct berth *b, char *text);
 /* For a run that the leader has accepted. */
 int kdg_stage_berth(struct berth *b, char *text);
 /* Stages, and makes the run's file what the mark describes. It changes no other run's. */

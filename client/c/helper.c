@@ -23,7 +23,7 @@ static void hear_agent(kedge_t *k, struct chores *c) {
     if (m.kind == BUFFER) kdg_map(k, &m, fd);
     struct mapping *buffer = m.kind == ALLOCATED ? kdg_mapped(k, m.arg[0]) : NULL;
     if (buffer) buffer->allocated = true, buffer->wanted = (struct range){0, kdg_min(buffer->bytes, c->asked_bytes)};
-    if (m.kind == VOUCH) k->vouched = (int64_t)kdg_max((uint64_t)k->vouched, m.arg[0]);
+    if (m.kind == VOUCH) kdg_take_vouch(k, &m);
     if (m.kind == PREPARED) c->prepared = true;
     if (m.kind == COPIED && k->snapshot.view.table && m.arg[0] == k->snapshot.seq) k->snapshot.finishing = true;
     kdg_close(&fd);

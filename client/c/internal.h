@@ -132,6 +132,9 @@ struct notice {
   int fds[2]; /* the table, or -1 if there is no notice; the files, or -1 */
 };
 
+/* The leader can show that no run of its allocation has replaced this one. Only the store knows of later allocations. */
+enum voucher { BY_LEADER, BY_STORE, VOUCHERS };
+
 struct kedge {
   struct kedge *next; /* among the process's handles */
   int broken;         /* the result of every call, once opening has failed */
@@ -168,10 +171,11 @@ struct kedge {
   bool dropped;   /* in the latest restore, some rank lacked a block that it saved */
   uint64_t restored_after; /* so many calls */
   struct items outputs;  /* see output.c */
+  struct items wards;    /* see orphans.c */
   struct survey *survey; /* of them; NULL until there is one */
   bool uncut;            /* the latest restore failed on this rank alone, as it took one over */
   struct roll *roll;     /* see roll.c; may be NULL */
-  _Atomic int64_t vouched; /* the latest time at which the run is known to have been current */
+  _Atomic int64_t vouched[VOUCHERS]; /* the latest time at which the run is known to have been current */
   struct items asked; /* the names given to kedge_write_path */
   struct items taken; /* those of the last call, if its files have gone and only such names have been given since */
   bool asked_before;  /* all of those were for an earlier call */
@@ -373,6 +377,13 @@ void kdg_trust_outputs(kedge_t *k);
 void kdg_settle_outputs(kedge_t *k);
 int kdg_leave_outputs(kedge_t *k);
 
+/* orphans.c, in the order in which a restore calls them */
+int kdg_protect_wards(kedge_t *k);
+void kdg_unprotect_wards(kedge_t *k);
+int kdg_join_wards(kedge_t *k);
+int kdg_cut_orphans(kedge_t *k); /* after the verdict */
+void kdg_dismiss_wards(kedge_t *k);
+
 /* roll.c */
 bool kdg_enrol_output(kedge_t *k, const char *name, bool present);
 void kdg_update_roll(kedge_t *k, int64_t deadline);
@@ -380,7 +391,8 @@ void kdg_leave_roll(kedge_t *k);
 
 /* vouch.c */
 void kdg_ask_for_vouch(kedge_t *k);
-bool kdg_await_vouch(kedge_t *k, int64_t patience);
+void kdg_take_vouch(kedge_t *k, const struct message *m);
+bool kdg_await_vouch(kedge_t *k, enum voucher by, int64_t patience);
 
 /* gate.c */
 #define NOT_SYNCED "its outputs were not synced within KEDGE_REQUIRED_TIMEOUT; check their file system"

@@ -1,29 +1,79 @@
-/* Finds the program's descriptors for a file. Even from the clerk, "self" has the program's. */
+/* Finds the descriptors that the program and its scripts have for a file. Even from the clerk, "self" has the program's. */
 #include "internal.h"
 #include "rewind.h"
 
 #include <dirent.h>
+#include <inttypes.h>
 
-static bool is_opened_so(const char *fd, enum opened how) {
+static bool is_opened_so(const char *process, const char *fd, enum opened how) {
   char path[PATH_MAX];
   long long offset = 0;
   unsigned flags = 0;
   if (how == OPEN_AT_ALL) return true;
-  snprintf(path, sizeof path, "/proc/self/fdinfo/%s", fd);
+  snprintf(path, sizeof path, "/proc/%s/fdinfo/%s", process, fd);
   FILE *info = fopen(path, "re");
   bool writes = info && fscanf(info, "pos: %lld flags: %o", &offset, &flags) == 2 && (flags & O_ACCMODE) != O_RDONLY;
   if (info) fclose(info);
   return writes && (how == OPEN_TO_OVERWRITE ? !(flags & O_APPEND) : how == OPEN_AND_WRITTEN ? offset > 0 : true);
 }
 
+static DIR *list_descriptors(const char *process) {
+  char path[64];
+  snprintf(path, sizeof path, "/proc/%s/fd", process);
+  return opendir(path);
+}
+
+/* Returns the next descriptor's number, or NULL. */
+static const char *next_descriptor(DIR *fds, char real[PATH_MAX]) {
+  const struct dirent *e = fds ? readdir(fds) : NULL;
+  ssize_t bytes = e ? readlinkat(dirfd(fds), e->d_name, real, PATH_MAX - 1) : 0;
+  real[bytes < 0 ? 0 : bytes] = 0;
+  return e ? e->d_name : NULL;
+}
+
 bool kdg_is_open_here(const char *real, enum opened how) {
-  DIR *fds = opendir("/proc/self/fd");
+  char name[PATH_MAX];
+  DIR *fds = list_descriptors("self");
   bool open = false;
-  for (const struct dirent *e; fds && !open && (e = readdir(fds));) {
-    char name[PATH_MAX];
-    ssize_t bytes = readlinkat(dirfd(fds), e->d_name, name, sizeof name);
-    open = bytes == (ssize_t)strlen(real) && !memcmp(name, real, (size_t)bytes) && is_opened_so(e->d_name, how);
-  }
+  for (const char *fd; !open && (fd = next_descriptor(fds, name));) open = !strcmp(name, real) && is_opened_so("self", fd, how);
   if (fds) closedir(fds);
   return open;
+}
+
+static pid_t parent_of(const char *process) {
+  char path[64], line[256];
+  pid_t parent = 0;
+  snprintf(path, sizeof path, "/proc/%s/status", process);
+  FILE *status = fopen(path, "re");
+  while (status && fgets(line, sizeof line, status) && sscanf(line, "PPid: %d", &parent) != 1) continue;
+  if (status) fclose(status);
+  return parent;
+}
+
+/* It is read only once, since a launcher has many descriptors and a rank may have many outputs. */
+static struct items written_by_ancestors;
+
+static void list_ancestors_files(void) {
+  char process[16], name[PATH_MAX];
+  for (pid_t pid = getppid(); pid > 0; pid = parent_of(process)) {
+    snprintf(process, sizeof process, "%d", pid);
+    DIR *fds = list_descriptors(process);
+    for (const char *fd; (fd = next_descriptor(fds, name));)
+      if (*name == '/' && is_opened_so(process, fd, OPEN_TO_WRITE)) kdg_add(&written_by_ancestors, name);
+    if (fds) closedir(fds);
+  }
+}
+
+/* See internal/launch/scriptfiles.go. */
+static bool is_open_around_launch(const char *real) {
+  const char *listed = kdg_env("KEDGE_LAUNCHER_FILES");
+  char hash[17];
+  snprintf(hash, sizeof hash, "%016" PRIx64, kdg_hash(0, real));
+  return listed && strstr(listed, hash);
+}
+
+bool kdg_is_open_in_job(const char *real) {
+  static pthread_once_t once = PTHREAD_ONCE_INIT;
+  pthread_once(&once, list_ancestors_files);
+  return kdg_find(&written_by_ancestors, real) || is_open_around_launch(real) || kdg_is_open_here(real, OPEN_TO_WRITE);
 }

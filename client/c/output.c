@@ -14,9 +14,9 @@ struct output {
 };
 
 /* Release 0.2.0 saved a mark's first word, and 0.3.0 its first three. */
-static int protect_mark(kedge_t *k, const char *name, struct output *o, uint64_t bytes) {
+int kdg_protect_mark(kedge_t *k, const char *name, struct mark *mark, uint64_t bytes) {
   int64_t words = (int64_t)(bytes / sizeof(int64_t));
-  int code = kedge_protect_same(k, name, &o->mark, "i8", words > 1, &words, KEDGE_ORDER_C);
+  int code = kedge_protect_same(k, name, mark, "i8", words > 1, &words, KEDGE_ORDER_C);
   char description[MAX_DESCRIPTION];
   if (!code) snprintf(description, sizeof description, "%soutput=1\n", kdg_find(&k->regions, name)->text);
   return code ? code : kedge_describe(k, name, description);
@@ -41,9 +41,14 @@ static void enliven_outputs(kedge_t *k) {
   }
 }
 
-static int advance_outputs(kedge_t *k, int64_t vouched) {
+static void pass_vouches(kedge_t *k, int64_t verdict_at) {
+  for (int by = 0; by < VOUCHERS; by++) k->survey->vouched[by] = verdict_at ? verdict_at : k->vouched[by];
+}
+
+static int advance_outputs(kedge_t *k, int64_t verdict_at) {
   struct survey *s = k->survey;
-  s->accepted = true, s->vouched = vouched;
+  s->accepted = true;
+  pass_vouches(k, verdict_at);
   int code = kdg_advance_berths(s, kdg_after(k->required_timeout));
   return code == KEDGE_ETIMEOUT ? no_answer(k, true) : code ? kdg_fail(k, code, "%s", s->error) : KEDGE_OK;
 }
@@ -52,11 +57,11 @@ static int advance_outputs(kedge_t *k, int64_t vouched) {
 int kdg_claim_outputs(kedge_t *k) {
   if (!k->survey) return KEDGE_OK;
   if (!kdg_await_idle(k->survey->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
-  bool silent = k->survey->unsettled && k->survey->accepted && k->survey->vouched == k->vouched;
+  bool silent = k->survey->unsettled && k->survey->accepted && k->survey->vouched[k->survey->awaited] == k->vouched[k->survey->awaited];
   enliven_outputs(k);
-  int code = advance_outputs(k, k->vouched);
+  int code = advance_outputs(k, 0);
   if (code || !k->survey->unsettled) return code;
-  return kdg_await_vouch(k, silent ? k->max_stall : VOUCH_PATIENCE) ? advance_outputs(k, k->vouched) : KEDGE_OK;
+  return kdg_await_vouch(k, k->survey->awaited, silent ? k->max_stall : VOUCH_PATIENCE) ? advance_outputs(k, 0) : KEDGE_OK;
 }
 
 int kdg_add_output(kedge_t *k, const char *name, const char *directory, struct berth **berth) {
@@ -74,7 +79,7 @@ int kdg_add_output(kedge_t *k, const char *name, const char *directory, struct b
   if ((o->berth && !kdg_enrol_output(k, o->berth->name, false)) || !kdg_enrol_output(k, s->berth->name, true)) return kdg_fail_errno(k, "remember the output");
   o->berth = s->berth, o->marked_in = k->calls;
   kdg_update_roll(k, 0);
-  return protect_mark(k, name, o, sizeof o->mark);
+  return kdg_protect_mark(k, name, &o->mark, sizeof o->mark);
 }
 
 static int give_output_path(kedge_t *k, const char *name, char *path, size_t size) {
@@ -102,8 +107,15 @@ int kedge_output_path(kedge_t *k, const char *name, char *path, size_t size) {
   return code ? kdg_refuse(k, name, code) : KEDGE_OK;
 }
 
+/* No later run would know of an output that was withdrawn while its rows were hidden. */
+static int await_takeover(kedge_t *k, const struct berth *b) {
+  int code = kdg_claim_outputs(k);
+  if (!code && !b->t.settled && kdg_await_vouch(k, b->t.by, k->required_timeout)) code = advance_outputs(k, 0);
+  return code || b->t.settled ? code : kdg_tell_of_hidden_rows(b, KEDGE_ETIMEOUT, k->error);
+}
+
 /* The program may move the file as soon as this returns, so the rename does not wait for the clerk's syncs. A clerk that is stuck before
- * its report may yet touch the berth. It is then left to rename the file itself, as it is if the run has not taken the output over. */
+ * its report may yet touch the berth. It is then left to rename the file itself. */
 int kdg_withdraw_output(kedge_t *k, const char *name) {
   const struct item *item = kdg_find(&k->outputs, name);
   const struct output *o = item ? (const struct output *)item->text : NULL;
@@ -113,7 +125,9 @@ int kdg_withdraw_output(kedge_t *k, const char *name) {
     if (other && other->berth == o->berth && protected_output(k, &k->outputs.at[i])) return KEDGE_OK;
   }
   char why[KEDGE_ERROR_BYTES];
-  int code = kdg_is_listed(k->survey, o->berth->file) && o->berth->t.settled ? kdg_leave_berth(o->berth, why) : KEDGE_OK;
+  int code = o->berth->t.live && !o->berth->t.settled ? await_takeover(k, o->berth) : KEDGE_OK;
+  if (code) return code;
+  code = kdg_is_listed(k->survey, o->berth->file) && o->berth->t.settled ? kdg_leave_berth(o->berth, why) : KEDGE_OK;
   return code ? kdg_fail(k, code, "%s", why) : KEDGE_OK;
 }
 
@@ -155,7 +169,8 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   if (!idle) return no_answer(k, required);
   kdg_unlist_files(s);
   if ((code = list_outputs(k))) return code;
-  s->gate.seq = k->calls, s->vouched = k->vouched, s->accepted |= k->saved_seq > 0;
+  s->gate.seq = k->calls, s->accepted |= k->saved_seq > 0;
+  pass_vouches(k, 0);
   if (k->saved_seq) enliven_outputs(k);
   kdg_start_survey(s);
   if (any && !kdg_await_report(s->clerk, deadline)) return no_answer(k, required);
@@ -192,6 +207,7 @@ void kdg_claim_outputs_at_last(kedge_t *k) {
 /* A clerk that is stuck leaves when it can. Until then, each name is a link to its file. */
 int kdg_leave_outputs(kedge_t *k) {
   struct survey *s = k->survey;
+  kdg_dismiss_wards(k);
   if (!s) return KEDGE_OK;
   review_roll(k);
   kdg_leave_roll(k);
@@ -203,27 +219,27 @@ int kdg_leave_outputs(kedge_t *k) {
 
 /* On another number of ranks, a new rank's output begins empty. So does one that the command line has gained. */
 int kdg_fit_outputs(kedge_t *k, bool to_saved) {
-  int code = KEDGE_OK;
+  int code = to_saved ? kdg_protect_wards(k) : (kdg_unprotect_wards(k), KEDGE_OK);
   for (size_t i = 0; !code && i < k->outputs.count; i++) {
     const struct item *item = &k->outputs.at[i], *saved = kdg_find(&k->saved_items, item->name);
     struct output *o = (struct output *)item->text;
     if (!o || (!o->unsaved && !protected_output(k, item))) continue;
     if (o->unsaved && !to_saved) {
       o->unsaved = false, o->mark = (struct mark){.bytes = NO_OUTPUT};
-      code = protect_mark(k, item->name, o, sizeof o->mark);
+      code = kdg_protect_mark(k, item->name, &o->mark, sizeof o->mark);
     } else if (!saved && to_saved && !o->unsaved && (k->saved_ranks || o->berth->fed)) {
       o->unsaved = true;
       code = kedge_unprotect(k, item->name);
     } else if (saved && (saved->bytes == offsetof(struct mark, sum) || saved->bytes == offsetof(struct mark, summed))) {
       memset((char *)&o->mark + saved->bytes, 0, sizeof o->mark - saved->bytes);
-      code = protect_mark(k, item->name, o, to_saved ? saved->bytes : sizeof o->mark);
+      code = kdg_protect_mark(k, item->name, &o->mark, to_saved ? saved->bytes : sizeof o->mark);
     }
   }
   return code;
 }
 
 /* The restore's own verdict shows that the run was current after every rank had staged. */
-int kdg_rewind_outputs(kedge_t *k, bool trial) {
+static int rewind_own_outputs(kedge_t *k, bool trial) {
   struct survey *s = k->survey;
   if (!count_outputs(k)) return KEDGE_OK;
   if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
@@ -233,6 +249,12 @@ int kdg_rewind_outputs(kedge_t *k, bool trial) {
     if (o && kdg_restore_output(s, o->berth, o->mark)) return kdg_fail(k, s->code, "%s", s->error);
   }
   return KEDGE_OK;
+}
+
+int kdg_rewind_outputs(kedge_t *k, bool trial) {
+  int code = trial ? kdg_join_wards(k) : kdg_cut_orphans(k);
+  if (!trial) kdg_dismiss_wards(k);
+  return code ? code : rewind_own_outputs(k, trial);
 }
 
 /* The job has gone back to a time before any sync failed. */

@@ -65,6 +65,8 @@ int kdg_output_error(char *text, const char *action, const char *path);
 /* opened.c. Whether the program has such a descriptor for a file, whose path has no links. It asks no file system. */
 enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_AND_WRITTEN };
 bool kdg_is_open_here(const char *real, enum opened how);
+/* Whether it is open for writing in this process, in one that started it, or in the script around `kedge run`. */
+bool kdg_is_open_in_job(const char *real);
 #pragma GCC visibility pop
 
 #endif

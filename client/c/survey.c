@@ -14,29 +14,22 @@ struct followed {
   struct mark reported; /* for the handle, since mark goes on being summed */
   struct mark mark;
   int fd; /* kept, since Linux tells of a failed write only those who had the file open */
-  bool rewritten; /* when it last changed */
-  bool restored;  /* since it was last marked, so it may have been begun anew */
+  bool assumed; /* the mark is of a restore by another rank, which may have found the file moved away */
+  bool spared;  /* the latest survey has marked it, and it has a spare */
   bool unsynced, unnamed; /* its bytes, and its entry in the directory, may not be on the disk */
   int former_fd;          /* the file that had the name before, until it is synced */
 };
 
 static struct followed *followed(const struct item *item) { return (struct followed *)item->text; }
 
-/* A format that rewrites itself is refused now, and not by the restore that needs it. Once is
- * not enough to tell: a log that is rotated may be emptied, or get the inode of the one before. */
-static int judge_change(const char *path, struct followed *f, struct mark before, char *why) {
-  struct mark *now = &f->mark, again = *now;
-  bool grown = before.sum && now->inode == before.inode && now->bytes >= before.bytes;
-  int code = grown && now->bytes > before.bytes ? kdg_mark_file(path, f->fd, before.bytes, &again, why) : KEDGE_OK;
-  bool appended = !code && grown && again.sum == before.sum, twice = f->rewritten;
-  if (appended) now->summed = before.summed, now->chain = before.chain;
-  if (appended && now->bytes == before.bytes) return KEDGE_OK;
-  f->unsynced = true;
-  f->rewritten = !code && grown && !appended && !f->restored;
-  if (!twice || !f->rewritten) return code;
-  snprintf(why, KEDGE_ERROR_BYTES, "the output \"%s\" is rewritten between checkpoints, so no cut could bring it back; "
-           "only append to it, or do not give it as an output", path);
-  return KEDGE_EINVAL;
+/* A file that has lost rows is refused now, and not by the restore that needs them. */
+static int judge_change(const char *path, int fd, struct mark before, struct mark *now, char *why) {
+  struct mark again = *now;
+  if (before.bytes <= 0 || !before.sum) return KEDGE_OK;
+  int code = now->bytes > before.bytes ? kdg_mark_file(path, fd, before.bytes, &again, why) : KEDGE_OK;
+  if (!code && (now->bytes < before.bytes || again.sum != before.sum)) return kdg_say(why, KEDGE_EINVAL, "the output \"%s\" " NOT_APPENDED, path);
+  now->summed = before.summed, now->chain = before.chain;
+  return code;
 }
 
 /* More outputs than the limit allows are opened for each use. */
@@ -57,12 +50,12 @@ static int mark_file(const char *path, struct followed *f, int64_t *allowance, c
   if (!code) code = kdg_open_output(f->berth->file, &fd, &info, why);
   if (!code && fd < 0) code = kdg_check_berth(f->berth, why);
   if (!code) code = kdg_mark_file(path, fd, info.st_size, &now, why);
+  if (!code && (code = judge_change(path, fd, before, &now, why)) == KEDGE_EINVAL && f->assumed) code = KEDGE_OK;
   if (code) return kdg_close(&fd), code;
   if (f->fd >= 0 && fd >= 0 && is_same_file(f->fd, &info)) kdg_close(&fd);
   else f->former_fd = f->fd, f->fd = fd, f->unnamed |= f->former_fd >= 0 || now.inode != before.inode;
-  f->mark = now;
-  code = judge_change(path, f, before, why);
-  f->restored = false;
+  f->unsynced |= now.bytes != before.bytes;
+  f->mark = now, f->assumed = false;
   *allowance -= kdg_sum_further(f->fd, &f->mark, *allowance);
   spare_descriptor(&f->fd);
   return code;
@@ -92,7 +85,8 @@ static void sum_rest(const struct survey *s, const char *path, struct followed *
 static int advance_berth(struct survey *s, struct berth *b, char *why) {
   if (!b->t.live || b->t.settled) return KEDGE_OK;
   int code = b->t.staged_at || !s->accepted ? KEDGE_OK : kdg_stage_berth(b, why);
-  if (b->t.staged_at && b->t.staged_at <= s->vouched) code = kdg_take_over(b, why);
+  if (b->t.staged_at && b->t.staged_at <= s->vouched[b->t.by]) code = kdg_take_over(b, why);
+  if (!b->t.settled && (!s->unsettled || b->t.by > s->awaited)) s->awaited = b->t.by;
   s->unsettled |= !b->t.settled;
   return code;
 }
@@ -106,12 +100,15 @@ static void take_survey(void *survey) {
     struct berth *b = followed(i)->berth;
     int code = advance_berth(s, b, why);
     if (!code && followed(i)->listed) code = mark_file(b->name, followed(i), &allowance, why);
+    followed(i)->spared = !code && followed(i)->listed && b->t.spared;
+    if (followed(i)->spared) b->t.spared = kdg_is_spare_lasting(b);
     if (code && !s->code) s->code = code, strcpy(s->error, why);
     followed(i)->reported = followed(i)->mark;
   }
   kdg_report(s->clerk);
   for (const struct item *i = first; i < end; i++) {
-    if (!(kdg_feed_rest(followed(i)->berth) && sync_file(i->name, followed(i))) && !s->gate.spoilt) {
+    struct followed *f = followed(i);
+    if (!(kdg_feed_rest(f->berth) && sync_file(i->name, f) && (!f->spared || kdg_update_spare(f->berth, f->mark.bytes))) && !s->gate.spoilt) {
       snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%s), so what was written since the last checkpoint may be lost; "
                "mend its file system, and restore or run again", followed(i)->berth->name, strerror(errno));
       s->gate.spoilt = true;
@@ -188,6 +185,8 @@ static void admit_task(void *survey) {
   if (b->left && !stat(b->file, &info) && !info.st_size && !(s->code = kdg_mark_output(b->place, WHOLE_OUTPUT, &left, s->error)))
     s->code = kdg_fill_berth(b, left, s->error);
   if (!s->code) b->left = false;
+  const struct item *earlier = b->t.live ? NULL : kdg_find(&s->files, b->file);
+  if (earlier && !b->t.filled) followed(earlier)->mark = (struct mark){0}; /* its directory may have been deleted */
   if (!s->code && !kdg_list_file(s, b->file)) s->code = kdg_output_error(s->error, "remember", b->name);
 }
 
@@ -200,11 +199,12 @@ static void restore_task(void *survey) {
   struct survey *s = survey;
   struct followed *f = followed(kdg_find(&s->files, s->berth->file));
   kdg_close(&f->fd);
-  *f = (struct followed){.berth = s->berth, .listed = true, .fd = -1, .former_fd = -1, .restored = true, .unsynced = true, .unnamed = true};
+  *f = (struct followed){.berth = s->berth, .listed = true, .fd = -1, .former_fd = -1, .unsynced = true, .unnamed = true};
   s->code = kdg_fill_berth(s->berth, s->mark, s->error);
   /* The sums go on from the mark's, if the next survey finds the file to begin so. Another rank may still be filling it. */
   struct stat info;
-  if (!s->code && !stat(s->berth->file, &info)) f->mark = s->mark, f->mark.inode = info.st_ino;
+  f->assumed = !s->berth->t.keeper;
+  if (!s->code && !stat(s->berth->file, &info) && (f->assumed || info.st_size == s->mark.bytes)) f->mark = s->mark, f->mark.inode = info.st_ino;
 }
 
 int kdg_restore_output(struct survey *s, struct berth *b, struct mark mark) {

@@ -17,14 +17,16 @@ struct survey {
   const char *name, *run;
   int rank;
   struct mark mark;
-  bool accepted;   /* the leader has accepted the run */
-  int64_t vouched; /* the latest time at which the run is known to have been current */
-  bool unsettled;  /* after a survey: some berth waits for a later time */
+  bool accepted;             /* the leader has accepted the run */
+  int64_t vouched[VOUCHERS]; /* the latest time at which the run is known to have been current */
+  bool unsettled;            /* after a survey: some berth waits for a later time */
+  enum voucher awaited;      /* the last of those for whom one waits */
 };
 
 #pragma GCC visibility push(hidden)
 /* output.c */
 int kdg_add_output(kedge_t *k, const char *name, const char *directory, struct berth **berth);
+int kdg_protect_mark(kedge_t *k, const char *name, struct mark *mark, uint64_t bytes);
 /* given.c. Both refuse a file that --output gives to rank 0, on any other rank that names it or has written to it. */
 int kdg_check_not_given(kedge_t *k, const char *name);
 int kdg_check_given_writers(kedge_t *k);

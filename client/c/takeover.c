@@ -48,20 +48,32 @@ static bool stage_links(struct berth *b) {
   return errno = ESTALE, false;
 }
 
-/* What the program wrote through such a descriptor would be lost. */
-static bool is_open_by_name(const struct berth *b) {
+static bool leads_to_held_file(const struct berth *b, const char *name) {
   char real[PATH_MAX];
-  return !b->fed && !b->left && realpath(b->place, real) && strcmp(real, b->file) && kdg_is_open_here(real, OPEN_TO_WRITE);
+  return realpath(name, real) && strcmp(real, b->file) && kdg_is_open_in_job(real);
+}
+
+/* What was written through such a descriptor would be lost. */
+int kdg_check_not_held(const struct berth *b, char *text) {
+  if (!leads_to_held_file(b, b->place) && !leads_to_held_file(b, b->aside)) return KEDGE_OK;
+  return kdg_say(text, KEDGE_EINVAL, "the program or its script has opened the output \"%s\" by that name, so what it writes would be lost; %s. "
+                 "A script must open the file anew for each line", b->name,
+                 b->rank == NO_RANK ? "have the rank write the file itself" : "open the path that kedge_output_path gives, or leave the file to `kedge run --output`");
+}
+
+static bool is_vacant(const struct berth *b) {
+  struct stat info;
+  bool found;
+  return !b->t.earlier.count && kdg_look_surely(b->aside, &found, &info) && !found && (b->fed || (kdg_look_surely(b->place, &found, &info) && !found));
 }
 
 int kdg_stage_berth(struct berth *b, char *text) {
-  if (is_open_by_name(b))
-    return kdg_say(text, KEDGE_EINVAL, "the program or its script has opened the output \"%s\" by that name; open the path that kedge_output_path gives, "
-                   "or leave the file to `kedge run --output`", b->name);
+  if (!b->fed && !b->left && kdg_check_not_held(b, text)) return KEDGE_EINVAL;
   if (!elect_keeper(b) || (b->t.keeper && !b->t.settled && !stage_links(b)))
     return kdg_say(text, KEDGE_ESYSTEM, "cannot make a link for the output \"%s\": %s; an output needs a file system with room, and with symbolic links", b->name, strerror(errno));
   /* A leader that is cut off from a newer allocation would still call this run current. */
   if (b->lost && b->t.earlier.count) return kdg_say(text, KEDGE_EUNSAFE, "another run has taken the output \"%s\" over; end this one", b->name);
+  b->t.by = b->t.keeper && !b->t.settled && !is_vacant(b) ? BY_STORE : BY_LEADER;
   b->t.staged_at = kdg_now();
   return KEDGE_OK;
 }
@@ -80,8 +92,10 @@ static int open_surely(const char *path, int *fd, struct stat *info, char *text)
 
 /* The version that the output's name stands for. A program that starts may have put a file of its own at that name. */
 static int open_latest(const struct berth *b, int *fd, struct stat *info, char *text) {
-  int code = open_surely(b->aside, fd, info, text);
-  return code || *fd >= 0 || b->fed ? code : open_surely(b->place, fd, info, text);
+  const char *name = b->aside;
+  int code = open_surely(name, fd, info, text);
+  if (!code && *fd < 0 && !b->fed) code = open_surely(name = b->place, fd, info, text);
+  return code || *fd < 0 || b->fed ? code : kdg_prefer_spare(b, name, fd, info, text);
 }
 
 /* What the program wrote before the restore has no place in the output. */
@@ -134,7 +148,8 @@ static int rewind_own(struct berth *b, struct mark mark, char *text) {
   int code = b->fed ? kdg_feed_ends(b, 0, text) : KEDGE_OK;
   if (!code && b->fed && (!kdg_feed_rest(b) || (unlink(kdg_run_entry(b, b->run, ".fed", note)) && errno != ENOENT) || !kdg_sync_directory(note)))
     code = kdg_output_error(text, "copy", b->name);
-  return code ? code : kdg_rewind_file(b->name, b->file, mark, text);
+  if (!code) code = kdg_rewind_file(b->name, b->file, mark, text);
+  return code || !b->t.spared ? code : kdg_renew_spare(b, text);
 }
 
 /* Such a descriptor would go on at its old offset, and a Fortran library may even truncate the file there. */
@@ -169,15 +184,27 @@ static bool add_inode(struct clearance *c, ino_t inode, bool *known) {
   return kdg_add(&c->inodes, name);
 }
 
-static int keep_version(struct berth *b, struct clearance *c, const char *path, int (*opener)(const char *, int *, struct stat *, char *), char *text) {
-  struct stat info;
+/* It closes the file. */
+static int keep_open_version(struct berth *b, struct clearance *c, int fd, ino_t inode, char *text) {
   bool known = true;
-  int fd = -1, code = opener(path, &fd, &info, text);
-  if (!code && fd >= 0 && !add_inode(c, info.st_ino, &known)) code = kdg_output_error(text, "cut back", b->name);
-  if (!code && !known && info.st_ino == b->t.source) code = kdg_keep_rest(b->name, fd, b->t.common, KEEP_LISTED | KEEP_ITSELF, text);
+  int code = fd >= 0 && !add_inode(c, inode, &known) ? kdg_output_error(text, "cut back", b->name) : KEDGE_OK;
+  if (!code && !known && inode == b->t.source) code = kdg_keep_rest(b->name, fd, b->t.common, KEEP_LISTED | KEEP_ITSELF, text);
   else if (!code && !known) code = kdg_keep_unless_begins(b->name, fd, c->own, KEEP_ITSELF, text);
   kdg_close(&fd);
   return code;
+}
+
+static int keep_version(struct berth *b, struct clearance *c, const char *path, int (*opener)(const char *, int *, struct stat *, char *), char *text) {
+  struct stat info;
+  int fd = -1, code = opener(path, &fd, &info, text);
+  return code ? (kdg_close(&fd), code) : keep_open_version(b, c, fd, info.st_ino, text);
+}
+
+/* It may be a spare, which has none of the other names. */
+static int keep_latest(struct berth *b, struct clearance *c, char *text) {
+  struct stat info;
+  int fd = -1, code = open_latest(b, &fd, &info, text);
+  return code ? (kdg_close(&fd), code) : keep_open_version(b, c, fd, info.st_ino, text);
 }
 
 /* With no restore, the run's file shares nothing with the latest version. */
@@ -189,6 +216,12 @@ static int follow_latest(struct berth *b, int own, char *text) {
   return code;
 }
 
+/* Whether the name has a file that the run does not go on from. */
+static bool has_stranger(const struct berth *b) {
+  struct stat info;
+  return !lstat(b->place, &info) && S_ISREG(info.st_mode) && (!b->t.filled || info.st_ino != b->t.source);
+}
+
 /* The output's own name comes last, since a file may move there from any of the others. */
 static int keep_earlier_versions(struct berth *b, char *text) {
   char path[BERTH_PATH_BYTES];
@@ -196,7 +229,9 @@ static int keep_earlier_versions(struct berth *b, char *text) {
   struct clearance c = {.own = open(b->file, O_RDONLY | O_CLOEXEC)};
   int code = c.own < 0 || fstat(c.own, &info) || !add_inode(&c, info.st_ino, &(bool){0}) ? kdg_output_error(text, "open this run's file for", b->name) : KEDGE_OK;
   if (!code && !b->t.filled) code = follow_latest(b, c.own, text);
+  if (!code && !b->fed && has_stranger(b) && !kdg_make_spare_lasting(b)) code = kdg_output_error(text, "make a spare copy of", b->name);
   if (!code && b->t.away) code = kdg_note_away(b->name, b->t.mark, text);
+  if (!code) code = keep_latest(b, &c, text);
   for (size_t i = 0; !code && i < b->t.earlier.count; i++) code = keep_version(b, &c, kdg_run_file(b, b->t.earlier.at[i].name, path), kdg_open_output, text);
   if (!code) code = keep_version(b, &c, b->aside, open_surely, text);
   if (!code && !b->fed) code = keep_version(b, &c, b->place, open_surely, text);
@@ -227,7 +262,7 @@ static bool remove_aside(const struct berth *b) {
 static int replace_earlier_runs(struct berth *b, char *text) {
   if (!for_earlier_runs(b, kdg_disarm_run) || !kdg_sync_directory(b->file)) return kdg_output_error(text, "take over", b->name);
   int code = keep_earlier_versions(b, text);
-  if (!code && b->fed) code = kdg_note_feed(b, text);
+  if (!code) code = b->fed ? kdg_note_feed(b, text) : kdg_is_spare_lasting(b) ? kdg_renew_spare(b, text) : KEDGE_OK;
   if (code) return code;
   kdg_show_cuts(b->name);
   bool done = publish_link(b, ".link1") && kdg_sync_directory(b->place) && remove_aside(b) && for_earlier_runs(b, kdg_remove_run) && publish_link(b, ".link2");
@@ -240,5 +275,6 @@ int kdg_take_over(struct berth *b, char *text) {
   if (code) b->t.staged_at = 0;
   b->t.settled = !code;
   kdg_free_items(&b->t.earlier);
-  return code;
+  /* Only now, so that it takes the room of the earlier run's file. */
+  return !code && b->t.keeper && b->t.filled && b->t.mark.bytes > 0 && !b->fed && !b->t.spared ? kdg_renew_spare(b, text) : code;
 }

@@ -7,10 +7,14 @@ void kdg_ask_for_vouch(kedge_t *k) {
   kdg_unlock(k);
 }
 
+void kdg_take_vouch(kedge_t *k, const struct message *m) {
+  for (int by = 0; by < VOUCHERS; by++) k->vouched[by] = (int64_t)kdg_max((uint64_t)k->vouched[by], m->arg[by]);
+}
+
 /* It asks again and again, since the agent ignores a rank's question while an earlier one is open. */
-bool kdg_await_vouch(kedge_t *k, int64_t patience) {
+bool kdg_await_vouch(kedge_t *k, enum voucher by, int64_t patience) {
   int64_t since = kdg_now(), deadline = kdg_after(patience);
-  for (int naps = 0; k->vouched < since && kdg_now() < deadline && !kdg_is_cut_off(k); naps++, usleep(1000))
+  for (int naps = 0; k->vouched[by] < since && kdg_now() < deadline && !kdg_is_cut_off(k); naps++, usleep(1000))
     if (naps % 100 == 0) kdg_ask_for_vouch(k);
-  return k->vouched >= since;
+  return k->vouched[by] >= since;
 }

@@ -31,7 +31,9 @@ func (s *site) launch(p plan) (*job, error) {
 	if p.renew && s.watching() { // the nodes that share an output tell by the number that their launch has copied it
 		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)), openFiles())
 	}
-	env = append(env, s.outputs.Env()...)
+	if s.outputs != nil {
+		env = append(append(env, s.outputs.Env()...), launcherFiles())
+	}
 	if err := s.startWitness(p.nodes[0].Host); err != nil {
 		return nil, fmt.Errorf("start a step: %w", err)
 	}

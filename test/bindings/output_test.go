@@ -162,7 +162,7 @@ func TestAFirstRunKeepsTheFileThatItFinds(t *testing.T) {
 	require.NoError(t, os.WriteFile(j.name, []byte("private\n"), 0o600))
 	j.resume().add("1\n") // it dies before its first checkpoint
 	j.resume().add("1\n").save().end()
-	require.Equal(t, map[string]string{"out": "1\n", "out.cut-1": "private\n", "out.cut-2": "1\n"}, j.files())
+	require.Equal(t, map[string]string{"out": "1\n", "out.cut-1": "private\n", "out.cut-2": "1\n", "out.kedge-spare": "1\n"}, j.files())
 	info, err := os.Stat(j.name)
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o600), info.Mode())
@@ -175,7 +175,7 @@ func TestSavedRowsOutliveTheirLink(t *testing.T) {
 	j.resume().add("2\n").save()
 	require.NoError(t, errors.Join(os.Remove(j.name), appendTo(j.name, "another\n")))
 	j.resume().end()
-	require.Equal(t, map[string]string{"out": "1\n2\n", "out.cut-1": "another\n"}, j.files())
+	require.Equal(t, map[string]string{"out": "1\n2\n", "out.cut-1": "another\n", "out.kedge-spare": "1\n2\n"}, j.files())
 }
 
 func TestAnOutputGoesWhereTheUsersLinkLeads(t *testing.T) {
@@ -246,14 +246,30 @@ func TestAnOutputMayStayOpenThroughARestoreOnlyToAppend(t *testing.T) {
 }
 
 func TestAnOutputThatIsRewrittenIsRefusedEarly(t *testing.T) {
-	k := newOutputJob(t).resume()
-	for step, text := range []string{"old", "rotated", "rotated, and appended", "count=1; the first frame", "count=1; the first frame", "count=2; the first frame, the second"} {
+	k := newOutputJob(t).resume().add("count=1; the first frame").save()
+	for _, text := range []string{"", "rotated", "count=2; the first frame", "count=2; the first frame, the second"} {
 		require.NoError(t, os.WriteFile(k.path, []byte(text), 0o600))
-		if err := k.Checkpoint(int64(step), client.Required); step < 5 {
-			require.NoError(t, err)
-		} else {
-			require.ErrorContains(t, err, "rewritten")
+		for range 2 {
+			require.ErrorIs(t, k.Checkpoint(2, client.Required), client.ErrInvalid, text)
 		}
+	}
+}
+
+// As a Fortran OPEN without position='append' does.
+func TestSavedRowsOutliveARunThatWritesOverThem(t *testing.T) {
+	for _, closes := range []bool{false, true} {
+		t.Run(fmt.Sprint("closes=", closes), func(t *testing.T) {
+			j := newOutputJob(t)
+			j.resume().add("1\n").save().end()
+			r := j.resume()
+			require.NoError(t, os.WriteFile(r.path, []byte("2\n3\n"), 0o600))
+			require.ErrorContains(t, r.Checkpoint(3, client.Required), "only to append")
+			if closes {
+				require.ErrorIs(t, r.Close(), client.ErrSystem)
+			}
+			j.resume().add("2\n").save().end()
+			wantText(t, j.name, "1\n2\n")
+		})
 	}
 }
 

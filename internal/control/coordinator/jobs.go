@@ -29,6 +29,7 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 	case *storejob.Check:
 		if c.checking = false; err == nil {
 			c.confirm(job.Version)
+			c.finishStoreVouch(job)
 		}
 	case *storejob.Renew:
 		c.finishRenewal(job, err)

@@ -142,7 +142,7 @@ func (c *Coordinator) runOrders(n *node, r *pb.RunReport, shared *sharedOrders) 
 	if shared.run.GetId() != r.Id {
 		return nil
 	}
-	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.run.Outcomes, SettledSeq: shared.run.SettledSeq, Stop: run.Stop, Vouched: c.vouched[n], OwedPins: shared.run.OwedPins}
+	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.run.Outcomes, SettledSeq: shared.run.SettledSeq, Stop: run.Stop, Vouched: c.vouched[n], VouchedByStore: c.vouchedByStore[n], OwedPins: shared.run.OwedPins}
 	for _, round := range r.Rounds {
 		if choice := c.choiceFor(n, shared.run.Choices, round.Round, r.Ranks); choice != nil {
 			o.Choices = append(o.Choices, choice)

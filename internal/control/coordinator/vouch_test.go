@@ -19,9 +19,11 @@ func TestARunIsVouchedForOnlyWhileItIsShownToBeCurrent(t *testing.T) {
 		s.pass(10 * time.Second)
 		return s.c.nodes["a"].sent.Orders.Runs[0].Vouched == run.Question
 	}
-	require.True(t, ask())
+	seconded := func() bool { return s.c.nodes["a"].sent.Orders.Runs[0].VouchedByStore == run.Question }
+	require.True(t, ask() && seconded())
 	s.storeDown = true
 	require.True(t, ask(), "most nodes follow this leader")
+	require.False(t, seconded(), "but another allocation may have replaced them")
 
 	all := s.ups
 	s.ups = s.ups[:1]
@@ -31,7 +33,7 @@ func TestARunIsVouchedForOnlyWhileItIsShownToBeCurrent(t *testing.T) {
 
 	s.ups, s.storeDown = all, false
 	s.lead(s.c.cat)
-	require.True(t, ask(), "a new leader answers too")
+	require.True(t, ask() && seconded(), "a new leader answers too")
 	run.ActiveForMs = 60_000
 	all[1].Report.Runs = []*pb.RunReport{{Id: "run2", Job: "job", Size: 1, Ranks: run.Ranks, Connected: 1, Active: true}}
 	s.pass(time.Minute)

@@ -51,7 +51,7 @@ type rank struct {
 	restore         *recovery         // while it is in a round
 	resharded       bool              // its run's last restore was on another layout
 	dropped         bool              // in that restore, some rank lacked a block that it saved
-	question        question
+	questions       questions
 	restoreNews     sched.Signal // for the rank's waits in a round
 }
 

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job has an output for each rank. It runs on two ranks, then on three, where it is killed once, and then on one.
 # Wrong: the restore on three fails, and on one the checkpoints are refused. Right: a new rank's file begins empty, and that of a rank
-# which has gone stays as it was. CONTROL=1 stops after the first run.
+# which has gone ends at the checkpoint. CONTROL=1 stops after the first run.
 . "$(dirname "$0")/../../lib/lib.sh" run statistics
 build statistics.c
 export HOW=path
@@ -9,6 +9,8 @@ run --ranks 2 -- ../model 10 || no_setup "status $?"
 control && right "the job ran"
 run --ranks 3 -- ../model 20 12 || wrong "status $? on more ranks"
 run --ranks 1 -- ../model 30 || wrong "status $? on fewer ranks"
-has_rows 30 stats.0000; has_rows 20 stats.0001; hides_nothing
-rows 20 | tail -11 | cmp - stats.0002 || wrong "the new rank's file has $(xargs <stats.0002)"
+has_rows 30 stats.0000; hides_nothing
+rows 20 | head -n -1 | cmp - stats.0001 || wrong "the file of a rank that has gone has $(xargs <stats.0001)"
+[ "$(cat stats.0001.cut-* | grep -c end)" = 2 ] || wrong "its last line was not kept"
+rows 20 | tail -11 | head -n -1 | cmp - stats.0002 || wrong "the new rank's file has $(xargs <stats.0002)"
 right "each rank's file has its own steps once"

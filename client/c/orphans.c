@@ -1,0 +1,115 @@
+/* Cuts back the outputs that no rank names, when a job resumes on fewer ranks.
+ *
+ * Each saved output has one rank as its guardian. That rank joins the run's file before the verdict, so that its owner, if it has one,
+ * cannot finish unseen. After the verdict, an output that has no keeper has no owner. */
+#include "survey.h"
+
+/* An item's text. The item is named as the output's region, and `placed` says that the region was still to be restored. */
+struct ward {
+  struct mark mark;
+  struct berth *berth; /* NULL if the file has been moved away */
+};
+
+static struct ward *ward(const struct item *item) { return (struct ward *)item->text; }
+
+static bool is_guardian(const kedge_t *k, const struct item *saved) {
+  return k->saved_ranks > (uint64_t)k->size && (saved - k->saved_items.at) % k->size == k->rank && kdg_value(saved->text, "output=").bytes &&
+         !kdg_find(&k->regions, saved->name);
+}
+
+int kdg_protect_wards(kedge_t *k) {
+  int code = KEDGE_OK;
+  kdg_dismiss_wards(k); /* of a restore that failed */
+  for (const struct item *saved = k->saved_items.at; !code && saved < k->saved_items.at + k->saved_items.count; saved++) {
+    if (!is_guardian(k, saved) || saved->bytes > sizeof(struct mark)) continue;
+    struct item *item = kdg_add(&k->wards, saved->name);
+    if (!item || !(item->text = calloc(1, sizeof(struct ward)))) return kdg_remove(&k->wards, saved->name), kdg_fail_errno(k, "list the saved outputs");
+    item->placed = kdg_find(&k->unfilled, saved->name);
+    code = kdg_protect_mark(k, saved->name, &ward(item)->mark, saved->bytes);
+  }
+  return code;
+}
+
+void kdg_unprotect_wards(kedge_t *k) {
+  for (const struct item *item = k->wards.at; item < k->wards.at + k->wards.count; item++) {
+    const struct item *region = kdg_find(&k->regions, item->name);
+    if (!region || region->address != (uintptr_t)item->text) continue;
+    kedge_unprotect(k, item->name);
+    if (item->placed) kdg_add(&k->unfilled, item->name);
+  }
+}
+
+/* It makes no directory for a file that has been moved away. */
+static int join_ward(const kedge_t *k, const char *name, struct berth **berth, char *why) {
+  char directory[PATH_MAX] = "", absolute[PATH_MAX + MAX_NAME + 2];
+  struct stat info;
+  bool found = false;
+  if (*name != '/' && !getcwd(directory, sizeof directory)) return kdg_output_error(why, "find the directory of", name);
+  snprintf(absolute, sizeof absolute, "%s%s%s", directory, *directory ? "/" : "", name);
+  int code = kdg_new_berth(absolute, k->run, NO_RANK, berth, why);
+  if (code) return errno == ENOENT ? KEDGE_OK : code;
+  const char *traces[] = {(*berth)->home, (*berth)->aside, (*berth)->place};
+  for (size_t i = 0; !found && i < sizeof traces / sizeof *traces; i++)
+    if (!kdg_look_surely(traces[i], &found, &info)) return kdg_output_error(why, "look for", absolute);
+  if (!found) return free(*berth), *berth = NULL, KEDGE_OK;
+  (*berth)->rank = k->rank;
+  return kdg_join_berth(*berth, why);
+}
+
+int kdg_join_wards(kedge_t *k) {
+  char why[KEDGE_ERROR_BYTES];
+  for (const struct item *item = k->wards.at; item < k->wards.at + k->wards.count; item++) {
+    int code = join_ward(k, item->name, &ward(item)->berth, why);
+    if (code) return kdg_fail(k, code, "%s", why);
+  }
+  return KEDGE_OK;
+}
+
+/* A keeper that leaves renames the first entry to the second. If the owner has left, it falls to this rank to rename the file into place. */
+static int leave_if_owned(struct ward *w, char *why) {
+  char path[BERTH_PATH_BYTES];
+  struct berth *b = w->berth;
+  struct stat info;
+  bool owned;
+  if (!kdg_look_surely(kdg_run_entry(b, b->run, ".keeper", path), &owned, &info) || (!owned && !kdg_look_surely(kdg_run_entry(b, b->run, ".left", path), &owned, &info)))
+    return kdg_output_error(why, "look for the rank of", b->name);
+  return owned ? (b->t.settled = true, kdg_leave_berth(b, why)) : KEDGE_OK;
+}
+
+static int fill_ward(struct ward *w, char *why) { return kdg_fill_berth(w->berth, w->mark, why); }
+
+static int finish_ward(struct ward *w, char *why) {
+  int code = kdg_take_over(w->berth, why);
+  return code ? code : kdg_leave_berth(w->berth, why);
+}
+
+/* Sets *any if some ward is still joined. */
+static int for_wards(kedge_t *k, int (*step)(struct ward *, char *), bool *any) {
+  char why[KEDGE_ERROR_BYTES];
+  for (const struct item *item = k->wards.at; item < k->wards.at + k->wards.count; item++) {
+    struct ward *w = ward(item);
+    int code = w->berth && w->berth->t.joined ? step(w, why) : KEDGE_OK;
+    if (code) return kdg_fail(k, code, "%s", why);
+    *any |= w->berth && w->berth->t.joined;
+  }
+  return KEDGE_OK;
+}
+
+int kdg_cut_orphans(kedge_t *k) {
+  bool any = false;
+  int code = for_wards(k, leave_if_owned, &any);
+  if (!code) code = for_wards(k, fill_ward, &any);
+  if (code || !any) return code;
+  if (!kdg_await_vouch(k, BY_LEADER, k->required_timeout))
+    return kdg_fail(k, KEDGE_ETIMEOUT, "the leader did not let rank %d cut back the outputs of the ranks that have gone; run the job again", k->rank);
+  return for_wards(k, finish_ward, &any);
+}
+
+void kdg_dismiss_wards(kedge_t *k) {
+  char why[KEDGE_ERROR_BYTES];
+  for (const struct item *item = k->wards.at; item < k->wards.at + k->wards.count; item++) {
+    if (ward(item)->berth) kdg_leave_berth(ward(item)->berth, why);
+    free(ward(item)->berth);
+  }
+  kdg_free_items(&k->wards);
+}
