@@ -5,6 +5,8 @@ over twenty bugs were found in it, and [a cache of names](bugs/claim-behind-name
 
 Now nothing is stopped. A run's path has the run's own directory in it, and its successor removes that directory.
 
+[A second look](outputs-second-look.md) closed some of the gaps that this leaves.
+
 ## Taking over
 The first sketch gave each run a *file* in one shared directory. A stale rank that opens by path would create that again, and its `kedge_close` would rename it over the output. A directory that has gone cannot be written in.
 

@@ -4,8 +4,7 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 
 ## Still open
 
-One repeats, and has a script: [the output of a rank that has gone is not cut back](bugs/gone-rank-keeps-later-rows.md).
-The rest cost time or end in an error, as far as is known. They were not tried again unless the line says so.
+These cost time or end in an error, as far as is known. They were not tried again unless the line says so.
 
 ### The leader and the nodes
 

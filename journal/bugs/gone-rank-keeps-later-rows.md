@@ -6,5 +6,7 @@ Script: `test/e2e/outputs/gone-rank-keeps-later-rows.sh`. A model saw it by read
 
 **Cause.** Each output is cut by a rank that names it, and no rank names these.
 
-**Why it is open.** No fix was built. Rank 0 could name every saved output during such a restore, and drop them afterwards. But it would then copy all of them in turn, and could finish one that its
-own rank names in a later step of the restore. A relative name may also be of another directory. A sound fix needs the leader to say which outputs no rank has named.
+**A first idea.** Rank 0 could name every saved output during such a restore, and drop them afterwards. But it would then copy all of them in turn, and could finish one that its
+own rank names in a later step of the restore. A relative name may also be of another directory.
+
+**Closed.** [Each saved output has a guardian](../outputs-second-look.md#ranks-that-have-gone), which learns from the file system whether any rank has named it.

@@ -15,4 +15,4 @@ Dropping the copy altogether was rejected. It alone stops what an NFS client had
 
 **Cost.** A launch after a lost node reads `/proc`. A file that is not copied has only the lease to guard it.
 
-**Since then.** [Each run has its own file](../a-file-for-each-run.md), so no script can keep an output open through a restore. The manual says so, and the scripts for this have gone.
+**Since then.** [Each run has its own file](../a-file-for-each-run.md), so no script can keep an output open through a restore. [Such a job is refused](../outputs-second-look.md#scripts-that-hold-the-output), as `script-shares-output.sh` and `wrapper-shares-output.sh` check.
