@@ -13,8 +13,6 @@ import (
 
 const (
 	drainsPerNode = 2
-	// A drain of one bundle is hedged when another holder would finish it hedgeGain times sooner.
-	hedgeGain = 2
 	// A stream may be shed while it has done less than one part in shedBelow.
 	shedBelow = 5
 	// A run that is told to stop may have one checkpoint waiting, one under way, and one to come. If it makes more, it has not listened.
@@ -28,10 +26,10 @@ type drainState struct {
 	lastDrain   time.Duration
 	lastStall   time.Duration // a part of that
 	stalls      stallMeter
-	headStart   bool      // the last drain found bundles in the store, as a rollback's does, so lastDrain is no measure of a drain
-	streamRates []float64 // bytes a second of the latest drain tasks
-	manifesting []uint64  // the checkpoints whose manifests are being written
-	ordered     uint64    // the checkpoint that order is for
+	headStart   bool // the last drain found bundles in the store, as a rollback's does, so lastDrain is no measure of a drain
+	streams     streams
+	manifesting []uint64 // the checkpoints whose manifests are being written
+	ordered     uint64   // the checkpoint that order is for
 	order       []int
 	servedWait  bool   // somebody waited for the last drain that began
 	lastServed  uint64 // the newest checkpoint whose drain somebody waited for
@@ -236,7 +234,7 @@ func (c *Coordinator) drainBundles(k *pb.Checkpoint) {
 	}
 	// A hedge spends the store's bandwidth twice, so it gets only slots that nothing else can use.
 	for _, t := range slices.Clone(c.tasks) {
-		if rivals := running[t.position]; len(rivals) == 1 && rivals[0] == t && c.slotFree(t.position) && c.lagging(t) {
+		if rivals := running[t.position]; len(rivals) == 1 && rivals[0] == t && c.slotFree(t.position) && c.streams.lagging(t, c.tasks, c.now, 2*c.Heartbeat()) {
 			c.drainBundle(k, t.position, rivals)
 		}
 	}
@@ -267,22 +265,6 @@ func (c *Coordinator) drainOrder(k *pb.Checkpoint) []int {
 	return c.order
 }
 
-// lagging reports whether a fresh start elsewhere would clearly beat t.
-func (c *Coordinator) lagging(t *task) bool {
-	age := c.since(t.started)
-	if len(c.streamRates) == 0 {
-		return false
-	}
-	usual := slices.Sorted(slices.Values(c.streamRates))[len(c.streamRates)/2]
-	size := float64(t.bundle().Bytes)
-	// A stream shows no progress at first, and a hedge on its stripe would halve its rate.
-	if (age - 2*c.Heartbeat()).Seconds() < size/usual/4 {
-		return false
-	}
-	left := (size - float64(t.done)) * age.Seconds() / float64(max(t.done, 1))
-	return left > hedgeGain*size/usual || age.Seconds() > hedgeGain*hedgeGain*size/usual+1
-}
-
 // drainBundle orders a holder that is not already at it to write one bundle.
 func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task) {
 	n := c.drainer(k.Record.Bundles[position], rivals)
@@ -303,8 +285,7 @@ func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task
 		default:
 			c.log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: k.Record.Id, Position: uint32(position), StoredBytes: report.StoredBytes}}})
 			c.drainMoved, c.drainError, c.writers[t.bundle().Id] = c.now, "", n
-			rate := float64(t.bundle().Bytes+1) / max(c.since(t.started), time.Millisecond).Seconds()
-			c.streamRates = append(c.streamRates[max(0, len(c.streamRates)-31):], rate)
+			c.streams.finished(t, c.now)
 			for _, rival := range c.tasks {
 				if rival.kind == pb.Task_DRAIN && rival.checkpoint == k && rival.position == position {
 					c.endTask(rival, nil)
