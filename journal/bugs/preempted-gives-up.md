@@ -15,3 +15,14 @@ that an administrator has lowered causes one requeue and no loop, since it no lo
 **Tests.** The scripts.
 
 **Cost.** None. The agents still end at that signal, so a checkpoint that the model takes in answer to it is not saved.
+
+**The script once timed out** on a loaded machine, with the job still there 120 s after its preemption. No log was kept, so each party was frozen in turn.
+
+| What was frozen | The job was pending again after |
+|---|---|
+| `kedge run`, for good | 65 s, since Slurm ends it. So Kedge cannot cause the timeout. |
+| srun, slurmstepd or slurmd, for 25 s at the preemption | 50 s, as usual |
+| slurmd, for 25 s at the requeue | 110 s. It missed the order to end the job, which Slurm sent again a minute later. |
+| munged, for 15 s as the urgent job was submitted | Never. That `sbatch` failed, the script did not look, and nothing was preempted. |
+
+The last fits the report, and the one before comes near it. The script now checks that `sbatch`, and goes by the job's count of restarts, which does not wait for slurmd. It prints its logs if it times out.

@@ -14,9 +14,11 @@ printf '#!/bin/bash\nexec %s\n' "$run --requeue -- srun -n 1 $T/counter 100000" 
 id=$(sbatch --parsable --exclusive --time=60 --requeue --open-mode=append -o out job) || no_setup sbatch
 within 30 grep -qs 'counter starts' out || no_setup "the job did not start"
 sleep 5
-sbatch -Q --partition=debug --exclusive -o /dev/null --wrap 'sleep 100'
-ended() { over $id || [ $(state $id) = PENDING ]; }
-within 120 ended || no_setup "the job did not end"
+sbatch -Q --partition=debug --exclusive -o /dev/null --wrap 'sleep 100' || no_setup "no preemption"
+# A requeued job may be COMPLETING for over a minute, if a busy slurmd has missed the order to end it.
+requeued() { [ "$(squeue -h -t all -j $id -O RestartCnt | xargs)" = 1 ]; }
+ended() { over $id || requeued; }
+within 120 ended || no_setup "the job did not end: $(squeue; cat out ctld.log)"
 cat out
 echo "preempted far from step 100000; the job is $(state $id), and kedge run said: $(grep '^kedge' out | tail -1)"
-[ $(state $id) = PENDING ] || exit 1
+requeued && ! over $id || exit 1
