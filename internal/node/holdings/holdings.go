@@ -16,7 +16,6 @@ type Holding struct {
 	Own   *Own
 	File  *tier.Stored
 	Kept  *tier.Kept
-	lent  bool // see Set.lends
 
 	versions *pb.Versions // see pb.Holding
 }
@@ -44,9 +43,7 @@ func (set *Set) Flushing() bool {
 
 // hold lists a copy in place of any other of that bundle.
 func (set *Set) hold(h *Holding) {
-	h.lent = h.File == nil && set.lends(h.Index.Bytes())
 	if old := set.all[h.Index.ID]; old != nil {
-		h.lent = h.lent && old.lent // the leader may have counted the old one
 		if old.Own != nil {
 			old.Own.moved = h
 		}

@@ -104,7 +104,6 @@ func (o *Own) startWrite() {
 			if o.settled() {
 				o.blameDisk(stall)
 			}
-			o.review()
 			set.Unlock()
 			if stall == nil {
 				start()

@@ -33,8 +33,6 @@ type Own struct {
 	furthest int64 // of Written and Sent together
 	takers   bool  // see steer.Plan
 	crawls   bool  // the disk is too slow to wait for, though no one write stalls
-	lent     bool  // as its holding is
-	listed   bool
 	writing  bool
 	failed   time.Time    // when the last write ended
 	unpacked atomic.Int64 // bytes; it needs no lock
@@ -56,7 +54,7 @@ func (set *Set) NewOwn(id uint64, settled func() bool) *Own {
 	o.ctx, o.abort = context.WithCancel(set.Life)
 	if o.diskErr = errDiskless; set.Disk != nil {
 		o.toDisk, o.diskErr = set.newIntake(id, nil), nil
-		// One synced copy saves a checkpoint, and other nodes' are no copies at all until they are synced.
+		// This copy can be read from its seal, and other nodes' are no copies at all until they are synced.
 		o.toDisk.file.Yields.Store(true)
 		context.AfterFunc(o.ctx, o.toDisk.abort)
 	}
@@ -109,7 +107,6 @@ func (o *Own) Seal(x *bundle.Index, forms map[uint32][]bundle.Form) (root []byte
 	o.label()
 	h := &Holding{Index: x, root: x.Root(), Own: o}
 	o.set.hold(h)
-	o.lent = h.lent
 	return h.root, nil
 }
 
@@ -140,30 +137,13 @@ func (o *Own) State() (synced, kept bool, diskErr error) {
 }
 
 // SetTakers says whether peers could take the bundle over; see steer.Plan.
-func (o *Own) SetTakers(takers bool) {
-	o.takers = takers
-	o.review()
-}
-
-func (o *Own) review() {
-	if o.index != nil && !o.listed && o.isListed() {
-		o.set.Notify()
-	}
-}
-
-// isListed reports whether the leader hears of the copy. A checkpoint that is not saved gives way to ranks that need the memory, and a saved one cannot.
-// So a large bundle is listed only once it has left the buffers, unless the disk is no way out, or it will count and there is time to hand it over.
-func (o *Own) isListed() bool {
-	bytes := o.index.Bytes()
-	o.listed = o.listed || o.settled() || bytes <= smallBundle || o.Sick() || !o.lent && o.takers && o.set.Pool.Left() >= bytes
-	return o.listed
-}
+func (o *Own) SetTakers(takers bool) { o.takers = takers }
 
 // Sick reports whether the disk is no way out of the buffers.
 func (o *Own) Sick() bool { return o.diskErr != nil || o.crawls || o.set.Disk.Trouble() != nil }
 
-// Lent reports whether the bundle is so large that a copy counts only on a disk.
-func (o *Own) Lent() bool { return o.lent }
+// Lent reports whether the bundle is sealed, and this node's copy counts only on its disk.
+func (o *Own) Lent() bool { return o.index != nil && o.set.Disk != nil }
 
 // Wait returns once the bundle has moved or gone, or ctx ends.
 func (o *Own) Wait(ctx context.Context) {

@@ -62,7 +62,7 @@ func (set *Set) ReadHeld(ctx context.Context, x *bundle.Index, ref bundle.Ref) (
 			return p, nil, tier.ErrAbsent
 		case h.File != nil:
 			p, release, err = set.readFile(ctx, h.File, ref)
-		case h.lent:
+		case set.lent(h):
 			p, release, err = readLent(h.Kept, ref)
 		default:
 			p, release = h.Kept.Read(ref)

@@ -117,12 +117,9 @@ func (set *Set) Report(report *pb.Report) {
 		}
 	}
 	for _, h := range set.all {
-		if h.Own != nil && !h.Own.isListed() {
-			continue
-		}
 		report.Holdings = append(report.Holdings, &pb.Holding{
 			Bundle: h.Index.ID, Root: h.root, Run: h.Index.Run, Seq: h.Index.Seq,
-			Synced: h.File != nil, InMemory: h.File == nil || set.InBuffers(h.Index), Lent: h.lent, Versions: h.versions,
+			Synced: h.File != nil, InMemory: h.File == nil || set.InBuffers(h.Index), Lent: set.lent(h), Versions: h.versions,
 		})
 	}
 }

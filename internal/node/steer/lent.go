@@ -24,9 +24,7 @@ func (rp *Replication) needsStandIn() bool {
 	return rp.standsIn
 }
 
-// isLent reports whether a peer's copy will stay in memory, where it does not count.
-func (rp *Replication) isLent(p *Push) bool { return rp.view.Lent && inMemory(p) }
-
+// inMemory reports whether a peer's copy will stay in memory, where it does not count.
 func inMemory(p *Push) bool { return p.SyncErr != nil && !p.Peer.Diskless }
 
 // stranded is Plan.Stranded. It does not go by View.Lent, since a peer may have less memory than this node.

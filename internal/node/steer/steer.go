@@ -42,7 +42,7 @@ type View struct {
 
 	Squeezed bool // the ranks will soon need the memory that the bundle lies in
 	Stored   bool // the store has it
-	Lent     bool // it is so large that a copy counts only on a disk, or on a diskless node
+	Lent     bool // it is sealed, and this node's copy counts only on its disk
 	Sick     bool // this node's disk hangs, crawls, fails or is full
 
 	Diskless, Synced     bool
@@ -174,7 +174,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	good, whole := map[string]bool{}, map[string]bool{} // domains
 	willSync := v.Synced || !never && rp.diskWaiting < diskStall
 	for _, p := range rp.pushes {
-		if rp.isNamed(p) && (p.Whole || !p.slow) && !rp.isLent(p) {
+		if rp.isNamed(p) && (p.Whole || !p.slow) && !inMemory(p) {
 			good[p.Peer.Domain] = true
 			willSync = willSync || !p.Peer.Diskless && p.SyncErr == nil
 			if p.Whole {
