@@ -89,12 +89,12 @@ struct level {
   uint64_t count, spacing;
 };
 
-static void copy_runs(const struct strided *to, const char *from, uint64_t offset, uint64_t run, const struct level *level, uint64_t levels) {
-  if (!levels) kdg_scatter(to, offset, run, from + offset);
-  for (uint64_t i = 0; levels && i < level->count; i++) copy_runs(to, from, offset + i * level->spacing, run, level + 1, levels - 1);
+static void copy_runs(enum half half, const struct strided *to, const char *from, uint64_t offset, uint64_t run, const struct level *level, uint64_t levels) {
+  if (!levels) kdg_scatter(half, to, offset, run, from + offset);
+  for (uint64_t i = 0; levels && i < level->count; i++) copy_runs(half, to, from, offset + i * level->spacing, run, level + 1, levels - 1);
 }
 
-static void copy_patch(struct words *w, const struct strided *region, const char *from) {
+static void copy_patch(enum half half, struct words *w, const struct strided *region, const char *from) {
   struct level level[8];
   uint64_t offset = next_word(w, region->bytes), run = next_word(w, region->bytes - offset), levels = next_word(w, 8);
   uint64_t room = region->bytes - offset - run;
@@ -103,7 +103,11 @@ static void copy_patch(struct words *w, const struct strided *region, const char
     level[i].spacing = next_word(w, room / kdg_max(1, level[i].count - 1));
     room -= (level[i].count - 1) * level[i].spacing;
   }
-  if (!w->malformed) copy_runs(region, from, offset, run, level, levels);
+  if (!w->malformed) copy_runs(half, region, from, offset, run, level, levels);
+}
+
+static void copy_patches(enum half half, struct words *w, const struct strided *region, const char *from) {
+  for (uint64_t patches = next_word(w, INT64_MAX); patches && !w->malformed; patches--) copy_patch(half, w, region, from);
 }
 
 /* Needs the lock. */
@@ -118,7 +122,9 @@ static int copy_regions(kedge_t *k, const struct wanted *wanted, struct words *w
     r->uncovered = (int64_t)next_word(w, INT64_MAX);
     kdg_populate(buffer, offset, r->bytes);
     k->torn = true;
-    for (uint64_t patches = next_word(w, INT64_MAX); patches && !w->malformed; patches--) copy_patch(w, memory, buffer->base + offset);
+    struct words again = *w;
+    copy_patches(VALUES, w, memory, buffer->base + offset);
+    copy_patches(ZEROS, &again, memory, buffer->base + offset);
   }
   return w->malformed ? kdg_fail(k, KEDGE_ESYSTEM, "the agent sent a malformed list of cells; use one version of Kedge for both") : KEDGE_OK;
 }

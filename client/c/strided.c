@@ -1,5 +1,6 @@
 /* Copies between an array with any strides and its dense form. */
 #include "fields.h"
+#include "sparse.h"
 
 /* The description must be the field's. */
 void kdg_find_runs(struct strided *s, const kedge_field_t *field, const struct description *d) {
@@ -16,14 +17,16 @@ void kdg_find_runs(struct strided *s, const kedge_field_t *field, const struct d
 
 void kdg_one_run(struct strided *s, const struct item *region) { s->first = kdg_pointer(region->address), s->bytes = s->run = region->bytes, s->levels = 0; }
 
-enum direction { GATHER, SCATTER };
+enum direction { GATHER, SCATTER_VALUES, SCATTER_ZEROS };
 
 /* Inlined for each usual size, so that an element is one move and not a call. */
 static inline __attribute__((always_inline)) void move_runs(enum direction way, char *array, int64_t stride, char *dense, uint64_t run, uint64_t runs) {
   if (way == GATHER)
     for (; runs--; array += stride, dense += run) kdg_stream(dense, array, run);
+  else if (way == SCATTER_VALUES)
+    for (; runs--; array += stride, dense += run) kdg_put_values(array, dense, run);
   else
-    for (; runs--; array += stride, dense += run) kdg_stream(array, dense, run);
+    for (; runs--; array += stride, dense += run) kdg_put_zeros(array, dense, run);
 }
 
 static void move_row(enum direction way, char *array, int64_t stride, char *dense, uint64_t run, uint64_t runs) {
@@ -44,7 +47,10 @@ static void move_range(enum direction way, const struct strided *s, uint64_t off
 }
 
 void kdg_gather(const struct strided *from, uint64_t offset, uint64_t bytes, char *to) { move_range(GATHER, from, offset, bytes, to); }
-void kdg_scatter(const struct strided *to, uint64_t offset, uint64_t bytes, const char *from) { move_range(SCATTER, to, offset, bytes, (char *)from); }
+
+void kdg_scatter(enum half half, const struct strided *to, uint64_t offset, uint64_t bytes, const char *from) {
+  move_range(half == VALUES ? SCATTER_VALUES : SCATTER_ZEROS, to, offset, bytes, (char *)from);
+}
 
 /* kdg_sum of the dense form. Each piece is summed while it is in the cache, so the array is read once. */
 uint64_t kdg_sum_runs(const struct strided *from, char *copy) {
