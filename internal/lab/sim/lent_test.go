@@ -9,7 +9,7 @@ import (
 
 // lent reports whether a copy lies in memory that the job may take back.
 func (w *world) lent(n *node, c bundleCopy) bool {
-	return w.twist == lending && !n.diskless && !c.synced
+	return !n.diskless && !c.synced
 }
 
 // slowDisks keeps the victims' new copies in memory for a while.

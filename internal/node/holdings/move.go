@@ -1,15 +1,11 @@
 package holdings
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
-	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/format/codec"
-	"halyard.example/kedge/internal/node/tier"
 )
 
 const (
@@ -19,7 +15,7 @@ const (
 	diskRest = time.Second
 )
 
-// run gets the bundle out of the buffers. Only it changes the bundle's forms.
+// run gets the bundle out of the buffers.
 func (o *Own) run() {
 	set := o.set
 	defer close(o.ended)
@@ -59,7 +55,6 @@ func (o *Own) run() {
 		// A node with neither disk nor memory for it must not keep its ranks from their buffers, once the store has the bundle.
 		case stays && slices.Contains(set.Orders.Dispensable, o.id):
 			set.Drop(o.id)
-		case !o.takers && set.cramped.Load() > 0 && len(o.forms) > 0 && o.unpack():
 		// No later checkpoint would try the disk, since none is admitted without these buffers.
 		case !o.writing && time.Since(o.failed) > diskRest:
 			o.toDisk = set.newIntake(o.id, nil)
@@ -80,7 +75,7 @@ func (o *Own) betterAway() bool {
 // keep moves the bundle to memory of its own.
 func (o *Own) keep() error {
 	in := o.set.newIntake(o.id, o.diskErr)
-	err := o.moveTo(in, o.forms)
+	err := o.moveTo(in)
 	if err != nil {
 		in.abort()
 	}
@@ -90,10 +85,10 @@ func (o *Own) keep() error {
 // startWrite moves the bundle to the disk, in the background. A disk that stalls is no longer counted on,
 // but it keeps the write until the bundle has gone elsewhere, since it may be the only way out.
 func (o *Own) startWrite() {
-	set, in, forms := o.set, o.toDisk, o.forms
+	set, in := o.set, o.toDisk
 	o.writing = true
 	ended := make(chan error, 1)
-	start := sync.OnceFunc(func() { go func() { ended <- o.moveTo(in, forms) }() })
+	start := sync.OnceFunc(func() { go func() { ended <- o.moveTo(in) }() })
 	set.background.Go(func() {
 		defer in.abort()
 		for crawls := set.Disk.Gauge(); ; {
@@ -131,12 +126,12 @@ func (o *Own) blameDisk(err error) {
 	}
 }
 
-func (o *Own) moveTo(in *Intake, forms map[uint32][]bundle.Form) error {
+func (o *Own) moveTo(in *Intake) error {
 	set, x := o.set, o.index
 	for _, s := range x.Shards {
 		var stored int64
 		for _, ref := range s.Refs() {
-			stored += int64(o.chunk(forms, ref).Length)
+			stored += int64(o.chunk(ref).Length)
 		}
 		in.mu.Lock()
 		err := in.reserve(s.Rank, s.Bytes, stored)
@@ -150,54 +145,11 @@ func (o *Own) moveTo(in *Intake, forms map[uint32][]bundle.Form) error {
 		if set.cramped.Load() == 0 { // or else a restore waits for this
 			set.Sched.Restoring.GiveWay(in.ctx)
 		}
-		p := o.chunk(forms, refs[i])
+		p := o.chunk(refs[i])
 		return in.take(ChunkOf(x, refs[i], p.Form), func() error { return in.backing.Add(in.ctx, refs[i], p) })
 	})
 	if err != nil {
 		return err
 	}
 	return in.seal(o.ctx, x, func(old *Holding) bool { return old != nil && old.Own == o && in.ctx.Err() == nil })
-}
-
-// unpack makes the chunks raw where they lie, so that a restore needs no second buffer, and reports whether all are.
-// It gives up the write that is under way. A peer refuses a chunk that changed on its way, and is sent it again.
-func (o *Own) unpack() bool {
-	set, x, packed, refs := o.set, o.index, o.forms, o.index.Refs()
-	o.toDisk.abort()
-	forms := map[uint32][]bundle.Form{}
-	for rank, f := range packed {
-		forms[rank] = slices.Clone(f)
-	}
-	set.Unlock()
-	err := set.Sched.Each(len(refs), set.Sched.Width(x.Bytes()), func(i int) error {
-		ref, p := refs[i], o.chunk(packed, refs[i])
-		if p.Codec == codec.Raw {
-			return nil
-		}
-		room, release, err := tier.Room()
-		if err != nil {
-			return err
-		}
-		defer release()
-		raw := bundle.Raw(room[:x.Len(ref)])
-		if err := x.Unpack(ref, p, raw.Data); err != nil {
-			return err
-		}
-		o.buffers[ref.Rank].Overwrite(ref.Chunk, raw.Data)
-		forms[ref.Rank][ref.Chunk] = raw.Form
-		o.unpacked.Add(int64(raw.Length))
-		return o.ctx.Err()
-	})
-	if errors.Is(err, bundle.ErrCorrupt) {
-		set.ReportDamage(o.id, set.Name, err)
-	}
-	set.Lock()
-	if o.forms = forms; err == nil {
-		o.forms = nil
-	}
-	if !o.GivenUp() {
-		o.label()
-		set.Wake.Fire()
-	}
-	return err == nil
 }

@@ -2,7 +2,6 @@ package holdings
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
@@ -25,7 +24,7 @@ type Own struct {
 
 	// The board's lock guards what follows.
 	buffers  map[uint32]*tier.Buffer
-	forms    map[uint32][]bundle.Form // replaced, never changed
+	forms    map[uint32][]bundle.Form
 	index    *bundle.Index
 	hurried  bool  // the ranks have called again
 	diskErr  error // why the disk is not to be counted on for it
@@ -34,8 +33,7 @@ type Own struct {
 	takers   bool  // see steer.Plan
 	crawls   bool  // the disk is too slow to wait for, though no one write stalls
 	writing  bool
-	failed   time.Time    // when the last write ended
-	unpacked atomic.Int64 // bytes; it needs no lock
+	failed   time.Time // when the last write ended
 
 	// Whoever sends the bundle to peers keeps these up to date.
 	Sent     int64 // to all of them together
@@ -153,16 +151,11 @@ func (o *Own) Wait(ctx context.Context) {
 	}
 }
 
-// Unpacked reports whether chunks have changed their form since the seal.
-func (o *Own) Unpacked() bool { return o.unpacked.Load() > 0 }
-
-// Chunk returns a chunk of a sealed bundle where it lies. The caller has a pin on its buffer.
-func (o *Own) Chunk(ref bundle.Ref) bundle.Packed { return o.chunk(o.forms, ref) }
-
-func (o *Own) chunk(forms map[uint32][]bundle.Form, ref bundle.Ref) bundle.Packed {
+// chunk returns a chunk of a sealed bundle where it lies. It needs no lock.
+func (o *Own) chunk(ref bundle.Ref) bundle.Packed {
 	offset, length := bundle.Extent(o.index.Shard(ref.Rank).Bytes, ref.Chunk)
 	p := bundle.Raw(o.buffers[ref.Rank].Bytes()[offset:][:length])
-	if forms := forms[ref.Rank]; forms != nil {
+	if forms := o.forms[ref.Rank]; forms != nil {
 		p.Form, p.Data = forms[ref.Chunk], p.Data[:forms[ref.Chunk].Length]
 	}
 	return p

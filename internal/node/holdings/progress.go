@@ -58,7 +58,7 @@ func (set *Set) outflow() (bytes int64) {
 	for _, h := range set.all {
 		if o := h.Own; o != nil {
 			o.furthest = max(o.furthest, o.Written()+o.Sent)
-			bytes += o.furthest + o.unpacked.Load()
+			bytes += o.furthest
 		}
 	}
 	return bytes

@@ -162,18 +162,6 @@ func (d *Draft) Report(r *pb.AttemptReport) {
 	r.Progress = raw + d.own.Written() + d.sent
 }
 
-// followForms has later pushes send the chunks as they lie now.
-func (d *Draft) followForms() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for i := range d.ready {
-		c := &d.ready[i]
-		p := d.own.Chunk(c.Ref)
-		d.stored += int64(p.Length) - int64(c.Length)
-		c.Form, c.Data = p.Form, p.Data
-	}
-}
-
 // sizes returns the bytes of the chunks that are ready, before and after compression.
 func (d *Draft) sizes() (raw, stored int64) {
 	d.mu.Lock()

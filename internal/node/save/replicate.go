@@ -70,7 +70,7 @@ func (d *Draft) view() steer.View {
 		Now: time.Now(), Node: saver.Name, Partners: saver.Orders.Partners, Neighbors: saver.Orders.Neighbors, Copies: int(saver.Copies()),
 		Saved: at.Saved(), Skipped: at.Skipped() || saver.Life.Err() != nil, Required: at.Required(),
 		Sealed: d.Sealed(), Held: saver.held.Has(d.ID()), Written: d.own.Written(),
-		Stored: slices.Contains(saver.Orders.Dispensable, d.ID()), Squeezed: saver.held.Pool.Squeezed(),
+		Squeezed: saver.held.Pool.Squeezed(),
 	}
 	// What is yet to be compressed is taken to shrink as the rest has.
 	raw, stored := d.sizes()
@@ -142,9 +142,6 @@ func (rp *replication) step() (next time.Duration) {
 }
 
 func (rp *replication) start(state *steer.Push) {
-	if rp.own.Unpacked() {
-		rp.followForms()
-	}
 	ctx, cancel := context.WithCancel(rp.saver.Life)
 	p := &push{cancel: cancel}
 	rp.pushes[state] = p

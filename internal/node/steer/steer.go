@@ -41,7 +41,6 @@ type View struct {
 	Behind                   bool  // the plan of an earlier bundle of this node is Busy
 
 	Squeezed bool // the ranks will soon need the memory that the bundle lies in
-	Stored   bool // the store has it
 	Lent     bool // it is sealed, and this node's copy counts only on its disk
 	Sick     bool // this node's disk hangs, crawls, fails or is full
 
@@ -133,8 +132,11 @@ func (rp *Replication) Step(v View) Plan {
 func (rp *Replication) steer(elapsed time.Duration) bool {
 	v := &rp.view
 	never := v.DiskErr != nil
-	broken := never && !v.Diskless
 	if v.Skipped || v.Saved && (v.Synced || v.Diskless || !v.Held) {
+		return false
+	}
+	if v.Saved && (never || v.Squeezed) {
+		rp.plan.Drop = true
 		return false
 	}
 	rp.removeFailed()
@@ -151,14 +153,8 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		// Each step takes a core from a rank, and a push that has gone well for long is in no hurry to be judged.
 		rp.plan.Next = min(max(steerInterval, v.Now.Sub(rp.began)/8), retryDelay)
 	}
-	// The kernel may kill a rank before the disk has this copy. Even so it stays until the store or another domain stands in for it.
-	if v.Saved && v.Squeezed && v.Stored {
-		rp.plan.Drop = true
-		return false
-	}
-	leaving := broken || v.Saved && v.Squeezed || standsIn
-	if v.Saved && !leaving {
-		// The disk may yet fail, and then the copies that are whole count.
+	if v.Saved {
+		// The save did not count on this copy, which only waits for the disk.
 		for _, p := range rp.pushes {
 			if !p.Whole {
 				rp.cancel(p)
@@ -168,7 +164,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	}
 
 	want := v.Copies - 1
-	if leaving {
+	if standsIn {
 		want++
 	}
 	good, whole := map[string]bool{}, map[string]bool{} // domains
@@ -182,11 +178,6 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 			}
 		}
 	}
-	if v.Saved && len(whole) >= want && (broken || slices.ContainsFunc(rp.pushes, rp.isSafe)) {
-		// With a broken disk, this copy would fill the memory for as long as the checkpoint is kept.
-		rp.plan.Drop = true
-		return false
-	}
 	for _, p := range rp.pushes {
 		if p.slow && !p.Whole && len(whole) >= want && willSync {
 			rp.cancel(p) // it has lost, and only loads a link that is slow already
@@ -198,7 +189,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 			peer = rp.pick(v.Partners, func(p *pb.Peer) bool { return !good[p.Domain] })
 		}
 		// A neighbor's copy can stand in for this node's, but adds no domain to it, and so does nothing for a save that counts this one.
-		if peer == nil && len(good) < want && (v.Saved || standsIn) {
+		if peer == nil && len(good) < want && standsIn {
 			peer = rp.pick(v.Neighbors, func(p *pb.Peer) bool { return !good[p.Domain] })
 		}
 		if peer == nil && !willSync && len(whole) > 0 {
@@ -211,7 +202,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		rp.start(peer)
 		good[peer.Domain], willSync = true, willSync || !peer.Diskless
 	}
-	rp.plan.Busy = !v.Saved && rp.sending(want) // the leader waits for no copy of a saved bundle
+	rp.plan.Busy = rp.sending(want)
 	cause, detail := rp.hopeless(never && !willSync)
 	if cause == "" {
 		rp.hopeful = v.Now
@@ -243,11 +234,6 @@ func (rp *Replication) wellDomains() int {
 func (rp *Replication) isNamed(p *Push) bool {
 	same := func(q *pb.Peer) bool { return q.Name == p.Peer.Name }
 	return slices.ContainsFunc(rp.view.Partners, same) || slices.ContainsFunc(rp.view.Neighbors, same)
-}
-
-// isSafe reports whether a peer that still answers has the bundle on its disk.
-func (rp *Replication) isSafe(p *Push) bool {
-	return p.Whole && p.SyncErr == nil && !p.Peer.Diskless && rp.isNamed(p)
 }
 
 // sending reports whether a push has bytes to send, and fewer than want domains have had them all.

@@ -25,47 +25,27 @@ func withPartner(t *testing.T, diskErr error) (*Replication, View, *Push) {
 
 func TestANeighborStandsInForASickDisk(t *testing.T) {
 	rp, v, _ := withPartner(t, errors.New("EIO"))
-	v.Saved = true
+	v.Lent, v.Sick = true, true
 	plan := rp.Step(v)
-	require.False(t, plan.Drop)
 	require.Len(t, plan.Start, 1)
 	assert.Equal(t, "c", plan.Start[0].Peer.Name)
 	plan.Start[0].Whole = true
+	require.False(t, rp.Step(v).Drop, "the save may yet need it as a source")
+	v.Saved = true
 	assert.True(t, rp.Step(v).Drop)
 }
 
-func TestACopyIsGivenUpForMemoryOnlyOnceAnotherDomainStandsIn(t *testing.T) {
-	for name, change := range map[string]func(v *View, partner, neighbor *Push){
-		"safe":               func(*View, *Push, *Push) {},
-		"not squeezed":       func(v *View, _, _ *Push) { v.Squeezed = false },
-		"not saved":          func(v *View, _, _ *Push) { v.Saved = false },
-		"neighbor not whole": func(_ *View, _, n *Push) { n.Whole = false },
-		"partner gone":       func(_ *View, p, _ *Push) { p.Err = errGone },
-		"partner not named":  func(v *View, _, _ *Push) { v.Partners = nil },
-		"nobody synced":      func(_ *View, p, n *Push) { p.SyncErr, n.SyncErr = errGone, errGone },
-	} {
-		rp, v, partner := withPartner(t, nil)
-		v.Saved, v.Squeezed = true, true
-		plan := rp.Step(v)
-		require.False(t, plan.Drop)
-		require.Len(t, plan.Start, 1)
-		plan.Start[0].Whole = true
-		change(&v, partner, plan.Start[0])
-		assert.Equal(t, name == "safe", rp.Step(v).Drop, name)
-	}
-}
-
-func TestACopyThatNobodyCanTakeOverStaysUntilItIsStored(t *testing.T) {
+func TestASavedCheckpointGivesUpItsCopyInMemoryAtOnce(t *testing.T) {
 	rp, v, _ := withPartner(t, nil)
-	v.Saved, v.Squeezed, v.Neighbors = true, true, nil
+	v.Lent, v.Saved, v.Neighbors = true, true, nil
 	require.False(t, rp.Step(v).Drop)
-	v.Stored = true
+	v.Squeezed = true
 	assert.True(t, rp.Step(v).Drop)
 }
 
 func TestThereAreTakersOnlyWhileThePeersAreWell(t *testing.T) {
 	rp, v, _ := withPartner(t, errors.New("EIO"))
-	v.Saved = true
+	v.Lent, v.Sick = true, true
 	plan := rp.Step(v)
 	require.True(t, plan.Takers)
 	plan.Start[0].Err = errGone

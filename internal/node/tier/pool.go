@@ -154,13 +154,6 @@ func (b *Buffer) Label(key Key, forms []bundle.Form) {
 	b.pool.label(b.slab, contents{key, true, forms})
 }
 
-// Overwrite puts a chunk's raw bytes in the place of its compressed ones. Read finds either.
-func (b *Buffer) Overwrite(chunk uint32, raw []byte) {
-	b.slab.moving.Lock()
-	defer b.slab.moving.Unlock()
-	copy(b.data[int64(chunk)*bundle.ChunkBytes:], raw)
-}
-
 // Unlabel says that the buffer holds no shard.
 func (b *Buffer) Unlabel() {
 	b.pool.mu.Lock()

@@ -1,7 +1,7 @@
 #!/bin/bash
-# Two nodes in two racks have the --memory that install.md asks for, and a slow store. One disk hangs, a checkpoint is saved all the same,
-# and the job crashes. The sick node has nobody to hand its copy to, so that stays in the rank's buffer, compressed.
-# Wrong: the restore wants a second buffer, and fails at every launch until the drain has ended.
+# Two nodes in two racks have the --memory that install.md asks for. One disk hangs, a checkpoint is saved through the store,
+# and the job crashes. The sick node has nobody to hand its copy to.
+# Wrong: that copy stays in the rank's buffer, compressed. The restore wants a second buffer, and fails.
 # Right (promise 4): the job resumes, and the checkpoint still survives the loss of the other node (promise 1). Needs a loop device.
 # CONTROL=1: the disk does not hang.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
@@ -9,7 +9,7 @@ build state.c rank
 export KEDGE_SNAPSHOT=copy
 first_at_exit 'fsfreeze -u "$T/n0"'; at_exit 'umount -l "$T/n0"'
 { mkdir "$T/n0" && truncate -s 2G "$T/image" && mkfs.ext4 -q "$T/image" && mount -o loop "$T/image" "$T/n0"; } || no_setup "no ext4 image"
-flags=(--drain-rate 100KB/s --memory 200MiB --restore-wait 10s)
+flags=(--memory 200MiB --restore-wait 10s)
 agent n0 r0 A "${flags[@]}"; agent n1 r1 A "${flags[@]}"; up 2
 [ -n "$CONTROL" ] || fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 play first n0 field 160 r1 saved60 die
