@@ -8,7 +8,7 @@ import (
 )
 
 // lent reports whether a copy lies in memory that the job may take back.
-func (w *world) lent(n *node, c bundleCopy) bool {
+func lent(n *node, c bundleCopy) bool {
 	return !n.diskless && !c.synced
 }
 
@@ -25,7 +25,7 @@ func (w *world) slowDisks(victims []*node) {
 func (w *world) takeMemoryBack(victims []*node) {
 	for _, n := range victims {
 		for _, id := range slices.Sorted(maps.Keys(n.copies)) {
-			if !w.lent(n, n.copies[id]) {
+			if !lent(n, n.copies[id]) {
 				continue
 			}
 			w.logf("%s gives up a lent copy of call %d", n.name, n.copies[id].seq)
@@ -46,5 +46,5 @@ func (w *world) takeMemoryBack(victims []*node) {
 
 // stranded reports whether a slow disk keeps a copy of a bundle lent.
 func (w *world) stranded(b *pb.Bundle) bool {
-	return slices.ContainsFunc(w.nodes, func(n *node) bool { c, has := n.copies[b.GetId()]; return has && n.slow && w.lent(n, c) })
+	return slices.ContainsFunc(w.nodes, func(n *node) bool { c, has := n.copies[b.GetId()]; return has && n.slow && lent(n, c) })
 }

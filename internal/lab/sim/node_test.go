@@ -219,7 +219,7 @@ func (w *world) report(n *node) *pb.Up {
 		if c.synced || n.diskless {
 			w.settled[copyOn{n.name, id}] = n.domain
 		}
-		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced, Lent: w.lent(n, c)})
+		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced, Lent: lent(n, c)})
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.tasks)) {
 		report.Tasks = append(report.Tasks, n.tasks[id])

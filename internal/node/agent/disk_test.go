@@ -49,21 +49,26 @@ func TestANodeDoesWithoutADiskThatHangs(t *testing.T) {
 			checkpoint(t, k, seq, ocean(seq))
 			bundles[n] = n.sealed(t, seq)
 		}
-		for n, b := range bundles {
+		for _, b := range bundles {
 			well.until(t, "a synced copy", holds(b.Id, true))
 			sick.until(t, "a copy", holds(b.Id, false))
+		}
+		got, _, err := s.start(fmt.Sprint("reader", seq)).restore(t, &pb.Source{Bundle: bundles[sick], Holders: peers(sick)})
+		require.NoError(t, err)
+		assert.True(t, bytes.Equal(ocean(seq), got))
+		for n := range bundles {
 			n.Obey(&pb.Orders{Partners: peers(partner[n]), Runs: outcome("run", &pb.Outcome{Seq: seq, Step: 10 * int64(seq), Id: seq})})
 		}
-		sick.until(t, "a free buffer", func(*pb.Report) bool { return sick.held.Get(bundles[sick].Id).Own == nil })
+		sick.until(t, "a free buffer", func(*pb.Report) bool {
+			h := sick.held.Get(bundles[sick].Id)
+			return h == nil || h.Own == nil
+		})
 		return bundles
 	}
 	for seq := uint64(1); seq <= 3; seq++ {
-		b := save(seq)[sick]
+		save(seq)
 		assert.Contains(t, sick.Report().DiskTrouble, "does not answer")
 		assert.Empty(t, well.Report().DiskTrouble)
-		got, _, err := s.start(fmt.Sprint("reader", seq)).restore(t, &pb.Source{Bundle: b, Holders: peers(sick)})
-		require.NoError(t, err)
-		assert.True(t, bytes.Equal(ocean(seq), got))
 	}
 	thaw()
 	sick.until(t, "the end of the stall", func(*pb.Report) bool { return sick.held.Disk.Stalled() == nil })

@@ -37,17 +37,16 @@ func TestASickNodeHoldsOneCheckpointAtATime(t *testing.T) {
 		}
 		return bundles
 	}
-	save := func(seq uint64, required bool) []uint64 {
+	copied := func(seq uint64, required bool) []uint64 {
 		bundles := call(seq, required)
 		for _, id := range bundles {
 			well.until(t, "a synced copy", holds(id, true))
 			sick.until(t, "a copy", holds(id, false))
 		}
-		obey(&pb.Outcome{Seq: seq, Step: 10 * int64(seq), Id: seq}, nil)
 		return bundles
 	}
 	obey(&pb.Outcome{}, nil)
-	save(1, false)
+	first := copied(1, false)
 
 	if c, err := ranks[sick].Begin(timeout(t), request(2, bytes)); err == nil {
 		fill(c, data)
@@ -57,14 +56,15 @@ func TestASickNodeHoldsOneCheckpointAtATime(t *testing.T) {
 	assert.Equal(t, pb.Skip_NONE, skip.Shortage, "the leader would save through the store for the rest of the run")
 	obey(&pb.Outcome{Seq: 2, Step: 20, Skip: skip}, nil)
 
-	// The first is never drained, and must not stand in the way once the store has a later one.
-	third := save(3, true)
+	third := copied(3, true)
+	obey(&pb.Outcome{Seq: 1, Step: 10, Id: 1, Durable: true}, first)
 	obey(&pb.Outcome{Seq: 3, Step: 30, Id: 3, Durable: true}, third)
 	sick.until(t, "room, once the store has the third", func(r *pb.Report) bool { return !holds(third[0], false)(r) && !holds(third[1], false)(r) })
-	fourth := save(4, false)
+	fourth := copied(4, false)
 
 	// Nor may the store be waited for once the disk is well.
 	require.NoError(t, os.Remove(dirs[0]))
 	sick.until(t, "a synced copy", holds(fourth[0], true))
-	save(5, false)
+	obey(&pb.Outcome{Seq: 4, Step: 40, Id: 4}, nil)
+	copied(5, false)
 }

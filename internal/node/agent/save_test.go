@@ -105,14 +105,13 @@ func TestABrokenDiskIsMadeUpForByASecondPartner(t *testing.T) {
 	checkpoint(t, a.open(t, "run", 0, 1), 1, state(1, shardBytes))
 	id := a.sealed(t, 1).Id
 	b.until(t, "a synced copy", holds(id, true))
-	saved := outcome("run", &pb.Outcome{Seq: 1, Step: 10, Id: 7})
-	a.Obey(&pb.Orders{Partners: peers(b), Runs: saved})
 	held := a.Report().Holdings[0]
 	assert.True(t, held.InMemory && !held.Synced)
 
-	a.Obey(&pb.Orders{Partners: peers(b, c), Runs: saved})
+	a.Obey(&pb.Orders{Partners: peers(b, c)})
+	c.until(t, "a second copy", holds(id, true))
+	a.Obey(&pb.Orders{Partners: peers(b, c), Runs: outcome("run", &pb.Outcome{Seq: 1, Step: 10, Id: 7})})
 	a.until(t, "the withdrawal", func(r *pb.Report) bool { return len(r.Holdings) == 0 })
-	assert.True(t, holds(id, false)(c.Report()))
 }
 
 func TestAnAttemptThatNoDiskCanTakeIsSkipped(t *testing.T) {

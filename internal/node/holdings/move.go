@@ -37,10 +37,11 @@ func (o *Own) run() {
 		o.startWrite()
 	}
 	// The save may push out an older checkpoint, whose memory this one then gets.
-	for o.moved == nil && set.Await(o.ctx, func() bool { return o.diskErr != nil && (o.settled() || o.hurried) }) == nil && !o.GivenUp() {
+	due := func() bool { return o.settled() || o.hurried }
+	for o.moved == nil && set.Await(o.ctx, func() bool { return o.diskErr != nil && (set.Disk != nil || due()) }) == nil && !o.GivenUp() {
 		stays := !o.betterAway()
 		// The newest copy needs no memory of its own while later calls are skipped, and from here it goes on trying the disk.
-		waits := !o.Followed && set.LacksDisk(o.index.Bytes())
+		waits := !due() || !o.Followed && set.LacksDisk(o.index.Bytes())
 		set.Unlock()
 		if !stays || waits || o.keep() != nil {
 			select {

@@ -138,16 +138,6 @@ func (set *Set) LacksDisk(state int64) bool {
 	return set.Caps.frugal() && state > smallBundle && set.Disk.Trouble() != nil
 }
 
-// Stuck reports whether this node's own copy of a checkpoint is in the buffers until the disk or the store takes it. The caller holds the board's lock.
-func (set *Set) Stuck(run string, seq uint64) bool {
-	for id, h := range set.all {
-		if h.Own != nil && h.Index.Run == run && h.Index.Seq == seq && !slices.Contains(set.Orders.Dispensable, id) {
-			return true
-		}
-	}
-	return false
-}
-
 // dropStored frees a frugal node's memory for the next checkpoint. It leaves that to the leader if the copies there are small.
 func (set *Set) dropStored() {
 	var kept int64

@@ -215,14 +215,7 @@ func (at *attempt) report() (reports []*pb.AttemptReport) {
 }
 
 // Queued implements save.Attempt.
-func (at *attempt) Queued() bool {
-	r := at.run
-	if at.required || at.pin {
-		return false
-	}
-	// Only the newest that is saved is sure to be drained.
-	return at.openBefore() > 0 || r.host.held.Stuck(r.id, r.savedSeq)
-}
+func (at *attempt) Queued() bool { return !at.required && !at.pin && at.openBefore() > 0 }
 
 func (at *attempt) openBefore() (n int) {
 	for _, other := range at.run.attempts {

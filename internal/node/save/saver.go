@@ -57,7 +57,6 @@ type Attempt interface {
 	Saved() bool
 	Skipped() bool
 	Required() bool
-	// Queued reports whether an open call that is neither required nor pinned comes behind
-	// another, or behind a checkpoint whose copy here waits for the disk or the store.
+	// Queued reports whether an open call that is neither required nor pinned comes behind another.
 	Queued() bool
 }

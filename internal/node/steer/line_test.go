@@ -13,7 +13,7 @@ import (
 // The node's disk has failed, so a second partner gets a copy too, however slowly.
 func TestASavedBundleHoldsUpNoLaterOne(t *testing.T) {
 	v := View{Now: time.Unix(1e9, 0), Partners: []*pb.Peer{{Name: "b", Domain: "b"}, {Name: "c", Domain: "c"}},
-		Copies: 2, Total: 1e9, Ready: 1e9, Sealed: true, Held: true, DiskErr: errors.New("EIO")}
+		Copies: 2, Total: 1e9, Ready: 1e9, Sealed: true, Held: true, Lent: true, Sick: true, DiskErr: errors.New("EIO")}
 	rp := New(NewHabits(), v)
 	start := rp.Step(v).Start
 	require.Len(t, start, 2)
