@@ -27,6 +27,6 @@ A new leader does not know that a commit was stranded, and leaves it to the stor
 **Cost.** Where the disks are the bottleneck, a save of large state takes up to twice as long, and about four times as long beside a slow disk. The pause is the same.
 A sick node with no stand-in saves a drain later than before, and not at all while the store is down too. Reports have two new fields, and a leader of an earlier release would count a lent copy.
 
-**What is left.** A smaller copy counts as before, so a job that grows into the last 32nd of its limit can be killed for it. That **is open**, as `small-copy-gets-rank-killed`.
+**What is left.** A smaller copy counts as before, so a job that grows into the last 32nd of its limit can be killed for it. That was closed later, as [small-copy-gets-rank-killed](small-copy-gets-rank-killed.md).
 Lending every copy would close it. But a node with ample memory and a sick disk would then save nothing ahead of a slow store, which `slow-disk-holds-save`,
 `late-rank-loses-pin` and `lone-sick-node-restore` demand.

@@ -32,11 +32,17 @@ func (n *node) breakDisk(t *testing.T) {
 	require.NoError(t, os.WriteFile(dirs[0], nil, 0o600))
 }
 
-func (n *node) skip(t *testing.T) *pb.Skip {
+func (n *node) skip(t *testing.T) (skip *pb.Skip) {
 	t.Helper()
-	return n.until(t, "a skip", func(r *pb.Report) bool {
-		return len(r.Runs[0].Attempts) > 0 && r.Runs[0].Attempts[0].Skip != nil
-	}).Runs[0].Attempts[0].Skip
+	n.until(t, "a skip", func(r *pb.Report) bool {
+		for _, at := range r.Runs[0].Attempts {
+			if skip = at.Skip; skip != nil {
+				return true
+			}
+		}
+		return false
+	})
+	return skip
 }
 
 func TestAnAttemptWaitsForItsFirstPartner(t *testing.T) {
