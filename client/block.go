@@ -43,11 +43,8 @@ func (a *array) view(b *Block) (problem string) {
 	return ""
 }
 
-func protectBlock(k *C.kedge_t, name *C.char, a array, b *Block) C.int {
-	var s cStrings
-	defer s.free()
-	var pins runtime.Pinner
-	defer pins.Unpin()
+// inC returns the block and its order. They last as long as s and pins.
+func (b *Block) inC(s *cStrings, pins *runtime.Pinner) (C.kedge_block_t, C.int) {
 	list := func(numbers []int64) *C.int64_t {
 		if len(numbers) == 0 {
 			return nil
@@ -59,9 +56,17 @@ func protectBlock(k *C.kedge_t, name *C.char, a array, b *Block) C.int {
 	if b.Array != "" {
 		block.array = s.add(b.Array)
 	}
-	order := C.int(C.KEDGE_ORDER_C)
 	if b.Fortran {
-		order = C.KEDGE_ORDER_F
+		return block, C.KEDGE_ORDER_F
 	}
-	return C.protect_block(k, name, (*C.char)(a.start), s.add(a.element), C.int(len(a.shape)), list(a.shape), order, &block)
+	return block, C.KEDGE_ORDER_C
+}
+
+func protectBlock(k *C.kedge_t, name *C.char, a array, b *Block) C.int {
+	var s cStrings
+	defer s.free()
+	var pins runtime.Pinner
+	defer pins.Unpin()
+	block, order := b.inC(&s, &pins)
+	return C.protect_block(k, name, (*C.char)(a.start), s.add(a.element), C.int(len(a.shape)), (*C.int64_t)(unsafe.SliceData(a.shape)), order, &block)
 }

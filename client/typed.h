@@ -16,3 +16,9 @@ static inline int protect_block(kedge_t *k, const char *name, char *ptr, const c
                                 const kedge_block_t *block) {
   return kedge_protect_block(k, name, ptr, type, dimensions, shape, order, block);
 }
+
+static inline int pass_field(kedge_t *k, const kedge_field_t *described, char *ptr) {
+  kedge_field_t field = *described;
+  field.ptr = ptr;
+  return kedge_fields(k, &field, 1);
+}

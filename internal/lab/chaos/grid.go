@@ -140,12 +140,12 @@ func (t *tile[T]) verify(m moment) error {
 	return nil
 }
 
-func (g *grid) protect(k *client.Client) error {
-	err := errors.Join(k.ProtectSame("moment", g.moment[:]), k.ProtectBlock("ocean", g.ocean.data, g.ocean.Block))
+func (g *grid) fields() []client.Field {
+	fields := []client.Field{{Name: "moment", Data: g.moment[:], Same: true}, {Name: "ocean", Data: g.ocean.data, Block: &g.ocean.Block}}
 	for i, t := range g.ice {
-		err = errors.Join(err, k.ProtectBlock(fmt.Sprint("ice", i), t.data, t.Block))
+		fields = append(fields, client.Field{Name: fmt.Sprint("ice", i), Data: t.data, Block: &t.Block})
 	}
-	return err
+	return fields
 }
 
 func (g *grid) sign(run string) { g.moment[0] = xxh3.HashString(run) }

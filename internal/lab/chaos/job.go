@@ -152,7 +152,8 @@ func (r *runner) launch(flags func(rank int) []string) *job {
 		node := usable[(rank*len(usable)/r.ranks+rotate)%len(usable)]
 		args := []string{"--run", j.run, "--rank", fmt.Sprint(rank), "--size", fmt.Sprint(r.ranks), "--history", historyPath(r.Dir),
 			"--node", local.NodeName(node), "--bytes", fmt.Sprint(r.bytes), "--pace", r.pace.String(), "--mode", rankMode(rank), "--outputs", r.outputs,
-			"--grid", fmt.Sprint(r.gridLayout), "--nans-from", fmt.Sprint(r.nansFrom), fmt.Sprint("--spin=", r.fullNodes), fmt.Sprint("--smooth=", r.smooth), fmt.Sprint("--even=", r.even)}
+			"--grid", fmt.Sprint(r.gridLayout), "--nans-from", fmt.Sprint(r.nansFrom), fmt.Sprint("--spin=", r.fullNodes), fmt.Sprint("--smooth=", r.smooth), fmt.Sprint("--even=", r.even),
+			fmt.Sprint("--by-value=", r.byValue)}
 		if flags != nil {
 			args = append(args, flags(rank)...)
 		}

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"errors"
 	"fmt"
 	"unsafe"
 
@@ -13,7 +12,7 @@ import (
 
 // state is what a recording rank computes on.
 type state interface {
-	protect(*client.Client) error
+	fields() []client.Field
 	sign(run string)
 	advance(step int64)
 	shard() string
@@ -71,8 +70,8 @@ func newModel(rank int, bytes int64, smooth bool) (*model, error) {
 
 func (m *model) close() { _ = unix.Munmap(m.mapping) }
 
-func (m *model) protect(k *client.Client) error {
-	return errors.Join(k.Protect("field", m.field), k.Protect("halo", m.halo), k.Protect("stamp", m.stamp))
+func (m *model) fields() []client.Field {
+	return []client.Field{{Name: "field", Data: m.field}, {Name: "halo", Data: m.halo}, {Name: "stamp", Data: m.stamp}}
 }
 
 func (m *model) words() []uint64 {

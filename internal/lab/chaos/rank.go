@@ -40,6 +40,7 @@ type Rank struct {
 	BarrierEvery time.Duration
 	Grid         uint64 // if not 0, the state is blocks of global arrays, and this picks their layout
 	NaNsFrom     int64  // the step at which those arrays blow up; 0 for never
+	ByValue      bool   // it saves and loads as Fortran and Python do, and protects nothing
 	Spin         bool   // keep one core busy
 	Outputs      string // if not empty, the directory of the ranks' outputs
 }
@@ -118,7 +119,7 @@ func (r *recordingRank) live() (err error) {
 	if err := r.open(); err != nil {
 		return fmt.Errorf("open: %w", err)
 	}
-	if err := r.model.protect(r.kedge); err != nil {
+	if err := r.protect(); err != nil {
 		return err
 	}
 	if err := r.nameOutput(); err != nil {
@@ -217,7 +218,7 @@ func (r *recordingRank) restore() (client.Info, error) {
 		} else if err != nil {
 			return info, err
 		}
-		if info, err = r.ask(history.Restore, r.kedge.Restore); !errors.Is(err, client.ErrLost) {
+		if info, err = r.ask(history.Restore, r.load); !errors.Is(err, client.ErrLost) {
 			return info, err
 		}
 	}
@@ -254,16 +255,10 @@ func (r *recordingRank) checkpoint(step int64) error {
 	if e.Replaces = r.Replace; r.Replace {
 		flags |= client.Replace
 	}
-	if r.Mode == "deferred" {
-		flags |= client.Deferred
-	}
 	r.say(calling, client.Info{Step: step}, "")
 	e = r.record.Begin(e)
 	clock := r.threads.start()
-	err := r.kedge.Checkpoint(e.Step, flags)
-	if err == nil && r.Mode == "deferred" {
-		err = r.kedge.BeforeWrite("")
-	}
+	err := r.save(e.Step, flags)
 	r.model.advance(step + 1)
 	// The record's own writes are no part of the pause.
 	took, starved := clock.stop()

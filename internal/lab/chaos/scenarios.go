@@ -35,6 +35,7 @@ type scenario struct {
 	fullNodes       bool   // a spinning rank is bound to each of a node's cores
 	gridLayout      uint64 // if not 0, ranks hold blocks of global arrays
 	reshards        bool   // in a layout that changes between launches
+	byValue         bool   // see Rank
 	ownFiles        bool   // each node sees a directory of its own at one path
 	outputs         string // see Rank
 }
@@ -133,6 +134,8 @@ func scenarios() []scenario {
 		scenario{name: "full-nodes-large", script: onFullNodes(many[:6]...), fullNodes: true, defaultCaps: true, imageBytes: 2 << 30,
 			layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 20 << 20, pace: 2 * time.Second, longOutage: 3 * time.Second},
 		scenario{name: "reshard", script: (*runner).reshard, reshards: true, longOutage: 3 * time.Second},
+		scenario{name: "by-value", script: tour("kill-agent", "kill-rank", "freeze-agent", "wipe-rack", "spoil-rack", "kill-leader"), byValue: true, longOutage: 3 * time.Second},
+		scenario{name: "by-value-reshard", script: (*runner).reshard, byValue: true, reshards: true, longOutage: 3 * time.Second},
 		scenario{name: "thinning-steps", script: thinning(bySteps), flags: []string{"--keep-durable", "2,10steps:6"}, gridLayout: 1, longOutage: 3 * time.Second},
 		scenario{name: "thinning-time", script: thinning(byTime), flags: []string{"--keep-durable", "2,3s:6"}, gridLayout: 1, longOutage: 3 * time.Second},
 		scenario{name: "blow-ups", script: (*runner).blowUps, gridLayout: 1},
