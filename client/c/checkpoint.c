@@ -12,7 +12,7 @@ static uint64_t place(struct items *items, uint64_t offset) {
   return offset;
 }
 
-/* The rank's own work on its files is not time for which the agent has kept it waiting. */
+/* The rank's own work on its files and new pages is not time for which the agent has kept it waiting. */
 static void extend(struct attempt *a, int64_t since) {
   if (a->deadline != NEVER) a->deadline += kdg_now() - since;
 }
@@ -44,15 +44,16 @@ static void parts_without_span(const struct view *v, const struct item *r, const
 
 /* A new page can cost a hundred times its copy. Usually the helper has mapped all that the call will write.
  * What it has not is done first, as part of the wait for a buffer, so that the call can still give up.
- * A required call maps all its pages, or the next call might have to, beyond its own patience. Needs the lock. */
-static int map_pages(kedge_t *k, const struct attempt *a) {
+ * A call that may not give up maps all its pages, or the next call might have to, beyond its own patience. Needs the lock. */
+static int map_pages(kedge_t *k, struct attempt *a) {
   const struct view *v = &a->snapshot.view;
   const struct span *span = v->spans;
-  int64_t deadline = a->flags & KEDGE_REQUIRED ? NEVER : a->deadline;
+  bool all = a->flags & (KEDGE_REQUIRED | GROWN);
+  int64_t start = kdg_now(), deadline = all ? NEVER : a->deadline;
   bool mapped = true;
   for (const struct item *r = k->regions.at; mapped && r < k->regions.at + k->regions.count; r++) {
     struct range parts[2] = {{0, r->bytes}, {0, 0}};
-    if (k->mode != COPY && !(a->flags & KEDGE_REQUIRED)) parts_without_span(v, r, &span, parts);
+    if (k->mode != COPY && !all) parts_without_span(v, r, &span, parts);
     for (int i = 0; mapped && i < 2; i++) {
       uint64_t bytes = parts[i].end - parts[i].start;
       /* The ends of a span are a few pages, and not worth a whole chunk. */
@@ -60,6 +61,7 @@ static int map_pages(kedge_t *k, const struct attempt *a) {
       if (bytes && !edge) mapped = kdg_populate_by(a->snapshot.buffer, r->offset + parts[i].start, bytes, deadline);
     }
   }
+  if (all) extend(a, start);
   if (mapped) return KEDGE_OK;
   kdg_expect(k);
   return kdg_fail(k, KEDGE_SKIPPED, "%s", PAGES_NOT_READY);
@@ -194,7 +196,7 @@ static void hold_for_late_block(kedge_t *k) {
   const char *name = kdg_late_block(k);
   char reason[sizeof k->hold];
   if (!name) return;
-  snprintf(reason, sizeof reason, "rank %d protected the block \"%.60s\" only after its restore on another layout; unpin this if it had no cells of that block", k->rank, name);
+  snprintf(reason, sizeof reason, "rank %d named the block \"%.60s\" only after its restore on another layout; unpin this if it had no cells of that block", k->rank, name);
   kedge_hold(k, reason);
   k->hold_seq = k->restored_after + 1, k->unjudged = false;
 }
@@ -217,8 +219,8 @@ static int wait_for_call(kedge_t *k, int level, double timeout_s, kedge_info_t *
 }
 
 static int check_call(kedge_t *k, const struct attempt *a, int code) {
-  if (a->flags & ~(unsigned)(KEDGE_DEFERRED | KEDGE_PIN | KEDGE_REQUIRED | KEDGE_REPLACE))
-    code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_DEFERRED, KEDGE_PIN, KEDGE_REQUIRED and KEDGE_REPLACE", a->flags);
+  if (a->flags & ~(unsigned)(KEDGE_DEFERRED | KEDGE_PIN | KEDGE_REQUIRED | KEDGE_REPLACE | (a->by_value ? GROWN : 0)))
+    code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use %sKEDGE_PIN, KEDGE_REQUIRED and KEDGE_REPLACE", a->flags, a->by_value ? "" : "KEDGE_DEFERRED, ");
   if (replaces(k, a)) k->unrestored = false; /* the leader judges whether the ID covers the saved work */
   if (k->unrestored)
     code = kdg_fail(k, KEDGE_EUNSAFE, "rank %d could not restore, and a checkpoint of what it holds now would push out the saved ones; "
@@ -324,6 +326,6 @@ int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
   if (!code) code = kdg_check_no_loop(k, "kedge_wait");
   if (code) return code;
   if (level != KEDGE_SAVED && level != KEDGE_DURABLE) return kdg_fail(k, KEDGE_EINVAL, "level %d is unknown; use KEDGE_SAVED or KEDGE_DURABLE", level);
-  if (!k->calls) return kdg_fail(k, KEDGE_NONE, "this rank has not called kedge_checkpoint yet");
+  if (!k->calls) return kdg_fail(k, KEDGE_NONE, "this rank has made no checkpoint call yet");
   return wait_for_call(k, level, timeout_s, info);
 }

@@ -131,6 +131,7 @@ static void end_listing(kedge_t *k) {
   if (f->failure) forget_fields_before(k, 1); /* the run stopped short, so it only counts them */
   else forget_fields_before(k, f->pass);
   if (k->regions.count > MAX_ENTRIES) forget_fields_before(k, UINT64_MAX), kdg_fail_loop(k, too_many_fields(k));
+  if (k->region_bytes > f->bytes_before) f->attempt.flags |= GROWN;
   kdg_fail_loop(k, kdg_open_call(k, &f->attempt, kdg_fail_loop(k, KEDGE_OK)));
   begin_turn(f, COPYING);
 }
@@ -250,15 +251,6 @@ int kedge_drop(kedge_t *k, const char *name) {
   if (kedge_is_loading(k)) return kdg_add(&k->fields->dropped, name) ? KEDGE_OK : kdg_fail_loop(k, kdg_fail_errno(k, "drop the field"));
   kdg_remove(&k->unfilled, name);
   kdg_forget_path(k, name);
-  return KEDGE_OK;
-}
-
-int kedge_reserve(kedge_t *k, size_t bytes) {
-  int code = kdg_usable(k);
-  if (code) return code;
-  if (bytes > (size_t)1 << 44) return kdg_fail(k, KEDGE_EINVAL, "a rank can save 16 TiB at most; check the size given to kedge_reserve");
-  k->file_bytes = bytes - kdg_min(bytes, k->region_bytes); /* as for files, the next call finds out how much it really is */
-  kdg_expect(k);
   return KEDGE_OK;
 }
 

@@ -194,7 +194,7 @@ int kedge_read_path(kedge_t *k, const char *name, char *path, size_t capacity) {
   if (is_deleted(&k->reading))
     return kdg_fail(k, KEDGE_ESYSTEM, "something deleted the restored files in %s, as logind's RemoveIPC does; restore again", k->reading.path);
   if (k->reading.fd < 0 || faccessat(k->reading.fd, *clean ? clean : ".", F_OK, 0))
-    return kdg_fail(k, KEDGE_EMISMATCH, "no file \"%s\" has been restored to rank %d; call kedge_restore first, and see kedge_saved_entry", name, k->rank);
+    return kdg_fail(k, KEDGE_EMISMATCH, "no file \"%s\" has been restored to rank %d; restore first, and see kedge_saved_entry", name, k->rank);
   return give_path(k, &k->reading, clean, path, capacity);
 }
 
@@ -268,9 +268,9 @@ int kdg_list_files(kedge_t *k, int64_t step, bool required, struct items *files)
     if (!kdg_find(&k->asked, taken->name) && !kdg_find(files, taken->name)) kdg_list(&missing, *taken->name ? taken->name : ".");
   if (code || !missing.count) return code;
   if (all_written || (k->spent && !k->leftovers))
-    return kdg_fail(k, KEDGE_EINVAL, "rank %d's last call had this step too, and took its files; write %s again, or withdraw it with kedge_unprotect or kedge_drop",
+    return kdg_fail(k, KEDGE_EINVAL, "rank %d's last call had this step too, and took its files; write %s again, or withdraw it with kedge_drop (Unprotect in Go)",
                     k->rank, missing.text);
-  return kdg_fail(k, KEDGE_EINVAL, "rank %d asked for the path of %s, and wrote no file there; write it, or withdraw it with kedge_unprotect or kedge_drop", k->rank,
+  return kdg_fail(k, KEDGE_EINVAL, "rank %d asked for the path of %s, and wrote no file there; write it, or withdraw it with kedge_drop (Unprotect in Go)", k->rank,
                   missing.text);
 }
 

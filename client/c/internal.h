@@ -431,7 +431,7 @@ void kdg_drop_notice(kedge_t *k);
 /* buffers.c */
 struct mapping *kdg_mapped(kedge_t *k, uint64_t id);
 struct mapping *kdg_map(kedge_t *k, const struct message *m, int fd);
-#define PAGES_NOT_READY "the pages of its buffer were not ready within KEDGE_MAX_STALL; protect the regions earlier, call kedge_reserve, or checkpoint less often"
+#define PAGES_NOT_READY "the pages of its buffer were not ready within KEDGE_MAX_STALL; checkpoint less often, or in C and Go protect the regions earlier"
 void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes);
 bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t deadline);
 void kdg_unmap_all(kedge_t *k);

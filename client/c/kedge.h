@@ -195,8 +195,6 @@ int kedge_fields(kedge_t *k, const kedge_field_t *list, size_t count);
 int kedge_cancel(kedge_t *k, const char *why);
 /* Gives up, on purpose, a saved field that is not loaded, an output, or a file whose path was asked for. Other names are ignored. */
 int kedge_drop(kedge_t *k, const char *name);
-/* Has a buffer made ready for a new job's first save, whose size Kedge cannot know yet. */
-int kedge_reserve(kedge_t *k, size_t bytes);
 
 /* For bindings that open a handle on all ranks together, as kedge_mpi.h does. */
 enum { KEDGE_RUN_BYTES = 256, KEDGE_ERROR_BYTES = 1024 };

@@ -63,8 +63,9 @@ enum {
   VERSIONS   /* text is a VeloC name -> the same as KEPT, and after that array, each one's version of the name */
 };
 
-/* A flag of BEGIN, beside those of kedge_checkpoint. The bits from HOLD_SHIFT up are the seq of the hold's first call. */
-enum { TOOK_TICKET = 1 << 16, HOLD_SHIFT = 24 };
+/* Flags of BEGIN, beside those of kedge_checkpoint. The bits from HOLD_SHIFT up are the seq of the hold's first call.
+ * GROWN: the rank learnt its size only in this call, so no buffer could be ready. It touches the new pages itself. */
+enum { TOOK_TICKET = 1 << 16, GROWN = 1 << 17, HOLD_SHIFT = 24 };
 
 /* Every message has this size, in every version, and is sent in one piece. */
 struct message {

@@ -109,7 +109,7 @@ static int set_mode(kedge_t *k, const char *mode) {
   if (!mode || is_word(mode, "auto")) k->wanted = AUTO;
   else if (is_word(mode, "cow")) k->wanted = COW;
   else if (is_word(mode, "copy")) k->wanted = COPY;
-  else return kdg_fail(k, KEDGE_EINVAL, "KEDGE_SNAPSHOT is \"%s\"; use auto, cow or copy (for deferred, pass KEDGE_DEFERRED to kedge_checkpoint)", mode);
+  else return kdg_fail(k, KEDGE_EINVAL, "KEDGE_SNAPSHOT is \"%s\"; use auto, cow or copy (deferred is the flag KEDGE_DEFERRED, in C and Go)", mode);
   return KEDGE_OK;
 }
 

@@ -26,7 +26,7 @@ void kdg_open_guard(kedge_t *k) {
   struct uffdio_api api = {.api = UFFD_API};
   api.features = UFFD_FEATURE_PAGEFAULT_FLAG_WP | UFFD_FEATURE_WP_UNPOPULATED | UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMAP |
                  UFFD_FEATURE_EVENT_REMOVE;
-  if (k->uffd < 0) kdg_drop_guard(k, "this user may not open /dev/userfaultfd (ask the site to grant it, or use KEDGE_DEFERRED)");
+  if (k->uffd < 0) kdg_drop_guard(k, "this user may not open /dev/userfaultfd (ask the site to grant it, or in C and Go use KEDGE_DEFERRED)");
   else if (ioctl(k->uffd, UFFDIO_API, &api)) kdg_drop_guard(k, "this kernel cannot write-protect untouched pages (Linux 6.4 can)");
 }
 

@@ -9,7 +9,7 @@ module kedge
   public :: kedge_info_t, kedge_open, kedge_open_mpi, kedge_close, kedge_error
   public :: kedge_field, kedge_saving, kedge_loading, kedge_is_loading, kedge_has, kedge_old_bytes
   public :: kedge_layout_changed, kedge_uncovered
-  public :: kedge_drop, kedge_reserve, kedge_cancel, kedge_skip, kedge_wait
+  public :: kedge_drop, kedge_cancel, kedge_skip, kedge_wait
   public :: kedge_status, kedge_advise, kedge_advise_mpi
   public :: kedge_probe, kedge_saved_size, kedge_saved_entry, kedge_write_path, kedge_read_path, kedge_output_path
   public :: kedge_protect, kedge_protect_block, kedge_protect_same, kedge_protect_output, kedge_unprotect ! see gone.inc
@@ -190,13 +190,6 @@ contains
     character(*), intent(in) :: name
     integer, intent(out) :: ierr
     ierr = c_drop(k%core, to_c(name))
-  end subroutine
-
-  subroutine kedge_reserve(k, bytes, ierr)
-    type(kedge_t), intent(in) :: k
-    integer(c_size_t), intent(in) :: bytes
-    integer, intent(out) :: ierr
-    ierr = c_reserve(k%core, bytes)
   end subroutine
 
   subroutine kedge_cancel(k, why, ierr)

@@ -100,12 +100,6 @@ module kedge_c
       character(kind=c_char), intent(in) :: name(*)
     end function
 
-    integer(c_int) function c_reserve(k, bytes) bind(c, name='kedge_reserve')
-      import
-      type(c_ptr), value :: k
-      integer(c_size_t), value :: bytes
-    end function
-
     integer(c_int) function c_output_path(k, name, path, capacity) bind(c, name='kedge_output_path')
       import
       type(c_ptr), value :: k

@@ -222,12 +222,6 @@ class Client:
         for field in (name, *(self._loaded._parts(name) if self._loaded else ())):
             self._handle.check(self._lib.kedge_drop(self._handle, _core.text(field)))
 
-    def reserve(self, size: int) -> None:
-        """Has the agent make room for a save of so many bytes, which shortens a new job's first pause."""
-        if not 0 <= size < 2**63:
-            raise InvalidError(f"{size} is no size in bytes")
-        self._handle.check(self._lib.kedge_reserve(self._handle, size))
-
     def output_path(self, name: str | os.PathLike[str]) -> Path:
         """Where this run appends to the output of that name, so that a resumed job has each step in it once.
 

@@ -51,7 +51,6 @@ def test_every_kind_of_buffer_comes_back(connect):
     for buffer in state.values():
         raw(buffer)[:] = random.integers(1, 256, raw(buffer).size)
     with connect() as k:
-        k.reserve(1 << 20)
         k.write_path("notes/é.txt").write_text("calm")
         assert k.save(2**40, state, required=True)
         info = k.wait(kedge.Level.DURABLE)

@@ -24,13 +24,13 @@ func (c *Coordinator) discontinued(run *pb.Run, a *attempt) *pb.Skip {
 	var why string
 	switch {
 	case run.Branches && a.step < run.Verdict.Step:
-		why = fmt.Sprintf("this run restored step %d, but its checkpoint is of step %d. Go on from the step that kedge_restore gives", run.Verdict.Step, a.step)
+		why = fmt.Sprintf("this run restored step %d, but its checkpoint is of step %d. Go on from the step that the restore gives", run.Verdict.Step, a.step)
 	case !run.Branches && own != nil && a.step < own.Step:
 		why = fmt.Sprintf("this run has gone back from step %d to step %d. Give each checkpoint a step that is no lower than the last", own.Step, a.step)
 	case run.Continues || run.Verdict != nil || own != nil:
 		return nil
 	default:
-		why = "this run has not restored it. Call kedge_restore on every rank before the first checkpoint, or use another store"
+		why = "this run has not restored it. Restore it on every rank before the first checkpoint, or use another store"
 	}
 	for _, p := range a.pieces {
 		// Until its bundle is sealed, a node may not have heard from all of its ranks.

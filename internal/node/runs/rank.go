@@ -169,13 +169,13 @@ func (k *rank) Begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 	}
 	if request.Required {
 		brief = ctx
-	} else if !copies {
+	} else if !copies || request.Grown {
 		cancel()
 	}
 	var skipped *snapshot.Skipped
 	if err := c.Buffer().Allocated(brief); err != nil {
 		skipped = &snapshot.Skipped{Cause: "memory", Detail: err.Error() + "; " + holdings.MemoryAdvice(err)}
-	} else if copies && !c.Buffer().(*tier.Buffer).Ready() {
+	} else if copies && !request.Grown && !c.Buffer().(*tier.Buffer).Ready() {
 		skipped = &snapshot.Skipped{Cause: "stalled", Detail: "its buffer was not ready, since its last checkpoint was still being saved or its state had grown; the next call will have one"}
 	} else {
 		return c, nil

@@ -61,7 +61,7 @@ func (f file) read(root *os.Root, to []byte, offset int64) error {
 	}
 	_, err = source.ReadAt(to, offset)
 	if info, statErr := opened.Stat(); statErr != nil || info.Size() != f.Bytes || info.ModTime().UnixNano() != f.mtime {
-		return fmt.Errorf("file %q changed after kedge_checkpoint; close it before that call", f.Name)
+		return fmt.Errorf("file %q changed after the checkpoint call; close it before that call", f.Name)
 	}
 	return err
 }

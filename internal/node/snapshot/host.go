@@ -75,6 +75,7 @@ type Request struct {
 	Seq           uint64 // counts every call of the rank, skipped or not, from 1
 	Step          int64
 	Pin, Required bool
+	Grown         bool   // the rank learnt its size only in this call, and touches the new pages itself
 	Replaces      uint64 // the user lets this run push out checkpoints up to this ID, without continuing them
 	Hold          string // why the last checkpoint before call HoldSeq must be pinned, if that is not 0
 	HoldSeq       uint64

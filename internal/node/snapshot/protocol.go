@@ -112,6 +112,7 @@ const (
 	flagPin        = 0x2
 	flagRequired   = 0x4
 	flagTookTicket = 0x10000
+	flagGrown      = 0x20000
 
 	phasePending  = 0x0
 	phaseArmed    = 0x1

@@ -72,6 +72,7 @@ const (
 	flagPin        = C.KEDGE_PIN
 	flagRequired   = C.KEDGE_REQUIRED
 	flagTookTicket = C.TOOK_TICKET
+	flagGrown      = C.GROWN
 
 	phasePending  = C.PENDING
 	phaseArmed    = C.ARMED

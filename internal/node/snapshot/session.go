@@ -265,7 +265,7 @@ func (s *session) admit(r request, c *capture) (Capture, error) {
 		return nil, errMalformed
 	}
 	return s.rank.Begin(r.ctx, Request{
-		Seq: c.seq, Step: int64(r.arg[1]), Pin: r.has(flagPin), Required: r.has(flagRequired), Replaces: r.arg[3],
+		Seq: c.seq, Step: int64(r.arg[1]), Pin: r.has(flagPin), Required: r.has(flagRequired), Grown: r.has(flagGrown), Replaces: r.arg[3],
 		Hold: r.text[2], HoldSeq: r.arg[2] >> holdShift,
 		Regions: c.regions, Bytes: c.bytes, IndexBytes: c.indexBytes, Mode: r.text[0], Why: r.text[1], Taken: c.taken,
 	})

@@ -106,7 +106,6 @@ contains
   subroutine save()
     type(kedge_status_t) :: status
     call assert(.not. kedge_loading(k, info, ierr), 'a new job loads'); call expect(KEDGE_NONE)
-    call kedge_reserve(k, 8*size(field, kind=c_size_t), ierr); call expect(KEDGE_OK)
     call refusals()
     do while (kedge_saving(k, 1, ierr, KEDGE_REQUIRED)); call state(); end do
     call expect(KEDGE_OK)

@@ -9,7 +9,6 @@ import numpy as np
 ramp = np.arange(int(sys.argv[1]) // 8, dtype=float)
 state = np.empty_like(ramp)
 with kedge.Client() as k:
-    k.reserve(state.nbytes)
     for step in range(1, int(sys.argv[2]) + 1):
         np.add(ramp, step, out=state)
         start = perf_counter()

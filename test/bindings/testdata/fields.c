@@ -181,7 +181,7 @@ static void note(const char *name, int *value) {
 /* Files, from before the loop or inside it, and protected regions go with the fields. */
 static void beside(void) {
   int before = 7, inside = 8, region = 9;
-  CHECK(!kedge_protect(k, "region", &region, sizeof region) && !kedge_reserve(k, 1 << 20));
+  CHECK(!kedge_protect(k, "region", &region, sizeof region));
   for (int step = 1; step <= 3; step++) {
     before++, inside++, region++, a[2]++;
     note("before", &before);
