@@ -59,6 +59,10 @@ func (k *Kept) Reserve(_ uint32, bytes int64) error {
 	if k.optional {
 		ceiling = p.affordable()
 	}
+	// Copies cannot leave in time for a restore, so they leave room for the buffers of the largest of them.
+	if p.kept+p.promised+bytes+max(p.largestCopy(), p.copies[k]+Round(bytes)) > ceiling {
+		return p.full(ceiling, p.limit)
+	}
 	wanted := func() int64 { return p.used() + max(0, p.promised+bytes-max(p.promised, p.idleBytes())) }
 	modest := ceiling
 	if k.optional && p.budget.lean { // the copy takes the place of spare buffers
@@ -72,7 +76,15 @@ func (k *Kept) Reserve(_ uint32, bytes int64) error {
 	}
 	k.promised += bytes
 	p.promised += bytes
+	p.copies[k] += Round(bytes)
 	return nil
+}
+
+func (p *Pool) largestCopy() (most int64) {
+	for _, bytes := range p.copies {
+		most = max(most, bytes)
+	}
+	return most
 }
 
 // Put takes a chunk of a reserved shard, whose bytes fill delivers.
@@ -182,6 +194,7 @@ func (k *Kept) free(change func()) {
 	k.mu.Unlock()
 	p.mu.Lock()
 	k.account(-k.placed, -k.promised)
+	delete(p.copies, k)
 	for i := range segments { // so that they are taken in the same order
 		p.idle = append(p.idle, segments[len(segments)-1-i])
 	}

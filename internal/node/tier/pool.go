@@ -47,6 +47,7 @@ type Pool struct {
 	claims            map[uint32]Claim
 	budget            budget
 
+	copies                   map[*Kept]int64 // the buffers that a restore of each would take
 	idle                     []*segment
 	kept, promised, stocking int64 // in copies; reserved for copies; on its way to being idle
 }
@@ -68,7 +69,7 @@ type Limits struct {
 // NewPool returns an empty pool, whose pages are allocated where s says.
 func (l Limits) NewPool(s *sched.Scheduler, freed func()) *Pool {
 	p := &Pool{
-		limit: l.Bytes, life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Others}, byKey: map[Key]*slab{},
+		limit: l.Bytes, life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Others}, byKey: map[Key]*slab{}, copies: map[*Kept]int64{},
 		budget: budget{lean: l.Lean, read: ReadMemory, changed: make(chan struct{}, 1)},
 	}
 	p.budget.note(0, ReadMemory())
