@@ -18,4 +18,4 @@ The script's agent now peaks at 420 MiB. With other names on each rank, and thre
 A memory limit for Go's collector was not tried: a leader whose heap outgrew it would take the ranks' cores.
 
 **What is left.** The agent needs about 600 bytes for each region on its node, for its own list and its partner's. So it is past its bound with over half a million
-regions and little state, which is [open](million-regions-memory.md). Ranks whose lists change at every checkpoint, as files of changing sizes do, share nothing.
+regions and little state, which was [closed later](million-regions-memory.md). Ranks whose lists change at every checkpoint, as files of changing sizes do, share nothing.

@@ -18,8 +18,24 @@ func (r *run) share() need.Job {
 	job := need.Job{Ranks: len(r.ranks), Keep: int(host.keep()), Copies: int(host.saver.Copies()), Diskless: host.held.Disk == nil}
 	for _, k := range r.ranks {
 		job.State += tier.Round(k.bytes)
+		job.Regions, job.RegionText = job.Regions+k.regions, job.RegionText+k.text
 	}
 	return job
+}
+
+// AdmitList implements snapshot.Rank.
+func (k *rank) AdmitList(regions, textBytes int64) error {
+	host := k.host
+	host.Lock()
+	defer host.Unlock()
+	k.regions, k.text = regions, textBytes
+	lists := k.run.share().Lists()
+	if _, err := k.run.checkLimits(); err != nil && lists > 0 {
+		k.run.reviewOffers()
+		return err
+	}
+	host.held.Pool.SetAside(lists)
+	return nil
 }
 
 // checkLimits fails if the node can never hold the checkpoints that it has to.
@@ -39,6 +55,9 @@ func (r *run) checkLimits() (cause string, err error) {
 	kept := fmt.Sprintf("%d checkpoints, with replicas,", job.Keep+need.Passing)
 	if job.Diskless {
 		what, memory = kept, room.Buffers
+	}
+	if job.Lists() > 0 {
+		what = fmt.Sprintf("the lists of %d regions, and %s", job.Regions, what)
 	}
 	if room.LeastBuffers > host.held.Caps.Memory {
 		return tooSmall("memory", !host.held.Caps.AutoMemory, host.held.Caps.Memory, memory, what)

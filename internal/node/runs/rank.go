@@ -39,6 +39,7 @@ type rank struct {
 	connected, died bool
 	domain          int // NUMA
 	bytes           int64
+	regions, text   int64 // see need.Job
 	mode            mode
 	calls           uint64 // its highest seq
 	restores        uint64 // and failed probes, since that call

@@ -215,6 +215,8 @@ type fakeRank struct {
 	rank uint32
 }
 
+func (r *fakeRank) AdmitList(_, _ int64) error { return nil }
+
 func (r *fakeRank) Prepare(_ context.Context, bytes int64) ([]Buffer, func()) {
 	defer r.locked(func() { r.prepared = append(r.prepared, bytes) })
 	if !r.quick {

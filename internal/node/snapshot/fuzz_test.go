@@ -33,12 +33,12 @@ func FuzzTable(f *testing.F) {
 		bytesOf([]entry{{Bytes: 3*mib - 1, Name_bytes: 1}, {Offset: 3 * mib, Bytes: 5, Name_at: 2, Name_bytes: 3, Is_file: 1}}),
 		bytesOf([]span{{Address: 4096, Offset: 16, Bytes: 2 * mib}}),
 		make([]byte, 8), []byte("a\x00d/f\x00"))
-	require.NoError(f, new(table).parse(seed, nil))
+	require.NoError(f, new(table).parse(seed, nil, new(fakeRank).AdmitList))
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		aligned := bytesOf(make([]uint64, len(data)/8+1))
 		var parsed table
-		if parsed.parse(aligned[:copy(aligned, data)], nil) != nil {
+		if parsed.parse(aligned[:copy(aligned, data)], nil, new(fakeRank).AdmitList) != nil {
 			return
 		}
 		require.Len(t, parsed.states, chunksOf(parsed.bytes))

@@ -106,6 +106,8 @@ type Rank interface {
 	// rank will probably be given, held until release, so that the rank can map
 	// them ahead of its pause. Their pages need not be allocated yet.
 	Prepare(ctx context.Context, bytes int64) (buffers []Buffer, release func())
+	// AdmitList fails if the host has no memory for the rank's new list of regions, which is then not read.
+	AdmitList(regions, textBytes int64) error
 	// Begin reserves the snapshot's whole buffer, or fails with *Skipped. It
 	// waits for room only if the request is Required, and for the leader only if it is a Pin. The host takes a Seq that
 	// never reaches Begin as skipped, once it sees a higher one.

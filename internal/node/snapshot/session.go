@@ -229,7 +229,8 @@ func (s *session) begin(connected context.Context, r request) error {
 		r.ctx = connected // the rank's next message does not give this one up
 	}
 	var err error
-	if c.table, err = openTable(r.take(), s.layout); err != nil {
+	if c.table, err = openTable(r.take(), s.layout, s.rank.AdmitList); err != nil {
+		s.layout = nil // the host counts the list that it was last told of
 		s.skip(r, &Skipped{Cause: "rank", Detail: err.Error()})
 		s.strand(c.taken)
 		return err

@@ -72,8 +72,11 @@ type layout struct {
 	files             []file
 }
 
+// admitList is Rank.AdmitList.
+type admitList func(regions, textBytes int64) error
+
 // parse reads a table without its side buffers. b must be aligned to 8 bytes. The last layout may be nil.
-func (t *table) parse(b []byte, last *layout) error {
+func (t *table) parse(b []byte, last *layout, admit admitList) error {
 	headers, ok := cut[header](&b, 1)
 	if !ok {
 		return errMalformed
@@ -95,6 +98,9 @@ func (t *table) parse(b []byte, last *layout) error {
 	}
 	t.layout, t.states, t.spans = last, states, slices.Clone(spans)
 	if last == nil || last.entries != bundle.Sum(bytesOf(entries)) || last.names != string(names) {
+		if err := admit(int64(n.entries), int64(n.nameBytes)); err != nil {
+			return err
+		}
 		entries = slices.Clone(entries)
 		t.layout = &layout{entries: bundle.Sum(bytesOf(entries)), names: string(names)}
 		if !t.understand(entries) {
@@ -189,7 +195,7 @@ func (f file) extent() (int64, int64) { return f.Offset, f.Bytes }
 func fdPath(f *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", f.Fd()) }
 
 // openTable maps the memfd that a rank sent, and closes it.
-func openTable(sent *os.File, last *layout) (*table, error) {
+func openTable(sent *os.File, last *layout, admit admitList) (*table, error) {
 	if sent == nil {
 		return nil, errors.New("the agent did not receive the snapshot's table; raise its limit on open files")
 	}
@@ -210,7 +216,7 @@ func openTable(sent *os.File, last *layout) (*table, error) {
 	if t.mapped, err = unix.Mmap(int(t.lock.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err == nil {
 		sideAt := len(t.mapped) - maxWorkers*ChunkBytes
 		t.sideBuffers = t.mapped[sideAt:]
-		err = t.parse(t.mapped[:sideAt], last)
+		err = t.parse(t.mapped[:sideAt], last, admit)
 	}
 	if err != nil {
 		t.close()

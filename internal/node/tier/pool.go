@@ -35,12 +35,12 @@ type Claim struct {
 // Pool is a node's memory: the buffers that its ranks' shards pass through, and the copies that it keeps with no disk.
 // Buffers are allocated once and reused. One that nobody pins may be taken for something else at any time.
 type Pool struct {
-	limit int64
 	life  context.Context
 	freed func()
 	pages allocator
 
 	mu                sync.Mutex
+	limit, aside      int64 // the cap is their sum
 	slabs             []*slab
 	byKey             map[Key]*slab
 	lastID, lastTaken uint64
@@ -271,6 +271,17 @@ func (p *Pool) Claim(claims map[uint32]Claim) {
 	p.budget.wake()
 }
 
+// SetAside keeps so much of the cap for other uses, in place of what was set aside before.
+func (p *Pool) SetAside(bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	whole := p.limit + p.aside
+	p.aside = min(bytes, whole)
+	p.limit = whole - p.aside
+	p.shedSegments(p.limit)
+	p.shedSlabs(p.limit, p.isSurplus)
+}
+
 // Close frees every buffer that is not in use.
 func (p *Pool) Close() {
 	p.mu.Lock()
@@ -287,7 +298,7 @@ func (p *Pool) Close() {
 func (p *Pool) Usage() (used, limit int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.used(), p.limit
+	return p.used() + p.aside, p.limit + p.aside
 }
 
 func (p *Pool) buffered() (n int64) {
