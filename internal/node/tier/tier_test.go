@@ -118,9 +118,12 @@ func TestPoolInvariants(t *testing.T) {
 }
 
 func TestACopyOnNewPagesPushesOutTheIdleOnes(t *testing.T) {
-	const limit = 64 * Block
+	const limit = 104 * Block
 	p := NewPool(limit, noop)
 	defer p.Close()
+	buffer, err := p.Take(0, 40*Block)
+	require.NoError(t, err)
+	defer buffer.Release()
 	keep := func(bytes int64) *Kept {
 		k := p.Keep(false)
 		require.NoError(t, k.Reserve(0, bytes))
@@ -134,6 +137,18 @@ func TestACopyOnNewPagesPushesOutTheIdleOnes(t *testing.T) {
 	defer keep(40 * Block).Abort()
 	used, _ := p.Usage()
 	assert.LessOrEqual(t, used, int64(limit))
+}
+
+func TestCopiesLeaveRoomToRestoreTheLargest(t *testing.T) {
+	p := NewPool(64*Block, noop)
+	defer p.Close()
+	require.NoError(t, p.Keep(false).Reserve(0, 20*Block))
+	require.NoError(t, p.Keep(false).Reserve(1, 19*Block))
+	require.ErrorIs(t, p.Keep(false).Reserve(2, 6*Block), ErrFull)
+	require.NoError(t, p.Keep(false).Reserve(2, 5*Block))
+	buffer, err := p.Stage(Key{1, 0}, 20*Block)
+	require.NoError(t, err)
+	buffer.Release()
 }
 
 func TestARankAlternatesBetweenItsPreparedBuffers(t *testing.T) {
