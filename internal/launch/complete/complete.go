@@ -29,6 +29,7 @@ var formats = []format{
 	{"hdf5", isHDF5, checkHDF5},
 	{"netcdf", isNetCDF, checkNetCDF},
 	{"openfoam", isOpenFOAM, checkOpenFOAM},
+	{"gromacs", isGROMACS, checkGROMACS},
 }
 
 // Names lists the checks.

@@ -37,6 +37,7 @@ func TestRealFilesPassOnlyAtTheirWholeLength(t *testing.T) {
 		{libraries, []string{"/usr/bin/python3", testdata + "/write.py", "hdf5"}},
 		{libraries, []string{"/usr/bin/python3", testdata + "/write.py", "netcdf"}},
 		{[]string{"test", "-d", "/usr/share/doc/openfoam-examples/examples"}, []string{"bash", testdata + "/openfoam.sh"}},
+		{[]string{"gmx", "--version"}, []string{"bash", testdata + "/gromacs.sh"}},
 	} {
 		format := formats[i]
 		t.Run(format.name, func(t *testing.T) {
@@ -65,6 +66,11 @@ func TestRealFilesPassOnlyAtTheirWholeLength(t *testing.T) {
 				for length := range data {
 					if cuts++; format.check(inMemory(path, data[:length])) == nil {
 						t.Errorf("%s passes with %d of its %d bytes", path, length, len(data))
+						break
+					}
+					const lostWrite = 512 // GROMACS goes on after one
+					if format.name == "gromacs" && length+lostWrite < len(data) && format.check(inMemory(path, slices.Concat(data[:length], data[length+lostWrite:]))) == nil {
+						t.Errorf("%s passes with a write lost at byte %d", path, length)
 						break
 					}
 				}
