@@ -27,7 +27,7 @@ costs the square of the nodes. An order that is the same for all is now sent onc
 - **A file counts for every pattern that matches it.** So `{time}/phi*` beside `{time}` says which directories are the solver's, and 97 lines that knew OpenFOAM's habits could go.
 - **A built-in check keeps the count of files**, since it cannot notice a missing one. No check excuses a rank or node that has no file at all.
 - **Only sets that are not whole end a job at the third.** Those that wait for a record, a close or room also get a minute, or a slow watcher would end a fast program.
-- **A fixed name's size is not judged**, since GROMACS's whole checkpoints vary. That gives up a protection of 0.4.0: a stump that GROMACS renames into place after a failed write is saved, unless the job has the recipe's `--check`.
+- **A fixed name's size is not judged**, since GROMACS's whole checkpoints vary. That gives up a protection of 0.4.0: a stump that GROMACS renames into place after a failed write is saved, unless the job has the recipe's `--check`. That was [undone](watching-real-models.md#gromacss-checkpoints).
 - **Falling labels need some history.** The first version compared files' times with the node's clock, and would have ended a job whose user touched an old set. It now compares a sample of one file's bytes in each old set,
   and a new old label's time only with the checkpoint's own file. A touch counts only if the program has not read its set.
 
@@ -70,5 +70,4 @@ Each was weighed for deletion, and each alone stands between some mistake and a 
 - A false declaration can give a wrong answer: a mark in other units than the label, a lax `--check`, a pointer that the script does not rewrite, or ranks a whole set apart with no `{rank}`.
 - Without `--check`, Kedge cannot see damage that keeps every size, two equally short first sets, or a short only set.
 - A program that still fills one set after it has begun the next breaks the contract. The test for open writers covers it while it lives, but a rank's death closes the file too.
-- A label that lacks a whole pattern is no set, so a program that stops writing one pattern for good gets only a line in the log.
 - NFS and Lustre were only reasoned about.

@@ -17,4 +17,4 @@ shorter than files without them. To trust no trailer was weighed too. But a job'
 
 **Not covered.** Sums of that size can still hide one failed write, if all of the last eight sets lack them.
 
-Under [the one rule](../one-rule-for-watched-sets.md), a fixed name's size is not judged. This script and `gromacs-sums-hide-lost-write` pass only with the recipe's `--check`. Without it, the stump is saved.
+Under [the one rule](../one-rule-for-watched-sets.md), a fixed name's size was at first not judged, and the stump was saved again. [A check of the format](../watching-real-models.md#gromacss-checkpoints) now replaces the bound, and both scripts pass with no flag.

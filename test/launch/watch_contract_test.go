@@ -25,7 +25,7 @@ func TestSetsOfAnotherSizeEndTheJobUntilItHasACheck(t *testing.T) {
 			require.Contains(t, j.said(), c.said)
 			require.Contains(t, j.said(), "give --check COMMAND")
 			require.EqualValues(t, 2, durableStep(t, s.Store()))
-			s.run(flags+" --check true", put+`[ $KEDGE_RESTORED_STEP = 2 ]; put 3 100`).wantExit(0)
+			s.run(flags+" "+anySize, put+`[ $KEDGE_RESTORED_STEP = 2 ]; put 3 100`).wantExit(0)
 			require.EqualValues(t, 3, durableStep(t, s.Store()))
 		})
 	}
@@ -96,7 +96,7 @@ func TestEveryRankOfASetCounts(t *testing.T) {
 	for name, second := range map[string]string{"unmarked": `echo 2 >r.2.1`, "absent": `true`} {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
-			const flags = "--ranks 1 --watch DIR/r.{step}.{rank} --done DIR/done.{step}.{rank} --check true"
+			const flags = "--ranks 1 --watch DIR/r.{step}.{rank} --done DIR/done.{step}.{rank} " + anySize
 			s.run(flags, `echo 1 | tee r.1.0 r.1.1`).wantExit(0)
 			s.run(flags, `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >seen; exit; fi

@@ -17,6 +17,9 @@ import (
 	"halyard.example/kedge/test/testenv"
 )
 
+// anySize is a check that every set passes.
+const anySize = "--check first=$1"
+
 // scripted is a cluster, and a directory in which a shell script plays a model that does not call Kedge.
 type scripted struct {
 	*testing.T
@@ -114,7 +117,7 @@ func TestASetThatOnlyLooksFinishedIsNotRestored(t *testing.T) {
 func TestAProgramThatKeepsOnlyItsLastSet(t *testing.T) {
 	s := newScripted(t)
 	s.gates("pause")
-	j := s.run("--watch DIR/r.{step} --done DIR/r.{step} --check true", `
+	j := s.run("--watch DIR/r.{step} --done DIR/r.{step} "+anySize, `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* $(cat r.*) >seen; exit; fi
 		for ((step = 1; ; step++)); do echo $step >new; mv new r.$step; rm -f r.$((step - 1)); pause; [ ! -e fail ]; done`)
 	j.await("a save", func() bool {
@@ -168,7 +171,7 @@ func TestASetOfDirectoriesComesBackByItsTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("first", "second", "pause")
-			j := s.run("--ranks 2 --watch DIR/p{rank}/{time} --check true", `
+			j := s.run("--ranks 2 --watch DIR/p{rank}/{time} "+anySize, `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $KEDGE_RESTORED_SET p1/* $(cat p0/$KEDGE_RESTORED_SET/deep/U) >seen; exit; fi
 				save() { mkdir -p p{0,1}/$1/deep; printf '%-30s' at$1 | tee p{0,1}/$1/deep/U; }
 				set -- `+strings.Join(times[:], " ")+`
@@ -204,7 +207,7 @@ func TestOneNameIsSavedOnlyIfRenamedIntoPlace(t *testing.T) {
 func TestALastSetIsSavedAndExportedWhole(t *testing.T) {
 	s := newScripted(t)
 	s.gates("named", "saved")
-	j := s.run("--ranks 2 --watch DIR/r.{step} --check true", `: >r_2020-01-31; gate named; seq 200000 >r.1; seq 100000 >r.2; gate saved`)
+	j := s.run("--ranks 2 --watch DIR/r.{step} "+anySize, `: >r_2020-01-31; gate named; seq 200000 >r.1; seq 100000 >r.2; gate saved`)
 	j.awaitMessage("r_2020-01-31")
 	s.open(j, "named")
 	s.awaitStep(j, 1)
@@ -245,7 +248,7 @@ func TestAnOutputIsCutByItsRecords(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("failing", "pause")
-			j := s.run("--watch DIR/r.{step} --check true --output DIR/log={step} "+c.flags, `
+			j := s.run("--watch DIR/r.{step} "+anySize+" --output DIR/log={step} "+c.flags, `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >seen; seq $((KEDGE_RESTORED_STEP + 1)) 6 >>log; exit; fi
 				exec 5>>log; pause
 				for ((i = 1; i <= 6; i++)); do `+c.step+`; pause; done; gate failing; exit 1`)
@@ -266,7 +269,7 @@ func TestAnOutputIsCutByItsRecords(t *testing.T) {
 func TestAnOutputThatIsNoStreamIsRefusedAndLeftWhole(t *testing.T) {
 	s := newScripted(t)
 	s.gates("pause", "never")
-	j := s.run("--watch DIR/r.{step} --check true --output DIR/h.nc={step}", `for i in 1 2; do printf 'CDF\1' >>h.nc; pause; echo >r.$i; pause; done; gate never`)
+	j := s.run("--watch DIR/r.{step} "+anySize+" --output DIR/h.nc={step}", `for i in 1 2; do printf 'CDF\1' >>h.nc; pause; echo >r.$i; pause; done; gate never`)
 	j.wantExit(70)
 	require.Contains(t, j.said(), "is a NetCDF or HDF5 file")
 	require.Equal(t, "CDF\x01CDF\x01", s.read("h.nc"))

@@ -41,13 +41,20 @@ func (w *watcher) suggest() (r report) {
 	return r
 }
 
+// check runs --check, or else the built-in check of the files' format, if there is one.
 func (w *watcher) check(ctx context.Context) (report, error) {
+	checker := w.Checker
+	if checker == "" {
+		if checker = w.suggest().Checker; checker == "" {
+			return report{}, nil
+		}
+	}
 	v, known := w.verdicts[w.inspected.key]
 	if !known || !slices.Equal(v.files, w.inspected.files) {
 		var checks errgroup.Group
 		checks.SetLimit(parallel)
 		for _, paths := range w.inspectedByRank() {
-			checks.Go(func() error { return runCheck(ctx, w.Checker, paths) })
+			checks.Go(func() error { return runCheck(ctx, checker, paths) })
 		}
 		v = verdict{files: w.inspected.files}
 		if err := checks.Wait(); errors.Is(err, errCannotCheck) {
@@ -59,9 +66,9 @@ func (w *watcher) check(ctx context.Context) (report, error) {
 	}
 	// The program may have purged or replaced what the check was reading.
 	if v.against != "" && slices.ContainsFunc(v.files, func(f slice) bool { return !f.isLink() && stampOf(f.Path) != f.stamp() }) {
-		return report{Against: changedMeanwhile.why}, nil
+		return report{Against: changedMeanwhile.why, Checker: checker}, nil
 	}
-	return report{Against: v.against, Kind: short}, nil
+	return report{Against: v.against, Kind: short, Checker: checker}, nil
 }
 
 var errCannotCheck = errors.New("the job would run unprotected, since its --check")

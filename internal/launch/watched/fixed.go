@@ -86,15 +86,16 @@ func (s *Session) saveVersion(ctx context.Context, ended bool) error {
 	return err
 }
 
-// judgeVersion takes the rename for the program's word that the file is whole, unless there is a --check.
-func (s *Session) judgeVersion(ctx context.Context, files [][]slice) (objection, error) {
+// judgeVersion does not trust the rename, since a program may miss a failed write. Only a first version of an unknown format has nothing to be judged by.
+func (s *Session) judgeVersion(ctx context.Context, c set, files [][]slice) (objection, error) {
 	if all := slices.Concat(files...); len(all) != 1 || all[0].stamp() != s.fixed.candidate {
 		return changedMeanwhile, nil
-	} else if s.Checker == "" {
-		return objection{}, nil
 	}
 	reports, err := s.askAll(ctx, check)
-	return s.objections(reports), err
+	if err != nil || s.whole == nil || slices.ContainsFunc(reports, func(r report) bool { return r.Checker != "" }) {
+		return s.objections(reports), err
+	}
+	return s.judgeBySizes(ctx, fmt.Sprint(c.step), s.shapeOf(c.key, files), s.whole, "the last whole set")
 }
 
 // renames hears of the files that this node's processes rename to a path.

@@ -118,11 +118,11 @@ func (s *Session) measure(ctx context.Context, finished []set) error {
 
 // notePartial objects to the labels that have never had every pattern and rank, but for those that may still be written. The log names only the first.
 func (s *Session) notePartial(sets []set, ended bool) {
-	allMatch := s.step >= 0 || len(s.ledger.sets()) > 0
+	hasSets := s.step >= 0 || len(s.ledger.sets()) > 0
 	for i, c := range sets {
 		if e := s.ledger.entries[c.key]; e != nil && !e.isSet && (ended || i+2 < len(sets)) {
 			against := objection{s.lacks(c), partial, s.toldPartial}
-			if s.lacksPattern(c) != "" && allMatch {
+			if s.isBetweenSets(c) && (hasSets || !ended) {
 				against.kind = harmless
 			}
 			s.ledger.object(c.key, against)

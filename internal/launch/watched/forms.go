@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/complete"
 )
 
 // Patterns describe a program's files, as the user wrote them.
@@ -22,6 +23,9 @@ const useLabels = "put {step} or {time} in the names, as in 'restart.{step}', or
 
 // openTime lets {time} take in a tile's number.
 var openTime = regexp.MustCompile(`\{time\}[-._:T]?\*`)
+
+// usesArguments finds a shell command's use of the files that it is given.
+var usesArguments = regexp.MustCompile(`\$\{?[1-9@*#]`)
 
 // Check reports whether the patterns can be used.
 func (p Patterns) Check() error {
@@ -51,6 +55,8 @@ func (p Patterns) compile() (m matcher, err error) {
 	switch {
 	case len(p.Restart) == 0 && (p.Prune || p.Checker+p.Done != ""):
 		return m, errcode.New(errcode.Invalid, "--check, --done and --prune go with --watch")
+	case p.Checker != "" && !slices.Contains(complete.Names(), p.Checker) && !usesArguments.MatchString(p.Checker):
+		return m, errcode.New(errcode.Invalid, `--check %q would not see the set's files; write '%[1]s "$@"', or one of %s`, p.Checker, strings.Join(complete.Names(), ", "))
 	case p.Flushed && len(p.Output) == 0:
 		return m, errcode.New(errcode.Invalid, "--output-flushed goes with --output")
 	case len(p.Restart) == 0:

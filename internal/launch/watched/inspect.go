@@ -35,7 +35,9 @@ func (w *watcher) inspect(key string) (r report, err error) {
 	if r.Files, err = w.examineAll(key); err != nil && errcode.CodeOf(err) != errcode.Invalid {
 		return unread(err), nil
 	}
-	w.inspected = inspection{key, r.Files}
+	if w.inspected = (inspection{key, r.Files}); len(r.Files) > 0 {
+		w.lister.sequence.closed(key, r.Files[0].Path)
+	}
 	return r, err
 }
 

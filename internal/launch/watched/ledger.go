@@ -29,7 +29,7 @@ const (
 const (
 	// hopeless is how many unsaved sets in a row end a job.
 	hopeless = 3
-	// maxPartial is how many labels in a row may lack a rank, or a pattern that has never matched.
+	// maxPartial is how many labels in a row may lack a rank or a pattern.
 	maxPartial = 16
 )
 

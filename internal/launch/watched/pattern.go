@@ -51,6 +51,11 @@ type pattern struct {
 
 func (p pattern) hasRank() bool { return strings.Contains(p.text, rankField) }
 
+// example returns a path that the pattern matches.
+func (p pattern) example() string {
+	return strings.NewReplacer(string(byStep), "0", string(byTime), "0", rankField, "0").Replace(p.text)
+}
+
 // matcher is Patterns, compiled.
 type matcher struct {
 	restart []pattern // those of --watch, and then that of --done

@@ -68,7 +68,7 @@ func compileOutput(text string, by naming) (o output, err error) {
 
 // scan visits the records from a line's offset on, until visit returns false. It returns the offset of that record. If it comes
 // to the end instead, it returns the offset of what may yet become a record: an unfinished line, or a mark's first lines.
-func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label string) bool) (end int64, stopped bool, err error) {
+func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label string) bool) (end int64, err error) {
 	type begun struct {
 		offset int64
 		lines  int
@@ -79,9 +79,9 @@ func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label
 	for {
 		head, length, err := readLine(lines)
 		if marks = append(marks, begun{offset: offset}); errors.Is(err, io.EOF) {
-			return marks[0].offset, false, nil
+			return marks[0].offset, nil
 		} else if err != nil {
-			return 0, false, err
+			return 0, err
 		}
 		going := marks[:0]
 		for _, m := range marks {
@@ -94,7 +94,7 @@ func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label
 			if m.lines < len(o.lines) {
 				going = append(going, m)
 			} else if !visit(m.offset, m.label) {
-				return m.offset, true, nil
+				return m.offset, nil
 			}
 		}
 		marks, offset = going, offset+length

@@ -58,24 +58,27 @@ func (c set) partsOf(pattern int) (count int) {
 	return count
 }
 
-// lacksPattern says why a label's files are no set. A program may write some of them more often than the rest.
-func (s *Session) lacksPattern(c set) string {
+// isBetweenSets reports whether a label lacks a pattern that picks files out of another's, as {time}/phi does of {time}.
+// Such a pattern adds no file to a set, and only says which labels are sets.
+func (s *Session) isBetweenSets(c set) bool {
 	for i, p := range s.restart[:s.watches] {
-		if c.partsOf(i) == 0 {
-			return "it has no " + p.text
+		if c.partsOf(i) == 0 && slices.ContainsFunc(s.names(p.example()), func(n name) bool { return n.whole && !n.marker && n.pattern != i }) {
+			return true
 		}
 	}
-	return ""
+	return false
 }
 
 // lacks says why a label's files are not those of every pattern and rank.
 func (s *Session) lacks(c set) string {
 	for i, p := range s.restart[:s.watches] {
-		if ranks := c.partsOf(i); p.hasRank() && ranks > 0 && ranks < s.Ranks {
+		if ranks := c.partsOf(i); ranks == 0 {
+			return "it has no " + p.text
+		} else if p.hasRank() && ranks < s.Ranks {
 			return fmt.Sprintf("it has %s from %d of %d ranks", p.text, ranks, s.Ranks)
 		}
 	}
-	return s.lacksPattern(c)
+	return ""
 }
 
 // isMarked reports whether a set has its --done file: each rank's, or else each node's unless they share it.

@@ -55,11 +55,11 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 			}
 		}},
 		"no open writer": {"is torn", func(j *trial) { j.processes = nil }},
-		"the same sizes": {"is torn", func(j *trial) { j.patterns.Checker = "true" }},
+		"the same sizes": {"is torn", func(j *trial) { j.patterns.Checker = `true "$@"` }},
 		"the later record": {"the log is", func(j *trial) {
 			j.tamper = func(r *report) {
 				for path, at := range r.Cuts {
-					r.Cuts[path] = cut{at.Offset, true, at.Bytes}
+					r.Cuts[path] = cut{Offset: at.Offset, Proven: true, Bytes: at.Bytes}
 				}
 			}
 		}},

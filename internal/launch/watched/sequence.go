@@ -18,7 +18,7 @@ type sequence struct {
 	witnesses map[string]witness
 	touched   string      // a witness that changed before the launch wrote a set
 	behind    string      // a file of an earlier set that was written since top was begun
-	falls     []time.Time // when new labels below it were found since then
+	falls     []time.Time // when labels below it were written since then
 }
 
 // witness is one file of an earlier set.
@@ -66,11 +66,14 @@ func (q *sequence) follow(sets map[string]listed, past map[string]string, floor 
 			continue
 		} else if fresh {
 			return errStartedOver(path)
-		} else if q.behind, q.falls = path, append(q.falls, time.Now()); len(q.falls) >= hopeless && time.Since(q.falls[0]) > patience {
-			return errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", backwards(path))
+		} else if err := q.fall(path); err != nil {
+			return err
 		}
+		q.behind = path
 	}
-	q.hearWitnesses(fresh)
+	if err := q.hearWitnesses(fresh, floor); err != nil {
+		return err
+	}
 	for key, c := range q.last {
 		for p := range c.Files {
 			q.highest[p] = max(q.highest[p], key)
@@ -80,7 +83,21 @@ func (q *sequence) follow(sets map[string]listed, past map[string]string, floor 
 	return nil
 }
 
-func (q *sequence) hearWitnesses(fresh bool) {
+func (q *sequence) fall(path string) error {
+	if q.falls = append(q.falls, time.Now()); len(q.falls) >= hopeless && time.Since(q.falls[0]) > patience {
+		return errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", backwards(path))
+	}
+	return nil
+}
+
+// closed takes a file of a set that the program has closed. If it has also gone on, it has no more to write there.
+func (q *sequence) closed(key, path string) {
+	if key < q.top {
+		q.witnesses[key] = witnessOf(path)
+	}
+}
+
+func (q *sequence) hearWitnesses(fresh bool, floor string) error {
 	for _, key := range slices.Sorted(maps.Keys(q.witnesses)) {
 		was := q.witnesses[key]
 		if stampOf(was.path) == was.stamp {
@@ -91,8 +108,13 @@ func (q *sequence) hearWitnesses(fresh bool) {
 			delete(q.witnesses, key)
 		} else if fresh {
 			q.touched = is.path
-		} else if is.Bytes != was.Bytes || is.sum != was.sum {
+		} else if is.Bytes == was.Bytes && is.sum == was.sum {
+			continue
+		} else if key < floor {
 			q.behind = is.path
+		} else if err := q.fall(is.path); err != nil {
+			return err
 		}
 	}
+	return nil
 }

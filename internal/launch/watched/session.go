@@ -54,6 +54,7 @@ type Session struct {
 	prunable        []string // the labels of that checkpoint, and of the sets before it that may be left
 	ledger          ledger
 	fixed           fixed
+	bare            map[located]bareLines
 	toldPartial     bool
 	behind, touched string           // as in a report
 	readersDue      <-chan time.Time // once a file was touched
@@ -76,7 +77,7 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{Config: c, matcher: m, arrived: make(chan arrival, len(c.Nodes)), strays: strays{shapes: map[string]bool{}}}
+	s := &Session{Config: c, matcher: m, arrived: make(chan arrival, len(c.Nodes)), bare: map[located]bareLines{}, strays: strays{shapes: map[string]bool{}}}
 	s.ask, s.ledger = s.askByLinks, ledger{entries: map[string]*entry{}, say: c.Say}
 	links, numbers := map[*Link]bool{}, map[string]int{}
 	for i, node := range c.Nodes {
@@ -235,14 +236,10 @@ func (s *Session) findShared(fetched []report) error {
 }
 
 func (s *Session) putBack(ctx context.Context, fetched []report) error {
-	type file struct {
-		carer int
-		path  string
-	}
-	differs := map[file]bool{}
+	differs := map[located]bool{}
 	for i, r := range fetched {
 		for _, path := range r.Differing {
-			differs[file{s.carer(i, path), path}] = true
+			differs[located{s.carer(i, path), path}] = true
 		}
 	}
 	inPlace, toFill, toMake := make([][]string, len(fetched)), make([][]string, len(fetched)), make([][]slice, len(fetched))
@@ -251,11 +248,11 @@ func (s *Session) putBack(ctx context.Context, fetched []report) error {
 			if piece.Shared != s.isShared(piece.Path) {
 				return errcode.New(errcode.Mismatch, "%s has moved between the nodes' own storage and a shared file system since it was saved; resume on the kind that it was saved from", s.dirOf(piece.Path))
 			}
-			f := file{s.carer(i, piece.Path), piece.Path}
+			f := located{s.carer(i, piece.Path), piece.Path}
 			if !differs[f] {
-				inPlace[f.carer] = append(inPlace[f.carer], f.path)
+				inPlace[f.node] = append(inPlace[f.node], f.path)
 			} else if toFill[i] = append(toFill[i], f.path); piece.Offset == 0 {
-				toMake[f.carer] = append(toMake[f.carer], piece)
+				toMake[f.node] = append(toMake[f.node], piece)
 			}
 		}
 	}

@@ -23,7 +23,7 @@ func (s *Session) shapeOf(key string, files [][]slice) shape {
 	for node, own := range files {
 		for _, f := range own {
 			for _, n := range s.names(f.Path) {
-				if p := n.part(s.carer(node, f.Path)); n.whole && !n.marker && n.key == key && f.Offset == 0 {
+				if p := n.part(s.carer(node, f.Path)); n.whole && !n.marker && (n.key == key || s.naming == byRename) && f.Offset == 0 {
 					all[p] = append(all[p], f)
 				}
 			}
@@ -84,7 +84,7 @@ func (s *Session) title(p part) string {
 // judge says what keeps a finished set from counting as whole.
 func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection, error) {
 	if s.naming == byRename {
-		return s.judgeVersion(ctx, files)
+		return s.judgeVersion(ctx, c, files)
 	}
 	own := s.shapeOf(c.key, files)
 	// The listing that proved the set finished may have missed some of its files.
@@ -110,6 +110,10 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 	} else if like == nil {
 		return objection{}, nil
 	}
+	return s.judgeBySizes(ctx, c.label, own, like, whose)
+}
+
+func (s *Session) judgeBySizes(ctx context.Context, label string, own, like shape, whose string) (objection, error) {
 	less, more := s.differences(own, like)
 	if less+more == "" {
 		return objection{}, nil
@@ -122,7 +126,7 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 	why := fmt.Sprintf("%s as in %s; if whole sets differ so, give --check %s", cmp.Or(more, less), whose, checker)
 	if err == nil && more != "" && s.whole != nil {
 		// Either the sizes vary, or the set that was taken for whole is not.
-		err = errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", notSaved(c.label, why))
+		err = errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", notSaved(label, why))
 	}
 	return objection{why: why, kind: short}, err
 }

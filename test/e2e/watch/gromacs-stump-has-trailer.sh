@@ -3,7 +3,6 @@
 # So that file lacks a fifth of its bytes, still has its trailer, and is renamed into place. GROMACS exits with 0.
 # Wrong: Kedge trusts the trailer, saves the stump as the newest set, and ends with 0. Right (P14b): a short set is not saved, or ends the job with 70, as before 0417fd79. With CONTROL=1 no write fails.
 # Needs: gromacs strace
-# It has the --check of examples/watch/gromacs.sbatch.
 . "$(dirname "$0")/../../lib/lib.sh" run
 gmx solvate -cs spc216.gro -box 2 2 2 -o conf.gro >../made 2>&1 || no_setup "GROMACS made no box"
 printf '#include "oplsaa.ff/%s.itp"\n' forcefield spce >topol.top
@@ -18,7 +17,7 @@ for sets in 0 1 2 3; do
     gmx mdrun -nt 1 -pin off -cpi state.cpt -nsteps 100 >>../made 2>&1 || exit 1
 done
 M
-run --watch state.cpt --check 'gmx dump -cp "$1" >/dev/null' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; wc -c ./*.cpt
+run --watch state.cpt -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; wc -c ./*.cpt
 [ $rc = 124 ] && no_setup "timed out"
 [ -n "$CONTROL" ] || grep -q INJECTED ../trace || no_setup "no write failed"
 ! grep -q "ended with exit status" ../log || no_setup "GROMACS noticed the errors"

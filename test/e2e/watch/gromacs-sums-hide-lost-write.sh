@@ -2,7 +2,6 @@
 # Three checkpoints of GROMACS lack its sums of energies. The last has them, but one of its writes fails unnoticed, so it is short by less than that write.
 # Wrong: its trailer excuses the loss, and the job ends with 0. Right (P14b): the job ends with 70, and names the short set. With CONTROL=1 no write fails.
 # Needs: gromacs strace
-# It has the --check of examples/watch/gromacs.sbatch.
 . "$(dirname "$0")/../../lib/lib.sh" run
 gmx solvate -cs spc216.gro -box 2 2 2 -o conf.gro >../made 2>&1 || no_setup "GROMACS made no box"
 printf '#include "oplsaa.ff/%s.itp"\n' forcefield spce >topol.top
@@ -17,7 +16,7 @@ for sets in 0 1 2 3; do
     gmx mdrun -nt 1 -pin off -cpi state.cpt -nsteps $(echo 60 20 20 100 | cut -d" " -f$((sets + 1))) >>../made 2>&1 || exit 1
 done
 M
-run --watch state.cpt --check 'gmx dump -cp "$1" >/dev/null' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; wc -c ./*.cpt
+run --watch state.cpt -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; wc -c ./*.cpt
 [ $rc = 124 ] && no_setup "timed out"
 [ -n "$CONTROL" ] || grep -q INJECTED ../trace || no_setup "no write failed"
 ! grep -q "ended with exit status" ../log || no_setup "GROMACS noticed the errors"

@@ -3,7 +3,7 @@
 # It gives set 9 up at a quarter of the size of set 8, begins set 10, and crashes. Kedge saves the stump with no word, and restarts the job from it.
 # Right (promise 14): a set with a file that is clearly shorter than usual is not saved, so the relaunch gets set 8.
 # CONTROL=1: all whole sets have the size of set 8.
-. "$(dirname "$0")/../../lib/lib.sh" run
+. "$(dirname "$0")/../../lib/lib.sh" run refusals
 cat > ../model.sh <<'M'
 if [ "$KEDGE_LAUNCH" != 1 ]; then echo "$KEDGE_RESTORED_STEP $(stat -c %s r.$KEDGE_RESTORED_STEP)" > ../got; exit 0; fi
 for s in 1 2 3 4 5 6 7 8; do
@@ -13,6 +13,7 @@ done
 head -c 600000 /dev/urandom > r.9; sh ../await 8 || exit 3
 head -c 1000 /dev/urandom > r.10; sh ../await 9; exit 1
 M
+control || GROWTH=200000 ended_for_sizes --watch 'r.{step}' -- sh ../model.sh || wrong "with no --check, the job was not ended"
 GROWTH=$([ "${CONTROL:-}" = 1 ] && echo 0 || echo 200000) run --watch 'r.{step}' --check '[ $(wc -c <"$1") -ge 1000000 ]' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?
 cat ../log; read -r step bytes < ../got || no_setup "the job was not relaunched"
 [ "$step" = 8 ] && right "the relaunch got set $step, of $bytes bytes"

@@ -1,0 +1,71 @@
+package launch_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A fixed name's file has no label, and is judged like any other set.
+func TestOneNameOfAnotherSizeIsNotSaved(t *testing.T) {
+	for name, size := range map[string]string{"less": "999", "more": "1001"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t)
+			const put = `put() { head -c $1 /dev/zero >new; mv new state; }; `
+			s.run("--watch DIR/state", put+`put 1000`).wantExit(0)
+			j := s.run("--watch DIR/state", put+`put `+size)
+			j.wantExit(70)
+			require.Contains(t, j.said(), "has "+size+" bytes, and not 1000")
+			require.EqualValues(t, 1, durableStep(t, s.Store()))
+			s.run("--watch DIR/state "+anySize, put+`put `+size).wantExit(0)
+			require.EqualValues(t, 2, durableStep(t, s.Store()))
+		})
+	}
+}
+
+func TestLabelsThatLackAPatternAreUnsavedSets(t *testing.T) {
+	for second, status := range map[string]int{"ice.{step}": 70, "ocn.{step}/flux": 0} {
+		t.Run(second[:3], func(t *testing.T) {
+			s := newScripted(t)
+			j := s.run("--watch DIR/ocn.{step} --watch DIR/"+second, `mkdir ocn.1 ocn.2; echo 1 | tee ocn.1/flux ice.1 ocn.2/plot`)
+			j.wantExit(status)
+			require.Contains(t, j.said(), "the set 2 is not saved: it has no")
+		})
+	}
+}
+
+// The header looks like a record of step 4000, so every cut would come before it.
+func TestARecordOutOfOrderCostsNoRows(t *testing.T) {
+	s := newScripted(t)
+	j := s.run("--watch DIR/r.{step} --output DIR/log={step}", `echo 4000 atoms >log; for i in 1 2 3; do echo $i >>log; echo $i >r.$i; done`)
+	j.wantExit(70)
+	require.Contains(t, j.said(), "fall back to 1")
+}
+
+func TestAFlushedOutputWhoseMarkMatchesNothingIsNotCutAtItsEnd(t *testing.T) {
+	s := newScripted(t)
+	s.gates("second", "third", "saved")
+	j := s.run("--watch DIR/r.{step} --output DIR/log=Step{step} --output-flushed "+anySize, `
+		echo step1 >log; echo >r.1; echo step2 >>log; echo >r.2; gate second
+		echo step3 >>log; echo >r.3; gate third
+		echo >r.4; gate saved`)
+	j.awaitMessage("the set 1 is not saved: no new line")
+	s.open(j, "second")
+	j.awaitMessage("the set 2 is not saved: no new line")
+	s.open(j, "third")
+	s.awaitStep(j, 3) // lines that stay as they are, such as a header, are no obstacle
+	s.open(j, "saved")
+	j.wantExit(0)
+}
+
+// 0.1 + 0.2 is a little over 0.3, so the set's own row would be cut.
+func TestARoundedLabelCostsNoRow(t *testing.T) {
+	for rows, status := range map[string]int{"0.2 0.30000000000000004": 70, "0.3 0.301": 0, "0.2 0.4": 0} {
+		t.Run(rows, func(t *testing.T) {
+			j := newScripted(t).run("--watch DIR/r_{time} --output DIR/log={time}", `printf '%s\n' `+rows+` >log; echo >r_0.3`)
+			if j.wantExit(status); status != 0 {
+				require.Contains(t, j.said(), "rounds to")
+			}
+		})
+	}
+}
