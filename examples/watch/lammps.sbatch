@@ -1,7 +1,13 @@
 #!/bin/sh
 #SBATCH --nodes=3 --ntasks-per-node=2 --no-kill
-# If the number of atoms changes, so do the restart files' sizes, and the job needs a --check.
-# shellcheck disable=SC2016 # the inner shell expands the step
 # Before the first submission: kedge init checkpoints
-exec kedge run --store checkpoints --spares 1 --no-retry 1 --watch 'restart.{step}' \
-  --output 'traj.lammpstrj=ITEM: TIMESTEP\n{step}' -- sh -c 'srun lmp -in in.melt -var from $KEDGE_RESTORED_STEP'
+# If the number of atoms changes, so do the restart files' sizes, and the job needs a --check.
+
+# In memory, a restart file never waits for the shared file system. Every allocation must use the same path.
+export RESTARTS="/dev/shm/$USER$PWD"
+# What an earlier job left on these nodes must not pass for a new job's input.
+srun rm -rf "/dev/shm/$USER$PWD"
+# shellcheck disable=SC2016 # the ranks' shells expand these
+exec kedge run --store checkpoints --spares 1 --requeue --no-retry 1 --watch "$RESTARTS/restart.{step}" --prune \
+  --output 'traj.lammpstrj=ITEM: TIMESTEP\n{step}' -- \
+  srun sh -c 'rm -rf "$RESTARTS"/kedge-aside-*; exec lmp -in in.melt -var restarts "$RESTARTS" -var from $KEDGE_RESTORED_STEP'

@@ -4,5 +4,5 @@
 # With "purgeWrite 2", OpenFOAM frees its old sets.
 # Function objects may write time directories too, so the second pattern names a field that only the solver writes.
 # Before the first submission: kedge init checkpoints
-exec kedge run --store checkpoints --spares 1 --watch 'processor{rank}/{time}' --watch 'processor{rank}/{time}/phi*' --check openfoam -- \
+exec kedge run --store checkpoints --spares 1 --requeue --watch 'processor{rank}/{time}' --watch 'processor{rank}/{time}/phi*' --check openfoam -- \
   srun icoFoam -parallel

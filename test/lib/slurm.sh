@@ -1,7 +1,7 @@
 # A private Slurm, each of whose nodes has its own address, processes and $T/local. Needs root, and slurm-wlm munge iproute2 util-linux.
 export T SLURM_CONF=$T/slurm.conf
 
-# start_slurm NODES [GRACE]: a controller, and the nodes n0, n1 and so on, in racks of $RACK, or of two.
+# start_slurm NODES [GRACE]: a controller, and the nodes n0, n1 and so on, in racks of $RACK, or of two. MORE_CONF is added to slurm.conf.
 start_slurm() {
   local N=$1 i j
   mkdir -p $T/local $T/state
@@ -33,6 +33,7 @@ PreemptType=preempt/partition_prio
 PreemptMode=REQUEUE
 PartitionName=all Nodes=ALL Default=YES State=UP GraceTime=${2:-40}
 PartitionName=urgent Nodes=ALL PriorityTier=2 State=UP
+${MORE_CONF:-}
 E
   cat >$T/munge.sh <<E
 a=$T/local/munge

@@ -16,7 +16,7 @@ mkdir "$T/job"
 cp "$ROOT"/examples/watch/{lammps.sbatch,in.melt} "$T/job" || exit 2
 start_slurm 4
 cd "$T/job"; new_store checkpoints
-sed -i 's/ --requeue//' lammps.sbatch
+sed -i 's/ --requeue//; s/^export RESTARTS=.*/export RESTARTS=./' lammps.sbatch
 printf '%s\n' 'units lj' 'lattice fcc 0.8442' 'region box block 0 13 0 13 0 13' 'create_box 1 box' 'create_atoms 1 box' \
   'mass 1 1.0' 'velocity all create 3.0 1 loop geom' 'pair_style lj/cut 2.5' 'pair_coeff 1 1 1.0 1.0 2.5' >setup.lmp
 J=$(sbatch --parsable --no-kill --open-mode=append -o job.out lammps.sbatch) || exit 2
