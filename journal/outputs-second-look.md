@@ -21,6 +21,15 @@ A hard link to the earlier run's file would be free, but has later rows, which `
 
 A program that is changed in mid-job to empty the name is still not covered outside `kedge run`. Its restore fails.
 
+## Fortran's buffers
+MITgcm never flushes its statistics file. With `--output-flushed`, which was thus a false promise but the only way to run it, a killed node left 16,786 of 16,809 lines, and the job reported success: `fortran-buffer-loses-rows.sh`.
+A first trial had seemed to pass, since a wrong setting had the model write only at its end.
+
+Standard Fortran can find a file's unit with `INQUIRE`, so the binding now flushes it before each save and load, and needs no promise. It asks only about outputs that have a descriptor, since `INQUIRE` goes to the file system.
+
+Random faults found the next. gfortran reports no error when the disk is full, even to `FLUSH`. A checkpoint counted the short file, and the job resumed with a step missing: `fortran-hides-full-disk.sh`.
+The unit still knows how long the file should be, so a shorter file now fails every call until a restore. A disk that fills and empties again between two checkpoints can still garble the file unseen, as it would without Kedge.
+
 ## Ranks that have gone
 On fewer ranks, each saved output has a guardian: its place in the list, modulo the ranks. The guardian fetches the mark, and counts itself among the file's ranks before the verdict. After it, an output with no keeper has no owner, and the guardian cuts it back.
 A guardian that looked only afterwards could find that a quick owner had come and gone, and cut that owner's rows. The leader needed no change.

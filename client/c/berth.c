@@ -104,7 +104,7 @@ int kdg_new_berth(const char *name, const char *run, int rank, struct berth **be
   return KEDGE_OK;
 }
 
-static const char *name_member(const struct berth *b, char path[BERTH_PATH_BYTES]) {
+const char *kdg_name_member(const struct berth *b, char path[BERTH_PATH_BYTES]) {
   char ending[32];
   snprintf(ending, sizeof ending, ".ranks/%d", b->rank);
   return kdg_run_entry(b, b->run, ending, path);
@@ -117,17 +117,17 @@ static bool touch_file(const char *path) {
 
 static bool is_evicted(const struct berth *b) {
   char path[BERTH_PATH_BYTES];
-  return access(name_member(b, path), F_OK) && (errno == ENOENT || errno == ESTALE);
+  return access(kdg_name_member(b, path), F_OK) && (errno == ENOENT || errno == ESTALE);
 }
 
-static int tell_of_eviction(const struct berth *b, char *text) {
+int kdg_tell_of_eviction(const struct berth *b, char *text) {
   return kdg_say(text, KEDGE_ESYSTEM, "this run's file for the output \"%s\" has gone, since its directory was deleted or another run has taken the output over; "
                  "if it was deleted on purpose, ask for the output's path again", b->name);
 }
 
-int kdg_check_berth(const struct berth *b, char *text) { return is_evicted(b) ? tell_of_eviction(b, text) : KEDGE_OK; }
+int kdg_check_berth(const struct berth *b, char *text) { return is_evicted(b) ? kdg_tell_of_eviction(b, text) : KEDGE_OK; }
 
-static void end_tenure(struct berth *b) {
+void kdg_end_tenure(struct berth *b) {
   kdg_free_items(&b->t.earlier);
   b->t = (struct tenure){0};
 }
@@ -136,10 +136,10 @@ int kdg_join_berth(struct berth *b, char *text) {
   char path[BERTH_PATH_BYTES];
   if (b->t.joined && !is_evicted(b)) return KEDGE_OK;
   b->lost |= b->t.settled;
-  end_tenure(b);
+  kdg_end_tenure(b);
   /* A rank that leaves may remove an empty directory at any moment, and this node's cache may deny one that another has made. */
   for (int64_t deadline = kdg_after(CACHE_PATIENCE); make_synced_directory(b->home); usleep(10000)) {
-    b->t.joined = (!mkdir(kdg_run_entry(b, b->run, ".ranks", path), 0777) || errno == EEXIST) && touch_file(name_member(b, path)) &&
+    b->t.joined = (!mkdir(kdg_run_entry(b, b->run, ".ranks", path), 0777) || errno == EEXIST) && touch_file(kdg_name_member(b, path)) &&
                   make_synced_directory(kdg_run_entry(b, b->run, "", path)) && touch_file(b->file);
     if (b->t.joined || (errno != ENOENT && errno != ESTALE) || kdg_now() > deadline) break;
   }
@@ -183,53 +183,4 @@ bool kdg_remove_run(const struct berth *b, const char *run) {
   bool removed = kdg_disarm_run(b, run) && remove_run_directory(b, run);
   for (size_t i = 0; removed && i < sizeof endings / sizeof *endings; i++) removed = is_unlinked(kdg_run_entry(b, run, endings[i], path));
   return removed;
-}
-
-int kdg_moor(const struct berth *b, char *text) {
-  char run[RUN_DIGITS + 1];
-  int code = kdg_leave_spare(b, text);
-  if (code && code != KEDGE_EUNSAFE) return code;
-  if (rename(b->file, b->place)) {
-    if (errno != ENOENT || !kdg_linked_run(b, b->place, run) || strcmp(run, b->run)) return kdg_output_error(text, "rename this run's file to", b->name);
-    return KEDGE_OK; /* the program has moved its file elsewhere */
-  }
-  if (!kdg_sync_directory(b->place)) return kdg_output_error(text, "sync the directory of", b->name);
-  if (kdg_remove_run(b, b->run)) rmdir(b->home);
-  return code;
-}
-
-int kdg_tell_of_hidden_rows(const struct berth *b, int code, char *text) {
-  return kdg_say(text, code, "this run could not take the output \"%s\" over; what it wrote is in %s", b->name, b->file);
-}
-
-/* For a run that is not known to be current, and so may replace nothing. */
-static int give_berth_up(const struct berth *b, char *text) {
-  char run[RUN_DIGITS + 1];
-  struct stat info;
-  if (kdg_linked_run(b, b->place, run) && !strcmp(run, b->run)) return KEDGE_OK;
-  if (stat(b->file, &info)) return kdg_output_error(text, "measure", b->name);
-  bool has_rows = info.st_size && (b->t.live || !b->t.filled || info.st_size != b->t.mark.bytes);
-  if (has_rows && (b->fed || !access(b->aside, F_OK) || link(b->file, b->place) || !kdg_sync_directory(b->place))) return kdg_tell_of_hidden_rows(b, KEDGE_ESYSTEM, text);
-  if (kdg_remove_run(b, b->run)) rmdir(b->home);
-  return KEDGE_OK;
-}
-
-static int step_off(struct berth *b, char *text) {
-  char path[BERTH_PATH_BYTES], left[BERTH_PATH_BYTES];
-  if (b->fed && b->t.settled) return KEDGE_OK; /* the program may write until it exits, so `kedge run` ends this */
-  b->left = b->t.live;
-  if (unlink(name_member(b, path))) return b->t.live ? tell_of_eviction(b, text) : KEDGE_OK;
-  if (!rmdir(kdg_run_entry(b, b->run, ".ranks", path))) {
-    /* The keeper's links go only once it has kept what had the name before. */
-    bool taken_over = b->t.settled && unlink(kdg_run_entry(b, b->run, ".link1", path)) && errno == ENOENT;
-    return taken_over ? kdg_moor(b, text) : give_berth_up(b, text);
-  }
-  if (b->t.keeper) rename(kdg_run_entry(b, b->run, ".keeper", path), kdg_run_entry(b, b->run, ".left", left));
-  return KEDGE_OK;
-}
-
-int kdg_leave_berth(struct berth *b, char *text) {
-  int code = b->t.joined ? step_off(b, text) : KEDGE_OK;
-  end_tenure(b);
-  return code;
 }

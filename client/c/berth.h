@@ -64,10 +64,11 @@ struct berth {
 int kdg_new_berth(const char *name, const char *run, int rank, struct berth **b, char *text); /* for the caller to free; a rank's makes missing directories */
 /* Makes the run's file if need be, and counts the rank among its users. */
 int kdg_join_berth(struct berth *b, char *text);
-/* The last rank to leave renames the file into place. */
-int kdg_leave_berth(struct berth *b, char *text);
+void kdg_end_tenure(struct berth *b);
 /* Fails if the run's directory has gone. */
 int kdg_check_berth(const struct berth *b, char *text);
+int kdg_tell_of_eviction(const struct berth *b, char *text);
+const char *kdg_name_member(const struct berth *b, char path[BERTH_PATH_BYTES]);
 const char *kdg_run_entry(const struct berth *b, const char *run, const char *ending, char path[BERTH_PATH_BYTES]);
 const char *kdg_run_file(const struct berth *b, const char *run, char path[BERTH_PATH_BYTES]);
 const char *kdg_link_text(const struct berth *b);
@@ -80,6 +81,9 @@ bool kdg_remove_run(const struct berth *b, const char *run);
 bool kdg_look_surely(const char *path, bool *found, struct stat *info);
 /* Gives a new file the group and mode of the one that it follows. */
 void kdg_inherit_access(int fd, const struct stat *info);
+
+/* moor.c */
+int kdg_leave_berth(struct berth *b, char *text);
 int kdg_tell_of_hidden_rows(const struct berth *b, int code, char *text);
 /* Renames the run's file into place, and removes the rest. */
 int kdg_moor(const struct berth *b, char *text);

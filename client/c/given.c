@@ -15,16 +15,10 @@ static bool name_for_rank(const char *pattern, int rank, char name[MAX_NAME + 1]
   return true;
 }
 
-int kdg_admit_given_outputs(kedge_t *k) {
-  for (int i = 0; given_pattern(i); i++) {
-    char name[MAX_NAME + 1];
-    struct berth *b = NULL;
-    if (!name_for_rank(given_pattern(i), k->rank, name)) continue;
-    int code = kdg_add_output(k, name, kdg_env("KEDGE_OUTPUT_DIR"), &b);
-    if (code) return code;
-    b->fed = true, b->flushed = kdg_env("KEDGE_OUTPUT_FLUSHED");
-  }
-  return KEDGE_OK;
+bool kdg_next_given(const kedge_t *k, int *index, char name[MAX_NAME + 1]) {
+  while (given_pattern(*index))
+    if (name_for_rank(given_pattern((*index)++), k->rank, name)) return true;
+  return false;
 }
 
 /* Rank 0 would measure the file at its own checkpoint call, when this rank may be at another step. */

@@ -322,6 +322,7 @@ void kdg_free_items(struct items *items);
 void kdg_list(struct list *list, const char *name);
 
 /* regions.c */
+int kdg_unprotect(kedge_t *k, const char *name);
 int kdg_protect(kedge_t *k, const char *name, uint64_t address, uint64_t bytes, const char *description);
 int kdg_refuse(kedge_t *k, const char *name, int code);
 int kdg_check_regions(kedge_t *k, bool writing);
@@ -368,7 +369,6 @@ const char *kdg_late_block(const kedge_t *k);
 /* output.c */
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate);
 int kdg_fit_outputs(kedge_t *k, bool to_saved); /* gives their regions the probed checkpoint's size, or again their own */
-int kdg_withdraw_output(kedge_t *k, const char *name); /* once its region has gone */
 int kdg_admit_given_outputs(kedge_t *k);
 int kdg_claim_outputs(kedge_t *k); /* has those that no restore is to fill begin */
 void kdg_claim_outputs_at_last(kedge_t *k);

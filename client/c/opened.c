@@ -40,6 +40,13 @@ bool kdg_is_open_here(const char *real, enum opened how) {
   return open;
 }
 
+void kdg_visit_descriptors(void (*visit)(void *context, const char *real, int fd), void *context) {
+  char name[PATH_MAX];
+  DIR *fds = list_descriptors("self");
+  for (const char *fd; (fd = next_descriptor(fds, name));) visit(context, name, atoi(fd));
+  if (fds) closedir(fds);
+}
+
 static pid_t parent_of(const char *process) {
   char path[64], line[256];
   pid_t parent = 0;

@@ -12,6 +12,15 @@ struct ward {
 
 static struct ward *ward(const struct item *item) { return (struct ward *)item->text; }
 
+/* Release 0.2.0 saved a mark's first word, and 0.3.0 its first three. */
+int kdg_protect_mark(kedge_t *k, const char *name, struct mark *mark, uint64_t bytes) {
+  int64_t words = (int64_t)(bytes / sizeof(int64_t));
+  int code = kedge_protect_same(k, name, mark, "i8", words > 1, &words, KEDGE_ORDER_C);
+  char description[MAX_DESCRIPTION];
+  if (!code) snprintf(description, sizeof description, "%soutput=1\n", kdg_find(&k->regions, name)->text);
+  return code ? code : kedge_describe(k, name, description);
+}
+
 static bool is_guardian(const kedge_t *k, const struct item *saved) {
   return k->saved_ranks > (uint64_t)k->size && (saved - k->saved_items.at) % k->size == k->rank && kdg_value(saved->text, "output=").bytes &&
          !kdg_find(&k->regions, saved->name);
@@ -34,7 +43,7 @@ void kdg_unprotect_wards(kedge_t *k) {
   for (const struct item *item = k->wards.at; item < k->wards.at + k->wards.count; item++) {
     const struct item *region = kdg_find(&k->regions, item->name);
     if (!region || region->address != (uintptr_t)item->text) continue;
-    kedge_unprotect(k, item->name);
+    kdg_unprotect(k, item->name);
     if (item->placed) kdg_add(&k->unfilled, item->name);
   }
 }

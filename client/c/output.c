@@ -13,20 +13,13 @@ struct output {
   uint64_t marked_in; /* the latest checkpoint call that had it, or that preceded its naming; UINT64_MAX once it is off the roll */
 };
 
-/* Release 0.2.0 saved a mark's first word, and 0.3.0 its first three. */
-int kdg_protect_mark(kedge_t *k, const char *name, struct mark *mark, uint64_t bytes) {
-  int64_t words = (int64_t)(bytes / sizeof(int64_t));
-  int code = kedge_protect_same(k, name, mark, "i8", words > 1, &words, KEDGE_ORDER_C);
-  char description[MAX_DESCRIPTION];
-  if (!code) snprintf(description, sizeof description, "%soutput=1\n", kdg_find(&k->regions, name)->text);
-  return code ? code : kedge_describe(k, name, description);
-}
-
 /* NULL once the name has been unprotected, or given to other memory. */
 static struct output *protected_output(const kedge_t *k, const struct item *item) {
   const struct item *region = kdg_find(&k->regions, item->name);
   return region && item->text && region->address == (uintptr_t)item->text ? (struct output *)item->text : NULL;
 }
+
+struct berth *kdg_berth_of(const kedge_t *k, const struct item *output) { return protected_output(k, output) ? protected_output(k, output)->berth : NULL; }
 
 static int no_answer(kedge_t *k, bool required) {
   return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
@@ -64,7 +57,7 @@ int kdg_claim_outputs(kedge_t *k) {
   return kdg_await_vouch(k, k->survey->awaited, silent ? k->max_stall : VOUCH_PATIENCE) ? advance_outputs(k, 0) : KEDGE_OK;
 }
 
-int kdg_add_output(kedge_t *k, const char *name, const char *directory, struct berth **berth) {
+static int add_output(kedge_t *k, const char *name, const char *directory, struct berth **berth) {
   char absolute[PATH_MAX + MAX_NAME + 2];
   snprintf(absolute, sizeof absolute, "%s%s%s", *name == '/' ? "" : directory, *name == '/' ? "" : "/", name);
   if (!k->survey && !(k->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
@@ -82,6 +75,17 @@ int kdg_add_output(kedge_t *k, const char *name, const char *directory, struct b
   return kdg_protect_mark(k, name, &o->mark, sizeof o->mark);
 }
 
+int kdg_admit_given_outputs(kedge_t *k) {
+  char name[MAX_NAME + 1];
+  for (int index = 0; kdg_next_given(k, &index, name);) {
+    struct berth *b = NULL;
+    int code = add_output(k, name, kdg_env("KEDGE_OUTPUT_DIR"), &b);
+    if (code) return code;
+    b->fed = true, b->flushed = kdg_env("KEDGE_OUTPUT_FLUSHED");
+  }
+  return KEDGE_OK;
+}
+
 static int give_output_path(kedge_t *k, const char *name, char *path, size_t size) {
   char directory[PATH_MAX] = "";
   struct berth *b = NULL;
@@ -89,7 +93,7 @@ static int give_output_path(kedge_t *k, const char *name, char *path, size_t siz
     return kdg_fail(k, KEDGE_EINVAL, "an output's name must be a file's path, of 1 to %d bytes of UTF-8; give a relative one", MAX_NAME);
   if (*name != '/' && !getcwd(directory, sizeof directory)) return kdg_fail_errno(k, "find the current directory");
   int code = kdg_check_not_given(k, name);
-  if (!code) code = kdg_add_output(k, name, directory, &b);
+  if (!code) code = add_output(k, name, directory, &b);
   if (code) return code;
   const char *own = b->fed ? b->place : b->file;
   if (!path || strlen(own) >= size) return kdg_fail(k, KEDGE_EINVAL, "the path of the output \"%s\" needs %zu bytes; give a larger buffer", name, strlen(own) + 1);
@@ -116,7 +120,7 @@ static int await_takeover(kedge_t *k, const struct berth *b) {
 
 /* The program may move the file as soon as this returns, so the rename does not wait for the clerk's syncs. A clerk that is stuck before
  * its report may yet touch the berth. It is then left to rename the file itself. */
-int kdg_withdraw_output(kedge_t *k, const char *name) {
+static int withdraw_output(kedge_t *k, const char *name) {
   const struct item *item = kdg_find(&k->outputs, name);
   const struct output *o = item ? (const struct output *)item->text : NULL;
   if (!o || !o->berth || o->unsaved || !kdg_await_report(k->survey->clerk, kdg_after(k->max_stall))) return KEDGE_OK;
@@ -129,6 +133,12 @@ int kdg_withdraw_output(kedge_t *k, const char *name) {
   if (code) return code;
   code = kdg_is_listed(k->survey, o->berth->file) && o->berth->t.settled ? kdg_leave_berth(o->berth, why) : KEDGE_OK;
   return code ? kdg_fail(k, code, "%s", why) : KEDGE_OK;
+}
+
+int kedge_unprotect(kedge_t *k, const char *name) {
+  int code = kdg_usable(k);
+  if (!code) code = kdg_unprotect(k, name ? name : "");
+  return code ? code : withdraw_output(k, name);
 }
 
 static size_t count_outputs(const kedge_t *k) {
@@ -164,6 +174,7 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   bool any = count_outputs(k), idle = kdg_await_idle(s->clerk, any ? deadline : 0);
   kdg_read_status(k);
   review_roll(k);
+  if (s->unwritten) return kdg_fail(k, KEDGE_ESYSTEM, "some writes to the output \"%s\" have failed; make room on its file system, and run again", s->unwritten);
   if (s->gate.spoilt) return kdg_fail(k, KEDGE_ESYSTEM, "%s", s->gate.why);
   if (!any && (!idle || !s->files.count)) return KEDGE_OK;
   if (!idle) return no_answer(k, required);
@@ -259,5 +270,7 @@ int kdg_rewind_outputs(kedge_t *k, bool trial) {
 
 /* The job has gone back to a time before any sync failed. */
 void kdg_trust_outputs(kedge_t *k) {
-  if (k->survey) k->survey->gate.spoilt = false;
+  if (!k->survey) return;
+  k->survey->gate.spoilt = false;
+  k->survey->unwritten = NULL;
 }

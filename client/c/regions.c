@@ -153,16 +153,13 @@ static int no_such_region(kedge_t *k, const char *name) {
   return kdg_fail(k, KEDGE_EINVAL, "no region is named \"%s\"; use the name given to kedge_protect", name);
 }
 
-int kedge_unprotect(kedge_t *k, const char *name) {
-  int code = kdg_usable(k);
-  if (code) return code;
-  if (!name) name = "";
+int kdg_unprotect(kedge_t *k, const char *name) {
   struct item *region = kdg_find(&k->regions, name);
   if (region && region->pass) return kdg_fail(k, KEDGE_EINVAL, "\"%s\" is a field; to leave it out of a save, do not name it", name);
   if (region && region->placed) secure_region(k, region, kdg_release_patiently);
   if (region) k->region_bytes -= kdg_up(region->bytes, ALIGN);
   int found = kdg_remove(&k->regions, name) + kdg_remove(&k->refused, name) + kdg_remove(&k->unfilled, name) + kdg_forget_path(k, name);
-  return found ? kdg_withdraw_output(k, name) : no_such_region(k, name);
+  return found ? KEDGE_OK : no_such_region(k, name);
 }
 
 int kedge_before_write(kedge_t *k, const char *name) {

@@ -7,6 +7,7 @@
 struct survey {
   struct clerk *clerk;
   struct gate gate;
+  const char *unwritten; /* the name of an output that is shorter than the program believes */
   /* The handle touches these lists only while the clerk is idle. Both go by the path of the run's file. */
   struct items files;  /* those that are followed */
   struct items berths; /* each item's text is one; none is ever removed */
@@ -24,10 +25,13 @@ struct survey {
 };
 
 #pragma GCC visibility push(hidden)
-/* output.c */
-int kdg_add_output(kedge_t *k, const char *name, const char *directory, struct berth **berth);
+/* output.c. It takes an item of k->outputs, and gives NULL if that has been withdrawn. */
+struct berth *kdg_berth_of(const kedge_t *k, const struct item *output);
+/* orphans.c */
 int kdg_protect_mark(kedge_t *k, const char *name, struct mark *mark, uint64_t bytes);
-/* given.c. Both refuse a file that --output gives to rank 0, on any other rank that names it or has written to it. */
+/* given.c. The first lists the names that --output gives to this rank, from an index of 0. */
+bool kdg_next_given(const kedge_t *k, int *index, char name[MAX_NAME + 1]);
+/* Both refuse a file that --output gives to rank 0, on any other rank that names it or has written to it. */
 int kdg_check_not_given(kedge_t *k, const char *name);
 int kdg_check_given_writers(kedge_t *k);
 

@@ -130,6 +130,7 @@ contains
     integer(c_int) :: bits
     bits = 0
     if (present(flags)) bits = flags
+    call c_flush_outputs(k%core, c_funloc(flush_unit))
     saving_64 = c_saving(k%core, step, bits, ierr) /= 0
   end function
 
@@ -145,6 +146,7 @@ contains
     type(kedge_t), intent(in) :: k
     type(kedge_info_t), intent(out) :: info
     integer, intent(out) :: ierr
+    call c_flush_outputs(k%core, c_funloc(flush_unit))
     kedge_loading = c_loading(k%core, info, ierr) /= 0
   end function
 

@@ -100,6 +100,12 @@ module kedge_c
       character(kind=c_char), intent(in) :: name(*)
     end function
 
+    subroutine c_flush_outputs(k, flusher) bind(c, name='kedge_flush_outputs')
+      import
+      type(c_ptr), value :: k
+      type(c_funptr), value :: flusher
+    end subroutine
+
     integer(c_int) function c_output_path(k, name, path, capacity) bind(c, name='kedge_output_path')
       import
       type(c_ptr), value :: k
@@ -220,5 +226,18 @@ contains
     character(kind=c_char), pointer :: chars(:)
     call c_f_pointer(address, chars, [c_strlen(address) + 1])
     text = from_c(chars)
+  end function
+
+  ! gfortran knows a file by its inode, and flang by the name with which it was opened.
+  integer(c_int64_t) function flush_unit(path, name) bind(c, name='') result(bytes)
+    type(c_ptr), value :: path, name
+    integer :: unit, failure
+    bytes = -1
+    inquire (file=from_c_pointer(path), number=unit, iostat=failure)
+    if (failure /= 0 .or. unit == -1) inquire (file=from_c_pointer(name), number=unit, iostat=failure)
+    if (failure /= 0 .or. unit == -1) return
+    flush (unit, iostat=failure)
+    if (failure == 0) inquire (unit, size=bytes, iostat=failure)
+    bytes = merge(max(bytes, 0_c_int64_t), huge(bytes), failure == 0)
   end function
 end module

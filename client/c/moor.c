@@ -1,0 +1,51 @@
+/* How a rank leaves an output. The last one renames the run's file into place. */
+#include "berth.h"
+
+int kdg_moor(const struct berth *b, char *text) {
+  char run[RUN_DIGITS + 1];
+  int code = kdg_leave_spare(b, text);
+  if (code && code != KEDGE_EUNSAFE) return code;
+  if (rename(b->file, b->place)) {
+    if (errno != ENOENT || !kdg_linked_run(b, b->place, run) || strcmp(run, b->run)) return kdg_output_error(text, "rename this run's file to", b->name);
+    return KEDGE_OK; /* the program has moved its file elsewhere */
+  }
+  if (!kdg_sync_directory(b->place)) return kdg_output_error(text, "sync the directory of", b->name);
+  if (kdg_remove_run(b, b->run)) rmdir(b->home);
+  return code;
+}
+
+int kdg_tell_of_hidden_rows(const struct berth *b, int code, char *text) {
+  return kdg_say(text, code, "this run could not take the output \"%s\" over; what it wrote is in %s", b->name, b->file);
+}
+
+/* For a run that is not known to be current, and so may replace nothing. */
+static int give_berth_up(const struct berth *b, char *text) {
+  char run[RUN_DIGITS + 1];
+  struct stat info;
+  if (kdg_linked_run(b, b->place, run) && !strcmp(run, b->run)) return KEDGE_OK;
+  if (stat(b->file, &info)) return kdg_output_error(text, "measure", b->name);
+  bool has_rows = info.st_size && (b->t.live || !b->t.filled || info.st_size != b->t.mark.bytes);
+  if (has_rows && (b->fed || !access(b->aside, F_OK) || link(b->file, b->place) || !kdg_sync_directory(b->place))) return kdg_tell_of_hidden_rows(b, KEDGE_ESYSTEM, text);
+  if (kdg_remove_run(b, b->run)) rmdir(b->home);
+  return KEDGE_OK;
+}
+
+static int step_off(struct berth *b, char *text) {
+  char path[BERTH_PATH_BYTES], left[BERTH_PATH_BYTES];
+  if (b->fed && b->t.settled) return KEDGE_OK; /* the program may write until it exits, so `kedge run` ends this */
+  b->left = b->t.live;
+  if (unlink(kdg_name_member(b, path))) return b->t.live ? kdg_tell_of_eviction(b, text) : KEDGE_OK;
+  if (!rmdir(kdg_run_entry(b, b->run, ".ranks", path))) {
+    /* The keeper's links go only once it has kept what had the name before. */
+    bool taken_over = b->t.settled && unlink(kdg_run_entry(b, b->run, ".link1", path)) && errno == ENOENT;
+    return taken_over ? kdg_moor(b, text) : give_berth_up(b, text);
+  }
+  if (b->t.keeper) rename(kdg_run_entry(b, b->run, ".keeper", path), kdg_run_entry(b, b->run, ".left", left));
+  return KEDGE_OK;
+}
+
+int kdg_leave_berth(struct berth *b, char *text) {
+  int code = b->t.joined ? step_off(b, text) : KEDGE_OK;
+  kdg_end_tenure(b);
+  return code;
+}
