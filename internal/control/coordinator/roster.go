@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -61,7 +62,13 @@ func (c *Coordinator) learnMembers() {
 		if !witness.joining {
 			continue
 		}
-		for _, m := range witness.up.Notices.GetMembers() {
+		named := slices.Clone(witness.up.Notices.GetMembers())
+		for _, record := range witness.inherited {
+			if record.Id > max(c.cat.Next.Floor, c.cat.Next.ResetAt) && !catalog.InGap(c.cat.Next.Gaps, record.Id) {
+				named = append(named, record.Joined...)
+			}
+		}
+		for _, m := range named {
 			if c.nodes[m.Name] == nil {
 				n := c.node(m.Name)
 				n.hello.Domain, n.earlier = m.Domain, true

@@ -622,6 +622,7 @@ type Record struct {
 	LogEntry      uint64                 `protobuf:"varint,61,opt,name=log_entry,json=logEntry,proto3" json:"log_entry,omitempty"`         // the last that the store log was known to have at the commit; likewise
 	Ancestry      []*Epoch               `protobuf:"bytes,70,rep,name=ancestry,proto3" json:"ancestry,omitempty"`                          // the last few that the store log listed at the commit, oldest first; absent up to release 0.4.0
 	Foreign       bool                   `protobuf:"varint,71,opt,name=foreign,proto3" json:"foreign,omitempty"`                           // the log under which this manifest was written never had the commit
+	Joined        []*Member              `protobuf:"bytes,62,rep,name=joined,proto3" json:"joined,omitempty"`                              // only release 0.4.0 wrote this, in place of Notices.members
 	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
 	PinnedCalls   []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
 	MissedPins    []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
@@ -769,6 +770,13 @@ func (x *Record) GetForeign() bool {
 		return x.Foreign
 	}
 	return false
+}
+
+func (x *Record) GetJoined() []*Member {
+	if x != nil {
+		return x.Joined
+	}
+	return nil
 }
 
 func (x *Record) GetGaps() []*Gap {
@@ -2116,7 +2124,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x91\x06\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb2\x06\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -2134,7 +2142,8 @@ const file_record_proto_rawDesc = "" +
 	"epochNonce\x12\x1b\n" +
 	"\tlog_entry\x18= \x01(\x04R\blogEntry\x12(\n" +
 	"\bancestry\x18F \x03(\v2\f.kedge.EpochR\bancestry\x12\x18\n" +
-	"\aforeign\x18G \x01(\bR\aforeign\x12\x1e\n" +
+	"\aforeign\x18G \x01(\bR\aforeign\x12%\n" +
+	"\x06joined\x18> \x03(\v2\r.kedge.MemberR\x06joined\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x124\n" +
 	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x121\n" +
@@ -2146,7 +2155,7 @@ const file_record_proto_rawDesc = "" +
 	"\bclock_ms\x18! \x01(\x03R\aclockMs\x12%\n" +
 	"\x06floats\x18\x1f \x03(\v2\r.kedge.FloatsR\x06floats\x12(\n" +
 	"\bblow_ups\x18  \x03(\v2\r.kedge.BlowUpR\ablowUps\x12!\n" +
-	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holdsJ\x04\b>\x10?J\x04\b?\x10@\"b\n" +
+	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holdsJ\x04\b?\x10@\"b\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
@@ -2322,33 +2331,34 @@ var file_record_proto_depIdxs = []int32{
 	2,  // 3: kedge.Versions.names:type_name -> kedge.Version
 	1,  // 4: kedge.Record.bundles:type_name -> kedge.Bundle
 	16, // 5: kedge.Record.ancestry:type_name -> kedge.Epoch
-	10, // 6: kedge.Record.gaps:type_name -> kedge.Gap
-	11, // 7: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
-	12, // 8: kedge.Record.missed_pins:type_name -> kedge.MissedPin
-	3,  // 9: kedge.Record.versions:type_name -> kedge.Versions
-	20, // 10: kedge.Record.atlas:type_name -> kedge.Atlas
-	4,  // 11: kedge.Record.floats:type_name -> kedge.Floats
-	5,  // 12: kedge.Record.blow_ups:type_name -> kedge.BlowUp
-	6,  // 13: kedge.Record.holds:type_name -> kedge.Hold
-	10, // 14: kedge.Notices.gaps:type_name -> kedge.Gap
-	11, // 15: kedge.Notices.pins:type_name -> kedge.PinnedCall
-	12, // 16: kedge.Notices.missed:type_name -> kedge.MissedPin
-	8,  // 17: kedge.Notices.members:type_name -> kedge.Member
-	16, // 18: kedge.Notices.epoch:type_name -> kedge.Epoch
-	8,  // 19: kedge.Ledger.roster:type_name -> kedge.Member
-	13, // 20: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	10, // 21: kedge.Ledger.gaps:type_name -> kedge.Gap
-	11, // 22: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	12, // 23: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	14, // 24: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	15, // 25: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	16, // 26: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	17, // 27: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 6: kedge.Record.joined:type_name -> kedge.Member
+	10, // 7: kedge.Record.gaps:type_name -> kedge.Gap
+	11, // 8: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
+	12, // 9: kedge.Record.missed_pins:type_name -> kedge.MissedPin
+	3,  // 10: kedge.Record.versions:type_name -> kedge.Versions
+	20, // 11: kedge.Record.atlas:type_name -> kedge.Atlas
+	4,  // 12: kedge.Record.floats:type_name -> kedge.Floats
+	5,  // 13: kedge.Record.blow_ups:type_name -> kedge.BlowUp
+	6,  // 14: kedge.Record.holds:type_name -> kedge.Hold
+	10, // 15: kedge.Notices.gaps:type_name -> kedge.Gap
+	11, // 16: kedge.Notices.pins:type_name -> kedge.PinnedCall
+	12, // 17: kedge.Notices.missed:type_name -> kedge.MissedPin
+	8,  // 18: kedge.Notices.members:type_name -> kedge.Member
+	16, // 19: kedge.Notices.epoch:type_name -> kedge.Epoch
+	8,  // 20: kedge.Ledger.roster:type_name -> kedge.Member
+	13, // 21: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	10, // 22: kedge.Ledger.gaps:type_name -> kedge.Gap
+	11, // 23: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	12, // 24: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	14, // 25: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	15, // 26: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	16, // 27: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	17, // 28: kedge.Ledger.patrol:type_name -> kedge.Patrol
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
