@@ -26,6 +26,7 @@ const (
 type knownStore struct {
 	credentials *tls.Config
 	isNew       bool // no agent had claimed it
+	hasJob      bool // its job has saved, and has not been reset since
 	setup.Origin
 }
 
@@ -40,7 +41,7 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 		}
 		cancel()
 		if err == nil {
-			records, err := a.mount(known.Origin)
+			records, err := a.mount(known)
 			return known, records, err
 		}
 		if code := errcode.CodeOf(err); code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom || code == errcode.Unsafe {
@@ -75,6 +76,9 @@ func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
 	if known.isNew = top == 0; err != nil {
 		return known, err
 	}
+	if known.hasJob, err = ledger.HasJobMark(ctx, a.store); err != nil {
+		return known, err
+	}
 	if known.credentials, err = creds.Ensure(ctx, a.store); err != nil {
 		return known, err
 	}
@@ -82,13 +86,14 @@ func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
 	return known, err
 }
 
-// mount refuses a store that has taken the place of one which lacks work that this node has.
-func (a *Agent) mount(origin setup.Origin) (records string, err error) {
+// mount lets no job start from nothing in the place of a store which lacks work that this node has.
+func (a *Agent) mount(known knownStore) (records string, err error) {
+	origin := known.Origin
 	if a.held.Disk == nil {
 		return a.held.Mount(origin.Name())
 	}
 	for _, home := range a.held.Disk.Undrained(origin.Name()) {
-		if setup.OriginOf(home).Location == origin.Location {
+		if !known.hasJob && setup.OriginOf(home).Location == origin.Location {
 			return "", errcode.New(errcode.Invalid, "this node has copies for an earlier store at %s, which may be the only ones of that job's last checkpoint. "+
 				"To go on with that job, mount its store or put it back; if it is gone, move the new store away and run `kedge recover --from` on %s. "+
 				"If that job is over, delete that directory on each node", origin.Location, home)
