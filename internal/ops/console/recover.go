@@ -41,6 +41,14 @@ func (c *Console) Recover(ctx context.Context) error {
 				"If they are still being copied, let that finish and run `kedge recover` again", before.Floor)
 		}
 	}
+	namesakes, err := epoch.Namesakes(limited, c.client.Store())
+	if err != nil {
+		return timedOut(limited, err)
+	}
+	for _, k := range namesakes {
+		c.remark("the store also has step %d, in %s, which cannot be listed since another checkpoint has its ID. Kedge leaves it alone. "+
+			"To go on from it, copy that directory into checkpoints/ of an empty directory, and run `kedge recover` with that as --store", k.Record.Step, k.Dir)
+	}
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_RECOVER})
 	if errcode.CodeOf(err) == errcode.NoAgent && limited.Err() == nil {
 		all, err := c.listFound(limited)
