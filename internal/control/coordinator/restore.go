@@ -212,6 +212,9 @@ func (c *Coordinator) nothingToRestore(passed []*pb.Checkpoint) error {
 	why := strings.Join(c.explainPassed(passed), "; ")
 	if floor := c.cat.Next.Floor; floor != 0 && !slices.Contains(passed, c.cat.Find(floor)) {
 		why = strings.TrimPrefix(fmt.Sprintf("%s; checkpoint %d, the newest that was durable, is lost or was passed over, and nothing older is taken unasked", why, floor), "; ")
+		if c.cat.Find(floor).GetLost() {
+			why += "; it is found again if its files, or the nodes that saved it, come back"
+		}
 	}
 	why = cmp.Or(why, "its checkpoints were lost before one became durable")
 	const next = "go back with `kedge rollback ID` (see `kedge list`), or start over with `kedge reset`"

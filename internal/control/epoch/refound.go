@@ -1,29 +1,61 @@
 package epoch
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
 
 // Refound begins the log of a store that has lost all of it, from the identity and the commit records that one node has kept.
-// The entry says that the job has saved, so no restore takes it for new, whatever the nodes turn out to have.
-func Refound(ctx context.Context, st store.Store, identity []byte, records []*pb.Record) error {
-	entry := &pb.Ledger{Identity: identity}
-	var last uint64
-	for _, record := range slices.SortedFunc(slices.Values(records), func(a, b *pb.Record) int { return cmp.Compare(a.Id, b.Id) }) {
-		if last = catalog.EpochOf(record.Id); !record.Foreign || entry.Job == "" {
-			entry.Job, entry.Size = record.Job, record.Size
+// It returns the newest of the job's own line, and makes that the floor, as if the purge had spared the log. So no restore takes
+// an older copy that other nodes have kept, and the nodes that have this one write it again.
+func Refound(ctx context.Context, st store.Store, identity []byte, records []*pb.Record) (*pb.Record, error) {
+	newest, last := records[0], uint64(0)
+	for _, record := range records {
+		last = max(last, catalog.EpochOf(record.Id))
+		if newest.Foreign && !record.Foreign || newest.Foreign == record.Foreign && record.Id > newest.Id {
+			newest = record
 		}
 	}
-	claim, err := successor(ctx, st, entry, 1, last, newRand())
+	s := &salvage{st: st, entry: &pb.Ledger{Identity: identity, Job: newest.Job, Size: newest.Size, Floor: newest.Id}}
+	floor, err := s.place(ctx, newest)
+	if err == nil {
+		err = s.relist(ctx, floor)
+	}
 	if err != nil {
-		return err
+		return nil, err
+	}
+	claim, err := successor(ctx, st, s.entry, 1, last, newRand())
+	if err != nil {
+		return nil, err
 	}
 	claim.Unheard, claim.Rebuilt, claim.RosterDoubted = true, true, claim.Epoch
-	return appendClaim(ctx, st, claim)
+	return newest, appendClaim(ctx, st, claim)
+}
+
+// place gives a record a manifest, beside whatever is left of its files.
+func (s *salvage) place(ctx context.Context, record *pb.Record) (*pb.DurableEntry, error) {
+	found, _, err := s.survey(ctx)
+	if err != nil {
+		return nil, err
+	} else if i := slices.IndexFunc(found, func(d *pb.DurableEntry) bool { return d.Id == record.Id }); i >= 0 {
+		if stored, err := readManifest(ctx, s.st, found[i]); err != nil || stored != nil {
+			return found[i], err
+		}
+	}
+	drains, err := ledger.Drains(ctx, s.st)
+	if err != nil {
+		return nil, err
+	}
+	place := &pb.DurableEntry{Id: record.Id, Dir: ledger.Dir(record.Id, record.Id)}
+	for _, d := range drains {
+		if d.ID == record.Id {
+			place.Dir = d.Dir
+		}
+	}
+	return place, ledger.WriteManifest(ctx, s.st, place.Dir, record)
 }

@@ -52,11 +52,13 @@ func (c *Console) Refound(ctx context.Context, home string) error {
 	case len(records) == 0:
 		return errcode.New(errcode.Invalid, "%s has no record of a checkpoint: run this on a node that has *.record files under that directory", home)
 	}
-	if err = store.Probe(ctx, st); err == nil {
-		err = epoch.Refound(ctx, st, origin.Identity, records)
+	if err := store.Probe(ctx, st); err != nil {
+		return timedOut(ctx, err)
 	}
+	newest, err := epoch.Refound(ctx, st, origin.Identity, records)
 	if err == nil {
-		c.remark("the store has a new log. Start the job on the nodes that it last ran on, and it goes on from their copies. Whatever only the store had is gone")
+		c.remark("the store has a new log. Start the job on the nodes that saved checkpoint %d (step %d), and it goes on from their copies. "+
+			"Until then that one may be listed as lost. Whatever only the store had is gone", newest.Id, newest.Step)
 	}
 	return timedOut(ctx, err)
 }
