@@ -1,39 +1,83 @@
 package atlas
 
 import (
+	"slices"
+	"strings"
+	"unsafe"
+
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// Lookup finds an array's blocks in a bundle, without a look at all its regions.
+// Lookup finds an array's blocks in a bundle, without a look at all its regions. It is several times smaller than they are.
 type Lookup struct {
-	index  *bundle.Index
-	places map[string][][2]int32 // of a shard in the index, and of a region in that
+	Index  *bundle.Index // with no regions
+	Bytes  int           // about all that it holds
+	texts  []string
+	blocks map[string][]listed
+}
+
+// listed is a region, with each text as its place in texts. A rank's blocks mostly share
+// the lines that say where they lie, and an array's blocks the other lines.
+type listed struct {
+	shard, name, where, what int32
+	offset, bytes            int64
 }
 
 // NewLookup parses each region once.
 func NewLookup(x *bundle.Index) (*Lookup, error) {
-	l := &Lookup{x, map[string][][2]int32{}}
+	const overhead = 64 // of a shard, a text or an array
+	bare := *x
+	bare.Shards = slices.Clone(x.Shards)
+	l, numbers := &Lookup{Index: &bare, blocks: map[string][]listed{}}, map[string]int32{}
+	number := func(text string) int32 {
+		n, known := numbers[text]
+		if !known {
+			n, l.texts, l.Bytes = int32(len(l.texts)), append(l.texts, strings.Clone(text)), l.Bytes+overhead+len(text)
+			numbers[text] = n
+		}
+		return n
+	}
 	for i, s := range x.Shards {
-		for j, r := range s.Regions {
+		bare.Shards[i].Regions, l.Bytes = nil, l.Bytes+overhead+len(s.Hashes)*len(bundle.Hash{})
+		for _, r := range s.Regions {
 			b, err := Parse(r)
 			if err != nil {
 				return nil, err
-			} else if b != nil {
-				l.places[b.Array] = append(l.places[b.Array], [2]int32{int32(i), int32(j)})
+			} else if b == nil {
+				continue
 			}
+			where, what := partLines(r.Description)
+			array, block := number(b.Array), listed{int32(i), number(r.Name), number(where), number(what), r.Offset, r.Bytes}
+			l.blocks[l.texts[array]] = append(l.blocks[b.Array], block)
 		}
 	}
+	for _, blocks := range l.blocks {
+		l.Bytes += overhead + cap(blocks)*int(unsafe.Sizeof(listed{}))
+	}
 	return l, nil
+}
+
+func partLines(description string) (where, what string) {
+	for line := range strings.SplitSeq(description, "\n") {
+		switch key, _, _ := strings.Cut(line, "="); key {
+		case "":
+		case "shape", "offset", "halo":
+			where += line + "\n"
+		default:
+			what += line + "\n"
+		}
+	}
+	return where, what
 }
 
 // Excerpt returns what a plan's Survey and Reads need of the index. It is of no other use, since a shard may be in it twice.
 func (l *Lookup) Excerpt(p *Plan) *bundle.Index {
 	x := &bundle.Index{}
 	for array := range p.arrays {
-		for _, at := range l.places[array] {
-			s := l.index.Shards[at[0]]
-			s.Regions = s.Regions[at[1]:][:1]
+		for _, b := range l.blocks[array] {
+			s := l.Index.Shards[b.shard]
+			s.Regions = []bundle.Region{{Name: l.texts[b.name], Offset: b.offset, Bytes: b.bytes, Description: l.texts[b.where] + l.texts[b.what]}}
 			x.Shards = append(x.Shards, s)
 		}
 	}

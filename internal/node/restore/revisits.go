@@ -9,24 +9,24 @@ import (
 	"halyard.example/kedge/internal/format/bundle"
 )
 
-// These keep Revisits to about 280 MiB, in the agent's own allowance.
+// Revisits lives in the agent's own allowance, where the garbage collector doubles it.
 const (
-	mostRecentChunks = 48
-	mostKeptRegions  = 1 << 20
+	mostRecentBytes, mostRecentChunks = 96 << 20, 1024
+	mostKeptBytes                     = 40 << 20 // for about a million regions
 )
 
 // Revisits serves ranks that ask for one array after another. Each array would otherwise
 // cost a read of whole indexes, and a small one a read of whole chunks.
 type Revisits struct {
-	mu      sync.Mutex
-	bundles map[uint64]*visited
-	regions int      // in those bundles
-	recent  []recent // the least recently used first
+	mu                     sync.Mutex
+	bundles                map[uint64]*visited // nil for one that had no room
+	recent                 []recent            // the least recently used first
+	keptBytes, recentBytes int
 }
 
 type visited struct {
 	known  *Known
-	lookup func() (*atlas.Lookup, error)
+	lookup *atlas.Lookup
 }
 
 // recent is a verified chunk. Its bytes are never changed.
@@ -38,44 +38,49 @@ type recent struct {
 
 // ReadIndex is r.ReadIndex for a new reader. It returns what the plan needs of the index. v may be nil.
 func (v *Revisits) ReadIndex(ctx context.Context, r *Reader, plan *atlas.Plan) (*bundle.Index, error) {
-	kept := v.find(r)
+	kept, seen := v.find(r)
 	if kept != nil {
-		r.known = kept.known
+		r.known, r.Index = kept.known, kept.lookup.Index
+		return kept.lookup.Excerpt(plan), nil
 	}
-	if err := r.ReadIndex(ctx); err != nil {
-		return nil, err
+	if err := r.ReadIndex(ctx); err != nil || seen {
+		return r.Index, err
 	}
-	if kept = v.find(r); kept == nil {
-		return r.Index, nil
-	}
-	lookup, err := kept.lookup()
-	if err != nil {
-		return nil, err
-	}
-	return lookup.Excerpt(plan), nil
+	return r.Index, v.keep(r)
 }
 
-// find returns what is kept of the reader's bundle, or nil. It keeps an index that the reader has, if there is room.
-func (v *Revisits) find(r *Reader) *visited {
+// HasIndex reports whether ReadIndex will read nothing. v may be nil.
+func (v *Revisits) HasIndex(r *Reader) bool {
+	kept, _ := v.find(r)
+	return kept != nil
+}
+
+// find returns what is kept of the reader's bundle, or nil, and whether that is settled.
+func (v *Revisits) find(r *Reader) (kept *visited, seen bool) {
 	if v == nil {
-		return nil
+		return nil, true
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if kept := v.bundles[r.Bundle.Id]; kept != nil || r.Index == nil {
-		return kept
-	}
-	index, regions := r.Index, v.regions
-	for _, s := range index.Shards {
-		regions += len(s.Regions)
-	}
-	if regions > mostKeptRegions {
-		return nil
+	kept, seen = v.bundles[r.Bundle.Id]
+	return kept, seen
+}
+
+// keep remembers the reader's index, if there is room.
+func (v *Revisits) keep(r *Reader) error {
+	lookup, err := atlas.NewLookup(r.Index)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if _, seen := v.bundles[r.Bundle.Id]; seen || err != nil {
+		return err
 	} else if v.bundles == nil {
 		v.bundles = map[uint64]*visited{}
 	}
-	v.regions, v.bundles[r.Bundle.Id] = regions, &visited{r.known, sync.OnceValues(func() (*atlas.Lookup, error) { return atlas.NewLookup(index) })}
-	return v.bundles[r.Bundle.Id]
+	if v.bundles[r.Bundle.Id] = nil; v.keptBytes+lookup.Bytes <= mostKeptBytes {
+		v.keptBytes += lookup.Bytes
+		v.bundles[r.Bundle.Id] = &visited{&Known{index: lookup.Index}, lookup}
+	}
+	return nil
 }
 
 // ReadCells is r.ReadCells for a small array. The next is likely to lie in the same chunks, so it keeps them.
@@ -102,11 +107,14 @@ func (v *Revisits) use(c recent) []byte {
 	defer v.mu.Unlock()
 	if i := slices.IndexFunc(v.recent, func(r recent) bool { return r.bundle == c.bundle && r.ref == c.ref }); i >= 0 {
 		c = v.recent[i]
-		v.recent = slices.Delete(v.recent, i, i+1)
+		v.recent, v.recentBytes = slices.Delete(v.recent, i, i+1), v.recentBytes-len(c.chunk)
 	}
 	if c.chunk != nil {
-		v.recent = append(v.recent, c)
+		v.recent, v.recentBytes = append(v.recent, c), v.recentBytes+len(c.chunk)
 	}
-	v.recent = slices.Delete(v.recent, 0, max(0, len(v.recent)-mostRecentChunks))
+	for v.recentBytes > mostRecentBytes || len(v.recent) > mostRecentChunks {
+		v.recentBytes -= len(v.recent[0].chunk)
+		v.recent = slices.Delete(v.recent, 0, 1)
+	}
 	return c.chunk
 }

@@ -118,6 +118,9 @@ func (r *Reader) loadLayout(ctx context.Context, t *try) *bundle.Layout {
 		r.noteStore(t, err)
 		return nil
 	}
+	if r.Index != nil {
+		layout.Index = r.Index // so as not to keep a second
+	}
 	r.known.mu.Lock()
 	defer r.known.mu.Unlock()
 	r.known.layout = layout

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/atlas"
@@ -21,6 +22,8 @@ import (
 const (
 	// bundlesAtOnce is how many bundles a node takes cells from at a time, and cellWorkers is shared among them.
 	bundlesAtOnce, cellWorkers = 4, 8
+	// roundWorkers bounds the workers of all gatherings together. A visit that reads an index counts for cellWorkers.
+	roundWorkers = bundlesAtOnce * cellWorkers
 	// reportedHashes bounds a report. It is two for each array of a checkpoint that can be resharded.
 	reportedHashes = 2 * atlas.MaxArrays
 )
@@ -32,6 +35,7 @@ type resharding struct {
 	needs    map[atlas.Need]bool // of those
 	sent     *pb.Wish
 	stops    []context.CancelFunc // one for each gathering
+	workers  *semaphore.Weighted  // of roundWorkers
 	revisits *restore.Revisits    // nil until a rank wishes again, as one that loads by value does for each field
 }
 
@@ -137,7 +141,7 @@ func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int
 	for _, r := range regions {
 		b, err := atlas.Parse(r)
 		if b == nil {
-			return nil, errcode.New(errcode.Invalid, "region %q of rank %d is no block (%v); protect it again", r.Name, k.id, err)
+			return nil, errcode.New(errcode.Invalid, "region %q of rank %d is no block (%v); give its global shape and offset", r.Name, k.id, err)
 		}
 		w.blocks, w.targets = append(w.blocks, b), append(w.targets, b.Target(&w.memory))
 	}
@@ -172,6 +176,9 @@ func (rd *round) sendWishes() {
 		r.sent = &pb.Wish{Serial: cmp.Or(r.sent.GetSerial(), rand.Uint32N(1<<31)) + 1}
 		r.sent.Atlas, err = atlas.Wish(r.blocks)
 		host.Notify()
+	}
+	if r.workers == nil {
+		r.workers = semaphore.NewWeighted(roundWorkers)
 	}
 	ctx, cancel := context.WithCancel(host.Life)
 	serial, revisits := r.sent.Serial, r.revisits
@@ -253,7 +260,7 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish, revi
 	plan := atlas.NewPlan(route.Atlas, targets)
 	if plan.HasHalos() {
 		// Not all indexes can be kept, since a node may take cells from thousands of bundles.
-		err := rd.eachSource(ctx, route, func(ctx context.Context, r *restore.Reader) error {
+		err := rd.eachSource(ctx, route, revisits, func(ctx context.Context, r *restore.Reader) error {
 			index, err := revisits.ReadIndex(ctx, r, plan)
 			if err != nil {
 				return err
@@ -265,7 +272,7 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish, revi
 		}
 		plan.Settle()
 	}
-	err = rd.eachSource(ctx, route, func(ctx context.Context, r *restore.Reader) error {
+	err = rd.eachSource(ctx, route, revisits, func(ctx context.Context, r *restore.Reader) error {
 		index, err := revisits.ReadIndex(ctx, r, plan)
 		if err != nil {
 			return err
@@ -285,7 +292,7 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish, revi
 }
 
 // eachSource visits a route's bundles, a few at a time.
-func (rd *round) eachSource(ctx context.Context, route *pb.Route, visit func(context.Context, *restore.Reader) error) error {
+func (rd *round) eachSource(ctx context.Context, route *pb.Route, revisits *restore.Revisits, visit func(context.Context, *restore.Reader) error) error {
 	turns := make(chan struct{}, bundlesAtOnce)
 	workers := cellWorkers / max(1, min(bundlesAtOnce, len(route.Sources)))
 	group, ctx := errgroup.WithContext(ctx)
@@ -298,6 +305,14 @@ func (rd *round) eachSource(ctx context.Context, route *pb.Route, visit func(con
 			turns <- struct{}{}
 			defer func() { <-turns }()
 			defer reader.Close()
+			weight := int64(cellWorkers)
+			if revisits.HasIndex(reader) {
+				weight = int64(workers)
+			}
+			if err := rd.resharding.workers.Acquire(ctx, weight); err != nil {
+				return err
+			}
+			defer rd.resharding.workers.Release(weight)
 			defer rd.run.host.Sched.Restoring.Hold()()
 			reader.Workers = workers
 			return visit(ctx, reader)
