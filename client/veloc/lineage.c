@@ -162,15 +162,15 @@ static void hold_saved(const char *name, int newest) {
               name, newest);
 }
 
-/* Whether the run has looked at all that the job has saved, and has found no version that its names share. */
+/* Whether the run has looked at the saved work, and has found no version that its names share. It does not ask for a name that it only writes. */
 static bool begins_again(void) {
   char name[NAME_BYTES];
   int version;
   uint64_t token;
   if (run.restarted || !run.told_none) return false;
   for (size_t at = 0; saved_next_name(&at, name, &version, &token);)
-    if (!entries_find(&run.asked, name) && !is_continued(name)) return false;
-  return true;
+    if (entries_find(&run.asked, name)) return true;
+  return false;
 }
 
 /* A run may write whatever came after the version that it restarted from, even under a name that it never reads.
