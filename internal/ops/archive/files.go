@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,11 +30,14 @@ type SaveOptions struct {
 	AllowEmpty   bool
 }
 
+// printedID is a line with an ID, after any rank that `srun --label`, `mpirun --tag-output` or `mpiexec -l` has put before it.
+var printedID = regexp.MustCompile(`^\s*(?:\d+: |(?:\[[^]]*\])+(?:<stdout>:)? ?)?(\d+)\s*$`)
+
 // ParseAfter returns the ID in what an earlier command printed. A site's task prolog may have added lines of its own.
 func ParseAfter(printed string) (uint64, error) {
 	var ids []uint64
 	for line := range strings.Lines(printed) {
-		if id, err := strconv.ParseUint(strings.TrimSpace(line), 10, 64); err == nil {
+		if id, err := strconv.ParseUint(printedID.ReplaceAllString(line, "$1"), 10, 64); err == nil {
 			ids = append(ids, id)
 		}
 	}
