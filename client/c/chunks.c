@@ -30,7 +30,7 @@ static bool read_chunk(kedge_t *k, uint32_t chunk, char *to, struct range truste
     uint64_t address = s->address + (from - s->offset);
     if (*kdg_lifted(&k->snapshot, s, address / BLOCK)) continue; /* a field whose own call copies this part */
     if (read_memory(to + (from - start), address, bytes, trusted)) continue;
-    kdg_void(k, "an array was freed before its copy had finished; wait for the save first, or in C and Go unprotect it");
+    kdg_void(k, "an array was freed before its copy had finished; wait for the save first, or in C call kedge_unprotect");
     return false;
   }
   return true;

@@ -5,7 +5,7 @@
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 
-static const char remapped[] = "an array was freed, moved or discarded before its copy had finished; wait for the save first, or in C and Go unprotect it";
+static const char remapped[] = "an array was freed, moved or discarded before its copy had finished; wait for the save first, or in C call kedge_unprotect";
 
 static bool is_guarded(const kedge_t *k) { return k->snapshot.view.table && k->snapshot.mode == COW; }
 

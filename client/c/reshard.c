@@ -197,7 +197,7 @@ int kedge_uncovered(kedge_t *k, const char *name, int64_t *cells) {
   int code = kdg_usable(k);
   if (code) return code;
   const struct item *region = kdg_find(&k->regions, name);
-  if (!region || !cells) return kdg_fail(k, KEDGE_EINVAL, "kedge_uncovered needs the name of a protected region, and somewhere to put the count");
+  if (!region || !cells) return kdg_fail(k, KEDGE_EINVAL, "kedge_uncovered needs the name of a block that was restored, and somewhere to put the count");
   *cells = region->uncovered;
   return KEDGE_OK;
 }

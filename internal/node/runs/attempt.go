@@ -59,7 +59,7 @@ func (at *attempt) join(rank uint32, step int64) {
 		at.run.lastCheckpoint = time.Now()
 		at.run.publish()
 	} else if step != at.step {
-		at.Fail("step", "rank %d is at step %d but rank %d is at step %d in checkpoint call %d: call kedge_checkpoint at the same steps on every rank",
+		at.Fail("step", "rank %d is at step %d but rank %d is at step %d in checkpoint call %d: checkpoint at the same steps on every rank",
 			*at.stepFrom, at.step, rank, step, at.seq)
 	}
 }
