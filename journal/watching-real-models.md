@@ -1,7 +1,7 @@
 # Watching real models
 
 [The rule](one-rule-for-watched-sets.md) had met real programs only as a sketch, on one machine. A model that had not written it ran the shipped recipes on a private Slurm, and read the code and the ported tests.
-It found [six mistakes that went unnoticed](bugs/watch-mistakes-went-unnoticed.md), and [four faults in the recipes](bugs/watch-recipes-misled.md).
+It found [eight mistakes that went unnoticed](bugs/watch-mistakes-went-unnoticed.md), and [four faults in the recipes](bugs/watch-recipes-misled.md).
 
 ## GROMACS's checkpoints
 

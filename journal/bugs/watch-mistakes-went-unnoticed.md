@@ -1,4 +1,4 @@
-# Six mistakes with `--watch` went unnoticed
+# Eight mistakes with `--watch` went unnoticed
 
 A model that had not written [the rule](../one-rule-for-watched-sets.md) found these by reading it for what users type. No release had them. Each test failed before its fix, but for the two rows of `TestARefusalNamesTheFormToUse`, which were written with theirs.
 
@@ -9,6 +9,8 @@ A model that had not written [the rule](../one-rule-for-watched-sets.md) found t
 | With `--output-flushed`, the mark matches nothing. | The cut was the file's end, an interval too late, so rows were doubled. | New lines with no record among them count only for sets that were begun after them. A header costs one set. | `TestAFlushedOutputWhoseMarkMatchesNothingIsNotCutAtItsEnd` |
 | The name has `0.3`, and the log `0.30000000000000004`. | The set's own row was cut. | A set is passed over if the next record rounds to its label, and none has the label itself. | `TestARoundedLabelCostsNoRow` |
 | `{step}` stands for slots that are numbered. | No later label came, so the job ran unprotected and ended with 0. | Writing a finished set again counts as a falling label. | `numbered-slots-run-unprotected` |
+| The mark is `{step}`, and the log has `1.5e+01`. | That was step 1, so with `--output-flushed` the cut came too late. | The whole number is read. A fraction is refused. | `TestAStepWithAnExponentIsReadWhole` |
+| With `--prune`, later sets link to a mesh in the first. | The mesh was deleted. With a `--check`, the job ended with 0, and its last set had a dangling link. | A set stays if a later set's link leads into or through it. | `TestPruningSparesSetsThatLaterOnesLinkTo` |
 | The program stops writing one pattern. | The job ran unprotected, with one line in its log. | Such labels count as unsaved, like those that lack a rank. | `TestLabelsThatLackAPatternAreUnsavedSets` |
 
 **Not taken.** Adding `"$@"` to a command would break `for f; do ...; done`, and pipelines. Comparing times to 12 digits would save the rounded set, but it is a threshold.

@@ -2,6 +2,7 @@
 # Times LAMMPS's restart files: written by itself to a file system of 15 MB/s, and by its recipe, whose store is on that file system.
 # The pause is what LAMMPS reports as its slowest rank's time in output. Both runs must end with the same restart file.
 # Needs: root, lammps slurm-wlm munge iproute2 util-linux libfuse3-dev fuse3 pkg-config
+# shellcheck disable=SC1091,SC2015,SC2034,SC2164 # like the script tests, it has their library and a directory of its own
 . "$(dirname "$0")/../lib/lib.sh" slurm site
 export USER=root
 WRITE_MB_S=15 view shared

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // prune deletes the files that the patterns name in the sets with these labels, and the directories which that empties.
@@ -17,6 +18,8 @@ func (l *lister) prune(labels []string) (err error) {
 	}
 	if len(keys) == 0 {
 		return nil
+	} else if err := l.spareLinked(keys); err != nil {
+		return err
 	}
 	var dirs []string
 	unlisted := l.eachOf(func(key string) bool { return keys[key] && key < l.floor }, func(path string, n name, isDir bool) {
@@ -32,4 +35,42 @@ func (l *lister) prune(labels []string) (err error) {
 		os.Remove(dir) // it stays if it has other files
 	}
 	return cmp.Or(err, unlisted)
+}
+
+// spareLinked takes out of doomed the keys of the sets that a link in the checkpoint's set, or in a later one, leads into or through.
+func (l *lister) spareLinked(doomed map[string]bool) error {
+	for kept := func(key string) bool { return key >= l.floor }; ; {
+		passed, spared := map[string]bool{}, map[string]bool{}
+		err := l.eachOf(kept, func(path string, _ name, _ bool) {
+			target, err := os.Readlink(path)
+			if err == nil && !filepath.IsAbs(target) {
+				target = filepath.Dir(path) + "/" + target // Join would drop a link before ".."
+			}
+			for ; target != ""; target = target[:max(strings.LastIndex(target, "/"), 0)] {
+				passed[trueName(target)] = true
+			}
+		})
+		if err != nil || len(passed) == 0 {
+			return err
+		}
+		err = l.eachOf(func(key string) bool { return doomed[key] }, func(path string, n name, _ bool) {
+			if passed[trueName(path)] {
+				spared[n.key], doomed[n.key] = true, false
+			}
+		})
+		if err != nil {
+			return err
+		}
+		kept = func(key string) bool { return spared[key] }
+	}
+}
+
+// trueName returns a path's full name, with no link before its last element.
+func trueName(path string) string {
+	if here, err := os.Getwd(); err == nil && !filepath.IsAbs(path) {
+		path = here + "/" + path
+	}
+	dir, base := filepath.Split(path)
+	dir, _ = filepath.EvalSymlinks(dir) // one that is missing gives no full name
+	return filepath.Join(dir, base)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -18,6 +19,9 @@ type output struct {
 	mark  string
 	lines []*regexp.Regexp // of the mark
 }
+
+// restOfNumber keeps a mark that ends with {step} from taking 1.5e+01 for step 1.
+const restOfNumber = `((?:\.[0-9]+)?(?:\.?[eEdD][-+][0-9]+)?)`
 
 // markedBytes is how much of a line a mark can match.
 const markedBytes = 64 << 10
@@ -56,6 +60,8 @@ func compileOutput(text string, by naming) (o output, err error) {
 		}
 		if strings.HasSuffix(line, "\n") {
 			expression += `[ \t\r]*\n`
+		} else if strings.HasSuffix(line, string(byStep)) {
+			expression += restOfNumber
 		}
 		compiled, err := regexp.Compile(expression)
 		if err != nil {
@@ -89,7 +95,7 @@ func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label
 			if texts == nil {
 				continue
 			} else if m.lines++; len(texts) > 1 {
-				m.label = fortranExponent.Replace(string(texts[1]))
+				m.label = labelOf(texts[1:])
 			}
 			if m.lines < len(o.lines) {
 				going = append(going, m)
@@ -99,6 +105,15 @@ func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label
 		}
 		marks, offset = going, offset+length
 	}
+}
+
+// labelOf takes a label's text, and perhaps the rest of its number.
+func labelOf(texts [][]byte) string {
+	if len(texts) == 1 || len(texts[1]) == 0 {
+		return fortranExponent.Replace(string(texts[0]))
+	}
+	step, _ := strconv.ParseFloat(fortranExponent.Replace(string(texts[0])+string(texts[1])), 64) // an infinite one is refused like a fraction
+	return strconv.FormatFloat(step, 'f', -1, 64)
 }
 
 // readLine returns as much of a whole line as the reader's buffer holds.

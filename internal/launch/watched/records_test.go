@@ -62,3 +62,14 @@ func BenchmarkScan(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+// numpy.savetxt writes every column so.
+func TestAStepWithAnExponentIsReadWhole(t *testing.T) {
+	t.Chdir(t.TempDir())
+	w := watcherOf(t, Patterns{Restart: []string{"r.{step}"}, Output: []string{"log={step}"}})
+	w.lister = &lister{}
+	require.NoError(t, os.WriteFile("log", []byte("1.000e+01,7\n1.100e+01,7\n"), 0o600))
+	at, err := w.findCut("log", byStep.key("10"))
+	require.NoError(t, err)
+	require.EqualValues(t, 12, at.Offset)
+}
