@@ -32,7 +32,7 @@ Exit status: 0 if the restart is exact, 20 if it is bad, 21 if the job is not
 reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`,
 		Example: `  kedge rehearse --compare 'history/*.nc' -- mpirun -n 4 ./model
   kedge rehearse --checkpoints 4 --resume-ranks 6 -- srun -n 8 ./model
-  kedge rehearse --watch 'restart.{step}' --output traj.xyz -- ./model.sh`,
+  kedge rehearse --watch 'restart.{step}' --output 'log={step} ' -- ./model.sh`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c.Command = args
 			verdict, err := rehearse.Run(cmd.Context(), c)
