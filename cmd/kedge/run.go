@@ -38,8 +38,8 @@ func runCommand() *cobra.Command {
 		Long: `Run a job, relaunch it after faults, and drain its last checkpoint.
 
 COMMAND is mpirun, mpiexec or srun with its arguments, or a program to start once
-for each rank. Unless agents already serve the store, it starts them: in the Slurm
-job, on --hosts, or else on this machine.
+for each rank, or a script that starts its ranks with "kedge launch". Unless agents
+already serve the store, it starts them: in the Slurm job, on --hosts, or else on this machine.
 
 On "kedge halt", SIGTERM, SIGINT, SIGHUP or SIGUSR1, or as the deadline nears, the job is
 advised to take a last checkpoint and exit. A second signal ends the job at once,

@@ -102,6 +102,9 @@ func (l launcher) rankOption(args []string) (sum int) {
 // placesItself reports whether a launcher's arguments already name hosts, which
 // would keep a spare from taking a dead one's place.
 func (l launcher) placesItself(args []string) (string, bool) {
+	if relative, _ := l.programs(args)[0].cut("-r", "--relative"); l == srun && relative != "" {
+		return "--relative", true
+	}
 	return l.findOption(args, "hostfile", "machinefile", "host", "hosts", "H", "nodelist", "nodefile", "w", "F")
 }
 

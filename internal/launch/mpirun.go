@@ -35,6 +35,15 @@ func writeHosts(dir, name string, hosts []string) (string, error) {
 	return path, os.WriteFile(path, []byte(strings.Join(hosts, "\n")+"\n"), 0o600)
 }
 
+// placeMpirun returns arguments with which the ranks start on hosts.
+func placeMpirun(l launcher, args, hosts, env []string, dir string) ([]string, error) {
+	if l >= openMPI {
+		return placeOpenMPI(l, args, hosts, env, dir)
+	}
+	file, err := writeHosts(dir, hostfileName, hosts)
+	return slices.Concat([]string{"-machinefile", file}, args), err
+}
+
 // placeOpenMPI gives each program its ranks' hosts and Kedge's variables: both
 // options apply only to the program that they precede. In version 5 the one machine
 // file names all the nodes to use, and the later programs share the default one.

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -8,45 +9,39 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRanksStayWithLocalOutputsOnlyWhileEverySrunFollowsTheList(t *testing.T) {
+func TestRanksStayWithLocalOutputsOnlyWhileEveryStepFollowsTheList(t *testing.T) {
 	job, sorted, spared := []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n1", "n2"}, []string{"n0", "n3", "n2"}
-	for _, sorting := range []string{"-n 2 true : -n 1 true", "--nodelist=n1,n2 true"} {
+	for l, sorting := range map[launcher]string{srun: "-n 2 true : -n 1 true", openMPI: "--map-by node true"} {
 		s := &site{scratch: t.TempDir()}
-		t.Setenv("SLURM_HOSTFILE", filepath.Join(s.scratch, hostfileName))
-		srun := func(args string, launched []string) error {
-			_, err := keepOrder(strings.Fields(args), job, launched, s.scratch)
+		step := func(args string, launched []string) error {
+			_, err := keepOrder(l, strings.Fields(args), job, launched, s.scratch)
 			return err
 		}
 		s.localOutputs.Store(true)
-		require.NoError(t, srun("-n 1 -w n1 true", sorted))
+		require.NoError(t, step("-n 1 true", sorted))
 		require.False(t, s.ranksMustStay(), "nothing is known of the script's launcher")
-		require.NoError(t, srun("-N 3 true", spared))
+		require.NoError(t, step("-n 3 true", spared))
 		require.True(t, s.ranksMustStay())
 		s.localOutputs.Store(false)
 		require.False(t, s.ranksMustStay())
 		s.localOutputs.Store(true)
-		if strings.Contains(sorting, " : ") {
-			require.ErrorIs(t, srun(sorting, spared), errOutOfOrder)
-			require.False(t, s.ranksMustStay())
-		} else {
-			require.NoError(t, srun(sorting, spared))
-			require.True(t, s.ranksMustStay())
-		}
-		require.NoError(t, srun(sorting, sorted))
+		require.NoError(t, step(sorting, sorted))
 		require.False(t, s.ranksMustStay())
+		require.False(t, s.takeRefusal())
+		require.ErrorIs(t, step(sorting, spared), errOutOfOrder)
+		require.True(t, s.takeRefusal())
 	}
 }
 
 func TestADistributionYieldsToAListThatIsOutOfOrder(t *testing.T) {
 	scratch, job, spared := t.TempDir(), []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n3", "n2"}
-	t.Setenv("SLURM_HOSTFILE", filepath.Join(scratch, hostfileName))
 	s := &site{scratch: scratch}
 	s.localOutputs.Store(true)
-	args, err := keepOrder(strings.Fields("-m block:cyclic true"), job, []string{"n0", "n1", "n2"}, scratch)
+	args, err := keepOrder(srun, strings.Fields("-m block:cyclic true"), job, []string{"n0", "n1", "n2"}, scratch)
 	require.NoError(t, err)
 	require.Equal(t, strings.Fields("-m block:cyclic true"), args)
 	require.True(t, s.ranksMustStay())
-	args, err = keepOrder(strings.Fields("-m block:cyclic true"), job, spared, scratch)
+	args, err = keepOrder(srun, strings.Fields("-m block:cyclic true"), job, spared, scratch)
 	require.NoError(t, err)
 	_, hosts, err := placeStep(args, job, spared, scratch)
 	require.NoError(t, err)
@@ -65,53 +60,26 @@ func TestOnlyTheSameScriptInTheSameAllocationInheritsThatRanksStay(t *testing.T)
 	require.False(t, next("1", "b", id).ranksMustStay())
 }
 
-func TestAnSrunWithItsOwnHostsKeepsThemAfterASpare(t *testing.T) {
-	scratch, job := t.TempDir(), []component{{hosts: hostRange("n", 4)}}
-	t.Setenv("SLURM_HOSTFILE", filepath.Join(scratch, hostfileName))
-	for _, launched := range [][]string{{"n0", "n1", "n2"}, {"n0", "n3", "n2"}} {
-		for _, own := range []string{"--nodelist=n0,n2 true", "-n 2 -w n2,n0 true"} {
-			args, err := keepOrder(strings.Fields(own), job, launched, scratch)
-			require.NoError(t, err)
-			args, hosts, err := placeStep(args, job, launched, scratch)
-			require.NoError(t, err)
-			require.Equal(t, strings.Fields(own), args)
-			require.Nil(t, hosts)
-		}
-	}
-}
-
-func TestAnMpirunIsNotTrustedToFollowTheList(t *testing.T) {
-	job, sorted, spared := []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n1", "n2"}, []string{"n0", "n3", "n2"}
-	const plain, mpirun = "true", "--nodes=2 --nodelist=n2,n3 /usr/bin/orted -mca ess slurm"
-	script := func(launched []string, sruns ...string) (stay bool, err error) {
-		s := &site{Config: &Config{}, scratch: t.TempDir()}
-		s.localOutputs.Store(true)
-		t.Setenv("SLURM_HOSTFILE", filepath.Join(s.scratch, hostfileName))
-		for _, args := range sruns {
-			_, err = keepOrder(strings.Fields(args), job, launched, s.scratch)
-		}
-		return s.ranksMustStay(), err
-	}
-	stay, err := script(sorted, plain, mpirun)
+func TestAStepThatKedgeCannotPlaceIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	file, err := writeHosts(dir, hostfileName, []string{"n0", "n3"})
 	require.NoError(t, err)
-	require.False(t, stay)
-	_, err = script(spared, mpirun)
-	require.ErrorIs(t, err, errOutOfOrder)
-	stay, err = script(spared, plain, mpirun)
-	require.ErrorIs(t, err, errOutOfOrder)
-	require.False(t, stay)
-}
-
-func TestAnSrunMayNotSortItsOwnHostsOutOfTheirSlots(t *testing.T) {
-	scratch, job, spared := t.TempDir(), []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n3", "n2"}
-	file, err := writeHosts(scratch, hostfileName, spared)
-	require.NoError(t, err)
-	t.Setenv("SLURM_DISTRIBUTION", "arbitrary")
-	for options, refused := range map[string]bool{
-		"-w " + file: false, "-m block -w n[0,3]": false, "-m block -w " + file: true, "-m cyclic -F " + file: true, "-m block -w n[2-3]": true,
+	for _, name := range []string{"srun", "mpirun"} { // empty, so that neither could run
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), nil, 0o700))
+	}
+	t.Setenv("PATH", dir)
+	t.Setenv("SLURM_JOB_ID", "")
+	t.Setenv(hostfileVariable, file)
+	for command, why := range map[string]string{
+		"srun -m block -w n[2-3] true":   "remove -w",
+		"srun -F hosts true":             "remove -F",
+		"srun -n 1 -r 1 true":            "remove --relative",
+		"mpirun -machinefile hosts true": "remove -machinefile",
+		"mpirun -n 3 true":               "--ranks 3",
+		"mpirun -n 1 ./ocean : ./ice":    "its number of ranks",
+		"time srun true":                 "straight before",
 	} {
-		_, err := keepOrder(strings.Fields(options+" true"), job, spared, scratch)
-		require.Equal(t, refused, err != nil, options)
-		require.Equal(t, refused, (&site{scratch: scratch}).takeRefusal(), options)
+		require.ErrorContains(t, Step(strings.Fields(command)), why)
 	}
+	require.False(t, hasNote(dir, stepStarted))
 }

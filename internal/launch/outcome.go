@@ -145,6 +145,8 @@ func (s *supervisor) doubtFinish() {
 	switch run, call := s.run(), s.lastCall(); {
 	case s.refused():
 		s.result = refusal(run)
+	case s.misfit() != "":
+		giveUp("its ranks were refused: " + s.misfit())
 	case s.unclosed(run):
 		giveUp("some of its ranks are still running; have its script wait for them")
 	case run.GetFailed() && !s.watching():

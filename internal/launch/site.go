@@ -55,7 +55,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 			return nil, err
 		}
 		if arg, ok := s.launcher.placesItself(c.Command[1:]); ok && c.LocalDir == "" {
-			return nil, errcode.New(errcode.Invalid, "kedge run chooses the hosts, so that spares can replace dead ones; remove %s from the arguments of %s", arg, c.Command[0])
+			return nil, ownHosts(arg, c.Command[0])
 		}
 	}
 	switch {
@@ -80,6 +80,10 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 		return nil, err
 	}
 	return s, nil
+}
+
+func ownHosts(option, launcher string) error {
+	return errcode.New(errcode.Invalid, "kedge run chooses the hosts, so that spares can replace dead ones; remove %s from the arguments of %s", option, launcher)
 }
 
 // needsOrder reports whether the job may keep files on its nodes, and its launcher may sort the hosts. Its

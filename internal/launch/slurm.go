@@ -178,16 +178,11 @@ func (s *site) ownSrun(ctx context.Context, name string, hosts []string, args ..
 }
 
 // stepEnv sets the defaults of the job's steps.
-func stepEnv(l launcher, hostfile string) []string {
+func stepEnv(l launcher) []string {
 	// A step with a task on a silent node keeps its CPUs until Slurm gives the node up.
 	env := []string{"SLURM_OVERLAP=1"}
-	if l < mpirun { // mpirun has srun start its own daemons
+	if l == srun { // mpirun has srun start its own daemons
 		env = append(env, "SLURM_KILL_BAD_EXIT=1")
-	}
-	if l == script {
-		if env = append(env, "SLURM_HOSTFILE="+hostfile); (program{}).withinNode() == "" {
-			env = append(env, "SLURM_DISTRIBUTION=arbitrary")
-		}
 	}
 	return env
 }

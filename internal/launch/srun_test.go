@@ -3,7 +3,6 @@ package launch
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -72,7 +71,6 @@ func TestALongListOfHostsIsCutBetweenNodes(t *testing.T) {
 
 func TestAScriptsSrunForEachNodeIsSpread(t *testing.T) {
 	scratch, job := t.TempDir(), []component{{hosts: hostRange("n", 4), perNode: 2}}
-	t.Setenv("SLURM_HOSTFILE", filepath.Join(scratch, hostfileName))
 	for args, want := range map[string]string{
 		"true": "n0 n0 n3 n3 n2 n2", "-n 1 true": "n0", "-n 2 true": "n0 n0", "-n 3 true": "n0 n3 n2", "--ntasks-per-node=1 true": "n0 n3 n2",
 		"-n 4 --ntasks-per-node=2 true": "n0 n0 n3 n3",

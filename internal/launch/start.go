@@ -15,12 +15,13 @@ import (
 	"github.com/kballard/go-shellquote"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
 )
 
 // hostfileName is the file in a site's scratch directory that has each rank's host.
-const hostfileName = "hosts"
+const hostfileName, hostfileVariable = "hosts", "KEDGE_HOSTFILE"
 
 func (s *site) launch(p plan) (*job, error) {
 	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.number)}, s.Env)
@@ -174,9 +175,9 @@ func (s *site) startLauncher(j *job, p plan, env []string) error {
 	}
 	env = append(env, exportEnv(whole)...)
 	cmd := exec.Command(s.Command[0], args...)
-	// These would make every rank the same one.
+	// These would make every rank the same one, or come from a script that has submitted this job.
 	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool {
-		return strings.HasPrefix(v, "KEDGE_RANK=") || strings.HasPrefix(v, "KEDGE_SIZE=")
+		return strings.HasPrefix(v, "KEDGE_RANK=") || strings.HasPrefix(v, "KEDGE_SIZE=") || isUnplaced(v)
 	})
 	// Open MPI would wait a second between the signals with which it ends its ranks.
 	cmd.Env = slices.Concat([]string{"OMPI_MCA_odls_base_sigkill_timeout=0"}, inherited, env)
@@ -209,31 +210,27 @@ func (s *site) placeOnHosts(p plan, args, env []string) (_, _ []string, err erro
 	if err != nil {
 		return nil, nil, err
 	}
-	env = append(env, "KEDGE_HOSTFILE="+hostfile)
+	env = append(env, hostfileVariable+"="+hostfile)
 	if socket := p.nodes[0].Socket; !slices.ContainsFunc(p.nodes, func(n *pb.Hello) bool { return n.Socket != socket }) {
 		env = append(env, "KEDGE_SOCKET="+socket)
 	}
-	if s.inSlurm() {
-		env = append(env, stepEnv(s.launcher, hostfile)...)
+	if s.inSlurm() && s.launcher != script {
+		env = append(env, stepEnv(s.launcher)...)
 	}
 	switch {
 	case s.alone:
-	case s.launcher >= openMPI:
-		args, err = placeOpenMPI(s.launcher, args, hosts, env, s.scratch)
-	case s.launcher == mpirun:
-		if s.inSlurm() {
+	case s.launcher >= mpirun:
+		if s.launcher == mpirun && s.inSlurm() {
 			env = append(env, hydraEnv(args, hosts)...)
 		}
-		args = slices.Concat([]string{"-machinefile", hostfile}, args)
+		args, err = placeMpirun(s.launcher, args, hosts, env, s.scratch)
 	case s.launcher == srun && s.inSlurm():
 		if len(s.parts) == 1 {
 			env = append(env, stepNodesEnv(s.job, hosts)...)
 		}
 		args, err = placeSrun(s.parts, hosts, len(s.job), s.scratch)
-	case s.inSlurm():
-		var path string
-		path, err = s.interceptSlurm(stepEnv(s.launcher, hostfile))
-		env = append(env, path)
+	case s.mustUseStep() && s.Spares > 0:
+		env = append(env, "KEDGE_RUN="+rankenv.UnplacedPrefix+p.run)
 	}
 	return args, env, err
 }

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,39 +12,115 @@ import (
 	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
 )
 
-// Step becomes the srun of a job's script, on the nodes of the launch that has its files in scratch.
-func Step(scratch, path string, args []string) error {
-	text, err := os.ReadFile(filepath.Join(scratch, hostfileName))
-	if err != nil {
-		return err
+// stepStarted is left in the scratch directory by the first Step.
+const stepStarted = "step-started"
+
+// Step becomes a launcher of a job's script, on the nodes of the launch that started the script.
+func Step(command []string) error {
+	l, args := launcherOf(&Config{Command: command}), command[1:]
+	if l <= script {
+		return errcode.New(errcode.Invalid, "kedge launch cannot place the ranks of %s; put it straight before srun, mpirun or mpiexec", command[0])
 	}
-	job, err := allocation()
-	if err != nil {
-		return err
+	path, err := exec.LookPath(command[0])
+	if err != nil && !errors.Is(err, exec.ErrDot) {
+		return errcode.New(errcode.Invalid, "%w", err)
 	}
-	launched := strings.Fields(string(text))
-	if args, err = keepOrder(args, job, launched, scratch); err != nil {
-		return err
+	if hostfile := os.Getenv(hostfileVariable); hostfile != "" {
+		if arg, ok := l.placesItself(args); ok {
+			return ownHosts(arg, command[0])
+		} else if args, err = prepareStep(l, args, hostfile); err != nil {
+			return err
+		}
 	}
-	args, hosts, err := placeStep(exporting(args, os.Environ()), job, launched, scratch)
-	if err != nil {
-		return err
-	}
-	cmd := exec.Command(path)
-	if hosts != nil && len(srun.programs(args)) == 1 && hasOurList(scratch) {
-		cmd.Env = append(os.Environ(), stepNodesEnv(job, hosts)...)
-	}
-	if os.Getenv(scriptFilesVariable) != "" { // the script has opened its files by now
-		cmd.Env = append(cmd.Environ(), openFiles())
-	}
-	return fmt.Errorf("start %s: %w", path, syscall.Exec(path, slices.Concat([]string{"srun"}, args), cmd.Environ()))
+	return fmt.Errorf("start %s: %w", path, syscall.Exec(path, slices.Concat(command[:1], args), os.Environ()))
 }
 
-// hasOurList is false if the script has brought its own file of hosts, or has unset the launch's.
-func hasOurList(scratch string) bool {
-	return os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName)
+// prepareStep sets a launcher's environment in this process, and returns its arguments.
+func prepareStep(l launcher, args []string, hostfile string) ([]string, error) {
+	text, err := os.ReadFile(hostfile)
+	if err != nil {
+		return nil, errcode.New(errcode.Invalid, "use kedge launch in the script that kedge run starts, or unset %s: %w", hostfileVariable, err)
+	}
+	if isUnplaced("KEDGE_RUN=" + os.Getenv("KEDGE_RUN")) {
+		os.Unsetenv("KEDGE_RUN")
+	}
+	launched, scratch := strings.Fields(string(text)), filepath.Dir(hostfile)
+	var job []component
+	if new(Config).inSlurm() {
+		if job, err = allocation(); err != nil {
+			return nil, err
+		}
+		setenv(stepEnv(l))
+		if args, err = keepOrder(l, args, job, launched, scratch); err != nil {
+			return nil, err
+		}
+	}
+	if l != srun {
+		args, err = prepareMpirun(l, args, launched, scratch, job != nil)
+	} else if job != nil {
+		args, err = prepareSrun(args, job, launched, hostfile)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return args, os.WriteFile(filepath.Join(scratch, stepStarted), nil, 0o600)
+}
+
+func prepareSrun(args []string, job []component, launched []string, hostfile string) ([]string, error) {
+	if os.Setenv("SLURM_HOSTFILE", hostfile); (program{}).withinNode() == "" {
+		os.Setenv("SLURM_DISTRIBUTION", "arbitrary")
+	}
+	args, hosts, err := placeStep(exporting(args, os.Environ()), job, launched, filepath.Dir(hostfile))
+	if len(srun.programs(args)) == 1 {
+		setenv(stepNodesEnv(job, hosts))
+	}
+	return args, err
+}
+
+func prepareMpirun(l launcher, args, launched []string, scratch string, inSlurm bool) ([]string, error) {
+	if err := l.checkCounts("mpirun", args); err != nil {
+		return nil, err
+	}
+	args = l.counted(args, len(launched))
+	n := l.rankOption(args)
+	if n > len(launched) {
+		return nil, errcode.New(errcode.Invalid, "mpirun is told to start %d ranks, but the job has %d besides its spares'; leave out -n, or give kedge run --ranks %d", n, len(launched), n)
+	}
+	dir, err := os.MkdirTemp(scratch, "step-") // steps may run side by side
+	if err != nil {
+		return nil, err
+	}
+	if inSlurm && l == mpirun {
+		setenv(hydraEnv(args, launched[:n]))
+	}
+	return placeMpirun(l, args, launched[:n], nil, dir)
+}
+
+func setenv(env []string) {
+	for _, v := range env {
+		name, value, _ := strings.Cut(v, "=")
+		os.Setenv(name, value)
+	}
+}
+
+// mustUseStep reports whether only Step can be known to place a script's ranks as Kedge does. With --launcher, the user vouches for that.
+func (s *site) mustUseStep() bool {
+	return s.launcher == script && !s.Launcher && len(s.shape.names) > 1
+}
+
+func isUnplaced(variable string) bool {
+	return strings.HasPrefix(variable, "KEDGE_RUN="+rankenv.UnplacedPrefix)
+}
+
+// admitSet does for a watched program, which calls no agent, what agents do for an unplaced run. Files on the nodes go back to their slots, so they need placed ranks too.
+func (s *site) admitSet(onNodes bool) error {
+	if s.mustUseStep() && (s.Spares > 0 || onNodes) && !hasNote(s.scratch, stepStarted) {
+		return rankenv.ErrUnplaced
+	}
+	return nil
 }
 
 // asListed returns p's arguments with the distribution that takes the ranks from a list of hosts.
@@ -54,18 +131,15 @@ func (p program) asListed() []string {
 }
 
 // placeStep places an srun that SLURM_HOSTFILE cannot. launched has each rank's host.
-// It also returns the hosts of the step's ranks, unless the srun chooses its own.
+// It also returns the hosts of the step's ranks.
 func placeStep(args []string, job []component, launched []string, scratch string) (placed, hosts []string, err error) {
 	all := srun.programs(args)
-	if _, own := srun.placesItself(args); own {
-		return args, nil, nil
-	}
 	plain := len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0
-	reshaped := plain && hasOurList(scratch) && all[0].hasOwnShape(job[0], launched)
+	reshaped := plain && all[0].hasOwnShape(job[0], launched)
 	if plain && !reshaped && len(launched) <= maxListed && all[0].withinNode() == "" {
 		// srun follows the list whatever the distribution, but takes the number of tasks from it only for "arbitrary".
 		how, _ := all[0].cut(distributionOptions...)
-		if cmp.Or(how, os.Getenv("SLURM_DISTRIBUTION")) != "arbitrary" && hasOurList(scratch) {
+		if cmp.Or(how, os.Getenv("SLURM_DISTRIBUTION")) != "arbitrary" {
 			args = all[0].asListed()
 		}
 		return args, launched[:min(len(launched), cmp.Or(srun.rankOption(args), len(launched)))], nil
@@ -110,8 +184,8 @@ func placeStep(args []string, job []component, launched []string, scratch string
 // Any other srun takes the list's first lines, where release 0.3.0 may have left its ranks' files.
 func (p program) hasOwnShape(job component, launched []string) bool {
 	n, perNode := p.number(rankOptions...), p.number(perNodeOptions...) > 0
-	switch relative, _ := p.cut("-r", "--relative"); {
-	case relative != "", n == 1, n == len(launched): // srun takes the first with no list of nodes
+	switch {
+	case n == 1, n == len(launched):
 		return false
 	case n == 0:
 		return perNode && job.tasks == 0 // the job's number of tasks outweighs it

@@ -63,7 +63,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string
 		return failed(err)
 	}
 	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.run, Store: s.Store, Ranks: len(p.byRank()),
-		NodeWait: s.NodeWait, Nodes: w.nodes, Say: func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
+		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Say: func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
 	if err != nil {
 		return failed(err)
 	}

@@ -31,5 +31,5 @@ func TestAddressesOnDemandAfterASpare(t *testing.T) {
 }
 
 func TestAddressesOnDemandInAScript(t *testing.T) {
-	fetchOnDemand(t, "sh -c 'srun -N 4 ./rank'", "n0, n2, n3, n4")
+	fetchOnDemand(t, "sh -c 'kedge launch -- srun -N 4 ./rank'", "n0, n2, n3, n4")
 }

@@ -15,7 +15,7 @@ func TestTheUsersDistributionSurvivesASpare(t *testing.T) {
 	s := startSlurm(t)
 	require.NoError(t, os.WriteFile(s.path("rank"), []byte("#!/bin/sh\n[ $SLURM_PROCID = 0 ] && echo $SLURM_DISTRIBUTION >dealt\nexec $RING"), 0o700))
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=5", "--nodelist=n[0-4]", "--ntasks-per-node=2", "--no-kill", "--wrap",
-		"SLURM_EXACT=1 SLURM_NTASKS_PER_GPU=1 kedge run --store checkpoints --spares 1 --ranks 8 -- sh -c 'unset SLURM_NTASKS_PER_GPU; srun -N 4 -n 8 -m block:block ./rank'")
+		"SLURM_EXACT=1 SLURM_NTASKS_PER_GPU=1 kedge run --store checkpoints --spares 1 --ranks 8 -- sh -c 'unset SLURM_NTASKS_PER_GPU; kedge launch -- srun -N 4 -n 8 -m block:block ./rank'")
 	s.awaitLaunch("the first launch")
 	s.powerOff("n1")
 	second := s.awaitLaunch("a save on the spare")

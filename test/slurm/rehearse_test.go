@@ -24,7 +24,7 @@ func TestRehearsal(t *testing.T) {
 cd work
 mkdir -p "$KEDGE_AGENT_DIR"
 kedge rehearse --resume-ranks 3 --compare result.txt -- srun -n 4 "$MODEL" 40; echo "sound: $?"
-FLAW=counter kedge rehearse --checkpoints 3 -- sh -c 'srun "$MODEL" 2000000000'; echo "flawed: $?"
+FLAW=counter kedge rehearse --checkpoints 3 -- sh -c 'kedge launch -- srun "$MODEL" 2000000000'; echo "flawed: $?"
 RESULT=$SLURM_SUBMIT_DIR/precious kedge rehearse -- srun "$MODEL" 10; echo "astray: $?"
 mkdir ../bin; ln -s /bin/false ../bin/unshare
 PATH=$SLURM_SUBMIT_DIR/bin:$PATH kedge rehearse -- srun -n 4 sh -c 'chmod u+w . && ! chmod 0 "$SLURM_SUBMIT_DIR/precious" && exec "$MODEL" 40'; echo "no namespace: $?"

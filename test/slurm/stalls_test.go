@@ -22,7 +22,7 @@ func TestWatchedRanksDoNotOutliveAStalledSrun(t *testing.T) {
 
 	s.write("hold.24", "")
 	// The trap keeps the shell, at whose end the kernel would wake its stopped srun.
-	s.write("model.sh", `trap : TERM; srun "$UNCHANGED" . $KEDGE_RESTORED_STEP 40`)
+	s.write("model.sh", `trap : TERM; kedge launch -- srun "$UNCHANGED" . $KEDGE_RESTORED_STEP 40`)
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=3", "--ntasks-per-node=2", "--wrap",
 		`kedge run --store checkpoints --watch 'part.{step}.{rank}' --watch 'whole.{step}' --check 'test -e "$1"' --output 'track={step} ' -- sh model.sh`)
 	s.awaitStep(10)

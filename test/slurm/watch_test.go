@@ -25,7 +25,7 @@ func TestWatchedModel(t *testing.T) {
 		s.write(fmt.Sprint("hold.", step), "")
 	}
 	s.write("poison", "55")
-	s.write("model.sh", "#!/bin/sh\nexec srun \"$UNCHANGED\" local/restart $KEDGE_RESTORED_STEP 90\n")
+	s.write("model.sh", "#!/bin/sh\nexec kedge launch -- srun \"$UNCHANGED\" local/restart $KEDGE_RESTORED_STEP 90\n")
 	s.run("chmod", "+x", "model.sh")
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=4", "--ntasks-per-node=2", "--no-kill", "--wrap",
 		`kedge run --store checkpoints --spares 1 --max-failures 1 --fall-back 1 --watch 'local/restart/part.{step}.{rank}' --watch 'whole.{step}' --output 'track={step} ' -- ./model.sh`)

@@ -3,6 +3,8 @@ package rankenv
 import (
 	"os"
 	"strings"
+
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Launched returns the name of the launch of `kedge run` that this process is part of, or "".
@@ -14,3 +16,10 @@ func Launched() string {
 	}
 	return ""
 }
+
+// UnplacedPrefix starts the KEDGE_RUN of a script that must start its ranks with `kedge launch`, which unsets it. Agents refuse such a run.
+const UnplacedPrefix = "unplaced-"
+
+// ErrUnplaced is that refusal.
+var ErrUnplaced = errcode.New(errcode.Mismatch, "the script has started ranks that Kedge did not place, and the job has spares or keeps watched files on its nodes; "+
+	"put `kedge launch --` before the srun or mpirun, as in: kedge launch -- srun ./model")

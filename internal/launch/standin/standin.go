@@ -1,4 +1,4 @@
-// Package standin puts a command of Kedge's in the place of one of Slurm's. A stand-in starts kedge
+// Package standin puts a command of Kedge's in the place of srun, for a rehearsal. A stand-in starts kedge
 // itself, since a shell in between would drop or add variables, such as SHELLOPTS and exported functions.
 package standin
 
@@ -13,11 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The commands that can have a stand-in.
-const (
-	Srun   = "srun"
-	Sbatch = "sbatch"
-)
+// Srun is the command that can have a stand-in.
+const Srun = "srun"
 
 // atExecfn marks the path that a process was started by, in its auxiliary vector. Its first argument may be any name.
 const atExecfn = 31
@@ -52,7 +49,7 @@ func Args() ([]string, error) {
 			link, own = script, own[1:]
 		}
 	}
-	if name := filepath.Base(link); name != Srun && name != Sbatch {
+	if filepath.Base(link) != Srun {
 		return os.Args[1:], nil
 	}
 	text, err := os.ReadFile(argsFile(link))

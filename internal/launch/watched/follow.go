@@ -133,6 +133,11 @@ func (s *Session) notePartial(sets []set, ended bool) {
 
 // save copies a finished set between two inspections, and commits it if it is whole and nothing has touched it meanwhile.
 func (s *Session) save(ctx context.Context, c set) (objection, error) {
+	if s.Admit != nil {
+		if err := s.Admit(len(s.shared) < len(s.dirs())); err != nil {
+			return objection{}, err
+		}
+	}
 	if err := s.askForReaders(ctx); err != nil {
 		return objection{}, err
 	}

@@ -23,6 +23,8 @@ type Config struct {
 	NodeWait time.Duration // for an earlier launch to close the program's files
 	Nodes    []Node
 	Say      func(text string)
+	// Admit, if set, may refuse each save. It is told whether some of the files are on the nodes' own storage.
+	Admit func(onNodes bool) error
 }
 
 // Node is where a watcher runs, as Serve under that name. Nodes may share a Link.

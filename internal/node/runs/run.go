@@ -5,9 +5,11 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -88,7 +90,11 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 }
 
 func (host *Host) checkHello(h snapshot.Hello) error {
-	if err := atlas.Fits(host.Orders, h.Job, h.Size); err != nil {
+	err := atlas.Fits(host.Orders, h.Job, h.Size)
+	if strings.HasPrefix(h.Run, rankenv.UnplacedPrefix) {
+		err = rankenv.ErrUnplaced
+	}
+	if err != nil {
 		host.misfit = &pb.Misfit{Run: h.Run, Reason: err.Error()}
 		host.Notify()
 		return err

@@ -19,7 +19,7 @@ cat >srun.sh <<'M'
 srun() (cd "$T/$KEDGE_NODES"; SLURM_PROCID=0 KEDGE_RUN=step-$RANDOM$RANDOM "$@")
 M
 awk '/^#+ Saving between runs/ { found = 1 } found && /^```/ { if (inside++) exit; next } inside' "${MANUAL:-$P/share/kedge/docs/run.md}" |
-  sed -e 's|/local/restart|restart|g' -e 's|\./model|../model|' -e '1r srun.sh' >loop.sh
+  sed -e 's|kedge launch -- srun|srun|' -e 's|/local/restart|restart|g' -e 's|\./model|../model|' -e '1r srun.sh' >loop.sh
 grep -q '^#!' loop.sh && grep -q 'kedge files save' loop.sh || { echo "the manual's loop was not found"; exit 2; }
 chmod +x model loop.sh; cd node0 || exit 2
 timeout -k 10 100 "$K" run --dir "$T/k" --ranks 1 --spares 2 --launcher --no-retry 99 -- ../loop.sh; rc=$?

@@ -14,7 +14,7 @@ cat >srun.sh <<'M'
 srun() { [ -n "$CONTROL" ] || echo "prolog: this task has 2 cores"; SLURM_PROCID=0 KEDGE_RUN=step-$RANDOM$RANDOM "$@"; }
 M
 awk '/^#+ Saving between runs/ { found = 1 } found && /^```/ { if (inside++) exit; next } inside' "${MANUAL:-$P/share/kedge/docs/run.md}" |
-  sed -e 's|/local/restart|restart|g' -e '1r srun.sh' >loop.sh
+  sed -e 's|kedge launch -- srun|srun|' -e 's|/local/restart|restart|g' -e '1r srun.sh' >loop.sh
 grep -q 'kedge files save' loop.sh || no_setup "the manual's loop was not found"
 chmod +x model loop.sh
 run -- ./loop.sh; rc=$?

@@ -8,9 +8,9 @@
 five_nodes
 cat >script <<'M'
 set -e
-srun true
+kedge launch -- srun true
 touch between; until [ -e go ]; do sleep 0.2; done
-srun touch finished
+kedge launch -- srun touch finished
 M
 submit_on_five "kedge run --store store --spares 1 --max-failures 1 -- sh script"
 within 60 test -e between || no_setup "$(cat job.out)"

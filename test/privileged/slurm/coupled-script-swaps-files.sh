@@ -19,7 +19,7 @@ done
 echo $me=$owner > result.$me
 M
 job='srun -n 2 ./model ocean : -n 2 ./model ice'
-printf '#!/bin/sh -e\n%s\n' "$job" > script; chmod +x model script
+printf '#!/bin/sh -e\nkedge launch -- %s\n' "$job" > script; chmod +x model script
 cat > job.sbatch <<M
 #!/bin/sh
 #SBATCH --nodes=5 --ntasks-per-node=1 --no-kill --output=job.out

@@ -15,7 +15,7 @@ done
 M
 chmod +x model
 option=--distribution=block:block; [ -z "$CONTROL" ] || option=
-printf "%s\n" "srun ./model || exit" "srun $option sh -c 'cp local/run/log log.\$SLURMD_NODENAME'" >job.sh
+printf "%s\n" "kedge launch -- srun ./model || exit" "kedge launch -- srun $option sh -c 'cp local/run/log log.\$SLURMD_NODENAME'" >job.sh
 submit_on_five "kedge run --store store --spares 1 --watch 'local/run/restart.{step}' --output local/run/log={step} -- sh job.sh"
 saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?4\b'; }
 within 100 saved || no_setup "$(cat job.out)"

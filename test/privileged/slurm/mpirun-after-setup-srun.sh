@@ -17,8 +17,8 @@ M
 chmod +x model
 cat >segment <<'M'
 set -e
-srun sh -c 'mkdir -p local/run; while [ $END = 6 ] && [ $KEDGE_LAUNCH = 1 ] && [ ! -e go ]; do touch preparing; sleep 0.2; done'
-mpirun --allow-run-as-root --bind-to none --hostfile $KEDGE_HOSTFILE -n 4 --map-by node ./model
+kedge launch -- srun sh -c 'mkdir -p local/run; while [ $END = 6 ] && [ $KEDGE_LAUNCH = 1 ] && [ ! -e go ]; do touch preparing; sleep 0.2; done'
+kedge launch -- mpirun --allow-run-as-root --bind-to none -n 4 --map-by node ./model
 M
 k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --output local/run/log={step} -- sh segment"
 submit_on_five "END=3 $k && END=6 $k"

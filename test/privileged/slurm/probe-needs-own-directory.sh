@@ -12,7 +12,7 @@ set -e
 cd "$SLURM_SUBMIT_DIR"
 if [ -n "$CONTROL" ]; then rm -rf run/*; else rm -rf run; mkdir run; fi
 cd run
-srun ../stepper -1 $((2 * KEDGE_LAUNCH))
+kedge launch -- srun ../stepper -1 $((2 * KEDGE_LAUNCH))
 [ "$KEDGE_LAUNCH" -gt 1 ]
 M
 mkdir run

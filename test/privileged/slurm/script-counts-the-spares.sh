@@ -11,7 +11,7 @@ mkdir "$T/job"
 start_slurm 3
 cd "$T/job" || no_setup
 count='-n $SLURM_NTASKS'; [ -z "$CONTROL" ] || count=
-printf '#!/bin/bash -e\nsrun %s hostname >hosts\n' "$count" >model.sh; chmod +x model.sh
+printf '#!/bin/bash -e\nkedge launch -- srun %s hostname >hosts\n' "$count" >model.sh; chmod +x model.sh
 new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap 'kedge run --store checkpoints --spares 1 -- ./model.sh; echo status $?' || no_setup
 within 100 grep -qs '^status' job.out

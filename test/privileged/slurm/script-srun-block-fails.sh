@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 option=--distribution=block; [ -z "$CONTROL" ] || option=
-echo "srun $option hostname >hosts.seen" >script
+echo "kedge launch -- srun $option hostname >hosts.seen" >script
 submit_on_five "kedge run --store store --spares 1 -- sh script"
 within 90 test -s status || no_setup "$(cat job.out)"
 cat job.out

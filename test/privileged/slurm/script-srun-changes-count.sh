@@ -9,7 +9,7 @@ start_slurm 3
 cd "$T/job" || no_setup
 finish() { within 100 grep -qs '^status' job.out; cat job.out; }
 option=--ntasks-per-node=${PER:-2}; [ -z "$CONTROL" ] || option=
-printf '#!/bin/bash -e\nsrun %s printenv SLURM_PROCID >$1\n' "$option" >model.sh; chmod +x model.sh
+printf '#!/bin/bash -e\nkedge launch -- srun %s printenv SLURM_PROCID >$1\n' "$option" >model.sh; chmod +x model.sh
 new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks=5 --exclusive --wrap './model.sh plain; kedge run --store checkpoints -- ./model.sh kedged; echo status $?' || no_setup
 finish

@@ -12,8 +12,8 @@ start_slurm 3
 cd "$T/job" || no_setup
 cat >model.sh <<E
 #!/bin/bash -e
-srun -n \$SLURM_NNODES ${CONTROL:+-N \$SLURM_NNODES} --ntasks-per-node=1 cp input $T/local/input
-srun sh -c 'echo \$(hostname) \$(cat $T/local/input)' >\$1
+kedge launch -- srun -n \$SLURM_NNODES ${CONTROL:+-N \$SLURM_NNODES} --ntasks-per-node=1 cp input $T/local/input
+kedge launch -- srun sh -c 'echo \$(hostname) \$(cat $T/local/input)' >\$1
 E
 chmod +x model.sh
 new_store checkpoints

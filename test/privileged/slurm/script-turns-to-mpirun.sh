@@ -16,8 +16,8 @@ while [ $step -lt $END ]; do
 done
 M
 chmod +x model
-echo 'srun ./model' >segment
-echo 'mpirun --allow-run-as-root --bind-to none --hostfile $KEDGE_HOSTFILE -n 4 --map-by node ./model' >next; [ -z "$CONTROL" ] || cp segment next
+echo 'kedge launch -- srun ./model' >segment
+echo 'kedge launch -- mpirun --allow-run-as-root --bind-to none -n 4 --map-by node ./model' >next; [ -z "$CONTROL" ] || cp segment next
 k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --output local/run/log={step} -- sh segment"
 submit_on_five "END=8 $k && cp next segment && touch second && END=10 $k"
 saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?4\b'; }

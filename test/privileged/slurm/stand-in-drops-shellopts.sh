@@ -8,7 +8,7 @@
 five_nodes
 cat >script <<'M'
 set -e -o pipefail; export SHELLOPTS
-srun bash task
+kedge launch -- srun bash task
 M
 cat >task <<'M'
 echo "SHELLOPTS=$SHELLOPTS" >>task.out

@@ -7,7 +7,7 @@
 five_nodes
 cat >script <<'M'
 set -e
-srun true
+kedge launch -- srun true
 PATH=/usr/local/bin:$PATH:$PATH sbatch --nodes=2 --ntasks=2 --output=next.out --wrap 'echo "$PATH" >path; srun hostname >hosts.next; echo $? >status.next'
 M
 run="kedge run --store store --spares 1 --"; [ -z "$CONTROL" ] || run=

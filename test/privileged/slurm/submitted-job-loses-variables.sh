@@ -7,7 +7,7 @@
 five_nodes
 cat >script <<'M'
 set -e
-srun true
+kedge launch -- srun true
 export list=members.txt bin=/opt/model/bin
 module() { echo loaded; }; export -f module
 sbatch --nodes=1 --ntasks=1 --output=next.out next.sh

@@ -19,7 +19,7 @@ echo "rank $me has the sum $sum"
 M
 chmod +x model
 option="-m block:block"; [ -z "$CONTROL" ] || option=
-echo "srun -n 6 $option ./model" >job.sh
+echo "kedge launch -- srun -n 6 $option ./model" >job.sh
 sbatch -Q -o job.out --nodes=5 --ntasks-per-node=2 --exclusive --no-kill --wrap \
   "kedge run --store store --spares 1 --watch 'local/run/restart.{step}.*' --output local/run/log={step} -- sh job.sh; echo \$? >status" || no_setup "no job"
 saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?[34]\b'; }
