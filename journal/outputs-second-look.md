@@ -42,6 +42,13 @@ That also caught `kedge run --output log -- ... >log`, which lost every row and 
 
 A script on another machine, with no `kedge run`, [stays unseen](bugs/own-launch-cuts-script-off.md). A read lease fails while anyone has the file open to write, but only within one kernel. To copy the rows into the old inode at the end would serve the script, and a wrapper on a thawed node too.
 
+## Random faults
+Four MPI programs, in C, Fortran, Python and Go, ran on three ranks with shared, monthly, per-rank and `--output` files. Each seed drew five or six faults: a rank, node or `kedge run` killed or frozen,
+a rollback, a new allocation, a moved or copied run directory, a frozen store, or a full disk. Some seeds ran a script with two programs. Every file was compared with an unbroken run's.
+
+Of 33 runs, 31 matched. One was the full disk under gfortran. The other left a hidden, empty file beside a finished month, from a rank that died before it reached the leader. `kedge run` now tidies those too, unless it is killed itself after that month.
+`kedge rehearse` called all four programs exact. With the flush, MITgcm had all 16,809 lines and 671 data files of its unbroken run.
+
 ## A replaced allocation
 Its own leader vouched for a rank that named next month's file, which then took the place of the successor's: `cut-off-allocation-begins-output.sh`.
 The leader now follows each answer with a look at the store log. A new output waits for that second answer only if its name or directory is taken, so a new month begins as before during an outage.

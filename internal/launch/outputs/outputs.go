@@ -31,11 +31,13 @@ type Keeper struct {
 	dir      string // from which they are named
 	flushed  bool
 	register *register
+	striking sync.WaitGroup // the job does not wait for this, since the store may hang
 
 	failure atomic.Pointer[error] // the latest of the move in hand
 
-	mu    sync.Mutex      // is held while files move
-	named map[string]bool // each output that was set aside, and whether the command line gives it
+	mu    sync.Mutex          // is held while files move
+	named map[string]bool     // each output that was set aside, and whether the command line gives it
+	taken map[string]struct{} // those that a launch has taken over; a rank that died may have left its empty file beside one
 }
 
 // New returns the keeper of the outputs that the job's ranks name, and of those that --output gives.
@@ -49,7 +51,7 @@ func New(notes string, given []string, flushed bool) (*Keeper, error) {
 	if err != nil && len(given) > 0 {
 		return nil, fmt.Errorf("find the working directory: %w", err)
 	}
-	return &Keeper{given: patterns, dir: dir, flushed: flushed, register: newRegister(notes, dir), named: map[string]bool{}}, nil
+	return &Keeper{given: patterns, dir: dir, flushed: flushed, register: newRegister(notes, dir), named: map[string]bool{}, taken: map[string]struct{}{}}, nil
 }
 
 // Env returns the variables for the ranks.
@@ -95,12 +97,14 @@ func (k *Keeper) ReturnUnused(ctx context.Context) error {
 			}
 			if err := client.PutUnusedOutputBack(name); err == nil {
 				unused = append(unused, name)
-			} else if !errors.Is(err, client.ErrNone) {
+			} else if errors.Is(err, client.ErrNone) {
+				k.taken[name] = struct{}{}
+			} else {
 				continue // the job's end tries again
 			}
 			delete(k.named, name) // the roll has it for as long as the job does
 		}
-		go k.register.strike(ctx, unused)
+		k.striking.Go(func() { k.register.strike(ctx, unused) })
 		return nil
 	})
 }
@@ -111,6 +115,9 @@ func (k *Keeper) PutInPlace(ctx context.Context, run string) error {
 	return k.move(ctx, func() error {
 		if err := k.readRoll(ctx); err != nil {
 			return err
+		}
+		for name := range k.taken {
+			k.named[name] = false
 		}
 		return k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) })
 	})

@@ -2,6 +2,7 @@ package outputs
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -60,6 +61,7 @@ func TestAnOutputThatTheJobNoLongerHasComesBackAndIsForgotten(t *testing.T) {
 	require.NoError(t, k.SetAside(t.Context(), 1))
 	require.NoFileExists(t, name)
 	require.NoError(t, k.ReturnUnused(t.Context()))
+	k.striking.Wait()
 	wantText(t, name, "rows\n")
 	require.Empty(t, k.named)
 }
@@ -83,13 +85,13 @@ func TestOnlyAGivenOutputMustBeAFile(t *testing.T) {
 func TestTheFileThatHadAGivenNameNoLongerHasItsRows(t *testing.T) {
 	name := filepath.Join(t.TempDir(), "out")
 	require.NoError(t, os.WriteFile(name, []byte("rows\n"), 0o600))
-	cached, err := os.OpenFile(name, os.O_WRONLY, 0)
+	cached, err := os.Open(name)
 	require.NoError(t, err)
 	defer cached.Close()
 	k, err := New(t.TempDir(), []string{name}, false)
 	require.NoError(t, err)
 	require.NoError(t, k.SetAside(t.Context(), 1))
-	require.NoError(t, cached.Truncate(0))
+	require.NoError(t, os.Truncate(fmt.Sprint("/proc/self/fd/", cached.Fd()), 0))
 	require.NoError(t, k.PutInPlace(t.Context(), "run"))
 	wantText(t, name, "rows\n")
 }
@@ -141,4 +143,21 @@ func TestAJobThatHasMovedKeepsItsOutputsAndACopyLeavesTheOriginals(t *testing.T)
 			}
 		})
 	}
+}
+
+// A rank named last month's output, and died before it reached the leader. The next launch has finished that output.
+func TestAFormerOutputIsTidiedAtTheEnd(t *testing.T) {
+	roll, dir := t.TempDir(), t.TempDir()
+	enrol(t, roll, dir+"/out")
+	require.NoError(t, os.MkdirAll(dir+"/.out.kedge/0123456789abcdef", 0o700))
+	k, err := New(roll, nil, false)
+	require.NoError(t, err)
+	require.NoError(t, k.SetAside(t.Context(), 1))
+	require.NoError(t, os.Rename(dir+"/.out.kedge-aside", dir+"/out"))
+	require.NoError(t, os.Remove(filepath.Join(roll, linkName(dir+"/out"))))
+	require.NoError(t, k.ReturnUnused(t.Context()))
+	k.striking.Wait()
+	require.NoError(t, k.PutInPlace(t.Context(), "run"))
+	require.NoDirExists(t, dir+"/.out.kedge")
+	wantText(t, dir+"/out", "rows\n")
 }
