@@ -47,6 +47,7 @@ type truth struct {
 	witnessed []*pb.Gap // by most nodes
 	resumed   uint64    // what a run has just gone back to
 	released  uint64    // up to which an operator has left checkpoints to the store
+	debts     []*call   // pinned calls that have returned, and that the store log has yet to list
 	restores  int
 	fork      *fork
 	forgotten map[string]time.Time // when a leader last dropped each node
@@ -341,6 +342,7 @@ func (w *world) checkDelete(key string) {
 // checkStore holds the store log to the durable checkpoints that must survive.
 func (w *world) checkStore() {
 	stored := w.ledger()
+	w.settleDebts(stored)
 	match := func() error { return ledger.Match(context.Background(), &storeClient{w: w}, stored) }
 	if w.location != stored.Location && match() != nil {
 		w.undoPurges() // a store that has moved and lacks files looks like an unfinished copy, which needs a person

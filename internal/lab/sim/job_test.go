@@ -36,6 +36,7 @@ type call struct {
 	seq     uint64
 	at      time.Time
 	pin     bool
+	owed    bool // a leader has let it return as a pin
 	bundles []uint64
 }
 
@@ -171,6 +172,7 @@ func (w *world) obeyRun(p *part, o *pb.RunOrders) {
 		return
 	}
 	p.number = o.Number
+	w.noteOwed(p.run, o.OwedPins)
 	for _, outcome := range o.Outcomes {
 		if outcome.Id != 0 {
 			w.checkSaved(p.run.calls[outcome.Seq-1], outcome)

@@ -76,4 +76,6 @@ plant members-unheard-of control/coordinator/roster.go 's/if !witness.joining {/
 plant empty-disks-vouch control/coordinator/roster.go 's/m.Disk == 0 ||/true ||/'
 plant lent-copy-counts control/coordinator/copies.go 's/h.Lent && !lent ||/false \&\& !lent ||/'
 plant rollback-ahead-of-store control/catalog/rollback.go 's/k.ViaStore, k.Lone = true, true/k.ViaStore, k.Lone = source.Manifest, source.Manifest/'
+plant pin-returns-unrecorded control/coordinator/unsaved_pins.go 's/witnessed := !c.cat.Unwitnessed ||/witnessed := true ||/'
+plant pin-never-owed control/coordinator/unsaved_pins.go 's/a.step); entry != nil {/a.step); false {/'
 exit $missed

@@ -172,6 +172,7 @@ func (w *world) play() {
 			w.violate("nothing has been saved and drained since the faults stopped")
 		}
 	}
+	w.checkDebts(healed)
 }
 
 func (w *world) addTwist() {
