@@ -65,7 +65,7 @@ class Lister:
                 if not isinstance(name, str):
                     raise UnfitError("is no name: use a string")
                 value, place, same = unwrap(wrapped)
-                for part, memory, note in _values.split(name, value):
+                for part, memory, note in _values.split(name, value, place is not None):
                     if part in made:  # which alone keeps each structure's names and shapes alive
                         raise InvalidError(f'"{part}" is named twice, once as an array inside another value; rename it')
                     arguments = memory.type, memory.shape, memory.strides, memory.fortran, note, place, same

@@ -83,7 +83,8 @@ def of_buffer(data: Any) -> Memory:
         _get_buffer(view, buffer, _FULL_READ_ONLY)
         address, indirect = buffer.buf or 0, buffer.suboffsets
         _release_buffer(buffer)
-        if indirect or re.search("[OPz&]", re.sub(":[^:]*:", "", view.format)):  # field names stand between colons
+        codes = re.sub(":[^:]*:", "", view.format)  # field names stand between colons
+        if indirect or re.search("[OPXz&]|Z(?![fdg])", codes):
             raise UnfitError("holds addresses, which mean nothing after a restart: give what they point to")
         fortran = view.f_contiguous and not view.c_contiguous
         return Memory(data, address, _types.name_of_buffer(view), view.shape or (), view.strides or (), fortran)

@@ -13,7 +13,7 @@ from ._errors import Error, InvalidError, MismatchError, UnfitError
 from ._handle import Handle
 from ._memory import Memory
 from ._place import Place
-from ._values import Form
+from ._values import TYPE_PART, Form
 
 
 class Saved(Mapping[str, Any]):
@@ -85,16 +85,22 @@ class Saved(Mapping[str, Any]):
             return form.from_bytes(data, self.__getitem__)
         import numpy
 
+        if detail := self._load_type(name):
+            form = form._replace(note=f"array {detail}")
         if " " in form.type and not form.dtype.names:
             raise UnfitError("the checkpoint does not list the fields of its records")
         array: Any = numpy.ndarray(shape, form.dtype, order="F" if keys["order"] == "F" else "C")
         self._fill(name, _memory.of_array(array)._replace(type=form.type))
         return form.from_array(array)
 
+    def _load_type(self, name: str) -> str:
+        """The detail of an array's type, if that has a field of its own."""
+        return self._make(name + TYPE_PART).tobytes().decode() if self._form(name + TYPE_PART).word == "part" else ""
+
     def _parts(self, name: str) -> list[str]:
-        """The fields that hold the arrays of a list, tuple or dict."""
+        """The fields that hold the arrays of a list, tuple or dict, or the type of an array."""
         if self._form(name).word != "json":
-            return []
+            return [name + TYPE_PART] if self._form(name + TYPE_PART).word == "part" else []
         return [part for part in self._descriptions if part.startswith(f"{name}/") and self._owner(part) == name]
 
     def _owner(self, part: str) -> str:
@@ -122,6 +128,7 @@ class Saved(Mapping[str, Any]):
         if form.type[1:] == "i8" and _memory.is_array(array) and form.dtype != array.dtype:
             raise self._fail(MismatchError(f'"{name}" has type={array.dtype}, but was saved with type={form.dtype}'))
         self._fill(name, memory, place, same)
+        self._load_type(name)  # or the next save would be refused for leaving it behind
         if place:
             self._blocks.append(name)
         return memory

@@ -41,8 +41,12 @@ def spell(dtype: Any) -> tuple[str, str | None]:
         name = f"V{dtype.itemsize} {fields}"
     else:
         return dtype.str, ""
-    detail = json.dumps(to_plain(dtype), separators=(",", ":"))
+    detail = detail_of(dtype)
     return name, detail if len(detail) <= _MOST_DETAIL_BYTES else None
+
+
+def detail_of(dtype: Any) -> str:
+    return json.dumps(to_plain(dtype), separators=(",", ":"))
 
 
 def parse(name: str, detail: str) -> Any:

@@ -15,12 +15,17 @@ from ._memory import Memory
 _NUMBERS = {bool: ("b1", "?"), int: ("i8", "q"), float: ("f8", "d"), complex: ("c16", "dd")}
 _FORMATS = dict(_NUMBERS.values())
 _FROM_BYTES = "number", "text", "bytes", "bytearray", "json"
+# Ends the name of the field that holds an array's type, if that is too long for a note. A block is never made anew.
+TYPE_PART = "/$type"
 
 
-def split(name: str, value: Any) -> list[tuple[str, Memory, str]]:
+def split(name: str, value: Any, is_block: bool) -> list[tuple[str, Memory, str]]:
     """The name, memory and note of each field that holds the value."""
     if _memory.is_array(value):
-        return [(name, _memory.of_array(value), _note(value))]
+        parts = [(name, _memory.of_array(value), _note(value))]
+        if _types.spell(value.dtype)[1] is None and not is_block:
+            parts.append((name + TYPE_PART, _memory.of_bytes(_types.detail_of(value.dtype).encode()), "part"))
+        return parts
     kind, numpy = type(value), sys.modules.get("numpy")
     if kind in _NUMBERS and (kind is not int or -(2**63) <= value < 2**63):
         element, layout = _NUMBERS[kind]

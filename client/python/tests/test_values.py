@@ -120,6 +120,8 @@ UNFIT = [
     ({1}, "set"),
     (lambda: GRID, "function"),
     ((ctypes.c_void_p * 2)(), "addresses|c_void_p"),
+    (ctypes.c_wchar_p("a"), "addresses|c_wchar_p"),
+    (ctypes.CFUNCTYPE(None)(), "addresses|CFunctionType"),
     (nested(70), "nested"),
     (endless(), "holds itself"),
     ([noise(VAST)], "name of its own"),
@@ -137,14 +139,17 @@ def test_refuses_what_could_not_come_back(k, value, problem):
     assert k.save(1, {"x": 0}, required=True)
 
 
-def test_records_with_very_many_fields_need_an_array(connect, save):
-    save({"x": noise(VAST)})
+def test_records_with_very_many_fields_come_back(connect, save):
+    save({"x": noise(VAST), "y": kedge.Same(noise(VAST)), "z": noise(VAST)})
     with connect() as k:
-        with pytest.raises(kedge.MismatchError, match=r"saved\.into"), k.load() as saved:
-            saved["x"]
         with k.load() as saved:
+            assert list(saved) == ["x", "y", "z"]
             saved.into("x", x := np.zeros(3, VAST))
-    assert x.tobytes() == noise(VAST).tobytes()
+            y = saved["y"]
+        k.drop("z")
+        assert k.save(saved.step, {"x": kedge.Block(x, 3, 0)}, required=True)
+    assert y.dtype == VAST
+    assert x.tobytes() == y.tobytes() == noise(VAST).tobytes()
 
 
 @pytest.mark.parametrize(
@@ -159,8 +164,8 @@ def test_records_with_very_many_fields_need_an_array(connect, save):
     ],
 )
 def test_a_value_that_was_edited_wrongly_fails_the_load(k, monkeypatch, note, data):
-    ((_, memory, _),) = kedge._values.split("x", data)
-    monkeypatch.setattr("kedge._values.split", lambda name, _: [(name, memory, note)])
+    ((_, memory, _),) = kedge._values.split("x", data, False)
+    monkeypatch.setattr("kedge._values.split", lambda name, *_: [(name, memory, note)])
     k.save(1, {"x": None}, required=True)
     k.wait()
     with pytest.raises(kedge.MismatchError, match='"x" cannot be made'), k.load() as saved:
