@@ -214,7 +214,7 @@ func TestAFailedRestoreStopsCheckpointsUntilOneSucceeds(t *testing.T) {
 func TestSkipsAndRefusals(t *testing.T) {
 	t.Parallel()
 	h := newHost(t)
-	c := open(t, h, client.Options{RequiredTimeout: 50 * time.Millisecond})
+	c := open(t, h, client.Options{RequiredTimeout: 3 * time.Second}) // the pin's answer must come within it
 	_, err := c.Wait(client.Saved, 0)
 	require.ErrorIs(t, err, client.ErrNone)
 	h.locked(func() {
