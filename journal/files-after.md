@@ -15,3 +15,6 @@ The note is still checked, since every store counts its IDs from the same start.
 
 Two things were not foreseen. A failed save printed nothing, which emptied the variable and barred every later round, so it now prints the ID that the script still goes on from.
 And a site's task prolog prints on the same output, which loop-recipe-prolog caught at once. So `--after` takes the one line that is a number, and refuses if there are several.
+
+A model later ran the loop under `srun --label`, which a site can also turn on with `SLURM_LABELIO`. Every save was refused, since the line was `0: 0`. `--after` now passes over a launcher's rank, as files-after-labelled-output checks for `srun` and Open MPI.
+It does not take any line that ends in a number, since a prolog may print the job's ID.

@@ -113,7 +113,28 @@ With those two fields, both of two runs resumed from step 483, and all 671 files
 
 fortran-loads-release-1, fortran-loads-release-2, fortran-loads-release-3 and fortran-loads-release-4 save through each release's own module, and load by value. Types keep their stored letters, so a default logical is still `V4`.
 
-## What is left
+## A size that is first known in the save
 
-- A new job's first save cannot have its buffer ready, since no size is known. It may be skipped, and `kedge_reserve` prevents that. Running the routine when there is no checkpoint would have told the size, but the routine may need values that only a load or the model's own start gives it.
-- The fault suite's ranks are in Go, which keeps `Protect`. Fields meet faults in TestTheAgentDiesBetweenTwoFields and in the examples' tests.
+A protected region's buffer is made ready at `kedge_protect`, and a new job's restore waits for it. A field's size is known only in its save.
+So with 2 GiB and no huge pages, the first save was skipped. So was one after the state had grown, which nobody had foreseen: a state that grows in each interval would never have been saved.
+
+| Way | Verdict |
+|---|---|
+| `kedge_reserve`, with which the program tells its size | It was built first. The default stayed wrong, and it is deleted. |
+| Run the routine when there is no checkpoint | It may need values that the model has not set yet. Python has no routine, and growth is not covered. |
+| Prepare a buffer of the process's resident size | That is a guess, and may take several times the state. |
+| The rank touches the new pages as part of its copy | Chosen. It waits for nobody, since it can do so with the agent frozen. |
+
+In fortran-first-save-skipped, the saves of 2 and 3 GiB each paused for 1.1 s. The first is the time that 0.4.0 spent in a new job's restore. Promise 6 has to count it, since no copy can go into pages that do not exist.
+
+## The agent's memory
+
+The caches for resharding by field were first bounded by counts, with an estimate of 280 MiB. reshard-by-field-memory has 32 ranks on one node load what 128 saved, where promise 7 allows 456 MiB.
+The agent took 539 MiB, and 1,457 MiB with twice the fields, eight times the state and long names and notes. The estimate had left out the garbage collector, a second index for the store's copy, and that each rank read the indexes for itself.
+
+Now a kept region takes 32 bytes, with its texts shared. Both caches are bounded in bytes, and all of a node's requests share 32 workers. These went in together, and the peak is 181 MiB.
+The load also fell from 68 s to 7 s, since 48 small chunks had been too few. Ranks that need over 96 MiB of chunks at once still read them again for each small field.
+
+## Under faults
+
+The scenarios `by-value` and `by-value-reshard` give the fault suite's ranks the loops, through two calls of the Go package. Neither found a fault.

@@ -27,3 +27,5 @@ The refusal loses nothing, and names the `KEDGE_REPLACE` with which the job begi
 **Cost.** A run that reads one name and forgets another that has regions was refused, and is now accepted with a pin. A history that 0.3.0 wrote may cost a pin at the first crashes.
 
 **Closed.** A run that has asked for every saved name, and was told that some name has no version, may begin again. The saved work is pinned, so a program that asks and never restores loses nothing either. Promise 12 has this case.
+
+A model then added a history that the program only writes, and so never asks for, and every launch was refused again (veloc-write-only-name-bars-job). It is now enough to have asked for one saved name. The pin keeps the others.
