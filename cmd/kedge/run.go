@@ -53,7 +53,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 		Example: `  kedge run --store checkpoints -- ./model
   kedge run --spares 2 --agent "--dir /local/kedge" -- srun ./model
   kedge run --spares 1 --hostfile hosts --shell ssh --agent "--dir /local/kedge --topology racks.txt" -- mpirun -n 64 ./model
-  kedge run --spares 1 --watch 'restart.{step}' --output traj.xyz -- ./model.sh
+  kedge run --spares 1 --watch 'restart.{step}' --output 'log={step} ' -- ./model.sh
   kedge run --dir /tmp/cluster --spares 1 -- kedge ocean --steps 2000`,
 		// This runs before the settings fill in the other flags.
 		Args: func(cmd *cobra.Command, _ []string) error {
