@@ -59,16 +59,30 @@ static void allocate_huge(char *block) {
   madvise(block, BLOCK, MADV_COLLAPSE);
 }
 
-/* Returns false if the deadline came first. */
-bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t deadline) {
+/* The processor marks a page dirty at its first write, which is slow on some. The agent may be writing here too. */
+static void dirty_pages(char *start, uint64_t bytes) {
+  for (uint64_t at = 0, page = kdg_page(); at < bytes; at += page) atomic_fetch_or((volatile _Atomic char *)(start + at), 0);
+}
+
+enum readiness { PAGES_UNMAPPED, PAGES_MAPPED, PAGES_DIRTY };
+
+static bool populate(struct mapping *m, enum readiness wanted, uint64_t offset, uint64_t bytes, int64_t deadline) {
   for (uint64_t at = kdg_down(offset, CHUNK); at < offset + bytes; at += CHUNK) {
-    if (m->populated[at / CHUNK]) continue;
+    if (m->populated[at / CHUNK] >= wanted) continue;
     if (kdg_now() >= deadline) return false;
-    if (!m->allocated && at + BLOCK <= m->bytes) allocate_huge(m->base + at);
-    read_pages(m->base + at, kdg_min(CHUNK, m->bytes - at));
-    m->populated[at / CHUNK] = 1;
+    if (m->populated[at / CHUNK] == PAGES_UNMAPPED) {
+      if (!m->allocated && at + BLOCK <= m->bytes) allocate_huge(m->base + at);
+      read_pages(m->base + at, kdg_min(CHUNK, m->bytes - at));
+    }
+    if (wanted == PAGES_DIRTY) dirty_pages(m->base + at, kdg_min(CHUNK, m->bytes - at));
+    m->populated[at / CHUNK] = wanted;
   }
   return true;
 }
 
-void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes) { kdg_populate_by(m, offset, bytes, NEVER); }
+/* Returns false if the deadline came first. A call that has none leaves no cost for the next. */
+bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t deadline) {
+  return populate(m, deadline == NEVER ? PAGES_DIRTY : PAGES_MAPPED, offset, bytes, deadline);
+}
+
+void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes) { populate(m, PAGES_MAPPED, offset, bytes, NEVER); }
