@@ -1,5 +1,6 @@
 /* Which agent a rank talks to. Nothing here touches the store, which may be down. */
 #include "internal.h"
+#include "ulimits.h"
 
 #include <ctype.h>
 #include <glob.h>
@@ -117,7 +118,7 @@ int kdg_reach(kedge_t *k, int64_t patience) {
       return kdg_fail(k, KEDGE_EINVAL, "%d of this user's agents run on this node; set KEDGE_STORE to this job's store", living);
     if ((cause != ENOENT && cause != ECONNREFUSED && cause != EAGAIN) || late)
       return kdg_fail(k, KEDGE_ENOAGENT, "no agent listens at %s (%s); start `kedge agent` on this node with the same KEDGE_STORE, or set KEDGE_SOCKET",
-                      k->socket, strerror(cause));
+                      k->socket, kdg_strerror(cause));
     usleep(10000);
   }
   k->searching = false;

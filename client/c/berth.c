@@ -1,5 +1,6 @@
 /* Makes and removes a run's own file for an output. */
 #include "berth.h"
+#include "ulimits.h"
 
 #include <dirent.h>
 #include <inttypes.h>
@@ -144,7 +145,7 @@ int kdg_join_berth(struct berth *b, char *text) {
     if (b->t.joined || (errno != ENOENT && errno != ESTALE) || kdg_now() > deadline) break;
   }
   if (b->t.joined) return KEDGE_OK;
-  return kdg_say(text, KEDGE_ESYSTEM, "cannot make this run's file for the output \"%s\": %s; an output needs a directory that you can write in", b->name, strerror(errno));
+  return kdg_say(text, KEDGE_ESYSTEM, "cannot make this run's file for the output \"%s\": %s; an output needs a directory that you can write in", b->name, kdg_strerror(errno));
 }
 
 static bool is_unlinked(const char *path) { return !unlink(path) || errno == ENOENT; }

@@ -9,6 +9,7 @@
  * Undoing the cuts, newest first, gives each earlier version of the file. */
 #include "internal.h"
 #include "rewind.h"
+#include "ulimits.h"
 
 #include <inttypes.h>
 #include <stdarg.h>
@@ -44,7 +45,7 @@ int kdg_say(char *text, int code, const char *format, ...) {
 }
 
 int kdg_output_error(char *text, const char *action, const char *path) {
-  return kdg_say(text, KEDGE_ESYSTEM, "cannot %s the output \"%s\": %s", action, path, strerror(errno));
+  return kdg_say(text, KEDGE_ESYSTEM, "cannot %s the output \"%s\": %s", action, path, kdg_strerror(errno));
 }
 
 /* Returns 1, or 0 if the version ends too soon, or -1. */
@@ -372,7 +373,7 @@ int kdg_copy_marked(const char *name, int from, struct mark mark, int to, int64_
   else if (version == NO_VERSION) code = from < 0 || p.begun_anew ? KEDGE_NONE : refuse_unmarked(name, mark, &p, text);
   else if (!append_version(&p, version, 0, mark.bytes, to))
     code = kdg_say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\" for this run: %s; make room for its %" PRId64 " bytes, or mend its file system", name,
-                   strerror(errno), mark.bytes);
+                   kdg_strerror(errno), mark.bytes);
   *common = code ? 0 : mark.bytes;
   for (int i = 1; i <= version; i++) *common = (int64_t)kdg_min((uint64_t)*common, (uint64_t)p.at[i].from);
   close_cuts(&p);
@@ -501,7 +502,7 @@ int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYT
   int code = kdg_open_output(path, &p.at[0].fd, &info, text);
   if (!code && p.at[0].fd >= 0 && !copy_once(real, &p, &info, launch))
     code = kdg_say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
-               "make room for a copy, or run again once those ranks have ended", path, strerror(errno));
+               "make room for a copy, or run again once those ranks have ended", path, kdg_strerror(errno));
   kdg_close(&p.at[0].fd);
   return code;
 }

@@ -4,6 +4,7 @@
  * name has one throughout, and leaves it as NAME.kedge-spare, which has later runs do the same. That file may be the program's own, and a
  * program that has yet to restore cannot know that it is resumed. So it would empty the name at every start. */
 #include "berth.h"
+#include "ulimits.h"
 
 static const char *name_left_spare(const struct berth *b, char path[BERTH_PATH_BYTES]) {
   const char *base = strrchr(b->home, '/') + 1;
@@ -29,7 +30,7 @@ int kdg_renew_spare(struct berth *b, char *text) {
   int to = from < 0 || fstat(from, &info) ? -1 : open(kdg_run_entry(b, b->run, ".spare-new", next), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
   if (to >= 0) kdg_inherit_access(to, &info);
   if (to < 0 || !kdg_copy_bytes(from, 0, info.st_size, to, 0) || fsync(to) || rename(next, kdg_run_entry(b, b->run, ".spare", spare)) || !kdg_sync_directory(spare))
-    code = kdg_say(text, KEDGE_ESYSTEM, "cannot make a spare copy of the output \"%s\": %s; make room for it, or mend its file system", b->name, strerror(errno));
+    code = kdg_say(text, KEDGE_ESYSTEM, "cannot make a spare copy of the output \"%s\": %s; make room for it, or mend its file system", b->name, kdg_strerror(errno));
   if (code && to >= 0) unlink(next);
   kdg_close(&from);
   kdg_close(&to);

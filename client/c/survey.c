@@ -1,6 +1,7 @@
 /* Marks a rank's outputs for a checkpoint call, and syncs what the marks count. The clerk does all of it. */
 #include "internal.h"
 #include "survey.h"
+#include "ulimits.h"
 
 #include <sys/resource.h>
 
@@ -110,7 +111,7 @@ static void take_survey(void *survey) {
     struct followed *f = followed(i);
     if (!(kdg_feed_rest(f->berth) && sync_file(i->name, f) && (!f->spared || kdg_update_spare(f->berth, f->mark.bytes))) && !s->gate.spoilt) {
       snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%s), so what was written since the last checkpoint may be lost; "
-               "mend its file system, and restore or run again", followed(i)->berth->name, strerror(errno));
+               "mend its file system, and restore or run again", followed(i)->berth->name, kdg_strerror(errno));
       s->gate.spoilt = true;
     }
     kdg_close(&followed(i)->former_fd);

@@ -5,6 +5,7 @@
  * A rank that is frozen at any point finds its own links gone, and has no later run on its list. No step rests on a look-up that a
  * client's cache could answer: each is a change that the server makes or refuses. */
 #include "berth.h"
+#include "ulimits.h"
 
 #include <dirent.h>
 
@@ -70,7 +71,7 @@ static bool is_vacant(const struct berth *b) {
 int kdg_stage_berth(struct berth *b, char *text) {
   if (!b->fed && !b->left && kdg_check_not_held(b, text)) return KEDGE_EINVAL;
   if (!elect_keeper(b) || (b->t.keeper && !b->t.settled && !stage_links(b)))
-    return kdg_say(text, KEDGE_ESYSTEM, "cannot make a link for the output \"%s\": %s; an output needs a file system with room, and with symbolic links", b->name, strerror(errno));
+    return kdg_say(text, KEDGE_ESYSTEM, "cannot make a link for the output \"%s\": %s; an output needs a file system with room, and with symbolic links", b->name, kdg_strerror(errno));
   /* A leader that is cut off from a newer allocation would still call this run current. */
   if (b->lost && b->t.earlier.count) return kdg_say(text, KEDGE_EUNSAFE, "another run has taken the output \"%s\" over; end this one", b->name);
   b->t.by = b->t.keeper && !b->t.settled && !is_vacant(b) ? BY_STORE : BY_LEADER;

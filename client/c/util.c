@@ -1,5 +1,6 @@
 /* Small helpers that know nothing of checkpoints. */
 #include "internal.h"
+#include "ulimits.h"
 
 #include <stdarg.h>
 #include <sys/random.h>
@@ -147,5 +148,5 @@ int kdg_fail(kedge_t *k, int code, const char *format, ...) {
 }
 
 int kdg_fail_errno(kedge_t *k, const char *action) {
-  return kdg_fail(k, KEDGE_ESYSTEM, "cannot %s: %s; check this process's limits on memory and open files", action, strerror(errno));
+  return kdg_fail(k, KEDGE_ESYSTEM, "cannot %s: %s; `kedge doctor` checks this node", action, kdg_strerror(errno));
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/retention"
@@ -58,7 +59,7 @@ from --topology, or from Slurm's topology.`,
 			signal.Ignore(syscall.SIGPIPE)
 			log := spool.New(cmd.ErrOrStderr(), func(lines int) { c.Log.Warn("the log's reader fell behind", "lines_lost", lines) })
 			defer log.Close()
-			c.Log = slog.New(slog.NewJSONHandler(log, nil))
+			c.Log = slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{ReplaceAttr: rlimit.NameInLog}))
 			signals := make(chan os.Signal, len(agent.Warnings)+len(agent.Endings))
 			signal.Notify(signals, agent.Warnings...)
 			// Slurm begins a preemption's grace time with SIGTERM to every step, and this memory may have the only copies.

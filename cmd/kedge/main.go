@@ -16,6 +16,7 @@ import (
 
 	"halyard.example/kedge/internal/base/config"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/launch/standin"
 	"halyard.example/kedge/internal/ops/console"
@@ -61,7 +62,7 @@ func main() {
 	if err == nil {
 		return
 	}
-	for text := range strings.SplitSeq("kedge: "+err.Error(), "\n") {
+	for text := range strings.SplitSeq("kedge: "+rlimit.Name(err).Error(), "\n") {
 		fmt.Fprintln(os.Stderr, console.Printable(strings.ReplaceAll(text, "\t", "    ")))
 	}
 	os.Exit(exitStatus(err, interrupted))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -78,7 +79,14 @@ func (a *agents) start(hosts []string) error {
 		a.running[t.Cmd] = t
 		a.ended.Go(func() { a.relay(log) })
 		a.ended.Go(func() {
-			_ = t.Wait() // the agent has said why, and the leader sees it go
+			// The leader sees the agent go. It has said why, unless the Go runtime found no memory.
+			if err := t.Wait(); err != nil && t.ProcessState.Exited() {
+				for _, limit := range []rlimit.Limit{rlimit.AddressSpace, rlimit.Data} {
+					if _, set := limit.Value(); set {
+						fmt.Fprintf(logged, "an agent has failed, where %v\n", limit)
+					}
+				}
+			}
 			logged.Close()
 			a.mu.Lock()
 			defer a.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/sched"
 )
@@ -58,4 +59,4 @@ func (b *Board) AwaitFor(ctx context.Context, limit time.Duration, done func() b
 }
 
 // Text makes an error fit for a report, which holds only valid UTF-8.
-func Text(err error) string { return strings.ToValidUTF8(err.Error(), "?") }
+func Text(err error) string { return strings.ToValidUTF8(rlimit.Name(err).Error(), "?") }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/base/tick"
 )
 
@@ -121,7 +122,7 @@ func (o *Own) startWrite() {
 
 func (o *Own) blameDisk(err error) {
 	if err != nil && o.diskErr == nil && !o.GivenUp() {
-		o.diskErr = err
+		o.diskErr = rlimit.Name(err)
 		o.set.Log.Error("cannot write a bundle to the disk", "bundle", Name(o.id), "error", err)
 		o.set.Notify()
 	}

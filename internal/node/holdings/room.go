@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/node/tier"
 )
@@ -19,7 +20,11 @@ type NoRoom struct {
 func (e *NoRoom) Unwrap() error { return tier.ErrFull }
 
 func (e *NoRoom) Error() string {
-	return fmt.Sprintf("no room in %s for %s more, with %s of %s in use", e.Tier, units.Size(e.need), units.Size(e.used), units.Size(e.limit))
+	text := fmt.Sprintf("no room in %s for %s more, with %s of %s in use", e.Tier, units.Size(e.need), units.Size(e.used), units.Size(e.limit))
+	if e.Tier == "memory" && e.used+e.need <= e.limit {
+		text += ", beside the room for a restore"
+	}
+	return text
 }
 
 func ExplainFull(err error, name string, need int64, usage func() (used, limit int64)) error {
@@ -71,6 +76,9 @@ func (set *Set) CanMakeRoom(full error) bool {
 }
 
 func MemoryAdvice(why error) string {
+	if rlimit.IsNamed(why) {
+		return "raise that limit for the agent, as `kedge doctor --state` says"
+	}
 	if errors.Is(why, tier.ErrBacklog) {
 		return "checkpoint less often, or give the agent a --memory that holds more"
 	}

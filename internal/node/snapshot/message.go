@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rlimit"
 )
 
 // client/c/protocol.h defines the protocol and documents it. protocol_defs.go gives its parts their names here.
@@ -126,7 +127,7 @@ func sendBuffer(conn *net.UnixConn, m message, b Buffer) {
 
 // failure is the reply that carries err.
 func failure(id uint64, err error) message {
-	m := message{kind: kindReply, id: id, code: int64(errcode.CodeOf(err)), text: [3]string{err.Error()}}
+	m := message{kind: kindReply, id: id, code: int64(errcode.CodeOf(err)), text: [3]string{rlimit.Name(err).Error()}}
 	if skipped, ok := errors.AsType[*Skipped](err); ok {
 		m.code = codeSkipped
 		// No later call can do better, so kedge_wait is an error, as it is for the ranks that called in time.

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
@@ -197,7 +197,7 @@ func fdPath(f *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", f.Fd()) 
 // openTable maps the memfd that a rank sent, and closes it.
 func openTable(sent *os.File, last *layout, admit admitList) (*table, error) {
 	if sent == nil {
-		return nil, errors.New("the agent did not receive the snapshot's table; raise its limit on open files")
+		return nil, fmt.Errorf("the agent did not receive the snapshot's table; %v", rlimit.OpenFiles)
 	}
 	defer sent.Close()
 	// A table that could shrink would let the rank crash the agent.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/affinity"
 )
@@ -21,6 +22,9 @@ type segment struct {
 }
 
 func newSegment() (*segment, error) {
+	if err := rlimit.CheckMapping(segmentBytes); err != nil {
+		return nil, err
+	}
 	data, unmap, err := mapAligned(-1, segmentBytes)
 	if err == nil {
 		_ = unix.Madvise(data[hugePage:], unix.MADV_HUGEPAGE) // a small copy needs no whole huge page

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/affinity"
 )
@@ -28,7 +29,7 @@ func Scratch(bytes int) ([]byte, func(), error) {
 func mapAligned(fd int, size int64) (data []byte, unmap func(), err error) {
 	span, err := unix.Mmap(-1, 0, int(size+hugePage), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
-		return nil, nil, fmt.Errorf("map a buffer of %d bytes: %w", size, err)
+		return nil, nil, fmt.Errorf("map a buffer of %d bytes: %w", size, rlimit.Name(err))
 	}
 	unmap = func() { _ = unix.Munmap(span) }
 	data = span[-uintptr(unsafe.Pointer(&span[0]))%hugePage:][:size:size]
@@ -38,7 +39,7 @@ func mapAligned(fd int, size int64) (data []byte, unmap func(), err error) {
 	}
 	if _, err = unix.MmapPtr(fd, 0, unsafe.Pointer(&data[0]), uintptr(size), unix.PROT_READ|unix.PROT_WRITE, kind|unix.MAP_FIXED); err != nil {
 		unmap()
-		return nil, nil, fmt.Errorf("map a buffer of %d bytes: %w", size, err)
+		return nil, nil, fmt.Errorf("map a buffer of %d bytes: %w", size, rlimit.Name(err))
 	}
 	return data, unmap, nil
 }

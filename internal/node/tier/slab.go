@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/affinity"
 )
@@ -55,7 +56,7 @@ type slab struct {
 func newSlab() (*slab, error) {
 	fd, err := unix.MemfdCreate("kedge", unix.MFD_CLOEXEC)
 	if err != nil {
-		return nil, fmt.Errorf("create a buffer: %w", err)
+		return nil, fmt.Errorf("create a buffer: %w", rlimit.Name(err))
 	}
 	return &slab{fd: fd, unmap: func() {}}, nil
 }
@@ -79,13 +80,16 @@ func (s *slab) resize(size int64, id uint64, domain int, allocated func()) error
 	defer s.mapped.Unlock()
 	s.moving.Lock()
 	defer s.moving.Unlock()
+	if err := rlimit.CheckMapping(size); err != nil {
+		return err
+	}
 	data, unmap, err := mapAligned(s.fd, size)
 	if err != nil {
 		return err
 	}
 	if err := unix.Ftruncate(s.fd, size); err != nil {
 		unmap()
-		return fmt.Errorf("size a buffer of %d bytes: %w", size, err)
+		return fmt.Errorf("size a buffer of %d bytes: %w", size, rlimit.Name(err))
 	}
 	s.unmap()
 	prefer(data, domain)

@@ -79,12 +79,16 @@ func Examine(ctx context.Context, c Config) ([]Finding, error) {
 	} else if c.Sample < leastSample || c.Sample > mostSample {
 		return nil, errcode.New(errcode.Invalid, "--sample must be from 1MiB to 4GiB")
 	}
+	limits := c.limits()
+	if slices.ContainsFunc(limits, func(f Finding) bool { return f.Result == Fail }) {
+		return limits, nil // the measurements could end this process
+	}
 	disk, store := c.disk(ctx), c.store(ctx)
 	listed := slices.ContainsFunc(store, func(f Finding) bool { return f.Check == rosterCheck })
 	staging := cmp.Or(os.Getenv("KEDGE_STAGING"), "/dev/shm")
 	findings := slices.Concat(
 		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.network(), c.judgeMemory(tier.ReadMemory(), staging), c.staging(staging)},
-		c.work(ctx), disk, store,
+		limits, c.work(ctx), disk, store,
 	)
 	return append(findings, c.planCommand(findings)), nil
 }
