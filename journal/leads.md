@@ -66,6 +66,12 @@ Those about backups, lost logs and rollbacks are in [a file of their own](bugs/r
 
 A halt that races a leader's death, resharding on a sick node, a real sshd and real NFS.
 
+## Memory and pauses that were not tried
+
+- On an Intel machine, a plain call after a deferred and required one took longer than promise 6 allows. [The fix](bugs/pause-after-lazy-required.md) has run only on AMD, and a plain call still dirties the pages of a new buffer itself.
+- A spare, or the one partner of many nodes, holds [lists of regions](bugs/million-regions-memory.md) that no cap counts.
+- A [full spare](bugs/full-spare-cannot-restore.md) may lack room for a node that is larger than all whose copies it has.
+
 ## Tests that are less strict than they were
 
 - `TestRetentionAgreesWithANaiveModel` lets a rollback keep every durable checkpoint until the next save, as the fix of `undone-rollback-deletes` does.

@@ -2,6 +2,7 @@
  * flocked while it is wanted, and agents delete those that are not, so that
  * nothing outlives a rank that dies. See internal/node/snapshot/files.go. */
 #include "internal.h"
+#include "ulimits.h"
 
 #include <dirent.h>
 #include <ftw.h>
@@ -22,7 +23,7 @@ static const char *staging(void) {
 }
 
 static int file_error(kedge_t *k, const char *action, const char *name) {
-  return kdg_fail(k, KEDGE_ESYSTEM, "cannot %s \"%s\": %s; check the name, and that %s has room, or set KEDGE_STAGING", action, name, strerror(errno), staging());
+  return kdg_fail(k, KEDGE_ESYSTEM, "cannot %s \"%s\": %s; check the name, and that %s has room, or set KEDGE_STAGING", action, name, kdg_strerror(errno), staging());
 }
 
 /* A lock on a shared file system may be seen only on its own node, so a directory's name says which host and boot that is. */

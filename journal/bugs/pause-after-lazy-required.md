@@ -13,3 +13,19 @@ A copy that was timed beforehand failed the fixed code in 2 of 8 runs on an over
 With a load average of 140 on 32 cores, six runs computed for 0.62 to 0.74 copies and made at most 5 faults. Release 0.3.0 computed for 2.5 copies, and made 65,543.
 
 **Cost.** A required and deferred call into a new buffer pauses for longer.
+
+**Which measure is right.** On an Intel virtual machine, 0.4.0 failed the script's first form five times in five: the call took 1.2 to 1.4 s by the clock, where a `memcpy` took 0.5 to 0.6.
+That form is the promise itself, so the promise was broken there. Today's form stands in for it on a busy machine. On a quiet AMD EPYC their yardsticks agree, and the fault does not show:
+
+| 2 GiB on small pages | ms, in six runs |
+|---|---|
+| One `memcpy` | 121-133 |
+| Slices of 256 MiB | 119-129 |
+| Kedge's copy, into newly mapped pages | 118-139 |
+| The same, a second time | 118-134 |
+| Four pages at a time, by 256 bytes or by 64 | 231-238, 735-748 |
+| One atomic write to each page | 8 |
+
+The call differs from that `memcpy` in two ways. It is the first write to each page through this mapping, so the processor must mark a million pages dirty. And it uses Kedge's own loop.
+A required call now dirties its pages, which removes the first difference for 4 ms a GiB, once for each buffer. `MADV_POPULATE_WRITE` would triple the time to map them.
+The loop stays, since the only other that was tried is at least twice as slow here. No Intel machine was at hand, so **the gain is not measured**.

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -31,6 +32,7 @@ type message struct {
 	arg   [4]uint64
 	text  [3]string
 	files []*os.File // received with it; close lets go of those not taken
+	lacks bool       // the kernel had no descriptor left for one of them
 }
 
 var errVersion = errcode.New(errcode.Invalid, "this program's libkedge and the agent speak different protocols; use one version of Kedge for both")
@@ -65,6 +67,10 @@ func texts(b []byte) (parts [3]string) {
 	return parts
 }
 
+func noDescriptor() error {
+	return rlimit.Name(fmt.Errorf("the agent cannot take a rank's descriptors: %w", unix.EMFILE))
+}
+
 // take returns the next received file, or nil.
 func (m *message) take() (f *os.File) {
 	if len(m.files) > 0 {
@@ -83,8 +89,8 @@ func (m *message) close() {
 func receive(conn *net.UnixConn) (*message, error) {
 	var b [messageBytes]byte
 	control := make([]byte, unix.CmsgSpace(4*maxFiles))
-	n, controlBytes, _, _, err := conn.ReadMsgUnix(b[:], control)
-	m := new(message)
+	n, controlBytes, flags, _, err := conn.ReadMsgUnix(b[:], control)
+	m := &message{lacks: flags&unix.MSG_CTRUNC != 0}
 	if err != nil {
 		return m, err
 	}

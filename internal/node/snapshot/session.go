@@ -71,6 +71,9 @@ func (s *session) open(m *message) (*statusPage, error) {
 	if int(peer.Uid) != os.Geteuid() {
 		return nil, errcode.New(errcode.Denied, "the agent serves user %d, not user %d; run the job and its agents as one user", os.Geteuid(), peer.Uid)
 	}
+	if m.lacks {
+		return nil, noDescriptor()
+	}
 	rank, size := m.arg[0], m.arg[1]
 	if m.kind != kindHello || len(m.files) != 2 || rank >= size || size > math.MaxInt32 || m.text[0] == "" || m.text[1] == "" {
 		return nil, errMalformed

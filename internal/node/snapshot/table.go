@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
@@ -197,7 +196,7 @@ func fdPath(f *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", f.Fd()) 
 // openTable maps the memfd that a rank sent, and closes it.
 func openTable(sent *os.File, last *layout, admit admitList) (*table, error) {
 	if sent == nil {
-		return nil, fmt.Errorf("the agent did not receive the snapshot's table; %v", rlimit.OpenFiles)
+		return nil, noDescriptor()
 	}
 	defer sent.Close()
 	// A table that could shrink would let the rank crash the agent.
