@@ -43,7 +43,7 @@ var groups = []struct {
 	title    string
 	commands []string
 }{
-	{"Run a job:", []string{"init", "run", "rehearse", "agent", "files", "halt", "doctor", "plan"}},
+	{"Run a job:", []string{"init", "run", "launch", "rehearse", "agent", "files", "halt", "doctor", "plan"}},
 	{"Watch it:", []string{"status", "restore-plan", "events", "dashboard"}},
 	{"Manage its checkpoints:", []string{"list", "show", "keep", "pin", "unpin", "verify", "drain", "rollback", "import", "export", "recover", "clean", "reset"}},
 	{"Try and measure:", []string{"demo", "local", "ocean", "bench", "chaos", "store"}},
