@@ -46,7 +46,7 @@ A script on another machine, with no `kedge run`, [stays unseen](bugs/own-launch
 Four MPI programs, in C, Fortran, Python and Go, ran on three ranks with shared, monthly, per-rank and `--output` files. Each seed drew five or six faults: a rank, node or `kedge run` killed or frozen,
 a rollback, a new allocation, a moved or copied run directory, a frozen store, or a full disk. Some seeds ran a script with two programs. Every file was compared with an unbroken run's.
 
-Of 33 runs, 31 matched. One was the full disk under gfortran. The other left a hidden, empty file beside a finished month, from a rank that died before it reached the leader. `kedge run` now tidies those too, unless it is killed itself after that month.
+Of 29 runs, 27 matched. One was the full disk under gfortran. The other left a hidden, empty file beside a finished month, from a rank that died before it reached the leader. `kedge run` now tidies those too, unless it is killed itself after that month.
 `kedge rehearse` called all four programs exact. With the flush, MITgcm had all 16,809 lines and 671 data files of its unbroken run.
 
 ## A replaced allocation
