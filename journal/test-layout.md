@@ -29,7 +29,7 @@ the models in here-documents were left alone. A script that still passes proves 
 
 | Release | Scripts | Result |
 |---|---|---|
-| 0.4 | all 784 | 17 differed at first. After the mending below, the 69 open bugs show and the others pass. |
+| 0.4 | all 784 | All but 17 gave the verdict that was due. Those 17 were mended, as told below. The privileged ones among them were then run again on the new code only, and not on 0.4. |
 | 0.3 | 90, at random | The same verdict for each: 56 wrong, 30 right, 4 not set up. |
 | 0.2 | 100, most with another rank or preamble than before | The same for 95, of which 69 are wrong. Five Python scripts no longer set `KEDGE_LIBRARY`, which only that release and 0.1 need. |
 
