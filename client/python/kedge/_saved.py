@@ -95,7 +95,8 @@ class Saved(Mapping[str, Any]):
 
     def _load_type(self, name: str) -> str:
         """The detail of an array's type, if that has a field of its own."""
-        return self._make(name + TYPE_PART).tobytes().decode() if self._form(name + TYPE_PART).word == "part" else ""
+        part = name + TYPE_PART
+        return str(self._make(part).tobytes(), "utf-8") if self._form(part).word == "part" else ""
 
     def _parts(self, name: str) -> list[str]:
         """The fields that hold the arrays of a list, tuple or dict, or the type of an array."""
