@@ -33,7 +33,7 @@ HAVE_MPICC := $(shell $(MPICC) --version >/dev/null 2>&1 && echo yes)
 
 .DEFAULT_GOAL := all
 .DELETE_ON_ERROR:
-.PHONY: all demo install test test-privileged test-upgrade test-planted lint lint-go lint-shell needs clean FORCE
+.PHONY: all demo install test test-go test-scripts test-privileged test-upgrade test-planted lint lint-go lint-shell needs clean FORCE
 
 PARTS :=
 LINTS := lint-go lint-shell
@@ -67,9 +67,15 @@ install: all
 needs:
 	@.ci/missing | sed 's/^/Some tests will be skipped without the Debian package /'
 
+test:
+	$(MAKE) test-go
+	$(MAKE) test-scripts
+
 # A program with the race detector sleeps for a second as it exits, and the tests start hundreds.
-test: needs all
+test-go: needs all
 	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m ./...
+
+test-scripts:
 	$(GO) run ./test/run -j $(SCRIPT_JOBS) $(SCRIPTS)
 
 test-privileged test-upgrade: test-%:
