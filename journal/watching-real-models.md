@@ -3,6 +3,42 @@
 [The rule](one-rule-for-watched-sets.md) had met real programs only as a sketch, on one machine. A model that had not written it ran the shipped recipes on a private Slurm, and read the code and the ported tests.
 It found [eight mistakes that went unnoticed](bugs/watch-mistakes-went-unnoticed.md), and [four faults in the recipes](bugs/watch-recipes-misled.md).
 
+## Twenty kills each
+
+[kills.sh](../test/lib/kills.sh) submits a recipe to three nodes, of which one is a spare. It kills ranks, `kedge run`, and whole nodes with their disks and memory, about equally often. The job has no end until the last kill,
+so no machine is too fast for the test. These runs had `KILLS=20`, and **every compared file had the unbroken run's bytes**. A cell has the `SEED`, and how many files were compared.
+
+| Program | What was compared | `FILES=shared` | `FILES=memory` |
+|---|---|---|---|
+| GROMACS 2022.5 | The trajectory, the energies and the last structure | 13; 3 | 14; 3 |
+| LAMMPS | The trajectory, with 17 digits | 5; 1 | 2; 1 |
+| OpenFOAM's icoFoam | Every time's fields, or from memory the last time's | 6; 572 | 2; 12 |
+| MITgcm's `lab_sea`, on 2 ranks | All diagnostics, and the last pickups | 7; 2,712 | 2; 2,712 |
+| A coupled toy with CESM's habits | Its log and history files | 8; 841 | 2; 625 |
+
+MITgcm is no Debian package, so its script is not in the tree. The runs were spread over the fixes below. The four scripts then passed on the last build with their usual three kills, in 48 to 59 s.
+
+Some earlier runs did not finish:
+
+- Four lost two of their three nodes, and stood still past the test's limit. Kedge waits out `--node-wait` even once Slurm has removed the nodes, and then as long again for its drain.
+  That costs only time, but it is 20 minutes by default. The test now gives 15 s. To requeue at once would be better.
+- LAMMPS in memory was once left `FAILED` just after Kedge had requeued it. The test was then starting requeued jobs early, probably inside the time for which Slurm revokes their credentials.
+  That cause was not confirmed. The test no longer does so, prints Slurm's log if it fails, and passed with the same seed.
+- Waits of 30 to 90 s were first blamed on the guards, which had done their work. They shrank once the test's bridge had a fixed address, and Slurm a short `KillWait`.
+
+## The pause in memory
+
+The [figures](../docs/performance.md#an-unchanged-model) are from these trials, at loads of 130 to 200 on 32 cores. The pause by itself is the file's size over the rate, 2.93 s. The whole run's time mostly shows the load.
+
+| Trial | Pause by itself, s | By the recipe | Whole run by itself, s | By the recipe |
+|---|---|---|---|---|
+| 1 | 2.998 | 0.109 | 61.2 | 51.0 |
+| 2 | 2.954 | 0.113 | 56.4 | 54.1 |
+| 3 | 2.947 | 0.066 | 54.6 | 42.7 |
+| 4 | 2.951 | 0.060 | 53.8 | 40.7 |
+
+The mount has no cache for writes, so a real client that has one would hide some of the first pause. The trials had no trajectory, which would still go to the shared file system.
+
 ## GROMACS's checkpoints
 
 With `md-vv`, GROMACS misses a failed write, and renames the stump into place. Under the first form of the rule, the plain `--watch state.cpt` saved one with 70,720 of 87,120 bytes, and ended with 0.
@@ -19,3 +55,18 @@ an expanded ensemble, adaptive biases, the modular simulator and double precisio
 
 The section of swapped ions was first written from a later source, and failed on a real file: it differs between releases. Such files, and unknown versions, are judged by size.
 Essential dynamics, and the format's versions 17 to 21 and 23, follow the source but met no real file.
+
+The first version also stored the count of renames as the file's label, and a restore then moved the file aside twice. Three older scripts caught that. The kill test did not, since the next launch went on rightly.
+
+## The ported tests
+
+All 23 scripts of the rule's bugs keep their triggers, in the form that is still allowed. Where they gained a `--check`, the trigger has nothing to do with sizes. The 20 deleted scripts all tested slots, pointers, pairing or open outputs.
+
+- Three scripts about varying sizes had come to rely on a `--check` that knew the answer. Each now first runs without it, and must end with 70 before any relaunch.
+- The planted bug `closed-is-complete` named a deleted file. It is caught again.
+- `renamed-last-set-falls-back` now needs the `--check` that its log names, since its fixed name varies in size.
+- `old-sets-repacked` passes only on its second run, which it always allowed. 0.4.0 let a script pack old sets under their own names, and the rule ends that job with 70 once.
+
+In single trials, jobs that 0.4.0 had saved for GROMACS and LAMMPS resumed exactly, and a rehearsal caught a mark in other units than the label.
+
+The package was not made smaller. With these fixes it has about 4,630 lines.
