@@ -1,0 +1,17 @@
+# Faults that are told with their designs
+
+Models found or foresaw these while they built and tried a new design, so the account of each is in that design's entry.
+
+| Script | The fault that it would show | Account |
+|---|---|---|
+| `fortran-first-save-skipped` | The first save of a large state by value is skipped while its buffer is touched. | [State by value](../state-by-value.md) |
+| `reshard-by-field-memory` | A load on fewer ranks takes an agent past its memory cap. | The same |
+| `fortran-loads-release-1`, `fortran-loads-release-2`, `fortran-loads-release-3`, `fortran-loads-release-4` | What an earlier Fortran module saved does not load by value. | The same |
+| `frozen-at-each-change` | A rank that thaws in the middle of a takeover harms a later run's output. | [A file for each run](../a-file-for-each-run.md) |
+| `outputs-on-other-ranks` | A job with an output for each rank cannot go on with another number of ranks. | The same |
+| `output-of-0.2`, `output-of-0.3`, `output-of-0.4` | An output that an earlier release began is not carried on. | The same |
+| `emptied-without-launcher` | A model that empties its output as it starts loses the saved rows. | [A second look at outputs](../outputs-second-look.md) |
+| `redirected-run-loses-rows` | Rows go to a deleted file when `--output` names the launcher's own standard output. | The same |
+| `fortran-buffer-loses-rows`, `fortran-hides-full-disk` | A checkpoint is saved though gfortran has not written the rows before it. | The same |
+| `pin-dies-with-its-node` | A pin succeeds, its node is lost, and nothing reports it as missed. | [Owed pins](../owed-pins.md) |
+| `files-after-labelled-output` | `--after` refuses an ID that a launcher has labelled with its rank. | [`kedge files --after`](../files-after.md) |
