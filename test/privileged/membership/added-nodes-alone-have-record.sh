@@ -1,5 +1,5 @@
 #!/bin/bash
-# All three of --nodes are up when the store turns read-only. Two more are added by hand, and the job saves step 20 on them while b0 is down. Then all nodes
+# All three of --nodes are up when the store turns read-only. While b0 is down, two more are added by hand, and the job saves step 20 on them. Then all nodes
 # lose power, and a0 and a1 their disks. The first three return first, and the two well within --restore-wait.
 # Wrong: neither --nodes, the store log nor a record tells of the two, so the restore does not wait for them, and takes step 10.
 # Right (promise 4): step 20 is restored. With CONTROL=1 the store stays writable.
@@ -12,8 +12,8 @@ start a0 a1 b0; up 3
 play first "a0 b0" 10 durable || no_setup "the first run: $(cat "$T/first")"
 mount --bind "$S/log" "$S/log" || no_setup "no bind mount"
 [ -n "$CONTROL" ] || mount -o remount,bind,ro "$S/log" || no_setup "no read-only mount"
-start a2 b1; up 5
-stop b0; up 4
+stop b0; up 2
+start a2 b1; up 4
 play second "a2 b1" 20 || no_setup "the second run: $(cat "$T/second")"
 stop "${!pid[@]}"; umount "$S/log"; rm -r "$T/a0" "$T/a1"
 start a0 a1 b0; up 3
