@@ -11,7 +11,8 @@ and at that moment this job looks like one that will never grow. Not counting th
 **Fix.** On a node with a disk, every copy in memory is lent, whatever its size. A fault may cost time, and a killed rank costs more. That deleted the share of the limit,
 the rule for when a node lists its own copy, the hand-over after a save, and the unpacking of a stuck copy for a restore. The simulation now lends in every world.
 
-One thing had to be added. A node tried a failed disk again only after the save, which may now wait for that disk.
+Two things had to be added. A node tried a failed disk again only after the save, which may now wait for that disk.
+And the scenario `full-disks` stood still once. Partners' lent copies could use up the hedges, so the save waited for a partner that was never asked. They no longer do.
 
 **Cost.** Three agents shared one virtual disk, on a machine with a load average near 90. These are the medians of 11 saves of noise, in ms from the call until saved, from three alternating runs:
 

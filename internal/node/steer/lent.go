@@ -27,7 +27,17 @@ func (rp *Replication) needsStandIn() bool {
 // inMemory reports whether a peer's copy will stay in memory, where it does not count.
 func inMemory(p *Push) bool { return p.SyncErr != nil && !p.Peer.Diskless }
 
-// stranded is Plan.Stranded. It does not go by View.Lent, since a peer may have less memory than this node.
+// lentCopies counts those of peers. They load no link, and so use up no hedge.
+func (rp *Replication) lentCopies() (n int) {
+	for _, p := range rp.pushes {
+		if inMemory(p) {
+			n++
+		}
+	}
+	return n
+}
+
+// stranded is Plan.Stranded.
 func (rp *Replication) stranded(standsIn bool) bool {
 	v := &rp.view
 	peers, want := v.Partners, v.Copies-1

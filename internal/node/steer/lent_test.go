@@ -46,3 +46,20 @@ func TestAnotherPartnerStandsInForOneThatHoldsALentCopy(t *testing.T) {
 	require.Len(t, plan.Start, 1)
 	assert.Equal(t, "d", plan.Start[0].Peer.Name)
 }
+
+// Or else the save would wait for a partner that is never asked.
+func TestCopiesInMemoryDoNotUseUpTheHedges(t *testing.T) {
+	rp, v, push := withPartner(t, nil)
+	v.Lent, v.Synced = true, true
+	for _, name := range []string{"d", "e", "f", "g"} {
+		v.Partners = append(v.Partners, &pb.Peer{Name: name, Domain: "other"})
+	}
+	for range 4 {
+		push.Whole, push.SyncErr = true, errGone
+		start := rp.Step(v).Start
+		require.Len(t, start, 1)
+		push = start[0]
+	}
+	push.Whole, push.SyncErr = true, errGone
+	assert.True(t, rp.Step(v).Stranded)
+}

@@ -183,7 +183,11 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 			rp.cancel(p) // it has lost, and only loads a link that is slow already
 		}
 	}
-	for len(rp.pushes) < want+maxHedges {
+	most := want + maxHedges
+	if willSync { // or else more copies in memory would only put off the skip
+		most += rp.lentCopies()
+	}
+	for len(rp.pushes) < most {
 		var peer *pb.Peer
 		if len(good) < want {
 			peer = rp.pick(v.Partners, func(p *pb.Peer) bool { return !good[p.Domain] })
