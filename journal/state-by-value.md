@@ -78,6 +78,19 @@ The machine was busy with other work, so the benchmark's session had the highest
 | auto (copy), 3,000, 192 MiB | 36.0 (31.4-36.6) | 39.7 (29.0-41.8) | 1.10 |
 | the same, with 9 runs and not 3 | 39.4 (36.8-42.7) | 37.5 (31.9-44.6) | 0.95 |
 
+Those runs had 4 ranks on a busy machine. These have 32 ranks on a quiet one, of 32 AMD EPYC cores, with the larger state cut to 48 MiB a rank. They are the median and range of three alternating runs, in ms, at 58c59eba:
+
+| Mode, fields, size | 0.4.0 | By value | Ratio |
+|---|---|---|---|
+| copy, 3, 3 MiB | 4.48 (3.22-5.47) | 3.74 (3.07-3.77) | 0.84 |
+| copy, 3, 48 MiB | 33.3 (31.7-40.8) | 34.8 (32.8-38.4) | 1.05 |
+| copy, 3,000, 3 MiB | 11.0 (10.4-57.0) | 9.74 (9.71-28.5) | 0.89 |
+| copy, 3,000, 48 MiB | 54.8 (54.5-57.1) | 53.6 (53.6-55.9) | 0.98 |
+| auto (cow), 3, 48 MiB | 1.65 (1.59-1.77) | 1.59 (1.57-1.63) | 0.96 |
+| auto (copy), 3,000, 48 MiB | 55.7 (55.5-56.7) | 53.6 (52.6-56.2) | 0.96 |
+
+The worst single pair was 1.16, at 3 fields of 3 MiB. The host took time from the machine during the first run, which gave the third row's outliers.
+
 Each field is described twice, so descriptions are spelt without `printf`. A field needs no check that it is still mapped, which cost a region system calls. Neither was timed by itself.
 With idle cores, 0.4.0's agent helped with a plain copy. It cannot help with a field, which may be gone once its call returns.
 
