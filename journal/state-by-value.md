@@ -145,9 +145,16 @@ In fortran-first-save-skipped, the saves of 2 and 3 GiB each paused for 1.1 s. T
 The caches for resharding by field were first bounded by counts, with an estimate of 280 MiB. reshard-by-field-memory has 32 ranks on one node load what 128 saved, where promise 7 allows 456 MiB.
 The agent took 539 MiB, and 1,457 MiB with twice the fields, eight times the state and long names and notes. The estimate had left out the garbage collector, a second index for the store's copy, and that each rank read the indexes for itself.
 
-Now a kept region takes 32 bytes, with its texts shared. Both caches are bounded in bytes, and all of a node's requests share 32 workers. These went in together, and the peak is 181 MiB.
-The load also fell from 68 s to 7 s, since 48 small chunks had been too few. Ranks that need over 96 MiB of chunks at once still read them again for each small field.
+Then the script was also run with 2,000 fields and 256 MiB, whose chunks do not fit in the cache. Promise 7 allows 512 MiB there. The machine was overloaded, so the times are rough.
+
+| Change | The script | The larger run |
+|---|---|---|
+| A kept region takes 32 bytes, both caches are bounded in bytes, and a node's requests share 32 workers. | 181 MiB | 995 MiB, 276 s |
+| Chunks lie outside Go's heap, and one that is in use does not give way. | 161 MiB | 478 MiB, 57 s |
+| A round keeps one context, and not one for each request. | | 380 MiB, 60 s |
+
+Ranks that need over 128 MiB of chunks at once still read some again for each small field.
 
 ## Under faults
 
-The scenarios `by-value` and `by-value-reshard` give the fault suite's ranks the loops, through two calls of the Go package. Neither found a fault.
+The scenarios `by-value` and `by-value-reshard` give the fault suite's ranks the loops, through two calls of the Go package. Neither found a fault, and each catches a planted bug.

@@ -63,7 +63,7 @@ plant missed-pin-forgotten exit-status 13 internal/control/catalog/catalog.go 's
 plant command-unlogged no-agents 8 internal/control/epoch/visit.go 's/v.commit(ctx, cat, change.Entries)/v.commit(ctx, cat, change.Entries[:0:0])/; s/k != nil && !k.Saved/false/'
 plant halos-ignored reshard 3 internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
 plant field-half-guarded by-value 3 client/c/guard.c 's/{span->address, span->address + span->bytes}, true/{span->address, span->address + span->bytes \/ 8192 * 4096}, true/'
-plant wrong-chunk-revisited by-value-reshard 3 internal/node/restore/revisits.go 's/ && r.ref == c.ref/ \&\& (r.ref == c.ref || len(r.chunk) > len(c.chunk) \&\& c.chunk != nil)/'
+plant half-chunk-revisited by-value-reshard 3 internal/node/restore/recent.go 's/copy(memory, chunk)/copy(memory, chunk[:len(chunk)\/2])/'
 plant rule-forgotten thinning-steps 8 internal/control/coordinator/keep.go 's/c.cat.Rule().Union(c.askedRule)/c.askedRule/'
 plant clock-runs-fast thinning-time 8 internal/control/coordinator/keep.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
 plant closed-is-complete watch 14 internal/launch/watched/rule.go 's/c.proof, later.p. = unfinished, count/later[p] = count/'

@@ -9,31 +9,21 @@ import (
 	"halyard.example/kedge/internal/format/bundle"
 )
 
-// Revisits lives in the agent's own allowance, where the garbage collector doubles it.
-const (
-	mostRecentBytes, mostRecentChunks = 96 << 20, 1024
-	mostKeptBytes                     = 40 << 20 // for about a million regions
-)
+// mostKeptBytes is enough for about a million regions. It comes out of the agent's own allowance, where the garbage collector doubles it.
+const mostKeptBytes = 40 << 20
 
 // Revisits serves ranks that ask for one array after another. Each array would otherwise
 // cost a read of whole indexes, and a small one a read of whole chunks.
 type Revisits struct {
-	mu                     sync.Mutex
-	bundles                map[uint64]*visited // nil for one that had no room
-	recent                 []recent            // the least recently used first
-	keptBytes, recentBytes int
+	mu        sync.Mutex
+	bundles   map[uint64]*visited // nil for one that had no room
+	keptBytes int
+	recent    recentChunks
 }
 
 type visited struct {
 	known  *Known
 	lookup *atlas.Lookup
-}
-
-// recent is a verified chunk. Its bytes are never changed.
-type recent struct {
-	bundle uint64
-	ref    bundle.Ref
-	chunk  []byte
 }
 
 // ReadIndex is r.ReadIndex for a new reader. It returns what the plan needs of the index. v may be nil.
@@ -85,36 +75,20 @@ func (v *Revisits) keep(r *Reader) error {
 
 // ReadCells is r.ReadCells for a small array. The next is likely to lie in the same chunks, so it keeps them.
 func (v *Revisits) ReadCells(ctx context.Context, r *Reader, reads atlas.Reads) error {
-	refs := slices.DeleteFunc(reads.Refs(), func(ref bundle.Ref) bool {
-		chunk := v.use(recent{bundle: r.Bundle.Id, ref: ref})
-		if chunk != nil {
-			reads[ref].Take(chunk)
-		}
-		return chunk != nil
-	})
+	refs := slices.DeleteFunc(reads.Refs(), func(ref bundle.Ref) bool { return v.recent.use(chunkID{r.Bundle.Id, ref}, reads[ref].Take) })
 	if len(refs) == 0 {
 		return nil
 	}
 	return r.Read(ctx, &Order{Refs: refs, Deliver: func(ref bundle.Ref, chunk []byte) error {
-		reads[ref].Take(v.use(recent{r.Bundle.Id, ref, slices.Clone(chunk)}))
+		reads[ref].Take(chunk)
+		v.recent.offer(chunkID{r.Bundle.Id, ref}, chunk)
 		return nil
 	}})
 }
 
-// use returns the bytes of a chunk, or nil if neither c nor v has them.
-func (v *Revisits) use(c recent) []byte {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if i := slices.IndexFunc(v.recent, func(r recent) bool { return r.bundle == c.bundle && r.ref == c.ref }); i >= 0 {
-		c = v.recent[i]
-		v.recent, v.recentBytes = slices.Delete(v.recent, i, i+1), v.recentBytes-len(c.chunk)
+// Close gives the chunks' memory back. v may be nil.
+func (v *Revisits) Close() {
+	if v != nil {
+		v.recent.close()
 	}
-	if c.chunk != nil {
-		v.recent, v.recentBytes = append(v.recent, c), v.recentBytes+len(c.chunk)
-	}
-	for v.recentBytes > mostRecentBytes || len(v.recent) > mostRecentChunks {
-		v.recentBytes -= len(v.recent[0].chunk)
-		v.recent = slices.Delete(v.recent, 0, 1)
-	}
-	return c.chunk
 }

@@ -34,9 +34,10 @@ type resharding struct {
 	blocks   []*atlas.Block      // that the leader has been asked about
 	needs    map[atlas.Need]bool // of those
 	sent     *pb.Wish
-	stops    []context.CancelFunc // one for each gathering
-	workers  *semaphore.Weighted  // of roundWorkers
-	revisits *restore.Revisits    // nil until a rank wishes again, as one that loads by value does for each field
+	life     context.Context // of the gatherings, or nil before the first
+	cancel   context.CancelFunc
+	workers  *semaphore.Weighted // of roundWorkers
+	revisits *restore.Revisits   // nil until a rank wishes again, as one that loads by value does for each field
 }
 
 // wish is the blocks that one rank wants.
@@ -180,9 +181,11 @@ func (rd *round) sendWishes() {
 	if r.workers == nil {
 		r.workers = semaphore.NewWeighted(roundWorkers)
 	}
-	ctx, cancel := context.WithCancel(host.Life)
-	serial, revisits := r.sent.Serial, r.revisits
-	r.waiting, r.stops = nil, append(r.stops, cancel)
+	if r.life == nil {
+		r.life, r.cancel = context.WithCancel(host.Life)
+	}
+	ctx, serial, revisits := r.life, r.sent.Serial, r.revisits
+	r.waiting = nil
 	go func() {
 		if err == nil {
 			err = rd.gather(ctx, serial, wishes, revisits)
@@ -222,13 +225,14 @@ func (r *resharding) addNeeds(saved *pb.Atlas, wishes []*wish) bool {
 
 // stop is called when the round has no ranks left.
 func (r *resharding) stop() {
-	for _, stop := range r.stops {
-		stop()
+	if r.life != nil {
+		r.cancel()
 	}
 	for _, w := range r.waiting {
 		w.buffer.Release()
 	}
-	r.waiting, r.revisits = nil, nil
+	r.revisits.Close()
+	r.waiting, r.revisits, r.life = nil, nil, nil
 }
 
 // gather fills the wishes' buffers, once the leader has answered.
