@@ -16,4 +16,4 @@ Script: gfortran-misplaces-sections. A model saved and loaded 50 forms of argume
 `contiguous` mends two, but would copy each array's interior out and back in both runs. `bind(c)` mends one, and [breaks six commoner forms](../state-by-value.md).
 A check is not possible either, since each wrong descriptor is the right one for some other section.
 
-**Why it is open.** Only the compiler can mend it. The manual names the forms to avoid. Later versions of gfortran were not tried.
+**Why it is open.** Only the compiler can mend it. The manual names the forms to avoid. gfortran 16.2 gives the same wrong values in the script's two forms. The other three were tried only with 12.2.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A model names a section of a pointer to a component, and a section of a character(:) array in a derived type. gfortran 12 passes both at the wrong address.
+# A model names a section of a pointer to a component, and a section of a character(:) array in a derived type. gfortran 12 and 16 pass both at the wrong address.
 # Right (promise 3): the saved values are those that the model held.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build gfortran-misplaces-sections.f90
