@@ -11,7 +11,8 @@ speed() { echo "$(mountpoint -d "$T/n0") $1" >"$blkio/blkio.throttle.write_bps_d
 first_at_exit 'speed 0'; at_exit 'umount -l "$T/n0"; within 10 rmdir "$memory"; within 10 rmdir "$blkio"'
 { mkdir "$memory" "$blkio" && echo 1G >"$memory/memory.limit_in_bytes"; } || no_setup "no cgroup v1"
 { mkdir "$T/n0" && truncate -s 4G "$T/image" && mkfs.ext4 -q "$T/image" && mount -o loop "$T/image" "$T/n0"; } || no_setup "no ext4 image"
-losetup --direct-io=on "$(findmnt -no SOURCE "$T/n0")" && speed 25000000 || no_setup "the disk cannot be slowed"
+rate=25000000; [ -z "$NEIGHBOR" ] || rate=4000000 # so that even a slow job grows before the disk has the copy
+losetup --direct-io=on "$(findmnt -no SOURCE "$T/n0")" && speed $rate || no_setup "the disk cannot be slowed"
 confine() { echo "$1" >"$memory/cgroup.procs" && echo "$1" >"$blkio/cgroup.procs" || no_setup "the cgroups"; }
 flags=(--drain-rate 100KB/s --restore-wait 2s)
 agent n0 r0 A "${flags[@]}"; confine "${pid[n0]}"; agent n1 r1 A "${flags[@]}"
@@ -45,7 +46,7 @@ fi
 lacks() { holds list "j[0]['bundles_short']"; }
 freed() { awk '$1 == "total_shmem" { exit $2 > 100e6 }' "$memory/memory.stat"; }
 if [ -n "$NEIGHBOR" ] && [ -z "$CONTROL" ]; then
-    ((SECONDS - began < 13)) || no_setup "the disk may have had the copy before the job grew"
+    ((SECONDS - began < (KB << 10) / rate - 1)) || no_setup "the disk may have had the copy before the job grew"
     within 60 freed || wrong "the agent keeps its buffer"
     grep -q "gave the job the memory of a copy" "$T/n0.log" || wrong "the agent waited for its disk, and handed nothing over"
 else
