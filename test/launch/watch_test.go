@@ -114,12 +114,13 @@ func TestASetThatOnlyLooksFinishedIsNotRestored(t *testing.T) {
 	require.Equal(t, "30 r.30.a\n", s.read("seen"))
 }
 
+// Its sets last longer and longer, so that a slow machine too can copy one.
 func TestAProgramThatKeepsOnlyItsLastSet(t *testing.T) {
 	s := newScripted(t)
 	s.gates("pause")
 	j := s.run("--watch DIR/r.{step} --done DIR/r.{step} "+anySize, `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* $(cat r.*) >seen; exit; fi
-		for ((step = 1; ; step++)); do echo $step >new; mv new r.$step; rm -f r.$((step - 1)); pause; [ ! -e fail ]; done`)
+		for ((step = 1; ; step++)); do echo $step >new; mv new r.$step; rm -f r.$((step - 1)); for ((i = 0; i < step; i += 2)); do pause; done; [ ! -e fail ]; done`)
 	j.await("a save", func() bool {
 		answer, _ := s.Do(s.Context(), &pb.Command{Verb: pb.Command_LIST})
 		return len(answer.GetCheckpoints()) > 1
