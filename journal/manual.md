@@ -30,3 +30,21 @@ a row are so, the third is saved".
 The first pass came to 14,000 words, well under the aim of 16,000. Comparing it with the old text showed why: it had
 dropped limits and reasons along with the repetition, such as the rule for sea ice and what `--wire plain` gives up. Those
 went back in, and so did the metrics, whose names no `--help` gives. The byte-level formats were left as they were.
+
+## A second pass, after state by value
+
+Many changes had each edited only their own lines, and the manual had grown to 25,000 words. A model read all of it against `--help` and parts of the code.
+It then followed the README and the pages for Fortran, Python and `--watch` as an ordinary user, each through a rehearsal.
+
+Searching the source for each flag, variable and call that the manual names found nothing stale. The errors were in facts that had two homes, of which a change had mended one:
+
+- The bundle's page derived a directory's name from the bundle's ID, and the format's page from its position. A real store showed that the second is right.
+- Promise 8 knew `--delete` as the only way to lose one's own files, though `--prune` had come.
+- One page still counted the thread that told of pins. Another had all pins wait for the store, which a pinned call no longer does.
+- A sick disk was described on four pages.
+
+Those with several homes now have one, or a link. A search for the names that the code creates found over a dozen that the format's page lacked.
+The Fortran sketch never closed Kedge, for which `kedge run` exits with 70.
+
+Removing repetition saved only a few hundred words, and the missing names took most of them back. Nearly all that is left is a limit, a reason, a format or a figure.
+To reach 16,000 words, the product needs fewer rules, or the formats and figures need another home.

@@ -46,7 +46,7 @@ advised to take a last checkpoint and exit. A second signal ends the job at once
 and a third gives up the drain.
 
 With --watch, COMMAND need not call Kedge. It starts from the files of step
-$KEDGE_RESTORED_STEP, which is 0 at first, and a stop waits for its next set.
+$KEDGE_RESTORED_STEP, which is 0 if there are none, and a stop waits for its next set.
 
 Exit status: 0 if the job finished, 75 if it stopped and the same command will
 resume it, 70 if it failed. Any other is an error of Kedge's own.`,
