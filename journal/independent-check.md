@@ -96,3 +96,37 @@ ending that launch after a node's loss, so the error was right, and the next lau
 
 A second recorder, by another author, ran before and after the last fixes. Its three runs had 807 faults, 4,725 saves and 1,543 restores, and found no violation.
 Of those restores, 123 began while a node's own copy was being written. It caught both faults that were planted for it. It does not check access, deletion, watched files or other layouts.
+
+## A record of every interface
+
+A model that wrote none of the code recorded six jobs at once: Fortran, Python, `kedge files`, SCR, VeloC and `--watch`. Its recorder is not in the repository.
+Each job had six nodes in three racks and a store server. One rank held most of its 2 to 6 MB, and every value was a function of the step and the place.
+Fortran and Python changed their ranks and blocks between runs, used copy-on-write in half of them, and had outputs.
+
+Nodes, racks and leaders were killed, frozen, wiped or given an old disk, often while the store was killed or frozen. Between those came rollbacks,
+new allocations, purged files, backups put back, replaced runs that saved on, and runs that had not restored.
+
+| In three records of 200 to 300 s | Count |
+|---|---|
+| Faults; those that hit a leader; store outages | 518; 296; 247 |
+| Saves; restores; those on another layout; outputs compared | 3,352; 785; 197; 874 |
+| Pins; during a leader's fault; during a fault with a store outage | 847; 335; 365 |
+| Allocations; rollbacks; purges; backups | 82; 40; 38; 22 |
+| Lies planted in the records, for all 15 promises; those caught | 237; 237 |
+
+No restore gave a wrong byte or row, or too old a checkpoint. Promise 13 was broken in two ways. [A drain succeeded without a pin](bugs/drain-wait-passes-cut-pin.md) 13 times, and not in the record after its fix.
+[A pin went with its nodes](bugs/pin-owed-while-store-is-away.md) 8 times, which is open. Twice, `kedge run` began during a fault on agents that it had not started, and exited with 2 or 3 instead of waiting.
+
+These alarms were the recorder's:
+
+- A block that has not moved gets its own saved halo back, even if other blocks have moved.
+- A lost pin whose record has gone is listed by its ID, with step 0.
+- `VELOC_Restart_test` gave `VELOC_FAILURE` when its agent was killed. VeloC has that one result for an error and for no version.
+
+In a trial, three frozen processes ended by `SIGHUP`. No sender was found, and it did not recur.
+
+The recorder did not cut power or links, fill disks or use MPI in Fortran or Python. Only the watched job took a step twice.
+For promises 7, 10 and 11 it looked only at the default caps, the credentials' mode and one foreign file.
+
+The same model read the scripts that had been changed for owed pins. Six of the seven still fail on 0.3.0, and `exit-status` still catches `missed-pin-forgotten`.
+The seventh, `saved-pin-called-missed`, passes with the guard in `newMiss` taken out, since ranks no longer repeat their pins.
