@@ -78,6 +78,19 @@ func (s *supervisor) misfit() string {
 	return ""
 }
 
+// unplaced reports whether a Slurm script has ranks on a spare, though its run's name did not give that away.
+// After a relaunch they might be an earlier launch's, and a lone process may be on the script's own node.
+func (s *supervisor) unplaced(run *pb.RunStatus) bool {
+	if !s.layout.scheduled || s.layout.direct || s.launches > 1 || run.GetSize() < 2 {
+		return false
+	}
+	slots := positions(s.layout.slots)
+	return slices.ContainsFunc(s.status.Nodes, func(n *pb.NodeStatus) bool {
+		_, working := slots[n.Hello.GetName()]
+		return n.Connected > 0 && !working
+	})
+}
+
 // refused reports whether the run's checkpoints are refused for a reason that a relaunch would not change.
 func (s *supervisor) refused() bool {
 	const cause = "unrestored"

@@ -178,10 +178,13 @@ func (s *site) ownSrun(ctx context.Context, name string, hosts []string, args ..
 }
 
 // stepEnv sets the defaults of the job's steps.
-func stepEnv(l launcher) []string {
-	// A step with a task on a silent node keeps its CPUs until Slurm gives the node up.
-	env := []string{"SLURM_OVERLAP=1"}
-	if l == srun { // mpirun has srun start its own daemons
+func stepEnv(l launcher) (env []string) {
+	// A step with a task on a silent node keeps its CPUs until Slurm gives the node up. A script's own steps may mean to queue.
+	if l != script {
+		env = append(env, "SLURM_OVERLAP=1")
+	}
+	// Only srun sees the crash of a rank that has not opened Kedge. mpirun has srun start its own daemons.
+	if l < mpirun {
 		env = append(env, "SLURM_KILL_BAD_EXIT=1")
 	}
 	return env

@@ -214,7 +214,7 @@ func (s *site) placeOnHosts(p plan, args, env []string) (_, _ []string, err erro
 	if socket := p.nodes[0].Socket; !slices.ContainsFunc(p.nodes, func(n *pb.Hello) bool { return n.Socket != socket }) {
 		env = append(env, "KEDGE_SOCKET="+socket)
 	}
-	if s.inSlurm() && s.launcher != script {
+	if s.inSlurm() {
 		env = append(env, stepEnv(s.launcher)...)
 	}
 	switch {
@@ -229,7 +229,7 @@ func (s *site) placeOnHosts(p plan, args, env []string) (_, _ []string, err erro
 			env = append(env, stepNodesEnv(s.job, hosts)...)
 		}
 		args, err = placeSrun(s.parts, hosts, len(s.job), s.scratch)
-	case s.mustUseStep() && s.Spares > 0:
+	case s.mustUseStep():
 		env = append(env, "KEDGE_RUN="+rankenv.UnplacedPrefix+p.run)
 	}
 	return args, env, err

@@ -106,18 +106,20 @@ func setenv(env []string) {
 	}
 }
 
-// mustUseStep reports whether only Step can be known to place a script's ranks as Kedge does. With --launcher, the user vouches for that.
+// mustUseStep reports whether a Slurm script's plain srun would start other ranks than the job's. With --launcher, the user vouches for them.
 func (s *site) mustUseStep() bool {
-	return s.launcher == script && !s.Launcher && len(s.shape.names) > 1
+	return s.launcher == script && !s.Launcher && (s.Spares > 0 || s.Ranks > 1) // a program of one rank needs no srun
 }
 
 func isUnplaced(variable string) bool {
 	return strings.HasPrefix(variable, "KEDGE_RUN="+rankenv.UnplacedPrefix)
 }
 
-// admitSet does for a watched program, which calls no agent, what agents do for an unplaced run. Files on the nodes go back to their slots, so they need placed ranks too.
+// admitSet does for a watched program, which calls no agent, what agents do for an unplaced run.
+// Files on the nodes go back to their slots, and a rank elsewhere would silently lose its own, so there --launcher is not enough.
 func (s *site) admitSet(onNodes bool) error {
-	if s.mustUseStep() && (s.Spares > 0 || onNodes) && !hasNote(s.scratch, stepStarted) {
+	bySlot := onNodes && s.launcher == script && s.inSlurm() && len(s.shape.names) > 1
+	if (s.mustUseStep() || bySlot) && !hasNote(s.scratch, stepStarted) {
 		return rankenv.ErrUnplaced
 	}
 	return nil

@@ -242,6 +242,9 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if s.refused() {
 		s.out.kill = true
 		s.end(refusal(run))
+	} else if s.unplaced(run) {
+		s.out.kill = true
+		s.end(Result{Outcome: GaveUp, Reason: rankenv.ErrUnplaced.Error()})
 	} else if s.fenced() {
 		s.out.kill = true
 		s.replaced()

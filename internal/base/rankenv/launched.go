@@ -21,5 +21,5 @@ func Launched() string {
 const UnplacedPrefix = "unplaced-"
 
 // ErrUnplaced is that refusal.
-var ErrUnplaced = errcode.New(errcode.Mismatch, "the script has started ranks that Kedge did not place, and the job has spares or keeps watched files on its nodes; "+
-	"put `kedge launch --` before the srun or mpirun, as in: kedge launch -- srun ./model")
+var ErrUnplaced = errcode.New(errcode.Mismatch, "the script has started ranks that Kedge did not place, and the job has --spares, --ranks, or watched files on its nodes; "+
+	"put `kedge launch --` before each srun or mpirun, as in: kedge launch -- srun ./model")

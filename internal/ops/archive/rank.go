@@ -37,6 +37,9 @@ func ThisProcess() (Process, error) {
 	if err != nil || count <= 1 {
 		return Process{Count: 1, run: "command-" + rand.Text()}, err
 	}
+	if run := os.Getenv("KEDGE_RUN"); strings.HasPrefix(run, rankenv.UnplacedPrefix) {
+		return Process{index, count, run, run}, nil // by this name, agents refuse it
+	}
 	launch := rankenv.Launch()
 	if launch == "" {
 		return Process{}, errcode.New(errcode.Invalid, "this launcher gives its ranks no common name; set KEDGE_RUN to one that is new at each launch")
