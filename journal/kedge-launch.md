@@ -22,4 +22,5 @@ With spares, an old script would run on the spares too, and fail only at the fir
 A watched program calls no agent. Its first set is refused instead, if the script has never used `kedge launch`. That also holds with no spares if the files are on the nodes' disks,
 since Slurm may put a rank on another node than the stand-in did, where it would find no file and begin again. Porting upgrade-moves-rank-from-files showed that the design had missed this.
 
-Three scripts are not refused: one that has `--launcher`, one whose program names its own run, and a watched one that uses `kedge launch` for something else but not for its model.
+At first [several old scripts escaped](bugs/old-scripts-not-refused.md), and [a plain srun outlived a crash](bugs/plain-srun-outlives-crash.md).
+One that uses `kedge launch` for something else, but not for a model that never calls Kedge, [is still not refused](bugs/half-ported-script-loses-rank.md).

@@ -1,0 +1,18 @@
+# A script that places its set-up but not its model loses a rank
+
+Script: `half-ported-script-loses-rank.sh`. A model that tested [`kedge launch`](../kedge-launch.md) showed what this gap in its refusal costs. **It is open.**
+
+**How it shows.** A watched script with a spare runs `kedge launch -- srun mkdir`, and then a plain `srun ./model`, whose files are on the nodes' disks. The third rank runs on the spare, which has no watcher.
+On fresh disks it finds no file and begins again. The job ends with 0, and that rank's sum is 15 in place of 21. By the code, a loop that places `kedge files` but not its model does the same.
+
+It takes a script that was changed in part, against the manual, and a model that begins again without a word if a rank has no file. 0.4.0 placed every srun.
+
+**Why it is open.** Such a model never calls Kedge, so nothing says which command it is.
+
+| Idea | Why it was not built |
+|---|---|
+| Accept only sets that appear while a `kedge launch` runs | A right script may rename its set after the model has ended. |
+| Refuse a step that Slurm lists on a spare | It cannot tell a model from a `cp`. |
+| Have a watcher on each spare report new files that match | This is exact for watched jobs, and is the way on. It needs watchers that are no ranks, and that may die without ending the job. |
+
+**The way round it.** Put `kedge launch --` before the model's srun.
