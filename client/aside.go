@@ -28,3 +28,10 @@ func PutUnusedOutputBack(name string) error {
 	var text [C.KEDGE_ERROR_BYTES]C.char
 	return errorOf(C.kdg_put_back_unused(s.add(name), &text[0]), &text[0])
 }
+
+// OutputEpoch returns the highest epoch that may have an output, or 0. It serves `kedge run`, and may change in any release.
+func OutputEpoch(name string) uint64 {
+	var s cStrings
+	defer s.free()
+	return uint64(C.kdg_output_epoch(s.add(name)))
+}

@@ -44,6 +44,7 @@
 #include "c/settings.c"
 #include "c/snapshot.c"
 #include "c/spare.c"
+#include "c/stamp.c"
 #include "c/status.c"
 #include "c/strided.c"
 #include "c/survey.c"

@@ -58,6 +58,8 @@ A renamed file keeps its inode, and an NFS client can follow a cached name to it
 A model that empties one of those from another node, within its cache's time, can still lose it. This was reasoned from NFS's rules, and not tried.
 
 ## Cost
+These figures are from before a restore made a spare copy. See [the later ones](outputs-last-gaps.md#what-a-restore-costs).
+
 Seconds from naming the outputs to the end of the restore, for one rank. The two releases took turns, three times, on a machine with a load of 86 on 32 cores.
 
 | Outputs | 0.4.0, which cut in place | Now |

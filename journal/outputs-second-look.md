@@ -52,4 +52,4 @@ Of 29 runs, 27 matched. One was the full disk under gfortran. The other left a h
 ## A replaced allocation
 Its own leader vouched for a rank that named next month's file, which then took the place of the successor's: `cut-off-allocation-begins-output.sh`.
 The leader now follows each answer with a look at the store log. A new output waits for that second answer only if its name or directory is taken, so a new month begins as before during an outage.
-[A restore in such an allocation](bugs/cut-off-allocation-restores.md) is still open.
+[A restore in such an allocation](bugs/cut-off-allocation-restores.md) was [closed later](outputs-last-gaps.md).

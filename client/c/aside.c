@@ -86,7 +86,7 @@ static int copied_aside_step(const struct berth *b, char *text) {
   snprintf(copy, sizeof copy, "%s-copy", b->home);
   int to = fstat(from, &info) ? -1 : open(copy, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
   if (to >= 0) kdg_inherit_access(to, &info);
-  if (to < 0 || !kdg_copy_bytes(from, 0, info.st_size, to, 0) || fsync(to) || rename(copy, b->aside)) code = kdg_output_error(text, "copy", b->name);
+  if (to < 0 || !kdg_copy_bytes(from, 0, info.st_size, to, 0) || !kdg_copy_stamp(from, to) || fsync(to) || rename(copy, b->aside)) code = kdg_output_error(text, "copy", b->name);
   if (code && to >= 0) unlink(copy);
   kdg_close(&to);
   close(from);
@@ -112,6 +112,14 @@ static int take_step(int (*step)(const struct berth *, char *), const char *name
   bool lasting = errno == EACCES || errno == EPERM || errno == EROFS || errno == ENOTDIR || errno == ELOOP || errno == ENAMETOOLONG;
   free(b);
   return code == KEDGE_ESYSTEM && lasting ? KEDGE_EINVAL : code;
+}
+
+uint64_t kdg_output_epoch(const char *name) {
+  char why[KEDGE_ERROR_BYTES];
+  struct berth *b;
+  uint64_t epoch = kdg_new_berth(name, "", NO_RANK, &b, why) ? 0 : kdg_latest_epoch(b);
+  free(b);
+  return epoch;
 }
 
 int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]) { return take_step(as_copy ? copied_aside_step : aside_step, name, "", text); }

@@ -7,6 +7,8 @@
 #include "kedge.h"
 
 #pragma GCC visibility push(hidden)
+/* As kdg_latest_epoch, or 0 if the name leads to no directory. */
+uint64_t kdg_output_epoch(const char *name);
 /* Frees the name, so that a program which empties that file as it starts cannot empty the saved rows.
  * as_copy is for a name that the program is known to open. */
 int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]);

@@ -179,7 +179,7 @@ static bool remove_run_directory(const struct berth *b, const char *run) {
 }
 
 bool kdg_remove_run(const struct berth *b, const char *run) {
-  static const char *const endings[] = {".fed-new", ".fed", ".spare-new", ".spare", ".left", ".keeper"};
+  static const char *const endings[] = {".fed-new", ".fed", ".spare-new", ".spare", ".left", ".keeper", ".epoch"};
   char path[BERTH_PATH_BYTES];
   bool removed = kdg_disarm_run(b, run) && remove_run_directory(b, run);
   for (size_t i = 0; removed && i < sizeof endings / sizeof *endings; i++) removed = is_unlinked(kdg_run_entry(b, run, endings[i], path));

@@ -7,6 +7,7 @@
  *   .NAME.kedge/RUN.keeper   names the rank that acts for them all, and shows that the leader has accepted the run
  *   .NAME.kedge/RUN.left     shows that too, once that rank has left
  *   .NAME.kedge/RUN.link1-2  links that wait to become NAME
+ *   .NAME.kedge/RUN.epoch    see stamp.c
  *   .NAME.kedge/RUN.fed      see feed.c
  *   .NAME.kedge/RUN.spare    see spare.c; it may be left as NAME.kedge-spare
  */
@@ -20,6 +21,8 @@ enum { RUN_DIGITS = 16, NO_RANK = -1, BERTH_PATH_BYTES = PATH_MAX + 512 };
 
 /* How long a file system's client may go on denying a name that its server has. */
 #define CACHE_PATIENCE (120 * SECOND)
+
+#define ANY_EPOCH UINT64_MAX
 
 #define NOT_APPENDED "has been emptied, moved or rewritten; open its path only to append, as with \"a\" or position='append'"
 
@@ -38,6 +41,8 @@ struct berth {
   char run[RUN_DIGITS + 1];
   int rank;
   bool fed, flushed; /* as --output and --output-flushed say */
+  bool relayed;      /* another process was writing the program's file when the rank opened Kedge */
+  uint64_t epoch;    /* the run's, once the leader has accepted it */
 
   /* The rest is cleared when the rank leaves. */
   struct tenure {
@@ -45,6 +50,7 @@ struct berth {
     bool live;         /* the file has begun as this run's version of the output */
     int64_t staged_at; /* when the earlier runs were listed, or 0 */
     enum voucher by;   /* the store, if the run would take the place of any file */
+    bool outranked;    /* a later epoch may have the output, so even a restore needs the store */
     bool settled;      /* the leader has since shown the run to be current, and the rank has done its part of taking over */
     struct items earlier;
     bool filled, away; /* by a restore to `mark`, which may have found no file */
@@ -98,6 +104,12 @@ bool kdg_update_spare(const struct berth *b, int64_t bytes);
 int kdg_prefer_spare(const struct berth *b, const char *name, int *fd, struct stat *info, char *text);
 /* KEDGE_EUNSAFE says that the run's file has lost rows, and that the spare has been left for that reason. */
 int kdg_leave_spare(const struct berth *b, char *text);
+
+/* stamp.c */
+bool kdg_stamp_run(const struct berth *b);
+bool kdg_copy_stamp(int from, int to);
+/* The highest epoch that has the output or has finished it: 0 if none has, or ANY_EPOCH if the file system cannot tell. */
+uint64_t kdg_latest_epoch(const struct berth *b);
 
 /* takeover.c */
 /* Fails if the program or a script has the output open by its public name. */

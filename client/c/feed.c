@@ -9,6 +9,9 @@
 enum { FED_END_BYTES = 64 << 10 };
 
 int kdg_check_feed(const struct berth *b, char *text) {
+  if (b->relayed && !kdg_is_open_here(b->place, OPEN_TO_WRITE))
+    return kdg_say(text, KEDGE_EINVAL, "another process than rank %d writes the output \"%s\", and rows that pass through srun, mpirun or a pipe "
+                   "arrive too late for their checkpoint; have the rank write the file itself, or redirect in a wrapper around the rank", b->rank, b->name);
   if (b->flushed || !kdg_is_open_in_job(b->place)) return KEDGE_OK;
   return kdg_say(text, KEDGE_EINVAL, "the program or its script keeps the output \"%s\" open, so rows may be waiting in its buffer, and a crash would lose them; "
                  "have it flush the file before each restore and checkpoint call, and give `kedge run` the flag --output-flushed", b->name);

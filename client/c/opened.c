@@ -18,7 +18,7 @@ static bool is_opened_so(const char *process, const char *fd, enum opened how) {
 }
 
 static DIR *list_descriptors(const char *process) {
-  char path[64];
+  char path[PATH_MAX];
   snprintf(path, sizeof path, "/proc/%s/fd", process);
   return opendir(path);
 }
@@ -57,17 +57,37 @@ static pid_t parent_of(const char *process) {
   return parent;
 }
 
+static void list_written(const char *process, struct items *written) {
+  char name[PATH_MAX];
+  DIR *fds = list_descriptors(process);
+  for (const char *fd; (fd = next_descriptor(fds, name));)
+    if (*name == '/' && !kdg_find(written, name) && is_opened_so(process, fd, OPEN_TO_WRITE)) kdg_add(written, name);
+  if (fds) closedir(fds);
+}
+
+static struct items written_on_node;
+
+static void list_nodes_files(void) {
+  DIR *processes = opendir("/proc");
+  for (const struct dirent *e; processes && (e = readdir(processes));)
+    if (atoi(e->d_name) > 0) list_written(e->d_name, &written_on_node);
+  if (processes) closedir(processes);
+}
+
+bool kdg_is_written_on_node(const char *real) {
+  static pthread_once_t once = PTHREAD_ONCE_INIT;
+  pthread_once(&once, list_nodes_files);
+  return kdg_find(&written_on_node, real);
+}
+
 /* It is read only once, since a launcher has many descriptors and a rank may have many outputs. */
 static struct items written_by_ancestors;
 
 static void list_ancestors_files(void) {
-  char process[16], name[PATH_MAX];
+  char process[16];
   for (pid_t pid = getppid(); pid > 0; pid = parent_of(process)) {
     snprintf(process, sizeof process, "%d", pid);
-    DIR *fds = list_descriptors(process);
-    for (const char *fd; (fd = next_descriptor(fds, name));)
-      if (*name == '/' && is_opened_so(process, fd, OPEN_TO_WRITE)) kdg_add(&written_by_ancestors, name);
-    if (fds) closedir(fds);
+    list_written(process, &written_by_ancestors);
   }
 }
 

@@ -12,12 +12,37 @@ struct ward {
 
 static struct ward *ward(const struct item *item) { return (struct ward *)item->text; }
 
+enum { MOST_DIRECTORY_BYTES = 1024 };
+
+/* Adds the directory from which an output was named, with its last slash. Any byte but a printable one of ASCII is written as %XX. */
+static void describe_directory(char *end, const char *name, const char *absolute) {
+  size_t bytes = strlen(absolute) - strlen(name);
+  if (*name == '/' || bytes > MOST_DIRECTORY_BYTES || strcmp(absolute + bytes, name) || absolute[bytes - 1] != '/') return;
+  end = stpcpy(end, "directory=");
+  for (const unsigned char *c = (const unsigned char *)absolute; bytes--; c++) end += sprintf(end, *c < ' ' || *c > '~' || *c == '%' ? "%%%02X" : "%c", *c);
+  strcpy(end, "\n");
+}
+
+static bool saved_directory(const kedge_t *k, const char *name, char directory[MOST_DIRECTORY_BYTES + 1]) {
+  const struct item *saved = kdg_find(&k->saved_items, name);
+  struct value v = kdg_value(saved ? saved->text : NULL, "directory=");
+  int bytes = 0;
+  for (int at = 0; at < v.bytes && bytes < MOST_DIRECTORY_BYTES; at++) {
+    unsigned char c = (unsigned char)v.text[at];
+    if (c == '%' && sscanf(v.text + at + 1, "%2hhx", &c) == 1) at += 2;
+    directory[bytes++] = (char)c;
+  }
+  directory[bytes] = 0;
+  return *directory == '/';
+}
+
 /* Release 0.2.0 saved a mark's first word, and 0.3.0 its first three. */
-int kdg_protect_mark(kedge_t *k, const char *name, struct mark *mark, uint64_t bytes) {
+int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes) {
   int64_t words = (int64_t)(bytes / sizeof(int64_t));
   int code = kedge_protect_same(k, name, mark, "i8", words > 1, &words, KEDGE_ORDER_C);
   char description[MAX_DESCRIPTION];
   if (!code) snprintf(description, sizeof description, "%soutput=1\n", kdg_find(&k->regions, name)->text);
+  if (!code && b) describe_directory(description + strlen(description), name, b->name);
   return code ? code : kedge_describe(k, name, description);
 }
 
@@ -34,7 +59,7 @@ int kdg_protect_wards(kedge_t *k) {
     struct item *item = kdg_add(&k->wards, saved->name);
     if (!item || !(item->text = calloc(1, sizeof(struct ward)))) return kdg_remove(&k->wards, saved->name), kdg_fail_errno(k, "list the saved outputs");
     item->placed = kdg_find(&k->unfilled, saved->name);
-    code = kdg_protect_mark(k, saved->name, &ward(item)->mark, saved->bytes);
+    code = kdg_protect_mark(k, saved->name, NULL, &ward(item)->mark, saved->bytes);
   }
   return code;
 }
@@ -48,13 +73,33 @@ void kdg_unprotect_wards(kedge_t *k) {
   }
 }
 
+/* Changes the guardian's directory to the ward's. The saved path will not do, since this job may be a copy of the one that lies there.
+ * So the guardian goes by an output of its own, to see what has become of the directory that the two had in common. */
+static void find_wards_directory(const kedge_t *k, const char *name, char directory[PATH_MAX]) {
+  char wards[MOST_DIRECTORY_BYTES + 1], own[MOST_DIRECTORY_BYTES + MAX_NAME + 1];
+  if (!saved_directory(k, name, wards)) return;
+  for (const struct item *output = k->outputs.at; output < k->outputs.at + k->outputs.count; output++) {
+    const struct berth *b = kdg_berth_of(k, output);
+    if (!b || !saved_directory(k, output->name, own)) continue;
+    size_t common = 0;
+    for (size_t i = 0; own[i] && own[i] == wards[i]; i++)
+      if (own[i] == '/') common = i;
+    const char *below = strcat(own, output->name) + common;
+    int above = (int)strlen(b->name) - (int)strlen(below);
+    if (above < 0 || strcmp(b->name + above, below)) continue;
+    snprintf(directory, PATH_MAX, "%.*s%s", above, b->name, wards + common);
+    return;
+  }
+}
+
 /* It makes no directory for a file that has been moved away. */
 static int join_ward(const kedge_t *k, const char *name, struct berth **berth, char *why) {
   char directory[PATH_MAX] = "", absolute[PATH_MAX + MAX_NAME + 2];
   struct stat info;
   bool found = false;
-  if (*name != '/' && !getcwd(directory, sizeof directory)) return kdg_output_error(why, "find the directory of", name);
-  snprintf(absolute, sizeof absolute, "%s%s%s", directory, *directory ? "/" : "", name);
+  if (*name != '/' && !getcwd(directory, sizeof directory - 1)) return kdg_output_error(why, "find the directory of", name);
+  if (*name != '/') find_wards_directory(k, name, strcat(directory, "/"));
+  snprintf(absolute, sizeof absolute, "%s%s", directory, name);
   int code = kdg_new_berth(absolute, k->run, NO_RANK, berth, why);
   if (code) return errno == ENOENT ? KEDGE_OK : code;
   const char *traces[] = {(*berth)->home, (*berth)->aside, (*berth)->place};
@@ -70,6 +115,7 @@ int kdg_join_wards(kedge_t *k) {
   for (const struct item *item = k->wards.at; item < k->wards.at + k->wards.count; item++) {
     int code = join_ward(k, item->name, &ward(item)->berth, why);
     if (code) return kdg_fail(k, code, "%s", why);
+    if (ward(item)->berth) ward(item)->berth->epoch = kdg_run_epoch(k);
   }
   return KEDGE_OK;
 }
@@ -108,6 +154,8 @@ int kdg_cut_orphans(kedge_t *k) {
   bool any = false;
   int code = for_wards(k, leave_if_owned, &any);
   if (!code) code = for_wards(k, fill_ward, &any);
+  for (const struct item *item = k->wards.at; !code && item < k->wards.at + k->wards.count; item++)
+    if (ward(item)->berth) code = kdg_check_not_outranked(k, ward(item)->berth);
   if (code || !any) return code;
   if (!kdg_await_vouch(k, BY_LEADER, k->required_timeout))
     return kdg_fail(k, KEDGE_ETIMEOUT, "the leader did not let rank %d cut back the outputs of the ranks that have gone; run the job again", k->rank);

@@ -21,6 +21,16 @@ static struct output *protected_output(const kedge_t *k, const struct item *item
 
 struct berth *kdg_berth_of(const kedge_t *k, const struct item *output) { return protected_output(k, output) ? protected_output(k, output)->berth : NULL; }
 
+/* See epochSpan in internal/control/catalog. */
+uint64_t kdg_run_epoch(kedge_t *k) { return kdg_read_status(k), k->published.run_number / 1000000000; }
+
+/* Epochs start again in a new store, and go back with a backup. */
+int kdg_check_not_outranked(kedge_t *k, const struct berth *b) {
+  if (!b->t.outranked || k->vouched[BY_STORE] >= b->t.staged_at || kdg_await_vouch(k, BY_STORE, k->required_timeout)) return KEDGE_OK;
+  return kdg_fail(k, KEDGE_ETIMEOUT, "a later allocation may have the output \"%s\", and the store has not shown this one to be current; "
+                  "end this one if it has been replaced, or else run it again once the store is back", b->name);
+}
+
 static int no_answer(kedge_t *k, bool required) {
   return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
                   k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");
@@ -35,6 +45,7 @@ static void enliven_outputs(kedge_t *k) {
 }
 
 static void pass_vouches(kedge_t *k, int64_t verdict_at) {
+  k->survey->epoch = kdg_run_epoch(k);
   for (int by = 0; by < VOUCHERS; by++) k->survey->vouched[by] = verdict_at ? verdict_at : k->vouched[by];
 }
 
@@ -72,7 +83,7 @@ static int add_output(kedge_t *k, const char *name, const char *directory, struc
   if ((o->berth && !kdg_enrol_output(k, o->berth->name, false)) || !kdg_enrol_output(k, s->berth->name, true)) return kdg_fail_errno(k, "remember the output");
   o->berth = s->berth, o->marked_in = k->calls;
   kdg_update_roll(k, 0);
-  return kdg_protect_mark(k, name, &o->mark, sizeof o->mark);
+  return kdg_protect_mark(k, name, o->berth, &o->mark, sizeof o->mark);
 }
 
 int kdg_admit_given_outputs(kedge_t *k) {
@@ -82,6 +93,7 @@ int kdg_admit_given_outputs(kedge_t *k) {
     int code = add_output(k, name, kdg_env("KEDGE_OUTPUT_DIR"), &b);
     if (code) return code;
     b->fed = true, b->flushed = kdg_env("KEDGE_OUTPUT_FLUSHED");
+    b->relayed = !kdg_is_open_here(b->place, OPEN_TO_WRITE) && kdg_is_written_on_node(b->place);
   }
   return KEDGE_OK;
 }
@@ -237,13 +249,13 @@ int kdg_fit_outputs(kedge_t *k, bool to_saved) {
     if (!o || (!o->unsaved && !protected_output(k, item))) continue;
     if (o->unsaved && !to_saved) {
       o->unsaved = false, o->mark = (struct mark){.bytes = NO_OUTPUT};
-      code = kdg_protect_mark(k, item->name, &o->mark, sizeof o->mark);
+      code = kdg_protect_mark(k, item->name, o->berth, &o->mark, sizeof o->mark);
     } else if (!saved && to_saved && !o->unsaved && (k->saved_ranks || o->berth->fed)) {
       o->unsaved = true;
       code = kedge_unprotect(k, item->name);
     } else if (saved && (saved->bytes == offsetof(struct mark, sum) || saved->bytes == offsetof(struct mark, summed))) {
       memset((char *)&o->mark + saved->bytes, 0, sizeof o->mark - saved->bytes);
-      code = kdg_protect_mark(k, item->name, &o->mark, to_saved ? saved->bytes : sizeof o->mark);
+      code = kdg_protect_mark(k, item->name, o->berth, &o->mark, to_saved ? saved->bytes : sizeof o->mark);
     }
   }
   return code;
@@ -257,9 +269,15 @@ static int rewind_own_outputs(kedge_t *k, bool trial) {
   if (!trial) return enliven_outputs(k), advance_outputs(k, kdg_now());
   for (size_t i = 0; i < k->outputs.count; i++) {
     const struct output *o = protected_output(k, &k->outputs.at[i]);
+    if (o) o->berth->epoch = kdg_run_epoch(k);
     if (o && kdg_restore_output(s, o->berth, o->mark)) return kdg_fail(k, s->code, "%s", s->error);
   }
-  return KEDGE_OK;
+  int code = KEDGE_OK;
+  for (size_t i = 0; !code && i < k->outputs.count; i++) {
+    const struct berth *b = kdg_berth_of(k, &k->outputs.at[i]);
+    if (b) code = kdg_check_not_outranked(k, b);
+  }
+  return code;
 }
 
 int kdg_rewind_outputs(kedge_t *k, bool trial) {

@@ -85,6 +85,7 @@ static void sum_rest(const struct survey *s, const char *path, struct followed *
 
 static int advance_berth(struct survey *s, struct berth *b, char *why) {
   if (!b->t.live || b->t.settled) return KEDGE_OK;
+  b->epoch = s->epoch;
   int code = b->t.staged_at || !s->accepted ? KEDGE_OK : kdg_stage_berth(b, why);
   if (b->t.staged_at && b->t.staged_at <= s->vouched[b->t.by]) code = kdg_take_over(b, why);
   if (!b->t.settled && (!s->unsettled || b->t.by > s->awaited)) s->awaited = b->t.by;

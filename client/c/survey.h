@@ -18,6 +18,7 @@ struct survey {
   const char *name, *run;
   int rank;
   struct mark mark;
+  uint64_t epoch;            /* the run's */
   bool accepted;             /* the leader has accepted the run */
   int64_t vouched[VOUCHERS]; /* the latest time at which the run is known to have been current */
   bool unsettled;            /* after a survey: some berth waits for a later time */
@@ -27,8 +28,11 @@ struct survey {
 #pragma GCC visibility push(hidden)
 /* output.c. It takes an item of k->outputs, and gives NULL if that has been withdrawn. */
 struct berth *kdg_berth_of(const kedge_t *k, const struct item *output);
-/* orphans.c */
-int kdg_protect_mark(kedge_t *k, const char *name, struct mark *mark, uint64_t bytes);
+uint64_t kdg_run_epoch(kedge_t *k);
+/* For a berth that a restore has filled. If it is outranked, this waits for the store to show that the run is current even so. */
+int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
+/* orphans.c. b is NULL for a mark that will not be saved. */
+int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
 /* given.c. The first lists the names that --output gives to this rank, from an index of 0. */
 bool kdg_next_given(const kedge_t *k, int *index, char name[MAX_NAME + 1]);
 /* Both refuse a file that --output gives to rank 0, on any other rank that names it or has written to it. */

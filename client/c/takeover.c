@@ -70,11 +70,12 @@ static bool is_vacant(const struct berth *b) {
 
 int kdg_stage_berth(struct berth *b, char *text) {
   if (!b->fed && !b->left && kdg_check_not_held(b, text)) return KEDGE_EINVAL;
-  if (!elect_keeper(b) || (b->t.keeper && !b->t.settled && !stage_links(b)))
+  if ((!b->t.settled && !kdg_stamp_run(b)) || !elect_keeper(b) || (b->t.keeper && !b->t.settled && !stage_links(b)))
     return kdg_say(text, KEDGE_ESYSTEM, "cannot make a link for the output \"%s\": %s; an output needs a file system with room, and with symbolic links", b->name, kdg_strerror(errno));
   /* A leader that is cut off from a newer allocation would still call this run current. */
   if (b->lost && b->t.earlier.count) return kdg_say(text, KEDGE_EUNSAFE, "another run has taken the output \"%s\" over; end this one", b->name);
   b->t.by = b->t.keeper && !b->t.settled && !is_vacant(b) ? BY_STORE : BY_LEADER;
+  b->t.outranked = b->t.by == BY_STORE && kdg_latest_epoch(b) > b->epoch;
   b->t.staged_at = kdg_now();
   return KEDGE_OK;
 }

@@ -11,8 +11,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/outputs"
+	"halyard.example/kedge/internal/store"
 )
 
 // unfinishedOutputsWait is how long a job that will be resumed waits for its outputs to be put in place.
@@ -46,11 +48,35 @@ func (r *runner) setOutputsAside(ctx context.Context, p plan, status *pb.Status)
 	if status.GetOutputs() {
 		r.site.outputs.NoteSaved()
 	}
-	err := r.awaitOutputs(ctx, 0, func(ctx context.Context) error { return r.site.outputs.SetAside(ctx, len(p.byRank())) })
+	epoch := r.epochOf(status)
+	err := r.awaitOutputs(ctx, 0, func(ctx context.Context) error { return r.site.outputs.SetAside(ctx, len(p.byRank()), epoch) })
 	if err == nil || ctx.Err() != nil || errcode.CodeOf(err) == errcode.Invalid {
 		return nil, err
 	}
 	return &Result{Outcome: Stopped, Reason: err.Error(), Launches: p.number - 1}, nil
+}
+
+func (r *runner) epochOf(status *pb.Status) outputs.Epoch {
+	number := max(uint64(r.tenure), status.GetEpoch())
+	return outputs.Epoch{Number: number, Confirm: func(ctx context.Context) error { return r.confirmEpoch(ctx, number) }}
+}
+
+// confirmEpoch waits for the store, and ends this supervisor if another allocation has begun since that epoch.
+func (r *runner) confirmEpoch(ctx context.Context, epoch uint64) error {
+	st, err := store.Open(r.site.Store)
+	if err != nil {
+		return err
+	}
+	defer st.Close()
+	for ; ; time.Sleep(time.Second) {
+		entry, err := ledger.Read(ctx, st)
+		if err == nil && entry.Epoch > epoch && entry.Allocation != r.site.allocation {
+			r.withdraw()
+			return errReplaced
+		} else if err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // putOutputsInPlace fails only for a job that has finished. The next run finds the others' outputs wherever they are.
@@ -62,7 +88,8 @@ func (r *runner) putOutputsInPlace(ctx context.Context, run string, finished boo
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), unfinishedOutputsWait)
 		defer cancel()
 	}
-	err := r.awaitOutputs(ctx, len(r.signalsSoFar()), func(ctx context.Context) error { return r.site.outputs.PutInPlace(ctx, run) })
+	epoch := r.epochOf(r.last)
+	err := r.awaitOutputs(ctx, len(r.signalsSoFar()), func(ctx context.Context) error { return r.site.outputs.PutInPlace(ctx, run, epoch) })
 	if !finished {
 		return nil
 	}
@@ -84,7 +111,7 @@ func (r *runner) awaitOutputs(ctx context.Context, signals int, move func(contex
 		if len(r.signalsSoFar()) > signals {
 			cancel()
 		} else if !told {
-			r.emit(Event{Kind: "wait", Text: "waiting for the file system of the job's outputs"})
+			r.emit(Event{Kind: "wait", Text: "waiting for the file system of the job's outputs, or for the store"})
 		}
 	}
 }

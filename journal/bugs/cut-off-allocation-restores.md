@@ -7,7 +7,7 @@ and the finished output goes back to step 3. The later rows are kept as a cut. I
 
 **Cause.** Restores go on while the store is down, and only the store knows of the later allocation.
 
-**Why it is open.** These were reasoned, and not built:
+**Why it stayed open at first.** These were reasoned, and not built:
 
 | Way | Why not |
 |---|---|
@@ -16,3 +16,6 @@ and the finished output goes back to step 3. The later rows are kept as a cut. I
 | Each run leaves its epoch beside the output | Epochs start again in a new store, and run in parallel in a copy of one. With the store's identity and place it could work, at the price of a file that stays for ever. |
 
 The last is the one to try.
+
+**Closed.** [Each run stamps the output with its epoch](../outputs-last-gaps.md#a-replaced-allocation), and the store is asked only about a higher one. The stamp that lasts is an attribute, so no file stays.
+`cut-off-rank-restores.sh` tries the same without a new launch. `output-restored-in-outage.sh` and `output-of-later-epoch.sh` show that a current run still goes on.

@@ -13,3 +13,5 @@ Script: `own-launch-cuts-script-off.sh`. A model that tested [a fix for programs
 **Cost.** The older bug is open again.
 
 **Since then.** [Each run has its own file](../a-file-for-each-run.md), so this is open again: `own-launch-cuts-script-off.sh`. The rank cannot see the script, and no `kedge run` can tell it. See [what was considered](../outputs-second-look.md#scripts-that-hold-the-output).
+
+[Three more ways](../outputs-last-gaps.md#a-script-on-another-machine) were weighed later, and it is still open.

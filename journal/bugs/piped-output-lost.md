@@ -18,3 +18,6 @@ Such a program's outputs are no longer renewed, nor is one whose checkpoint is f
 their cut can fail the writer's copy, which costs a launch. The manual asks for one writer. A file that both a rank and its script hold open is [a bug of its own](script-shares-output.md).
 
 **Since then.** Such a file is [given to `kedge run --output`](../a-file-for-each-run.md), and the script tests that.
+
+The script passed only because its program waits for each row to arrive. Such a job [is now refused](../outputs-last-gaps.md#rows-that-pass-through-another-process), which the script accepts.
+`relayed-rows-refused.sh` demands it, for `mpirun`, `cat` and `tee`.

@@ -28,6 +28,8 @@ type Block struct {
 	Output  bool   // with Same: it is the mark of an appended file
 	Value   string // what its bytes stand for, if that is not an array
 
+	Directory string // with Output: from where a relative name was given
+
 	Offset   int64 // of the region, in its shard
 	Element  int64 // bytes
 	Interior Box   // the cells that the block stands for
@@ -35,7 +37,7 @@ type Block struct {
 }
 
 // description is the values of the keys that concern arrays.
-type description struct{ kind, shape, order, array, global, offset, halo, same, output, value string }
+type description struct{ kind, shape, order, array, global, offset, halo, same, output, directory, value string }
 
 func split(text string) (d description) {
 	for line := range strings.SplitSeq(text, "\n") {
@@ -58,6 +60,8 @@ func split(text string) (d description) {
 			d.same = value
 		case "output":
 			d.output = value
+		case "directory":
+			d.directory = value
 		case "value":
 			d.value = value
 		}
@@ -74,6 +78,9 @@ func Parse(r bundle.Region) (*Block, error) {
 		sum, err := strconv.ParseUint(d.same, 16, 64)
 		if b = d.alone(r); b != nil && err == nil {
 			b.Same, b.Sum, b.Output = true, sum, d.output != ""
+			if b.Output {
+				b.Directory = d.directory
+			}
 			return b, nil
 		}
 	case d.global == "":
@@ -175,7 +182,7 @@ func size(element int64, shape []int64) (bytes int64, ok bool) {
 // Describe returns the array that b is a block of.
 func (b *Block) Describe() *pb.Array {
 	bytes, _ := size(ElementBytes(b.Type), b.Shape)
-	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output, Value: b.Value, Halo: b.widestHalo()}
+	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output, Directory: b.Directory, Value: b.Value, Halo: b.widestHalo()}
 }
 
 // Outline describes a whole array to a rank of another layout: as a region that is the same on every rank, or as
@@ -200,6 +207,9 @@ func Outline(a *pb.Array) bundle.Region {
 	}
 	if a.Output {
 		text.WriteString("output=1\n")
+	}
+	if a.Directory != "" {
+		fmt.Fprintf(&text, "directory=%s\n", a.Directory)
 	}
 	return bundle.Region{Name: a.Name, Bytes: a.Bytes, Description: text.String() + "same=0\n"}
 }

@@ -107,6 +107,7 @@ type Array struct {
 	Output        bool                   `protobuf:"varint,10,opt,name=output,proto3" json:"output,omitempty"`      // with same: it is the mark of an appended file
 	Halo          int64                  `protobuf:"varint,11,opt,name=halo,proto3" json:"halo,omitempty"`          // the widest of any block
 	Value         string                 `protobuf:"bytes,12,opt,name=value,proto3" json:"value,omitempty"`         // as in a description
+	Directory     string                 `protobuf:"bytes,13,opt,name=directory,proto3" json:"directory,omitempty"` // with output: as in a description
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +222,13 @@ func (x *Array) GetHalo() int64 {
 func (x *Array) GetValue() string {
 	if x != nil {
 		return x.Value
+	}
+	return ""
+}
+
+func (x *Array) GetDirectory() string {
+	if x != nil {
+		return x.Directory
 	}
 	return ""
 }
@@ -357,7 +365,7 @@ const file_atlas_proto_rawDesc = "" +
 	"\x06arrays\x18\x01 \x03(\v2\f.kedge.ArrayR\x06arrays\x12'\n" +
 	"\atilings\x18\x02 \x03(\v2\r.kedge.TilingR\atilings\x12 \n" +
 	"\vundescribed\x18\x03 \x01(\tR\vundescribed\x12\x18\n" +
-	"\aoutputs\x18\x14 \x01(\bR\aoutputs\"\x93\x02\n" +
+	"\aoutputs\x18\x14 \x01(\bR\aoutputs\"\xb1\x02\n" +
 	"\x05Array\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
@@ -371,7 +379,8 @@ const file_atlas_proto_rawDesc = "" +
 	"\x06output\x18\n" +
 	" \x01(\bR\x06output\x12\x12\n" +
 	"\x04halo\x18\v \x01(\x03R\x04halo\x12\x14\n" +
-	"\x05value\x18\f \x01(\tR\x05value\"p\n" +
+	"\x05value\x18\f \x01(\tR\x05value\x12\x1c\n" +
+	"\tdirectory\x18\r \x01(\tR\tdirectory\"p\n" +
 	"\x06Tiling\x12\x1e\n" +
 	"\n" +
 	"dimensions\x18\x01 \x01(\rR\n" +

@@ -40,6 +40,14 @@ type Keeper struct {
 	taken map[string]struct{} // those that a launch has taken over; a rank that died may have left its empty file beside one
 }
 
+// Epoch is the latest that the allocation is known to have led. No output is moved while a later one may have any.
+type Epoch struct {
+	Number uint64 // 0 for an allocation that has had no leader yet, and so cannot have been replaced
+	// Confirm returns nil once the store has shown that no other allocation has followed.
+	// A higher number beside an output does not prove that one has, since the store may be new, or a backup.
+	Confirm func(context.Context) error
+}
+
 // New returns the keeper of the outputs that the job's ranks name, and of those that --output gives.
 // notes is a directory that the ranks can write in.
 func New(notes string, given []string, flushed bool) (*Keeper, error) {
@@ -73,7 +81,7 @@ func (k *Keeper) Env() []string {
 }
 
 // SetAside frees the outputs' names for a launch of so many ranks.
-func (k *Keeper) SetAside(ctx context.Context, ranks int) error {
+func (k *Keeper) SetAside(ctx context.Context, ranks int, epoch Epoch) error {
 	return k.move(ctx, func() error {
 		if err := k.readRoll(ctx); err != nil {
 			return err
@@ -83,8 +91,25 @@ func (k *Keeper) SetAside(ctx context.Context, ranks int) error {
 				k.named[name] = true
 			}
 		}
+		if err := k.checkEpoch(ctx, epoch); err != nil {
+			return err
+		}
 		return k.each(ctx, func(name string) error { return client.SetOutputAside(name, k.named[name]) })
 	})
+}
+
+func (k *Keeper) checkEpoch(ctx context.Context, epoch Epoch) error {
+	var outranked atomic.Bool
+	err := k.each(ctx, func(name string) error {
+		if epoch.Number > 0 && client.OutputEpoch(name) > epoch.Number {
+			outranked.Store(true)
+		}
+		return nil
+	})
+	if err == nil && outranked.Load() {
+		return epoch.Confirm(ctx)
+	}
+	return err
 }
 
 // ReturnUnused puts back the outputs that the launch has not taken over, and forgets them. Call it once the launch has saved.
@@ -111,13 +136,16 @@ func (k *Keeper) ReturnUnused(ctx context.Context) error {
 
 // PutInPlace leaves each output at its name, as a plain file if the job's last run had it.
 // It is an error for any of that run's rows to stay hidden.
-func (k *Keeper) PutInPlace(ctx context.Context, run string) error {
+func (k *Keeper) PutInPlace(ctx context.Context, run string, epoch Epoch) error {
 	return k.move(ctx, func() error {
 		if err := k.readRoll(ctx); err != nil {
 			return err
 		}
 		for name := range k.taken {
 			k.named[name] = false
+		}
+		if err := k.checkEpoch(ctx, epoch); err != nil {
+			return err
 		}
 		return k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) })
 	})

@@ -43,11 +43,11 @@ func TestLaunchesThatNeverRestoreLoseNothing(t *testing.T) {
 	k, err := New(roll, nil, false)
 	require.NoError(t, err)
 	for _, header := range []string{"one\n", "ro", "two\n"} {
-		require.NoError(t, k.SetAside(t.Context(), 1))
+		require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
 		require.NoError(t, os.WriteFile(name, []byte(header), 0o600))
 		require.NoError(t, os.RemoveAll(filepath.Dir(roll))) // the store is down
 	}
-	require.NoError(t, k.PutInPlace(t.Context(), "run"))
+	require.NoError(t, k.PutInPlace(t.Context(), "run", Epoch{}))
 	for ending, text := range map[string]string{"": "rows\n", ".cut-1": "one\n", ".cut-2": "two\n"} {
 		wantText(t, name+ending, text)
 	}
@@ -58,7 +58,7 @@ func TestAnOutputThatTheJobNoLongerHasComesBackAndIsForgotten(t *testing.T) {
 	enrol(t, roll, name)
 	k, err := New(roll, nil, false)
 	require.NoError(t, err)
-	require.NoError(t, k.SetAside(t.Context(), 1))
+	require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
 	require.NoFileExists(t, name)
 	require.NoError(t, k.ReturnUnused(t.Context()))
 	k.striking.Wait()
@@ -74,7 +74,7 @@ func TestOnlyAGivenOutputMustBeAFile(t *testing.T) {
 	setAside := func(ctx context.Context, given ...string) error {
 		k, err := New(roll, given, false)
 		require.NoError(t, err)
-		return k.SetAside(ctx, 1)
+		return k.SetAside(ctx, 1, Epoch{})
 	}
 	require.NoError(t, setAside(t.Context()))
 	require.Equal(t, errcode.Invalid, errcode.CodeOf(setAside(t.Context(), dir)))
@@ -90,9 +90,9 @@ func TestTheFileThatHadAGivenNameNoLongerHasItsRows(t *testing.T) {
 	defer cached.Close()
 	k, err := New(t.TempDir(), []string{name}, false)
 	require.NoError(t, err)
-	require.NoError(t, k.SetAside(t.Context(), 1))
+	require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
 	require.NoError(t, os.Truncate(fmt.Sprint("/proc/self/fd/", cached.Fd()), 0))
-	require.NoError(t, k.PutInPlace(t.Context(), "run"))
+	require.NoError(t, k.PutInPlace(t.Context(), "run", Epoch{}))
 	wantText(t, name, "rows\n")
 }
 
@@ -100,13 +100,13 @@ func TestAFirstLaunchWaitsForTheRoll(t *testing.T) {
 	roll, name := filepath.Join(t.TempDir(), "store", "roll"), filepath.Join(t.TempDir(), "out")
 	k, err := New(roll, nil, false)
 	require.NoError(t, err)
-	require.NoError(t, k.SetAside(t.Context(), 1), "a job with no outputs needs no store")
+	require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}), "a job with no outputs needs no store")
 	k.NoteSaved()
 	brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	require.Error(t, k.SetAside(brief, 1))
+	require.Error(t, k.SetAside(brief, 1, Epoch{}))
 	enrol(t, roll, name)
-	require.NoError(t, k.SetAside(t.Context(), 1))
+	require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
 	require.NoFileExists(t, name)
 }
 
@@ -127,11 +127,11 @@ func TestAJobThatHasMovedKeepsItsOutputsAndACopyLeavesTheOriginals(t *testing.T)
 				t.Chdir(filepath.Join(top, work))
 				k, err := New(rollOf(store), nil, false)
 				require.NoError(t, err)
-				require.NoError(t, k.SetAside(t.Context(), 1))
+				require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
 				return k
 			}
 			enrol(t, rollOf("a/store"), top+"/a/out")
-			require.NoError(t, launch("a/store", "a").PutInPlace(t.Context(), "run"))
+			require.NoError(t, launch("a/store", "a").PutInPlace(t.Context(), "run", Epoch{}))
 			t.Chdir(top)
 			require.NoError(t, exec.Command("sh", "-ec", script).Run())
 			launch(c.store, c.work)
@@ -152,12 +152,31 @@ func TestAFormerOutputIsTidiedAtTheEnd(t *testing.T) {
 	require.NoError(t, os.MkdirAll(dir+"/.out.kedge/0123456789abcdef", 0o700))
 	k, err := New(roll, nil, false)
 	require.NoError(t, err)
-	require.NoError(t, k.SetAside(t.Context(), 1))
+	require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
 	require.NoError(t, os.Rename(dir+"/.out.kedge-aside", dir+"/out"))
 	require.NoError(t, os.Remove(filepath.Join(roll, linkName(dir+"/out"))))
 	require.NoError(t, k.ReturnUnused(t.Context()))
 	k.striking.Wait()
-	require.NoError(t, k.PutInPlace(t.Context(), "run"))
+	require.NoError(t, k.PutInPlace(t.Context(), "run", Epoch{}))
 	require.NoDirExists(t, dir+"/.out.kedge")
 	wantText(t, dir+"/out", "rows\n")
+}
+
+func TestALaterEpochsOutputIsMovedOnlyOnTheStoresWord(t *testing.T) {
+	roll, dir := filepath.Join(t.TempDir(), "roll"), t.TempDir()
+	name := filepath.Join(dir, "out")
+	enrol(t, roll, name)
+	require.NoError(t, os.Mkdir(filepath.Join(dir, ".out.kedge"), 0o700))
+	require.NoError(t, os.Symlink("3", filepath.Join(dir, ".out.kedge", "0123456789abcdef.epoch")))
+	k, err := New(roll, nil, false)
+	require.NoError(t, err)
+	k.NoteSaved()
+	answer := os.ErrDeadlineExceeded
+	epoch := Epoch{Number: 2, Confirm: func(context.Context) error { return answer }}
+	require.ErrorIs(t, k.SetAside(t.Context(), 1, epoch), answer)
+	require.ErrorIs(t, k.PutInPlace(t.Context(), "run", epoch), answer)
+	wantText(t, name, "rows\n")
+	answer = nil
+	require.NoError(t, k.SetAside(t.Context(), 1, epoch))
+	require.NoFileExists(t, name)
 }

@@ -6,4 +6,4 @@
 early=1
 . "$HERE/cut-off-allocation.sh.inc"
 control || kill -9 "$rank"
-judge test -e at-5 '||' grep -q "'Checkpoint .* is'" ../old
+judge test -e at-5 '||' grep -q -e "'Checkpoint .* is'" -e "'outputs, or for the store'" ../old
