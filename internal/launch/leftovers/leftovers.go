@@ -49,18 +49,33 @@ func all() (found []Process) {
 	return found
 }
 
+// Dirs returns the directories in /proc of the matching processes.
+func Dirs(match func(Process) bool) (dirs []string) {
+	for _, p := range all() {
+		if match(p) {
+			dirs = append(dirs, fmt.Sprint("/proc/", p.PID))
+		}
+	}
+	return dirs
+}
+
 // Written returns the paths that the matching processes have open for writing. It asks none of their file systems.
 func Written(match func(Process) bool) (paths []string) {
-	for _, p := range all() {
-		if !match(p) {
-			continue
-		}
-		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.PID))
-		for _, link := range links {
-			path, _ := os.Readlink(link)
-			if info, err := os.Lstat(link); err == nil && info.Mode()&unix.S_IWUSR != 0 && filepath.IsAbs(path) {
-				paths = append(paths, path)
-			}
+	for _, dir := range Dirs(match) {
+		paths = append(paths, WrittenBy(dir)...)
+	}
+	return paths
+}
+
+// WrittenBy is Written for the process with a directory in /proc.
+func WrittenBy(dir string) (paths []string) {
+	descriptors, _ := os.ReadDir(dir + "/fd")
+	for _, d := range descriptors {
+		link := dir + "/fd/" + d.Name()
+		path, _ := os.Readlink(link)
+		// The link's own mode tells how the file was opened.
+		if info, err := os.Lstat(link); err == nil && info.Mode()&unix.S_IWUSR != 0 && filepath.IsAbs(path) {
+			paths = append(paths, path)
 		}
 	}
 	return paths

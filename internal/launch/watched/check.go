@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os/exec"
 	"slices"
 	"strings"
@@ -34,26 +35,20 @@ func (w *watcher) inspectedByRank() map[string][]string {
 	return paths
 }
 
-func (w *watcher) suggest() (r report) {
-	for _, paths := range w.inspectedByRank() {
-		return report{Checker: complete.Suggest(paths)}
-	}
-	return r
-}
-
 // check runs --check, or else the built-in check of the files' format, if there is one.
 func (w *watcher) check(ctx context.Context) (report, error) {
-	checker := w.Checker
+	checker, ranks := w.Checker, slices.Collect(maps.Values(w.inspectedByRank()))
+	if checker == "" && len(ranks) > 0 {
+		checker = complete.Suggest(ranks[0])
+	}
 	if checker == "" {
-		if checker = w.suggest().Checker; checker == "" {
-			return report{}, nil
-		}
+		return report{}, nil
 	}
 	v, known := w.verdicts[w.inspected.key]
 	if !known || !slices.Equal(v.files, w.inspected.files) {
 		var checks errgroup.Group
 		checks.SetLimit(parallel)
-		for _, paths := range w.inspectedByRank() {
+		for _, paths := range ranks {
 			checks.Go(func() error { return runCheck(ctx, checker, paths) })
 		}
 		v = verdict{files: w.inspected.files}

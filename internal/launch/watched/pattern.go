@@ -62,7 +62,6 @@ type matcher struct {
 	watches int       // how many are of --watch
 	output  []output
 	naming  naming
-	owner   owner // of the scratch files, in a watcher
 }
 
 // name is what a path says, if it is a set's file or a directory on the way to one.

@@ -121,7 +121,7 @@ func (w *watcher) awaitLeavers() error {
 			}
 			continue
 		}
-		open := openForWriting(ownProcesses(), w.dirs(), wanted)
+		open := openForWriting(processesOf(""), w.dirs(), wanted)
 		if len(open) == 0 {
 			return nil
 		} else if time.Since(excused) > leavingWait {
@@ -159,9 +159,6 @@ func (w *watcher) prepare(o order) (r report, err error) {
 			return r, err
 		}
 	}
-	if err := w.checkCurrent(); err != nil {
-		return r, err
-	}
 	// This may refuse, and should do so before a restart file has moved.
 	if r.Notes, err = w.rewind(marks, covered); err != nil {
 		return r, err
@@ -182,7 +179,7 @@ func (w *watcher) prepare(o order) (r report, err error) {
 func (w *watcher) survey(dir string, visit func(path string, n name, isDir bool) (enter bool)) (err error) {
 	return cmp.Or(walk(dir, func(path string, e fs.DirEntry) bool {
 		n, ok := w.parse(path)
-		if w.owner.ownsScratch(e.Name()) && e.Name() != filepath.Base(w.sign(dir)) {
+		if w.Owner.ownsScratch(e.Name()) && e.Name() != filepath.Base(w.sign(dir)) {
 			if err = cmp.Or(err, w.checkCurrent()); err == nil {
 				err = os.Remove(path)
 			}

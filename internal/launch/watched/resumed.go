@@ -109,10 +109,7 @@ type identity struct {
 func identify(paths []string) map[identity]bool {
 	files := map[identity]bool{}
 	for _, path := range paths {
-		absolute, _ := filepath.Abs(path)
-		if dir, err := filepath.EvalSymlinks(filepath.Dir(absolute)); err == nil {
-			files[identity{dir, stampOf(path).Inode}] = true
-		}
+		files[identity{filepath.Dir(trueName(path)), stampOf(path).Inode}] = true
 	}
 	return files
 }

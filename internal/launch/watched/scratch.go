@@ -37,8 +37,3 @@ func (o owner) ownsScratch(name string) bool {
 func (o owner) scratch(dir, name string) string {
 	return filepath.Join(dir, scratchPrefix+string(o)+name)
 }
-
-// scratchFor names a file in dir that stands for path.
-func (o owner) scratchFor(dir, path string) string {
-	return o.scratch(dir, fmt.Sprintf("%x", xxh3.HashString128(path).Bytes()))
-}

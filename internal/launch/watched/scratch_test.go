@@ -23,8 +23,7 @@ func TestALaunchClearsOnlyItsOwnJobsScratchFiles(t *testing.T) {
 				patterns := Patterns{Restart: []string{pattern}}
 				m, err := patterns.compile()
 				require.NoError(t, err)
-				m.owner = ownerOf(store, patterns.Restart)
-				w := &watcher{greeting: greeting{Patterns: patterns, Run: run}, matcher: m, saved: &record{Label: "1"}}
+				w := &watcher{greeting: greeting{Patterns: patterns, Run: run, Owner: ownerOf(store, patterns.Restart)}, matcher: m, saved: &record{Label: "1"}}
 				require.NoError(t, os.WriteFile(w.sign("."), nil, 0o600))
 				return w
 			}

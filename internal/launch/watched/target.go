@@ -2,9 +2,12 @@ package watched
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
@@ -74,5 +77,5 @@ func (m matcher) inTarget(path string, do func(root *os.Root, name string) error
 // unfinished is where the file with this name in its target is put together. A watcher
 // of an earlier launch that thaws has another name for it.
 func (w *watcher) unfinished(name string) string {
-	return w.owner.scratchFor(filepath.Dir(name), w.Run+"/"+filepath.Base(name))
+	return w.Owner.scratch(filepath.Dir(name), fmt.Sprintf("%x", xxh3.HashString128(w.Run+"/"+filepath.Base(name)).Bytes()))
 }

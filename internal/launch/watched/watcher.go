@@ -174,8 +174,6 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		}
 	case check:
 		return w.check(ctx)
-	case suggest:
-		r = w.suggest()
 	case search:
 		return w.findCuts(o.Key)
 	case stage:
@@ -249,14 +247,13 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 func (w *watcher) cares(dir string) bool { return w.Rank == 0 || !slices.Contains(w.shared, dir) }
 
 // sign is a file by which the other nodes tell whether they see the first one's dir.
-func (w *watcher) sign(dir string) string { return w.owner.scratch(dir, w.Run) }
+func (w *watcher) sign(dir string) string { return w.Owner.scratch(dir, w.Run) }
 
 func (w *watcher) begin(g greeting) (err error) {
 	w.greeting = g
 	if w.matcher, err = g.compile(); err != nil {
 		return err
 	}
-	w.owner = g.Owner
 	for _, p := range w.restart {
 		p.dir, _ = filepath.Abs(p.dir)
 		if n, _ := p.match(w.Store); n.whole || n.label != "" {

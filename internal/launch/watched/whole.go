@@ -118,7 +118,7 @@ func (s *Session) judgeBySizes(ctx context.Context, label string, own, like shap
 	if less+more == "" {
 		return objection{}, nil
 	}
-	reports, err := s.askAll(ctx, suggest)
+	reports, err := s.askAll(ctx, check) // only for its name
 	checker := "COMMAND"
 	for _, r := range reports {
 		checker = cmp.Or(r.Checker, checker)

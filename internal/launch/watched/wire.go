@@ -30,8 +30,7 @@ const (
 	list                  // say which sets there are
 	recall                // say whether a restored file has been read
 	inspect               // describe a set's files, unless one is open
-	check                 // run --check on those
-	suggest               // or name a check for them
+	check                 // run --check on those, or else their format's
 	search                // find where the set cuts the outputs
 	stage                 // copy slices of it
 	reinspect             // describe it again, and mark the outputs
@@ -83,7 +82,7 @@ type report struct {
 	Touched string            // or one that changed before the launch wrote any set
 	Read    bool              // recall
 	Files   []slice           // settle and the inspections: those in its care, whole
-	Checker string            // suggest
+	Checker string            // check: the one that ran
 	Cuts    map[string]cut    // search: of the outputs in its care
 
 	Against string // why the set cannot be saved now
