@@ -69,3 +69,34 @@ func TestARoundedLabelCostsNoRow(t *testing.T) {
 		})
 	}
 }
+
+// A rank that dies closes its files. Set 2 then has its full size and a later label, while the script lives on.
+func TestALaterLabelDoesNotStandInForADoneFile(t *testing.T) {
+	s := newScripted(t)
+	s.gates("saved", "dead")
+	j := s.run("--watch DIR/r.{step} --done DIR/done.{step} "+anySize, `
+		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >seen; exit; fi
+		echo 1111 >r.1; touch done.1; gate saved
+		sh -c 'truncate -s 5 r.2 r.3; exec 5<>r.2; printf 22 >&5; kill -9 $$' || true
+		gate dead; exit 1`)
+	s.awaitStep(j, 1)
+	s.open(j, "saved")
+	j.awaitMessage("the set 2 is not saved: it has no")
+	s.open(j, "dead")
+	j.wantExit(0)
+	require.Equal(t, "1\n", s.read("seen"))
+}
+
+// A built-in check cannot tell a file that only some sets have from one that is missing.
+func TestABuiltInCheckNeedsTheLastCheckpointsFiles(t *testing.T) {
+	s := newScripted(t)
+	const flags, put = "--watch DIR/*.{step}.nc ", `put() { { printf 'CDF\1'; head -c 28 /dev/zero; } >$1.nc; }; `
+	s.run(flags+"--check netcdf", put+`put r.1`).wantExit(0)
+	s.run(flags+"--check netcdf", put+`put r.2; put means.2`).wantExit(0)
+	j := s.run(flags+"--check netcdf", put+`put r.3`)
+	j.wantExit(70)
+	require.Contains(t, j.said(), "give a command as --check")
+	require.EqualValues(t, 2, durableStep(t, s.Store()))
+	s.run(flags+anySize, put+`put r.3`).wantExit(0)
+	require.EqualValues(t, 3, durableStep(t, s.Store()))
+}

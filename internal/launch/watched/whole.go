@@ -85,6 +85,9 @@ func (s *Session) title(p part) string {
 func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection, error) {
 	if s.naming == byRename {
 		return s.judgeVersion(ctx, c, files)
+	} else if s.Done != "" && c.proof != exited && !s.isMarked(c) {
+		// A program may fill one set while it begins the next, and a rank's death closes its files too.
+		return objection{why: "it has no " + s.Done + " yet, or not from every rank or node; if the program does not write and keep those, leave --done out"}, nil
 	}
 	own := s.shapeOf(c.key, files)
 	// The listing that proved the set finished may have missed some of its files.

@@ -1,0 +1,20 @@
+#!/bin/bash
+# A program steps by 0.02, writes a set at each whole time, and logs its time with one decimal. So two rows after each set have the set's label,
+# a restore keeps them, and the program writes them again. That breaks the contract of --output, and looks like several rows for one time.
+# Right (watch.md, "Appended output"): a rehearsal calls the restart bad, and passes it once the log has two decimals.
+. "$(dirname "$0")/../../lib/lib.sh" run
+cat >model.py <<'M'
+import os, sys, time
+label = os.environ["KEDGE_RESTORED_SET"]
+for step in range(int(open(f"r_{label}").read()) + 1 if label else 1, 401):
+    with open("log", "a") as log: print(f"{step / 50:.{sys.argv[1]}f} {step}", file=log)
+    time.sleep(0.01)
+    if step % 50 == 0:
+        with open(f"r_{step / 50:.2f}", "w") as f: f.write(f"{step:03}")
+M
+rehearse() { timeout -k 10 140 "$K" rehearse --dir "$T" --watch 'r_{time}' --output 'log={time} ' -- python3 model.py "$1"; rc=$?; }
+rehearse 1
+[ $rc = 20 ] || wrong "with one decimal, the rehearsal exited with $rc"
+rehearse 2
+[ $rc = 0 ] || wrong "with two decimals, the rehearsal exited with $rc"
+right "only the log with too few digits fails its rehearsal"
