@@ -15,6 +15,7 @@ type sequence struct {
 	known     map[string]bool   // all the keys in it
 	highest   map[part]string   // each part's key in those before that, since one listing may see a file and miss an earlier one
 	top       string            // the highest key that the launch has written
+	finished  string            // the highest that it has closed
 	witnesses map[string]witness
 	touched   string      // a witness that changed before the launch wrote a set
 	behind    string      // a file of an earlier set that was written since top was begun
@@ -92,7 +93,7 @@ func (q *sequence) fall(path string) error {
 
 // closed takes a file of a set that the program has closed. If it has also gone on, it has no more to write there.
 func (q *sequence) closed(key, path string) {
-	if key < q.top {
+	if q.finished = max(q.finished, key); key < q.top {
 		q.witnesses[key] = witnessOf(path)
 	}
 }
@@ -110,7 +111,7 @@ func (q *sequence) hearWitnesses(fresh bool, floor string) error {
 			q.touched = is.path
 		} else if is.Bytes == was.Bytes && is.sum == was.sum {
 			continue
-		} else if key < floor {
+		} else if key < max(floor, q.finished) {
 			q.behind = is.path
 		} else if err := q.fall(is.path); err != nil {
 			return err
