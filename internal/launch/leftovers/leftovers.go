@@ -49,20 +49,12 @@ func all() (found []Process) {
 	return found
 }
 
-// Dirs returns the directories in /proc of the matching processes.
-func Dirs(match func(Process) bool) (dirs []string) {
-	for _, p := range all() {
-		if match(p) {
-			dirs = append(dirs, fmt.Sprint("/proc/", p.PID))
-		}
-	}
-	return dirs
-}
-
 // Written returns the paths that the matching processes have open for writing. It asks none of their file systems.
 func Written(match func(Process) bool) (paths []string) {
-	for _, dir := range Dirs(match) {
-		paths = append(paths, WrittenBy(dir)...)
+	for _, p := range all() {
+		if match(p) {
+			paths = append(paths, WrittenBy(fmt.Sprint("/proc/", p.PID))...)
+		}
 	}
 	return paths
 }

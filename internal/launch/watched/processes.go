@@ -1,10 +1,13 @@
 package watched
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/launch/leftovers"
 	"halyard.example/kedge/internal/store"
@@ -13,10 +16,16 @@ import (
 // runVariable marks the program's processes, which inherit it.
 const runVariable = "KEDGE_WATCHED"
 
+// Whatever cannot be read in /proc is another user's, or has just gone.
+
 // processesOf returns the directories in /proc of the living processes whose run starts so. A
 // dying one loses its environment before its files are closed.
 func processesOf(run string) []string {
-	return leftovers.Dirs(func(p leftovers.Process) bool { return strings.HasPrefix(p.Getenv(runVariable), run) })
+	mark := []byte(runVariable + "=" + run)
+	return where(ownProcesses(), func(process string) bool {
+		environment, _ := os.ReadFile(process + "/environ")
+		return bytes.Contains(environment, mark)
+	})
 }
 
 // AfterFinishVariable is "true" for a watcher whose store's last `kedge run` finished. What that has left running is the user's business.
@@ -38,6 +47,17 @@ func (w *watcher) endLeftovers() {
 
 // ownLaunches starts the name of each launch of this watcher's `kedge run`.
 func (w *watcher) ownLaunches() string { return w.Run[:strings.LastIndex(w.Run, "-")+1] }
+
+func ownProcesses() (own []string) {
+	entries, _ := os.ReadDir("/proc")
+	for _, e := range entries {
+		var stat unix.Stat_t
+		if process := "/proc/" + e.Name(); e.Name()[0] <= '9' && unix.Stat(process, &stat) == nil && int(stat.Uid) == os.Geteuid() {
+			own = append(own, process)
+		}
+	}
+	return own
+}
 
 // openForWriting returns the wanted paths that one of the processes could write to without
 // opening them again. Paths are in dirs, as the patterns spell them.

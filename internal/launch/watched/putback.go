@@ -121,7 +121,7 @@ func (w *watcher) awaitLeavers() error {
 			}
 			continue
 		}
-		open := openForWriting(processesOf(""), w.dirs(), wanted)
+		open := openForWriting(ownProcesses(), w.dirs(), wanted)
 		if len(open) == 0 {
 			return nil
 		} else if time.Since(excused) > leavingWait {
