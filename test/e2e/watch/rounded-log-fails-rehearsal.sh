@@ -4,13 +4,13 @@
 # Right (watch.md, "Appended output"): a rehearsal calls the restart bad, and passes it once the log has two decimals.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat >model.py <<'M'
-import os, sys, time
+import os, subprocess, sys
 label = os.environ["KEDGE_RESTORED_SET"]
-for step in range(int(open(f"r_{label}").read()) + 1 if label else 1, 401):
+for step in range(int(open(f"r_{label}").read()) + 1 if label else 1, 351):
     with open("log", "a") as log: print(f"{step / 50:.{sys.argv[1]}f} {step}", file=log)
-    time.sleep(0.01)
     if step % 50 == 0:
         with open(f"r_{step / 50:.2f}", "w") as f: f.write(f"{step:03}")
+        if step > 100: subprocess.run([os.environ["HERE"] + "/await_step.py", str(step // 50 - 1)], check=True)
 M
 rehearse() { timeout -k 10 140 "$K" rehearse --dir "$T" --watch 'r_{time}' --output 'log={time} ' -- python3 model.py "$1"; rc=$?; }
 rehearse 1

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../../lib/lib.sh"
 mkdir job; cd job || exit 2
 cat >model.py <<'M'
-import mmap, os, time
+import mmap, os, subprocess, time
 step, x = 0, 1
 if os.path.exists("state.cpt"):
     control = os.environ.get("CONTROL")
@@ -18,6 +18,7 @@ while step < 12:
     with open("next", "w") as f:
         f.write("%03d %d" % (step, x))
     os.rename("next", "state.cpt")
+    subprocess.run([os.environ["HERE"] + "/await_step.py", str(step)], check=True)
 with open("result", "w") as f:
     f.write(str(x))
 M
