@@ -2,7 +2,16 @@
 # Has GROMACS write checkpoints with each optional section into whole/. Essential dynamics is left out.
 set -e
 mkdir whole
-gmx solvate -cs spc216.gro -box 3 3 3 -maxsol 12 -o conf.gro
+# Twelve molecules on a grid. At random places, the two that are pulled could be too far apart.
+cat >one.gro <<E
+water
+3
+    1SOL     OW    1   0.230   0.628   0.113
+    1SOL    HW1    2   0.137   0.626   0.150
+    1SOL    HW2    3   0.231   0.589   0.021
+1 3 0.75
+E
+gmx genconf -f one.gro -nbox 3 1 4 -o conf.gro
 printf '#include "oplsaa.ff/%s.itp"\n' forcefield spce >topol.top
 printf '[system]\nwater\n[molecules]\nSOL 12\n' >>topol.top
 printf '[ %s ]\n%s\n' System "$(seq 36)" A "1 2 3" B "4 5 6" >index.ndx
