@@ -9,7 +9,7 @@ put() { step=$1; shift; for f; do echo "step $step" > restart.$step.$f; done; sl
 [ $KEDGE_LAUNCH = 1 ] || { echo $KEDGE_RESTORED_STEP restart.$KEDGE_RESTORED_STEP.* > ../restored; exit 0; }
 put 1 a b c d; put 2 a b c d
 if [ -n "$CONTROL" ]; then put 3 a b c; put 4 a b c; else put 3 a; put 4 a b c; put 3 b; put 3 c; fi
-put 5 a b c; exit 1
+put 5 a b c; sh ../await 2; exit 1
 M
 run --watch 'restart.{step}.*' -- sh ../model.sh; rc=$?
 [ -e ../restored ] || no_setup "status $rc"

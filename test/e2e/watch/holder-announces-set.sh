@@ -24,7 +24,7 @@ for step in range(start + 1, 9):
         if not os.environ.get("CONTROL"): print(step, file=log, flush=True); time.sleep(0.02)
         print(file=go, flush=True); back.readline()
         f.write("state")
-    if first and step == 6: time.sleep(2); os._exit(1)
+    if first and step == 6: time.sleep(2); os.system(f"sh await {step - 1}"); os._exit(1)
 M
 run --ranks 2 --watch 'restart.{step}.{rank}' --output 'log.txt={step}' --output-flushed -- python3 model.py >log 2>&1; rc=$?; cat log
 [ $rc = 124 ] && no_setup "timed out"

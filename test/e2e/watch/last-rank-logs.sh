@@ -19,7 +19,7 @@ for step in range(start + 1, 11):
     with open("log.txt", "a") as f: print(step, file=f)
     time.sleep(0.02)
     save(step, logger)
-    if first and step == 8: time.sleep(2); os._exit(1)
+    if first and step == 8: time.sleep(2); os.system(f"sh await {step - 1}"); os._exit(1)
 M
 run --watch 'restart.{step}.{rank}' --output 'log.txt={step}' -- python3 model.py >log 2>&1; rc=$?; cat log
 [ $rc = 124 ] && no_setup "timed out"

@@ -12,7 +12,7 @@ put() { echo $2 > $1.tmp; mv $1.tmp $1.$2.cpt; }
 [ $KEDGE_LAUNCH = 1 ] || { echo $(cat ocean.$KEDGE_RESTORED_SET.cpt ice.$KEDGE_RESTORED_SET.cpt) > ../restored; exit 0; }
 [ -n "$CONTROL" ] || put ice 0
 for step in 1 2 3; do sleep 1.5; put ocean $step; sleep 0.7; put ice $step; done
-sleep 1.5; exit 1
+sleep 1.5; sh ../await 2; exit 1
 M
 run --watch 'ocean.{step}.cpt' --watch 'ice.{step}.cpt' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"

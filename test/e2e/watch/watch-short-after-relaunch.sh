@@ -3,13 +3,12 @@
 # notice, and it exits with 0. What Kedge knew of the sizes went with the last launch, so the stump is saved as the job's result.
 # Right (promise 14): the short set is not saved and the exit status is 70, as in a launch that has seen two whole ones.
 # CONTROL=1: there is no relaunch.
-. "$(dirname "$0")/../../lib/lib.sh"
-new_store
-export KEDGE_SOCKET=$T/own.sock
+. "$(dirname "$0")/../../lib/lib.sh" run
+cd "$T"
 cat > model.sh <<'M'
 if [ "$KEDGE_LAUNCH" = 1 ]; then
   for s in 1 2 3; do head -c 1000000 /dev/urandom > r.$s; sleep 1.5; done
-  [ -n "$CONTROL" ] || { : > r.4; sleep 1.5; exit 1; }
+  [ -n "$CONTROL" ] || { : > r.4; sleep 1.5; sh await 3; exit 1; }
 fi
 head -c 1000 /dev/urandom > r.4
 M

@@ -9,9 +9,9 @@ cat > model.sh <<'M'
 if [ "$KEDGE_LAUNCH" != 1 ]; then echo "$KEDGE_RESTORED_STEP $(stat -c %s r.$KEDGE_RESTORED_STEP)" > got; exit 0; fi
 for s in 1 2 3; do head -c $((1000000 + s * GROWTH)) /dev/urandom > r.$s; sleep 1.5; done
 head -c 1000 /dev/urandom > r.4; sleep 1.5
-head -c 1000 /dev/urandom > r.5; sleep 3; exit 1
+head -c 1000 /dev/urandom > r.5; sleep 3; sh "$T/await" 3; sleep "${UNTIL_ENDED:-0}"; exit 1
 M
-control || GROWTH=1000 ended_for_sizes --watch 'r.{step}' -- sh ../model.sh || wrong "with no --check, the job was not ended"
+control || GROWTH=1000 UNTIL_ENDED=40 ended_for_sizes --watch 'r.{step}' -- sh ../model.sh || wrong "with no --check, the job was not ended"
 GROWTH=$([ -n "$CONTROL" ] && echo 0 || echo 1000) timeout -k 10 90 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' --check '[ $(wc -c <"$1") -ge 1000000 ]' -- sh model.sh >log 2>&1; rc=$?
 cat log; read -r step bytes < got || no_setup "the job was not relaunched"
 [ "$step" = 3 ] && ((bytes >= 1000000)) && right "the relaunch got set $step, of $bytes bytes"

@@ -4,13 +4,13 @@
 # Promise 14 admits that the third is saved. Right (promises 8 and 12 in spirit; the brief's "committed checkpoints are never
 # dropped"): sets that Kedge has reason to doubt do not cost the last whole one, which is restored, or else kept while the job is stopped. No relaunch computes from a stump.
 # CONTROL=1: only two sets are short.
-. "$(dirname "$0")/../../lib/lib.sh"
-new_store
-export KEDGE_SOCKET=$T/own.sock
+. "$(dirname "$0")/../../lib/lib.sh" run
+cd "$T"
 cat > model.sh <<'M'
 if [ "$KEDGE_LAUNCH" != 1 ]; then echo "$KEDGE_RESTORED_STEP $(stat -c %s r.$KEDGE_RESTORED_STEP)" > got; exit 0; fi
 for s in $(seq $LAST); do
   head -c $((s <= 3 ? 1000000 : 1000)) /dev/urandom > r.$s; rm -f r.$((s - 3)); sleep 1.5
+  case $s in 3|4) sh await $((s - 1));; esac
 done
 sleep 2; exit 1
 M
