@@ -54,7 +54,7 @@ plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor
 plant gaps-ignored control/catalog/policy.go 's/k.Saved && !k.Lost && !k.PassedOver && k.Record.Id/k.Saved \&\& !k.Lost \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
 plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(k)/return alive(k)/'
 plant record-in-one-domain control/coordinator/save.go 's/countDomains(keepers) >= 2/countDomains(keepers) >= 1/'
-plant unsynced-commit control/coordinator/copies.go 's/(synced || !disk)/(synced || !disk || true)/'
+plant unsynced-commit control/coordinator/copies.go 's/(synced || !disk)/(synced || !disk || true)/' TestDisklessPartnersDoNotSaveTheBundleOfANodeWithADisk
 plant surplus-dropped-blindly control/coordinator/surplus.go 's/len(c.copies\[b.GetId()\]) <= copies/b == nil/; s/return countDomains(staying) == copies/return true || countDomains(staying) == copies/'
 plant first-save-unstored control/catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /' TestAJobsFirstSaveWaitsForTheStoreLog
 plant drains-outrun-deletion control/coordinator/drain.go 's/ || c.unswept > 1//' TestDrainsWaitForASweepThatIsBehind
@@ -72,7 +72,7 @@ plant fork-never-decided control/catalog/fork.go 's/return EpochOf(latest) > /re
 plant backup-believes-nodes control/catalog/foreign.go 's/return record.Foreign || unlisted(c.Next, record) ||/return/'
 plant restart-taken-for-backup control/epoch/claim.go 's/EndEpoch(claim, number-1)/EndEpoch(claim, number-2)/'
 plant members-unwitnessed control/coordinator/confirm.go 's/needed.members = c.cat.UnloggedMembers()/needed.members = nil/'
-plant members-unheard-of control/coordinator/roster.go 's/if !witness.joining {/if true {/'
+plant members-unheard-of control/coordinator/roster.go 's/if !witness.joining {/if true {/' TestANodeThatOnlyANoticeNamesJoinsTheRoster
 plant empty-disks-vouch control/coordinator/roster.go 's/m.Disk == 0 ||/true ||/'
 plant lent-copy-counts control/coordinator/copies.go 's/h.Lent && !lent ||/false \&\& !lent ||/'
 plant rollback-ahead-of-store control/catalog/rollback.go 's/k.ViaStore, k.Lone = true, true/k.ViaStore, k.Lone = source.Manifest, source.Manifest/'
