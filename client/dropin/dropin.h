@@ -24,6 +24,8 @@ extern struct dropin {
 /* Both print a line and return false: the first on this rank, the second on rank 0 only. */
 bool dropin_fail(const char *format, ...) __attribute__((format(printf, 1, 2)));
 bool dropin_tell(const char *format, ...) __attribute__((format(printf, 1, 2)));
+/* dropin_fail for an allocation. It names the limits that may be the cause. */
+bool dropin_no_memory(void);
 /* Whether code is KEDGE_OK. If not, prints why. */
 bool dropin_ok(int code);
 /* Collective: whether ok holds on every rank. */

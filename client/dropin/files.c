@@ -41,7 +41,7 @@ bool parents_add(struct parents *parents, const char *path) {
   FOR_EACH_PARENT(dir, path) {
     if (tfind(dir, &parents->tree, by_name)) continue;
     char *copy = strdup(dir);
-    if (!copy || !tsearch(copy, &parents->tree, by_name)) return free(copy), dropin_fail("out of memory");
+    if (!copy || !tsearch(copy, &parents->tree, by_name)) return free(copy), dropin_no_memory();
   }
   return true;
 }

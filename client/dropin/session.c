@@ -5,6 +5,7 @@
 
 #include "dropin.h"
 #include "history.h"
+#include "ulimits.h"
 
 /* Attempts have a deadline of their own. This one ends a wait for a cluster that has no leader. */
 static const double SAVE_TIMEOUT_S = 3600;
@@ -38,6 +39,8 @@ bool dropin_tell(const char *format, ...) {
   va_end(arguments);
   return false;
 }
+
+bool dropin_no_memory(void) { return dropin_fail("%s", kdg_strerror(ENOMEM)); }
 
 bool dropin_ok(int code) {
   if (code == KEDGE_OK) return true;

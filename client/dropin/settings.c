@@ -90,7 +90,7 @@ static int read_text(const char *path, bool must_exist, char *text) {
 bool settings_load(const char *path, const char *prefix, bool must_exist) {
   char *text = calloc(FILE_BYTES + 1, 1), query[SETTING_BYTES];
   int length = -1;
-  if (dropin_everywhere(text || dropin_fail("out of memory")) && dropin.rank == 0) length = read_text(path, must_exist, text);
+  if (dropin_everywhere(text || dropin_no_memory()) && dropin.rank == 0) length = read_text(path, must_exist, text);
   if (dropin.comm != MPI_COMM_NULL) {
     MPI_Bcast(&length, 1, MPI_INT, 0, dropin.comm);
     if (length > 0) MPI_Bcast(text, length, MPI_CHAR, 0, dropin.comm);

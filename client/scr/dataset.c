@@ -17,11 +17,11 @@ __attribute__((format(printf, 2, 3))) static bool add_string(struct strings *lis
   va_start(arguments, format);
   vsnprintf(line, sizeof line, format, arguments);
   va_end(arguments);
-  return !argz_add(&list->argz, &list->bytes, line) || dropin_fail("out of memory");
+  return !argz_add(&list->argz, &list->bytes, line) || dropin_no_memory();
 }
 
 static bool add_strings(struct strings *list, struct strings more) {
-  return !more.bytes || !argz_append(&list->argz, &list->bytes, more.argz, more.bytes) || dropin_fail("out of memory");
+  return !more.bytes || !argz_append(&list->argz, &list->bytes, more.argz, more.bytes) || dropin_no_memory();
 }
 
 void dataset_clear(struct dataset *d) {
@@ -232,7 +232,7 @@ static int restore_once(struct dataset *d) {
   d->number = info.step, d->id = info.id;
   /* One more zero ends the last string, whatever the region holds. */
   record.argz = calloc(record.bytes + 1, 1);
-  bool ok = (record.argz || dropin_fail("out of memory")) && dropin_ok(kedge_protect(dropin.kedge, RECORD, record.argz, record.bytes));
+  bool ok = (record.argz || dropin_no_memory()) && dropin_ok(kedge_protect(dropin.kedge, RECORD, record.argz, record.bytes));
   ok = (code = dropin_restore()) == KEDGE_OK && ok && read_record(d, record);
   kedge_unprotect(dropin.kedge, RECORD);
   free(record.argz);

@@ -24,7 +24,7 @@ static char *find_repeats(const struct dataset *d) {
   uint64_t *hashes = calloc(room, sizeof *hashes), *next = hashes;
   char *repeats = calloc(room, 1);
   int *counts = calloc(root ? 2 * (size_t)size + room : 1, sizeof *counts);
-  if (dropin_everywhere((hashes && repeats && counts) || dropin_fail("out of memory"))) {
+  if (dropin_everywhere((hashes && repeats && counts) || dropin_no_memory())) {
     int *offsets = root ? counts + size : NULL, *order = root ? offsets + size : NULL;
     FOR_EACH_STRING(key, d->keys) *next++ = hash_of(key);
     MPI_Gather(&count, 1, MPI_INT, counts, 1, MPI_INT, 0, dropin.comm);

@@ -6,7 +6,7 @@ bool list_add(struct list *list, const void *items, size_t bytes) {
   if (list->bytes + bytes > list->room) {
     size_t room = 2 * (list->bytes + bytes);
     char *grown = realloc(list->at, room);
-    if (!grown) return dropin_fail("out of memory");
+    if (!grown) return dropin_no_memory();
     list->at = grown, list->room = room;
   }
   if (bytes) memcpy(list->at + list->bytes, items, bytes);
@@ -41,7 +41,7 @@ bool list_share(const struct list *mine, struct list *all, bool to_every_rank) {
   size_t room = to_every_rank || dropin.rank == 0 ? total : 0;
   int bytes = (int)mine->bytes, *counts = calloc(2 * (size_t)size, sizeof *counts);
   *all = (struct list){malloc(room + 1), room, room};
-  bool ok = dropin_everywhere((counts && all->at) || dropin_fail("out of memory"));
+  bool ok = dropin_everywhere((counts && all->at) || dropin_no_memory());
   if (ok) {
     int *offsets = counts + size;
     MPI_Gather(&bytes, 1, MPI_INT, counts, 1, MPI_INT, 0, dropin.comm);

@@ -39,7 +39,7 @@ bool output_announce(struct dataset *d, const char *key) {
   if (!list_present(key, UNKNOWN, &d->before) || !dropin_make_parents(link)) return false;
   for (size_t at = bytes; at < d->before.bytes; at += sizeof(struct writer)) outwait_stamp(((struct writer *)(d->before.at + at))->mtime_ns);
   if (symlink(key, link) == 0) {
-    if (argz_add(&d->announced.argz, &d->announced.bytes, key)) return dropin_fail("out of memory");
+    if (argz_add(&d->announced.argz, &d->announced.bytes, key)) return dropin_no_memory();
   } else if (errno == EEXIST) {
     d->before.bytes = bytes;
   } else {

@@ -57,12 +57,12 @@ static bool write_table(const struct list *lines) {
   char path[SCR_MAX_FILENAME], *text = NULL;
   size_t bytes;
   FILE *out = open_memstream(&text, &bytes);
-  if (!out) return dropin_fail("out of memory");
+  if (!out) return dropin_no_memory();
   fputs("# Kedge's note of who last wrote each file of this job\n", out);
   FOR_EACH(struct writer, w, *lines)
     fprintf(out, "%" PRIx64 " %s %" PRIx64 " %" PRId64 " %" PRId64 " %" PRId64 "\n", w->path, WORDS[w->state], w->token, w->number,
             w->bytes, w->mtime_ns);
-  bool ok = (fclose(out) == 0 || dropin_fail("out of memory")) && own_path("prefix/" PLACED_LIST, path) &&
+  bool ok = (fclose(out) == 0 || dropin_no_memory()) && own_path("prefix/" PLACED_LIST, path) &&
             dropin_write_file(path, job_mark(), text, bytes);
   free(text);
   return ok;

@@ -5,13 +5,15 @@
 #include <string.h>
 #include <sys/mman.h>
 
+#include "ulimits.h"
+
 static struct entries protected; /* sorted by name */
 
 bool entries_add(struct entries *list, struct entry entry) {
   /* The capacity is the power of two at or above count. */
   if ((list->count & (list->count - 1)) == 0) {
     struct entry *grown = reallocarray(list->at, list->count ? 2 * list->count : 1, sizeof entry);
-    if (!grown) return dropin_fail("out of memory");
+    if (!grown) return dropin_no_memory();
     list->at = grown;
   }
   list->at[list->count++] = entry;
@@ -136,7 +138,8 @@ bool copies_reserve(struct entries *list, const struct entries *model) {
     }
     /* One byte more, since a region may be empty and a mapping may not. */
     copy.ptr = mmap(NULL, copy.bytes + 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (copy.ptr == MAP_FAILED) return dropin_fail("no memory for a copy of the %zu bytes of %s", copy.bytes, copy.name);
+    if (copy.ptr == MAP_FAILED)
+      return dropin_fail("no memory for a copy of the %zu bytes of %s: %s", copy.bytes, copy.name, kdg_strerror(errno));
     madvise(copy.ptr, copy.bytes, MADV_HUGEPAGE);
     if (!entries_add(list, copy)) return false;
   }

@@ -8,7 +8,7 @@
 
 #include "lineage.h"
 #include "persistent.h"
-#include "stream.h"
+#include "sparse.h"
 
 static struct {
   bool sync;
@@ -421,7 +421,8 @@ int VELOC_Recover_selective(int mode, int *ids, int id_count) {
     const struct entry *saved = &state.copies.at[i], *place;
     if (!listed(saved->id, mode, ids, id_count)) continue;
     if (!(place = place_of(saved))) return result(state.valid = false);
-    kdg_stream(place->ptr, saved->ptr, saved->bytes);
+    kdg_put_values(place->ptr, saved->ptr, saved->bytes);
+    kdg_put_zeros(place->ptr, saved->ptr, saved->bytes);
   }
   state.valid = true;
   return VELOC_SUCCESS;

@@ -10,4 +10,5 @@ Regions, fields, strided fields and resharded blocks all go through that one cop
 **Rejected.** Asking `mincore` which pages exist would be wrong for a page that is swapped out or backed by a file. `MADV_DONTNEED` would be wrong for shared and pinned memory.
 Comparing every page first would fault twice on each. The values of an array go in before its zeros, since some kernels split the huge page of zeros at the first write. That was not measured.
 
-**What is left.** Reading shared memory gives it pages, as the save already does. VeloC's drop-in copies from its own buffer with a plain copy.
+**What is left.** Reading shared memory gives it pages, as the save already does. VeloC's drop-in restores through that copy too (`veloc-fills-untouched-pages`, where the rank had 128 MiB for 8).
+Its own buffer is still filled whole by `VELOC_Checkpoint_mem`, and by a restart from `persistent`.
