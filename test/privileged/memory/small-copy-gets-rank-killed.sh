@@ -12,4 +12,5 @@ agent n0 r0 A --drain-rate 100KB/s; confine "${pid[n0]}"; agent n1 r1 A --drain-
 [ -n "$CONTROL" ] || fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 grow 0 1 125 3870
 lived
-! grep -qx saved "$T/job" || holds list "not j[0]['bundles_short']" || wrong "a saved checkpoint is left in one domain"
+if control; then grep -qx saved "$T/job" || wrong "two sound disks did not save it"
+else grep -qx 'not saved' "$T/job" && holds list 'not j' || wrong "a checkpoint was saved with one disk's copy: $(op list)"; fi

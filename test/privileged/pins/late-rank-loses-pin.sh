@@ -11,18 +11,9 @@ agent n0 r0 A --drain-rate 20MB/s; agent n1 r1 A --drain-rate 20MB/s; up 2
 fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 for r in 0 1; do
     lag=0; [ -n "$CONTROL" ] || lag=$((4 - 4 * r))
-    pins=(); for n in 3 4 5 6; do pins+=("sleep$lag" "u$n" "touch$T/called$n.$r" "await$T/again$n"); done
-    KEDGE_STORE=$S KEDGE_RUN=first KEDGE_RANK=$r KEDGE_SIZE=2 KEDGE_SOCKET=$T/n$r.sock "$T/rank" t1 c2 sleep2 "${pins[@]}" >>"$T/job" 2>&1 &
+    KEDGE_STORE=$S KEDGE_RUN=first KEDGE_RANK=$r KEDGE_SIZE=2 KEDGE_SOCKET=$T/n$r.sock timeout 180 "$T/rank" t1 c2 sleep2 "sleep$lag" w3 >>"$T/job" 2>&1 &
+    job+=($!)
 done
 within 60 said job "saved step 1" || no_setup "the first saves: $(cat "$T/job")"
-pinned() { op list | grep -q pinned; }
-either() { pinned || op status | grep 'pin was missed' | grep -qv 'buffer was not ready'; }
-called() { [ -e "$T/called$n.0" ] && [ -e "$T/called$n.1" ]; }
-# A busy machine may not have a new buffer ready within max_stall. The next call has one, so the ranks pin the next step in the same way.
-for n in 3 4 5 6; do
-    within 60 called || wrong "a call did not return: $(cat "$T/job")"
-    if grep -q "missed u$n: .*buffer was not ready" "$T/job"; then touch "$T/again$n"; continue; fi
-    within 60 either; pinned && exit 0
-    wrong "the pin of step $n was not saved: $(op status | grep -A3 ^Skips | xargs)"
-done
-no_setup "the machine was too slow to make the snapshot within max_stall"
+both_saved() { [ "$(grep -c 'saved step 3' "$T/job")" = 2 ]; }
+ended && both_saved && holds list "any(c['step'] == 3 and c.get('pinned') for c in j)" || wrong "the pin was not saved: $(cat "$T/job")"

@@ -15,5 +15,5 @@ agent n0 r0 A; agent n1 r1 A; up 2
 launch job n0 1
 synced() { [ -n "$(find "$T/n1" -name '*.bundle')" ]; }
 within 60 synced || no_setup "the partner has no copy: $(cat "$T/job")"
-within 20 said job "saved step 1" && exit 0
-wrong "20 s after the partner synced its copy, the checkpoint is not saved: $(op status | head -n 2)"
+within 20 said job "saved step 1" || wrong "20 s after the partner synced its copy, the checkpoint is not saved: $(op status | head -n 2)"
+control || [ "$(steps durable)" = 1 ] || wrong "the save counts on a copy in memory: $(op list)"

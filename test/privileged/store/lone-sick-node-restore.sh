@@ -14,6 +14,7 @@ agent n0 r0 A "${flags[@]}"; agent n1 r1 A "${flags[@]}"; up 2
 [ -n "$CONTROL" ] || fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 play first n0 field 160 r1 saved60 die
 grep -q 'saved60: rc 0' "$T/first" || no_setup "the first run: $(cat "$T/first")"
+control || [ "$(steps durable)" = 1 ] || wrong "the save counts on a copy in memory: $(op list)"
 resumes() {
     play "$1" "$2" field 160 die
     grep -q 'restore: rc 0 step 1' "$T/$1" && ! grep -q WRONG "$T/$1" || wrong "the $1 run did not resume: $(cat "$T/$1")"
