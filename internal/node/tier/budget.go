@@ -210,20 +210,6 @@ func (p *Pool) Squeezed() bool {
 	return p.budget.squeezed
 }
 
-// Left returns the memory that the job has left beside the pool, as of the last look.
-func (p *Pool) Left() int64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.budget.reach - p.used()
-}
-
-// Limit returns the memory that the job and the pool have together, as of the last look.
-func (p *Pool) Limit() int64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.budget.system.Limit
-}
-
 // isSurplus is false of the buffer that a rank took last, while the rank is here or may come back.
 func (p *Pool) isSurplus(s *slab) bool {
 	return !p.isClaimed(s) && (len(p.claims) > 0 && !s.staged || s.key == Key{}) ||
