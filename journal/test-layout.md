@@ -66,3 +66,27 @@ The scripts start after the Go tests. Some of those measure pauses, and 40 clust
 Earlier releases are built side by side before the first script, and are kept by commit. Before, the first script to need one built it in one of the 16 slots, and the others that needed it waited in theirs.
 
 The planted bugs had never run in CI. The first run found two that the simulation missed.
+
+## The first whole run
+
+CI ran whole at load averages of 150 to 210 on 32 cores. Four of 796 scripts failed, and two Go tests that pass on an idle machine.
+
+| What failed | Cause | Change |
+|---|---|---|
+| `TestStepsThatBeginAgainAreNotCalledSaved` | A race in Kedge. An old set that was rewritten between a commit and its release went unreported. | The watcher goes by the newest set that it has found finished. |
+| `TestAProgramThatKeepsOnlyItsLastSet` | Each set lasted 0.3 s, and none of 167 could be copied in that time. | Later sets last longer. |
+| `backup-takes-later-rollback` | It killed the agents before they had the rollback's record. | It waits for the record. |
+| `squeeze-hands-over` | The job had 13 s to grow before the disk had the copy. | The disk takes 4 MB/s and not 25, and the same handover must be logged. |
+| `private-directory-opened`, `watch-short-varying` | The model crashed a fixed time after a set. | It also waits for the save. |
+
+The last two suggested a whole kind, so all 136 scripts on watching were run with a watcher that sleeps for a second at each look for open files. Fifteen failed.
+Ten now wait for their save, and pass with a sleep of 0.85 s. Five are as they were, and passed under the real load:
+
+- `openfoam-function-object`, `mapped-set-called-unread` and `writable-mapping-called-unread` need saves while a model runs at its own pace.
+- `brought-input-moved-aside` and `brought-directory-moved-aside` show a weakness of Kedge. A watcher has one second to end its [start note](start-note.md).
+  If it is slower, its launch counts as having died, and input that is moved in within 3 s passes for that launch's and is set aside.
+  The first guess was that `kedge run` exits before its watchers. But both scripts pass with a sleep of 0.85 s, so no wait was added.
+
+The simulation missed the planted bugs `unsynced-commit` and `members-unheard-of` in 300 seeds, and so did all the coordinator's tests. Each now has a test of its own.
+
+The coordinator's tests took 424 s, mostly in syncs of their stores. Those now lie in memory. Without the race detector, that took them from over 190 s to between 13 and 32 s.
