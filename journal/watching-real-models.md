@@ -26,6 +26,35 @@ Some earlier runs did not finish:
   That cause was not confirmed. The test no longer does so, prints Slurm's log if it fails, and passed with the same seed.
 - Waits of 30 to 90 s were first blamed on the guards, which had done their work. They shrank once the test's bridge had a fixed address, and Slurm a short `KillWait`.
 
+## Again, after the last fixes
+
+Each run had 20 kills, and again every compared file had the unbroken run's bytes. None failed or was repeated. They took 137 to 251 s.
+The two builds differ, for watching, only in [how processes are listed](trimming-the-watcher.md). A cell has the place of the files, the seed, and how many files were compared.
+
+| Program | Commit 365e4ac3 | Commit d6ea32fd |
+|---|---|---|
+| GROMACS | Shared; 22; 3 | Memory; 32; 3 |
+| LAMMPS | Memory; 23; 1 | Shared; 33; 1 |
+| OpenFOAM | Shared; 24; 512 | Memory; 34; 12 |
+| MITgcm | Memory; 25; 3,480 | Memory; 35; 2,648 |
+| The coupled toy | Shared; 21; 481 | Shared; 31; 601 |
+
+On the second, the property test's seeds 0 to 499 found no flaw in 2,729 resumed launches, the Go tests passed with `-race`, and `watch-prunes` had no violation in 34 faults.
+
+Two kinds of test were found to be flaky. `mapped-set-called-unread` wrote sets faster than a busy watcher saved them, so its rehearsal never came to the kill; it and its twin now wait for each save.
+And `gmx solvate -maxsol` chose molecules at random, which were at times too far apart to be pulled; they are now on a grid.
+
+## A built-in check, where some sets have one more file
+
+A program wrote NetCDF-4 files of growing size, and a second one in some sets, under `--check netcdf`.
+
+| Case | Result |
+|---|---|
+| Every second or fifth set has it. | Status 0. Such a set is not finished until a later one is, which is then saved in its place. A stop had been expected. |
+| Such a set is a run's last, and the job is extended. | It was saved, so the next three have too few files, and the job ends with 70. With a command as its check, as the message says, it resumes and ends with 0. |
+
+Nothing wrong is saved. The count stays, since the format cannot tell a rare file from a missing one. The manual now names the way on, and `TestABuiltInCheckNeedsTheLastCheckpointsFiles` keeps it.
+
 ## The pause in memory
 
 The [figures](../docs/performance.md#an-unchanged-model) are from these trials, at loads of 130 to 200 on 32 cores. The pause by itself is the file's size over the rate, 2.93 s. The whole run's time mostly shows the load.
@@ -69,4 +98,4 @@ All 23 scripts of the rule's bugs keep their triggers, in the form that is still
 
 In single trials, jobs that 0.4.0 had saved for GROMACS and LAMMPS resumed exactly, and a rehearsal caught a mark in other units than the label.
 
-The package was not made smaller. With these fixes it has about 4,630 lines.
+With these fixes the package had about 4,630 lines, and [trimming it](trimming-the-watcher.md) saved few.

@@ -21,3 +21,7 @@ so it can only be there to choose labels. Before, 17 such directories ahead of t
 **Cost.** A job with exact, short labels and no record at its sets, such as the set `0.1` between records of `0.0987` and `0.1032`, is ended too. Its user must add a record or some digits.
 
 **Not closed.** A log with fewer digits than its steps need still gets rows twice. A job that reuses two numbered names and ends within a minute is not caught.
+
+**Too few digits cannot be refused exactly.** Two records with one label are right for a log with a row for each rank or probe, and a lone record of 5.02 that reads `5.0` has no twin.
+A record with the restored label, after a restore, does show a doubled row. But that comes only after the first failure, and would bar every relaunch of a program that logs the step that it starts from.
+So the manual states the contract. `rounded-log-fails-rehearsal` shows that a rehearsal ends with 20 for such a log, and with 0 once it has the digits.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A rehearsed model calls this to wait until a step is saved. Otherwise a slow machine would skip sets, and might never come to the kill."""
+"""Waits until a step is saved. On a slow machine, a rehearsal would skip sets, and never come to its kill."""
 
 import json
 import subprocess
