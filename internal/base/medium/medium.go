@@ -1,5 +1,6 @@
 // Package medium tells whether a directory's files lie on this node's own disk.
 // It follows overlays, loop devices, partitions and volumes down to what holds the bytes.
+// Only a block device of this kernel counts, so no shared file system has to be known by name.
 package medium
 
 import (
@@ -10,40 +11,39 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
 // Flaw says why a directory is no safe place for a node's copies, as in "in memory (tmpfs)".
-// It is empty if nothing speaks against the directory.
+// It is empty if the directory is known to be on a disk.
 type Flaw string
 
 // InMemory reports whether a power cut would take the directory's files.
 func (f Flaw) InMemory() bool { return strings.HasPrefix(string(f), "in memory") }
 
-// These file systems do not outlive a power cut, or fail for all nodes at once.
+// A user can vouch for a directory with one of these flaws.
+const (
+	unproven   Flaw = "not known to be on a block device of this node, and may be shared (if it is on this node's own disk, set " + TrustEnv + "=1)"
+	hiddenLoop Flaw = "on a loop device whose file is deleted or out of view, and may be in memory (if it outlasts a power cut, set " + TrustEnv + "=1)"
+)
+
+const zfsMagic = 0x2fc12fc1
+
+// The type of these file systems says what holds their bytes.
 var fileSystems = map[uint32]Flaw{
-	unix.TMPFS_MAGIC:      "in memory (tmpfs)",
-	unix.RAMFS_MAGIC:      "in memory (ramfs)",
-	unix.HUGETLBFS_MAGIC:  "in memory (hugetlbfs)",
-	unix.NFS_SUPER_MAGIC:  "shared (NFS)",
-	unix.CEPH_SUPER_MAGIC: "shared (Ceph)",
-	unix.CIFS_SUPER_MAGIC: "shared (CIFS)",
-	unix.SMB2_SUPER_MAGIC: "shared (SMB)",
-	unix.AFS_SUPER_MAGIC:  "shared (AFS)",
-	unix.AFS_FS_MAGIC:     "shared (AFS)",
-	unix.V9FS_MAGIC:       "shared (9P)",
-	0x0bd00bd0:            "shared (Lustre)",
-	0x47504653:            "shared (GPFS)",
-	0x19830326:            "shared (BeeGFS)",
-	0xaad7aaea:            "shared (PanFS)",
+	unix.TMPFS_MAGIC:     "in memory (tmpfs)",
+	unix.RAMFS_MAGIC:     "in memory (ramfs)",
+	unix.HUGETLBFS_MAGIC: "in memory (hugetlbfs)",
+	zfsMagic:             "", // a pool names no device, but only one kernel can have it
 }
 
 // The block devices of the zram, brd and null_blk drivers.
 var memoryDevice = regexp.MustCompile(`^(zram|ram|nullb)\d+$`)
 
-// TrustEnv is the variable by which a user vouches for a loop device whose file cannot be found.
+// TrustEnv is the variable by which a user vouches for a directory that cannot be traced to a disk.
 const TrustEnv = "KEDGE_LOOP_IS_DISK"
 
 // maxLayers ends a circle. The kernel names a layer by its path at the time of
@@ -51,12 +51,17 @@ const TrustEnv = "KEDGE_LOOP_IS_DISK"
 const maxLayers = 8
 
 // Check returns the flaw of dir, which must exist.
-func Check(dir string) Flaw { return ofDir(dir, maxLayers) }
+func Check(dir string) Flaw {
+	if flaw := ofDir(dir, maxLayers); flaw.InMemory() || os.Getenv(TrustEnv) != "1" {
+		return flaw
+	}
+	return ""
+}
 
 func ofDir(dir string, layers int) Flaw {
 	var fs unix.Statfs_t
 	if layers == 0 || unix.Statfs(dir, &fs) != nil {
-		return ""
+		return unproven
 	}
 	if flaw, known := fileSystems[uint32(fs.Type)]; known {
 		return flaw
@@ -65,10 +70,13 @@ func ofDir(dir string, layers int) Flaw {
 	}
 	var own, source unix.Stat_t
 	if unix.Stat(dir, &own) != nil {
-		return ""
+		return unproven
 	}
-	// Btrfs gives its files a device number of its own making.
-	if unix.Major(own.Dev) == 0 && unix.Stat(mountOf(dir).Source, &source) == nil {
+	// Btrfs gives its files a device number of its own making. It always has a block device, which a container may hide.
+	if uint32(fs.Type) == unix.BTRFS_SUPER_MAGIC {
+		if unix.Stat(mountOf(dir).Source, &source) != nil {
+			return ""
+		}
 		own.Dev = source.Rdev
 	}
 	return ofDevice(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(own.Dev), unix.Minor(own.Dev)), layers)
@@ -85,10 +93,27 @@ func ofOverlay(dir string, fs unix.Statfs_t, layers int) Flaw {
 		return "in memory (a volatile overlay, which ignores syncs)"
 	}
 	var upper unix.Statfs_t
-	if path := unescape(options["upperdir"]); unix.Statfs(path, &upper) == nil && upper.Blocks == fs.Blocks {
+	if path := unescape(options["upperdir"]); unix.Statfs(path, &upper) == nil && upper.Blocks == fs.Blocks && upper.Type != fs.Type {
 		return ofDir(path, layers-1)
+	} else if !mapsExtents(dir) {
+		return unproven
 	}
 	return ""
+}
+
+// mapsExtents reports whether the file system can say where on its device a new file lies. An overlay passes the question to its
+// upper layer. FUSE, the one way in which that can be remote, has no answer. See Linux's Documentation/filesystems/fiemap.rst.
+func mapsExtents(dir string) bool {
+	const fsIocFiemap = 0xc020660b
+	probe, err := os.CreateTemp(dir, ".kedge-probe-")
+	if err != nil {
+		return false
+	}
+	defer os.Remove(probe.Name())
+	defer probe.Close()
+	request := [4]uint64{0, 1} // a struct fiemap for the first byte, with no room for extents
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, probe.Fd(), fsIocFiemap, uintptr(unsafe.Pointer(&request)))
+	return errno == 0
 }
 
 // makesTmpfsDirs knows tmpfs by the size that it makes up for an empty directory: see BOGO_DIRENT_SIZE in Linux's mm/shmem.c.
@@ -106,7 +131,7 @@ func makesTmpfsDirs(dir string) bool {
 func ofDevice(device string, layers int) (flaw Flaw) {
 	device, err := filepath.EvalSymlinks(device)
 	if err != nil {
-		return ""
+		return unproven
 	}
 	if _, err := os.Stat(device + "/partition"); err == nil {
 		device = filepath.Dir(device)
@@ -120,14 +145,16 @@ func ofDevice(device string, layers int) (flaw Flaw) {
 		}
 		path := strings.TrimSuffix(string(file), "\n")
 		flaw = ofDir(filepath.Dir(path), layers-1)
-		if _, err := os.Stat(path); err != nil && flaw == "" && os.Getenv(TrustEnv) != "1" {
-			return Flaw("on a loop device whose file is deleted or out of view, and may be in memory (if it outlasts a power cut, set " + TrustEnv + "=1)")
+		if _, err := os.Stat(path); err != nil && !flaw.InMemory() {
+			return hiddenLoop
 		}
 		return flaw
 	}
 	parts, _ := filepath.Glob(device + "/slaves/*")
 	for _, part := range parts {
-		flaw = cmp.Or(flaw, ofDevice(part, layers))
+		if !flaw.InMemory() {
+			flaw = cmp.Or(ofDevice(part, layers), flaw)
+		}
 	}
 	return flaw
 }

@@ -24,6 +24,7 @@ func TestRealMounts(t *testing.T) {
 		memory  = `mount -t tmpfs none under && `
 		overlay = `mkdir under/up under/work && mount -t overlay none -o "lowerdir=$PWD/image,upperdir=$PWD/under/up,workdir=$PWD/under/work$also" "the dir"`
 		loop    = `truncate -s 16M under/file && mkfs.ext4 -q under/file && mount -o loop under/file `
+		vouch   = ` && export KEDGE_LOOP_IS_DISK=1`
 		hide    = ` && mount -t ramfs none under`
 	)
 	self, err := os.Executable()
@@ -31,6 +32,10 @@ func TestRealMounts(t *testing.T) {
 	for name, c := range map[string]struct{ script, want string }{
 		"a disk":                        {`true`, ""},
 		"tmpfs":                         {`mount -t tmpfs none "the dir"`, "tmpfs"},
+		"an unknown type":               {`mount -t mqueue none "the dir"`, string(unproven)},
+		"one named after a disk":        {`mount -t mqueue "$(findmnt -no SOURCE -T .)" "the dir"`, string(unproven)},
+		"one that is vouched for":       {`mount -t mqueue none "the dir"` + vouch, ""},
+		"tmpfs that is vouched for":     {`mount -t tmpfs none "the dir"` + vouch, "tmpfs"},
 		"an overlay on a disk":          {overlay, ""},
 		"a container's overlay":         {overlay + hide, ""},
 		"an overlay in memory":          {memory + overlay, "overlay"},
@@ -39,7 +44,7 @@ func TestRealMounts(t *testing.T) {
 		"a loop device on a disk":       {loop + `"the dir"`, ""},
 		"a loop device in memory":       {memory + loop + `"the dir" && rm under/file`, "tmpfs"},
 		"one in hidden memory":          {memory + loop + `"the dir" && umount -l under`, "out of view"},
-		"one that the user vouches for": {loop + `"the dir" && rm under/file && export KEDGE_LOOP_IS_DISK=1`, ""},
+		"one that the user vouches for": {loop + `"the dir" && rm under/file` + vouch, ""},
 		"an overlay on one that is too": {memory + loop + `image && mkdir image/up image/work && mount -t overlay none -o "lowerdir=$PWD/under,upperdir=$PWD/image/up,workdir=$PWD/image/work" "the dir"`, "tmpfs"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,9 +60,14 @@ func TestRealMounts(t *testing.T) {
 			require.NoError(t, err, string(out))
 			require.Contains(t, string(out), c.want)
 			require.Equal(t, c.want == "", len(out) == 0, string(out))
-			require.Equal(t, c.want != "" && c.want != "out of view", Flaw(out).InMemory(), string(out))
+			require.Equal(t, c.want != "" && c.want != "out of view" && c.want != string(unproven), Flaw(out).InMemory(), string(out))
 		})
 	}
+}
+
+func TestOnlyADiskMapsExtents(t *testing.T) {
+	require.True(t, mapsExtents("/var/tmp"))
+	require.False(t, mapsExtents("/dev/shm"))
 }
 
 func TestAVolumeWithAPartInMemory(t *testing.T) {

@@ -216,7 +216,7 @@ func awaitCue(ctx context.Context, cue string, exited <-chan struct{}) bool {
 }
 
 // inherited are the variables of Kedge's that a rehearsal passes on. The others may lead to the real job.
-var inherited = regexp.MustCompile(`^KEDGE_(JOB|SNAPSHOT|HUGE_PAGES|MAX_STALL|REQUIRED_TIMEOUT|LIBRARY)=`)
+var inherited = regexp.MustCompile(`^KEDGE_(JOB|SNAPSHOT|HUGE_PAGES|MAX_STALL|REQUIRED_TIMEOUT|LIBRARY|LOOP_IS_DISK)=`)
 
 func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 	job, ranks := r.Command, r.Ranks

@@ -2,8 +2,8 @@
 # A site gives each node a scratch directory that looks like its own disk. It is that node's part of one shared file system, served
 # through FUSE, and a node mounts nothing else of it.
 # Wrong: both agents serve, and one file system counts as the disks of two domains.
-# Right (promise 1): an agent is refused, by a message that names --dir.
-# CONTROL=1: each node mounts the whole file system.
+# Right (promise 1): an agent is refused, by a message that names --dir and --diskless.
+# CONTROL=1: each node mounts the whole file system, which is refused too.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents site
 for n in 0 1; do
   view view$n; mkdir view$n/n$n part$n; dir=$T/view$n/n$n
@@ -11,7 +11,7 @@ for n in 0 1; do
   at_exit "umount -l $T/part$n"
   agent n$n r$n A --nodes 2 --restore-wait 1s --dir "$dir/kedge"
 done
-refused() { grep -hs -- '^kedge: .*--dir' n0.log n1.log; }
+refused() { grep -hs -- '^kedge: .*--dir.*--diskless' n0.log n1.log; }
 settled() { refused || "$@"; }
 await settled are_up 2
 refused || { launch out "n0 n1" 1; await settled said out "saved step 1"; }

@@ -1,10 +1,11 @@
 #!/bin/bash
 # Two nodes get a --dir on a shared file system that is served through FUSE, as DAOS is: first the same one, and then one each.
-# A directory's lock stays on its client, and no list of file systems has this one.
+# A directory's lock stays on its client, and the user has wrongly vouched that the directory is the node's own.
 # Wrong: both agents serve, and one file system counts as the disks of two domains.
 # Right (promise 1): an agent is refused, by a message that names --dir.
 # CONTROL=1: each node has a FUSE file system of its own.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents site
+export KEDGE_LOOP_IS_DISK=1
 view view0
 ! control || { mv server server0; mkdir server; }
 view view1
