@@ -31,7 +31,7 @@ A test begins an outage at each call, for each length up to 29 calls. A `checkpo
 - `kedge clean` already reads every byte before the nodes let go.
 - `drain --wait` and exit 0 listed names only. They now read the ends of eight files too. All 2,048 would add 100 s for each pin at 50 ms a call, when the allocation is ending.
 - The nodes drop a pin's copies two saves after it. Within an allocation its files are then minutes old. After 60 days in the queue they are not, so copies from an earlier epoch wait for a listing.
-- Nodes that lack room, and other jobs that need an ended job's room, do not wait for one.
+- Nodes that lack room [wait for one too](bugs/purge-before-shortage.md), unless the store fails. Other jobs that need an ended job's room do not.
 
 ## Names that no sync makes durable
 

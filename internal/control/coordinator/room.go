@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -13,20 +15,21 @@ import (
 // the store has, and then copies that no record accounts for. Unless a drain is about to free some room, it goes on to what is lost or passed
 // over, to what waits for a store that stands still, and to the second domain. The copies of pins and of the last saved go only if the store has them.
 type roomState struct {
-	short        bool             // a call has found no room, and nothing has been done about it
-	partnersFull bool             // it would have had room without the partners' copies
-	firstRefusal time.Time        // when a node first turned a bundle away since the last step, if one has
-	relieved     time.Time        // when copies were last given up for such a node
-	easedSeq     uint64           // the newest call that was open when room was last made
-	eased        time.Time        // when that was
-	caps         int64            // the sum of the nodes' caps at that time
-	tooMany      int              // checkpoints with which the nodes have no room for one more; 0 if that is not known
-	shed         map[uint64]bool  // the checkpoints whose copies were given up
-	owedLess     int              // by how many fewer than usual may wait for the store
-	tight        bool             // see catalog.Limits
-	cramped      bool             // checkpoints are saved through the store
-	trying       bool             // they would be if it worked, and none has been committed in two domains since
-	crampedBy    []*pb.Checkpoint // whose copies the nodes had to keep at that time
+	short        bool                 // a call has found no room, and nothing has been done about it
+	partnersFull bool                 // it would have had room without the partners' copies
+	firstRefusal time.Time            // when a node first turned a bundle away since the last step, if one has
+	relieved     time.Time            // when copies were last given up for such a node
+	easedSeq     uint64               // the newest call that was open when room was last made
+	eased        time.Time            // when that was
+	caps         int64                // the sum of the nodes' caps at that time
+	tooMany      int                  // checkpoints with which the nodes have no room for one more; 0 if that is not known
+	shed         map[uint64]bool      // the checkpoints whose copies were given up
+	unlooked     map[uint64]time.Time // when, for those of them that stay until the store has been looked at
+	owedLess     int                  // by how many fewer than usual may wait for the store
+	tight        bool                 // see catalog.Limits
+	cramped      bool                 // checkpoints are saved through the store
+	trying       bool                 // they would be if it worked, and none has been committed in two domains since
+	crampedBy    []*pb.Checkpoint     // whose copies the nodes had to keep at that time
 }
 
 // noteRefusal takes in that n had no room for a bundle, unless it has copies that are about to go anyway.
@@ -159,7 +162,24 @@ func (c *Coordinator) shedCopies(k *pb.Checkpoint, local map[uint64]bool) {
 		c.event(&pb.Event{Kind: "keep", Id: k.Record.Id, Step: k.Record.Step,
 			Detail: "the nodes lack room, so they give up their copies of checkpoints that the store has; a restore of those reads the store"})
 	}
-	c.shed[k.Record.Id], local[k.Record.Id] = true, false
+	c.shed[k.Record.Id], c.unlooked[k.Record.Id], local[k.Record.Id] = true, c.now, false
+}
+
+// keepUnlooked puts back into local the copies that are given up because the store has them, until a look has shown that it still does.
+// One that finds a purge leaves the checkpoint insecure, which keeps them until it is mended. Saves do not wait for a store that fails or hangs.
+func (c *Coordinator) keepUnlooked(local map[uint64]bool) {
+	for _, id := range slices.Sorted(maps.Keys(c.unlooked)) {
+		switch k, since := c.cat.Find(id), c.unlooked[id]; {
+		case !catalog.Secure(k):
+		case !c.maySpare(k):
+			delete(c.shed, id)
+			local[id] = true
+		case !c.lookedAt(k, since) && c.storeError == "" && c.since(since) < timing.StoreRead:
+			local[id] = true
+			continue
+		}
+		delete(c.unlooked, id)
+	}
 }
 
 // crowdsOut reports whether n should drop its copy of another node's bundle, of an attempt that only the store may save.
@@ -176,6 +196,10 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	c.followStore()
 	c.forgetShortage()
 	c.noteStuck()
+	if len(c.unlooked) > 0 { // room is about to be made
+		c.short, c.firstRefusal, c.relieved = false, time.Time{}, c.now
+	}
+	defer c.keepUnlooked(local)
 	var held []*pb.Checkpoint
 	for _, k := range c.cat.Checkpoints {
 		if id := k.Record.Id; c.shed[id] && (catalog.Secure(k) || c.expendable(k)) {

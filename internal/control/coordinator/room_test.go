@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -202,4 +203,58 @@ func TestDrainsWaitForASweepThatIsBehind(t *testing.T) {
 	}
 	require.EqualValues(t, 10, s.c.cat.Totals.Saved)
 	require.LessOrEqual(t, s.c.cat.Totals.Durable, uint64(5))
+}
+
+func TestCopiesGoForRoomOnlyAfterALookAtTheStore(t *testing.T) {
+	for name, lackRoom := range map[string]func(*story, *pb.RunReport){
+		"a skip":    func(s *story, run *pb.RunReport) { s.capture(run, partnersAreFull) },
+		"a refusal": func(s *story, run *pb.RunReport) { s.capture(run); s.ups[1].Report.Usage = &pb.Usage{Refusals: 1} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, run := threeDrained(t)
+			run.Connected = 1
+			s.obeyDrops()
+			k := s.c.cat.Checkpoints[0]
+			s.c.patrol.Done(s.now.Add(time.Hour))
+			s.purge(k, "00/*")
+			lackRoom(s, run)
+			s.pass(3 * time.Second)
+			require.NotContains(t, s.obeyDrops(), k.Record.Bundles[0].Id)
+			s.finishTasks(succeed)
+			s.requireInStore(k)
+			require.Contains(t, s.obeyDrops(), k.Record.Bundles[0].Id)
+		})
+	}
+}
+
+func TestAStoreThatCannotBeLookedAtDoesNotKeepTheNodesFull(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		s, run := threeDrained(t)
+		run.Connected = 1
+		s.obeyDrops()
+		s.storeDown = true
+		s.capture(run, partnersAreFull)
+		s.pass(2 * time.Second)
+		s.capture(run, partnersAreFull) // for the same want of room, so it costs nothing more
+		require.Empty(t, s.obeyDrops())
+		if hangs {
+			s.pass(timing.StoreRead)
+		} else {
+			s.c.storeError = "it is down"
+			s.pass(time.Second)
+		}
+		require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.obeyDrops())
+	}
+}
+
+func TestTheNewestCopiesStayIfTheLookFindsTheStoreDown(t *testing.T) {
+	s, _ := drainedOnce(t)
+	run := s.ups[0].Report.Runs[0]
+	run.Connected, s.storeDown = 1, true
+	s.capture(run, partnersAreFull)
+	s.pass(2 * time.Second)
+	require.Len(t, s.c.shed, 1)
+	s.c.storeError = "it is down"
+	s.pass(2 * timing.StoreRead)
+	require.Empty(t, s.obeyDrops())
 }

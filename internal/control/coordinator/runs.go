@@ -66,7 +66,7 @@ type runState struct {
 func (c *Coordinator) resetRun() {
 	c.misplaced = c.misplaced || c.cramped
 	c.runState = runState{timelines: map[uint64]*timeline{}, missed: map[uint64]bool{}, rounds: map[uint64]*round{}, waiting: map[string]time.Time{}, reported: c.reported}
-	c.shed = map[uint64]bool{}
+	c.shed, c.unlooked = map[uint64]bool{}, map[uint64]time.Time{}
 }
 
 func (c *Coordinator) stepRuns() {
