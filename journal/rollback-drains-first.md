@@ -17,3 +17,5 @@ logged the gap at once, and the floor an entry later. It now takes the rollback 
 
 **Cost.** Such a rollback takes one drain, during which no restore begins. That includes those of `--fall-back`, and of SCR and VeloC programs. `kedge rollback` therefore has no time limit by default.
 On a full store it waits, until room is made or another rollback replaces it. Rollbacks that 0.4.0 left in a directory of their own are still read and finished there.
+
+[`--fall-back` was tried](bugs/fall-back-waits-for-store.md) on a full store and in an outage.
