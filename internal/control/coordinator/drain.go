@@ -22,6 +22,7 @@ const (
 type drainState struct {
 	drainMoved  time.Time
 	drainError  string
+	failedWrite failedWrite
 	stoodStill  time.Duration // how long, in all, drains that were writing stood still before they were left, since one last ended
 	lastDrain   time.Duration
 	lastStall   time.Duration // a part of that
@@ -225,6 +226,9 @@ func (c *Coordinator) drainBundles(k *pb.Checkpoint) {
 			if t.moved.After(c.drainMoved) && t.done > 0 {
 				c.drainMoved = t.moved
 			}
+			if c.failedWrite.refutedBy(t, c.drainError) {
+				c.drainError = ""
+			}
 		}
 	}
 	for _, position := range c.drainOrder(k) {
@@ -279,12 +283,15 @@ func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task
 			c.noteRotten(k, t.bundle().Id, t.started)
 		case report.Error != "":
 			c.drainError = fmt.Sprintf("%s could not write a bundle: %s", n.name(), report.Error)
+			c.failedWrite.note(t, c.drainError, c.now)
+			c.streams = streams{} // a store that has failed may come back at any speed
 			if report.NoRoom {
 				c.makeRoomInStore(k)
 			}
 		default:
 			c.log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: k.Record.Id, Position: uint32(position), StoredBytes: report.StoredBytes}}})
 			c.drainMoved, c.drainError, c.writers[t.bundle().Id] = c.now, "", n
+			c.failedWrite = failedWrite{}
 			c.streams.finished(t, c.now)
 			for _, rival := range c.tasks {
 				if rival.kind == pb.Task_DRAIN && rival.checkpoint == k && rival.position == position {

@@ -35,3 +35,29 @@ func TestASlowStreamIsHedgedUnlessTheStoreItselfHasSlowed(t *testing.T) {
 		require.Equal(t, c.hedge, s.lagging(slow, append(c.others, slow), now, 2*time.Second), name)
 	}
 }
+
+// slowAfterOutage has a drain fail after a fast one, and the next try crawl for a minute.
+func slowAfterOutage(t *testing.T) *story {
+	s, _ := drainedOnce(t)
+	s.saveOne(s.ups[0].Report.Runs[0])
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{Error: "the store does not answer"} })
+	for done := range int64(60) {
+		require.True(t, done > 1 || s.c.drainError != "", "a try that has just begun may fail as the last did")
+		for _, up := range s.ups {
+			up.Report.Tasks = nil
+			for _, task := range s.c.nodes[up.Hello.Name].tasks {
+				up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.id, BytesDone: done})
+			}
+		}
+		s.pass(time.Second)
+	}
+	return s
+}
+
+func TestNoStreamIsHedgedForARateFromBeforeAnOutage(t *testing.T) {
+	require.Equal(t, 1, slowAfterOutage(t).c.busy)
+}
+
+func TestAWritesErrorEndsOnceAnotherTryHasLongOutlastedIt(t *testing.T) {
+	require.Empty(t, slowAfterOutage(t).c.drainError)
+}
