@@ -29,9 +29,9 @@ Some earlier runs did not finish:
 ## Again, after the last fixes
 
 Each run had 20 kills, and again every compared file had the unbroken run's bytes. None failed or was repeated. They took 137 to 251 s.
-The two builds differ, for watching, only in [how processes are listed](trimming-the-watcher.md). A cell has the place of the files, the seed, and how many files were compared.
+The watchers of the two builds differ only in [how processes are listed](trimming-the-watcher.md). A cell has the place of the files, the seed, and how many files were compared.
 
-| Program | Commit 365e4ac3 | Commit d6ea32fd |
+| Program | The watcher of commit 365e4ac3 | Commit d6ea32fd |
 |---|---|---|
 | GROMACS | Shared; 22; 3 | Memory; 32; 3 |
 | LAMMPS | Memory; 23; 1 | Shared; 33; 1 |
