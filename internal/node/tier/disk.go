@@ -24,6 +24,9 @@ import (
 // A file's name has its bundle's ID and a random part, so a mended copy can lie beside the one it replaces.
 var fileName = regexp.MustCompile(`^([0-9a-f]{16})-[0-9a-f]{8}\.(bundle|part)$`)
 
+// recordsShare is the part of a given cap, as one in so many, that bundles leave to the commit records and other small files.
+const recordsShare = 256
+
 // Disk is a node's directory. Each store that it was used with has a home
 // in it, so several jobs can use it at once, and none sees another's bundles.
 type Disk struct {
@@ -60,7 +63,7 @@ func OpenDisk(dir string, limit int64, freed func()) (*Disk, error) {
 	if err := checkRoot(dir); err != nil {
 		return nil, err
 	}
-	d := &Disk{Sched: sched.New(), mounted: make(chan struct{}), root: dir, freed: freed, capacity: limit, limit: limit, automatic: limit == 0, touched: time.Now()}
+	d := &Disk{Sched: sched.New(), mounted: make(chan struct{}), root: dir, freed: freed, capacity: limit, limit: limit - limit/recordsShare, automatic: limit == 0, touched: time.Now()}
 	d.removals = map[*Stored]time.Time{}
 	if d.automatic {
 		var stat unix.Statfs_t
@@ -165,7 +168,7 @@ func (d *Disk) adopt(bytes int64) {
 // Capacity is the most that the cap can ever be.
 func (d *Disk) Capacity() int64 { return d.capacity }
 
-// Usage returns the bytes written or reserved, and the cap.
+// Usage returns the bytes written or reserved, and the bundles' part of the cap.
 func (d *Disk) Usage() (used, limit int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
