@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -330,13 +331,38 @@ func (r *runner) fullMemory() {
 }
 
 // fullCap pins checkpoints that cannot be drained, until the disks are at their caps.
+// Plain calls are then skipped, and a pinned one waits for room.
 func (r *runner) fullCap() {
-	r.relaunch("--pin-every", "1")
-	r.until("a skip for want of disk", 0, func(_ *job, h heard) bool { return strings.Contains(h.skip, "disk") && h.called > h.saved.Step+5 })
+	// Eight checkpoints fit on empty disks, but not in what full ones have left, wherever the ranks go.
+	pinning := func() *job { return r.relaunch("--pin-every", "1", "--steps", "8") }
+	noneMissed := func(j *job) heard {
+		h := r.ended("the job's pins", j)
+		r.expect(h.finished == r.ranks && h.skip == "" && h.saved.Step == h.called, "every pinned call to be saved", fmt.Sprintf("%+v", h))
+		return h
+	}
+	full := func(h heard) bool {
+		return strings.Contains(h.skip, "disk") && h.called > max(h.from.Step, h.saved.Step)+5
+	}
+	h := noneMissed(pinning())
+	for r.relaunch(); !full(h); {
+		last := h.saved.ID
+		h = r.until("a save, or a skip for want of disk", 0, func(_ *job, h heard) bool { return h.saved.ID > last || full(h) })
+		r.expect(h.called < int64(patience/r.pace), "a skip for want of disk", fmt.Sprintf("%+v", h))
+		ctx, cancel := context.WithTimeout(r.ctx, patience)
+		_ = r.do(ctx, history.Pin, &pb.Command{Verb: pb.Command_PIN, Id: h.saved.ID}) // later saves may have pushed it out
+		cancel()
+	}
 	r.stop()
 	r.kill(r.aNode()...)
 	r.heal()
 	r.steps(0)
+
+	waiting := pinning()
+	r.until("a pinned call", 0, func(_ *job, h heard) bool { return h.called > 0 })
+	r.sleep(4 * time.Second) // plain calls would have been skipped by then
+	r.expect(waiting.now().exited == 0, "the pinned calls to wait for room", waiting.now())
+	r.unpinAll()
+	noneMissed(waiting)
 	r.unpinAll()
 	r.relaunch()
 	r.recovered()
