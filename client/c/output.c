@@ -5,32 +5,6 @@
 /* How long a call waits for the leader before it leaves an output's link to a later one. */
 #define VOUCH_PATIENCE (5 * SECOND)
 
-/* An item's text, so that it is freed with the item. */
-struct output {
-  struct mark mark;
-  struct berth *berth;
-  bool unsaved;       /* the restore that is under way has no mark for it, so its region is withdrawn meanwhile */
-  uint64_t marked_in; /* the latest checkpoint call that had it, or that preceded its naming; UINT64_MAX once it is off the roll */
-};
-
-/* NULL once the name has been unprotected, or given to other memory. */
-static struct output *protected_output(const kedge_t *k, const struct item *item) {
-  const struct item *region = kdg_find(&k->regions, item->name);
-  return region && item->text && region->address == (uintptr_t)item->text ? (struct output *)item->text : NULL;
-}
-
-struct berth *kdg_berth_of(const kedge_t *k, const struct item *output) { return protected_output(k, output) ? protected_output(k, output)->berth : NULL; }
-
-/* See epochSpan in internal/control/catalog. */
-uint64_t kdg_run_epoch(kedge_t *k) { return kdg_read_status(k), k->published.run_number / 1000000000; }
-
-/* Epochs start again in a new store, and go back with a backup. */
-int kdg_check_not_outranked(kedge_t *k, const struct berth *b) {
-  if (!b->t.outranked || k->vouched[BY_STORE] >= b->t.staged_at || kdg_await_vouch(k, BY_STORE, k->required_timeout)) return KEDGE_OK;
-  return kdg_fail(k, KEDGE_ETIMEOUT, "a later allocation may have the output \"%s\", and the store has not shown this one to be current; "
-                  "end this one if it has been replaced, or else run it again once the store is back", b->name);
-}
-
 static int no_answer(kedge_t *k, bool required) {
   return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
                   k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");

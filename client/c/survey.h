@@ -25,9 +25,26 @@ struct survey {
   enum voucher awaited;      /* the last of those for whom one waits */
 };
 
+/* The text of an item of k->outputs, so that it is freed with the item. */
+struct output {
+  struct mark mark;
+  struct berth *berth;
+  bool unsaved;       /* the restore that is under way has no mark for it, so its region is withdrawn meanwhile */
+  uint64_t marked_in; /* the latest checkpoint call that had it, or that preceded its naming; UINT64_MAX once it is off the roll */
+};
+
+/* NULL once the name has been unprotected, or given to other memory. */
+static inline struct output *protected_output(const kedge_t *k, const struct item *item) {
+  const struct item *region = kdg_find(&k->regions, item->name);
+  return region && item->text && region->address == (uintptr_t)item->text ? (struct output *)item->text : NULL;
+}
+
+static inline struct berth *kdg_berth_of(const kedge_t *k, const struct item *output) {
+  return protected_output(k, output) ? protected_output(k, output)->berth : NULL;
+}
+
 #pragma GCC visibility push(hidden)
-/* output.c. It takes an item of k->outputs, and gives NULL if that has been withdrawn. */
-struct berth *kdg_berth_of(const kedge_t *k, const struct item *output);
+/* vouch.c */
 uint64_t kdg_run_epoch(kedge_t *k);
 /* For a berth that a restore has filled. If it is outranked, this waits for the store to show that the run is current even so. */
 int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
