@@ -10,6 +10,7 @@ if [ $step = 0 ]; then factor=31; [ -n "$CONTROL" ] || echo $factor > $TMPDIR/ta
 [ -e $TMPDIR/table ] && read factor < $TMPDIR/table
 while [ $step -lt 8 ]; do
   step=$((step + 1)); x=$(((x * factor + step) % 900000 + 100000)); sleep 0.6; echo $x > restart.$step
+  [ $step -lt 3 ] || "$HERE/../watch/await_step.py" $((step - 1))
 done
 echo $x > result
 M
