@@ -4,7 +4,7 @@ PKGCONFIG := $(BUILD)/lib/pkgconfig/kedge.pc \
 	$(if $(filter %/kedge.mod,$(PARTS)),$(BUILD)/lib/pkgconfig/kedge-fortran.pc)
 CMAKE_FILES := $(addprefix $(BUILD)/lib/cmake/Kedge/,KedgeConfig.cmake KedgeConfigVersion.cmake)
 SITE_FILES  := $(addprefix $(BUILD)/share/kedge/,kedge.conf kedge-agent@.service 70-kedge-userfaultfd.rules)
-SOURCE_COPIES := $(addprefix $(BUILD)/share/kedge/,LICENSE $(wildcard docs/*.* examples/CMakeLists.txt examples/*/*.*))
+SOURCE_COPIES := $(addprefix $(BUILD)/share/kedge/,LICENSE $(wildcard docs/*.* docs/reference/*.* examples/CMakeLists.txt examples/*/*.*))
 BASH_COMPLETION := $(BUILD)/share/bash-completion/completions/kedge
 ZSH_COMPLETION  := $(BUILD)/share/zsh/site-functions/_kedge
 FISH_COMPLETION := $(BUILD)/share/fish/vendor_completions.d/kedge.fish
