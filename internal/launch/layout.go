@@ -96,6 +96,9 @@ func (l *layout) pool(nodes map[string]*pb.NodeStatus) []string {
 
 // complete reports whether the first launch need not wait for more agents.
 func (l *layout) complete(now time.Time, status *pb.Status) bool {
+	if l.names == nil {
+		return !status.Gathering // or the leader may list only some of the pool
+	}
 	nodes, up := byName(status), 0
 	for _, name := range l.names {
 		if nodes[name].GetUp() {

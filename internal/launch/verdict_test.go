@@ -260,3 +260,19 @@ func TestASaveThatEndsInTheLastDrainEarnsTheRequeue(t *testing.T) {
 	require.True(t, w.outcome.requeue)
 	require.NotContains(t, w.outcome.Reason, "saved no checkpoint")
 }
+
+func TestAJobOnAllNodesWaitsForANewLeaderToHearOfThem(t *testing.T) {
+	for _, spares := range []int{0, 2} {
+		s := newSupervisor(Config{NodeWait: time.Hour, Spares: spares}, shape{}, runPrefix+"a", start)
+		var nodes []*pb.NodeStatus
+		for _, name := range []string{"a", "b", "c", "d"} {
+			nodes = append(nodes, &pb.NodeStatus{Hello: &pb.Hello{Name: name}, Up: true})
+		}
+		d := s.decide(observation{now: start, status: &pb.Status{Nodes: nodes[:1], Gathering: true}})
+		require.NoError(t, d.err)
+		require.Nil(t, d.launch)
+		d = s.decide(observation{now: start.Add(time.Second), status: &pb.Status{Nodes: nodes}})
+		require.NotNil(t, d.launch)
+		require.Len(t, d.launch.nodes, len(nodes)-spares)
+	}
+}
