@@ -86,32 +86,24 @@ func (c *Console) change(ctx context.Context, command *pb.Command, say func(*pb.
 	if err := c.print(plainjson.Object(k), line("%s", say(k))); err != nil || !command.Wait {
 		return err
 	}
-	return c.tellOfMissedPins(ctx, k.Id)
+	return c.failForMissedPins(ctx)
 }
 
-// tellOfMissedPins ends a command that has waited for the pins, and for the newest checkpoint. A skipped call has left nothing to wait
-// for. If the job has saved since, a later call has told it of that, unless the pin was still owed when its run ended.
-// Otherwise this may be the first word of it, so the command fails.
-func (c *Console) tellOfMissedPins(ctx context.Context, newest uint64) error {
+// failForMissedPins ends a command that has waited for the pins. A missed one has left nothing to wait for.
+func (c *Console) failForMissedPins(ctx context.Context) error {
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
 	if err != nil {
 		return fmt.Errorf("it is not known whether every pin was saved: %w", err)
 	}
 	var steps []int64
-	untold := false
 	for _, m := range answer.Status.GetMissedPins() {
-		steps, untold = append(steps, m.Step), untold || m.Owed || m.Before > newest
+		steps = append(steps, m.Step)
 	}
 	if steps == nil {
 		return nil
 	}
-	err = errcode.New(errcode.Unsafe, "the store lacks the pins of steps %v, which were skipped; `kedge status` says why. "+
+	return errcode.New(errcode.Unsafe, "the store lacks the pins of steps %v, which were skipped; `kedge status` says why. "+
 		"To get them, roll back and run again, or give them up with `kedge unpin --missed`", steps)
-	if untold {
-		return err
-	}
-	c.remark("%v", err)
-	return nil
 }
 
 // doWithProgress is do, and shows how the slow commands are getting on.

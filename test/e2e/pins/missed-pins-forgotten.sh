@@ -17,7 +17,7 @@ echo "$skipped pins were skipped, and Kedge lists $(wc -w <<<$listed), up to ste
 stop n0 n1; agent a r0 B --nodes 2; agent b r1 B --nodes 2; up 2
 op drain --wait >/dev/null; op rollback --step 1 >/dev/null || no_setup "the rollback"
 play second "a b" $(printf 'p%s ' $listed) durable || no_setup "the second run: $(tail -1 $T/second)"
-op drain --wait >/dev/null || no_setup "the drain"
+op drain --wait >"$T/said" 2>&1 || grep -q "lacks the pins" "$T/said" || no_setup "the drain: $(cat "$T/said")"
 lacking=$(ask list "len(set(range(1, $last + 1)) - {c['step'] for c in j if c['pinned']})"); standing=$(missed | wc -w)
 [ -n "$lacking" ] || no_setup "kedge list"
 echo "after the listed steps were taken again, $lacking skipped pins were still lacking, and Kedge had $standing standing"
