@@ -8,4 +8,5 @@ Script: `drain-wait-passes-cut-pin`. A model's [record of jobs under faults](../
 
 **Fix.** Such a pin fails the command, and `kedge clean` too, until its step is pinned or it is given up.
 
-**What remains.** A pin that the leader skipped is still only named, with status 0, if the job has saved since. That holds even if its run crashed before it heard of the skip.
+**The rest of its kind.** That first fix still only named a pin that the leader had skipped, with status 0, if the job had saved since. But a run may crash before it hears of the skip, and promise 13 has no such exception.
+Now every missed pin fails both commands. `drain-wait-passes-skipped-pin` shows it, and fails on 0.4.0. No recipe in the manual needs the exception, and `kedge run` never had it.

@@ -13,6 +13,8 @@ It takes a script that was changed in part, against the manual, and a model that
 |---|---|
 | Accept only sets that appear while a `kedge launch` runs | A right script may rename its set after the model has ended. |
 | Refuse a step that Slurm lists on a spare | It cannot tell a model from a `cp`. |
+| Refuse a set while Slurm lists a step that `kedge launch` did not start | A right script may run a monitor or a copy beside its model, and a short model has ended before its set is seen. |
+| Compare the number of a set's files with the number of ranks | The watched nodes have just the files that are expected. The extra rank's file is where nobody looks. |
 | Have a watcher on each spare report new files that match | This is exact for watched jobs, and is the way on. It needs watchers that are no ranks, and that may die without ending the job. |
 
 **The way round it.** Put `kedge launch --` before the model's srun.
