@@ -25,7 +25,10 @@ if ! kill -0 $running 2>/dev/null; then
   [ $status = 70 ] && grep -q 'not saved' out && { echo "WRONG: Kedge ended a job that writes whole sets"; exit 1; }
   echo "the job ended before the crash"; exit 2
 fi
-for p in $(pgrep -x icoFoam); do [ "$(readlink /proc/$p/cwd)" = "$T" ] && kill -9 $p && break; done
+for p in $(pgrep -x icoFoam); do [ "$(readlink /proc/$p/cwd)" = "$T" ] && kill -STOP $p && victim=$p && break; done
+[ -n "${victim:-}" ] || no_setup "the job ended before the crash"
+S=$T/checkpoints within 60 holds list j # however slow the watcher is
+kill -9 $victim
 wait $running; status=$?; running=
 grep '^kedge' out | cut -c1-200
 [ $status = 0 ] && grep -q '^kedge.*resumed from' out && [ -e processor1/0.4/U ] && { echo "right: the job resumed and finished"; exit 0; }
