@@ -85,7 +85,7 @@ Ten now wait for their save, and pass with a sleep of 0.85 s. The other five pas
 - `openfoam-function-object` needs saves while a model runs at its own pace. So did `mapped-set-called-unread` and `writable-mapping-called-unread`, which have since come to wait too.
 - `brought-input-moved-aside` and `brought-directory-moved-aside` show a weakness of Kedge. A watcher has one second to end its [start note](start-note.md).
   If it is slower, its launch counts as having died, and input that is moved in within 3 s passes for that launch's and is set aside.
-  The first guess was that `kedge run` exits before its watchers. But both scripts pass with a sleep of 0.85 s, so no wait was added.
+  That is [an open bug](bugs/input-brought-just-after-death.md). The first guess was that `kedge run` exits before its watchers. But both scripts pass with a sleep of 0.85 s, so no wait was added.
 
 The simulation missed the planted bugs `unsynced-commit` and `members-unheard-of` in 300 seeds, and so did all the coordinator's tests. Each now has a test of its own.
 
