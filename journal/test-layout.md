@@ -82,7 +82,9 @@ CI ran whole at load averages of 150 to 210 on 32 cores. Four of 796 scripts fai
 The last two suggested a whole kind, so all 136 scripts on watching were run with a watcher that sleeps for a second at each look for open files. Fifteen failed.
 Ten now wait for their save, and pass with a sleep of 0.85 s. The other five passed under the real load:
 
-- `openfoam-function-object` needs saves while a model runs at its own pace. So did `mapped-set-called-unread` and `writable-mapping-called-unread`, which have since come to wait too.
+- `openfoam-function-object`, `mapped-set-called-unread` and `writable-mapping-called-unread` needed saves while a model ran at its own pace. They now wait too.
+- `full-spare-cannot-restore` was tightened to demand that step 2 is saved, and that was wrong. The step fits only if the spare gives up the newest checkpoint, which it did only before the leader knew of the store's outage. A reported skip is allowed again.
+- `TestTheAlertsFollowAJobThatRunsOutOfNodes` allowed no blame for a healthy node. Once, the launcher ended a rank there in the middle of a snapshot, which counts as a skip. The test now allows that one line.
 - `brought-input-moved-aside` and `brought-directory-moved-aside` show a weakness of Kedge. A watcher has one second to end its [start note](start-note.md).
   If it is slower, its launch counts as having died, and input that is moved in within 3 s passes for that launch's and is set aside.
   That is [an open bug](bugs/input-brought-just-after-death.md). The first guess was that `kedge run` exits before its watchers. But both scripts pass with a sleep of 0.85 s, so no wait was added.

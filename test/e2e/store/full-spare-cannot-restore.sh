@@ -3,7 +3,8 @@
 # The store goes down, the job takes two more checkpoints, and a working node dies. The job is launched again with the spare.
 # Wrong: the spare has filled its cap with its partners' copies, and kept no room for a rank's buffer. It holds the very shard that
 # its rank needs, yet every restore fails with KEDGE_ENOROOM for as long as the store is down. With STORE=up, only the first does.
-# Right (promises 4 and 7): the first launch restores the newest saved step, and only step 3, which cannot fit, may be skipped.
+# Right (promises 4 and 7): the first launch restores the newest saved step, and the job was told of each that was skipped.
+# Step 2 and a restore take 18 MiB beside step 1, whose copies must stay once the leader knows that the store is down.
 # With CONTROL=1 there are three working nodes, so the spare has room left.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=2048 WAIT=20
@@ -17,7 +18,7 @@ touch "$T/go"; within 60 test -e "$T/saved" || no_setup "the first run: $(cat "$
 grep '^rank 0' "$T/first"
 for step in 1 2 3; do
     if said first "saved step $step"; then newest=$step
-    elif control || [ "$STORE" = up ] || ((step < 3)) || ! said first ".*t$step: .*no room in memory"; then wrong "step $step was not saved"; fi
+    elif control || [ "$STORE" = up ] || ! said first ".*t$step: .*no room in memory"; then wrong "step $step was not saved"; fi
 done
 sleep 2; crash; stop d
 play second "${work/d/s}"
