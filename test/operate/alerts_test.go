@@ -89,8 +89,7 @@ func TestTheAlertsFollowAJobThatRunsOutOfNodes(t *testing.T) {
 	require.NoError(t, s.Kill("node3"))
 	run.exits(75)
 	m.await(1, "out-of-nodes", "KedgeJobStandsStill")
-	const endedInSnapshot = `( +node[012] in rack[012]: skipped 1 of the last \d+ \(rank\)\n)*` // as the other ranks may be
-	require.Regexp(t, `(?s)^CRITICAL .*for want of nodes.*Blame +node3 in rack3: down[^\n]*\n`+endedInSnapshot+`$`, s.says("status"))
+	require.Regexp(t, `(?s)^CRITICAL .*for want of nodes.*Blame +node3 in rack3: down[^\n]*\n$`, s.says("status"))
 
 	require.NoError(t, s.Kill("all"))
 	m.await(0, "out-of-nodes", "KedgeJobStandsStill")

@@ -119,5 +119,6 @@ func TestHealthyNodesGetNoBlame(t *testing.T) {
 	s = healthtest.Healthy(8, 4)
 	s.Nodes[3].Up, s.Nodes[0].Died, s.Run.WaitingFor = false, 1, []string{"node1"}
 	skip(s, 2, "partner", "node5")
+	skip(s, 1, "rank", "node0")
 	require.Equal(t, []string{"node3"}, blamed(s))
 }

@@ -139,6 +139,9 @@ func suspects(s *pb.Status) []Suspect {
 	few := min(8, max(1, len(s.Nodes)/4))
 	if slices.ContainsFunc(s.Nodes, func(n *pb.NodeStatus) bool { return !n.Up && len(n.Ranks) > 0 }) {
 		few = 0
+		for name, causes := range skips {
+			skips[name] = slices.DeleteFunc(causes, func(cause string) bool { return cause == "rank" })
+		}
 	}
 	waitingFor, bereaved := s.Run.GetWaitingFor(), 0
 	if len(waitingFor) > few {
