@@ -83,8 +83,9 @@ The last two suggested a whole kind, so all 136 scripts on watching were run wit
 Ten now wait for their save, and pass with a sleep of 0.85 s. The other five passed under the real load:
 
 - `openfoam-function-object`, `mapped-set-called-unread` and `writable-mapping-called-unread` needed saves while a model ran at its own pace. They now wait too.
+- `unsaved-notice-voids-durable` once failed in its set-up, and not in 48 more runs. It killed two holders straight after a save, and then needed them to have its record, though any two of eight nodes may have that first. Deleting their records gives the same failure, so it now waits for one.
 - `full-spare-cannot-restore` was tightened to demand that step 2 is saved, and that was wrong. The step fits only if the spare gives up the newest checkpoint, which it did only before the leader knew of the store's outage. A reported skip is allowed again.
-- `TestTheAlertsFollowAJobThatRunsOutOfNodes` allowed no blame for a healthy node. Once, the launcher ended a rank there in the middle of a snapshot, which counts as a skip. The test now allows that one line.
+- `TestTheAlertsFollowAJobThatRunsOutOfNodes` allowed no blame for a healthy node. Once, the launcher ended a rank there in the middle of a snapshot, which counts as a skip. The first answer was to allow that line, but a second reader saw that the status was wrong. It now blames no node for such a skip beside a dead one.
 - `brought-input-moved-aside` and `brought-directory-moved-aside` show a weakness of Kedge. A watcher has one second to end its [start note](start-note.md).
   If it is slower, its launch counts as having died, and input that is moved in within 3 s passes for that launch's and is set aside.
   That is [an open bug](bugs/input-brought-just-after-death.md). The first guess was that `kedge run` exits before its watchers. But both scripts pass with a sleep of 0.85 s, so no wait was added.
