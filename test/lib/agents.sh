@@ -45,3 +45,6 @@ as_rank() { KEDGE_STORE=$S KEDGE_RANK=$1 KEDGE_SIZE=$2 KEDGE_RUN=$3 KEDGE_SOCKET
 said() { grep -qs "^rank 0 $2" "$T/$1"; }
 restored() { sed -n 's/^rank 0 restored step \([0-9]*\).*/\1/p' "$T/$1"; }
 saved_id() { sed -n "s/^rank 0 saved step $2 id //p" "$T/$1"; }
+# await_record ID NODE...: until one of them has that commit record. A save needs it on any two nodes, which may be others.
+await_record() { within 60 has_record "$@" || no_setup "none of ${*:2} has the record of $1"; }
+has_record() { (cd "$T" && find "${@:2}" -name "$1.record") | grep -q .; }

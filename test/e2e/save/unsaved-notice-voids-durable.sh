@@ -12,8 +12,7 @@ start A "a b c d e f g h" --drain-rate 300KB/s
 launch first a 10 durable "touch$T/ten" "await$T/go" 20
 within 60 test -e "$T/ten" || no_setup "step 10: $(cat "$T/first")"
 away=$(holders a); touch "$T/go"; ended || no_setup "step 20: $(cat "$T/first")"
-recorded() { find $away -name "$(saved_id first 20).record" | grep -q .; } # a save needs it on any two of the eight
-within 60 recorded || no_setup "the holders have no record of step 20"
+await_record "$(saved_id first 20)" $away
 stop $away; up 6
 [ -z "$(find "$S" -name "manifest-$(saved_id first 20)")" ] || no_setup "step 20 has drained"
 left=("${!pid[@]}")

@@ -11,6 +11,7 @@ launch first a 10 durable "touch$T/ten" "await$T/go" 20
 within 60 test -e "$T/ten" || no_setup "step 10: $(cat "$T/first")"
 away="a $(ask status "[n['partners'][0] for n in j['nodes'] if n['hello']['name'] == 'a'][0]")"
 mv "$S" "$T/away"; touch "$T/go"; ended || no_setup "step 20: $(cat "$T/first")"
+await_record "$(saved_id first 20)" $away
 stop $away; mv "$T/away" "$S"; up 6
 
 left=("${!pid[@]}")
