@@ -18,6 +18,7 @@ type drainPace struct {
 	from    advance // where the rate is measured from
 	all     advance // up to the last byte that moved
 	longest advance // between two statuses
+	failed  bool    // the store has, since the last status. Progress may have fallen and risen again unseen.
 }
 
 // project returns how long the whole drain will take, and would without its stall, or 0 if too little is known.
@@ -31,7 +32,7 @@ func (p *drainPace) project(d *pb.DrainStatus) (takes, unstalled time.Duration) 
 	if d.Id != p.id || age < p.all.took/2 { // the second is the same checkpoint's drain, begun again
 		*p = drainPace{id: d.Id}
 	}
-	if now.bytes < p.all.bytes { // writes have failed, so the store's rate may have changed
+	if p.failed || now.bytes < p.all.bytes { // writes have failed, so the store's rate may have changed
 		*p = drainPace{id: d.Id, from: now, all: now}
 	} else if now.bytes > p.all.bytes {
 		if took := now.took - p.all.took; took > p.longest.took {

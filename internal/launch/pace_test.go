@@ -74,3 +74,19 @@ func TestADrainThatShowsNoRateTakesAtLeastItsAge(t *testing.T) {
 	require.Equal(t, 20*time.Second, see(20))
 	require.Equal(t, 30*time.Second, see(30))
 }
+
+// The drain gets to 80%, falls back to 50% and goes on slowly, with no status between 45% and that fall.
+func TestASetbackBetweenTwoStatusesIsMeasuredAnew(t *testing.T) {
+	var s stopper
+	see := func(seconds, percent int64, storeError string) {
+		done := percent << 20
+		drain := &pb.DrainStatus{Id: 1, Bytes: 100 << 20, BytesDone: done, BytesPerS: done / seconds}
+		s.update(observation{status: &pb.Status{Drain: drain, StoreError: storeError}}, nil, 0)
+	}
+	see(3, 18, "")
+	see(8, 45, "")
+	for i := range int64(6) {
+		see(15+5*i, 50+3*i, "connection refused")
+	}
+	require.InDelta(t, 167, s.unstalled.Seconds(), 1)
+}

@@ -29,6 +29,7 @@ type stopper struct {
 	drainTakes time.Duration // 0 until one has been measured
 	unstalled  time.Duration // the same without its stall
 	pace       drainPace     // of the one under way
+	storeError string        // in the last status
 	pins       int           // that have yet to drain
 	owed       int           // other checkpoints that the last drain waits for
 
@@ -53,6 +54,7 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 		s.cutShort = true
 	}
 	s.allocationEnd = new(o.allocationEnd)
+	s.noteStoreError(o.status.GetStoreError())
 	s.measure(o.status.GetDrain())
 	if o.status != nil {
 		s.pins, s.owed = len(undrainedPins(o.status)), countOwed(o.status)
@@ -100,6 +102,11 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 // due reports whether the deadline calls for a stop by then.
 func (s *stopper) due(at time.Time, step time.Duration) bool {
 	return !s.deadline.IsZero() && !at.Before(s.deadline.Add(-s.drainLead()-min(step, s.wait)-s.margin()))
+}
+
+func (s *stopper) noteStoreError(text string) {
+	s.pace.failed = s.pace.failed || text != "" && s.storeError == ""
+	s.storeError = text
 }
 
 // measure takes the longer of the last whole drain and the one under way. A new

@@ -20,3 +20,6 @@ With a store that came back ten times slower, the last checkpoint was durable af
 **Tests.** Both scripts, `TestAStallCountsOnceInTheDrainUnderWay`, `TestASlowDrainIsBelievedEarly` and `TestAStoreThatComesBackSlowIsMeasuredAnew`.
 
 **Cost.** A slow drain is projected one advance later, which is about 5 s. A second stall in one drain still counts as slowness, and [two cases were fixed later](stall-multiplies-pins.md).
+
+**A fall that nobody saw.** That script later failed once more. The drain fell from over 75% to 50%, and by the code `kedge run` notices only if its last status, up to 5 s earlier, had more than that.
+The rate is now also measured anew when the store begins to report an error. `TestASetbackBetweenTwoStatusesIsMeasuredAnew` fails without that.
