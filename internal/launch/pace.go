@@ -40,9 +40,13 @@ func (p *drainPace) project(d *pb.DrainStatus) (takes, unstalled time.Duration) 
 		}
 		p.all = now
 	}
-	// The rate of a drain's first moments says little.
+	// The rate of a drain's first moments says little. After a failure the old rate says less, so the new one is believed sooner.
+	least := d.Bytes / 10
+	if p.from != (advance{}) {
+		least = d.Bytes / 30
+	}
 	steady := advance{p.all.bytes - p.from.bytes - p.longest.bytes, p.all.took - p.from.took - p.longest.took}
-	if steady.bytes <= d.Bytes/10 {
+	if steady.bytes <= least {
 		return 0, 0
 	}
 	perByte := float64(steady.took) / float64(steady.bytes)

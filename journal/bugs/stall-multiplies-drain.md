@@ -23,3 +23,4 @@ With a store that came back ten times slower, the last checkpoint was durable af
 
 **A fall that nobody saw.** That script later failed once more. The drain fell from over 75% to 50%, and by the code `kedge run` notices only if its last status, up to 5 s earlier, had more than that.
 The rate is now also measured anew when the store begins to report an error. `TestASetbackBetweenTwoStatusesIsMeasuredAnew` fails without that.
+That was not enough: the script still failed 2 runs of 6. Progress moves by chunks of 4%, so a tenth of the drain besides its longest advance took about all the time to spare. After a failure, a thirtieth now suffices.
