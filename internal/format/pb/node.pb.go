@@ -1424,8 +1424,9 @@ type Holding struct {
 	Seq           uint64                 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
 	Synced        bool                   `protobuf:"varint,5,opt,name=synced,proto3" json:"synced,omitempty"` // on this node's disk, data and directory entry
 	InMemory      bool                   `protobuf:"varint,6,opt,name=in_memory,json=inMemory,proto3" json:"in_memory,omitempty"`
-	Lent          bool                   `protobuf:"varint,7,opt,name=lent,proto3" json:"lent,omitempty"`         // in memory that the job may take back at any time, so it can be read but counts for no domain
-	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"` // if the agent found it on the disk, since its record may be of an earlier release
+	Lent          bool                   `protobuf:"varint,7,opt,name=lent,proto3" json:"lent,omitempty"`                                   // in memory that the job may take back at any time, so it can be read but counts for no domain
+	PackedBytes   int64                  `protobuf:"varint,90,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"` // of its chunks, if it is in memory only
+	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`                           // if the agent found it on the disk, since its record may be of an earlier release
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1507,6 +1508,13 @@ func (x *Holding) GetLent() bool {
 		return x.Lent
 	}
 	return false
+}
+
+func (x *Holding) GetPackedBytes() int64 {
+	if x != nil {
+		return x.PackedBytes
+	}
+	return 0
 }
 
 func (x *Holding) GetVersions() *Versions {
@@ -1595,6 +1603,7 @@ type Usage struct {
 	StoreWritten  int64                  `protobuf:"varint,6,opt,name=store_written,json=storeWritten,proto3" json:"store_written,omitempty"`
 	Refusals      uint64                 `protobuf:"varint,7,opt,name=refusals,proto3" json:"refusals,omitempty"`                          // rises while the node turns away bundles of open attempts, for room that its copies take
 	OwnRefusals   uint64                 `protobuf:"varint,8,opt,name=own_refusals,json=ownRefusals,proto3" json:"own_refusals,omitempty"` // those of them that were its own ranks'
+	MemoryRoom    int64                  `protobuf:"varint,90,opt,name=memory_room,json=memoryRoom,proto3" json:"memory_room,omitempty"`   // memory_cap, or less if the ranks leave less; compare it with need.Room.Buffers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1685,25 +1694,35 @@ func (x *Usage) GetOwnRefusals() uint64 {
 	return 0
 }
 
+func (x *Usage) GetMemoryRoom() int64 {
+	if x != nil {
+		return x.MemoryRoom
+	}
+	return 0
+}
+
 type Orders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*RunOrders           `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"` // one for each active run in the Report that the leader has judged
 	// Holders for new bundles, best first, none in this node's domain. The first
 	// copies-1 are in distinct domains where there are enough; the rest are for hedging.
-	Partners      []*Peer  `protobuf:"bytes,2,rep,name=partners,proto3" json:"partners,omitempty"`
-	Copies        uint32   `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
-	Drop          []uint64 `protobuf:"fixed64,4,rep,packed,name=drop,proto3" json:"drop,omitempty"`
-	Tasks         []*Task  `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"` // a task that is no longer listed is cancelled
-	StoreGranted  bool     `protobuf:"varint,6,opt,name=store_granted,json=storeGranted,proto3" json:"store_granted,omitempty"`
-	DamageSeen    uint64   `protobuf:"varint,7,opt,name=damage_seen,json=damageSeen,proto3" json:"damage_seen,omitempty"`
-	IntervalMs    int64    `protobuf:"varint,8,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // advice: checkpoint this often
-	Keep          uint32   `protobuf:"varint,9,opt,name=keep,proto3" json:"keep,omitempty"`
-	Job           string   `protobuf:"bytes,10,opt,name=job,proto3" json:"job,omitempty"`                          // of the saved checkpoints, if any
-	Size          uint32   `protobuf:"varint,11,opt,name=size,proto3" json:"size,omitempty"`                       // 0: any number of ranks fits
-	Undescribed   string   `protobuf:"bytes,30,opt,name=undescribed,proto3" json:"undescribed,omitempty"`          // with size: a region that binds the job to it
-	Domains       uint32   `protobuf:"varint,12,opt,name=domains,proto3" json:"domains,omitempty"`                 // with a live node; 0 while the allocation is still joining
-	Dispensable   []uint64 `protobuf:"fixed64,13,rep,packed,name=dispensable,proto3" json:"dispensable,omitempty"` // holdings that the job can do without, should another job need their room
-	Neighbors     []*Peer  `protobuf:"bytes,31,rep,name=neighbors,proto3" json:"neighbors,omitempty"`              // in this node's own domain, best first: holders for what its sick disk cannot take
+	Partners     []*Peer  `protobuf:"bytes,2,rep,name=partners,proto3" json:"partners,omitempty"`
+	Copies       uint32   `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	Drop         []uint64 `protobuf:"fixed64,4,rep,packed,name=drop,proto3" json:"drop,omitempty"`
+	Tasks        []*Task  `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"` // a task that is no longer listed is cancelled
+	StoreGranted bool     `protobuf:"varint,6,opt,name=store_granted,json=storeGranted,proto3" json:"store_granted,omitempty"`
+	DamageSeen   uint64   `protobuf:"varint,7,opt,name=damage_seen,json=damageSeen,proto3" json:"damage_seen,omitempty"`
+	IntervalMs   int64    `protobuf:"varint,8,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // advice: checkpoint this often
+	Keep         uint32   `protobuf:"varint,9,opt,name=keep,proto3" json:"keep,omitempty"`
+	Job          string   `protobuf:"bytes,10,opt,name=job,proto3" json:"job,omitempty"`                          // of the saved checkpoints, if any
+	Size         uint32   `protobuf:"varint,11,opt,name=size,proto3" json:"size,omitempty"`                       // 0: any number of ranks fits
+	Undescribed  string   `protobuf:"bytes,30,opt,name=undescribed,proto3" json:"undescribed,omitempty"`          // with size: a region that binds the job to it
+	Domains      uint32   `protobuf:"varint,12,opt,name=domains,proto3" json:"domains,omitempty"`                 // with a live node; 0 while the allocation is still joining
+	Dispensable  []uint64 `protobuf:"fixed64,13,rep,packed,name=dispensable,proto3" json:"dispensable,omitempty"` // holdings that the job can do without, should another job need their room
+	Neighbors    []*Peer  `protobuf:"bytes,31,rep,name=neighbors,proto3" json:"neighbors,omitempty"`              // in this node's own domain, best first: holders for what its sick disk cannot take
+	// Holdings that must stay even after the next checkpoint is saved. A diskless node takes
+	// no checkpoint that would, with these, leave it no room for a restore.
+	Lasting       []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1839,6 +1858,13 @@ func (x *Orders) GetDispensable() []uint64 {
 func (x *Orders) GetNeighbors() []*Peer {
 	if x != nil {
 		return x.Neighbors
+	}
+	return nil
+}
+
+func (x *Orders) GetLasting() []uint64 {
+	if x != nil {
+		return x.Lasting
 	}
 	return nil
 }
@@ -2719,7 +2745,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
 	"\x04peer\x18\x03 \x01(\x03R\x04peer\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x03R\x05store\"\xcf\x01\n" +
+	"\x05store\x18\x04 \x01(\x03R\x05store\"\xf2\x01\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x10\n" +
@@ -2727,13 +2753,14 @@ const file_node_proto_rawDesc = "" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06synced\x18\x05 \x01(\bR\x06synced\x12\x1b\n" +
 	"\tin_memory\x18\x06 \x01(\bR\binMemory\x12\x12\n" +
-	"\x04lent\x18\a \x01(\bR\x04lent\x12+\n" +
+	"\x04lent\x18\a \x01(\bR\x04lent\x12!\n" +
+	"\fpacked_bytes\x18Z \x01(\x03R\vpackedBytes\x12+\n" +
 	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\"d\n" +
 	"\x06Damage\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x82\x02\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xa3\x02\n" +
 	"\x05Usage\x12\x1f\n" +
 	"\vmemory_used\x18\x01 \x01(\x03R\n" +
 	"memoryUsed\x12\x1d\n" +
@@ -2745,7 +2772,9 @@ const file_node_proto_rawDesc = "" +
 	"store_read\x18\x05 \x01(\x03R\tstoreRead\x12#\n" +
 	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\x12\x1a\n" +
 	"\brefusals\x18\a \x01(\x04R\brefusals\x12!\n" +
-	"\fown_refusals\x18\b \x01(\x04R\vownRefusals\"\xd6\x03\n" +
+	"\fown_refusals\x18\b \x01(\x04R\vownRefusals\x12\x1f\n" +
+	"\vmemory_room\x18Z \x01(\x03R\n" +
+	"memoryRoom\"\xf0\x03\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2764,7 +2793,8 @@ const file_node_proto_rawDesc = "" +
 	"\vundescribed\x18\x1e \x01(\tR\vundescribed\x12\x18\n" +
 	"\adomains\x18\f \x01(\rR\adomains\x12 \n" +
 	"\vdispensable\x18\r \x03(\x06R\vdispensable\x12)\n" +
-	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighborsJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
+	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighbors\x12\x18\n" +
+	"\alasting\x18Z \x03(\x06R\alastingJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +

@@ -1,0 +1,21 @@
+package need
+
+// The model of a node with no disk. See journal/diskless-memory.md.
+const (
+	// The heap, the connections and the least scratch take leastWorking. More workers take a workingShare of the state.
+	leastWorking, workingShare = 32 << 20, 32
+	// No more than an asideShare of the state comes out of --memory for those, so that a small state can have a small cap.
+	asideShare = 10
+)
+
+func (j Job) packed() int64 { return int64(float64(j.State) / max(1, j.Ratio)) }
+
+// peak is the snapshots and copies at the moment before a checkpoint is saved. The partners' new copies lie in the room
+// that compression has freed in the buffers. The kept checkpoints have all their copies, and the one in the drain has one.
+func (j Job) peak() int64 {
+	return max(j.State, j.Checkpoint()) + int64(j.Keep)*j.Checkpoint() + j.packed()
+}
+
+func (j Job) working() int64 { return leastWorking + j.State/workingShare }
+
+func (j Job) workingAside() int64 { return min(j.working(), j.State/asideShare) }
