@@ -27,9 +27,9 @@ func write(t testing.TB, compress bool, shards ...[]byte) []byte {
 			s.Hashes[ref.Chunk] = Sum(chunk)
 			p := Raw(chunk)
 			if compress {
-				var err error
-				p, err = Pack(chunk, Sum(chunk), nil, nil)
+				packed, err := Seal(chunk).Pack(nil, nil)
 				require.NoError(t, err)
+				p = packed.Packed()
 			}
 			places[ref], file = Place{int64(len(file)), p.Form}, append(file, p.Data...)
 		}

@@ -17,18 +17,18 @@ type Form struct {
 	Proof Hash
 }
 
-// Packed is a chunk in some form.
+// Packed is a chunk in some form, as it was found. It is not believed until it is sealed or unpacked.
 type Packed struct {
 	Form
 	Data []byte
 
-	verified bool
+	sealed *Hash // if it was Sealed, as which chunk
 }
 
 // Raw returns the form of a chunk that is not compressed.
 func Raw(chunk []byte) Packed { return Packed{Form: Form{Length: uint32(len(chunk))}, Data: chunk} }
 
-// Proven reports whether Matches can judge the bytes.
+// Proven reports whether the bytes can be verified with no codec.
 func (f Form) Proven() bool { return f.Codec == codec.Raw || f.Proof != Hash{} }
 
 func (h Hash) xor(other Hash) Hash {
@@ -38,61 +38,43 @@ func (h Hash) xor(other Hash) Hash {
 	return h
 }
 
-// Matches reports whether p is known to unpack to the chunk with this hash.
-func (p *Packed) Matches(chunk Hash) bool {
-	p.verified = Sum(p.Data).xor(p.Proof) == chunk
-	return p.verified
-}
+func (p Packed) sealedAs(chunk Hash) bool { return p.sealed != nil && *p.sealed == chunk }
 
 // encode is a variable so that a test can put a fault in it.
 var encode = codec.Encode
 
-// Pack compresses a chunk, whose hash is given, into room. It then decodes the result into trial and compares, as a restore
+// Pack compresses a raw chunk into room. It then decodes the result into trial and compares, as a restore
 // would. The chunk stays raw, where it lies, if nothing is gained. So it does with an error, which means a fault in the
 // codec or in this node's memory, and should be logged.
-func Pack(chunk []byte, hash Hash, room, trial []byte) (Packed, error) {
-	data, id := encode(room[:0], chunk)
+func (s Sealed) Pack(room, trial []byte) (Sealed, error) {
+	data, id := encode(room[:0], s.data)
 	if id == codec.Raw {
-		return Raw(chunk), nil
+		return s, nil
 	}
-	trial = slices.Grow(trial[:0], len(chunk))[:len(chunk)]
+	trial = slices.Grow(trial[:0], len(s.data))[:len(s.data)]
 	if err := codec.Decode(trial, data, id); err != nil {
-		return Raw(chunk), fmt.Errorf("a compressed chunk does not decode: %w", err)
+		return s, fmt.Errorf("a compressed chunk does not decode: %w", err)
 	}
 	// The hash shows that what was compared has not changed since it was hashed.
-	if Sum(trial) != hash {
-		return Raw(chunk), errors.New("a compressed chunk does not match its hash")
+	if Sum(trial) != s.hash {
+		return s, errors.New("a compressed chunk does not match its hash")
 	}
-	return Packed{Form: Form{uint32(len(data)), id, Sum(data).xor(hash)}, Data: data}, nil
+	return prove(data, id, s.hash), nil
 }
 
-// Check verifies a chunk of the bundle, and gives it a proof if it has none. Only then does it write to trial.
+// Unpack puts a chunk's verified bytes in dst, which has its size, and returns them. A raw chunk may lie there already.
 // Its only error is ErrCorrupt.
-func (x *Index) Check(ref Ref, p *Packed, trial []byte) error {
-	if !p.Proven() {
-		err := x.Unpack(ref, *p, trial[:x.Len(ref)])
-		if err == nil {
-			p.Proof = Sum(p.Data).xor(x.Hash(ref))
-		}
-		return err
-	}
-	if !p.verified && !p.Matches(x.Hash(ref)) {
-		return x.mismatch(ref)
-	}
-	return nil
-}
-
-// Unpack puts a chunk's verified bytes in dst, which has its size. A raw chunk may lie there already.
-// Its only error is ErrCorrupt.
-func (x *Index) Unpack(ref Ref, p Packed, dst []byte) error {
+func (x *Index) Unpack(ref Ref, p Packed, dst []byte) (Sealed, error) {
 	raw := p.Codec == codec.Raw
 	if !raw || len(p.Data) != len(dst) || &p.Data[0] != &dst[0] {
 		if err := codec.Decode(dst, p.Data, p.Codec); err != nil {
-			return corrupt("%s does not decode: %v", x.describe(ref), err)
+			return Sealed{}, corrupt("%s does not decode: %v", x.describe(ref), err)
 		}
 	}
-	if raw && p.verified {
-		return nil
+	if !raw || !p.sealedAs(x.Hash(ref)) {
+		if err := x.Verify(ref, dst); err != nil {
+			return Sealed{}, err
+		}
 	}
-	return x.Verify(ref, dst)
+	return Sealed{Raw(dst).Form, dst, x.Hash(ref)}, nil
 }

@@ -11,9 +11,9 @@ import (
 
 func TestPackStoresOnlyWhatDecodesToTheChunk(t *testing.T) {
 	data := bytes.Repeat([]byte("ocean"), 1000)
-	p, err := Pack(data, Sum(data), nil, nil)
+	p, err := Seal(data).Pack(nil, nil)
 	require.NoError(t, err)
-	require.Less(t, len(p.Data), len(data))
+	require.Less(t, len(p.Bytes()), len(data))
 
 	defer func() { encode = codec.Encode }()
 	for name, faulty := range map[string]func(dst, src []byte) ([]byte, codec.ID){
@@ -24,25 +24,29 @@ func TestPackStoresOnlyWhatDecodesToTheChunk(t *testing.T) {
 		"does not match": func(dst, src []byte) ([]byte, codec.ID) { return codec.Encode(dst, bytes.ToUpper(src)) },
 	} {
 		encode = faulty
-		p, err := Pack(data, Sum(data), nil, nil)
+		p, err := Seal(data).Pack(nil, nil)
 		require.ErrorContains(t, err, name)
-		require.Equal(t, Raw(data), p)
+		require.Equal(t, Seal(data), p)
 	}
 }
 
 func TestAProofHoldsOnlyForItsOwnBytesAndChunk(t *testing.T) {
 	data := bytes.Repeat([]byte("ocean"), 1000)
 	x := &Index{Shards: []Shard{{Bytes: int64(len(data)), Hashes: []Hash{Sum(data)}}}}
-	p, err := Pack(data, Sum(data), nil, nil)
+	sealed, err := Seal(data).Pack(nil, nil)
 	require.NoError(t, err)
-	require.False(t, p.Matches(Sum(bytes.ToUpper(data))))
+	p := sealed.Packed()
+	_, ok := p.Seal(Sum(bytes.ToUpper(data)))
+	require.False(t, ok)
 
 	fromFile, trial := Packed{Form: Form{Length: p.Length, Codec: p.Codec}, Data: p.Data}, make([]byte, len(data))
-	require.NoError(t, x.Check(Ref{}, &fromFile, trial))
-	require.Equal(t, p.Form, fromFile.Form)
+	again, err := x.Seal(Ref{}, fromFile, trial)
+	require.NoError(t, err)
+	require.Equal(t, sealed, again)
 
 	p.Data[len(p.Data)/2] ^= 1
 	for _, form := range []Form{p.Form, {Length: p.Length, Codec: p.Codec}} {
-		require.ErrorIs(t, x.Check(Ref{}, &Packed{Form: form, Data: p.Data}, trial), ErrCorrupt)
+		_, err := x.Seal(Ref{}, Packed{Form: form, Data: p.Data}, trial)
+		require.ErrorIs(t, err, ErrCorrupt)
 	}
 }

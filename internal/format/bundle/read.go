@@ -70,6 +70,19 @@ type Unpack func(dst []byte) error
 // Stream reads the chunks in refs, each byte once and neighbours in one read,
 // and visits them on up to workers goroutines. It stops at a visit's error.
 func (l *Layout) Stream(src Source, refs []Ref, workers int, visit func(Ref, Unpack) error) error {
+	return l.StreamPacked(src, refs, workers, func(ref Ref, p Packed, short error) error {
+		return visit(ref, func(dst []byte) error {
+			if short != nil {
+				return short
+			}
+			_, err := l.Index.Unpack(ref, p, dst)
+			return err
+		})
+	})
+}
+
+// StreamPacked is Stream for chunks as the file has them, unverified. A visit gets an ErrCorrupt if the file ends before its chunk does.
+func (l *Layout) StreamPacked(src Source, refs []Ref, workers int, visit func(ref Ref, p Packed, short error) error) error {
 	refs = slices.SortedFunc(slices.Values(refs), func(a, b Ref) int {
 		return cmp.Compare(l.Places[a].Offset, l.Places[b].Offset)
 	})
@@ -97,12 +110,7 @@ func (l *Layout) Stream(src Source, refs []Ref, workers int, visit func(Ref, Unp
 			}
 			group.Go(func() error {
 				defer func() { buffers <- stored }()
-				return visit(ref, func(dst []byte) error {
-					if short != nil {
-						return short
-					}
-					return l.Index.Unpack(ref, Packed{Form: l.Places[ref].Form, Data: stored}, dst)
-				})
+				return visit(ref, Packed{Form: l.Places[ref].Form, Data: stored}, short)
 			})
 		}
 		return nil

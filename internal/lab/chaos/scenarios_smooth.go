@@ -35,7 +35,7 @@ func smoothScenarios() []scenario {
 		all[i] = s
 		all[i].script = func(r *runner) {
 			s.script(r)
-			r.expect(r.diskless || s.linkRate != slowLinkRate || r.holdsCompressed(), "a compressed chunk on a node's disk", "none")
+			r.expect(r.diskless || r.holdsCompressed(), "a compressed chunk on a node's disk", "none")
 		}
 	}
 	return all
@@ -70,7 +70,7 @@ func hungDiskUnderACap(pace string) func(*runner) {
 	}
 }
 
-// holdsCompressed guards against a scenario that passes because nothing was compressed. The store cannot show that, as a drain always compresses.
+// holdsCompressed guards against a scenario that passes because nothing was compressed.
 func (r *runner) holdsCompressed() bool {
 	for _, node := range r.nodes {
 		for _, path := range bundleFiles(r.disk(node)) {

@@ -254,9 +254,9 @@ func TestADisklessCopyStaysUntilItIsDropped(t *testing.T) {
 func TestACapThatCanNeverHoldTheState(t *testing.T) {
 	t.Parallel()
 	for want, change := range map[string]func(*Config){
-		"--memory.*one snapshot.*5MiB":   func(c *Config) { c.Memory = 4 << 20 },
-		"--disk.*4 checkpoints.*33MiB":   func(c *Config) { c.Disk = 32 << 20 },
-		"--memory.*4 checkpoints.*33MiB": func(c *Config) { c.Diskless, c.Memory = true, 24<<20 },
+		"--memory.*one snapshot.*5MiB":          func(c *Config) { c.Memory = 4 << 20 },
+		"--disk.*4 checkpoints.*33MiB":          func(c *Config) { c.Disk = 32 << 20 },
+		"--memory.*4.2 MiB.*one snapshot.*5MiB": func(c *Config) { c.Diskless, c.Memory = true, 4300<<10 },
 	} {
 		a := newSite(t).start("a", change)
 		_, err := a.open(t, "run", 0, 1).Begin(t.Context(), request(1, shardBytes))

@@ -16,8 +16,8 @@ import (
 // backing is where an intake puts its chunks: a tier.File or a tier.Kept.
 type backing interface {
 	Reserve(rank uint32, bytes int64) error
-	Put(ctx context.Context, ref bundle.Ref, form bundle.Form, fill func([]byte) error) error
-	Add(ctx context.Context, ref bundle.Ref, p bundle.Packed) error
+	Put(ctx context.Context, ref bundle.Ref, length int, fill tier.Fill) error
+	Add(ctx context.Context, ref bundle.Ref, chunk bundle.Sealed) error
 	Abort()
 }
 
@@ -138,22 +138,31 @@ func (in *Intake) take(c transfer.Chunk, store func() error) error {
 
 // Put implements transfer.Receiver.
 func (in *Intake) Put(ctx context.Context, c transfer.Chunk, read func([]byte) error) error {
-	in.set.Sched.AwaitPauses(ctx)
-	return in.take(c, func() error {
-		return in.backing.Put(ctx, c.Ref, c.Form, func(dst []byte) error {
-			if err := read(dst); err != nil {
-				return err
-			} else if p := (bundle.Packed{Form: c.Form, Data: dst}); !p.Matches(c.Hash) {
-				return fmt.Errorf("%w: %v arrived with the wrong hash", bundle.ErrCorrupt, c.Ref)
-			}
-			return nil
-		})
+	return in.put(ctx, c, func(dst []byte) (bundle.Sealed, error) {
+		if err := read(dst); err != nil {
+			return bundle.Sealed{}, err
+		}
+		chunk, ok := bundle.Packed{Form: c.Form, Data: dst}.Seal(c.Hash)
+		if !ok {
+			return chunk, fmt.Errorf("%w: %v arrived with the wrong hash", bundle.ErrCorrupt, c.Ref)
+		}
+		return chunk, nil
 	})
 }
 
-// ChunkOf describes a chunk of x that is in some form.
-func ChunkOf(x *bundle.Index, ref bundle.Ref, form bundle.Form) transfer.Chunk {
-	return transfer.Chunk{Ref: ref, ShardBytes: x.Shard(ref.Rank).Bytes, Hash: x.Hash(ref), Form: form}
+// Copy is Put for a chunk of x that is at hand.
+func (in *Intake) Copy(ctx context.Context, x *bundle.Index, ref bundle.Ref, chunk bundle.Sealed) error {
+	return in.put(ctx, ChunkOf(x, ref, chunk), func(dst []byte) (bundle.Sealed, error) { return chunk.CopyTo(dst), nil })
+}
+
+func (in *Intake) put(ctx context.Context, c transfer.Chunk, fill tier.Fill) error {
+	in.set.Sched.AwaitPauses(ctx)
+	return in.take(c, func() error { return in.backing.Put(ctx, c.Ref, int(c.Length), fill) })
+}
+
+// ChunkOf describes a chunk of x.
+func ChunkOf(x *bundle.Index, ref bundle.Ref, chunk bundle.Sealed) transfer.Chunk {
+	return transfer.Chunk{Ref: ref, ShardBytes: x.Shard(ref.Rank).Bytes, Hash: chunk.Hash(), Form: chunk.Form()}
 }
 
 // Failure implements transfer.Receiver. A guest gives up on a disk that has stalled, so that its next try is held in memory.

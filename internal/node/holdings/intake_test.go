@@ -28,7 +28,7 @@ func mounted(t *testing.T, diskless bool) *Set {
 var (
 	shard = bytes.Repeat([]byte("ocean"), 20_000)
 	index = &bundle.Index{ID: 5, Run: "run", Seq: 1, Shards: []bundle.Shard{{Bytes: int64(len(shard)), Hashes: []bundle.Hash{bundle.Sum(shard)}}}}
-	chunk = ChunkOf(index, bundle.Ref{}, bundle.Raw(shard).Form)
+	chunk = ChunkOf(index, bundle.Ref{}, bundle.Seal(shard))
 )
 
 func good(dst []byte) error { copy(dst, shard); return nil }
@@ -55,7 +55,7 @@ func TestAChunkThatComesAgain(t *testing.T) {
 		p, release, err := set.Read(ctx, index.ID, bundle.Ref{}, true)
 		require.NoError(t, err)
 		defer release()
-		assert.True(t, bytes.Equal(shard, p.Data))
+		assert.True(t, bytes.Equal(shard, p.Bytes()))
 	})
 }
 
@@ -73,7 +73,7 @@ func TestAChunkThatIsLentOutlastsItsCopy(t *testing.T) {
 	set := mounted(t, true)
 	receive := func(x *bundle.Index, data []byte) {
 		in := set.Receive(x.ID)
-		require.NoError(t, in.Put(t.Context(), ChunkOf(x, bundle.Ref{}, chunk.Form), func(dst []byte) error { copy(dst, data); return nil }))
+		require.NoError(t, in.Put(t.Context(), ChunkOf(x, bundle.Ref{}, bundle.Seal(data)), func(dst []byte) error { copy(dst, data); return nil }))
 		require.NoError(t, in.Seal(t.Context(), x))
 	}
 	receive(index, shard)
@@ -85,5 +85,5 @@ func TestAChunkThatIsLentOutlastsItsCopy(t *testing.T) {
 	set.Unlock()
 	other := bytes.ToUpper(shard)
 	receive(&bundle.Index{ID: 6, Shards: []bundle.Shard{{Bytes: int64(len(other)), Hashes: []bundle.Hash{bundle.Sum(other)}}}}, other)
-	assert.True(t, bytes.Equal(shard, p.Data))
+	assert.True(t, bytes.Equal(shard, p.Bytes()))
 }

@@ -132,8 +132,8 @@ func (o *Own) moveTo(in *Intake) error {
 	set, x := o.set, o.index
 	for _, s := range x.Shards {
 		var stored int64
-		for _, ref := range s.Refs() {
-			stored += int64(o.chunk(ref).Length)
+		for _, chunk := range o.chunks[s.Rank] {
+			stored += int64(len(chunk.Bytes()))
 		}
 		in.mu.Lock()
 		err := in.reserve(s.Rank, s.Bytes, stored)
@@ -147,8 +147,8 @@ func (o *Own) moveTo(in *Intake) error {
 		if set.cramped.Load() == 0 { // or else a restore waits for this
 			set.Sched.Restoring.GiveWay(in.ctx)
 		}
-		p := o.chunk(refs[i])
-		return in.take(ChunkOf(x, refs[i], p.Form), func() error { return in.backing.Add(in.ctx, refs[i], p) })
+		chunk := o.chunks[refs[i].Rank][refs[i].Chunk]
+		return in.take(ChunkOf(x, refs[i], chunk), func() error { return in.backing.Add(in.ctx, refs[i], chunk) })
 	})
 	if err != nil {
 		return err

@@ -2,9 +2,11 @@ package holdings
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -24,7 +26,7 @@ type Own struct {
 
 	// The board's lock guards what follows.
 	buffers  map[uint32]*tier.Buffer
-	forms    map[uint32][]bundle.Form
+	chunks   map[uint32][]bundle.Sealed // where they lie; fixed from the seal on
 	index    *bundle.Index
 	hurried  bool  // the ranks have called again
 	diskErr  error // why the disk is not to be counted on for it
@@ -96,22 +98,28 @@ func (o *Own) Admit(buffer *tier.Buffer, rank uint32, bytes int64) (_ *tier.Buff
 	return buffer, nil
 }
 
-// Seal lists the bundle, whose chunks lie in their buffers in these forms, and returns its root.
-func (o *Own) Seal(x *bundle.Index, forms map[uint32][]bundle.Form) (root []byte, err error) {
+// Seal lists the bundle, whose chunks lie in their buffers, and returns its root.
+func (o *Own) Seal(x *bundle.Index, chunks map[uint32][]bundle.Sealed) (root []byte, err error) {
 	if o.GivenUp() {
 		return nil, ErrGivenUp
 	}
-	o.index, o.forms = x, forms
-	o.label()
+	o.index, o.chunks = x, chunks
+	for rank, buffer := range o.buffers {
+		buffer.Label(KeyOf(x, rank), formsOf(chunks[rank]))
+	}
 	h := &Holding{Index: x, root: x.Root(), Own: o}
 	o.set.hold(h)
 	return h.root, nil
 }
 
-func (o *Own) label() {
-	for rank, buffer := range o.buffers {
-		buffer.Label(KeyOf(o.index, rank), o.forms[rank])
+// formsOf returns nil if all are raw.
+func formsOf(chunks []bundle.Sealed) (forms []bundle.Form) {
+	if slices.ContainsFunc(chunks, func(c bundle.Sealed) bool { return c.Form().Codec != codec.Raw }) {
+		for _, c := range chunks {
+			forms = append(forms, c.Form())
+		}
 	}
+	return forms
 }
 
 // Close gives up a bundle that is not sealed. A sealed one is a holding, which only the leader drops.
@@ -149,14 +157,4 @@ func (o *Own) Wait(ctx context.Context) {
 	case <-o.ended:
 	case <-ctx.Done():
 	}
-}
-
-// chunk returns a chunk of a sealed bundle where it lies. It needs no lock.
-func (o *Own) chunk(ref bundle.Ref) bundle.Packed {
-	offset, length := bundle.Extent(o.index.Shard(ref.Rank).Bytes, ref.Chunk)
-	p := bundle.Raw(o.buffers[ref.Rank].Bytes()[offset:][:length])
-	if forms := o.forms[ref.Rank]; forms != nil {
-		p.Form, p.Data = forms[ref.Chunk], p.Data[:forms[ref.Chunk].Length]
-	}
-	return p
 }

@@ -41,7 +41,8 @@ func (set *Set) ReadBuffer(place func(bundle.Ref) []byte) Read {
 			wanted = place(ref)
 		}
 		return IntoRoom(func(room []byte) (bundle.Packed, error) {
-			p, err := set.Pool.Read(x, ref, room, wanted)
+			chunk, err := set.Pool.Read(x, ref, room, wanted)
+			p := chunk.Packed()
 			switch {
 			case err == nil:
 				return p, nil
@@ -127,17 +128,17 @@ func (set *Set) CheckIndex(ctx context.Context, file *tier.Stored) error {
 	}
 }
 
-// Check is bundle.Index.Check, with room for its trial.
-func Check(x *bundle.Index, ref bundle.Ref, p *bundle.Packed) error {
+// Seal is bundle.Index.Seal, with room for its trial.
+func (set *Set) Seal(x *bundle.Index, ref bundle.Ref, p bundle.Packed) (bundle.Sealed, error) {
 	if p.Proven() {
-		return x.Check(ref, p, nil)
+		return x.Seal(ref, p, nil)
 	}
 	trial, release, err := tier.Room()
 	if err != nil {
-		return err
+		return bundle.Sealed{}, err
 	}
 	defer release()
-	return x.Check(ref, p, trial)
+	return x.Seal(ref, p, trial)
 }
 
 // DiskError counts a file that is gone or unreadable as corrupt, since asking again will not help.
@@ -160,7 +161,7 @@ func (set *Set) Index(id uint64) (*bundle.Index, error) {
 }
 
 // Read implements transfer.Holder.
-func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (p bundle.Packed, release func(), err error) {
+func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (p bundle.Sealed, release func(), err error) {
 	x, err := set.Index(id)
 	if err != nil || !x.Has(ref) {
 		return p, nil, transfer.ErrMissing
@@ -170,7 +171,7 @@ func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (
 	defer cancel()
 	failure := transfer.ErrMissing
 	for _, read := range []Read{set.ReadBuffer(nil), set.ReadHeld} {
-		if p, release, err = set.serving.Limit(set.verified(read, raw))(ctx, x, ref); err == nil {
+		if p, release, err = set.sealed(ctx, read, x, ref, raw); err == nil {
 			return p, release, nil
 		}
 		if errors.Is(err, bundle.ErrCorrupt) {
@@ -188,37 +189,27 @@ const servePatience = 10 * time.Second
 // ErrSlowDisk ends a read of a disk that gives too little.
 var ErrSlowDisk = errors.New("its disk does not answer")
 
-// verified is read, for chunks that are verified, and unpacked if they must be raw.
-func (set *Set) verified(read Read, raw bool) Read {
-	return func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (p bundle.Packed, release func(), err error) {
+// sealed reads a chunk, and unpacks it if it must be raw.
+func (set *Set) sealed(ctx context.Context, read Read, x *bundle.Index, ref bundle.Ref, raw bool) (chunk bundle.Sealed, release func(), err error) {
+	_, release, err = set.serving.Limit(func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (p bundle.Packed, release func(), err error) {
 		err = set.Sched.Do(x.Len(ref), func() (err error) {
 			if p, release, err = read(ctx, x, ref); err != nil {
 				return err
 			}
 			if !raw || p.Codec == codec.Raw {
-				if err = Check(x, ref, &p); err != nil {
+				if chunk, err = set.Seal(x, ref, p); err != nil {
 					release()
 				}
 				return err
 			}
 			defer release()
-			packed := p
-			p, release, err = IntoRoom(func(room []byte) (bundle.Packed, error) {
-				return bundle.Raw(room[:x.Len(ref)]), x.Unpack(ref, packed, room[:x.Len(ref)])
+			_, release, err = IntoRoom(func(room []byte) (_ bundle.Packed, err error) {
+				chunk, err = x.Unpack(ref, p, room[:x.Len(ref)])
+				return chunk.Packed(), err
 			})
 			return err
 		})
-		return p, release, err
-	}
-}
-
-// Pack compresses a chunk whose hash is known, and lends the result to use.
-func (set *Set) Pack(chunk []byte, hash bundle.Hash, use func(bundle.Packed) error) error {
-	return tier.WithRooms(func(room, trial []byte) error {
-		p, fault := bundle.Pack(chunk, hash, room, trial)
-		if fault != nil {
-			set.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", fault)
-		}
-		return use(p)
-	})
+		return chunk.Packed(), release, err
+	})(ctx, x, ref)
+	return chunk, release, err
 }

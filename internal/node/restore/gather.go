@@ -36,8 +36,8 @@ type Order struct {
 	// Place gives each chunk's destination, and Deliver is lent each verified chunk. Either may be nil.
 	Place   func(bundle.Ref) []byte
 	Deliver func(bundle.Ref, []byte) error
-	// Packed, if it is set in place of those two, is lent each verified chunk in the form in which it was found.
-	Packed func(bundle.Ref, bundle.Packed) error
+	// Sealed, if it is set in place of those two, is lent each chunk in the form in which it was found.
+	Sealed func(bundle.Ref, bundle.Sealed) error
 	// skipBuffers is for an empty destination, which is where the first look would be.
 	skipBuffers bool
 }
@@ -138,28 +138,6 @@ func (r *Reader) peer(p *pb.Peer, hasty bool) *origin {
 		return holdings.IntoRoom(func(room []byte) (bundle.Packed, error) { return fetch(ctx, p.DataAddress, x.ID, ref, room) })
 	}
 	return &origin{node: p.Name, tier: &r.tiers.peer, read: r.turns(p.Name).Limit(read)}
-}
-
-// destination returns where to read a chunk. It uses scratch if the order has no place.
-func (r *Reader) destination(o *Order, ref bundle.Ref, scratch []byte) []byte {
-	if o.Place != nil {
-		return o.Place(ref)
-	}
-	return scratch[:r.Index.Len(ref)]
-}
-
-// got takes a verified chunk, which is raw unless the order is for packed ones.
-func (r *Reader) got(o *Order, ref bundle.Ref, p bundle.Packed, tier *atomic.Int64) (err error) {
-	r.moved.Store(true)
-	if o.Packed != nil {
-		err = o.Packed(ref, p)
-	} else if o.Deliver != nil {
-		err = o.Deliver(ref, p.Data)
-	}
-	if err == nil {
-		tier.Add(int64(r.Index.Len(ref)))
-	}
-	return err
 }
 
 // queue hands out an order's chunks, and collects those that did not arrive.
@@ -272,21 +250,36 @@ func (r *Reader) fetch(ctx context.Context, o *Order, ref bundle.Ref, from *orig
 		return failure, nil
 	}
 	defer release()
-	if o.Packed != nil || o.Place == nil && p.Codec == codec.Raw {
-		failure = holdings.Check(r.Index, ref, &p)
-	} else {
-		var scratch []byte
-		if o.Place == nil {
-			if scratch, release, err = tier.Room(); err != nil {
-				return nil, err
-			}
-			defer release()
+	return r.deliver(o, ref, p, from.tier)
+}
+
+// deliver verifies a chunk and hands it over, in the form that the order is for. Its failure is that the chunk is corrupt.
+func (r *Reader) deliver(o *Order, ref bundle.Ref, p bundle.Packed, from *atomic.Int64) (failure, err error) {
+	var chunk bundle.Sealed
+	switch {
+	case o.Place != nil:
+		chunk, failure = r.Index.Unpack(ref, p, o.Place(ref))
+	case o.Sealed != nil || p.Codec == codec.Raw:
+		chunk, failure = r.src.held.Seal(r.Index, ref, p)
+	default:
+		scratch, release, err := tier.Room()
+		if err != nil {
+			return nil, err
 		}
-		dst := r.destination(o, ref, scratch)
-		failure, p = r.Index.Unpack(ref, p, dst), bundle.Raw(dst)
+		defer release()
+		chunk, failure = r.Index.Unpack(ref, p, scratch[:r.Index.Len(ref)])
 	}
 	if failure != nil {
 		return failure, nil
 	}
-	return nil, r.got(o, ref, p, from.tier)
+	r.moved.Store(true)
+	if o.Sealed != nil {
+		err = o.Sealed(ref, chunk)
+	} else if o.Deliver != nil {
+		err = o.Deliver(ref, chunk.Bytes())
+	}
+	if err == nil {
+		from.Add(int64(r.Index.Len(ref)))
+	}
+	return nil, err
 }

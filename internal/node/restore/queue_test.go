@@ -28,15 +28,16 @@ func TestAReadOutlastsTheQueueAtASoundDisk(t *testing.T) {
 	require.NoError(t, err)
 	shard := make([]byte, bundle.ChunkBytes)
 	x := &bundle.Index{ID: 5, Run: "run", Seq: 1, Shards: []bundle.Shard{{Bytes: bundle.ChunkBytes, Hashes: []bundle.Hash{bundle.Sum(shard)}}}}
-	in := held.Receive(x.ID)
-	require.NoError(t, in.Put(life, holdings.ChunkOf(x, bundle.Ref{}, bundle.Raw(shard).Form), func(dst []byte) error { clear(dst); return nil }))
+	in := held.NewIntake(x.ID)
+	require.NoError(t, in.Copy(life, x, bundle.Ref{}, bundle.Seal(shard)))
 	require.NoError(t, in.Seal(life, x))
 
 	r := &Reader{src: New(held, nil, time.Minute), tiers: &Tally{}}
 	for name, read := range map[string]holdings.Read{
 		"its own": r.held(held.Get(x.ID), transfer.CrawlRate, storeHedges*hedgeDelay).read,
 		"a peer's": func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
-			return held.Read(ctx, x.ID, ref, false)
+			chunk, release, err := held.Read(ctx, x.ID, ref, false)
+			return chunk.Packed(), release, err
 		},
 	} {
 		queue := func(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/tier"
 )
 
 // theStore is the store's name among the sources of a try.
@@ -144,23 +143,21 @@ func (r *Reader) storePass(ctx context.Context, t *try, o *Order) error {
 	var mu sync.Mutex
 	var undelivered error
 	arrived := map[bundle.Ref]bool{}
-	err := layout.Stream(r.storeSource(ctx, t.source.StoreKey), o.Refs, min(r.Workers, usualWorkers), func(ref bundle.Ref, unpack bundle.Unpack) error {
-		scratch, release, err := tier.Room()
-		if err != nil {
-			return err
+	err := layout.StreamPacked(r.storeSource(ctx, t.source.StoreKey), o.Refs, min(r.Workers, usualWorkers), func(ref bundle.Ref, p bundle.Packed, failure error) (err error) {
+		if failure == nil {
+			err = r.src.Sched.Do(r.Index.Len(ref), func() (err error) {
+				failure, err = r.deliver(o, ref, p, &r.tiers.store)
+				return err
+			})
 		}
-		defer release()
-		dst := r.destination(o, ref, scratch)
-		err = r.src.Sched.Do(len(dst), func() error { return unpack(dst) })
-		if err != nil {
-			r.noteStore(t, err)
+		if failure != nil {
+			r.noteStore(t, failure)
 			// The file may have been written anew, with its chunks in other places.
 			k.mu.Lock()
 			defer k.mu.Unlock()
 			k.layout = nil
 			return nil
 		}
-		err = r.got(o, ref, bundle.Raw(dst), &r.tiers.store)
 		granted := r.src.storeGranted()
 		mu.Lock()
 		defer mu.Unlock()

@@ -51,16 +51,13 @@ func (r *run) checkLimits() (cause string, err error) {
 		return flag, errcode.New(errcode.NoRoom, "%s on node %s is %s, which can never hold %s of its ranks' %s: %s %dMiB or more",
 			subject, host.Name, units.Size(limit), what, units.Size(r.stateBytes()), advice, (wanted+1<<20-1)>>20)
 	}
-	what, memory := "one snapshot", room.LeastBuffers
+	what := "one snapshot"
 	kept := fmt.Sprintf("%d checkpoints, with replicas,", job.Keep+need.Passing)
-	if job.Diskless {
-		what, memory = kept, room.Buffers
-	}
 	if job.Lists() > 0 {
 		what = fmt.Sprintf("the lists of %d regions, and %s", job.Regions, what)
 	}
 	if room.LeastBuffers > host.held.Caps.Memory {
-		return tooSmall("memory", !host.held.Caps.AutoMemory, host.held.Caps.Memory, memory, what)
+		return tooSmall("memory", !host.held.Caps.AutoMemory, host.held.Caps.Memory, room.LeastBuffers, what)
 	}
 	if !job.Diskless && room.Disk > host.held.Disk.Capacity() {
 		return tooSmall("disk", host.held.Caps.Disk != 0, host.held.Disk.Capacity(), room.Disk, kept)

@@ -1,7 +1,6 @@
 package save
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,7 @@ type capture struct {
 	seat     *sched.Seat
 	domain   int // the rank's NUMA domain
 	shard    bundle.Shard
-	forms    []bundle.Form
+	chunks   []bundle.Sealed
 	buffer   *tier.Buffer    // the writers' pin
 	sending  *tier.Buffer    // the pushes' pin
 	floats   *floats.Counter // nil counts nothing
@@ -50,17 +49,14 @@ func (c *capture) Ready(chunk int) {
 func (c *capture) take(chunk uint32) {
 	d := c.draft
 	data := bundle.Slice(c.buffer.Bytes()[:c.shard.Bytes], chunk)
-	hash := bundle.Sum(data)
+	sealed := bundle.Seal(data)
 	c.floats.Count(int64(chunk)*bundle.ChunkBytes, data)
-	p := bundle.Raw(data)
-	if d.packs || d.taken.Add(1)%sampleChunks == 1 {
-		p = d.pack(data, hash)
-	}
-	c.shard.Hashes[chunk], c.forms[chunk] = hash, p.Form
-	info := transfer.Chunk{Ref: bundle.Ref{Rank: c.shard.Rank, Chunk: chunk}, ShardBytes: c.shard.Bytes, Hash: hash, Form: p.Form}
+	sealed = d.saver.pack(sealed, data)
+	c.shard.Hashes[chunk], c.chunks[chunk] = sealed.Hash(), sealed
+	out := transfer.Outgoing{Ref: bundle.Ref{Rank: c.shard.Rank, Chunk: chunk}, ShardBytes: c.shard.Bytes, Sealed: sealed}
 	d.mu.Lock()
-	d.ready = append(d.ready, readyChunk{transfer.Outgoing{Chunk: info, Data: p.Data}, c.domain})
-	d.raw, d.stored = d.raw+int64(len(data)), d.stored+int64(p.Length)
+	d.ready = append(d.ready, readyChunk{out, c.domain})
+	d.raw, d.stored = d.raw+int64(len(data)), d.stored+int64(len(sealed.Bytes()))
 	d.mu.Unlock()
 	d.grown.Fire()
 	if c.unhashed.Add(-1) == 0 {
@@ -70,22 +66,19 @@ func (c *capture) take(chunk uint32) {
 	}
 }
 
-// pack compresses a chunk where it lies, so that this takes no memory. A chunk of a mere sample stays raw.
-func (d *Draft) pack(data []byte, hash bundle.Hash) bundle.Packed {
-	p := bundle.Raw(data)
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	began := sched.ThreadTime()
-	_ = d.saver.held.Pack(data, hash, func(packed bundle.Packed) error { // with no room, the chunk stays raw
-		if d.packs && int(packed.Length) < len(data) {
-			p.Form, p.Data = packed.Form, data[:copy(data, packed.Data)]
+// pack is the one place where an agent compresses. The result takes the place of the raw chunk, which nobody else has seen yet.
+func (saver *Saver) pack(chunk bundle.Sealed, place []byte) bundle.Sealed {
+	_ = tier.WithRooms(func(room, trial []byte) error { // with no room, the chunk stays raw
+		packed, fault := chunk.Pack(room, trial)
+		if fault != nil {
+			saver.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", fault)
 		}
-		d.trial.raw.Add(int64(len(data)))
-		d.trial.packed.Add(int64(packed.Length))
-		d.trial.took.Add(int64(sched.ThreadTime() - began))
+		if len(packed.Bytes()) < len(place) {
+			chunk = packed.CopyTo(place)
+		}
 		return nil
 	})
-	return p
+	return chunk
 }
 
 // Complete implements snapshot.Capture.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -30,17 +29,13 @@ type Draft struct {
 	state        int64 // of the node's ranks
 	captures     map[uint32]*capture
 	bundle       *pb.Bundle // once sealed
-	sealedAt     time.Time
-	indexBytes   int64 // of the captures
-	sent         int64 // the most that any push has, or all together if the bundle is lent, as of the last look
-	stranded     bool  // see steer.Plan
+	indexBytes   int64      // of the captures
+	sent         int64      // the most that any push has, or all together if the bundle is lent, as of the last look
+	stranded     bool       // see steer.Plan
 	pause, stall time.Duration
 	slowdown     time.Duration // since the last draft
 
 	admitted atomic.Int64 // the captures' bytes
-	packs    bool
-	taken    atomic.Int64 // chunks, if it does not pack
-	trial    trial
 
 	mu          sync.Mutex
 	ready       []readyChunk  // in the order in which pushes send them
@@ -57,7 +52,7 @@ type readyChunk struct {
 // Open starts a bundle of about so many bytes, and its replication.
 func (saver *Saver) Open(at Attempt, bytes int64) *Draft {
 	saver.Sched.Called()
-	d := &Draft{saver: saver, slowdown: saver.Sched.Slowdown(), attempt: at, state: bytes, captures: map[uint32]*capture{}, packs: saver.choice.packs(saver.shortOfMemory(bytes))}
+	d := &Draft{saver: saver, slowdown: saver.Sched.Slowdown(), attempt: at, state: bytes, captures: map[uint32]*capture{}}
 	d.own = saver.held.NewOwn(max(1, rand.Uint64()), func() bool { return at.Saved() || at.Skipped() })
 	d.replicate()
 	if !steer.HasTakers(saver.Orders.Partners, saver.Orders.Neighbors, int(saver.Copies())) {
@@ -89,7 +84,7 @@ func (d *Draft) Admit(rank uint32, seat *sched.Seat, request snapshot.Request) (
 	}
 	chunks := bundle.Chunks(request.Bytes)
 	c := &capture{
-		draft: d, seat: seat, domain: seat.Domain(), forms: make([]bundle.Form, chunks), buffer: buffer.Pin(), sending: buffer.Pin(), resumed: func() {},
+		draft: d, seat: seat, domain: seat.Domain(), chunks: make([]bundle.Sealed, chunks), buffer: buffer.Pin(), sending: buffer.Pin(), resumed: func() {},
 		shard: bundle.Shard{Rank: rank, Bytes: request.Bytes, Regions: request.Regions, Hashes: make([]bundle.Hash, chunks)},
 	}
 	if request.Mode == "copy" {
@@ -126,13 +121,11 @@ func (d *Draft) Shards() (shards []bundle.Shard) {
 // Seal makes a holding of a draft that is hashed.
 func (d *Draft) Seal(run string, seq uint64, step int64) error {
 	x := &bundle.Index{ID: d.ID(), Run: run, Seq: seq, Step: step, Shards: d.Shards()}
-	forms := map[uint32][]bundle.Form{}
+	chunks := map[uint32][]bundle.Sealed{}
 	for rank, c := range d.captures {
-		if slices.ContainsFunc(c.forms, func(f bundle.Form) bool { return f.Codec != codec.Raw }) {
-			forms[rank] = c.forms
-		}
+		chunks[rank] = c.chunks
 	}
-	root, err := d.own.Seal(x, forms)
+	root, err := d.own.Seal(x, chunks)
 	if err != nil {
 		return err
 	}
@@ -145,7 +138,7 @@ func (d *Draft) Seal(run string, seq uint64, step int64) error {
 		d.bundle.Versions = versions.In(x)
 	}
 	d.mu.Lock()
-	d.index, d.sealedAt = x, time.Now()
+	d.index = x
 	d.mu.Unlock()
 	d.grown.Fire()
 	return nil

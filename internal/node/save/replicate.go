@@ -164,7 +164,6 @@ func (rp *replication) update(change func()) {
 
 // send returns when the push fails, or the partner goes away after it.
 func (rp *replication) send(ctx context.Context, state *steer.Push, p *push) error {
-	began := time.Now()
 	out, err := rp.saver.Peers.Push(ctx, state.Peer.DataAddress, rp.ID())
 	if err != nil {
 		return err
@@ -177,8 +176,6 @@ func (rp *replication) send(ctx context.Context, state *steer.Push, p *push) err
 	rp.update(func() {
 		state.Sent = out.Sent()
 		rp.steering.Delivered(state, time.Now())
-		raw, stored := rp.sizes()
-		rp.saver.choice.note(&rp.trial, raw, stored, rp.saver.Sched.Width(raw), min(time.Since(began), time.Since(rp.sealedAt)))
 	})
 	if err := out.Seal(rp.index); err != nil {
 		return err

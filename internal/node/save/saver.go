@@ -7,7 +7,6 @@ import (
 
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/steer"
 	"halyard.example/kedge/internal/node/transfer"
 )
@@ -20,8 +19,7 @@ type Saver struct {
 	Habits     *steer.Habits
 
 	held   *holdings.Set
-	copies int // until the leader says
-	choice choice
+	copies int            // until the leader says
 	line   []*replication // oldest first
 }
 
@@ -32,11 +30,6 @@ func New(held *holdings.Set, copies int) *Saver {
 
 // Copies returns the number of domains that must hold each bundle.
 func (saver *Saver) Copies() int64 { return cmp.Or(int64(saver.Orders.Copies), int64(saver.copies)) }
-
-// shortOfMemory reports whether raw copies of bundles of so many bytes would take much of a diskless node's memory.
-func (saver *Saver) shortOfMemory(bytes int64) bool {
-	return saver.held.Disk == nil && (int64(saver.Orders.Keep)+need.Passing)*saver.Copies()*bytes > saver.held.Caps.Memory/2
-}
 
 // spareMemory is for a node that has no takers. If it has no disk either, it keeps to one checkpoint at a time, since its copies and its
 // partners' would come to many times the state. A call with nothing ahead of it always goes on, whatever it needs, so a drain ends the skips.

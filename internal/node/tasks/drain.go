@@ -8,7 +8,6 @@ import (
 
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
@@ -125,7 +124,7 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 // catchUp has the reader get the chunks that the last round lacked, which finds out whose fault that is. After the last chunk it ends the file.
 func (d *drain) catchUp(ctx context.Context) error {
 	d.set.Sched.AwaitPauses(ctx)
-	if order := (&restore.Order{Refs: d.missed, Packed: d.put}); len(d.missed) > 0 {
+	if order := (&restore.Order{Refs: d.missed, Sealed: d.put}); len(d.missed) > 0 {
 		d.missed = nil
 		if err := d.reader.Read(ctx, order); err != nil {
 			return err
@@ -204,34 +203,33 @@ func (a *ahead) isReady() bool {
 	return ended
 }
 
-// fromHere returns a verified chunk, if that takes no wait.
-func (d *drain) fromHere(ctx context.Context, a *ahead) (_ bundle.Packed, release func(), ok bool) {
-	held := d.set.held
+// fromHere returns a chunk, if that takes no wait.
+func (d *drain) fromHere(ctx context.Context, a *ahead) (chunk bundle.Sealed, release func(), ok bool) {
+	held, release := d.set.held, func() {}
+	var p bundle.Packed
+	var err error
 	if a.reading != nil {
-		p, _, err := a.reading.Result()
-		return p, func() {}, err == nil && holdings.Check(d.x, a.ref, &p) == nil
+		p, _, err = a.reading.Result()
+	} else if h := held.Get(d.x.ID); h != nil && h.Kept != nil {
+		p, release, err = held.ReadHeld(ctx, d.x, a.ref)
+	} else {
+		p, release, err = held.ReadBuffer(nil)(ctx, d.x, a.ref)
 	}
-	read := held.ReadBuffer(nil)
-	if h := held.Get(d.x.ID); h != nil && h.Kept != nil {
-		read = held.ReadHeld
+	if err != nil {
+		return chunk, nil, false
 	}
-	p, release, err := read(ctx, d.x, a.ref)
-	if err == nil && holdings.Check(d.x, a.ref, &p) != nil {
+	if chunk, err = held.Seal(d.x, a.ref, p); err != nil {
 		release()
-		return p, nil, false
 	}
-	return p, release, err == nil
+	return chunk, release, err == nil
 }
 
-// put appends a verified chunk.
-func (d *drain) put(ref bundle.Ref, p bundle.Packed) error {
-	return d.compressed(ref, p, func(p bundle.Packed) error {
-		return d.file.append(p.Data, func(offset int64) {
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			d.places[ref] = bundle.Place{Offset: offset, Form: p.Form}
-			d.covered += int64(d.x.Len(ref))
-		})
+func (d *drain) put(ref bundle.Ref, chunk bundle.Sealed) error {
+	return d.file.append(chunk.Bytes(), func(offset int64) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.places[ref] = bundle.Place{Offset: offset, Form: chunk.Form()}
+		d.covered += int64(d.x.Len(ref))
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
 )
 
@@ -46,13 +45,8 @@ func (t *task) fetch(ctx context.Context) (err error) {
 		go t.yieldWhileStalled(watching)
 	}
 	r.Workers = t.set.Sched.Width(x.Bytes())
-	err = r.Read(ctx, &restore.Order{Refs: x.Refs(), Packed: func(ref bundle.Ref, p bundle.Packed) error {
-		return t.compressed(ref, p, func(p bundle.Packed) error {
-			return in.Put(ctx, holdings.ChunkOf(x, ref, p.Form), func(dst []byte) error {
-				copy(dst, p.Data)
-				return nil
-			})
-		})
+	err = r.Read(ctx, &restore.Order{Refs: x.Refs(), Sealed: func(ref bundle.Ref, chunk bundle.Sealed) error {
+		return in.Copy(ctx, x, ref, chunk)
 	}})
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/board"
@@ -116,14 +115,6 @@ func (t *task) report() *pb.TaskReport {
 		report.NoRoom = errcode.CodeOf(t.err) == errcode.NoRoom
 	}
 	return report
-}
-
-// compressed lends use a verified chunk, which it compresses if the save has not.
-func (t *task) compressed(ref bundle.Ref, p bundle.Packed, use func(bundle.Packed) error) error {
-	if p.Codec == codec.Raw {
-		return t.set.held.Pack(p.Data, t.reader.Index.Hash(ref), use)
-	}
-	return use(p)
 }
 
 // prefetch brings shards into memory as a restore would, so that it keeps the link as busy.

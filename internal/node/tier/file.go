@@ -161,29 +161,33 @@ func (f *File) await(ctx context.Context, done func() bool) error {
 	return f.awaitDisk(ctx, done)
 }
 
+// Fill delivers a chunk into dst, which has its length, and seals it there.
+type Fill func(dst []byte) (bundle.Sealed, error)
+
 // Put takes a chunk of a reserved shard, whose bytes fill delivers once the disk can take another.
-func (f *File) Put(ctx context.Context, ref bundle.Ref, form bundle.Form, fill func([]byte) error) error {
-	return f.write(ctx, ref, form, 1, func() ([]byte, func(), error) {
+func (f *File) Put(ctx context.Context, ref bundle.Ref, length int, fill Fill) error {
+	return f.write(ctx, ref, 1, func() (bundle.Sealed, func(), error) {
 		room, release, err := Room()
 		if err != nil {
-			return nil, nil, err
+			return bundle.Sealed{}, nil, err
 		}
-		if err := fill(room[:form.Length]); err != nil {
+		chunk, err := fill(room[:length])
+		if err != nil {
 			release()
-			return nil, nil, err
+			return bundle.Sealed{}, nil, err
 		}
-		clear(room[form.Length:Round(int64(form.Length))])
-		return room, release, nil
+		clear(room[length:Round(int64(length))])
+		return chunk, release, nil
 	})
 }
 
 // Add is Put for a chunk that starts on a Block, has capacity to the end of its last, and stays as it is until Commit.
-func (f *File) Add(ctx context.Context, ref bundle.Ref, p bundle.Packed) error {
-	return f.write(ctx, ref, p.Form, 0, func() ([]byte, func(), error) { return p.Data, func() {}, nil })
+func (f *File) Add(ctx context.Context, ref bundle.Ref, chunk bundle.Sealed) error {
+	return f.write(ctx, ref, 0, func() (bundle.Sealed, func(), error) { return chunk, func() {}, nil })
 }
 
 // write takes the chunk that get gives, for which that fills so many rooms.
-func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, rooms int, get func() (data []byte, release func(), err error)) error {
+func (f *File) write(ctx context.Context, ref bundle.Ref, rooms int, get func() (chunk bundle.Sealed, release func(), err error)) error {
 	t := &f.disk.traffic
 	f.mu.Lock()
 	most := max(leastWrites, min(leastWrites+int(f.needed/writeBytes), writesPerCore*f.disk.Sched.Width(f.needed)))
@@ -201,12 +205,12 @@ func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, room
 	if err != nil {
 		return err
 	}
-	data, release, err := get()
+	chunk, release, err := get()
 	t.mu.Lock()
 	t.filling -= rooms
 	t.mu.Unlock()
 	if err == nil {
-		if err = f.start(ref, form, data, release); err != nil {
+		if err = f.start(ref, chunk, release); err != nil {
 			release()
 		}
 	}
@@ -218,7 +222,8 @@ func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, room
 	return err
 }
 
-func (f *File) start(ref bundle.Ref, form bundle.Form, data []byte, release func()) error {
+func (f *File) start(ref bundle.Ref, chunk bundle.Sealed, release func()) error {
+	form := chunk.Form()
 	t, bytes := &f.disk.traffic, Round(int64(form.Length))
 	c, end := t.watch(f)
 	defer end()
@@ -230,7 +235,7 @@ func (f *File) start(ref bundle.Ref, form bundle.Form, data []byte, release func
 	if err = f.fail(err); err != nil {
 		return err
 	}
-	request := file.StartWrite(data[:bytes], offset)
+	request := file.StartWrite(chunk.Bytes()[:bytes], offset)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f.writing++

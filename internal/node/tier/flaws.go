@@ -67,7 +67,8 @@ func (s *Stored) badChunks() (bad int) {
 			if err != nil {
 				return err
 			}
-			return s.Index.Check(ref, &p, trial)
+			_, err = s.Index.Seal(ref, p, trial)
+			return err
 		})
 		if err != nil {
 			bad++

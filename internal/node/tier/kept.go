@@ -92,25 +92,23 @@ func (p *Pool) largestCopy() (most int64) {
 }
 
 // Put takes a chunk of a reserved shard, whose bytes fill delivers.
-func (k *Kept) Put(_ context.Context, ref bundle.Ref, form bundle.Form, fill func([]byte) error) error {
-	data, err := k.place(int64(form.Length))
-	if err == nil {
-		err = fill(data)
+func (k *Kept) Put(_ context.Context, ref bundle.Ref, length int, fill Fill) error {
+	data, err := k.place(int64(length))
+	if err != nil {
+		return err
 	}
+	chunk, err := fill(data)
 	if err == nil {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		k.chunks[ref] = bundle.Packed{Form: form, Data: data}
+		k.chunks[ref] = bundle.Packed{Form: chunk.Form(), Data: data}
 	}
 	return err
 }
 
 // Add is Put for a chunk that is at hand.
-func (k *Kept) Add(ctx context.Context, ref bundle.Ref, p bundle.Packed) error {
-	return k.Put(ctx, ref, p.Form, func(dst []byte) error {
-		copy(dst, p.Data)
-		return nil
-	})
+func (k *Kept) Add(ctx context.Context, ref bundle.Ref, chunk bundle.Sealed) error {
+	return k.Put(ctx, ref, len(chunk.Bytes()), func(dst []byte) (bundle.Sealed, error) { return chunk.CopyTo(dst), nil })
 }
 
 func (k *Kept) place(bytes int64) ([]byte, error) {

@@ -30,7 +30,7 @@ func TestADeadDiskLeavesOnlySoMuchLitter(t *testing.T) {
 	try := func() {
 		f := d.Create(1)
 		require.NoError(t, f.Reserve(0, Block))
-		require.Error(t, f.Put(t.Context(), bundle.Ref{}, bundle.Form{Length: Block}, func([]byte) error { return nil }))
+		require.Error(t, f.Put(t.Context(), bundle.Ref{}, Block, func(dst []byte) (bundle.Sealed, error) { return bundle.Seal(dst), nil }))
 		f.Abort()
 	}
 	for range 200 {

@@ -218,33 +218,32 @@ func (p *Pool) Has(key Key) bool {
 // ErrAbsent means that a tier here lacks one chunk, and may have others.
 var ErrAbsent = errors.New("not in this tier")
 
-// Read returns a verified chunk from the buffer that holds its shard, without keeping that from its next user. It copies
+// Read returns a chunk from the buffer that holds its shard, without keeping that from its next user. It copies
 // the chunk to room, unless it is raw and place is where it lies.
-func (p *Pool) Read(x *bundle.Index, ref bundle.Ref, room, place []byte) (bundle.Packed, error) {
+func (p *Pool) Read(x *bundle.Index, ref bundle.Ref, room, place []byte) (bundle.Sealed, error) {
 	key := Key{x.ID, ref.Rank}
 	p.mu.Lock()
 	s := p.byKey[key]
 	p.mu.Unlock()
 	if s == nil {
-		return bundle.Packed{}, ErrAbsent
+		return bundle.Sealed{}, ErrAbsent
 	}
 	s.moving.RLock()
 	defer s.moving.RUnlock()
 	if s.key != key {
-		return bundle.Packed{}, ErrAbsent
+		return bundle.Sealed{}, ErrAbsent
 	}
 	raw := s.data[int64(ref.Chunk)*bundle.ChunkBytes:][:x.Len(ref)]
 	if s.forms != nil && s.forms[ref.Chunk].Codec != codec.Raw {
 		form := s.forms[ref.Chunk]
-		if packed := (bundle.Packed{Form: form, Data: room[:copy(room, raw[:form.Length])]}); packed.Matches(x.Hash(ref)) {
-			return packed, nil
+		if chunk, ok := (bundle.Packed{Form: form, Data: room[:copy(room, raw[:form.Length])]}).Seal(x.Hash(ref)); ok {
+			return chunk, nil
 		}
 	}
 	if len(place) == 0 || &place[0] != &raw[0] {
 		raw = room[:copy(room, raw)]
 	}
-	chunk := bundle.Raw(raw)
-	err := x.Check(ref, &chunk, nil)
+	chunk, err := x.Seal(ref, bundle.Raw(raw), nil)
 	if err != nil && (!s.whole || s.overwritten()) {
 		err = ErrAbsent
 	}

@@ -97,7 +97,7 @@ func TestReusablesStayUnderTheCap(t *testing.T) {
 				continue
 			}
 			data := bytes.Repeat([]byte{byte(id)}, int(size))
-			require.NoError(r, f.Add(t.Context(), bundle.Ref{}, bundle.Raw(append(memory[:0], data...))))
+			require.NoError(r, f.Add(t.Context(), bundle.Ref{}, bundle.Seal(append(memory[:0], data...))))
 			require.LessOrEqual(r, dirBytes(d.dir), d.limit)
 			if rapid.Bool().Draw(r, "abort") {
 				f.Abort()

@@ -78,7 +78,7 @@ func TestPoolInvariants(t *testing.T) {
 			"keep": func(t *rapid.T) {
 				k, bytes := p.Keep(false), 1+size.Draw(t, "bytes")
 				if k.Reserve(0, bytes) == nil {
-					require.NoError(t, k.Add(context.Background(), bundle.Ref{}, bundle.Raw(make([]byte, 1+bytes/2))))
+					require.NoError(t, k.Add(context.Background(), bundle.Ref{}, bundle.Seal(make([]byte, 1+bytes/2))))
 					k.Finish()
 					copies = append(copies, k)
 				}
@@ -127,7 +127,7 @@ func TestACopyOnNewPagesPushesOutTheIdleOnes(t *testing.T) {
 	keep := func(bytes int64) *Kept {
 		k := p.Keep(false)
 		require.NoError(t, k.Reserve(0, bytes))
-		require.NoError(t, k.Add(t.Context(), bundle.Ref{}, bundle.Raw(make([]byte, bytes))))
+		require.NoError(t, k.Add(t.Context(), bundle.Ref{}, bundle.Seal(make([]byte, bytes))))
 		k.Finish()
 		return k
 	}
@@ -197,7 +197,7 @@ func write(t *testing.T, d *Disk, id uint64) (*File, *bundle.Index) {
 	data := append(memory[:0], bytes.Repeat([]byte{byte(id)}, 5000)...)
 	f := d.Create(id)
 	require.NoError(t, f.Reserve(3, 5000))
-	require.NoError(t, f.Add(t.Context(), bundle.Ref{Rank: 3}, bundle.Raw(data)))
+	require.NoError(t, f.Add(t.Context(), bundle.Ref{Rank: 3}, bundle.Seal(data)))
 	return f, &bundle.Index{ID: id, Shards: []bundle.Shard{{Rank: 3, Bytes: 5000, Hashes: []bundle.Hash{bundle.Sum(data)}}}}
 }
 
@@ -300,10 +300,10 @@ func TestASenderThatFreezesHoldsUpNoOtherFile(t *testing.T) {
 	require.NoError(t, frozen.Reserve(0, Block))
 	for chunk := range uint32(leastWrites) {
 		go func() {
-			_ = frozen.Put(t.Context(), bundle.Ref{Chunk: chunk}, bundle.Form{Length: 1}, func([]byte) error {
+			_ = frozen.Put(t.Context(), bundle.Ref{Chunk: chunk}, 1, func([]byte) (bundle.Sealed, error) {
 				waiting <- struct{}{}
 				<-t.Context().Done()
-				return io.ErrUnexpectedEOF
+				return bundle.Sealed{}, io.ErrUnexpectedEOF
 			})
 		}()
 		<-waiting

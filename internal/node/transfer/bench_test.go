@@ -48,8 +48,8 @@ func (m memory) Put(_ context.Context, c Chunk, read func([]byte) error) error {
 	return err
 }
 
-func (m memory) Read(_ context.Context, _ uint64, ref bundle.Ref, _ bool) (bundle.Packed, func(), error) {
-	return bundle.Raw(m.chunk(ref)), func() {}, nil
+func (m memory) Read(_ context.Context, _ uint64, ref bundle.Ref, _ bool) (bundle.Sealed, func(), error) {
+	return bundle.Seal(m.chunk(ref)), func() {}, nil
 }
 
 // each calls move for every chunk, on all cores.
@@ -107,7 +107,7 @@ func processorTime() time.Duration {
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
 
-// BenchmarkWire gives the processor time of both ends together. A push is hashed at each, and a fetch at neither.
+// BenchmarkWire gives the processor time of both ends together. A push is hashed at each, and a fetch at the holder.
 func BenchmarkWire(b *testing.B) {
 	config, near, far := credentials(b), newMemory(b, 1<<30), newMemory(b, 1<<30)
 	for _, wire := range []Wire{Encrypted, Plain} {

@@ -25,7 +25,7 @@ type busy struct {
 
 func (b *busy) Delivered() int64 { return b.delivered.Add(b.step) }
 
-func (b *busy) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (bundle.Packed, func(), error) {
+func (b *busy) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (bundle.Sealed, func(), error) {
 	select {
 	case <-time.After(b.wait):
 	case <-ctx.Done():

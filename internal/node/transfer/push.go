@@ -21,10 +21,11 @@ type Chunk struct {
 	bundle.Form
 }
 
-// Outgoing is a chunk and its bytes, which must stay as they are until its stream has ended.
+// Outgoing is a chunk and its place in the bundle. It is in use until its stream has ended.
 type Outgoing struct {
-	Chunk
-	Data []byte
+	Ref        bundle.Ref
+	ShardBytes int64
+	bundle.Sealed
 }
 
 // Push is a bundle on its way to a peer. Its streams come first; Seal, Synced and Watch follow in that order.
@@ -154,7 +155,7 @@ func (s *stream) try(w *sched.Worker, next func() (Outgoing, bool)) error {
 	}
 	var before int64
 	for _, chunk := range s.chunks[:delivered] {
-		before += int64(len(chunk.Data))
+		before += int64(len(chunk.Bytes()))
 	}
 	s.before.Store(before)
 	s.start.Store(c.socket.written.Load())
@@ -193,11 +194,11 @@ func (s *stream) send(c *conn, from int, next func() (Outgoing, bool)) error {
 				return c.send(frame{Kind: opEnd}, nil)
 			}
 			s.chunks = append(s.chunks, chunk)
-			s.taken.Add(int64(len(chunk.Data)))
+			s.taken.Add(int64(len(chunk.Bytes())))
 		}
-		o := s.chunks[i]
+		o, form := s.chunks[i], s.chunks[i].Form()
 		c.calls++
-		if err := c.sendBy(way, frame{Kind: opChunk, Ref: o.Ref, ShardBytes: o.ShardBytes, Hash: o.Hash, Codec: o.Codec, Proof: o.Proof}, o.Data); err != nil {
+		if err := c.sendBy(way, frame{Kind: opChunk, Ref: o.Ref, ShardBytes: o.ShardBytes, Hash: o.Hash(), Codec: form.Codec, Proof: form.Proof}, o.Bytes()); err != nil {
 			return err
 		}
 	}

@@ -22,8 +22,8 @@ type Holder interface {
 	// Receive starts a copy of a bundle.
 	Receive(id uint64) Receiver
 	Index(id uint64) (*bundle.Index, error)
-	// Read returns a verified chunk, packed or raw as asked, which is valid until release.
-	Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (p bundle.Packed, release func(), err error)
+	// Read returns a chunk, packed or raw as asked, which is valid until release.
+	Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (p bundle.Sealed, release func(), err error)
 	// Delivered returns the bytes of state that the disk has given to any reader so far.
 	Delivered() int64
 }
@@ -110,7 +110,7 @@ func (s *session) answer(ctx context.Context, f frame) error {
 			return s.reply(nil, err)
 		}
 		defer release()
-		return s.sendBy(s.chunks(), frame{Kind: replyOK, Codec: p.Codec, Proof: p.Proof}, p.Data)
+		return s.sendBy(s.chunks(), frame{Kind: replyOK, Codec: p.Form().Codec, Proof: p.Form().Proof}, p.Bytes())
 	}
 	return errMalformed
 }
@@ -124,7 +124,7 @@ func (s *session) part(ctx context.Context, f frame) error {
 	if err != nil {
 		return s.reply(nil, err)
 	}
-	answer, done, err := part.Cut(question, p.Data)
+	answer, done, err := part.Cut(question, p.Bytes())
 	if release(); err == nil {
 		defer done()
 	}
@@ -132,7 +132,7 @@ func (s *session) part(ctx context.Context, f frame) error {
 }
 
 // read sends beats only while the disk delivers, since a reader is better served by another source than by a stuck disk.
-func (s *session) read(ctx context.Context, f frame, raw bool) (p bundle.Packed, release func(), err error) {
+func (s *session) read(ctx context.Context, f frame, raw bool) (p bundle.Sealed, release func(), err error) {
 	first := s.holder.Delivered()
 	told := first
 	beat := func() error {

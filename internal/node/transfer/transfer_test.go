@@ -44,14 +44,14 @@ func (h holder) Close() {
 	}
 }
 
-func (h holder) Read(_ context.Context, id uint64, ref bundle.Ref, _ bool) (bundle.Packed, func(), error) {
+func (h holder) Read(_ context.Context, id uint64, ref bundle.Ref, _ bool) (bundle.Sealed, func(), error) {
 	switch {
 	case id != 1:
-		return bundle.Packed{}, nil, ErrMissing
+		return bundle.Sealed{}, nil, ErrMissing
 	case ref.Chunk != 0:
-		return bundle.Packed{}, nil, fmt.Errorf("on disk: %w", bundle.ErrCorrupt)
+		return bundle.Sealed{}, nil, fmt.Errorf("on disk: %w", bundle.ErrCorrupt)
 	}
-	return bundle.Raw(chunk), func() {}, nil
+	return bundle.Seal(chunk), func() {}, nil
 }
 
 func (h holder) Put(_ context.Context, c Chunk, read func([]byte) error) error {
@@ -111,7 +111,7 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 
 // whole is a shard of one chunk.
 func whole(rank uint32, data []byte) Outgoing {
-	return Outgoing{Chunk{bundle.Ref{Rank: rank}, int64(len(data)), bundle.Sum(data), bundle.Raw(data).Form}, data}
+	return Outgoing{bundle.Ref{Rank: rank}, int64(len(data)), bundle.Seal(data)}
 }
 
 func send(push *Push, chunks ...Outgoing) error {

@@ -131,10 +131,8 @@ func (s sample) stream(push *transfer.Push) (int64, error) {
 		})
 	}
 	rate, err := s.rate(ctx, func(ctx context.Context, chunk uint32) error {
-		p := bundle.Raw(bundle.Slice(s.state, chunk))
-		info := transfer.Chunk{Ref: bundle.Ref{Chunk: chunk}, ShardBytes: int64(len(s.state)), Hash: bundle.Sum(p.Data), Form: p.Form}
 		select {
-		case chunks <- transfer.Outgoing{Chunk: info, Data: p.Data}:
+		case chunks <- transfer.Outgoing{Ref: bundle.Ref{Chunk: chunk}, ShardBytes: int64(len(s.state)), Sealed: bundle.Seal(bundle.Slice(s.state, chunk))}:
 			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -157,8 +155,8 @@ func (partner) Seal(context.Context, *bundle.Index) error { return errors.ErrUns
 func (partner) Unsynced() error                           { return errors.ErrUnsupported }
 func (partner) Failure() error                            { return nil }
 
-func (partner) Read(context.Context, uint64, bundle.Ref, bool) (bundle.Packed, func(), error) {
-	return bundle.Packed{}, nil, transfer.ErrMissing
+func (partner) Read(context.Context, uint64, bundle.Ref, bool) (bundle.Sealed, func(), error) {
+	return bundle.Sealed{}, nil, transfer.ErrMissing
 }
 
 func (p partner) Put(_ context.Context, c transfer.Chunk, read func(dst []byte) error) error {

@@ -120,7 +120,7 @@ var trials = sync.Pool{New: func() any { return new([bundle.ChunkBytes]byte) }}
 func (s sample) pack(_ context.Context, chunk uint32) error {
 	data, trial := bundle.Slice(s.state, chunk), trials.Get().(*[bundle.ChunkBytes]byte)
 	defer trials.Put(trial)
-	_, err := bundle.Pack(data, bundle.Sum(data), bundle.Slice(s.room, chunk), trial[:])
+	_, err := bundle.Seal(data).Pack(bundle.Slice(s.room, chunk), trial[:])
 	return err
 }
 
