@@ -65,7 +65,7 @@ install: all
 	$(call stage,$(DESTDIR)$(PREFIX))
 
 needs:
-	@.ci/missing | sed 's/^/Some tests will be skipped without the Debian package /'
+	@.ci/missing | sed 's/^/Some tests will be skipped without the package /'
 
 test:
 	$(MAKE) test-go

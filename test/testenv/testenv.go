@@ -36,9 +36,9 @@ func Need(t testing.TB, packages ...string) {
 		return
 	}
 	if os.Getenv("CI") == "true" {
-		t.Fatalf("install these Debian packages:\n%s", missing)
+		t.Fatalf("install these packages of .ci/packages:\n%s", missing)
 	}
-	t.Skipf("needs these Debian packages:\n%s", missing)
+	t.Skipf("needs these packages of .ci/packages:\n%s", missing)
 }
 
 // Unshare returns the options with which unshare(1) gives a command its own network,
