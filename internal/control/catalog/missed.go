@@ -41,6 +41,11 @@ func (c Catalog) decided(m *pb.MissedPin) bool {
 // MissUnstored reports whether the store log has yet to list m.
 func (c Catalog) MissUnstored(m *pb.MissedPin) bool { return hasMiss(c.Unstored, m) }
 
+// DebtUnstored reports whether the store log has yet to list the current run's pinned call seq, or the notice that stands for it.
+func (c Catalog) DebtUnstored(seq uint64) bool {
+	return slices.ContainsFunc(c.Unstored.GetMissed(), func(m *pb.MissedPin) bool { return m.More || m.Seq == seq && m.RunId == c.Run.GetId() })
+}
+
 func (c Catalog) pinsStep(k *pb.Checkpoint, step int64) bool {
 	return k.Record.Step == step && alive(k) && c.Pinned(k.Record.Id)
 }

@@ -51,7 +51,8 @@ func (c *Coordinator) shareOrders() *sharedOrders {
 
 func (c *Coordinator) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 	unsaved := c.firstUnsavedSeq()
-	orders := &pb.RunOrders{Id: run.Id, Number: run.Number, SettledSeq: min(run.SettledSeq, unsaved-1), Stop: run.Stop, OwedPins: c.owedPins()}
+	orders := &pb.RunOrders{Id: run.Id, Number: run.Number, SettledSeq: min(run.SettledSeq, unsaved-1), Stop: run.Stop}
+	orders.OwedPins, orders.UnrecordedPins = c.owedPins(debtOnNodes, debtStored), c.owedPins(debtOnNodes)
 	lineage := &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq, Continues: run.Continues, Stop: run.Stop}
 	for _, o := range run.Outcomes {
 		if o.Id != 0 {
@@ -142,7 +143,8 @@ func (c *Coordinator) runOrders(n *node, r *pb.RunReport, shared *sharedOrders) 
 	if shared.run.GetId() != r.Id {
 		return nil
 	}
-	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.run.Outcomes, SettledSeq: shared.run.SettledSeq, Stop: run.Stop, Vouched: c.vouched[n], VouchedByStore: c.vouchedByStore[n], OwedPins: shared.run.OwedPins}
+	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.run.Outcomes, SettledSeq: shared.run.SettledSeq, Stop: run.Stop, Vouched: c.vouched[n], VouchedByStore: c.vouchedByStore[n]}
+	o.OwedPins, o.UnrecordedPins = shared.run.OwedPins, shared.run.UnrecordedPins
 	for _, round := range r.Rounds {
 		if choice := c.choiceFor(n, shared.run.Choices, round.Round, r.Ranks); choice != nil {
 			o.Choices = append(o.Choices, choice)

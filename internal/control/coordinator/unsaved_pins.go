@@ -9,12 +9,14 @@ import (
 
 // A call with KEDGE_PIN returns only once a notice says that the job owes that pin. So whatever
 // then becomes of the ranks, the agents or the leader, the pin is either saved or listed as missed.
+// An allocation with other nodes learns only what the store log has, so the call's result says if that lacks the notice.
 type debt int
 
 const (
 	debtUnknown debt = iota
 	debtLogged
-	debtWitnessed // every later epoch will learn of it
+	debtOnNodes // every later epoch of these nodes will learn of it
+	debtStored
 )
 
 // owePins must follow witnessNotices, whose verdict covers only what earlier steps logged here.
@@ -27,16 +29,19 @@ func (c *Coordinator) owePins() {
 				c.log(entry)
 			}
 			t.debt, c.again = debtLogged, true
-		case t.debt == debtLogged && witnessed:
-			t.debt = debtWitnessed
+		case t.debt != debtLogged || !witnessed: // a verdict stands, so that all ranks get the same
+		case c.cat.DebtUnstored(a.seq):
+			t.debt = debtOnNodes
+		default:
+			t.debt = debtStored
 		}
 	}
 }
 
-// owedPins returns the seqs of the pinned calls that may go on.
-func (c *Coordinator) owedPins() (seqs []uint64) {
+// owedPins returns the seqs of the pinned calls whose debts are at one of these stages.
+func (c *Coordinator) owedPins(stages ...debt) (seqs []uint64) {
 	for _, a := range c.attempts {
-		if c.timelines[a.seq].debt == debtWitnessed {
+		if slices.Contains(stages, c.timelines[a.seq].debt) {
 			seqs = append(seqs, a.seq)
 		}
 	}

@@ -58,6 +58,7 @@ func TestAPinnedCallGoesOnOnlyOnceALaterEpochWillKnowOfIt(t *testing.T) {
 		}
 		s.pass(30 * time.Second)
 		require.Equal(t, []uint64{2}, s.owedPins(), by)
+		require.Equal(t, by == "the nodes", len(s.c.nodes["a"].sent.Orders.Runs[0].UnrecordedPins) == 1, by)
 		require.Empty(t, s.c.status(true).MissedPins, "it may yet be saved")
 
 		// A power cut leaves only the disks.

@@ -1965,15 +1965,16 @@ type RunOrders struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Number         uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Refused        string                 `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`                                         // the run was replaced or does not fit the job; every open attempt and round fails
-	RefusedCode    int32                  `protobuf:"varint,4,opt,name=refused_code,json=refusedCode,proto3" json:"refused_code,omitempty"`             // a errcode.Code
-	Outcomes       []*Outcome             `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`                                       // recent attempts, by rising seq
-	SettledSeq     uint64                 `protobuf:"varint,6,opt,name=settled_seq,json=settledSeq,proto3" json:"settled_seq,omitempty"`                // an attempt up to here that outcomes lacks was skipped
-	Choices        []*Choice              `protobuf:"bytes,7,rep,name=choices,proto3" json:"choices,omitempty"`                                         // for the rounds in the Report
-	Stop           bool                   `protobuf:"varint,8,opt,name=stop,proto3" json:"stop,omitempty"`                                              // advice: take a last checkpoint and exit
-	Vouched        uint64                 `protobuf:"varint,20,opt,name=vouched,proto3" json:"vouched,omitempty"`                                       // a question of the report, after which the run was shown to be the current one
-	VouchedByStore uint64                 `protobuf:"varint,30,opt,name=vouched_by_store,json=vouchedByStore,proto3" json:"vouched_by_store,omitempty"` // such a question, after which the store also showed that no later allocation had begun
-	OwedPins       []uint64               `protobuf:"varint,21,rep,packed,name=owed_pins,json=owedPins,proto3" json:"owed_pins,omitempty"`              // the open attempts with KEDGE_PIN of which every later epoch will learn
+	Refused        string                 `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`                                              // the run was replaced or does not fit the job; every open attempt and round fails
+	RefusedCode    int32                  `protobuf:"varint,4,opt,name=refused_code,json=refusedCode,proto3" json:"refused_code,omitempty"`                  // a errcode.Code
+	Outcomes       []*Outcome             `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`                                            // recent attempts, by rising seq
+	SettledSeq     uint64                 `protobuf:"varint,6,opt,name=settled_seq,json=settledSeq,proto3" json:"settled_seq,omitempty"`                     // an attempt up to here that outcomes lacks was skipped
+	Choices        []*Choice              `protobuf:"bytes,7,rep,name=choices,proto3" json:"choices,omitempty"`                                              // for the rounds in the Report
+	Stop           bool                   `protobuf:"varint,8,opt,name=stop,proto3" json:"stop,omitempty"`                                                   // advice: take a last checkpoint and exit
+	Vouched        uint64                 `protobuf:"varint,20,opt,name=vouched,proto3" json:"vouched,omitempty"`                                            // a question of the report, after which the run was shown to be the current one
+	VouchedByStore uint64                 `protobuf:"varint,30,opt,name=vouched_by_store,json=vouchedByStore,proto3" json:"vouched_by_store,omitempty"`      // such a question, after which the store also showed that no later allocation had begun
+	OwedPins       []uint64               `protobuf:"varint,21,rep,packed,name=owed_pins,json=owedPins,proto3" json:"owed_pins,omitempty"`                   // the open attempts with KEDGE_PIN of which every later epoch of these nodes will learn
+	UnrecordedPins []uint64               `protobuf:"varint,70,rep,packed,name=unrecorded_pins,json=unrecordedPins,proto3" json:"unrecorded_pins,omitempty"` // those of them that the store log lacked at that moment
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2081,6 +2082,13 @@ func (x *RunOrders) GetVouchedByStore() uint64 {
 func (x *RunOrders) GetOwedPins() []uint64 {
 	if x != nil {
 		return x.OwedPins
+	}
+	return nil
+}
+
+func (x *RunOrders) GetUnrecordedPins() []uint64 {
+	if x != nil {
+		return x.UnrecordedPins
 	}
 	return nil
 }
@@ -2802,7 +2810,7 @@ const file_node_proto_rawDesc = "" +
 	"\bdiskless\x18\x04 \x01(\bR\bdiskless\x12\x1b\n" +
 	"\tin_memory\x18\x05 \x01(\bR\binMemory\x12\x12\n" +
 	"\x04disk\x18\x06 \x01(\x06R\x04disk\x12,\n" +
-	"\tdisk_site\x18\a \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\"\xdb\x02\n" +
+	"\tdisk_site\x18\a \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\"\x84\x03\n" +
 	"\tRunOrders\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -2815,7 +2823,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04stop\x18\b \x01(\bR\x04stop\x12\x18\n" +
 	"\avouched\x18\x14 \x01(\x04R\avouched\x12(\n" +
 	"\x10vouched_by_store\x18\x1e \x01(\x04R\x0evouchedByStore\x12\x1b\n" +
-	"\towed_pins\x18\x15 \x03(\x04R\bowedPins\"\x8e\x01\n" +
+	"\towed_pins\x18\x15 \x03(\x04R\bowedPins\x12'\n" +
+	"\x0funrecorded_pins\x18F \x03(\x04R\x0eunrecordedPins\"\x8e\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x0e\n" +
