@@ -228,3 +228,36 @@ func dial(ctx context.Context, address string, config *tls.Config) (net.Conn, er
 	encrypted := mtls.Continue(conn)
 	return encrypted, encrypted.Handshake(ctx)
 }
+
+func (c *client) Properties() Properties {
+	return Properties{Owners: servedOwners(func(context.Context, string) (*client, error) { return c, nil }), Exclusive: "make a hard link", Otherwise: useAnother}
+}
+
+func (s *striped) Properties() Properties {
+	return Properties{Owners: servedOwners(s.holder), Exclusive: "make a hard link", Otherwise: useAnother}
+}
+
+func (c *client) Pour(ctx context.Context, key string, _ int64, fill func(Sink) error) error {
+	return PourByPut(ctx, c, key, fill)
+}
+
+func (s *striped) Pour(ctx context.Context, key string, _ int64, fill func(Sink) error) error {
+	return PourByPut(ctx, s, key, fill)
+}
+
+// servedOwners asks the server that holds a key. That writes for everyone.
+type servedOwners func(ctx context.Context, key string) (*client, error)
+
+func (holder servedOwners) CheckPrivate(ctx context.Context, key string) error {
+	c, err := holder(ctx, key)
+	if err == nil {
+		_, err = c.fetch(ctx, http.MethodGet, "private", key, nil)
+	}
+	return err
+}
+
+func (holder servedOwners) CheckClosed(ctx context.Context, key string) error {
+	return holder.CheckPrivate(ctx, key)
+}
+
+func (servedOwners) CheckWriter(context.Context, string) error { return nil }

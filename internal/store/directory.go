@@ -37,6 +37,15 @@ func newDirectory(root string) *directory {
 	return &directory{root: root, calls: make(chan struct{}, maxCalls)}
 }
 
+func (d *directory) Properties() Properties {
+	return Properties{Owners: d, Volume: d, Exclusive: "make a hard link", Otherwise: useAnother}
+}
+
+const (
+	useAnother = "put the store on another file system"
+	makeRoom   = "free space or raise the quota, unpin checkpoints, or shorten the rule with `kedge keep`"
+)
+
 // start runs call in the background, unless ctx has ended.
 func (d *directory) start(ctx context.Context, call func() error) <-chan error {
 	done := make(chan error, 1)
@@ -107,7 +116,7 @@ func explain(err error) error {
 	case err == nil:
 		return nil
 	case vfs.Classify(err) == vfs.Full:
-		return errcode.New(errcode.NoRoom, "the store is full (%w): free space or raise the quota, unpin checkpoints, or shorten the rule with `kedge keep`", err)
+		return errcode.New(errcode.NoRoom, "the store is full (%w): %s", err, makeRoom)
 	case isUnsupported(err):
 		return errcode.New(errcode.Invalid, "the file system does not support a call that Kedge needs (%w): %s", err, useAnother)
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.EROFS):

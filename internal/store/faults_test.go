@@ -88,10 +88,9 @@ func TestEveryKindOfStoreChecksWhoCanReadAFile(t *testing.T) {
 	defer os.RemoveAll(root)
 	for _, s := range []store.Store{store.NewDirectory(root + "/a"), served(t, root+"/b"), served(t, root+"/c", root+"/d")} {
 		require.NoError(t, s.Create(t.Context(), "key", nil))
-		require.NoError(t, store.CheckPrivate(t.Context(), s, "key"))
-		require.Error(t, store.CheckPrivate(t.Context(), struct{ store.Store }{s}, "key"), "a kind that cannot tell")
+		require.NoError(t, s.Properties().Owners.CheckPrivate(t.Context(), "key"))
 		require.NoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o755) }))
-		require.ErrorContains(t, store.CheckPrivate(t.Context(), s, "key"), "chmod 600")
+		require.ErrorContains(t, s.Properties().Owners.CheckPrivate(t.Context(), "key"), "chmod 600")
 	}
 }
 
@@ -122,7 +121,7 @@ func TestSecrets(t *testing.T) {
 
 func TestBadLocationsAreRefused(t *testing.T) {
 	t.Setenv(store.SecretEnv, testSecret)
-	for _, location := range []string{"", "s3://bucket", "kedge://", "kedge://host", "kedge://a:1,", "kedge://a:1,a:1", "kedge://a:1/path"} {
+	for _, location := range []string{"", "gs://bucket", "kedge://", "kedge://host", "kedge://a:1,", "kedge://a:1,a:1", "kedge://a:1/path"} {
 		_, err := store.Open(location)
 		require.Equal(t, errcode.Invalid, errcode.CodeOf(err), location)
 	}

@@ -12,12 +12,17 @@ import (
 
 // landmarks are names of which a store never loses all, once an agent has used it. An unmounted
 // file system leaves a directory that has none, and what is written there is in no store.
-var landmarks = []string{"log", "lease", "credentials.pem", "identity.pem"}
+var landmarks = []string{"log", "lease", "credentials.pem", "certificate.pem", "identity.pem"}
+
+func isLandmark(key string) bool {
+	top, _, _ := strings.Cut(key, "/")
+	return slices.Contains(landmarks, top)
+}
 
 // saw notes that key exists.
 func (d *directory) saw(key string) {
 	d.seen.Store(true)
-	if top, _, _ := strings.Cut(key, "/"); slices.Contains(landmarks, top) {
+	if isLandmark(key) {
 		d.used.Store(true)
 	}
 }

@@ -1,13 +1,170 @@
 package store
 
-import "os"
+import (
+	"cmp"
+	"maps"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
 
-// SameName reports whether two names plainly mean one store: they are equal, or lead to one directory. It asks no server.
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"halyard.example/kedge/internal/base/errcode"
+)
+
+const s3Scheme = "s3://"
+
+// The settings of a store in a bucket. None is a secret, so a store's name may be on a command line.
+const (
+	endpointOption    = "endpoint"
+	regionOption      = "region"
+	credentialsOption = "credentials-file"
+	profileOption     = "profile"
+	keyFileOption     = "key-file"
+	knownAsOption     = "known-as"
+)
+
+// KeyFileEnv names the file with the cluster's key, for a store that cannot keep a secret.
+const KeyFileEnv = "KEDGE_KEY_FILE"
+
+// variables give the settings that a name leaves out. The first that is set wins.
+var variables = map[string][]string{
+	endpointOption:    {"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"},
+	regionOption:      {"AWS_REGION", "AWS_DEFAULT_REGION"},
+	credentialsOption: {"AWS_SHARED_CREDENTIALS_FILE"},
+	profileOption:     {"AWS_PROFILE"},
+	keyFileOption:     {KeyFileEnv},
+	knownAsOption:     nil,
+}
+
+// maxPrefix leaves room for Kedge's names in S3's keys of 1,024 bytes.
+const maxPrefix = 800
+
+// Name is what a user calls a store: a directory, or s3://BUCKET/PREFIX?SETTING=VALUE&...
+type Name struct {
+	Dir string // absolute; empty for a bucket
+
+	bucket, prefix string
+	options        url.Values
+}
+
+// IsPath reports whether text names a store by its directory.
+func IsPath(text string) bool { return text != "" && !strings.Contains(text, "://") }
+
+// Parse reads a store's name. Its errors do not repeat a URL, in which a user may have put a password.
+func Parse(text string) (Name, error) {
+	if text == "" {
+		return Name{}, errcode.New(errcode.Invalid, "no store: give --store or set KEDGE_STORE to a directory that all nodes share, or to s3://BUCKET/PREFIX")
+	}
+	if IsPath(text) {
+		dir, err := filepath.Abs(text)
+		if err != nil {
+			return Name{}, errcode.New(errcode.Invalid, "store %s: %w", text, err)
+		}
+		return Name{Dir: dir}, nil
+	}
+	rest, isS3 := strings.CutPrefix(text, s3Scheme)
+	rest, query, _ := strings.Cut(rest, "?")
+	bucket, prefix, _ := strings.Cut(strings.TrimRight(rest, "/"), "/")
+	options, err := url.ParseQuery(query)
+	switch {
+	case !isS3:
+		return Name{}, errcode.New(errcode.Invalid, "that kind of URL is not a store: give a directory, or s3://BUCKET/PREFIX")
+	case s3utils.CheckValidBucketName(bucket) != nil || strings.Contains(bucket, ":"):
+		return Name{}, errcode.New(errcode.Invalid, "the store's URL names no bucket: give s3://BUCKET/PREFIX, with the server in AWS_ENDPOINT_URL and the keys in the environment")
+	case prefix != "" && checkKey(prefix) != nil || len(prefix) > maxPrefix || strings.ContainsFunc(prefix, func(r rune) bool { return r < ' ' }):
+		return Name{}, errcode.New(errcode.Invalid, "the prefix of a store in bucket %s must be text of at most %d bytes, without empty, . or .. parts", bucket, maxPrefix)
+	}
+	known := err == nil
+	for option, values := range options {
+		_, exists := variables[option]
+		known = known && exists && len(values) == 1
+	}
+	if !known {
+		return Name{}, errcode.New(errcode.Invalid, "after its ?, a store's URL takes only these settings, each once: %s", strings.Join(slices.Sorted(maps.Keys(variables)), ", "))
+	}
+	return Name{bucket: bucket, prefix: prefix, options: options}, nil
+}
+
+// String returns text that Parse takes in any working directory.
+func (n Name) String() string {
+	if n.Dir != "" {
+		return n.Dir
+	}
+	return strings.TrimSuffix(n.short()+"?"+n.options.Encode(), "?")
+}
+
+// QuoteSetting returns a value as it is written after the = of a setting.
+func QuoteSetting(value string) string {
+	return strings.NewReplacer("%2F", "/", "%3A", ":", "%40", "@").Replace(url.QueryEscape(value))
+}
+
+func (n Name) short() string { return s3Scheme + path.Join(n.bucket, n.prefix) }
+
+// Below returns the name of another store, within this one's place.
+func (n Name) Below(key string) Name {
+	if n.Dir != "" {
+		return Name{Dir: filepath.Join(n.Dir, key)}
+	}
+	n.prefix, n.options = path.Join(n.prefix, key), maps.Clone(n.options)
+	if alias := n.options.Get(knownAsOption); alias != "" {
+		n.options.Set(knownAsOption, alias+"/"+key)
+	}
+	return n
+}
+
+func (n Name) setting(option string) string {
+	value := n.options.Get(option)
+	for _, variable := range variables[option] {
+		value = cmp.Or(value, os.Getenv(variable))
+	}
+	return value
+}
+
+// endpoint has no default, so that a forgotten variable sends nothing to a stranger.
+func (n Name) endpoint() (*url.URL, error) {
+	u, err := url.Parse(n.setting(endpointOption))
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil || strings.Trim(u.Path, "/")+u.RawQuery+u.Fragment != "" {
+		return nil, errcode.New(errcode.Invalid, "store %s needs its server: set AWS_ENDPOINT_URL to just a scheme, a host and any port, such as https://s3.eu-west-1.amazonaws.com", n.short())
+	}
+	usualPort := map[string]string{"http": ":80", "https": ":443"}[u.Scheme]
+	return &url.URL{Scheme: u.Scheme, Host: strings.TrimSuffix(strings.ToLower(u.Host), usualPort)}, nil
+}
+
+// location includes the server, since a copy on another may have the same bucket and prefix.
+func (n Name) location() (string, error) {
+	endpoint, err := n.endpoint()
+	if err != nil {
+		return "", err
+	}
+	return cmp.Or(n.setting(knownAsOption), n.short()+"@"+endpoint.Host), nil
+}
+
+// OnAnotherServer reports whether two Locations differ only in their servers' addresses, which may or may not lead to one server.
+func OnAnotherServer(a, b string) bool {
+	place := func(location string) string { return location[:strings.LastIndex(location, "@")+1] }
+	return a != b && strings.HasPrefix(place(a), s3Scheme) && place(a) == place(b)
+}
+
+// SameName reports whether two names plainly mean one store: they are equal, or lead to one place. It asks no server.
 func SameName(a, b string) bool {
 	if a == b {
 		return a != ""
 	}
-	first, errFirst := os.Stat(a)
-	second, errSecond := os.Stat(b)
-	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
+	first, errFirst := Parse(a)
+	second, errSecond := Parse(b)
+	if errFirst != nil || errSecond != nil {
+		return false
+	}
+	if first.Dir == "" && second.Dir == "" {
+		one, errOne := first.location()
+		other, errOther := second.location()
+		return errOne == nil && errOther == nil && one == other
+	}
+	one, errOne := os.Stat(a)
+	other, errOther := os.Stat(b)
+	return errOne == nil && errOther == nil && os.SameFile(one, other)
 }

@@ -2,26 +2,24 @@ package store
 
 import (
 	"io/fs"
-	"path/filepath"
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// Open returns the store in a directory, or at a URL such as kedge://host:port.
-// It does not reach for the store, and the first write creates a missing directory.
-func Open(pathOrURL string) (Store, error) {
+// Open returns the store that a user has named. It does not reach for the store.
+// The first write creates a missing directory, but never a bucket.
+func Open(text string) (Store, error) {
+	name, err := Parse(text)
 	switch {
-	case pathOrURL == "":
-		return nil, errcode.New(errcode.Invalid, "no store: give --store or set KEDGE_STORE to a directory that all nodes share")
-	case strings.Contains(pathOrURL, "://"):
-		return Dial(pathOrURL, "")
+	case strings.HasPrefix(text, Scheme):
+		return Dial(text, "")
+	case err != nil:
+		return nil, err
+	case name.Dir == "":
+		return openBucket(name)
 	}
-	root, err := filepath.Abs(pathOrURL)
-	if err != nil {
-		return nil, errcode.New(errcode.Invalid, "store %s: %w", pathOrURL, err)
-	}
-	d := newDirectory(root)
+	d := newDirectory(name.Dir)
 	if err := d.readSettle(); err != nil {
 		return nil, err
 	}
@@ -48,9 +46,3 @@ func checkDir(dir string) error {
 
 // IsUnfinished reports whether a name in a directory store is that of a write which has not ended.
 func IsUnfinished(name string) bool { return strings.HasPrefix(name, unfinishedPrefix) }
-
-// IsDirectory reports whether s is in this machine's file systems, and not behind a server.
-func IsDirectory(s Store) bool {
-	_, is := s.(*directory)
-	return is
-}

@@ -3,9 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
-	"os"
 	"slices"
 	"sync"
 
@@ -15,44 +13,30 @@ import (
 // PieceAlignment divides the address and the offset of each piece of a Sink, and the length of all but the last.
 const PieceAlignment = alignBytes
 
-// divertVariable is for benchmarks on machines that share no file system. It names a directory that takes each poured
-// file in the store's place, so that a drain costs what it would with a mounted store. Such a drain always fails in the end.
-const divertVariable = "KEDGE_TEST_DIVERT_DRAIN"
-
-// Sink takes a large file in pieces, which go to the store in the background. So a writer can hand over
-// a second's bytes and sleep. It may be used from several goroutines.
+// Sink takes a large file in pieces, which go to the store in the background and are never copied whole. So a writer
+// can hand over a second's bytes and sleep. It may be used from several goroutines.
 type Sink interface {
 	// Add hands over a piece. That must lie outside the Go heap, and have capacity up to the next PieceAlignment.
 	Add(piece []byte, offset int64)
-	// Taken returns how many bytes, from the file's start, the store is done with. It never waits.
-	Taken() (int64, error)
-	// Recall comes last. The pieces' memory is then free, and a file that was not all taken is given up.
+	// End gives the file's length, before or after its last pieces.
+	End(size int64)
+	// Progress never waits.
+	Progress() (Progress, error)
+	// Recall comes last. The pieces' memory is then free, and a file that was not all freed is given up.
 	Recall()
 }
 
-// Pour is Put for a file of at most limit bytes, which fill gives to a sink. Fill returns once all is taken, or it fails.
-// If the store hangs, Pour returns when ctx ends, and fill only later.
-func Pour(ctx context.Context, s Store, key string, limit int64, fill func(Sink) error) error {
-	if dir := os.Getenv(divertVariable); dir != "" {
-		return cmp.Or(newDirectory(dir).pour(ctx, key, limit, fill), fmt.Errorf("%s is not in the store: unset %s", key, divertVariable))
-	}
-	if d, ok := s.(*directory); ok {
-		return d.pour(ctx, key, limit, fill)
-	}
-	body := &readerSink{}
-	body.changed.L = &body.mu
-	put := make(chan error, 1)
-	go func() {
-		err := s.Put(ctx, key, body)
-		body.end(cmp.Or(err, io.ErrClosedPipe))
-		put <- err
-	}()
-	err := fill(body)
-	body.end(cmp.Or(err, io.EOF))
-	return cmp.Or(err, <-put)
+// Progress is how far a Sink has come.
+type Progress struct {
+	// Sent counts the bytes that have left for the store, each once. It shows the store's pace.
+	Sent int64
+	// Freed is how many bytes, from the file's start, the store has confirmed. It may need the others again.
+	Freed int64
+	// Awaited is the offset that the pieces must reach, unless the file ends first, for Freed to move again.
+	Awaited int64
 }
 
-func (d *directory) pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error {
+func (d *directory) Pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error {
 	return d.write(ctx, key, vfs.Rename, func(file *vfs.File) error {
 		return d.do(ctx, func() error { return pourFile(file, limit, fill) })
 	})
@@ -111,7 +95,9 @@ func (s *fileSink) Add(data []byte, offset int64) {
 	s.insert(piece{data, offset, s.file.StartWrite(padded, offset)})
 }
 
-func (s *fileSink) Taken() (int64, error) {
+func (s *fileSink) End(int64) {}
+
+func (s *fileSink) Progress() (Progress, error) {
 	vfs.Reap()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -122,7 +108,22 @@ func (s *fileSink) Taken() (int64, error) {
 		}
 		s.taken, s.pieces = s.taken+int64(len(s.pieces[0].data)), s.pieces[1:]
 	}
-	return s.taken, s.err
+	return Progress{s.taken, s.taken, s.taken + PieceAlignment}, s.err
+}
+
+// PourByPut is Pour for a store that has no better way than its Put.
+func PourByPut(ctx context.Context, s Store, key string, fill func(Sink) error) error {
+	body := &readerSink{}
+	body.changed.L = &body.mu
+	put := make(chan error, 1)
+	go func() {
+		err := s.Put(ctx, key, body)
+		body.end(cmp.Or(err, io.ErrClosedPipe))
+		put <- err
+	}()
+	err := fill(body)
+	body.end(cmp.Or(err, io.EOF))
+	return cmp.Or(err, <-put)
 }
 
 // readerSink is the body of a Put.
@@ -136,10 +137,12 @@ func (s *readerSink) Add(data []byte, offset int64) {
 	s.changed.Broadcast()
 }
 
-func (s *readerSink) Taken() (int64, error) {
+func (s *readerSink) End(int64) {}
+
+func (s *readerSink) Progress() (Progress, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.taken, s.err
+	return Progress{s.taken, s.taken, s.taken + PieceAlignment}, s.err
 }
 
 // end has Read fail with err.

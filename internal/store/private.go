@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"os"
 	"path/filepath"
 
@@ -11,39 +10,23 @@ import (
 	"halyard.example/kedge/internal/base/vfs"
 )
 
-// CheckPrivate fails if another user owns key or can get at it, or could change the rest of the
-// store. A served store's secret does not guard its directory, so there the server looks.
-func CheckPrivate(ctx context.Context, s Store, key string) error {
-	checker, ok := s.(interface {
-		checkPrivate(ctx context.Context, key string) error
-	})
-	if !ok {
-		return errcode.New(errcode.Denied, "a store of type %T cannot show who may read %s", s, key)
-	}
-	return checker.checkPrivate(ctx, key)
+func (d *directory) CheckClosed(ctx context.Context, key string) error {
+	return d.asOwner(ctx, key, d.checkClosed)
 }
 
-func (c *client) checkPrivate(ctx context.Context, key string) error {
-	_, err := c.fetch(ctx, http.MethodGet, "private", key, nil)
-	return err
+func (d *directory) CheckPrivate(ctx context.Context, key string) error {
+	return d.asOwner(ctx, key, d.checkOwn)
 }
 
-func (s *striped) checkPrivate(ctx context.Context, key string) error {
-	c, err := s.holder(ctx, key)
-	if err != nil {
-		return err
-	}
-	return c.checkPrivate(ctx, key)
-}
-
-func (d *directory) checkPrivate(ctx context.Context, key string) error {
+// asOwner runs a check, and if that fails, again for the user who gets this one's files.
+func (d *directory) asOwner(ctx context.Context, key string, check func(key string, aliases ...int) error) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
 	return d.do(ctx, func() error {
-		err := d.checkOwn(key)
+		err := check(key)
 		if errcode.CodeOf(err) == errcode.Denied {
-			err = d.checkOwn(key, d.writer())
+			err = check(key, d.writer())
 		}
 		return err
 	})
@@ -52,12 +35,16 @@ func (d *directory) checkPrivate(ctx context.Context, key string) error {
 // topDirs are those that Kedge keeps in a store.
 var topDirs = []string{"log", "lease", "reserve", "checkpoints"}
 
-func (d *directory) checkOwn(key string, aliases ...int) error {
+func (d *directory) checkClosed(key string, aliases ...int) error {
 	path, err := filepath.EvalSymlinks(d.path(key))
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(vfs.CheckOwn(path, vfs.Private, aliases...), vfs.CheckOwn(d.root, vfs.Shared, aliases...)); err != nil {
+	return vfs.CheckOwn(path, vfs.Private, aliases...)
+}
+
+func (d *directory) checkOwn(key string, aliases ...int) error {
+	if err := cmp.Or(d.checkClosed(key, aliases...), vfs.CheckOwn(d.root, vfs.Shared, aliases...)); err != nil {
 		return err
 	}
 	root, err := os.Stat(d.root)

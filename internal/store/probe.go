@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/vfs"
 )
 
 // tidyWithin bounds the removal of a probe's files, which goes on after the caller has given up.
@@ -26,6 +25,8 @@ func Probe(ctx context.Context, s Store) (err error) {
 	tidy := func(ctx context.Context) error {
 		return cmp.Or(s.Delete(ctx, claim), s.Delete(ctx, file), s.Delete(ctx, dir))
 	}
+	properties := s.Properties()
+	expect := properties.expect
 	holds := func(key, want string, err error) error {
 		if err != nil {
 			return err
@@ -48,10 +49,10 @@ func Probe(ctx context.Context, s Store) (err error) {
 			got, err := io.ReadAll(stream)
 			return expect(err, string(got) == "wer", "it gave other bytes")
 		}},
-		{"make a hard link", func() error { return holds(claim, "first", s.Create(ctx, claim, []byte("first"))) }},
+		{properties.Exclusive, func() error { return holds(claim, "first", s.Create(ctx, claim, []byte("first"))) }},
 		{"refuse a name that is taken", func() error {
 			if err := s.Create(ctx, claim, []byte("second")); !errors.Is(err, fs.ErrExist) {
-				return expect(err, false, "an exclusive create replaced a file, so two leaders could both write here")
+				return expect(err, false, notExclusive)
 			}
 			return holds(claim, "first", nil)
 		}},
@@ -60,12 +61,10 @@ func Probe(ctx context.Context, s Store) (err error) {
 			return expect(err, slices.Equal(names, []string{"claim", "file"}), fmt.Sprintf("of the files claim and file, it lists %q", names))
 		}},
 		{"keep a file from other users", func() error {
-			d, ok := s.(*directory)
-			if !ok {
-				return CheckPrivate(ctx, s, file)
+			if properties.Owners == nil {
+				return nil // no secret is put there
 			}
-			// CheckPrivate would also set the root up as a store, and this may be the parent of one that has yet to be made.
-			return d.do(ctx, func() error { return vfs.CheckOwn(d.path(file), vfs.Private, d.writer()) })
+			return properties.Owners.CheckClosed(ctx, file)
 		}},
 		{"delete a file", func() error { return tidy(ctx) }},
 	}
@@ -80,11 +79,20 @@ func Probe(ctx context.Context, s Store) (err error) {
 	return nil
 }
 
-func expect(err error, right bool, otherwise string) error {
+const notExclusive = "an exclusive create replaced a file, so two leaders could both write here"
+
+// CheckExclusive tries the one need whose lack nothing else would show, and is cheap enough for every agent.
+// It creates key again, which holds data, so a store that fails is not harmed.
+func CheckExclusive(ctx context.Context, s Store, key string, data []byte) error {
+	if err := s.Create(ctx, key, data); !errors.Is(err, fs.ErrExist) {
+		return s.Properties().expect(err, false, notExclusive)
+	}
+	return nil
+}
+
+func (p Properties) expect(err error, right bool, otherwise string) error {
 	if err == nil && !right {
-		return errcode.New(errcode.Invalid, "%s: %s", otherwise, useAnother)
+		return errcode.New(errcode.Invalid, "%s: %s", otherwise, p.Otherwise)
 	}
 	return err
 }
-
-const useAnother = "put the store on another file system"

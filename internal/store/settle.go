@@ -20,12 +20,8 @@ const (
 	MostSettle = 45 * time.Second
 )
 
-// SettleTime returns how long after a write a power cut at the store's servers can still take the file's name.
-func SettleTime(ctx context.Context, s Store) (time.Duration, error) {
-	d, ok := s.(*directory)
-	if !ok {
-		return 0, nil
-	} else if d.settle != nil {
+func (d *directory) SettleTime(ctx context.Context) (time.Duration, error) {
+	if d.settle != nil {
 		return *d.settle, nil
 	}
 	var stat syscall.Statfs_t

@@ -1,5 +1,5 @@
-// Package store is the shared store: a directory, or a client of the servers in
-// package standin.
+// Package store is the shared store: a directory, or a prefix in an S3 bucket.
+// Package storetest has the suite that every backend passes.
 package store
 
 import (
@@ -9,13 +9,17 @@ import (
 
 // Store holds files under slash-separated keys. A file appears whole or not at
 // all. Errors wrap fs.ErrNotExist and fs.ErrExist where those apply; any other
-// error leaves it unknown whether a write took effect.
+// error leaves it unknown whether a write took effect. Any number of calls may run at once.
 type Store interface {
+	Properties() Properties
 	// Location is the same for every user of one store, and differs for a copy.
 	Location(ctx context.Context) (string, error)
 	// Put replaces key with what body yields, and returns once file and
 	// directories are synced. If body fails, the store keeps what it had.
 	Put(ctx context.Context, key string, body io.Reader) error
+	// Pour is Put for a file of at most limit bytes, which fill gives to a sink. Fill returns once all is freed, or it fails.
+	// If the store hangs, Pour returns when ctx ends, and fill may return later.
+	Pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error
 	// Create is Put for a small file, except that it fails if key exists.
 	Create(ctx context.Context, key string, data []byte) error
 	// Get returns the whole of a small file.

@@ -1,25 +1,16 @@
 package store_test
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"math"
-	"math/rand/v2"
 	"net"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
-	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/standin"
 )
@@ -58,158 +49,6 @@ func served(t testing.TB, dirs ...string) store.Store {
 		addresses = append(addresses, address)
 	}
 	return dial(t, addresses...)
-}
-
-// eachBackend runs test on each kind of store, all of whose files lie under root.
-func eachBackend(t *testing.T, test func(t *testing.T, s store.Store, root string)) {
-	for name, open := range map[string]func(*testing.T, string) store.Store{
-		"directory": func(_ *testing.T, root string) store.Store { return store.NewDirectory(root + "/new/store") },
-		"served":    func(t *testing.T, root string) store.Store { return served(t, root+"/a") },
-		"striped":   func(t *testing.T, root string) store.Store { return served(t, root+"/a", root+"/b", root+"/c") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			root := t.TempDir()
-			test(t, open(t, root), root)
-		})
-	}
-}
-
-func noise(n int) []byte {
-	data := make([]byte, n)
-	_, _ = rand.NewChaCha8([32]byte{byte(n)}).Read(data)
-	return data
-}
-
-func requireFile(t *testing.T, s store.Store, key string, want []byte) {
-	t.Helper()
-	got, err := s.Get(t.Context(), key)
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(want, got), "%s differs", key)
-}
-
-func requireList(t *testing.T, s store.Store, dir string, want ...string) {
-	t.Helper()
-	got, err := s.List(t.Context(), dir)
-	require.NoError(t, err)
-	require.Equal(t, want, got)
-}
-
-func TestFilesComeBackAndArePrivate(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s store.Store, root string) {
-		const key = "odd ?&%#/ü/file"
-		_, err := s.Get(t.Context(), key)
-		require.ErrorIs(t, err, fs.ErrNotExist)
-		_, err = s.Read(t.Context(), key, 0, 1)
-		require.ErrorIs(t, err, fs.ErrNotExist)
-		for _, size := range []int{0, 1, store.BlockBytes, 2*store.BlockBytes + 17, 5} {
-			require.NoError(t, s.Put(t.Context(), key, bytes.NewReader(noise(size))))
-			requireFile(t, s, key, noise(size))
-		}
-		require.NoError(t, filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
-			if err == nil && path != root {
-				require.Zero(t, info.Mode().Perm()&0o077, path)
-				require.False(t, store.IsUnfinished(info.Name()), path)
-			}
-			return err
-		}))
-	})
-}
-
-func TestReadRanges(t *testing.T) {
-	const size = store.BlockBytes + 100
-	data := noise(size)
-	eachBackend(t, func(t *testing.T, s store.Store, _ string) {
-		require.NoError(t, s.Put(t.Context(), "f", bytes.NewReader(data)))
-		for _, c := range []struct{ offset, length, from, to int64 }{
-			{0, math.MaxInt64, 0, size}, {7, 9, 7, 16}, {4099, size, 4099, size}, {70001, 300001, 70001, 370002}, {7, 0, 7, 7}, {-10, 4, size - 10, size - 6},
-			{-10, 99, size - 10, size}, {-2 * size, 5, 0, 5}, {size + 1, 5, 0, 0},
-		} {
-			r, err := s.Read(t.Context(), "f", c.offset, c.length)
-			require.NoError(t, err)
-			got, err := io.ReadAll(r)
-			require.NoError(t, errors.Join(err, r.Close()))
-			require.True(t, bytes.Equal(data[c.from:c.to], got), "%+v", c)
-		}
-	})
-}
-
-func TestFailedBodyKeepsTheOldFile(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s store.Store, _ string) {
-		require.NoError(t, s.Create(t.Context(), "d/f", []byte("old")))
-		for _, size := range []int{0, 10, store.BlockBytes + 10} {
-			body := io.MultiReader(bytes.NewReader(noise(size)), iotest.ErrReader(io.ErrUnexpectedEOF))
-			require.ErrorIs(t, s.Put(t.Context(), "d/f", body), io.ErrUnexpectedEOF)
-			requireFile(t, s, "d/f", []byte("old"))
-			requireList(t, s, "d", "f")
-		}
-	})
-}
-
-func TestOneCreateWins(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s store.Store, _ string) {
-		errs := make([]error, 32)
-		var group sync.WaitGroup
-		for i := range errs {
-			group.Go(func() { errs[i] = s.Create(t.Context(), "log/1", []byte{byte(i)}) })
-		}
-		group.Wait()
-		var winners []byte
-		for i, err := range errs {
-			if err == nil {
-				winners = append(winners, byte(i))
-			} else {
-				require.ErrorIs(t, err, fs.ErrExist)
-			}
-		}
-		require.Len(t, winners, 1)
-		requireFile(t, s, "log/1", winners)
-	})
-}
-
-func TestListAndDelete(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s store.Store, root string) {
-		requireList(t, s, "")
-		for _, key := range []string{"d/a", "d/a.b", "d/e/1", "d/e/2", "d/e/3"} {
-			require.NoError(t, s.Create(t.Context(), key, nil))
-		}
-		dirs, _ := filepath.Glob(root + "/*/d/e")
-		more, _ := filepath.Glob(root + "/*/*/d/e")
-		require.NoError(t, os.WriteFile(filepath.Join(append(dirs, more...)[0], store.UnfinishedPrefix+"x"), nil, 0o600))
-		requireList(t, s, "d/", "a", "a.b", "e/")
-		requireList(t, s, "d/e", "1", "2", "3")
-		require.NoError(t, s.Delete(t.Context(), "d/e/"))
-		requireList(t, s, "d/e", "1", "2", "3")
-		for _, key := range []string{"d/e/1", "d/e/2", "d/e/3", "d/e/", "d/e/", "d/a", "d/a", "no/such"} {
-			require.NoError(t, s.Delete(t.Context(), key))
-		}
-		requireList(t, s, "d", "a.b")
-	})
-}
-
-func TestBadKeysAreRefused(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s store.Store, _ string) {
-		for _, key := range []string{"", ".", "/", "../x", "/x", "a//b", "a/../../b", "a\x00", store.UnfinishedPrefix + "x"} {
-			_, getErr := s.Get(t.Context(), key)
-			for _, err := range []error{getErr, s.Put(t.Context(), key, strings.NewReader("x")), s.Delete(t.Context(), key)} {
-				require.Equal(t, errcode.Invalid, errcode.CodeOf(err), "%q: %v", key, err)
-			}
-		}
-	})
-}
-
-// An unmounted store must not look like one that has no checkpoints.
-func TestVanishedStoreIsUnreachable(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s store.Store, root string) {
-		require.NoError(t, s.Create(t.Context(), "log/1", nil))
-		require.NoError(t, os.RemoveAll(root))
-		_, getErr := s.Get(t.Context(), "log/1")
-		_, listErr := s.List(t.Context(), "log")
-		for _, err := range []error{getErr, listErr, s.Create(t.Context(), "log/1", nil), s.Delete(t.Context(), "log/1")} {
-			require.Equal(t, errcode.Unreachable, errcode.CodeOf(err))
-			require.NotErrorIs(t, err, fs.ErrNotExist)
-		}
-	})
 }
 
 func TestStripesSurviveRestartAndMergeIntoADirectory(t *testing.T) {

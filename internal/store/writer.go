@@ -10,12 +10,7 @@ import (
 	"halyard.example/kedge/internal/base/vfs"
 )
 
-// CheckWriter fails if a directory's file key belongs to another user, who could not read what this one writes.
-func CheckWriter(ctx context.Context, s Store, key string) error {
-	d, ok := s.(*directory)
-	if !ok {
-		return nil // the server writes for everyone
-	}
+func (d *directory) CheckWriter(ctx context.Context, key string) error {
 	return d.do(ctx, func() error {
 		info, err := os.Stat(d.path(key))
 		if err != nil {

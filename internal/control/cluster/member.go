@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store/creds"
 )
 
 // member is one agent's part in the cluster.
@@ -124,6 +125,7 @@ func (m *member) pace() timing.Pace {
 func (m *member) watchStore(ctx context.Context) error {
 	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Identity: m.Identity, Machine: machine(), Led: m.leaderAnswers, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	watcher.Claiming = func() { m.claimant.Store(true) }
+	watcher.Admitted = func(ctx context.Context) error { return creds.CheckCurrent(ctx, m.Store, m.TLS) }
 	watcher.Needed = func() bool { return m.node.Report().HasNewRun() }
 	var voters fate // as of the last look
 	watcher.Dead = func(ctx context.Context, epoch uint64, addresses []string) bool {
@@ -163,7 +165,7 @@ func (m *member) watchStore(ctx context.Context) error {
 		}
 		m.claimant.Store(false)
 		// A store that refuses an agent at its start is misconfigured. Later it is down, and the node's copies are still needed.
-		if code := errcode.CodeOf(err); errors.Is(err, epoch.ErrNotOurs) || seen == nil && (code == errcode.Denied || code == errcode.Unsafe) {
+		if code := errcode.CodeOf(err); errors.Is(err, epoch.ErrNotOurs) || errors.Is(err, creds.ErrOtherKey) || seen == nil && (code == errcode.Denied || code == errcode.Unsafe) {
 			return err
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != complaint {

@@ -32,6 +32,8 @@ type Watcher struct {
 	Rand  *rand.Rand
 	// Identity, if set, is that of the agent's store. Its claims record it, and it follows no log that has another.
 	Identity []byte
+	// Admitted, if set, is asked after each new entry is read. If it fails, the agent neither follows that entry nor claims after it.
+	Admitted func(ctx context.Context) error
 	// Machine, if set, is the same for all agents to which a loopback address means the same.
 	Machine uint64
 	// Dead, if set, reports that most of an epoch's voters refuse connections at the addresses, or have left it.
@@ -162,6 +164,11 @@ func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
 		if len(w.Identity) > 0 && len(entry.Identity) > 0 && !bytes.Equal(w.Identity, entry.Identity) {
 			return false, errcode.New(errcode.Denied, "%w by another job: %s is now another job's store; put this job's back, or give its new place, and start the agents again",
 				ErrNotOurs, w.location)
+		}
+		if w.Admitted != nil {
+			if err := w.Admitted(ctx); err != nil {
+				return false, err
+			}
 		}
 		w.entry = entry
 	}

@@ -61,6 +61,10 @@ func (s slowStore) Put(ctx context.Context, key string, body io.Reader) error {
 	return s.Store.Put(ctx, key, body)
 }
 
+func (s slowStore) Pour(ctx context.Context, key string, _ int64, fill func(store.Sink) error) error {
+	return store.PourByPut(ctx, s, key, fill)
+}
+
 func (s slowStore) Read(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	body, err := s.Store.Read(ctx, key, offset, length)
 	if err != nil || length < rankBytes { // an index is no smaller for the scale

@@ -72,6 +72,12 @@ func (s *storeClient) write(op func() error) error {
 
 func (s *storeClient) Location(context.Context) (string, error) { return s.w.location, nil }
 
+func (s *storeClient) Properties() store.Properties { return store.Properties{} }
+
+func (s *storeClient) Pour(context.Context, string, int64, func(store.Sink) error) error {
+	return errors.ErrUnsupported // simulated nodes have no bytes
+}
+
 func (s *storeClient) Put(_ context.Context, key string, body io.Reader) error {
 	data, _ := io.ReadAll(body)
 	return s.write(func() error { s.w.files[key] = data; return nil })

@@ -72,6 +72,9 @@ func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
 	if err := setup.CheckForSeveralNodes(known.Location); err != nil && a.config.Nodes > 1 {
 		return known, err
 	}
+	if err := setup.CheckServer(ctx, a.store, known.Location); err != nil {
+		return known, err
+	}
 	top, err := ledger.Top(ctx, a.store)
 	if known.isNew = top == 0; err != nil {
 		return known, err

@@ -35,7 +35,7 @@ func (t *task) drain(ctx context.Context, key string) error {
 	}
 	// A chunk is never stored larger than it is, and its place takes less than its hash.
 	limit := r.Index.Bytes() + 2*r.Index.EncodedBytes() + tier.Block
-	return store.Pour(ctx, t.set.sources.Store, key, limit, func(sink store.Sink) error {
+	return t.set.sources.Store.Pour(ctx, key, limit, func(sink store.Sink) error {
 		d := &drain{
 			task: t, x: r.Index, file: &outflow{sink: sink}, todo: r.Index.Refs(), places: map[bundle.Ref]bundle.Place{},
 			pace: sched.Pace{Longest: time.Second, Eager: true}, began: time.Now(), last: time.Now(),
@@ -83,18 +83,21 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	if err := d.catchUp(ctx); err != nil {
 		return round, err
 	}
-	taken, err := d.file.taken()
+	progress, err := d.file.progress()
+	taken := progress.Sent
 	moved := taken - d.taken
 	d.taken = taken
 	d.set.storeWritten.Add(moved)
-	// Less than a piece is never handed over, though it may stand for gigabytes of a state that hardly varies.
+	// The store waits for a whole piece or part, though that may stand for gigabytes of a state that hardly varies,
+	// or for minutes at a low rate. Such a drain is not stalled, so what it has handed over counts a little.
 	done, before := int64(float64(d.covered)*(float64(taken)/float64(d.file.end))), d.drained.Load()
-	if taken == d.file.handed && d.file.end-taken < store.PieceAlignment {
-		done = d.covered
+	if d.file.end < progress.Awaited {
+		unsent := (d.file.end - taken) / store.PieceAlignment * store.PieceAlignment
+		done = max(done, d.covered-max(0, unsent-(d.file.handed-taken)/16))
 		moved = max(moved, (done-before)/bestRatio)
 	}
 	d.drained.Store(max(before, done))
-	if err != nil || d.file.ended && taken == d.file.end {
+	if err != nil || d.file.ended && progress.Freed == d.file.end {
 		d.stored.Store(taken)
 		return round, err
 	}
@@ -105,7 +108,7 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	growth *= d.period.Seconds()
 	window := min(most, max(leastWindow, int64(2*float64(moved)*max(1, growth))))
 	// More than a beat's worth is made ready, since the next beat may be longer, or the store faster.
-	hand, next := window-(d.file.handed-taken), min(most*3/4, 2*window)
+	hand, next := min(max(taken+window, progress.Awaited), progress.Awaited+most)-d.file.handed, min(most*3/4, 2*window)
 	if rate := float64(d.rate.Load()); rate > 0 {
 		d.allowance = min(d.allowance+rate*elapsed.Seconds(), 2*rate+store.PieceAlignment)
 		hand, next = min(hand, int64(d.allowance)), min(next, int64(1.25*rate*min(1, 4*d.period.Seconds()))+store.PieceAlignment)
@@ -133,8 +136,11 @@ func (d *drain) catchUp(ctx context.Context) error {
 	if d.file.ended || len(d.ahead)+len(d.todo) > 0 {
 		return nil
 	}
-	d.file.ended = true
-	return (&bundle.Layout{Index: d.x, Places: d.places}).WriteTail(d.file)
+	if err := (&bundle.Layout{Index: d.x, Places: d.places}).WriteTail(d.file); err != nil {
+		return err
+	}
+	d.file.finish()
+	return nil
 }
 
 // readAhead lines up about so many bytes.

@@ -90,14 +90,20 @@ func (o *outflow) hand(bytes int64) (jobs []func() error) {
 	return jobs
 }
 
-// taken is the sink's, and frees the blocks that the store is done with.
-func (o *outflow) taken() (int64, error) {
-	taken, err := o.sink.Taken()
-	for ; o.start+blockBytes <= taken; o.start += blockBytes {
+// finish comes after the last append.
+func (o *outflow) finish() {
+	o.ended = true
+	o.sink.End(o.end)
+}
+
+// progress is the sink's, and frees the blocks that the store is done with.
+func (o *outflow) progress() (store.Progress, error) {
+	progress, err := o.sink.Progress()
+	for ; o.start+blockBytes <= progress.Freed; o.start += blockBytes {
 		o.blocks[0].release()
 		o.blocks = o.blocks[1:]
 	}
-	return taken, err
+	return progress, err
 }
 
 // close may come while writes are under way, since their file is then given up.

@@ -1,5 +1,6 @@
 // Package creds keeps a cluster's TLS credentials in its store, so that whoever
 // can read the job's checkpoints, and nobody else, can join or control the job.
+// A bucket cannot show who may read it, so there the key lies in a private file outside.
 package creds
 
 import (
@@ -21,8 +22,63 @@ import (
 // Key is the file's name in the store.
 const Key = "credentials.pem"
 
+// vault is where a cluster's key is kept.
+type vault interface {
+	// load fails with fs.ErrNotExist if the store has no key yet.
+	load(ctx context.Context) (tls.Certificate, error)
+	// create fails with fs.ErrExist if it has one.
+	create(ctx context.Context) error
+	// check fails if an agent cannot trust what it has loaded.
+	check(ctx context.Context, cert tls.Certificate) error
+	// stored returns the store's file for cert.
+	stored(cert tls.Certificate) (key string, file []byte, err error)
+	// putBack writes a missing file outside the store again, and returns its path if it has.
+	putBack(ctx context.Context, cert tls.Certificate) (path string)
+}
+
+func vaultOf(s store.Store) vault {
+	if p := s.Properties(); p.Owners == nil {
+		return keyFile{s, p.KeyFile}
+	}
+	return inStore{s}
+}
+
+// inStore keeps the key in a store that can keep a file from other users.
+type inStore struct{ store store.Store }
+
+func (v inStore) load(ctx context.Context) (tls.Certificate, error) {
+	file, err := v.store.Get(ctx, Key)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("read credentials: %w", err)
+	}
+	cert, err := decode(file)
+	if err != nil {
+		err = errcode.New(errcode.Invalid, "%s in the store is damaged (%w): stop the agents, delete the file and start them again; no checkpoint depends on it", Key, err)
+	}
+	return cert, err
+}
+
+func (v inStore) create(ctx context.Context) error {
+	file, err := generate()
+	if err != nil {
+		return err
+	}
+	return v.store.Create(ctx, Key, file)
+}
+
+func (v inStore) check(ctx context.Context, _ tls.Certificate) error {
+	return v.store.Properties().Owners.CheckPrivate(ctx, Key)
+}
+
+func (inStore) stored(cert tls.Certificate) (key string, file []byte, err error) {
+	file, err = encode(cert)
+	return Key, file, err
+}
+
+func (inStore) putBack(context.Context, tls.Certificate) string { return "" }
+
 // Ensure is Load for an agent. It creates the credentials if there are none, and
-// refuses ones that another user may have. Racing callers all get the same ones.
+// refuses ones that another user may have. Racing callers all get the same ones, or are refused.
 func Ensure(ctx context.Context, s store.Store) (*tls.Config, error) {
 	config, err := Load(ctx, s)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -34,15 +90,11 @@ func Ensure(ctx context.Context, s store.Store) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return config, store.CheckPrivate(ctx, s, Key)
+	return config, vaultOf(s).check(ctx, config.Certificates[0])
 }
 
 func create(ctx context.Context, s store.Store) (*tls.Config, error) {
-	file, err := generate()
-	if err == nil {
-		err = s.Create(ctx, Key, file)
-	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := vaultOf(s).create(ctx); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("create credentials: %w", err)
 	}
 	return Load(ctx, s)
@@ -52,19 +104,12 @@ func create(ctx context.Context, s store.Store) (*tls.Config, error) {
 // A copy of the store has the same key, so its ServerName tells the two apart.
 // Its error wraps fs.ErrNotExist if no agent has used the store yet.
 func Load(ctx context.Context, s store.Store) (*tls.Config, error) {
-	file, err := s.Get(ctx, Key)
+	cert, err := vaultOf(s).load(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errcode.New(errcode.NoAgent, "no agent has used this store: check --store, or start `kedge agent` on it (%w)", err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read credentials: %w", err)
-	}
-	cert, err := tls.X509KeyPair(file, file)
-	if _, ok := cert.PrivateKey.(ed25519.PrivateKey); err == nil && !ok {
-		err = errors.New("not an Ed25519 key")
-	}
-	if err != nil {
-		return nil, errcode.New(errcode.Invalid, "%s in the store is damaged (%w): stop the agents, delete the file and start them again; no checkpoint depends on it", Key, err)
+		return nil, err
 	}
 	location, err := s.Location(ctx)
 	if err != nil {
@@ -73,6 +118,14 @@ func Load(ctx context.Context, s store.Store) (*tls.Config, error) {
 	config, sum := mtls.Config(cert), sha256.Sum256([]byte(location))
 	config.ServerName = fmt.Sprintf("store-%x", sum[:16])
 	return config, nil
+}
+
+func decode(file []byte) (tls.Certificate, error) {
+	cert, err := tls.X509KeyPair(file, file)
+	if _, ok := cert.PrivateKey.(ed25519.PrivateKey); err == nil && !ok {
+		err = errors.New("not an Ed25519 key")
+	}
+	return cert, err
 }
 
 func generate() ([]byte, error) {

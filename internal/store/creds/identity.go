@@ -52,10 +52,10 @@ func putIdentity(ctx context.Context, s store.Store, der []byte) error {
 }
 
 // refresh writes the credentials and the identity anew, so that no purge takes them for old.
-func refresh(ctx context.Context, s store.Store, config *tls.Config, file []byte) error {
+func refresh(ctx context.Context, s store.Store, config *tls.Config, key string, file []byte) error {
 	identity, err := Identity(ctx, s, config)
 	if err != nil {
 		return err
 	}
-	return errors.Join(putIdentity(ctx, s, identity), s.Put(ctx, Key, bytes.NewReader(file)))
+	return errors.Join(putIdentity(ctx, s, identity), s.Put(ctx, key, bytes.NewReader(file)))
 }

@@ -26,7 +26,8 @@ const (
 // systems that stores are on, and without this one no command or restarted agent
 // can reach the job. So Keep rewrites it now and then, and puts it back if it goes.
 func Keep(ctx context.Context, s store.Store, config *tls.Config, log *slog.Logger) {
-	ours, err := encode(config.Certificates[0])
+	vault := vaultOf(s)
+	key, ours, err := vault.stored(config.Certificates[0])
 	if err != nil {
 		log.Warn("cannot keep the credentials in the store", "error", err)
 		return
@@ -34,13 +35,16 @@ func Keep(ctx context.Context, s store.Store, config *tls.Config, log *slog.Logg
 	var refreshed time.Time
 	for sleep(ctx, tick.Until(keepInterval)) == nil {
 		// A store that is away is reported by others, and asked again next time.
-		switch stored, err := s.Get(ctx, Key); {
+		switch stored, err := s.Get(ctx, key); {
 		case errors.Is(err, fs.ErrNotExist):
-			if s.Create(ctx, Key, ours) == nil {
-				log.Warn("the credentials had been deleted from the store, and are back; exempt the store from purges", "file", Key)
+			if s.Create(ctx, key, ours) == nil {
+				log.Warn("the credentials had been deleted from the store, and are back; exempt the store from purges", "file", key)
 			}
-		case bytes.Equal(stored, ours) && time.Since(refreshed) > refreshInterval:
-			if refresh(ctx, s, config, ours) == nil {
+		case bytes.Equal(stored, ours):
+			if path := vault.putBack(ctx, config.Certificates[0]); path != "" {
+				log.Warn("the cluster's key had been deleted, and is back", "file", path)
+			}
+			if time.Since(refreshed) > refreshInterval && refresh(ctx, s, config, key, ours) == nil {
 				refreshed = time.Now()
 			}
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 // traces are the names at the top of a store that has been used. A purge of files leaves the directories.
-var traces = []string{"checkpoints/", "credentials.pem", "identity.pem", "lease/", "log/", "reserve/"}
+var traces = []string{"certificate.pem", "checkpoints/", "credentials.pem", "identity.pem", "lease/", "log/", "reserve/"}
 
 // ErrUsed is in the error of an Init that has found a store, or what is left of one.
 var ErrUsed = errors.New("nothing was changed")

@@ -1,10 +1,13 @@
 package setup
 
 import (
+	"context"
 	"path/filepath"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/medium"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/store"
 )
 
 // CheckForSeveralNodes refuses a file system that passes the probe on each machine, and is known to fail between two. location has no links.
@@ -14,4 +17,18 @@ func CheckForSeveralNodes(location string) error {
 			"put the store of a job with several nodes on another file system", location)
 	}
 	return nil
+}
+
+// CheckServer refuses a bucket that was last used through another address. Taken for a copy, the store
+// itself would lose what only the nodes have. Taken for the store, a copy would take its cluster over.
+func CheckServer(ctx context.Context, st store.Store, location string) error {
+	if store.IsPath(location) {
+		return nil
+	}
+	entry, _, err := ledger.LastGood(ctx, st)
+	if err != nil || !store.OnAnotherServer(entry.Location, location) {
+		return err
+	}
+	return errcode.New(errcode.Invalid, "the store was last used as %s, and is now reached as %s. If that is the same server, or the store has moved there, "+
+		"end --store with ?known-as=%s. If it is a copy, give it another bucket or prefix", entry.Location, location, store.QuoteSetting(entry.Location))
 }

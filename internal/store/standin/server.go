@@ -184,7 +184,7 @@ func (s *Server) receive(r *http.Request, key string, count *int64, write func(i
 }
 
 func (s *Server) private(_ http.ResponseWriter, r *http.Request, key string) error {
-	return store.CheckPrivate(r.Context(), s.dir, key)
+	return s.dir.Properties().Owners.CheckPrivate(r.Context(), key)
 }
 
 func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {

@@ -1,0 +1,15 @@
+package epoch
+
+import "context"
+
+// Fence makes a change beside the log, and then claims an epoch. So no agent goes on without having looked at the store again.
+func (v *Visitor) Fence(ctx context.Context, change func(context.Context) error) error {
+	cat, err := v.open(ctx)
+	if err == nil {
+		err = change(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return v.commit(ctx, cat, nil)
+}

@@ -1,0 +1,38 @@
+package console
+
+import (
+	"context"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/store/creds"
+	"halyard.example/kedge/internal/store/setup"
+)
+
+// Rekey makes this machine's key the cluster's, for a store in a bucket whose agents have ended.
+func (c *Console) Rekey(ctx context.Context) error {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	st := c.client.Store()
+	if err := setup.Check(ctx, st); err != nil {
+		return timedOut(ctx, err)
+	}
+	rekey, err := creds.Rekey(st)
+	if err != nil {
+		return err
+	}
+	top, err := ledger.Top(ctx, st)
+	if err == nil && top == 0 {
+		err = rekey(ctx) // no cluster has formed yet
+	} else if err == nil {
+		err = epoch.NewVisitor(st).Fence(ctx, rekey)
+	}
+	if errcode.CodeOf(err) == errcode.NoAgent {
+		return errcode.New(errcode.Unsafe, "agents are still using the store, so nothing was changed: stop them first, or copy their key from one of their nodes")
+	} else if err != nil {
+		return timedOut(ctx, err)
+	}
+	c.remark("the cluster's key is now %s, which every node needs. No checkpoint was changed", st.Properties().KeyFile)
+	return nil
+}

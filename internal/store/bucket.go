@@ -1,0 +1,171 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"halyard.example/kedge/internal/base/errcode"
+)
+
+const useAnotherServer = "put the store on a server that honours If-None-Match and shows each write at once, such as MinIO"
+
+// bucket is a store under a prefix in an S3 bucket.
+type bucket struct {
+	name      Name
+	location  string
+	keyFile   string
+	client    *minio.Core
+	transport *http.Transport
+	keys      *accessKeys
+	// As for a directory, the absence of what has been seen is an outage, and not an empty store.
+	seen atomic.Bool // the bucket
+	used atomic.Bool // a landmark
+
+	tested atomic.Bool // the server has refused a conditional write
+}
+
+func openBucket(name Name) (Store, error) {
+	endpoint, err := name.endpoint()
+	if err != nil {
+		return nil, err
+	}
+	b := &bucket{name: name, keyFile: cmp.Or(name.setting(keyFileOption), inHome(".kedge/key.pem"))}
+	if b.location, err = name.location(); err != nil {
+		return nil, err
+	}
+	if b.keys, err = findKeys(name); err != nil {
+		return nil, err
+	}
+	secure := endpoint.Scheme == "https"
+	if b.transport, err = newTransport(secure); err != nil {
+		return nil, err
+	}
+	b.client, err = minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: b.keys.signer, Secure: secure, Transport: b.transport,
+		Region:     cmp.Or(name.setting(regionOption), s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
+		MaxRetries: 1, // call tries again, with new keys if there are any
+	})
+	if err != nil {
+		return nil, errcode.New(errcode.Invalid, "store %s: %w: check AWS_ENDPOINT_URL", name.short(), err)
+	}
+	return b, nil
+}
+
+func (b *bucket) Properties() Properties {
+	return Properties{KeyFile: b.keyFile, Exclusive: "make a conditional write", Otherwise: useAnotherServer}
+}
+
+func (b *bucket) Location(context.Context) (string, error) { return b.location, nil }
+
+func (b *bucket) Close() error {
+	b.transport.CloseIdleConnections()
+	return nil
+}
+
+// object returns the bucket's name for a key, or for the start of one.
+func (b *bucket) object(key string) string { return strings.TrimPrefix(b.name.prefix+"/"+key, "/") }
+
+func (b *bucket) List(ctx context.Context, dir string) ([]string, error) {
+	if err := checkDir(dir); err != nil {
+		return nil, err
+	}
+	all, err := b.entries(ctx, dir)
+	var names []string
+	for _, name := range all {
+		// Some tools mark a directory by an object of its name.
+		if name != "" && !IsUnfinished(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
+// entries lists a directory with its unfinished writes.
+func (b *bucket) entries(ctx context.Context, dir string) ([]string, error) {
+	start := strings.TrimSuffix(dir, "/") + "/"
+	if dir == "" || dir == "." {
+		start = ""
+	}
+	names, err := b.endings(ctx, start)
+	if err != nil {
+		return nil, err
+	} else if len(names) == 0 {
+		return nil, b.checkRoot(ctx)
+	}
+	return names, b.found(ctx, dir, nil)
+}
+
+// endings returns what follows start in the keys that begin so, up to their next slash.
+func (b *bucket) endings(ctx context.Context, start string) (names []string, err error) {
+	options := minio.ListObjectsOptions{Prefix: b.object(start), FetchOwner: new(false)}
+	err = b.call(ctx, start, usualTries, func() error {
+		names = nil
+		for object := range b.client.ListObjectsIter(ctx, b.name.bucket, options) {
+			if object.Err != nil {
+				return object.Err
+			}
+			names = append(names, strings.TrimPrefix(object.Key, options.Prefix))
+		}
+		return ctx.Err() // the library ends a cancelled listing as if it were whole
+	})
+	return names, err
+}
+
+// checkRoot fails if the store has vanished.
+func (b *bucket) checkRoot(ctx context.Context) error {
+	if !b.used.Load() {
+		return nil
+	}
+	for _, name := range landmarks {
+		if found, err := b.endings(ctx, name); err != nil || slices.Contains(found, "") || slices.Contains(found, "/") {
+			return err
+		}
+	}
+	return errcode.New(errcode.Unreachable, "store %s has vanished from its bucket: put its files back", b.name.short())
+}
+
+// found passes on the result of a request for key, unless it failed because the whole store is gone.
+func (b *bucket) found(ctx context.Context, key string, err error) error {
+	if err == nil && isLandmark(key) {
+		b.used.Store(true)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(b.checkRoot(ctx), err)
+	}
+	return err
+}
+
+func (b *bucket) Delete(ctx context.Context, key string) error {
+	name, isDir := strings.CutSuffix(key, "/")
+	if err := checkKey(name); err != nil {
+		return err
+	}
+	if !isDir {
+		return b.remove(ctx, key)
+	}
+	names, err := b.entries(ctx, name)
+	for _, note := range names {
+		if err == nil && IsUnfinished(note) {
+			err = b.clearUpload(ctx, key, note)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return b.remove(ctx, key) // another tool's mark for the directory, or the real one of a server over a file system
+}
+
+func (b *bucket) remove(ctx context.Context, key string) error {
+	return ignoreMissing(b.call(ctx, key, usualTries, func() error {
+		return b.client.RemoveObject(ctx, b.name.bucket, b.object(key), minio.RemoveObjectOptions{})
+	}))
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/errcode"
+)
+
+const (
+	// usualTries take about a second. Callers have their own ways to wait out a longer outage.
+	usualTries = 5
+	// uploadTries take about eight, since one request's failure costs all the parts that were sent before it.
+	uploadTries = 9
+	firstDelay  = 25 * time.Millisecond
+	// unsentBytes may wait in a socket. So bytes that a writer has sent are nearly bytes that the store has taken.
+	unsentBytes = 128 << 10
+)
+
+func newTransport(secure bool) (*http.Transport, error) {
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.ResponseHeaderTimeout = 0         // the callers' contexts know how long a call may take
+	transport.TLSHandshakeTimeout = time.Minute // all of a job's agents connect at once
+	transport.DialContext = (&net.Dialer{Timeout: 30 * time.Second, Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) {
+			// Both only keep the pace honest. With the second, a cancelled write stops taking the store's bandwidth.
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+			_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+		})
+	}}).DialContext
+	return transport, nil
+}
+
+// call makes a request until it has an answer that another try would not change. The request must bear repeating after it has taken effect.
+func (b *bucket) call(ctx context.Context, key string, tries int, request func() error) error {
+	for delay := firstDelay; ; delay *= 2 {
+		used := b.keys.current.Load()
+		err := request()
+		if err == nil {
+			b.seen.Store(true)
+			return nil
+		}
+		again, err := b.explain(ctx, key, err, used)
+		if tries--; !again || tries == 0 {
+			return err
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %s", ctx.Err(), err.Error())
+		}
+		// A server that refuses expired keys may hang up before the request is sent, so any failure may mean that.
+		b.keys.renew(ctx)
+	}
+}
+
+// explain classifies a request's failure and adds the next step. It wraps none of the library's errors:
+// they may hold secrets, and a connection's io.EOF is not the end of a file.
+func (b *bucket) explain(ctx context.Context, key string, err error, used *credentials.Value) (again bool, _ error) {
+	if ctx.Err() != nil {
+		return false, fmt.Errorf("store %s: %w", b.name.short(), ctx.Err())
+	}
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	said := err.Error()
+	if answer.XMLName.Local != "" {
+		said = answer.Code + ": " + said
+	} else if answer.StatusCode != 0 {
+		// The library makes up a code for a bare status. But a proxy's "404" does not say that a file is missing.
+		answer.Code, said = "", fmt.Sprint("HTTP status ", answer.StatusCode)
+	}
+	fail := func(code errcode.Code, what, next string) error {
+		return errcode.New(code, "store %s %s (%s): %s", b.name.short(), what, censor(said, used, b.keys.current.Load()), next)
+	}
+	server := b.client.EndpointURL().String()
+	switch answer.Code {
+	case minio.NoSuchKey:
+		return false, &fs.PathError{Op: "open", Path: b.name.short() + "/" + key, Err: fs.ErrNotExist}
+	case minio.NoSuchUpload:
+		return false, fmt.Errorf("store %s: write %s: %w", b.name.short(), key, errUploadGone)
+	case minio.NoSuchBucket:
+		if b.seen.Load() {
+			return false, fail(errcode.Unreachable, "has vanished", "put its bucket back")
+		}
+		return false, fail(errcode.Invalid, "has no bucket at "+server, "check the name and AWS_ENDPOINT_URL; for a new job, make the bucket first")
+	case "QuotaExceeded", "XMinioAdminBucketQuotaExceeded":
+		answer.StatusCode = http.StatusInsufficientStorage
+	case "ExpiredToken", "InvalidToken", "InvalidTokenId", "TokenRefreshRequired":
+		answer.StatusCode = http.StatusForbidden
+	case "RequestTimeTooSkewed":
+		return false, fail(errcode.Denied, "refuses this machine's time", "set its clock")
+	case "BadDigest", "IncompleteBody", "RequestTimeout":
+		answer.StatusCode = http.StatusRequestTimeout
+	}
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	switch status := answer.StatusCode; {
+	case untrusted:
+		return false, fail(errcode.Denied, "is not trusted", "check AWS_ENDPOINT_URL, or set SSL_CERT_FILE to your site's certificates")
+	case status == http.StatusPreconditionFailed:
+		return false, &fs.PathError{Op: "create", Path: b.name.short() + "/" + key, Err: fs.ErrExist}
+	case status == http.StatusInsufficientStorage:
+		return false, errcode.New(errcode.NoRoom, "the store is full (%s): %s", censor(said, used), makeRoom)
+	case status == http.StatusForbidden, status == http.StatusUnauthorized:
+		return true, fail(errcode.Denied, "refuses access", b.keys.advice())
+	case status == http.StatusNotImplemented:
+		return false, fail(errcode.Invalid, "does not support a request that Kedge needs", useAnotherServer)
+	case status >= 300 && status < 500 && status != http.StatusNotFound && status != http.StatusRequestTimeout && status != http.StatusConflict && status != http.StatusTooManyRequests:
+		return false, fail(errcode.Invalid, "refuses a request", "check AWS_ENDPOINT_URL and AWS_REGION")
+	}
+	return true, fail(errcode.Unreachable, "does not answer", "check the server at "+server)
+}
+
+var errUploadGone = errors.New("the upload has been cleared away")

@@ -1,0 +1,176 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"halyard.example/kedge/internal/base/errcode"
+)
+
+const (
+	// S3 takes up to maxParts parts, all but the last of 5 MiB or more.
+	maxParts       = 10_000
+	leastPartBytes = 3 * blockBytes
+	partsAtOnce    = 4
+)
+
+// partSink cuts a file into parts, and sends several at once from the writer's own memory.
+// It keeps each piece until its part is confirmed, so that the part can be sent again.
+type partSink struct {
+	pending // taken is what is confirmed
+	changed sync.Cond
+
+	ctx       context.Context
+	cancel    context.CancelFunc
+	send      func(context.Context, *part) error
+	sending   sync.WaitGroup
+	partBytes int64
+
+	size     int64   // -1 until End
+	gapless  int64   // the pieces reach so far
+	begun    int     // parts
+	underWay []*part // from the first that is not confirmed
+	sent     int64
+}
+
+// part is a range of the file. The sink's lock guards what changes.
+type part struct {
+	sink           *partSink
+	number         int // from 1
+	offset, length int64
+	only           bool // it is the whole file
+	sent           int64
+	confirmed      bool
+}
+
+func newPartSink(ctx context.Context, limit int64, send func(context.Context, *part) error) *partSink {
+	s := &partSink{send: send, size: -1, partBytes: max(leastPartBytes, (limit/maxParts/blockBytes+1)*blockBytes)}
+	s.changed.L = &s.mu
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	return s
+}
+
+func (s *partSink) Add(data []byte, offset int64) {
+	if len(data) > 0 {
+		s.insert(piece{data: data, offset: offset})
+	}
+	s.update(func() {
+		for _, p := range s.pieces {
+			if p.offset == s.gapless {
+				s.gapless = p.end()
+			}
+		}
+	})
+}
+
+func (p piece) end() int64 { return p.offset + int64(len(p.data)) }
+
+func (s *partSink) End(size int64) { s.update(func() { s.size = size }) }
+
+// update makes a change, frees what is confirmed, and begins the parts that can now be sent.
+func (s *partSink) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.changed.Broadcast()
+	change()
+	for len(s.underWay) > 0 && s.underWay[0].confirmed {
+		s.taken, s.underWay = s.taken+s.underWay[0].length, s.underWay[1:]
+	}
+	s.pieces = slices.DeleteFunc(s.pieces, func(p piece) bool { return p.end() <= s.taken })
+	for s.err == nil && len(s.underWay) < partsAtOnce {
+		p := &part{sink: s, number: s.begun + 1, offset: int64(s.begun) * s.partBytes, length: s.partBytes}
+		if s.size >= 0 {
+			p.length = min(p.length, s.size-p.offset)
+			p.only = p.length == s.size
+		}
+		if p.offset+p.length > s.gapless || p.length <= 0 && !p.only {
+			return
+		}
+		if p.number > maxParts {
+			s.err = errcode.New(errcode.Invalid, "a file for S3 is longer than the %d bytes that were planned for it", p.offset)
+			return
+		}
+		s.begun, s.underWay = p.number, append(s.underWay, p)
+		s.sending.Go(func() {
+			err := s.send(s.ctx, p)
+			s.update(func() { p.confirmed, s.err = err == nil, cmp.Or(s.err, err) })
+		})
+	}
+}
+
+func (s *partSink) Progress() (Progress, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress(), s.err
+}
+
+func (s *partSink) progress() Progress {
+	return Progress{Sent: s.sent, Freed: s.taken, Awaited: s.taken + s.partBytes}
+}
+
+// await is for a condition that the parts under way will bring about.
+func (s *partSink) await(reached func(Progress) bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.err == nil && !reached(s.progress()) {
+		s.changed.Wait()
+	}
+	return s.err
+}
+
+var errGivenUp = errors.New("the file was given up before its end")
+
+// finish ends all sending, and fails unless the whole file is confirmed.
+func (s *partSink) finish(filled bool) error {
+	defer s.cancel()
+	s.update(func() {
+		if !filled || s.taken != s.size {
+			s.err = cmp.Or(s.err, errGivenUp)
+			s.cancel()
+		}
+	})
+	s.sending.Wait() // an empty file is all freed before it is sent
+	s.Recall()
+	_, err := s.Progress()
+	return err
+}
+
+// ReadAt fails for bytes that have been freed or recalled, since net/http may read a body after its call returns.
+func (s *partSink) ReadAt(buf []byte, offset int64) (n int, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.pieces {
+		if at := offset + int64(n); max(p.offset, s.taken) <= at && at < p.end() {
+			n += copy(buf[n:], p.data[at-p.offset:])
+		}
+	}
+	if n < len(buf) {
+		return n, fs.ErrClosed
+	}
+	return n, nil
+}
+
+func (p *part) bytes() io.Reader { return io.NewSectionReader(p.sink, p.offset, p.length) }
+
+// body is bytes for one try at sending them.
+func (p *part) body() io.Reader { return io.TeeReader(p.bytes(), &sentCounter{part: p}) }
+
+type sentCounter struct {
+	part *part
+	read int64
+}
+
+func (c *sentCounter) Write(data []byte) (int, error) {
+	s := c.part.sink
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.read += int64(len(data))
+	more := max(0, c.read-c.part.sent)
+	c.part.sent, s.sent = c.part.sent+more, s.sent+more
+	return len(data), nil
+}

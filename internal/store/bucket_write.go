@@ -1,0 +1,151 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// writerHeader carries a random word for each write. An object that has it is that write's,
+// however many times the request was sent, and by whom: Kedge, a library or a proxy.
+const writerHeader = "X-Amz-Meta-Kedge-Writer"
+
+func writtenBy(writer string) minio.PutObjectOptions {
+	return minio.PutObjectOptions{UserMetadata: map[string]string{writerHeader: writer}, DisableContentSha256: true}
+}
+
+// wrote reports whether key is writer's. It asks with a GET, since the answer to a HEAD does not say why it has failed.
+func (b *bucket) wrote(ctx context.Context, writer, key string, empty bool) (bool, error) {
+	var options minio.GetObjectOptions
+	if !empty {
+		options.Set("Range", "bytes=0-0")
+	}
+	found := ""
+	err := b.call(ctx, key, usualTries, func() error {
+		body, _, header, err := b.client.GetObject(ctx, b.name.bucket, b.object(key), options)
+		if err == nil {
+			found = header.Get(writerHeader)
+			_, _ = io.CopyN(io.Discard, body, 2) // so that the connection is kept
+			body.Close()
+		} else if minio.ToErrorResponse(err).Code == minio.InvalidRange {
+			return nil
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("store %s: the write of %s was undone, or never took effect", b.name.short(), key)
+	}
+	return found == writer, err
+}
+
+// digest has the server refuse bytes that were changed on their way. Every server knows MD5.
+func digest(body io.Reader) (string, error) {
+	sum := md5.New()
+	_, err := io.Copy(sum, body)
+	return base64.StdEncoding.EncodeToString(sum.Sum(nil)), err
+}
+
+// Create is always one request. Some servers check a condition on that, and not on an upload in parts.
+func (b *bucket) Create(ctx context.Context, key string, data []byte) error {
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	if err := b.checkRoot(ctx); err != nil {
+		return err
+	}
+	if err := b.testConditions(ctx, key); err != nil {
+		return err
+	}
+	return b.found(ctx, key, b.create(ctx, key, data))
+}
+
+// testConditions comes before the first Create, since some servers ignore a condition in silence. Its file lies beside key.
+func (b *bucket) testConditions(ctx context.Context, key string) error {
+	if b.tested.Load() {
+		return nil
+	}
+	dir, _ := path.Split(key)
+	trial := dir + unfinishedPrefix + rand.Text()
+	if err := b.create(ctx, trial, nil); err != nil {
+		return err
+	}
+	err := b.create(ctx, trial, nil)
+	_ = b.remove(ctx, trial) // it is empty, and no listing shows it
+	if !errors.Is(err, fs.ErrExist) {
+		return b.Properties().expect(err, false, "the server at "+b.client.EndpointURL().String()+" ignores If-None-Match, so two leaders could both write there")
+	}
+	b.tested.Store(true)
+	return nil
+}
+
+func (b *bucket) create(ctx context.Context, key string, data []byte) error {
+	data = bytes.Clone(data) // net/http may read a body after its call returns
+	sum, _ := digest(bytes.NewReader(data))
+	writer := rand.Text()
+	options := writtenBy(writer)
+	options.SetMatchETagExcept("*")
+	err := b.call(ctx, key, usualTries, func() error {
+		_, err := b.client.PutObject(ctx, b.name.bucket, b.object(key), bytes.NewReader(data), int64(len(data)), sum, "", options)
+		return err
+	})
+	if errors.Is(err, fs.ErrExist) {
+		if won, unsettled := b.wrote(ctx, writer, key, len(data) == 0); won || unsettled != nil {
+			return unsettled
+		}
+	}
+	return err
+}
+
+func (b *bucket) Pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error {
+	return b.write(ctx, key, limit, func(sink *partSink) error { return fill(sink) })
+}
+
+// Put holds only the parts that are under way.
+func (b *bucket) Put(ctx context.Context, key string, body io.Reader) error {
+	return b.write(ctx, key, 0, func(sink *partSink) error {
+		for size := int64(0); ; {
+			if err := sink.await(func(p Progress) bool { return size < p.Freed+partsAtOnce*sink.partBytes }); err != nil {
+				return err
+			}
+			buf := make([]byte, min(max(size, 4<<10), blockBytes))
+			n, err := fill(buf, body)
+			if err != nil {
+				return err
+			}
+			sink.Add(buf[:n], size)
+			if size += int64(n); n < len(buf) {
+				sink.End(size)
+				return sink.await(func(p Progress) bool { return p.Freed == size })
+			}
+		}
+	})
+}
+
+func (b *bucket) write(ctx context.Context, key string, limit int64, fill func(*partSink) error) error {
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	if err := b.checkRoot(ctx); err != nil {
+		return err
+	}
+	u := newUpload(b, key)
+	sink := newPartSink(ctx, limit, u.send)
+	err := fill(sink)
+	if unsent := sink.finish(err == nil); err == nil {
+		err = unsent
+	}
+	if err == nil {
+		err = u.complete(ctx)
+	}
+	u.tidy(ctx, err == nil)
+	return b.found(ctx, key, err)
+}

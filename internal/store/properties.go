@@ -1,0 +1,60 @@
+package store
+
+import (
+	"context"
+	"time"
+)
+
+// Properties are the ways in which backends differ.
+type Properties struct {
+	// Owners is nil if the store cannot show who may read a file. It is then given no secret.
+	Owners Owners
+	// KeyFile is where the cluster's key is kept instead, on each machine. It is empty if no place is known.
+	KeyFile string
+	// Volume is nil if the store tells nothing of its room, and a write that it has confirmed is safe.
+	Volume Volume
+	// Exclusive names what Create does, after the words "a store must be able to".
+	Exclusive string
+	// Otherwise is the way on from a store that lacks something that Kedge needs.
+	Otherwise string
+}
+
+// Owners is the part of a store whose files belong to the machine's users.
+type Owners interface {
+	// CheckClosed fails if another user owns key or can get at it.
+	CheckClosed(ctx context.Context, key string) error
+	// CheckPrivate also fails if another user could change the rest of the store, whose directories it may make.
+	CheckPrivate(ctx context.Context, key string) error
+	// CheckWriter fails if key belongs to another user, who could not read what this one writes.
+	CheckWriter(ctx context.Context, key string) error
+}
+
+// Volume is the file system under a store.
+type Volume interface {
+	Free(ctx context.Context) (bytes int64, known bool)
+	SettleTime(ctx context.Context) (time.Duration, error)
+}
+
+// CheckWriter fails if this user's writes would lock out the owner of key.
+func CheckWriter(ctx context.Context, s Store, key string) error {
+	if owners := s.Properties().Owners; owners != nil {
+		return owners.CheckWriter(ctx, key)
+	}
+	return nil
+}
+
+// Free returns how many more bytes the store will take, if it says. A user's quota may end sooner.
+func Free(ctx context.Context, s Store) (bytes int64, known bool) {
+	if volume := s.Properties().Volume; volume != nil {
+		return volume.Free(ctx)
+	}
+	return 0, false
+}
+
+// SettleTime returns how long after a write a power cut at the store's servers can still take the file's name.
+func SettleTime(ctx context.Context, s Store) (time.Duration, error) {
+	if volume := s.Properties().Volume; volume != nil {
+		return volume.SettleTime(ctx)
+	}
+	return 0, nil
+}
