@@ -47,14 +47,14 @@ func (c Catalog) durableBy(id uint64) *pb.Checkpoint {
 // calm returns the checkpoints from before moving masks of NaNs rose. They are durable, so they take no room on the nodes.
 func (c Catalog) calm() (ids []uint64) {
 	for _, k := range slices.Backward(c.Checkpoints) {
-		if !k.Saved || Unread(k) {
+		if !k.Saved() || Unread(k) {
 			continue
 		}
 		for _, point := range floats.CalmPoints(k.Record) {
 			// One that is out of reach today may be back tomorrow.
 			whole := c.durableBy(point).GetRecord().GetId()
 			for _, kept := range c.Checkpoints {
-				if id := kept.Record.Id; id >= whole && id <= point && kept.Manifest && !kept.PassedOver {
+				if id := kept.Record.Id; id >= whole && id <= point && kept.InStore() && !kept.PassedOver {
 					ids = append(ids, id)
 				}
 			}
@@ -91,7 +91,7 @@ func (c Catalog) unheld(b *pb.BlowUp) bool { return b.Id > c.Next.LastBlowUp && 
 func (c Catalog) HoldClean() *Change {
 	for _, k := range c.Checkpoints {
 		i := slices.IndexFunc(k.Record.BlowUps, c.unheld)
-		if i < 0 || !k.Saved {
+		if i < 0 || !k.Saved() {
 			continue
 		}
 		b := k.Record.BlowUps[i]

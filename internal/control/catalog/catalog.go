@@ -61,8 +61,9 @@ func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 			record = &pb.Record{Id: d.Id}
 		}
 		c.Checkpoints = append(c.Checkpoints, &pb.Checkpoint{
-			Record: record, Saved: true, Lost: d.Lost || !found, LostBundle: d.LostBundle, PassedOver: d.PassedOver, Manifest: true, Durable: true,
-			Dir: d.Dir, InStore: slices.Repeat([]bool{true}, len(record.Bundles)), StoredBytes: d.StoredBytes, Bad: slices.Clone(d.Bad), NoManifest: !found,
+			Record: record, Stage: pb.Checkpoint_DURABLE, PassedOver: d.PassedOver,
+			Dir: d.Dir, Written: slices.Repeat([]bool{true}, len(record.Bundles)), StoredBytes: d.StoredBytes,
+			Health: &pb.Checkpoint_Health{Lost: d.Lost || !found, LostBundle: d.LostBundle, Bad: slices.Clone(d.Bad), NoManifest: !found},
 		})
 	}
 	return c
@@ -150,7 +151,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.startDrain(op.Drain)
 	case *pb.Entry_Drained_:
 		k := c.Find(op.Drained.Id)
-		k.InStore[op.Drained.Position] = true
+		k.Written[op.Drained.Position] = true
 		k.StoredBytes += op.Drained.StoredBytes
 	case *pb.Entry_Manifest:
 		c.markManifest(c.Find(op.Manifest))
@@ -158,7 +159,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.markStored()
 	case *pb.Entry_Pin:
 		c.pin(op.Pin)
-		if k := c.Find(op.Pin); k != nil && !k.Manifest {
+		if k := c.Find(op.Pin); k != nil && !k.InStore() {
 			c.takeNotice(pinOf(k.Record))
 		}
 	case *pb.Entry_Unpin:

@@ -13,7 +13,7 @@ import (
 // commit gives a record the next ID. Nobody is told until it is saved.
 func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 	c.LastId++
-	k := &pb.Checkpoint{Record: op.Record, Version: c.Version}
+	k := &pb.Checkpoint{Record: op.Record, Version: c.Version, Health: &pb.Checkpoint_Health{}}
 	k.Record.Id, k.Record.EpochNonce, k.Record.LogEntry = c.LastId, c.Stored.Nonce, c.Stored.Number
 	k.Record.Ancestry = ancestry(c.Stored)
 	gap := &pb.Gap{After: k.Record.Parent, Before: c.LastId, Command: command, Pins: op.PinNewer}
@@ -38,8 +38,10 @@ func (c Catalog) fenceRuns() {
 	c.Next.Run, c.NextChanged = c.Serial, true
 }
 
+func advance(k *pb.Checkpoint, to pb.Checkpoint_Stage) { k.Stage = max(k.Stage, to) }
+
 func (c Catalog) save(k *pb.Checkpoint) {
-	k.Saved = true
+	advance(k, pb.Checkpoint_SAVED)
 	record := k.Record
 	// A rollback may go to another job's checkpoint, from before a reset.
 	if c.Next.Job != record.Job || c.Next.Size != record.Size {
@@ -59,7 +61,7 @@ func (c Catalog) save(k *pb.Checkpoint) {
 // noteWentOn gives up what only earlier epochs knew of, if k is a run's save in this one that the job may hear of.
 // One that is withheld passes nothing over yet, and a later epoch may never learn of it.
 func (c Catalog) noteWentOn(k *pb.Checkpoint) {
-	if id := k.Record.Id; !k.Saved || k.Record.Run == 0 || EpochOf(id) < c.Epoch() || c.Withheld(id) {
+	if id := k.Record.Id; !k.Saved() || k.Record.Run == 0 || EpochOf(id) < c.Epoch() || c.Withheld(id) {
 		return
 	}
 	c.HasSaved = true
@@ -84,7 +86,7 @@ func (c Catalog) Adoptable(record *pb.Record) bool {
 }
 
 // Unread reports whether k is nil, or is known only by its ID because its manifest could not be read.
-func Unread(k *pb.Checkpoint) bool { return k == nil || k.Lost && len(k.Record.Bundles) == 0 }
+func Unread(k *pb.Checkpoint) bool { return k == nil || k.Lost() && len(k.Record.Bundles) == 0 }
 
 // adopt takes in a record of an earlier epoch. It may never have been reported
 // saved, so its own gaps do not count yet.
@@ -99,10 +101,10 @@ func (c Catalog) adopt(record *pb.Record) {
 		record = proto.CloneOf(record)
 		record.Foreign = true
 	}
-	k := &pb.Checkpoint{Record: record, Saved: true, PassedOver: foreign || InGap(c.Next.Gaps, record.Id)}
+	k := &pb.Checkpoint{Record: record, Stage: pb.Checkpoint_SAVED, Health: &pb.Checkpoint_Health{}, PassedOver: foreign || InGap(c.Next.Gaps, record.Id)}
 	c.Checkpoints = slices.Insert(c.Checkpoints, i, k)
 	c.inheritDir(k)
-	if source := c.Find(record.Parent); IsRollback(k) && !foreign && !Unread(source) && source.Manifest && (k.Dir == "" || k.Dir == source.Dir) {
+	if source := c.Find(record.Parent); IsRollback(k) && !foreign && !Unread(source) && source.InStore() && (k.Dir == "" || k.Dir == source.Dir) {
 		c.shareDir(k, source)
 	}
 	c.nameJob(record)
@@ -116,16 +118,17 @@ func (c Catalog) startDrain(drain *pb.Drain) {
 	c.Drain = drain
 	if k := c.Find(drain.Id); k != nil && k.Dir == "" {
 		c.Serial++
-		k.Dir, k.InStore = ledger.Dir(drain.Id, c.Serial), make([]bool, len(k.Record.Bundles))
+		k.Dir, k.Written = ledger.Dir(drain.Id, c.Serial), make([]bool, len(k.Record.Bundles))
 		c.NextChanged = true
 	}
 }
 
 func (c Catalog) markManifest(k *pb.Checkpoint) {
-	if !k.Saved {
+	if !k.Saved() {
 		c.save(k)
 	}
-	k.Manifest, c.NextChanged = true, true
+	advance(k, pb.Checkpoint_IN_STORE)
+	c.NextChanged = true
 	c.sourceDrained(k)
 	if !c.justRolledBack() && !c.RollingBack() {
 		c.Next.Spared = nil
@@ -138,7 +141,7 @@ func (c Catalog) markManifest(k *pb.Checkpoint) {
 
 func (c Catalog) lose(id, bundle uint64) {
 	k := c.Find(id)
-	k.Lost, k.LostBundle, c.NextChanged = true, bundle, c.NextChanged || k.Manifest
+	k.Health.Lost, k.Health.LostBundle, c.NextChanged = true, bundle, c.NextChanged || k.InStore()
 }
 
 func (c Catalog) upkeep(change *pb.Upkeep) {
@@ -181,7 +184,7 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 func (c Catalog) collect(id uint64) {
 	i, _ := c.position(id)
 	c.NextChanged = c.NextChanged || c.Checkpoints[i].Dir != ""
-	if alive(c.Checkpoints[i]) && !slices.ContainsFunc(c.Checkpoints[:i], func(k *pb.Checkpoint) bool { return !k.Durable }) {
+	if alive(c.Checkpoints[i]) && !slices.ContainsFunc(c.Checkpoints[:i], func(k *pb.Checkpoint) bool { return !k.Durable() }) {
 		c.Next.Outdated = max(c.Next.Outdated, id)
 	}
 	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
@@ -193,5 +196,5 @@ func (c Catalog) collect(id uint64) {
 // Relic reports whether k may be only the record of a checkpoint that was deleted, which a node has brought back.
 func (c Catalog) Relic(k *pb.Checkpoint) bool {
 	id := k.Record.Id
-	return id <= c.Next.Outdated && id < c.Stored.Floor && !k.Manifest && !k.PassedOver && !c.Pinned(id)
+	return id <= c.Next.Outdated && id < c.Stored.Floor && !k.InStore() && !k.PassedOver && !c.Pinned(id)
 }

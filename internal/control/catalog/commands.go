@@ -107,9 +107,9 @@ func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error)
 	for _, k := range slices.Backward(c.Checkpoints) {
 		switch {
 		case Unread(k) || !reach.Visible(k) || k.Record.Step != *command.Step:
-		case !abandoned(k) && !k.Lost:
+		case !abandoned(k) && !k.Lost():
 			return k, nil
-		case other == nil || abandoned(other) && (!abandoned(k) || other.Lost && !k.Lost):
+		case other == nil || abandoned(other) && (!abandoned(k) || other.Lost() && !k.Lost()):
 			other = k
 		}
 	}

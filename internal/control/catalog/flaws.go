@@ -12,7 +12,7 @@ import (
 // Secure reports whether the store has all of k, as far as anyone knows. Only then may
 // k be called durable, and the nodes' copies of it be given up.
 func Secure(k *pb.Checkpoint) bool {
-	return k.GetDurable() && !k.Lost && !k.NoManifest && !k.Resumable && len(k.Bad) == 0
+	return k.Durable() && !k.Lost() && !k.Health.NoManifest && !k.Health.Unsearched && len(k.Health.Bad) == 0
 }
 
 // AwaitsMendingEntry reports whether k is secure, but the store log says otherwise, or is about to. Without agents, it would count as lost.
@@ -23,12 +23,12 @@ func (c Catalog) AwaitsMendingEntry(k *pb.Checkpoint) bool {
 
 // Filled reports whether k's directory has a good file for each bundle, so that a manifest may list them.
 func Filled(k *pb.Checkpoint) bool {
-	return k.Dir != "" && !k.Resumable && len(k.Bad) == 0 && !slices.Contains(k.InStore, false)
+	return k.Dir != "" && !k.Health.Unsearched && len(k.Health.Bad) == 0 && !slices.Contains(k.Written, false)
 }
 
 // IsBad reports whether the store's file of one of k's bundles was found missing or damaged.
 func IsBad(k *pb.Checkpoint, position int) bool {
-	_, bad := slices.BinarySearch(k.Bad, uint32(position))
+	_, bad := slices.BinarySearch(k.Health.Bad, uint32(position))
 	return bad
 }
 
@@ -46,17 +46,17 @@ func Mended(files *pb.Upkeep_Files) *pb.Entry {
 func (c Catalog) markFiles(files *pb.Upkeep_Files, bad bool) {
 	marked := c.Find(files.Id)
 	if files.Manifest {
-		marked.NoManifest = bad
+		marked.Health.NoManifest = bad
 	}
 	for _, k := range c.Checkpoints {
 		if k.Dir != marked.Dir {
 			continue
 		}
-		if k.Bad = slices.DeleteFunc(k.Bad, func(p uint32) bool { return slices.Contains(files.Positions, p) }); bad {
-			k.Bad = append(k.Bad, files.Positions...)
-			slices.Sort(k.Bad)
+		if k.Health.Bad = slices.DeleteFunc(k.Health.Bad, func(p uint32) bool { return slices.Contains(files.Positions, p) }); bad {
+			k.Health.Bad = append(k.Health.Bad, files.Positions...)
+			slices.Sort(k.Health.Bad)
 		}
-		c.NextChanged = c.NextChanged || k.Manifest
+		c.NextChanged = c.NextChanged || k.InStore()
 	}
 }
 
@@ -64,19 +64,19 @@ func (c Catalog) markFiles(files *pb.Upkeep_Files, bad bool) {
 func (c Catalog) regain(record *pb.Record) {
 	k := c.Find(record.Id)
 	if Unread(k) {
-		k.Record, k.InStore = record, slices.Repeat([]bool{true}, len(record.Bundles))
+		k.Record, k.Written = record, slices.Repeat([]bool{true}, len(record.Bundles))
 	}
 	setVersions(k, record.Versions)
-	if i := slices.IndexFunc(record.Bundles, func(b *pb.Bundle) bool { return b.Id == k.LostBundle }); i >= 0 && k.Dir != "" && k.InStore[i] {
+	if i := slices.IndexFunc(record.Bundles, func(b *pb.Bundle) bool { return b.Id == k.Health.LostBundle }); i >= 0 && k.Dir != "" && k.Written[i] {
 		c.markFiles(&pb.Upkeep_Files{Id: record.Id, Positions: []uint32{uint32(i)}}, true)
 	}
-	k.Lost, k.LostBundle, k.Resumable, c.NextChanged = false, 0, k.Resumable || k.Manifest, c.NextChanged || k.Manifest
+	k.Health.Lost, k.Health.LostBundle, k.Health.Unsearched, c.NextChanged = false, 0, k.Health.Unsearched || k.InStore(), c.NextChanged || k.InStore()
 }
 
 // found takes in that all of a checkpoint has verified in the store.
 func (c Catalog) found(record *pb.Record) {
 	c.regain(record)
 	k := c.Find(record.Id)
-	k.Resumable = false
-	c.markFiles(&pb.Upkeep_Files{Id: record.Id, Positions: slices.Clone(k.Bad), Manifest: true}, false)
+	k.Health.Unsearched = false
+	c.markFiles(&pb.Upkeep_Files{Id: record.Id, Positions: slices.Clone(k.Health.Bad), Manifest: true}, false)
 }

@@ -15,7 +15,7 @@ import (
 func (c Catalog) Fork(whole Whole) (theirs *pb.Checkpoint, away []*pb.Checkpoint) {
 	for _, k := range slices.Backward(c.Checkpoints) {
 		switch {
-		case k.Lost || !c.ofAnotherTime(k) || c.turnedFrom(k.Record):
+		case k.Lost() || !c.ofAnotherTime(k) || c.turnedFrom(k.Record):
 		case whole(k):
 			return k, away
 		default:
@@ -44,7 +44,7 @@ func (c Catalog) Undecided(whole Whole) error {
 func (c Catalog) turnedFrom(record *pb.Record) bool {
 	latest := max(c.Next.Floor, c.Next.ResetAt)
 	for _, k := range c.Checkpoints {
-		if k.Saved && !k.PassedOver {
+		if k.Saved() && !k.PassedOver {
 			latest = max(latest, k.Record.Id)
 		}
 	}
@@ -66,7 +66,7 @@ func (c Catalog) partedIn(record *pb.Record) uint64 {
 func (c Catalog) PinForeign(whole Whole) *Change {
 	for _, k := range slices.Backward(c.Checkpoints) {
 		if id := k.Record.Id; c.ofAnotherTime(k) && whole(k) {
-			if k.Manifest || c.Pinned(id) || c.wasUnpinned(id) {
+			if k.InStore() || c.Pinned(id) || c.wasUnpinned(id) {
 				return nil
 			}
 			change := &Change{}
@@ -84,7 +84,7 @@ func (c Catalog) ofAnotherTime(k *pb.Checkpoint) bool {
 // AwaitsPin reports whether PinForeign or PinLeft would pin k if the rest of its copies came.
 func (c Catalog) AwaitsPin(k *pb.Checkpoint, whole Whole) bool {
 	id := k.Record.Id
-	if k.Lost || k.Manifest || c.wasUnpinned(id) || whole(k) {
+	if k.Lost() || k.InStore() || c.wasUnpinned(id) || whole(k) {
 		return false
 	}
 	newer := func(other *pb.Checkpoint) bool { return other.Record.Id > id && c.ofAnotherTime(other) && whole(other) }

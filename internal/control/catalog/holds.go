@@ -22,7 +22,7 @@ func (c Catalog) InheritHolds(record *pb.Record) {
 func (c Catalog) HoldBefore(record *pb.Record, seq uint64, reason string) {
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
-		if id > record.Parent || k.Lost || k.PassedOver && id != record.Parent {
+		if id > record.Parent || k.Lost() || k.PassedOver && id != record.Parent {
 			continue
 		}
 		held := slices.ContainsFunc(record.Holds, func(h *pb.Hold) bool { return h.By == c.LastId+1 && h.Id == id })
@@ -38,7 +38,7 @@ func (c Catalog) PinHeld() *Change {
 	for _, k := range c.Checkpoints {
 		var due []*pb.Hold // of one record
 		for _, h := range k.Record.Holds {
-			if k.Saved && h.By > c.Next.LastHold && c.Find(h.Id) != nil && (due == nil || h.By == due[0].By) {
+			if k.Saved() && h.By > c.Next.LastHold && c.Find(h.Id) != nil && (due == nil || h.By == due[0].By) {
 				due = append(due, h)
 			}
 		}

@@ -20,9 +20,9 @@ func (c Catalog) numberNextLedger() {
 	entry := proto.CloneOf(c.Next)
 	entry.Number, entry.Roster, entry.LastDrain = c.Stored.Number+1, c.Members, c.Serial
 	for _, k := range c.Checkpoints {
-		if k.Manifest {
+		if k.InStore() {
 			entry.Durable = append(entry.Durable, &pb.DurableEntry{
-				Id: k.Record.Id, Dir: k.Dir, Lost: k.Lost || k.NoManifest, LostBundle: k.LostBundle, Bad: slices.Clone(k.Bad), PassedOver: k.PassedOver, StoredBytes: k.StoredBytes,
+				Id: k.Record.Id, Dir: k.Dir, Lost: k.Lost() || k.Health.NoManifest, LostBundle: k.Health.LostBundle, Bad: slices.Clone(k.Health.Bad), PassedOver: k.PassedOver, StoredBytes: k.StoredBytes,
 			})
 		} else if k.Dir != "" {
 			entry.Unfinished = append(entry.Unfinished, &pb.Unfinished{Id: k.Record.Id, Dir: k.Dir})
@@ -45,7 +45,7 @@ func (c Catalog) markStored() {
 	}
 	for _, d := range c.Stored.Durable {
 		if k := c.Find(d.Id); k != nil {
-			k.Durable = true
+			advance(k, pb.Checkpoint_DURABLE)
 		}
 	}
 }

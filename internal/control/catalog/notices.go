@@ -66,7 +66,7 @@ func AddNotices(entry *pb.Ledger, notices *pb.Notices) *pb.Notices {
 func (c Catalog) attachNotices(record *pb.Record, gap *pb.Gap) {
 	all := []*pb.Notices{c.Unstored}
 	for _, k := range c.Checkpoints {
-		if !k.Saved {
+		if !k.Saved() {
 			all = append(all, k.Record.Notices())
 		}
 	}
@@ -147,7 +147,7 @@ func (c Catalog) OfRollback(g *pb.Gap) bool {
 // Refuted reports whether k goes back behind the newest durable checkpoint or what the run has restored, though the store log lacks its gap. Then nobody
 // has heard of k, or the store is a backup from before it. Release 0.3.0, whose records have no nonce, did not wait for the log.
 func (c Catalog) Refuted(k *pb.Checkpoint) bool {
-	inStore := IsRollback(k) && k.ViaStore // it lacks only its log entry
+	inStore := IsRollback(k) && k.ViaStore() // it lacks only its log entry
 	return k.Record.EpochNonce != 0 && !inStore && slices.ContainsFunc(k.Record.Gaps, func(g *pb.Gap) bool {
 		return (g.Holds(c.Next.Floor) || g.Holds(c.Run.GetRestored())) && !hasGap(c.Next.Notices(), g)
 	})

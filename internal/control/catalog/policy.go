@@ -13,7 +13,7 @@ type Whole func(*pb.Checkpoint) bool
 func (c Catalog) Candidates() []*pb.Checkpoint {
 	var found []*pb.Checkpoint
 	for _, k := range slices.Backward(c.Checkpoints) {
-		if k.Saved && !k.Lost && !k.PassedOver && k.Record.Id >= c.Next.Floor {
+		if k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id >= c.Next.Floor {
 			found = append(found, k)
 		}
 	}
@@ -33,16 +33,16 @@ func (c Catalog) Choose(whole Whole) (chosen *pb.Checkpoint, passed []*pb.Checkp
 // job has fallen back from may not: that would raise the floor over the job.
 func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 	switch chosen := c.Run.GetChosen(); {
-	case k == nil || k.Lost || k.Manifest:
+	case k == nil || k.Lost() || k.InStore():
 		return false
 	case k == c.RollbackSource():
 		return true
 	case unsavedRollback(k):
 		return k.Dir != ""
 	case k.PassedOver:
-		return c.Pinned(k.Record.Id) || k.Saved && !c.Abandoned()(k)
-	case !k.Saved:
-		return k.ViaStore
+		return c.Pinned(k.Record.Id) || k.Saved() && !c.Abandoned()(k)
+	case !k.Saved():
+		return k.ViaStore()
 	default:
 		return chosen == 0 || k.Record.Id <= chosen
 	}
@@ -68,7 +68,7 @@ func (c Catalog) inLine(whole Whole, owed []uint64) (newest, pinned *pb.Checkpoi
 			newest = k
 		}
 		// One of an earlier epoch that lacks only its log entry may be below the floor. Until it has that, it holds up whatever waits for the store.
-		if pinned == nil && (c.Pinned(k.Record.Id) || k.Saved && k.ViaStore || slices.Contains(owed, k.Record.Id)) {
+		if pinned == nil && (c.Pinned(k.Record.Id) || k.Saved() && k.ViaStore() || slices.Contains(owed, k.Record.Id)) {
 			pinned = k
 		}
 	}

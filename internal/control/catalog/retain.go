@@ -103,8 +103,8 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 		id := k.Record.Id
 		held := id > c.Released
 		why := reasons{
-			id: id, lastSaved: saved < limits.Saved && (held || k.Manifest) && !slices.Contains(carried, id), lastDurable: k.Manifest && durable < limits.Durable.Last,
-			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.Manifest) || c.Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
+			id: id, lastSaved: saved < limits.Saved && (held || k.InStore()) && !slices.Contains(carried, id), lastDurable: k.InStore() && durable < limits.Durable.Last,
+			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.InStore()) || c.Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
 		}
 		stays := why != reasons{id: id} || slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
@@ -116,7 +116,7 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 			r.Forgone = append(r.Forgone, id)
 		}
 		// What is missing today may be back tomorrow, and then needs the rest of its copies.
-		wanted := !k.Lost || k.Manifest && held || why.pinned || saved == 0 && !k.PassedOver
+		wanted := !k.Lost() || k.InStore() && held || why.pinned || saved == 0 && !k.PassedOver
 		if stays {
 			r.reasons, r.Local[id] = append(r.reasons, why), wanted && ((why.lastSaved && !k.PassedOver || why.draining) && held || why.restoring || !Secure(k))
 		} else {
@@ -137,11 +137,11 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 
 // InStore is Retained for one who has only the store, by the settings that its log has.
 func (c Catalog) InStore() Retention {
-	return c.Retained(Limits{Saved: int(c.Next.Keep), Durable: c.Rule()}, (*pb.Checkpoint).GetDurable)
+	return c.Retained(Limits{Saved: int(c.Next.Keep), Durable: c.Rule()}, (*pb.Checkpoint).Durable)
 }
 
 // alive reports whether the job may go on from k.
-func alive(k *pb.Checkpoint) bool { return k.Saved && !k.Lost && !k.PassedOver }
+func alive(k *pb.Checkpoint) bool { return k.Saved() && !k.Lost() && !k.PassedOver }
 
 // replaceRule is the only way in which the store's rule gets shorter.
 func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) {
@@ -154,17 +154,17 @@ func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) 
 	change := &Change{}
 	change.add(Keeping(int(c.Next.Keep), rule), &pb.Event{Kind: "keep", Detail: "the store's rule is now " + rule.String()})
 	retained := func(saved int, rule retention.Rule) []uint64 {
-		return c.Retained(Limits{Saved: saved, Durable: rule}, func(k *pb.Checkpoint) bool { return k.Durable && reach.Visible(k) && reach.Whole(k) }).Collect
+		return c.Retained(Limits{Saved: saved, Durable: rule}, func(k *pb.Checkpoint) bool { return k.Durable() && reach.Visible(k) && reach.Whole(k) }).Collect
 	}
 	// One that stays only as one of the last saved may go at any moment, since the nodes may have newer ones.
 	now, doomed, anyway := retained(int(c.Next.Keep), rule), retained(1, rule), retained(1, c.Rule())
 	var steps []int64
 	for _, k := range c.Checkpoints {
 		id := k.Record.Id
-		if k.Durable && slices.Contains(now, id) {
+		if k.Durable() && slices.Contains(now, id) {
 			change.Entries = append(change.Entries, &pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 		}
-		if k.Durable && (slices.Contains(now, id) || slices.Contains(doomed, id) && !slices.Contains(anyway, id)) {
+		if k.Durable() && (slices.Contains(now, id) || slices.Contains(doomed, id) && !slices.Contains(anyway, id)) {
 			steps = append(steps, k.Record.Step)
 		}
 	}

@@ -29,7 +29,7 @@ func newJob(rule retention.Rule) *job {
 	return j
 }
 
-func notLost(k *pb.Checkpoint) bool { return !k.Lost }
+func notLost(k *pb.Checkpoint) bool { return !k.Lost() }
 
 func (j *job) log(entries ...*pb.Entry) {
 	for _, e := range entries {
@@ -69,7 +69,7 @@ func (j *job) drain() {
 }
 
 func (j *job) do(t require.TestingT, command *pb.Command) *Change {
-	change, err := j.Decide(command, Reach{Visible: (*pb.Checkpoint).GetSaved, Whole: notLost, Lost: (*pb.Checkpoint).GetLost})
+	change, err := j.Decide(command, Reach{Visible: (*pb.Checkpoint).Saved, Whole: notLost, Lost: (*pb.Checkpoint).Lost})
 	require.NoError(t, err)
 	j.log(change.Entries...)
 	return change
@@ -152,7 +152,7 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 				ancestors[id] = true
 			}
 			for _, k := range j.Checkpoints {
-				if k.Durable && !k.Lost && (!k.PassedOver || ancestors[k.Record.Id]) {
+				if k.Durable() && !k.Lost() && (!k.PassedOver || ancestors[k.Record.Id]) {
 					all[k.Record.Id], passedOver[k.Record.Id] = k.Record, k.PassedOver
 				}
 			}
@@ -167,7 +167,7 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 			switch action := rapid.IntRange(0, 29).Draw(t, "action"); {
 			case action == 29:
 				j.reallocate()
-			case action == 28 && some != nil && !some.Lost:
+			case action == 28 && some != nil && !some.Lost():
 				for _, k := range j.Checkpoints {
 					spared[k.Record.Id] = Secure(k) && !j.Pinned(k.Record.Id)
 				}
@@ -179,7 +179,7 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 			case action == 27 && some != nil:
 				j.log(Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Lose_{Lose: &pb.Upkeep_Lose{Id: some.Record.Id}}}))
 				clear(known)
-			case action == 26 && some != nil && !some.Lost:
+			case action == 26 && some != nil && !some.Lost():
 				j.do(t, &pb.Command{Verb: pb.Command_PIN, Id: some.Record.Id})
 			case action == 25 && some != nil:
 				j.do(t, &pb.Command{Verb: pb.Command_UNPIN, Id: some.Record.Id})
@@ -222,7 +222,7 @@ func TestASlowStoreStillGetsEveryNthStep(t *testing.T) {
 		j.collect()
 	}
 	j.collect()
-	require.Equal(t, []int64{600, 700, 800, 900, 1000}, j.steps((*pb.Checkpoint).GetDurable))
+	require.Equal(t, []int64{600, 700, 800, 900, 1000}, j.steps((*pb.Checkpoint).Durable))
 }
 
 func TestNoMoreWaitForTheStoreThanTheNodesHaveRoomFor(t *testing.T) {
@@ -250,7 +250,7 @@ func TestARollbackDeletesNothingUntilTheJobHasGoneOn(t *testing.T) {
 	hours(1)
 	require.Equal(t, []int64{4, 5}, j.steps((*pb.Checkpoint).GetPassedOver))
 	hours(2)
-	require.Equal(t, []int64{4, 5, 6}, j.steps((*pb.Checkpoint).GetSaved))
+	require.Equal(t, []int64{4, 5, 6}, j.steps((*pb.Checkpoint).Saved))
 }
 
 func TestAPeriodsFirstStaysBetweenItsManifestAndItsLogEntry(t *testing.T) {

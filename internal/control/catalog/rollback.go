@@ -23,7 +23,7 @@ func IsRollback(k *pb.Checkpoint) bool { return k.Record.Run == 0 && k.Record.Pa
 // RollingBack reports whether a rollback has yet to take effect. No restore may choose meanwhile.
 func (c Catalog) RollingBack() bool { return slices.ContainsFunc(c.Checkpoints, unsavedRollback) }
 
-func unsavedRollback(k *pb.Checkpoint) bool { return IsRollback(k) && !k.Saved }
+func unsavedRollback(k *pb.Checkpoint) bool { return IsRollback(k) && !k.Saved() }
 
 // RollbackSource returns the checkpoint that a rollback which has yet to take effect goes back to, or nil.
 func (c Catalog) RollbackSource() *pb.Checkpoint {
@@ -36,7 +36,7 @@ func (c Catalog) RollbackSource() *pb.Checkpoint {
 // justRolledBack reports whether the job has saved nothing since a rollback.
 func (c Catalog) justRolledBack() bool {
 	for _, k := range slices.Backward(c.Checkpoints) {
-		if k.Saved && !k.PassedOver {
+		if k.Saved() && !k.PassedOver {
 			return IsRollback(k)
 		}
 	}
@@ -135,8 +135,8 @@ func (c Catalog) beginRollback(k, source *pb.Checkpoint) {
 			c.Next.Spared = append(c.Next.Spared, other.Record.Id)
 		}
 	}
-	k.ViaStore, k.Lone = true, true
-	if source.Manifest {
+	k.Route = pb.Checkpoint_BY_STORE
+	if source.InStore() {
 		c.shareDir(k, source)
 	}
 }
@@ -152,6 +152,6 @@ func (c Catalog) sourceDrained(source *pb.Checkpoint) {
 
 // shareDir lets a rollback use its source's files.
 func (c Catalog) shareDir(k, source *pb.Checkpoint) {
-	k.Dir, k.InStore, k.StoredBytes, c.NextChanged = source.Dir, slices.Clone(source.InStore), source.StoredBytes, true
-	k.Bad = slices.Clone(source.Bad)
+	k.Dir, k.Written, k.StoredBytes, c.NextChanged = source.Dir, slices.Clone(source.Written), source.StoredBytes, true
+	k.Health.Bad = slices.Clone(source.Health.Bad)
 }

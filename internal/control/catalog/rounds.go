@@ -233,14 +233,14 @@ func (c Catalog) roundEnds(rule retention.Rule, whole Whole) (ids []uint64) {
 	}
 	newest := true
 	for _, k := range slices.Backward(c.Checkpoints) {
-		if !alive(k) || !newest && !k.Manifest && k.Record.Id != c.Drain.Id {
+		if !alive(k) || !newest && !k.InStore() && k.Record.Id != c.Drain.Id {
 			continue
 		}
 		enough := Secure(k) && whole(k)
 		for _, end := range rounds.before(k) {
 			ids, enough = append(ids, end.Record.Id), enough && Secure(end)
 			// It reaches the store first, and may be the newest there for a while.
-			if !end.Manifest {
+			if !end.InStore() {
 				for _, its := range rounds.before(end) {
 					ids = append(ids, its.Record.Id)
 				}
@@ -266,7 +266,7 @@ func (c Catalog) Carried(whole Whole) (ids []uint64) {
 				return nil
 			}
 			newest = k.Record
-		case carriesStep(newest, k.Record) && !k.Manifest:
+		case carriesStep(newest, k.Record) && !k.InStore():
 			ids = append(ids, k.Record.Id)
 		}
 	}

@@ -56,7 +56,7 @@ func (c Catalog) attribute(record *pb.Record) {
 	run := c.Running()
 	if run == nil || run.Origin != record.Run || c.Foreign(record) || c.Outcome(record.Seq) != nil ||
 		slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
-			return !k.Saved && k.Record.Run == run.Origin && k.Record.Seq == record.Seq
+			return !k.Saved() && k.Record.Run == run.Origin && k.Record.Seq == record.Seq
 		}) {
 		return
 	}
@@ -78,7 +78,7 @@ func (c Catalog) endRun(id string) {
 		return
 	}
 	run.Ended, run.Chosen = true, 0
-	c.Checkpoints = slices.DeleteFunc(c.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved && k.Record.Run == run.Origin })
+	c.Checkpoints = slices.DeleteFunc(c.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && k.Record.Run == run.Origin })
 	// A number that no run has keeps a later epoch from resuming this one.
 	c.Serial++
 	c.Next.Run, c.NextChanged = c.Serial, true

@@ -12,7 +12,7 @@ import (
 func (c Catalog) namedBy(rule retention.Rule, whole Whole) (ids [][]uint64) {
 	abandoned := c.Abandoned()
 	for _, term := range rule.Terms {
-		ids = append(ids, c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return Secure(k) && !abandoned(k) && whole(k) }, abandoned))
+		ids = append(ids, c.firsts(term, (*pb.Checkpoint).InStore, func(k *pb.Checkpoint) bool { return Secure(k) && !abandoned(k) && whole(k) }, abandoned))
 	}
 	return ids
 }
@@ -83,7 +83,7 @@ func (l line) firsts(term retention.Term, mostAbandoned int, counts, abandoned f
 // Owed returns the checkpoints that the store lacks, of those that end a round or that the rule names by their steps.
 // A spacing in time is owed nothing, since the drain always brings the newest.
 func (c Catalog) Owed(whole Whole) []uint64 {
-	ends := slices.DeleteFunc(c.roundEnds(c.Rule(), whole), func(id uint64) bool { return c.Find(id).Manifest })
+	ends := slices.DeleteFunc(c.roundEnds(c.Rule(), whole), func(id uint64) bool { return c.Find(id).InStore() })
 	return append(ends, c.owedBy(c.Rule(), whole)...)
 }
 
@@ -93,8 +93,8 @@ func (c Catalog) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
 		if term.Steps == 0 {
 			continue
 		}
-		for _, id := range c.firsts(term, func(k *pb.Checkpoint) bool { return k.Saved && !k.Lost && !abandoned(k) }, whole, abandoned) {
-			if !c.Find(id).Manifest {
+		for _, id := range c.firsts(term, func(k *pb.Checkpoint) bool { return k.Saved() && !k.Lost() && !abandoned(k) }, whole, abandoned) {
+			if !c.Find(id).InStore() {
 				ids = append(ids, id)
 			}
 		}

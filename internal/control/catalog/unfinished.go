@@ -25,7 +25,7 @@ func (c Catalog) Unlogged(k *pb.Checkpoint) bool {
 // inheritDir gives an adopted checkpoint the directory that it was being drained to, if any.
 func (c Catalog) inheritDir(k *pb.Checkpoint) {
 	if i := slices.IndexFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return u.Id == k.Record.Id }); i >= 0 {
-		k.Dir, k.InStore, k.Resumable = c.Next.Unfinished[i].Dir, make([]bool, len(k.Record.Bundles)), true
+		k.Dir, k.Written, k.Health.Unsearched = c.Next.Unfinished[i].Dir, make([]bool, len(k.Record.Bundles)), true
 		c.Next.Unfinished = slices.Delete(c.Next.Unfinished, i, i+1)
 	}
 }
@@ -33,9 +33,9 @@ func (c Catalog) inheritDir(k *pb.Checkpoint) {
 // resume takes in the bundles that an inherited directory has. The store does not tell their sizes, so they count as uncompressed.
 func (c Catalog) resume(op *pb.Upkeep_Resumed) {
 	k := c.Find(op.Id)
-	k.Resumable = false
+	k.Health.Unsearched = false
 	for _, position := range op.Positions {
-		k.InStore[position] = true
+		k.Written[position] = true
 		k.StoredBytes += k.Record.Bundles[position].Bytes
 	}
 }

@@ -9,7 +9,14 @@ import (
 // viaStore lets a commit drain before it is saved. Only its manifest saves a lone one.
 func (c Catalog) viaStore(op *pb.Entry_ViaStore) {
 	k := c.Find(op.Id)
-	k.ViaStore, k.Lone, k.Saved = !op.Off, op.Lone, k.Saved && !op.Lone
+	switch {
+	case op.Lone: // a rollback that an epoch finds in the store was adopted as saved
+		k.Route, k.Stage = pb.Checkpoint_BY_STORE, pb.Checkpoint_COMMITTED
+	case op.Off:
+		k.Route = pb.Checkpoint_BY_NODES
+	default:
+		k.Route = pb.Checkpoint_BY_EITHER
+	}
 }
 
 // abandon takes back a lone commit or a rollback. Nobody has heard of it, so its call is a skip.

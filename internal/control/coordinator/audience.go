@@ -55,9 +55,9 @@ func (c *Coordinator) findGrounds() grounds {
 	g.dirs = map[string]bool{}
 	for _, k := range c.cat.Checkpoints {
 		if k.Dir != "" {
-			g.dirs[k.Dir] = k.Resumable
+			g.dirs[k.Dir] = k.Health.Unsearched
 		}
-		if k.Lone && !k.Durable {
+		if k.Lone() && !k.Durable() {
 			g.lone++
 		}
 	}
@@ -68,7 +68,7 @@ func (c *Coordinator) findGrounds() grounds {
 	}
 	if g.local = maps.Clone(c.local); g.local != nil {
 		for _, k := range c.cat.Checkpoints {
-			if delete(g.local, k.Record.Id); k.Saved {
+			if delete(g.local, k.Record.Id); k.Saved() {
 				g.local[k.Record.Id], g.bundles = c.local[k.Record.Id], g.bundles+len(k.Record.Bundles)
 			}
 		}

@@ -18,5 +18,5 @@ func TestACheckpointFromBeforeAMovingMaskRoseIsKept(t *testing.T) {
 	blowUps := all[len(all)-1].BlowUps
 	b := blowUps[len(blowUps)-1]
 	require.EqualValues(t, 28, b.CalmStep)
-	require.True(t, s.c.cat.Find(b.Calm).GetDurable())
+	require.True(t, s.c.cat.Find(b.Calm).Durable())
 }

@@ -52,7 +52,7 @@ func TestAnOldPinFreesItsLocalCopiesOnlyOnceItIsDurable(t *testing.T) {
 	s.save(run, 0, 1)
 	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
 	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
-	require.True(t, pin.Durable)
+	require.True(t, pin.Durable())
 	require.Equal(t, []uint64{pin.Record.Bundles[0].Id}, s.c.nodes["a"].sent.Orders.Drop)
 	require.Same(t, pin, s.c.cat.Find(pin.Record.Id))
 }

@@ -46,7 +46,7 @@ func (c *Coordinator) clean(r *request) poll {
 		}
 		// Until the release, damage in the store can be mended from the nodes, even from those that are away now.
 		held := slices.DeleteFunc(slices.Clone(c.cat.Checkpoints), func(k *pb.Checkpoint) bool {
-			return !k.Durable || k.Lost || !c.local[k.Record.Id] && !slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return len(c.holders(b)) > 0 })
+			return !k.Durable() || k.Lost() || !c.local[k.Record.Id] && !slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return len(c.holders(b)) > 0 })
 		})
 		if r.verification == nil || slices.ContainsFunc(held, func(k *pb.Checkpoint) bool { return !slices.Contains(verified, k) }) {
 			r.verification, verified = c.newStoreVerification(held), held

@@ -88,11 +88,11 @@ func (c *Coordinator) restMayCome(k *pb.Checkpoint) bool {
 func (c *Coordinator) lackedByStore() map[uint64]bool {
 	lacking := map[uint64]bool{}
 	for _, k := range c.cat.Checkpoints {
-		if !k.Lost || !k.Manifest || c.shed[k.Record.Id] {
+		if !k.Lost() || !k.InStore() || c.shed[k.Record.Id] {
 			continue
 		}
 		for position, b := range k.Record.Bundles {
-			if b.Id == k.LostBundle || catalog.IsBad(k, position) {
+			if b.Id == k.Health.LostBundle || catalog.IsBad(k, position) {
 				lacking[b.Id] = true
 			}
 		}

@@ -32,7 +32,7 @@ func (c *Coordinator) token(version uint64) uint64 { return c.config.Nonce + ver
 func (c *Coordinator) stepConfirm() {
 	// Whoever confirms a commit must also know of every member, since any of them may hold it.
 	var needed unloggedMembers
-	if slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved && k.Version > c.confirmed }) {
+	if slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && k.Version > c.confirmed }) {
 		needed.members = c.cat.UnloggedMembers()
 	}
 	if c.polled > c.confirmed && c.mostOfRoster(func(n *node) bool { return n.up.GetConfirm() == c.token(c.polled) && needed.allIn(n.up.Notices) }) {
@@ -75,7 +75,7 @@ func (c *Coordinator) confirm(version uint64) {
 		return
 	}
 	c.confirmed, c.asked, c.again = version, time.Time{}, true
-	unsaved := slices.DeleteFunc(slices.Clone(c.cat.Checkpoints), (*pb.Checkpoint).GetSaved)
+	unsaved := slices.DeleteFunc(slices.Clone(c.cat.Checkpoints), (*pb.Checkpoint).Saved)
 	for _, n := range c.live {
 		n.dirty = n.dirty || n.keeper || slices.ContainsFunc(unsaved, func(k *pb.Checkpoint) bool { return c.vouches(n, k) })
 	}

@@ -17,7 +17,7 @@ func (c *Coordinator) discontinued(run *pb.Run, a *attempt) *pb.Skip {
 	for _, k := range c.cat.Checkpoints {
 		if k.Record.Run == run.Origin {
 			own = k.Record
-		} else if k.Saved {
+		} else if k.Saved() {
 			found = max(found, k.Record.Id)
 		}
 	}
@@ -53,7 +53,7 @@ func (c *Coordinator) discontinued(run *pb.Run, a *attempt) *pb.Skip {
 // newestSaved returns the record of the newest saved checkpoint, or nil. A lost one may yet be found again.
 func (c *Coordinator) newestSaved() (record *pb.Record) {
 	for _, k := range c.cat.Checkpoints {
-		if k.Saved {
+		if k.Saved() {
 			record = k.Record
 		}
 	}

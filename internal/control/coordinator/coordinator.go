@@ -138,7 +138,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 	c.sendOrders()
 	out := c.out
 	out.Again = c.again
-	out.Awaited = c.wanted > c.confirmed || len(c.unrecorded) > 0 || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved && !k.ViaStore })
+	out.Awaited = c.wanted > c.confirmed || len(c.unrecorded) > 0 || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && !k.ViaStore() })
 	out.Soon, out.News, out.Heir = out.Awaited || c.restless(), c.news(), c.heir()
 	c.out, c.beaten = Output{}, false
 	return out
@@ -146,7 +146,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 
 // log applies an entry and hands it to the driver to commit.
 func (c *Coordinator) log(entry *pb.Entry) {
-	if k := c.cat.Find(entry.GetManifest()); k != nil && !k.Saved {
+	if k := c.cat.Find(entry.GetManifest()); k != nil && !k.Saved() {
 		c.unannounced = append(c.unannounced, k)
 	}
 	if d := entry.GetDrained(); d != nil {

@@ -113,7 +113,7 @@ func (c *Coordinator) holders(b *pb.Bundle) []held {
 func (c *Coordinator) isDamaged(bundle uint64, node string) bool {
 	if node == "" {
 		return slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
-			return len(k.Bad) > 0 && catalog.IsBad(k, positionOf(k, bundle))
+			return len(k.Health.Bad) > 0 && catalog.IsBad(k, positionOf(k, bundle))
 		})
 	}
 	_, found := c.damaged[place{bundle, node}]
@@ -147,7 +147,7 @@ func (c *Coordinator) redundantWith(b *pb.Bundle, owner *node, lent bool) bool {
 
 func (c *Coordinator) copiesWanted() int { return max(2, min(int(c.settings().Copies), c.domains)) }
 
-func inStore(k *pb.Checkpoint, position int) bool { return k.Dir != "" && k.InStore[position] }
+func inStore(k *pb.Checkpoint, position int) bool { return k.Dir != "" && k.Written[position] }
 
 // committedBundle returns the bundle with this ID, if a checkpoint has it.
 func (c *Coordinator) committedBundle(id uint64) *pb.Bundle {
@@ -187,12 +187,12 @@ func (c *Coordinator) survey() {
 			live := len(c.holders(b)) > 0
 			if !live && (!inStore(k, i) || catalog.IsBad(k, i)) || c.isRotten(k, i) {
 				h.unreachable++
-			} else if live && !k.Lost && !c.redundant(b) && (c.domains > 1 && !c.cramped || !inStore(k, i)) {
+			} else if live && !k.Lost() && !c.redundant(b) && (c.domains > 1 && !c.cramped || !inStore(k, i)) {
 				h.short = append(h.short, i)
 			}
 		}
 		c.health[k.Record.Id] = h
-		if k.Saved && !k.Lost && h.unreachable > 0 {
+		if k.Saved() && !k.Lost() && h.unreachable > 0 {
 			c.unreachable++
 		}
 	}
@@ -200,12 +200,12 @@ func (c *Coordinator) survey() {
 
 func (c *Coordinator) whole(k *pb.Checkpoint) bool {
 	h := c.healthOf(k)
-	return !k.Lost && h != nil && h.unreachable == 0
+	return !k.Lost() && h != nil && h.unreachable == 0
 }
 
 // lost reports whether k is beyond hope: no absent node could make it whole.
 func (c *Coordinator) lost(k *pb.Checkpoint) bool {
-	return k.Lost || !c.whole(k) && !k.Resumable && !c.anyAbsent() && c.cat.Recalled && c.gathered()
+	return k.Lost() || !c.whole(k) && !k.Health.Unsearched && !c.anyAbsent() && c.cat.Recalled && c.gathered()
 }
 
 // source says where a bundle of k can be read.
@@ -261,7 +261,7 @@ func positionOf(k *pb.Checkpoint, bundle uint64) int {
 // findBundle returns the newest checkpoint that has the bundle and is not lost.
 func (c *Coordinator) findBundle(bundle uint64) (*pb.Checkpoint, int) {
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
-		if i := positionOf(k, bundle); i >= 0 && !k.Lost {
+		if i := positionOf(k, bundle); i >= 0 && !k.Lost() {
 			return k, i
 		}
 	}
@@ -289,12 +289,12 @@ func (c *Coordinator) noteRotten(read *pb.Checkpoint, bundle uint64, began time.
 	}
 	for _, k := range c.cat.Checkpoints {
 		i := positionOf(k, bundle)
-		if i < 0 || k.Lost || !c.isRotten(k, i) {
+		if i < 0 || k.Lost() || !c.isRotten(k, i) {
 			continue
 		}
 		// A pin does not keep its holders in the roster, and one that was forgotten may yet return.
 		forgotten := slices.ContainsFunc(k.Record.Bundles[i].Holders, func(name string) bool { return c.nodes[name] == nil })
-		if !forgotten || k.Durable || !c.cat.Pinned(k.Record.Id) {
+		if !forgotten || k.Durable() || !c.cat.Pinned(k.Record.Id) {
 			c.loseBy(k, bundle, fmt.Sprintf("no copy of bundle %016x verifies", bundle))
 		}
 	}

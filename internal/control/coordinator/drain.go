@@ -76,8 +76,8 @@ func (c *Coordinator) stepDrain() {
 	done, _ := c.drainedBytes(k)
 	c.stalls.reach(done, c.now)
 	switch {
-	case k.Resumable:
-	case slices.Contains(k.InStore, false):
+	case k.Health.Unsearched:
+	case slices.Contains(k.Written, false):
 		c.drainBundles(k)
 	case catalog.Filled(k) && c.cat.Announced(k):
 		c.writeManifest(k)
@@ -88,7 +88,7 @@ func (c *Coordinator) stepDrain() {
 func (c *Coordinator) drainedBytes(k *pb.Checkpoint) (done, all int64) {
 	partial := map[int]int64{}
 	for _, t := range c.tasks {
-		if t.kind == pb.Task_DRAIN && t.checkpoint == k && !k.InStore[t.position] {
+		if t.kind == pb.Task_DRAIN && t.checkpoint == k && !k.Written[t.position] {
 			partial[t.position] = max(partial[t.position], t.done)
 		}
 	}
@@ -96,7 +96,7 @@ func (c *Coordinator) drainedBytes(k *pb.Checkpoint) (done, all int64) {
 		done += bytes
 	}
 	for position, b := range k.Record.Bundles {
-		if all += b.Bytes; k.InStore[position] {
+		if all += b.Bytes; k.Written[position] {
 			done += b.Bytes
 		}
 	}
@@ -160,7 +160,7 @@ func (c *Coordinator) urgentDrain() *pb.Checkpoint {
 // endsTheJob reports whether urgent may be the job's last checkpoint, and makes the drain of k needless. A deadline allows for one drain, not two.
 func (c *Coordinator) endsTheJob(k, urgent *pb.Checkpoint) bool {
 	id := k.Record.Id
-	if urgent.GetRecord().GetId() <= id || !k.Saved || catalog.Filled(k) || c.mustDrain(id) {
+	if urgent.GetRecord().GetId() <= id || !k.Saved() || catalog.Filled(k) || c.mustDrain(id) {
 		return false
 	}
 	if c.connectedRanks() > 0 {
@@ -203,7 +203,7 @@ func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {
 	}
 	if drain.Id != before.Id {
 		for _, t := range c.tasks {
-			if t.kind == pb.Task_DRAIN && !t.checkpoint.Manifest {
+			if t.kind == pb.Task_DRAIN && !t.checkpoint.InStore() {
 				c.endTask(t, nil)
 			}
 		}
@@ -232,7 +232,7 @@ func (c *Coordinator) drainBundles(k *pb.Checkpoint) {
 		}
 	}
 	for _, position := range c.drainOrder(k) {
-		if !k.InStore[position] && c.slotFree(position) && len(running[position]) == 0 {
+		if !k.Written[position] && c.slotFree(position) && len(running[position]) == 0 {
 			c.drainBundle(k, position, nil)
 		}
 	}
@@ -250,7 +250,7 @@ func (c *Coordinator) drainBundles(k *pb.Checkpoint) {
 func (c *Coordinator) shedDrains() {
 	for _, t := range slices.Backward(c.tasks) {
 		stripe := c.slots.stripeOf(t.position)
-		if t.kind == pb.Task_DRAIN && c.slots.stripes[stripe].tasks > c.slots.limit(stripe) && t.done < t.bundle().Bytes/shedBelow && !t.checkpoint.Manifest {
+		if t.kind == pb.Task_DRAIN && c.slots.stripes[stripe].tasks > c.slots.limit(stripe) && t.done < t.bundle().Bytes/shedBelow && !t.checkpoint.InStore() {
 			c.endTask(t, nil)
 		}
 	}
@@ -278,7 +278,7 @@ func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task
 	t := &task{kind: pb.Task_DRAIN, node: n, checkpoint: k, position: position}
 	t.finish = func(report *pb.TaskReport) {
 		switch {
-		case report == nil || k.InStore[position]:
+		case report == nil || k.Written[position]:
 		case report.Corrupt:
 			c.noteRotten(k, t.bundle().Id, t.started)
 		case report.Error != "":

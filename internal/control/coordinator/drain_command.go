@@ -25,7 +25,7 @@ func (c *Coordinator) drain(r *request) poll {
 		}
 		// A commit that waits for the store is neither saved nor skipped, however long the store takes.
 		if c.cat.RollingBack() || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
-			return k.Record.Id <= lastID && k.ViaStore && !c.visible(k) && c.cat.Drainable(k) && c.whole(k) && (k.Record.Id <= askedID || c.connectedRanks() == 0)
+			return k.Record.Id <= lastID && k.ViaStore() && !c.visible(k) && c.cat.Drainable(k) && c.whole(k) && (k.Record.Id <= askedID || c.connectedRanks() == 0)
 		}) {
 			return nil
 		}
@@ -93,7 +93,7 @@ func (c *Coordinator) fateOf(k *pb.Checkpoint, asked time.Time) fate {
 		return storeHas
 	case k != nil && (c.whole(k) || c.searching([]*pb.Checkpoint{k}, asked) || c.whole(k)):
 		return storeAwaits // the search may have found it at once
-	case !k.GetLost() && c.awaitsNodes() && !c.waitedSince(asked):
+	case !k.Lost() && c.awaitsNodes() && !c.waitedSince(asked):
 		return storeAwaits
 	}
 	return storeLacks
@@ -102,7 +102,7 @@ func (c *Coordinator) fateOf(k *pb.Checkpoint, asked time.Time) fate {
 // unlisted returns the checkpoints that have a manifest, and so are owed no more, but that the store log has yet to list.
 func (c *Coordinator) unlisted() (ids []uint64) {
 	for _, k := range c.cat.Checkpoints {
-		if k.Manifest && !k.Durable && !k.Lost {
+		if k.InStore() && !k.Durable() && !k.Lost() {
 			ids = append(ids, k.Record.Id)
 		}
 	}
@@ -112,7 +112,7 @@ func (c *Coordinator) unlisted() (ids []uint64) {
 // onItsWay reports whether an owed checkpoint has yet to become durable, and still can.
 func (c *Coordinator) onItsWay(id uint64) bool {
 	k := c.cat.Find(id)
-	return k.GetManifest() && !k.Durable || c.cat.Drainable(k) && c.whole(k) && slices.Contains(c.cat.Owed(c.whole), id)
+	return k.InStore() && !k.Durable() || c.cat.Drainable(k) && c.whole(k) && slices.Contains(c.cat.Owed(c.whole), id)
 }
 
 // strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.
@@ -126,7 +126,7 @@ func (c *Coordinator) strandedPins(pins []uint64, asked time.Time) (stranded []u
 		case storeLacks:
 			stranded = append(stranded, id)
 		case storeAwaits:
-			if coming = true; k != nil && c.whole(k) && !k.Manifest && !c.cat.Drainable(k) && c.connectedRanks() == 0 {
+			if coming = true; k != nil && c.whole(k) && !k.InStore() && !c.cat.Drainable(k) && c.connectedRanks() == 0 {
 				c.endCurrentRun() // it had fallen back from the pin
 			}
 		}
@@ -156,13 +156,13 @@ func (c *Coordinator) drainNewest(r *request) poll {
 			return failure(errcode.New(errcode.Invalid, "there is nothing to drain: the job has not saved a checkpoint"))
 		case k == nil:
 			return failure(c.nothingToRestore(passed))
-		case k.Durable:
+		case k.Durable():
 			return c.describeOne(k.Record.Id)
 		}
-		if !k.Manifest && !c.cat.Drainable(k) && c.connectedRanks() == 0 {
+		if !k.InStore() && !c.cat.Drainable(k) && c.connectedRanks() == 0 {
 			c.endCurrentRun()
 		}
-		if target := c.cat.Find(r.draining); target == nil || !target.Manifest && (!c.cat.Drainable(target) || !c.whole(target)) {
+		if target := c.cat.Find(r.draining); target == nil || !target.InStore() && (!c.cat.Drainable(target) || !c.whole(target)) {
 			r.draining, c.again = k.Record.Id, true
 		} else if !r.command.Wait {
 			return c.describeOne(r.draining)

@@ -37,7 +37,7 @@ func TestAStalledStripeKeepsOnlyItsOwnSlots(t *testing.T) {
 		}
 	}
 	require.Len(t, s.c.tasks, firstStripeSlots)
-	for position, stored := range s.c.cat.Checkpoints[0].InStore {
+	for position, stored := range s.c.cat.Checkpoints[0].Written {
 		require.Equal(t, position%stripes != 0, stored, position)
 	}
 }
@@ -102,7 +102,7 @@ func pinOvertaken(t *testing.T, pinBoth bool) (s *story, pin uint64, await func(
 	require.Equal(t, awaited, s.c.cat.Drain.Id, "the first wait goes first")
 	save(false)
 	s.endDrain("")
-	require.True(t, s.c.cat.Find(awaited).Durable)
+	require.True(t, s.c.cat.Find(awaited).Durable())
 	require.Equal(t, pin, s.c.cat.Drain.Id)
 	return s, pin, await
 }
@@ -125,7 +125,7 @@ func TestWaitsOvertakeAPinOnlyOnce(t *testing.T) {
 		awaited := await()
 		require.Equal(t, pin, s.c.cat.Drain.Id)
 		s.endDrain("")
-		require.True(t, s.c.cat.Find(pin).Durable)
+		require.True(t, s.c.cat.Find(pin).Durable())
 		require.Equal(t, awaited, s.c.cat.Drain.Id)
 	}
 }

@@ -46,12 +46,12 @@ func (s *flawState) lookOf(k *pb.Checkpoint) *look {
 // lookedAt reports whether k's directory has been listed since the given time, and sees to that if not.
 func (c *Coordinator) lookedAt(k *pb.Checkpoint, since time.Time) bool {
 	l := c.lookOf(k)
-	if !k.Resumable && !l.proves.Before(since) {
+	if !k.Health.Unsearched && !l.proves.Before(since) {
 		return true
 	}
 	if !l.running && c.looking < looksAtOnce && c.storeUsable() && c.since(l.failed) > lookRetry {
 		l.running, l.began = true, c.now
-		if c.looking++; k.Manifest {
+		if c.looking++; k.InStore() {
 			c.askStore(&storejob.Look{Dir: k.Dir, Record: k.Record})
 		} else {
 			c.askStore(&storejob.Resume{Dir: k.Dir, Record: k.Record})
@@ -90,7 +90,7 @@ func (c *Coordinator) endLook(id uint64, err error) *pb.Checkpoint {
 }
 
 func (c *Coordinator) finishResume(job *storejob.Resume, err error) {
-	if k := c.endLook(job.Record.Id, err); k.GetResumable() {
+	if k := c.endLook(job.Record.Id, err); k.GetHealth().GetUnsearched() {
 		c.noteSearched(k, job.Positions)
 		c.drainMoved = c.now
 	}
@@ -99,7 +99,7 @@ func (c *Coordinator) finishResume(job *storejob.Resume, err error) {
 func (c *Coordinator) finishLook(job *storejob.Look, err error) {
 	if k := c.endLook(job.Record.Id, err); k != nil {
 		c.noteFlaws(k, job.Missing, job.NoManifest, spoiledDetail)
-		if k.Resumable {
+		if k.Health.Unsearched {
 			c.noteSearched(k, nil)
 		}
 	}
@@ -112,7 +112,7 @@ func (c *Coordinator) noteSearched(k *pb.Checkpoint, found []uint32) {
 // noteFlaws logs that files of k are missing from the store, or damaged there.
 func (c *Coordinator) noteFlaws(k *pb.Checkpoint, positions []uint32, manifest bool, detail string) {
 	positions = slices.DeleteFunc(positions, func(p uint32) bool { return catalog.IsBad(k, int(p)) })
-	if manifest = manifest && !k.NoManifest; len(positions) == 0 && !manifest {
+	if manifest = manifest && !k.Health.NoManifest; len(positions) == 0 && !manifest {
 		return
 	}
 	c.flawed = c.now
@@ -145,17 +145,17 @@ func (c *Coordinator) stepFlaws() {
 		c.askStore(job)
 	}
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
-		if l := c.looks[k.Record.Id]; l != nil && !k.Lost {
+		if l := c.looks[k.Record.Id]; l != nil && !k.Lost() {
 			c.lookedAt(k, l.suspected)
 		}
 		switch {
-		case k.Lost:
+		case k.Lost():
 			c.regaining(k)
-		case k.Resumable:
+		case k.Health.Unsearched:
 			c.lookedAt(k, c.now)
-		case len(k.Bad) > 0:
+		case len(k.Health.Bad) > 0:
 			c.rewrite(k)
-		case k.NoManifest:
+		case k.Health.NoManifest:
 			c.writeManifest(k)
 		}
 	}
@@ -163,7 +163,7 @@ func (c *Coordinator) stepFlaws() {
 
 // regaining has a lost checkpoint searched for if a node here has what it lacks, and reports whether that goes on. Other nodes may have found it lost.
 func (c *Coordinator) regaining(k *pb.Checkpoint) bool {
-	return k.Lost && k.Manifest && c.lacking[k.LostBundle] && len(c.copies[k.LostBundle]) > 0 && c.searching([]*pb.Checkpoint{k}, c.started)
+	return k.Lost() && k.InStore() && c.lacking[k.Health.LostBundle] && len(c.copies[k.Health.LostBundle]) > 0 && c.searching([]*pb.Checkpoint{k}, c.started)
 }
 
 // rewrite replaces k's bad files from the nodes' copies. One that no node has is read once more, since it may be back.
@@ -174,7 +174,7 @@ func (c *Coordinator) rewrite(k *pb.Checkpoint) {
 			busy[t.position] = true
 		}
 	}
-	for _, bad := range k.Bad {
+	for _, bad := range k.Health.Bad {
 		position := int(bad)
 		if busy[position] || !c.slotFree(position) || c.isRotten(k, position) {
 			continue
@@ -183,7 +183,7 @@ func (c *Coordinator) rewrite(k *pb.Checkpoint) {
 			c.startMending(&task{kind: pb.Task_DRAIN, node: n, checkpoint: k, position: position})
 		}
 	}
-	if c.shareRateCap(); k.Manifest && !c.whole(k) && c.cat.Recalled && c.gathered() {
+	if c.shareRateCap(); k.InStore() && !c.whole(k) && c.cat.Recalled && c.gathered() {
 		c.searching([]*pb.Checkpoint{k}, c.flawed)
 	}
 }

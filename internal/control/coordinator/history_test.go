@@ -24,12 +24,12 @@ func TestARecordOfAnotherCheckpointWithTheSameIDSavesNothing(t *testing.T) {
 	b.Records, b.Inherited = []uint64{namesake.Id}, []*pb.Record{namesake}
 	s.c.Connect(2, proto.CloneOf(b), s.now)
 	s.pass(time.Second)
-	require.False(t, k.Saved)
+	require.False(t, k.Saved())
 	require.Equal(t, b.Records, s.c.nodes["b"].sent.Forget)
 
 	b.Records, s.noRecords = nil, 0
 	s.pass(3 * time.Second)
-	require.True(t, k.Saved)
+	require.True(t, k.Saved())
 }
 
 func TestARestoreWaitsOutItsTimeOnlyIfMostLoggedDisksAreGone(t *testing.T) {
@@ -70,7 +70,7 @@ func TestARollbackToWhatTheStoreLacksTakesEffectInOneEntryAfterOneDrain(t *testi
 	s.finishTasks(s.writeBundle)
 	s.finishTasks(s.writeBundle)
 	source := s.c.cat.Checkpoints[1]
-	require.Equal(t, []bool{true, false, true}, []bool{s.c.cat.Checkpoints[0].Durable, source.Durable, s.c.cat.Checkpoints[2].Durable})
+	require.Equal(t, []bool{true, false, true}, []bool{s.c.cat.Checkpoints[0].Durable(), source.Durable(), s.c.cat.Checkpoints[2].Durable()})
 
 	id := s.c.cat.LastId + 1
 	s.between = func() {

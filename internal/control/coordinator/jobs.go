@@ -71,7 +71,7 @@ func (c *Coordinator) finishManifest(job *storejob.WriteManifest, err error) {
 			}
 		}
 		c.noteFlaws(k, job.Missing, false, "missing from the store")
-	case k.NoManifest:
+	case k.Health.NoManifest:
 		c.drainError = ""
 		c.log(catalog.Mended(&pb.Upkeep_Files{Id: id, Manifest: true}))
 	case c.cat.Drainable(k):

@@ -72,7 +72,7 @@ func (c *Coordinator) retention() catalog.Retention {
 		limits.Owed = min(max(c.roomForOwed(), c.kept.Waiting), catalog.MaxOwed-c.owedLess)
 	}
 	return c.cat.Retained(limits, func(k *pb.Checkpoint) bool {
-		return c.whole(k) && !c.cat.Withheld(k.Record.Id) && (k.Durable || c.recorded(k))
+		return c.whole(k) && !c.cat.Withheld(k.Record.Id) && (k.Durable() || c.recorded(k))
 	})
 }
 
@@ -88,7 +88,7 @@ func (c *Coordinator) roomForOwed() int {
 		if len(k.Record.Bundles) > 0 {
 			share = k.Record.Bundles[0].Bytes * int64(c.settings().Copies) // the first is the largest
 		}
-		if !k.Durable && c.cat.Pinned(k.Record.Id) {
+		if !k.Durable() && c.cat.Pinned(k.Record.Id) {
 			others++
 		}
 	}
@@ -143,5 +143,5 @@ func (c *Coordinator) holdClean() {
 // explain adds to info why k is kept, and what has gone wrong in it.
 func (c *Coordinator) explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
 	info.KeptFor, info.BlowUps = c.kept.Why(k.Record.Id), c.cat.BlowUps(k.Record)
-	info.Owed = !k.Durable && c.kept.Owes(k.Record.Id)
+	info.Owed = !k.Durable() && c.kept.Owes(k.Record.Id)
 }

@@ -99,7 +99,7 @@ func TestTheOwnerDrainsABundleUntilItGoes(t *testing.T) {
 		}
 		return succeed(t)
 	})
-	require.True(t, slices.ContainsFunc(s.c.cat.Checkpoints, (*pb.Checkpoint).GetDurable))
+	require.True(t, slices.ContainsFunc(s.c.cat.Checkpoints, (*pb.Checkpoint).Durable))
 }
 
 func TestAStoreThatLoggedNoRuleKeepsAsManyAsItHad(t *testing.T) {
@@ -137,7 +137,7 @@ func TestDrainWaitsUntilTheStoreLogListsWhatTheRuleIsOwed(t *testing.T) {
 		s.between = func() { // the answer is made in the step, before the store's work on it
 			for _, k := range s.c.cat.Checkpoints {
 				if len(s.c.requests) == 0 {
-					require.True(t, k.Durable, "step %d", k.Record.Step)
+					require.True(t, k.Durable(), "step %d", k.Record.Step)
 				}
 			}
 		}

@@ -23,14 +23,14 @@ func TestARecordNeedsOneDiskThatAnswers(t *testing.T) {
 		s.capture(s.launch("run1"))()
 		s.pass(3 * time.Second)
 		k := s.c.cat.Checkpoints[0]
-		require.False(t, k.Saved, "it would not outlive a power cut")
+		require.False(t, k.Saved(), "it would not outlive a power cut")
 
 		// In the larger cluster, the only good disk is not on one of the keepers.
 		good := s.c.live[nodes-1]
 		require.Equal(t, nodes <= maxKeepers, good.keeper)
 		s.ups[good.session-1].Unsynced = false
 		s.pass(3 * time.Second)
-		require.True(t, k.Saved)
-		require.False(t, k.ViaStore)
+		require.True(t, k.Saved())
+		require.False(t, k.ViaStore())
 	}
 }

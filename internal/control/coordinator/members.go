@@ -273,7 +273,7 @@ func (c *Coordinator) forgetAbsent() {
 	for _, k := range c.cat.Checkpoints {
 		// No restore waits for an old pin, and it is whole again if its nodes ever return.
 		oldPin := c.cat.Pinned(k.Record.Id) && k.Record.Id < newest.GetRecord().GetId()
-		awaited := k.Saved && !k.Lost && !k.PassedOver && !c.whole(k) && !oldPin
+		awaited := k.Saved() && !k.Lost() && !k.PassedOver && !c.whole(k) && !oldPin
 		// Once they are forgotten, damage to a copy that has no twin yet would count as a loss.
 		if awaited || c.local[k.Record.Id] && !c.beyondRepair(k) && len(c.healthOf(k).short) > 0 {
 			return
@@ -332,7 +332,7 @@ func (c *Coordinator) adoptInherited(test func(*pb.Record) bool) {
 				c.log(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
 			case k != nil && catalog.IsRollback(k) && !c.cat.RolledBack(record.Id):
 				// If it was found in the store, it takes effect from there, whether or not a node has its record.
-			case awaitsLedger(k) && !k.Manifest && k.Record.EpochNonce == record.EpochNonce:
+			case awaitsLedger(k) && !k.InStore() && k.Record.EpochNonce == record.EpochNonce:
 				// It was found in the store first. A node kept its record, so ranks may have heard that it is saved.
 				c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: record.Id, Off: true}}})
 			}

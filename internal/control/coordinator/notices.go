@@ -30,7 +30,7 @@ func (c *Coordinator) learnNotices() {
 	// from what it names as passed over. Once it is whole, it is as good as saved.
 	for _, k := range c.cat.Checkpoints {
 		switch id := k.Record.Id; {
-		case !k.Saved || k.Manifest || k.PassedOver:
+		case !k.Saved() || k.InStore() || k.PassedOver:
 		case c.cat.Refuted(k):
 			all = append(all, &pb.Notices{Gaps: []*pb.Gap{{After: id - 1, Before: id + 1}}})
 		case c.whole(k):

@@ -162,7 +162,7 @@ func (c *Coordinator) recordOrders(n *node, down *pb.Down) {
 	}
 	for _, id := range n.up.Records {
 		unjudged := func(record *pb.Record) bool { return record.Id == id }
-		if k := c.cat.Find(id); c.local != nil && (k == nil && !slices.ContainsFunc(n.inherited, unjudged) || k.GetSaved() && !c.local[id] || n.brought.mistakes(k)) {
+		if k := c.cat.Find(id); c.local != nil && (k == nil && !slices.ContainsFunc(n.inherited, unjudged) || k.Saved() && !c.local[id] || n.brought.mistakes(k)) {
 			down.Forget = append(down.Forget, id)
 		}
 	}

@@ -14,7 +14,7 @@ func (c *Coordinator) finishPatrol(job *storejob.Patrol, err error) {
 	}
 	for _, f := range job.Spoiled {
 		k := c.cat.Find(f.Record.Id)
-		if k.GetDir() != f.Dir || k.Lost {
+		if k.GetDir() != f.Dir || k.Lost() {
 			continue
 		} else if catalog.Secure(k) {
 			c.lookOf(k).suspected = c.now

@@ -74,7 +74,7 @@ func TestThePatrolGoesOnWhereTheLastLeaderOrAllocationStopped(t *testing.T) {
 			s.claim(fmt.Sprint("short", leaders), "a", "b")
 		}
 		require.Greater(t, leaders, 2)
-		require.Equal(t, []uint32{nodes - 1}, s.c.cat.Checkpoints[0].Bad)
+		require.Equal(t, []uint32{nodes - 1}, s.c.cat.Checkpoints[0].Health.Bad)
 	}
 }
 

@@ -29,7 +29,7 @@ func (c *Coordinator) still(m motion, began time.Time) time.Duration {
 
 // followStoreSave counts the drain of a checkpoint that is saved through the store, or that a rollback waits for, as a save.
 func (c *Coordinator) followStoreSave() {
-	if k := c.cat.Find(c.cat.Drain.Id); k != nil && (k.ViaStore && !k.Saved || k == c.cat.RollbackSource()) && c.drainMoved.After(c.saves.at) {
+	if k := c.cat.Find(c.cat.Drain.Id); k != nil && (k.ViaStore() && !k.Saved() || k == c.cat.RollbackSource()) && c.drainMoved.After(c.saves.at) {
 		c.saves.add(1, c.drainMoved)
 	}
 }

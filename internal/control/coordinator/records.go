@@ -19,9 +19,9 @@ type recordState struct {
 // shouldKeep reports whether n is to hold k's record.
 func (c *Coordinator) shouldKeep(n *node, k *pb.Checkpoint) bool {
 	stays := c.local[k.Record.Id] || c.local == nil && catalog.EpochOf(k.Record.Id) == c.cat.Epoch() // retention has not begun
-	wanted := k.Saved && stays || !k.Saved && k.Version <= c.confirmed
+	wanted := k.Saved() && stays || !k.Saved() && k.Version <= c.confirmed
 	// Until a lone one is durable, a later epoch that found its record would take it for saved.
-	return wanted && (!k.Lone || k.Durable) && (n.keeper || c.vouches(n, k))
+	return wanted && (!k.Lone() || k.Durable()) && (n.keeper || c.vouches(n, k))
 }
 
 // mayRecord reports whether n is to hold k's record, on a disk that is in use.
@@ -31,7 +31,7 @@ func (c *Coordinator) mayRecord(n *node, k *pb.Checkpoint) bool {
 
 // awaitRecord is called as k becomes durable, before anyone has heard so. A disk that has yet to take an earlier record is not waited for.
 func (c *Coordinator) awaitRecord(k *pb.Checkpoint) {
-	if k.Lone && !catalog.IsRollback(k) && slices.ContainsFunc(c.live, func(n *node) bool { return n.syncsRecords() && c.mayRecord(n, k) }) {
+	if k.Lone() && !catalog.IsRollback(k) && slices.ContainsFunc(c.live, func(n *node) bool { return n.syncsRecords() && c.mayRecord(n, k) }) {
 		c.unrecorded[k.Record.Id] = c.now
 	}
 }

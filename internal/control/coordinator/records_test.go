@@ -18,7 +18,7 @@ func durableUnrecorded(t *testing.T) (*story, *pb.RunReport) {
 	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
 	s.finishTasks(drained)
 	s.pass(5 * time.Second)
-	require.True(t, s.c.cat.Checkpoints[0].Durable)
+	require.True(t, s.c.cat.Checkpoints[0].Durable())
 	return s, run
 }
 

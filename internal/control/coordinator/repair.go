@@ -31,7 +31,7 @@ func (c *Coordinator) stepRepair() {
 		return
 	}
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
-		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) || c.beyondRepair(k) || c.saveGoesBefore(k) {
+		if !k.Saved() || !c.local[k.Record.Id] || c.lost(k) || c.beyondRepair(k) || c.saveGoesBefore(k) {
 			continue
 		}
 		for _, position := range c.healthOf(k).short {

@@ -263,7 +263,7 @@ func TestAPinThatIsOutOfReachKeepsNoNodeInTheRoster(t *testing.T) {
 	s.c.Connect(4, s.ups[3], s.now)
 	s.c.Connect(5, s.ups[4], s.now)
 	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
-	require.True(t, s.c.cat.Find(pin).Durable, "its nodes came back after all")
+	require.True(t, s.c.cat.Find(pin).Durable(), "its nodes came back after all")
 }
 
 func TestABrokenRunsStuckCheckpointIsAwaitedNoLongerThanItIsWorth(t *testing.T) {

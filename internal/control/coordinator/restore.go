@@ -110,7 +110,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	}
 	// The run's own earlier calls come first, so that it can restore what it has just taken.
 	calls := catalog.CallsBefore(number)
-	unsaved := slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved })
+	unsaved := slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() })
 	if unsaved && c.still(c.saves, r.asked) < c.restoreWait() || len(c.attempts) > 0 && c.attempts[0].seq <= calls {
 		return
 	}
@@ -188,7 +188,7 @@ func (c *Coordinator) chooseAgain(run *pb.Run, choice *pb.Choice, r *round) {
 		choice.Id, choice.Step, choice.Note, r.chosen = run.Restored, k.Record.Step, run.Verdict.Note, c.now
 		c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
 		c.needConfirmation()
-	case k.GetLost() || c.waitedSince(r.asked):
+	case k.Lost() || c.waitedSince(r.asked):
 		c.fail(choice, errcode.New(errcode.Unreachable, "checkpoint %d can no longer be read, and %s", run.Restored, next))
 	}
 }
@@ -212,7 +212,7 @@ func (c *Coordinator) nothingToRestore(passed []*pb.Checkpoint) error {
 	why := strings.Join(c.explainPassed(passed), "; ")
 	if floor := c.cat.Next.Floor; floor != 0 && !slices.Contains(passed, c.cat.Find(floor)) {
 		why = strings.TrimPrefix(fmt.Sprintf("%s; checkpoint %d, the newest that was durable, is lost or was passed over, and nothing older is taken unasked", why, floor), "; ")
-		if c.cat.Find(floor).GetLost() {
+		if c.cat.Find(floor).Lost() {
 			why += "; it is found again if its files, or the nodes that saved it, come back"
 		}
 	}
@@ -250,14 +250,14 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 		c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
 		c.event(&pb.Event{Kind: "restore", Id: choice.Id, Step: choice.Step, Detail: verdict.Note, TookMs: c.since(r.asked).Milliseconds(), Tiers: t.tiers})
 		return
-	case k == nil || k.Lost:
+	case k == nil || k.Lost():
 		c.fail(choice, errcode.New(errcode.Lost, "checkpoint %d was lost or collected after the probe; probe again", choice.Id))
 		return
 	}
 	// A reader that has found a bad file in the store is about to say so itself, with the error after which programs try again.
 	if c.whole(k) {
 		r.broken = time.Time{}
-	} else if r.broken = earliest(r.broken, c.now); c.lost(k) && len(k.Bad) == 0 || c.since(r.broken) > c.restoreWait() {
+	} else if r.broken = earliest(r.broken, c.now); c.lost(k) && len(k.Health.Bad) == 0 || c.since(r.broken) > c.restoreWait() {
 		c.fail(choice, errcode.New(errcode.Unreachable, "%s any more; probe again", c.explainPassed([]*pb.Checkpoint{k})[0]))
 		return
 	}

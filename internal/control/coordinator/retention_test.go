@@ -30,7 +30,7 @@ func drainedOnce(t *testing.T) (s *story, k *pb.Checkpoint) {
 	s.save(run, 0, 1)
 	run.Connected = 0
 	s.finishTasks(s.writeBundle)
-	require.True(t, s.c.cat.Checkpoints[0].Durable)
+	require.True(t, s.c.cat.Checkpoints[0].Durable())
 	return s, s.c.cat.Checkpoints[0]
 }
 
@@ -107,7 +107,7 @@ func TestADrainWaitsForAPinThatARollbackPassedOver(t *testing.T) {
 	require.Nil(t, s.answers[2])
 	s.finishTasks(succeed)
 	require.Empty(t, s.answers[2].Error)
-	require.True(t, s.c.cat.Find(pin).Durable && s.c.cat.Find(pin).PassedOver)
+	require.True(t, s.c.cat.Find(pin).Durable() && s.c.cat.Find(pin).PassedOver)
 }
 
 func TestADrainAndACleanFailWhileAPinIsStrandedOnOtherNodes(t *testing.T) {

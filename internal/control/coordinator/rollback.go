@@ -41,8 +41,8 @@ func (c *Coordinator) awaitsJudgement(run string) bool {
 func (c *Coordinator) stepRollbacks() {
 	for _, k := range slices.Clone(c.cat.Checkpoints) {
 		switch {
-		case !catalog.IsRollback(k) || k.Manifest:
-		case !k.Saved && k.PassedOver, !k.Saved && !c.mayComplete(k) && (k.Lost || !c.worthWaiting(k, k, c.lastLoss)):
+		case !catalog.IsRollback(k) || k.InStore():
+		case !k.Saved() && k.PassedOver, !k.Saved() && !c.mayComplete(k) && (k.Lost() || !c.worthWaiting(k, k, c.lastLoss)):
 			c.log(&pb.Entry{Op: &pb.Entry_Abandon_{Abandon: &pb.Entry_Abandon{Id: k.Record.Id}}})
 			c.again = true
 		case c.cat.Drainable(k) && c.cat.Announced(k) && catalog.Filled(k):

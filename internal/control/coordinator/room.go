@@ -204,7 +204,7 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	for _, k := range c.cat.Checkpoints {
 		if id := k.Record.Id; c.shed[id] && (catalog.Secure(k) || c.expendable(k)) {
 			local[id] = false
-		} else if (c.short || c.tooMany > 0) && local[id] && k.Saved && c.anyCopy(k) {
+		} else if (c.short || c.tooMany > 0) && local[id] && k.Saved() && c.anyCopy(k) {
 			held = append(held, k)
 		}
 	}
@@ -279,7 +279,7 @@ func (c *Coordinator) sumOfCaps() (sum int64) {
 }
 
 func (c *Coordinator) expendable(k *pb.Checkpoint) bool {
-	return (k.Lost || k.PassedOver && !c.leavesUnstored()) && !c.cat.Pinned(k.Record.Id)
+	return (k.Lost() || k.PassedOver && !c.leavesUnstored()) && !c.cat.Pinned(k.Record.Id)
 }
 
 func (c *Coordinator) anyCopy(k *pb.Checkpoint) bool {

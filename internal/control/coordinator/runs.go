@@ -251,7 +251,7 @@ func (c *Coordinator) finishing(before time.Time) bool {
 	}
 	unheard := !c.gathered() && !c.failed() // a new leader's nodes may have whatever is missing
 	for _, k := range c.cat.Checkpoints {
-		if (!k.Saved || awaitsLedger(k)) && (unheard || c.whole(k)) && !c.timelines[k.Record.Seq].after(before) {
+		if (!k.Saved() || awaitsLedger(k)) && (unheard || c.whole(k)) && !c.timelines[k.Record.Seq].after(before) {
 			return true
 		}
 	}

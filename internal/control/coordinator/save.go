@@ -14,7 +14,7 @@ import (
 // replaced leaves nothing for a later one to adopt.
 func (c *Coordinator) stepSaves() {
 	for _, k := range c.cat.Checkpoints {
-		if k.Saved {
+		if k.Saved() {
 			continue
 		}
 		if k.Version > c.confirmed || !c.recorded(k) {
@@ -22,7 +22,7 @@ func (c *Coordinator) stepSaves() {
 			c.routeViaStore(k)
 			return
 		}
-		if k.ViaStore {
+		if k.ViaStore() {
 			c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id, Off: true}}})
 		}
 		c.log(&pb.Entry{Op: &pb.Entry_Save{Save: k.Record.Id}})
@@ -33,10 +33,10 @@ func (c *Coordinator) stepSaves() {
 // announceStored tells of the checkpoints that were saved by becoming durable.
 func (c *Coordinator) announceStored() {
 	c.unannounced = slices.DeleteFunc(c.unannounced, func(k *pb.Checkpoint) bool {
-		if k.Durable {
+		if k.Durable() {
 			c.announceSave(k)
 		}
-		return k.Durable
+		return k.Durable()
 	})
 }
 
@@ -78,7 +78,7 @@ func (c *Coordinator) firstUnsavedSeq() uint64 {
 		}
 	}
 	for _, k := range c.cat.Checkpoints {
-		if k.Record.Run == c.cat.Run.Origin && !k.Saved {
+		if k.Record.Run == c.cat.Run.Origin && !k.Saved() {
 			return k.Record.Seq
 		}
 	}
@@ -88,7 +88,7 @@ func (c *Coordinator) firstUnsavedSeq() uint64 {
 // visible reports whether k may be called saved, or else lost.
 func (c *Coordinator) visible(k *pb.Checkpoint) bool {
 	// An earlier epoch may have said so already.
-	return k.Saved && !awaitsLedger(k) && c.cat.JobStored() && (catalog.EpochOf(k.Record.Id) < c.cat.Epoch() || !c.cat.Withheld(k.Record.Id)) && (!c.cat.Relic(k) || c.whole(k))
+	return k.Saved() && !awaitsLedger(k) && c.cat.JobStored() && (catalog.EpochOf(k.Record.Id) < c.cat.Epoch() || !c.cat.Withheld(k.Record.Id)) && (!c.cat.Relic(k) || c.whole(k))
 }
 
 // lastSave returns the newest "saved" event, or nil.

@@ -23,7 +23,7 @@ func (s *search) over() bool { return len(s.queue) == 0 && s.running == 0 }
 func (c *Coordinator) reconsidering(asked time.Time) bool {
 	var newer []*pb.Checkpoint
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
-		if !k.Saved || k.PassedOver || k.Record.Id < c.cat.Next.Floor {
+		if !k.Saved() || k.PassedOver || k.Record.Id < c.cat.Next.Floor {
 			continue
 		} else if c.whole(k) {
 			break
@@ -44,7 +44,7 @@ func (c *Coordinator) searching(checkpoints []*pb.Checkpoint, since time.Time) (
 			s = c.startSearch(k)
 			c.searches[k.Record.Id] = s
 		}
-		busy = busy || !s.over() || k.Resumable && !k.Lost
+		busy = busy || !s.over() || k.Health.Unsearched && !k.Lost()
 	}
 	return busy
 }
@@ -52,7 +52,7 @@ func (c *Coordinator) searching(checkpoints []*pb.Checkpoint, since time.Time) (
 func (c *Coordinator) startSearch(k *pb.Checkpoint) *search {
 	s := &search{verification{damaged: map[*pb.Finding]bool{}}, c.now}
 	for position, b := range k.Record.Bundles {
-		if k.Lost && b.Id == k.LostBundle || c.isRotten(k, position) || catalog.IsBad(k, position) && len(c.holders(b)) == 0 {
+		if k.Lost() && b.Id == k.Health.LostBundle || c.isRotten(k, position) || catalog.IsBad(k, position) && len(c.holders(b)) == 0 {
 			s.queue = append(s.queue, c.checksOf(k, position)...)
 		}
 	}
@@ -60,7 +60,7 @@ func (c *Coordinator) startSearch(k *pb.Checkpoint) *search {
 	case catalog.Unread(k):
 		s.running++
 		c.askStore(&storejob.ReadManifest{Entry: &pb.DurableEntry{Id: k.Record.Id, Dir: k.Dir}})
-	case k.Lost && k.LostBundle == 0 && c.healthOf(k).unreachable == 0:
+	case k.Lost() && k.Health.LostBundle == 0 && c.healthOf(k).unreachable == 0:
 		c.noteFound(k.Record)
 	}
 	c.again = c.again || len(s.queue) > 0
@@ -71,7 +71,7 @@ func (c *Coordinator) finishReread(job *storejob.ReadManifest) {
 	if s := c.searches[job.Entry.Id]; s != nil {
 		s.running--
 	}
-	if job.Record != nil && c.cat.Find(job.Entry.Id).GetLost() {
+	if job.Record != nil && c.cat.Find(job.Entry.Id).Lost() {
 		c.log(catalog.Mended(&pb.Upkeep_Files{Id: job.Entry.Id, Manifest: true}))
 		c.noteFound(job.Record)
 	}
@@ -98,7 +98,7 @@ func (c *Coordinator) noteGood(good check) {
 		c.rotten[bundle] = slices.DeleteFunc(dirs, func(dir string) bool { return good.node != nil || dir == k.Dir })
 		c.stale = true
 	}
-	if k.Lost && k.LostBundle == bundle {
+	if k.Lost() && k.Health.LostBundle == bundle {
 		c.noteFound(k.Record)
 	}
 	if good.node == nil {

@@ -87,7 +87,7 @@ func (c *Coordinator) finishSweep(job *storejob.Sweep, err error) {
 func (c *Coordinator) noteStored() {
 	var nowDurable []*pb.Checkpoint
 	for _, d := range c.cat.Pending.Durable {
-		if k := c.cat.Find(d.Id); k != nil && !k.Durable {
+		if k := c.cat.Find(d.Id); k != nil && !k.Durable() {
 			nowDurable = append(nowDurable, k)
 		}
 	}

@@ -431,7 +431,7 @@ func TestAJobsFirstSaveWaitsForTheStoreLog(t *testing.T) {
 	s.storeDown = true
 	s.capture(run)()
 	s.pass(time.Minute)
-	require.True(t, s.c.cat.Checkpoints[0].Saved)
+	require.True(t, s.c.cat.Checkpoints[0].Saved())
 	require.Empty(t, s.c.list())
 	require.EqualValues(t, 1, s.c.firstUnsavedSeq())
 }

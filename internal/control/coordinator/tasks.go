@@ -94,7 +94,7 @@ func (c *Coordinator) stepTasks() {
 
 func (c *Coordinator) watchTask(t *task) {
 	checking := t.kind == pb.Task_CHECK || t.kind == pb.Task_CHECK_STORE
-	if t.orphaned || t.checkpoint.Lost && !checking || c.cat.Find(t.checkpoint.Record.Id) == nil {
+	if t.orphaned || t.checkpoint.Lost() && !checking || c.cat.Find(t.checkpoint.Record.Id) == nil {
 		c.endTask(t, nil)
 		return
 	}

@@ -55,7 +55,7 @@ func (c *Coordinator) unsavedPins(callers int) (seqs []uint64) {
 		return nil
 	}
 	for _, k := range c.cat.Checkpoints {
-		if r := k.Record; !k.Saved && r.Pin && r.Run == run.Origin {
+		if r := k.Record; !k.Saved() && r.Pin && r.Run == run.Origin {
 			seqs = append(seqs, r.Seq)
 		}
 	}

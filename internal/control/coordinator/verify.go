@@ -45,10 +45,10 @@ func (c *Coordinator) verify(r *request) (poll, error) {
 			})
 			if c.searching(checkpoints, asked) {
 				return nil
-			} else if c.cat.Find(id).GetLost() {
+			} else if c.cat.Find(id).Lost() {
 				return failure(errcode.New(errcode.Lost, "checkpoint %d is lost; `kedge list` shows the others", id))
 			}
-			r.verification = c.newVerification(slices.DeleteFunc(checkpoints, (*pb.Checkpoint).GetLost))
+			r.verification = c.newVerification(slices.DeleteFunc(checkpoints, (*pb.Checkpoint).Lost))
 		}
 		if !c.stepVerification(r.verification) || slices.ContainsFunc(c.cat.Checkpoints, c.cat.AwaitsMendingEntry) {
 			return nil
@@ -73,7 +73,7 @@ func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verificatio
 	v := &verification{damaged: map[*pb.Finding]bool{}, furthest: map[*pb.Finding]int64{}}
 	c.mendFiles(v, &storejob.Mend{Stored: c.cat.Stored})
 	for _, k := range checkpoints {
-		if k.Manifest {
+		if k.InStore() {
 			c.mendFiles(v, &storejob.Mend{Dir: k.Dir, Record: k.Record})
 		}
 		for position, b := range k.Record.Bundles {
@@ -117,7 +117,7 @@ func (c *Coordinator) finishMend(job *storejob.Mend, err error) {
 			v.findings = append(v.findings, &pb.Finding{Id: id, Detail: key + " was missing or damaged", Mended: true})
 		}
 	}
-	if err == nil && c.cat.Find(id).GetNoManifest() {
+	if err == nil && c.cat.Find(id).GetHealth().GetNoManifest() {
 		c.log(catalog.Mended(&pb.Upkeep_Files{Id: id, Manifest: true}))
 	}
 	if err != nil {
@@ -145,11 +145,11 @@ func (c *Coordinator) stepVerification(v *verification) bool {
 	for f := range v.damaged {
 		k := c.cat.Find(f.Id)
 		if f.Node == "" {
-			f.Mended = !k.GetLost() && !c.isDamaged(f.Bundle, "")
-		} else if c.needed != nil && !c.needed[f.Bundle] && !k.GetLost() {
+			f.Mended = !k.Lost() && !c.isDamaged(f.Bundle, "")
+		} else if c.needed != nil && !c.needed[f.Bundle] && !k.Lost() {
 			f.Mended = true // the copy goes anyway
 		}
-		unmended = unmended || !f.Mended && !k.GetLost()
+		unmended = unmended || !f.Mended && !k.Lost()
 	}
 	mending := false
 	for _, f := range v.findings {
@@ -222,7 +222,7 @@ func (c *Coordinator) startCheck(v *verification, k check) bool {
 			k.second, v.unable = true, append(v.unable, t.node)
 			v.queue, v.bytesDone, c.again = append(v.queue, k), v.bytesDone-b.Bytes, true
 			return
-		case k.checkpoint.Lost:
+		case k.checkpoint.Lost():
 			return // what it was lost for stays marked as bad
 		case report == nil:
 			finding.Detail = "it could not be read: " + t.node.name() + " went down"

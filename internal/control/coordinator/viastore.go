@@ -63,7 +63,7 @@ func (c *Coordinator) whyViaStore(a *attempt) string {
 // stranded reports whether k waits for the store because some of its copies are lent.
 func (c *Coordinator) stranded(k *pb.Checkpoint) bool {
 	t := c.timelines[k.Record.Seq]
-	return k.Lone && !k.Saved && t != nil && t.stranded && k.Record.Run == c.cat.Run.GetOrigin()
+	return k.Lone() && !k.Saved() && t != nil && t.stranded && k.Record.Run == c.cat.Run.GetOrigin()
 }
 
 // rescued reports whether a commit that was stranded has since got onto enough disks.
@@ -84,7 +84,7 @@ func (c *Coordinator) held(a *attempt) bool {
 
 // storeBusy reports whether an earlier commit has yet to be saved.
 func (c *Coordinator) storeBusy() bool {
-	return slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved || awaitsLedger(k) && c.whole(k) })
+	return slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() || awaitsLedger(k) && c.whole(k) })
 }
 
 // overtakenInQueue returns a skip if a waits for the store with a later call ready behind it.
@@ -129,9 +129,9 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 	var skip *pb.Skip
 	switch next := c.cat.Find(k.Record.Id + 1); {
 	// A domain whose disks are full can keep no record, and so is as good as none.
-	case !k.ViaStore && (c.oneDomain() || k.Version <= c.confirmed && c.since(c.unsavedSince) > 2*c.reconnectTime()):
+	case !k.ViaStore() && (c.oneDomain() || k.Version <= c.confirmed && c.since(c.unsavedSince) > 2*c.reconnectTime()):
 		c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id}}})
-	case !k.Lone || catalog.IsRollback(k):
+	case !k.Lone() || catalog.IsRollback(k):
 	case c.rescued(k): // its record goes to the keepers after all
 		c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id}}})
 		c.again = true
@@ -152,7 +152,7 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 // makeRoomInStore takes in that the store is full. Earlier epochs' unfinished drains stay until the job has saved, unless k cannot be saved without their room.
 func (c *Coordinator) makeRoomInStore(k *pb.Checkpoint) {
 	unpinned := func(u *pb.Unfinished) bool { return !c.cat.Pinned(u.Id) }
-	if k.GetViaStore() && !k.Saved && !catalog.IsRollback(k) && slices.ContainsFunc(c.cat.Next.Unfinished, unpinned) {
+	if k.ViaStore() && !k.Saved() && !catalog.IsRollback(k) && slices.ContainsFunc(c.cat.Next.Unfinished, unpinned) {
 		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_GiveUpUnfinished{GiveUpUnfinished: true}}))
 		c.event(&pb.Event{Kind: "lost", Detail: "the job has no room in the store to save, so what an earlier allocation had begun to drain is deleted, unless it is pinned"})
 	}
@@ -161,5 +161,5 @@ func (c *Coordinator) makeRoomInStore(k *pb.Checkpoint) {
 // awaitsLedger reports whether k was saved by the store, and may not be called saved until the store log lists it.
 // One that was passed over on the way is not drained any more, so nothing may wait for that.
 func awaitsLedger(k *pb.Checkpoint) bool {
-	return k.GetViaStore() && k.Saved && !k.Durable && (k.Manifest || !k.PassedOver)
+	return k.ViaStore() && k.Saved() && !k.Durable() && (k.InStore() || !k.PassedOver)
 }

@@ -31,7 +31,7 @@ func TestSalvageGoesBehindNoCheckpointThatTheLostEntryMadeDurable(t *testing.T) 
 	require.Equal(t, "ocean", cat.Next.Job)
 	require.EqualValues(t, 6, cat.Next.Floor)
 	require.Len(t, cat.Checkpoints, 1)
-	require.True(t, cat.Find(6).Durable && cat.Pinned(6))
+	require.True(t, cat.Find(6).Durable() && cat.Pinned(6))
 }
 
 func TestSalvageUndoesAResetWhoseFilesRemainOnlyIfABackupHasComeBack(t *testing.T) {

@@ -79,13 +79,13 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	}
 	var unread error
 	change, err := cat.Decide(command, catalog.Reach{
-		Visible: (*pb.Checkpoint).GetDurable, Lost: (*pb.Checkpoint).GetLost,
+		Visible: (*pb.Checkpoint).Durable, Lost: (*pb.Checkpoint).Lost,
 		Whole: func(k *pb.Checkpoint) bool {
 			found, err := ledger.FindBundles(ctx, st, k.Dir, k.Record)
 			if err != nil {
 				unread = err
 			}
-			return !k.Lost && len(k.Bad) == 0 && !slices.Contains(found, false)
+			return !k.Lost() && len(k.Health.Bad) == 0 && !slices.Contains(found, false)
 		},
 		Where: " in the store, and one that only the nodes have needs running agents, as under `kedge run`",
 	})
@@ -98,7 +98,7 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 		return 0, err
 	}
 	switch k := cat.Find(change.ID); {
-	case command.Verb == pb.Command_ROLLBACK && k != nil && !k.Saved:
+	case command.Verb == pb.Command_ROLLBACK && k != nil && !k.Saved():
 		if err = ledger.WriteManifest(ctx, st, k.Dir, k.Record); err == nil {
 			err = flush(ctx, st, cat, &pb.Entry{Op: &pb.Entry_Manifest{Manifest: change.ID}})
 		}

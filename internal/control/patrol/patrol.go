@@ -34,7 +34,7 @@ func (p *Patrol) Next(now time.Time, cat catalog.Catalog) *storejob.Patrol {
 		return nil
 	}
 	p.since = now
-	kept := slices.DeleteFunc(slices.Clone(cat.Checkpoints), func(k *pb.Checkpoint) bool { return !k.Durable || k.Lost })
+	kept := slices.DeleteFunc(slices.Clone(cat.Checkpoints), func(k *pb.Checkpoint) bool { return !k.Durable() || k.Lost() })
 	if len(kept) == 0 {
 		return nil
 	}

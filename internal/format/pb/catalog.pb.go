@@ -24,6 +24,109 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Stage is how far a checkpoint has come. Damage does not lower it.
+type Checkpoint_Stage int32
+
+const (
+	Checkpoint_COMMITTED Checkpoint_Stage = 0
+	Checkpoint_SAVED     Checkpoint_Stage = 1 // it would outlive any one domain
+	Checkpoint_IN_STORE  Checkpoint_Stage = 2 // its manifest is written, so the store log will list it
+	Checkpoint_DURABLE   Checkpoint_Stage = 3 // the store log lists it
+)
+
+// Enum value maps for Checkpoint_Stage.
+var (
+	Checkpoint_Stage_name = map[int32]string{
+		0: "COMMITTED",
+		1: "SAVED",
+		2: "IN_STORE",
+		3: "DURABLE",
+	}
+	Checkpoint_Stage_value = map[string]int32{
+		"COMMITTED": 0,
+		"SAVED":     1,
+		"IN_STORE":  2,
+		"DURABLE":   3,
+	}
+)
+
+func (x Checkpoint_Stage) Enum() *Checkpoint_Stage {
+	p := new(Checkpoint_Stage)
+	*p = x
+	return p
+}
+
+func (x Checkpoint_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Checkpoint_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_catalog_proto_enumTypes[0].Descriptor()
+}
+
+func (Checkpoint_Stage) Type() protoreflect.EnumType {
+	return &file_catalog_proto_enumTypes[0]
+}
+
+func (x Checkpoint_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Checkpoint_Stage.Descriptor instead.
+func (Checkpoint_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{2, 0}
+}
+
+// Route is what can save it.
+type Checkpoint_Route int32
+
+const (
+	Checkpoint_BY_NODES  Checkpoint_Route = 0
+	Checkpoint_BY_EITHER Checkpoint_Route = 1 // the store stands in for a second domain, so it drains first and may be saved with its manifest
+	Checkpoint_BY_STORE  Checkpoint_Route = 2 // likewise, but its copies never were in two domains, and no node keeps its record
+)
+
+// Enum value maps for Checkpoint_Route.
+var (
+	Checkpoint_Route_name = map[int32]string{
+		0: "BY_NODES",
+		1: "BY_EITHER",
+		2: "BY_STORE",
+	}
+	Checkpoint_Route_value = map[string]int32{
+		"BY_NODES":  0,
+		"BY_EITHER": 1,
+		"BY_STORE":  2,
+	}
+)
+
+func (x Checkpoint_Route) Enum() *Checkpoint_Route {
+	p := new(Checkpoint_Route)
+	*p = x
+	return p
+}
+
+func (x Checkpoint_Route) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Checkpoint_Route) Descriptor() protoreflect.EnumDescriptor {
+	return file_catalog_proto_enumTypes[1].Descriptor()
+}
+
+func (Checkpoint_Route) Type() protoreflect.EnumType {
+	return &file_catalog_proto_enumTypes[1]
+}
+
+func (x Checkpoint_Route) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Checkpoint_Route.Descriptor instead.
+func (Checkpoint_Route) EnumDescriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{2, 1}
+}
+
 type Run_Standing int32
 
 const (
@@ -57,11 +160,11 @@ func (x Run_Standing) String() string {
 }
 
 func (Run_Standing) Descriptor() protoreflect.EnumDescriptor {
-	return file_catalog_proto_enumTypes[0].Descriptor()
+	return file_catalog_proto_enumTypes[2].Descriptor()
 }
 
 func (Run_Standing) Type() protoreflect.EnumType {
-	return &file_catalog_proto_enumTypes[0]
+	return &file_catalog_proto_enumTypes[2]
 }
 
 func (x Run_Standing) Number() protoreflect.EnumNumber {
@@ -423,20 +526,13 @@ type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of its commit
-	Saved         bool                   `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
-	Lost          bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	Stage         Checkpoint_Stage       `protobuf:"varint,14,opt,name=stage,proto3,enum=kedge.Checkpoint_Stage" json:"stage,omitempty"`
+	Route         Checkpoint_Route       `protobuf:"varint,15,opt,name=route,proto3,enum=kedge.Checkpoint_Route" json:"route,omitempty"`
+	Health        *Checkpoint_Health     `protobuf:"bytes,16,opt,name=health,proto3" json:"health,omitempty"` // always set
 	PassedOver    bool                   `protobuf:"varint,5,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
-	Dir           string                 `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`                                // in the store, from the start of its drain
-	InStore       []bool                 `protobuf:"varint,8,rep,packed,name=in_store,json=inStore,proto3" json:"in_store,omitempty"` // for each bundle
+	Dir           string                 `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`                 // in the store, from the start of its drain
+	Written       []bool                 `protobuf:"varint,8,rep,packed,name=written,proto3" json:"written,omitempty"` // to dir, for each bundle
 	StoredBytes   int64                  `protobuf:"varint,9,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	Manifest      bool                   `protobuf:"varint,10,opt,name=manifest,proto3" json:"manifest,omitempty"`                        // written, so the store log will list it
-	Durable       bool                   `protobuf:"varint,11,opt,name=durable,proto3" json:"durable,omitempty"`                          // the store log lists it
-	ViaStore      bool                   `protobuf:"varint,12,opt,name=via_store,json=viaStore,proto3" json:"via_store,omitempty"`        // the store stands in for a second domain, so it drains first and is saved with its manifest
-	Lone          bool                   `protobuf:"varint,13,opt,name=lone,proto3" json:"lone,omitempty"`                                // its copies never were in two domains, and no node keeps its record
-	LostBundle    uint64                 `protobuf:"fixed64,50,opt,name=lost_bundle,json=lostBundle,proto3" json:"lost_bundle,omitempty"` // with lost: the one of which no copy verified, if that was the cause
-	Resumable     bool                   `protobuf:"varint,51,opt,name=resumable,proto3" json:"resumable,omitempty"`                      // nothing proves which files dir has, until it has been searched
-	Bad           []uint32               `protobuf:"varint,60,rep,packed,name=bad,proto3" json:"bad,omitempty"`                           // positions that are in_store, but whose files were found missing or damaged; rising
-	NoManifest    bool                   `protobuf:"varint,61,opt,name=no_manifest,json=noManifest,proto3" json:"no_manifest,omitempty"`  // with manifest: its file was found missing or damaged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,18 +581,25 @@ func (x *Checkpoint) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Checkpoint) GetSaved() bool {
+func (x *Checkpoint) GetStage() Checkpoint_Stage {
 	if x != nil {
-		return x.Saved
+		return x.Stage
 	}
-	return false
+	return Checkpoint_COMMITTED
 }
 
-func (x *Checkpoint) GetLost() bool {
+func (x *Checkpoint) GetRoute() Checkpoint_Route {
 	if x != nil {
-		return x.Lost
+		return x.Route
 	}
-	return false
+	return Checkpoint_BY_NODES
+}
+
+func (x *Checkpoint) GetHealth() *Checkpoint_Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
 }
 
 func (x *Checkpoint) GetPassedOver() bool {
@@ -513,9 +616,9 @@ func (x *Checkpoint) GetDir() string {
 	return ""
 }
 
-func (x *Checkpoint) GetInStore() []bool {
+func (x *Checkpoint) GetWritten() []bool {
 	if x != nil {
-		return x.InStore
+		return x.Written
 	}
 	return nil
 }
@@ -525,62 +628,6 @@ func (x *Checkpoint) GetStoredBytes() int64 {
 		return x.StoredBytes
 	}
 	return 0
-}
-
-func (x *Checkpoint) GetManifest() bool {
-	if x != nil {
-		return x.Manifest
-	}
-	return false
-}
-
-func (x *Checkpoint) GetDurable() bool {
-	if x != nil {
-		return x.Durable
-	}
-	return false
-}
-
-func (x *Checkpoint) GetViaStore() bool {
-	if x != nil {
-		return x.ViaStore
-	}
-	return false
-}
-
-func (x *Checkpoint) GetLone() bool {
-	if x != nil {
-		return x.Lone
-	}
-	return false
-}
-
-func (x *Checkpoint) GetLostBundle() uint64 {
-	if x != nil {
-		return x.LostBundle
-	}
-	return 0
-}
-
-func (x *Checkpoint) GetResumable() bool {
-	if x != nil {
-		return x.Resumable
-	}
-	return false
-}
-
-func (x *Checkpoint) GetBad() []uint32 {
-	if x != nil {
-		return x.Bad
-	}
-	return nil
-}
-
-func (x *Checkpoint) GetNoManifest() bool {
-	if x != nil {
-		return x.NoManifest
-	}
-	return false
 }
 
 type Run struct {
@@ -1521,6 +1568,83 @@ func (*Entry_Upkeep) isEntry_Op() {}
 
 func (*Entry_Standing) isEntry_Op() {}
 
+// Health is the evidence against it.
+type Checkpoint_Health struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lost          bool                   `protobuf:"varint,1,opt,name=lost,proto3" json:"lost,omitempty"`
+	LostBundle    uint64                 `protobuf:"fixed64,2,opt,name=lost_bundle,json=lostBundle,proto3" json:"lost_bundle,omitempty"` // with lost: the one of which no copy verified, if that was the cause
+	Unsearched    bool                   `protobuf:"varint,3,opt,name=unsearched,proto3" json:"unsearched,omitempty"`                    // nothing proves which files dir has
+	Bad           []uint32               `protobuf:"varint,4,rep,packed,name=bad,proto3" json:"bad,omitempty"`                           // positions that are written, but whose files were found missing or damaged; rising
+	NoManifest    bool                   `protobuf:"varint,5,opt,name=no_manifest,json=noManifest,proto3" json:"no_manifest,omitempty"`  // it was written, but was found missing or damaged
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint_Health) Reset() {
+	*x = Checkpoint_Health{}
+	mi := &file_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint_Health) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint_Health) ProtoMessage() {}
+
+func (x *Checkpoint_Health) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint_Health.ProtoReflect.Descriptor instead.
+func (*Checkpoint_Health) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Checkpoint_Health) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *Checkpoint_Health) GetLostBundle() uint64 {
+	if x != nil {
+		return x.LostBundle
+	}
+	return 0
+}
+
+func (x *Checkpoint_Health) GetUnsearched() bool {
+	if x != nil {
+		return x.Unsearched
+	}
+	return false
+}
+
+func (x *Checkpoint_Health) GetBad() []uint32 {
+	if x != nil {
+		return x.Bad
+	}
+	return nil
+}
+
+func (x *Checkpoint_Health) GetNoManifest() bool {
+	if x != nil {
+		return x.NoManifest
+	}
+	return false
+}
+
 type Entry_Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Join          []*Member              `protobuf:"bytes,1,rep,name=join,proto3" json:"join,omitempty"`
@@ -1532,7 +1656,7 @@ type Entry_Members struct {
 
 func (x *Entry_Members) Reset() {
 	*x = Entry_Members{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1668,7 @@ func (x *Entry_Members) String() string {
 func (*Entry_Members) ProtoMessage() {}
 
 func (x *Entry_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1715,7 @@ type Entry_Begin struct {
 
 func (x *Entry_Begin) Reset() {
 	*x = Entry_Begin{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1727,7 @@ func (x *Entry_Begin) String() string {
 func (*Entry_Begin) ProtoMessage() {}
 
 func (x *Entry_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1769,7 @@ type Entry_Commit struct {
 
 func (x *Entry_Commit) Reset() {
 	*x = Entry_Commit{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1781,7 @@ func (x *Entry_Commit) String() string {
 func (*Entry_Commit) ProtoMessage() {}
 
 func (x *Entry_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1836,7 @@ type Entry_Drained struct {
 
 func (x *Entry_Drained) Reset() {
 	*x = Entry_Drained{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1848,7 @@ func (x *Entry_Drained) String() string {
 func (*Entry_Drained) ProtoMessage() {}
 
 func (x *Entry_Drained) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1896,7 @@ type Entry_ViaStore struct {
 
 func (x *Entry_ViaStore) Reset() {
 	*x = Entry_ViaStore{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1908,7 @@ func (x *Entry_ViaStore) String() string {
 func (*Entry_ViaStore) ProtoMessage() {}
 
 func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1955,7 @@ type Entry_Abandon struct {
 
 func (x *Entry_Abandon) Reset() {
 	*x = Entry_Abandon{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1967,7 @@ func (x *Entry_Abandon) String() string {
 func (*Entry_Abandon) ProtoMessage() {}
 
 func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2007,7 @@ type Entry_Roll struct {
 
 func (x *Entry_Roll) Reset() {
 	*x = Entry_Roll{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2019,7 @@ func (x *Entry_Roll) String() string {
 func (*Entry_Roll) ProtoMessage() {}
 
 func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,29 +2096,39 @@ const file_catalog_proto_rawDesc = "" +
 	"\aAbsence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"\xc1\x03\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"\xfc\x04\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05saved\x18\x03 \x01(\bR\x05saved\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1f\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
+	"\x05stage\x18\x0e \x01(\x0e2\x17.kedge.Checkpoint.StageR\x05stage\x12-\n" +
+	"\x05route\x18\x0f \x01(\x0e2\x17.kedge.Checkpoint.RouteR\x05route\x120\n" +
+	"\x06health\x18\x10 \x01(\v2\x18.kedge.Checkpoint.HealthR\x06health\x12\x1f\n" +
 	"\vpassed_over\x18\x05 \x01(\bR\n" +
 	"passedOver\x12\x10\n" +
-	"\x03dir\x18\a \x01(\tR\x03dir\x12\x19\n" +
-	"\bin_store\x18\b \x03(\bR\ainStore\x12!\n" +
-	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\x12\x1a\n" +
-	"\bmanifest\x18\n" +
-	" \x01(\bR\bmanifest\x12\x18\n" +
-	"\adurable\x18\v \x01(\bR\adurable\x12\x1b\n" +
-	"\tvia_store\x18\f \x01(\bR\bviaStore\x12\x12\n" +
-	"\x04lone\x18\r \x01(\bR\x04lone\x12\x1f\n" +
-	"\vlost_bundle\x182 \x01(\x06R\n" +
-	"lostBundle\x12\x1c\n" +
-	"\tresumable\x183 \x01(\bR\tresumable\x12\x10\n" +
-	"\x03bad\x18< \x03(\rR\x03bad\x12\x1f\n" +
-	"\vno_manifest\x18= \x01(\bR\n" +
-	"noManifest\"\xf7\x04\n" +
+	"\x03dir\x18\a \x01(\tR\x03dir\x12\x18\n" +
+	"\awritten\x18\b \x03(\bR\awritten\x12!\n" +
+	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\x1a\x90\x01\n" +
+	"\x06Health\x12\x12\n" +
+	"\x04lost\x18\x01 \x01(\bR\x04lost\x12\x1f\n" +
+	"\vlost_bundle\x18\x02 \x01(\x06R\n" +
+	"lostBundle\x12\x1e\n" +
+	"\n" +
+	"unsearched\x18\x03 \x01(\bR\n" +
+	"unsearched\x12\x10\n" +
+	"\x03bad\x18\x04 \x03(\rR\x03bad\x12\x1f\n" +
+	"\vno_manifest\x18\x05 \x01(\bR\n" +
+	"noManifest\"<\n" +
+	"\x05Stage\x12\r\n" +
+	"\tCOMMITTED\x10\x00\x12\t\n" +
+	"\x05SAVED\x10\x01\x12\f\n" +
+	"\bIN_STORE\x10\x02\x12\v\n" +
+	"\aDURABLE\x10\x03\"2\n" +
+	"\x05Route\x12\f\n" +
+	"\bBY_NODES\x10\x00\x12\r\n" +
+	"\tBY_EITHER\x10\x01\x12\f\n" +
+	"\bBY_STORE\x10\x02J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\n" +
+	"\x10\x0eJ\x04\b2\x103J\x04\b3\x104J\x04\b<\x10=J\x04\b=\x10>\"\xf7\x04\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -2111,83 +2245,89 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_catalog_proto_goTypes = []any{
-	(Run_Standing)(0),      // 0: kedge.Run.Standing
-	(*Catalog)(nil),        // 1: kedge.Catalog
-	(*Absence)(nil),        // 2: kedge.Absence
-	(*Checkpoint)(nil),     // 3: kedge.Checkpoint
-	(*Run)(nil),            // 4: kedge.Run
-	(*Round)(nil),          // 5: kedge.Round
-	(*Drain)(nil),          // 6: kedge.Drain
-	(*Batch)(nil),          // 7: kedge.Batch
-	(*Entry)(nil),          // 8: kedge.Entry
-	(*Entry_Members)(nil),  // 9: kedge.Entry.Members
-	(*Entry_Begin)(nil),    // 10: kedge.Entry.Begin
-	(*Entry_Commit)(nil),   // 11: kedge.Entry.Commit
-	(*Entry_Drained)(nil),  // 12: kedge.Entry.Drained
-	(*Entry_ViaStore)(nil), // 13: kedge.Entry.ViaStore
-	(*Entry_Abandon)(nil),  // 14: kedge.Entry.Abandon
-	(*Entry_Roll)(nil),     // 15: kedge.Entry.Roll
-	(*Member)(nil),         // 16: kedge.Member
-	(*Ledger)(nil),         // 17: kedge.Ledger
-	(*Notices)(nil),        // 18: kedge.Notices
-	(*Totals)(nil),         // 19: kedge.Totals
-	(*Event)(nil),          // 20: kedge.Event
-	(*Record)(nil),         // 21: kedge.Record
-	(*Outcome)(nil),        // 22: kedge.Outcome
-	(*Choice)(nil),         // 23: kedge.Choice
-	(*Upkeep)(nil),         // 24: kedge.Upkeep
-	(*Lineage)(nil),        // 25: kedge.Lineage
-	(*Skip)(nil),           // 26: kedge.Skip
+	(Checkpoint_Stage)(0),     // 0: kedge.Checkpoint.Stage
+	(Checkpoint_Route)(0),     // 1: kedge.Checkpoint.Route
+	(Run_Standing)(0),         // 2: kedge.Run.Standing
+	(*Catalog)(nil),           // 3: kedge.Catalog
+	(*Absence)(nil),           // 4: kedge.Absence
+	(*Checkpoint)(nil),        // 5: kedge.Checkpoint
+	(*Run)(nil),               // 6: kedge.Run
+	(*Round)(nil),             // 7: kedge.Round
+	(*Drain)(nil),             // 8: kedge.Drain
+	(*Batch)(nil),             // 9: kedge.Batch
+	(*Entry)(nil),             // 10: kedge.Entry
+	(*Checkpoint_Health)(nil), // 11: kedge.Checkpoint.Health
+	(*Entry_Members)(nil),     // 12: kedge.Entry.Members
+	(*Entry_Begin)(nil),       // 13: kedge.Entry.Begin
+	(*Entry_Commit)(nil),      // 14: kedge.Entry.Commit
+	(*Entry_Drained)(nil),     // 15: kedge.Entry.Drained
+	(*Entry_ViaStore)(nil),    // 16: kedge.Entry.ViaStore
+	(*Entry_Abandon)(nil),     // 17: kedge.Entry.Abandon
+	(*Entry_Roll)(nil),        // 18: kedge.Entry.Roll
+	(*Member)(nil),            // 19: kedge.Member
+	(*Ledger)(nil),            // 20: kedge.Ledger
+	(*Notices)(nil),           // 21: kedge.Notices
+	(*Totals)(nil),            // 22: kedge.Totals
+	(*Event)(nil),             // 23: kedge.Event
+	(*Record)(nil),            // 24: kedge.Record
+	(*Outcome)(nil),           // 25: kedge.Outcome
+	(*Choice)(nil),            // 26: kedge.Choice
+	(*Upkeep)(nil),            // 27: kedge.Upkeep
+	(*Lineage)(nil),           // 28: kedge.Lineage
+	(*Skip)(nil),              // 29: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
-	3,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
-	16, // 1: kedge.Catalog.members:type_name -> kedge.Member
-	2,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
-	4,  // 3: kedge.Catalog.run:type_name -> kedge.Run
-	6,  // 4: kedge.Catalog.drain:type_name -> kedge.Drain
-	17, // 5: kedge.Catalog.next:type_name -> kedge.Ledger
-	17, // 6: kedge.Catalog.pending:type_name -> kedge.Ledger
-	17, // 7: kedge.Catalog.stored:type_name -> kedge.Ledger
-	18, // 8: kedge.Catalog.unstored:type_name -> kedge.Notices
-	19, // 9: kedge.Catalog.totals:type_name -> kedge.Totals
-	20, // 10: kedge.Catalog.events:type_name -> kedge.Event
-	16, // 11: kedge.Catalog.electorate:type_name -> kedge.Member
-	21, // 12: kedge.Checkpoint.record:type_name -> kedge.Record
-	22, // 13: kedge.Run.outcomes:type_name -> kedge.Outcome
-	5,  // 14: kedge.Run.rounds:type_name -> kedge.Round
-	23, // 15: kedge.Run.verdict:type_name -> kedge.Choice
-	0,  // 16: kedge.Run.standing:type_name -> kedge.Run.Standing
-	23, // 17: kedge.Round.choice:type_name -> kedge.Choice
-	8,  // 18: kedge.Batch.entries:type_name -> kedge.Entry
-	9,  // 19: kedge.Entry.members:type_name -> kedge.Entry.Members
-	21, // 20: kedge.Entry.adopt:type_name -> kedge.Record
-	10, // 21: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	22, // 22: kedge.Entry.skip:type_name -> kedge.Outcome
-	11, // 23: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	23, // 24: kedge.Entry.choose:type_name -> kedge.Choice
-	6,  // 25: kedge.Entry.drain:type_name -> kedge.Drain
-	12, // 26: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	20, // 27: kedge.Entry.event:type_name -> kedge.Event
-	18, // 28: kedge.Entry.notices:type_name -> kedge.Notices
-	13, // 29: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
-	14, // 30: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
-	15, // 31: kedge.Entry.roll:type_name -> kedge.Entry.Roll
-	24, // 32: kedge.Entry.upkeep:type_name -> kedge.Upkeep
-	0,  // 33: kedge.Entry.standing:type_name -> kedge.Run.Standing
-	16, // 34: kedge.Entry.Members.join:type_name -> kedge.Member
-	4,  // 35: kedge.Entry.Begin.run:type_name -> kedge.Run
-	25, // 36: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	21, // 37: kedge.Entry.Commit.record:type_name -> kedge.Record
-	26, // 38: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	2,  // 39: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	5,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
+	19, // 1: kedge.Catalog.members:type_name -> kedge.Member
+	4,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
+	6,  // 3: kedge.Catalog.run:type_name -> kedge.Run
+	8,  // 4: kedge.Catalog.drain:type_name -> kedge.Drain
+	20, // 5: kedge.Catalog.next:type_name -> kedge.Ledger
+	20, // 6: kedge.Catalog.pending:type_name -> kedge.Ledger
+	20, // 7: kedge.Catalog.stored:type_name -> kedge.Ledger
+	21, // 8: kedge.Catalog.unstored:type_name -> kedge.Notices
+	22, // 9: kedge.Catalog.totals:type_name -> kedge.Totals
+	23, // 10: kedge.Catalog.events:type_name -> kedge.Event
+	19, // 11: kedge.Catalog.electorate:type_name -> kedge.Member
+	24, // 12: kedge.Checkpoint.record:type_name -> kedge.Record
+	0,  // 13: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
+	1,  // 14: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
+	11, // 15: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
+	25, // 16: kedge.Run.outcomes:type_name -> kedge.Outcome
+	7,  // 17: kedge.Run.rounds:type_name -> kedge.Round
+	26, // 18: kedge.Run.verdict:type_name -> kedge.Choice
+	2,  // 19: kedge.Run.standing:type_name -> kedge.Run.Standing
+	26, // 20: kedge.Round.choice:type_name -> kedge.Choice
+	10, // 21: kedge.Batch.entries:type_name -> kedge.Entry
+	12, // 22: kedge.Entry.members:type_name -> kedge.Entry.Members
+	24, // 23: kedge.Entry.adopt:type_name -> kedge.Record
+	13, // 24: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	25, // 25: kedge.Entry.skip:type_name -> kedge.Outcome
+	14, // 26: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	26, // 27: kedge.Entry.choose:type_name -> kedge.Choice
+	8,  // 28: kedge.Entry.drain:type_name -> kedge.Drain
+	15, // 29: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	23, // 30: kedge.Entry.event:type_name -> kedge.Event
+	21, // 31: kedge.Entry.notices:type_name -> kedge.Notices
+	16, // 32: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	17, // 33: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	18, // 34: kedge.Entry.roll:type_name -> kedge.Entry.Roll
+	27, // 35: kedge.Entry.upkeep:type_name -> kedge.Upkeep
+	2,  // 36: kedge.Entry.standing:type_name -> kedge.Run.Standing
+	19, // 37: kedge.Entry.Members.join:type_name -> kedge.Member
+	6,  // 38: kedge.Entry.Begin.run:type_name -> kedge.Run
+	28, // 39: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	24, // 40: kedge.Entry.Commit.record:type_name -> kedge.Record
+	29, // 41: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	4,  // 42: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2239,8 +2379,8 @@ func file_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   15,
+			NumEnums:      3,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -98,7 +98,7 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 		}
 	}
 	id := entry.GetSave()
-	if f := w.fact(entry.GetManifest()); f != nil && g.cat.Find(f.id).ViaStore {
+	if f := w.fact(entry.GetManifest()); f != nil && g.cat.Find(f.id).ViaStore() {
 		id = f.id
 	}
 	if id != 0 {

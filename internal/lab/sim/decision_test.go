@@ -78,13 +78,13 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 		newer, durable := 0, 0
 		for _, k := range cat.Checkpoints {
 			if k.Record.Id > id && w.counts(l, k) {
-				if newer++; k.Durable {
+				if newer++; k.Durable() {
 					durable++
 				}
 			}
 		}
-		cleaned := id < cat.Released && !cat.Find(id).Durable
-		if newer < int(w.settings.Keep) && !cleaned || cat.Find(id).Durable && durable < int(w.settings.KeepDurable) || cat.Pinned(id) || id == cat.Drain.Id || id == cat.Run.GetChosen() {
+		cleaned := id < cat.Released && !cat.Find(id).Durable()
+		if newer < int(w.settings.Keep) && !cleaned || cat.Find(id).Durable() && durable < int(w.settings.KeepDurable) || cat.Pinned(id) || id == cat.Drain.Id || id == cat.Run.GetChosen() {
 			w.violate("checkpoint %d was collected, with %d good ones after it, %d of them durable (pinned: %v)", id, newer, durable, cat.Pinned(id))
 		}
 		w.fact(id).expired = true
@@ -128,7 +128,7 @@ func (w *world) counts(l *leader, k *pb.Checkpoint) bool {
 			return false
 		}
 	}
-	return k.Saved && !k.Lost && !k.PassedOver && (k.Durable || l.domains(keeps(k.Record.Id)) >= 2)
+	return k.Saved() && !k.Lost() && !k.PassedOver && (k.Durable() || l.domains(keeps(k.Record.Id)) >= 2)
 }
 
 func (w *world) intactInStore(k *pb.Checkpoint) bool {
@@ -137,7 +137,7 @@ func (w *world) intactInStore(k *pb.Checkpoint) bool {
 			return false
 		}
 	}
-	return k.Durable
+	return k.Durable()
 }
 
 func holds(b *pb.Bundle, synced bool) func(*pb.Up) bool {

@@ -51,7 +51,7 @@ plant manifest-unannounced control/coordinator/drain.go 's/case catalog.Filled(k
 plant passed-pin-is-floor control/catalog/checkpoints.go 's/if !k.PassedOver {/if true {/'
 plant pins-ignored control/catalog/retain.go 's/pinned: c.Pinned(id)/pinned: false/'
 plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
-plant gaps-ignored control/catalog/policy.go 's/k.Saved && !k.Lost && !k.PassedOver && k.Record.Id/k.Saved \&\& !k.Lost \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
+plant gaps-ignored control/catalog/policy.go 's/k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id/k.Saved() \&\& !k.Lost() \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
 plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(k)/return alive(k)/'
 plant record-in-one-domain control/coordinator/save.go 's/countDomains(keepers) >= 2/countDomains(keepers) >= 1/'
 plant unsynced-commit control/coordinator/copies.go 's/(synced || !disk)/(synced || !disk || true)/' TestDisklessPartnersDoNotSaveTheBundleOfANodeWithADisk
@@ -65,7 +65,7 @@ plant job-mark-deleted format/ledger/jobmark.go 's/ && entry.ResetAt != 0 {/ || 
 plant one-witness control/coordinator/notices.go 's/c.mostOfRoster(keepsAll)/c.countOf(c.cat.Members, keepsAll) > 0/'
 plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/'
 plant replaced-run-resumes control/coordinator/runs.go 's/case c.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
-plant saved-before-durable control/coordinator/viastore.go 's/return k.GetViaStore() && /return false \&\& /'
+plant saved-before-durable control/coordinator/viastore.go 's/return k.ViaStore() && /return false \&\& /'
 plant rescued-too-soon control/coordinator/viastore.go 's/return c.stranded(k) && !slices/return c.stranded(k) || false \&\& !slices/' TestALentCopyIsNoDomainAndTheStoreStandsInOnceNoPeerCan
 plant fork-guessed control/catalog/fork.go 's/if theirs == nil {/if true {/'
 plant fork-never-decided control/catalog/fork.go 's/return EpochOf(latest) > /return false \&\& EpochOf(latest) > /'
@@ -75,7 +75,7 @@ plant members-unwitnessed control/coordinator/confirm.go 's/needed.members = c.c
 plant members-unheard-of control/coordinator/roster.go 's/if !witness.joining {/if true {/' TestANodeThatOnlyANoticeNamesJoinsTheRoster
 plant empty-disks-vouch control/coordinator/roster.go 's/m.Disk == 0 ||/true ||/'
 plant lent-copy-counts control/coordinator/copies.go 's/h.Lent && !lent ||/false \&\& !lent ||/'
-plant rollback-ahead-of-store control/catalog/rollback.go 's/k.ViaStore, k.Lone = true, true/k.ViaStore, k.Lone = source.Manifest, source.Manifest/'
+plant rollback-ahead-of-store control/catalog/rollback.go 's/k.Route = pb.Checkpoint_BY_STORE/if source.InStore() { & }/'
 plant pin-returns-unrecorded control/coordinator/unsaved_pins.go 's/witnessed := !c.cat.Unwitnessed ||/witnessed := true ||/'
 plant pin-never-owed control/coordinator/unsaved_pins.go 's/a.step); entry != nil {/a.step); false {/'
 exit $missed

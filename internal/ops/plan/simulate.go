@@ -175,7 +175,7 @@ func (r *run) save() {
 	r.tend()
 }
 
-func (r *run) whole(k *pb.Checkpoint) bool { return k.Durable || r.absent(r.known[k.Record.Id]) == 0 }
+func (r *run) whole(k *pb.Checkpoint) bool { return k.Durable() || r.absent(r.known[k.Record.Id]) == 0 }
 
 // tend collects, and starts a drain if the store is idle, as the leader does.
 func (r *run) tend() {
