@@ -8,8 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strconv"
-	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
@@ -20,16 +18,17 @@ import (
 // cut is where an output's records up to a label end.
 type cut struct {
 	Offset int64
-	Proven bool   // a later record begins there
-	Bytes  int64  // of the whole file
-	Bare   bool   // the launch has added lines, and none is a record
-	Next   string // the label of the later record, unless one before it has the set's own
+	Proven bool  // a later record begins there
+	Bytes  int64 // of the whole file
+	Bare   bool  // the launch has added lines, and none is a record
+	Beside beside
 }
 
 // cursor is how far an output has been searched for a record later than some key.
 type cursor struct {
 	mark               // of the bytes before it
 	key, newest string // of the search, and of the last record passed
+	beside      beside
 }
 
 // searches spares an output from being read twice.
@@ -68,8 +67,9 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	}
 	at, o := known.from(path, key), w.output[w.outputOf(path)]
 	var wrong error
+	var next string
 	// A line that only looks like a later record is given away by those after it, so the search goes on to the end.
-	end, err := o.scan(io.NewSectionReader(f, 0, info.Size()), at.Bytes, func(offset int64, label string) bool {
+	end, err := o.scan(io.NewSectionReader(f, 0, info.Size()), at.Bytes, func(offset int64, label, printed string) bool {
 		found := w.naming.key(label)
 		switch {
 		case offset < known.launched:
@@ -78,10 +78,11 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 		case found < max(at.newest, w.lister.start), c.Proven && found <= key:
 			wrong = errcode.New(errcode.Unsafe, "the records of %s fall back to %s at byte %d; %s, or narrow the mark %q", path, label, offset, resumeAdvice, o.mark)
 		case found <= key:
+			at.beside.pass(printed, found == at.newest)
 			at.newest = found
 		}
 		if found > key && !c.Proven {
-			c.Offset, c.Proven, c.Next = offset, true, label
+			c.Offset, c.Proven, next = offset, true, printed
 		}
 		return wrong == nil
 	})
@@ -89,9 +90,9 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 		return c, err
 	} else if !c.Proven {
 		c.Offset, c.Bare = end, at.newest == "" && end > known.launched
-	} else if at.newest == key {
-		c.Next = ""
 	}
+	c.Beside = at.beside
+	c.Beside.Next = next
 	if at.mark, _, err = markOf(path, c.Offset); err == nil {
 		at.key = key
 		known.cursors[key] = at
@@ -170,9 +171,8 @@ type bareLines struct {
 
 // mistrust objects to a cut if the output shows that its mark may not tell the rows before a set from those after it.
 func (s *Session) mistrust(c set, file located, at cut) objection {
-	if s.naming == byTime && roundsTo(at.Next, c.label) {
-		return objection{why: fmt.Sprintf("%s has a record of %s, which rounds to that label and so may belong to it; "+
-			"print the time with the same digits in both, or write a record at each set", file.path, at.Next), kind: short}
+	if why := at.Beside.blur(s.naming, c.label); why != "" {
+		return objection{why: file.path + " has " + why, kind: short}
 	} else if !at.Bare || !s.Flushed || c.proof == exited {
 		return objection{}
 	}
@@ -183,18 +183,4 @@ func (s *Session) mistrust(c set, file located, at cut) objection {
 		return objection{why: "no new line of " + file.path + " begins as its mark says, so some may be later than the set; correct the mark, unless they are a header"}
 	}
 	return objection{}
-}
-
-// roundsTo reports whether a number would read as label, if it were printed with as many digits.
-func roundsTo(number, label string) bool {
-	value, notNumber := strconv.ParseFloat(number, 64)
-	wanted, notLabel := strconv.ParseFloat(label, 64)
-	mantissa, _, hasExponent := strings.Cut(label, "e")
-	_, decimals, _ := strings.Cut(mantissa, ".")
-	notation := byte('f')
-	if hasExponent {
-		notation = 'e'
-	}
-	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(value, notation, len(decimals), 64), 64)
-	return notNumber == nil && notLabel == nil && rounded == wanted
 }

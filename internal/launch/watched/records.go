@@ -74,11 +74,11 @@ func compileOutput(text string, by naming) (o output, err error) {
 
 // scan visits the records from a line's offset on, until visit returns false. It returns the offset of that record. If it comes
 // to the end instead, it returns the offset of what may yet become a record: an unfinished line, or a mark's first lines.
-func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label string) bool) (end int64, err error) {
+func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label, printed string) bool) (end int64, err error) {
 	type begun struct {
-		offset int64
-		lines  int
-		label  string
+		offset         int64
+		lines          int
+		label, printed string
 	}
 	var marks []begun // that the last lines could be the start of, oldest first
 	lines := bufio.NewReaderSize(io.NewSectionReader(f, offset, math.MaxInt64-offset), markedBytes)
@@ -95,11 +95,11 @@ func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label
 			if texts == nil {
 				continue
 			} else if m.lines++; len(texts) > 1 {
-				m.label = labelOf(texts[1:])
+				m.label, m.printed = labelOf(texts[1:])
 			}
 			if m.lines < len(o.lines) {
 				going = append(going, m)
-			} else if !visit(m.offset, m.label) {
+			} else if !visit(m.offset, m.label, m.printed) {
 				return m.offset, nil
 			}
 		}
@@ -107,13 +107,15 @@ func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label
 	}
 }
 
-// labelOf takes a label's text, and perhaps the rest of its number.
-func labelOf(texts [][]byte) string {
+// labelOf takes a label's text, and perhaps the rest of its number. It also returns the two together.
+func labelOf(texts [][]byte) (label, printed string) {
 	if len(texts) == 1 || len(texts[1]) == 0 {
-		return fortranExponent.Replace(string(texts[0]))
+		label = fortranExponent.Replace(string(texts[0]))
+		return label, label
 	}
-	step, _ := strconv.ParseFloat(fortranExponent.Replace(string(texts[0])+string(texts[1])), 64) // an infinite one is refused like a fraction
-	return strconv.FormatFloat(step, 'f', -1, 64)
+	printed = fortranExponent.Replace(string(texts[0]) + string(texts[1]))
+	step, _ := strconv.ParseFloat(printed, 64) // an infinite one is refused like a fraction
+	return strconv.FormatFloat(step, 'f', -1, 64), printed
 }
 
 // readLine returns as much of a whole line as the reader's buffer holds.

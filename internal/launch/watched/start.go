@@ -95,7 +95,7 @@ func (w *watcher) laterRecord(path, key string) (offset int64, label string, err
 	}
 	defer f.Close()
 	key = cmp.Or(key, w.naming.key("0"))
-	offset, err = w.output[w.outputOf(path)].scan(f, 0, func(_ int64, text string) bool {
+	offset, err = w.output[w.outputOf(path)].scan(f, 0, func(_ int64, text, _ string) bool {
 		if found := w.naming.key(text); found > key || len(found) != len(key) {
 			label = text
 		}
