@@ -23,4 +23,4 @@ A watched program calls no agent. Its first set is refused instead, if the scrip
 since Slurm may put a rank on another node than the stand-in did, where it would find no file and begin again. Porting upgrade-moves-rank-from-files showed that the design had missed this.
 
 At first [several old scripts escaped](bugs/old-scripts-not-refused.md), and [a plain srun outlived a crash](bugs/plain-srun-outlives-crash.md).
-One that uses `kedge launch` for something else, but not for a model that never calls Kedge, [is still not refused](bugs/half-ported-script-loses-rank.md).
+One that uses `kedge launch` for something else, but not for a watched model, [is refused once it writes on a spare](bugs/half-ported-script-loses-rank.md).

@@ -16,8 +16,14 @@ If only some of its times lie in the launch, the writer is unknown: it may be th
 If one file of a set is the job's, all are. Otherwise, if one file's writer is unknown, so is the set's.
 A note that was made with other patterns may lack input, so by it no file is surely the job's.
 
-A watcher that sees the program gone appends that to the note, and every later change is the user's. If it died, ranks may have written on,
-so the next three seconds count as the job's too, and for five minutes the writer is unknown.
+A watcher that knows the program to be gone from every node appends that to the note, and every later change is the user's. If nobody saw the end, the writer of any later change is unknown.
+Up to 0.4.0 the next three seconds counted as the job's, and all after five minutes as the user's. Both were guesses, and the first [took a user's input](bugs/input-brought-just-after-death.md).
+
+A requeued job has nobody to ask, but Slurm has a fact for it: a requeue sets the job's time of submission anew, once the last run has ended. So the same job's turn lasted until then.
+To call everything the job's after a requeue would take the input that a user brings while the job is held. That time is in whole seconds and by the controller's clock, so it is as good as the site's clocks.
+A new submission after an unseen death has no such fact. It stops if a whole set changed after the note's last second.
+
+The note holds its last time as text. Its own modification time would move with any `touch` or copy.
 
 `kedge files` has no process that lives as long as the launch, and 0.3.0 never touched its notes. There the writer is unknown too. With an unknown writer, the
 command stops and names the way on. So it does when the job has changed or removed its own input, which no note can bring back.

@@ -5,7 +5,11 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strconv"
 	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/launch/firststart"
 )
 
 // jobVariable passes what identifyJob has found on to the guards.
@@ -41,4 +45,17 @@ func identifyJob(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, os.Setenv(jobVariable, name))
+}
+
+// turn names this Slurm job for its start notes. A requeue gives a job a new time of submission, once its last run has ended.
+func (c *Config) turn(ctx context.Context) (t firststart.Turn, err error) {
+	if t.Job = slurmJob(); !c.watching() || envInt("SLURM_RESTART_COUNT") == 0 {
+		return t, nil
+	}
+	out, err := slurmCommand(ctx, "squeue", "--noheader", "--format=%V", "--jobs="+t.Job)
+	first, _, _ := strings.Cut(out, "\n") // of the components
+	if unix, unlisted := strconv.ParseInt(first, 10, 64); unlisted == nil {
+		t.Requeued = time.Unix(unix+1, 0) // Slurm drops the fraction
+	}
+	return t, err
 }

@@ -41,6 +41,7 @@ type layout struct {
 	slots        []string
 	incarnations map[string]uint64 // of the slots' agents, at the last launch
 	removed      []string          // by the scheduler
+	used         map[string]bool   // by any launch
 	shunned      map[string]bool   // replaced for being late; used again only as a last resort
 
 	leader, formerLeader string
@@ -295,9 +296,20 @@ func (l *layout) occupy(status *pb.Status) []*pb.Hello {
 	l.incarnations = make(map[string]uint64, len(l.slots))
 	for slot, name := range l.slots {
 		hellos[slot] = nodes[name].Hello
-		l.incarnations[name] = hellos[slot].Incarnation
+		l.incarnations[name], l.used[name] = hellos[slot].Incarnation, true
 	}
 	return hellos
+}
+
+// idle returns the nodes that the job still has, and that have no slot. One whose agent is down may yet run ranks.
+func (l *layout) idle(status *pb.Status) (all []idleNode) {
+	nodes, taken := byName(status), positions(slices.Concat(l.slots, l.removed))
+	for _, name := range l.pool(nodes) {
+		if _, is := taken[name]; !is {
+			all = append(all, idleNode{cmp.Or(nodes[name].GetHello(), &pb.Hello{Name: name, Host: name}), l.used[name]})
+		}
+	}
+	return all
 }
 
 func pickSpare(nodes map[string]*pb.NodeStatus, gone string, spares []string) string {

@@ -151,6 +151,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		}
 
 		d := s.decide(o)
+		r.site.heard.Store(s.last)
 		for _, e := range d.events {
 			r.emit(e)
 			if e.Kind == "launch" {

@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/outputs"
 )
@@ -36,6 +37,9 @@ type site struct {
 	input      *input
 	scratch    string // holds what a launcher reads at its start
 	outputs    *outputs.Keeper
+
+	slurmTurn firststart.Turn
+	heard     atomic.Pointer[pb.Status] // the last
 
 	afterFinish  bool        // the store's last `kedge run` finished
 	stayed       uint64      // what its stayingScript gave

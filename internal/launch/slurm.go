@@ -31,6 +31,9 @@ func (s *site) openSlurm(ctx context.Context, emit func(Event)) (err error) {
 	if err := identifyJob(ctx); err != nil {
 		return err
 	}
+	if s.slurmTurn, err = s.turn(ctx); err != nil {
+		return err
+	}
 	if s.limit, err = followTimeLimit(ctx, emit); err != nil {
 		return err
 	}

@@ -64,6 +64,7 @@ type plan struct {
 	run    string
 	number int // 1 for the first
 	nodes  []*pb.Hello
+	idle   []idleNode
 	counts []int // of each node's ranks
 	renew  bool  // ranks of an earlier launch may still have a watched job's outputs open
 }
@@ -125,7 +126,7 @@ func newSupervisor(c Config, shape shape, name string, now time.Time) *superviso
 	shape.watched = c.watching()
 	return &supervisor{
 		Config: c, name: name, since: now,
-		layout:   layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
+		layout:   layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}, used: map[string]bool{}},
 		narrator: narrator{missed: map[string]bool{}, disks: map[string]bool{}},
 		pulse:    pulse{hangAfter: c.HangAfter, toTheEnd: shape.direct && c.HangAfter > 0},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.watching()},
@@ -337,7 +338,7 @@ func (s *supervisor) launch() {
 	if s.launches++; s.launches == 1 {
 		s.first = s.status
 	}
-	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), renew: s.strays}
+	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), idle: s.layout.idle(s.status), renew: s.strays}
 	s.out.launch, s.before, s.waitingFor, s.ownRun = p, s.status, "", p.run
 	s.narrator.resumed, s.signalled = 0, stepSignals{}
 	s.pulse.start(s.now)

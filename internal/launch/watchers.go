@@ -62,11 +62,14 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string
 	if err := s.startWatchers(w, p, append(slices.Clip(env), fmt.Sprint(watched.AfterFinishVariable, "=", s.afterFinish))); err != nil {
 		return failed(err)
 	}
+	lookouts := s.postLookouts(ctx, p, env)
 	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.run, Store: s.Store, Ranks: len(p.byRank()),
-		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Say: func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
+		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.slurmTurn,
+		Say: func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
 	if err != nil {
 		return failed(err)
 	}
+	defer session.Leave()
 	restored, err := session.Restore(ctx)
 	if err != nil {
 		return failed(err)
@@ -102,37 +105,39 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string
 func (s *site) startWatchers(w *watchers, p plan, env []string) error {
 	defer w.started()
 	links := map[*pb.Hello]*watched.Link{}
-	start := func(cmd *exec.Cmd, start func() error, nodes ...*pb.Hello) error {
-		orders, err := cmd.StdinPipe()
+	for _, nodes := range s.watcherGroups(p.nodes) {
+		link, err := s.startWatcher(w, nodes, env, s.Stderr)
 		if err != nil {
 			return err
 		}
-		reports, written, err := os.Pipe()
-		if err != nil {
-			return err
-		}
-		defer written.Close()
-		w.orders, w.reports = append(w.orders, orders), append(w.reports, reports)
-		cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Environ(), env...), written, s.Stderr
-		link := watched.NewLink(orders, reports)
 		for _, node := range nodes {
 			links[node] = link
-		}
-		return w.add("a watcher", cmd, start)
-	}
-	for _, nodes := range s.watcherGroups(p.nodes) {
-		cmd, begin, err := s.watcherCommand(nodes, env)
-		if err == nil {
-			err = start(cmd, begin, nodes...)
-		}
-		if err != nil {
-			return err
 		}
 	}
 	for _, node := range p.nodes {
 		w.nodes = append(w.nodes, watched.Node{Name: s.watcherName(node), Socket: node.Socket, Link: links[node]})
 	}
 	return nil
+}
+
+// startWatcher adds one command to w, which runs a watcher on each of the nodes.
+func (s *site) startWatcher(w *watchers, nodes []*pb.Hello, env []string, stderr io.Writer) (*watched.Link, error) {
+	cmd, start, err := s.watcherCommand(nodes, env)
+	if err != nil {
+		return nil, err
+	}
+	orders, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	reports, written, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer written.Close()
+	w.orders, w.reports = append(w.orders, orders), append(w.reports, reports)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Environ(), env...), written, stderr
+	return watched.NewLink(orders, reports), w.add("a watcher", cmd, start)
 }
 
 // watcherGroups returns the nodes that each command serves. In Slurm, that is a step for each component.

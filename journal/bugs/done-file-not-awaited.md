@@ -15,7 +15,7 @@ But it was just as torn with `--done 'done.{step}'` and no `done.3`, because eit
 
 **Not taken.** Kedge could mistrust a set that it has seen open under a later label. But it may first look after the death, so the answer would depend on when it looks.
 
-**Not closed.** Without `--done`, or a check that reads the values, the last row is still torn. The manual says so beside the flag.
+Without `--done`, the last row was [closed later](death-closes-torn-set.md).
 
 ## A set that is rewritten during a save
 

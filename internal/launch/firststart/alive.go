@@ -1,6 +1,8 @@
 package firststart
 
 import (
+	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -9,26 +11,32 @@ import (
 
 const touchEvery = time.Second
 
-// Keeper touches a note for as long as its launch lives. It holds the file
-// open, so it never touches the note of a later launch.
+// Keeper writes in a note until when its launch has lived. It holds the file
+// open, so it never writes in the note of a later launch.
 type Keeper struct {
 	file    *os.File
+	end     int64 // of the note as it was written
 	stop    chan struct{}
 	stopped chan struct{}
 }
 
-// Keep starts to touch a note that this launch has written.
+// Keep starts to do so for a note that this launch has written.
 func Keep(path string) (*Keeper, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|unix.O_NOFOLLOW, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_NOFOLLOW, 0)
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{file, make(chan struct{}), make(chan struct{})}
+	end, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	k := &Keeper{file, end, make(chan struct{}), make(chan struct{})}
 	go func() {
 		defer close(k.stopped)
 		for {
-			// With no time given, the clock is that of the file system. A touch that fails looks like a death.
-			_ = unix.Futimes(int(file.Fd()), nil)
+			k.sign("")
+			_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // for a power cut to lose little; it does not wait
 			select {
 			case <-k.stop:
 				return
@@ -39,11 +47,21 @@ func Keep(path string) (*Keeper, error) {
 	return k, nil
 }
 
-// End stops the touching. If the program is known to have gone, all later changes are the user's.
+// sign writes the time by the file system's own clock. A failure looks like a death.
+func (k *Keeper) sign(more string) {
+	var stat unix.Stat_t
+	if fd := int(k.file.Fd()); unix.Futimes(fd, nil) == nil && unix.Fstat(fd, &stat) == nil {
+		_, _ = k.file.WriteAt(fmt.Appendf(nil, `{"alive_ns":%19d}%s`, stat.Mtim.Nano(), more), k.end)
+	}
+}
+
+// End signs for the last time. If the program is known to have gone, all later changes are the user's.
 func (k *Keeper) End(programGone bool) {
 	close(k.stop)
 	if <-k.stopped; programGone {
-		_, _ = k.file.WriteString(`{"ended":true}`) // without it, the launch is taken to have died
+		k.sign(`{"ended":true}`)
+	} else {
+		k.sign("")
 	}
 	k.file.Close()
 }

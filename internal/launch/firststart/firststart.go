@@ -4,6 +4,7 @@ package firststart
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -21,25 +22,28 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// If nobody saw a job end, these count from the last touch of its note.
-const (
-	dying      = 3 * touchEvery  // it may have lived on until the next touch was overdue
-	straggling = 5 * time.Minute // its ranks may have written on, and the user may have begun to
-)
+// Turn says which launches follow one another with no turn for the user in between.
+type Turn struct {
+	Launcher string // the `kedge run`, if any
+	Job      string // the scheduler's, if any
+	// Requeued is by when the scheduler had ended that job's last run, if it has put the job back in its queue.
+	Requeued time.Time
+}
 
 // Note is the part of a stored note that this package judges by. Its users embed it.
 type Note struct {
 	Store    string           `json:"store,omitempty"`
 	Launcher string           `json:"launcher,omitempty"` // the `kedge run`, if any
+	Job      string           `json:"job,omitempty"`      // the scheduler's, if any
 	Inputs   map[string]int64 `json:"inputs,omitempty"`   // the version of each file, by Key; 0 for a directory
 	BeganNs  int64            `json:"began_ns,omitempty"` // 0 unless the launch kept the note alive
-	Ended    bool             `json:"ended,omitempty"`    // the program had gone when the note was last touched
+	AliveNs  int64            `json:"alive_ns,omitempty"` // until when it is known to have lived
+	Ended    bool             `json:"ended,omitempty"`    // the program had gone by then
 
 	// Partial is for its reader to set, if the Inputs may lack files that were there, because they were looked for in another way.
 	Partial bool `json:"-"`
 
-	dir     string // that holds the note
-	aliveNs int64
+	dir string // that holds the note
 }
 
 // LauncherOf returns what the launches of one `kedge run` have in common. They are named NAME-N.
@@ -54,8 +58,8 @@ func Key(path string) string {
 }
 
 // Begin returns the note of a launch that starts from these versions of files.
-func Begin(store, launcher string, versions map[string]int64) Note {
-	n := Note{Store: store, Launcher: launcher, Inputs: map[string]int64{}}
+func Begin(store string, turn Turn, versions map[string]int64) Note {
+	n := Note{Store: store, Launcher: turn.Launcher, Job: turn.Job, Inputs: map[string]int64{}}
 	for path, version := range versions {
 		n.Inputs[Key(path)] = version
 	}
@@ -76,10 +80,11 @@ func Read(path string, into interface{ note() *Note }) (found bool, err error) {
 	if err := values.Decode(into); err != nil {
 		return false, errcode.New(errcode.Invalid, "read %s: %w; check the restart files, and delete that file", path, err)
 	}
-	_ = values.Decode(into) // what End has appended, unless that was cut short
+	_, _ = values.Decode(into), values.Decode(into) // what a Keeper has appended, unless that was cut short
 	info, err := os.Stat(path)
 	if err == nil {
-		into.note().dir, into.note().aliveNs = filepath.Dir(path), info.ModTime().UnixNano()
+		n := into.note()
+		n.dir, n.AliveNs = filepath.Dir(path), cmp.Or(n.AliveNs, info.ModTime().UnixNano()) // 0.4.0 only touched its notes
 	}
 	return true, err
 }
@@ -94,23 +99,27 @@ const (
 	Job
 )
 
-// WriterOf says who has changed path since the note, for a launch by launcher.
-func (n *Note) WriterOf(path, launcher string) Writer {
+// WriterOf says who has changed path since the note. A change is the job's if it came while the job is known
+// to have had the turn, and the user's if the job is known to have ended by then.
+func (n *Note) WriterOf(path string, turn Turn) Writer {
 	var stat unix.Stat_t
 	switch {
-	case launcher != "" && launcher == n.Launcher:
-		return Job // between its launches, nobody else has a turn
+	case turn.Launcher != "" && turn.Launcher == n.Launcher:
+		return Job
 	case n.BeganNs == 0 || unix.Lstat(path, &stat) != nil:
 		return Unknown
 	}
-	surely, maybe := n.aliveNs, n.aliveNs
-	if !n.Ended {
-		surely, maybe = surely+int64(dying), maybe+int64(straggling)
+	until := n.AliveNs
+	if !n.Ended && turn.Job == n.Job && !turn.Requeued.IsZero() {
+		until = max(until, turn.Requeued.UnixNano())
 	}
-	switch changed, modified := stat.Ctim.Nano(), stat.Mtim.Nano(); {
-	case changed <= surely && !n.Partial && n.settledBy(filepath.Dir(path), surely):
+	changed, modified := stat.Ctim.Nano(), stat.Mtim.Nano()
+	switch settled := changed <= until && n.settledBy(filepath.Dir(path), until); {
+	case settled && !n.Partial:
 		return Job
-	case n.BeganNs <= changed && changed <= surely && !n.Partial, n.BeganNs <= modified && modified <= maybe:
+	case !settled && !n.Ended:
+		return Unknown // ranks may have written on, and the user may have begun to
+	case n.BeganNs <= changed && changed <= until && !n.Partial, n.BeganNs <= modified && modified <= until:
 		return Unknown // the job's after a chmod looks like one that was written elsewhere meanwhile, and moved in
 	}
 	return User
@@ -137,7 +146,7 @@ type Changes struct {
 
 // Compare judges the present versions of a directory's files. New files to which
 // setOf gives the same name, other than "", are all the job's if one is.
-func (n *Note) Compare(now map[string]int64, launcher string, setOf func(path string) string) (c Changes) {
+func (n *Note) Compare(now map[string]int64, turn Turn, setOf func(path string) string) (c Changes) {
 	isNew := func(path string) bool {
 		_, is := now[path]
 		_, was := n.Inputs[Key(path)]
@@ -159,13 +168,13 @@ func (n *Note) Compare(now map[string]int64, launcher string, setOf func(path st
 	for _, path := range paths {
 		if present[Key(path)] = true; isNew(path) {
 			group := groupOf(topOf(path))
-			writers[group] = max(writers[group], n.WriterOf(path, launcher))
+			writers[group] = max(writers[group], n.WriterOf(path, turn))
 		}
 	}
 	for _, path := range paths {
 		writer, jobs := writers[groupOf(path)], &c.Written
 		if !isNew(path) && now[path] != n.Inputs[Key(path)] {
-			writer, jobs = n.WriterOf(path, launcher), &c.Overwritten
+			writer, jobs = n.WriterOf(path, turn), &c.Overwritten
 		} else if !isNew(path) || topOf(path) != path {
 			continue
 		}

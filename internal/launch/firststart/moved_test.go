@@ -53,9 +53,9 @@ func TestFilesThatMayHaveComeWithTheirDirectory(t *testing.T) {
 			require.NoError(t, c.before())
 			n.BeganNs = tick(t)
 			require.NoError(t, c.during())
-			n.aliveNs = tick(t)
+			n.AliveNs = tick(t)
 			require.NoError(t, c.after())
-			require.Equal(t, c.want, n.Compare(map[string]int64{set: 0, set + "/u": 1}, "b", func(string) string { return "" }))
+			require.Equal(t, c.want, n.Compare(map[string]int64{set: 0, set + "/u": 1}, Turn{Launcher: "b"}, func(string) string { return "" }))
 		})
 	}
 }

@@ -75,7 +75,7 @@ func (w *watcher) firstState(dir string) (marks map[string]mark, stale []string,
 			marks[output] = m // it is cut by its records instead
 		}
 	}
-	first.Note = firststart.Begin(w.Store, firststart.LauncherOf(w.Run), versions)
+	first.Note = firststart.Begin(w.Store, w.Turn, versions)
 	first.BeganNs = time.Now().UnixNano()
 	return marks, stale, w.keepFirst(dir, first, path)
 }
@@ -83,12 +83,11 @@ func (w *watcher) firstState(dir string) (marks map[string]mark, stale []string,
 // takeBack takes what earlier launches wrote out of now and versions, and returns its paths.
 // Between two runs the user may have brought restart files to start from, or replaced an output.
 func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, notePath string) (stale []string, err error) {
-	launcher := firststart.LauncherOf(w.Run)
 	refuse := func(format string, args ...any) error {
 		return errcode.New(errcode.Unsafe, "%s; check the restart files and outputs, and delete %s to start from them as they are", fmt.Sprintf(format, args...), notePath)
 	}
 	before.Partial = !slices.Equal(sorted(before.Restart), sorted(now.Restart))
-	c := before.Compare(versions, launcher, func(path string) string { n, _ := w.parse(path); return n.key })
+	c := before.Compare(versions, w.Turn, func(path string) string { n, _ := w.parse(path); return n.key })
 	stale = c.Written
 	// An input whose name no later set takes stays, whoever has changed it.
 	c.Unknown = slices.DeleteFunc(c.Unknown, func(path string) bool {
@@ -117,7 +116,7 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	for output, m := range now.Marks {
 		old, existed := before.Marks[output]
 		replaced := existed && old.Bytes > 0 && !old.describes(output)
-		if replaced && len(c.Brought) == 0 && before.WriterOf(output, launcher) == firststart.Job {
+		if replaced && len(c.Brought) == 0 && before.WriterOf(output, w.Turn) == firststart.Job {
 			now.Marks[output], w.begunAnew = old, append(w.begunAnew, output)
 		} else if replaced || old.Bytes == m.Bytes {
 			continue
@@ -178,7 +177,7 @@ func (w *watcher) keepFirst(dir string, first *firstNote, old string) error {
 // retireFirst deletes the note of a job that has a checkpoint. If that job ever has
 // none again, the user has cleared its store, and means to start from the files.
 func (w *watcher) retireFirst() {
-	w.endFirst()
+	w.endFirst(false)
 	for _, dir := range where(w.dirs(), w.cares) {
 		if first, path, _ := w.readFirst(dir); first != nil {
 			os.Remove(path) // the next launch tries again
@@ -186,8 +185,19 @@ func (w *watcher) retireFirst() {
 	}
 }
 
-func (w *watcher) endFirst() {
-	gone := len(w.first) > 0 && len(w.processes()) == 0
+// leaveFirst ends the notes as the watcher leaves. A program that was signalled with it gets a moment to go.
+func (w *watcher) leaveFirst() {
+	if len(w.first) == 0 {
+		return
+	}
+	goneHere := len(w.processes()) == 0
+	for began := time.Now(); !goneHere && time.Since(began) < closeWait/2; goneHere = len(w.processes()) == 0 {
+		time.Sleep(leaversEvery)
+	}
+	w.endFirst(goneHere && (w.Size == 1 || w.programGone.Load()))
+}
+
+func (w *watcher) endFirst(gone bool) {
 	for _, keeper := range w.first {
 		keeper.End(gone)
 	}

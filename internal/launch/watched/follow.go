@@ -51,7 +51,10 @@ func (s *Session) Follow(ctx context.Context, finished <-chan struct{}) error {
 }
 
 func (s *Session) finish(ctx context.Context) error {
+	s.ended = true
 	if err := s.saveNewest(ctx, true); err != nil {
+		return err
+	} else if err := s.lookElsewhere(ctx); err != nil {
 		return err
 	} else if unsaved, why := s.ledger.count(waiting, short, gone, partial, outage); unsaved > 0 {
 		return errcode.New(errcode.Unsafe, "the program exited with 0, but %s", why)
@@ -173,6 +176,9 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 }
 
 func (s *Session) commit(ctx context.Context, c set, own shape) (objection, error) {
+	if err := s.lookElsewhere(ctx); err != nil {
+		return objection{}, err
+	}
 	o := order{Verb: commit, Step: c.step, Label: c.label, Read: s.resumed == readSet}
 	if s.resumed == unreadSet && s.naming != byStep {
 		o.Hold = "the job was not seen to read the set that it was given, so its next set may not continue that"
@@ -199,13 +205,20 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	return objection{}, err
 }
 
+func (s *Session) lookElsewhere(ctx context.Context) error {
+	if s.Elsewhere == nil {
+		return nil
+	}
+	return s.Elsewhere(ctx, s.shared)
+}
+
 // inspect returns the files of a set that are in each node's care. With lengths, it also has the outputs marked.
 func (s *Session) inspect(ctx context.Context, key string, lengths []map[string]int64) (files [][]slice, against objection, err error) {
 	reports, err := s.ask(ctx, func(i int) order {
 		if lengths == nil {
-			return order{Verb: inspect, Key: key}
+			return order{Verb: inspect, Key: key, Ended: s.ended}
 		}
-		return order{Verb: reinspect, Key: key, Lengths: lengths[i]}
+		return order{Verb: reinspect, Key: key, Ended: s.ended, Lengths: lengths[i]}
 	})
 	return filesIn(reports), s.objections(reports), err
 }

@@ -18,8 +18,8 @@ type inspection struct {
 	files []slice
 }
 
-// inspect lists a set anew, since only now are its names and sizes final.
-func (w *watcher) inspect(key string) (r report, err error) {
+// inspect lists a set anew, since only now are its names and sizes final. With ended, the program has exited with 0.
+func (w *watcher) inspect(key string, ended bool) (r report, err error) {
 	if w.naming == byRename {
 		key = ""
 	}
@@ -27,8 +27,11 @@ func (w *watcher) inspect(key string) (r report, err error) {
 		n, _ := w.parse(path)
 		return n.whole && !n.marker && n.key == key
 	}
-	if open := openForWriting(w.processes(), w.leadingDirs(), inSet); len(open) > 0 {
+	all := openForWriting(w.processes(), w.leadingDirs(), w.isRestart)
+	if open, doubt := where(all, inSet), w.overlaps.doubt(key, all); len(open) > 0 {
 		return report{Against: slices.Min(open) + " is still open"}, nil
+	} else if doubt != "" && !ended {
+		return report{Against: doubt}, nil
 	} else if err := w.lister.list(); err != nil {
 		return r, err
 	}

@@ -153,7 +153,7 @@ func (j *trial) launch(run string, ordersLeft int) (from int, flaw string, err e
 		w.connect = func(client.Options) (keeper, error) {
 			return &shelf{trial: j, node: node, names: map[string]bool{}}, nil
 		}
-		w.processes, w.vacate = func() []string { return j.processes }, func() error { return nil }
+		w.processes, w.vacate = func() []string { return j.processes[:min(len(j.processes), len(j.ranks))] }, func() error { return nil }
 		watchers, s.Nodes = append(watchers, w), append(s.Nodes, Node{Name: fmt.Sprint("node", node)})
 		defer w.close()
 	}

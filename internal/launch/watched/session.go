@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/firststart"
 )
 
 // Config describes one launch of a watched program.
@@ -25,6 +26,9 @@ type Config struct {
 	Say      func(text string)
 	// Admit, if set, may refuse each save. It is told whether some of the files are on the nodes' own storage.
 	Admit func(onNodes bool) error
+	// Elsewhere, if set, fails if the program has written its files on other nodes than these. It is told the directories that these share.
+	Elsewhere func(ctx context.Context, shared []string) error
+	Turn      firststart.Turn
 }
 
 // Node is where a watcher runs, as Serve under that name. Nodes may share a Link.
@@ -50,6 +54,7 @@ type Session struct {
 	ask             func(ctx context.Context, orderFor func(node int) order) ([]report, error)
 	arrived         chan arrival
 	stirred         bool     // some node's sets have changed since the last look
+	ended           bool     // the program has exited with 0
 	shared          []string // directories
 	step            int64    // of the newest checkpoint, or -1
 	whole           shape    // of that, or else of the starting set
@@ -79,6 +84,7 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.Turn.Launcher = firststart.LauncherOf(c.Run)
 	s := &Session{Config: c, matcher: m, arrived: make(chan arrival, len(c.Nodes)), bare: map[located]bareLines{}, strays: strays{shapes: map[string]bool{}}}
 	s.ask, s.ledger = s.askByLinks, ledger{entries: map[string]*entry{}, say: c.Say}
 	links, numbers := map[*Link]bool{}, map[string]int{}
@@ -159,6 +165,16 @@ func (s *Session) hear(a arrival) error {
 	return nil
 }
 
+// Leave tells the first node, which has the shared directories' start notes, that the program has gone from every node.
+func (s *Session) Leave() {
+	sent := make(chan error, 1) // without it, the launch is taken to have died
+	go func() { sent <- s.Nodes[0].Link.orders.send(s.Nodes[0].Name, order{Verb: leave}) }()
+	select {
+	case <-sent:
+	case <-time.After(closeWait):
+	}
+}
+
 // HasLocalOutputs reports whether some output is on the nodes' own storage. It is known once the session has restored.
 func (s *Session) HasLocalOutputs() bool {
 	return slices.ContainsFunc(s.output, func(p output) bool { return !slices.Contains(s.shared, p.dir) })
@@ -178,7 +194,7 @@ func (s *Session) carer(node int, path string) int {
 func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	job := ownerOf(s.Store, s.Restart)
 	_, err = s.ask(ctx, func(i int) order {
-		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job}}
+		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job, s.Turn}}
 	})
 	if err != nil {
 		return nil, err

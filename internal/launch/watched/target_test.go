@@ -16,7 +16,7 @@ func watcherOf(t *testing.T, p Patterns) *watcher {
 	var err error
 	w.matcher, err = p.compile()
 	require.NoError(t, err)
-	t.Cleanup(w.endFirst)
+	t.Cleanup(w.leaveFirst)
 	return w
 }
 

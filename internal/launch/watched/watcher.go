@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/client"
@@ -30,6 +31,7 @@ type watcher struct {
 	poll      <-chan time.Time     // nil until the program may start
 	told      time.Time            // of the lister's last change that the Session knows of
 	renames   *renames             // to a fixed name
+	overlaps  *overlaps            // nil if a marker or a rename says when a set is finished
 	present   stamp                // of the file with that name, at the last poll
 	readers   events               // of the restored files
 	saved     *record              // that was restored
@@ -43,6 +45,8 @@ type watcher struct {
 	marks     map[string]mark // of the outputs in this node's care, at the last set
 	marked    map[string]stamp
 	recounts  map[string]recount
+
+	programGone atomic.Bool // from every node
 }
 
 // keeper is what a watcher needs of the client library.
@@ -71,18 +75,24 @@ func newWatcher() *watcher {
 
 // Serve is the watcher of a node, until its orders end.
 func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer) {
-	out, queue := &sender{w: reports}, make(chan order, 1)
+	w, out, queue := newWatcher(), &sender{w: reports}, make(chan order, 1)
 	ctx, ended := context.WithCancel(ctx)
 	defer ended()
 	go func() {
 		defer ended()
 		// The Session learns of an error from this process's exit.
-		_ = receive(orders, func(to string) bool { return to == node || to == everyNode }, func(_ string, o order) { queue <- o })
+		_ = receive(orders, func(to string) bool { return to == node || to == everyNode }, func(_ string, o order) {
+			if o.Verb == leave {
+				w.programGone.Store(true)
+			} else {
+				queue <- o
+			}
+		})
 	}()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		newWatcher().serve(ctx, queue, func(r report) error { return out.send(node, r) })
+		w.serve(ctx, queue, func(r report) error { return out.send(node, r) })
 	}()
 	<-ctx.Done()
 	select {
@@ -117,7 +127,8 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 }
 
 func (w *watcher) close() {
-	w.endFirst()
+	w.leaveFirst()
+	w.overlaps.close()
 	w.removeSigns()
 	w.readers.Close()
 	if w.renames != nil {
@@ -169,7 +180,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		r.Read = w.sawReader()
 	case inspect:
 		// What the program has flushed on this node must be seen on the one that searches it.
-		if r, err = w.inspect(o.Key); err == nil && w.Flushed {
+		if r, err = w.inspect(o.Key, o.Ended); err == nil && w.Flushed {
 			err = w.syncOutputs()
 		}
 	case check:
@@ -179,7 +190,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case stage:
 		return w.stage(o.Slices)
 	case reinspect:
-		if r, err = w.inspect(o.Key); err == nil && r.Against == "" {
+		if r, err = w.inspect(o.Key, o.Ended); err == nil && r.Against == "" {
 			r.Against, err = w.markOutputs(o.Lengths)
 		}
 	case commit:
@@ -190,6 +201,8 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		w.discard()
 	case release:
 		return w.release(o.Key, o.Superseded)
+	case lookOut:
+		return newestOwn(o.Greeting, o.Shared)
 	}
 	return r, err
 }
@@ -208,7 +221,9 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	l.start, l.strays, l.changed = floor, map[string]bool{}, time.Now()
 	if w.naming != byRename {
 		l.sequence = sequence{highest: map[part]string{}, witnesses: map[string]witness{}}
-		err = l.release(floor)
+		if err = l.release(floor); err == nil && w.Done == "" {
+			w.overlaps, err = hearOverlaps(w.matcher, floor, w.cares)
+		}
 	} else if w.renames, err = hearRenames(w.fixedName(), w.news); err == nil {
 		r.Version, err = w.version()
 	}
@@ -236,6 +251,7 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 	for _, s := range w.searches {
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
 	}
+	w.overlaps.release(floor)
 	err = w.lister.release(floor)
 	if err := w.lister.prune(superseded); err != nil {
 		r.Notes = []string{"could not prune an old set: " + err.Error()}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/firststart"
 )
 
 // verb is what an order asks of a watcher. Every watcher answers each, before any gets the next.
@@ -37,6 +38,8 @@ const (
 	commit                // save what was staged
 	discard               // or drop it
 	release               // forget the sets up to one
+	lookOut               // on a node with no ranks: say what was last written there
+	leave                 // the program has gone; this alone has no answer
 )
 
 type order struct {
@@ -44,6 +47,7 @@ type order struct {
 	Greeting   greeting         // begin
 	Shared     []string         // prepare: the directories that every node sees
 	Key        string           // of the set that the order is about
+	Ended      bool             // the inspections: the program has exited with 0
 	Label      string           // commit
 	Step       int64            // commit
 	Hold       string           // commit: why the checkpoint before it must be pinned
@@ -60,6 +64,7 @@ type greeting struct {
 	Rank, Size         int
 	NodeWait           time.Duration
 	Owner              owner
+	Turn               firststart.Turn
 }
 
 // report is a watcher's answer to an order, or else only its news.
@@ -84,6 +89,8 @@ type report struct {
 	Files   []slice           // settle and the inspections: those in its care, whole
 	Checker string            // check: the one that ran
 	Cuts    map[string]cut    // search: of the outputs in its care
+	Newest  string            // lookOut: a file
+	Age     time.Duration     // of its last change
 
 	Against string // why the set cannot be saved now
 	Kind    kind   // of that

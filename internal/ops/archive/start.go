@@ -39,7 +39,7 @@ func startAlike(ctx context.Context, dir, location string, asIs bool) (old strin
 			return old, err
 		}
 	}
-	return old, note{Note: firststart.Begin(location, launcher, now), Launch: thisLaunch()}.write(ctx, dir)
+	return old, note{Note: firststart.Begin(location, firststart.Turn{Launcher: launcher}, now), Launch: thisLaunch()}.write(ctx, dir)
 }
 
 // writtenSinceStart returns what the job has added to dir, and fails if taking that away would not give its first state.
@@ -63,7 +63,7 @@ func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]
 		now = maps.Clone(now)
 		maps.DeleteFunc(now, func(_ string, version int64) bool { return version == 0 })
 	}
-	c := before.Compare(now, launcher, func(string) string { return "" })
+	c := before.Compare(now, firststart.Turn{Launcher: launcher}, func(string) string { return "" })
 	if len(slices.Concat(c.Overwritten, c.Unknown, c.Gone)) > 0 {
 		return nil, refusal
 	}
