@@ -57,6 +57,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 		StoreError: cmp.Or(c.storeError, c.drainError), PatrolWaitMs: c.patrol.Waited(c.now).Milliseconds(), Job: c.cat.Next.Job, Checkpoints: c.list(),
 		Run: c.runStatus(), Drain: c.drainStatus(), Totals: proto.CloneOf(c.cat.Totals), Settings: c.settings(), IntervalMs: c.interval().Milliseconds(),
 	}
+	s.TooFewNodes = c.blocker() != ""
 	if s.Waiting == "" && !c.cat.Recalled {
 		awaited := "the other nodes"
 		if c.anyAbsentWith(expected) {

@@ -50,6 +50,7 @@ type Status struct {
 	Outputs         bool                   `protobuf:"varint,120,opt,name=outputs,proto3" json:"outputs,omitempty"`                                            // the newest saved checkpoint has some
 	HaltUnixMs      int64                  `protobuf:"varint,70,opt,name=halt_unix_ms,json=haltUnixMs,proto3" json:"halt_unix_ms,omitempty"`                   // when this leader last took a HALT that no rank could hear
 	Gathering       bool                   `protobuf:"varint,50,opt,name=gathering,proto3" json:"gathering,omitempty"`                                         // the leader is new, and may not have heard from all nodes that are up
+	TooFewNodes     bool                   `protobuf:"varint,54,opt,name=too_few_nodes,json=tooFewNodes,proto3" json:"too_few_nodes,omitempty"`                // the cluster cannot serve unless more of them return
 	FirstSave       bool                   `protobuf:"varint,51,opt,name=first_save,json=firstSave,proto3" json:"first_save,omitempty"`                        // the job's first checkpoint is listed once the store log has heard of it
 	RanksWaiting    uint32                 `protobuf:"varint,52,opt,name=ranks_waiting,json=ranksWaiting,proto3" json:"ranks_waiting,omitempty"`               // connected and active, in runs that have not begun in this epoch
 	UnansweredMs    int64                  `protobuf:"varint,53,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`               // for this long, some node has owed the leader an answer
@@ -263,6 +264,13 @@ func (x *Status) GetHaltUnixMs() int64 {
 func (x *Status) GetGathering() bool {
 	if x != nil {
 		return x.Gathering
+	}
+	return false
+}
+
+func (x *Status) GetTooFewNodes() bool {
+	if x != nil {
+		return x.TooFewNodes
 	}
 	return false
 }
@@ -1132,7 +1140,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\x96\t\n" +
+	"node.proto\x1a\rlisting.proto\"\xba\t\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1164,7 +1172,8 @@ const file_status_proto_rawDesc = "" +
 	"\aoutputs\x18x \x01(\bR\aoutputs\x12 \n" +
 	"\fhalt_unix_ms\x18F \x01(\x03R\n" +
 	"haltUnixMs\x12\x1c\n" +
-	"\tgathering\x182 \x01(\bR\tgathering\x12\x1d\n" +
+	"\tgathering\x182 \x01(\bR\tgathering\x12\"\n" +
+	"\rtoo_few_nodes\x186 \x01(\bR\vtooFewNodes\x12\x1d\n" +
 	"\n" +
 	"first_save\x183 \x01(\bR\tfirstSave\x12#\n" +
 	"\rranks_waiting\x184 \x01(\rR\franksWaiting\x12#\n" +
