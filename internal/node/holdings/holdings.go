@@ -17,6 +17,7 @@ type Holding struct {
 	File  *tier.Stored
 	Kept  *tier.Kept
 
+	packed   int64        // the bytes of its chunks, unless it is a file
 	versions *pb.Versions // see pb.Holding
 }
 

@@ -31,6 +31,7 @@ type Intake struct {
 	backing  backing
 	file     *tier.File // nil in memory
 	unsynced error      // why it is in memory
+	promised bool       // the backing has the room for all of it
 	guest    bool       // it came unasked, so it gives way to a copy that is here, and to a disk that stalls
 
 	mu     sync.Mutex
@@ -42,20 +43,19 @@ type Intake struct {
 	busy   sync.WaitGroup // work that uses the backing
 }
 
-var (
-	errDiskless = errors.New("the node is diskless")
-	ErrGivenUp  = errors.New("the copy was given up")
-)
+// ErrGivenUp is the error of work on a copy that nobody wants any more.
+var ErrGivenUp = errors.New("the copy was given up")
 
 // Receive implements transfer.Holder. A node whose disk is in trouble does without it.
-func (set *Set) Receive(id uint64) transfer.Receiver {
-	why := errDiskless
+func (set *Set) Receive(ctx context.Context, offer transfer.Offer) (_ transfer.Receiver, err error) {
+	var in *Intake
 	if set.Disk != nil {
-		why = set.Disk.Trouble()
+		in = set.newIntake(offer.Bundle, set.Disk.Trouble())
+	} else if in, err = set.receiveInMemory(ctx, offer); err != nil {
+		return nil, err
 	}
-	in := set.newIntake(id, why)
 	in.guest = true
-	return in
+	return in, nil
 }
 
 // NewIntake starts a copy that will replace any that the node holds.
@@ -67,13 +67,15 @@ func (set *Set) NewIntake(id uint64) *Intake {
 }
 
 func (set *Set) newIntake(id uint64, unsynced error) *Intake {
-	in := &Intake{set: set, id: id, unsynced: unsynced, shards: map[uint32]int64{}, hashes: map[bundle.Ref]*bundle.Hash{}}
 	if unsynced == nil {
-		in.file = set.Disk.Create(id)
-		in.backing = in.file
-	} else {
-		in.backing = set.Pool.Keep(set.Disk != nil)
+		return set.intakeTo(set.Disk.Create(id), id, nil)
 	}
+	return set.intakeTo(set.Pool.Keep(set.Disk != nil), id, unsynced)
+}
+
+func (set *Set) intakeTo(b backing, id uint64, unsynced error) *Intake {
+	in := &Intake{set: set, id: id, backing: b, unsynced: unsynced, shards: map[uint32]int64{}, hashes: map[bundle.Ref]*bundle.Hash{}}
+	in.file, _ = b.(*tier.File)
 	in.ctx, in.abort = context.WithCancel(set.Life)
 	set.background.Go(func() {
 		<-in.ctx.Done()
@@ -94,7 +96,8 @@ func (in *Intake) reserve(rank uint32, shardBytes, stored int64) error {
 	}
 	if known, ok := in.shards[rank]; ok && known != shardBytes {
 		return fmt.Errorf("rank %d has changed its size", rank)
-	} else if ok {
+	} else if ok || in.promised {
+		in.shards[rank] = shardBytes
 		return nil
 	}
 	err := in.backing.Reserve(rank, stored)
@@ -127,7 +130,9 @@ func (in *Intake) take(c transfer.Chunk, store func() error) error {
 	defer in.busy.Done()
 	in.mu.Unlock()
 
-	err = store()
+	if err = store(); in.file == nil {
+		err = ExplainFull(err, "memory", c.ShardBytes, in.set.Pool.Usage)
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.hashes[c.Ref] = &c.Hash; err != nil {
@@ -168,11 +173,20 @@ func ChunkOf(x *bundle.Index, ref bundle.Ref, chunk bundle.Sealed) transfer.Chun
 // Failure implements transfer.Receiver. A guest gives up on a disk that has stalled, so that its next try is held in memory.
 func (in *Intake) Failure() error {
 	if in.file == nil {
-		return nil
+		return in.givenUp()
 	} else if err := in.file.Err(); err != nil || !in.guest {
 		return err
 	}
 	return in.set.Disk.Stalled()
+}
+
+func (in *Intake) givenUp() error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.closed && !in.sealed {
+		return ErrGivenUp
+	}
+	return nil
 }
 
 // Unsynced implements transfer.Receiver.
@@ -235,7 +249,7 @@ func (in *Intake) commit(x *bundle.Index, wanted func(old *Holding) bool) (err e
 	set, h := in.set, &Holding{Index: x, root: x.Root()}
 	if in.file == nil {
 		h.Kept = in.backing.(*tier.Kept)
-		h.Kept.Finish()
+		h.packed = h.Kept.Finish()
 	} else if h.File, err = in.file.Commit(in.ctx, x); err != nil {
 		return err
 	}

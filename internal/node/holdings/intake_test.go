@@ -12,6 +12,7 @@ import (
 
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/transfer"
 )
 
 func mounted(t *testing.T, diskless bool) *Set {
@@ -31,6 +32,12 @@ var (
 	chunk = ChunkOf(index, bundle.Ref{}, bundle.Seal(shard))
 )
 
+func guest(t *testing.T, set *Set, id uint64) transfer.Receiver {
+	in, err := set.Receive(t.Context(), transfer.Offer{Bundle: id})
+	require.NoError(t, err)
+	return in
+}
+
 func good(dst []byte) error { copy(dst, shard); return nil }
 
 func inBothPlaces(t *testing.T, test func(*testing.T, *Set)) {
@@ -42,7 +49,7 @@ func inBothPlaces(t *testing.T, test func(*testing.T, *Set)) {
 // Whether a try at a chunk breaks off or brings wrong bytes, the next makes the copy right. One more is refused.
 func TestAChunkThatComesAgain(t *testing.T) {
 	inBothPlaces(t, func(t *testing.T, set *Set) {
-		in, ctx := set.Receive(index.ID), t.Context()
+		in, ctx := guest(t, set, index.ID), t.Context()
 		defer in.Close()
 		junk := func(dst []byte) error { clear(dst); return nil }
 		require.ErrorIs(t, in.Put(ctx, chunk, func([]byte) error { return io.ErrUnexpectedEOF }), io.ErrUnexpectedEOF)
@@ -61,7 +68,7 @@ func TestAChunkThatComesAgain(t *testing.T) {
 
 func TestACopyThatIsClosedBeforeItsSealLeavesNothing(t *testing.T) {
 	inBothPlaces(t, func(t *testing.T, set *Set) {
-		in := set.Receive(index.ID)
+		in := guest(t, set, index.ID)
 		require.NoError(t, in.Put(t.Context(), chunk, good))
 		in.Close()
 		require.ErrorIs(t, in.Seal(t.Context(), index), ErrGivenUp)
@@ -72,7 +79,7 @@ func TestACopyThatIsClosedBeforeItsSealLeavesNothing(t *testing.T) {
 func TestAChunkThatIsLentOutlastsItsCopy(t *testing.T) {
 	set := mounted(t, true)
 	receive := func(x *bundle.Index, data []byte) {
-		in := set.Receive(x.ID)
+		in := guest(t, set, x.ID)
 		require.NoError(t, in.Put(t.Context(), ChunkOf(x, bundle.Ref{}, bundle.Seal(data)), func(dst []byte) error { copy(dst, data); return nil }))
 		require.NoError(t, in.Seal(t.Context(), x))
 	}

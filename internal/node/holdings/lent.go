@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/tick"
-	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/tier"
 )
 
 // lent reports whether a copy only borrows the job's memory, and so counts for no domain. A copy that a saved checkpoint
@@ -23,16 +21,6 @@ func (set *Set) ReturnMemory() {
 			set.Drop(id)
 		}
 	}
-}
-
-// readLent copies a chunk out. A reader that waits for a disk, a peer or the store would otherwise keep all of the memory from the job.
-func readLent(kept *tier.Kept, ref bundle.Ref) (bundle.Packed, func(), error) {
-	return IntoRoom(func(room []byte) (bundle.Packed, error) {
-		p, release := kept.Read(ref)
-		defer release()
-		p.Data = room[:copy(room, p.Data)]
-		return p, nil
-	})
 }
 
 // AwaitDisk returns once it is worth writing a lent copy to the disk. Each try on one that still hangs would stay, with its memory.

@@ -1,6 +1,7 @@
 package holdings
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,7 @@ func (o *Own) run() {
 		if o.toDisk != nil {
 			o.toDisk.abort()
 		}
+		o.loan.End()
 		for _, buffer := range o.buffers {
 			buffer.Release()
 		}
@@ -34,23 +36,30 @@ func (o *Own) run() {
 	if set.Await(o.ctx, func() bool { return o.index != nil }) != nil {
 		return
 	}
+	if set.Disk == nil {
+		o.moveToMemory()
+	} else {
+		o.moveToDisk()
+	}
+}
+
+// moveToDisk falls back on memory while the disk fails.
+func (o *Own) moveToDisk() {
+	set := o.set
 	if o.failed = time.Now(); o.diskErr == nil {
 		o.startWrite()
 	}
 	// The save may push out an older checkpoint, whose memory this one then gets.
 	due := func() bool { return o.settled() || o.hurried }
-	for o.moved == nil && set.Await(o.ctx, func() bool { return o.diskErr != nil && (set.Disk != nil || due()) }) == nil && !o.GivenUp() {
+	for o.moved == nil && set.Await(o.ctx, func() bool { return o.diskErr != nil }) == nil && !o.GivenUp() {
 		stays := !o.betterAway()
 		// The newest copy needs no memory of its own while later calls are skipped, and from here it goes on trying the disk.
 		waits := !due() || !o.Followed && set.LacksDisk(o.index.Bytes())
 		set.Unlock()
 		if !stays || waits || o.keep() != nil {
-			select {
-			case <-tick.After(stallCheck):
-			case <-o.ctx.Done():
-			}
+			rest(o.ctx, stallCheck)
 		}
-		if set.Lock(); o.GivenUp() || set.Disk == nil {
+		if set.Lock(); o.GivenUp() {
 			continue
 		}
 		switch {
@@ -65,6 +74,13 @@ func (o *Own) run() {
 	}
 	if o.moved != nil && o.moved.File != nil {
 		o.diskErr = nil
+	}
+}
+
+func rest(ctx context.Context, period time.Duration) {
+	select {
+	case <-tick.After(period):
+	case <-ctx.Done():
 	}
 }
 
@@ -131,12 +147,8 @@ func (o *Own) blameDisk(err error) {
 func (o *Own) moveTo(in *Intake) error {
 	set, x := o.set, o.index
 	for _, s := range x.Shards {
-		var stored int64
-		for _, chunk := range o.chunks[s.Rank] {
-			stored += int64(len(chunk.Bytes()))
-		}
 		in.mu.Lock()
-		err := in.reserve(s.Rank, s.Bytes, stored)
+		err := in.reserve(s.Rank, s.Bytes, packedBytes(o.chunks[s.Rank]))
 		in.mu.Unlock()
 		if err != nil {
 			return err

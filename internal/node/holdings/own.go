@@ -20,14 +20,17 @@ type Own struct {
 	id      uint64
 	ctx     context.Context
 	abort   context.CancelFunc
-	settled func() bool // the attempt is saved or skipped; the board's lock is held
-	toDisk  *Intake     // nil on a diskless node
+	attempt Attempt
+	wanted  uint64  // Set.wanted at its start
+	toDisk  *Intake // nil on a diskless node
 	ended   chan struct{}
 
 	// The board's lock guards what follows.
 	buffers  map[uint32]*tier.Buffer
 	chunks   map[uint32][]bundle.Sealed // where they lie; fixed from the seal on
 	index    *bundle.Index
+	packed   int64
+	loan     tier.Loan
 	hurried  bool  // the ranks have called again
 	diskErr  error // why the disk is not to be counted on for it
 	moved    *Holding
@@ -42,15 +45,23 @@ type Own struct {
 	Followed bool  // by a bundle that is not skipped
 }
 
+// Attempt is the checkpoint call that a bundle is for. Its methods are called with the board's lock held.
+type Attempt interface {
+	Saved() bool
+	Skipped() bool
+}
+
+func (o *Own) settled() bool { return o.attempt.Saved() || o.attempt.Skipped() }
+
 // NewOwn starts a bundle. Its methods are called with the board's lock held, but for Wait.
-func (set *Set) NewOwn(id uint64, settled func() bool) *Own {
+func (set *Set) NewOwn(id uint64, attempt Attempt) *Own {
 	for _, h := range set.all {
 		if h.Own != nil {
 			h.Own.hurried = true
-			set.Wake.Fire()
 		}
 	}
-	o := &Own{set: set, id: id, settled: settled, buffers: map[uint32]*tier.Buffer{}, ended: make(chan struct{})}
+	set.wantBuffers()
+	o := &Own{set: set, id: id, attempt: attempt, wanted: set.wanted, buffers: map[uint32]*tier.Buffer{}, ended: make(chan struct{})}
 	o.ctx, o.abort = context.WithCancel(set.Life)
 	if o.diskErr = errDiskless; set.Disk != nil {
 		o.toDisk, o.diskErr = set.newIntake(id, nil), nil
@@ -106,10 +117,21 @@ func (o *Own) Seal(x *bundle.Index, chunks map[uint32][]bundle.Sealed) (root []b
 	o.index, o.chunks = x, chunks
 	for rank, buffer := range o.buffers {
 		buffer.Label(KeyOf(x, rank), formsOf(chunks[rank]))
+		o.packed += packedBytes(chunks[rank])
 	}
-	h := &Holding{Index: x, root: x.Root(), Own: o}
+	if o.set.Disk == nil {
+		o.lend()
+	}
+	h := &Holding{Index: x, root: x.Root(), Own: o, packed: o.packed}
 	o.set.hold(h)
 	return h.root, nil
+}
+
+func packedBytes(chunks []bundle.Sealed) (n int64) {
+	for _, c := range chunks {
+		n += int64(len(c.Bytes()))
+	}
+	return n
 }
 
 // formsOf returns nil if all are raw.

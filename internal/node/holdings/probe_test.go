@@ -17,7 +17,7 @@ import (
 // withoutFile returns a set that holds a bundle, and the path that its file had.
 func withoutFile(t *testing.T) (set *Set, path string, reported func() bool) {
 	set = mounted(t, false)
-	in := set.Receive(index.ID)
+	in := guest(t, set, index.ID)
 	require.NoError(t, in.Put(t.Context(), chunk, good))
 	require.NoError(t, in.Seal(t.Context(), index))
 	require.Empty(t, set.probe(nil, time.Hour))

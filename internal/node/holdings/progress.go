@@ -39,6 +39,7 @@ func (set *Set) AwaitRoom(ctx context.Context, patience time.Duration, done func
 	if set.Flushing() { // a disk that has just hung must first be found sick, before a copy takes another way
 		patience += tier.DiskPatience
 	}
+	set.wantBuffers()
 	set.cramped.Add(1)
 	defer set.cramped.Add(-1)
 	for ended := false; ; {

@@ -17,8 +17,8 @@ import (
 type Read func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (p bundle.Packed, release func(), err error)
 
 // IntoRoom makes a Read of a function that needs a chunk's room.
-func IntoRoom(read func(room []byte) (bundle.Packed, error)) (bundle.Packed, func(), error) {
-	room, release, err := tier.Room()
+func (set *Set) IntoRoom(read func(room []byte) (bundle.Packed, error)) (bundle.Packed, func(), error) {
+	room, release, err := set.Pool.Rooms.Take()
 	if err != nil {
 		return bundle.Packed{}, nil, err
 	}
@@ -40,7 +40,7 @@ func (set *Set) ReadBuffer(place func(bundle.Ref) []byte) Read {
 		if place != nil {
 			wanted = place(ref)
 		}
-		return IntoRoom(func(room []byte) (bundle.Packed, error) {
+		return set.IntoRoom(func(room []byte) (bundle.Packed, error) {
 			chunk, err := set.Pool.Read(x, ref, room, wanted)
 			p := chunk.Packed()
 			switch {
@@ -63,10 +63,8 @@ func (set *Set) ReadHeld(ctx context.Context, x *bundle.Index, ref bundle.Ref) (
 			return p, nil, tier.ErrAbsent
 		case h.File != nil:
 			p, release, err = set.readFile(ctx, h.File, ref)
-		case set.lent(h):
-			p, release, err = readLent(h.Kept, ref)
 		default:
-			p, release = h.Kept.Read(ref)
+			p, release, err = h.Kept.Read(ref)
 		}
 		// A copy that was dropped or mended meanwhile may have given other bytes, and is not damaged.
 		if ctx.Err() != nil || set.Get(x.ID) == h {
@@ -90,7 +88,7 @@ func (set *Set) readFile(ctx context.Context, file *tier.Stored, ref bundle.Ref)
 	go func() {
 		defer set.reading.Release(1)
 		var r result
-		r.p, r.release, r.err = IntoRoom(func(room []byte) (bundle.Packed, error) { return file.Read(ref, room) })
+		r.p, r.release, r.err = set.IntoRoom(func(room []byte) (bundle.Packed, error) { return file.Read(ref, room) })
 		if r.err == nil {
 			set.delivered.Add(int64(file.Index.Len(ref)))
 		}
@@ -133,7 +131,7 @@ func (set *Set) Seal(x *bundle.Index, ref bundle.Ref, p bundle.Packed) (bundle.S
 	if p.Proven() {
 		return x.Seal(ref, p, nil)
 	}
-	trial, release, err := tier.Room()
+	trial, release, err := set.Pool.Rooms.Take()
 	if err != nil {
 		return bundle.Sealed{}, err
 	}
@@ -203,7 +201,7 @@ func (set *Set) sealed(ctx context.Context, read Read, x *bundle.Index, ref bund
 				return err
 			}
 			defer release()
-			_, release, err = IntoRoom(func(room []byte) (_ bundle.Packed, err error) {
+			_, release, err = set.IntoRoom(func(room []byte) (_ bundle.Packed, err error) {
 				chunk, err = x.Unpack(ref, p, room[:x.Len(ref)])
 				return chunk.Packed(), err
 			})

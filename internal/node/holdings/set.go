@@ -10,9 +10,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/versions"
 	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
 )
@@ -34,6 +36,8 @@ type Set struct {
 	Caps Caps
 	Pool *tier.Pool
 	Disk *tier.Disk // nil on a diskless node
+	// Packing reports whether the node's ranks have yet to finish their bundle of a call. It is called with the board's lock held.
+	Packing func(run bundle.Hash, seq uint64) bool
 
 	serving    Turns
 	reading    *semaphore.Weighted // bounds the threads that a hung disk can hold
@@ -47,6 +51,10 @@ type Set struct {
 
 	// The board's lock guards what follows.
 	all         map[uint64]*Holding
+	arriving    map[*Intake]int64 // the packed bytes of the offers that were accepted into memory
+	wanted      uint64            // how often the ranks have needed their buffers
+	job         need.Job
+	stockedFor  string // a run
 	damage      []*pb.Damage
 	damageCount uint64
 	damageNews  sched.Signal
@@ -54,7 +62,11 @@ type Set struct {
 
 // Open returns a set with no copies. Those on the disk come with Mount.
 func Open(b *board.Board, caps Caps) (_ *Set, err error) {
-	set := &Set{Board: b, Caps: caps, serving: NewTurns(), all: map[uint64]*Holding{}, reading: semaphore.NewWeighted(int64(16 + runtime.NumCPU()))}
+	b.Sched.Diskless = caps.Diskless
+	set := &Set{
+		Board: b, Caps: caps, serving: NewTurns(b.Sched), all: map[uint64]*Holding{}, reading: semaphore.NewWeighted(int64(16 + runtime.NumCPU())),
+		arriving: map[*Intake]int64{}, Packing: func(bundle.Hash, uint64) bool { return false },
+	}
 	// Memory that the user has not asked for is for copies, if there is no disk, and not for spare buffers.
 	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory, Life: b.Life}.NewPool(b.Sched, set.Wake.Fire)
 	go set.trimRooms()
@@ -62,7 +74,7 @@ func Open(b *board.Board, caps Caps) (_ *Set, err error) {
 		if set.Disk, err = tier.OpenDisk(caps.Dir, caps.Disk, set.Wake.Fire); err != nil {
 			return nil, err
 		}
-		set.Disk.Sched = b.Sched
+		set.Disk.Sched, set.Disk.Rooms = b.Sched, set.Pool.Rooms
 	}
 	return set, nil
 }
@@ -93,6 +105,19 @@ func (set *Set) Mount(identity string) (records string, err error) {
 	return records, nil
 }
 
+// Claim gives the needs of the ranks on this node. The caller holds the board's lock.
+func (set *Set) Claim(claims map[uint32]tier.Claim, keep, copies int) {
+	set.job = need.Job{Ranks: len(claims), Keep: keep, Copies: copies, Diskless: set.Caps.Diskless}
+	for _, c := range claims {
+		set.job.State += tier.Round(c.Bytes)
+	}
+	set.Pool.Claim(claims)
+	set.Pool.Expect(set.job)
+	if set.Disk != nil {
+		set.Disk.Expect(len(claims) > 0)
+	}
+}
+
 // Close is called once the agent's life has ended.
 func (set *Set) Close() {
 	set.background.Wait()
@@ -108,6 +133,7 @@ func (set *Set) Report(report *pb.Report) {
 	report.Usage.OwnRefusals = set.ownRefusals.count.Load()
 	report.Usage.Refusals = set.refusals.count.Load() + report.Usage.OwnRefusals
 	report.Usage.MemoryUsed, report.Usage.MemoryCap = set.Pool.Usage()
+	report.Usage.MemoryRoom = set.Pool.Room()
 	if set.Disk != nil {
 		report.Usage.DiskUsed, report.Usage.DiskCap = set.Disk.Usage()
 		if err := set.Disk.Trouble(); err != nil {
@@ -119,7 +145,7 @@ func (set *Set) Report(report *pb.Report) {
 	for _, h := range set.all {
 		report.Holdings = append(report.Holdings, &pb.Holding{
 			Bundle: h.Index.ID, Root: h.root, Run: h.Index.Run, Seq: h.Index.Seq,
-			Synced: h.File != nil, InMemory: h.File == nil || set.InBuffers(h.Index), Lent: set.lent(h), Versions: h.versions,
+			Synced: h.File != nil, InMemory: h.File == nil || set.InBuffers(h.Index), Lent: set.lent(h), Versions: h.versions, PackedBytes: h.packed,
 		})
 	}
 }

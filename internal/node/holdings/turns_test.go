@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/sched"
 )
 
 func TestReadsTakeTurnsButNoneKeepsOneForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		read := NewTurns().Limit(func(context.Context, *bundle.Index, bundle.Ref) (bundle.Packed, func(), error) {
+		read := NewTurns(sched.New()).Limit(func(context.Context, *bundle.Index, bundle.Ref) (bundle.Packed, func(), error) {
 			return bundle.Packed{}, func() {}, nil
 		})
 		began := time.Now()

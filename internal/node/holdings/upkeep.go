@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/tick"
-	"halyard.example/kedge/internal/node/tier"
 )
 
 // tendDisk follows the free space, undoes the work of cleaners, and leaves word for
@@ -42,6 +41,6 @@ func (set *Set) trimRooms() {
 		case <-tick.After(scratchPeriod):
 		case <-set.Life.Done():
 		}
-		tier.TrimRooms()
+		set.Pool.Rooms.Trim()
 	}
 }

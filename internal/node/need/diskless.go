@@ -11,10 +11,11 @@ const (
 func (j Job) packed() int64 { return int64(float64(j.State) / max(1, j.Ratio)) }
 
 // peak is the snapshots and copies at the moment before a checkpoint is saved. The partners' new copies lie in the room
-// that compression has freed in the buffers. The kept checkpoints have all their copies, and the one in the drain has one.
-func (j Job) peak() int64 {
-	return max(j.State, j.Checkpoint()) + int64(j.Keep)*j.Checkpoint() + j.packed()
-}
+// that compression has freed in the buffers.
+func (j Job) peak() int64 { return max(j.State, j.Checkpoint()) + int64(j.HeldCopies())*j.packed() }
+
+// HeldCopies is how many a node with no disk has outside its buffers: all those of the kept checkpoints, and one of that in the drain.
+func (j Job) HeldCopies() int { return j.Keep*j.Copies + 1 }
 
 func (j Job) working() int64 { return leastWorking + j.State/workingShare }
 

@@ -57,7 +57,7 @@ func (r *Reader) readParts(ctx context.Context, reads atlas.Reads, refs []bundle
 }
 
 func (r *Reader) askForParts(ctx context.Context, holder *pb.Peer, reads atlas.Reads, q *queue) {
-	scratch, free, err := tier.Room()
+	scratch, free, err := r.src.held.Pool.Rooms.Take()
 	if err != nil {
 		return
 	}

@@ -135,7 +135,7 @@ func (r *Reader) peer(p *pb.Peer, hasty bool) *origin {
 		fetch = r.src.Peers.ReadHastily
 	}
 	read := func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
-		return holdings.IntoRoom(func(room []byte) (bundle.Packed, error) { return fetch(ctx, p.DataAddress, x.ID, ref, room) })
+		return r.src.held.IntoRoom(func(room []byte) (bundle.Packed, error) { return fetch(ctx, p.DataAddress, x.ID, ref, room) })
 	}
 	return &origin{node: p.Name, tier: &r.tiers.peer, read: r.turns(p.Name).Limit(read)}
 }
@@ -262,7 +262,7 @@ func (r *Reader) deliver(o *Order, ref bundle.Ref, p bundle.Packed, from *atomic
 	case o.Sealed != nil || p.Codec == codec.Raw:
 		chunk, failure = r.src.held.Seal(r.Index, ref, p)
 	default:
-		scratch, release, err := tier.Room()
+		scratch, release, err := r.src.held.Pool.Rooms.Take()
 		if err != nil {
 			return nil, err
 		}

@@ -272,6 +272,6 @@ func (r *Reader) turns(place string) holdings.Turns {
 		place      string
 		background bool
 	}
-	turns, _ := r.src.places.LoadOrStore(key{place, r.Background}, holdings.NewTurns())
+	turns, _ := r.src.places.LoadOrStore(key{place, r.Background}, holdings.NewTurns(r.src.Sched))
 	return turns.(holdings.Turns)
 }

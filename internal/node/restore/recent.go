@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -56,7 +57,7 @@ func (c *recentChunks) use(id chunkID, take func([]byte)) bool {
 }
 
 // offer keeps a copy of a chunk, if there is room.
-func (c *recentChunks) offer(id chunkID, chunk []byte) {
+func (c *recentChunks) offer(pool *tier.Pool, id chunkID, chunk []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed || c.find(id) >= 0 {
@@ -68,7 +69,11 @@ func (c *recentChunks) offer(id chunkID, chunk []byte) {
 		}
 		c.dropOldest()
 	}
-	memory, free, err := tier.Scratch(len(chunk))
+	memory, free, err := pool.Spare(len(chunk))
+	for errors.Is(err, tier.ErrFull) && len(c.chunks) > 0 && c.lookups-c.chunks[0].usedAt >= idleLookups {
+		c.dropOldest()
+		memory, free, err = pool.Spare(len(chunk))
+	}
 	if err != nil {
 		return // it will be read again
 	}

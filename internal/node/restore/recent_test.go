@@ -6,12 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/tier"
 )
 
 func TestMoreChunksThanFitDoNotPushEachOtherOut(t *testing.T) {
 	const fit = mostRecentBytes / bundle.ChunkBytes
 	var c recentChunks
 	defer c.close()
+	pool := tier.NewPool(0, func() {})
 	chunk := make([]byte, bundle.ChunkBytes)
 	round := func(bundleID uint64) (found int) {
 		for rank := range uint32(2 * fit) {
@@ -20,7 +22,7 @@ func TestMoreChunksThanFitDoNotPushEachOtherOut(t *testing.T) {
 				found++
 			}
 			chunk[0] = byte(rank)
-			c.offer(id, chunk)
+			c.offer(pool, id, chunk)
 			require.LessOrEqual(t, c.bytes, mostRecentBytes)
 		}
 		return found

@@ -81,7 +81,7 @@ func (v *Revisits) ReadCells(ctx context.Context, r *Reader, reads atlas.Reads) 
 	}
 	return r.Read(ctx, &Order{Refs: refs, Deliver: func(ref bundle.Ref, chunk []byte) error {
 		reads[ref].Take(chunk)
-		v.recent.offer(chunkID{r.Bundle.Id, ref}, chunk)
+		v.recent.offer(r.src.held.Pool, chunkID{r.Bundle.Id, ref}, chunk)
 		return nil
 	}})
 }

@@ -2,13 +2,16 @@
 package runs
 
 import (
+	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/save"
+	"halyard.example/kedge/internal/node/transfer"
 )
 
 // Config has the settings that hold until the leader gives others.
@@ -32,7 +35,26 @@ type Host struct {
 
 // New returns a host with no runs.
 func New(config Config, held *holdings.Set, saver *save.Saver, sources *restore.Sources) *Host {
-	return &Host{Board: held.Board, config: config, held: held, saver: saver, sources: sources, runs: map[string]*run{}}
+	host := &Host{Board: held.Board, config: config, held: held, saver: saver, sources: sources, runs: map[string]*run{}}
+	held.Packing = host.packing
+	return host
+}
+
+// packing is holdings.Set.Packing.
+func (host *Host) packing(id bundle.Hash, seq uint64) bool {
+	for _, r := range host.runs {
+		at := r.attempts[seq]
+		if transfer.RunOf(r.id) != id || r.refused != nil || r.outcome(seq) != nil || at != nil && at.Skipped() {
+			continue
+		}
+		for _, k := range r.ranks {
+			if k.connected && (k.calls < seq || k.waiting == seq) {
+				return true
+			}
+		}
+		return at != nil && slices.ContainsFunc(at.drafts, func(d *save.Draft) bool { return !d.Sealed() })
+	}
+	return false
 }
 
 func (host *Host) keep() int64 { return int64(max(host.Orders.Keep, uint32(host.config.Keep))) }

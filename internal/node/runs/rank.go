@@ -13,7 +13,6 @@ import (
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
@@ -61,19 +60,14 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 	host := k.host
 	host.Lock()
 	k.resize(bytes)
-	first := k.calls == 0
-	if first && k.restores == 0 && host.Orders.Job != "" {
+	if k.calls == 0 && k.restores == 0 && host.Orders.Job != "" {
 		// A restore is likely, and allocating pages would slow it down.
 		k.awaitRestores(ctx)
 	}
-	// A diskless node's copies are taken to shrink by half.
 	state := k.run.stateBytes()
-	stock := state * ((host.keep()+need.Passing)*host.saver.Copies() - 1) / 2
 	host.Unlock()
 	prepared, release := host.held.Pool.Prepare(k.id, bytes)
-	if host.held.Pool.StockRooms(state); first && host.held.Disk == nil {
-		host.held.Pool.Stock(stock)
-	}
+	host.held.Pool.StockRooms(state)
 	host.Lock()
 	k.reviewOffer() // now, since the rank may call as soon as it is answered
 	host.Unlock()

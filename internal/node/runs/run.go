@@ -50,6 +50,7 @@ type run struct {
 
 // Open implements snapshot.Host.
 func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (snapshot.Rank, error) {
+	host.held.Pool.NoteRank(hello.PID)
 	host.Lock()
 	defer host.Unlock()
 	if err := host.checkHello(hello); err != nil {
@@ -129,10 +130,7 @@ func (host *Host) claim() {
 			}
 		}
 	}
-	host.held.Pool.Claim(claims)
-	if host.held.Disk != nil {
-		host.held.Disk.Expect(len(claims) > 0)
-	}
+	host.held.Claim(claims, int(host.keep()), int(host.saver.Copies()))
 }
 
 // called notes a call from a rank. A probe or a checkpoint makes the run active.

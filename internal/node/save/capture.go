@@ -68,7 +68,7 @@ func (c *capture) take(chunk uint32) {
 
 // pack is the one place where an agent compresses. The result takes the place of the raw chunk, which nobody else has seen yet.
 func (saver *Saver) pack(chunk bundle.Sealed, place []byte) bundle.Sealed {
-	_ = tier.WithRooms(func(room, trial []byte) error { // with no room, the chunk stays raw
+	_ = saver.held.Pool.Rooms.WithTwo(func(room, trial []byte) error { // with no room, the chunk stays raw
 		packed, fault := chunk.Pack(room, trial)
 		if fault != nil {
 			saver.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", fault)

@@ -53,7 +53,7 @@ type readyChunk struct {
 func (saver *Saver) Open(at Attempt, bytes int64) *Draft {
 	saver.Sched.Called()
 	d := &Draft{saver: saver, slowdown: saver.Sched.Slowdown(), attempt: at, state: bytes, captures: map[uint32]*capture{}}
-	d.own = saver.held.NewOwn(max(1, rand.Uint64()), func() bool { return at.Saved() || at.Skipped() })
+	d.own = saver.held.NewOwn(max(1, rand.Uint64()), at)
 	d.replicate()
 	if !steer.HasTakers(saver.Orders.Partners, saver.Orders.Neighbors, int(saver.Copies())) {
 		saver.spareMemory(at, bytes)

@@ -90,7 +90,7 @@ func (rp *replication) step() (next time.Duration) {
 	rp.own.Sent = 0
 	for state, p := range rp.pushes {
 		if out := p.out.Load(); out != nil {
-			state.Sent = out.Sent()
+			state.Sent, state.Held = out.Sent(), false
 			rp.sent, rp.own.Sent = max(rp.sent, state.Sent), rp.own.Sent+state.Sent
 		}
 	}
@@ -144,7 +144,7 @@ func (rp *replication) step() (next time.Duration) {
 func (rp *replication) start(state *steer.Push) {
 	ctx, cancel := context.WithCancel(rp.saver.Life)
 	p := &push{cancel: cancel}
-	rp.pushes[state] = p
+	rp.pushes[state], state.Held = p, state.Peer.Diskless
 	rp.group.Go(func() {
 		defer cancel()
 		err := rp.send(ctx, state, p)
@@ -162,9 +162,26 @@ func (rp *replication) update(change func()) {
 	rp.news.Fire()
 }
 
+// offer waits for the seal if the peer has no disk, since that reserves the packed size.
+func (d *Draft) offer(ctx context.Context, to *steer.Push) (transfer.Offer, error) {
+	if !to.Peer.Diskless {
+		return transfer.Offer{Bundle: d.ID()}, nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.grown.Await(ctx, &d.mu, func() bool { return d.index != nil }); err != nil {
+		return transfer.Offer{}, err
+	}
+	return transfer.Offer{Bundle: d.ID(), Run: transfer.RunOf(d.index.Run), Seq: d.index.Seq, Packed: d.stored, State: d.raw, Hedge: to.Hedge}, nil
+}
+
 // send returns when the push fails, or the partner goes away after it.
 func (rp *replication) send(ctx context.Context, state *steer.Push, p *push) error {
-	out, err := rp.saver.Peers.Push(ctx, state.Peer.DataAddress, rp.ID())
+	offer, err := rp.offer(ctx, state)
+	if err != nil {
+		return err
+	}
+	out, err := rp.saver.Peers.Push(ctx, state.Peer.DataAddress, offer)
 	if err != nil {
 		return err
 	}

@@ -47,8 +47,7 @@ type Attempt interface {
 	// Fail skips the attempt for want of a shard, and GiveUp asks the leader to skip it.
 	Fail(cause, format string, args ...any)
 	GiveUp(cause, detail string) bool
-	Saved() bool
-	Skipped() bool
+	holdings.Attempt
 	Required() bool
 	// Queued reports whether an open call that is neither required nor pinned comes behind another.
 	Queued() bool

@@ -16,14 +16,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/node/affinity"
+	"halyard.example/kedge/internal/node/need"
 )
 
 const (
 	// sharedWorkers is the width of work on a node that is not full.
 	sharedWorkers = 8
-	// Each worker needs some megabytes, so there is one for each workerBytes of state, or else leastWorkers.
-	workerBytes  = 32 << 20
-	leastWorkers = 8
 	// leastSpreadBytes take longer than a move to another core does.
 	leastSpreadBytes = 128 << 10
 	// slowestCopy is the bytes a second below which a paused rank is no longer waited for.
@@ -36,6 +34,8 @@ type Scheduler struct {
 	Bursts, Sending, Receiving, Others Crew
 	// Restoring is held while ranks wait for bytes. Work that nobody waits for gives way to it.
 	Restoring Gate
+	// Diskless is set before any work, on a node that has memory for fewer workers.
+	Diskless bool
 
 	pauses  Gate
 	meter   meter
@@ -65,13 +65,16 @@ func New() *Scheduler {
 // Full reports whether the ranks leave the agent no core.
 func (s *Scheduler) Full() bool { return s.spread.Load() != nil }
 
+// Need describes work on so many bytes, for package need to say how much of it may be under way.
+func (s *Scheduler) Need(bytes int64) need.Job { return need.Job{State: bytes, Diskless: s.Diskless} }
+
 // Width returns how many workers to give a job on so many bytes: at most one for each core.
 func (s *Scheduler) Width(bytes int64) int {
 	cores := int(s.filled.Load())
 	if cores == 0 {
 		cores = min(sharedWorkers, runtime.GOMAXPROCS(0))
 	}
-	return min(cores, leastWorkers+int(bytes/workerBytes))
+	return min(cores, s.Need(bytes).Workers())
 }
 
 // Do runs the work on so many bytes, on the calling goroutine, and returns its error. The work must not call Do.

@@ -34,6 +34,14 @@ func isStuck(sent, total int64, stuck, afresh time.Duration) bool {
 	return stuck > mostStuck && stuck.Seconds()*float64(total) >= afresh.Seconds()*float64(sent)/2
 }
 
+// grace is longer for a partner with no disk, where a hedge that was not needed takes half a state of memory.
+func (p *Push) grace(usual time.Duration) time.Duration {
+	if p.Peer.Diskless {
+		return max(usual, mostStuck)
+	}
+	return usual
+}
+
 // measure marks the pushes that are slow, and reports whether any is under way.
 func (rp *Replication) measure(elapsed time.Duration) (sending bool) {
 	v, total := &rp.view, rp.view.Total
@@ -57,12 +65,12 @@ func (rp *Replication) measure(elapsed time.Duration) (sending bool) {
 	for _, p := range rp.pushes {
 		sent := p.Sent
 		sending = sending || !p.Whole
-		if !p.Whole && (sent < v.Ready || v.Sealed) {
+		if !p.Whole && !p.Held && (sent < v.Ready || v.Sealed) {
 			p.busy += elapsed
 			if p.stuck += elapsed; sent > p.seen {
 				p.seen, p.stuck = sent, 0
 			}
-			if !p.slow && (isStuck(sent, total, p.stuck, afresh) || isSlow(sent, total, p.busy, afresh, grace)) {
+			if !p.slow && (isStuck(sent, total, p.stuck, afresh) || isSlow(sent, total, p.busy, afresh, p.grace(grace))) {
 				p.slow, p.hedged = true, true
 				rp.plan.Slow = append(rp.plan.Slow, p)
 			}

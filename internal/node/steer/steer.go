@@ -52,6 +52,8 @@ type View struct {
 // Push is the bundle on its way to one partner. Whoever sends it keeps the exported fields up to date.
 type Push struct {
 	Peer    *pb.Peer
+	Hedge   bool // it was started beside one that is slow; this never changes
+	Held    bool // the partner is well, and waits for its own snapshot to make room
 	Sent    int64
 	Whole   bool  // the partner lists it
 	SyncErr error // why the partner's copy will stay in memory
@@ -257,7 +259,7 @@ func (rp *Replication) start(peer *pb.Peer) {
 	p := &Push{Peer: peer, started: rp.view.Now, rivals: map[*Push]int64{}}
 	for _, rival := range rp.pushes {
 		if rival.slow && !rival.Whole {
-			p.rivals[rival] = rival.Sent
+			p.rivals[rival], p.Hedge = rival.Sent, true
 		}
 	}
 	rp.pushes, rp.plan.Start, rp.plan.Next = append(rp.pushes, p), append(rp.plan.Start, p), steerInterval

@@ -8,6 +8,7 @@ import (
 
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
@@ -15,10 +16,6 @@ import (
 )
 
 const (
-	// The store is handed leastWindow at first. It may come to have a sixteenth of a small bundle more, and windowShare of a large one.
-	leastWindow = 4 * bundle.ChunkBytes
-	windowShare = 64
-	smallBundle = 640 << 20
 	// No chunk counts as smaller than bestRatio allows, since what is read ahead takes a whole chunk's room.
 	bestRatio = 4
 	// readPatience is how long the disk may take over a chunk, before the reader looks for it elsewhere too.
@@ -37,7 +34,7 @@ func (t *task) drain(ctx context.Context, key string) error {
 	limit := r.Index.Bytes() + 2*r.Index.EncodedBytes() + tier.Block
 	return t.set.sources.Store.Pour(ctx, key, limit, func(sink store.Sink) error {
 		d := &drain{
-			task: t, x: r.Index, file: &outflow{sink: sink}, todo: r.Index.Refs(), places: map[bundle.Ref]bundle.Place{},
+			task: t, x: r.Index, file: &outflow{sink: sink, rooms: t.set.held.Pool.Rooms}, todo: r.Index.Refs(), places: map[bundle.Ref]bundle.Place{},
 			pace: sched.Pace{Longest: time.Second, Eager: true}, began: time.Now(), last: time.Now(),
 		}
 		defer d.close()
@@ -102,11 +99,11 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 		return round, err
 	}
 
-	most, elapsed := leastWindow+min(d.x.Bytes(), smallBundle)/16+d.x.Bytes()/windowShare, time.Since(d.last)
+	most, elapsed := d.set.Sched.Need(d.x.Bytes()).Window(), time.Since(d.last)
 	growth := 1 / max(d.period, elapsed).Seconds()
 	d.period, d.last = d.pace.Next(2*float64(moved)/float64(most)), time.Now()
 	growth *= d.period.Seconds()
-	window := min(most, max(leastWindow, int64(2*float64(moved)*max(1, growth))))
+	window := min(most, max(need.LeastWindow, int64(2*float64(moved)*max(1, growth))))
 	// More than a beat's worth is made ready, since the next beat may be longer, or the store faster.
 	hand, next := min(max(taken+window, progress.Awaited), progress.Awaited+most)-d.file.handed, min(most*3/4, 2*window)
 	if rate := float64(d.rate.Load()); rate > 0 {
@@ -155,7 +152,7 @@ func (d *drain) readAhead(bytes int64) (jobs []func() error) {
 		a := &ahead{ref: d.todo[0], release: func() {}, asked: time.Now()}
 		if d.ahead, bytes = append(d.ahead, a), bytes-d.expected(a.ref); fromDisk {
 			jobs = append(jobs, func() error {
-				room, release, err := tier.Room()
+				room, release, err := held.Pool.Rooms.Take()
 				if err == nil {
 					a.reading, a.release = h.File.ReadAhead(a.ref, room), sync.OnceFunc(release)
 				}

@@ -14,6 +14,7 @@ const blockBytes = bundle.ChunkBytes
 // Only append is for several goroutines.
 type outflow struct {
 	sink   store.Sink
+	rooms  *tier.Rooms
 	handed int64
 	ended  bool // nothing more will be appended
 
@@ -33,7 +34,7 @@ func (o *outflow) append(data []byte, placed func(offset int64)) error {
 	o.mu.Lock()
 	offset := o.end
 	for o.end += int64(len(data)); o.start+int64(len(o.blocks))*blockBytes < o.end; {
-		room, release, err := tier.Room()
+		room, release, err := o.rooms.Take()
 		if err != nil {
 			o.mu.Unlock()
 			return err

@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
+	"halyard.example/kedge/internal/node/tier"
 )
 
 // task is one pb.Task, from the first orders that list it to the first that do not.
@@ -112,7 +113,7 @@ func (t *task) report() *pb.TaskReport {
 	if t.err != nil {
 		_, lost := errors.AsType[*restore.LostError](t.err)
 		report.Error, report.Corrupt = board.Text(t.err), lost || errors.Is(t.err, bundle.ErrCorrupt)
-		report.NoRoom = errcode.CodeOf(t.err) == errcode.NoRoom
+		report.NoRoom = errcode.CodeOf(t.err) == errcode.NoRoom || errors.Is(t.err, tier.ErrFull)
 	}
 	return report
 }

@@ -19,6 +19,9 @@ const (
 	leanDepth = 3
 	leanFloor = 256 << 20
 
+	// ownMargin is for the heap and scratch to grow, between two looks at a limit.
+	ownMargin = 8 << 20
+
 	// rankAppetite is the bytes a second at which a rank can touch new memory.
 	rankAppetite = 2e9
 	// mostAppetites is about what a node's memory bandwidth allows at once.
@@ -42,6 +45,7 @@ type budget struct {
 	read    func() Memory
 	changed chan struct{} // wakes Watch
 
+	ranksIn  map[string]bool // by Memory.Source: whether any rank has been under that limit
 	system   Memory
 	reach    int64 // the size at which the pool would leave the system nothing
 	measured time.Time
@@ -59,18 +63,33 @@ type budget struct {
 // buffers that only add speed, and those without which a checkpoint is skipped, down to the first
 // two. Past the third it gives back even the newest checkpoint, which the disk has.
 func (b *budget) optional() int64  { return b.reach - b.system.Limit/8 }
-func (b *budget) necessary() int64 { return b.reach - b.lastMargin()*3/2 }
-func (b *budget) critical() int64  { return b.reach - b.lastMargin() }
+func (b *budget) necessary() int64 { return b.reach - b.margin() }
+func (b *budget) critical() int64  { return b.reach - b.margin()*2/3 }
 
-func (b *budget) lastMargin() int64 {
-	return max(b.system.Limit/128, min(b.system.Limit/16, 64<<20))
+// margin is small under a limit that is known to be the agent's alone.
+func (b *budget) margin() int64 {
+	if shared, known := b.ranksIn[b.system.Source]; known && !shared {
+		return ownMargin + b.system.Limit/256
+	}
+	return need.Margin(b.system.Limit)
+}
+
+// NoteRank finds out which of the agent's limits a rank's process shares.
+func (p *Pool) NoteRank(pid int) {
+	shared := sharedLimits("/", pid)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for source, before := range p.budget.ranksIn {
+		shared[source] = shared[source] || before
+	}
+	p.budget.ranksIn = shared
 }
 
 func (p *Pool) allocated() (n int64) {
 	for _, s := range p.slabs {
 		n += s.allocated()
 	}
-	return n + p.kept + p.idleBytes()
+	return n + p.ledger.of(forCopies) + p.ledger.of(forIdle)
 }
 
 func (p *Pool) measure() {
@@ -92,10 +111,10 @@ func (b *budget) wake() {
 }
 
 // ceiling is the cap for buffers that the pool needs. What it has already it may use.
-func (p *Pool) ceiling() int64 { return min(p.limit, max(p.used(), p.budget.necessary())) }
+func (p *Pool) ceiling() int64 { return min(p.limit(), max(p.used(), p.budget.necessary())) }
 
 // affordable is the cap for buffers that the pool could do without.
-func (p *Pool) affordable() int64 { return min(p.limit, max(p.used(), p.budget.optional())) }
+func (p *Pool) affordable() int64 { return min(p.limit(), max(p.used(), p.budget.optional())) }
 
 // target is what the buffers keep to while the pool has a choice.
 func (p *Pool) target() int64 {
@@ -105,14 +124,26 @@ func (p *Pool) target() int64 {
 	return p.affordable()
 }
 
-// full explains why there is no room under ceiling, where the cap would allow limit.
-func (p *Pool) full(ceiling, limit int64) error {
+// affordsSecond reports whether a second set of buffers for so much state would leave the copies their room, even if nothing compresses.
+func (p *Pool) affordsSecond(state int64) bool {
+	return 2*state <= p.target() && (!p.job.Diskless || state+need.Of(p.job).Buffers <= p.affordable())
+}
+
+// whyFull explains why there is no room under ceiling, where the cap would allow limit.
+func (p *Pool) whyFull(ceiling, limit int64) error {
 	if ceiling >= limit {
 		return ErrFull
 	}
-	p.budget.short = true
-	p.budget.wake()
 	return &Shortage{p.budget.system}
+}
+
+// full is whyFull for a caller that waits, and so has Watch look out for more room.
+func (p *Pool) full(ceiling, limit int64) error {
+	if ceiling < limit {
+		p.budget.short = true
+		p.budget.wake()
+	}
+	return p.whyFull(ceiling, limit)
 }
 
 func (p *Pool) inUse(rank uint32) (n int) {
@@ -179,7 +210,7 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 		p.shedSegments(0)
 	}
 	if p.used() > b.optional() {
-		shedRooms(func() int { return len(rooms.free) })
+		p.Rooms.shedAll()
 	}
 	p.shedSegments(b.optional())
 	p.shedSlabs(b.optional(), p.isSurplus)

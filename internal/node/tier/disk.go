@@ -30,8 +30,9 @@ const recordsShare = 256
 // Disk is a node's directory. Each store that it was used with has a home
 // in it, so several jobs can use it at once, and none sees another's bundles.
 type Disk struct {
-	// Sched may be replaced before the first file.
+	// These may be replaced before the first file.
 	Sched *sched.Scheduler
+	Rooms *Rooms
 
 	traffic   traffic
 	mounted   chan struct{}
@@ -63,7 +64,7 @@ func OpenDisk(dir string, limit int64, freed func()) (*Disk, error) {
 	if err := checkRoot(dir); err != nil {
 		return nil, err
 	}
-	d := &Disk{Sched: sched.New(), mounted: make(chan struct{}), root: dir, freed: freed, capacity: limit, limit: limit - limit/recordsShare, automatic: limit == 0, touched: time.Now()}
+	d := &Disk{Sched: sched.New(), Rooms: &Rooms{ledger: new(ledger)}, mounted: make(chan struct{}), root: dir, freed: freed, capacity: limit, limit: limit - limit/recordsShare, automatic: limit == 0, touched: time.Now()}
 	d.removals = map[*Stored]time.Time{}
 	if d.automatic {
 		var stat unix.Statfs_t

@@ -167,7 +167,7 @@ type Fill func(dst []byte) (bundle.Sealed, error)
 // Put takes a chunk of a reserved shard, whose bytes fill delivers once the disk can take another.
 func (f *File) Put(ctx context.Context, ref bundle.Ref, length int, fill Fill) error {
 	return f.write(ctx, ref, 1, func() (bundle.Sealed, func(), error) {
-		room, release, err := Room()
+		room, release, err := f.disk.Rooms.Take()
 		if err != nil {
 			return bundle.Sealed{}, nil, err
 		}
@@ -299,7 +299,7 @@ func (f *File) commit(layout *bundle.Layout) (size int64, err error) {
 // writeEnds writes the header, and the tail so that it ends on a Block.
 func (f *File) writeEnds(file *vfs.File, layout *bundle.Layout) error {
 	tail := layout.TailBytes()
-	blocks, free, err := Scratch(int(min(tail, bundle.ChunkBytes)))
+	blocks, free, err := f.disk.Rooms.Scratch(int(min(tail, bundle.ChunkBytes)))
 	if err != nil {
 		return err
 	}

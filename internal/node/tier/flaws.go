@@ -43,7 +43,7 @@ func (s *Stored) Mark(damaged bool) error {
 
 // Probe reads the file's first block from the medium.
 func (s *Stored) Probe() error {
-	block, free, err := Scratch(Block)
+	block, free, err := s.disk.Rooms.Scratch(Block)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (s *Stored) Probe() error {
 // badChunks reads the whole file.
 func (s *Stored) badChunks() (bad int) {
 	for _, ref := range s.Index.Refs() {
-		err := WithRooms(func(room, trial []byte) error {
+		err := s.disk.Rooms.WithTwo(func(room, trial []byte) error {
 			p, err := s.Read(ref, room)
 			if err != nil {
 				return err

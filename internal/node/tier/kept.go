@@ -2,248 +2,309 @@ package tier
 
 import (
 	"context"
+	"slices"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
-	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/affinity"
 )
 
-// segmentBytes is the step in which a copy in memory grows. What is left over at a segment's end is small beside it.
-const segmentBytes = 32 << 20
-
-// segment is private memory that holds chunks end to end. New pages are dear, so it serves one copy after another.
-type segment struct {
-	data    []byte
-	unmap   func()
-	touched int64 // its pages exist up to here
-}
-
-func newSegment() (*segment, error) {
-	if err := rlimit.CheckMapping(segmentBytes); err != nil {
-		return nil, err
-	}
-	data, unmap, err := mapAligned(-1, segmentBytes)
-	if err == nil {
-		_ = unix.Madvise(data[hugePage:], unix.MADV_HUGEPAGE) // a small copy needs no whole huge page
-	}
-	return &segment{data: data, unmap: unmap}, err
-}
-
-// Kept is a copy of a bundle in memory, as a File is one on the disk.
+// Kept is a copy of a bundle in memory, as a File is one on the disk. Its chunks lie end to end, with no byte between them.
 type Kept struct {
 	pool     *Pool
 	optional bool
 
+	// gathering is held to touch borrowed memory, and exclusively to give that back.
+	gathering sync.RWMutex
+
 	mu       sync.Mutex
-	readers  int
+	users    int // of the segments, besides Put
 	aborted  bool
 	segments []*segment
 	end      int64 // in the last
-	chunks   map[bundle.Ref]bundle.Packed
+	loan     *Loan
+	lent     [][]byte // all of the loan
+	chunks   map[bundle.Ref]keptChunk
 
 	// The pool's lock guards these.
-	placed, promised int64
+	promise *Grant
+	state   int64 // the buffers that a restore of it would take
 }
 
-// Keep starts a copy. One that is optional leaves the job more room.
+// keptChunk is in one piece, unless it has come to the end of a segment or lies in borrowed memory.
+type keptChunk struct {
+	form     bundle.Form
+	pieces   [][]byte
+	borrowed int // of the first pieces
+}
+
+// Keep starts a copy. One that is optional leaves the job more room, and lends its memory to no reader.
 func (p *Pool) Keep(optional bool) *Kept {
-	return &Kept{pool: p, optional: optional, chunks: map[bundle.Ref]bundle.Packed{}}
+	return &Kept{pool: p, optional: optional, chunks: map[bundle.Ref]keptChunk{}, promise: p.ledger.grant(forPromise, 0)}
 }
 
-// Reserve makes sure of room for so many bytes more, or fails with ErrFull.
-func (k *Kept) Reserve(_ uint32, bytes int64) error {
+// Reserve is Promise for a shard whose packed size is not known. Only a copy that is optional asks for room as if it were raw.
+func (k *Kept) Reserve(_ uint32, shardBytes int64) error {
+	if k.optional {
+		return k.Promise(shardBytes, shardBytes)
+	}
+	return k.Promise(0, shardBytes)
+}
+
+// Promise makes sure of room for so many packed bytes more, which hold so much more state, or fails with ErrFull.
+func (k *Kept) Promise(packed, state int64) error {
+	k.pool.mu.Lock()
+	defer k.pool.mu.Unlock()
+	return k.promiseMore(packed, state)
+}
+
+func (k *Kept) promiseMore(packed, state int64) error {
 	p := k.pool
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	p.measure()
 	ceiling := p.ceiling()
 	if k.optional {
 		ceiling = p.affordable()
 	}
-	// Copies cannot leave in time for a restore, so they leave room for the buffers of the largest of them.
-	if p.kept+p.promised+bytes+max(p.largestCopy(), p.copies[k]+Round(bytes)) > ceiling {
-		return p.full(ceiling, p.limit)
+	if state > 0 {
+		state = Round(state)
 	}
-	wanted := func() int64 { return p.used() + max(0, p.promised+bytes-max(p.promised, p.idleBytes())) }
+	// Copies cannot leave in time for a restore, so they leave room for the buffers of the largest of them.
+	if p.committed()+packed+max(p.largestCopy(), k.state+state) > ceiling {
+		return p.whyFull(ceiling, p.limit())
+	}
 	modest := ceiling
 	if k.optional && p.budget.lean { // the copy takes the place of spare buffers
 		modest = min(ceiling, max(leanFloor, leanDepth*p.claimed()))
 	}
+	wanted := func() int64 { return p.buffered() + p.committed() + packed }
 	if excess := wanted() - modest; excess > 0 {
 		p.shedSlabs(p.used()-excess, p.isSurplus)
 	}
 	if wanted() > ceiling {
-		return p.full(ceiling, p.limit)
+		return p.whyFull(ceiling, p.limit())
 	}
-	k.promised += bytes
-	p.promised += bytes
-	p.copies[k] += Round(bytes)
+	k.promise.resize(k.promise.bytes + packed)
+	k.state += state
+	p.copies[k] = true
 	return nil
 }
 
 func (p *Pool) largestCopy() (most int64) {
-	for _, bytes := range p.copies {
-		most = max(most, bytes)
+	for k := range p.copies {
+		most = max(most, k.state)
 	}
 	return most
 }
 
-// Put takes a chunk of a reserved shard, whose bytes fill delivers.
-func (k *Kept) Put(_ context.Context, ref bundle.Ref, length int, fill Fill) error {
-	data, err := k.place(int64(length))
+// Fits fails with ErrFull unless so many bytes of copies in all would leave room for the ranks' buffers, and for a restore of so much state.
+func (p *Pool) Fits(copies, state int64) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.measure()
+	if ceiling := p.ceiling(); copies+max(p.claimed(), p.largestCopy(), state) > ceiling {
+		return p.whyFull(ceiling, p.limit())
+	}
+	return nil
+}
+
+// Put takes a chunk, whose bytes fill delivers. Beyond what was promised, it may fail with ErrFull.
+func (k *Kept) Put(ctx context.Context, ref bundle.Ref, length int, fill Fill) error {
+	place, err := k.placeWhole(int64(length))
+	if err != nil {
+		return err
+	} else if place != nil {
+		chunk, err := fill(place)
+		if err == nil {
+			k.list(ref, keptChunk{form: chunk.Form(), pieces: [][]byte{place}})
+		}
+		return err
+	}
+	room, release, err := k.pool.Rooms.Take()
 	if err != nil {
 		return err
 	}
-	chunk, err := fill(data)
+	defer release()
+	chunk, err := fill(room[:length])
+	if err != nil {
+		return err
+	}
+	return k.Add(ctx, ref, chunk)
+}
+
+// placeWhole returns nil if the next chunk would not be in one piece of the copy's own.
+func (k *Kept) placeWhole(bytes int64) ([]byte, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if left := k.left(); k.loan.Bytes() > 0 || left > 0 && left < bytes {
+		return nil, nil
+	}
+	return k.extend(bytes)
+}
+
+// Add is Put for a chunk that is at hand.
+func (k *Kept) Add(_ context.Context, ref bundle.Ref, chunk bundle.Sealed) error {
+	k.mu.Lock()
+	pieces, rest := k.loan.take(int64(len(chunk.Bytes())))
+	c := keptChunk{form: chunk.Form(), borrowed: len(pieces)}
+	own, err := k.place(rest)
+	k.mu.Unlock()
 	if err == nil {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.chunks[ref] = bundle.Packed{Form: chunk.Form(), Data: data}
+		c.pieces = slices.Concat(pieces, own)
+		copyPieces(c.pieces, [][]byte{chunk.Bytes()})
+		k.list(ref, c)
 	}
 	return err
 }
 
-// Add is Put for a chunk that is at hand.
-func (k *Kept) Add(ctx context.Context, ref bundle.Ref, chunk bundle.Sealed) error {
-	return k.Put(ctx, ref, len(chunk.Bytes()), func(dst []byte) (bundle.Sealed, error) { return chunk.CopyTo(dst), nil })
-}
-
-func (k *Kept) place(bytes int64) ([]byte, error) {
-	p := k.pool
+func (k *Kept) list(ref bundle.Ref, c keptChunk) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(k.segments) == 0 || k.end+bytes > segmentBytes {
-		k.trim()
-		s, err := p.takeSegment()
+	if !k.aborted {
+		k.chunks[ref] = c
+	}
+}
+
+// copyPieces is copy for bytes that lie in pieces. There is room for them all.
+func copyPieces(to, from [][]byte) {
+	var dst []byte
+	for _, src := range from {
+		for len(src) > 0 {
+			if len(dst) == 0 {
+				dst, to = to[0], to[1:]
+			}
+			n := copy(dst, src)
+			dst, src = dst[n:], src[n:]
+		}
+	}
+}
+
+// left is the room in the last segment.
+func (k *Kept) left() int64 {
+	if len(k.segments) == 0 {
+		return 0
+	}
+	return int64(len(k.segments[len(k.segments)-1].data)) - k.end
+}
+
+// place returns the next bytes of the copy's own memory. The caller holds k.mu.
+func (k *Kept) place(bytes int64) (pieces [][]byte, err error) {
+	for bytes > 0 {
+		piece, err := k.extend(bytes)
+		if err != nil {
+			return nil, err
+		}
+		pieces, bytes = append(pieces, piece), bytes-int64(len(piece))
+	}
+	return pieces, nil
+}
+
+// extend is place for as many of the bytes as fit in one segment.
+func (k *Kept) extend(bytes int64) ([]byte, error) {
+	p := k.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if k.left() == 0 {
+		s, err := p.takeSegment(k.state)
 		if err != nil {
 			return nil, err
 		}
 		k.segments, k.end = append(k.segments, s), 0
+		// The pages beyond its own promise may be those that other copies were promised.
+		if others := p.ledger.of(forPromise) - k.promise.bytes; others > p.ledger.of(forIdle) {
+			s.cut(k.round(max(bytes, k.promise.bytes)))
+		}
+		k.promise.resize(max(0, k.promise.bytes-s.pages.bytes))
 	}
-	s := k.segments[len(k.segments)-1]
+	s, bytes := k.segments[len(k.segments)-1], min(bytes, k.left())
+	if more := k.end + bytes - s.pages.bytes; more > 0 {
+		if lacking := more - k.promise.bytes; lacking > 0 {
+			if err := k.promiseMore(lacking, 0); err != nil {
+				return nil, err
+			}
+		}
+		// The promise may have counted on idle pages, so as many of those go as new ones come.
+		before := p.used()
+		k.promise.resize(k.promise.bytes - more)
+		s.pages.resize(k.end + bytes)
+		p.shedSegments(before)
+	}
 	k.end += bytes
-	s.touched = max(s.touched, k.end)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	k.account(bytes, -min(bytes, k.promised))
-	// Reserve counted on idle pages, and the segment that was taken may have had few of them.
-	p.shedSegments(p.limit)
 	return s.data[k.end-bytes : k.end : k.end], nil
 }
 
-func (k *Kept) account(placed, promised int64) {
-	k.placed, k.pool.kept = k.placed+placed, k.pool.kept+placed
-	k.promised, k.pool.promised = k.promised+promised, k.pool.promised+promised
-}
-
-// trim gives up the pages after the last chunk, if the cap is near enough for them to matter.
-func (k *Kept) trim() {
-	if used, limit := k.pool.Usage(); len(k.segments) > 0 && used > limit/2 {
-		s := k.segments[len(k.segments)-1]
-		s.touched = k.end
-		_ = unix.Madvise(s.data[Round(k.end):], unix.MADV_DONTNEED)
+// round returns what to keep of a segment that has so many bytes. To cut a huge page would split it for good.
+func (k *Kept) round(bytes int64) int64 {
+	if isSmall(k.state) {
+		return bytes
 	}
+	return roundHuge(bytes)
 }
 
-func (p *Pool) takeSegment() (*segment, error) {
-	p.mu.Lock()
-	if last := len(p.idle) - 1; last >= 0 {
-		defer p.mu.Unlock()
-		s := p.idle[last]
-		p.idle = p.idle[:last]
-		return s, nil
-	}
-	p.budget.wake()
-	p.mu.Unlock()
-	return newSegment()
-}
-
-// Finish gives back the room that compression has saved. No Put follows.
-func (k *Kept) Finish() {
+// Finish gives back the room that the copy has not used, and returns its packed bytes. No Put follows.
+func (k *Kept) Finish() (packed int64) {
 	k.mu.Lock()
-	k.trim()
-	k.mu.Unlock()
 	k.pool.mu.Lock()
-	k.account(0, -k.promised)
+	if len(k.segments) > 0 {
+		k.segments[len(k.segments)-1].cut(k.round(k.end))
+	}
+	k.promise.Release()
 	k.pool.mu.Unlock()
+	for _, c := range k.chunks {
+		packed += int64(c.form.Length)
+	}
+	k.mu.Unlock()
 	k.pool.freed()
+	return packed
 }
 
 // Read lends a chunk until release, unverified. It has no bytes once the copy has been given up.
-func (k *Kept) Read(ref bundle.Ref) (p bundle.Packed, release func()) {
+func (k *Kept) Read(ref bundle.Ref) (p bundle.Packed, release func(), err error) {
+	k.gathering.RLock()
+	defer k.gathering.RUnlock()
+	c, done := k.use(ref)
+	// A reader may wait for a disk, a peer or the store, and must not keep memory from the job meanwhile.
+	if len(c.pieces) == 1 && c.borrowed == 0 && !k.optional {
+		return bundle.Packed{Form: c.form, Data: c.pieces[0]}, done, nil
+	}
+	defer done()
+	room, release, err := k.pool.Rooms.Take()
+	if err != nil {
+		return p, nil, err
+	}
+	copyPieces([][]byte{room}, c.pieces)
+	return bundle.Packed{Form: c.form, Data: room[:c.form.Length]}, release, nil
+}
+
+// use keeps the segments until done.
+func (k *Kept) use(ref bundle.Ref) (_ keptChunk, done func()) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.readers++
-	return k.chunks[ref], func() { k.free(func() { k.readers-- }) }
+	k.users++
+	return k.chunks[ref], func() { k.free(func() { k.users-- }) }
 }
 
 // Abort gives the copy up, whole or not, when no Put is running.
-func (k *Kept) Abort() { k.free(func() { k.aborted, k.chunks = true, nil }) }
+func (k *Kept) Abort() {
+	k.free(func() { k.aborted, k.chunks = true, nil })
+	k.endLoan()
+}
 
 // free makes a change, and frees the memory if nobody has a use for it after that.
 func (k *Kept) free(change func()) {
 	p := k.pool
 	k.mu.Lock()
-	if change(); !k.aborted || k.readers > 0 {
+	if change(); !k.aborted || k.users > 0 {
 		k.mu.Unlock()
 		return
 	}
-	segments := k.segments
-	k.segments = nil
-	k.mu.Unlock()
 	p.mu.Lock()
-	k.account(-k.placed, -k.promised)
+	k.promise.Release()
 	delete(p.copies, k)
-	for i := range segments { // so that they are taken in the same order
-		p.idle = append(p.idle, segments[len(segments)-1-i])
+	for _, s := range slices.Backward(k.segments) { // so that they are taken in the same order
+		p.addIdle(s)
 	}
-	p.shedSegments(p.limit)
+	k.segments = nil
+	p.shedSegments(p.limit())
 	p.mu.Unlock()
+	k.mu.Unlock()
 	p.freed()
-}
-
-func (p *Pool) idleBytes() (n int64) {
-	for _, s := range p.idle {
-		n += s.touched
-	}
-	return n
-}
-
-// shedSegments closes idle segments until the pool is within limit.
-func (p *Pool) shedSegments(limit int64) {
-	for len(p.idle) > 0 && p.used() > limit {
-		p.idle[0].unmap()
-		p.idle = p.idle[1:]
-	}
-}
-
-// Stock has pages ready for so many bytes of copies, if the cap is far off. Otherwise the first saves would wait for them.
-func (p *Pool) Stock(bytes int64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.measure()
-	for ; p.kept+p.idleBytes()+p.stocking+segmentBytes <= bytes && p.used()+p.stocking+segmentBytes <= p.affordable()/2; p.stocking += segmentBytes {
-		p.pages.add(newTouching(segmentBytes, segmentBytes, func(_, _ int64) error { return p.stockSegment() }, func() {}), affinity.Anywhere, needLater)
-	}
-}
-
-func (p *Pool) stockSegment() error {
-	s, err := newSegment()
-	if err == nil {
-		_ = unix.Madvise(s.data, unix.MADV_HUGEPAGE)
-		for ; s.touched < segmentBytes; s.touched += Block {
-			s.data[s.touched] = 0
-		}
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.stocking -= segmentBytes; err == nil {
-		p.idle = append(p.idle, s)
-		p.shedSegments(p.affordable())
-		p.budget.wake()
-	}
-	return err
 }

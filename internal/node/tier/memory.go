@@ -50,7 +50,35 @@ func readLimits(root string) []Memory {
 		machine.Limit, machine.Free = info["MemTotal:"]<<10, info["MemAvailable:"]<<10
 	}
 	limits := []Memory{machine}
-	groups, _ := os.ReadFile(path.Join(root, "proc/self/cgroup"))
+	for _, g := range groupsOf(root, "self") {
+		dir := path.Join(root, g.mount, g.path)
+		if limit := g.limit(dir); limit < machine.Limit {
+			limits = append(limits, Memory{limit, limit - g.used(dir), g.source()})
+		}
+	}
+	return limits
+}
+
+type cgroup struct {
+	cgroupFiles
+	path string
+}
+
+func (g cgroup) source() string { return "cgroup " + g.path }
+
+// sharedLimits says for each cgroup of this process whether another is in it too. One that cannot be seen is taken to be.
+func sharedLimits(root string, pid int) map[string]bool {
+	theirs, shared := groupsOf(root, strconv.Itoa(pid)), map[string]bool{}
+	for _, g := range groupsOf(root, "self") {
+		same := func(other cgroup) bool { return other.mount == g.mount && other.path == g.path }
+		shared[g.source()] = shared[g.source()] || len(theirs) == 0 || slices.ContainsFunc(theirs, same)
+	}
+	return shared
+}
+
+// groupsOf returns the cgroups that may limit a process's memory, with their ancestors.
+func groupsOf(root, process string) (all []cgroup) {
+	groups, _ := os.ReadFile(path.Join(root, "proc", process, "cgroup"))
 	for line := range strings.Lines(string(groups)) {
 		files := cgroup2
 		group, ok := strings.CutPrefix(strings.TrimSpace(line), "0::")
@@ -59,13 +87,10 @@ func readLimits(root string) []Memory {
 			_, group, ok = strings.Cut(strings.TrimSpace(line), ":memory:")
 		}
 		for group = path.Clean("/" + group); ok; group, ok = path.Dir(group), group != "/" {
-			dir := path.Join(root, files.mount, group)
-			if limit := files.limit(dir); limit < machine.Limit {
-				limits = append(limits, Memory{limit, limit - files.used(dir), "cgroup " + group})
-			}
+			all = append(all, cgroup{files, group})
 		}
 	}
-	return limits
+	return all
 }
 
 func (f cgroupFiles) limit(dir string) int64 {

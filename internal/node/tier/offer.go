@@ -18,7 +18,7 @@ func (p *Pool) Offer(rank uint32, bytes int64, ticket Ticket, show func(*Buffer)
 	size := Round(bytes)
 	for _, s := range p.idleFor(rank) {
 		// Take would shrink one that is too large, and the other ranks may need what that frees.
-		wasteful := s.size() > size+size/16 && p.used()+p.claimed() > p.limit
+		wasteful := s.size() > size+size/16 && p.used()+p.claimed() > p.limit()
 		if s.rank == rank && s.size() >= size && s.ready() && !wasteful {
 			s.offer.Store(&ticket)
 			show(p.pin(s))

@@ -11,6 +11,7 @@ import (
 
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/codec"
+	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/sched"
 )
 
@@ -35,21 +36,25 @@ type Claim struct {
 // Pool is a node's memory: the buffers that its ranks' shards pass through, and the copies that it keeps with no disk.
 // Buffers are allocated once and reused. One that nobody pins may be taken for something else at any time.
 type Pool struct {
-	life  context.Context
-	freed func()
-	pages allocator
+	Rooms *Rooms
+
+	ledger ledger
+	life   context.Context
+	freed  func()
+	pages  allocator
 
 	mu                sync.Mutex
-	limit, aside      int64 // the cap is their sum
+	capacity, lists   int64
+	job               need.Job // without its lists
 	slabs             []*slab
 	byKey             map[Key]*slab
 	lastID, lastTaken uint64
 	claims            map[uint32]Claim
 	budget            budget
 
-	copies                   map[*Kept]int64 // the buffers that a restore of each would take
-	idle                     []*segment
-	kept, promised, stocking int64 // in copies; reserved for copies; on its way to being idle
+	copies   map[*Kept]bool
+	idle     []*segment
+	stocking int64 // on its way to being idle
 }
 
 // NewPool returns an empty pool. It calls freed, with none of its locks held, when there may be new room.
@@ -69,9 +74,10 @@ type Limits struct {
 // NewPool returns an empty pool, whose pages are allocated where s says.
 func (l Limits) NewPool(s *sched.Scheduler, freed func()) *Pool {
 	p := &Pool{
-		limit: l.Bytes, life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Others}, byKey: map[Key]*slab{}, copies: map[*Kept]int64{},
+		capacity: l.Bytes, job: s.Need(0), life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Others}, byKey: map[Key]*slab{}, copies: map[*Kept]bool{},
 		budget: budget{lean: l.Lean, read: ReadMemory, changed: make(chan struct{}, 1)},
 	}
+	p.Rooms = &Rooms{ledger: &p.ledger}
 	p.budget.note(0, ReadMemory())
 	return p
 }
@@ -270,15 +276,18 @@ func (p *Pool) Claim(claims map[uint32]Claim) {
 	p.budget.wake()
 }
 
-// SetAside keeps so much of the cap for other uses, in place of what was set aside before.
-func (p *Pool) SetAside(bytes int64) {
+// Expect sets aside the part of the cap that the job needs for other things than buffers and copies.
+func (p *Pool) Expect(job need.Job) { p.reconsider(func() { p.job = job }) }
+
+// SetAside keeps so much more of the cap for the lists of regions, in place of what they had before.
+func (p *Pool) SetAside(lists int64) { p.reconsider(func() { p.lists = lists }) }
+
+func (p *Pool) reconsider(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	whole := p.limit + p.aside
-	p.aside = min(bytes, whole)
-	p.limit = whole - p.aside
-	p.shedSegments(p.limit)
-	p.shedSlabs(p.limit, p.isSurplus)
+	change()
+	p.shedSegments(p.limit())
+	p.shedSlabs(p.limit(), p.isSurplus)
 }
 
 // Close frees every buffer that is not in use.
@@ -291,24 +300,22 @@ func (p *Pool) Close() {
 		}
 	}
 	p.shedSegments(0)
+	p.Rooms.shedAll()
 }
 
 // Usage returns the bytes allocated, and the cap.
 func (p *Pool) Usage() (used, limit int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.used() + p.aside, p.limit + p.aside
+	return p.used() + p.aside(), p.capacity
 }
 
-func (p *Pool) buffered() (n int64) {
-	for _, s := range p.slabs {
-		n += s.size()
-	}
-	return n
+// Room returns the cap, or less if that is all that the system's limit leaves.
+func (p *Pool) Room() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ceiling() + p.aside()
 }
-
-// used counts idle segments and promises once, since the first are for keeping the second.
-func (p *Pool) used() int64 { return p.buffered() + p.kept + max(p.promised, p.idleBytes()) }
 
 func (p *Pool) claimed() (n int64) {
 	for _, c := range p.claims {

@@ -7,7 +7,7 @@ func (p *Pool) Prepare(rank uint32, bytes int64) (buffers []*Buffer, release fun
 	defer p.mu.Unlock()
 	p.measure()
 	size, count := Round(bytes), 1
-	if 2*max(size, p.claimed()) <= p.target() {
+	if p.affordsSecond(max(size, p.claimed())) {
 		count++
 	}
 	var own, strays []*slab

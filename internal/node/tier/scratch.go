@@ -14,7 +14,7 @@ import (
 	"halyard.example/kedge/internal/node/affinity"
 )
 
-// Scratch returns aligned memory outside the Go heap and the pool, and the function that frees it.
+// Scratch returns aligned memory outside the Go heap, and the function that frees it. An agent gets its own from Rooms.
 func Scratch(bytes int) ([]byte, func(), error) {
 	b, unmap, err := mapAligned(-1, Round(int64(bytes)))
 	if err != nil {
@@ -44,10 +44,12 @@ func mapAligned(fd int, size int64) (data []byte, unmap func(), err error) {
 	return data, unmap, nil
 }
 
-// rooms are scratch for single chunks. Mapping one afresh costs more than hashing
+// Rooms are scratch for single chunks. Mapping one afresh costs more than hashing
 // it, so each is kept until a whole period has passed in which it was not needed.
-var rooms struct {
-	sync.Mutex
+type Rooms struct {
+	ledger *ledger
+
+	mu     sync.Mutex
 	free   []room // the last to come back is last
 	count  int    // with those that are lent
 	unused int    // the fewest that were free in this period
@@ -59,11 +61,38 @@ type room struct {
 	core   uint32 // that last took it, and so has it in its cache and its NUMA domain
 }
 
-// Room lends a whole chunk's scratch. Its callers bound how many are out.
-func Room() (memory []byte, release func(), err error) {
+// Scratch is the function of that name, with a grant. Work that has begun must be able to end, so the cap never refuses it.
+func (rooms *Rooms) Scratch(bytes int) ([]byte, func(), error) {
+	memory, unmap, err := Scratch(bytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	grant := rooms.ledger.grant(forWork, int64(len(memory)))
+	return memory, func() {
+		unmap()
+		grant.Release()
+	}, nil
+}
+
+// Spare is Rooms.Scratch for a cache. It fails with ErrFull where that would leave the work itself under half of its memory.
+func (p *Pool) Spare(bytes int) ([]byte, func(), error) {
+	p.mu.Lock()
+	most := p.job.Work() / 2
+	p.mu.Unlock()
+	p.Rooms.mu.Lock()
+	cached := p.ledger.of(forWork) - int64(p.Rooms.count)*bundle.ChunkBytes
+	p.Rooms.mu.Unlock()
+	if cached+int64(bytes) > most {
+		return nil, nil, ErrFull
+	}
+	return p.Rooms.Scratch(bytes)
+}
+
+// Take lends a whole chunk's scratch. Its callers bound how many are out.
+func (rooms *Rooms) Take() (memory []byte, release func(), err error) {
 	var r room
 	core := thisCore()
-	rooms.Lock()
+	rooms.mu.Lock()
 	if last := len(rooms.free) - 1; last >= 0 {
 		best := last
 		for best > 0 && rooms.free[best].core != core {
@@ -73,30 +102,30 @@ func Room() (memory []byte, release func(), err error) {
 		rooms.free = slices.Delete(rooms.free, best, best+1)
 		rooms.unused = min(rooms.unused, last)
 	}
-	rooms.Unlock()
+	rooms.mu.Unlock()
 	if r.core = core; r.memory == nil {
-		if r.memory, r.unmap, err = Scratch(bundle.ChunkBytes); err != nil {
+		if r.memory, r.unmap, err = rooms.Scratch(bundle.ChunkBytes); err != nil {
 			return nil, nil, err
 		}
-		rooms.Lock()
+		rooms.mu.Lock()
 		rooms.count++
-		rooms.Unlock()
+		rooms.mu.Unlock()
 	}
 	return r.memory, func() {
-		rooms.Lock()
-		defer rooms.Unlock()
+		rooms.mu.Lock()
+		defer rooms.mu.Unlock()
 		rooms.free = append(rooms.free, r)
 	}, nil
 }
 
-// WithRooms calls use with two.
-func WithRooms(use func(first, second []byte) error) error {
-	first, releaseFirst, err := Room()
+// WithTwo calls use with two rooms.
+func (rooms *Rooms) WithTwo(use func(first, second []byte) error) error {
+	first, releaseFirst, err := rooms.Take()
 	if err != nil {
 		return err
 	}
 	defer releaseFirst()
-	second, releaseSecond, err := Room()
+	second, releaseSecond, err := rooms.Take()
 	if err != nil {
 		return err
 	}
@@ -108,19 +137,20 @@ func WithRooms(use func(first, second []byte) error) error {
 func (p *Pool) StockRooms(state int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	rooms.Lock()
-	defer rooms.Unlock()
-	wanted := min(state/8, int64(32+4*runtime.NumCPU())*bundle.ChunkBytes, p.budget.optional()-p.used()) / bundle.ChunkBytes
+	rooms := p.Rooms
+	rooms.mu.Lock()
+	defer rooms.mu.Unlock()
+	wanted := min(state/8, int64(2*p.job.Workers())*bundle.ChunkBytes, int64(32+4*runtime.NumCPU())*bundle.ChunkBytes, p.budget.optional()-p.used()) / bundle.ChunkBytes
 	for ; int64(rooms.count) < wanted; rooms.count++ {
-		p.pages.add(newTouching(1, 1, stockRoom, func() {}), affinity.Anywhere, needLater)
+		p.pages.add(newTouching(1, 1, rooms.stock, func() {}), affinity.Anywhere, needLater)
 	}
 }
 
-func stockRoom(_, _ int64) error {
-	memory, unmap, err := Scratch(bundle.ChunkBytes)
+func (rooms *Rooms) stock(_, _ int64) error {
+	memory, unmap, err := rooms.Scratch(bundle.ChunkBytes)
 	clear(memory)
-	rooms.Lock()
-	defer rooms.Unlock()
+	rooms.mu.Lock()
+	defer rooms.mu.Unlock()
 	if err != nil {
 		rooms.count--
 		return err
@@ -134,12 +164,14 @@ func thisCore() (core uint32) {
 	return core
 }
 
-// TrimRooms ends a period.
-func TrimRooms() { shedRooms(func() int { return rooms.unused }) }
+// Trim ends a period.
+func (rooms *Rooms) Trim() { rooms.shed(func() int { return rooms.unused }) }
 
-func shedRooms(count func() int) {
-	rooms.Lock()
-	defer rooms.Unlock()
+func (rooms *Rooms) shedAll() { rooms.shed(func() int { return len(rooms.free) }) }
+
+func (rooms *Rooms) shed(count func() int) {
+	rooms.mu.Lock()
+	defer rooms.mu.Unlock()
 	n := count()
 	for _, r := range rooms.free[:n] {
 		r.unmap()

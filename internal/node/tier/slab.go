@@ -31,7 +31,8 @@ type contents struct {
 
 // slab is one memfd. The pool's lock guards all fields.
 type slab struct {
-	fd int
+	fd    int
+	grant *Grant
 	// moving is held to read data without a pin, and exclusively to change
 	// data or contents.
 	moving sync.RWMutex
@@ -53,12 +54,12 @@ type slab struct {
 	holds int // while held it is neither shrunk nor closed
 }
 
-func newSlab() (*slab, error) {
+func newSlab(grant *Grant) (*slab, error) {
 	fd, err := unix.MemfdCreate("kedge", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create a buffer: %w", rlimit.Name(err))
 	}
-	return &slab{fd: fd, unmap: func() {}}, nil
+	return &slab{fd: fd, grant: grant, unmap: func() {}}, nil
 }
 
 func (s *slab) size() int64 { return int64(len(s.data)) }
@@ -92,6 +93,7 @@ func (s *slab) resize(size int64, id uint64, domain int, allocated func()) error
 		return fmt.Errorf("size a buffer of %d bytes: %w", size, rlimit.Name(err))
 	}
 	s.unmap()
+	s.grant.resize(size)
 	prefer(data, domain)
 	var t *touching
 	t = newTouching(size, pieceBytes, func(from, to int64) error {
@@ -134,5 +136,6 @@ func (s *slab) close(evict bool) {
 		_ = unix.Ftruncate(s.fd, 0)
 	}
 	_ = unix.Close(s.fd)
+	s.grant.Release()
 	s.data, s.touched, s.contents = nil, nil, contents{}
 }

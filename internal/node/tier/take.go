@@ -50,7 +50,7 @@ func (p *Pool) Obtainable() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.measure()
-	room := p.ceiling() - p.kept - p.promised
+	room := p.ceiling() - p.committed()
 	for _, s := range p.slabs {
 		if s.pins > 0 && s.offer.Load() == nil {
 			room -= s.size()
@@ -72,7 +72,7 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 		return nil, errEnded
 	}
 	p.measure()
-	size, limit := Round(bytes), p.limit
+	size, limit := Round(bytes), p.limit()
 	deep := p.budget.lean && p.inUse(rank) >= leanDepth && p.buffered()+size > leanFloor
 	if deep {
 		limit = min(limit, p.used())
@@ -105,7 +105,7 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 // choose returns the buffer to reuse, or nil for a new one, once it has made room for size bytes. If it cannot, it closes nothing.
 func (p *Pool) choose(rank uint32, size, limit int64) (chosen *slab, found bool) {
 	idle := p.idleFor(rank)
-	room := limit - p.buffered() - p.kept - p.promised
+	room := limit - p.buffered() - p.committed()
 	if len(idle) > 0 && (p.whose(idle[0], rank) < others || room < size) {
 		chosen, idle = idle[0], idle[1:]
 		size -= chosen.size()
@@ -138,7 +138,7 @@ func (p *Pool) remove(s *slab) {
 func (p *Pool) fit(s *slab, rank uint32, size int64) (*slab, error) {
 	if s == nil {
 		var err error
-		if s, err = newSlab(); err != nil {
+		if s, err = newSlab(p.ledger.grant(forBuffers, 0)); err != nil {
 			return nil, err
 		}
 		p.slabs = append(p.slabs, s)

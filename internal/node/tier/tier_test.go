@@ -69,7 +69,7 @@ func TestPoolInvariants(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"take": func(t *rapid.T) {
 				bytes := size.Draw(t, "bytes")
-				pinned := p.kept + p.promised
+				pinned := p.committed()
 				for _, b := range pins {
 					pinned += b.slab.size()
 				}
@@ -77,7 +77,7 @@ func TestPoolInvariants(t *testing.T) {
 			},
 			"keep": func(t *rapid.T) {
 				k, bytes := p.Keep(false), 1+size.Draw(t, "bytes")
-				if k.Reserve(0, bytes) == nil {
+				if k.Promise(bytes, bytes) == nil {
 					require.NoError(t, k.Add(context.Background(), bundle.Ref{}, bundle.Seal(make([]byte, 1+bytes/2))))
 					k.Finish()
 					copies = append(copies, k)
@@ -126,7 +126,7 @@ func TestACopyOnNewPagesPushesOutTheIdleOnes(t *testing.T) {
 	defer buffer.Release()
 	keep := func(bytes int64) *Kept {
 		k := p.Keep(false)
-		require.NoError(t, k.Reserve(0, bytes))
+		require.NoError(t, k.Promise(bytes, bytes))
 		require.NoError(t, k.Add(t.Context(), bundle.Ref{}, bundle.Seal(make([]byte, bytes))))
 		k.Finish()
 		return k
@@ -142,10 +142,10 @@ func TestACopyOnNewPagesPushesOutTheIdleOnes(t *testing.T) {
 func TestCopiesLeaveRoomToRestoreTheLargest(t *testing.T) {
 	p := NewPool(64*Block, noop)
 	defer p.Close()
-	require.NoError(t, p.Keep(false).Reserve(0, 20*Block))
-	require.NoError(t, p.Keep(false).Reserve(1, 19*Block))
-	require.ErrorIs(t, p.Keep(false).Reserve(2, 6*Block), ErrFull)
-	require.NoError(t, p.Keep(false).Reserve(2, 5*Block))
+	require.NoError(t, p.Keep(false).Promise(20*Block, 20*Block))
+	require.NoError(t, p.Keep(false).Promise(19*Block, 19*Block))
+	require.ErrorIs(t, p.Keep(false).Promise(6*Block, 6*Block), ErrFull)
+	require.NoError(t, p.Keep(false).Promise(5*Block, 5*Block))
 	buffer, err := p.Stage(Key{1, 0}, 20*Block)
 	require.NoError(t, err)
 	buffer.Release()
@@ -177,7 +177,7 @@ func TestOptionalBuffersLeaveTheApplicationItsMemory(t *testing.T) {
 	release()
 	assert.Len(t, prepared, 1)
 	assert.ErrorIs(t, p.Keep(true).Reserve(1, Block), ErrFull)
-	assert.NoError(t, p.Keep(false).Reserve(1, Block))
+	assert.NoError(t, p.Keep(false).Promise(Block, Block))
 }
 
 func mount(t *testing.T, dir string) (*Disk, *Contents) {
@@ -279,10 +279,11 @@ func TestOpenDiskRefuses(t *testing.T) {
 
 func TestARoomIsLentToOneAtATime(t *testing.T) {
 	var users sync.WaitGroup
+	rooms := NewPool(0, noop).Rooms
 	for user := range byte(8) {
 		users.Go(func() {
 			for range 1000 {
-				assert.NoError(t, WithRooms(func(first, second []byte) error {
+				assert.NoError(t, rooms.WithTwo(func(first, second []byte) error {
 					first[0], second[0] = user, ^user
 					runtime.Gosched()
 					assert.Equal(t, []byte{user, ^user}, []byte{first[0], second[0]})

@@ -36,7 +36,7 @@ func (m memory) chunk(ref bundle.Ref) []byte {
 	return m.shard[offset:][:length]
 }
 
-func (m memory) Receive(uint64) Receiver { return m }
+func (m memory) Receive(context.Context, Offer) (Receiver, error) { return m, nil }
 
 func (m memory) Put(_ context.Context, c Chunk, read func([]byte) error) error {
 	err := read(m.chunk(c.Ref))
@@ -68,7 +68,7 @@ func (m memory) each(move func(bundle.Ref) error) error {
 }
 
 func (m memory) push(ctx context.Context, c *Client, address string) error {
-	push, err := c.Push(ctx, address, 1)
+	push, err := c.Push(ctx, address, Offer{Bundle: 1})
 	if err != nil {
 		return err
 	}

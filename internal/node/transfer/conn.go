@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	version      = 3
+	version      = 4
 	maxTextBytes = 4 << 10
 )
 
@@ -32,7 +32,7 @@ type kind uint16
 
 // Requests.
 const (
-	// opPush starts a push, which lasts as long as this connection. The holder sends beats from then on. Its next two replies
+	// opPush has an Offer, and starts a push that lasts as long as this connection. The holder sends beats from then on. After it has accepted, its next two replies
 	// say that the copy is whole, which follows opSeal, and that it is synced. The first may come at any time as a failure.
 	opPush kind = iota + 1
 	opSeal      // the index

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -45,11 +46,14 @@ type Push struct {
 	sent    int64
 }
 
-// Push starts a push, which lasts until ctx ends or it is closed.
-func (c *Client) Push(ctx context.Context, address string, id uint64) (*Push, error) {
+// Push returns once the peer has accepted the offer. The push lasts until ctx ends or it is closed.
+func (c *Client) Push(ctx context.Context, address string, offer Offer) (*Push, error) {
 	p := &Push{client: c, address: address, answers: make(chan error, 2)}
-	var err error
-	p.conn, err = c.start(ctx, address, request{frame: frame{Kind: opPush, ID: id}, reply: func(_ *conn, f frame) error {
+	body, err := binary.Append(nil, binary.LittleEndian, offer)
+	if err != nil {
+		return nil, err
+	}
+	p.conn, err = c.start(ctx, address, request{frame: frame{Kind: opPush}, body: body, reply: func(_ *conn, f frame) error {
 		p.id = f.ID
 		return nil
 	}})

@@ -53,8 +53,18 @@ type inflow struct {
 var errGivenUp = errors.New("the peer gave this copy up")
 
 // push serves a push's own connection, to its end.
-func (s *session) push(ctx context.Context, bundleID uint64) error {
-	in, id := &intake{Receiver: s.holder.Receive(bundleID)}, rand.Uint64()
+func (s *session) push(ctx context.Context, f frame) error {
+	offer, err := s.offer(f)
+	if err != nil {
+		return err
+	}
+	in, id := &intake{}, rand.Uint64()
+	if err := s.beating(ctx, func(ctx context.Context) (err error) {
+		in.Receiver, err = s.holder.Receive(ctx, offer)
+		return err
+	}); err != nil {
+		return s.reply(nil, err)
+	}
 	defer in.Close()
 	in.life, in.fail = context.WithCancelCause(ctx)
 	defer in.fail(errGivenUp)
@@ -69,7 +79,7 @@ func (s *session) push(ctx context.Context, bundleID uint64) error {
 		defer close(closed)
 		in.fail(s.readSeal(indexes))
 	}()
-	err := s.beating(in.life, func(ctx context.Context) error { return s.seal(ctx, in, indexes) })
+	err = s.beating(in.life, func(ctx context.Context) error { return s.seal(ctx, in, indexes) })
 	if s.reply(nil, err) == nil && err == nil && s.reply(nil, in.Unsynced()) == nil {
 		_ = s.beating(in.life, func(ctx context.Context) error {
 			<-ctx.Done()

@@ -46,7 +46,7 @@ func TestAPeerIsReachedOnItsBestAddressThatWorks(t *testing.T) {
 	settlesOn := func(want net.Listener) {
 		require.Eventually(t, func() bool {
 			c.Close()
-			conn, err := c.start(t.Context(), peer, request{frame: frame{Kind: opPush}})
+			conn, err := c.start(t.Context(), peer, request{frame: frame{Kind: opIndex}})
 			if err != nil {
 				return false
 			}

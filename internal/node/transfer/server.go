@@ -19,8 +19,8 @@ import (
 // Holder is the agent, as its peers see it. Its errors keep their meaning at
 // the peer if they are ErrMissing, bundle.ErrCorrupt or tier.ErrFull.
 type Holder interface {
-	// Receive starts a copy of a bundle.
-	Receive(id uint64) Receiver
+	// Receive starts a copy of a bundle. It may wait for room that is about to come.
+	Receive(ctx context.Context, offer Offer) (Receiver, error)
 	Index(id uint64) (*bundle.Index, error)
 	// Read returns a chunk, packed or raw as asked, which is valid until release.
 	Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (p bundle.Sealed, release func(), err error)
@@ -86,16 +86,19 @@ var errMalformed = errors.New("malformed request")
 // answer fails only if the connection is of no more use.
 func (s *session) answer(ctx context.Context, f frame) error {
 	switch {
-	case f.Wire != s.wire && f.Length == 0:
+	case f.Wire != s.wire && (f.Length == 0 || f.Kind == opPush):
+		if _, err := s.body(f, maxTextBytes); err != nil {
+			return err
+		}
 		return s.reply(nil, fmt.Errorf("one agent has --wire %s and another --wire %s; give all agents the same", s.wire, f.Wire))
 	case f.Wire != s.wire:
 		return errMalformed
+	case f.Kind == opPush:
+		return s.push(ctx, f)
 	case f.Kind == opReadPart:
 		return s.part(ctx, f)
 	case f.Length > 0:
 		return errMalformed
-	case f.Kind == opPush:
-		return s.push(ctx, f.ID)
 	case f.Kind == opStream:
 		return s.stream(ctx, f)
 	case f.Kind == opIndex:

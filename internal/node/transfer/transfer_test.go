@@ -31,11 +31,11 @@ var (
 	index = &bundle.Index{ID: 1, Shards: []bundle.Shard{{Bytes: int64(len(chunk)), Hashes: []bundle.Hash{bundle.Sum(chunk)}}}}
 )
 
-func (h holder) Receive(uint64) Receiver             { return h }
-func (h holder) Index(uint64) (*bundle.Index, error) { return index, nil }
-func (h holder) Delivered() int64                    { return 0 }
-func (h holder) Unsynced() error                     { return nil }
-func (h holder) Failure() error                      { return nil }
+func (h holder) Receive(context.Context, Offer) (Receiver, error) { return h, nil }
+func (h holder) Index(uint64) (*bundle.Index, error)              { return index, nil }
+func (h holder) Delivered() int64                                 { return 0 }
+func (h holder) Unsynced() error                                  { return nil }
+func (h holder) Failure() error                                   { return nil }
 
 func (h holder) Close() {
 	select {
@@ -103,7 +103,7 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	assert.Equal(t, bundle.Raw(chunk), p)
 	assert.Same(t, used, c.idle[0])
 
-	push, err := c.Push(ctx, address, 5)
+	push, err := c.Push(ctx, address, Offer{Bundle: 5})
 	require.NoError(t, err)
 	defer push.Close()
 	assert.ErrorIs(t, send(push, whole(1, chunk)), tier.ErrFull)
@@ -153,7 +153,7 @@ func TestASlowSyncIsNotAStall(t *testing.T) {
 	t.Parallel()
 	config := credentials(t)
 	address, h := serve(t, config)
-	push, err := NewClient(config, quiet).Push(t.Context(), address, 1)
+	push, err := NewClient(config, quiet).Push(t.Context(), address, Offer{Bundle: 1})
 	require.NoError(t, err)
 	require.NoError(t, push.Seal(index))
 	assert.NoError(t, push.Synced())
@@ -194,7 +194,7 @@ func TestAStreamWhoseConnectionStallsGoesOnFromTheChunkThatWasCut(t *testing.T) 
 			}
 		}
 	}()
-	push, err := NewClient(config, quiet).Push(t.Context(), proxy.Addr().String(), 1)
+	push, err := NewClient(config, quiet).Push(t.Context(), proxy.Addr().String(), Offer{Bundle: 1})
 	require.NoError(t, err)
 	defer push.Close()
 	require.NoError(t, send(push, near.outgoing(0), near.outgoing(1), near.outgoing(2)))
@@ -240,7 +240,7 @@ func FuzzServer(f *testing.F) {
 func TestAWatchEndsWithItsConnection(t *testing.T) {
 	config := credentials(t)
 	address, h := serve(t, config)
-	push, err := NewClient(config, quiet).Push(t.Context(), address, 1)
+	push, err := NewClient(config, quiet).Push(t.Context(), address, Offer{Bundle: 1})
 	require.NoError(t, err)
 	defer push.Close()
 	// Beats still get through, so only a read can tell the holder.
@@ -259,7 +259,7 @@ func TestAPushLastsAsLongAsItsBytesMove(t *testing.T) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go Encrypted.Serve(t.Context(), l, config, h, sched.New(), 2*beatInterval)
-	push, err := NewClient(config, quiet).Push(t.Context(), l.Addr().String(), 1)
+	push, err := NewClient(config, quiet).Push(t.Context(), l.Addr().String(), Offer{Bundle: 1})
 	require.NoError(t, err)
 	defer push.Close()
 	for range 20 {

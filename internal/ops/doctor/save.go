@@ -107,7 +107,7 @@ func (s sample) exchange(ctx context.Context, listen, peer string) (int64, error
 func (s sample) send(ctx context.Context, client *transfer.Client, peer string) (int64, error) {
 	defer client.Close()
 	for ; ; time.Sleep(redial) {
-		push, err := client.Push(ctx, peer, 1)
+		push, err := client.Push(ctx, peer, transfer.Offer{Bundle: 1})
 		if err != nil && ctx.Err() != nil {
 			return 0, fmt.Errorf("no doctor answers at %s: %w", peer, err)
 		} else if err != nil {
@@ -148,12 +148,12 @@ type partner struct {
 	end  func()
 }
 
-func (p partner) Receive(uint64) transfer.Receiver        { return p }
-func (p partner) Close()                                  { p.end() }
-func (partner) Index(uint64) (*bundle.Index, error)       { return nil, transfer.ErrMissing }
-func (partner) Seal(context.Context, *bundle.Index) error { return errors.ErrUnsupported }
-func (partner) Unsynced() error                           { return errors.ErrUnsupported }
-func (partner) Failure() error                            { return nil }
+func (p partner) Receive(context.Context, transfer.Offer) (transfer.Receiver, error) { return p, nil }
+func (p partner) Close()                                                             { p.end() }
+func (partner) Index(uint64) (*bundle.Index, error)                                  { return nil, transfer.ErrMissing }
+func (partner) Seal(context.Context, *bundle.Index) error                            { return errors.ErrUnsupported }
+func (partner) Unsynced() error                                                      { return errors.ErrUnsupported }
+func (partner) Failure() error                                                       { return nil }
 
 func (partner) Read(context.Context, uint64, bundle.Ref, bool) (bundle.Sealed, func(), error) {
 	return bundle.Sealed{}, nil, transfer.ErrMissing

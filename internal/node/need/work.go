@@ -1,0 +1,44 @@
+package need
+
+// Work on chunks takes memory for each chunk that is under way, so these bound how many are. With no disk, they keep it within Job.Work.
+const (
+	// A worker has two chunks of scratch, and the codec's own. There is one for each so many bytes, beyond the least.
+	leastWorkers, workerBytes                 = 8, 32 << 20
+	leastDisklessWorkers, disklessWorkerBytes = 2, 256 << 20
+
+	// LeastWindow is what a drain hands the store at first, if Job.Window allows.
+	LeastWindow = 8 << 20
+	smallBundle = 640 << 20
+)
+
+// Work is the memory for chunks that are under way. What they take beyond it comes out of --memory.
+func (j Job) Work() int64 {
+	if j.Diskless {
+		return j.working()
+	}
+	return Working + j.State/4
+}
+
+// Workers is how many may work on the state at once, given the cores.
+func (j Job) Workers() int {
+	if j.Diskless {
+		return leastDisklessWorkers + int(j.State/disklessWorkerBytes)
+	}
+	return leastWorkers + int(j.State/workerBytes)
+}
+
+// Reads is how many chunks of the state may be asked of one place at once.
+func (j Job) Reads() int {
+	if j.Diskless {
+		return 2 * j.Workers()
+	}
+	return j.Workers() - 2
+}
+
+// Window is the most that a drain hands the store at once.
+func (j Job) Window() int64 {
+	if j.Diskless {
+		return LeastWindow/2 + j.State/128
+	}
+	return LeastWindow + min(j.State, smallBundle)/16 + j.State/64
+}
