@@ -210,7 +210,7 @@ func (k *Kept) extend(bytes int64) ([]byte, error) {
 		k.segments, k.end = append(k.segments, s), 0
 		// The pages beyond its own promise may be those that other copies were promised.
 		if others := p.ledger.of(forPromise) - k.promise.bytes; others > p.ledger.of(forIdle) {
-			s.cut(k.round(max(bytes, k.promise.bytes)))
+			s.cut(max(bytes, k.promise.bytes))
 		}
 		k.promise.resize(max(0, k.promise.bytes-s.pages.bytes))
 	}
@@ -231,20 +231,12 @@ func (k *Kept) extend(bytes int64) ([]byte, error) {
 	return s.data[k.end-bytes : k.end : k.end], nil
 }
 
-// round returns what to keep of a segment that has so many bytes. To cut a huge page would split it for good.
-func (k *Kept) round(bytes int64) int64 {
-	if isSmall(k.state) {
-		return bytes
-	}
-	return roundHuge(bytes)
-}
-
 // Finish gives back the room that the copy has not used, and returns its packed bytes. No Put follows.
 func (k *Kept) Finish() (packed int64) {
 	k.mu.Lock()
 	k.pool.mu.Lock()
 	if len(k.segments) > 0 {
-		k.segments[len(k.segments)-1].cut(k.round(k.end))
+		k.segments[len(k.segments)-1].cut(k.end)
 	}
 	k.promise.Release()
 	k.pool.mu.Unlock()

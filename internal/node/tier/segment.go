@@ -19,13 +19,11 @@ func segmentBytes(state int64) int64 {
 	return min(max(leastSegment, roundHuge(state/segmentShare)), mostSegment)
 }
 
-// isSmall is true of a state whose copies would waste much of themselves on whole huge pages.
-func isSmall(state int64) bool { return state < mostSegment }
-
 // segment is private memory that holds chunks end to end. New pages are dear, so it serves one copy after another.
 type segment struct {
 	data  []byte
 	unmap func()
+	huge  bool
 	pages *Grant // the bytes, from its start, that have theirs
 }
 
@@ -38,16 +36,21 @@ func (p *Pool) newSegment(state int64, u use) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !isSmall(state) {
+	huge := state >= mostSegment // a smaller copy would waste much of itself on whole huge pages
+	if huge {
 		_ = unix.Madvise(data, unix.MADV_HUGEPAGE) // only a hint
 	}
-	return &segment{data, unmap, p.ledger.grant(u, 0)}, nil
+	return &segment{data, unmap, huge, p.ledger.grant(u, 0)}, nil
 }
 
-// cut gives up the pages after so many bytes.
+// cut gives up the pages after so many bytes. It splits no huge page, since that would stay split.
 func (s *segment) cut(bytes int64) {
+	from := Round(bytes)
+	if s.huge {
+		from = roundHuge(bytes)
+	}
 	if bytes < s.pages.bytes {
-		_ = unix.Madvise(s.data[Round(bytes):], unix.MADV_DONTNEED)
+		_ = unix.Madvise(s.data[from:], unix.MADV_DONTNEED)
 		s.pages.resize(bytes)
 	}
 }
@@ -84,8 +87,7 @@ func (p *Pool) shedIdle(bytes int64) {
 	for bytes > 0 && len(p.idle) > 0 {
 		s := p.idle[0]
 		if bytes < s.pages.bytes {
-			keep := s.pages.bytes - bytes
-			s.cut(keep - keep%hugePage)
+			s.cut(s.pages.bytes - bytes)
 			return
 		}
 		bytes -= s.pages.bytes
