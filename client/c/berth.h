@@ -9,7 +9,7 @@
  *   .NAME.kedge/RUN.link1-2  links that wait to become NAME
  *   .NAME.kedge/RUN.epoch    see stamp.c
  *   .NAME.kedge/RUN.fed      see feed.c
- *   .NAME.kedge/RUN.spare    see spare.c; it may be left as NAME.kedge-spare
+ *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
  */
 #ifndef KEDGE_BERTH_H
 #define KEDGE_BERTH_H
@@ -40,8 +40,8 @@ struct berth {
   char *aside, *home, *file;
   char run[RUN_DIGITS + 1];
   int rank;
-  bool fed, flushed; /* as --output and --output-flushed say */
-  bool relayed;      /* another process was writing the program's file when the rank opened Kedge */
+  bool fed;          /* --output gives it */
+  bool unvetted;     /* the job names it at its first start, and no `kedge run` has looked at the job's script */
   uint64_t epoch;    /* the run's, once the leader has accepted it */
 
   /* The rest is cleared when the rank leaves. */
@@ -62,6 +62,7 @@ struct berth {
   struct feed feed;
   bool lost; /* its directory went after it had settled */
   bool left; /* the rank has left it while it was live */
+  uint64_t dropped_in; /* the first checkpoint call that lacked it, until its spare is deleted; or 0 */
   char paths[];
 };
 
@@ -95,10 +96,9 @@ int kdg_tell_of_hidden_rows(const struct berth *b, int code, char *text);
 int kdg_moor(const struct berth *b, char *text);
 
 /* spare.c */
-bool kdg_is_spare_lasting(const struct berth *b);
-bool kdg_make_spare_lasting(const struct berth *b);
+const char *kdg_name_left_spare(const struct berth *b, char path[BERTH_PATH_BYTES]);
 int kdg_renew_spare(struct berth *b, char *text);
-/* For a file that has been seen to grow to so many bytes by appending. It removes a spare that is not lasting. */
+/* For a file that has been seen to grow to so many bytes by appending. */
 bool kdg_update_spare(const struct berth *b, int64_t bytes);
 /* Changes the open version, which has that name, for its spare, if it has lost any of the spare's rows. */
 int kdg_prefer_spare(const struct berth *b, const char *name, int *fd, struct stat *info, char *text);
@@ -107,6 +107,7 @@ int kdg_leave_spare(const struct berth *b, char *text);
 
 /* stamp.c */
 bool kdg_stamp_run(const struct berth *b);
+bool kdg_is_stamped(const char *path);
 bool kdg_copy_stamp(int from, int to);
 /* The highest epoch that has the output or has finished it: 0 if none has, or ANY_EPOCH if the file system cannot tell. */
 uint64_t kdg_latest_epoch(const struct berth *b);
@@ -114,6 +115,8 @@ uint64_t kdg_latest_epoch(const struct berth *b);
 /* takeover.c */
 /* Fails if the program or a script has the output open by its public name. */
 int kdg_check_not_held(const struct berth *b, char *text);
+/* Fails if a script that the rank cannot see may have it open. */
+int kdg_check_no_stranger(const struct berth *b, char *text);
 /* For a run that the leader has accepted. */
 int kdg_stage_berth(struct berth *b, char *text);
 /* Stages, and makes the run's file what the mark describes. It changes no other run's. */
@@ -122,7 +125,6 @@ int kdg_fill_berth(struct berth *b, struct mark mark, char *text);
 int kdg_take_over(struct berth *b, char *text);
 
 /* feed.c */
-int kdg_check_feed(const struct berth *b, char *text);
 /* Has all that the program writes from now on follow what the run's file holds. */
 int kdg_restart_feed(struct berth *b, char *text);
 int kdg_note_feed(const struct berth *b, char *text);

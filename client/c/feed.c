@@ -8,15 +8,6 @@
 
 enum { FED_END_BYTES = 64 << 10 };
 
-int kdg_check_feed(const struct berth *b, char *text) {
-  if (b->relayed && !kdg_is_open_here(b->place, OPEN_TO_WRITE))
-    return kdg_say(text, KEDGE_EINVAL, "another process than rank %d writes the output \"%s\", and rows that pass through srun, mpirun or a pipe "
-                   "arrive too late for their checkpoint; have the rank write the file itself, or redirect in a wrapper around the rank", b->rank, b->name);
-  if (b->flushed || !kdg_is_open_in_job(b->place)) return KEDGE_OK;
-  return kdg_say(text, KEDGE_EINVAL, "the program or its script keeps the output \"%s\" open, so rows may be waiting in its buffer, and a crash would lose them; "
-                 "have it flush the file before each restore and checkpoint call, and give `kedge run` the flag --output-flushed", b->name);
-}
-
 int kdg_note_feed(const struct berth *b, char *text) {
   char numbers[64], note[BERTH_PATH_BYTES], next[BERTH_PATH_BYTES];
   snprintf(numbers, sizeof numbers, "%" PRId64 " %" PRId64 " %" PRId64, b->feed.base, b->feed.skipped, b->feed.taken);
@@ -54,8 +45,7 @@ static int measure_feed(struct berth *b, char *text) {
 int kdg_feed_ends(struct berth *b, int64_t first_bytes, char *text) {
   struct feed *f = &b->feed;
   if (!b->t.live) return kdg_say(text, KEDGE_EUNSAFE, "--output \"%s\" needs one process that restores, writes the file, and checkpoints; this one has not restored", b->name);
-  int code = kdg_check_feed(b, text);
-  if (!code) code = measure_feed(b, text);
+  int code = measure_feed(b, text);
   int64_t end = f->seen.bytes, head = f->taken + first_bytes + FED_END_BYTES, tail = end - FED_END_BYTES;
   bool copied = code || end <= f->taken || (head < tail ? copy_fed(f, f->taken, head, b->file) && copy_fed(f, tail, end, b->file) : copy_fed(f, f->taken, end, b->file));
   if (!copied) code = kdg_output_error(text, "copy", b->name);

@@ -23,9 +23,9 @@ void kedge_hold(kedge_t *k, const char *reason);
 int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why);
 /* The description of a region in the checkpoint that a restore would take, or "". It probes if needed, so a restore must follow on all ranks. */
 int kedge_saved_description(kedge_t *k, const char *name, const char **description);
-/* For a binding that can flush its language's buffers, before each save or load. flush gets each output that the program has open, by its path and
- * by its name. It returns how long the file should be, or -1 if it does not know the file. Within a loop this does nothing. */
-void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const char *name));
+/* For a binding that can flush its language's buffers, before each save or load. flush gets each output that the program has open, by its path,
+ * its name and a descriptor. It returns how long the file should be, or -1 if it does not know the file. Within a loop this does nothing. */
+void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd));
 /* The checkpoints that are kept and not lost, oldest first, for the caller to free. */
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 /* The same, with the version of a VeloC name that each holds, or -1, for the caller to free too. */

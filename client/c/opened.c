@@ -65,21 +65,6 @@ static void list_written(const char *process, struct items *written) {
   if (fds) closedir(fds);
 }
 
-static struct items written_on_node;
-
-static void list_nodes_files(void) {
-  DIR *processes = opendir("/proc");
-  for (const struct dirent *e; processes && (e = readdir(processes));)
-    if (atoi(e->d_name) > 0) list_written(e->d_name, &written_on_node);
-  if (processes) closedir(processes);
-}
-
-bool kdg_is_written_on_node(const char *real) {
-  static pthread_once_t once = PTHREAD_ONCE_INIT;
-  pthread_once(&once, list_nodes_files);
-  return kdg_find(&written_on_node, real);
-}
-
 /* It is read only once, since a launcher has many descriptors and a rank may have many outputs. */
 static struct items written_by_ancestors;
 

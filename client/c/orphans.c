@@ -4,10 +4,13 @@
  * cannot finish unseen. After the verdict, an output that has no keeper has no owner. */
 #include "survey.h"
 
+#include <inttypes.h>
+
 /* An item's text. The item is named as the output's region, and `placed` says that the region was still to be restored. */
 struct ward {
   struct mark mark;
-  struct berth *berth; /* NULL if the file has been moved away */
+  struct berth *berth; /* NULL if no file was found */
+  bool doubtful;       /* that file may be another job's, or this job's may lie elsewhere */
 };
 
 static struct ward *ward(const struct item *item) { return (struct ward *)item->text; }
@@ -36,12 +39,24 @@ static bool saved_directory(const kedge_t *k, const char *name, char directory[M
   return *directory == '/';
 }
 
+/* A copy of a job has another store or another directory. This is 0 without `kedge run`, which knows both. */
+static uint64_t job_site(void) {
+  const char *roll = kdg_env("KEDGE_OUTPUT_ROLL"), *directory = kdg_env("KEDGE_OUTPUT_DIR");
+  return roll && directory ? kdg_hash(kdg_hash(0, roll), directory) | 1 : 0;
+}
+
+static bool was_saved_here(const kedge_t *k, const char *name) {
+  struct value site = kdg_value(kdg_find(&k->saved_items, name)->text, "site=");
+  return site.bytes && strtoull(site.text, NULL, 16) == job_site();
+}
+
 /* Release 0.2.0 saved a mark's first word, and 0.3.0 its first three. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes) {
   int64_t words = (int64_t)(bytes / sizeof(int64_t));
   int code = kedge_protect_same(k, name, mark, "i8", words > 1, &words, KEDGE_ORDER_C);
   char description[MAX_DESCRIPTION];
   if (!code) snprintf(description, sizeof description, "%soutput=1\n", kdg_find(&k->regions, name)->text);
+  if (!code && b && job_site()) sprintf(description + strlen(description), "site=%016" PRIx64 "\n", job_site());
   if (!code && b) describe_directory(description + strlen(description), name, b->name);
   return code ? code : kedge_describe(k, name, description);
 }
@@ -74,10 +89,10 @@ void kdg_unprotect_wards(kedge_t *k) {
 }
 
 /* Changes the guardian's directory to the ward's. The saved path will not do, since this job may be a copy of the one that lies there.
- * So the guardian goes by an output of its own, to see what has become of the directory that the two had in common. */
-static void find_wards_directory(const kedge_t *k, const char *name, char directory[PATH_MAX]) {
+ * So the guardian goes by an output of its own, to see what has become of the directory that the two had in common. Returns whether it could. */
+static bool find_wards_directory(const kedge_t *k, const char *name, char directory[PATH_MAX]) {
   char wards[MOST_DIRECTORY_BYTES + 1], own[MOST_DIRECTORY_BYTES + MAX_NAME + 1];
-  if (!saved_directory(k, name, wards)) return;
+  if (!saved_directory(k, name, wards)) return false;
   for (const struct item *output = k->outputs.at; output < k->outputs.at + k->outputs.count; output++) {
     const struct berth *b = kdg_berth_of(k, output);
     if (!b || !saved_directory(k, output->name, own)) continue;
@@ -88,32 +103,62 @@ static void find_wards_directory(const kedge_t *k, const char *name, char direct
     int above = (int)strlen(b->name) - (int)strlen(below);
     if (above < 0 || strcmp(b->name + above, below)) continue;
     snprintf(directory, PATH_MAX, "%.*s%s", above, b->name, wards + common);
-    return;
+    return true;
   }
+  return false;
 }
 
-/* It makes no directory for a file that has been moved away. */
-static int join_ward(const kedge_t *k, const char *name, struct berth **berth, char *why) {
-  char directory[PATH_MAX] = "", absolute[PATH_MAX + MAX_NAME + 2];
+/* Leaves *berth NULL if the output has left no trace there. It makes no directory. */
+static int look_in(const kedge_t *k, const char *directory, const char *name, struct berth **berth, char *why) {
+  char absolute[PATH_MAX + MAX_NAME + 2];
   struct stat info;
   bool found = false;
-  if (*name != '/' && !getcwd(directory, sizeof directory - 1)) return kdg_output_error(why, "find the directory of", name);
-  if (*name != '/') find_wards_directory(k, name, strcat(directory, "/"));
   snprintf(absolute, sizeof absolute, "%s%s", directory, name);
   int code = kdg_new_berth(absolute, k->run, NO_RANK, berth, why);
   if (code) return errno == ENOENT ? KEDGE_OK : code;
   const char *traces[] = {(*berth)->home, (*berth)->aside, (*berth)->place};
   for (size_t i = 0; !found && i < sizeof traces / sizeof *traces; i++)
     if (!kdg_look_surely(traces[i], &found, &info)) return kdg_output_error(why, "look for", absolute);
-  if (!found) return free(*berth), *berth = NULL, KEDGE_OK;
-  (*berth)->rank = k->rank;
-  return kdg_join_berth(*berth, why);
+  if (!found) free(*berth), *berth = NULL;
+  return KEDGE_OK;
+}
+
+/* A program that makes its absolute names from its working directory has others in a copy of the job. */
+static bool keeps_absolute_name(const kedge_t *k) {
+  for (const struct item *output = k->outputs.at; output < k->outputs.at + k->outputs.count; output++)
+    if (*output->name == '/' && kdg_find(&k->saved_items, output->name)) return true;
+  return false;
+}
+
+static int find_ward(const kedge_t *k, const char *name, struct ward *w, char *why) {
+  char here[PATH_MAX], moved[PATH_MAX], saved[MOST_DIRECTORY_BYTES + 1];
+  if (*name == '/') {
+    w->doubtful = !was_saved_here(k, name) && !keeps_absolute_name(k);
+    return look_in(k, "", name, &w->berth, why);
+  }
+  if (!getcwd(here, sizeof here - 1)) return kdg_output_error(why, "find the directory of", name);
+  bool traced = find_wards_directory(k, name, moved);
+  int code = traced ? look_in(k, moved, name, &w->berth, why) : KEDGE_OK;
+  if (!code && !w->berth) code = look_in(k, strcat(here, "/"), name, &w->berth, why);
+  if (code || w->berth) return code;
+  bool known = saved_directory(k, name, saved);
+  if (known) code = look_in(k, saved, name, &w->berth, why);
+  bool away = !w->berth && (traced || !strcmp(saved, here));
+  w->doubtful = !away && !(known && was_saved_here(k, name));
+  return code;
+}
+
+static int join_ward(const kedge_t *k, const char *name, struct ward *w, char *why) {
+  int code = find_ward(k, name, w, why);
+  if (code || !w->berth) return code;
+  w->berth->rank = k->rank;
+  return kdg_join_berth(w->berth, why);
 }
 
 int kdg_join_wards(kedge_t *k) {
   char why[KEDGE_ERROR_BYTES];
   for (const struct item *item = k->wards.at; item < k->wards.at + k->wards.count; item++) {
-    int code = join_ward(k, item->name, &ward(item)->berth, why);
+    int code = join_ward(k, item->name, ward(item), why);
     if (code) return kdg_fail(k, code, "%s", why);
     if (ward(item)->berth) ward(item)->berth->epoch = kdg_run_epoch(k);
   }
@@ -150,9 +195,21 @@ static int for_wards(kedge_t *k, int (*step)(struct ward *, char *), bool *any) 
   return KEDGE_OK;
 }
 
+/* For the wards that no rank has been seen to own. */
+static int check_not_doubtful(kedge_t *k) {
+  for (const struct item *item = k->wards.at; item < k->wards.at + k->wards.count; item++) {
+    const struct ward *w = ward(item);
+    if (w->doubtful && (!w->berth || w->berth->t.joined))
+      return kdg_fail(k, KEDGE_EMISMATCH, "rank %d cannot tell which file is this job's output \"%s\", and so cannot cut it back; save once on %" PRIu64 " ranks first%s",
+                      k->rank, item->name, k->saved_ranks, *item->name == '/' ? "" : ", or move it to that name in this rank's working directory");
+  }
+  return KEDGE_OK;
+}
+
 int kdg_cut_orphans(kedge_t *k) {
   bool any = false;
   int code = for_wards(k, leave_if_owned, &any);
+  if (!code) code = check_not_doubtful(k);
   if (!code) code = for_wards(k, fill_ward, &any);
   for (const struct item *item = k->wards.at; !code && item < k->wards.at + k->wards.count; item++)
     if (ward(item)->berth) code = kdg_check_not_outranked(k, ward(item)->berth);

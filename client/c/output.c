@@ -19,7 +19,7 @@ static void enliven_outputs(kedge_t *k) {
 }
 
 static void pass_vouches(kedge_t *k, int64_t verdict_at) {
-  k->survey->epoch = kdg_run_epoch(k);
+  k->survey->epoch = kdg_run_epoch(k), k->survey->saved_seq = k->saved_seq;
   for (int by = 0; by < VOUCHERS; by++) k->survey->vouched[by] = verdict_at ? verdict_at : k->vouched[by];
 }
 
@@ -56,6 +56,7 @@ static int add_output(kedge_t *k, const char *name, const char *directory, struc
   if (protected_output(k, item) && o->berth == s->berth) return kdg_remove(&k->refused, name), KEDGE_OK;
   if ((o->berth && !kdg_enrol_output(k, o->berth->name, false)) || !kdg_enrol_output(k, s->berth->name, true)) return kdg_fail_errno(k, "remember the output");
   o->berth = s->berth, o->marked_in = k->calls;
+  o->berth->unvetted = !k->roll && !k->calls && !k->restored_id;
   kdg_update_roll(k, 0);
   return kdg_protect_mark(k, name, o->berth, &o->mark, sizeof o->mark);
 }
@@ -66,8 +67,7 @@ int kdg_admit_given_outputs(kedge_t *k) {
     struct berth *b = NULL;
     int code = add_output(k, name, kdg_env("KEDGE_OUTPUT_DIR"), &b);
     if (code) return code;
-    b->fed = true, b->flushed = kdg_env("KEDGE_OUTPUT_FLUSHED");
-    b->relayed = !kdg_is_open_here(b->place, OPEN_TO_WRITE) && kdg_is_written_on_node(b->place);
+    b->fed = true;
   }
   return KEDGE_OK;
 }
@@ -160,10 +160,12 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   bool any = count_outputs(k), idle = kdg_await_idle(s->clerk, any ? deadline : 0);
   kdg_read_status(k);
   review_roll(k);
+  if (any && idle) kdg_flush_streams(k);
   if (s->unwritten) return kdg_fail(k, KEDGE_ESYSTEM, "some writes to the output \"%s\" have failed; make room on its file system, and run again", s->unwritten);
   if (s->gate.spoilt) return kdg_fail(k, KEDGE_ESYSTEM, "%s", s->gate.why);
   if (!any && (!idle || !s->files.count)) return KEDGE_OK;
   if (!idle) return no_answer(k, required);
+  if ((code = kdg_check_flushed(k))) return code;
   kdg_unlist_files(s);
   if ((code = list_outputs(k))) return code;
   s->gate.seq = k->calls, s->accepted |= k->saved_seq > 0;
@@ -208,7 +210,9 @@ int kdg_leave_outputs(kedge_t *k) {
   if (!s) return KEDGE_OK;
   review_roll(k);
   kdg_leave_roll(k);
-  int code = kdg_await_idle(s->clerk, kdg_after(k->max_stall)) ? kdg_leave_berths(s, kdg_after(count_outputs(k) ? k->required_timeout : k->max_stall)) : KEDGE_OK;
+  bool idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));
+  if (idle) s->saved_seq = k->saved_seq;
+  int code = idle ? kdg_leave_berths(s, kdg_after(count_outputs(k) ? k->required_timeout : k->max_stall)) : KEDGE_OK;
   kdg_end_survey(s);
   k->survey = NULL;
   return code == KEDGE_ETIMEOUT ? KEDGE_OK : code;
@@ -241,6 +245,7 @@ static int rewind_own_outputs(kedge_t *k, bool trial) {
   if (!count_outputs(k)) return KEDGE_OK;
   if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
   if (!trial) return enliven_outputs(k), advance_outputs(k, kdg_now());
+  kdg_flush_streams(k);
   for (size_t i = 0; i < k->outputs.count; i++) {
     const struct output *o = protected_output(k, &k->outputs.at[i]);
     if (o) o->berth->epoch = kdg_run_epoch(k);

@@ -67,8 +67,6 @@ enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_AND_WRITTEN };
 bool kdg_is_open_here(const char *real, enum opened how);
 /* Whether it is open for writing in this process, in one that started it, or in the script around `kedge run`. */
 bool kdg_is_open_in_job(const char *real);
-/* Whether any process in sight had it open for writing, when this was first called. */
-bool kdg_is_written_on_node(const char *real);
 void kdg_visit_descriptors(void (*visit)(void *context, const char *real, int fd), void *context);
 #pragma GCC visibility pop
 

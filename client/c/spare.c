@@ -1,26 +1,14 @@
 /* A second copy of an output's saved rows, under a name that the program is never given.
  *
- * A resumed run has one until its first checkpoint call shows that the program appends. A run that finds a stranger's file at the output's
- * name has one throughout, and leaves it as NAME.kedge-spare, which has later runs do the same. That file may be the program's own, and a
- * program that has yet to restore cannot know that it is resumed. So it would empty the name at every start. */
+ * Any start of the program may empty the output's name before it calls Kedge, or write over the run's file as it opens that.
+ * So each run keeps a spare, and leaves it as NAME.kedge-spare for as long as the job's newest checkpoint has the output. */
 #include "berth.h"
 #include "ulimits.h"
 
-static const char *name_left_spare(const struct berth *b, char path[BERTH_PATH_BYTES]) {
+const char *kdg_name_left_spare(const struct berth *b, char path[BERTH_PATH_BYTES]) {
   const char *base = strrchr(b->home, '/') + 1;
   snprintf(path, BERTH_PATH_BYTES, "%.*s%s-spare", (int)(base - b->home), b->home, base + 1);
   return path;
-}
-
-bool kdg_is_spare_lasting(const struct berth *b) {
-  char path[BERTH_PATH_BYTES];
-  return !access(name_left_spare(b, path), F_OK);
-}
-
-bool kdg_make_spare_lasting(const struct berth *b) {
-  char path[BERTH_PATH_BYTES];
-  int fd = open(name_left_spare(b, path), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
-  return fd >= 0 && !close(fd);
 }
 
 int kdg_renew_spare(struct berth *b, char *text) {
@@ -38,30 +26,32 @@ int kdg_renew_spare(struct berth *b, char *text) {
   return code;
 }
 
-bool kdg_update_spare(const struct berth *b, int64_t bytes) {
+static bool extend_spare(const struct berth *b, int64_t bytes, bool sync) {
   char spare[BERTH_PATH_BYTES];
   struct stat info;
   kdg_run_entry(b, b->run, ".spare", spare);
-  if (!kdg_is_spare_lasting(b)) return !unlink(spare) || errno == ENOENT;
   int from = open(b->file, O_RDONLY | O_CLOEXEC), to = from < 0 ? -1 : open(spare, O_WRONLY | O_CLOEXEC);
-  bool done = to < 0 ? errno == ENOENT : !fstat(to, &info) && (info.st_size >= bytes || (kdg_copy_bytes(from, info.st_size, bytes, to, info.st_size) && !fdatasync(to)));
+  bool done = to < 0 ? errno == ENOENT : !fstat(to, &info) && (info.st_size >= bytes || (kdg_copy_bytes(from, info.st_size, bytes, to, info.st_size) && (!sync || !fdatasync(to))));
   kdg_close(&from);
   kdg_close(&to);
   return done;
 }
+
+bool kdg_update_spare(const struct berth *b, int64_t bytes) { return extend_spare(b, bytes, true); }
 
 /* A run that was closing may have left its spare, and not yet its file. */
 int kdg_prefer_spare(const struct berth *b, const char *name, int *fd, struct stat *info, char *text) {
   char run[RUN_DIGITS + 1], path[BERTH_PATH_BYTES];
   struct stat spare_info;
   int spare = -1, code = kdg_linked_run(b, name, run) ? kdg_open_output(kdg_run_entry(b, run, ".spare", path), &spare, &spare_info, text) : KEDGE_OK;
-  if (!code && spare < 0) code = kdg_open_output(name_left_spare(b, path), &spare, &spare_info, text);
+  if (!code && spare < 0) code = kdg_open_output(kdg_name_left_spare(b, path), &spare, &spare_info, text);
   if (code || spare < 0 || kdg_are_equal(spare, 0, *fd, 0, spare_info.st_size)) return kdg_close(&spare), code;
   close(*fd);
   *fd = spare, *info = spare_info;
   return KEDGE_OK;
 }
 
+/* The program may be withdrawing an output whose syncs hang, so this makes none. */
 int kdg_leave_spare(const struct berth *b, char *text) {
   char own[BERTH_PATH_BYTES], left[BERTH_PATH_BYTES];
   struct stat info, file_info;
@@ -70,7 +60,7 @@ int kdg_leave_spare(const struct berth *b, char *text) {
   bool both = !code && file >= 0, spoilt = both && !kdg_are_equal(spare, 0, file, 0, info.st_size);
   kdg_close(&spare);
   kdg_close(&file);
-  if (!both || (!spoilt && !kdg_is_spare_lasting(b))) return code;
-  if ((!spoilt && !kdg_update_spare(b, file_info.st_size)) || rename(own, name_left_spare(b, left))) return kdg_output_error(text, "keep the spare copy of", b->name);
+  if (!both) return code;
+  if ((!spoilt && !extend_spare(b, file_info.st_size, false)) || rename(own, kdg_name_left_spare(b, left))) return kdg_output_error(text, "keep the spare copy of", b->name);
   return spoilt ? kdg_say(text, KEDGE_EUNSAFE, "the output \"%s\" " NOT_APPENDED ". Its saved rows are in %s", b->name, left) : KEDGE_OK;
 }

@@ -86,11 +86,21 @@ static void sum_rest(const struct survey *s, const char *path, struct followed *
 static int advance_berth(struct survey *s, struct berth *b, char *why) {
   if (!b->t.live || b->t.settled) return KEDGE_OK;
   b->epoch = s->epoch;
-  int code = b->t.staged_at || !s->accepted ? KEDGE_OK : kdg_stage_berth(b, why);
+  int code = KEDGE_OK;
+  if (!b->t.staged_at && s->accepted && !(code = kdg_check_no_stranger(b, why))) code = kdg_stage_berth(b, why);
   if (b->t.staged_at && b->t.staged_at <= s->vouched[b->t.by]) code = kdg_take_over(b, why);
   if (!b->t.settled && (!s->unsettled || b->t.by > s->awaited)) s->awaited = b->t.by;
   s->unsettled |= !b->t.settled;
   return code;
+}
+
+/* An output that a saved checkpoint lacks is the user's own file again. */
+static void delete_spent_spares(const struct survey *s) {
+  char spare[BERTH_PATH_BYTES];
+  for (size_t i = 0; i < s->berths.count; i++) {
+    struct berth *b = (struct berth *)s->berths.at[i].text;
+    if (b->left && b->dropped_in && b->dropped_in <= s->saved_seq) unlink(kdg_name_left_spare(b, spare)), b->dropped_in = 0;
+  }
 }
 
 static void take_survey(void *survey) {
@@ -103,7 +113,6 @@ static void take_survey(void *survey) {
     int code = advance_berth(s, b, why);
     if (!code && followed(i)->listed) code = mark_file(b->name, followed(i), &allowance, why);
     followed(i)->spared = !code && followed(i)->listed && b->t.spared;
-    if (followed(i)->spared) b->t.spared = kdg_is_spare_lasting(b);
     if (code && !s->code) s->code = code, strcpy(s->error, why);
     followed(i)->reported = followed(i)->mark;
   }
@@ -116,11 +125,13 @@ static void take_survey(void *survey) {
       s->gate.spoilt = true;
     }
     kdg_close(&followed(i)->former_fd);
+    if (!f->listed) f->berth->dropped_in = s->gate.seq;
   }
   /* Before the checkpoint can be saved, since a run that restores it will not know of them. */
   for (const struct item *i = first; i < end; i++)
     if (!followed(i)->listed && (followed(i)->berth->t.settled || !followed(i)->berth->t.live)) kdg_leave_berth(followed(i)->berth, why);
   kdg_open_gate(&s->gate);
+  delete_spent_spares(s);
   for (const struct item *i = first; i < end; i++)
     if (followed(i)->listed && followed(i)->mark.bytes - followed(i)->mark.summed >= SUMMED_BLOCK) sum_rest(s, i->name, followed(i));
 }
@@ -186,7 +197,7 @@ static void admit_task(void *survey) {
   struct stat info;
   if (b->left && !stat(b->file, &info) && !info.st_size && !(s->code = kdg_mark_output(b->place, WHOLE_OUTPUT, &left, s->error)))
     s->code = kdg_fill_berth(b, left, s->error);
-  if (!s->code) b->left = false;
+  if (!s->code) b->left = false, b->dropped_in = 0;
   const struct item *earlier = b->t.live ? NULL : kdg_find(&s->files, b->file);
   if (earlier && !b->t.filled) followed(earlier)->mark = (struct mark){0}; /* its directory may have been deleted */
   if (!s->code && !kdg_list_file(s, b->file)) s->code = kdg_output_error(s->error, "remember", b->name);
@@ -226,6 +237,7 @@ static void leave_task(void *survey) {
   struct survey *s = survey;
   for (size_t i = 0; i < s->berths.count; i++)
     if (kdg_leave_berth((struct berth *)s->berths.at[i].text, s->error)) s->code = KEDGE_ESYSTEM;
+  delete_spent_spares(s);
 }
 
 int kdg_leave_berths(struct survey *s, int64_t deadline) { return run_task(s, leave_task, deadline); }

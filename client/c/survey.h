@@ -8,6 +8,7 @@ struct survey {
   struct clerk *clerk;
   struct gate gate;
   const char *unwritten; /* the name of an output that is shorter than the program believes */
+  struct items flushed;  /* the descriptors that have been flushed for the call in hand */
   /* The handle touches these lists only while the clerk is idle. Both go by the path of the run's file. */
   struct items files;  /* those that are followed */
   struct items berths; /* each item's text is one; none is ever removed */
@@ -19,6 +20,7 @@ struct survey {
   int rank;
   struct mark mark;
   uint64_t epoch;            /* the run's */
+  uint64_t saved_seq;        /* the latest checkpoint call that is known to be saved */
   bool accepted;             /* the leader has accepted the run */
   int64_t vouched[VOUCHERS]; /* the latest time at which the run is known to have been current */
   bool unsettled;            /* after a survey: some berth waits for a later time */
@@ -29,6 +31,7 @@ struct survey {
 struct output {
   struct mark mark;
   struct berth *berth;
+  bool flushed;       /* for --output: the rank has had it open at a call, and at the latest such call Kedge flushed each descriptor */
   bool unsaved;       /* the restore that is under way has no mark for it, so its region is withdrawn meanwhile */
   uint64_t marked_in; /* the latest checkpoint call that had it, or that preceded its naming; UINT64_MAX once it is off the roll */
 };
@@ -48,6 +51,9 @@ static inline struct berth *kdg_berth_of(const kedge_t *k, const struct item *ou
 uint64_t kdg_run_epoch(kedge_t *k);
 /* For a berth that a restore has filled. If it is outranked, this waits for the store to show that the run is current even so. */
 int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
+/* flush.c. The second refuses a file of --output that the first cannot answer for. */
+void kdg_flush_streams(kedge_t *k);
+int kdg_check_flushed(kedge_t *k);
 /* orphans.c. b is NULL for a mark that will not be saved. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
 /* given.c. The first lists the names that --output gives to this rank, from an index of 0. */

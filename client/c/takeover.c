@@ -62,6 +62,19 @@ int kdg_check_not_held(const struct berth *b, char *text) {
                  b->rank == NO_RANK ? "have the rank write the file itself" : "open the path that kedge_output_path gives, or leave the file to `kedge run --output`");
 }
 
+/* A script that holds the output has made a file at its name, on whatever machine it runs. */
+int kdg_check_no_stranger(const struct berth *b, char *text) {
+  char spare[BERTH_PATH_BYTES];
+  struct stat info;
+  bool found;
+  if (!b->unvetted || b->t.filled) return KEDGE_OK;
+  if (!kdg_look_surely(b->place, &found, &info)) return kdg_output_error(text, "look for", b->name);
+  if (!found || !S_ISREG(info.st_mode) || kdg_is_stamped(b->place) || !access(kdg_name_left_spare(b, spare), F_OK)) return KEDGE_OK;
+  if (kdg_check_not_held(b, text)) return KEDGE_EINVAL;
+  return kdg_say(text, KEDGE_EINVAL, "the new output \"%s\" would replace a file that Kedge did not write, and that a script may have open; move that file away, "
+                 "or start the job with `kedge run`. A script must open the file anew for each line", b->name);
+}
+
 static bool is_vacant(const struct berth *b) {
   struct stat info;
   bool found;
@@ -157,7 +170,7 @@ static int rewind_own(struct berth *b, struct mark mark, char *text) {
 /* Such a descriptor would go on at its old offset, and a Fortran library may even truncate the file there. */
 static int check_descriptors_of(const struct berth *b, struct mark mark, char *text) {
   struct stat info;
-  if (b->fed) return kdg_check_feed(b, text);
+  if (b->fed) return KEDGE_OK;
   if ((!stat(b->file, &info) && info.st_size == (mark.bytes > 0 ? mark.bytes : 0)) || !kdg_is_open_here(b->file, OPEN_TO_OVERWRITE)) return KEDGE_OK;
   return kdg_say(text, KEDGE_EINVAL, "the output \"%s\" is open, and its next write would not go to its end; open it only after the restore, or with O_APPEND. "
                  "If the program must open it first, leave the file to `kedge run --output`", b->name);
@@ -218,12 +231,6 @@ static int follow_latest(struct berth *b, int own, char *text) {
   return code;
 }
 
-/* Whether the name has a file that the run does not go on from. */
-static bool has_stranger(const struct berth *b) {
-  struct stat info;
-  return !lstat(b->place, &info) && S_ISREG(info.st_mode) && (!b->t.filled || info.st_ino != b->t.source);
-}
-
 /* The output's own name comes last, since a file may move there from any of the others. */
 static int keep_earlier_versions(struct berth *b, char *text) {
   char path[BERTH_PATH_BYTES];
@@ -231,7 +238,6 @@ static int keep_earlier_versions(struct berth *b, char *text) {
   struct clearance c = {.own = open(b->file, O_RDONLY | O_CLOEXEC)};
   int code = c.own < 0 || fstat(c.own, &info) || !add_inode(&c, info.st_ino, &(bool){0}) ? kdg_output_error(text, "open this run's file for", b->name) : KEDGE_OK;
   if (!code && !b->t.filled) code = follow_latest(b, c.own, text);
-  if (!code && !b->fed && has_stranger(b) && !kdg_make_spare_lasting(b)) code = kdg_output_error(text, "make a spare copy of", b->name);
   if (!code && b->t.away) code = kdg_note_away(b->name, b->t.mark, text);
   if (!code) code = keep_latest(b, &c, text);
   for (size_t i = 0; !code && i < b->t.earlier.count; i++) code = keep_version(b, &c, kdg_run_file(b, b->t.earlier.at[i].name, path), kdg_open_output, text);
@@ -254,9 +260,14 @@ static bool publish_link(const struct berth *b, const char *ending) {
 }
 
 /* By way of the run's own directory, so that a stale rank cannot. */
-static bool remove_aside(const struct berth *b) {
+static bool remove_neighbour(const struct berth *b, const char *neighbour) {
   char path[BERTH_PATH_BYTES];
-  return b->fed || (rename(b->aside, kdg_run_entry(b, b->run, ".ranks/aside", path)) ? errno == ENOENT : !unlink(path));
+  return rename(neighbour, kdg_run_entry(b, b->run, ".ranks/aside", path)) ? errno == ENOENT : !unlink(path);
+}
+
+static bool remove_neighbours(const struct berth *b) {
+  char spare[BERTH_PATH_BYTES];
+  return (b->fed || remove_neighbour(b, b->aside)) && remove_neighbour(b, kdg_name_left_spare(b, spare));
 }
 
 /* The earlier files stay until a crash can no longer take the name back to them. One of their ranks
@@ -264,10 +275,10 @@ static bool remove_aside(const struct berth *b) {
 static int replace_earlier_runs(struct berth *b, char *text) {
   if (!for_earlier_runs(b, kdg_disarm_run) || !kdg_sync_directory(b->file)) return kdg_output_error(text, "take over", b->name);
   int code = keep_earlier_versions(b, text);
-  if (!code) code = b->fed ? kdg_note_feed(b, text) : kdg_is_spare_lasting(b) ? kdg_renew_spare(b, text) : KEDGE_OK;
+  if (!code) code = b->fed ? kdg_note_feed(b, text) : kdg_renew_spare(b, text);
   if (code) return code;
   kdg_show_cuts(b->name);
-  bool done = publish_link(b, ".link1") && kdg_sync_directory(b->place) && remove_aside(b) && for_earlier_runs(b, kdg_remove_run) && publish_link(b, ".link2");
+  bool done = publish_link(b, ".link1") && kdg_sync_directory(b->place) && remove_neighbours(b) && for_earlier_runs(b, kdg_remove_run) && publish_link(b, ".link2");
   return done ? KEDGE_OK : kdg_output_error(text, "take over", b->name);
 }
 
@@ -277,6 +288,5 @@ int kdg_take_over(struct berth *b, char *text) {
   if (code) b->t.staged_at = 0;
   b->t.settled = !code;
   kdg_free_items(&b->t.earlier);
-  /* Only now, so that it takes the room of the earlier run's file. */
-  return !code && b->t.keeper && b->t.filled && b->t.mark.bytes > 0 && !b->fed && !b->t.spared ? kdg_renew_spare(b, text) : code;
+  return code;
 }

@@ -229,10 +229,13 @@ contains
   end function
 
   ! gfortran knows a file by its inode, and flang by the name with which it was opened.
-  integer(c_int64_t) function flush_unit(path, name) bind(c, name='') result(bytes)
+  integer(c_int64_t) function flush_unit(path, name, fd) bind(c, name='') result(bytes)
+    use, intrinsic :: iso_fortran_env, only: output_unit
     type(c_ptr), value :: path, name
+    integer(c_int), value :: fd
     integer :: unit, failure
     bytes = -1
+    if (fd == 1) flush (output_unit, iostat=failure) ! the inquiry may find standard error
     inquire (file=from_c_pointer(path), number=unit, iostat=failure)
     if (failure /= 0 .or. unit == -1) inquire (file=from_c_pointer(name), number=unit, iostat=failure)
     if (failure /= 0 .or. unit == -1) return

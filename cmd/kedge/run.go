@@ -73,7 +73,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.Bool("watch-regular", false, "")
 	_ = f.MarkDeprecated("watch-regular", "it has no effect, since a set is saved only once it is proven whole")
 	f.StringArrayVar(&o.Watch.Output, "output", nil, "files that COMMAND appends to, which a restore cuts back; with --watch, add how a record begins, as in 'log={step} '")
-	f.BoolVar(&o.Watch.Flushed, "output-flushed", false, "COMMAND flushes every --output before each checkpoint; needed for one that stays open, or with --watch for one that is rarely written")
+	f.BoolVar(&o.Watch.Flushed, "output-flushed", false, "with --watch: COMMAND flushes every --output before each set; needed for one that is rarely written")
 	f.StringVar(&o.hosts, "hosts", "", "start agents on these hosts, separated by commas")
 	f.StringVar(&o.hostfile, "hostfile", "", "start agents on the hosts in this file, one a line")
 	f.StringVar(&o.shell, "shell", "", "the command that reaches a host, such as ssh")

@@ -167,7 +167,7 @@ func (c *Config) complete() (err error) {
 		return err
 	}
 	if !c.watching() {
-		if err := outputs.Check(c.Watch.Output); err != nil {
+		if err := outputs.Check(c.Watch.Output, c.Watch.Flushed); err != nil {
 			return err
 		}
 	}

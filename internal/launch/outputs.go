@@ -40,7 +40,7 @@ func (s *site) keepOutputs() (*outputs.Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	return outputs.New(roll, s.Watch.Output, s.Watch.Flushed)
+	return outputs.New(roll, s.Watch.Output)
 }
 
 // setOutputsAside returns a result if the job has to stop instead. To launch it anyway might cost the saved rows.

@@ -14,4 +14,6 @@ Script: `own-launch-cuts-script-off.sh`. A model that tested [a fix for programs
 
 **Since then.** [Each run has its own file](../a-file-for-each-run.md), so this is open again: `own-launch-cuts-script-off.sh`. The rank cannot see the script, and no `kedge run` can tell it. See [what was considered](../outputs-second-look.md#scripts-that-hold-the-output).
 
-[Three more ways](../outputs-last-gaps.md#a-script-on-another-machine) were weighed later, and it is still open.
+[Three more ways](../outputs-last-gaps.md#a-script-on-another-machine) were weighed later.
+
+**Closed** for a script that holds the file from the job's first start, which [is now refused](../outputs-by-rule.md#a-script-out-of-sight). One that begins to hold it at a later start is still open: `script-begins-to-hold-output.sh`.

@@ -88,8 +88,9 @@ func (r *outputRun) restore() *outputRun {
 
 func (j outputJob) resume() *outputRun { return j.open().name(j.name).restore() }
 
-// refuses checks that a restore fails, and leaves the output's directory as it was.
+// refuses checks that a restore fails without the spare, and leaves the output's directory as it was.
 func (j outputJob) refuses() {
+	require.NoError(j.t, os.RemoveAll(j.name+".kedge-spare"))
 	before, r := j.files(), j.open().name(j.name)
 	_, err := r.Restore()
 	require.ErrorIs(j.t, err, client.ErrMismatch)
@@ -120,7 +121,8 @@ func (r *outputRun) save() *outputRun {
 
 func (r *outputRun) end() { require.NoError(r.t, r.Close()) }
 
-// files returns the text of all in the output's directory but its list of cuts. Whatever is not a plain file has its type instead.
+// files returns the text of all in the output's directory but its list of cuts, and a spare that equals it.
+// Whatever is not a plain file has its type instead.
 func (j outputJob) files() map[string]string {
 	entries, err := os.ReadDir(filepath.Dir(j.name))
 	require.NoError(j.t, err)
@@ -134,6 +136,9 @@ func (j outputJob) files() map[string]string {
 		files[e.Name()] = string(text)
 	}
 	delete(files, "out.kedge-cuts")
+	if files["out.kedge-spare"] == files["out"] {
+		delete(files, "out.kedge-spare")
+	}
 	return files
 }
 
@@ -160,9 +165,17 @@ func TestOutputThatChangedBetweenRuns(t *testing.T) {
 func TestAFirstRunKeepsTheFileThatItFinds(t *testing.T) {
 	j := newOutputJob(t)
 	require.NoError(t, os.WriteFile(j.name, []byte("private\n"), 0o600))
-	j.resume().add("1\n") // it dies before its first checkpoint
+	r := j.open().name(j.name)
+	_, err := r.Restore()
+	require.ErrorContains(t, err, "move that file away")
+	_ = r.Close() // it has been refused
+	require.Equal(t, map[string]string{"out": "private\n"}, j.files())
+
+	require.NoError(t, appendTo(j.name+".kedge-spare", "private\n")) // as if an earlier attempt had written the file
+	j.resume().add("1\n")                                            // it dies before its first checkpoint
 	j.resume().add("1\n").save().end()
-	require.Equal(t, map[string]string{"out": "1\n", "out.cut-1": "private\n", "out.cut-2": "1\n", "out.kedge-spare": "1\n"}, j.files())
+	require.Equal(t, map[string]string{"out": "1\n", "out.cut-1": "private\n", "out.cut-2": "1\n"}, j.files())
+	wantText(t, j.name+".kedge-spare", "1\n")
 	info, err := os.Stat(j.name)
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o600), info.Mode())
@@ -175,7 +188,8 @@ func TestSavedRowsOutliveTheirLink(t *testing.T) {
 	j.resume().add("2\n").save()
 	require.NoError(t, errors.Join(os.Remove(j.name), appendTo(j.name, "another\n")))
 	j.resume().end()
-	require.Equal(t, map[string]string{"out": "1\n2\n", "out.cut-1": "another\n", "out.kedge-spare": "1\n2\n"}, j.files())
+	require.Equal(t, map[string]string{"out": "1\n2\n", "out.cut-1": "another\n"}, j.files())
+	wantText(t, j.name+".kedge-spare", "1\n2\n")
 }
 
 func TestAnOutputGoesWhereTheUsersLinkLeads(t *testing.T) {
@@ -195,6 +209,18 @@ func TestAWithdrawnOutputIsInPlaceAndCanBeNamedAgain(t *testing.T) {
 	r.save().name(j.name).add("2\n").save().add("cut\n")
 	j.resume().end()
 	require.Equal(t, map[string]string{"out": "1\n2\n", "out.cut-1": "cut\n"}, j.files())
+}
+
+func TestASpareGoesOnceACheckpointLacksItsOutput(t *testing.T) {
+	j := newOutputJob(t)
+	require.NoError(t, j.resume().add("1\n").save().Unprotect(j.name))
+	require.NoError(t, os.Truncate(j.name, 0))
+	r := j.resume()
+	require.NoError(t, r.Unprotect(j.name))
+	wantText(t, j.name+".kedge-spare", "1\n")
+	r.save().end()
+	require.NoFileExists(t, j.name+".kedge-spare")
+	wantText(t, j.name, "1\n")
 }
 
 func TestASavedOutputThatIsNamedLateWaitsForARestore(t *testing.T) {

@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
 from . import _core
 from ._errors import BY_CODE, InvalidError, ResourceError, SkippedError
 from ._fields import Lister
+from ._flush import Flusher
 from ._handle import Entry, Handle
 from ._saved import Saved
 
@@ -106,6 +107,7 @@ class Client:
         self._comm = comm
         self._handle = Handle()
         self._list = Lister()
+        self._flush = Flusher()
         self._loaded: Saved | None = None
         self._lent: list[object] = []  # to a copy-on-write snapshot, which is skipped if they are freed too soon
         self._close = weakref.finalize(self, self._handle.close, self._lent)
@@ -175,6 +177,7 @@ class Client:
             raise InvalidError(problem)
         try:
             table, owners = self._list(state)
+            self._flush(self._handle)
         except Exception as error:
             self._count_call(step, flags, str(error) or repr(error))
             raise
@@ -194,6 +197,7 @@ class Client:
         The block's end waits for all ranks, and raises if the load has failed on any. An exception fails it on all.
         """
         self._require_no_load()
+        Flusher()(self._handle)  # the program may yet wrap its files anew
         info, code = _core.Info(), ctypes.c_int()
         saved = None
         try:
@@ -225,8 +229,7 @@ class Client:
     def output_path(self, name: str | os.PathLike[str]) -> Path:
         """Where this run appends to the output of that name, so that a resumed job has each step in it once.
 
-        Call it before or inside load, on the one rank that writes the file. Open the path after the load, and flush
-        it before each save.
+        Call it before or inside load, on the one rank that writes the file. Open the path after the load.
         """
         path = ctypes.create_string_buffer(_core.PATH_BYTES)
         self._handle.check(self._lib.kedge_output_path(self._handle, _core.text(name), path, len(path)))

@@ -16,6 +16,8 @@ SAVED_ORDER = 0
 RUN_BYTES = 256
 PATH_BYTES = 4096
 
+Flush = ctypes.CFUNCTYPE(c_int64, c_char_p, c_char_p, c_int)
+
 
 class Options(ctypes.Structure):
     _fields_ = (
@@ -130,6 +132,8 @@ def library() -> ctypes.CDLL:
     lib.kedge_write_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
     lib.kedge_read_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
     lib.kedge_output_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
+    lib.kedge_flush_outputs.argtypes = (handle, Flush)
+    lib.kedge_flush_outputs.restype = None
     lib.kedge_new_run.argtypes = (c_char_p,)
     lib.kedge_new_run.restype = None
     return lib

@@ -29,6 +29,7 @@ type Block struct {
 	Value   string // what its bytes stand for, if that is not an array
 
 	Directory string // with Output: from where a relative name was given
+	Site      string // with Output: a hash of where the job lay
 
 	Offset   int64 // of the region, in its shard
 	Element  int64 // bytes
@@ -37,7 +38,7 @@ type Block struct {
 }
 
 // description is the values of the keys that concern arrays.
-type description struct{ kind, shape, order, array, global, offset, halo, same, output, directory, value string }
+type description struct{ kind, shape, order, array, global, offset, halo, same, output, directory, site, value string }
 
 func split(text string) (d description) {
 	for line := range strings.SplitSeq(text, "\n") {
@@ -62,6 +63,8 @@ func split(text string) (d description) {
 			d.output = value
 		case "directory":
 			d.directory = value
+		case "site":
+			d.site = value
 		case "value":
 			d.value = value
 		}
@@ -79,7 +82,7 @@ func Parse(r bundle.Region) (*Block, error) {
 		if b = d.alone(r); b != nil && err == nil {
 			b.Same, b.Sum, b.Output = true, sum, d.output != ""
 			if b.Output {
-				b.Directory = d.directory
+				b.Directory, b.Site = d.directory, d.site
 			}
 			return b, nil
 		}
@@ -182,7 +185,7 @@ func size(element int64, shape []int64) (bytes int64, ok bool) {
 // Describe returns the array that b is a block of.
 func (b *Block) Describe() *pb.Array {
 	bytes, _ := size(ElementBytes(b.Type), b.Shape)
-	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output, Directory: b.Directory, Value: b.Value, Halo: b.widestHalo()}
+	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output, Directory: b.Directory, Site: b.Site, Value: b.Value, Halo: b.widestHalo()}
 }
 
 // Outline describes a whole array to a rank of another layout: as a region that is the same on every rank, or as
@@ -210,6 +213,9 @@ func Outline(a *pb.Array) bundle.Region {
 	}
 	if a.Directory != "" {
 		fmt.Fprintf(&text, "directory=%s\n", a.Directory)
+	}
+	if a.Site != "" {
+		fmt.Fprintf(&text, "site=%s\n", a.Site)
 	}
 	return bundle.Region{Name: a.Name, Bytes: a.Bytes, Description: text.String() + "same=0\n"}
 }

@@ -108,6 +108,7 @@ type Array struct {
 	Halo          int64                  `protobuf:"varint,11,opt,name=halo,proto3" json:"halo,omitempty"`          // the widest of any block
 	Value         string                 `protobuf:"bytes,12,opt,name=value,proto3" json:"value,omitempty"`         // as in a description
 	Directory     string                 `protobuf:"bytes,13,opt,name=directory,proto3" json:"directory,omitempty"` // with output: as in a description
+	Site          string                 `protobuf:"bytes,14,opt,name=site,proto3" json:"site,omitempty"`           // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +230,13 @@ func (x *Array) GetValue() string {
 func (x *Array) GetDirectory() string {
 	if x != nil {
 		return x.Directory
+	}
+	return ""
+}
+
+func (x *Array) GetSite() string {
+	if x != nil {
+		return x.Site
 	}
 	return ""
 }
@@ -365,7 +373,7 @@ const file_atlas_proto_rawDesc = "" +
 	"\x06arrays\x18\x01 \x03(\v2\f.kedge.ArrayR\x06arrays\x12'\n" +
 	"\atilings\x18\x02 \x03(\v2\r.kedge.TilingR\atilings\x12 \n" +
 	"\vundescribed\x18\x03 \x01(\tR\vundescribed\x12\x18\n" +
-	"\aoutputs\x18\x14 \x01(\bR\aoutputs\"\xb1\x02\n" +
+	"\aoutputs\x18\x14 \x01(\bR\aoutputs\"\xc5\x02\n" +
 	"\x05Array\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
@@ -380,7 +388,8 @@ const file_atlas_proto_rawDesc = "" +
 	" \x01(\bR\x06output\x12\x12\n" +
 	"\x04halo\x18\v \x01(\x03R\x04halo\x12\x14\n" +
 	"\x05value\x18\f \x01(\tR\x05value\x12\x1c\n" +
-	"\tdirectory\x18\r \x01(\tR\tdirectory\"p\n" +
+	"\tdirectory\x18\r \x01(\tR\tdirectory\x12\x12\n" +
+	"\x04site\x18\x0e \x01(\tR\x04site\"p\n" +
 	"\x06Tiling\x12\x1e\n" +
 	"\n" +
 	"dimensions\x18\x01 \x01(\rR\n" +

@@ -29,7 +29,6 @@ const (
 type Keeper struct {
 	given    []pattern
 	dir      string // from which they are named
-	flushed  bool
 	register *register
 	striking sync.WaitGroup // the job does not wait for this, since the store may hang
 
@@ -50,7 +49,7 @@ type Epoch struct {
 
 // New returns the keeper of the outputs that the job's ranks name, and of those that --output gives.
 // notes is a directory that the ranks can write in.
-func New(notes string, given []string, flushed bool) (*Keeper, error) {
+func New(notes string, given []string) (*Keeper, error) {
 	patterns, err := parse(given)
 	if err != nil {
 		return nil, err
@@ -59,7 +58,7 @@ func New(notes string, given []string, flushed bool) (*Keeper, error) {
 	if err != nil && len(given) > 0 {
 		return nil, fmt.Errorf("find the working directory: %w", err)
 	}
-	return &Keeper{given: patterns, dir: dir, flushed: flushed, register: newRegister(notes, dir), named: map[string]bool{}, taken: map[string]struct{}{}}, nil
+	return &Keeper{given: patterns, dir: dir, register: newRegister(notes, dir), named: map[string]bool{}, taken: map[string]struct{}{}}, nil
 }
 
 // Env returns the variables for the ranks.
@@ -68,14 +67,8 @@ func (k *Keeper) Env() []string {
 		return nil
 	}
 	env := []string{"KEDGE_OUTPUT_ROLL=" + k.register.own.dir}
-	if len(k.given) == 0 {
-		return env
-	}
 	for i, p := range k.given {
 		env = append(env, fmt.Sprintf("KEDGE_OUTPUT_%d=%s", i, p), fmt.Sprintf("KEDGE_OUTPUT_REAL_%d=%s", i, p.resolved(k.dir)))
-	}
-	if k.flushed {
-		env = append(env, "KEDGE_OUTPUT_FLUSHED=1")
 	}
 	return append(env, "KEDGE_OUTPUT_DIR="+k.dir)
 }

@@ -17,8 +17,9 @@ import (
 
 func TestPatterns(t *testing.T) {
 	for _, text := range []string{"", "dir/", "a\nb", "\xff", "log={step} ", "*.txt", "{rank}.{rank}", "{rank:0}", "{rank:9}", "{rank", strings.Repeat("n", 251)} {
-		require.Equal(t, errcode.Invalid, errcode.CodeOf(Check([]string{text})), text)
+		require.Equal(t, errcode.Invalid, errcode.CodeOf(Check([]string{text}, false)), text)
 	}
+	require.ErrorContains(t, Check([]string{"log"}, true), "--watch")
 	require.Equal(t, []string{"/job/100%d $HOME=1"}, pattern("100%d $HOME=1").names("/job", 2))
 	require.Equal(t, []string{"/out/000.txt", "/out/001.txt"}, pattern("/out/{rank:3}.txt").names("/job", 2))
 }
@@ -40,7 +41,7 @@ func wantText(t *testing.T, path, want string) {
 func TestLaunchesThatNeverRestoreLoseNothing(t *testing.T) {
 	roll, name := filepath.Join(t.TempDir(), "roll"), filepath.Join(t.TempDir(), "out")
 	enrol(t, roll, name)
-	k, err := New(roll, nil, false)
+	k, err := New(roll, nil)
 	require.NoError(t, err)
 	for _, header := range []string{"one\n", "ro", "two\n"} {
 		require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
@@ -56,7 +57,7 @@ func TestLaunchesThatNeverRestoreLoseNothing(t *testing.T) {
 func TestAnOutputThatTheJobNoLongerHasComesBackAndIsForgotten(t *testing.T) {
 	roll, name := t.TempDir(), filepath.Join(t.TempDir(), "out")
 	enrol(t, roll, name)
-	k, err := New(roll, nil, false)
+	k, err := New(roll, nil)
 	require.NoError(t, err)
 	require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
 	require.NoFileExists(t, name)
@@ -72,7 +73,7 @@ func TestOnlyAGivenOutputMustBeAFile(t *testing.T) {
 		require.NoError(t, os.Symlink(name, filepath.Join(roll, linkName(name))))
 	}
 	setAside := func(ctx context.Context, given ...string) error {
-		k, err := New(roll, given, false)
+		k, err := New(roll, given)
 		require.NoError(t, err)
 		return k.SetAside(ctx, 1, Epoch{})
 	}
@@ -88,7 +89,7 @@ func TestTheFileThatHadAGivenNameNoLongerHasItsRows(t *testing.T) {
 	cached, err := os.Open(name)
 	require.NoError(t, err)
 	defer cached.Close()
-	k, err := New(t.TempDir(), []string{name}, false)
+	k, err := New(t.TempDir(), []string{name})
 	require.NoError(t, err)
 	require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
 	require.NoError(t, os.Truncate(fmt.Sprint("/proc/self/fd/", cached.Fd()), 0))
@@ -98,7 +99,7 @@ func TestTheFileThatHadAGivenNameNoLongerHasItsRows(t *testing.T) {
 
 func TestAFirstLaunchWaitsForTheRoll(t *testing.T) {
 	roll, name := filepath.Join(t.TempDir(), "store", "roll"), filepath.Join(t.TempDir(), "out")
-	k, err := New(roll, nil, false)
+	k, err := New(roll, nil)
 	require.NoError(t, err)
 	require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}), "a job with no outputs needs no store")
 	k.NoteSaved()
@@ -125,7 +126,7 @@ func TestAJobThatHasMovedKeepsItsOutputsAndACopyLeavesTheOriginals(t *testing.T)
 			rollOf := func(store string) string { return filepath.Join(top, store, RollPrefix+linkName(store)) }
 			launch := func(store, work string) *Keeper {
 				t.Chdir(filepath.Join(top, work))
-				k, err := New(rollOf(store), nil, false)
+				k, err := New(rollOf(store), nil)
 				require.NoError(t, err)
 				require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
 				return k
@@ -150,7 +151,7 @@ func TestAFormerOutputIsTidiedAtTheEnd(t *testing.T) {
 	roll, dir := t.TempDir(), t.TempDir()
 	enrol(t, roll, dir+"/out")
 	require.NoError(t, os.MkdirAll(dir+"/.out.kedge/0123456789abcdef", 0o700))
-	k, err := New(roll, nil, false)
+	k, err := New(roll, nil)
 	require.NoError(t, err)
 	require.NoError(t, k.SetAside(t.Context(), 1, Epoch{}))
 	require.NoError(t, os.Rename(dir+"/.out.kedge-aside", dir+"/out"))
@@ -168,7 +169,7 @@ func TestALaterEpochsOutputIsMovedOnlyOnTheStoresWord(t *testing.T) {
 	enrol(t, roll, name)
 	require.NoError(t, os.Mkdir(filepath.Join(dir, ".out.kedge"), 0o700))
 	require.NoError(t, os.Symlink("3", filepath.Join(dir, ".out.kedge", "0123456789abcdef.epoch")))
-	k, err := New(roll, nil, false)
+	k, err := New(roll, nil)
 	require.NoError(t, err)
 	k.NoteSaved()
 	answer := os.ErrDeadlineExceeded

@@ -20,8 +20,11 @@ type pattern string
 
 var rankField = regexp.MustCompile(`\{rank(?::([1-8]))?\}`)
 
-// Check refuses values of --output that a library job cannot have.
-func Check(given []string) error {
+// Check refuses values of --output and --output-flushed that a library job cannot have.
+func Check(given []string, flushed bool) error {
+	if flushed {
+		return errcode.New(errcode.Invalid, "--output-flushed goes with --watch; leave it out, since the library flushes a program's outputs itself")
+	}
 	_, err := parse(given)
 	return err
 }

@@ -7,11 +7,9 @@
 build statistics.c
 export HOW=own WIDTH=300000
 deaths=(3 12 0 23); control && deaths=()
-job() { run --ranks 2 --max-failures 9 --output 'stats.{rank:4}' --output-flushed -- ../model "$@" || wrong "status $?"; has_rows "$1" stats.000{0,1}; hides_nothing; }
+job() { run --ranks 2 --max-failures 9 --output 'stats.{rank:4}' -- ../model "$@" || wrong "status $?"; has_rows "$1" stats.000{0,1}; hides_nothing; }
 
-run --ranks 2 --max-failures 1 --output 'stats.{rank:4}' -- ../model 30 >../log 2>&1 && wrong "a file that stays open was taken for flushed"
-grep -q -e --output-flushed ../log || wrong "the refusal names no way on: $(cat ../log)"
-run --ranks 2 --max-failures 1 --output stats.0001 --output-flushed -- ../model 30 >../log 2>&1 && wrong "rank 1's file was taken for rank 0's"
+run --ranks 2 --max-failures 1 --output stats.0001 -- ../model 30 >../log 2>&1 && wrong "rank 1's file was taken for rank 0's"
 grep -q '{rank}' ../log || wrong "the refusal names no way on: $(cat ../log)"
 
 job 30 "${deaths[@]}"

@@ -6,7 +6,7 @@
 build statistics.c
 for HOW in path own; do
   export HOW; mkdir "$T/$HOW"; cd "$T/$HOW"
-  [ $HOW = path ] || { new_store "$T/second"; run_flags[1]=$T/second; run_flags+=(--output 'stats.{rank:4}' --output-flushed); }
+  [ $HOW = path ] || { new_store "$T/second"; run_flags[1]=$T/second; run_flags+=(--output 'stats.{rank:4}'); }
   run --ranks 5 --max-failures 1 -- sh -c '../model 20 12 12; touch died$KEDGE_LAUNCH.$KEDGE_RANK; until [ $(ls died$KEDGE_LAUNCH.* | wc -l) = 5 ]; do sleep 0.05; done; exit 1'
   grep -q '^12 ' stats.0004 || no_setup "the job did not get to step 12"
   ranks=2; control && ranks=5

@@ -6,7 +6,7 @@
 build open-output-overwrites-put-back.c
 early=(early); control && early=()
 cluster up --nodes 2 --racks 2
-touch history; on ./model 4 "${early[@]}" || no_setup "the first run failed"
+on ./model 4 "${early[@]}" || no_setup "the first run failed"
 own=$("$K" list --store k/store | awk '$2 == 4 {print $1}')
 "$K" rollback --store k/store --step 1 && on ./model 1 && "$K" rollback --store k/store "$own" || no_setup "no rollback"
 on ./model 5 "${early[@]}" || right "refused"

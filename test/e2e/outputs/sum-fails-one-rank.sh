@@ -7,6 +7,7 @@ build restore-retried-alone.c
 cluster up --nodes 1
 export LONG_OUTPUT=1
 ranks 2 ./model >log 2>&1 || no_setup "$(cat log)"
+rm energy.txt.kedge-spare # or the restore would go on from that
 control || printf changed | dd of=energy.txt bs=1 seek=100000 conv=notrunc status=none
 timeout -k 5 30 mpirun -n 2 "$K" local exec --dir "$T/k" -- ./model >log 2>&1
 grep -e ^rank -e ^gave log

@@ -7,6 +7,7 @@
 build restore-retried-alone.c
 cluster up --nodes "${NODES:-1}" -- --attempt-deadline 3s
 ranks 2 ./model >log 2>&1 || no_setup "$(cat log)"
+rm energy.txt.kedge-spare # or the restore would go on from that
 control || echo "another run's output" >energy.txt
 timeout -k 5 40 mpirun -n 2 "$K" local exec --dir "$T/k" -- ./model >log 2>&1
 grep -e ^rank -e ^gave log

@@ -1,4 +1,4 @@
-/* statistics LAST [DEATH...]: each rank writes a header to stats.RANK, with four digits, and a row at each step up to LAST. Every fifth is saved.
+/* statistics LAST [DEATH...]: each rank writes a header to ${DIRECTORY}stats.RANK, with four digits, and a row at each step up to LAST. Every fifth is saved.
  * Launch N is killed after the Nth DEATH's row, or with 0 before it restores. $HOW says how the model comes by its file:
  *
  *   path     from Kedge, after the restore
@@ -24,10 +24,10 @@ static FILE *begin(const char *path) {
 }
 
 int main(int argc, char **argv) {
-  char name[32], path[4096];
+  char name[256], path[4096];
   int64_t step = 0, one = 1;
   int launch = atoi(getenv("KEDGE_LAUNCH")), death = 1 + launch < argc ? atoi(argv[1 + launch]) : -1, own = !strcmp(getenv("HOW"), "own");
-  snprintf(name, sizeof name, "stats.%04d", atoi(getenv("KEDGE_RANK")));
+  snprintf(name, sizeof name, "%sstats.%04d", getenv("DIRECTORY") ? getenv("DIRECTORY") : "", atoi(getenv("KEDGE_RANK")));
   FILE *out = strcmp(getenv("HOW"), "path") ? begin(name) : NULL;
   if (out && !own) fclose(out);
   check(kedge_open(&k, NULL)), check(kedge_protect_same(k, "step", &step, "i8", 1, &one, 'C'));

@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 build hasty-printer.c
 apart="unshare --pid --fork --mount-proc"; control && apart=
-job() { run --ranks 1 --max-failures 1 --output history --output-flushed -- bash -o pipefail -c "$1" 2>&1 </dev/null; }
+job() { run --ranks 1 --max-failures 1 --output history -- bash -o pipefail -c "$1" 2>&1 </dev/null; }
 job "{ $apart ../model 3 | sed 3d; } >>history; false" >../log
 grep -q 'write the file itself' ../log && right "refused"
 job '../model 6 >>history' && [ "$(tail -3 history | xargs)" = "4 5 6" ] || no_setup "$(cat ../log)"
