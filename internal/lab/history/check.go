@@ -126,6 +126,7 @@ func Check(events []Event, options Options) Verdict {
 	c.checkChoices()
 	c.checkLists()
 	c.checkRules()
+	c.checkCopies()
 	c.checkSets()
 	c.checkSetsLeftBehind()
 	c.checkOutputs()

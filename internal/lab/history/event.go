@@ -149,6 +149,7 @@ type Entry struct {
 	Step   int64  `json:"step"`
 	State  string `json:"state"` // saved, durable or lost
 	Pinned bool   `json:"pinned,omitempty"`
+	Short  int    `json:"bundles_short,omitempty"` // with too few copies
 }
 
 // Usage is what the kernel says of one agent, or of the store if the event names no node.
