@@ -24,8 +24,10 @@ type Config struct {
 	Store, Dir, Name, Domain, Topology, Network string
 	Peer                                        string // HOST:PORT of a doctor that names this node in turn
 	Diskless                                    bool
-	Memory                                      int64 // 0: what the state needs
-	State                                       int64 // bytes on one node; 0: unknown
+	Memory                                      int64   // 0: what the state needs
+	State                                       int64   // bytes on one node; 0: unknown
+	ModelMemory                                 int64   // all that a node's ranks take; 0: only the state
+	Compression                                 float64 // 0: none
 	Nodes, Keep, Copies                         int
 	Sample                                      int64 // the most bytes to move in one measurement
 }
@@ -35,10 +37,14 @@ func (c Config) room() need.Room {
 	if c.State == 0 {
 		return need.Room{}
 	}
+	return need.Of(c.job())
+}
+
+func (c Config) job() need.Job {
 	defaults := agent.Defaults()
-	return need.Of(need.Job{
-		State: c.State, Ranks: runtime.GOMAXPROCS(0), Keep: cmp.Or(c.Keep, defaults.Keep), Copies: cmp.Or(c.Copies, defaults.Copies), Diskless: c.Diskless,
-	})
+	return need.Job{
+		State: c.State, Ranks: runtime.GOMAXPROCS(0), Keep: cmp.Or(c.Keep, defaults.Keep), Copies: cmp.Or(c.Copies, defaults.Copies), Diskless: c.Diskless, Ratio: c.Compression,
+	}
 }
 
 // The results of a check.
@@ -70,7 +76,10 @@ func fail(check, detail, fix string) Finding {
 	return Finding{Check: check, Result: Fail, Detail: detail, Fix: fix}
 }
 
-const leastSample, mostSample = 1 << 20, 4 << 30
+const (
+	leastSample, mostSample = 1 << 20, 4 << 30
+	mostCompression         = 1000
+)
 
 // Examine runs every check.
 func Examine(ctx context.Context, c Config) ([]Finding, error) {
@@ -78,19 +87,24 @@ func Examine(ctx context.Context, c Config) ([]Finding, error) {
 		return nil, errcode.New(errcode.Invalid, "--nodes, --keep and --copies must be 1 or more")
 	} else if c.Sample < leastSample || c.Sample > mostSample {
 		return nil, errcode.New(errcode.Invalid, "--sample must be from 1MiB to 4GiB")
+	} else if c.Compression != 0 && !(c.Compression >= 1 && c.Compression <= mostCompression) {
+		return nil, errcode.New(errcode.Invalid, "--compression is how many times smaller the state gets, from 1 to %d", mostCompression)
+	} else if c.ModelMemory != 0 && (c.State == 0 || c.ModelMemory < c.State) {
+		return nil, errcode.New(errcode.Invalid, "--model-memory includes the state, so give it with a --state that is no larger")
 	}
 	limits := c.limits()
 	if slices.ContainsFunc(limits, func(f Finding) bool { return f.Result == Fail }) {
 		return limits, nil // the measurements could end this process
 	}
+	memory := tier.ReadMemory() // before the measurements take any
 	disk, store := c.disk(ctx), c.store(ctx)
 	listed := slices.ContainsFunc(store, func(f Finding) bool { return f.Check == rosterCheck })
 	staging := cmp.Or(os.Getenv("KEDGE_STAGING"), "/dev/shm")
 	findings := slices.Concat(
-		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.network(), c.judgeMemory(tier.ReadMemory(), staging), c.staging(staging)},
+		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.network(), c.judgeMemory(memory, staging), c.staging(staging)},
 		limits, c.work(ctx), disk, store,
 	)
-	return append(findings, c.planCommand(findings)), nil
+	return append(findings, c.planCommand(findings, memory)), nil
 }
 
 // rosterCheck names the finding on the domains that the store lists.

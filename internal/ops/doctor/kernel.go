@@ -9,9 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/ops/health"
 )
 
@@ -74,30 +72,6 @@ func yama(scope string) Finding {
 	}
 	return warn(check, fmt.Sprintf("ptrace_scope is %s: unless the MPI library lets the agent in, each rank copies in a thread of its own; pauses are the same, but the next steps may be slower", scope),
 		"leave each rank a free hardware thread, or as root: sysctl kernel.yama.ptrace_scope=0 (from 3, that needs a reboot)")
-}
-
-// judgeMemory says whether the job and its agent fit under the node's tightest limit.
-func (c Config) judgeMemory(m tier.Memory, staging string) Finding {
-	const check = "memory"
-	has := fmt.Sprintf("%s allows %v, of which %v is free", m.Source, units.Size(m.Limit), units.Size(m.Free))
-	if c.State == 0 {
-		return ok(check, "%s", has)
-	}
-	room := c.room()
-	need := room.Memory()
-	switch {
-	case c.State+need > m.Limit:
-		return fail(check, fmt.Sprintf("%s, but the state and its agent need %v", has, units.Size(c.State+need)),
-			"ask the scheduler for more memory, or spread the job over more nodes")
-	case c.Memory > 0 && c.Memory < room.Buffers:
-		return fail(check, fmt.Sprintf("%s, but --memory is %v and the agent needs %v", has, units.Size(c.Memory), units.Size(need)), "leave --memory out")
-	case c.State+c.Memory > m.Limit:
-		return warn(check, fmt.Sprintf("%s, so a --memory of %v leaves too little for the job", has, units.Size(c.Memory)), "leave --memory out")
-	case 2*c.State+need > m.Limit && medium.Check(nearest(staging)).InMemory():
-		return warn(check, fmt.Sprintf("%s, but a job that checkpoints files needs %v, as they pass through %s", has, units.Size(2*c.State+need), staging),
-			"if this job does, set KEDGE_STAGING to a directory on the node's disk")
-	}
-	return ok(check, "%s; the agent needs %v", has, units.Size(need))
 }
 
 func perSecond(bytes int64, start time.Time) int64 {

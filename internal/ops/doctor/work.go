@@ -16,6 +16,7 @@ import (
 
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -128,7 +129,7 @@ func (s sample) pack(_ context.Context, chunk uint32) error {
 const PlanCheck = "plan"
 
 // planCommand gathers the measured rates as flags of `kedge plan`.
-func (c Config) planCommand(findings []Finding) Finding {
+func (c Config) planCommand(findings []Finding, m tier.Memory) Finding {
 	command := fmt.Sprint("kedge plan --cores ", runtime.GOMAXPROCS(0))
 	if c.State > 0 {
 		command += fmt.Sprint(" --state ", c.State)
@@ -140,7 +141,13 @@ func (c Config) planCommand(findings []Finding) Finding {
 		}
 	}
 	if c.Diskless {
-		command += " --diskless"
+		command += fmt.Sprint(" --diskless --keep ", c.job().Keep)
+		if c.State > 0 && c.job().Mode(c.buffers(m)) != need.Never {
+			command += fmt.Sprint(" --memory ", c.buffers(m))
+		}
+	}
+	if c.Compression > 1 {
+		command += fmt.Sprint(" --compression ", c.Compression)
 	}
 	flags := map[string]string{
 		memoryRateCheck: "memory", saveRateCheck: "save", packRateCheck: "pack", interruptCheck: "interrupt",
