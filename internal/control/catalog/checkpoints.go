@@ -175,6 +175,10 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 		c.resume(op.Resumed)
 	case *pb.Upkeep_GiveUpUnfinished:
 		c.giveUpUnfinished()
+	case *pb.Upkeep_Thin:
+		c.Find(op.Thin).Health.Thinned = true
+	case *pb.Upkeep_Unthin:
+		c.Find(op.Unthin).Health.Thinned = false
 	case *pb.Upkeep_Waive:
 		c.closeMissed(func(*pb.MissedPin) bool { return true })
 	}

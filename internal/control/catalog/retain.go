@@ -87,7 +87,7 @@ func Keeping(saved int, durable retention.Rule) *pb.Entry {
 func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 	limits.Saved, limits.Durable.Last = max(1, limits.Saved), max(1, limits.Durable.Last)
 	r := Retention{Local: map[uint64]bool{}, limits: limits, reasons: make([]reasons, 0, len(c.Checkpoints))}
-	counts := func(k *pb.Checkpoint) bool { return alive(k) && whole(k) }
+	counts := func(k *pb.Checkpoint) bool { return alive(k) && whole(k) && !k.Thinned() }
 	r.firsts = c.namedBy(limits.Durable, whole)
 	owed, saved, durable := c.owedBy(limits.Durable, whole), 0, 0
 	calm, roundEnds := c.calm(), c.roundEnds(limits.Durable, whole)
@@ -103,8 +103,9 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 		id := k.Record.Id
 		held := id > c.Released
 		why := reasons{
-			id: id, lastSaved: saved < limits.Saved && (held || k.InStore()) && !slices.Contains(carried, id), lastDurable: k.InStore() && durable < limits.Durable.Last,
-			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.InStore()) || c.Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
+			id: id, lastSaved: saved < limits.Saved && (held || k.InStore()) && !k.Thinned() && !slices.Contains(carried, id),
+			lastDurable: k.InStore() && durable < limits.Durable.Last,
+			pinned:      c.Pinned(id), draining: id == c.Drain.Id && (held || k.InStore()) || c.Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
 		}
 		stays := why != reasons{id: id} || slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })

@@ -93,7 +93,7 @@ func (c Catalog) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
 		if term.Steps == 0 {
 			continue
 		}
-		for _, id := range c.firsts(term, func(k *pb.Checkpoint) bool { return k.Saved() && !k.Lost() && !abandoned(k) }, whole, abandoned) {
+		for _, id := range c.firsts(term, func(k *pb.Checkpoint) bool { return k.Saved() && !k.Lost() && !k.Thinned() && !abandoned(k) }, whole, abandoned) {
 			if !c.Find(id).InStore() {
 				ids = append(ids, id)
 			}

@@ -57,6 +57,7 @@ func (c *Coordinator) stepAttempts() {
 		return
 	}
 	c.followStoreSave()
+	c.judgeMemory(nil)
 	c.settleDropped(run)
 	for _, p := range c.parts {
 		for _, o := range p.MissedPins {
@@ -70,6 +71,9 @@ func (c *Coordinator) stepAttempts() {
 	for i, a := range attempts {
 		if a.skip == nil && c.cat.Outcome(a.seq) == nil {
 			a.skip = c.abandoned(a)
+		}
+		if a.skip != nil && a.captured > 0 || a.captured >= int(run.Size) {
+			c.judgeMemory(a)
 		}
 		if a.skip == nil && oldest && c.cat.Outcome(a.seq) == nil {
 			if a.skip = cmp.Or(c.discontinued(run, a), c.overtakenInQueue(a, attempts[i+1:])); a.skip == nil && c.tryCommit(run, a) {

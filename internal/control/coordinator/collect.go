@@ -24,11 +24,15 @@ func (c *Coordinator) collect() {
 	}
 	c.holdClean()
 	c.extendRule()
+	if entry := c.cat.Unthinning(); entry != nil {
+		c.log(entry)
+	}
 	retention := c.retention()
 	if !c.gathered() {
 		retention.Waiting = c.kept.Waiting // some are not whole yet
 	}
 	c.kept = retention
+	c.thinDrain()
 	for _, id := range retention.Collect {
 		if !c.gathered() {
 			retention.Local[id] = true // a node that has yet to connect may ask to keep more

@@ -75,6 +75,7 @@ type Coordinator struct {
 	flawState
 	reachState
 	viaStoreState
+	memoryState
 	recordState
 	restState
 	audienceState

@@ -180,14 +180,14 @@ func (c *Coordinator) survey() {
 		for i, b := range k.Record.Bundles {
 			h.bytes += b.Bytes
 			for _, copy := range c.copies[b.Id] {
-				if c.surplus(copy.node, c.committed[b.Id]) {
+				if k.Thinned() && c.secondCopy(copy.node, b) || !k.Thinned() && c.surplus(copy.node, c.committed[b.Id]) {
 					c.surplusAt[place{b.Id, copy.node.name()}], copy.node.dirty = true, true
 				}
 			}
 			live := len(c.holders(b)) > 0
 			if !live && (!inStore(k, i) || catalog.IsBad(k, i)) || c.isRotten(k, i) {
 				h.unreachable++
-			} else if live && !k.Lost() && !c.redundant(b) && (c.domains > 1 && !c.cramped || !inStore(k, i)) {
+			} else if live && !k.Lost() && !k.Thinned() && !c.redundant(b) && (c.domains > 1 && !c.noRoomForPartners() || !inStore(k, i)) {
 				h.short = append(h.short, i)
 			}
 		}

@@ -18,10 +18,11 @@ type sharedOrders struct {
 	down        *pb.Down
 	run         *pb.RunOrders // of the current run, if ranks may hear of it; its choices have no sources
 	dispensable map[call]bool
+	lasting     []call
 }
 
 func (s *sharedOrders) equal(other *sharedOrders) bool {
-	return other != nil && proto.Equal(s.down, other.down) && proto.Equal(s.run, other.run) && maps.Equal(s.dispensable, other.dispensable)
+	return other != nil && proto.Equal(s.down, other.down) && proto.Equal(s.run, other.run) && maps.Equal(s.dispensable, other.dispensable) && slices.Equal(s.lasting, other.lasting)
 }
 
 func (c *Coordinator) shareOrders() *sharedOrders {
@@ -32,6 +33,9 @@ func (c *Coordinator) shareOrders() *sharedOrders {
 	}
 	saved := c.savedJob()
 	orders.Job, orders.Size, orders.Undescribed, s.dispensable = saved.Job, saved.Size, saved.Undescribed, c.dispensable()
+	for _, k := range c.cat.Lasting(c.kept) {
+		s.lasting = append(s.lasting, callOf(k))
+	}
 	if c.domains > 1 || c.oneDomain() {
 		orders.Domains = uint32(c.domains)
 	}
@@ -120,6 +124,8 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 			orders.Drop = append(orders.Drop, h.Bundle)
 		} else if shared.dispensable[call{h.Run, h.Seq}] {
 			orders.Dispensable = append(orders.Dispensable, h.Bundle)
+		} else if n.hello.Diskless && slices.Contains(shared.lasting, call{h.Run, h.Seq}) {
+			orders.Lasting = append(orders.Lasting, h.Bundle)
 		}
 	}
 	for _, t := range n.tasks {
@@ -162,7 +168,7 @@ func (c *Coordinator) recordOrders(n *node, down *pb.Down) {
 	}
 	for _, id := range n.up.Records {
 		unjudged := func(record *pb.Record) bool { return record.Id == id }
-		if k := c.cat.Find(id); c.local != nil && (k == nil && !slices.ContainsFunc(n.inherited, unjudged) || k.Saved() && !c.local[id] || n.brought.mistakes(k)) {
+		if k := c.cat.Find(id); c.local != nil && (k == nil && !slices.ContainsFunc(n.inherited, unjudged) || k.Saved() && !c.local[id] || k.Thinned() || n.brought.mistakes(k)) {
 			down.Forget = append(down.Forget, id)
 		}
 	}

@@ -20,8 +20,8 @@ type recordState struct {
 func (c *Coordinator) shouldKeep(n *node, k *pb.Checkpoint) bool {
 	stays := c.local[k.Record.Id] || c.local == nil && catalog.EpochOf(k.Record.Id) == c.cat.Epoch() // retention has not begun
 	wanted := k.Saved() && stays || !k.Saved() && k.Version <= c.confirmed
-	// Until a lone one is durable, a later epoch that found its record would take it for saved.
-	return wanted && (!k.Lone() || k.Durable()) && (n.keeper || c.vouches(n, k))
+	// Until a lone or thinned one is durable, a later epoch that found its record would take it for saved.
+	return wanted && !k.Thinned() && (!k.Lone() || k.Durable()) && (n.keeper || c.vouches(n, k))
 }
 
 // mayRecord reports whether n is to hold k's record, on a disk that is in use.

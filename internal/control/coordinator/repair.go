@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
+	"halyard.example/kedge/internal/control/diskless"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -34,12 +36,13 @@ func (c *Coordinator) stepRepair() {
 		if !k.Saved() || !c.local[k.Record.Id] || c.lost(k) || c.beyondRepair(k) || c.saveGoesBefore(k) {
 			continue
 		}
+		vacancies := sync.OnceValue(func() diskless.Vacancies[*node] { return c.vacancies(k) })
 		for _, position := range c.healthOf(k).short {
 			b := k.Record.Bundles[position]
 			if busy[b.Id] {
 				continue
 			}
-			if n := c.newHolder(b); n != nil {
+			if n := c.newHolder(b, vacancies); n != nil {
 				busy[b.Id] = true
 				c.fetch(n, k, position).repairs = true
 			}
@@ -79,21 +82,20 @@ func (c *Coordinator) saveGoesBefore(k *pb.Checkpoint) bool {
 }
 
 // newHolder returns a rested partner of a holder, in a domain that lacks b. Going
-// by partners spreads the repair as evenly as the saves.
-func (c *Coordinator) newHolder(b *pb.Bundle) *node {
+// by partners spreads the repair as evenly as the saves. A diskless partner seldom has the room, so there any node may take it.
+func (c *Coordinator) newHolder(b *pb.Bundle, vacancies func() diskless.Vacancies[*node]) *node {
 	holders := c.holders(b)
 	var best *node
 	for _, h := range holders {
 		for _, n := range h.node.partners {
-			taken := slices.ContainsFunc(holders, func(h held) bool {
-				return h.node.domain() == n.domain() && (h.node == n || !h.Lent) && !c.isDamaged(b.Id, h.node.name())
-			})
-			if !taken && n.live() && c.since(n.failed) > timing.TaskRetry && (best == nil || !roomy(best, b) && roomy(n, b)) {
+			if !c.domainHas(n, b, holders) && n.live() && c.since(n.failed) > timing.TaskRetry && (best == nil || !roomy(best, b) && roomy(n, b)) {
 				best = n
 			}
 		}
 	}
-	if best != nil && c.rested(best, pb.Task_FETCH, 1) {
+	if best != nil && best.memoryRoom() > 0 {
+		return c.holderInMemory(b, vacancies())
+	} else if best != nil && c.rested(best, pb.Task_FETCH, 1) {
 		return best
 	} else if best != nil {
 		return nil
@@ -105,6 +107,13 @@ func (c *Coordinator) newHolder(b *pb.Bundle) *node {
 		}
 	}
 	return nil
+}
+
+// domainHas reports whether a copy of b on n would add nothing to those of its holders.
+func (c *Coordinator) domainHas(n *node, b *pb.Bundle, holders []held) bool {
+	return slices.ContainsFunc(holders, func(h held) bool {
+		return h.node.domain() == n.domain() && (h.node == n || !h.Lent) && !c.isDamaged(b.Id, h.node.name())
+	})
 }
 
 // roomy reports whether n could take b, and then its own and its partner's share of the next checkpoint.

@@ -50,7 +50,7 @@ func (c *Coordinator) place() {
 
 // pair gives out partners. A node sends its copy again if its partner drops out of its list.
 func (c *Coordinator) pair() {
-	if c.cramped {
+	if c.noRoomForPartners() {
 		for _, n := range c.live {
 			n.partners = nil
 		}

@@ -78,6 +78,7 @@ func (c *Coordinator) freesRoom(skip *pb.Skip) bool {
 
 // noteFailedRestore takes in that n had no memory for a restore. That is a shortage only if older copies are in the way.
 func (c *Coordinator) noteFailedRestore(n *node) {
+	c.giveUpThinned()
 	fits := c.stateBytes(n) <= n.up.GetReport().GetUsage().GetMemoryCap()
 	c.short = c.short || fits && c.freesRoom(&pb.Skip{Node: n.name(), Shortage: pb.Skip_MEMORY})
 }
@@ -194,6 +195,7 @@ func (c *Coordinator) crowdsOut(n *node, h *pb.Holding) bool {
 // makeRoom takes out of local the checkpoints whose copies have to go, and takes the next step after a shortage.
 func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	c.followStore()
+	c.followMemory()
 	c.forgetShortage()
 	c.noteStuck()
 	if len(c.unlooked) > 0 { // room is about to be made
@@ -238,7 +240,7 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	case c.kept.Waiting > 0:
 		c.owedLess = catalog.MaxOwed - c.kept.Waiting + 1
 	// With an idle store, what the nodes hold is older than the newest durable checkpoint, and only new saves will free it.
-	case (len(held) == 0 || c.cat.Drain.Id == 0 && c.cat.NextDrain(c.whole) == nil) && c.storeError == "" && c.partnersFull && !c.cramped:
+	case (len(held) == 0 || c.cat.Drain.Id == 0 && c.cat.NextDrain(c.whole) == nil) && c.storeError == "" && c.partnersFull && !c.noRoomForPartners():
 		c.cramped, c.crampedBy, c.misplaced, c.stale, c.tooMany = true, held, true, true, 0
 		for _, a := range c.attempts {
 			c.timelines[a.seq].storeOnly = true

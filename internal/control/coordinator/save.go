@@ -88,7 +88,7 @@ func (c *Coordinator) firstUnsavedSeq() uint64 {
 // visible reports whether k may be called saved, or else lost.
 func (c *Coordinator) visible(k *pb.Checkpoint) bool {
 	// An earlier epoch may have said so already.
-	return k.Saved() && !awaitsLedger(k) && c.cat.JobStored() && (catalog.EpochOf(k.Record.Id) < c.cat.Epoch() || !c.cat.Withheld(k.Record.Id)) && (!c.cat.Relic(k) || c.whole(k))
+	return k.Saved() && !k.Thinned() && !awaitsLedger(k) && c.cat.JobStored() && (catalog.EpochOf(k.Record.Id) < c.cat.Epoch() || !c.cat.Withheld(k.Record.Id)) && (!c.cat.Relic(k) || c.whole(k))
 }
 
 // lastSave returns the newest "saved" event, or nil.

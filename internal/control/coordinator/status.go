@@ -69,7 +69,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 	if s.Waiting == "" && c.behind {
 		s.Waiting = "starting again, since the nodes know of later epochs than the store does"
 	}
-	s.Fork = c.fork()
+	s.Fork, s.MemoryNote, s.MemoryMode = c.fork(), c.route.Note(), uint32(c.route.Mode())
 	s.UnansweredMs = c.since(cmp.Or(c.unanswered, c.now)).Milliseconds()
 	// The floor rises with a manifest, a moment before its checkpoint is durable.
 	s.Floor, s.EventsAfter, s.Refusal = min(c.cat.Next.Floor, c.cat.Stored.Floor), c.cat.EventsAfter, c.refusedRun()
@@ -160,7 +160,7 @@ func (c *Coordinator) runStatus() *pb.RunStatus {
 		}
 	}
 	for _, k := range c.cat.Checkpoints {
-		if k.Record.Run == run.Origin && !c.visible(k) && !c.cat.Relic(k) {
+		if k.Record.Run == run.Origin && !c.visible(k) && !k.Thinned() && !c.cat.Relic(k) {
 			s.OpenAttempts++
 		}
 	}

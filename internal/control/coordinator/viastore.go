@@ -20,7 +20,7 @@ type viaStoreState struct {
 
 // oneDomain reports whether it is clear that no second domain is coming, or none that has room.
 func (c *Coordinator) oneDomain() bool {
-	if c.cramped {
+	if c.noRoomForPartners() {
 		return true
 	}
 	if c.domains > 1 || c.since(c.lastLoss) < c.reconnectTime() {
@@ -52,7 +52,9 @@ func (c *Coordinator) walledIn(a *attempt) bool {
 }
 
 func (c *Coordinator) whyViaStore(a *attempt) string {
-	if c.oneDomain() {
+	if c.noRoomForPartners() {
+		return "with no room for a second copy"
+	} else if c.oneDomain() {
 		return "with agents in one domain"
 	} else if c.walledIn(a) {
 		return "while no other domain takes copies"

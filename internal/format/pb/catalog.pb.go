@@ -1576,6 +1576,7 @@ type Checkpoint_Health struct {
 	Unsearched    bool                   `protobuf:"varint,3,opt,name=unsearched,proto3" json:"unsearched,omitempty"`                    // nothing proves which files dir has
 	Bad           []uint32               `protobuf:"varint,4,rep,packed,name=bad,proto3" json:"bad,omitempty"`                           // positions that are written, but whose files were found missing or damaged; rising
 	NoManifest    bool                   `protobuf:"varint,5,opt,name=no_manifest,json=noManifest,proto3" json:"no_manifest,omitempty"`  // it was written, but was found missing or damaged
+	Thinned       bool                   `protobuf:"varint,6,opt,name=thinned,proto3" json:"thinned,omitempty"`                          // the nodes were left one copy of it, for its drain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1641,6 +1642,13 @@ func (x *Checkpoint_Health) GetBad() []uint32 {
 func (x *Checkpoint_Health) GetNoManifest() bool {
 	if x != nil {
 		return x.NoManifest
+	}
+	return false
+}
+
+func (x *Checkpoint_Health) GetThinned() bool {
+	if x != nil {
+		return x.Thinned
 	}
 	return false
 }
@@ -2096,7 +2104,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\aAbsence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"\xfc\x04\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"\x96\x05\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x18\n" +
@@ -2108,7 +2116,7 @@ const file_catalog_proto_rawDesc = "" +
 	"passedOver\x12\x10\n" +
 	"\x03dir\x18\a \x01(\tR\x03dir\x12\x18\n" +
 	"\awritten\x18\b \x03(\bR\awritten\x12!\n" +
-	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\x1a\x90\x01\n" +
+	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\x1a\xaa\x01\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12\x1f\n" +
 	"\vlost_bundle\x18\x02 \x01(\x06R\n" +
@@ -2118,7 +2126,8 @@ const file_catalog_proto_rawDesc = "" +
 	"unsearched\x12\x10\n" +
 	"\x03bad\x18\x04 \x03(\rR\x03bad\x12\x1f\n" +
 	"\vno_manifest\x18\x05 \x01(\bR\n" +
-	"noManifest\"<\n" +
+	"noManifest\x12\x18\n" +
+	"\athinned\x18\x06 \x01(\bR\athinned\"<\n" +
 	"\x05Stage\x12\r\n" +
 	"\tCOMMITTED\x10\x00\x12\t\n" +
 	"\x05SAVED\x10\x01\x12\f\n" +

@@ -19,3 +19,6 @@ func (k *Checkpoint) Lone() bool { return k.GetRoute() == Checkpoint_BY_STORE }
 
 // Lost reports whether some part of k was found to have no good copy.
 func (k *Checkpoint) Lost() bool { return k.GetHealth().GetLost() }
+
+// Thinned reports whether the checkpoint has ceased to count as saved, and is not yet durable.
+func (k *Checkpoint) Thinned() bool { return k.GetHealth().GetThinned() && !k.Durable() }

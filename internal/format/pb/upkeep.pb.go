@@ -39,6 +39,8 @@ type Upkeep struct {
 	//	*Upkeep_Mended
 	//	*Upkeep_Patrolled
 	//	*Upkeep_GiveUpUnfinished
+	//	*Upkeep_Thin
+	//	*Upkeep_Unthin
 	//	*Upkeep_Named_
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -190,6 +192,24 @@ func (x *Upkeep) GetGiveUpUnfinished() bool {
 	return false
 }
 
+func (x *Upkeep) GetThin() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Thin); ok {
+			return x.Thin
+		}
+	}
+	return 0
+}
+
+func (x *Upkeep) GetUnthin() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Unthin); ok {
+			return x.Unthin
+		}
+	}
+	return 0
+}
+
 func (x *Upkeep) GetNamed() *Upkeep_Named {
 	if x != nil {
 		if x, ok := x.Op.(*Upkeep_Named_); ok {
@@ -251,6 +271,14 @@ type Upkeep_GiveUpUnfinished struct {
 	GiveUpUnfinished bool `protobuf:"varint,11,opt,name=give_up_unfinished,json=giveUpUnfinished,proto3,oneof"` // the directories of earlier epochs' drains, for their room
 }
 
+type Upkeep_Thin struct {
+	Thin uint64 `protobuf:"varint,90,opt,name=thin,proto3,oneof"` // see Checkpoint.Health
+}
+
+type Upkeep_Unthin struct {
+	Unthin uint64 `protobuf:"varint,91,opt,name=unthin,proto3,oneof"`
+}
+
 type Upkeep_Named_ struct {
 	Named *Upkeep_Named `protobuf:"bytes,80,opt,name=named,proto3,oneof"` // a record of an earlier release gains its versions
 }
@@ -278,6 +306,10 @@ func (*Upkeep_Mended) isUpkeep_Op() {}
 func (*Upkeep_Patrolled) isUpkeep_Op() {}
 
 func (*Upkeep_GiveUpUnfinished) isUpkeep_Op() {}
+
+func (*Upkeep_Thin) isUpkeep_Op() {}
+
+func (*Upkeep_Unthin) isUpkeep_Op() {}
 
 func (*Upkeep_Named_) isUpkeep_Op() {}
 
@@ -605,7 +637,7 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xa9\a\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xd9\a\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
@@ -619,7 +651,9 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x06mended\x18\n" +
 	" \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06mended\x12-\n" +
 	"\tpatrolled\x18\x14 \x01(\v2\r.kedge.PatrolH\x00R\tpatrolled\x12.\n" +
-	"\x12give_up_unfinished\x18\v \x01(\bH\x00R\x10giveUpUnfinished\x12+\n" +
+	"\x12give_up_unfinished\x18\v \x01(\bH\x00R\x10giveUpUnfinished\x12\x14\n" +
+	"\x04thin\x18Z \x01(\x04H\x00R\x04thin\x12\x18\n" +
+	"\x06unthin\x18[ \x01(\x04H\x00R\x06unthin\x12+\n" +
 	"\x05named\x18P \x01(\v2\x13.kedge.Upkeep.NamedH\x00R\x05named\x1a.\n" +
 	"\x04Lose\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -707,6 +741,8 @@ func file_upkeep_proto_init() {
 		(*Upkeep_Mended)(nil),
 		(*Upkeep_Patrolled)(nil),
 		(*Upkeep_GiveUpUnfinished)(nil),
+		(*Upkeep_Thin)(nil),
+		(*Upkeep_Unthin)(nil),
 		(*Upkeep_Named_)(nil),
 	}
 	type x struct{}

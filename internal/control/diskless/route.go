@@ -1,0 +1,102 @@
+// Package diskless is the leader's arithmetic for nodes that keep their copies in memory: how a job saves on them, and
+// which has room for a repair. See journal/diskless-rules.md.
+package diskless
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/node/need"
+)
+
+const (
+	// usualRatio stands in until a checkpoint has been compressed. A wrong one costs nothing, since the first call is judged again before it commits.
+	usualRatio = 2
+	// A better mode must fit with one part in slackShare to spare, or a job at the edge would change at every call.
+	slackShare = 128
+)
+
+// Node is a diskless node, as it reports itself.
+type Node struct {
+	Name  string
+	State int64 // of its ranks
+	Room  int64 // the --memory that it can use
+}
+
+// Job is what all nodes share.
+type Job struct {
+	Keep, Copies int
+	DrainRate    int64         // the cap, if there is one
+	LastDrain    time.Duration // 0 before the first
+}
+
+// Route is how a job saves. Its zero value saves every call in two domains.
+type Route struct {
+	ratio float64
+	mode  need.Mode
+	note  string
+}
+
+// Mode is that of the node with the least room for its state.
+func (r *Route) Mode() need.Mode { return r.mode }
+
+// Note tells the user why not every call is saved in two domains, and what that costs. It is empty if all are.
+func (r *Route) Note() string { return r.note }
+
+// Measure takes in that so many bytes of a checkpoint were packed into so many.
+func (r *Route) Measure(raw, packed int64) {
+	if packed > 0 {
+		r.ratio = float64(raw) / float64(packed)
+	}
+}
+
+// Judge chooses the mode, and reports whether it has changed.
+func (r *Route) Judge(job Job, nodes []Node) (changed bool) {
+	share := func(n Node) need.Job {
+		return need.Job{State: n.State, Keep: job.Keep, Copies: job.Copies, Diskless: true, Ratio: cmp.Or(r.ratio, usualRatio)}
+	}
+	mode, tightest, total := need.EveryCall, Node{}, int64(0)
+	for _, n := range nodes {
+		total += n.State
+		own := share(n).Mode(n.Room)
+		if own < r.mode {
+			own = min(r.mode, share(n).Mode(n.Room-n.Room/slackShare))
+		}
+		if own = min(own, need.ThroughStore); own > mode || own == mode && n.State > tightest.State {
+			mode, tightest = own, n
+		}
+	}
+	changed, r.mode, r.note = mode != r.mode, mode, ""
+	if mode != need.EveryCall {
+		r.note = r.explain(job, share(tightest), tightest, total)
+	}
+	return changed
+}
+
+func (r *Route) explain(job Job, share need.Job, n Node, total int64) string {
+	packed := float64(total) / max(1, share.Ratio)
+	drain, took := fmt.Sprint("about ", units.Size(packed)), job.LastDrain
+	if took == 0 && job.DrainRate > 0 {
+		took = time.Duration(packed / float64(job.DrainRate) * float64(time.Second))
+	}
+	if took >= time.Second {
+		drain += fmt.Sprint(" in ", took.Round(time.Second))
+	}
+	text := fmt.Sprintf("checkpoint calls are skipped while a drain (%s) outlasts the interval, so a failure can lose a drain's time of work", drain)
+	if r.mode == need.ThroughStore {
+		text = fmt.Sprintf("this job saves through the store: each save takes a whole drain (%s), calls meanwhile are skipped, and a failure can lose an interval and two drains' time of work", drain)
+	}
+	how := fmt.Sprintf("as the state compresses %.2f times", max(1, r.ratio))
+	if r.ratio == 0 {
+		how = "if the state compresses to half"
+	}
+	text += fmt.Sprintf("; node %s has %v of memory for %v of state, and needs %v to save every call in two domains, %s",
+		n.Name, units.Size(n.Room), units.Size(n.State), units.Size(share.Least(need.EveryCall)), how)
+	if share.Keep > 1 {
+		share.Keep = 1
+		text += fmt.Sprintf("; with --keep 1 it needs %v", units.Size(share.Least(need.EveryCall)))
+	}
+	return text
+}
