@@ -84,6 +84,7 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.Var((*units.Rate)(&c.StoreRate), "store-rate", "the store, for the whole job")
 	flags.Float64Var(&c.Compression, "compression", 1, "how many times smaller the state is once compressed")
 	flags.BoolVar(&c.Diskless, "diskless", false, "nodes keep their copies in memory")
+	flags.Var((*units.Size)(&c.Memory), "memory", "what a diskless agent may use, which decides how it saves (default enough)")
 	flags.DurationVar(&c.NodeFailure, "node-failure", 3*time.Hour, "mean time between node failures in the whole machine; 0 for never")
 	flags.DurationVar(&c.RackFailure, "rack-failure", 30*24*time.Hour, "mean time between losses of a whole rack; 0 for never")
 	flags.IntVar(&c.Keep, "keep", 2, "saved checkpoints to keep")

@@ -69,7 +69,7 @@ func TestItTimesCopiesToAPeer(t *testing.T) {
 	dir := localtest.Dir(t)
 	found := examine(t.Context(), t, dir, Config{Diskless: true, Peer: fmt.Sprint("127.0.0.1:", reservePort(t))}) // its own peer
 	require.Positive(t, found[networkRateCheck].PerSecond, found[saveRateCheck].Detail)
-	require.Regexp(t, `^kedge plan --cores \d+ --nodes 4 --rack-size 2 --diskless --memory-rate \S+ --pack-rate \S+ --save-rate \S+ --interrupt-rate \S+ --network-rate \S+$`, found["plan"].Detail)
+	require.Regexp(t, `^kedge plan --cores \d+ --nodes 4 --rack-size 2 --diskless --keep 2 --memory-rate \S+ --pack-rate \S+ --save-rate \S+ --interrupt-rate \S+ --network-rate \S+$`, found["plan"].Detail)
 	require.Equal(t, Fail, examine(t.Context(), t, dir, Config{Diskless: true, Peer: "no-port"})[saveRateCheck].Result)
 }
 

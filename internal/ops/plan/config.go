@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/retention"
+	"halyard.example/kedge/internal/node/need"
 )
 
 // maxEvents bounds the checkpoints of one simulated run, and its failures.
@@ -30,6 +32,7 @@ type Config struct {
 	MemoryRate, NetworkRate, DiskRate, StoreRate int64
 	Compression                                  float64
 	Diskless                                     bool
+	Memory                                       int64 // a diskless agent's; 0: enough
 
 	NodeFailure, RackFailure time.Duration // mean time between them in the whole machine; 0: never
 	Keep, KeepDurable        int
@@ -60,10 +63,30 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--keep and --keep-durable must be positive, --runs 1 to 1000, and --copies 2 or 3")
 	case c.Step < 0 || c.Step == 0 && slices.ContainsFunc(c.KeepTerms, func(t retention.Term) bool { return t.Steps != 0 }):
 		return errcode.New(errcode.Invalid, "--keep-durable counts steps, so give the time that one takes with --step")
-	case c.Allocation > 0 && c.Allocation.Seconds() < 2*c.drainTime()+c.saveTime()+c.Relaunch.Seconds()+c.Interval.Seconds():
+	case c.Memory != 0 && !c.Diskless:
+		return errcode.New(errcode.Invalid, "--memory changes the plan only with --diskless")
+	case c.mode() == need.Never:
+		return errcode.New(errcode.Invalid, "--memory cannot hold one snapshot; give %v or more", units.Size(c.job().Least(need.ThroughStore)))
+	case c.Allocation > 0 && c.Allocation.Seconds() < c.drainTime()+c.durableAfter()+c.saveTime()+c.Relaunch.Seconds()+c.Interval.Seconds():
 		return errcode.New(errcode.Invalid, "an allocation of %v leaves no time to work between a cold read and a last drain of %.0f s each", c.Allocation, c.drainTime())
 	}
 	return nil
+}
+
+// job is one node's part, as far as its room goes.
+func (c Config) job() need.Job {
+	job := need.Job{State: c.State, Keep: c.Keep, Copies: c.Copies, Diskless: c.Diskless, Ratio: c.Compression}
+	if c.Node != nil {
+		job.Ranks = c.Node.Cores
+	}
+	return job
+}
+
+func (c Config) mode() need.Mode {
+	if c.Memory == 0 {
+		return need.EveryCall
+	}
+	return c.job().Mode(c.Memory)
 }
 
 // moveTime is the seconds for a node to send a copy of so many bytes to each partner. Each disk writes its own and its partners' at once.
@@ -77,6 +100,9 @@ func (c Config) moveTime(bytes float64) float64 {
 
 // saveTime is the seconds from a call until it is saved.
 func (c Config) saveTime() float64 {
+	if c.mode() == need.ThroughStore {
+		return float64(c.State)/float64(c.MemoryRate) + c.drainTime()
+	}
 	return max(float64(c.State)/float64(c.MemoryRate), c.moveTime(c.copyBytes()))
 }
 
@@ -94,3 +120,11 @@ func (c Config) storeTime(bundles int) float64 {
 }
 
 func (c Config) drainTime() float64 { return c.storeTime(c.Nodes) }
+
+// durableAfter is the seconds from the start of a saved checkpoint's turn at the store until it is durable.
+func (c Config) durableAfter() float64 {
+	if c.mode() == need.ThroughStore {
+		return 0
+	}
+	return c.drainTime()
+}

@@ -127,3 +127,27 @@ func TestThinnedCheckpointsTakeTheirSpace(t *testing.T) {
 	c.Step = time.Second
 	require.GreaterOrEqual(t, simulated(t, c).StoreBytes, int64((2+5)*2048*40e9))
 }
+
+func TestLessMemoryCostsADisklessJobMoreWork(t *testing.T) {
+	c := large()
+	c.Diskless, c.Keep, c.Compression = true, 1, 2
+	lost := 0.0
+	for _, states := range []float64{2.65, 2.15, 1.1} {
+		c.Memory = int64(states * 40e9)
+		r := simulated(t, c)
+		require.InEpsilon(t, c.Memory, r.MemoryBytes, 0.1, "%v states", states)
+		require.Greater(t, r.Lost.Total, 1.5*lost, "%v states", states)
+		require.Equal(t, states < 2.5, r.Skipped > 0, "%v states", states)
+		lost = r.Lost.Total
+	}
+	c.Memory = 39e9
+	require.ErrorContains(t, c.validate(), "one snapshot")
+}
+
+func TestAFailureCostsDisklessNodesTheirDrain(t *testing.T) {
+	c := large()
+	c.Keep, c.NodeFailure = 1, time.Hour
+	withDisks := simulated(t, c)
+	c.Diskless = true
+	require.Less(t, simulated(t, c).Durable, 0.9*withDisks.Durable)
+}

@@ -139,11 +139,15 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 	for _, bundles := range l.held {
 		busiest = max(busiest, len(bundles))
 	}
-	job := need.Job{State: c.State, Keep: max(c.Keep, local-need.Passing), Copies: busiest, Diskless: c.Diskless}
-	if c.Node != nil {
-		job.Ranks = c.Node.Cores
-	}
+	job := c.job()
+	job.Keep, job.Copies = max(c.Keep, local-need.Passing), busiest
 	room := need.Of(job)
+	if mode := c.mode(); c.Diskless {
+		if local < job.Keep+need.Passing { // no call came while a drain held a checkpoint of its own
+			mode = max(mode, need.BetweenDrains)
+		}
+		room.Buffers = job.Least(mode)
+	}
 	r.MemoryBytes, r.DiskBytes = room.Memory(), room.Disk
 	r.StoreBytes = int64(float64(stored) * float64(c.Nodes) * float64(c.State) / c.Compression)
 	if !c.Diskless {

@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
+	"halyard.example/kedge/internal/node/need"
 )
 
 // After enoughFailures, the share of time lost so far is that of the whole run.
@@ -154,7 +155,7 @@ func (r *run) advance(to float64) {
 func (r *run) block(seconds float64, blame *float64) { r.blocked, r.blame = r.now+seconds, blame }
 
 func (r *run) call() {
-	if r.sinceCall = r.work; r.attempt != nil {
+	if r.sinceCall = r.work; r.attempt != nil || r.mode() == need.BetweenDrains && r.cat.Find(r.cat.Drain.Id).Thinned() {
 		r.skipped++
 		return
 	}
@@ -190,12 +191,17 @@ func (r *run) tend() {
 		r.startDrain(r.cat.NextDrain(r.whole))
 	}
 	kept := r.cat.Retained(r.limits, r.whole)
+	if r.Diskless {
+		if thinning := r.cat.Thinning(kept); thinning != nil {
+			r.cat.Apply(thinning)
+		}
+	}
 	for _, id := range kept.Collect {
 		r.cat.Apply(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 		delete(r.known, id)
 	}
 	for id, local := range kept.Local {
-		if !local {
+		if !local || r.mode() == need.ThroughStore && r.cat.Find(id).Durable() {
 			r.known[id].freed, r.known[id].staged = true, false
 		}
 	}
@@ -208,7 +214,7 @@ func (r *run) tend() {
 func (r *run) startDrain(k *pb.Checkpoint) {
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Drain{Drain: r.cat.DrainOf(k, r.whole)}})
 	if r.drainedAt = never; k != nil {
-		r.drainedAt = r.now + r.drainTime()
+		r.drainedAt = r.now + r.durableAfter()
 	}
 }
 
@@ -228,9 +234,9 @@ func (r *run) fail(first, count int) {
 		r.safe.staged = true
 		clear(r.safe.missing)
 	}
-	for _, k := range r.known {
+	for id, k := range r.known {
 		if !k.freed || k.staged {
-			r.destroy(k, first, min(first+count, r.Nodes))
+			r.destroy(k, k.staged || r.cat.Find(id).Thinned(), first, min(first+count, r.Nodes))
 		}
 	}
 	chosen, passed := r.cat.Choose(r.whole)
@@ -258,12 +264,12 @@ func (r *run) fail(first, count int) {
 	r.tend()
 }
 
-func (r *run) destroy(k *checkpoint, first, end int) {
+func (r *run) destroy(k *checkpoint, single bool, first, end int) {
 	if k.emptied == nil {
 		k.emptied, k.missing = map[int]bool{}, map[int]bool{}
 	}
 	for node := first; node < end; node++ {
-		if k.emptied[node] = true; k.staged {
+		if k.emptied[node] = true; single {
 			k.missing[node] = true
 		}
 		for _, bundle := range r.held[node] {
@@ -284,7 +290,7 @@ func (r *run) repair() {
 // allocate starts an allocation, whose job stops in time for a last save and drain.
 func (r *run) allocate(start float64) {
 	if r.stopAt = never; r.Allocation > 0 {
-		r.stopAt = start + r.Allocation.Seconds() - r.saveTime() - r.drainTime()
+		r.stopAt = start + r.Allocation.Seconds() - r.saveTime() - r.durableAfter()
 	}
 }
 
@@ -295,7 +301,7 @@ func (r *run) changeAllocation() {
 	r.attempt, r.sinceCall = &checkpoint{work: r.work, taken: r.now}, r.work
 	r.save()
 	r.startDrain(r.cat.Find(r.cat.LastId))
-	r.block(r.saveTime()+r.drainTime(), &r.allocation)
+	r.block(r.saveTime()+r.durableAfter(), &r.allocation)
 	r.advance(r.blocked)
 	r.finishDrain()
 	r.allocate(r.now)
