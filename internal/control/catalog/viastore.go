@@ -37,3 +37,9 @@ func (c Catalog) abandon(op *pb.Entry_Abandon) {
 	run.SkippedSeq = max(run.SkippedSeq, record.Seq)
 	c.setOutcome(&pb.Outcome{Seq: record.Seq, Step: record.Step, Skip: op.Skip})
 }
+
+// AwaitsLedger reports whether k was saved by the store, and may not be called saved until the store log lists it.
+// One that was passed over on the way is not drained any more, so nothing may wait for that.
+func AwaitsLedger(k *pb.Checkpoint) bool {
+	return k.ViaStore() && k.Saved() && !k.Durable() && (k.InStore() || !k.PassedOver)
+}

@@ -14,7 +14,7 @@ func TestACheckpointFromBeforeAMovingMaskRoseIsKept(t *testing.T) {
 		s.saveOne(run, withNaNs(200+10*(step%2)+min(700, int64(1)<<max(0, step-29)/2)))
 		s.finishTasks(succeed)
 	}
-	all := s.c.list()
+	all := s.c.reporter.List()
 	blowUps := all[len(all)-1].BlowUps
 	b := blowUps[len(blowUps)-1]
 	require.EqualValues(t, 28, b.CalmStep)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -27,16 +28,16 @@ func TestTheDrainsOfAllNodesShareOneRateCap(t *testing.T) {
 	s.pass(5 * time.Second)
 	for range nodes {
 		var sum int64
-		for _, n := range s.c.live {
-			for _, order := range n.sent.Orders.Tasks {
+		for _, n := range s.c.fleet.Live() {
+			for _, order := range s.sent[n.Name()].Orders.Tasks {
 				require.Positive(t, order.BytesPerS, "0 is no cap")
 				sum += order.BytesPerS
 			}
 		}
-		require.InDelta(t, limit, sum, float64(len(s.c.tasks)), "%d drains, hedges included", len(s.c.tasks))
-		first := s.c.tasks[slices.IndexFunc(s.c.tasks, func(t *task) bool { return !t.ended })]
-		report := s.ups[first.node.session-1].Report
-		report.Tasks = append(report.Tasks, &pb.TaskReport{Id: first.id, Done: true})
+		require.InDelta(t, limit, sum, float64(len(s.c.tasks.All())), "%d drains, hedges included", len(s.c.tasks.All()))
+		first := s.c.tasks.All()[slices.IndexFunc(s.c.tasks.All(), func(t *tasks.Task) bool { return !t.Ended() })]
+		report := s.ups[first.Node.Session()-1].Report
+		report.Tasks = append(report.Tasks, &pb.TaskReport{Id: first.ID(), Done: true})
 		s.pass(time.Second)
 	}
 }
@@ -50,9 +51,9 @@ func TestAnOldPinFreesItsLocalCopiesOnlyOnceItIsDurable(t *testing.T) {
 	s.c.Command(1, &pb.Command{Verb: pb.Command_PIN, Id: pin.Record.Id})
 	s.save(run, 0, 1)
 	s.save(run, 0, 1)
-	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	require.Empty(t, s.sent["a"].Orders.Drop)
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
 	require.True(t, pin.Durable())
-	require.Equal(t, []uint64{pin.Record.Bundles[0].Id}, s.c.nodes["a"].sent.Orders.Drop)
+	require.Equal(t, []uint64{pin.Record.Bundles[0].Id}, s.sent["a"].Orders.Drop)
 	require.Same(t, pin, s.c.cat.Find(pin.Record.Id))
 }

@@ -20,8 +20,8 @@ func TestTwoGroupsThatOpenOneRunSaveNothing(t *testing.T) {
 		other.Job = job
 		s.ups[1].Report.Runs = []*pb.RunReport{other}
 		require.Zero(t, s.call(run, 1, 0).GetId())
-		for _, n := range s.c.live {
-			require.Contains(t, n.sent.Orders.Runs[0].Refused, reason)
+		for _, n := range s.c.fleet.Live() {
+			require.Contains(t, s.sent[n.Name()].Orders.Runs[0].Refused, reason)
 		}
 	}
 }

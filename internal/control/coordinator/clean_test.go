@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -23,15 +24,15 @@ func TestCleanDropsNothingUntilTheStoreHasThePinsToo(t *testing.T) {
 
 	run.Connected = 0
 	s.c.Command(3, &pb.Command{Verb: pb.Command_CLEAN})
-	s.finishTasks(func(t *task) *pb.TaskReport {
-		if t.checkpoint.Record.Id == pin {
+	s.finishTasks(func(t *tasks.Task) *pb.TaskReport {
+		if t.Checkpoint.Record.Id == pin {
 			return &pb.TaskReport{Error: "the store is full"}
 		}
 		return &pb.TaskReport{}
 	})
-	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
-	require.Len(t, s.c.nodes["a"].sent.Orders.Drop, 2)
+	require.Empty(t, s.sent["a"].Orders.Drop)
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
+	require.Len(t, s.sent["a"].Orders.Drop, 2)
 	require.Nil(t, s.answers[3], "the nodes still list their copies")
 	s.ups[0].Report.Holdings, s.ups[1].Report.Holdings = nil, nil
 	s.pass(time.Second)
@@ -49,7 +50,7 @@ func TestCleanLeavesWhatAbsentNodesCouldMakeWhole(t *testing.T) {
 	s.c.Disconnect(5, s.now)
 	s.c.Command(1, &pb.Command{Verb: pb.Command_CLEAN})
 	s.pass(35 * time.Second)
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
 	require.Contains(t, s.answers[1].Error, "d, e may hold")
-	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
+	require.Empty(t, s.sent["a"].Orders.Drop)
 }

@@ -18,7 +18,7 @@ func relaunched(t *testing.T) (s *story, run *pb.RunReport, saved uint64) {
 	first := s.launch("run1")
 	s.call(first, 90, 0)
 	s.ups[0].Report.Runs = nil
-	return s, s.launch("run2"), s.c.list()[0].Id
+	return s, s.launch("run2"), s.c.reporter.List()[0].Id
 }
 
 // call makes the run's next call, and returns its outcome.
@@ -72,7 +72,7 @@ func TestOnlyARunThatContinuesTheSavedWorkMayPushItOut(t *testing.T) {
 			require.Equal(t, "unrestored", outcome.Skip.GetCause())
 			require.Contains(t, outcome.Skip.Detail, c.refusal)
 			require.Contains(t, outcome.Skip.Detail, fmt.Sprint("KEDGE_REPLACE=", saved))
-			require.Len(t, s.c.list(), 1)
+			require.Len(t, s.c.reporter.List(), 1)
 
 			require.Zero(t, s.call(run, c.step, saved-1).Id, "a word about older work has expired")
 			require.NotZero(t, s.call(run, c.step, saved).Id)

@@ -5,33 +5,39 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/commands"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/inspect"
+	"halyard.example/kedge/internal/control/coordinator/orders"
+	"halyard.example/kedge/internal/control/coordinator/repair"
+	"halyard.example/kedge/internal/control/coordinator/restores"
+	"halyard.example/kedge/internal/control/coordinator/roles"
+	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/control/coordinator/status"
+	"halyard.example/kedge/internal/control/coordinator/storelog"
+	"halyard.example/kedge/internal/control/coordinator/storework"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 // Config is fixed for one term of one leader.
-type Config struct {
-	Hello *pb.Hello // the leader's own
-	Term  uint64
-	Nonce uint64 // random; keeps task IDs and confirmations apart from other leaders'
-	// Stripes is the number of servers that the store deals bundles out to; 0 if it is not known.
-	Stripes int
-	// Keepers is how many nodes keep each commit record; 0 means maxKeepers.
-	Keepers int
-	// Heir says that the last leader handed over in good health, so every node is on its way.
-	Heir bool
-}
+type Config = term.Config
 
 // Output is the result of one Step.
 type Output struct {
 	Entries []*pb.Entry
-	Downs   []Down
+	Downs   []orders.Down
 	Jobs    []storejob.Job
 	Answers map[uint64]*pb.Answer // by request
 	Again   bool                  // step again at once
@@ -42,12 +48,6 @@ type Output struct {
 	Fenced  bool                  // a newer epoch exists: leave this one
 }
 
-// Down is a message for one session.
-type Down struct {
-	Session uint64
-	Message *pb.Down
-}
-
 // Coordinator is one leader's state. What is not in the catalog is rebuilt from
 // the nodes' reports.
 type Coordinator struct {
@@ -56,150 +56,116 @@ type Coordinator struct {
 	// Overdue says that a node has not answered its heartbeat in time. The driver sets it.
 	Overdue bool
 
-	config     Config
-	cat        catalog.Catalog
-	now        time.Time
-	started    time.Time
-	unanswered time.Time // since when Overdue has held
-	out        Output
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	roles     *roles.Roles
+	copies    *copies.Copies
+	witness   *witness.Witness
+	runs      *runs.Runs
+	tasks     *tasks.Tasks
+	inspector *inspect.Inspector
+	work      *storework.Work
+	attempts  *attempts.Attempts
+	restores  *restores.Restores
+	collector *collect.Collector
+	repairer  *repair.Repairer
+	storeLog  *storelog.Writer
+	sender    *orders.Sender
+	reporter  *status.Reporter
+	desk      *commands.Desk
 
-	fleet
-	holdings
-	runState
-	clashState
-	confirmation
-	noticeState
-	storeState
-	taskState
-	drainState
-	flawState
-	reachState
-	viaStoreState
-	memoryState
-	recordState
-	restState
-	audienceState
-	requests   []*request
-	supervised time.Time // when a `kedge run` last asked for the status
-	haltUnixMs int64
-
-	again bool
+	fenced   bool
+	beaten   bool      // this step follows a heartbeat
+	headline headline  // as of the last step
+	steady   time.Time // since when the run has had all its ranks, and none has restored
+	yielded  time.Time
 }
 
 // New returns a coordinator that owns cat.
 func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
-	c := &Coordinator{config: config, cat: cat, now: now, started: now}
-	c.nodes, c.sessions = map[string]*node{}, map[uint64]*node{}
-	c.copies, c.damaged, c.rotten, c.strays = map[uint64][]held{}, map[place]string{}, map[uint64][]string{}, map[string]time.Time{}
-	c.movedBundles, c.looks, c.writers = map[uint64]bool{}, map[uint64]*look{}, map[uint64]*node{}
-	c.collected, c.kept.Waiting = map[call]bool{}, catalog.MaxOwed
-	c.unrecorded, c.stalled = map[uint64]time.Time{}, map[uint64]time.Duration{}
-	c.drainMoved = now // a drain in hand may have moved until the last leader's end
-	c.resetRun()
-	c.wanted, c.slots = cat.Version, newSlots(config.Stripes, int(config.Hello.Settings.StoreSlots))
-	c.sweepDue, c.mendings = true, map[*storejob.Mend]*verification{}
-	c.countLive() // sets what to keep, even if the roster is empty
-	for _, m := range cat.Members {
-		n := c.node(m.Name)
-		n.hello.Domain, n.earlier = m.Domain, m.Earlier
-	}
-	c.takeAbsences()
+	c := &Coordinator{cat: cat}
+	c.term = term.New(config, cat, now)
+	c.fleet = fleet.New(c.term)
+	c.roles = roles.New(c.term, c.fleet)
+	c.copies = copies.New(c.term, c.fleet, c.roles)
+	c.witness = witness.New(c.term, c.fleet, c.roles, c.copies)
+	c.runs = runs.New(c.term, c.fleet, c.copies, c.witness)
+	c.tasks = tasks.New(c.term, c.fleet, c.copies, c.witness)
+	c.inspector = inspect.New(c.term, c.fleet, c.copies, c.tasks)
+	c.work = storework.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector)
+	c.attempts = attempts.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work)
+	c.restores = restores.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector, c.attempts)
+	c.collector = collect.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores)
+	c.repairer = repair.New(c.term, c.fleet, c.roles, c.copies, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector)
+	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.witness, c.runs, c.work, c.collector)
+	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.tasks, c.attempts, c.restores, c.collector)
+	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores, c.collector)
+	c.desk = commands.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.reporter)
 	return c
 }
 
 // Step acts on everything that has happened since the last Step. It should also be called
 // after each Beat, and ten times a second or more while an Output says Soon.
 func (c *Coordinator) Step(now time.Time) Output {
-	c.now, c.again = now, false
-	if c.unanswered = earliest(c.unanswered, now); !c.Overdue {
-		c.unanswered = time.Time{}
+	c.term.Advance(now)
+	c.fleet.NoteNetwork(c.Leeway, c.Overdue)
+	if c.fleet.Step() {
+		c.roles.NoteFleetMoved()
+		c.copies.Invalidate()
 	}
-	c.stepMembers()
+	c.collector.ForgetAbsent()
+	c.roles.Place()
 	if c.cat.Active {
-		c.recall()
-		c.stepTasks()
-		c.learnNotices()
-		c.announceStored()
-		c.stepRecords()
-		c.stepRuns()
-		c.stepSaves()
-		c.witnessNotices()
-		c.owePins()
-		c.stepRounds()
-		c.stepVouch()
-		c.collect()
-		c.stepFlaws()
-		c.stepDrain()
-		c.stepRepair()
+		c.serve()
 	}
-	c.stepRequests()
-	c.stepConfirm()
-	c.unlogged.update(c.cat.UnloggedMembers(), c.nodesStandIn(), c.live)
-	c.stepStore()
-	c.sendOrders()
-	out := c.out
-	out.Again = c.again
-	out.Awaited = c.wanted > c.confirmed || len(c.unrecorded) > 0 || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && !k.ViaStore() })
+	out := Output{Answers: c.desk.Step(), Fenced: c.fenced}
+	c.witness.StepConfirm()
+	c.witness.StepUnlogged()
+	c.storeLog.Step()
+	out.Downs = c.sender.Send()
+	out.Entries, out.Jobs, out.Again = c.term.Flush()
+	out.Awaited = c.witness.Unconfirmed() || c.witness.AwaitsRecords() || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && !k.ViaStore() })
 	out.Soon, out.News, out.Heir = out.Awaited || c.restless(), c.news(), c.heir()
-	c.out, c.beaten = Output{}, false
+	c.fenced, c.beaten = false, false
 	return out
 }
 
-// log applies an entry and hands it to the driver to commit.
-func (c *Coordinator) log(entry *pb.Entry) {
-	if k := c.cat.Find(entry.GetManifest()); k != nil && !k.Saved() {
-		c.unannounced = append(c.unannounced, k)
-	}
-	if d := entry.GetDrained(); d != nil {
-		c.movedBundles[c.cat.Find(d.Id).Record.Bundles[d.Position].Id] = true
-	}
-	c.cat.Apply(entry)
-	c.out.Entries = append(c.out.Entries, entry)
-	if entry.GetResetJob() {
-		c.local, c.needed = nil, nil // see collect
-	}
-	switch entry.Op.(type) {
-	case *pb.Entry_Commit_, *pb.Entry_Adopt, *pb.Entry_Collect, *pb.Entry_ResetJob, *pb.Entry_Begin_, *pb.Entry_EndRun, *pb.Entry_Abandon_:
-		c.committed = nil
-	case *pb.Entry_Save, *pb.Entry_Manifest, *pb.Entry_Drained_, *pb.Entry_Upkeep:
-		c.stale = c.stale || c.unreachable > 0 || entry.GetDrained() == nil
-	}
+// serve is the part of a step that needs an active epoch.
+func (c *Coordinator) serve() {
+	c.fleet.Recall()
+	c.copies.TakeDamage()
+	c.tasks.Step()
+	c.tasks.GrantStore(c.beaten, c.restores.PositionRead, c.restores.UnderWay)
+	c.witness.LearnNotices()
+	c.attempts.AnnounceStored()
+	c.witness.StepRecords()
+	c.attempts.Step(c.collector)
+	c.attempts.StepSaves()
+	c.witness.WitnessNotices()
+	c.attempts.OwePins()
+	c.restores.Step(c.collector.NoteFailedRestore)
+	c.runs.StepVouch()
+	c.collector.Step()
+	c.work.StepFlaws()
+	c.work.StepDrain(c.desk.DrainWishes(), c.collector.SweepsBehind())
+	c.repairer.Step()
 }
-
-func (c *Coordinator) event(e *pb.Event) {
-	e.UnixMs = c.now.UnixMilli()
-	c.log(&pb.Entry{Op: &pb.Entry_Event{Event: e}})
-}
-
-func (c *Coordinator) settings() *pb.Settings { return c.config.Hello.Settings }
-
-func (c *Coordinator) restoreWait() time.Duration {
-	return time.Duration(c.settings().RestoreWaitMs) * time.Millisecond
-}
-
-func (c *Coordinator) since(t time.Time) time.Duration { return c.now.Sub(t) }
 
 // Pace returns that of this cluster.
-func (c *Coordinator) Pace() timing.Pace {
-	pace := timing.Of(c.Size(), c.settings())
-	pace.Leeway = c.Leeway
-	return pace
-}
-
-// Heartbeat is also the time between a task's reports of progress.
-func (c *Coordinator) Heartbeat() time.Duration { return c.Pace().Heartbeat }
+func (c *Coordinator) Pace() timing.Pace { return c.fleet.Pace() }
 
 // Size returns the number of nodes that the cluster has or expects.
-func (c *Coordinator) Size() int { return max(len(c.all), int(c.settings().Nodes)) }
+func (c *Coordinator) Size() int { return c.fleet.Size() }
 
-// reconnectTime is how long living nodes need to find a new leader.
-func (c *Coordinator) reconnectTime() time.Duration { return c.Pace().Reconnect() }
+// Command starts an operator's request. Its answer comes in an Output.
+func (c *Coordinator) Command(id uint64, command *pb.Command) { c.desk.Take(id, command) }
 
-func earliest(a, b time.Time) time.Time {
-	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
-}
+// Cancel forgets a request that nobody waits for. What it has changed stays changed.
+func (c *Coordinator) Cancel(id uint64) { c.desk.Cancel(id) }
 
-func bySeq(a, b *attempt) int { return cmp.Compare(a.seq, b.seq) }
+// Untold returns a node whose orders are out of date for no reason, with what it should have. It is for tests.
+func (c *Coordinator) Untold() (name string, sent, due *pb.Down) { return c.sender.Untold() }
+
+// Stored returns the last entry that the store log is known to have. Nothing changes it.
+func (c *Coordinator) Stored() *pb.Ledger { return c.cat.Stored }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/coordinator/storework"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -17,8 +19,8 @@ func TestAStalledStripeKeepsOnlyItsOwnSlots(t *testing.T) {
 	for i := range nodes {
 		names = append(names, string(rune('A'+i)))
 	}
+	s.config.Stripes = stripes
 	s.claim("first", names...)
-	s.c.slots = newSlots(stripes, 0)
 	for i, up := range s.ups {
 		b := &pb.Bundle{Id: uint64(i + 1), Ranks: []*pb.Span{{First: uint32(i), Count: 1, Stride: 1}}}
 		up.Report.Runs = []*pb.RunReport{{
@@ -31,12 +33,12 @@ func TestAStalledStripeKeepsOnlyItsOwnSlots(t *testing.T) {
 	for range 15 {
 		s.pass(time.Second)
 		for _, up := range s.ups {
-			for _, task := range s.c.nodes[up.Hello.Name].tasks {
-				up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.id, Done: task.position%stripes != 0})
+			for _, task := range s.c.tasks.Of(s.c.fleet.Named(up.Hello.Name)) {
+				up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.ID(), Done: task.Position%stripes != 0})
 			}
 		}
 	}
-	require.Len(t, s.c.tasks, firstStripeSlots)
+	require.Len(t, s.c.tasks.All(), tasks.FirstStripeSlots)
 	for position, stored := range s.c.cat.Checkpoints[0].Written {
 		require.Equal(t, position%stripes != 0, stored, position)
 	}
@@ -72,7 +74,7 @@ func TestARunThatIsToldToStopTakesTheDrainOverOnlyAFewTimes(t *testing.T) {
 	s.c.Command(1, &pb.Command{Verb: pb.Command_HALT})
 	s.pass(2 * time.Second)
 	var last uint64
-	for range lastCalls - 1 {
+	for range storework.LastCalls - 1 {
 		last = next()
 		require.Equal(t, last, s.c.cat.Drain.Id)
 	}
@@ -110,9 +112,9 @@ func pinOvertaken(t *testing.T, pinBoth bool) (s *story, pin uint64, await func(
 // endDrain has the nodes end the tasks of the drain in hand, with this error if it is not empty.
 func (s *story) endDrain(problem string) {
 	for _, up := range s.ups {
-		for _, task := range s.c.nodes[up.Hello.Name].tasks {
-			if task.kind == pb.Task_DRAIN {
-				up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.id, Done: true, Error: problem})
+		for _, task := range s.c.tasks.Of(s.c.fleet.Named(up.Hello.Name)) {
+			if task.Kind == pb.Task_DRAIN {
+				up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.ID(), Done: true, Error: problem})
 			}
 		}
 	}
@@ -135,7 +137,7 @@ func TestAnOvertakenPinStillGivesWay(t *testing.T) {
 		"to an operator":      func(s *story) { s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}) },
 		"to a run that stops": func(s *story) { s.c.Command(1, &pb.Command{Verb: pb.Command_HALT}) },
 		"if it fails":         func(s *story) { s.endDrain("the disk is sick") },
-		"if it stands still":  func(s *story) { s.pass(s.c.attemptDeadline()) },
+		"if it stands still":  func(s *story) { s.pass(s.c.term.AttemptDeadline()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, _, await := pinOvertaken(t, false)
@@ -154,28 +156,28 @@ func TestARollbackIsNoMeasureOfADrain(t *testing.T) {
 	s.save(run, 0, 1)
 	s.pass(10 * time.Second)
 	s.endDrain("")
-	took := s.c.drainStatus().LastTookMs
+	took := s.c.work.DrainStatus().LastTookMs
 	require.GreaterOrEqual(t, took, int64(10_000))
 
 	s.c.Command(1, &pb.Command{Verb: pb.Command_ROLLBACK, Id: s.c.cat.LastId})
 	s.pass(10 * time.Second)
 	require.Equal(t, "durable", s.answers[1].Checkpoints[0].State)
-	require.Equal(t, took, s.c.drainStatus().LastTookMs)
+	require.Equal(t, took, s.c.work.DrainStatus().LastTookMs)
 }
 
 // A store may take the bytes at once, and need longer than --attempt-deadline for the sync.
 func TestOnlyADrainThatWasLeftWhileWritingGivesTheNextLonger(t *testing.T) {
 	s := newStory(t)
+	s.config.TaskStall = time.Hour // so the task itself is not ended
 	s.claim("first", "a", "b")
 	run := s.launch("run1")
 	s.save(run, 0, 1)
-	deadline := s.c.attemptDeadline()
+	deadline := s.c.term.AttemptDeadline()
 	// lasts returns how many deadlines the drain in hand stands still before it is left for a newer checkpoint.
 	lasts := func(written int64) float64 {
 		id := s.c.cat.Drain.Id
-		drain := s.c.tasks[0]
-		s.c.stalled[drain.bundle().Id] = time.Hour // so the task itself is not ended
-		s.ups[drain.node.session-1].Report.Tasks = []*pb.TaskReport{{Id: drain.id, BytesDone: written}}
+		drain := s.c.tasks.All()[0]
+		s.ups[drain.Node.Session()-1].Report.Tasks = []*pb.TaskReport{{Id: drain.ID(), BytesDone: written}}
 		began := s.now
 		s.save(run, 0, 1)
 		for s.c.cat.Drain.Id == id {
@@ -202,10 +204,10 @@ func TestASlowDrainThatBeganUnderAnotherLeaderRaisesTheMeasure(t *testing.T) {
 	s.endDrain("")
 	s.save(run, 0, 1)
 	s.pass(20 * time.Second)
-	s.c.log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: s.c.cat.Drain.Id}}})
-	s.writeBundle(s.c.tasks[0])
+	s.c.term.Log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: s.c.cat.Drain.Id}}})
+	s.writeBundle(s.c.tasks.All()[0])
 	s.lead(s.c.cat)
 	s.pass(10 * time.Second)
-	require.Equal(t, "durable", s.c.list()[1].State)
-	require.GreaterOrEqual(t, s.c.drainStatus().LastTookMs, int64(20_000))
+	require.Equal(t, "durable", s.c.reporter.List()[1].State)
+	require.GreaterOrEqual(t, s.c.work.DrainStatus().LastTookMs, int64(20_000))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -14,11 +15,11 @@ func TestACheckThatWaitsBehindOthersOnItsNodeHasNotStalled(t *testing.T) {
 	s, _ := drainedOnce(t)
 	s.c.Command(1, &pb.Command{Verb: pb.Command_VERIFY})
 	s.pass(5 * time.Second)
-	tasks := s.c.nodes["a"].tasks
+	tasks := s.c.tasks.Of(s.c.fleet.Named("a"))
 	require.Len(t, tasks, 2)
-	moving := &pb.TaskReport{Id: tasks[1].id}
+	moving := &pb.TaskReport{Id: tasks[1].ID()}
 	s.ups[0].Report.Tasks = []*pb.TaskReport{moving}
-	s.ups[1].Report.Tasks = []*pb.TaskReport{{Id: s.c.nodes["b"].tasks[0].id, Done: true}}
+	s.ups[1].Report.Tasks = []*pb.TaskReport{{Id: s.c.tasks.Of(s.c.fleet.Named("b"))[0].ID(), Done: true}}
 	for range 60 {
 		moving.BytesDone++
 		s.pass(time.Second)
@@ -34,8 +35,8 @@ func TestVerifyDoesNotAskForACopyThatHasGoneSinceItBegan(t *testing.T) {
 	report := s.ups[1].Report
 	gone := report.Holdings[2].Bundle
 	report.Holdings = report.Holdings[:2] // as when the job needs its memory
-	s.finishTasks(func(t *task) *pb.TaskReport {
-		if t.kind == pb.Task_CHECK && t.node.name() == "b" && t.bundle().Id == gone {
+	s.finishTasks(func(t *tasks.Task) *pb.TaskReport {
+		if t.Kind == pb.Task_CHECK && t.Node.Name() == "b" && t.Bundle().Id == gone {
 			return &pb.TaskReport{Error: "node b does not hold the bundle"}
 		}
 		return &pb.TaskReport{}

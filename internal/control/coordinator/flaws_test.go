@@ -11,6 +11,8 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -36,8 +38,8 @@ func (s *story) requireInStore(k *pb.Checkpoint) {
 	require.Empty(s, missing)
 }
 
-func badInStore(t *task) *pb.TaskReport {
-	if t.kind == pb.Task_CHECK_STORE {
+func badInStore(t *tasks.Task) *pb.TaskReport {
+	if t.Kind == pb.Task_CHECK_STORE {
 		return unreadable(t)
 	}
 	return &pb.TaskReport{}
@@ -54,8 +56,8 @@ func TestADrainEndsOnlyOnceWhatWasPurgedIsWrittenAgain(t *testing.T) {
 			s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
 			if s.pass(10 * time.Second); slices.Contains(patterns, "00/*") {
 				require.Nil(t, s.answers[1], patterns)
-				require.Equal(t, "saved", s.c.list()[0].State)
-				require.Empty(t, s.c.nodes["a"].sent.Orders.Dispensable)
+				require.Equal(t, "saved", s.c.reporter.List()[0].State)
+				require.Empty(t, s.sent["a"].Orders.Dispensable)
 			}
 			s.finishTasks(succeed)
 			require.Equal(t, "durable", s.answers[1].Checkpoints[0].State)
@@ -77,11 +79,11 @@ func TestTheNodesKeepTheirCopiesUntilTheStoresDamageIsMended(t *testing.T) {
 		for range 3 {
 			s.saveOne(run)
 		}
-		require.Equal(t, "saved", s.c.list()[0].State, name)
-		require.NotContains(t, s.c.nodes["a"].sent.Orders.Drop, bundle, name)
+		require.Equal(t, "saved", s.c.reporter.List()[0].State, name)
+		require.NotContains(t, s.sent["a"].Orders.Drop, bundle, name)
 		s.finishTasks(succeed)
-		require.Equal(t, "durable", s.c.list()[0].State, name)
-		require.Contains(t, s.c.nodes["a"].sent.Orders.Drop, bundle, name)
+		require.Equal(t, "durable", s.c.reporter.List()[0].State, name)
+		require.Contains(t, s.sent["a"].Orders.Drop, bundle, name)
 	}
 }
 
@@ -93,7 +95,7 @@ func TestACheckpointThatANodeBringsBackIsWrittenAgain(t *testing.T) {
 	s.hello.Settings.Nodes = 2
 	s.pass(2 * time.Minute)
 	s.verify(badInStore)
-	require.Equal(t, "lost", s.c.list()[0].State)
+	require.Equal(t, "lost", s.c.reporter.List()[0].State)
 	s.claim("third", "a", "b")
 	s.ups[0].Report.Holdings = holdings
 	s.pass(2 * time.Minute)
@@ -126,7 +128,7 @@ func TestADrainFailsIfItHasToPassTheNewestOver(t *testing.T) {
 func TestAHalfDrainedCheckpointIsWholeWithoutItsNodesCopies(t *testing.T) {
 	s, run := threeDrained(t)
 	s.saveOne(run)
-	s.writeBundle(s.c.tasks[0])
+	s.writeBundle(s.c.tasks.All()[0])
 	s.destroy(run.Attempts[3].Bundle.Id)
 	s.ups[0].Report.Runs = nil
 	s.restart()
@@ -141,7 +143,7 @@ func TestABundleThatMissedTheStoreIsDrainedAgainByAnotherHolder(t *testing.T) {
 	s.saveOne(s.launch("run1"))
 	s.finishTasks(succeed)
 	s.finishTasks(succeed)
-	require.Equal(t, "durable", s.c.list()[0].State)
+	require.Equal(t, "durable", s.c.reporter.List()[0].State)
 	s.requireInStore(s.c.cat.Checkpoints[0])
 }
 
@@ -174,12 +176,12 @@ func TestDrainAndVerifyAnswerOnlyOnceTheLogHasTheMending(t *testing.T) {
 	s.c.Command(2, &pb.Command{Verb: pb.Command_VERIFY})
 	s.pass(10 * time.Second)
 	require.NotEmpty(t, s.c.cat.Stored.Durable[0].Bad)
-	s.c.appending = true // as if the next entry were slow
+	s.holds = is[*storejob.Append] // as if the next entry were slow
 	s.finishTasks(succeed)
 	require.True(t, catalog.Secure(s.c.cat.Find(k.Record.Id)))
 	require.Empty(t, s.answers)
 
-	s.c.appending = false
+	s.release()
 	s.pass(3 * time.Second)
 	require.Len(t, s.answers, 2)
 	require.Empty(t, s.c.cat.Stored.Durable[0].Bad)

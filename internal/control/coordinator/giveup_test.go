@@ -47,7 +47,7 @@ func TestTheWaitForANewerCheckpointFollowsItsNodesProspects(t *testing.T) {
 		}
 		require.EqualValues(t, 1, s.c.cat.Round(0).GetChoice().GetStep(), name)
 		require.InDelta(t, test.wait.Seconds(), s.now.Sub(began).Seconds(), 3, name)
-		require.Equal(t, "saved", s.c.list()[1].State, "they may yet return")
+		require.Equal(t, "saved", s.c.reporter.List()[1].State, "they may yet return")
 	}
 }
 

@@ -25,9 +25,9 @@ func TestDisklessPartnersDoNotSaveTheBundleOfANodeWithADisk(t *testing.T) {
 	}
 	hold(s.ups[1])
 	hold(s.ups[2])
-	require.Empty(t, s.c.list())
+	require.Empty(t, s.c.reporter.List())
 	hold(s.ups[0])
-	require.Len(t, s.c.list(), 1)
+	require.Len(t, s.c.reporter.List(), 1)
 }
 
 func TestANodeThatOnlyANoticeNamesJoinsTheRoster(t *testing.T) {

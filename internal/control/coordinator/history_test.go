@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -25,7 +27,7 @@ func TestARecordOfAnotherCheckpointWithTheSameIDSavesNothing(t *testing.T) {
 	s.c.Connect(2, proto.CloneOf(b), s.now)
 	s.pass(time.Second)
 	require.False(t, k.Saved())
-	require.Equal(t, b.Records, s.c.nodes["b"].sent.Forget)
+	require.Equal(t, b.Records, s.sent["b"].Forget)
 
 	b.Records, s.noRecords = nil, 0
 	s.pass(3 * time.Second)
@@ -80,8 +82,8 @@ func TestARollbackToWhatTheStoreLacksTakesEffectInOneEntryAfterOneDrain(t *testi
 	s.c.Command(1, backTo(2))
 	s.pass(time.Minute)
 	require.Nil(t, s.answers[1])
-	s.finishTasks(func(drain *task) *pb.TaskReport {
-		require.Same(t, source, drain.checkpoint)
+	s.finishTasks(func(drain *tasks.Task) *pb.TaskReport {
+		require.Same(t, source, drain.Checkpoint)
 		return s.writeBundle(drain)
 	})
 	require.Equal(t, "durable", s.answers[1].GetCheckpoints()[0].State)
@@ -104,5 +106,5 @@ func TestAReaderThatWasNotToldOfTheStoresCopyCannotMakeItLost(t *testing.T) {
 	s.pass(10 * time.Second)
 	run.Rounds = []*pb.RoundReport{{Error: "damaged", CorruptBundle: k.Record.Bundles[0].Id}}
 	s.pass(time.Second)
-	require.Equal(t, "durable", s.c.info(k).State)
+	require.Equal(t, "durable", s.c.reporter.Info(k.Record.Id, witness.Requester).State)
 }

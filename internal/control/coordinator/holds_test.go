@@ -20,9 +20,9 @@ func TestAHoldPinsTheCheckpointBeforeItOnce(t *testing.T) {
 		s.pass(6 * time.Second)
 	}
 	require.Equal(t, []uint64{saved}, s.c.cat.Next.Pins)
-	require.Equal(t, "nothing was read", s.c.list()[0].PinNote)
+	require.Equal(t, "nothing was read", s.c.reporter.List()[0].PinNote)
 
-	s.c.log(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: saved}})
+	s.c.term.Log(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: saved}})
 	s.pass(6 * time.Second)
 	require.Empty(t, s.c.cat.Next.Pins)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -20,7 +21,7 @@ func (s *story) saveOne(run *pb.RunReport, edits ...func(*pb.AttemptReport)) {
 }
 
 func (s *story) pinnedSteps() (steps []int64) {
-	for _, k := range s.c.list() {
+	for _, k := range s.c.reporter.List() {
 		if k.Pinned {
 			steps = append(steps, k.Step)
 		}
@@ -44,7 +45,7 @@ func TestACleanCheckpointThatIsOnlySavedStaysPinnedInTheNextEpoch(t *testing.T) 
 	s.restart()
 	s.pass(time.Minute)
 	require.Equal(t, []int64{2}, s.pinnedSteps())
-	all := s.c.list()
+	all := s.c.reporter.List()
 	require.Len(t, all[len(all)-1].BlowUps, 1)
 }
 
@@ -91,10 +92,10 @@ func TestTheOwnerDrainsABundleUntilItGoes(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b")
 	s.saveOne(s.launch("run1"))
-	require.Equal(t, "a", s.c.tasks[0].node.name())
+	require.Equal(t, "a", s.c.tasks.All()[0].Node.Name())
 	s.ups[0].Report.Holdings = nil
-	s.finishTasks(func(t *task) *pb.TaskReport {
-		if t.node.name() == "a" {
+	s.finishTasks(func(t *tasks.Task) *pb.TaskReport {
+		if t.Node.Name() == "a" {
 			return &pb.TaskReport{Error: "it is gone"}
 		}
 		return succeed(t)
@@ -115,7 +116,7 @@ func TestAStoreThatLoggedNoRuleKeepsAsManyAsItHad(t *testing.T) {
 	s.claim("second", "c", "d")
 	s.c.cat.Next.KeepRule, s.c.cat.Next.KeepDurable = "", 0
 	s.pass(2 * time.Minute)
-	require.Len(t, s.c.list(), 5)
+	require.Len(t, s.c.reporter.List(), 5)
 	require.Equal(t, "5", s.c.cat.Stored.KeepRule)
 }
 
@@ -130,13 +131,13 @@ func TestDrainWaitsUntilTheStoreLogListsWhatTheRuleIsOwed(t *testing.T) {
 	run.Connected = 0
 	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
 	for i := 0; i < 100 && s.answers[1] == nil; i++ {
-		for _, task := range s.c.tasks {
-			up := s.ups[task.node.session-1]
-			up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.id, Done: true})
+		for _, task := range s.c.tasks.All() {
+			up := s.ups[task.Node.Session()-1]
+			up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.ID(), Done: true})
 		}
 		s.between = func() { // the answer is made in the step, before the store's work on it
 			for _, k := range s.c.cat.Checkpoints {
-				if len(s.c.requests) == 0 {
+				if !s.c.desk.AnyRequest() {
 					require.True(t, k.Durable(), "step %d", k.Record.Step)
 				}
 			}

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/control/coordinator/roles"
 )
 
 func TestARecordNeedsOneDiskThatAnswers(t *testing.T) {
-	for _, nodes := range []int{2, maxKeepers + 1} {
+	for _, nodes := range []int{2, roles.MaxKeepers + 1} {
 		s := newStory(t)
 		var names []string
 		for i := range nodes {
@@ -26,9 +28,9 @@ func TestARecordNeedsOneDiskThatAnswers(t *testing.T) {
 		require.False(t, k.Saved(), "it would not outlive a power cut")
 
 		// In the larger cluster, the only good disk is not on one of the keepers.
-		good := s.c.live[nodes-1]
-		require.Equal(t, nodes <= maxKeepers, good.keeper)
-		s.ups[good.session-1].Unsynced = false
+		good := s.c.fleet.Live()[nodes-1]
+		require.Equal(t, nodes <= roles.MaxKeepers, s.c.roles.IsKeeper(good))
+		s.ups[good.Session()-1].Unsynced = false
 		s.pass(3 * time.Second)
 		require.True(t, k.Saved())
 		require.False(t, k.ViaStore())

@@ -48,8 +48,8 @@ func (t *team) call(skipping ...int) (replicate func(nodes ...int)) {
 }
 
 func (t *team) late() (late []uint32) {
-	for _, n := range t.c.all {
-		late = append(late, n.late)
+	for _, n := range t.c.fleet.All() {
+		late = append(late, n.Lateness())
 	}
 	return late
 }
@@ -112,7 +112,7 @@ func TestNoNodesFirstPartnerHasASickDisk(t *testing.T) {
 	s.pass(3 * time.Second)
 	s.ups[1].Report.DiskTrouble = "it is read-only"
 	s.pass(3 * time.Second)
-	for _, n := range s.c.live {
-		require.NotEqual(t, "b", n.sent.Orders.Partners[0].Name)
+	for _, n := range s.c.fleet.Live() {
+		require.NotEqual(t, "b", s.sent[n.Name()].Orders.Partners[0].Name)
 	}
 }

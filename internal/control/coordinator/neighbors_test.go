@@ -20,6 +20,6 @@ func TestANeighborIsNamedOnlyIfItsDiskHasRoomToSpare(t *testing.T) {
 		}
 		s.lead(s.c.cat)
 		s.pass(3 * time.Second)
-		assert.Len(t, s.c.nodes["a"].sent.Orders.Neighbors, want, limit)
+		assert.Len(t, s.sent["a"].Orders.Neighbors, want, limit)
 	}
 }

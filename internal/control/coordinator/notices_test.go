@@ -20,7 +20,7 @@ func TestNoticesOfAnEpochThatTheLogNeverHadAreNotBelievedOrKept(t *testing.T) {
 		Pins:  []*pb.PinnedCall{{Id: id, RunId: "other", Seq: 1}},
 		Epoch: &pb.Epoch{Number: s.c.cat.Epoch(), Nonce: s.c.cat.Next.Nonce + 1},
 	}
-	s.c.nodes["a"].sent = nil
+	s.c.sender.StartAfresh(s.c.fleet.Named("a"))
 	s.pass(5 * time.Second)
 	require.False(t, s.c.cat.Find(id).PassedOver)
 	require.False(t, s.c.cat.Pinned(id))

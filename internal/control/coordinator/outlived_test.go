@@ -36,7 +36,7 @@ func TestARunThatOutlivesItsEpochIsComparedWithItsLastCheckpoint(t *testing.T) {
 	s.pass(20 * time.Second)
 	require.Equal(t, []int64{2, 3}, s.steps())
 	require.Equal(t, []int64{2}, s.pinnedSteps())
-	require.Greater(t, s.c.list()[1].ClockMs, s.c.list()[0].ClockMs)
+	require.Greater(t, s.c.reporter.List()[1].ClockMs, s.c.reporter.List()[0].ClockMs)
 }
 
 func TestANewLeaderKeepsWhatIsOwedThoughTheDisksAreFull(t *testing.T) {

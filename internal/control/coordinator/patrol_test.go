@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -27,10 +28,10 @@ func TestWhatTheStoreLosesIsMendedWithNobodyAsking(t *testing.T) {
 		s, k := drainedOnce(t)
 		spoil(s, k)
 		s.pass(time.Minute)
-		require.Equal(t, name == "a copy", s.c.list()[0].State == "durable", name)
+		require.Equal(t, name == "a copy", s.c.reporter.List()[0].State == "durable", name)
 		s.finishTasks(succeed)
 		s.finishTasks(succeed)
-		require.Equal(t, "durable", s.c.list()[0].State, name)
+		require.Equal(t, "durable", s.c.reporter.List()[0].State, name)
 		require.False(t, ledger.ManifestSpoiled(t.Context(), s.store, k.Dir, k.Record.Id), name)
 		require.False(t, ledger.BundleSpoiled(t.Context(), s.store, k.Dir, k.Record, 0), name)
 	}
@@ -69,7 +70,7 @@ func TestThePatrolGoesOnWhereTheLastLeaderOrAllocationStopped(t *testing.T) {
 				continue
 			}
 			s.c.cat.NextChanged = true // as by an allocation's last drain
-			s.c.log(&pb.Entry{Op: &pb.Entry_Barrier{Barrier: true}})
+			s.c.term.Log(&pb.Entry{Op: &pb.Entry_Barrier{Barrier: true}})
 			s.pass(2 * time.Second)
 			s.claim(fmt.Sprint("short", leaders), "a", "b")
 		}
@@ -85,12 +86,12 @@ func TestTheNodesKeepAnEarlierAllocationsPinUntilItsFilesHaveBeenListed(t *testi
 	s.purge(pin, "00/*")
 	s.ups[0].Report.Tasks, run.Connected, run.Number = nil, 1, s.c.cat.Run.Number
 	s.restart()
-	s.c.patrol.Done(s.now.Add(time.Hour)) // it may be hours from this file
+	s.holds = is[*storejob.Patrol] // it may be hours from this file
 	for range 3 {
 		s.saveOne(run)
 	}
-	require.NotContains(t, s.c.nodes["a"].sent.Orders.Drop, bundle)
+	require.NotContains(t, s.sent["a"].Orders.Drop, bundle)
 	s.finishTasks(succeed)
 	s.requireInStore(pin)
-	require.Contains(t, s.c.nodes["a"].sent.Orders.Drop, bundle)
+	require.Contains(t, s.sent["a"].Orders.Drop, bundle)
 }

@@ -16,12 +16,12 @@ func TestARestoreLastsForAsLongAsItMoves(t *testing.T) {
 		run.Rounds[0].Tiers.Store += 20e6
 		s.pass(time.Second)
 	}
-	require.True(t, s.c.restoring())
-	require.True(t, s.c.runStatus().Waiting)
+	require.True(t, s.c.restores.UnderWay())
+	require.True(t, s.c.reporter.Status(true).Run.Waiting)
 	s.pass(10 * time.Second)
-	require.False(t, s.c.runStatus().Waiting)
+	require.False(t, s.c.reporter.Status(true).Run.Waiting)
 	s.pass(2 * time.Minute)
-	require.False(t, s.c.restoring())
+	require.False(t, s.c.restores.UnderWay())
 }
 
 func TestADrainAndANewRunWaitForALastCheckpointThatMoves(t *testing.T) {
@@ -43,8 +43,8 @@ func TestARankThatWaitsForAnotherRanksCallDoesNotWaitForKedge(t *testing.T) {
 	run := s.launch("run1")
 	run.Waiting, run.LowSeq, run.Attempts = true, 1, []*pb.AttemptReport{{Seq: 1}}
 	s.pass(3 * time.Second)
-	require.False(t, s.c.runStatus().Waiting)
+	require.False(t, s.c.reporter.Status(true).Run.Waiting)
 	run.LowSeq++
 	s.pass(time.Second)
-	require.True(t, s.c.runStatus().Waiting)
+	require.True(t, s.c.reporter.Status(true).Run.Waiting)
 }

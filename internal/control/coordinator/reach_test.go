@@ -31,14 +31,14 @@ func TestARestoreFallsBackOnlyFromHoldersThatAreStillOutOfReach(t *testing.T) {
 
 		run.Rounds = []*pb.RoundReport{{Round: 1}}
 		s.pass(2 * time.Second)
-		for _, task := range s.c.nodes["a"].tasks {
-			if task.checkpoint.Record.Step <= int64(3-c.cut) {
-				s.ups[0].Report.Tasks = append(s.ups[0].Report.Tasks, &pb.TaskReport{Id: task.id, Done: true})
+		for _, task := range s.c.tasks.Of(s.c.fleet.Named("a")) {
+			if task.Checkpoint.Record.Step <= int64(3-c.cut) {
+				s.ups[0].Report.Tasks = append(s.ups[0].Report.Tasks, &pb.TaskReport{Id: task.ID(), Done: true})
 			}
 		}
-		s.pass(s.c.restoreWait() / 2)
+		s.pass(s.c.term.RestoreWait() / 2)
 		require.Equal(t, c.cut > 0, s.c.cat.Round(1) == nil, name)
-		s.pass(s.c.restoreWait())
+		s.pass(s.c.term.RestoreWait())
 		choice := s.c.cat.Round(1).GetChoice()
 		require.Equal(t, c.step, choice.GetStep(), name)
 		require.Equal(t, c.cut > 0, choice.Note != "", name)

@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 func (s *story) isMending(bundle uint64, node string) bool {
-	return slices.ContainsFunc(s.c.tasks, func(t *task) bool {
-		return t.kind == pb.Task_FETCH && t.bundle().Id == bundle && t.node.name() == node
+	return slices.ContainsFunc(s.c.tasks.All(), func(t *tasks.Task) bool {
+		return t.Kind == pb.Task_FETCH && t.Bundle().Id == bundle && t.Node.Name() == node
 	})
 }
 
@@ -36,7 +37,7 @@ func TestDamageOutlastsASessionAndALeader(t *testing.T) {
 			require.True(t, s.isMending(bundle, "b"))
 			upset(s)
 			s.pass(8 * time.Second)
-			require.True(t, s.c.isDamaged(bundle, "b"))
+			require.True(t, s.c.copies.IsDamaged(bundle, "b"))
 			require.True(t, s.isMending(bundle, "b"))
 		})
 	}

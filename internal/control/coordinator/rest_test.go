@@ -6,17 +6,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 func TestTheLeaseIsRenewedOftenOnlyWhileANodeMayLookForALeader(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b", "c")
-	renewals := func() uint64 {
+	renewals := func() (count int) {
 		s.pass(10 * time.Second)
-		before := s.c.beat
+		s.holds = func(job storejob.Job) bool {
+			if is[*storejob.Renew](job) {
+				count++
+			}
+			return false
+		}
 		s.pass(10 * time.Second)
-		return s.c.beat - before
+		return count
 	}
 	require.EqualValues(t, 2, renewals())
 	s.c.Overdue = true
@@ -38,6 +44,6 @@ func TestTheLeaderLeavesItsRanksBetweenCheckpoints(t *testing.T) {
 	require.Nil(t, s.heir, "a checkpoint is open")
 	replicate()
 	s.pass(10 * time.Second)
-	require.Len(t, s.c.list(), 1)
+	require.Len(t, s.c.reporter.List(), 1)
 	require.Same(t, voters[1], s.heir)
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -58,7 +59,7 @@ func (s *story) resume(id string) (*pb.RunReport, *pb.Choice) {
 	return run, s.c.cat.Round(0).GetChoice()
 }
 
-func (s *story) outcomes() []*pb.Outcome { return s.c.nodes["a"].sent.Orders.Runs[0].Outcomes }
+func (s *story) outcomes() []*pb.Outcome { return s.sent["a"].Orders.Runs[0].Outcomes }
 
 // fallenBack leaves a run that has restored step 1 while the store is down, because
 // step 2 is on d and e, which are away.
@@ -80,8 +81,8 @@ func fallenBack(t *testing.T, pin bool) (*story, *pb.RunReport) {
 func (s *story) requireStepTwoStaysPassedOver() {
 	_, choice := s.resume("run3")
 	require.EqualValues(s, 1, choice.Step)
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
-	for _, k := range s.c.list() {
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
+	for _, k := range s.c.reporter.List() {
 		if k.Step == 2 {
 			require.Equal(s, k.Pinned, k.State == "durable")
 			require.NotEqual(s, k.Id, s.c.cat.Next.Floor)
@@ -107,8 +108,8 @@ func TestASaveThatNobodyHeardOfDoesNotDisplaceWhatHasBecomeDurableSince(t *testi
 	all := s.ups
 	s.ups = all[3:]
 	s.restart()
-	s.c.recover = true
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.c.fleet.StartRecovery()
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
 	require.Equal(t, durable, s.c.cat.Stored.Floor)
 	s.ups, all[0].Report.Runs = all, nil
 	s.restart()
@@ -123,7 +124,7 @@ func TestASaveThatNobodyHeardOfDoesNotDisplaceWhatARunHasRestoredSince(t *testin
 	all := s.ups
 	s.ups, all[0].Report.Runs = slices.Clone(all[3:]), nil
 	s.restart()
-	s.c.recover = true
+	s.c.fleet.StartRecovery()
 	_, choice := s.resume("run3")
 	require.Equal(t, restored, choice.Id)
 	for _, up := range all[:3] {
@@ -149,7 +150,7 @@ func TestARollbackHoldsRestoresUpUntilTheStoreHasIt(t *testing.T) {
 	s.ups[0].Report.Runs = nil
 	s.launch("run2").Rounds = []*pb.RoundReport{{}}
 	s.pass(time.Minute)
-	require.Empty(t, s.c.nodes["a"].sent.Orders.Runs[0].Choices)
+	require.Empty(t, s.sent["a"].Orders.Runs[0].Choices)
 }
 
 func TestASaveAfterAFallBackIsWithheldUntilTheStoreLogHasItsGap(t *testing.T) {
@@ -157,7 +158,7 @@ func TestASaveAfterAFallBackIsWithheldUntilTheStoreLogHasItsGap(t *testing.T) {
 	s.save(run, 0, 1)
 	s.pass(time.Minute)
 	require.Empty(t, s.outcomes())
-	require.Len(t, s.c.list(), 2)
+	require.Len(t, s.c.reporter.List(), 2)
 	s.storeDown = false
 	s.lead(s.c.cat)
 	s.pass(5 * time.Second)
@@ -174,8 +175,9 @@ func TestAPinIsWithheldUntilItIsWitnessed(t *testing.T) {
 	s.saveOne(run, func(a *pb.AttemptReport) { a.Pin = true })
 	s.pass(10 * time.Second)
 	require.Len(t, s.outcomes(), 1)
-	require.Len(t, s.c.list(), 1)
-	s.fullDisk, s.c.nodes["b"].sent = 0, nil
+	require.Len(t, s.c.reporter.List(), 1)
+	s.fullDisk = 0
+	s.c.sender.StartAfresh(s.c.fleet.Named("b"))
 	s.pass(3 * time.Second)
 	require.NotZero(t, s.outcomes()[1].Id, "saving goes on without the store")
 }
@@ -209,7 +211,7 @@ func TestAPassedOverPinWhoseRecordReturnsLateIsDrainedButNeverRestored(t *testin
 	s.c.Disconnect(4, s.now)
 	s.c.Disconnect(5, s.now)
 	s.save(run, 0, 1)
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
 	s.restart()
 	s.requireStepTwoStaysPassedOver()
 }
@@ -225,7 +227,7 @@ func TestARunThatOutlivesTwoEpochsHearsThatItsCheckpointIsDurable(t *testing.T) 
 		s.restart()
 		s.pass(5 * time.Second)
 	}
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
 	require.Len(t, s.outcomes(), 1)
 	require.True(t, s.outcomes()[0].Durable)
 }
@@ -241,7 +243,7 @@ func TestARunHearsOfARecordThatReturnsAfterItWasResumed(t *testing.T) {
 	s.c.Disconnect(3, s.now)
 	s.pass(40 * time.Second)
 	s.c.Connect(3, s.ups[2], s.now)
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
 	require.Len(t, s.outcomes(), 1)
 	require.True(t, s.outcomes()[0].Durable)
 }
@@ -262,7 +264,7 @@ func TestAPinThatIsOutOfReachKeepsNoNodeInTheRoster(t *testing.T) {
 
 	s.c.Connect(4, s.ups[3], s.now)
 	s.c.Connect(5, s.ups[4], s.now)
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
 	require.True(t, s.c.cat.Find(pin).Durable(), "its nodes came back after all")
 }
 
@@ -298,7 +300,7 @@ func TestARunDoesNotWaitForTheDrainOfACheckpointWithNoRecordLeft(t *testing.T) {
 	s.restart()
 	s.pass(5 * time.Second)
 	require.Empty(t, s.outcomes())
-	require.EqualValues(t, 1, s.c.nodes["a"].sent.Orders.Runs[0].SettledSeq)
+	require.EqualValues(t, 1, s.sent["a"].Orders.Runs[0].SettledSeq)
 }
 
 func TestANewLeaderDoesNotFallBackWhileNodesAreStillFindingIt(t *testing.T) {
@@ -312,7 +314,7 @@ func TestANewLeaderDoesNotFallBackWhileNodesAreStillFindingIt(t *testing.T) {
 	late := s.ups[3]
 	s.ups = s.ups[:3]
 	s.lead(s.c.cat)
-	s.pass(s.c.restoreWait() + s.c.reconnectTime())
+	s.pass(s.c.term.RestoreWait() + s.c.fleet.ReconnectTime())
 	s.ups = append(s.ups, late)
 	s.c.Connect(4, late, s.now)
 	s.pass(time.Second)
@@ -327,11 +329,11 @@ func TestAnAttemptWhoseCopiesTheLastEpochDroppedIsNotAwaited(t *testing.T) {
 	run.Number = s.c.cat.Run.Number
 	// The leader gives the attempt up and its copies go, but its owner never hears.
 	s.capture(run)
-	s.pass(s.c.attemptDeadline() + time.Second)
+	s.pass(s.c.term.AttemptDeadline() + time.Second)
 	s.restart()
 	s.pass(5 * time.Second)
 	s.save(run, 0, 1)
-	require.Len(t, s.c.list(), 2)
+	require.Len(t, s.c.reporter.List(), 2)
 }
 
 func TestABacklogOfSkipsIsCountedOnce(t *testing.T) {
@@ -355,7 +357,7 @@ func TestARestoreThatSucceededStaysSoInTheNextEpoch(t *testing.T) {
 	run.Rounds = []*pb.RoundReport{{Restored: 1}}
 	s.restart()
 	s.pass(5 * time.Second)
-	choice := s.c.nodes["a"].sent.Orders.Runs[0].Choices[0]
+	choice := s.sent["a"].Orders.Runs[0].Choices[0]
 	require.True(t, choice.Restored, choice.Error)
 	require.EqualValues(t, 1, choice.Step)
 }
@@ -367,13 +369,13 @@ func TestRotOnTheNodesDoesNotHideAGoodFileInTheStore(t *testing.T) {
 	source := s.c.cat.LastId
 	s.rollBackOnNodes(source)
 	s.c.Disconnect(3, s.now)
-	s.finishTasks(func(t *task) *pb.TaskReport {
-		if t.checkpoint.Record.Id == source {
+	s.finishTasks(func(t *tasks.Task) *pb.TaskReport {
+		if t.Checkpoint.Record.Id == source {
 			return &pb.TaskReport{}
 		}
 		return &pb.TaskReport{Error: "damaged", Corrupt: true}
 	})
-	require.False(t, s.c.whole(s.c.cat.Find(source+1)))
+	require.False(t, s.c.copies.Whole(s.c.cat.Find(source+1)))
 	_, choice := s.resume("run2")
 	require.Equal(t, source, choice.Id, choice.Error)
 }
@@ -401,7 +403,7 @@ func TestTheCopiesOfAPinStayWhileItsRecordMayBeAway(t *testing.T) {
 		s.save(run, 1, 2)
 		s.pass(2 * time.Minute)
 		require.NotZero(t, s.outcomes()[0].Id)
-		require.NotContains(t, s.c.nodes["a"].sent.Orders.Drop, pin.Bundle.Id)
+		require.NotContains(t, s.sent["a"].Orders.Drop, pin.Bundle.Id)
 	}
 }
 
@@ -428,14 +430,14 @@ func TestANewLeaderHearsFromTheHoldersBeforeItSendsARestoreToTheStore(t *testing
 	s := newStory(t)
 	s.claim("first", "a", "b", "c")
 	s.save(s.launch("run1"), 1, 2)
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
-	require.Equal(t, "durable", s.c.list()[0].State)
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
+	require.Equal(t, "durable", s.c.reporter.List()[0].State)
 
 	s.hello.Settings.Nodes, s.ups = 3, s.ups[:1]
 	s.ups[0].Hello.Settings.Nodes, s.ups[0].Report.Runs = 3, nil
 	s.launch("run2").Rounds = []*pb.RoundReport{{}}
 	s.lead(s.c.cat)
-	for s.pass(time.Second); s.now.Sub(s.c.started) <= s.c.reconnectTime(); s.now = s.now.Add(10 * time.Millisecond) {
+	for s.pass(time.Second); s.now.Sub(s.c.term.Started()) <= s.c.fleet.ReconnectTime(); s.now = s.now.Add(10 * time.Millisecond) {
 		s.c.Step(s.now)
 	}
 	require.Equal(t, "run2", s.c.cat.Run.Id)
@@ -460,13 +462,13 @@ func TestARestoreOfAWithheldSaveWaitsUntilTheStoreLogHasItsGap(t *testing.T) {
 	s.ups[0].Report.Runs = nil
 	s.launch("run3").Rounds = []*pb.RoundReport{{}}
 	s.pass(time.Minute)
-	require.Empty(t, s.c.nodes["a"].sent.Orders.Runs[0].Choices)
-	require.True(t, s.c.awaited(), "or `kedge run` takes the wait for a hang")
+	require.Empty(t, s.sent["a"].Orders.Runs[0].Choices)
+	require.True(t, s.c.reporter.Status(true).Run.Waiting, "or `kedge run` takes the wait for a hang")
 
 	s.storeDown = false
 	s.lead(s.c.cat)
 	s.pass(5 * time.Second)
-	told := s.c.nodes["a"].sent.Orders.Runs[0].Choices
+	told := s.sent["a"].Orders.Runs[0].Choices
 	require.Len(t, told, 1)
 	require.Equal(t, s.c.cat.LastId, told[0].Id)
 }
@@ -479,13 +481,13 @@ func TestARestoreDoesNotWaitForTheStoreBehindASaveThatDoes(t *testing.T) {
 	run = s.launch("run3")
 	run.Rounds = []*pb.RoundReport{{}}
 	s.pass(time.Minute)
-	told := s.c.nodes["a"].sent.Orders.Runs[0].Choices
+	told := s.sent["a"].Orders.Runs[0].Choices
 	require.Len(t, told, 1)
 	require.Equal(t, base, told[0].Id)
 
 	run.Rounds[0].Restored = 1
 	s.pass(5 * time.Second)
-	require.True(t, s.c.nodes["a"].sent.Orders.Runs[0].Choices[0].Restored)
+	require.True(t, s.sent["a"].Orders.Runs[0].Choices[0].Restored)
 	run.Rounds, run.Number = nil, s.c.cat.Run.Number
 	s.save(run, 0, 1)
 	require.Empty(t, s.outcomes(), "its saves still wait")

@@ -10,15 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
-func succeed(*task) *pb.TaskReport { return &pb.TaskReport{} }
+func succeed(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} }
 
 // writeBundle is a task's result that leaves a drain's file in the store.
-func (s *story) writeBundle(t *task) *pb.TaskReport {
-	require.NoError(s, s.store.Put(s.Context(), s.c.taskOrder(t).StoreKey, strings.NewReader("data, and the end of a bundle: KEDGEBDL")))
+func (s *story) writeBundle(t *tasks.Task) *pb.TaskReport {
+	require.NoError(s, s.store.Put(s.Context(), s.c.tasks.Order(t).StoreKey, strings.NewReader("data, and the end of a bundle: KEDGEBDL")))
 	return &pb.TaskReport{}
 }
 
@@ -34,12 +35,14 @@ func drainedOnce(t *testing.T) (s *story, k *pb.Checkpoint) {
 	return s, s.c.cat.Checkpoints[0]
 }
 
-func (s *story) verify(result func(*task) *pb.TaskReport) {
+func (s *story) verify(result func(*tasks.Task) *pb.TaskReport) {
 	s.c.Command(1, &pb.Command{Verb: pb.Command_VERIFY})
 	s.finishTasks(result)
 }
 
-func unreadable(*task) *pb.TaskReport { return &pb.TaskReport{Error: "no such file", Corrupt: true} }
+func unreadable(*tasks.Task) *pb.TaskReport {
+	return &pb.TaskReport{Error: "no such file", Corrupt: true}
+}
 
 func TestVerifyFindsALostCheckpointOnlyOnceItsFileIsBack(t *testing.T) {
 	s, _ := drainedOnce(t)
@@ -47,11 +50,11 @@ func TestVerifyFindsALostCheckpointOnlyOnceItsFileIsBack(t *testing.T) {
 	s.pass(time.Minute)
 	for range 2 {
 		s.verify(unreadable)
-		require.Equal(t, "lost", s.c.list()[0].State)
+		require.Equal(t, "lost", s.c.reporter.List()[0].State)
 	}
 	s.claim("second", "a", "b")
 	s.verify(succeed)
-	require.Equal(t, "durable", s.c.list()[0].State)
+	require.Equal(t, "durable", s.c.reporter.List()[0].State)
 	require.False(t, s.c.cat.Stored.Durable[0].Lost)
 }
 
@@ -60,7 +63,7 @@ func TestARestoreFindsALostCheckpointWhoseFileIsBack(t *testing.T) {
 	s.claim("second", "a", "b")
 	s.pass(time.Minute)
 	s.verify(unreadable)
-	require.Equal(t, "lost", s.c.list()[0].State)
+	require.Equal(t, "lost", s.c.reporter.List()[0].State)
 	s.launch("run2").Rounds = []*pb.RoundReport{{}}
 	s.finishTasks(succeed)
 	s.pass(time.Minute)
@@ -75,11 +78,11 @@ func TestACheckpointWhoseManifestWasAwayIsFoundAgain(t *testing.T) {
 	require.NoError(t, os.Rename(filepath.Join(root, k.Dir), away))
 	s.claim("second", "c", "d")
 	s.pass(time.Minute)
-	require.Equal(t, "lost", s.c.list()[0].State)
+	require.Equal(t, "lost", s.c.reporter.List()[0].State)
 	require.NoError(t, os.Rename(away, filepath.Join(root, k.Dir)))
 	s.verify(succeed)
-	require.Equal(t, "durable", s.c.list()[0].State)
-	require.EqualValues(t, 1, s.c.list()[0].Step)
+	require.Equal(t, "durable", s.c.reporter.List()[0].State)
+	require.EqualValues(t, 1, s.c.reporter.List()[0].Step)
 }
 
 func TestTheRestOfALostCheckpointStaysUntilANewerOneIsSaved(t *testing.T) {
@@ -88,10 +91,10 @@ func TestTheRestOfALostCheckpointStaysUntilANewerOneIsSaved(t *testing.T) {
 	run := s.launch("run1")
 	bundle := s.save(run, 0, 1)
 	s.finishTasks(unreadable)
-	require.Equal(t, "lost", s.c.list()[0].State)
-	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
+	require.Equal(t, "lost", s.c.reporter.List()[0].State)
+	require.Empty(t, s.sent["a"].Orders.Drop)
 	s.save(run, 0, 1)
-	require.Equal(t, []uint64{bundle}, s.c.nodes["a"].sent.Orders.Drop)
+	require.Equal(t, []uint64{bundle}, s.sent["a"].Orders.Drop)
 }
 
 func TestADrainWaitsForAPinThatARollbackPassedOver(t *testing.T) {
@@ -134,11 +137,11 @@ func TestANewEpochKeepsTheBundlesThatTheLastHadDrained(t *testing.T) {
 	s.claim("first", "a", "b")
 	s.save(s.launch("run1"), 0, 1)
 	dir := s.c.cat.Checkpoints[0].Dir
-	s.writeBundle(s.c.tasks[0])
+	s.writeBundle(s.c.tasks.All()[0])
 	s.ups[0].Report.Runs = nil
 	s.restart()
 	s.pass(10 * time.Second) // in which no task ends
-	require.Equal(t, "durable", s.c.list()[0].State)
+	require.Equal(t, "durable", s.c.reporter.List()[0].State)
 	require.Equal(t, dir, s.c.cat.Checkpoints[0].Dir)
 }
 
@@ -147,11 +150,11 @@ func TestADrainThatLacksOnlyItsLogEntryOutlivesEveryNode(t *testing.T) {
 	s.claim("first", "a", "b")
 	s.save(s.launch("run1"), 0, 1)
 	k := s.c.cat.Checkpoints[0]
-	s.writeBundle(s.c.tasks[0])
+	s.writeBundle(s.c.tasks.All()[0])
 	require.NoError(t, ledger.WriteManifest(t.Context(), s.store, k.Dir, k.Record))
 	s.claim("second", "c", "d")
 	s.pass(time.Minute)
-	require.Equal(t, "durable", s.c.list()[0].State)
+	require.Equal(t, "durable", s.c.reporter.List()[0].State)
 }
 
 func TestNodesThatAreAheadOfAStoreFromABackupDropNothing(t *testing.T) {
@@ -163,8 +166,8 @@ func TestNodesThatAreAheadOfAStoreFromABackupDropNothing(t *testing.T) {
 	s.launch("run6")
 	s.lead(s.c.cat)
 	s.pass(time.Minute)
-	require.Empty(t, s.c.nodes["a"].sent.Forget)
-	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
+	require.Empty(t, s.sent["a"].Forget)
+	require.Empty(t, s.sent["a"].Orders.Drop)
 	s.claim("second", "a", "b")
 	require.Greater(t, s.c.cat.Epoch(), catalog.EpochOf(ahead))
 }
@@ -180,6 +183,6 @@ func TestOnlyCopiesOfWhatIsDurableAreDispensable(t *testing.T) {
 	s.lead(s.c.cat)
 	s.finishTasks(drained)
 	s.finishTasks(drained)
-	require.Equal(t, "saved", s.c.list()[0].State)
-	require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.c.nodes["a"].sent.Orders.Dispensable)
+	require.Equal(t, "saved", s.c.reporter.List()[0].State)
+	require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.sent["a"].Orders.Dispensable)
 }

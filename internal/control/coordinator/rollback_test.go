@@ -29,7 +29,7 @@ func threeDrained(t *testing.T) (*story, *pb.RunReport) {
 }
 
 func (s *story) steps() (steps []int64) {
-	for _, info := range s.c.list() {
+	for _, info := range s.c.reporter.List() {
 		steps = append(steps, info.Step)
 	}
 	return steps
@@ -88,7 +88,7 @@ func TestACommandThatComesAgainLeavesTheWorkSinceAlone(t *testing.T) {
 			newest := s.c.cat.LastId
 			upset(s)
 			require.Empty(t, s.ask(command).Error, name)
-			chosen, _ := s.c.cat.Choose(s.c.whole)
+			chosen, _ := s.c.cat.Choose(s.c.copies.Whole)
 			require.Equal(t, newest, chosen.GetRecord().GetId(), "%v after %s", command, name)
 		}
 	}
@@ -151,14 +151,14 @@ func TestAResetDropsNothingUntilTheStoreLogHasIt(t *testing.T) {
 	s.storeDown = true
 	s.c.Command(1, &pb.Command{Verb: pb.Command_RESET})
 	s.between = func() {
-		require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
-		require.Empty(t, s.c.nodes["a"].sent.Forget)
+		require.Empty(t, s.sent["a"].Orders.Drop)
+		require.Empty(t, s.sent["a"].Forget)
 	}
 	s.pass(time.Minute)
 	s.storeDown, s.between = false, nil
 	s.lead(s.c.cat)
 	s.pass(time.Minute)
-	require.Len(t, s.c.nodes["a"].sent.Orders.Drop, 2)
+	require.Len(t, s.sent["a"].Orders.Drop, 2)
 }
 
 func TestAReplacedRunCannotRollBack(t *testing.T) {

@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -16,7 +18,7 @@ func partnersAreFull(a *pb.AttemptReport) {
 
 // obeyDrops has the nodes drop what they were told to, and returns what the first has dropped.
 func (s *story) obeyDrops() []uint64 {
-	dropped := s.c.nodes[s.ups[0].Hello.Name].sent.Orders.Drop
+	dropped := s.sent[s.ups[0].Hello.Name].Orders.Drop
 	for _, bundle := range dropped {
 		s.destroy(bundle)
 	}
@@ -32,12 +34,12 @@ func TestAShortageCostsTheCopiesThatTheStoreHasAndThenTheSecondDomain(t *testing
 		s.capture(run, partnersAreFull)
 		s.pass(2 * time.Second)
 		require.Equal(t, []uint64{older.Bundle.Id}, s.obeyDrops())
-		require.NotEmpty(t, s.c.nodes["a"].sent.Orders.Partners)
+		require.NotEmpty(t, s.sent["a"].Orders.Partners)
 	}
 	require.Equal(t, []int64{2, 3}, s.steps())
 	s.capture(run, partnersAreFull)
 	s.pass(2 * time.Second)
-	require.Empty(t, s.c.nodes["a"].sent.Orders.Partners)
+	require.Empty(t, s.sent["a"].Orders.Partners)
 	s.capture(run)()
 	s.ups[1].Report.Holdings = nil
 	s.finishTasks(succeed)
@@ -45,7 +47,7 @@ func TestAShortageCostsTheCopiesThatTheStoreHasAndThenTheSecondDomain(t *testing
 	require.Equal(t, []int64{3, 7}, s.steps())
 	s.ups[1].Report.Usage = &pb.Usage{DiskCap: 1000}
 	s.pass(2 * time.Second)
-	require.NotEmpty(t, s.c.nodes["a"].sent.Orders.Partners, "a disk has gained room")
+	require.NotEmpty(t, s.sent["a"].Orders.Partners, "a disk has gained room")
 }
 
 func TestAShortageCostsNoCopyThatTheStoreLacks(t *testing.T) {
@@ -59,7 +61,7 @@ func TestAShortageCostsNoCopyThatTheStoreLacks(t *testing.T) {
 		s.pass(2 * time.Second)
 	}
 	require.Empty(t, s.obeyDrops())
-	require.NotEmpty(t, s.c.nodes["a"].sent.Orders.Partners)
+	require.NotEmpty(t, s.sent["a"].Orders.Partners)
 }
 
 func TestRoomIsMadeForARequiredCallThatWaitsForIt(t *testing.T) {
@@ -68,7 +70,7 @@ func TestRoomIsMadeForARequiredCallThatWaitsForIt(t *testing.T) {
 	run.Connected, run.StateBytes, s.ups[1].Report.Usage = 1, 100, &pb.Usage{DiskUsed: 950, DiskCap: 1000}
 	s.capture(run, func(a *pb.AttemptReport) { a.Required = true })
 	s.ups[1].Report.Usage.Refusals++
-	s.pass(s.c.reconnectTime() + time.Second)
+	s.pass(s.c.fleet.ReconnectTime() + time.Second)
 	require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.obeyDrops())
 }
 
@@ -185,10 +187,10 @@ func TestARefusalCostsNoCopiesWhileAnotherPartnerMayTakeTheBundle(t *testing.T) 
 	s.capture(run)
 	s.ups[1].Report.Usage = &pb.Usage{Refusals: 1}
 	s.pass(time.Second)
-	require.Empty(t, s.c.shed)
+	require.Empty(t, s.events("keep"))
 	s.ups[0].Report.Usage = &pb.Usage{Refusals: 1, OwnRefusals: 1}
 	s.pass(time.Second)
-	require.Len(t, s.c.shed, 1)
+	require.Len(t, s.events("keep"), 1)
 }
 
 func TestDrainsWaitForASweepThatIsBehind(t *testing.T) {
@@ -196,7 +198,7 @@ func TestDrainsWaitForASweepThatIsBehind(t *testing.T) {
 	s.claim("first", "a", "b")
 	run := s.launch("run1")
 	s.pass(5 * time.Second)
-	s.c.sweeping = true // and it never ends
+	s.holds = is[*storejob.Sweep] // and it never ends
 	for range 10 {
 		s.saveOne(run)
 		s.finishTasks(succeed)
@@ -215,7 +217,7 @@ func TestCopiesGoForRoomOnlyAfterALookAtTheStore(t *testing.T) {
 			run.Connected = 1
 			s.obeyDrops()
 			k := s.c.cat.Checkpoints[0]
-			s.c.patrol.Done(s.now.Add(time.Hour))
+			s.holds = is[*storejob.Patrol]
 			s.purge(k, "00/*")
 			lackRoom(s, run)
 			s.pass(3 * time.Second)
@@ -240,7 +242,7 @@ func TestAStoreThatCannotBeLookedAtDoesNotKeepTheNodesFull(t *testing.T) {
 		if hangs {
 			s.pass(timing.StoreRead)
 		} else {
-			s.c.storeError = "it is down"
+			s.c.term.NoteStoreFailed(errors.New("it is down"))
 			s.pass(time.Second)
 		}
 		require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.obeyDrops())
@@ -253,8 +255,8 @@ func TestTheNewestCopiesStayIfTheLookFindsTheStoreDown(t *testing.T) {
 	run.Connected, s.storeDown = 1, true
 	s.capture(run, partnersAreFull)
 	s.pass(2 * time.Second)
-	require.Len(t, s.c.shed, 1)
-	s.c.storeError = "it is down"
+	require.Len(t, s.events("keep"), 1)
+	s.c.term.NoteStoreFailed(errors.New("it is down"))
 	s.pass(2 * timing.StoreRead)
 	require.Empty(t, s.obeyDrops())
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -27,17 +28,17 @@ func TestAMissedPinStandsUntilItsStepIsPinnedOrItIsGivenUp(t *testing.T) {
 	run.MissedPins = []*pb.Outcome{{Seq: 7, Step: 7, Skip: &pb.Skip{}}, {Seq: 8, Step: 8, Skip: &pb.Skip{}}}
 	s.pass(3 * time.Second)
 	s.claim("second", "a", "b")
-	require.Len(t, s.c.status(true).MissedPins, 2)
+	require.Len(t, s.c.reporter.Status(true).MissedPins, 2)
 
 	s.capture(s.launch("run2"), replacing, func(a *pb.AttemptReport) { a.Step, a.Pin = 7, true })()
 	s.pass(time.Minute)
 	s.c.Command(1, &pb.Command{Verb: pb.Command_UNPIN, Id: s.c.cat.LastId})
 	s.pass(5 * time.Second)
-	require.Len(t, s.c.status(true).MissedPins, 1)
+	require.Len(t, s.c.reporter.Status(true).MissedPins, 1)
 	s.c.Command(2, &pb.Command{Verb: pb.Command_UNPIN, Missed: true})
 	s.pass(5 * time.Second)
 	s.claim("third", "a", "b")
-	require.Empty(t, s.c.status(true).MissedPins)
+	require.Empty(t, s.c.reporter.Status(true).MissedPins)
 }
 
 func TestTheNextRecordCarriesAMissedPinPastAStoreThatIsDown(t *testing.T) {
@@ -53,7 +54,7 @@ func TestTheNextRecordCarriesAMissedPinPastAStoreThatIsDown(t *testing.T) {
 	s.ups[0].Inherited, s.ups[0].Report.Holdings = []*pb.Record{s.records[id]}, holdings
 	s.lead(s.c.cat)
 	s.pass(5 * time.Second)
-	require.Len(t, s.c.status(true).MissedPins, 1)
+	require.Len(t, s.c.reporter.Status(true).MissedPins, 1)
 }
 
 func TestTheDeadlineSparesASaveThatMovesAndThenFollowsItsTime(t *testing.T) {
@@ -95,7 +96,7 @@ func TestADeadNodeKeepsTheBlameAfterItLeavesTheRoster(t *testing.T) {
 		s.c.Disconnect(3, s.now)
 		s.ups = s.ups[:2]
 		s.pass(time.Second)
-		s.c.forget(func(*node) bool { return true })
+		s.c.fleet.Forget(func(*fleet.Node) bool { return true })
 		if newLeader {
 			s.lead(s.c.cat)
 		}
@@ -105,8 +106,8 @@ func TestADeadNodeKeepsTheBlameAfterItLeavesTheRoster(t *testing.T) {
 		for _, e := range s.events("skipped") {
 			require.Equal(t, "c", e.Node)
 		}
-		require.Zero(t, s.c.nodes["a"].late)
-		require.Equal(t, "c", names(s.c.departed))
+		require.Zero(t, s.c.fleet.Named("a").Lateness())
+		require.Equal(t, "c", fleet.Names(s.c.fleet.Departed()))
 		require.Len(t, s.events("node-down"), 1)
 	}
 }
@@ -190,9 +191,9 @@ func TestOnlyAPinOfTheSameStateMakesAMissedOneGood(t *testing.T) {
 		}
 		run.Attempts = []*pb.AttemptReport{{Seq: 1, Step: 1, Pin: true, Skip: &pb.Skip{Cause: "memory"}}}
 		s.pass(10 * time.Second)
-		require.Len(t, s.c.status(true).MissedPins, c.missed, name)
+		require.Len(t, s.c.reporter.Status(true).MissedPins, c.missed, name)
 		s.saveOne(run, replacing, func(a *pb.AttemptReport) { a.Step, a.Pin = 1, true })
-		require.Empty(t, s.c.status(true).MissedPins, name)
+		require.Empty(t, s.c.reporter.Status(true).MissedPins, name)
 	}
 }
 

@@ -17,17 +17,6 @@ func TestTheLeaderReportsAStallUntilItBecomesUsual(t *testing.T) {
 		s.save(run, 0, 1)
 		s.pass(20 * time.Second)
 		s.endDrain("")
-		require.InDelta(t, want, s.c.drainStatus().LastStallMs, 2000)
-	}
-}
-
-func TestASlowSyncIsNoStall(t *testing.T) {
-	var m stallMeter
-	now := time.Unix(1, 0)
-	for range 2 {
-		m.begin(now)
-		m.reach(100, now.Add(time.Second))
-		now = now.Add(time.Minute)
-		require.Zero(t, m.end(now))
+		require.InDelta(t, want, s.c.work.DrainStatus().LastStallMs, 2000)
 	}
 }

@@ -23,7 +23,7 @@ func saving(t *testing.T) (*story, *pb.RunReport) {
 	return s, run
 }
 
-func (s *story) verdict() *levels.Summary { return levels.Summarize(s.c.status(false)) }
+func (s *story) verdict() *levels.Summary { return levels.Summarize(s.c.reporter.Status(false)) }
 
 func TestANewLeaderTellsABrokenRunFromAFinishedOne(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -78,9 +78,9 @@ func TestTheFirstSaveAndADrainsEndAreNoTrouble(t *testing.T) {
 		if second%10 == 0 {
 			s.capture(run)()
 		}
-		for _, task := range s.c.tasks {
-			up := s.ups[task.node.session-1]
-			up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.id, Done: true})
+		for _, task := range s.c.tasks.All() {
+			up := s.ups[task.Node.Session()-1]
+			up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.ID(), Done: true})
 		}
 		s.between = func() {
 			m := s.verdict()

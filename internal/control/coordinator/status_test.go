@@ -16,12 +16,12 @@ func TestStatusTellsOfRanksThatGoOnAfterTheirRunHasEnded(t *testing.T) {
 	run := s.launch("run")
 	s.capture(run)()
 	s.pass(2 * timing.Handover)
-	require.Empty(t, s.c.status(true).Refusal)
+	require.Empty(t, s.c.reporter.Status(true).Refusal)
 
-	s.c.endCurrentRun()
-	s.c.event(&pb.Event{Kind: "rollback"})
+	s.c.runs.EndCurrent()
+	s.c.term.Event(&pb.Event{Kind: "rollback"})
 	s.pass(time.Second)
-	require.Empty(t, s.c.status(true).Refusal, "they may be about to exit")
+	require.Empty(t, s.c.reporter.Status(true).Refusal, "they may be about to exit")
 	s.pass(timing.Handover)
-	require.Contains(t, s.c.status(true).Refusal, "launch the job with a new run ID")
+	require.Contains(t, s.c.reporter.Status(true).Refusal, "launch the job with a new run ID")
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
@@ -32,8 +33,12 @@ type story struct {
 	hello     *pb.Hello
 	ups       []*pb.Up              // by session, from 1
 	records   map[uint64]*pb.Record // that any node was given
+	sent      map[string]*pb.Down   // the last to each node
 	answers   map[uint64]*pb.Answer
 	heir      *pb.Voter
+	config    Config
+	holds     func(storejob.Job) bool // picks the jobs that wait for release
+	held      []storejob.Job
 	between   func() // is called after each step, before its jobs are done
 	seed      uint64 // for the nonce of the next claim
 }
@@ -65,7 +70,8 @@ func (s *story) claim(allocation string, names ...string) {
 }
 
 func (s *story) lead(cat catalog.Catalog) {
-	s.c = New(Config{Hello: s.hello, Term: 1, Nonce: 1}, cat, s.now)
+	s.config.Hello, s.config.Term, s.config.Nonce = s.hello, 1, 1
+	s.c, s.sent = New(s.config, cat, s.now), map[string]*pb.Down{}
 	for i, up := range s.ups {
 		s.c.Connect(uint64(i+1), proto.CloneOf(up), s.now)
 	}
@@ -80,12 +86,17 @@ func (s *story) pass(d time.Duration) {
 		s.writeDrained()
 		out := s.c.Step(s.now)
 		s.heir = cmp.Or(out.Heir, s.heir)
+		for _, down := range out.Downs {
+			s.sent[s.ups[down.Session-1].Hello.Name] = down.Message
+		}
 		if s.between != nil {
 			s.between()
 		}
 		for _, job := range out.Jobs {
-			if !s.storeDown {
-				s.c.Finish(job, storejob.Run(s.Context(), s.store, s.c.Stored(), job), s.now)
+			if s.holds != nil && s.holds(job) {
+				s.held = append(s.held, job)
+			} else if !s.storeDown {
+				s.do(job)
 			}
 		}
 		for _, down := range out.Downs {
@@ -108,11 +119,28 @@ func (s *story) pass(d time.Duration) {
 	}
 }
 
+func (s *story) do(job storejob.Job) {
+	s.c.Finish(job, storejob.Run(s.Context(), s.store, s.c.Stored(), job), s.now)
+}
+
+func is[J storejob.Job](job storejob.Job) bool {
+	_, ok := job.(J)
+	return ok
+}
+
+// release does the jobs that were held, and holds no more.
+func (s *story) release() {
+	for _, job := range s.held {
+		s.do(job)
+	}
+	s.holds, s.held = nil, nil
+}
+
 // writeDrained leaves a file in the store for each drain that a node reports as done.
 func (s *story) writeDrained() {
-	for _, t := range s.c.tasks {
-		done := func(r *pb.TaskReport) bool { return r.Id == t.id && r.Done && r.Error == "" }
-		if t.kind == pb.Task_DRAIN && t.node.name() != s.unmounted && slices.ContainsFunc(t.node.up.GetReport().GetTasks(), done) {
+	for _, t := range s.c.tasks.All() {
+		done := func(r *pb.TaskReport) bool { return r.Id == t.ID() && r.Done && r.Error == "" }
+		if t.Kind == pb.Task_DRAIN && t.Node.Name() != s.unmounted && slices.ContainsFunc(t.Node.Up().GetReport().GetTasks(), done) {
 			s.writeBundle(t)
 		}
 	}
@@ -153,7 +181,7 @@ func slowSaves(t *testing.T) (s *story, replicate func()) {
 	s.pass(40 * time.Second)
 	replicate()
 	s.pass(5 * time.Second)
-	require.Len(t, s.c.list(), 1)
+	require.Len(t, s.c.reporter.List(), 1)
 	replicate = s.capture(run)
 	run.Connected = 0
 	return s, replicate
@@ -202,7 +230,7 @@ func TestANewRunWaitsAboutAsLongAsASaveTakes(t *testing.T) {
 		replicate()
 		s.pass(5 * time.Second)
 		require.Equal(t, "run2", s.c.cat.Run.Id)
-		require.Len(t, s.c.list(), saved)
+		require.Len(t, s.c.reporter.List(), saved)
 	}
 }
 
@@ -213,7 +241,7 @@ func TestEchoesConfirmNothingUntilTheStoreKnowsTheAllocation(t *testing.T) {
 	s.storeDown = true
 	s.capture(s.launch("run2"), replacing)()
 	s.pass(time.Minute)
-	require.Empty(t, s.c.list())
+	require.Empty(t, s.c.reporter.List())
 }
 
 func TestTheLastAllocationsNodesAreNotNeededToRestart(t *testing.T) {
@@ -224,7 +252,7 @@ func TestTheLastAllocationsNodesAreNotNeededToRestart(t *testing.T) {
 	s.pass(5 * time.Second)
 	s.claim("second", "e", "f")
 	s.pass(5 * time.Second)
-	require.Empty(t, s.c.blocker())
+	require.Empty(t, s.c.fleet.Blocker())
 }
 
 func TestTheLastAllocationsNodesAreNotNeededToSaveWithoutTheStore(t *testing.T) {
@@ -234,7 +262,7 @@ func TestTheLastAllocationsNodesAreNotNeededToSaveWithoutTheStore(t *testing.T) 
 	s.storeDown = true
 	s.capture(s.launch("run2"), replacing)()
 	s.pass(time.Minute)
-	require.Len(t, s.c.list(), 1)
+	require.Len(t, s.c.reporter.List(), 1)
 }
 
 func TestWhatIsLeftOfALostCheckpointIsNotRepaired(t *testing.T) {
@@ -246,8 +274,8 @@ func TestWhatIsLeftOfALostCheckpointIsNotRepaired(t *testing.T) {
 	s.ups[0].Report.Holdings = []*pb.Holding{{Bundle: 1, Synced: true}}
 	s.lead(s.c.cat)
 	s.pass(10 * time.Second)
-	require.Equal(t, "lost", s.c.list()[0].State)
-	require.Empty(t, s.c.tasks)
+	require.Equal(t, "lost", s.c.reporter.List()[0].State)
+	require.Empty(t, s.c.tasks.All())
 }
 
 func TestANewLeaderHearsWhatOthersKeepBeforeItCollects(t *testing.T) {
@@ -259,22 +287,22 @@ func TestANewLeaderHearsWhatOthersKeepBeforeItCollects(t *testing.T) {
 	for range 3 {
 		s.capture(run)()
 		s.pass(4 * time.Second)
-		s.ups[0].Report.Tasks = []*pb.TaskReport{{Id: s.c.tasks[0].id, Done: true}}
+		s.ups[0].Report.Tasks = []*pb.TaskReport{{Id: s.c.tasks.All()[0].ID(), Done: true}}
 		s.pass(4 * time.Second)
 	}
-	s.c = New(s.c.config, s.c.cat, s.now)
+	s.c = New(s.c.term.Config(), s.c.cat, s.now)
 	s.c.Step(s.now)
-	require.Len(t, s.c.list(), 3)
+	require.Len(t, s.c.reporter.List(), 3)
 }
 
 // finishTasks has every task end with the report that result makes.
-func (s *story) finishTasks(result func(*task) *pb.TaskReport) {
+func (s *story) finishTasks(result func(*tasks.Task) *pb.TaskReport) {
 	for range 10 {
 		s.pass(time.Second)
-		for _, t := range s.c.tasks {
+		for _, t := range s.c.tasks.All() {
 			report := result(t)
-			report.Id, report.Done = t.id, true
-			up := s.ups[t.node.session-1]
+			report.Id, report.Done = t.ID(), true
+			up := s.ups[t.Node.Session()-1]
 			up.Report.Tasks = append(up.Report.Tasks, report)
 		}
 	}
@@ -285,7 +313,7 @@ func (s *story) rollBackOnNodes(source uint64) {
 	record := proto.CloneOf(s.records[source])
 	record.Id, record.Parent, record.Run, record.Gaps = source+1, source, 0, []*pb.Gap{{After: source, Before: source + 1}}
 	require.Empty(s, s.ask(&pb.Command{Verb: pb.Command_PIN, Id: source}).Error)
-	s.writeBundle(s.c.tasks[0])
+	s.writeBundle(s.c.tasks.All()[0])
 	s.records[record.Id], s.ups[0].Report.Runs = record, nil
 	for _, up := range s.ups {
 		up.Records = append(up.Records, record.Id)
@@ -297,9 +325,9 @@ func (s *story) rollBackOnNodes(source uint64) {
 // drainedTwice leaves a checkpoint and its rollback durable, each in its own directory.
 func drainedTwice(t *testing.T) (s *story, source uint64) {
 	s, _ = slowSaves(t)
-	source = s.c.list()[0].Id
+	source = s.c.reporter.List()[0].Id
 	s.rollBackOnNodes(source)
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
 	return s, source
 }
 
@@ -307,11 +335,11 @@ func TestVerifyMendsTheFilesOfARollbacksSource(t *testing.T) {
 	s, source := drainedTwice(t)
 	s.c.Command(2, &pb.Command{Verb: pb.Command_VERIFY, Id: source})
 	rewritten := false
-	s.finishTasks(func(t *task) *pb.TaskReport {
-		if t.kind == pb.Task_CHECK_STORE {
+	s.finishTasks(func(t *tasks.Task) *pb.TaskReport {
+		if t.Kind == pb.Task_CHECK_STORE {
 			return &pb.TaskReport{Error: "damaged", Corrupt: true}
 		}
-		rewritten = rewritten || t.kind == pb.Task_DRAIN && t.checkpoint.Record.Id == source
+		rewritten = rewritten || t.Kind == pb.Task_DRAIN && t.Checkpoint.Record.Id == source
 		return &pb.TaskReport{}
 	})
 	require.True(t, s.answers[2].Findings[0].Mended)
@@ -324,26 +352,26 @@ func TestARottenRollbackLeavesItsSourcesOwnFiles(t *testing.T) {
 		up.Report.Holdings = nil
 	}
 	s.c.Command(2, &pb.Command{Verb: pb.Command_VERIFY})
-	s.finishTasks(func(t *task) *pb.TaskReport {
-		if t.checkpoint.Record.Id == source {
+	s.finishTasks(func(t *tasks.Task) *pb.TaskReport {
+		if t.Checkpoint.Record.Id == source {
 			return &pb.TaskReport{}
 		}
 		return &pb.TaskReport{Error: "damaged", Corrupt: true}
 	})
-	require.Equal(t, "durable", s.c.list()[0].State)
-	require.Equal(t, "lost", s.c.list()[1].State)
+	require.Equal(t, "durable", s.c.reporter.List()[0].State)
+	require.Equal(t, "lost", s.c.reporter.List()[1].State)
 }
 
 func TestANodeIsRememberedUntilItsCopiesAreReplaced(t *testing.T) {
 	s, _ := slowSaves(t)
 	s.c.Disconnect(2, s.now)
 	s.pass(70 * time.Second)
-	require.True(t, s.c.anyAbsent())
+	require.True(t, s.c.fleet.AnyAbsent())
 }
 
 func TestARestoreWaitsForNodesThatMayKnowOfANewerCheckpoint(t *testing.T) {
 	s, _ := slowSaves(t)
-	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
 	s.claim("first", "a")
 	s.pass(time.Minute)
 	s.launch("run2").Rounds = []*pb.RoundReport{{}}
@@ -359,10 +387,10 @@ func TestCopiesThatAnAbsentNodeMayVouchForStayUntilTheirRoomIsNeeded(t *testing.
 	s.ups[0].Report.Holdings = []*pb.Holding{{Bundle: 7, Run: "run1", Seq: 1, Synced: true}}
 	run := s.launch("run2")
 	s.pass(time.Minute)
-	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
+	require.Empty(t, s.sent["a"].Orders.Drop)
 	run.Attempts = []*pb.AttemptReport{{Seq: 1, Skip: &pb.Skip{Cause: "disk", Shortage: pb.Skip_DISK}}}
 	s.pass(10 * time.Second)
-	require.Equal(t, []uint64{7}, s.c.nodes["a"].sent.Orders.Drop)
+	require.Equal(t, []uint64{7}, s.sent["a"].Orders.Drop)
 }
 
 func TestASkipThatDroppingThemWouldNotPreventFreesNoCopiesInDoubt(t *testing.T) {
@@ -373,7 +401,7 @@ func TestASkipThatDroppingThemWouldNotPreventFreesNoCopiesInDoubt(t *testing.T) 
 	s.pass(time.Minute)
 	run.Attempts = []*pb.AttemptReport{{Seq: 1, Skip: &pb.Skip{Cause: "memory", Shortage: pb.Skip_MEMORY}}}
 	s.pass(10 * time.Second)
-	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
+	require.Empty(t, s.sent["a"].Orders.Drop)
 }
 
 func TestRepairGivesWayToASaveThatMoves(t *testing.T) {
@@ -389,9 +417,9 @@ func TestRepairGivesWayToASaveThatMoves(t *testing.T) {
 		s.pass(5 * time.Second)
 		s.c.Disconnect(2, s.now)
 		s.pass(5 * time.Second)
-		spare := s.c.nodes["c"]
-		require.Len(t, spare.tasks, 1)
-		s.ups[2].Report.Tasks = []*pb.TaskReport{{Id: spare.tasks[0].id, BytesDone: c.done}}
+		spare := s.c.fleet.Named("c")
+		require.Len(t, s.c.tasks.Of(spare), 1)
+		s.ups[2].Report.Tasks = []*pb.TaskReport{{Id: s.c.tasks.Of(spare)[0].ID(), BytesDone: c.done}}
 		if c.afterSkip {
 			s.capture(run, func(a *pb.AttemptReport) { a.Skip = &pb.Skip{Cause: "stalled"} })
 		}
@@ -399,10 +427,10 @@ func TestRepairGivesWayToASaveThatMoves(t *testing.T) {
 		for range 10 {
 			run.Attempts[len(run.Attempts)-1].Progress++
 			s.pass(time.Second)
-			require.Equal(t, c.yields, len(spare.tasks) == 0, name)
+			require.Equal(t, c.yields, len(s.c.tasks.Of(spare)) == 0, name)
 		}
 		s.pass(5 * time.Second)
-		require.Len(t, spare.tasks, 1, "%s: the save stands still", name)
+		require.Len(t, s.c.tasks.Of(spare), 1, "%s: the save stands still", name)
 	}
 }
 
@@ -417,8 +445,8 @@ func TestRepairPrefersANodeThatKeepsRoomForTheNextCheckpoint(t *testing.T) {
 		s.pass(5 * time.Second)
 		s.c.Disconnect(2, s.now)
 		s.pass(5 * time.Second)
-		require.Empty(t, s.c.nodes[s.ups[full].Hello.Name].tasks)
-		require.Len(t, s.c.nodes[s.ups[5-full].Hello.Name].tasks, 1)
+		require.Empty(t, s.c.tasks.Of(s.c.fleet.Named(s.ups[full].Hello.Name)))
+		require.Len(t, s.c.tasks.Of(s.c.fleet.Named(s.ups[5-full].Hello.Name)), 1)
 	}
 }
 
@@ -432,6 +460,6 @@ func TestAJobsFirstSaveWaitsForTheStoreLog(t *testing.T) {
 	s.capture(run)()
 	s.pass(time.Minute)
 	require.True(t, s.c.cat.Checkpoints[0].Saved())
-	require.Empty(t, s.c.list())
-	require.EqualValues(t, 1, s.c.firstUnsavedSeq())
+	require.Empty(t, s.c.reporter.List())
+	require.EqualValues(t, 1, s.c.witness.FirstUnsavedSeq())
 }

@@ -15,12 +15,12 @@ func TestAHedgedCopyGoesOnlyWhileTheOthersAreSynced(t *testing.T) {
 	run := s.launch("run1")
 	s.capture(run)()
 	s.pass(5 * time.Second)
-	require.Len(t, s.c.list(), 1)
+	require.Len(t, s.c.reporter.List(), 1)
 	drops := func() (nodes []string) {
 		s.pass(2 * time.Second)
-		for _, n := range s.c.live {
-			if len(n.sent.Orders.Drop) > 0 {
-				nodes = append(nodes, n.name())
+		for _, n := range s.c.fleet.Live() {
+			if len(s.sent[n.Name()].Orders.Drop) > 0 {
+				nodes = append(nodes, n.Name())
 			}
 		}
 		return nodes

@@ -18,15 +18,15 @@ func TestOnlyADrainThatHasWrittenAndThenStalledGetsLongerTheNextTime(t *testing.
 		s.saveOne(s.launch("run1"))
 		var lasted []time.Duration
 		for range 3 {
-			for len(s.c.tasks) == 0 {
+			for len(s.c.tasks.All()) == 0 {
 				s.pass(time.Second)
 			}
-			try := s.c.tasks[0]
-			s.ups[try.node.session-1].Report.Tasks = []*pb.TaskReport{{Id: try.id, BytesDone: written}}
-			for !try.ended {
+			try := s.c.tasks.All()[0]
+			s.ups[try.Node.Session()-1].Report.Tasks = []*pb.TaskReport{{Id: try.ID(), BytesDone: written}}
+			for !try.Ended() {
 				s.pass(time.Second)
 			}
-			lasted = append(lasted, s.now.Sub(try.started))
+			lasted = append(lasted, s.now.Sub(try.Started()))
 		}
 		require.Less(t, lasted[0], 2*timing.TaskStall)
 		require.Equal(t, longer, lasted[1] > 2*timing.TaskStall, lasted)

@@ -1,13 +1,13 @@
 package coordinator
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/ledger"
 )
 
@@ -21,7 +21,7 @@ func TestAnEarlierEpochsWholeDrainBecomesDurableBehindNewerSaves(t *testing.T) {
 			s.saveOne(run)
 		}
 		k := s.c.cat.Checkpoints[0]
-		s.writeBundle(s.c.tasks[0])
+		s.writeBundle(s.c.tasks.All()[0])
 		require.NoError(t, ledger.WriteManifest(t.Context(), s.store, k.Dir, k.Record))
 		s.ups[0].Report.Runs = nil
 		for _, up := range s.ups {
@@ -32,7 +32,7 @@ func TestAnEarlierEpochsWholeDrainBecomesDurableBehindNewerSaves(t *testing.T) {
 		s.restart()
 		s.pass(10 * time.Second)
 		require.Equal(t, []int64{1, 3, 4}, s.steps(), name)
-		require.Equal(t, "durable", s.c.list()[0].State, name)
+		require.Equal(t, "durable", s.c.reporter.List()[0].State, name)
 	}
 }
 
@@ -40,10 +40,14 @@ func TestAnEarlierEpochsWholeDrainBecomesDurableBehindNewerSaves(t *testing.T) {
 func TestARollbackThatTheLogLacksTakesEffectThoughANodeHasItsRecord(t *testing.T) {
 	s, _ := threeDrained(t)
 	id := s.c.cat.LastId + 1
-	s.between = func() { s.storeDown = slices.Contains(s.c.manifesting, id) }
+	s.holds = func(job storejob.Job) bool {
+		write, ok := job.(*storejob.WriteManifest)
+		s.storeDown = s.storeDown || ok && write.Record.Id == id
+		return false
+	}
 	s.c.Command(1, backTo(2))
 	s.pass(10 * time.Second)
-	s.between = nil
+	s.holds = nil
 	k := s.c.cat.Find(id)
 	require.True(t, s.c.cat.Announced(k))
 	require.NoError(t, ledger.WriteManifest(t.Context(), s.store, k.Dir, k.Record))
@@ -64,7 +68,7 @@ func TestAWholeDrainIsPassedOverOnlyForARollbackThatIsNewerThanTheLog(t *testing
 		s.finishTasks(s.writeBundle)
 		s.saveOne(run)
 		source, k := s.c.cat.Checkpoints[0], s.c.cat.Checkpoints[1]
-		s.writeBundle(s.c.tasks[0])
+		s.writeBundle(s.c.tasks.All()[0])
 		require.NoError(t, ledger.WriteManifest(t.Context(), s.store, k.Dir, k.Record))
 		rollback := proto.CloneOf(source.Record)
 		rollback.Id, rollback.Parent, rollback.Run, rollback.LogEntry = k.Record.Id+1, source.Record.Id, 0, s.c.Stored().Number

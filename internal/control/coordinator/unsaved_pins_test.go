@@ -37,7 +37,7 @@ func TestAPinThatEndsWithItsRunIsListedAsMissed(t *testing.T) {
 	}
 }
 
-func (s *story) owedPins() []uint64 { return s.c.nodes["a"].sent.Orders.Runs[0].OwedPins }
+func (s *story) owedPins() []uint64 { return s.sent["a"].Orders.Runs[0].OwedPins }
 
 func TestAPinnedCallGoesOnOnlyOnceALaterEpochWillKnowOfIt(t *testing.T) {
 	for _, by := range []string{"the store", "the nodes"} {
@@ -58,8 +58,8 @@ func TestAPinnedCallGoesOnOnlyOnceALaterEpochWillKnowOfIt(t *testing.T) {
 		}
 		s.pass(30 * time.Second)
 		require.Equal(t, []uint64{2}, s.owedPins(), by)
-		require.Equal(t, by == "the nodes", len(s.c.nodes["a"].sent.Orders.Runs[0].UnrecordedPins) == 1, by)
-		require.Empty(t, s.c.status(true).MissedPins, "it may yet be saved")
+		require.Equal(t, by == "the nodes", len(s.sent["a"].Orders.Runs[0].UnrecordedPins) == 1, by)
+		require.Empty(t, s.c.reporter.Status(true).MissedPins, "it may yet be saved")
 
 		// A power cut leaves only the disks.
 		notices := s.ups[1].Notices
@@ -67,7 +67,7 @@ func TestAPinnedCallGoesOnOnlyOnceALaterEpochWillKnowOfIt(t *testing.T) {
 		s.claim("second", "a", "b")
 		s.ups[1].Notices = notices
 		s.pass(time.Minute)
-		missed := s.c.status(true).MissedPins
+		missed := s.c.reporter.Status(true).MissedPins
 		require.Len(t, missed, 1, by)
 		require.EqualValues(t, 7, missed[0].Step)
 	}
@@ -81,7 +81,7 @@ func TestAnOwedPinIsMissedIfItsAgentComesBackWithoutIt(t *testing.T) {
 	require.Equal(t, []uint64{1}, s.owedPins())
 	s.ups[0].Report.Runs = nil
 	s.pass(5 * time.Second)
-	require.Len(t, s.c.status(true).MissedPins, 1)
+	require.Len(t, s.c.reporter.Status(true).MissedPins, 1)
 }
 
 func TestASavedPinIsOwedNoMoreThoughItIsUnpinnedBeforeTheStoreKnows(t *testing.T) {
@@ -95,5 +95,5 @@ func TestASavedPinIsOwedNoMoreThoughItIsUnpinnedBeforeTheStoreKnows(t *testing.T
 	s.c.Command(1, &pb.Command{Verb: pb.Command_UNPIN, Id: s.c.cat.LastId})
 	s.pass(10 * time.Second)
 	require.Empty(t, s.c.cat.Next.Pins)
-	require.Empty(t, s.c.status(true).MissedPins)
+	require.Empty(t, s.c.reporter.Status(true).MissedPins)
 }

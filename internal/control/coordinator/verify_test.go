@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -15,8 +16,8 @@ func TestAFileThatOneNodeCannotReadIsCheckedByAnother(t *testing.T) {
 			s.ups[0].Report.Runs = nil
 			s.c.Command(7, &pb.Command{Verb: verb})
 			for range 3 {
-				s.finishTasks(func(t *task) *pb.TaskReport {
-					if t.kind == pb.Task_CHECK_STORE && (unmounted == "all" || unmounted == t.node.name()) {
+				s.finishTasks(func(t *tasks.Task) *pb.TaskReport {
+					if t.Kind == pb.Task_CHECK_STORE && (unmounted == "all" || unmounted == t.Node.Name()) {
 						return &pb.TaskReport{Error: "the store has vanished"}
 					}
 					return &pb.TaskReport{}

@@ -6,11 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
-func drained(*task) *pb.TaskReport { return &pb.TaskReport{} }
+func drained(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} }
 
 func alone(t *testing.T) (*story, *pb.RunReport) {
 	s := newStory(t)
@@ -34,7 +35,7 @@ func TestInOneDomainACheckpointIsSavedOnceItIsDurable(t *testing.T) {
 	require.True(t, s.outcomes()[0].Durable)
 	require.Equal(t, "job", s.c.cat.Stored.Job)
 	require.Len(t, s.events("saved"), 1)
-	require.Zero(t, s.c.list()[0].BundlesShort)
+	require.Zero(t, s.c.reporter.List()[0].BundlesShort)
 }
 
 func TestCallsThatWaitForTheStoreGiveWayToLaterOnesUnlessPinned(t *testing.T) {
@@ -67,7 +68,7 @@ func TestInOneDomainTheLastCheckpointWaitsForHalfADrainAtMost(t *testing.T) {
 		call := func(a *pb.AttemptReport) { a.Required, a.Pin, a.Bundle.Bytes = true, c.pin, 100 }
 		s.capture(run, call)()
 		s.pass(3 * time.Second)
-		s.ups[0].Report.Tasks = []*pb.TaskReport{{Id: s.c.tasks[0].id, BytesDone: c.done}}
+		s.ups[0].Report.Tasks = []*pb.TaskReport{{Id: s.c.tasks.All()[0].ID(), BytesDone: c.done}}
 		s.capture(run, call)()
 		s.capture(run, call)()
 		if c.stop {
@@ -142,8 +143,8 @@ func TestACommitWhoseRecordIsKeptLateNeverWaitsForTheStore(t *testing.T) {
 	s.ups[1].Records = s.ups[0].Records
 	s.pass(3 * time.Second)
 	require.NotZero(t, s.outcomes()[0].Id)
-	s.c.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: s.outcomes()[0].Id}})
-	require.Len(t, s.c.list(), 1)
+	s.c.term.Log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: s.outcomes()[0].Id}})
+	require.Len(t, s.c.reporter.List(), 1)
 }
 
 func TestOneSaveThatSatOutAnOutageDoesNotStretchTheInterval(t *testing.T) {
@@ -154,14 +155,14 @@ func TestOneSaveThatSatOutAnOutageDoesNotStretchTheInterval(t *testing.T) {
 		s.finishTasks(drained)
 	}
 	require.Len(t, s.events("saved"), 2)
-	require.Less(t, s.c.interval(), time.Minute)
+	require.Less(t, s.c.attempts.Interval(), time.Minute)
 }
 
 func TestADrainThatLacksOnlyItsLogEntryIsListedIfANodeKeptItsRecord(t *testing.T) {
 	for kept, listed := range map[bool]int{true: 1, false: 0} {
 		s, _ := slowSaves(t)
 		k := s.c.cat.Checkpoints[0]
-		s.writeBundle(s.c.tasks[0])
+		s.writeBundle(s.c.tasks.All()[0])
 		require.NoError(t, ledger.WriteManifest(t.Context(), s.store, k.Dir, k.Record))
 		s.claim("first", "a", "b")
 		if s.storeDown = true; kept {
@@ -170,7 +171,7 @@ func TestADrainThatLacksOnlyItsLogEntryIsListedIfANodeKeptItsRecord(t *testing.T
 		}
 		s.pass(5 * time.Second)
 		require.Len(t, s.c.cat.Checkpoints, 1)
-		require.Len(t, s.c.list(), listed)
+		require.Len(t, s.c.reporter.List(), listed)
 	}
 }
 

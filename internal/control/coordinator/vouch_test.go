@@ -17,9 +17,9 @@ func TestARunIsVouchedForOnlyWhileItIsShownToBeCurrent(t *testing.T) {
 	ask := func() (answered bool) {
 		run.Question++
 		s.pass(10 * time.Second)
-		return s.c.nodes["a"].sent.Orders.Runs[0].Vouched == run.Question
+		return s.sent["a"].Orders.Runs[0].Vouched == run.Question
 	}
-	seconded := func() bool { return s.c.nodes["a"].sent.Orders.Runs[0].VouchedByStore == run.Question }
+	seconded := func() bool { return s.sent["a"].Orders.Runs[0].VouchedByStore == run.Question }
 	require.True(t, ask() && seconded())
 	s.storeDown = true
 	require.True(t, ask(), "most nodes follow this leader")

@@ -41,41 +41,41 @@ plant() {
   missed=1
 }
 
-plant no-confirmation control/coordinator/confirm.go 's/{ c.wanted = c.cat.Version }/{ c.confirm(c.cat.Version) }/'
-plant no-wait-for-half control/coordinator/members.go 's/have >= need/have >= 0/'
-plant no-barrier control/coordinator/members.go 's/} else if joining {/} else if false {/'
-plant no-recall control/coordinator/members.go 's/!c.cat.JobHasSaved() || !c.awaitsNodes()/true || !c.awaitsNodes()/'
-plant no-restore-wait control/coordinator/restore.go 's/if len(passed) > 0 && /if false \&\& /'
+plant no-confirmation control/coordinator/witness/confirm.go 's/{ w.wanted = w.cat.Version }/{ w.confirm(w.cat.Version) }/'
+plant no-wait-for-half control/coordinator/fleet/members.go 's/have >= need/have >= 0/'
+plant no-barrier control/coordinator/fleet/members.go 's/} else if joining {/} else if false {/'
+plant no-recall control/coordinator/fleet/recall.go 's/!f.cat.JobHasSaved() || !f.AwaitsNodes()/true || !f.AwaitsNodes()/'
+plant no-restore-wait control/coordinator/restores/restores.go 's/if len(passed) > 0 && /if false \&\& /'
 plant sweep-before-tombstone control/catalog/ledger.go 's/dirs\[dir\] = true/_ = dir/'
-plant manifest-unannounced control/coordinator/drain.go 's/case catalog.Filled(k) && c.cat.Announced(k):/case catalog.Filled(k):/'
+plant manifest-unannounced control/coordinator/storework/drain.go 's/case catalog.Filled(k) && w.cat.Announced(k):/case catalog.Filled(k):/'
 plant passed-pin-is-floor control/catalog/checkpoints.go 's/if !k.PassedOver {/if true {/'
-plant pins-ignored control/catalog/retain.go 's/pinned: c.Pinned(id)/pinned: false/'
+plant pins-ignored control/catalog/retain.go 's/pinned: *c.Pinned(id)/pinned: false/'
 plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
 plant gaps-ignored control/catalog/policy.go 's/k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id/k.Saved() \&\& !k.Lost() \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
 plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(k)/return alive(k)/'
-plant record-in-one-domain control/coordinator/save.go 's/countDomains(keepers) >= 2/countDomains(keepers) >= 1/'
-plant unsynced-commit control/coordinator/copies.go 's/(synced || !disk)/(synced || !disk || true)/' TestDisklessPartnersDoNotSaveTheBundleOfANodeWithADisk
-plant surplus-dropped-blindly control/coordinator/surplus.go 's/len(c.copies\[b.GetId()\]) <= copies/b == nil/; s/return countDomains(staying) == copies/return true || countDomains(staying) == copies/'
+plant record-in-one-domain control/coordinator/witness/records.go 's/CountDomains(keepers) >= 2/CountDomains(keepers) >= 1/'
+plant unsynced-commit control/coordinator/copies/copies.go 's/(synced || !disk)/(synced || !disk || true)/' TestDisklessPartnersDoNotSaveTheBundleOfANodeWithADisk
+plant surplus-dropped-blindly control/coordinator/copies/surplus.go 's/len(c.copies\[b.GetId()\]) <= copies/b == nil/; s/return fleet.CountDomains(staying) == copies/return true || fleet.CountDomains(staying) == copies/'
 plant first-save-unstored control/catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /' TestAJobsFirstSaveWaitsForTheStoreLog
-plant drains-outrun-deletion control/coordinator/drain.go 's/ || c.unswept > 1//' TestDrainsWaitForASweepThatIsBehind
+plant drains-outrun-deletion control/coordinator/storework/drain.go 's/ || sweepsBehind//' TestDrainsWaitForASweepThatIsBehind
 plant gap-not-awaited control/catalog/notices.go 's/return c.WithheldFrom != 0 && /return false \&\& /'
-plant witnessed-pins-ignored control/coordinator/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Gaps: kept.Gaps})/' TestAPinThatOnlyANoticeNamesIsListedAndCanBeGivenUp
-plant witnessed-gaps-ignored control/coordinator/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Pins: kept.Pins, Missed: kept.Missed})/' TestAGapThatOneNodeStillKeepsOutlivesTheCluster
+plant witnessed-pins-ignored control/coordinator/witness/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Gaps: kept.Gaps})/' TestAPinThatOnlyANoticeNamesIsListedAndCanBeGivenUp
+plant witnessed-gaps-ignored control/coordinator/witness/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Pins: kept.Pins, Missed: kept.Missed})/' TestAGapThatOneNodeStillKeepsOutlivesTheCluster
 plant job-mark-deleted format/ledger/jobmark.go 's/ && entry.ResetAt != 0 {/ || entry.Floor != 0 {/'
-plant one-witness control/coordinator/notices.go 's/c.mostOfRoster(keepsAll)/c.countOf(c.cat.Members, keepsAll) > 0/'
+plant one-witness control/coordinator/witness/notices.go 's/w.mostOfRoster(keepsAll)/w.fleet.CountOf(w.cat.Members, keepsAll) > 0/'
 plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/'
-plant replaced-run-resumes control/coordinator/runs.go 's/case c.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
-plant saved-before-durable control/coordinator/viastore.go 's/return k.ViaStore() && /return false \&\& /'
-plant rescued-too-soon control/coordinator/viastore.go 's/return c.stranded(k) && !slices/return c.stranded(k) || false \&\& !slices/' TestALentCopyIsNoDomainAndTheStoreStandsInOnceNoPeerCan
+plant replaced-run-resumes control/coordinator/runs/succession.go 's/case ru.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
+plant saved-before-durable control/catalog/viastore.go 's/return k.ViaStore() && /return false \&\& /'
+plant rescued-too-soon control/coordinator/attempts/viastore.go 's/return at.Stranded(k) && !slices/return at.Stranded(k) || false \&\& !slices/' TestALentCopyIsNoDomainAndTheStoreStandsInOnceNoPeerCan
 plant fork-guessed control/catalog/fork.go 's/if theirs == nil {/if true {/'
 plant fork-never-decided control/catalog/fork.go 's/return EpochOf(latest) > /return false \&\& EpochOf(latest) > /'
 plant backup-believes-nodes control/catalog/foreign.go 's/return record.Foreign || unlisted(c.Next, record) ||/return/'
 plant restart-taken-for-backup control/epoch/claim.go 's/EndEpoch(claim, number-1)/EndEpoch(claim, number-2)/'
-plant members-unwitnessed control/coordinator/confirm.go 's/needed.members = c.cat.UnloggedMembers()/needed.members = nil/'
-plant members-unheard-of control/coordinator/roster.go 's/if !witness.joining {/if true {/' TestANodeThatOnlyANoticeNamesJoinsTheRoster
-plant empty-disks-vouch control/coordinator/roster.go 's/m.Disk == 0 ||/true ||/'
-plant lent-copy-counts control/coordinator/copies.go 's/h.Lent && !lent ||/false \&\& !lent ||/'
+plant members-unwitnessed control/coordinator/witness/confirm.go 's/needed.members = w.cat.UnloggedMembers()/needed.members = nil/'
+plant members-unheard-of control/coordinator/fleet/roster.go 's/if !witness.joining {/if true {/' TestANodeThatOnlyANoticeNamesJoinsTheRoster
+plant empty-disks-vouch control/coordinator/fleet/roster.go 's/m.Disk == 0 ||/true ||/'
+plant lent-copy-counts control/coordinator/copies/copies.go 's/h.Lent && !lent ||/false \&\& !lent ||/'
 plant rollback-ahead-of-store control/catalog/rollback.go 's/k.Route = pb.Checkpoint_BY_STORE/if source.InStore() { & }/'
-plant pin-returns-unrecorded control/coordinator/unsaved_pins.go 's/witnessed := !c.cat.Unwitnessed ||/witnessed := true ||/'
-plant pin-never-owed control/coordinator/unsaved_pins.go 's/a.step); entry != nil {/a.step); false {/'
+plant pin-returns-unrecorded control/coordinator/attempts/unsaved_pins.go 's/witnessed := !at.cat.Unwitnessed ||/witnessed := true ||/'
+plant pin-never-owed control/coordinator/attempts/unsaved_pins.go 's/a.step); entry != nil {/a.step); false {/'
 exit $missed

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"halyard.example/kedge/internal/control/coordinator"
+	"halyard.example/kedge/internal/control/coordinator/roles"
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
@@ -92,7 +92,7 @@ func (c *Cluster) obstacle(status *pb.Status) string {
 		running++
 		racks[node.Rack] = true
 	}
-	if want := coordinator.VoterCount(running, len(racks)); voters < want {
+	if want := roles.VoterCount(running, len(racks)); voters < want {
 		return fmt.Sprintf("%d of %d voters are in place", voters, want)
 	}
 	return ""

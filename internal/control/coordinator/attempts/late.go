@@ -1,0 +1,94 @@
+package attempts
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// A node is late if its bundle takes lateFactor times the median, and lateMargin more.
+// A launcher replaces one that is late lateLimit times in a row, if it can.
+const (
+	lateLimit  = 3
+	lateFactor = 3
+	lateMargin = 5 * time.Second
+)
+
+// lateAfter returns how long each node may take over an attempt, or nil while most are not ready.
+func (at *Attempts) lateAfter(t *timeline, margin time.Duration) func(*fleet.Node) time.Duration {
+	middle := (max(len(at.runs.Parts()), len(t.ready)) - 1) / 2
+	if len(t.ready) <= middle {
+		return nil
+	}
+	var sizes []int64
+	for n := range t.ready {
+		sizes = append(sizes, n.StateBytes())
+	}
+	slices.Sort(sizes)
+	median := slices.Sorted(maps.Values(t.ready))[middle]
+	return func(n *fleet.Node) time.Duration {
+		// A spare would be no quicker with ranks that have more bytes.
+		usual := time.Duration(float64(median) * max(1, float64(n.StateBytes())/float64(max(1, sizes[len(sizes)/2]))))
+		return max(lateFactor*usual, usual+margin)
+	}
+}
+
+// noteLate counts the commits in a row that each node has held up. A short delay counts if it cost a checkpoint.
+func (at *Attempts) noteLate(t *timeline) {
+	margin := lateMargin
+	if t.costly {
+		margin = 4 * at.fleet.Pace().Lag
+	}
+	limit := at.lateAfter(t, margin)
+	for n, took := range t.ready {
+		if n.CountLate(); limit == nil || took <= limit(n) {
+			n.Forgive()
+		}
+	}
+}
+
+// noteSkipped counts a skip against its cause. While an earlier call is open, any node may run
+// out of room first, so the cause is whoever holds that call up.
+func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip) {
+	if !skip.ForWantOfRoom() {
+		return
+	}
+	if len(at.attempts) == 0 {
+		at.noteLoneSkip(a, at.fleet.Named(skip.Node))
+		return
+	}
+	t := at.timelines[at.attempts[0].seq]
+	t.costly = true
+	limit := at.lateAfter(t, lateMargin)
+	if limit == nil || at.term.Since(t.blamed) < lateMargin {
+		return
+	}
+	for _, n := range at.WaitingFor(at.attempts[0]) {
+		if at.term.Since(t.called) > limit(n) {
+			n.CountLate()
+			t.blamed = at.term.Now()
+		}
+	}
+}
+
+// noteLoneSkip counts a skip against a node that had no room, though it waited for nobody and the others had some.
+func (at *Attempts) noteLoneSkip(a *Attempt, n *fleet.Node) {
+	others := slices.DeleteFunc(slices.Clone(a.pieces), func(p Piece) bool { return p.Node == n })
+	shared := slices.ContainsFunc(others, func(p Piece) bool { return p.Skip != nil })
+	// A spare would have no more room for ranks that have more bytes.
+	if n == nil || !slices.ContainsFunc(at.runs.Parts(), func(p runs.Part) bool { return p.Node != n && p.StateBytes >= n.StateBytes() }) {
+		return
+	}
+	last := fleet.Notes[loneSkip](n)
+	if !shared && (len(others) > 0 || n.DiskTrouble()) && at.witness.FirstUnsavedSeq() > a.seq && at.term.Since(last.counted) >= 4*at.fleet.Pace().Lag {
+		n.CountLate()
+		last.counted = at.term.Now()
+	}
+}
+
+// loneSkip is when a skip of a node's own last counted against it.
+type loneSkip struct{ counted time.Time }

@@ -1,0 +1,68 @@
+package attempts
+
+import (
+	"cmp"
+
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/diskless"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/need"
+)
+
+// memoryState is how a job saves on diskless nodes. That is judged when its size is known, and again at each call.
+type memoryState struct {
+	route     diskless.Route
+	judgedRun string // of the last call
+	judgedSeq uint64 // 0 for a run's start
+}
+
+// judgeMemory takes in a call whose bundles are all sealed, or that is skipped. With nil it takes in the run's start.
+func (at *Attempts) judgeMemory(a *Attempt) {
+	run, seq := at.cat.Run.Id, uint64(0)
+	if a != nil {
+		seq = a.seq
+	}
+	if at.judgedRun == run && at.judgedSeq >= seq || at.fleet.Domains() < 2 || a == nil && !at.roles.AllSized() {
+		return
+	}
+	at.judgedRun, at.judgedSeq = run, seq
+	var nodes []diskless.Node
+	for _, p := range at.runs.Parts() {
+		if room := p.Node.MemoryRoom(); room > 0 && p.StateBytes > 0 {
+			nodes = append(nodes, diskless.Node{Name: p.Node.Name(), State: p.StateBytes, Room: room})
+		}
+	}
+	if a != nil && len(nodes) > 0 {
+		var raw, packed int64
+		for _, p := range a.pieces {
+			if bytes := copies.PackedBytes(at.copies.Of(p.Bundle.GetId())); bytes > 0 {
+				raw, packed = raw+p.Bundle.Bytes, packed+bytes
+			}
+		}
+		at.route.Measure(raw, packed)
+	}
+	job := diskless.Job{Keep: at.fleet.Keep(), Copies: at.fleet.CopiesWanted(), DrainRate: at.term.Settings().DrainBytesPerS, LastDrain: at.work.LastDrain()}
+	if at.route.Judge(job, nodes) {
+		at.term.Event(&pb.Event{Kind: "keep", Detail: cmp.Or(at.route.Note(), "the nodes have the memory to save every call in two domains")})
+	}
+	at.FollowMemory()
+}
+
+// FollowMemory takes the partners away while the job saves through the store. It tries two domains for as long as the store fails.
+func (at *Attempts) FollowMemory() {
+	unpaired := at.route.Mode() == need.ThroughStore && at.term.StoreError() == ""
+	if !at.roles.Unpair(unpaired) {
+		return
+	}
+	at.copies.Invalidate()
+	at.term.StepAgain()
+	for seq, t := range at.timelines {
+		t.storeOnly = t.storeOnly || unpaired && seq > at.cat.Run.SettledSeq
+	}
+}
+
+// MemoryMode returns how the job saves on diskless nodes.
+func (at *Attempts) MemoryMode() need.Mode { return at.route.Mode() }
+
+// MemoryNote explains that to people.
+func (at *Attempts) MemoryNote() string { return at.route.Note() }

@@ -1,0 +1,213 @@
+// Package collect applies retention and makes room, and so decides when anything may be deleted.
+package collect
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/restores"
+	"halyard.example/kedge/internal/control/coordinator/roles"
+	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/control/coordinator/storework"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/coordinator/witness"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Collector decides what stays, on the nodes and in the store.
+type Collector struct {
+	cat      catalog.Catalog
+	term     *term.Term
+	fleet    *fleet.Fleet
+	roles    *roles.Roles
+	copies   *copies.Copies
+	witness  *witness.Witness
+	runs     *runs.Runs
+	work     *storework.Work
+	attempts *attempts.Attempts
+	restores *restores.Restores
+
+	kept       catalog.Retention
+	toldLonger bool // that the store's rule is longer
+
+	inDoubt     bool             // no copy is dropped that is not accounted for
+	collected   map[call]bool    // by this leader, before the epoch had saved
+	secure      map[call]bool    // as of the last Review
+	lasting     []call           // likewise
+	missingPins []*pb.PinnedCall // whose copies stay, though they are of no checkpoint here
+	strays      map[string]time.Time
+
+	roomState
+	sweepState
+}
+
+// New returns the Collector of a new leader.
+func New(
+	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *witness.Witness,
+	ru *runs.Runs, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores,
+) *Collector {
+	co := &Collector{
+		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp,
+		witness: wi, runs: ru, work: wk, attempts: at, restores: rs,
+	}
+	co.collected, co.strays, co.kept.Waiting, co.sweepDue = map[call]bool{}, map[string]time.Time{}, catalog.MaxOwed, true
+	co.term.ForEachRun(func() { co.roomState = roomState{shed: map[uint64]bool{}, unlooked: map[uint64]time.Time{}} })
+	return co
+}
+
+// Step applies retention, and works out which bundles stay on the nodes.
+func (co *Collector) Step() {
+	// Until the store log has a reset, a later epoch would go on from what the nodes hold.
+	if co.fleet.JudgeBehind() || co.cat.Stored.ResetAt != co.cat.Next.ResetAt {
+		co.copies.KeepAll()
+		return
+	} else if !co.cat.Recalled {
+		return
+	}
+	co.copies.LearnVersions()
+	co.holdClean()
+	co.extendRule()
+	if entry := co.cat.Unthinning(); entry != nil {
+		co.term.Log(entry)
+	}
+	retention := co.retention()
+	if !co.fleet.Gathered() {
+		retention.Waiting = co.kept.Waiting // some are not whole yet
+	}
+	co.kept = retention
+	co.thinDrain()
+	for _, id := range retention.Collect {
+		k := co.cat.Find(id)
+		leave, ok := co.Dispensable(checkpoint{k})
+		if !ok {
+			retention.Local[id] = true
+			continue
+		}
+		if !co.cat.HasSaved {
+			co.collected[callOf(k)] = true
+		}
+		if slices.Contains(retention.Forgone, id) {
+			co.term.Event(&pb.Event{Kind: "keep", Id: id, Step: k.Record.Step, Detail: "the rule names this checkpoint, but the store is too slow, and the nodes have no room for it to wait"})
+		}
+		if k.Dir != "" {
+			co.sweepDue = true
+			co.unswept++
+		}
+		co.term.Log(leave.entry())
+	}
+	// A purge between two allocations may have left the nodes' copies as the only ones.
+	for _, k := range co.cat.Checkpoints {
+		if id := k.Record.Id; co.copies.IsLocal(id) && !retention.Local[id] && id > co.cat.Released && catalog.EpochOf(id) < co.cat.Epoch() && catalog.Secure(k) {
+			retention.Local[id] = !co.work.LookedAt(k, co.term.Started())
+		}
+	}
+	co.makeRoom(retention.Local)
+	co.copies.KeepOnly(retention.Local, co.lackedByStore())
+	co.inDoubt, co.missingPins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins()
+}
+
+// restMayCome reports whether nodes that have just begun to join, or that k names and are away, may make it whole.
+func (co *Collector) restMayCome(k *pb.Checkpoint) bool {
+	away := func(name string) bool { return co.fleet.Named(name) == nil || !co.fleet.Named(name).Live() }
+	return slices.ContainsFunc(co.fleet.Live(), func(n *fleet.Node) bool { return co.term.Since(n.Changed()) < co.term.RestoreWait() }) ||
+		co.copies.AnyCopy(k) && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return slices.ContainsFunc(b.Holders, away) })
+}
+
+// lackedByStore returns the bundles for want of which durable checkpoints are lost. A release does not cover
+// them, since a node that was away then may bring the last good copy.
+func (co *Collector) lackedByStore() map[uint64]bool {
+	lacking := map[uint64]bool{}
+	for _, k := range co.cat.Checkpoints {
+		if !k.Lost() || !k.InStore() || co.shed[k.Record.Id] {
+			continue
+		}
+		for position, b := range k.Record.Bundles {
+			if b.Id == k.Health.LostBundle || catalog.IsBad(k, position) {
+				lacking[b.Id] = true
+			}
+		}
+	}
+	return lacking
+}
+
+// accountedFor reports whether a copy is known to be of no checkpoint that this epoch has yet to hear of.
+func (co *Collector) accountedFor(h *pb.Holding) bool {
+	if run := co.cat.Run; run != nil && run.Id == h.Run && run.Origin == run.Number {
+		return true
+	}
+	// No restore goes behind a secure checkpoint, and a pin would have left a notice.
+	return co.copies.CommittedBundle(h.Bundle) != nil || co.collected[call{h.Run, h.Seq}] ||
+		slices.ContainsFunc(co.cat.Checkpoints, func(k *pb.Checkpoint) bool {
+			return k.Record.RunId == h.Run && k.Record.Seq > h.Seq && catalog.Secure(k) && !k.PassedOver
+		})
+}
+
+// HoldsUnknown reports whether n has a copy that stays only because its record may be away.
+func (co *Collector) HoldsUnknown(n *fleet.Node) bool {
+	return slices.ContainsFunc(n.Up().Report.GetHoldings(), func(h *pb.Holding) bool { return !co.stays(h) && !co.accountedFor(h) })
+}
+
+// stays reports whether a copy is of a checkpoint that stays on the nodes.
+func (co *Collector) stays(h *pb.Holding) bool {
+	return co.copies.IsNeeded(h.Bundle) || co.copies.IsLacking(h.Bundle) || slices.ContainsFunc(co.missingPins, func(p *pb.PinnedCall) bool { return p.RunId == h.Run && p.Seq == h.Seq })
+}
+
+// garbage reports whether a copy is of no checkpoint that stays on the nodes,
+// and of no attempt that could still commit.
+func (co *Collector) garbage(h *pb.Holding) bool {
+	if !co.copies.Retaining() || co.stays(h) || co.inDoubt && !co.accountedFor(h) {
+		return false
+	}
+	if run := co.cat.Running(); run.GetId() == h.Run {
+		return h.Seq <= run.SettledSeq || co.cat.Outcome(h.Seq) != nil
+	}
+	if co.cat.Ended(h.Run) {
+		return co.witness.RunConfirmed() // until then, a later epoch may be saving the very run that this one has ended
+	}
+	// Until a run has begun, a late node may yet bring a record that names the copy.
+	if co.cat.Run == nil && co.cat.Released == 0 || co.runs.IsReported(h.Run) {
+		return false
+	}
+	due, seen := co.strays[h.Run]
+	if !seen {
+		due = co.term.Now().Add(timing.Stray)
+		co.strays[h.Run] = due
+	}
+	return co.term.Now().After(due)
+}
+
+// call is how a node's copies name their checkpoint. A rollback has its source's.
+type call struct {
+	run string
+	seq uint64
+}
+
+func callOf(k *pb.Checkpoint) call { return call{k.Record.RunId, k.Record.Seq} }
+
+// ForgetAbsent drops members that stay away once nothing waits for their copies.
+// Until the store log knows that this epoch has saved, they may hold a newer checkpoint than it knows of.
+func (co *Collector) ForgetAbsent() {
+	if !co.cat.HasSaved || !co.fleet.AnyAbsent() || !co.copies.Retaining() || co.witness.LeavesUnstored() || co.fleet.IdleHalf() {
+		return
+	}
+	newest, _ := co.cat.Choose(co.copies.Whole)
+	for _, k := range co.cat.Checkpoints {
+		// No restore waits for an old pin, and it is whole again if its nodes ever return.
+		oldPin := co.cat.Pinned(k.Record.Id) && k.Record.Id < newest.GetRecord().GetId()
+		awaited := k.Saved() && !k.Lost() && !k.PassedOver && !co.copies.Whole(k) && !oldPin
+		// Once they are forgotten, damage to a copy that has no twin yet would count as a loss.
+		if awaited || co.copies.IsLocal(k.Record.Id) && !co.BeyondRepair(k) && len(co.copies.HealthOf(k).Short()) > 0 {
+			return
+		}
+	}
+	co.fleet.Forget(func(n *fleet.Node) bool { return co.term.Since(n.Changed()) > 2*co.term.RestoreWait() })
+}
+
+func (co *Collector) HoldsUnneeded(n *fleet.Node) bool {
+	return slices.ContainsFunc(n.Up().Report.GetHoldings(), func(h *pb.Holding) bool { return !co.stays(h) && (!co.inDoubt || co.accountedFor(h)) })
+}

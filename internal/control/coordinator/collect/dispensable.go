@@ -1,0 +1,109 @@
+package collect
+
+import (
+	"maps"
+	"slices"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/storejob"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Item is something that can be deleted.
+type Item interface{ item() }
+
+// Copy is a node's copy of a bundle, which the node is to drop at once.
+type Copy struct {
+	Node    *fleet.Node
+	Holding *pb.Holding
+}
+
+// Cached is a copy that its node may drop, should it need the room.
+type Cached struct{ Holding *pb.Holding }
+
+// Record is a node's copy of a commit record.
+type Record struct {
+	Node *fleet.Node
+	ID   uint64
+}
+
+// checkpoint is one's place in the catalog, which keeps its copies and its directory.
+type checkpoint struct{ *pb.Checkpoint }
+
+// directories are those in the store that no checkpoint has, and that the store log does not name.
+type directories struct{}
+
+func (Copy) item()        {}
+func (Cached) item()      {}
+func (Record) item()      {}
+func (checkpoint) item()  {}
+func (directories) item() {}
+
+// Dispensable is leave to delete one item. Only Collector.Dispensable gives it, and its methods make every order to delete.
+type Dispensable struct {
+	item Item
+	cat  catalog.Catalog
+}
+
+// Dispensable decides whether an item may go now.
+func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
+	switch it := item.(type) {
+	case Copy:
+		ok = co.garbage(it.Holding) || co.crowdsOut(it.Node, it.Holding) || co.copies.IsSurplus(it.Node, it.Holding.Bundle)
+	case Cached:
+		ok = co.secure[call{it.Holding.Run, it.Holding.Seq}]
+	case Record:
+		k := co.cat.Find(it.ID)
+		ok = co.copies.Retaining() && (k == nil && !it.Node.HasUnjudged(it.ID) || k.Saved() && !co.copies.IsLocal(it.ID) || k.Thinned() || it.Node.HasAnother(k))
+	case checkpoint:
+		// A node that has yet to connect may ask to keep more.
+		k, id := it.Checkpoint, it.Record.Id
+		ok = co.fleet.Gathered() && slices.Contains(co.kept.Collect, id) && (co.shed[id] || !co.cat.AwaitsPin(k, co.copies.Whole) || !co.restMayCome(k))
+	case directories:
+		ok = co.cat.Active
+	}
+	if !ok {
+		return Dispensable{}, false
+	}
+	return Dispensable{item, co.cat}, true
+}
+
+const noLeave = "something was deleted without leave"
+
+// Order adds the deletion of a Copy, a Cached or a Record to its node's orders.
+func (d Dispensable) Order(down *pb.Down) {
+	switch it := d.item.(type) {
+	case Copy:
+		down.Orders.Drop = append(down.Orders.Drop, it.Holding.Bundle)
+	case Cached:
+		down.Orders.Dispensable = append(down.Orders.Dispensable, it.Holding.Bundle)
+	case Record:
+		down.Forget = append(down.Forget, it.ID)
+	default:
+		panic(noLeave)
+	}
+}
+
+func (d Dispensable) entry() *pb.Entry {
+	return &pb.Entry{Op: &pb.Entry_Collect{Collect: d.item.(checkpoint).Record.Id}}
+}
+
+func (d Dispensable) sweep() *storejob.Sweep {
+	if d.item != (directories{}) {
+		panic(noLeave)
+	}
+	return &storejob.Sweep{Stored: d.cat.Stored, LastDrain: d.cat.Serial, InUse: d.cat.DirsInUse()}
+}
+
+// secureCalls returns the checkpoints that the store has. What retention has released is dropped by then.
+func (co *Collector) secureCalls() map[call]bool {
+	found := map[call]bool{}
+	for _, k := range co.cat.Checkpoints {
+		of := callOf(k)
+		soFar, seen := found[of]
+		found[of] = (soFar || !seen) && catalog.Secure(k)
+	}
+	maps.DeleteFunc(found, func(_ call, dispensable bool) bool { return !dispensable })
+	return found
+}

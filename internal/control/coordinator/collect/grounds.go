@@ -1,0 +1,52 @@
+package collect
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Grounds sums up what Dispensable goes by, apart from a node's own affairs. While they are deeply equal, its answers stand.
+type Grounds struct {
+	local   map[uint64]bool // of saved checkpoints; nil while nothing is dropped
+	bundles int             // of those
+	secure  map[call]bool
+	lasting []call
+
+	behind, inDoubt, anyRun, runConfirmed bool
+
+	released                                                          uint64
+	missingPins, strayRuns, vanishedRuns, damaged, collected, lacking int
+}
+
+// Review comes before a round of orders.
+func (co *Collector) Review() Grounds {
+	if co.cat.Active {
+		co.secure, co.lasting = co.secureCalls(), nil
+		for _, k := range co.cat.Lasting(co.kept) {
+			co.lasting = append(co.lasting, callOf(k))
+		}
+	}
+	g := Grounds{
+		local: co.copies.LocalSet(), secure: co.secure, lasting: co.lasting, behind: co.fleet.Behind(), inDoubt: co.inDoubt, anyRun: co.cat.Run != nil, runConfirmed: co.witness.RunConfirmed(), released: co.cat.Released,
+		missingPins: len(co.missingPins), vanishedRuns: co.runs.Vanished(), damaged: co.copies.CountDamaged(), collected: len(co.collected), lacking: co.copies.CountLacking(),
+	}
+	for _, due := range co.strays {
+		if co.term.Now().After(due) {
+			g.strayRuns++
+		}
+	}
+	if g.local != nil {
+		for _, k := range co.cat.Checkpoints {
+			if delete(g.local, k.Record.Id); k.Saved() {
+				g.local[k.Record.Id], g.bundles = co.copies.IsLocal(k.Record.Id), g.bundles+len(k.Record.Bundles)
+			}
+		}
+	}
+	return g
+}
+
+// Lasts reports whether a copy is of one of catalog.Lasting's checkpoints, as of the last Review.
+func (co *Collector) Lasts(h *pb.Holding) bool {
+	return slices.Contains(co.lasting, call{h.Run, h.Seq})
+}

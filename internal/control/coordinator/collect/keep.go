@@ -1,0 +1,108 @@
+package collect
+
+import (
+	"fmt"
+	"slices"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
+)
+
+// rule returns what to keep in the store. Agents only add to the store's rule,
+// or one start without the flag would delete a week of checkpoints.
+func (co *Collector) rule() retention.Rule {
+	rule := co.cat.Rule().Union(co.fleet.AskedRule())
+	if co.cat.Next.KeepRule == "" {
+		// Release 0.1.0 logged no rule, so what it kept has to tell. Only the pins before all the rest are surely no part of it.
+		kept := 0
+		for _, d := range co.cat.Stored.Durable {
+			if catalog.EpochOf(d.Id) < co.cat.Epoch() && (kept > 0 || !co.cat.Pinned(d.Id)) {
+				kept++
+			}
+		}
+		rule.Last = max(rule.Last, kept)
+	}
+	return rule
+}
+
+// extendRule logs what the agents add to the store's rule, and says once if they ask for less.
+func (co *Collector) extendRule() {
+	if !co.fleet.Gathered() {
+		return
+	}
+	rule := co.rule()
+	if int(co.cat.Next.Keep) != co.fleet.Keep() || !co.cat.Rule().Covers(rule) {
+		co.term.Log(catalog.Keeping(co.fleet.Keep(), rule))
+	}
+	if !co.toldLonger && !co.fleet.AskedRule().Covers(rule) {
+		co.toldLonger = true
+		co.term.Event(&pb.Event{Kind: "keep", Detail: fmt.Sprintf("the store's rule %v holds, though the agents ask for %v; `kedge keep %[2]v --yes` shortens it", rule, co.fleet.AskedRule())})
+	}
+}
+
+func (co *Collector) retention() catalog.Retention {
+	limits := catalog.Limits{Saved: co.fleet.Keep(), Durable: co.rule(), Tight: co.tight}
+	if slices.ContainsFunc(limits.Durable.Terms, func(t retention.Term) bool { return t.Steps != 0 }) {
+		// Those that wait already have found room, whatever the caps now say.
+		limits.Owed = min(max(co.roomForOwed(), co.kept.Waiting), catalog.MaxOwed-co.owedLess)
+	}
+	return co.cat.Retained(limits, func(k *pb.Checkpoint) bool {
+		return co.copies.Whole(k) && !co.cat.Withheld(k.Record.Id) && (k.Durable() || co.witness.Recorded(k))
+	})
+}
+
+// roomForOwed returns how many checkpoints can wait for the store without crowding out a new one.
+// It goes by the caps and not by what is in use, which lags behind each drop.
+func (co *Collector) roomForOwed() int {
+	if len(co.cat.Checkpoints) == 0 {
+		return 0
+	}
+	others := co.fleet.Keep() + 2 // one is drained, and one is saved
+	var share int64               // of one checkpoint, on one node
+	for _, k := range co.cat.Checkpoints {
+		if len(k.Record.Bundles) > 0 {
+			share = k.Record.Bundles[0].Bytes * int64(co.term.Settings().Copies) // the first is the largest
+		}
+		if !k.Durable() && co.cat.Pinned(k.Record.Id) {
+			others++
+		}
+	}
+	fit := int64(catalog.MaxOwed + others)
+	for _, n := range co.fleet.Live() {
+		usage := n.Up().GetReport().GetUsage()
+		limit := usage.GetDiskCap()
+		if n.Hello().Diskless {
+			limit = usage.GetMemoryCap()
+		}
+		if limit > 0 && share > 0 && len(n.Up().GetReport().GetHoldings()) > 0 {
+			fit = min(fit, limit/share)
+		}
+	}
+	return max(0, int(fit)-others)
+}
+
+// holdClean pins the last clean checkpoint, and those that records hold or notices name, before retention can collect them.
+func (co *Collector) holdClean() {
+	for id := co.cat.UnlistedPin(); id != 0; id = co.cat.UnlistedPin() {
+		co.term.Log(&pb.Entry{Op: &pb.Entry_Pin{Pin: id}})
+	}
+	for change := co.cat.PinLeft(co.copies.Whole); change != nil; change = co.cat.PinLeft(co.copies.Whole) {
+		co.term.Apply(change)
+	}
+	if change := co.cat.PinForeign(co.copies.Whole); change != nil {
+		co.term.Apply(change)
+	}
+	for change := co.cat.HoldClean(); change != nil; change = co.cat.HoldClean() {
+		co.term.Apply(change)
+	}
+	for change := co.cat.PinHeld(); change != nil; change = co.cat.PinHeld() {
+		co.term.Apply(change)
+	}
+}
+
+// Explain adds to info why k is kept, and what has gone wrong in it.
+func (co *Collector) Explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
+	info.KeptFor, info.BlowUps = co.kept.Why(k.Record.Id), co.cat.BlowUps(k.Record)
+	info.Owed = !k.Durable() && co.kept.Owes(k.Record.Id)
+}

@@ -1,0 +1,62 @@
+package collect
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/storejob"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+type sweepState struct {
+	sweeping, sweepDue bool
+	swept              time.Time
+	undeleted          []string // as of the last sweep
+	unswept            int      // collected checkpoints whose files may still be in the store
+}
+
+// StepSweep deletes from the store what its log has given up, if that is due.
+func (co *Collector) StepSweep() {
+	if co.sweeping || !co.sweepDue && co.term.Since(co.swept) <= timing.Sweep {
+		return
+	}
+	if leave, ok := co.Dispensable(directories{}); ok {
+		co.sweeping, co.sweepDue, co.swept = true, false, co.term.Now()
+		sweep := leave.sweep()
+		if co.cat.Flushed(co.cat.Version) {
+			sweep.Tombstoned = co.unswept
+		}
+		co.term.AskStore(sweep)
+	}
+}
+
+// SweepSoon takes in that the store log has a new entry.
+func (co *Collector) SweepSoon() { co.sweepDue = true }
+
+// SweepsBehind reports whether the store may still have several checkpoints that were collected.
+func (co *Collector) SweepsBehind() bool { return co.unswept > 1 }
+
+// NoteSwept takes in the end of a sweep, and reports whether it has freed any room.
+func (co *Collector) NoteSwept(job *storejob.Sweep, err error) bool {
+	var undeleted []string
+	if some, ok := errors.AsType[*ledger.Undeleted](err); ok {
+		undeleted, err = some.Dirs, nil
+		if !slices.Equal(undeleted, co.undeleted) {
+			co.term.Event(&pb.Event{Kind: "undeleted", Detail: some.Error()})
+		}
+	}
+	// A sweep that fails is tried again, but holds up no drain.
+	co.sweeping, co.sweepDue, co.unswept, co.undeleted = false, co.sweepDue || err != nil, co.unswept-job.Tombstoned, undeleted
+	gone := slices.DeleteFunc(slices.Clone(job.Stored.Tombstones), func(dir string) bool {
+		return !slices.Contains(co.cat.Next.Tombstones, dir) || slices.Contains(undeleted, dir)
+	})
+	if err != nil || len(gone) == 0 {
+		return false
+	}
+	co.term.Log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Swept_{Swept: &pb.Upkeep_Swept{Dirs: gone}}}))
+	return true
+}

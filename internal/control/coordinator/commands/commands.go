@@ -1,0 +1,291 @@
+// Package commands carries out operators' requests.
+package commands
+
+import (
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/inspect"
+	"halyard.example/kedge/internal/control/coordinator/restores"
+	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/control/coordinator/status"
+	"halyard.example/kedge/internal/control/coordinator/storework"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/coordinator/witness"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+)
+
+// poll returns a command's answer, or nil while it is not finished.
+type poll func() *pb.Answer
+
+type request struct {
+	id           uint64
+	command      *pb.Command
+	poll         poll
+	version      uint64 // must be confirmed before the answer goes out
+	asked        time.Time
+	draining     uint64
+	verification *inspect.Verification
+}
+
+// Desk has the requests that wait for their answers.
+type Desk struct {
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	copies    *copies.Copies
+	witness   *witness.Witness
+	runs      *runs.Runs
+	tasks     *tasks.Tasks
+	inspector *inspect.Inspector
+	work      *storework.Work
+	attempts  *attempts.Attempts
+	restores  *restores.Restores
+	collector *collect.Collector
+	reporter  *status.Reporter
+
+	requests   []*request
+	supervised time.Time // when a `kedge run` last asked for the status
+	haltUnixMs int64
+}
+
+// New returns the Desk of a new leader.
+func New(
+	tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks,
+	in *inspect.Inspector, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector, rp *status.Reporter,
+) *Desk {
+	return &Desk{
+		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi, runs: ru, tasks: ts,
+		inspector: in, work: wk, attempts: at, restores: rs, collector: co, reporter: rp,
+	}
+}
+
+// Take starts a request.
+func (d *Desk) Take(id uint64, command *pb.Command) {
+	d.requests = append(d.requests, &request{id: id, command: command})
+}
+
+// Cancel forgets a request.
+func (d *Desk) Cancel(id uint64) { d.dismiss(func(r *request) bool { return r.id == id }) }
+
+func (d *Desk) dismiss(over func(*request) bool) {
+	var open []*request
+	for _, r := range d.requests {
+		if over(r) {
+			d.inspector.Close(r.verification)
+		} else {
+			open = append(open, r)
+		}
+	}
+	d.requests = open
+}
+
+// Step moves the requests on, and returns the answers that are ready.
+func (d *Desk) Step() map[uint64]*pb.Answer {
+	answers := map[uint64]*pb.Answer{}
+	d.dismiss(func(r *request) bool {
+		answer := d.stepRequest(r)
+		if answer != nil {
+			answers[r.id] = answer
+		}
+		return answer != nil
+	})
+	return answers
+}
+
+// AnyRequest reports whether any request is open.
+func (d *Desk) AnyRequest() bool { return len(d.requests) > 0 }
+
+// DrainWishes returns the drains that requests wait for.
+func (d *Desk) DrainWishes() (wishes []storework.Wish) {
+	for _, r := range d.requests {
+		if r.draining != 0 {
+			wishes = append(wishes, storework.Wish{ID: r.draining, Wait: r.command.Wait})
+		}
+	}
+	return wishes
+}
+
+// fullStatus adds what only the requests know.
+func (d *Desk) fullStatus(brief bool) *pb.Status {
+	s := d.reporter.Status(brief)
+	s.HaltUnixMs = d.haltUnixMs
+	for _, r := range d.requests {
+		if v := r.verification; v != nil {
+			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.Bytes(), s.VerifyBytesDone+v.BytesDone()
+		}
+	}
+	return s
+}
+
+func (d *Desk) stepRequest(r *request) *pb.Answer {
+	r.asked = term.Earliest(r.asked, d.term.Now())
+	switch verb := r.command.Verb; {
+	case d.term.Config().Heir && !d.fleet.Gathered():
+		return nil // a status would show them as down
+	case verb == pb.Command_STATUS:
+		if r.command.Supervising {
+			d.supervised = d.term.Now()
+		}
+		return &pb.Answer{Status: d.fullStatus(r.command.Brief)}
+	case verb == pb.Command_GIVE_UP:
+		d.fleet.GiveUpNodes(r.command)
+		return &pb.Answer{}
+	case verb == pb.Command_RECOVER && !d.cat.Recalled:
+		d.fleet.StartRecovery()
+		d.term.StepAgain()
+		return nil
+	case !d.cat.Active && d.term.Since(d.term.Started()) > d.term.RestoreWait():
+		return failure(errcode.New(errcode.Unreachable, "the cluster cannot serve yet: %s", d.fleet.Blocker()))
+	case !d.cat.Recalled, d.fleet.Behind(), !d.fleet.Gathered() && verb != pb.Command_STAGE && verb != pb.Command_HALT:
+		return nil
+	case r.poll == nil && (d.runs.AwaitsJudgement(r.command.RunId) || verb == pb.Command_ROLLBACK && d.attempts.SavingPin(r.asked)):
+		return nil
+	}
+	if r.poll == nil {
+		// The barrier proves that this is still the leader, and the confirmation that its epoch stands.
+		d.term.Log(&pb.Entry{Op: &pb.Entry_Barrier{Barrier: true}})
+		var err error
+		if r.poll, err = d.start(r); err != nil {
+			r.poll = answer(failure(err))
+		}
+		d.witness.NeedConfirmation()
+		r.version = d.cat.Version
+		d.term.StepAgain()
+	}
+	if r.version > d.witness.Confirmed() {
+		return nil
+	}
+	return r.poll()
+}
+
+func failure(err error) *pb.Answer {
+	return &pb.Answer{Error: err.Error(), ErrorCode: int32(errcode.CodeOf(err))}
+}
+
+func answer(a *pb.Answer) poll { return func() *pb.Answer { return a } }
+
+func (d *Desk) start(r *request) (poll, error) {
+	command := r.command
+	switch command.Verb {
+	case pb.Command_LIST:
+		return func() *pb.Answer { return &pb.Answer{Checkpoints: d.reporter.List()} }, nil
+	case pb.Command_RECOVER:
+		return d.listOnceLookedAt(), nil
+	case pb.Command_PLAN_RESTORE:
+		plan, err := d.restores.Plan(command.AssumeDead)
+		return answer(&pb.Answer{Plan: plan}), err
+	case pb.Command_PIN, pb.Command_UNPIN, pb.Command_ROLLBACK, pb.Command_RESET, pb.Command_KEEP:
+		return d.change(command)
+	case pb.Command_DRAIN:
+		return d.drain(r), nil
+	case pb.Command_CLEAN:
+		return d.clean(r), nil
+	case pb.Command_VERIFY:
+		return d.verify(r)
+	case pb.Command_HALT:
+		return d.halt()
+	case pb.Command_STAGE:
+		return d.prefetch(command.Node, command.Ranks)
+	}
+	return nil, errcode.New(errcode.Invalid, "the leader does not know command %v; use the same release of kedge everywhere", command.Verb)
+}
+
+// onceStored answers, with checkpoint id if there is one, when the store log has everything so far.
+func (d *Desk) onceStored(id uint64) poll {
+	version := d.cat.Version
+	return func() *pb.Answer {
+		if !d.cat.Flushed(version) {
+			return nil
+		}
+		return d.describeOne(id)
+	}
+}
+
+func (d *Desk) describeOne(id uint64) *pb.Answer {
+	if info := d.reporter.Info(id, witness.Requester); info != nil {
+		return &pb.Answer{Checkpoints: []*pb.CheckpointInfo{info}}
+	}
+	return &pb.Answer{}
+}
+
+func (d *Desk) reach() catalog.Reach {
+	return catalog.Reach{Visible: d.witness.Visible, Whole: d.copies.Whole, Lost: d.copies.Lost, Asked: d.fleet.AskedRule()}
+}
+
+// change carries out a pin, an unpin, a rollback, a reset or a change of the rule.
+func (d *Desk) change(command *pb.Command) (poll, error) {
+	if command.RunId != "" && d.cat.Ended(command.RunId) && d.cat.RollbackOf(command) == 0 {
+		return nil, d.runs.Refusal(command.RunId, "", 0)
+	}
+	if err := d.cat.Undecided(d.copies.Whole); err != nil && command.RunId != "" && command.Verb == pb.Command_ROLLBACK {
+		return nil, err // a program cannot choose for the operator
+	}
+	change, err := d.cat.Decide(command, d.reach())
+	if err != nil {
+		return nil, err
+	}
+	if change.EndsRun {
+		d.runs.EndCurrent()
+	}
+	d.term.Apply(change)
+	if command.Verb == pb.Command_ROLLBACK {
+		return d.onceRolledBack(change.ID), nil
+	}
+	return d.onceStored(change.ID), nil
+}
+
+// supervisedFor is how long after its last question a `kedge run` counts as there.
+const supervisedFor = 10 * time.Second
+
+func (d *Desk) halt() (poll, error) {
+	switch {
+	case d.cat.Running() != nil && d.runs.ConnectedRanks() > 0:
+		d.term.Log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
+	case d.term.Since(d.supervised) < supervisedFor: // as between the runs of its script
+		d.haltUnixMs = d.term.Now().UnixMilli()
+	default:
+		return nil, errcode.New(errcode.Invalid, "no run is going on; `kedge drain --wait` makes the newest checkpoint durable")
+	}
+	d.term.Event(&pb.Event{Kind: "halt"})
+	return answer(&pb.Answer{}), nil
+}
+
+// prefetch has a spare fetch the shards that it is about to be given.
+func (d *Desk) prefetch(name string, spans []*pb.Span) (poll, error) {
+	n := d.fleet.Named(name)
+	if n == nil || !n.Live() {
+		return nil, errcode.New(errcode.Invalid, "node %q is not up", name)
+	}
+	if k, _ := d.cat.Choose(d.copies.Whole); k != nil {
+		owners, _ := ranks.Owners(k.Record.Bundles, k.Record.Size) // checked at the commit
+		for _, position := range restores.PositionsOf(owners, spans) {
+			d.tasks.Start(&tasks.Task{Kind: pb.Task_STAGE, Node: n, Checkpoint: k, Position: position, Ranks: spans})
+		}
+	}
+	return answer(&pb.Answer{}), nil
+}
+
+// listOnceLookedAt answers with the checkpoints, when the files of those that are durable so far have been looked for.
+func (d *Desk) listOnceLookedAt() poll {
+	asked, newest := d.term.Now(), d.cat.LastId
+	return func() *pb.Answer {
+		looked := true
+		for _, k := range d.cat.Checkpoints {
+			if k.Record.Id <= newest && catalog.Secure(k) && !d.work.LookedAt(k, asked) {
+				looked = false
+			}
+		}
+		if !looked && d.term.StoreError() == "" {
+			return nil
+		}
+		return &pb.Answer{Checkpoints: d.reporter.List()}
+	}
+}

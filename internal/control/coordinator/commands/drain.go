@@ -1,0 +1,175 @@
+package commands
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// drain answers with the newest checkpoint. If the command waits, that is once a look at the store has
+// shown it and every pin there, and the store has word of the pins that were missed, and what the rule is owed.
+func (d *Desk) drain(r *request) poll {
+	asked, askedID, lastID, drainNewest := d.term.Now(), d.cat.LastId, d.cat.LastId, d.drainNewest(r)
+	var pins, owed []uint64
+	return func() *pb.Answer {
+		answer := drainNewest()
+		if answer == nil || answer.Error != "" || !r.command.Wait {
+			return answer
+		}
+		// A job that goes on pinning must not keep the command waiting for ever.
+		if pins == nil || d.runs.ConnectedRanks() == 0 {
+			pins, owed, lastID = append([]uint64{}, d.cat.Next.Pins...), append(d.cat.Owed(d.copies.Whole), d.unlisted()...), d.cat.LastId
+		}
+		// A commit that waits for the store is neither saved nor skipped, however long the store takes.
+		if d.cat.RollingBack() || slices.ContainsFunc(d.cat.Checkpoints, func(k *pb.Checkpoint) bool {
+			return k.Record.Id <= lastID && k.ViaStore() && !d.witness.Visible(k) && d.cat.Drainable(k) && d.copies.Whole(k) && (k.Record.Id <= askedID || d.runs.ConnectedRanks() == 0)
+		}) {
+			return nil
+		}
+		newest := d.newestUpTo(lastID)
+		if len(answer.Checkpoints) > 0 {
+			switch drained := d.cat.Find(answer.Checkpoints[0].Id); {
+			case newest == nil, drained.Record.Id >= newest.Record.Id, d.copies.Whole(newest) && newest.Record.Id > askedID && d.runs.ConnectedRanks() > 0:
+				newest = drained
+			case d.copies.Whole(newest) && r.draining != 0: // it has come within reach during the drain of an older one
+				r.draining = 0
+				d.term.StepAgain()
+				return nil
+			}
+		}
+		stranded, coming := d.strandedPins(pins, asked)
+		var err error
+		switch fate := d.fateOf(newest, asked); {
+		case coming || fate == storeAwaits || d.attempts.MissesUntold() || slices.ContainsFunc(owed, d.onItsWay):
+			return nil
+		case len(stranded) > 0:
+			err = errcode.New(errcode.Lost, "pinned checkpoints %v are not in the store, and no whole copy of them is in reach; "+
+				"start agents on the nodes that saved them or put their files back, or give each up with `kedge unpin ID`", stranded)
+		case fate == storeLacks && newest != nil:
+			err = d.newestStranded(newest)
+		default:
+			return answer
+		}
+		refusal := failure(err)
+		refusal.Checkpoints = answer.Checkpoints
+		return refusal
+	}
+}
+
+// newestUpTo returns the last checkpoint up to id that the job has not left, whether or not it is whole.
+func (d *Desk) newestUpTo(id uint64) *pb.Checkpoint {
+	for _, k := range slices.Backward(d.cat.Checkpoints) {
+		if k.Record.Id <= id && !k.PassedOver && d.witness.Visible(k) {
+			return k
+		}
+	}
+	return nil
+}
+
+func (d *Desk) newestStranded(k *pb.Checkpoint) error {
+	holders := "the nodes that saved it"
+	if d.fleet.AnyAbsent() {
+		holders = fleet.Names(d.fleet.Absent())
+	}
+	return errcode.New(errcode.Unreachable, "checkpoint %d (step %d), the newest, is not in the store, and no whole copy of it is in reach; "+
+		"%s may hold the rest, so start agents there, or give it up with `kedge rollback ID` (see `kedge list`)", k.Record.Id, k.Record.Step, holders)
+}
+
+// fate is whether the store has a checkpoint.
+type fate int
+
+const (
+	storeHas fate = iota
+	storeAwaits
+	storeLacks
+)
+
+// fateOf judges k, which may be nil, for a command that was given at the time asked.
+func (d *Desk) fateOf(k *pb.Checkpoint, asked time.Time) fate {
+	switch {
+	case catalog.Secure(k) && d.work.LookedAt(k, asked) && !d.witness.AwaitsRecord(k.Record.Id) && !d.cat.AwaitsMendingEntry(k):
+		return storeHas
+	case k != nil && (d.copies.Whole(k) || d.inspector.Searching([]*pb.Checkpoint{k}, asked) || d.copies.Whole(k)):
+		return storeAwaits // the search may have found it at once
+	case !k.Lost() && d.fleet.AwaitsNodes() && !d.fleet.WaitedSince(asked):
+		return storeAwaits
+	}
+	return storeLacks
+}
+
+// unlisted returns the checkpoints that have a manifest, and so are owed no more, but that the store log has yet to list.
+func (d *Desk) unlisted() (ids []uint64) {
+	for _, k := range d.cat.Checkpoints {
+		if k.InStore() && !k.Durable() && !k.Lost() {
+			ids = append(ids, k.Record.Id)
+		}
+	}
+	return ids
+}
+
+// onItsWay reports whether an owed checkpoint has yet to become durable, and still can.
+func (d *Desk) onItsWay(id uint64) bool {
+	k := d.cat.Find(id)
+	return k.InStore() && !k.Durable() || d.cat.Drainable(k) && d.copies.Whole(k) && slices.Contains(d.cat.Owed(d.copies.Whole), id)
+}
+
+// strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.
+func (d *Desk) strandedPins(pins []uint64, asked time.Time) (stranded []uint64, coming bool) {
+	for _, id := range pins {
+		if !d.cat.Pinned(id) {
+			continue
+		}
+		switch k := d.cat.Find(id); d.fateOf(k, asked) {
+		case storeHas:
+		case storeLacks:
+			stranded = append(stranded, id)
+		case storeAwaits:
+			if coming = true; k != nil && d.copies.Whole(k) && !k.InStore() && !d.cat.Drainable(k) && d.runs.ConnectedRanks() == 0 {
+				d.runs.EndCurrent() // it had fallen back from the pin
+			}
+		}
+	}
+	slices.Sort(stranded)
+	return stranded, coming
+}
+
+// drainNewest makes the newest checkpoint durable, or a later one if the job goes on.
+func (d *Desk) drainNewest(r *request) poll {
+	asked := d.term.Now()
+	return func() *pb.Answer {
+		if r.draining == 0 && d.term.Still(d.attempts.Progress(), asked) < d.term.AttemptDeadline() && d.attempts.Finishing(asked) {
+			return nil
+		}
+		reconsidering := d.inspector.Reconsidering(asked)
+		k, passed := d.cat.Choose(d.copies.Whole)
+		if k == nil { // so that the operator can choose it with no agents running
+			k, _ = d.cat.Fork(d.copies.Whole)
+		}
+		switch {
+		case r.draining != 0 && k != nil && d.cat.Stored.Floor >= r.draining:
+			return d.describeOne(d.cat.Stored.Floor)
+		case reconsidering, len(passed) > 0 && d.fleet.WorthWaiting(passed[0], k, asked):
+			return nil
+		case k == nil && d.cat.Next.Job == "":
+			return failure(errcode.New(errcode.Invalid, "there is nothing to drain: the job has not saved a checkpoint"))
+		case k == nil:
+			return failure(d.restores.NothingToRestore(passed))
+		case k.Durable():
+			return d.describeOne(k.Record.Id)
+		}
+		if !k.InStore() && !d.cat.Drainable(k) && d.runs.ConnectedRanks() == 0 {
+			d.runs.EndCurrent()
+		}
+		if target := d.cat.Find(r.draining); target == nil || !target.InStore() && (!d.cat.Drainable(target) || !d.copies.Whole(target)) {
+			r.draining = k.Record.Id
+			d.term.StepAgain()
+		} else if !r.command.Wait {
+			return d.describeOne(r.draining)
+		}
+		return nil
+	}
+}

@@ -1,0 +1,34 @@
+package commands
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// verify first looks for what was lost, and then reads every copy of the rest.
+func (d *Desk) verify(r *request) (poll, error) {
+	id, asked := r.command.Id, d.term.Now()
+	if _, err := d.cat.Named(r.command, d.reach()); id != 0 && err != nil {
+		return nil, err
+	}
+	return func() *pb.Answer {
+		if r.verification == nil {
+			checkpoints := slices.DeleteFunc(slices.Clone(d.cat.Checkpoints), func(k *pb.Checkpoint) bool {
+				return !d.witness.Visible(k) || id != 0 && k.Record.Id != id
+			})
+			if d.inspector.Searching(checkpoints, asked) {
+				return nil
+			} else if d.cat.Find(id).Lost() {
+				return failure(errcode.New(errcode.Lost, "checkpoint %d is lost; `kedge list` shows the others", id))
+			}
+			r.verification = d.inspector.NewVerification(slices.DeleteFunc(checkpoints, (*pb.Checkpoint).Lost))
+		}
+		if !d.inspector.Step(r.verification) || slices.ContainsFunc(d.cat.Checkpoints, d.cat.AwaitsMendingEntry) {
+			return nil
+		}
+		all := slices.DeleteFunc(d.reporter.List(), func(info *pb.CheckpointInfo) bool { return id != 0 && info.Id != id })
+		return &pb.Answer{Findings: r.verification.Findings(), Checkpoints: all}
+	}, nil
+}

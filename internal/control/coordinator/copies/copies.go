@@ -1,0 +1,233 @@
+// Package copies knows who holds each bundle, which copies are damaged, and so whether a checkpoint is whole.
+package copies
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/roles"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Held is one live node's copy of a bundle.
+type Held struct {
+	Node *fleet.Node
+	*pb.Holding
+}
+
+// Place is where a copy of a bundle lies: on a node, or in the store if node is empty.
+type Place struct {
+	Bundle uint64
+	Node   string
+}
+
+// Copies is who has what, from the live nodes' own reports.
+type Copies struct {
+	cat   catalog.Catalog
+	term  *term.Term
+	fleet *fleet.Fleet
+	roles *roles.Roles
+
+	copies  map[uint64][]Held   // by bundle, in the order of the nodes' names
+	damaged map[Place]string    // on nodes; the catalog has the store's
+	flawed  time.Time           // when a bad file was last found in the store
+	rotten  map[uint64][]string // bundles of which no live node has a good copy, with the store's directories that have none
+
+	health       map[uint64]*Health    // by checkpoint
+	unreachable  int                   // saved checkpoints that are neither whole nor lost
+	surplusAt    map[Place]bool        // copies that are one too many
+	stale        bool                  // health is out of date
+	committed    map[uint64]*pb.Bundle // the bundles of all checkpoints; nil if they have changed
+	movedBundles map[uint64]bool       // since orders were last sent
+
+	local     map[uint64]bool // checkpoints whose copies stay on the nodes
+	needed    map[uint64]bool // their bundles
+	lacking   map[uint64]bool // bundles of lost checkpoints that stay even so, to mend the store from
+	neededFor int             // how many bundles those checkpoints had then
+}
+
+// New returns the Copies of a new leader.
+func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles) *Copies {
+	c := &Copies{cat: tm.Catalog(), term: tm, fleet: fl, roles: ro}
+	c.copies, c.damaged, c.rotten, c.movedBundles = map[uint64][]Held{}, map[Place]string{}, map[uint64][]string{}, map[uint64]bool{}
+	c.term.Watch(c.follow)
+	return c
+}
+
+// Flawed returns when a bad file was last found in the store.
+func (c *Copies) Flawed() time.Time { return c.flawed }
+
+func (c *Copies) AddCopies(n *fleet.Node, holdings []*pb.Holding) {
+	for _, h := range holdings {
+		list := c.copies[h.Bundle]
+		i, found := slices.BinarySearchFunc(list, n.Name(), func(h Held, name string) int { return strings.Compare(h.Node.Name(), name) })
+		if !found {
+			c.copies[h.Bundle] = slices.Insert(list, i, Held{n, h})
+			delete(c.rotten, h.Bundle)
+		}
+		if !found || list[i].Synced != h.Synced || list[i].Lent != h.Lent || !bytes.Equal(list[i].Root, h.Root) {
+			c.noteMoved(h.Bundle)
+		}
+		if found {
+			list[i].Holding = h
+		}
+	}
+}
+
+func (c *Copies) noteMoved(bundle uint64) {
+	if c.committed == nil || c.committed[bundle] != nil {
+		c.stale, c.movedBundles[bundle] = true, true
+	}
+}
+
+func (c *Copies) RemoveCopies(n *fleet.Node, holdings []*pb.Holding) {
+	for _, h := range holdings {
+		if rest := slices.DeleteFunc(c.copies[h.Bundle], func(h Held) bool { return h.Node == n }); len(rest) > 0 {
+			c.copies[h.Bundle] = rest
+		} else {
+			delete(c.copies, h.Bundle)
+		}
+		delete(c.damaged, Place{Bundle: h.Bundle, Node: n.Name()})
+		c.noteMoved(h.Bundle)
+	}
+}
+
+func (c *Copies) ReplaceCopies(n *fleet.Node, before, after []*pb.Holding) {
+	still := make(map[uint64]bool, len(after))
+	for _, h := range after {
+		still[h.Bundle] = true
+	}
+	c.RemoveCopies(n, slices.DeleteFunc(slices.Clone(before), func(h *pb.Holding) bool { return still[h.Bundle] }))
+	c.AddCopies(n, after)
+}
+
+// Holders returns the live copies of b, damaged or not.
+func (c *Copies) Holders(b *pb.Bundle) []Held {
+	all := c.copies[b.Id]
+	foreign := func(h Held) bool { return !bytes.Equal(h.Root, b.Root) }
+	if slices.ContainsFunc(all, foreign) {
+		return slices.DeleteFunc(slices.Clone(all), foreign)
+	}
+	return all
+}
+
+// redundant reports whether b has good copies in enough domains, one of them
+// synced unless every holder is diskless by its own setting.
+func (c *Copies) redundant(b *pb.Bundle) bool { return c.RedundantWith(b, nil, false) }
+
+// Safe reports whether a save may rest on the copies of a bundle from owner. If that has a disk, one must be synced, whoever holds them.
+func (c *Copies) Safe(owner *fleet.Node, b *pb.Bundle) bool {
+	return owner != nil && b != nil && c.RedundantWith(b, owner, false)
+}
+
+// RedundantWith is redundant, with or without the copies that are lent. The owner may be nil.
+func (c *Copies) RedundantWith(b *pb.Bundle, owner *fleet.Node, lent bool) bool {
+	domains := make([]string, 0, 4)
+	synced, disk := false, owner != nil && !owner.Hello().Diskless
+	for _, h := range c.Holders(b) {
+		if h.Lent && !lent || c.IsDamaged(b.Id, h.Node.Name()) {
+			continue
+		}
+		if !slices.Contains(domains, h.Node.Domain()) {
+			domains = append(domains, h.Node.Domain())
+		}
+		synced, disk = synced || h.Synced, disk || !h.Node.Hello().Diskless
+	}
+	return len(domains) >= c.fleet.CopiesWanted() && (synced || !disk)
+}
+
+func Written(k *pb.Checkpoint, position int) bool { return k.Dir != "" && k.Written[position] }
+
+// Source says where a bundle of k can be read.
+func (c *Copies) Source(k *pb.Checkpoint, position int) *pb.Source {
+	b := k.Record.Bundles[position]
+	source := &pb.Source{Bundle: b}
+	for _, h := range c.Holders(b) {
+		p := fleet.Peer(h.Node)
+		p.InMemory = h.InMemory
+		source.Holders = append(source.Holders, p)
+	}
+	if Written(k, position) {
+		source.StoreKey = ledger.BundleKey(k.Dir, position, b.Id)
+	}
+	return source
+}
+
+func PositionOf(k *pb.Checkpoint, bundle uint64) int {
+	return slices.IndexFunc(k.GetRecord().GetBundles(), func(b *pb.Bundle) bool { return b.Id == bundle })
+}
+
+// FindBundle returns the newest checkpoint that has the bundle and is not lost.
+func (c *Copies) FindBundle(bundle uint64) (*pb.Checkpoint, int) {
+	for _, k := range slices.Backward(c.cat.Checkpoints) {
+		if i := PositionOf(k, bundle); i >= 0 && !k.Lost() {
+			return k, i
+		}
+	}
+	return nil, 0
+}
+
+// follow takes in an entry that is about to be applied.
+func (c *Copies) follow(entry *pb.Entry) {
+	switch op := entry.Op.(type) {
+	case *pb.Entry_ResetJob:
+		c.KeepAll()
+		c.committed = nil
+	case *pb.Entry_Commit_, *pb.Entry_Adopt, *pb.Entry_Collect, *pb.Entry_Begin_, *pb.Entry_EndRun, *pb.Entry_Abandon_:
+		c.committed = nil
+	case *pb.Entry_Save, *pb.Entry_Manifest, *pb.Entry_Upkeep:
+		c.stale = true
+	case *pb.Entry_Drained_:
+		c.movedBundles[c.cat.Find(op.Drained.Id).Record.Bundles[op.Drained.Position].Id] = true
+		c.stale = c.stale || c.unreachable > 0
+	}
+}
+
+// Invalidate takes in a change to what counts as enough copies.
+func (c *Copies) Invalidate() { c.stale = true }
+
+// Of returns the live copies that have a bundle's ID.
+func (c *Copies) Of(bundle uint64) []Held { return c.copies[bundle] }
+
+// ForgetMoves is called once the nodes have their orders.
+func (c *Copies) ForgetMoves() { clear(c.movedBundles) }
+
+// Vouches reports whether n keeps k's record because it holds k's first bundle. An allocation
+// that has all of a checkpoint's data so has its record too, whichever nodes it lacks.
+func (c *Copies) Vouches(n *fleet.Node, k *pb.Checkpoint) bool {
+	return len(k.Record.Bundles) > 0 && slices.ContainsFunc(c.copies[k.Record.Bundles[0].Id], func(h Held) bool { return h.Node == n })
+}
+
+func (c *Copies) AnyCopy(k *pb.Checkpoint) bool {
+	return slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return len(c.Of(b.Id)) > 0 })
+}
+
+// SourceMoved reports whether orders say where to read a bundle that has since gained or lost a copy.
+func (c *Copies) SourceMoved(sent *pb.Down) bool {
+	if len(c.movedBundles) == 0 {
+		return false
+	}
+	moved := func(s *pb.Source) bool { return c.movedBundles[s.Bundle.Id] }
+	for _, run := range sent.GetOrders().GetRuns() {
+		for _, choice := range run.Choices {
+			if slices.ContainsFunc(choice.Sources, moved) || slices.ContainsFunc(choice.Route.GetSources(), moved) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(sent.GetOrders().GetTasks(), func(t *pb.Task) bool { return moved(t.Source) })
+}
+
+// PackedBytes is what a bundle takes in memory, or 0 if none of these copies says.
+func PackedBytes(copies []Held) (bytes int64) {
+	for _, h := range copies {
+		bytes = max(bytes, h.PackedBytes)
+	}
+	return bytes
+}

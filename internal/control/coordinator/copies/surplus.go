@@ -1,0 +1,59 @@
+package copies
+
+import (
+	"cmp"
+	"slices"
+
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// RankHolders names a bundle's holders for its record: the owner, then one from
+// each other domain with its own partners first, then those that a hedge added.
+func (c *Copies) RankHolders(owner *fleet.Node, b *pb.Bundle) []string {
+	holders := slices.Clone(c.Holders(b))
+	preference := func(h Held) uint { return uint(slices.Index(c.roles.Partners(owner), h.Node)) } // strangers last
+	slices.SortStableFunc(holders, func(x, y Held) int { return cmp.Compare(preference(x), preference(y)) })
+	first, domains := []string{owner.Name()}, []string{owner.Domain()}
+	var rest []string
+	for _, h := range holders {
+		if !slices.Contains(domains, h.Node.Domain()) {
+			first, domains = append(first, h.Node.Name()), append(domains, h.Node.Domain())
+		} else if h.Node != owner {
+			rest = append(rest, h.Node.Name())
+		}
+	}
+	return append(first, rest...)
+}
+
+// surplus reports whether n's copy of a committed bundle is one too many. Left
+// there, hedged copies fill a disk until no checkpoint fits that could free them.
+// The copies that stay are fixed by the record, so no two drops can cross.
+func (c *Copies) surplus(n *fleet.Node, b *pb.Bundle) bool {
+	copies := int(c.term.Settings().Copies)
+	if len(c.copies[b.GetId()]) <= copies || len(b.Holders) < copies || slices.Contains(b.Holders[:copies], n.Name()) {
+		return false
+	}
+	var staying []*fleet.Node
+	synced := false
+	for _, h := range c.Holders(b) {
+		settled := h.Synced || h.Node.Hello().Diskless
+		if settled && slices.Contains(b.Holders[:copies], h.Node.Name()) && !c.IsDamaged(b.Id, h.Node.Name()) {
+			staying, synced = append(staying, h.Node), synced || h.Synced
+		}
+	}
+	return fleet.CountDomains(staying) == copies && (synced || n.Hello().Diskless)
+}
+
+// IsSurplus reports whether n's copy was one too many at the last Survey.
+func (c *Copies) IsSurplus(n *fleet.Node, bundle uint64) bool {
+	return c.surplusAt[Place{Bundle: bundle, Node: n.Name()}]
+}
+
+// secondCopy reports whether n has in memory a copy of b that comes after another good one. The order is fixed, so no two drops can cross.
+func (c *Copies) secondCopy(n *fleet.Node, b *pb.Bundle) bool {
+	place := func(n *fleet.Node) uint { return uint(slices.Index(b.Holders, n.Name())) } // strangers last
+	return n.Hello().Diskless && slices.ContainsFunc(c.Holders(b), func(h Held) bool {
+		return cmp.Or(cmp.Compare(place(h.Node), place(n)), cmp.Compare(h.Node.Name(), n.Name())) < 0 && !h.Lent && !c.IsDamaged(b.Id, h.Node.Name())
+	})
+}

@@ -1,0 +1,90 @@
+package inspect
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/storejob"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// search reads again what made a checkpoint unusable, since a file that was missing may be
+// back. It reads no more than that: whoever then uses the checkpoint verifies the rest.
+type search struct {
+	Verification
+	started time.Time
+}
+
+func (s *search) over() bool { return len(s.queue) == 0 && s.running == 0 }
+
+// Reconsidering reports whether a round that was asked for at the given time
+// should wait, because a checkpoint newer than its choice may be whole again.
+func (in *Inspector) Reconsidering(asked time.Time) bool {
+	var newer []*pb.Checkpoint
+	for _, k := range slices.Backward(in.cat.Checkpoints) {
+		if !k.Saved() || k.PassedOver || k.Record.Id < in.cat.Next.Floor {
+			continue
+		} else if in.copies.Whole(k) {
+			break
+		}
+		newer = append(newer, k)
+	}
+	return in.Searching(newer, asked) && in.term.Since(asked) < in.term.RestoreWait()
+}
+
+// Searching has each of the checkpoints searched for once since the given time, and reports whether that goes on.
+func (in *Inspector) Searching(checkpoints []*pb.Checkpoint, since time.Time) (busy bool) {
+	for _, k := range checkpoints {
+		s := in.searches[k.Record.Id]
+		if s == nil || s.over() && s.started.Before(since) {
+			s = in.startSearch(k)
+			in.searches[k.Record.Id] = s
+		}
+		busy = busy || !s.over() || k.Health.Unsearched && !k.Lost()
+	}
+	return busy
+}
+
+func (in *Inspector) startSearch(k *pb.Checkpoint) *search {
+	s := &search{Verification{damaged: map[*pb.Finding]bool{}}, in.term.Now()}
+	for position, b := range k.Record.Bundles {
+		if k.Lost() && b.Id == k.Health.LostBundle || in.copies.IsRotten(k, position) || catalog.IsBad(k, position) && len(in.copies.Holders(b)) == 0 {
+			s.queue = append(s.queue, in.checksOf(k, position)...)
+		}
+	}
+	switch {
+	case catalog.Unread(k):
+		s.running++
+		in.term.AskStore(&storejob.ReadManifest{Entry: &pb.DurableEntry{Id: k.Record.Id, Dir: k.Dir}})
+	case k.Lost() && k.Health.LostBundle == 0 && in.copies.HealthOf(k).Unreachable() == 0:
+		in.copies.NoteFound(k.Record)
+	}
+	if len(s.queue) > 0 {
+		in.term.StepAgain()
+	}
+	return s
+}
+
+func (in *Inspector) FinishReread(job *storejob.ReadManifest) {
+	if s := in.searches[job.Entry.Id]; s != nil {
+		s.running--
+	}
+	if job.Record != nil && in.cat.Find(job.Entry.Id).Lost() {
+		in.term.Log(catalog.Mended(&pb.Upkeep_Files{Id: job.Entry.Id, Manifest: true}))
+		in.copies.NoteFound(job.Record)
+	}
+}
+
+func (in *Inspector) StepSearches() {
+	for _, k := range in.cat.Checkpoints {
+		if s := in.searches[k.Record.Id]; s != nil {
+			s.queue = slices.DeleteFunc(s.queue, func(k check) bool { return in.startCheck(&s.Verification, k) })
+		}
+	}
+	for id := range in.searches {
+		if in.cat.Find(id) == nil {
+			delete(in.searches, id)
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package inspect
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/storejob"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// check is one copy that `kedge verify` has yet to read.
+type check struct {
+	checkpoint *pb.Checkpoint
+	position   int
+	node       *fleet.Node // nil: the store
+	second     bool        // one node has failed to read the store's
+}
+
+// Verification reads every copy of some checkpoints, then waits for the damage to be mended.
+type Verification struct {
+	queue            []check
+	running          int
+	bytes, bytesDone int64
+	findings         []*pb.Finding
+	damaged          map[*pb.Finding]bool // as opposed to unread
+	quiet            time.Time            // since when nothing has been checked
+	unable           []*fleet.Node        // to read the store
+	mended           term.Motion
+	furthest         map[*pb.Finding]int64 // that a try at mending each has got
+}
+
+// Bytes returns how much there is to read.
+func (v *Verification) Bytes() int64 { return v.bytes }
+
+// BytesDone returns how much has been read.
+func (v *Verification) BytesDone() int64 { return v.bytesDone }
+
+// Findings returns what is wrong so far.
+func (v *Verification) Findings() []*pb.Finding { return v.findings }
+
+// checksOf returns a check for each copy of one of k's bundles.
+func (in *Inspector) checksOf(k *pb.Checkpoint, position int) (checks []check) {
+	for _, h := range in.copies.Holders(k.Record.Bundles[position]) {
+		checks = append(checks, check{checkpoint: k, position: position, node: h.Node})
+	}
+	if copies.Written(k, position) {
+		checks = append(checks, check{checkpoint: k, position: position})
+	}
+	return checks
+}
+
+// NewVerification starts to read every copy of some checkpoints. It must be closed.
+func (in *Inspector) NewVerification(checkpoints []*pb.Checkpoint) *Verification {
+	v := &Verification{damaged: map[*pb.Finding]bool{}, furthest: map[*pb.Finding]int64{}}
+	in.open = append(in.open, v)
+	in.mendFiles(v, &storejob.Mend{Stored: in.cat.Stored})
+	for _, k := range checkpoints {
+		if k.InStore() {
+			in.mendFiles(v, &storejob.Mend{Dir: k.Dir, Record: k.Record})
+		}
+		for position, b := range k.Record.Bundles {
+			checks := in.checksOf(k, position)
+			if v.queue = append(v.queue, checks...); len(checks) == 0 {
+				v.findings = append(v.findings, &pb.Finding{Id: k.Record.Id, Bundle: b.Id, Node: b.Holders[0], Detail: "no copy is in reach"})
+			}
+		}
+	}
+	for _, k := range v.queue {
+		v.bytes += k.checkpoint.Record.Bundles[k.position].Bytes
+	}
+	return v
+}
+
+// NewStoreVerification leaves out the nodes' copies.
+func (in *Inspector) NewStoreVerification(checkpoints []*pb.Checkpoint) *Verification {
+	v := in.NewVerification(checkpoints)
+	v.queue = slices.DeleteFunc(v.queue, func(k check) bool {
+		if k.node != nil {
+			v.bytes -= k.checkpoint.Record.Bundles[k.position].Bytes
+		}
+		return k.node != nil
+	})
+	return v
+}
+
+// mendFiles checks files that the leader can write again from its catalog.
+func (in *Inspector) mendFiles(v *Verification, job *storejob.Mend) {
+	v.running++
+	in.mendings[job] = v
+	in.term.AskStore(job)
+}
+
+func (in *Inspector) FinishMend(job *storejob.Mend, err error) {
+	v, id := in.mendings[job], job.Record.GetId()
+	delete(in.mendings, job)
+	v.running--
+	for _, key := range job.Mended {
+		if id == 0 || in.cat.Find(id) != nil {
+			v.findings = append(v.findings, &pb.Finding{Id: id, Detail: key + " was missing or damaged", Mended: true})
+		}
+	}
+	if err == nil && in.cat.Find(id).GetHealth().GetNoManifest() {
+		in.term.Log(catalog.Mended(&pb.Upkeep_Files{Id: id, Manifest: true}))
+	}
+	if err != nil {
+		v.findings = append(v.findings, &pb.Finding{Id: id, Detail: "it could not be read: " + err.Error()})
+	}
+}
+
+// creditMend tells the open verifications that a node has replaced its copy. That the leader
+// knows of no damage there proves nothing, since it forgets that when the node goes down.
+func (in *Inspector) creditMend(at copies.Place) {
+	for _, v := range in.open {
+		for f := range v.damaged {
+			f.Mended = f.Mended || at == copies.Place{Bundle: f.Bundle, Node: f.Node}
+		}
+	}
+}
+
+// Step reports whether v is over.
+func (in *Inspector) Step(v *Verification) bool {
+	v.queue = slices.DeleteFunc(v.queue, func(k check) bool { return in.startCheck(v, k) })
+	unmended := false
+	for f := range v.damaged {
+		k := in.cat.Find(f.Id)
+		if f.Node == "" {
+			f.Mended = !k.Lost() && !in.copies.IsDamaged(f.Bundle, "")
+		} else if in.copies.Retaining() && !in.copies.IsNeeded(f.Bundle) && !k.Lost() {
+			f.Mended = true // the copy goes anyway
+		}
+		unmended = unmended || !f.Mended && !k.Lost()
+	}
+	mending := false
+	for _, f := range v.findings {
+		for _, t := range in.tasks.All() {
+			if !t.Ended() && f.Bundle == t.Bundle().Id && (t.Kind == pb.Task_DRAIN && f.Node == "" || t.Kind == pb.Task_FETCH && f.Node == t.Node.Name()) {
+				mending = true
+				v.mended.Add(t.Done()-v.furthest[f], in.term.Now())
+				v.furthest[f] = max(v.furthest[f], t.Done())
+			}
+		}
+	}
+	if len(v.queue) > 0 || v.running > 0 {
+		return false
+	}
+	v.quiet = term.Earliest(v.quiet, in.term.Now())
+	return !unmended || !mending && in.term.Since(v.quiet) > 3*timing.TaskRetry || in.term.Still(v.mended, v.quiet) > in.term.AttemptDeadline()
+}
+
+// storeReader returns the node that reads the store's file for one of v's checks.
+func (in *Inspector) storeReader(v *Verification, k check) *fleet.Node {
+	able := in.fleet.Live()
+	if len(v.unable) > 0 {
+		able = slices.DeleteFunc(slices.Clone(in.fleet.Live()), func(n *fleet.Node) bool { return slices.Contains(v.unable, n) })
+	}
+	if len(able) == 0 {
+		able = in.fleet.Live()
+	}
+	if k.second { // a whole rack may have lost its mount
+		apart := slices.DeleteFunc(slices.Clone(able), func(n *fleet.Node) bool {
+			return slices.ContainsFunc(v.unable, func(u *fleet.Node) bool { return u.Domain() == n.Domain() })
+		})
+		if len(apart) > 0 {
+			able = apart
+		}
+	}
+	return able[k.position%len(able)]
+}
+
+// startCheck reports whether the check has left the queue.
+func (in *Inspector) startCheck(v *Verification, k check) bool {
+	b := k.checkpoint.Record.Bundles[k.position]
+	t := &tasks.Task{Kind: pb.Task_CHECK, Node: k.node, Checkpoint: k.checkpoint, Position: k.position}
+	finding := &pb.Finding{Id: k.checkpoint.Record.Id, Bundle: b.Id}
+	if k.node != nil {
+		if k.node.Live() && len(in.checksOf(k.checkpoint, k.position)) > 0 && !slices.ContainsFunc(in.copies.Of(b.Id), func(h copies.Held) bool { return h.Node == k.node }) {
+			v.bytesDone += b.Bytes // the node has given its copy up since the check was queued
+			return true
+		}
+		finding.Node = k.node.Name()
+	} else if !in.tasks.SlotFree(k.position) || len(in.fleet.Live()) == 0 {
+		return false
+	} else {
+		t.Kind, t.Node = pb.Task_CHECK_STORE, in.storeReader(v, k)
+	}
+	if t.Node.Live() && !in.tasks.Rested(t.Node, t.Kind, 1) {
+		return false
+	}
+	v.running++
+	t.Finish = func(report *pb.TaskReport) {
+		v.running, v.bytesDone = v.running-1, v.bytesDone+b.Bytes
+		collected := in.cat.Find(finding.Id) == nil || k.node != nil && !in.copies.IsNeeded(b.Id)
+		switch {
+		case collected:
+			return
+		case report != nil && report.Error == "":
+			in.copies.NoteVerified(k.checkpoint, k.position, k.node != nil)
+			return
+		case k.node == nil && !k.second && !report.GetCorrupt() && len(in.fleet.Live()) > 1:
+			// The fault may be the node's, as when it has lost its mount.
+			k.second, v.unable = true, append(v.unable, t.Node)
+			v.queue, v.bytesDone = append(v.queue, k), v.bytesDone-b.Bytes
+			in.term.StepAgain()
+			return
+		case k.checkpoint.Lost():
+			return // what it was lost for stays marked as bad
+		case report == nil:
+			finding.Detail = "it could not be read: " + t.Node.Name() + " went down"
+		case report.Corrupt:
+			finding.Detail, v.damaged[finding] = report.Error, true
+			if k.node != nil {
+				in.copies.NoteDamage(copies.Place{Bundle: b.Id, Node: finding.Node}, report.Error)
+			} else if in.copies.NoteFlaws(k.checkpoint, []uint32{uint32(k.position)}, false, report.Error); len(in.copies.Holders(b)) == 0 {
+				in.copies.NoteRotten(k.checkpoint, b.Id, t.Started())
+			}
+		default:
+			finding.Detail = "it could not be read: " + report.Error
+		}
+		v.findings = append(v.findings, finding)
+	}
+	in.tasks.Start(t)
+	return true
+}
+
+// Close takes in that nobody waits for v, which may be nil.
+func (in *Inspector) Close(v *Verification) {
+	in.open = slices.DeleteFunc(in.open, func(other *Verification) bool { return other == v })
+}

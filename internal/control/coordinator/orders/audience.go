@@ -1,0 +1,157 @@
+// Package orders works out what each node is told.
+package orders
+
+import (
+	"reflect"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/restores"
+	"halyard.example/kedge/internal/control/coordinator/roles"
+	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/coordinator/witness"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Down is a message for one session.
+type Down struct {
+	Session uint64
+	Message *pb.Down
+}
+
+// Sender works out the orders. A node's follow from its own affairs, which touch it, and from what all nodes
+// share. That is worked out at each step, and compared with the step before.
+type Sender struct {
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	roles     *roles.Roles
+	copies    *copies.Copies
+	witness   *witness.Witness
+	runs      *runs.Runs
+	tasks     *tasks.Tasks
+	attempts  *attempts.Attempts
+	restores  *restores.Restores
+	collector *collect.Collector
+
+	shared  *sharedOrders
+	grounds grounds
+}
+
+// New returns the Sender of a new leader.
+func New(
+	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *witness.Witness,
+	ru *runs.Runs, ts *tasks.Tasks, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector,
+) *Sender {
+	return &Sender{
+		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, witness: wi,
+		runs: ru, tasks: ts, attempts: at, restores: rs, collector: co,
+	}
+}
+
+// mail is what a node was last sent in its session.
+type mail struct{ sent *pb.Down }
+
+func mailOf(n *fleet.Node) *mail { return fleet.Notes[mail](n) }
+
+// StartAfresh takes in that n has a new session.
+func (se *Sender) StartAfresh(n *fleet.Node) { mailOf(n).sent = nil }
+
+// NoteReport takes in that n has reported.
+func (se *Sender) NoteReport(n *fleet.Node, now time.Time) {
+	if se.roles.IsKeeper(n) || mailOf(n).sent == nil || !midSave(n.Up().Report) {
+		n.Touch()
+	} else {
+		n.TouchBy(now.Add(se.fleet.Pace().Lag))
+	}
+}
+
+// grounds is what orders depend on, beyond sharedOrders. A commit that is not yet saved must
+// change neither: it frees nothing, and at scale a round of orders would delay its save.
+type grounds struct {
+	active bool
+	placed time.Time // of partners and keepers
+
+	// For sources in the store.
+	dirs map[string]bool // whether each has yet to be searched
+
+	// For keeping records.
+	lone int // commits whose records no node may have
+
+	// For refusals.
+	endedRuns []string
+
+	// For notices.
+	storedNotices, unstoredNotices int
+	noticesDue, gapsWait           bool
+
+	// For dropping copies and records.
+	dropping collect.Grounds
+}
+
+func (se *Sender) findGrounds() grounds {
+	g := grounds{
+		active: se.cat.Active, placed: se.roles.Placed(), endedRuns: append([]string(nil), se.cat.EndedRuns...),
+		storedNotices: len(se.cat.Stored.Gaps) + len(se.cat.Stored.PinnedCalls) + len(se.cat.Stored.MissedPins), unstoredNotices: se.cat.Unstored.Len(), noticesDue: !se.cat.Unwitnessed || se.witness.AskingNodes(), gapsWait: se.witness.GapsWait(),
+		dropping: se.collector.Review(),
+	}
+	g.dirs = map[string]bool{}
+	for _, k := range se.cat.Checkpoints {
+		if k.Dir != "" {
+			g.dirs[k.Dir] = k.Health.Unsearched
+		}
+		if k.Lone() && !k.Durable() {
+			g.lone++
+		}
+	}
+	return g
+}
+
+// Send sends each node whose orders may have changed its new ones, if they have.
+func (se *Sender) Send() (downs []Down) {
+	se.copies.Survey() // marks the nodes that have a surplus copy
+	shared, grounds := se.shareOrders(), se.findGrounds()
+	all := !shared.equal(se.shared) || !reflect.DeepEqual(grounds, se.grounds)
+	for _, n := range se.fleet.Live() {
+		if !all && !n.Touched(se.term.Now()) && !se.copies.SourceMoved(mailOf(n).sent) {
+			continue
+		}
+		n.Untouch()
+		if down := se.down(n, shared); !proto.Equal(down, mailOf(n).sent) {
+			mailOf(n).sent = down
+			downs = append(downs, Down{n.Session(), down})
+		}
+	}
+	se.shared, se.grounds = shared, grounds
+	se.copies.ForgetMoves()
+	return downs
+}
+
+// Untold returns a node whose orders are out of date for no reason, with what it should have. It is for
+// tests, and costs as much as telling every node.
+func (se *Sender) Untold() (name string, sent, due *pb.Down) {
+	if se.shared == nil || se.attempts.StoreBusy() {
+		return "", nil, nil
+	}
+	for _, n := range se.fleet.Live() {
+		if down := se.down(n, se.shared); !n.PutOff() && !proto.Equal(down, mailOf(n).sent) {
+			return n.Name(), mailOf(n).sent, down
+		}
+	}
+	return "", nil, nil
+}
+
+// midSave reports whether a node waits for nothing but an attempt's outcome, which all
+// nodes will be told. Working out its orders at once would only delay that outcome.
+func midSave(report *pb.Report) bool {
+	runs := report.GetRuns()
+	return len(runs) == 1 && runs[0].Number != 0 && len(runs[0].Attempts) > 0 && len(runs[0].Rounds) == 0
+}

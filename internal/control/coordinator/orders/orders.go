@@ -1,0 +1,158 @@
+package orders
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/witness"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// sharedOrders is what is the same for every node.
+type sharedOrders struct {
+	down *pb.Down
+	run  *pb.RunOrders // of the current run, if ranks may hear of it; its choices have no sources
+}
+
+func (s *sharedOrders) equal(other *sharedOrders) bool {
+	return other != nil && proto.Equal(s.down, other.down) && proto.Equal(s.run, other.run)
+}
+
+func (se *Sender) shareOrders() *sharedOrders {
+	orders := &pb.Orders{Copies: uint32(se.fleet.CopiesWanted()), IntervalMs: se.attempts.Interval().Milliseconds(), Keep: uint32(se.fleet.Keep())}
+	s := &sharedOrders{down: &pb.Down{Term: se.term.Config().Term, Voters: se.roles.VoterAddresses(), Orders: orders}}
+	if !se.cat.Active {
+		return s
+	}
+	saved := se.runs.SavedJob()
+	orders.Job, orders.Size, orders.Undescribed = saved.Job, saved.Size, saved.Undescribed
+	if se.fleet.Domains() > 1 || se.roles.OneDomain() {
+		orders.Domains = uint32(se.fleet.Domains())
+	}
+	if se.witness.Polled() != 0 {
+		s.down.Confirm = se.witness.Token(se.witness.Polled())
+	}
+	if se.cat.Run != nil {
+		s.down.Fence = se.cat.Next.Run
+	}
+	if run := se.cat.Running(); run != nil {
+		if s.run, s.down.Lineage = se.shareRun(run); !se.witness.RunConfirmed() {
+			s.run = nil
+		}
+	}
+	return s
+}
+
+func (se *Sender) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
+	unsaved := se.witness.FirstUnsavedSeq()
+	orders := &pb.RunOrders{Id: run.Id, Number: run.Number, SettledSeq: min(run.SettledSeq, unsaved-1), Stop: run.Stop}
+	orders.OwedPins, orders.UnrecordedPins = se.attempts.OwedPins(attempts.DebtOnNodes, attempts.DebtStored), se.attempts.OwedPins(attempts.DebtOnNodes)
+	lineage := &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq, Continues: run.Continues, Stop: run.Stop}
+	for _, o := range run.Outcomes {
+		if o.Id != 0 {
+			leave, ok := se.witness.Reportable(o.Id, witness.Ranks)
+			if !ok || o.Seq >= unsaved { // ranks hear of their calls in order
+				continue
+			}
+			lineage.SavedSince = o.Seq > catalog.CallsBefore(run.Verdict.GetRound())
+			k := se.cat.Find(o.Id)
+			durable := catalog.Secure(k) && !se.cat.AwaitsMendingEntry(k) || k == nil && o.Id == se.cat.Stored.Floor
+			o = leave.Outcome(o)
+			o.Durable, o.Gone = durable, !durable && (k == nil || se.copies.Lost(k) || k.PassedOver)
+		}
+		orders.Outcomes = append(orders.Outcomes, o)
+	}
+	for _, r := range run.Rounds {
+		if leave, ok := se.witness.Reportable(r.Choice.Id, witness.Readers); ok && r.Version <= se.witness.Confirmed() && se.cat.JobStored() {
+			orders.Choices = append(orders.Choices, leave.Choice(r.Choice))
+		}
+	}
+	return orders, lineage
+}
+
+func (se *Sender) down(n *fleet.Node, shared *sharedOrders) *pb.Down {
+	all, each := shared.down, shared.down.Orders
+	orders := &pb.Orders{
+		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains,
+		DamageSeen: se.copies.DamageSeen(n), StoreGranted: se.tasks.IsGranted(n), Neighbors: se.roles.Neighbors(n),
+	}
+	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
+	for _, p := range se.roles.Partners(n) {
+		if p.Live() {
+			orders.Partners = append(orders.Partners, fleet.Receiver(p))
+		}
+	}
+	if !se.cat.Active {
+		return down
+	}
+	down.Notices = se.witness.NoticesFor(n)
+	for _, r := range n.Up().Report.GetRuns() {
+		if o := se.runOrders(n, r, shared); o != nil {
+			orders.Runs = append(orders.Runs, o)
+		}
+	}
+	for _, h := range n.Up().Report.GetHoldings() {
+		if leave, ok := se.collector.Dispensable(collect.Copy{Node: n, Holding: h}); ok {
+			leave.Order(down)
+		} else if leave, ok := se.collector.Dispensable(collect.Cached{Holding: h}); ok {
+			leave.Order(down)
+		} else if n.Hello().Diskless && se.collector.Lasts(h) {
+			orders.Lasting = append(orders.Lasting, h.Bundle)
+		}
+	}
+	for _, t := range se.tasks.Of(n) {
+		orders.Tasks = append(orders.Tasks, se.tasks.Order(t))
+	}
+	se.recordOrders(n, down)
+	return down
+}
+
+func (se *Sender) runOrders(n *fleet.Node, r *pb.RunReport, shared *sharedOrders) *pb.RunOrders {
+	run := se.cat.Running()
+	var refusal error
+	if run.GetId() != r.Id {
+		refusal = se.runs.Refusal(r.Id, r.Job, r.Size)
+	} else if se.runs.ReusesID(r) {
+		refusal = errcode.New(errcode.Invalid, "run ID %q has saved in an earlier launch: give each launch its own", r.Id)
+	}
+	if refusal != nil {
+		return &pb.RunOrders{Id: r.Id, Refused: refusal.Error(), RefusedCode: int32(errcode.CodeOf(refusal))}
+	}
+	if shared.run.GetId() != r.Id {
+		return nil
+	}
+	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.run.Outcomes, SettledSeq: shared.run.SettledSeq, Stop: run.Stop}
+	o.Vouched, o.VouchedByStore = se.runs.VouchedFor(n)
+	o.OwedPins, o.UnrecordedPins = shared.run.OwedPins, shared.run.UnrecordedPins
+	for _, round := range r.Rounds {
+		if choice := se.restores.ChoiceFor(n, shared.run.Choices, round.Round, r.Ranks); choice != nil {
+			o.Choices = append(o.Choices, choice)
+		} else if r.Number != 0 && r.Number != run.Number {
+			return nil // the new number must come with the end of the rounds begun under the old one
+		}
+	}
+	return o
+}
+
+// recordOrders has keepers hold the records of the checkpoints that are on the nodes.
+func (se *Sender) recordOrders(n *fleet.Node, down *pb.Down) {
+	if se.fleet.Behind() {
+		return
+	}
+	for _, id := range n.Up().Records {
+		if leave, ok := se.collector.Dispensable(collect.Record{Node: n, ID: id}); ok {
+			leave.Order(down)
+		}
+	}
+	for _, k := range se.cat.Checkpoints {
+		if se.witness.ShouldKeep(n, k) && !slices.Contains(n.Up().Records, k.Record.Id) {
+			down.Keep = append(down.Keep, k.Record)
+		}
+	}
+}

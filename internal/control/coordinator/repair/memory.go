@@ -1,0 +1,37 @@
+package repair
+
+import (
+	"cmp"
+
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/diskless"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// vacancies returns the room that the diskless nodes have for more copies of k.
+func (re *Repairer) vacancies(k *pb.Checkpoint) diskless.Vacancies[*fleet.Node] {
+	var all []diskless.Vacancy[*fleet.Node]
+	for _, n := range re.fleet.Live() {
+		if !n.Hello().Diskless {
+			continue
+		}
+		var held int64
+		for _, h := range n.Up().GetReport().GetHoldings() {
+			held += h.PackedBytes
+		}
+		all = append(all, diskless.Vacancy[*fleet.Node]{Node: n, Bytes: diskless.Vacant(n.MemoryRoom(), held, k.Record.Bundles[0].Bytes)}) // the first is the largest
+	}
+	return diskless.Sorted(all)
+}
+
+// holderInMemory returns a rested node with room for b, in a domain that lacks it. A kept checkpoint's second copy goes before a thinned one's only copy.
+func (re *Repairer) holderInMemory(b *pb.Bundle, vacancies diskless.Vacancies[*fleet.Node]) *fleet.Node {
+	holders := re.copies.Holders(b)
+	n, full := vacancies.Take(cmp.Or(copies.PackedBytes(holders), b.Bytes),
+		func(n *fleet.Node) bool { return !re.domainHas(n, b, holders) }, func(n *fleet.Node) bool { return re.tasks.Rested(n, pb.Task_FETCH, 1) })
+	if full && re.fleet.Domains() > 1 {
+		re.work.GiveUpThinned()
+	}
+	return n
+}

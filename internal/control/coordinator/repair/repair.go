@@ -1,0 +1,151 @@
+// Package repair brings the checkpoints that stay on the nodes back to enough good copies.
+package repair
+
+import (
+	"slices"
+	"sync"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/inspect"
+	"halyard.example/kedge/internal/control/coordinator/restores"
+	"halyard.example/kedge/internal/control/coordinator/roles"
+	"halyard.example/kedge/internal/control/coordinator/storework"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/diskless"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Repairer has no state of its own.
+type Repairer struct {
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	roles     *roles.Roles
+	copies    *copies.Copies
+	tasks     *tasks.Tasks
+	inspector *inspect.Inspector
+	work      *storework.Work
+	attempts  *attempts.Attempts
+	restores  *restores.Restores
+	collector *collect.Collector
+}
+
+// New returns the Repairer of a new leader.
+func New(
+	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, ts *tasks.Tasks,
+	in *inspect.Inspector, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector,
+) *Repairer {
+	return &Repairer{
+		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, tasks: ts,
+		inspector: in, work: wk, attempts: at, restores: rs, collector: co,
+	}
+}
+
+// Step mends damaged copies, and brings the retained checkpoints, newest
+// first, back to enough domains. It leaves the network to a restore or a save,
+// and gives nodes that have just dropped out a moment to return.
+func (re *Repairer) Step() {
+	busy := map[uint64]bool{}
+	for _, t := range re.tasks.All() {
+		if t.Repairs && t.Done() < t.Bundle().Bytes/5 && re.attempts.SaveGoesBefore(t.Checkpoint) {
+			re.tasks.End(t, nil)
+		}
+		if !t.Ended() && (t.Kind == pb.Task_FETCH || t.Kind == pb.Task_DRAIN && copies.Written(t.Checkpoint, t.Position)) {
+			busy[t.Bundle().Id] = true
+		}
+	}
+	re.mend(busy)
+	re.syncStranded(busy)
+	re.inspector.StepSearches()
+	if re.restores.UnderWay() || re.term.Since(re.term.Started()) < re.fleet.ReconnectTime() || re.term.Since(re.fleet.LastLoss()) < re.fleet.ReconnectTime() {
+		return
+	}
+	for _, k := range slices.Backward(re.cat.Checkpoints) {
+		if !k.Saved() || !re.copies.IsLocal(k.Record.Id) || re.copies.Lost(k) || re.collector.BeyondRepair(k) || re.attempts.SaveGoesBefore(k) {
+			continue
+		}
+		vacancies := sync.OnceValue(func() diskless.Vacancies[*fleet.Node] { return re.vacancies(k) })
+		for _, position := range re.copies.HealthOf(k).Short() {
+			b := k.Record.Bundles[position]
+			if busy[b.Id] {
+				continue
+			}
+			if n := re.newHolder(b, vacancies); n != nil {
+				busy[b.Id] = true
+				re.inspector.Fetch(n, k, position).Repairs = true
+			}
+		}
+	}
+}
+
+// syncStranded has partners try their disks again for the lent copies of a commit that waits for the store, which may take far longer. An owner tries by itself.
+func (re *Repairer) syncStranded(busy map[uint64]bool) {
+	for _, k := range re.cat.Checkpoints {
+		if !re.attempts.Stranded(k) {
+			continue
+		}
+		for position, b := range k.Record.Bundles {
+			for _, h := range re.copies.Holders(b) {
+				if h.Lent && h.Node.Name() != b.Holders[0] && !busy[b.Id] && re.tasks.Rested(h.Node, pb.Task_FETCH, 1) {
+					busy[b.Id] = true
+					re.inspector.Fetch(h.Node, k, position)
+				}
+			}
+		}
+	}
+}
+
+// newHolder returns a rested partner of a holder, in a domain that lacks b. Going
+// by partners spreads the repair as evenly as the saves. A diskless partner seldom has the room, so there any node may take it.
+func (re *Repairer) newHolder(b *pb.Bundle, vacancies func() diskless.Vacancies[*fleet.Node]) *fleet.Node {
+	holders := re.copies.Holders(b)
+	var best *fleet.Node
+	for _, h := range holders {
+		for _, n := range re.roles.Partners(h.Node) {
+			if !re.domainHas(n, b, holders) && n.Live() && re.term.Since(n.LastFailure()) > timing.TaskRetry && (best == nil || !fleet.Roomy(best, b) && fleet.Roomy(n, b)) {
+				best = n
+			}
+		}
+	}
+	if best != nil && best.MemoryRoom() > 0 {
+		return re.holderInMemory(b, vacancies())
+	} else if best != nil && re.tasks.Rested(best, pb.Task_FETCH, 1) {
+		return best
+	} else if best != nil {
+		return nil
+	}
+	// Every domain in reach has a copy, so what is missing is a synced one.
+	for _, h := range holders {
+		if !h.Synced && !h.Node.Hello().Diskless && !h.Node.DiskTrouble() && re.tasks.Rested(h.Node, pb.Task_FETCH, 1) {
+			return h.Node
+		}
+	}
+	return nil
+}
+
+// domainHas reports whether a copy of b on n would add nothing to those of its holders.
+func (re *Repairer) domainHas(n *fleet.Node, b *pb.Bundle, holders []copies.Held) bool {
+	return slices.ContainsFunc(holders, func(h copies.Held) bool {
+		return h.Node.Domain() == n.Domain() && (h.Node == n || !h.Lent) && !re.copies.IsDamaged(b.Id, h.Node.Name())
+	})
+}
+
+// mend replaces the nodes' damaged copies.
+func (re *Repairer) mend(busy map[uint64]bool) {
+	for _, at := range re.copies.DamagedCopies() {
+		k, position := re.copies.FindBundle(at.Bundle)
+		switch n := re.fleet.Named(at.Node); {
+		case k == nil || n == nil || !n.Live() || !re.copies.IsNeeded(at.Bundle):
+			re.copies.DismissDamage(at)
+		case !busy[at.Bundle] && !re.copies.IsRotten(k, position) && re.tasks.Rested(n, pb.Task_FETCH, 1):
+			busy[at.Bundle] = true
+			re.inspector.Fetch(n, k, position)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package roles
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/placement"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Seat takes in who votes, the leader first, and reports whether that is a change.
+func (ro *Roles) Seat(voters []*pb.Voter) bool {
+	if slices.Equal(ro.voters, voters) {
+		return false
+	}
+	ro.voters, ro.wantedVoters = voters, nil
+	return true
+}
+
+// AvoidRun has the voters keep off a run's nodes, and reports whether that is a change.
+func (ro *Roles) AvoidRun(number uint64) bool {
+	if ro.placedFor == number {
+		return false
+	}
+	ro.placedFor, ro.wantedVoters = number, nil
+	return true
+}
+
+// VoterCount is the size of the Raft group. With three domains or more, it outlives any one.
+func VoterCount(nodes, domains int) int {
+	switch {
+	case nodes >= 5 && domains >= 3:
+		return 5
+	case nodes >= 3:
+		return 3
+	}
+	return 1
+}
+
+// WantedVoters returns who should vote, or nil while that is not yet clear.
+func (ro *Roles) WantedVoters() []*pb.Voter {
+	self := ro.fleet.Self()
+	returning := slices.ContainsFunc(ro.voters, func(v *pb.Voter) bool { return !ro.Seated(v) })
+	if ro.wantedVoters != nil || self == nil || !self.Live() || returning && !ro.fleet.Gathered() {
+		return ro.wantedVoters
+	}
+	var current []string
+	for _, v := range ro.voters {
+		if ro.Seated(v) {
+			current = append(current, v.Name)
+		}
+	}
+	chosen := ro.lookup(placement.Voters(ro.describeWork(), current, VoterCount(len(ro.fleet.Live()), ro.fleet.Domains())))
+	if !slices.Contains(chosen, self) {
+		chosen[max(0, slices.IndexFunc(chosen, func(n *fleet.Node) bool { return n.Domain() == self.Domain() }))] = self
+	}
+	for _, n := range chosen {
+		ro.wantedVoters = append(ro.wantedVoters, &pb.Voter{Name: n.Name(), Incarnation: n.Hello().Incarnation, Address: n.Hello().ControlAddress})
+	}
+	return ro.wantedVoters
+}
+
+// Seated reports whether a voter's process is connected.
+func (ro *Roles) Seated(v *pb.Voter) bool {
+	n := ro.fleet.Named(v.Name)
+	return n != nil && n.Live() && n.Hello().Incarnation == v.Incarnation
+}
+
+func (ro *Roles) VoterAddresses() []string {
+	var addresses []string
+	for _, v := range ro.voters {
+		addresses = append(addresses, v.Address)
+	}
+	return addresses
+}
+
+// describeWork is describe for the choice of voters. It shows where the ranks are only
+// once they are steady, or the voters would flee from each node as its ranks start.
+func (ro *Roles) describeWork() []placement.Node {
+	nodes := ro.describe(ro.fleet.Live())
+	run := ro.cat.Running()
+	for i, n := range ro.fleet.Live() {
+		if nodes[i].Bytes = 0; run != nil && run.Number == ro.placedFor {
+			nodes[i].Bytes = int64(n.Run(run.Id).GetConnected())
+		}
+	}
+	return nodes
+}

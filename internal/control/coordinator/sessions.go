@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"time"
+
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Connect starts a node's session, and ends any earlier one. Sessions are
+// numbered from 1. The node's copies count only from its new report on.
+func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
+	n, restarted := c.fleet.Greet(first.Hello)
+	c.Disconnect(n.Session(), now)
+	if restarted {
+		c.copies.NoteRestarted(n)
+	}
+	c.fleet.Connect(n, session, first, now)
+	c.sender.StartAfresh(n)
+	c.copies.AddCopies(n, first.Report.GetHoldings())
+	c.takeReport(n, first, now)
+}
+
+// Report replaces what is known of a session's node.
+func (c *Coordinator) Report(session uint64, up *pb.Up, now time.Time) {
+	if n := c.fleet.InSession(session); n != nil {
+		c.copies.ReplaceCopies(n, n.Up().Report.GetHoldings(), up.Report.GetHoldings())
+		c.takeReport(n, up, now)
+	}
+}
+
+func (c *Coordinator) takeReport(n *fleet.Node, up *pb.Up, now time.Time) {
+	if last := n.Up(); last != nil {
+		c.tasks.CountStoreUse(n, last.Report.GetUsage(), up.Report.GetUsage())
+		if up.Report.GetUsage().GetRefusals() > last.Report.GetUsage().GetRefusals() {
+			c.collector.NoteRefusal(n, up.Report, now)
+		}
+	}
+	before, troubled := n.StateBytes(), n.DiskTrouble()
+	n.Hear(up, now)
+	c.sender.NoteReport(n, now)
+	if after := n.StateBytes(); after > 2*before || before > 2*after || troubled != n.DiskTrouble() {
+		c.roles.PlaceAgain()
+	}
+}
+
+// Disconnect ends a session.
+func (c *Coordinator) Disconnect(session uint64, now time.Time) {
+	if n := c.fleet.InSession(session); n != nil {
+		c.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
+		c.fleet.Disconnect(n, now)
+		c.tasks.Orphan(n)
+	}
+}
+
+// SetVoters tells the coordinator who votes, the leader first.
+func (c *Coordinator) SetVoters(voters []*pb.Voter) {
+	if c.roles.Seat(voters) {
+		c.storeLog.RenewNow()
+	}
+}
+
+// WantedVoters returns who should vote, or nil while that is not yet clear.
+func (c *Coordinator) WantedVoters() []*pb.Voter { return c.roles.WantedVoters() }

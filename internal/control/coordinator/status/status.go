@@ -1,0 +1,209 @@
+// Package status describes the cluster and its checkpoints for operators.
+package status
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/restores"
+	"halyard.example/kedge/internal/control/coordinator/roles"
+	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/control/coordinator/storework"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/coordinator/witness"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Reporter has no state of its own.
+type Reporter struct {
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	roles     *roles.Roles
+	copies    *copies.Copies
+	witness   *witness.Witness
+	runs      *runs.Runs
+	work      *storework.Work
+	attempts  *attempts.Attempts
+	restores  *restores.Restores
+	collector *collect.Collector
+}
+
+// New returns the Reporter of a new leader.
+func New(
+	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *witness.Witness,
+	ru *runs.Runs, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector,
+) *Reporter {
+	return &Reporter{
+		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, witness: wi,
+		runs: ru, work: wk, attempts: at, restores: rs, collector: co,
+	}
+}
+
+func (rp *Reporter) List() []*pb.CheckpointInfo {
+	var infos []*pb.CheckpointInfo
+	for _, k := range rp.cat.Checkpoints {
+		if info := rp.Info(k.Record.Id, witness.Operators); info != nil {
+			infos = append(infos, info)
+		}
+	}
+	// A pin that no record matches must be seen, because `kedge drain --wait` fails until it is unpinned.
+	for _, id := range rp.cat.Next.Pins {
+		if rp.cat.Recalled && rp.cat.Find(id) == nil {
+			infos = append(infos, &pb.CheckpointInfo{Id: id, State: "lost", Pinned: true, PinNote: catalog.PinNote(rp.cat.Next, id)})
+		}
+	}
+	slices.SortStableFunc(infos, func(a, b *pb.CheckpointInfo) int { return cmp.Compare(a.Id, b.Id) })
+	return infos
+}
+
+// Info describes checkpoint id, or returns nil if the audience may not hear of it yet.
+func (rp *Reporter) Info(id uint64, to witness.Audience) *pb.CheckpointInfo {
+	leave, ok := rp.witness.Reportable(id, to)
+	if !ok {
+		return nil
+	}
+	k := rp.cat.Find(id)
+	r, h := k.Record, rp.copies.HealthOf(k)
+	info := &pb.CheckpointInfo{
+		Id: r.Id, Step: r.Step, State: leave.State(rp.copies.Lost(k)), Pinned: rp.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,
+		Label: r.Label, PinNote: catalog.PinNote(rp.cat.Next, r.Id), Job: r.Job, Size: r.Size, Bytes: h.Bytes(), StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
+		Bundles: uint32(len(r.Bundles)), BundlesUnreachable: uint32(h.Unreachable()), ClockMs: r.ClockMs, Versions: r.Versions,
+	}
+	if rp.copies.IsLocal(r.Id) {
+		info.BundlesShort = uint32(len(h.Short()))
+	}
+	rp.collector.Explain(k, info)
+	return info
+}
+
+func (rp *Reporter) Status(brief bool) *pb.Status {
+	s := &pb.Status{
+		Epoch: rp.cat.Epoch(), EpochNonce: rp.cat.Stored.Nonce, Leader: rp.term.Config().Hello.Name, NowUnixMs: rp.term.Now().UnixMilli(), Waiting: rp.fleet.Blocker(),
+		StoreError: cmp.Or(rp.term.StoreError(), rp.work.DrainError()), PatrolWaitMs: rp.work.PatrolWait().Milliseconds(), Job: rp.cat.Next.Job, Checkpoints: rp.List(),
+		Run: rp.runStatus(), Drain: rp.work.DrainStatus(), Totals: proto.CloneOf(rp.cat.Totals), Settings: rp.term.Settings(), IntervalMs: rp.attempts.Interval().Milliseconds(),
+	}
+	s.TooFewNodes = rp.fleet.Blocker() != ""
+	if s.Waiting == "" && !rp.cat.Recalled {
+		s.Waiting = "giving " + rp.fleet.AwaitedNames() + " time to return with their checkpoints"
+	}
+	s.Gathering, s.FirstSave, s.RollingBack = !rp.fleet.Gathered(), s.Job != "" && !rp.cat.JobStored(), rp.cat.RollingBack()
+	if s.Waiting == "" && rp.fleet.Behind() {
+		s.Waiting = "starting again, since the nodes know of later epochs than the store does"
+	}
+	s.Fork, s.MemoryNote, s.MemoryMode = rp.restores.Fork(), rp.attempts.MemoryNote(), uint32(rp.attempts.MemoryMode())
+	s.UnansweredMs = rp.term.Since(cmp.Or(rp.fleet.Unanswered(), rp.term.Now())).Milliseconds()
+	// The floor rises with a manifest, a moment before its checkpoint is durable.
+	s.Floor, s.EventsAfter, s.Refusal = min(rp.cat.Next.Floor, rp.cat.Stored.Floor), rp.cat.EventsAfter, rp.refusedRun()
+	for _, n := range rp.fleet.Live() {
+		for _, r := range n.Up().GetReport().GetRuns() {
+			if r.Active && r.Id != rp.cat.Run.GetId() && !rp.cat.Ended(r.Id) {
+				s.RanksWaiting += r.Connected
+			}
+		}
+	}
+	s.Outputs = rp.runs.NewestSaved().GetAtlas().GetOutputs()
+	s.MissedPins, s.FencedRuns = rp.attempts.MissedPins(), rp.runs.FencedRuns()
+	if !brief {
+		s.Events = slices.Clone(rp.cat.Events)
+	}
+	for _, n := range slices.Concat(rp.fleet.All(), rp.fleet.Departed()) {
+		s.Nodes = append(s.Nodes, rp.nodeStatus(n))
+	}
+	return s
+}
+
+// refusedRun says why ranks that are connected can save nothing. Those of a
+// replaced run do not matter while the current one goes on.
+func (rp *Reporter) refusedRun() string {
+	if rp.cat.Running() != nil && rp.runs.ConnectedRanks() > 0 {
+		return ""
+	}
+	leaving := rp.justReplaced()
+	for _, n := range rp.fleet.Live() {
+		for _, r := range n.Up().GetReport().GetRuns() {
+			if r.Connected == 0 {
+				continue
+			}
+			if err := rp.runs.Refusal(r.Id, r.Job, r.Size); err != nil && (errcode.CodeOf(err) != errcode.Replaced || !leaving) {
+				return err.Error()
+			}
+		}
+	}
+	return ""
+}
+
+// justReplaced reports whether the ranks of a run that was ended may still be on their way out.
+func (rp *Reporter) justReplaced() bool {
+	return slices.ContainsFunc(rp.cat.Events, func(e *pb.Event) bool {
+		return rp.term.Since(time.UnixMilli(e.UnixMs)) < timing.Handover && slices.Contains([]string{"epoch", "run", "rollback", "reset"}, e.Kind)
+	})
+}
+
+func (rp *Reporter) nodeStatus(n *fleet.Node) *pb.NodeStatus {
+	s := &pb.NodeStatus{
+		Hello: n.Hello(), Up: n.Live(), Usage: n.Up().GetReport().GetUsage(), Late: n.Lateness(), Misfit: n.Up().GetReport().GetMisfit(),
+		LastCall: n.Up().GetReport().GetLastCall(), DiskTrouble: n.Up().GetReport().GetDiskTrouble(), Signals: n.Up().GetReport().GetSignals(),
+		Voter: slices.ContainsFunc(rp.roles.Voters(), func(v *pb.Voter) bool { return v.Name == n.Name() && v.Incarnation == n.Hello().Incarnation }),
+	}
+	if !n.Live() {
+		s.DownForMs = rp.term.Since(cmp.Or(n.DownSince(), n.Changed())).Milliseconds()
+	}
+	if r := n.Run(rp.cat.Run.GetId()); r != nil {
+		s.Ranks, s.Connected, s.Died, s.Modes, s.StateBytes = r.Ranks, r.Connected, r.Died, r.Modes, r.StateBytes
+		s.IdleMs = r.IdleMs + rp.term.Since(n.Reported()).Milliseconds()
+	}
+	for _, p := range rp.roles.Partners(n)[:min(len(rp.roles.Partners(n)), rp.fleet.CopiesWanted()-1)] {
+		s.Partners = append(s.Partners, p.Name())
+	}
+	return s
+}
+
+func (rp *Reporter) runStatus() *pb.RunStatus {
+	run := rp.cat.Run
+	if run == nil {
+		return nil
+	}
+	s := &pb.RunStatus{
+		Id: run.Id, Number: run.Number, Size: run.Size, Connected: rp.runs.ConnectedRanks(), Stop: run.Stop, Ended: run.Ended,
+		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(rp.attempts.Open())), Failed: rp.runs.Failed(),
+		Waiting: rp.awaited(), Progress: rp.attempts.Progress().Bytes() + rp.restores.Progress().Bytes(),
+	}
+	for _, e := range slices.Backward(rp.cat.Events) {
+		if e.Kind == "saved" || e.Kind == "run" {
+			break
+		} else if e.Kind == "skipped" {
+			s.Skipped, s.SkipDetail = s.Skipped+1, cmp.Or(s.SkipDetail, e.Detail)
+		}
+	}
+	for _, k := range rp.cat.Checkpoints {
+		if k.Record.Run == run.Origin && !rp.witness.Visible(k) && !k.Thinned() && !rp.cat.Relic(k) {
+			s.OpenAttempts++
+		}
+	}
+	for _, o := range run.Outcomes {
+		s.LastId = max(s.LastId, o.Id)
+	}
+	if len(rp.attempts.Open()) > 0 {
+		waiting := rp.attempts.WaitingFor(rp.attempts.Open()[0])
+		for _, n := range waiting[:min(len(waiting), 32)] {
+			s.WaitingFor = append(s.WaitingFor, n.Name())
+		}
+	}
+	return s
+}
+
+// awaited reports whether the run's ranks wait for Kedge.
+func (rp *Reporter) awaited() bool {
+	return rp.cat.Running() != nil && (rp.restores.Awaited() || rp.attempts.Awaited())
+}

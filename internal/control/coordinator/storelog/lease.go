@@ -1,0 +1,88 @@
+package storelog
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/control/storejob"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+type leaseState struct {
+	renewing  bool
+	renewed   time.Time
+	renewals  []time.Duration // how long the last few took
+	beat      uint64
+	published []string // the addresses in the lease
+	mostHeard int      // of the roster, since the leader last could serve
+	hopeful   time.Time
+}
+
+// stepLease renews the lease. A leader that cannot serve only looks whether it has been replaced.
+func (w *Writer) stepLease() {
+	addresses, worthy := w.roles.VoterAddresses(), w.deservesLease()
+	switch {
+	case w.renewing || !w.renewalDue():
+	case worthy, !slices.Equal(addresses, w.published), w.term.StoreError() != "":
+		w.beat++
+		lease := &pb.Lease{Term: w.term.Config().Term, Beat: w.beat, Addresses: addresses, Idle: w.fleet.IdleHalf(), Allocation: w.cat.Stored.Allocation}
+		if len(w.renewals) > 0 {
+			// The quickest, since one that spanned an outage or a freeze says nothing of the store's speed.
+			lease.WriteMs = slices.Min(w.renewals).Milliseconds()
+		}
+		w.renewing, w.renewed = true, w.term.Now()
+		w.term.AskStore(&storejob.Renew{Stored: w.cat.Stored, Lease: lease, Began: w.term.Now()})
+	case w.witness.CheckStore(0) != nil:
+		w.renewed = w.term.Now()
+	}
+}
+
+// deservesLease is false once the leader has long heard too few nodes to start an epoch, and has no run to
+// serve. The others may be alive beyond a cut in the network, and they wait for as long as the lease moves.
+func (w *Writer) deservesLease() bool {
+	roster := catalog.Present(w.cat.Stored.Roster)
+	heard, expected := w.fleet.CountOf(roster, (*fleet.Node).Live), len(roster)
+	if stored := w.cat.Stored; stored.RosterAllocation != stored.Allocation {
+		heard, expected = len(w.fleet.Live()), int(w.term.Settings().Nodes)
+	}
+	run := w.cat.Running()
+	// Either of two halves can start an epoch, so the one with none of the ranks gives way.
+	idle := len(w.runs.Parts()) == 0 && slices.ContainsFunc(w.runs.Absent(), func(p runs.Part) bool { return p.Connected > 0 })
+	if 2*heard > expected || 2*heard == expected && !idle || run != nil && w.runs.ConnectedRanks() >= run.Size {
+		w.mostHeard, w.hopeful = 0, w.term.Now()
+	} else if heard > w.mostHeard || w.hopeful.IsZero() {
+		w.mostHeard, w.hopeful = heard, w.term.Now()
+	}
+	// Claims stay in the log for ever, so groups that are all too small take turns ever more slowly.
+	claims, fruitless := w.cat.Stored.Claims, 0
+	for fruitless < len(claims) && claims[len(claims)-1-fruitless] == w.cat.Stored.Number-uint64(fruitless) {
+		fruitless++
+	}
+	return w.term.Since(w.hopeful) < time.Duration(1+max(1, fruitless))*w.fleet.Pace().Lease()+w.fleet.Leeway()
+}
+
+// renewalDue is false for long while every node that the store lists has its leader, and so does not read the lease.
+func (w *Writer) renewalDue() bool {
+	age := w.term.Since(w.renewed)
+	if age < timing.Renewal {
+		return false
+	}
+	roster := catalog.Present(w.cat.Stored.Roster)
+	calm := w.cat.Active && w.term.StoreError() == "" && !w.fleet.Overdue() && w.fleet.CountOf(roster, (*fleet.Node).Live) == len(roster)
+	return !calm || age >= timing.CalmRenewal-timing.Renewal
+}
+
+func (w *Writer) FinishRenewal(job *storejob.Renew, err error) {
+	if w.renewing = false; err == nil {
+		w.term.NoteStoreWorks(w.appendError)
+		w.published = job.Lease.Addresses
+		w.renewals = append(w.renewals[max(0, len(w.renewals)-2):], w.term.Since(job.Began))
+	}
+}
+
+// RenewNow is for a change of voters, whose addresses are in the lease.
+func (w *Writer) RenewNow() { w.renewed = time.Time{} }

@@ -1,0 +1,111 @@
+package storework
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func (w *Work) drainBundles(k *pb.Checkpoint) {
+	w.tasks.ShedDrains()
+	running := map[int][]*tasks.Task{}
+	for _, t := range w.tasks.All() {
+		if t.Kind == pb.Task_DRAIN && t.Checkpoint == k && !t.Ended() {
+			running[t.Position] = append(running[t.Position], t)
+			if t.Moved().After(w.drainMoved) && t.Done() > 0 {
+				w.drainMoved = t.Moved()
+			}
+			if w.failedWrite.refutedBy(t, w.drainError) {
+				w.drainError = ""
+			}
+		}
+	}
+	for _, position := range w.drainOrder(k) {
+		if !k.Written[position] && w.tasks.SlotFree(position) && len(running[position]) == 0 {
+			w.drainBundle(k, position, nil)
+		}
+	}
+	// A hedge spends the store's bandwidth twice, so it gets only slots that nothing else can use.
+	for _, t := range slices.Clone(w.tasks.All()) {
+		if rivals := running[t.Position]; len(rivals) == 1 && rivals[0] == t && w.tasks.SlotFree(t.Position) && w.streams.Lagging(t, w.tasks.All(), w.term.Now(), 2*w.fleet.Pace().Heartbeat) {
+			w.drainBundle(k, t.Position, rivals)
+		}
+	}
+	w.tasks.ShareRateCap()
+}
+
+// drainOrder returns the positions by their bundles' IDs, which are random. In the
+// record's order, all the streams would come from one rack and its partner.
+func (w *Work) drainOrder(k *pb.Checkpoint) []int {
+	if bundles := k.Record.Bundles; w.ordered != k.Record.Id {
+		w.ordered, w.order = k.Record.Id, make([]int, len(bundles))
+		for position := range w.order {
+			w.order[position] = position
+		}
+		slices.SortFunc(w.order, func(a, b int) int { return cmp.Compare(bundles[a].Id, bundles[b].Id) })
+	}
+	return w.order
+}
+
+// drainBundle orders a holder that is not already at it to write one bundle.
+func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task) {
+	n := w.drainer(k.Record.Bundles[position], rivals)
+	if n == nil {
+		return
+	}
+	t := &tasks.Task{Kind: pb.Task_DRAIN, Node: n, Checkpoint: k, Position: position}
+	t.Finish = func(report *pb.TaskReport) {
+		switch {
+		case report == nil || k.Written[position]:
+		case report.Corrupt:
+			w.copies.NoteRotten(k, t.Bundle().Id, t.Started())
+		case report.Error != "":
+			w.drainError = fmt.Sprintf("%s could not write a bundle: %s", n.Name(), report.Error)
+			w.failedWrite.note(t, w.drainError, w.term.Now())
+			w.streams = tasks.Streams{} // a store that has failed may come back at any speed
+			if report.NoRoom {
+				w.makeRoomInStore(k)
+			}
+		default:
+			w.term.Log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: k.Record.Id, Position: uint32(position), StoredBytes: report.StoredBytes}}})
+			w.drainMoved, w.drainError, w.writers[t.Bundle().Id] = w.term.Now(), "", n
+			w.failedWrite = failedWrite{}
+			w.streams.Finished(t, w.term.Now())
+			for _, rival := range w.tasks.All() {
+				if rival.Kind == pb.Task_DRAIN && rival.Checkpoint == k && rival.Position == position {
+					w.tasks.End(rival, nil)
+					if rival != t && rival.Started().Before(t.Started()) {
+						rival.Node.NoteFailure(w.term.Now()) // overtaken, so others go first next time
+					}
+				}
+			}
+		}
+	}
+	w.tasks.Start(t)
+}
+
+// drainer prefers the node whose ranks wrote the bundle, so that every node has one to drain, and then the least busy holder.
+func (w *Work) drainer(b *pb.Bundle, rivals []*tasks.Task) *fleet.Node {
+	var best *fleet.Node
+	for _, h := range w.copies.Holders(b) {
+		n := h.Node
+		if !w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].Node == n {
+			continue
+		} else if len(b.Holders) > 0 && n.Name() == b.Holders[0] && !w.failedLately(n) {
+			return n
+		}
+		if best == nil || n.LastFailure().Before(best.LastFailure()) || n.LastFailure().Equal(best.LastFailure()) && len(w.tasks.Of(n)) < len(w.tasks.Of(best)) {
+			best = n
+		}
+	}
+	return best
+}
+
+// failedLately reports whether a task of n failed or was overtaken within the last few drains.
+func (w *Work) failedLately(n *fleet.Node) bool {
+	return w.term.Since(n.LastFailure()) < max(3*w.lastDrain, w.term.AttemptDeadline())
+}

@@ -1,0 +1,61 @@
+package tasks
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// A drain of one bundle is hedged when another holder would finish it hedgeGain times sooner.
+const hedgeGain = 2
+
+// Streams remembers the latest drains of single bundles, to tell what a hedge would gain.
+type Streams struct {
+	rates []float64 // bytes a second
+	ends  []time.Time
+}
+
+func (s *Streams) Finished(t *Task, now time.Time) {
+	from := max(0, len(s.rates)-31)
+	s.rates = append(s.rates[from:], t.rateOf(t.Bundle().Bytes+1, now))
+	s.ends = append(s.ends[from:], now)
+}
+
+func (t *Task) rateOf(bytes int64, now time.Time) float64 {
+	return float64(bytes) / max(now.Sub(t.started), time.Millisecond).Seconds()
+}
+
+// Lagging reports whether a fresh start elsewhere would clearly beat t. If every stream beside t is as slow,
+// it is the store that has slowed, and a hedge would only halve their rate. A stream shows no progress while it is younger than unheard.
+func (s *Streams) Lagging(t *Task, tasks []*Task, now time.Time, unheard time.Duration) bool {
+	if len(s.rates) == 0 {
+		return false
+	}
+	age, size := now.Sub(t.started), float64(t.Bundle().Bytes)
+	left := (size - float64(t.done)) / t.rateOf(max(t.done, 1), now)
+	beatenAt := func(rate float64) bool {
+		fresh := size / rate
+		return (age-unheard).Seconds() >= fresh/4 && (left > hedgeGain*fresh || age.Seconds() > hedgeGain*hedgeGain*fresh+1)
+	}
+	if !beatenAt(slices.Sorted(slices.Values(s.rates))[len(s.rates)/2]) {
+		return false
+	}
+	beside := s.ratesBeside(t, tasks, now)
+	return len(beside) == 0 || beatenAt(slices.Max(beside))
+}
+
+// ratesBeside returns the rates of the streams that have ended since t began, and of other nodes' that still run.
+func (s *Streams) ratesBeside(t *Task, tasks []*Task, now time.Time) (rates []float64) {
+	for i, end := range s.ends {
+		if end.After(t.started) {
+			rates = append(rates, s.rates[i])
+		}
+	}
+	for _, other := range tasks {
+		if other.Kind == pb.Task_DRAIN && !other.ended && other.Node != t.Node {
+			rates = append(rates, other.rateOf(max(other.done, 1), now))
+		}
+	}
+	return rates
+}

@@ -1,0 +1,38 @@
+package tasks
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// A bundle of 1,000 bytes used to take 10 s. This one has taken 20 s for 200 bytes.
+func TestASlowStreamIsHedgedUnlessTheStoreItselfHasSlowed(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	stream := func(age time.Duration, done int64) *Task {
+		k := &pb.Checkpoint{Record: &pb.Record{Bundles: []*pb.Bundle{{Bytes: 1000}}}}
+		return &Task{Kind: pb.Task_DRAIN, Node: &fleet.Node{}, Checkpoint: k, started: now.Add(-age), done: done}
+	}
+	for name, c := range map[string]struct {
+		others              []*Task
+		oneEndedFast, hedge bool
+	}{
+		"alone":                               {hedge: true},
+		"beside one that is as slow":          {others: []*Task{stream(20*time.Second, 220)}},
+		"beside one that is fast":             {others: []*Task{stream(20*time.Second, 220), stream(5*time.Second, 500)}, hedge: true},
+		"beside one that has not reported":    {others: []*Task{stream(20*time.Second, 0)}},
+		"one of two that the rest has passed": {others: []*Task{stream(20*time.Second, 220)}, oneEndedFast: true, hedge: true},
+	} {
+		var s Streams
+		s.Finished(stream(70*time.Second, 0), now.Add(-time.Minute))
+		if c.oneEndedFast {
+			s.Finished(stream(20*time.Second, 0), now.Add(-10*time.Second))
+		}
+		slow := stream(20*time.Second, 200)
+		require.Equal(t, c.hedge, s.Lagging(slow, append(c.others, slow), now, 2*time.Second), name)
+	}
+}

@@ -1,0 +1,206 @@
+// Package tasks follows the work on bundles that nodes were ordered to do, and shares out the store's slots.
+package tasks
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/coordinator/witness"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Task is work on one bundle that a node has been ordered to do.
+type Task struct {
+	id         uint64
+	Kind       pb.Task_Kind
+	Node       *fleet.Node
+	Checkpoint *pb.Checkpoint
+	Position   int
+	Ranks      []*pb.Span
+	Repairs    bool // it makes a missing copy
+	// Finish gets the final report, or nil if the task was cancelled or its node was lost.
+	Finish func(*pb.TaskReport)
+
+	started  time.Time
+	moved    time.Time
+	done     int64
+	orphaned bool
+	ended    bool
+}
+
+// ID is how reports name the task.
+func (t *Task) ID() uint64 { return t.id }
+
+// Started returns when the task was ordered.
+func (t *Task) Started() time.Time { return t.started }
+
+// Moved returns when it last made progress, or had a reason to wait.
+func (t *Task) Moved() time.Time { return t.moved }
+
+// Done returns how many bytes it has done.
+func (t *Task) Done() int64 { return t.done }
+
+// Ended reports whether it is over.
+func (t *Task) Ended() bool { return t.ended }
+
+func (t *Task) Bundle() *pb.Bundle { return t.Checkpoint.Record.Bundles[t.Position] }
+
+// usesSlot reports whether the task counts against the store's slots.
+func (t *Task) usesSlot() bool { return t.Kind == pb.Task_DRAIN || t.Kind == pb.Task_CHECK_STORE }
+
+// mayWaitFor reports whether t may not have begun because its node is busy with other. Drains have a queue of their own.
+func (t *Task) mayWaitFor(other *Task) bool {
+	return t.done == 0 && other.Kind != pb.Task_STAGE && t.Kind != pb.Task_DRAIN && other.Kind != pb.Task_DRAIN
+}
+
+// Tasks is all that the nodes have been ordered to do.
+type Tasks struct {
+	cat     catalog.Catalog
+	term    *term.Term
+	fleet   *fleet.Fleet
+	copies  *copies.Copies
+	witness *witness.Witness
+
+	tasks    []*Task
+	lastTask uint64
+	slots    *slots
+	busy     int // slots in use
+	readers  int // nodes that want the store
+	rateCap  int64
+	stalled  map[uint64]time.Duration // by bundle: how long its drains have stood still, in all, after they had begun to write
+}
+
+// New returns the Tasks of a new leader.
+func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness) *Tasks {
+	ts := &Tasks{cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi}
+	ts.slots, ts.stalled = newSlots(ts.term.Config().Stripes, int(ts.term.Settings().StoreSlots)), map[uint64]time.Duration{}
+	return ts
+}
+
+// All returns the tasks, with those that have ended since the last Step.
+func (ts *Tasks) All() []*Task { return ts.tasks }
+
+// Busy counts the store's slots that tasks use.
+func (ts *Tasks) Busy() int { return ts.busy }
+
+func (ts *Tasks) Start(t *Task) {
+	ts.lastTask++
+	t.id, t.started, t.moved, t.orphaned = ts.witness.Token(ts.lastTask), ts.term.Now(), ts.term.Now(), !t.Node.Live()
+	ts.tasks, loadOf(t.Node).tasks = append(ts.tasks, t), append(loadOf(t.Node).tasks, t)
+	t.Node.Touch()
+	ts.useSlot(t, 1)
+}
+
+func (ts *Tasks) End(t *Task, report *pb.TaskReport) {
+	if t.ended {
+		return
+	}
+	t.ended = true
+	t.Node.Touch()
+	loadOf(t.Node).tasks = slices.DeleteFunc(loadOf(t.Node).tasks, func(other *Task) bool { return other == t })
+	ts.useSlot(t, -1)
+	if report.GetError() != "" && !report.Corrupt {
+		t.Node.NoteFailure(ts.term.Now())
+	}
+	if t.Finish != nil {
+		t.Finish(report)
+	}
+}
+
+// Step takes in progress, and ends the tasks that make none.
+func (ts *Tasks) Step() {
+	for _, t := range ts.tasks {
+		ts.watchTask(t)
+	}
+	ts.tasks = slices.DeleteFunc(ts.tasks, func(t *Task) bool { return t.ended })
+	maps.DeleteFunc(ts.stalled, func(bundle uint64, _ time.Duration) bool { return ts.copies.CommittedBundle(bundle) == nil })
+}
+
+func (ts *Tasks) watchTask(t *Task) {
+	checking := t.Kind == pb.Task_CHECK || t.Kind == pb.Task_CHECK_STORE
+	if t.orphaned || t.Checkpoint.Lost() && !checking || ts.cat.Find(t.Checkpoint.Record.Id) == nil {
+		ts.End(t, nil)
+		return
+	}
+	for _, r := range t.Node.Up().Report.GetTasks() {
+		if r.Id != t.id {
+			continue
+		}
+		if r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
+			t.done, t.moved = r.BytesDone, ts.term.Now()
+			for _, other := range loadOf(t.Node).tasks {
+				if other.mayWaitFor(t) {
+					other.moved = ts.term.Now()
+				}
+			}
+		}
+		if r.Done {
+			ts.End(t, r)
+		}
+	}
+	if t.Node.Up().Report.GetWantsStore() && !loadOf(t.Node).granted {
+		t.moved = ts.term.Now()
+	}
+	// The last bytes include a sync, which can take as long as the rest did. A prefetch
+	// shows progress only by whole shards, and nothing waits for it.
+	patience, writing := cmp.Or(ts.term.Config().TaskStall, timing.TaskStall)+t.moved.Sub(t.started), t.Kind == pb.Task_DRAIN && t.done > 0
+	if writing { // a store that buffers the bytes may need longer still, so each try gets twice the time of the last
+		patience += ts.stalled[t.Bundle().Id]
+	}
+	if t.Kind != pb.Task_STAGE && !t.ended && ts.term.Since(t.moved) > patience {
+		if writing {
+			ts.stalled[t.Bundle().Id] += ts.term.Since(t.moved)
+		}
+		ts.End(t, &pb.TaskReport{Done: true, Error: "it made no progress"})
+	}
+}
+
+// Rested reports whether a node can take another task of a kind.
+func (ts *Tasks) Rested(n *fleet.Node, kind pb.Task_Kind, most int) bool {
+	count := 0
+	for _, t := range loadOf(n).tasks {
+		if t.Kind == kind {
+			count++
+		}
+	}
+	return count < most && ts.term.Since(n.LastFailure()) > timing.TaskRetry
+}
+
+func (ts *Tasks) Order(t *Task) *pb.Task {
+	order := &pb.Task{Id: t.id, Kind: t.Kind, Source: ts.copies.Source(t.Checkpoint, t.Position), Ranks: t.Ranks}
+	if t.usesSlot() {
+		order.StoreKey = ledger.BundleKey(t.Checkpoint.Dir, t.Position, t.Bundle().Id)
+	}
+	if t.Kind == pb.Task_DRAIN {
+		order.BytesPerS = ts.rateCap
+	}
+	return order
+}
+
+// load is one node's share.
+type load struct {
+	tasks   []*Task
+	granted bool // it may read the store
+	stripe  int  // on which it reads
+}
+
+func loadOf(n *fleet.Node) *load { return fleet.Notes[load](n) }
+
+// Of returns those of n that have not ended.
+func (ts *Tasks) Of(n *fleet.Node) []*Task { return loadOf(n).tasks }
+
+// Orphan takes in that n has lost its session.
+func (ts *Tasks) Orphan(n *fleet.Node) {
+	loadOf(n).granted = false
+	for _, t := range loadOf(n).tasks {
+		t.orphaned = true
+	}
+}

@@ -1,0 +1,22 @@
+package term
+
+import (
+	"time"
+
+	"halyard.example/kedge/internal/control/storejob"
+	"halyard.example/kedge/internal/control/timing"
+)
+
+// AskStore hands a job to the driver.
+func (tm *Term) AskStore(job storejob.Job) { tm.jobs = append(tm.jobs, job) }
+
+// NoteStoreFailed rests the store for a while.
+func (tm *Term) NoteStoreFailed(err error) { tm.storeError, tm.storeFailed = err.Error(), tm.now }
+
+// NoteStoreWorks leaves only the error that still stands, if any.
+func (tm *Term) NoteStoreWorks(standing string) { tm.storeError = standing }
+
+// EndStoreRest is for a failure that says nothing of the rest of the store.
+func (tm *Term) EndStoreRest() { tm.storeFailed = time.Time{} }
+
+func (tm *Term) StoreUsable() bool { return tm.Since(tm.storeFailed) >= timing.StoreRetry }

@@ -1,0 +1,130 @@
+// Package term is what all parts of one leader share: the catalog and its log, the clock, and the way to the store.
+package term
+
+import (
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/storejob"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Config is fixed for one term of one leader.
+type Config struct {
+	Hello *pb.Hello // the leader's own
+	Term  uint64
+	Nonce uint64 // random; keeps task IDs and confirmations apart from other leaders'
+	// Stripes is the number of servers that the store deals bundles out to; 0 if it is not known.
+	Stripes int
+	// Keepers is how many nodes keep each commit record; 0 means roles.MaxKeepers.
+	Keepers int
+	// TaskStall is how long a task may stand still; 0 means timing.TaskStall.
+	TaskStall time.Duration
+	// Heir says that the last leader handed over in good health, so every node is on its way.
+	Heir bool
+}
+
+// Term is the catalog, the clock, and what the step in hand has decided so far.
+type Term struct {
+	config  Config
+	cat     catalog.Catalog
+	now     time.Time
+	started time.Time // to lead, and later to serve
+
+	entries []*pb.Entry
+	jobs    []storejob.Job
+	again   bool
+
+	watchers []func(*pb.Entry)
+
+	storeError  string
+	storeFailed time.Time
+}
+
+// Config returns what the term was started with.
+func (tm *Term) Config() Config { return tm.config }
+
+// Now returns the time of the step in hand.
+func (tm *Term) Now() time.Time { return tm.now }
+
+// Started returns when this leader began to serve, or else to lead.
+func (tm *Term) Started() time.Time { return tm.started }
+
+// StoreError says why the store fails, or is empty.
+func (tm *Term) StoreError() string { return tm.storeError }
+
+// New returns a term that owns cat.
+func New(config Config, cat catalog.Catalog, now time.Time) *Term {
+	return &Term{config: config, cat: cat, now: now, started: now}
+}
+
+// Catalog returns the catalog, which only Log may change.
+func (tm *Term) Catalog() catalog.Catalog { return tm.cat }
+
+// Advance sets the clock, for a step or for a job's result.
+func (tm *Term) Advance(now time.Time) { tm.now, tm.again = now, false }
+
+// BeginServing starts the waits for nodes anew.
+func (tm *Term) BeginServing() { tm.started = tm.now }
+
+// StepAgain asks for another step at once.
+func (tm *Term) StepAgain() { tm.again = true }
+
+// Flush ends a step, and returns what it has decided.
+func (tm *Term) Flush() (entries []*pb.Entry, jobs []storejob.Job, again bool) {
+	entries, jobs, tm.entries, tm.jobs = tm.entries, tm.jobs, nil, nil
+	return entries, jobs, tm.again
+}
+
+// Log applies an entry and hands it to the driver to commit.
+func (tm *Term) Log(entry *pb.Entry) {
+	for _, see := range tm.watchers {
+		see(entry)
+	}
+	tm.cat.Apply(entry)
+	tm.entries = append(tm.entries, entry)
+}
+
+// Watch shows each entry to see, just before it is applied.
+func (tm *Term) Watch(see func(*pb.Entry)) { tm.watchers = append(tm.watchers, see) }
+
+// ForEachRun calls reset now, and whenever the current run ends or another begins.
+func (tm *Term) ForEachRun(reset func()) {
+	reset()
+	tm.Watch(func(entry *pb.Entry) {
+		end, ends := entry.Op.(*pb.Entry_EndRun)
+		if entry.GetBegin() != nil || ends && end.EndRun == tm.cat.Running().GetId() {
+			reset()
+		}
+	})
+}
+
+func (tm *Term) Event(e *pb.Event) {
+	e.UnixMs = tm.now.UnixMilli()
+	tm.Log(&pb.Entry{Op: &pb.Entry_Event{Event: e}})
+}
+
+func (tm *Term) Settings() *pb.Settings { return tm.config.Hello.Settings }
+
+func (tm *Term) RestoreWait() time.Duration {
+	return time.Duration(tm.Settings().RestoreWaitMs) * time.Millisecond
+}
+
+func (tm *Term) Since(t time.Time) time.Duration { return tm.now.Sub(t) }
+
+func Earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func (tm *Term) Apply(change *catalog.Change) {
+	for _, entry := range change.Entries {
+		if event := entry.GetEvent(); event != nil {
+			tm.Event(event)
+		} else {
+			tm.Log(entry)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package witness
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// ShouldKeep reports whether n is to hold k's record.
+func (w *Witness) ShouldKeep(n *fleet.Node, k *pb.Checkpoint) bool {
+	stays := w.copies.IsLocal(k.Record.Id) || !w.copies.Retaining() && catalog.EpochOf(k.Record.Id) == w.cat.Epoch() // retention has not begun
+	wanted := k.Saved() && stays || !k.Saved() && k.Version <= w.confirmed
+	// Until a lone or thinned one is durable, a later epoch that found its record would take it for saved.
+	return wanted && !k.Thinned() && (!k.Lone() || k.Durable()) && (w.roles.IsKeeper(n) || w.copies.Vouches(n, k))
+}
+
+// mayRecord reports whether n is to hold k's record, on a disk that is in use.
+func (w *Witness) mayRecord(n *fleet.Node, k *pb.Checkpoint) bool {
+	return !w.fleet.Behind() && !n.Hello().Diskless && !n.DiskTrouble() && w.ShouldKeep(n, k)
+}
+
+// AwaitRecord is called as k becomes durable, before anyone has heard so. A disk that has yet to take an earlier record is not waited for.
+//
+// The nodes get a lone checkpoint's record only once it is durable. Without that record, their copies could not stand in
+// for the store's, so those who wait for the checkpoint also wait until one disk has it. They do without if no disk is well.
+func (w *Witness) AwaitRecord(k *pb.Checkpoint) {
+	if k.Lone() && !catalog.IsRollback(k) && slices.ContainsFunc(w.fleet.Live(), func(n *fleet.Node) bool { return n.SyncsRecords() && w.mayRecord(n, k) }) {
+		w.unrecorded[k.Record.Id] = w.term.Now()
+	}
+}
+
+func (w *Witness) AwaitsRecord(id uint64) bool {
+	_, waits := w.unrecorded[id]
+	return waits
+}
+
+// StepRecords ends each wait that is over, or in vain.
+func (w *Witness) StepRecords() {
+	maps.DeleteFunc(w.unrecorded, func(id uint64, began time.Time) bool {
+		k := w.cat.Find(id)
+		return k == nil || w.term.Since(began) > timing.TaskStall ||
+			slices.ContainsFunc(w.fleet.Live(), func(n *fleet.Node) bool { return n.SyncsRecords() && n.KeepsRecord(k) }) ||
+			!slices.ContainsFunc(w.fleet.Live(), func(n *fleet.Node) bool { return w.mayRecord(n, k) })
+	})
+}
+
+// AwaitsRecords reports whether any checkpoint waits for a disk to take its record.
+func (w *Witness) AwaitsRecords() bool { return len(w.unrecorded) > 0 }
+
+// Recorded reports whether a commit record would outlive any one domain, and a
+// power cut unless no node has a disk.
+func (w *Witness) Recorded(k *pb.Checkpoint) bool {
+	var keepers []*fleet.Node
+	synced, disk := false, false
+	for _, n := range w.fleet.Live() {
+		disk = disk || !n.Hello().Diskless
+		if n.KeepsRecord(k) {
+			keepers, synced = append(keepers, n), synced || n.SyncsRecords()
+		}
+	}
+	return fleet.CountDomains(keepers) >= 2 && (synced || !disk)
+}
