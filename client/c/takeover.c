@@ -62,14 +62,25 @@ int kdg_check_not_held(const struct berth *b, char *text) {
                  b->rank == NO_RANK ? "have the rank write the file itself" : "open the path that kedge_output_path gives, or leave the file to `kedge run --output`");
 }
 
+/* The spare serves where there are no attributes. It may have outlived its file. */
+static bool is_earlier_runs_file(const struct berth *b) {
+  char path[BERTH_PATH_BYTES];
+  struct stat info;
+  if (kdg_is_stamped(b->place)) return true;
+  int spare = open(kdg_name_left_spare(b, path), O_RDONLY | O_CLOEXEC | O_NONBLOCK), file = open(b->place, O_RDONLY | O_CLOEXEC);
+  bool same = spare >= 0 && !fstat(spare, &info) && kdg_are_equal(spare, 0, file, 0, info.st_size);
+  kdg_close(&spare);
+  kdg_close(&file);
+  return same;
+}
+
 /* A script that holds the output has made a file at its name, on whatever machine it runs. */
 int kdg_check_no_stranger(const struct berth *b, char *text) {
-  char spare[BERTH_PATH_BYTES];
   struct stat info;
   bool found;
   if (!b->unvetted || b->t.filled) return KEDGE_OK;
   if (!kdg_look_surely(b->place, &found, &info)) return kdg_output_error(text, "look for", b->name);
-  if (!found || !S_ISREG(info.st_mode) || kdg_is_stamped(b->place) || !access(kdg_name_left_spare(b, spare), F_OK)) return KEDGE_OK;
+  if (!found || !S_ISREG(info.st_mode) || is_earlier_runs_file(b)) return KEDGE_OK;
   if (kdg_check_not_held(b, text)) return KEDGE_EINVAL;
   return kdg_say(text, KEDGE_EINVAL, "the new output \"%s\" would replace a file that Kedge did not write, and that a script may have open; move that file away, "
                  "or start the job with `kedge run`. A script must open the file anew for each line", b->name);

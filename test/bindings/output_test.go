@@ -165,10 +165,12 @@ func TestOutputThatChangedBetweenRuns(t *testing.T) {
 func TestAFirstRunKeepsTheFileThatItFinds(t *testing.T) {
 	j := newOutputJob(t)
 	require.NoError(t, os.WriteFile(j.name, []byte("private\n"), 0o600))
+	require.NoError(t, appendTo(j.name+".kedge-spare", "of a deleted file\n"))
 	r := j.open().name(j.name)
 	_, err := r.Restore()
 	require.ErrorContains(t, err, "move that file away")
 	_ = r.Close() // it has been refused
+	require.NoError(t, os.Remove(j.name+".kedge-spare"))
 	require.Equal(t, map[string]string{"out": "private\n"}, j.files())
 
 	require.NoError(t, appendTo(j.name+".kedge-spare", "private\n")) // as if an earlier attempt had written the file
