@@ -103,7 +103,7 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 		id := k.Record.Id
 		held := id > c.Released
 		why := reasons{
-			id: id, lastSaved: saved < limits.Saved && (held || k.InStore()) && !k.Thinned() && !slices.Contains(carried, id),
+			id: id, lastSaved: saved < limits.Saved && (held || k.InStore()) && !slices.Contains(carried, id),
 			lastDurable: k.InStore() && durable < limits.Durable.Last,
 			pinned:      c.Pinned(id), draining: id == c.Drain.Id && (held || k.InStore()) || c.Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),

@@ -108,7 +108,7 @@ func (se *Sender) findGrounds() grounds {
 		if k.Dir != "" {
 			g.dirs[k.Dir] = k.Health.Unsearched
 		}
-		if k.Lone() && !k.Durable() {
+		if k.Lone() && !k.Durable() || k.Thinned() {
 			g.lone++
 		}
 	}
