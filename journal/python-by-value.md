@@ -20,8 +20,10 @@ answers looked alike.
 - Subclasses such as named tuples and masked arrays are refused, since they would come back as something else.
 - `saved[name]` refuses a block. It would have the shape of the old split, and the program would save it at the new offset.
 - A save is one C call, `kedge_save_fields`. With the core's loop in Python, a `KeyboardInterrupt` could come between any two calls, and a handler could not know how many had been made.
-- `saved.into(name, u[mask])` fills a copy. That is refused if the copy is freed as the call lets go of it, which is a fact, unlike a count of references. Before Python 3.11
-  the caller's stack still holds the copy, so it is not seen there. Nor is a copy that the program keeps.
+- `saved.into(name, u[mask])` fills a copy. The load fails if the copy is freed before the caller has got past that call, which is a fact, unlike a count of references.
+  At first the test came within `into`, and missed the copy before Python 3.11, where the caller's stack still holds it. Now a weak reference's callback compares the caller's instruction, and the block's end raises.
+  A rule that every target must outlive the block was built too. It needs no frame, but refused right programs that load through a scratch array, such as test_a_load_goes_by_index_and_leaves_the_gaps.
+  A copy that has a name, even as the parameter of the program's own function, may be such an array, and is not refused.
 
 Three mistakes were found by tests. Untyped bytes were loaded in C's order (bugs/python-untyped-order.md). Debian's xarray could not write dates in days, and nanoseconds end in the year 2262,
 so it gets integers with CF units. And one line was a syntax error in Python 3.9, which neither linter saw. The tests then passed on Python 3.9, 3.11 and 3.14, with NumPy 2.0, 1.24 and 2.5.

@@ -5,9 +5,11 @@ from __future__ import annotations
 import ctypes
 import re
 import sys
+import traceback
 import weakref
 from collections.abc import Callable
 from ctypes import POINTER, c_int, c_ssize_t, c_void_p, py_object
+from types import FrameType
 from typing import Any, NamedTuple
 
 from . import _types
@@ -99,13 +101,25 @@ def to_fill(target: Any) -> Memory:
     raise UnfitError(f"cannot be loaded into a read-only {type(target).__name__}: take a new value from saved[name]")
 
 
-def watch(memory: Memory) -> Callable[[], bool]:
-    """Returns a test of whether NumPy has freed the memory since. The test does not keep it alive."""
+def watch(memory: Memory, caller: FrameType, react: Callable[[], object]) -> object:
+    """Reacts if NumPy frees the memory before the caller is past its current call, so that nobody can have read it.
+
+    The watch lasts as long as its result is held. It keeps neither the memory nor the caller's variables alive.
+    """
     numpy, owner = sys.modules.get("numpy"), memory.owner
     while numpy and isinstance(owner, numpy.ndarray) and not owner.flags.owndata:
         owner = owner.base
-    reference = weakref.ref(owner) if numpy and isinstance(owner, numpy.ndarray) else None
-    return lambda: reference is not None and reference() is None
+    call = _position(caller)
+
+    def freed(_: object) -> None:
+        if any(_position(frame) == call for frame, _line in traceback.walk_stack(sys._getframe())):
+            react()
+
+    return weakref.ref(owner, freed) if numpy and isinstance(owner, numpy.ndarray) else None
+
+
+def _position(frame: FrameType) -> object:
+    return id(frame), frame.f_code, frame.f_lasti
 
 
 def _is_writable_buffer(target: Any) -> bool:

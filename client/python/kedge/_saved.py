@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 import os
 import struct
+import sys
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -23,6 +24,7 @@ class Saved(Mapping[str, Any]):
         self.id, self.step = id, step
         self._handle, self._lib = handle, _core.library()
         self._ended = False
+        self._watch: object = None  # on the latest target of `into`
         self._blocks: list[str] = []  # that have been filled
         self._sizes = {entry.name: entry.size for entry in handle.entries() if not entry.is_file}
         descriptions = {name: self._describe(name) for name in self._sizes}
@@ -31,16 +33,13 @@ class Saved(Mapping[str, Any]):
     def into(self, name: str, target: object) -> None:
         """Fills an array of the saved type and shape now, whatever its strides. For a block, give a Block."""
         self._require_open()
+        self._watch = None
         try:
-            is_freed = _memory.watch(self._fill_target(name, target))
+            memory = self._fill_target(name, target)
         except UnfitError as problem:
             raise self._fail(InvalidError(f'"{name}" {problem}')) from None
-        del target
-        if is_freed():
-            advice = "give the array itself, or assign from saved[name]"
-            raise self._fail(
-                InvalidError(f'"{name}" was loaded into a copy that nothing holds, as u[mask] is: {advice}')
-            )
+        # The caller's stack may hold a temporary until this has returned.
+        self._watch = _memory.watch(memory, sys._getframe(1), lambda: self._refuse_copy(name))
 
     def __getitem__(self, name: str) -> Any:
         """A new value, of the type that was saved."""
@@ -139,6 +138,11 @@ class Saved(Mapping[str, Any]):
         if self._form(name).type:  # plain bytes, which are all that release 0.1.0 saved, lie in the array's own order
             field.order = _core.SAVED_ORDER
         self._handle.check(self._lib.kedge_fields(self._handle, field, 1))
+
+    def _refuse_copy(self, name: str) -> None:
+        if not self._ended:
+            advice = "give the array itself, or assign from saved[name]"
+            self._fail(InvalidError(f'"{name}" was loaded into a copy that nothing holds, as u[mask] is: {advice}'))
 
     def _require_open(self) -> None:
         if self._ended:

@@ -2,6 +2,7 @@
 
 import array
 import ctypes
+import functools
 import mmap
 import os
 import re
@@ -230,11 +231,24 @@ def test_a_refused_target_fails_the_load_even_if_that_is_caught(resumed, target)
         saved.into("u", target)
 
 
-@pytest.mark.skipif(sys.version_info < (3, 11), reason="the caller's stack holds the copy")
 @pytest.mark.parametrize("copy", [lambda u: u[[0, 1, 2, 3]], lambda u: u.copy()[:4], lambda u: u[u < 4]])
 def test_refuses_to_load_into_a_temporary(resumed, copy):
     with pytest.raises(kedge.InvalidError, match="nothing holds"), resumed.load() as saved:
         saved.into("u", copy(np.arange(8.0)))
+    # Here the caller holds the copy throughout the call, as it always does before Python 3.11.
+    with pytest.raises(kedge.InvalidError, match="nothing holds"), resumed.load() as saved:
+        functools.partial(saved.into, "u")(copy(np.arange(8.0)))
+    with pytest.raises(kedge.UnsafeError, match="could not restore"):
+        resumed.save(2, {"u": np.zeros(4)})
+
+
+def test_loads_through_an_array_that_is_freed_after_use(resumed):
+    def doubled(saved):
+        saved.into("u", scratch := np.zeros(4))
+        return 2 * scratch
+
+    with resumed.load() as saved:
+        assert [doubled(saved).sum() for _ in range(3)] == [8, 8, 8]
 
 
 def test_a_saved_value_is_left_behind_only_on_purpose(resumed):
