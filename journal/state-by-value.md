@@ -37,7 +37,7 @@ The earlier tests had missed it, since their records were static, or came throug
 | Fortran, assumed rank, which passes its dummy on to C | 0, and two forms of `z%im` crash the compiler | 0 |
 
 So gfortran gets the third, in forward.F90. flang 19 cannot compile a procedure with an assumed-rank dummy, and was right through `bind(c)` in the 30 forms that it was given. It keeps the direct call.
-test/bindings/testdata/sections.f90 has the forms, and fails with the direct call under gfortran.
+test/bindings/testdata/sections.f90 has the forms, and fails with the direct call under gfortran. Later, [six more forms](bugs/gfortran-misplaces-sections.md) proved wrong, and led to `kedge_texts`.
 
 The price is gfortran's copy of a component, out and back, in both runs. These are pauses for 320 MB of records with four components, on a busy machine:
 

@@ -84,7 +84,37 @@ static void place(struct field *f, const struct call *c) {
   f->core.block = &f->block;
 }
 
-static int pass_field(kedge_t *k, char letter, const struct call *c) {
+/* Fails the loop, after which the core reads nothing of a field but its name. */
+static void refuse(kedge_t *k, const char *name, const char *problem) {
+  char why[KEDGE_ERROR_BYTES];
+  snprintf(why, sizeof why, "field \"%.255s\" %s", name, problem);
+  kedge_cancel(k, why);
+}
+
+/* The start of gfortran's own descriptor, which is part of the ABI of libgfortran.so.5. */
+struct gfortran_array {
+  const void *first;
+  ptrdiff_t offset, element_bytes;
+  int version;
+  signed char rank, type;
+  short attribute;
+  ptrdiff_t span; /* the unit of its strides, in bytes */
+};
+
+/* Only forward.F90 calls this. A span of more than one element marks a pointer to a part of each record. gfortran begins
+ * a section of such a pointer at the wrong address, and describes it just as it does a whole pointer.
+ * No array has a span of less, but gfortran never sets that of one which `a = reshape(...)` or the like allocates. */
+void kedge_check_span_(const handle_t *k, char *name, struct gfortran_array *array, size_t name_bytes) {
+  char terminated[NAME_BYTES];
+  if (!array->first || !array->rank) return;
+  if (array->span < array->element_bytes) array->span = array->element_bytes;
+  if (array->span == array->element_bytes) return;
+  refuse(k->core, terminate(&(CFI_cdesc_t){.base_addr = name, .elem_len = name_bytes}, terminated),
+         "looks like a pointer to a component, which gfortran may misplace; name the component itself, as in cells%salt, "
+         "or if it is allocatable, give it an allocate statement");
+}
+
+static int pass_field(kedge_t *k, char letter, int most_dimensions, const struct call *c) {
   struct field f;
   f.core = (kedge_field_t){.name = terminate(c->name, f.name), .shape = f.shape, .strides = f.strides, .order = KEDGE_ORDER_F};
   f.problem = is_readable(c->name, c->array) ? NULL : "comes from another compiler than libkedge_fortran; build Kedge with the program's FC";
@@ -94,22 +124,21 @@ static int pass_field(kedge_t *k, char letter, const struct call *c) {
     f.core.same = c->same && *c->same;
     place(&f, c);
     measure(&f, c->array);
+    if (c->array->rank > most_dimensions) f.problem = "is an array of text; give kedge_texts a whole allocatable array of a fixed length, which may be a copy of the whole of this one";
   }
-  if (f.problem) {
-    char why[KEDGE_ERROR_BYTES];
-    snprintf(why, sizeof why, "field \"%.255s\" %s", f.name, f.problem);
-    kedge_cancel(k, why); /* so the core reads nothing but the name */
-  }
+  if (f.problem) refuse(k, f.name, f.problem);
   return kedge_fields(k, &f.core, 1);
 }
 
-#define SPECIFIC(suffix, letter)                                                                                                            \
+#define BOUNDED(suffix, letter, most_dimensions)                                                                                            \
   void kedge_field_##suffix(const handle_t *k, const CFI_cdesc_t *name, const CFI_cdesc_t *array, const CFI_cdesc_t *global_shape,          \
                             const CFI_cdesc_t *offset, const CFI_cdesc_t *halo, const CFI_cdesc_t *halo_after, const CFI_cdesc_t *array_name, \
                             const int32_t *same, int *ierr) {                                                                               \
-    int code = pass_field(k->core, letter, &(struct call){name, array, global_shape, offset, halo, halo_after, array_name, same});          \
+    struct call call = {name, array, global_shape, offset, halo, halo_after, array_name, same};                                             \
+    int code = pass_field(k->core, letter, most_dimensions, &call);                                                                         \
     if (ierr) *ierr = code;                                                                                                                 \
   }
+#define SPECIFIC(suffix, letter) BOUNDED(suffix, letter, CFI_MAX_RANK)
 
 /* The letters are stored, so they may not change. A type that NumPy lacks is V, which is known by its size alone. */
 SPECIFIC(integer1, 'i')
@@ -129,4 +158,5 @@ SPECIFIC(logical1, 'b')
 SPECIFIC(logical2, 'V')
 SPECIFIC(logical4, 'V')
 SPECIFIC(logical8, 'V')
-SPECIFIC(character, 'S')
+SPECIFIC(texts, 'S')
+BOUNDED(character, 'S', 0) /* see texts.inc */

@@ -6,13 +6,23 @@ subroutine NAME(ARGUMENTS)
   use kedge, only: kedge_t
   implicit none
 #include "arguments.inc"
+#ifdef WHOLE
+  allocatable :: array
+#endif
   interface
     subroutine in_c(ARGUMENTS) &
       bind(c, name=LABEL)
       import
 #include "arguments.inc"
     end subroutine
+    subroutine kedge_check_span(k, name, array)
+      import
+      type(kedge_t), intent(in) :: k
+      character(*), intent(in) :: name
+      type(*) :: array(..)
+    end subroutine
   end interface
+  call kedge_check_span(k, name, array)
   if (present(array_name)) then ! gfortran 12 cannot compile a call that passes an optional string on to C
     call in_c(k, name, array, global_shape, offset, halo, halo_after, trim(array_name), same, ierr)
   else
@@ -22,6 +32,9 @@ subroutine NAME(ARGUMENTS)
 subroutine NAME(ARGUMENTS) ! see forward.F90
   import
 #include "arguments.inc"
+#ifdef WHOLE
+  allocatable :: array
+#endif
 #else
 subroutine NAME(ARGUMENTS) &
   bind(c, name=LABEL)
@@ -32,3 +45,4 @@ end subroutine
 #undef NAME
 #undef LABEL
 #undef TYPE
+#undef WHOLE

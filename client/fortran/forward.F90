@@ -4,4 +4,5 @@
 #ifdef __GFORTRAN__
 #define FORWARD
 #include "specifics.inc"
+#include "texts.inc"
 #endif

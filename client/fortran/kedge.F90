@@ -7,7 +7,7 @@ module kedge
   private
 
   public :: kedge_info_t, kedge_open, kedge_open_mpi, kedge_close, kedge_error
-  public :: kedge_field, kedge_saving, kedge_loading, kedge_is_loading, kedge_has, kedge_old_bytes
+  public :: kedge_field, kedge_texts, kedge_saving, kedge_loading, kedge_is_loading, kedge_has, kedge_old_bytes
   public :: kedge_layout_changed, kedge_uncovered
   public :: kedge_drop, kedge_cancel, kedge_skip, kedge_wait
   public :: kedge_status, kedge_advise, kedge_advise_mpi
@@ -48,6 +48,7 @@ module kedge
   end interface
 
   interface
+#include "texts.inc"
 #include "gone.inc"
   end interface
 

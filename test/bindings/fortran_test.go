@@ -75,7 +75,32 @@ func TestFortran(t *testing.T) {
 func TestFortranComponentsOfRecords(t *testing.T) {
 	eachCompiler(t, func(t *testing.T, c compiler) {
 		program := c.build(t, "-O2", testdata("sections.f90"))
-		require.Equal(t, "15 passed\n", testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 2}).Dir(), 1, program)))
+		require.Equal(t, "12 passed\n", testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 2}).Dir(), 1, program)))
+	})
+}
+
+func TestEachFormOfFortranArgumentIsExactOrRefused(t *testing.T) {
+	eachCompiler(t, func(t *testing.T, c compiler) {
+		if c.command == "gfortran" {
+			c.flags = []string{"-ffree-line-length-none"}
+		}
+		for _, level := range []string{"-O0", "-O3"} {
+			program := c.build(t, level, testdata("forms.F90"))
+			out := testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 2}).Dir(), 1, program))
+			verdicts := regexp.MustCompile(`(?m)^(.+?) = (.*)$`).FindAllStringSubmatch(out, -1)
+			require.GreaterOrEqual(t, len(verdicts), 75, out)
+			for _, v := range verdicts {
+				want := "^exact$"
+				if strings.HasPrefix(v[1], "text") {
+					want = "^refused: .*(give kedge_texts|name the component itself)"
+				} else if c.command == "gfortran" && (strings.HasPrefix(v[1], "view") || strings.HasPrefix(v[1], "selected")) {
+					want += "|^refused: .*name the component itself"
+				}
+				require.Regexp(t, want, v[2], v[1])
+			}
+			// Where a program misreads its own array, "exact" says that Kedge saved what it reads.
+			require.Equal(t, c.command == "gfortran", regexp.MustCompile(`misreads.*: T`).MatchString(out), out)
+		}
 	})
 }
 
@@ -139,6 +164,21 @@ call kedge_field(k, 'a', %s)`
 			require.Regexp(t, `INTENT|(?i)no specific subroutine`, out, argument)
 		}
 	})
+}
+
+// gfortran misplaces some of these, and no check at run time could tell.
+func TestKedgeTextsTakesOnlyAWholeAllocatable(t *testing.T) {
+	const declarations = `type model_t; character(:), allocatable :: tags(:); end type
+type(model_t) m
+character(4), pointer :: view(:)
+character(4), allocatable :: names(:)
+call kedge_texts(k, 'a', %s)`
+	testenv.Need(t, "libopenmpi-dev", "gfortran")
+	for _, argument := range []string{"m%tags(2:4)", "names(2:4)", "names(:)(2:3)", "view"} {
+		out, err := compiler{"gfortran", testenv.Prefix(t), nil}.try(t, fmt.Sprintf(declarations, argument))
+		require.Error(t, err, argument)
+		require.Regexp(t, "ALLOCATABLE|deferred length", out, argument)
+	}
 }
 
 func TestTheOldFortranCallsNameTheNewOnes(t *testing.T) {

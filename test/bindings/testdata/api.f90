@@ -25,6 +25,8 @@ program api
   complex :: waves(3) = 0
   integer(int8) :: deep(2, 1, 2, 1, 2, 1, 2, 1, 3) = 0
   character(7) :: words(3) = ''
+  character(2), allocatable, save :: middles(:)
+  character(3), allocatable, save :: codes(:)
   type(cell_t) :: cells(9)
   integer(2) :: i2 = 0; integer(8) :: i8 = 0; integer(16) :: i16 = 0
   real(10) :: r10 = 0; real(16) :: r16 = 0
@@ -71,10 +73,14 @@ contains
     call kedge_field(k, 'one column', columns(:, 5:5:2))
     call kedge_field(k, 'waves', waves(3:1:-1))
     call kedge_field(k, 'deep', deep(:, :, :, :, :, :, :, :, ::2))
-    call kedge_field(k, 'words', words(:) (2:3))
+    middles = words(:) (2:3)
+    call kedge_texts(k, 'words', middles)
+    words(:) (2:3) = middles
     call kedge_field(k, 'salt', cells%salt)
     call kedge_field(k, 'level', cells%levels(2))
-    call kedge_field(k, 'code', cells%code)
+    codes = cells%code
+    call kedge_texts(k, 'code', codes)
+    cells%code = codes
     call kedge_field(k, 'wet', cells%wet)
     associate (heat => cells%heat)
       call kedge_field(k, 'heat', heat)

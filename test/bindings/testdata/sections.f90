@@ -17,7 +17,6 @@ module records
   type model_t
     type(cell_t), allocatable :: cells(:)
     class(cell_t), allocatable :: any(:)
-    real(8), pointer :: view(:)
   end type
   type(kedge_t) :: k
   integer :: named
@@ -39,18 +38,11 @@ contains
     end select
   end subroutine
 
-  subroutine by_pointer(view)
-    real(8), pointer, intent(in) :: view(:)
-    call kedge_field(k, next(), view)
-    call kedge_field(k, next(), view(1:3))
-  end subroutine
-
   subroutine by_method(self, same)
     class(model_t), intent(inout) :: self
     logical, intent(in), optional :: same
     call kedge_field(k, next(), self%cells%x, same=same)
     call kedge_field(k, next(), self%any%x)
-    call kedge_field(k, next(), self%view)
   end subroutine
 end module
 
@@ -68,7 +60,6 @@ program sections
 
   allocate (cells(3), model%cells(3))
   allocate (wide_t :: any_cells(3), model%any(3))
-  model%view => wide%x
   call set(1)
   call kedge_open(k, ierr)
   do while (kedge_saving(k, 1, ierr, KEDGE_REQUIRED)); call state(); end do
@@ -116,7 +107,6 @@ contains
       call kedge_field(k, next(), x)
     end associate
     call by_class(wide)
-    call by_pointer(model%view)
     call by_method(model)
   end subroutine
 end program

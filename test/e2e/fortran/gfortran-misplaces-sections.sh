@@ -1,6 +1,6 @@
 #!/bin/bash
 # A model names a section of a pointer to a component, and a section of a character(:) array in a derived type. gfortran 12 and 16 pass both at the wrong address.
-# Right (promise 3): the saved values are those that the model held.
+# Right (promise 3): the saved values are those that the model held, if need be once it has followed a refusal's advice.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build gfortran-misplaces-sections.f90
 cluster up --nodes 2 --racks 2

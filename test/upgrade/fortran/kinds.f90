@@ -14,6 +14,8 @@ program kinds
   complex(8), target, save :: c8 = 0; complex(16), target, save :: c16 = 0
   logical(1), target, save :: l1 = .false.; logical, target, save :: wet(3) = .false.
   character(12), target, save :: title = ''
+  character(3), target, save :: tracers(2, 2) = ''
+  character(3), allocatable, save :: copy(:, :)
   type(kedge_t) :: k
   type(kedge_info_t) :: from
   character(:), allocatable :: path
@@ -28,6 +30,7 @@ program kinds
   u = reshape([(note, note=1, 12)], [4, 3]); r4 = real(u(:2, :2))
   time = 2.5; r10 = 4; r16 = 5; i1 = 6; i8 = [7, 8]; i16 = 9; c8 = (1, 2); c16 = (3, 4); note = 42
   l1 = .true.; wet = [.true., .false., .true.]; title = 'north sea'
+  tracers = reshape(['DIC', 'Alk', 'PO4', 'DOP'], [2, 2])
   call write_note()
   call kedge_checkpoint(k, 5, ierr, KEDGE_REQUIRED); call must()
 #else
@@ -41,7 +44,7 @@ program kinds
   call must()
 #endif
   call kedge_wait(k, KEDGE_DURABLE, ierr); call must()
-  print '(*(g0, 1x))', 'from', from%step, cells, u, time, r4, r10, r16, i1, i8, i16, c8, c16, l1, wet, title, note
+  print '(*(g0, 1x))', 'from', from%step, cells, u, time, r4, r10, r16, i1, i8, i16, c8, c16, l1, wet, tracers, title, note
   call kedge_close(k, ierr)
 
 contains
@@ -78,6 +81,11 @@ contains
     FIELD('l1', l1)
     FIELD('wet', wet)
     FIELD('title', title)
+#ifdef RELEASE
+    FIELD('tracers', tracers)
+#else
+    copy = tracers; call kedge_texts(k, 'tracers', copy); tracers = copy
+#endif
   end subroutine
 
   subroutine write_note()
