@@ -233,7 +233,7 @@ func (c *Client) unpin(name string) {
 }
 
 // Checkpoint snapshots every region, and the files written since the last call.
-// After ErrSkipped the job can go on.
+// After ErrSkipped or ErrUnrecorded the job can go on.
 func (c *Client) Checkpoint(step int64, flags Flags) error {
 	return c.result(C.kedge_checkpoint(c.k, C.int64_t(step), C.uint(flags)))
 }

@@ -9,8 +9,9 @@ import "strconv"
 type Code int
 
 const (
-	ErrNone        Code = C.KEDGE_NONE    // no checkpoint yet
-	ErrSkipped     Code = C.KEDGE_SKIPPED // this checkpoint will not be saved; the job can go on
+	ErrNone        Code = C.KEDGE_NONE       // no checkpoint yet
+	ErrSkipped     Code = C.KEDGE_SKIPPED    // this checkpoint will not be saved; the job can go on
+	ErrUnrecorded  Code = C.KEDGE_UNRECORDED // a pin was taken, but the store has no word of it yet; go on as after success
 	ErrInvalid     Code = C.KEDGE_EINVAL
 	ErrNoAgent     Code = C.KEDGE_ENOAGENT
 	ErrMismatch    Code = C.KEDGE_EMISMATCH // store, job, rank count or regions differ from the saved ones

@@ -19,7 +19,7 @@ Two scripts still showed pins that were lost with only `KEDGE_SKIPPED` to say so
 ## The rule
 
 A pinned call is a required call. Its agent reports the attempt, and the leader logs a missed pin that is marked as *owed*. Once the store log or most nodes' disks have that
-notice, the leader's orders say so, and the call takes its snapshot. The entry is closed when the checkpoint is saved. The status leaves it out while the leader has the attempt in hand.
+notice, the leader's orders say so, and the call takes its snapshot. If only the nodes have it, [its result says that](bugs/pin-owed-while-store-is-away.md). The entry is closed when the checkpoint is saved. The status leaves it out while the leader has the attempt in hand.
 So no event has to be noticed for a pin to count as missed. Only its save has to be, for it not to.
 
 The library's list of pins and its thread, the files, their report by `kedge run`, their deletion by three commands, and the leader's look at a run's end are all gone.

@@ -115,6 +115,7 @@ static int ask_for_buffer(kedge_t *k, struct attempt *a, struct message *m) {
   a->announced = !code;
   if (!code) code = kdg_await(k, m, &a->buffer_fd, a->deadline);
   k->unsafe = code == KEDGE_SKIPPED && m->arg[0];
+  a->unrecorded = !code && m->arg[2] && !kdg_rehearsing(k); /* a rehearsal waits for its own pins */
   if (code == KEDGE_ETIMEOUT && a->announced && a->flags & KEDGE_REQUIRED)
     return kdg_fail(k, code, "the agent found no room%s within KEDGE_REQUIRED_TIMEOUT; see `kedge status`", k->pinning ? ", or no leader to record the pin," : "");
   return code;
@@ -273,7 +274,9 @@ static int close_call(kedge_t *k, struct attempt *a, int code) {
   k->calling = false;
   kdg_wake_soon(k);
   k->pause = kdg_now() - a->started;
-  return code;
+  if (code || !a->unrecorded) return code;
+  return kdg_fail(k, KEDGE_UNRECORDED, "the pin of step %lld was taken, but the store is away; it drains once the store is back, and if this allocation "
+                  "ends first, one on other nodes has no word of it; see `kedge status`", (long long)a->step);
 }
 
 /* A routine that writes files writes them twice. The agent has the first ones, so no name may be new. */

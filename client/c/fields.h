@@ -29,7 +29,8 @@ struct attempt {
   struct items files;
   struct snapshot snapshot;
   int table_fd, buffer_fd;
-  bool announced; /* the agent has the table, and learns the outcome from it */
+  bool announced;  /* the agent has the table, and learns the outcome from it */
+  bool unrecorded; /* the store log lacks the program's pin */
 };
 
 /* What one restore has had from the agent. The rank copies the verified part of its shard while the rest arrives. */

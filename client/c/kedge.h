@@ -15,8 +15,9 @@ extern "C" {
 
 enum {
   KEDGE_OK = 0,
-  KEDGE_NONE = 1,    /* no checkpoint yet */
-  KEDGE_SKIPPED = 2, /* this checkpoint will not be saved; the job can go on */
+  KEDGE_NONE = 1,       /* no checkpoint yet */
+  KEDGE_SKIPPED = 2,    /* this checkpoint will not be saved; the job can go on */
+  KEDGE_UNRECORDED = 3, /* a pin was taken, but the store is away and has no word of it yet; go on as after KEDGE_OK */
   KEDGE_EINVAL = -1,
   KEDGE_ENOAGENT = -2,
   KEDGE_EMISMATCH = -3, /* store, job, rank count or regions differ from the saved ones */

@@ -23,7 +23,7 @@ enum kind {
              /* code is how many restores have ended since the last call */
              /* -> text is the agent's store, if it fits; {status page} */
   BEGIN,     /* seq, step, flags, the newest ID that it may replace; text is mode NUL reason NUL hold; {table, files} */
-             /* without the ticket -> buffer ID, bytes, {buffer}; if skipped -> whether refused as unsafe */
+             /* without the ticket -> buffer ID, bytes, whether its pin is unrecorded, {buffer}; if skipped -> whether refused as unsafe */
   SKIP,      /* seq, step, flags; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
   PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step, the saved number of ranks */

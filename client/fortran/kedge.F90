@@ -15,7 +15,7 @@ module kedge
   public :: kedge_protect, kedge_protect_block, kedge_protect_same, kedge_protect_output, kedge_unprotect ! see gone.inc
   public :: kedge_checkpoint, kedge_before_write, kedge_restore
 
-  integer, parameter, public :: KEDGE_OK = 0, KEDGE_NONE = 1, KEDGE_SKIPPED = 2
+  integer, parameter, public :: KEDGE_OK = 0, KEDGE_NONE = 1, KEDGE_SKIPPED = 2, KEDGE_UNRECORDED = 3
   integer, parameter, public :: KEDGE_EINVAL = -1, KEDGE_ENOAGENT = -2, KEDGE_EMISMATCH = -3, KEDGE_EREPLACED = -4
   integer, parameter, public :: KEDGE_ETIMEOUT = -5, KEDGE_ELOST = -6, KEDGE_EUNREACHABLE = -7, KEDGE_ENOROOM = -8
   integer, parameter, public :: KEDGE_EDENIED = -9, KEDGE_EUNSAFE = -10, KEDGE_ESYSTEM = -11

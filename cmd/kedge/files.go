@@ -86,7 +86,7 @@ func filesSaveCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&after, "after", "", "the `ID` that the script's last restore or save printed; required outside kedge run")
 	f.Int64Var(&step, "step", 0, "the checkpoint's step (default: one more than the last)")
-	f.BoolVar(&o.Pin, "pin", false, "keep the checkpoint until it is unpinned")
+	f.BoolVar(&o.Pin, "pin", false, "keep the checkpoint until it is unpinned; if the store is away, wait for it")
 	f.BoolVar(&o.AllowEmpty, "allow-empty", false, "save a directory that holds no files, for a program in which only some ranks write")
 	f.BoolVar(&o.Durable, "durable", false, "wait until it is in the shared store")
 	f.BoolVar(&asJSON, "json", false, "print the result as JSON")

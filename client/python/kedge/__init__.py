@@ -15,6 +15,7 @@ from ._errors import (
     SkippedError,
     TimedOutError,
     UnreachableError,
+    UnrecordedWarning,
     UnsafeError,
 )
 from ._handle import Entry
@@ -48,6 +49,7 @@ __all__ = [
     "Status",
     "TimedOutError",
     "UnreachableError",
+    "UnrecordedWarning",
     "UnsafeError",
     "open",
 ]

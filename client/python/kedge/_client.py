@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
 
 from . import _core
-from ._errors import BY_CODE, InvalidError, ResourceError, SkippedError
+from ._errors import BY_CODE, InvalidError, ResourceError, SkippedError, UnrecordedWarning
 from ._fields import Lister
 from ._flush import Flusher
 from ._handle import Entry, Handle
@@ -167,6 +167,7 @@ class Client:
         """Checkpoints these values as they are now, and the files written since the last call.
 
         Returns False if it was skipped, and status() says why. A required one waits for room, and raises instead.
+        A pin that is taken while the store is away gives an UnrecordedWarning.
         With replace, it may push out saved work that this run does not continue.
         """
         self._require_no_load()
@@ -184,10 +185,14 @@ class Client:
         code = self._lib.kedge_save_fields(self._handle, step, flags, table, len(owners))
         if code == SkippedError.code and not required:
             return False
-        self._handle.check(code)
+        unrecorded = UnrecordedWarning(self._handle.message()) if code == UnrecordedWarning.code else None
+        if not unrecorded:
+            self._handle.check(code)
         status = _core.Status()
         self._lib.kedge_status(self._handle, status)
         self._lent[:] = () if status.mode == b"copy" else owners
+        if unrecorded:
+            warnings.warn(unrecorded, stacklevel=2)
         return True
 
     @contextlib.contextmanager

@@ -21,6 +21,12 @@ class SkippedError(Error):
     code = 2
 
 
+class UnrecordedWarning(Error, RuntimeWarning):
+    """A pin was taken, but the store is away and has no word of it yet."""
+
+    code = 3
+
+
 class InvalidError(Error, ValueError):
     """An argument is wrong, or a call is out of order."""
 

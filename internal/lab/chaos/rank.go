@@ -264,6 +264,9 @@ func (r *recordingRank) checkpoint(step int64) error {
 	took, starved := clock.stop()
 	e.Return, e.Starved, e.Work = e.Call.Add(took), starved, r.work
 	r.record.Write(r.result(e, err))
+	if errors.Is(err, client.ErrUnrecorded) {
+		return nil
+	}
 	return err
 }
 

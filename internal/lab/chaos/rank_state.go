@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"errors"
 
 	"halyard.example/kedge/client"
@@ -38,8 +39,9 @@ func (r *recordingRank) save(step int64, flags client.Flags) error {
 	if r.Mode != "deferred" {
 		return r.kedge.Checkpoint(step, flags)
 	}
-	if err := r.kedge.Checkpoint(step, flags|client.Deferred); err != nil {
+	err := r.kedge.Checkpoint(step, flags|client.Deferred)
+	if err != nil && !errors.Is(err, client.ErrUnrecorded) {
 		return err
 	}
-	return r.kedge.BeforeWrite("")
+	return cmp.Or(r.kedge.BeforeWrite(""), err)
 }

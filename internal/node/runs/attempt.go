@@ -22,6 +22,7 @@ type attempt struct {
 	step          int64
 	stepFrom      *uint32 // the first rank that gave a step
 	pin, required bool
+	recorded      bool   // the store log knows of the pin
 	hold          string // as in pb.AttemptReport
 	holdSeq       uint64
 	started       time.Time

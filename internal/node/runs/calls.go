@@ -26,6 +26,14 @@ func (at *attempt) awaitDebt(ctx context.Context) {
 	if r.host.Await(ctx, settled) != nil {
 		at.Fail("stalled", "a rank on node %s gave up waiting for the leader to record its pin; see `kedge status`", r.host.Name)
 	}
+	at.recorded = at.recorded || slices.Contains(r.orders.OwedPins, at.seq) && !slices.Contains(r.orders.UnrecordedPins, at.seq)
+}
+
+// PinRecorded implements snapshot.Rank.
+func (k *rank) PinRecorded() bool {
+	k.host.Lock()
+	defer k.host.Unlock()
+	return k.last != nil && k.last.recorded
 }
 
 // notePin follows join. A missed pin has the step of a rank that asked for it, since kedge_skip has none.

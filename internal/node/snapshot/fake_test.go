@@ -261,6 +261,8 @@ func (r *fakeRank) Skip(seq uint64, step int64, why *Skipped) {
 	close(c.released)
 }
 
+func (r *fakeRank) PinRecorded() bool { return true }
+
 func (r *fakeRank) Wait(ctx context.Context, seq uint64, durable bool) (Info, error) {
 	if durable {
 		<-ctx.Done()

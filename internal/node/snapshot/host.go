@@ -112,6 +112,8 @@ type Rank interface {
 	// waits for room only if the request is Required, and for the leader only if it is a Pin. The host takes a Seq that
 	// never reaches Begin as skipped, once it sees a higher one.
 	Begin(ctx context.Context, r Request) (Capture, error)
+	// PinRecorded reports whether the store log knows of the pin that Begin has just admitted.
+	PinRecorded() bool
 	// Skip reports a call that the rank gave up before Begin.
 	Skip(seq uint64, step int64, why *Skipped)
 	// Wait blocks until attempt seq is saved, or durable, or fails with *Skipped.

@@ -249,7 +249,11 @@ func (s *session) begin(connected context.Context, r request) error {
 		s.strand(c.taken)
 		return err
 	case !took:
-		sendBuffer(s.conn, message{kind: kindReply, id: r.id}, c.Buffer())
+		reply := message{kind: kindReply, id: r.id}
+		if r.has(flagPin) && !s.rank.PinRecorded() {
+			reply.arg[2] = 1
+		}
+		sendBuffer(s.conn, reply, c.Buffer())
 	}
 	s.captures = append(s.captures, c)
 	s.tasks.Go(func() { c.run(connected) })

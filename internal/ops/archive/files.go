@@ -121,7 +121,10 @@ func (d restartDir) save(ctx context.Context, k *client.Client, last client.Info
 	if doubt := d.began.doubt(o); continues && doubt != "" {
 		k.Hold(doubt)
 	}
-	if err = take(k, d.files, step, flagsFor(o.Pin, continues)); err == nil {
+	if err = take(k, d.files, step, flagsFor(o.Pin, continues)); errors.Is(err, client.ErrUnrecorded) {
+		err, o.Durable = nil, true // a script would take any status but 0 for a failure
+	}
+	if err == nil {
 		saved, err = k.Wait(client.Saved, client.Forever)
 	}
 	if errors.Is(err, client.ErrUnsafe) && last.ID != 0 && !continues {

@@ -122,7 +122,12 @@ func commit(p Process, summary Summary, shards map[int][]source, sockets []strin
 			return err
 		})
 		if err == nil {
-			err = each(len(batch), func(i int) error { return take(clients[i], shards[batch[i]], summary.Step, flags) })
+			err = each(len(batch), func(i int) error {
+				if err := take(clients[i], shards[batch[i]], summary.Step, flags); !errors.Is(err, client.ErrUnrecorded) {
+					return err
+				}
+				return nil // an import waits for the store anyway
+			})
 		}
 		if errors.Is(err, client.ErrNoRoom) && p.Count == 1 {
 			return summary, fmt.Errorf("%w; or spread the import over the nodes, as in: srun kedge import", err)

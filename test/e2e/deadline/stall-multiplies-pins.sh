@@ -4,7 +4,7 @@
 # Right (S7 "Store down: saves continue"): it still runs when those pins have drained. CONTROL=1 has no stall.
 # Takes about 80 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair
-sed 's/kedge_checkpoint(k, ++from.step, KEDGE_REQUIRED)/(++from.step, kedge_checkpoint(k, from.step, KEDGE_REQUIRED | (from.step % 20 ? 0 : KEDGE_PIN)))/' "$HERE/obeys.c" >pins.c
+sed 's/kedge_checkpoint(k, ++from.step, KEDGE_REQUIRED)/({ ++from.step; int rc = kedge_checkpoint(k, from.step, KEDGE_REQUIRED | (from.step % 20 ? 0 : KEDGE_PIN)); rc \&\& rc != KEDGE_UNRECORDED; })/' "$HERE/obeys.c" >pins.c
 build "$T/pins.c" pins
 timeout 60 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 8MB/s --keep-durable 2 >/dev/null || no_setup "no cluster"
 SECONDS=0

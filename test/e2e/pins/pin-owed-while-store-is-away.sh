@@ -1,14 +1,18 @@
 #!/bin/bash
 # A job pins step 20 while the store is away, and its allocation ends before the store is back. The next allocation has other nodes.
 # Wrong: the call succeeded, and the next allocation has no word of the pin, so `kedge run` and `kedge drain --wait` exit with 0.
-# Right (promise 13): the call does not succeed, or the pin is kept or listed as missed. With CONTROL=1 the store stays.
+# Right (promise 13): the call returns KEDGE_UNRECORDED, or the pin is kept or listed as missed. With CONTROL=1 the store stays.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 for i in 0 1 2; do agent "n$i" "r$i" A --nodes 3; done; up 3
 launch first "n0 n1" 10 durable "await$T/away" q20 "touch$T/called" "await$T/never"
 await said first durable
 control || mv "$S" "$S.away"
 touch "$T/away"
-within 60 test -e "$T/called" && ! said first "missed q20: -" || right "the call has not succeeded"
+within 60 test -e "$T/called" && ! said first "missed q20" || wrong "the outage cost the pin, or held the job up"
+if said first "unrecorded q20"; then
+  control && wrong "the store was there"
+  within 60 grep -q "^rank 1 unrecorded q20" "$T/first" && right "each rank's call said so"
+fi
 stop n0 n1 n2; crash
 control || mv "$S.away" "$S"
 for i in 0 1 2; do agent "m$i" "r$i" B --nodes 3; done; up 3

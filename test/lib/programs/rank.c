@@ -83,6 +83,7 @@ static void checkpoint(const char *word, char letter, int64_t step) {
     uint64_t tag = setting("TAG", 0);
     for (size_t i = 0; i < length; i++) state[i] = noise(step, tag, i);
     int rc = kedge_checkpoint(k, step, setting("OPTIONAL", 0) && letter != 'r' ? call->flags & KEDGE_PIN : call->flags);
+    if (rc == 3) printf("rank %d unrecorded %s\n", rank, word), rc = 0; /* KEDGE_UNRECORDED, which releases lack */
     if (!rc && call->waits && !setting("NOWAIT", 0)) rc = wait_until(KEDGE_SAVED);
     check(word, rc, call->may_fail);
 }
