@@ -7,7 +7,7 @@ import (
 )
 
 // roll notes who has gone down and who is back, so that a new leader neither misses nor repeats it.
-func (c Catalog) roll(op *pb.Entry_Roll) {
+func (c editor) roll(op *pb.Entry_Roll) {
 	back := map[string]bool{}
 	for _, name := range op.Up {
 		back[name] = true

@@ -45,21 +45,21 @@ func (c Catalog) durableBy(id uint64) *pb.Checkpoint {
 }
 
 // calm returns the checkpoints from before moving masks of NaNs rose. They are durable, so they take no room on the nodes.
-func (c Catalog) calm() (ids []uint64) {
+func (c Policy) calm() (ids []uint64) {
 	for _, k := range slices.Backward(c.Checkpoints) {
 		if !k.Saved() || Unread(k) {
 			continue
 		}
 		for _, point := range floats.CalmPoints(k.Record) {
 			// One that is out of reach today may be back tomorrow.
-			whole := c.durableBy(point).GetRecord().GetId()
+			whole := c.cat().durableBy(point).GetRecord().GetId()
 			for _, kept := range c.Checkpoints {
 				if id := kept.Record.Id; id >= whole && id <= point && kept.InStore() && !kept.PassedOver {
 					ids = append(ids, id)
 				}
 			}
 		}
-		for _, b := range c.BlowUps(k.Record) {
+		for _, b := range c.cat().BlowUps(k.Record) {
 			ids = append(ids, b.Calm)
 		}
 		// The job may have to go on from any checkpoint since the newest that the store holds.

@@ -31,12 +31,37 @@ func EpochOf(id uint64) uint64 { return id / epochSpan }
 
 // Catalog is the replicated state. Only Apply may change it. A Record, Outcome,
 // Choice, notice, Member or Event in it is replaced, never edited, so it can be shared.
-type Catalog struct{ *pb.Catalog }
+type Catalog struct{ *State }
+
+// State is a catalog's fields, without the methods of a message.
+type State pb.Catalog
+
+// These views of a catalog each have one job.
+type (
+	// Policy says which checkpoints stay, and which is drained next.
+	Policy Catalog
+	// History tells the job's own past from that of a store which was put back.
+	History Catalog
+	// editor has all the methods that change the state, and only Apply makes one.
+	editor Catalog
+)
+
+// Policy returns that view.
+func (c Catalog) Policy() Policy { return Policy(c) }
+
+// History returns that view.
+func (c Catalog) History() History { return History(c) }
+
+func (c Policy) cat() Catalog  { return Catalog(c) }
+func (c History) cat() Catalog { return Catalog(c) }
+func (c editor) cat() Catalog  { return Catalog(c) }
+
+func (c Catalog) message() *pb.Catalog { return (*pb.Catalog)(c.State) }
 
 // New returns the state in which an epoch starts. manifests holds the records
 // of claim's durable checkpoints; one that is absent is lost.
 func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
-	c := Catalog{&pb.Catalog{
+	c := Catalog{&State{
 		LastId:        claim.Epoch * epochSpan,
 		Serial:        claim.Epoch*epochSpan + claim.Nonce%serialStarts*1000,
 		Members:       slices.Clone(claim.Roster),
@@ -76,11 +101,11 @@ func (c Catalog) Clone() Catalog {
 	for i, k := range c.Checkpoints {
 		records[i], k.Record = k.Record, nil
 	}
-	clone := proto.CloneOf(c.Catalog)
+	clone := proto.CloneOf(c.message())
 	for i, record := range records {
 		c.Checkpoints[i].Record, clone.Checkpoints[i].Record = record, record
 	}
-	return Catalog{clone}
+	return Catalog{(*State)(clone)}
 }
 
 // Epoch returns the epoch that the catalog belongs to.
@@ -100,7 +125,9 @@ func (c Catalog) position(id uint64) (int, bool) {
 
 // Apply makes one change. The leader decides on the very state that its entry
 // is applied to, so entries are not checked again here.
-func (c Catalog) Apply(entry *pb.Entry) {
+func (c Catalog) Apply(entry *pb.Entry) { editor(c).apply(entry) }
+
+func (c editor) apply(entry *pb.Entry) {
 	c.Version++
 	switch op := entry.Op.(type) {
 	case *pb.Entry_Members_:
@@ -138,7 +165,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	case *pb.Entry_Roll_:
 		c.roll(op.Roll)
 	case *pb.Entry_Save:
-		c.save(c.Find(op.Save))
+		c.save(c.cat().Find(op.Save))
 	case *pb.Entry_Notices:
 		c.takeNotice(op.Notices)
 	case *pb.Entry_Witnessed:
@@ -150,16 +177,16 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	case *pb.Entry_Drain:
 		c.startDrain(op.Drain)
 	case *pb.Entry_Drained_:
-		k := c.Find(op.Drained.Id)
+		k := c.cat().Find(op.Drained.Id)
 		k.Written[op.Drained.Position] = true
 		k.StoredBytes += op.Drained.StoredBytes
 	case *pb.Entry_Manifest:
-		c.markManifest(c.Find(op.Manifest))
+		c.markManifest(c.cat().Find(op.Manifest))
 	case *pb.Entry_Stored:
 		c.markStored()
 	case *pb.Entry_Pin:
 		c.pin(op.Pin)
-		if k := c.Find(op.Pin); k != nil && !k.InStore() {
+		if k := c.cat().Find(op.Pin); k != nil && !k.InStore() {
 			c.takeNotice(pinOf(k.Record))
 		}
 	case *pb.Entry_Unpin:
@@ -177,7 +204,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	c.numberNextLedger()
 }
 
-func (c Catalog) reset(command uint64) {
+func (c editor) reset(command uint64) {
 	for len(c.Checkpoints) > 0 {
 		c.collect(c.Checkpoints[0].Record.Id)
 	}
@@ -194,7 +221,7 @@ func (c Catalog) reset(command uint64) {
 }
 
 // note adds an event and counts it in the totals.
-func (c Catalog) note(event *pb.Event) {
+func (c editor) note(event *pb.Event) {
 	event = proto.CloneOf(event)
 	event.Serial = c.Version
 	if len(c.Events) == keptEvents {
@@ -218,7 +245,7 @@ func (c Catalog) note(event *pb.Event) {
 		totals.Durable++
 	case "restore":
 		totals.Restores++
-		if k := c.Find(event.Id); k != nil {
+		if k := c.cat().Find(event.Id); k != nil {
 			c.redo(k.Record.TakenUnixMs, event.UnixMs)
 		}
 	case "skipped":
@@ -230,7 +257,7 @@ func (c Catalog) note(event *pb.Event) {
 }
 
 // redo counts a stretch of time as lost, but no part of it twice.
-func (c Catalog) redo(fromMs, untilMs int64) {
+func (c editor) redo(fromMs, untilMs int64) {
 	t := c.Totals
 	t.RedoneMs += max(0, untilMs-max(fromMs, t.SinceUnixMs, t.RedoneUntilUnixMs))
 	t.RedoneUntilUnixMs = untilMs

@@ -27,12 +27,12 @@ func withPins(pins, nodes int) Catalog {
 
 func TestACloneSharesOnlyTheRecords(t *testing.T) {
 	c := withPins(3, 4)
-	before, clone := proto.CloneOf(c.Catalog), c.Clone()
-	require.True(t, proto.Equal(before, clone.Catalog))
+	before, clone := proto.CloneOf(c.message()), c.Clone()
+	require.True(t, proto.Equal(before, clone.message()))
 	require.Same(t, c.Find(1).Record, clone.Find(1).Record)
 	clone.Apply(Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Lose_{Lose: &pb.Upkeep_Lose{Id: 1}}}))
 	clone.Apply(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: 2}})
-	require.True(t, proto.Equal(before, c.Catalog))
+	require.True(t, proto.Equal(before, c.message()))
 }
 
 // A leader does both between two Raft heartbeats.
@@ -45,7 +45,7 @@ func BenchmarkWith500Pins(b *testing.B) {
 	})
 	b.Run("snapshot", func(b *testing.B) {
 		for b.Loop() {
-			_, err := proto.Marshal(c.Catalog)
+			_, err := proto.Marshal(c.message())
 			require.NoError(b, err)
 		}
 	})

@@ -11,13 +11,13 @@ import (
 )
 
 // commit gives a record the next ID. Nobody is told until it is saved.
-func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
+func (c editor) commit(op *pb.Entry_Commit, command uint64) {
 	c.LastId++
 	k := &pb.Checkpoint{Record: op.Record, Version: c.Version, Health: &pb.Checkpoint_Health{}}
 	k.Record.Id, k.Record.EpochNonce, k.Record.LogEntry = c.LastId, c.Stored.Nonce, c.Stored.Number
 	k.Record.Ancestry = ancestry(c.Stored)
 	gap := &pb.Gap{After: k.Record.Parent, Before: c.LastId, Command: command, Pins: op.PinNewer}
-	if source := c.Find(op.CopyOf); source != nil {
+	if source := c.cat().Find(op.CopyOf); source != nil {
 		c.beginRollback(k, source)
 	} else {
 		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false
@@ -33,14 +33,14 @@ func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 }
 
 // fenceRuns keeps this and later epochs from resuming any run so far, by logging a number that no run has.
-func (c Catalog) fenceRuns() {
+func (c editor) fenceRuns() {
 	c.Serial++
 	c.Next.Run, c.NextChanged = c.Serial, true
 }
 
 func advance(k *pb.Checkpoint, to pb.Checkpoint_Stage) { k.Stage = max(k.Stage, to) }
 
-func (c Catalog) save(k *pb.Checkpoint) {
+func (c editor) save(k *pb.Checkpoint) {
 	advance(k, pb.Checkpoint_SAVED)
 	record := k.Record
 	// A rollback may go to another job's checkpoint, from before a reset.
@@ -60,8 +60,8 @@ func (c Catalog) save(k *pb.Checkpoint) {
 
 // noteWentOn gives up what only earlier epochs knew of, if k is a run's save in this one that the job may hear of.
 // One that is withheld passes nothing over yet, and a later epoch may never learn of it.
-func (c Catalog) noteWentOn(k *pb.Checkpoint) {
-	if id := k.Record.Id; !k.Saved() || k.Record.Run == 0 || EpochOf(id) < c.Epoch() || c.Withheld(id) {
+func (c editor) noteWentOn(k *pb.Checkpoint) {
+	if id := k.Record.Id; !k.Saved() || k.Record.Run == 0 || EpochOf(id) < c.cat().Epoch() || c.cat().Withheld(id) {
 		return
 	}
 	c.HasSaved = true
@@ -69,7 +69,7 @@ func (c Catalog) noteWentOn(k *pb.Checkpoint) {
 	c.giveUpUnfinished()
 }
 
-func (c Catalog) nameJob(record *pb.Record) {
+func (c editor) nameJob(record *pb.Record) {
 	if c.Next.Job == "" {
 		c.Next.Job, c.Next.Size, c.NextChanged = record.Job, record.Size, true
 	}
@@ -79,8 +79,8 @@ func (c Catalog) nameJob(record *pb.Record) {
 func (c Catalog) Adoptable(record *pb.Record) bool {
 	id, next := record.Id, c.Next
 	fits := next.Job == "" || next.Job == record.Job || c.Pinned(id)
-	if c.Foreign(record) {
-		fits = (next.Job == record.Job || !c.turnedFrom(record)) && c.Find(id) == nil
+	if c.History().Foreign(record) {
+		fits = (next.Job == record.Job || !c.History().turnedFrom(record)) && c.Find(id) == nil
 	}
 	return fits && EpochOf(id) < c.Epoch() && id > next.ResetAt && Unread(c.Find(id)) && !slices.Contains(c.Collected, id)
 }
@@ -90,13 +90,13 @@ func Unread(k *pb.Checkpoint) bool { return k == nil || k.Lost() && len(k.Record
 
 // adopt takes in a record of an earlier epoch. It may never have been reported
 // saved, so its own gaps do not count yet.
-func (c Catalog) adopt(record *pb.Record) {
-	i, listed := c.position(record.Id)
+func (c editor) adopt(record *pb.Record) {
+	i, listed := c.cat().position(record.Id)
 	if listed {
 		c.regain(record)
 		return
 	}
-	foreign := c.Foreign(record)
+	foreign := c.cat().History().Foreign(record)
 	if foreign { // its manifest must say so, since the log may be lost
 		record = proto.CloneOf(record)
 		record.Foreign = true
@@ -104,33 +104,33 @@ func (c Catalog) adopt(record *pb.Record) {
 	k := &pb.Checkpoint{Record: record, Stage: pb.Checkpoint_SAVED, Health: &pb.Checkpoint_Health{}, PassedOver: foreign || InGap(c.Next.Gaps, record.Id)}
 	c.Checkpoints = slices.Insert(c.Checkpoints, i, k)
 	c.inheritDir(k)
-	if source := c.Find(record.Parent); IsRollback(k) && !foreign && !Unread(source) && source.InStore() && (k.Dir == "" || k.Dir == source.Dir) {
+	if source := c.cat().Find(record.Parent); IsRollback(k) && !foreign && !Unread(source) && source.InStore() && (k.Dir == "" || k.Dir == source.Dir) {
 		c.shareDir(k, source)
 	}
 	c.nameJob(record)
 	c.attribute(record)
-	if record.Pin && !c.wasUnpinned(record.Id) {
+	if record.Pin && !c.cat().wasUnpinned(record.Id) {
 		c.pin(record.Id)
 	}
 }
 
-func (c Catalog) startDrain(drain *pb.Drain) {
+func (c editor) startDrain(drain *pb.Drain) {
 	c.Drain = drain
-	if k := c.Find(drain.Id); k != nil && k.Dir == "" {
+	if k := c.cat().Find(drain.Id); k != nil && k.Dir == "" {
 		c.Serial++
 		k.Dir, k.Written = ledger.Dir(drain.Id, c.Serial), make([]bool, len(k.Record.Bundles))
 		c.NextChanged = true
 	}
 }
 
-func (c Catalog) markManifest(k *pb.Checkpoint) {
+func (c editor) markManifest(k *pb.Checkpoint) {
 	if !k.Saved() {
 		c.save(k)
 	}
 	advance(k, pb.Checkpoint_IN_STORE)
 	c.NextChanged = true
 	c.sourceDrained(k)
-	if !c.justRolledBack() && !c.RollingBack() {
+	if !c.cat().justRolledBack() && !c.cat().RollingBack() {
 		c.Next.Spared = nil
 	}
 	// A pin that was passed over is kept for study. No restore has to reach it.
@@ -139,12 +139,12 @@ func (c Catalog) markManifest(k *pb.Checkpoint) {
 	}
 }
 
-func (c Catalog) lose(id, bundle uint64) {
-	k := c.Find(id)
+func (c editor) lose(id, bundle uint64) {
+	k := c.cat().Find(id)
 	k.Health.Lost, k.Health.LostBundle, c.NextChanged = true, bundle, c.NextChanged || k.InStore()
 }
 
-func (c Catalog) upkeep(change *pb.Upkeep) {
+func (c editor) upkeep(change *pb.Upkeep) {
 	switch op := change.Op.(type) {
 	case *pb.Upkeep_Lose_:
 		c.lose(op.Lose.Id, op.Lose.Bundle)
@@ -153,7 +153,7 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 	case *pb.Upkeep_Regained:
 		c.regain(op.Regained)
 	case *pb.Upkeep_Named_:
-		setVersions(c.Find(op.Named.Id), op.Named.Versions)
+		setVersions(c.cat().Find(op.Named.Id), op.Named.Versions)
 	case *pb.Upkeep_Flawed:
 		c.markFiles(op.Flawed, true)
 	case *pb.Upkeep_Mended:
@@ -165,7 +165,7 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 		// After a reset, `kedge recover` must be able to tell files that were put back from those that are still to go.
 		c.NextChanged = c.NextChanged || c.Next.Job == "" && c.Next.ResetAt != 0
 	case *pb.Upkeep_Keep_:
-		if !retention.Stored(op.Keep.Rule).Covers(c.Rule()) {
+		if !retention.Stored(op.Keep.Rule).Covers(c.cat().Rule()) {
 			c.Next.Spared = nil
 		}
 		c.Next.Keep, c.Next.KeepDurable, c.Next.KeepRule, c.NextChanged = op.Keep.Saved, op.Keep.Durable, op.Keep.Rule, true
@@ -176,23 +176,23 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 	case *pb.Upkeep_GiveUpUnfinished:
 		c.giveUpUnfinished()
 	case *pb.Upkeep_Thin:
-		c.Find(op.Thin).Health.Thinned = true
+		c.cat().Find(op.Thin).Health.Thinned = true
 	case *pb.Upkeep_Unthin:
-		c.Find(op.Unthin).Health.Thinned = false
+		c.cat().Find(op.Unthin).Health.Thinned = false
 	case *pb.Upkeep_Waive:
 		c.closeMissed(func(*pb.MissedPin) bool { return true })
 	}
 }
 
 // collect forgets a checkpoint. If it has a directory, the next store log entry has the tombstone.
-func (c Catalog) collect(id uint64) {
-	i, _ := c.position(id)
+func (c editor) collect(id uint64) {
+	i, _ := c.cat().position(id)
 	c.NextChanged = c.NextChanged || c.Checkpoints[i].Dir != ""
 	if alive(c.Checkpoints[i]) && !slices.ContainsFunc(c.Checkpoints[:i], func(k *pb.Checkpoint) bool { return !k.Durable() }) {
 		c.Next.Outdated = max(c.Next.Outdated, id)
 	}
 	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
-	if EpochOf(id) < c.Epoch() {
+	if EpochOf(id) < c.cat().Epoch() {
 		c.Collected = append(c.Collected, id)
 	}
 }

@@ -59,7 +59,7 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 		return &Change{ID: id}, nil
 	}
 	if command.Verb == pb.Command_KEEP {
-		return c.replaceRule(command, reach)
+		return c.Policy().replaceRule(command, reach)
 	}
 	if command.Verb == pb.Command_UNPIN && command.Missed {
 		change.add(Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Waive{Waive: true}}), &pb.Event{Kind: "unpin", Detail: "the missed pins are given up"})

@@ -43,8 +43,8 @@ func Mended(files *pb.Upkeep_Files) *pb.Entry {
 }
 
 // markFiles also marks the checkpoints that share the directory, and so the bundles' files.
-func (c Catalog) markFiles(files *pb.Upkeep_Files, bad bool) {
-	marked := c.Find(files.Id)
+func (c editor) markFiles(files *pb.Upkeep_Files, bad bool) {
+	marked := c.cat().Find(files.Id)
 	if files.Manifest {
 		marked.Health.NoManifest = bad
 	}
@@ -61,8 +61,8 @@ func (c Catalog) markFiles(files *pb.Upkeep_Files, bad bool) {
 }
 
 // regain undoes lose. What the store has of a durable checkpoint must then be looked at.
-func (c Catalog) regain(record *pb.Record) {
-	k := c.Find(record.Id)
+func (c editor) regain(record *pb.Record) {
+	k := c.cat().Find(record.Id)
 	if Unread(k) {
 		k.Record, k.Written = record, slices.Repeat([]bool{true}, len(record.Bundles))
 	}
@@ -74,9 +74,9 @@ func (c Catalog) regain(record *pb.Record) {
 }
 
 // found takes in that all of a checkpoint has verified in the store.
-func (c Catalog) found(record *pb.Record) {
+func (c editor) found(record *pb.Record) {
 	c.regain(record)
-	k := c.Find(record.Id)
+	k := c.cat().Find(record.Id)
 	k.Health.Unsearched = false
 	c.markFiles(&pb.Upkeep_Files{Id: record.Id, Positions: slices.Clone(k.Health.Bad), Manifest: true}, false)
 }

@@ -85,21 +85,21 @@ func Unannounced(entry *pb.Ledger, record *pb.Record) bool {
 
 // Foreign reports whether a record is of a history that the store log never had, as after the store or its log was put
 // back from a backup. Its ID then says nothing of whether it comes after the log's checkpoints.
-func (c Catalog) Foreign(record *pb.Record) bool {
+func (c History) Foreign(record *pb.Record) bool {
 	return record.Foreign || unlisted(c.Next, record) || c.bypassesFloor(record) || record.EpochNonce == 0 && c.goesBackUnexplained(record)
 }
 
 // bypassesFloor judges a record from before the log's own list of epochs, which begins anew when a lost log is rebuilt.
-func (c Catalog) bypassesFloor(record *pb.Record) bool {
-	floor := c.Find(c.Next.Floor)
+func (c History) bypassesFloor(record *pb.Record) bool {
+	floor := c.cat().Find(c.Next.Floor)
 	return len(c.Next.Epochs) > 0 && EpochOf(record.Id) < c.Next.Epochs[0].Number && !Unread(floor) && neverHad(record, floor.Record)
 }
 
 // goesBackUnexplained reports whether a record is of an earlier step than the newest durable checkpoint, though no reset, gap,
 // parent or earlier save of its run says why. A record leaves a gap out only if its log had it, so this is not that log.
-func (c Catalog) goesBackUnexplained(record *pb.Record) bool {
+func (c History) goesBackUnexplained(record *pb.Record) bool {
 	id := c.Next.Floor
-	floor, parent := c.Find(id), c.Find(record.Parent)
+	floor, parent := c.cat().Find(id), c.cat().Find(record.Parent)
 	replaces := parent != nil && record.Parent >= id && !parent.PassedOver
 	// The parent may have been collected, but no reset or rollback comes between two saves of one run.
 	sameRun := func(k *pb.Checkpoint) bool {
@@ -121,7 +121,7 @@ func foreignEpoch(entry *pb.Ledger, number, nonce, logEntry uint64) bool {
 }
 
 // Believed returns the notices that a node keeps, or nil if they are a foreign epoch's, whose IDs may name other checkpoints.
-func (c Catalog) Believed(kept *pb.Notices) *pb.Notices {
+func (c History) Believed(kept *pb.Notices) *pb.Notices {
 	if epoch := cmp.Or(kept.GetEpoch(), &pb.Epoch{Number: lastEpochIn(kept)}); foreignEpoch(c.Next, epoch.Number, epoch.Nonce, 0) {
 		return nil
 	}
@@ -144,14 +144,14 @@ func lastEpochIn(notices *pb.Notices) uint64 {
 }
 
 // PinsAnother reports whether a record's ID is that of a pin of another call, as it can be after a backup was put back.
-func (c Catalog) PinsAnother(record *pb.Record) bool {
-	return c.Pinned(record.Id) && slices.ContainsFunc(c.Next.PinnedCalls, func(p *pb.PinnedCall) bool {
+func (c History) PinsAnother(record *pb.Record) bool {
+	return c.cat().Pinned(record.Id) && slices.ContainsFunc(c.Next.PinnedCalls, func(p *pb.PinnedCall) bool {
 		return p.Id == record.Id && p.RunId != "" && (p.RunId != record.RunId || p.Seq != record.Seq)
 	})
 }
 
 // MayHaveGiven reports whether a run of this log may have saved another checkpoint under a record's ID, which a restore could still want.
-func (c Catalog) MayHaveGiven(record *pb.Record) bool {
+func (c History) MayHaveGiven(record *pb.Record) bool {
 	ran := func(e *pb.Epoch) bool {
 		return e.Number == EpochOf(record.Id) && e.Nonce != record.EpochNonce && e.Run > e.Number*epochSpan
 	}

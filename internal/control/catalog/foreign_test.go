@@ -19,7 +19,7 @@ func TestWhatAnEarlierReleaseLeftIsBelievedOnlyOfEpochsThatItLedInThisLog(t *tes
 		for epoch := uint64(1); epoch <= entry.Epoch; epoch++ {
 			id := epoch*epochSpan + 1
 			foreign := unlisted(entry, &pb.Record{Id: id})
-			require.Equal(t, foreign, New(entry, nil).Believed(&pb.Notices{Gaps: []*pb.Gap{{After: 1, Before: id}}}) == nil)
+			require.Equal(t, foreign, New(entry, nil).History().Believed(&pb.Notices{Gaps: []*pb.Gap{{After: 1, Before: id}}}) == nil)
 			if !foreign {
 				epochs = append(epochs, epoch)
 			}
@@ -56,6 +56,6 @@ func TestAnEarlierReleaseGoesBehindTheNewestDurableCheckpointOnlyForAReason(t *t
 			Epoch: 2, Nonce: 20, Epochs: []*pb.Epoch{{Number: 1}}, Floor: floor, Durable: []*pb.DurableEntry{{Id: floor}}, Gaps: c.logged,
 		}
 		c.record.Id = floor + 5
-		require.Equal(t, c.foreign, New(claim, map[uint64]*pb.Record{floor: {Id: floor, Step: 90, ClockMs: 600}}).Foreign(c.record), name)
+		require.Equal(t, c.foreign, New(claim, map[uint64]*pb.Record{floor: {Id: floor, Step: 90, ClockMs: 600}}).History().Foreign(c.record), name)
 	}
 }

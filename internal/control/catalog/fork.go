@@ -12,7 +12,7 @@ import (
 // log never had. Only the operator knows which history is wanted, so no restore chooses until the job has been rolled back or reset.
 
 // Fork returns the newest whole foreign checkpoint that the job has not turned away from, if any, and the newer ones that are not whole.
-func (c Catalog) Fork(whole Whole) (theirs *pb.Checkpoint, away []*pb.Checkpoint) {
+func (c History) Fork(whole Whole) (theirs *pb.Checkpoint, away []*pb.Checkpoint) {
 	for _, k := range slices.Backward(c.Checkpoints) {
 		switch {
 		case k.Lost() || !c.ofAnotherTime(k) || c.turnedFrom(k.Record):
@@ -26,13 +26,13 @@ func (c Catalog) Fork(whole Whole) (theirs *pb.Checkpoint, away []*pb.Checkpoint
 }
 
 // Undecided returns the error that asks the operator to choose a side of a fork, or nil if there is none.
-func (c Catalog) Undecided(whole Whole) error {
+func (c History) Undecided(whole Whole) error {
 	theirs, _ := c.Fork(whole)
 	if theirs == nil {
 		return nil
 	}
 	has, other := "no whole checkpoint", "go back to another from `kedge list`, or start over with `kedge reset`"
-	if ours, _ := c.Choose(whole); ours != nil {
+	if ours, _ := c.cat().Choose(whole); ours != nil {
 		has = fmt.Sprint("step ", ours.Record.Step)
 		other = fmt.Sprintf("or from the store's with `kedge rollback %d`", ours.Record.Id)
 	}
@@ -41,7 +41,7 @@ func (c Catalog) Undecided(whole Whole) error {
 }
 
 // turnedFrom reports whether the job has saved, rolled back or been reset since its history and a foreign record's parted.
-func (c Catalog) turnedFrom(record *pb.Record) bool {
+func (c History) turnedFrom(record *pb.Record) bool {
 	latest := max(c.Next.Floor, c.Next.ResetAt)
 	for _, k := range c.Checkpoints {
 		if k.Saved() && !k.PassedOver {
@@ -52,7 +52,7 @@ func (c Catalog) turnedFrom(record *pb.Record) bool {
 }
 
 // partedIn returns the last epoch that a foreign record's history may share with the log's.
-func (c Catalog) partedIn(record *pb.Record) uint64 {
+func (c History) partedIn(record *pb.Record) uint64 {
 	epochs := append(slices.Clone(record.Ancestry), &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce})
 	for _, e := range slices.Backward(epochs) {
 		if !foreignEpoch(c.Next, e.Number, e.Nonce, 0) {
@@ -63,10 +63,10 @@ func (c Catalog) partedIn(record *pb.Record) uint64 {
 }
 
 // PinForeign returns the change that pins the newest whole foreign checkpoint, or nil. It may be the only copy of the user's latest work.
-func (c Catalog) PinForeign(whole Whole) *Change {
+func (c History) PinForeign(whole Whole) *Change {
 	for _, k := range slices.Backward(c.Checkpoints) {
 		if id := k.Record.Id; c.ofAnotherTime(k) && whole(k) {
-			if k.InStore() || c.Pinned(id) || c.wasUnpinned(id) {
+			if k.InStore() || c.cat().Pinned(id) || c.cat().wasUnpinned(id) {
 				return nil
 			}
 			change := &Change{}
@@ -77,16 +77,16 @@ func (c Catalog) PinForeign(whole Whole) *Change {
 	return nil
 }
 
-func (c Catalog) ofAnotherTime(k *pb.Checkpoint) bool {
+func (c History) ofAnotherTime(k *pb.Checkpoint) bool {
 	return k.PassedOver && !Unread(k) && c.Foreign(k.Record)
 }
 
 // AwaitsPin reports whether PinForeign or PinLeft would pin k if the rest of its copies came.
-func (c Catalog) AwaitsPin(k *pb.Checkpoint, whole Whole) bool {
+func (c History) AwaitsPin(k *pb.Checkpoint, whole Whole) bool {
 	id := k.Record.Id
-	if k.Lost() || k.InStore() || c.wasUnpinned(id) || whole(k) {
+	if k.Lost() || k.InStore() || c.cat().wasUnpinned(id) || whole(k) {
 		return false
 	}
 	newer := func(other *pb.Checkpoint) bool { return other.Record.Id > id && c.ofAnotherTime(other) && whole(other) }
-	return c.leftToPin(k) || c.ofAnotherTime(k) && !slices.ContainsFunc(c.Checkpoints, newer)
+	return c.cat().leftToPin(k) || c.ofAnotherTime(k) && !slices.ContainsFunc(c.Checkpoints, newer)
 }

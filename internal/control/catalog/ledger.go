@@ -12,7 +12,7 @@ import (
 // numberNextLedger fixes the contents of the next store log entry. Because that
 // happens in the commit log, all leaders of an epoch write the same entries, and
 // one that was deposed can do no harm.
-func (c Catalog) numberNextLedger() {
+func (c editor) numberNextLedger() {
 	if !c.Active || !c.NextChanged || c.Pending != nil {
 		return
 	}
@@ -38,13 +38,13 @@ func (c Catalog) numberNextLedger() {
 	c.Pending, c.PendingVersion, c.NextChanged = entry, c.Version, false
 }
 
-func (c Catalog) markStored() {
+func (c editor) markStored() {
 	c.Stored, c.StoredVersion, c.Pending = c.Pending, c.PendingVersion, nil
 	if c.Unstored = Unknown(c.Stored, c.Unstored); c.Unstored.Len() == 0 {
 		c.witnessed()
 	}
 	for _, d := range c.Stored.Durable {
-		if k := c.Find(d.Id); k != nil {
+		if k := c.cat().Find(d.Id); k != nil {
 			advance(k, pb.Checkpoint_DURABLE)
 		}
 	}

@@ -116,7 +116,7 @@ func listMiss(m *pb.MissedPin, standing []*pb.MissedPin, limit int) *pb.Entry {
 }
 
 // closeMissed closes some missed pins for good. They stay listed for a while, since nodes and records may bring them again.
-func (c Catalog) closeMissed(which func(*pb.MissedPin) bool) {
+func (c editor) closeMissed(which func(*pb.MissedPin) bool) {
 	for i, m := range c.Next.MissedPins {
 		if !m.Closed && which(m) {
 			c.Next.MissedPins[i], c.NextChanged = proto.CloneOf(m), true
@@ -125,8 +125,8 @@ func (c Catalog) closeMissed(which func(*pb.MissedPin) bool) {
 	}
 }
 
-func (c Catalog) pruneMissed() {
-	c.closeMissed(c.madeGood)
+func (c editor) pruneMissed() {
+	c.closeMissed(c.cat().madeGood)
 	tooMany := len(c.Next.MissedPins) - 2*keptMissed
 	c.Next.MissedPins = slices.DeleteFunc(c.Next.MissedPins, func(m *pb.MissedPin) bool {
 		tooMany--

@@ -63,7 +63,7 @@ func AddNotices(entry *pb.Ledger, notices *pb.Notices) *pb.Notices {
 
 // attachNotices has a new record carry all that the job has passed over, pinned or failed to pin,
 // as far as the store log does not say so yet. gap is the record's own, if it has one.
-func (c Catalog) attachNotices(record *pb.Record, gap *pb.Gap) {
+func (c editor) attachNotices(record *pb.Record, gap *pb.Gap) {
 	all := []*pb.Notices{c.Unstored}
 	for _, k := range c.Checkpoints {
 		if !k.Saved() {
@@ -119,7 +119,7 @@ func PassedOverUnknown(entry *pb.Ledger) bool {
 }
 
 // takeNotice takes in notices for good.
-func (c Catalog) takeNotice(notices *pb.Notices) {
+func (c editor) takeNotice(notices *pb.Notices) {
 	added := AddNotices(c.Next, notices)
 	if added.Len() == 0 {
 		return
@@ -131,7 +131,7 @@ func (c Catalog) takeNotice(notices *pb.Notices) {
 }
 
 // descendFrom takes in the notices of a record that its run is about to hear of.
-func (c Catalog) descendFrom(record *pb.Record) {
+func (c editor) descendFrom(record *pb.Record) {
 	c.takeNotice(record.Notices())
 	if c.Unwitnessed && c.WithheldFrom == 0 && Unknown(c.Stored, record.Notices()).Len() > 0 {
 		c.WithheldFrom = record.Id
@@ -157,8 +157,8 @@ func (c Catalog) Refuted(k *pb.Checkpoint) bool {
 // epoch could still miss what it has passed over or pinned.
 func (c Catalog) Withheld(id uint64) bool { return c.WithheldFrom != 0 && id >= c.WithheldFrom }
 
-func (c Catalog) witnessed() {
-	withheld := slices.DeleteFunc(slices.Clone(c.Checkpoints), func(k *pb.Checkpoint) bool { return !c.Withheld(k.Record.Id) })
+func (c editor) witnessed() {
+	withheld := slices.DeleteFunc(slices.Clone(c.Checkpoints), func(k *pb.Checkpoint) bool { return !c.cat().Withheld(k.Record.Id) })
 	c.Unwitnessed, c.WithheldFrom = false, 0
 	for _, k := range withheld {
 		c.noteWentOn(k)
@@ -171,7 +171,7 @@ func InGap(gaps []*pb.Gap, id uint64) bool {
 }
 
 // pruneNotices is called as the next store log entry is made. It keeps all that the store has yet to see.
-func (c Catalog) pruneNotices() {
+func (c editor) pruneNotices() {
 	c.pruneMissed()
 	all := c.Next.Notices()
 	gaps, pins := len(all.Gaps)-keptNotices, len(all.Pins)-keptNotices // too many

@@ -23,14 +23,14 @@ func noteOf(entry *pb.Ledger, id uint64) *pb.PinNote {
 	return nil
 }
 
-func (c Catalog) pin(id uint64) {
-	if !c.Pinned(id) {
+func (c editor) pin(id uint64) {
+	if !c.cat().Pinned(id) {
 		c.Next.Pins = append(c.Next.Pins, id)
 	}
 	c.NextChanged = true
 }
 
-func (c Catalog) unpin(id uint64) {
+func (c editor) unpin(id uint64) {
 	c.Next.Pins = slices.DeleteFunc(c.Next.Pins, func(p uint64) bool { return p == id })
 	c.setNote(&pb.PinNote{Id: id})
 	// A record or a gap that says it is pinned may turn up later.
@@ -46,7 +46,7 @@ func (c Catalog) wasUnpinned(id uint64) bool {
 	return id <= c.Next.UnpinnedUpTo || slices.Contains(c.Next.Unpinned, id)
 }
 
-func (c Catalog) setNote(note *pb.PinNote) {
+func (c editor) setNote(note *pb.PinNote) {
 	c.Next.PinNotes = slices.DeleteFunc(c.Next.PinNotes, func(old *pb.PinNote) bool { return old.Id == note.Id })
 	if note.Text != "" {
 		c.Next.PinNotes = append(c.Next.PinNotes, note)

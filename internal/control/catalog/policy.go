@@ -50,7 +50,7 @@ func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 
 // NextDrain returns the checkpoint to drain next, or nil: the newest, taking
 // turns with the oldest that is pinned or owed. The end of a round goes before a checkpoint that needs it.
-func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
+func (c Policy) NextDrain(whole Whole) *pb.Checkpoint {
 	newest, pinned := c.inLine(whole, c.Owed(whole))
 	if newest == nil || pinned != nil && c.Drain.PinTurn {
 		return pinned
@@ -59,16 +59,16 @@ func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
 }
 
 // inLine returns the two checkpoints that take turns for the store. Either may be nil, and they may be the same.
-func (c Catalog) inLine(whole Whole, owed []uint64) (newest, pinned *pb.Checkpoint) {
+func (c Policy) inLine(whole Whole, owed []uint64) (newest, pinned *pb.Checkpoint) {
 	for _, k := range c.Checkpoints {
-		if !c.Drainable(k) || !whole(k) {
+		if !c.cat().Drainable(k) || !whole(k) {
 			continue
 		}
 		if k.Record.Id > c.Next.Floor && !k.PassedOver {
 			newest = k
 		}
 		// One of an earlier epoch that lacks only its log entry may be below the floor. Until it has that, it holds up whatever waits for the store.
-		if pinned == nil && (c.Pinned(k.Record.Id) || k.Saved() && k.ViaStore() || slices.Contains(owed, k.Record.Id)) {
+		if pinned == nil && (c.cat().Pinned(k.Record.Id) || k.Saved() && k.ViaStore() || slices.Contains(owed, k.Record.Id)) {
 			pinned = k
 		}
 	}
@@ -77,12 +77,12 @@ func (c Catalog) inLine(whole Whole, owed []uint64) (newest, pinned *pb.Checkpoi
 
 // DrainOf returns the drain of k, or of nothing, with whose turn it is after that. Only the oldest that is pinned
 // or owed uses their turn up. Under a rule in steps, the newest may be owed every time.
-func (c Catalog) DrainOf(k *pb.Checkpoint, whole Whole) *pb.Drain {
+func (c Policy) DrainOf(k *pb.Checkpoint, whole Whole) *pb.Drain {
 	drain := &pb.Drain{Id: k.GetRecord().GetId(), PinTurn: c.Drain.PinTurn}
 	if k != nil && drain.Id != c.Drain.Id {
 		owed := c.Owed(whole)
 		_, pinned := c.inLine(whole, owed)
-		drain.PinTurn = k != pinned || !c.Pinned(drain.Id) && !slices.Contains(owed, drain.Id)
+		drain.PinTurn = k != pinned || !c.cat().Pinned(drain.Id) && !slices.Contains(owed, drain.Id)
 	}
 	return drain
 }

@@ -84,7 +84,7 @@ func Keeping(saved int, durable retention.Rule) *pb.Entry {
 // those that are pinned, owed, draining or chosen, or that end a round. One that is not whole is kept but
 // not counted, and so is one that was passed over, and a rollback, which is no new work. Of those that were released,
 // only the store's copies count as the last saved.
-func (c Catalog) Retained(limits Limits, whole Whole) Retention {
+func (c Policy) Retained(limits Limits, whole Whole) Retention {
 	limits.Saved, limits.Durable.Last = max(1, limits.Saved), max(1, limits.Durable.Last)
 	r := Retention{Local: map[uint64]bool{}, limits: limits, reasons: make([]reasons, 0, len(c.Checkpoints))}
 	counts := func(k *pb.Checkpoint) bool { return alive(k) && whole(k) && !k.Thinned() }
@@ -92,20 +92,20 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 	owed, saved, durable := c.owedBy(limits.Durable, whole), 0, 0
 	calm, roundEnds := c.calm(), c.roundEnds(limits.Durable, whole)
 	var carried, spared []uint64
-	if c.justRolledBack() && limits.Durable.Covers(c.Rule()) {
+	if c.cat().justRolledBack() && limits.Durable.Covers(c.cat().Rule()) {
 		spared = c.Next.Spared
 	}
 	if limits.Tight {
 		carried = c.Carried(whole)
 	}
-	source := c.RollbackSource()
+	source := c.cat().RollbackSource()
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
 		held := id > c.Released
 		why := reasons{
 			id: id, lastSaved: saved < limits.Saved && (held || k.InStore()) && !slices.Contains(carried, id),
 			lastDurable: k.InStore() && durable < limits.Durable.Last,
-			pinned:      c.Pinned(id), draining: id == c.Drain.Id && (held || k.InStore()) || c.Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
+			pinned:      c.cat().Pinned(id), draining: id == c.Drain.Id && (held || k.InStore()) || c.cat().Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
 		}
 		stays := why != reasons{id: id} || slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
@@ -137,15 +137,15 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 }
 
 // InStore is Retained for one who has only the store, by the settings that its log has.
-func (c Catalog) InStore() Retention {
-	return c.Retained(Limits{Saved: int(c.Next.Keep), Durable: c.Rule()}, (*pb.Checkpoint).Durable)
+func (c Policy) InStore() Retention {
+	return c.Retained(Limits{Saved: int(c.Next.Keep), Durable: c.cat().Rule()}, (*pb.Checkpoint).Durable)
 }
 
 // alive reports whether the job may go on from k.
 func alive(k *pb.Checkpoint) bool { return k.Saved() && !k.Lost() && !k.PassedOver }
 
 // replaceRule is the only way in which the store's rule gets shorter.
-func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) {
+func (c Policy) replaceRule(command *pb.Command, reach Reach) (*Change, error) {
 	rule, err := retention.Parse(command.Rule)
 	if err != nil {
 		return nil, err
@@ -158,7 +158,7 @@ func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) 
 		return c.Retained(Limits{Saved: saved, Durable: rule}, func(k *pb.Checkpoint) bool { return k.Durable() && reach.Visible(k) && reach.Whole(k) }).Collect
 	}
 	// One that stays only as one of the last saved may go at any moment, since the nodes may have newer ones.
-	now, doomed, anyway := retained(int(c.Next.Keep), rule), retained(1, rule), retained(1, c.Rule())
+	now, doomed, anyway := retained(int(c.Next.Keep), rule), retained(1, rule), retained(1, c.cat().Rule())
 	var steps []int64
 	for _, k := range c.Checkpoints {
 		id := k.Record.Id
@@ -171,8 +171,8 @@ func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) 
 	}
 	if len(steps) > 0 && !command.Yes {
 		return nil, errcode.New(errcode.Invalid, "nothing was changed, since %v would delete the checkpoints of steps %v; pin those that you need, and give --yes", rule, steps)
-	} else if !rule.Covers(c.Rule()) && !command.Yes {
-		return nil, errcode.New(errcode.Invalid, "nothing was changed, since %v is shorter than the store's rule %v; it would delete no checkpoint now, so give --yes if you mean it", rule, c.Rule())
+	} else if !rule.Covers(c.cat().Rule()) && !command.Yes {
+		return nil, errcode.New(errcode.Invalid, "nothing was changed, since %v is shorter than the store's rule %v; it would delete no checkpoint now, so give --yes if you mean it", rule, c.cat().Rule())
 	}
 	return change, nil
 }

@@ -48,7 +48,7 @@ func (j *job) start() {
 func (j *job) collect() {
 	for before := -1; before != len(j.Checkpoints); {
 		before = len(j.Checkpoints)
-		for _, id := range j.Retained(j.limits, notLost).Collect {
+		for _, id := range j.Policy().Retained(j.limits, notLost).Collect {
 			j.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 		}
 	}
@@ -65,7 +65,7 @@ func (j *job) drain() {
 		j.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: k.Record.Id}})
 		j.history[k.Record.Id] = k.Record
 	}
-	j.log(&pb.Entry{Op: &pb.Entry_Drain{Drain: j.DrainOf(j.NextDrain(notLost), notLost)}})
+	j.log(&pb.Entry{Op: &pb.Entry_Drain{Drain: j.Policy().DrainOf(j.Policy().NextDrain(notLost), notLost)}})
 }
 
 func (j *job) do(t require.TestingT, command *pb.Command) *Change {
@@ -172,7 +172,7 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 					spared[k.Record.Id] = Secure(k) && !j.Pinned(k.Record.Id)
 				}
 				j.rollback(t, some.Record.Id)
-				for _, id := range j.Retained(j.limits, notLost).Collect {
+				for _, id := range j.Policy().Retained(j.limits, notLost).Collect {
 					require.False(t, Secure(j.Find(id)), "a rollback deletes %d", id)
 				}
 				clear(known)
@@ -202,7 +202,7 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 			for id := range left {
 				require.True(t, want[id] || j.Pinned(id) || spared[id] && j.head.Run == 0, "%d is kept for no reason", id)
 			}
-			kept := j.Retained(j.limits, notLost)
+			kept := j.Policy().Retained(j.limits, notLost)
 			for _, k := range j.Checkpoints {
 				require.NotEmpty(t, kept.Why(k.Record.Id))
 			}
@@ -263,10 +263,10 @@ func TestAPeriodsFirstStaysBetweenItsManifestAndItsLogEntry(t *testing.T) {
 	}
 	first := j.Checkpoints[0].Record.Id
 	j.Apply(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: first}})
-	require.Empty(t, j.Retained(j.limits, notLost).Collect)
+	require.Empty(t, j.Policy().Retained(j.limits, notLost).Collect)
 	j.log()
 	away := func(k *pb.Checkpoint) bool { return k.Record.Id != first }
-	require.Empty(t, j.Retained(j.limits, away).Collect, "nor while it is out of reach")
+	require.Empty(t, j.Policy().Retained(j.limits, away).Collect, "nor while it is out of reach")
 	j.collect()
 	require.Equal(t, []int64{10, 20, 21}, j.steps(alive))
 }

@@ -125,13 +125,13 @@ func (c Catalog) Abandoned() func(*pb.Checkpoint) bool {
 }
 
 // beginRollback replaces any rollback that is not saved yet.
-func (c Catalog) beginRollback(k, source *pb.Checkpoint) {
+func (c editor) beginRollback(k, source *pb.Checkpoint) {
 	c.Checkpoints = slices.DeleteFunc(c.Checkpoints, unsavedRollback)
 	c.fenceRuns()
 	// The rule may name others on the line that the job returns to.
 	c.Next.Spared = nil
 	for _, other := range c.Checkpoints {
-		if Secure(other) && !c.Pinned(other.Record.Id) {
+		if Secure(other) && !c.cat().Pinned(other.Record.Id) {
 			c.Next.Spared = append(c.Next.Spared, other.Record.Id)
 		}
 	}
@@ -142,7 +142,7 @@ func (c Catalog) beginRollback(k, source *pb.Checkpoint) {
 }
 
 // sourceDrained lets the rollback go on that waited for source, if one did.
-func (c Catalog) sourceDrained(source *pb.Checkpoint) {
+func (c editor) sourceDrained(source *pb.Checkpoint) {
 	for _, k := range c.Checkpoints {
 		if unsavedRollback(k) && k.Record.Parent == source.Record.Id {
 			c.shareDir(k, source)
@@ -151,7 +151,7 @@ func (c Catalog) sourceDrained(source *pb.Checkpoint) {
 }
 
 // shareDir lets a rollback use its source's files.
-func (c Catalog) shareDir(k, source *pb.Checkpoint) {
+func (c editor) shareDir(k, source *pb.Checkpoint) {
 	k.Dir, k.Written, k.StoredBytes, c.NextChanged = source.Dir, slices.Clone(source.Written), source.StoredBytes, true
 	k.Health.Bad = slices.Clone(source.Health.Bad)
 }

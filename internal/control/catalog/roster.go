@@ -22,7 +22,7 @@ func (c Catalog) HasMember(m *pb.Member) bool {
 
 func byName(a, b *pb.Member) int { return strings.Compare(a.Name, b.Name) }
 
-func (c Catalog) changeMembers(change *pb.Entry_Members) {
+func (c editor) changeMembers(change *pb.Entry_Members) {
 	leaving := map[string]bool{}
 	for _, name := range change.Forget {
 		leaving[name] = true
@@ -36,7 +36,7 @@ func (c Catalog) changeMembers(change *pb.Entry_Members) {
 	if change.Announced != 0 {
 		c.Next.ShortRoster = short && len(Present(c.Members)) < int(change.Announced)
 	}
-	if len(change.Forget) > 0 && !c.HasSaved && c.JobHasSaved() {
+	if len(change.Forget) > 0 && !c.HasSaved && c.cat().JobHasSaved() {
 		c.Next.Unheard, c.Next.Rebuilt, c.ForgotUnheard = true, false, true
 	}
 	slices.SortFunc(c.Members, byName)
@@ -63,14 +63,14 @@ func (c Catalog) UnloggedMembers() (members []*pb.Member) {
 // JobHasSaved reports whether the job has ever saved. A log that was rebuilt may know that, and not the job's name.
 func (c Catalog) JobHasSaved() bool { return c.Next.Job != "" || c.Next.Unheard }
 
-func (c Catalog) doubtRoster(doubt bool) {
+func (c editor) doubtRoster(doubt bool) {
 	if c.Next.RosterDoubted, c.NextChanged = 0, true; doubt {
-		c.Next.RosterDoubted = c.Epoch()
+		c.Next.RosterDoubted = c.cat().Epoch()
 	}
 }
 
 // stopLookingBack takes in that no restore will want what only nodes that are not heard of could bring.
-func (c Catalog) stopLookingBack() {
+func (c editor) stopLookingBack() {
 	next := c.Next
 	c.NextChanged = c.NextChanged || next.Unheard || next.RosterDoubted != 0
 	next.Unheard, next.Rebuilt, next.RosterDoubted = false, false, 0

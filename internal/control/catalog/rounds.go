@@ -29,12 +29,12 @@ func namesOf(k *pb.Checkpoint) []*pb.Version { return k.Record.Versions.GetNames
 
 func mayHaveSeveralNames(k *pb.Checkpoint) bool { return len(namesOf(k)) > 1 || unnamed(k) }
 
-func (c Catalog) hasSeveralNames() bool {
+func (c Policy) hasSeveralNames() bool {
 	return slices.ContainsFunc(c.Checkpoints, mayHaveSeveralNames)
 }
 
 // countsApart reports whether a name has taken a version below one that the job had reached. If none has, all go by one step.
-func (c Catalog) countsApart() bool {
+func (c Policy) countsApart() bool {
 	var before *pb.Versions
 	var reached int64
 	for _, k := range c.Checkpoints {
@@ -95,9 +95,9 @@ type rounds struct {
 	courses func() map[string]int // a number that names share if they have the same version in every checkpoint
 }
 
-func (c Catalog) rounds() rounds { return rounds{c, sync.OnceValue(c.courses)} }
+func (c Policy) rounds() rounds { return rounds{c.cat(), sync.OnceValue(c.courses)} }
 
-func (c Catalog) courses() map[string]int {
+func (c Policy) courses() map[string]int {
 	type turn struct {
 		course, checkpoint int
 		version            int64
@@ -219,13 +219,13 @@ func namesAt(versions *pb.Versions, version int64) (n int) {
 
 // roundEnds returns what the pins, the rule's checkpoints and the newest one need beside them, and so do
 // the one being drained and the newest durable ones, back to the first whose ends are durable too.
-func (c Catalog) roundEnds(rule retention.Rule, whole Whole) (ids []uint64) {
+func (c Policy) roundEnds(rule retention.Rule, whole Whole) (ids []uint64) {
 	if !c.hasSeveralNames() {
 		return nil
 	}
 	rounds := c.rounds()
 	for _, id := range slices.Concat(append(c.namedBy(rule, whole), c.owedBy(rule, whole), c.Next.Pins)...) {
-		if k := c.Find(id); k != nil {
+		if k := c.cat().Find(id); k != nil {
 			for _, end := range rounds.before(k) {
 				ids = append(ids, end.Record.Id)
 			}
@@ -256,7 +256,7 @@ func (c Catalog) roundEnds(rule retention.Rule, whole Whole) (ids []uint64) {
 
 // Carried returns the earlier calls of a round that the newest checkpoint is in the middle of. That one has all of their
 // versions, and the end of the round before is what the program would fall back to, so nothing is lost with them.
-func (c Catalog) Carried(whole Whole) (ids []uint64) {
+func (c Policy) Carried(whole Whole) (ids []uint64) {
 	var newest *pb.Record
 	for _, k := range slices.Backward(c.Checkpoints) {
 		switch {

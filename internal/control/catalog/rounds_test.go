@@ -111,7 +111,7 @@ func TestWhatTheRuleOrAPinKeepsHasAWholeRound(t *testing.T) {
 		for j.drain(); j.Drain.Id != 0; j.drain() {
 			j.collect()
 		}
-		for _, id := range slices.Concat(append(j.namedBy(j.Rule(), notLost), j.Next.Pins)...) {
+		for _, id := range slices.Concat(append(j.Policy().namedBy(j.Rule(), notLost), j.Next.Pins)...) {
 			if has := versionsIn(j.Find(id).Record); len(has) == len(periods) {
 				lowest := slices.Min(slices.Collect(maps.Values(has)))
 				require.True(t, lowest%slices.Max(periods) != 0 || slices.ContainsFunc(j.Checkpoints, func(k *pb.Checkpoint) bool {
@@ -251,7 +251,7 @@ func TestRoundEndsDoNotPileUpWhileTheStoreIsDown(t *testing.T) {
 	}
 	require.Equal(t, slices.Max(kept[:180]), slices.Max(kept))
 	for _, k := range j.Checkpoints {
-		require.True(t, j.Retained(j.limits, notLost).Local[k.Record.Id])
+		require.True(t, j.Policy().Retained(j.limits, notLost).Local[k.Record.Id])
 	}
 }
 

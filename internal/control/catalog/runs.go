@@ -27,8 +27,8 @@ func (c Catalog) Running() *pb.Run {
 func (c Catalog) Ended(id string) bool { return slices.Contains(c.EndedRuns, id) }
 
 // begin fences the current run and starts another.
-func (c Catalog) begin(op *pb.Entry_Begin) {
-	if run := c.Running(); run != nil {
+func (c editor) begin(op *pb.Entry_Begin) {
+	if run := c.cat().Running(); run != nil {
 		c.endRun(run.Id)
 	}
 	c.Serial++
@@ -52,9 +52,9 @@ func (c Catalog) begin(op *pb.Entry_Begin) {
 func CallsBefore(round uint64) uint64 { return round >> 20 }
 
 // attribute gives the running run the outcome of a record that it made in an earlier epoch.
-func (c Catalog) attribute(record *pb.Record) {
-	run := c.Running()
-	if run == nil || run.Origin != record.Run || c.Foreign(record) || c.Outcome(record.Seq) != nil ||
+func (c editor) attribute(record *pb.Record) {
+	run := c.cat().Running()
+	if run == nil || run.Origin != record.Run || c.cat().History().Foreign(record) || c.cat().Outcome(record.Seq) != nil ||
 		slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
 			return !k.Saved() && k.Record.Run == run.Origin && k.Record.Seq == record.Seq
 		}) {
@@ -71,9 +71,9 @@ func (c Catalog) attribute(record *pb.Record) {
 }
 
 // endRun fences a run. What it had committed but not saved is never reported.
-func (c Catalog) endRun(id string) {
+func (c editor) endRun(id string) {
 	c.EndedRuns = last(append(c.EndedRuns, id), keptRuns)
-	run := c.Running()
+	run := c.cat().Running()
 	if run.GetId() != id {
 		return
 	}
@@ -98,9 +98,9 @@ func (c Catalog) outcomePosition(seq uint64) (int, bool) {
 
 // setOutcome records an outcome, and forgets old ones other than the newest
 // saved and the newest durable.
-func (c Catalog) setOutcome(outcome *pb.Outcome) {
+func (c editor) setOutcome(outcome *pb.Outcome) {
 	c.Run.Continues = c.Run.Continues || outcome.Id != 0
-	i, _ := c.outcomePosition(outcome.Seq)
+	i, _ := c.cat().outcomePosition(outcome.Seq)
 	all := slices.Insert(c.Run.Outcomes, i, outcome)
 	var kept []*pb.Outcome
 	sawSaved := false
@@ -126,9 +126,9 @@ func (c Catalog) Round(number uint64) *pb.Round {
 }
 
 // choose records a round's choice or, the second time, its verdict.
-func (c Catalog) choose(choice *pb.Choice) {
+func (c editor) choose(choice *pb.Choice) {
 	run := c.Run
-	if round := c.Round(choice.Round); round != nil {
+	if round := c.cat().Round(choice.Round); round != nil {
 		round.Choice = choice
 	} else {
 		run.Rounds = last(append(run.Rounds, &pb.Round{Choice: choice, Version: c.Version}), keptRounds)

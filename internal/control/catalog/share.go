@@ -46,7 +46,7 @@ func sameList[P comparable](parts, earlier []P) []P {
 
 // Image returns c in a form in which it can be sent without copying what its records share. Nothing else may use c during the call.
 func (c Catalog) Image() *pb.Image {
-	image := &pb.Image{Catalog: c.Clone().Catalog}
+	image := &pb.Image{Catalog: c.Clone().message()}
 	arrays, tilings, floats := listIn(&image.Arrays), listIn(&image.Tilings), listIn(&image.Floats)
 	for _, k := range image.Catalog.Checkpoints {
 		record := shallow(k.Record)
@@ -73,7 +73,7 @@ func FromImage(image *pb.Image) Catalog {
 		}
 		earlier = record
 	}
-	return Catalog{image.Catalog}
+	return Catalog{(*State)(image.Catalog)}
 }
 
 // listIn returns a function that gives the positions of parts in list, and adds those that it lacks.

@@ -31,7 +31,7 @@ func TestRecordsShareWhatIsTheSameOnEveryVoter(t *testing.T) {
 	for step := range int64(checkpoints) {
 		c.Apply(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record(step)}}})
 	}
-	before := proto.CloneOf(c.Catalog)
+	before := proto.CloneOf(c.message())
 	sent, err := proto.Marshal(c.Image())
 	require.NoError(t, err)
 	assert.Less(t, len(sent), proto.Size(before)/10)
@@ -39,7 +39,7 @@ func TestRecordsShareWhatIsTheSameOnEveryVoter(t *testing.T) {
 	require.NoError(t, proto.Unmarshal(sent, image))
 
 	for _, voter := range []Catalog{c, FromImage(image)} {
-		require.True(t, proto.Equal(before, voter.Catalog))
+		require.True(t, proto.Equal(before, voter.message()))
 		for step, k := range voter.Checkpoints {
 			want := record(int64(step))
 			assert.True(t, proto.Equal(&pb.Record{Atlas: want.Atlas, Floats: want.Floats}, &pb.Record{Atlas: k.Record.Atlas, Floats: k.Record.Floats}))

@@ -9,8 +9,8 @@ import (
 )
 
 // namedBy returns, for each term of a rule, the checkpoints in the store that it keeps.
-func (c Catalog) namedBy(rule retention.Rule, whole Whole) (ids [][]uint64) {
-	abandoned := c.Abandoned()
+func (c Policy) namedBy(rule retention.Rule, whole Whole) (ids [][]uint64) {
+	abandoned := c.cat().Abandoned()
 	for _, term := range rule.Terms {
 		ids = append(ids, c.firsts(term, (*pb.Checkpoint).InStore, func(k *pb.Checkpoint) bool { return Secure(k) && !abandoned(k) && whole(k) }, abandoned))
 	}
@@ -19,10 +19,10 @@ func (c Catalog) namedBy(rule retention.Rule, whole Whole) (ids [][]uint64) {
 
 // firsts returns, among some checkpoints, the first of each of a term's last periods, newest first.
 // The names of a VeloC program may count apart, and steps are then cut into periods for each name.
-func (c Catalog) firsts(term retention.Term, among, counts, abandoned func(*pb.Checkpoint) bool) (ids []uint64) {
+func (c Policy) firsts(term retention.Term, among, counts, abandoned func(*pb.Checkpoint) bool) (ids []uint64) {
 	candidates := slices.DeleteFunc(slices.Clone(c.Checkpoints), func(k *pb.Checkpoint) bool { return !among(k) })
 	mostAbandoned := term.Count
-	if c.justRolledBack() {
+	if c.cat().justRolledBack() {
 		mostAbandoned = len(candidates)
 	}
 	for _, line := range linesOf(candidates, term.Steps != 0 && c.hasSeveralNames() && c.countsApart()) {
@@ -82,19 +82,19 @@ func (l line) firsts(term retention.Term, mostAbandoned int, counts, abandoned f
 
 // Owed returns the checkpoints that the store lacks, of those that end a round or that the rule names by their steps.
 // A spacing in time is owed nothing, since the drain always brings the newest.
-func (c Catalog) Owed(whole Whole) []uint64 {
-	ends := slices.DeleteFunc(c.roundEnds(c.Rule(), whole), func(id uint64) bool { return c.Find(id).InStore() })
-	return append(ends, c.owedBy(c.Rule(), whole)...)
+func (c Policy) Owed(whole Whole) []uint64 {
+	ends := slices.DeleteFunc(c.roundEnds(c.cat().Rule(), whole), func(id uint64) bool { return c.cat().Find(id).InStore() })
+	return append(ends, c.owedBy(c.cat().Rule(), whole)...)
 }
 
-func (c Catalog) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
-	abandoned := c.Abandoned()
+func (c Policy) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
+	abandoned := c.cat().Abandoned()
 	for _, term := range rule.Terms {
 		if term.Steps == 0 {
 			continue
 		}
 		for _, id := range c.firsts(term, func(k *pb.Checkpoint) bool { return k.Saved() && !k.Lost() && !k.Thinned() && !abandoned(k) }, whole, abandoned) {
-			if !c.Find(id).InStore() {
+			if !c.cat().Find(id).InStore() {
 				ids = append(ids, id)
 			}
 		}

@@ -10,9 +10,9 @@ import (
 // as good as deleted, but one copy stays for as long as the drain goes on. If that ends well, the checkpoint comes back as durable.
 
 // Thinning returns the entry that thins the checkpoint in the drain, or nil unless the drain alone keeps it.
-func (c Catalog) Thinning(r Retention) *pb.Entry {
-	k := c.Find(c.Drain.Id)
-	if k == nil || k.Stage != pb.Checkpoint_SAVED || k.Thinned() || k.ViaStore() || k == c.RollbackSource() ||
+func (c Policy) Thinning(r Retention) *pb.Entry {
+	k := c.cat().Find(c.Drain.Id)
+	if k == nil || k.Stage != pb.Checkpoint_SAVED || k.Thinned() || k.ViaStore() || k == c.cat().RollbackSource() ||
 		!slices.Contains(r.reasons, reasons{id: k.Record.Id, draining: true}) {
 		return nil
 	}
@@ -26,9 +26,9 @@ func (c Catalog) Thinning(r Retention) *pb.Entry {
 }
 
 // Unthinning returns the entry that takes back a thinned checkpoint, if a restore has fallen back to one or Kedge has pinned it. It is then repaired like any other.
-func (c Catalog) Unthinning() *pb.Entry {
+func (c Policy) Unthinning() *pb.Entry {
 	for _, k := range c.Checkpoints {
-		if id := k.Record.Id; k.Thinned() && (c.Pinned(id) || id == c.Run.GetChosen()) {
+		if id := k.Record.Id; k.Thinned() && (c.cat().Pinned(id) || id == c.Run.GetChosen()) {
 			return Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Unthin{Unthin: id}})
 		}
 	}
@@ -36,10 +36,10 @@ func (c Catalog) Unthinning() *pb.Entry {
 }
 
 // Lasting returns the checkpoints that the store lacks, and that will need all their copies even after the next save.
-func (c Catalog) Lasting(r Retention) (lasting []*pb.Checkpoint) {
+func (c Policy) Lasting(r Retention) (lasting []*pb.Checkpoint) {
 	saved := 0
 	for _, why := range r.reasons {
-		k := c.Find(why.id)
+		k := c.cat().Find(why.id)
 		if why.lastSaved && k.Saved() {
 			saved++
 		}

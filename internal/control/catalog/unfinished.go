@@ -23,7 +23,7 @@ func (c Catalog) Unlogged(k *pb.Checkpoint) bool {
 }
 
 // inheritDir gives an adopted checkpoint the directory that it was being drained to, if any.
-func (c Catalog) inheritDir(k *pb.Checkpoint) {
+func (c editor) inheritDir(k *pb.Checkpoint) {
 	if i := slices.IndexFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return u.Id == k.Record.Id }); i >= 0 {
 		k.Dir, k.Written, k.Health.Unsearched = c.Next.Unfinished[i].Dir, make([]bool, len(k.Record.Bundles)), true
 		c.Next.Unfinished = slices.Delete(c.Next.Unfinished, i, i+1)
@@ -31,8 +31,8 @@ func (c Catalog) inheritDir(k *pb.Checkpoint) {
 }
 
 // resume takes in the bundles that an inherited directory has. The store does not tell their sizes, so they count as uncompressed.
-func (c Catalog) resume(op *pb.Upkeep_Resumed) {
-	k := c.Find(op.Id)
+func (c editor) resume(op *pb.Upkeep_Resumed) {
+	k := c.cat().Find(op.Id)
 	k.Health.Unsearched = false
 	for _, position := range op.Positions {
 		k.Written[position] = true
@@ -41,8 +41,8 @@ func (c Catalog) resume(op *pb.Upkeep_Resumed) {
 }
 
 // giveUpUnfinished drops the directories whose checkpoints no node has brought, once the job has gone on without them. A pin's stays.
-func (c Catalog) giveUpUnfinished() {
+func (c editor) giveUpUnfinished() {
 	before := len(c.Next.Unfinished)
-	c.Next.Unfinished = slices.DeleteFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return !c.Pinned(u.Id) })
+	c.Next.Unfinished = slices.DeleteFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return !c.cat().Pinned(u.Id) })
 	c.NextChanged = c.NextChanged || len(c.Next.Unfinished) < before
 }

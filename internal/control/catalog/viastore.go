@@ -7,8 +7,8 @@ import (
 )
 
 // viaStore lets a commit drain before it is saved. Only its manifest saves a lone one.
-func (c Catalog) viaStore(op *pb.Entry_ViaStore) {
-	k := c.Find(op.Id)
+func (c editor) viaStore(op *pb.Entry_ViaStore) {
+	k := c.cat().Find(op.Id)
 	switch {
 	case op.Lone: // a rollback that an epoch finds in the store was adopted as saved
 		k.Route, k.Stage = pb.Checkpoint_BY_STORE, pb.Checkpoint_COMMITTED
@@ -20,8 +20,8 @@ func (c Catalog) viaStore(op *pb.Entry_ViaStore) {
 }
 
 // abandon takes back a lone commit or a rollback. Nobody has heard of it, so its call is a skip.
-func (c Catalog) abandon(op *pb.Entry_Abandon) {
-	i, _ := c.position(op.Id)
+func (c editor) abandon(op *pb.Entry_Abandon) {
+	i, _ := c.cat().position(op.Id)
 	if IsRollback(c.Checkpoints[i]) {
 		c.collect(op.Id)
 		return

@@ -198,7 +198,7 @@ func (m *member) join(ctx context.Context, view epoch.View) {
 		if m.era != nil {
 			m.era.end()
 		}
-		m.Log.Info("joining epoch", "epoch", view.Entry.Epoch, "claimed", view.Claimed.Catalog != nil)
+		m.Log.Info("joining epoch", "epoch", view.Entry.Epoch, "claimed", view.Claimed.State != nil)
 		m.era, m.addresses = newEra(ctx, m, view), nil
 	}
 	if old := m.era; view.Entry.Epoch == old.number {

@@ -55,7 +55,7 @@ func (s *story) claim(allocation string, names ...string) {
 	s.hello = &pb.Hello{Allocation: allocation, Settings: &pb.Settings{Keep: 2, KeepDurable: 2, Copies: 2, RestoreWaitMs: 30_000, AttemptDeadlineMs: 120_000}}
 	watcher := &epoch.Watcher{Store: s.store, Hello: s.hello, Rand: rand.New(rand.NewPCG(1, s.seed))}
 	var view epoch.View
-	for ; view.Claimed.Catalog == nil; s.now = s.now.Add(time.Minute) {
+	for ; view.Claimed.State == nil; s.now = s.now.Add(time.Minute) {
 		var err error
 		view, err = watcher.Look(s.Context(), s.now)
 		require.NoError(s, err)

@@ -36,10 +36,10 @@ func TestALeaseLapsesOnlyWhileItStandsStill(t *testing.T) {
 	dir := t.TempDir()
 	leader, other := watcher(t, dir, "a"), watcher(t, dir, "a")
 	first := look(t, leader, 0)
-	require.NotNil(t, first.Claimed.Catalog)
+	require.NotNil(t, first.Claimed.State)
 	for beat := range uint64(5) {
 		require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: beat + 1}))
-		require.Nil(t, look(t, other, time.Duration(beat)*time.Hour).Claimed.Catalog)
+		require.Nil(t, look(t, other, time.Duration(beat)*time.Hour).Claimed.State)
 	}
 	require.EqualValues(t, 2, look(t, other, 5*time.Hour).Claimed.Epoch())
 	require.ErrorIs(t, ledger.Check(t.Context(), leader.Store, first.Entry), ledger.ErrFenced)
@@ -137,7 +137,7 @@ func TestOnlyTheWinnerReadsManyPinsAndKeepsItsLeaseMeanwhile(t *testing.T) {
 	now := time.Hour
 	winner.Store = spy{winner.Store, func() {
 		now += 200 * time.Millisecond
-		require.Nil(t, look(t, rival, now).Claimed.Catalog)
+		require.Nil(t, look(t, rival, now).Claimed.State)
 	}}
 	require.Len(t, look(t, winner, now).Claimed.Checkpoints, pins)
 }
@@ -160,7 +160,7 @@ func TestSalvageSucceedsIfAnAgentClaimsRightAfterIt(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "log", "000000000002"), nil, 0o600))
 	salvaged, err := Salvage(t.Context(), overtaken{w.Store, func() {
 		look(t, w, 0)
-		require.NotNil(t, look(t, w, time.Hour).Claimed.Catalog)
+		require.NotNil(t, look(t, w, time.Hour).Claimed.State)
 	}}, w.Rand, nil)
 	require.NoError(t, err)
 	require.True(t, salvaged)

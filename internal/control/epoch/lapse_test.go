@@ -20,10 +20,10 @@ func TestRefusedConnectionsDoNotOutweighALeaseThatBeats(t *testing.T) {
 	first := look(t, leader, 0)
 	for beat := range time.Duration(5) {
 		require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: uint64(beat) + 1}))
-		require.Nil(t, look(t, walled, beat*time.Second).Claimed.Catalog)
-		require.Nil(t, look(t, walled, beat*time.Second+999*time.Millisecond).Claimed.Catalog)
+		require.Nil(t, look(t, walled, beat*time.Second).Claimed.State)
+		require.Nil(t, look(t, walled, beat*time.Second+999*time.Millisecond).Claimed.State)
 	}
-	require.NotNil(t, look(t, walled, 6*time.Second).Claimed.Catalog, "sooner than the lease would lapse")
+	require.NotNil(t, look(t, walled, 6*time.Second).Claimed.State, "sooner than the lease would lapse")
 }
 
 func TestAnotherAllocationTrustsRefusedConnectionsOnlyOnTheSameMachine(t *testing.T) {
@@ -34,8 +34,8 @@ func TestAnotherAllocationTrustsRefusedConnectionsOnlyOnTheSameMachine(t *testin
 	look(t, leader, 0)
 	look(t, far, 0)
 	look(t, near, 0)
-	require.Nil(t, look(t, far, 7*time.Second).Claimed.Catalog)
-	require.NotNil(t, look(t, near, time.Second).Claimed.Catalog)
+	require.Nil(t, look(t, far, 7*time.Second).Claimed.State)
+	require.NotNil(t, look(t, near, time.Second).Claimed.State)
 }
 
 func TestAnotherAllocationRefusesAStillLeaseWhoseLeaderAnswers(t *testing.T) {
@@ -48,5 +48,5 @@ func TestAnotherAllocationRefusesAStillLeaseWhoseLeaderAnswers(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotOurs)
 
 	second.location = "/a/copy"
-	require.NotNil(t, look(t, second, time.Hour).Claimed.Catalog, "a copy's lease names the original's leader")
+	require.NotNil(t, look(t, second, time.Hour).Claimed.State, "a copy's lease names the original's leader")
 }

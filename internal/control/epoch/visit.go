@@ -174,5 +174,5 @@ func flush(ctx context.Context, st store.Store, cat catalog.Catalog, entries ...
 
 // dispensable reports whether the last agents would have deleted checkpoint id, as far as the log tells.
 func dispensable(cat catalog.Catalog, id uint64) bool {
-	return cat.Next.Keep != 0 && slices.Contains(cat.InStore().Collect, id)
+	return cat.Next.Keep != 0 && slices.Contains(cat.Policy().InStore().Collect, id)
 }

@@ -51,7 +51,7 @@ func (j *job) drain(steps ...int64) (id uint64) {
 		require.NoError(j, j.store.Put(j.Context(), ledger.BundleKey(dir, 0, id), strings.NewReader("data")))
 		require.NoError(j, ledger.WriteManifest(j.Context(), j.store, dir, record))
 		j.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: id}})
-		for _, old := range j.cat.Retained(catalog.Limits{Saved: 2, Durable: retention.Rule{Last: 2}}, (*pb.Checkpoint).Durable).Collect {
+		for _, old := range j.cat.Policy().Retained(catalog.Limits{Saved: 2, Durable: retention.Rule{Last: 2}}, (*pb.Checkpoint).Durable).Collect {
 			j.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: old}})
 		}
 		require.NoError(j, ledger.Sweep(j.Context(), j.store, j.cat.Stored, j.cat.Serial, j.cat.DirsInUse()))

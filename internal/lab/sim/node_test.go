@@ -140,7 +140,7 @@ func (w *world) seekLeader(n *node) {
 			w.hangUp(n)
 			w.resign(n)
 			n.epoch, n.term, n.left = view.Entry.Epoch, 0, false
-			if view.Claimed.Catalog != nil {
+			if view.Claimed.State != nil {
 				g := &group{cat: view.Claimed, voters: []*pb.Voter{{Name: n.name, Incarnation: n.hello.Incarnation, Address: n.name}}, orphaned: w.now, founded: w.now}
 				w.checkClaim(g)
 				w.groups = append(w.groups, g)

@@ -49,7 +49,7 @@ plant no-restore-wait control/coordinator/restores/restores.go 's/if len(passed)
 plant sweep-before-tombstone control/catalog/ledger.go 's/dirs\[dir\] = true/_ = dir/'
 plant manifest-unannounced control/coordinator/storework/drain.go 's/case catalog.Filled(k) && w.cat.Announced(k):/case catalog.Filled(k):/'
 plant passed-pin-is-floor control/catalog/checkpoints.go 's/if !k.PassedOver {/if true {/'
-plant pins-ignored control/catalog/retain.go 's/pinned: *c.Pinned(id)/pinned: false/'
+plant pins-ignored control/catalog/retain.go 's/pinned: *c.cat().Pinned(id)/pinned: false/'
 plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
 plant gaps-ignored control/catalog/policy.go 's/k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id/k.Saved() \&\& !k.Lost() \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
 plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(k)/return alive(k)/'

@@ -188,11 +188,11 @@ func (r *run) tend() {
 	}
 	r.localMax, r.storeMax = max(r.localMax, local), max(r.storeMax, stored)
 	if k := r.cat.Find(r.cat.Drain.Id); k == nil || !r.cat.Drainable(k) || !r.whole(k) {
-		r.startDrain(r.cat.NextDrain(r.whole))
+		r.startDrain(r.cat.Policy().NextDrain(r.whole))
 	}
-	kept := r.cat.Retained(r.limits, r.whole)
+	kept := r.cat.Policy().Retained(r.limits, r.whole)
 	if r.Diskless {
-		if thinning := r.cat.Thinning(kept); thinning != nil {
+		if thinning := r.cat.Policy().Thinning(kept); thinning != nil {
 			r.cat.Apply(thinning)
 		}
 	}
@@ -212,7 +212,7 @@ func (r *run) tend() {
 }
 
 func (r *run) startDrain(k *pb.Checkpoint) {
-	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Drain{Drain: r.cat.DrainOf(k, r.whole)}})
+	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Drain{Drain: r.cat.Policy().DrainOf(k, r.whole)}})
 	if r.drainedAt = never; k != nil {
 		r.drainedAt = r.now + r.durableAfter()
 	}

@@ -79,7 +79,7 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 		all = append(all, k)
 	}
 	cat := catalog.New(entry, manifests)
-	kept := cat.InStore()
+	kept := cat.Policy().InStore()
 	for _, k := range all {
 		if k.Info.BlowUps = cat.BlowUps(cat.Find(k.Info.Id).Record); entry.KeepRule != "" {
 			k.Info.KeptFor = kept.Why(k.Info.Id)

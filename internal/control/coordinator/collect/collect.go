@@ -72,7 +72,7 @@ func (co *Collector) Step() {
 	co.copies.LearnVersions()
 	co.holdClean()
 	co.extendRule()
-	if entry := co.cat.Unthinning(); entry != nil {
+	if entry := co.cat.Policy().Unthinning(); entry != nil {
 		co.term.Log(entry)
 	}
 	retention := co.retention()

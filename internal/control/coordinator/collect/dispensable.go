@@ -59,7 +59,7 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 	case checkpoint:
 		// A node that has yet to connect may ask to keep more.
 		k, id := it.Checkpoint, it.Record.Id
-		ok = co.fleet.Gathered() && slices.Contains(co.kept.Collect, id) && (co.shed[id] || !co.cat.AwaitsPin(k, co.copies.Whole) || !co.restMayCome(k))
+		ok = co.fleet.Gathered() && slices.Contains(co.kept.Collect, id) && (co.shed[id] || !co.cat.History().AwaitsPin(k, co.copies.Whole) || !co.restMayCome(k))
 	case directories:
 		ok = co.cat.Active
 	}

@@ -23,7 +23,7 @@ type Grounds struct {
 func (co *Collector) Review() Grounds {
 	if co.cat.Active {
 		co.secure, co.lasting = co.secureCalls(), nil
-		for _, k := range co.cat.Lasting(co.kept) {
+		for _, k := range co.cat.Policy().Lasting(co.kept) {
 			co.lasting = append(co.lasting, callOf(k))
 		}
 	}

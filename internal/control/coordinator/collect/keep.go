@@ -47,7 +47,7 @@ func (co *Collector) retention() catalog.Retention {
 		// Those that wait already have found room, whatever the caps now say.
 		limits.Owed = min(max(co.roomForOwed(), co.kept.Waiting), catalog.MaxOwed-co.owedLess)
 	}
-	return co.cat.Retained(limits, func(k *pb.Checkpoint) bool {
+	return co.cat.Policy().Retained(limits, func(k *pb.Checkpoint) bool {
 		return co.copies.Whole(k) && !co.cat.Withheld(k.Record.Id) && (k.Durable() || co.witness.Recorded(k))
 	})
 }
@@ -90,7 +90,7 @@ func (co *Collector) holdClean() {
 	for change := co.cat.PinLeft(co.copies.Whole); change != nil; change = co.cat.PinLeft(co.copies.Whole) {
 		co.term.Apply(change)
 	}
-	if change := co.cat.PinForeign(co.copies.Whole); change != nil {
+	if change := co.cat.History().PinForeign(co.copies.Whole); change != nil {
 		co.term.Apply(change)
 	}
 	for change := co.cat.HoldClean(); change != nil; change = co.cat.HoldClean() {

@@ -159,7 +159,7 @@ func (co *Collector) relieve(local map[uint64]bool) {
 			return
 		}
 	}
-	if !co.tight && len(co.cat.Carried(co.copies.Whole)) > 0 {
+	if !co.tight && len(co.cat.Policy().Carried(co.copies.Whole)) > 0 {
 		co.tight, co.relieved = true, co.term.Now()
 		co.term.StepAgain()
 		co.term.Event(&pb.Event{Kind: "keep", Detail: "the nodes lack room, so in the middle of a round of names they keep only its newest checkpoint, which carries the others' versions"})
@@ -257,7 +257,7 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 	case co.kept.Waiting > 0:
 		co.owedLess = catalog.MaxOwed - co.kept.Waiting + 1
 	// With an idle store, what the nodes hold is older than the newest durable checkpoint, and only new saves will free it.
-	case (len(held) == 0 || co.cat.Drain.Id == 0 && co.cat.NextDrain(co.copies.Whole) == nil) && co.term.StoreError() == "" && co.partnersFull && !co.roles.NoRoomForPartners():
+	case (len(held) == 0 || co.cat.Drain.Id == 0 && co.cat.Policy().NextDrain(co.copies.Whole) == nil) && co.term.StoreError() == "" && co.partnersFull && !co.roles.NoRoomForPartners():
 		co.roles.Cramp(true)
 		co.copies.Invalidate()
 		co.crampedBy, co.tooMany = held, 0
@@ -313,7 +313,7 @@ func (co *Collector) thinDrain() {
 	inMemory := func(b *pb.Bundle) bool {
 		return slices.ContainsFunc(co.copies.Of(b.Id), func(h copies.Held) bool { return h.Node.Hello().Diskless })
 	}
-	if entry := co.cat.Thinning(co.kept); entry != nil && co.fleet.Gathered() && slices.ContainsFunc(co.fleet.Live(), func(n *fleet.Node) bool { return n.Hello().Diskless }) &&
+	if entry := co.cat.Policy().Thinning(co.kept); entry != nil && co.fleet.Gathered() && slices.ContainsFunc(co.fleet.Live(), func(n *fleet.Node) bool { return n.Hello().Diskless }) &&
 		slices.ContainsFunc(co.cat.Find(co.cat.Drain.Id).Record.Bundles, inMemory) {
 		co.term.Log(entry)
 	}

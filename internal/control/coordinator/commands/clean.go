@@ -42,7 +42,7 @@ func (d *Desk) clean(r *request) poll {
 		case d.fleet.RecordsMayBeAway() && slices.ContainsFunc(d.fleet.Live(), d.collector.HoldsUnknown) && (!d.cat.Next.Rebuilt || !d.fleet.AllAnnouncedCame()):
 			return failure(errcode.New(errcode.Unreachable, "nothing was deleted, since the nodes have copies that may be of a newer checkpoint, of which only nodes of an earlier allocation know; "+
 				"bring those back, or delete --dir on each node to give that up"))
-		case !catalog.Secure(newest) || d.cat.NextDrain(d.copies.Whole) != nil || !d.cat.Flushed(d.cat.Version) || slices.ContainsFunc(d.cat.Checkpoints, d.work.Regaining):
+		case !catalog.Secure(newest) || d.cat.Policy().NextDrain(d.copies.Whole) != nil || !d.cat.Flushed(d.cat.Version) || slices.ContainsFunc(d.cat.Checkpoints, d.work.Regaining):
 			return nil
 		}
 		// Until the release, damage in the store can be mended from the nodes, even from those that are away now.

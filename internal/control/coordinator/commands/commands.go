@@ -225,7 +225,7 @@ func (d *Desk) change(command *pb.Command) (poll, error) {
 	if command.RunId != "" && d.cat.Ended(command.RunId) && d.cat.RollbackOf(command) == 0 {
 		return nil, d.runs.Refusal(command.RunId, "", 0)
 	}
-	if err := d.cat.Undecided(d.copies.Whole); err != nil && command.RunId != "" && command.Verb == pb.Command_ROLLBACK {
+	if err := d.cat.History().Undecided(d.copies.Whole); err != nil && command.RunId != "" && command.Verb == pb.Command_ROLLBACK {
 		return nil, err // a program cannot choose for the operator
 	}
 	change, err := d.cat.Decide(command, d.reach())

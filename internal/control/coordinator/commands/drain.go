@@ -22,7 +22,7 @@ func (d *Desk) drain(r *request) poll {
 		}
 		// A job that goes on pinning must not keep the command waiting for ever.
 		if pins == nil || d.runs.ConnectedRanks() == 0 {
-			pins, owed, lastID = append([]uint64{}, d.cat.Next.Pins...), append(d.cat.Owed(d.copies.Whole), d.unlisted()...), d.cat.LastId
+			pins, owed, lastID = append([]uint64{}, d.cat.Next.Pins...), append(d.cat.Policy().Owed(d.copies.Whole), d.unlisted()...), d.cat.LastId
 		}
 		// A commit that waits for the store is neither saved nor skipped, however long the store takes.
 		if d.cat.RollingBack() || slices.ContainsFunc(d.cat.Checkpoints, func(k *pb.Checkpoint) bool {
@@ -114,7 +114,7 @@ func (d *Desk) unlisted() (ids []uint64) {
 // onItsWay reports whether an owed checkpoint has yet to become durable, and still can.
 func (d *Desk) onItsWay(id uint64) bool {
 	k := d.cat.Find(id)
-	return k.InStore() && !k.Durable() || d.cat.Drainable(k) && d.copies.Whole(k) && slices.Contains(d.cat.Owed(d.copies.Whole), id)
+	return k.InStore() && !k.Durable() || d.cat.Drainable(k) && d.copies.Whole(k) && slices.Contains(d.cat.Policy().Owed(d.copies.Whole), id)
 }
 
 // strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.
@@ -147,7 +147,7 @@ func (d *Desk) drainNewest(r *request) poll {
 		reconsidering := d.inspector.Reconsidering(asked)
 		k, passed := d.cat.Choose(d.copies.Whole)
 		if k == nil { // so that the operator can choose it with no agents running
-			k, _ = d.cat.Fork(d.copies.Whole)
+			k, _ = d.cat.History().Fork(d.copies.Whole)
 		}
 		switch {
 		case r.draining != 0 && k != nil && d.cat.Stored.Floor >= r.draining:

@@ -12,13 +12,13 @@ import (
 // have returned for the catalog to be trusted.
 func (f *Fleet) Recall() {
 	// A foreign record may have the ID of one of the log's own, which must come first.
-	f.adoptInherited(func(record *pb.Record) bool { return !f.cat.Foreign(record) })
+	f.adoptInherited(func(record *pb.Record) bool { return !f.cat.History().Foreign(record) })
 	if !f.cat.Recalled {
 		f.awaitRoster()
 	}
 	if f.cat.Recalled {
 		f.adoptInherited(func(record *pb.Record) bool {
-			return f.recover || !f.cat.Foreign(record) || !f.RecordsMayBeAway() || !f.cat.MayHaveGiven(record)
+			return f.recover || !f.cat.History().Foreign(record) || !f.RecordsMayBeAway() || !f.cat.History().MayHaveGiven(record)
 		})
 	}
 	unheard := func(n *Node) bool { return n.hello.Incarnation == 0 || len(n.inherited) > 0 }
@@ -35,7 +35,7 @@ func (f *Fleet) adoptInherited(test func(*pb.Record) bool) {
 			switch k := f.cat.Find(record.Id); {
 			case !test(record):
 				later = append(later, record)
-			case f.cat.PinsAnother(record):
+			case f.cat.History().PinsAnother(record):
 			case f.cat.Adoptable(record):
 				f.term.Log(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
 			case k != nil && catalog.IsRollback(k) && !f.cat.RolledBack(record.Id):

@@ -172,7 +172,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 	if number == 0 {
 		probed = term.Earliest(probed, rs.runs.Active()) // it may have waited for the same nodes already, in order to begin
 	}
-	_, foreign := rs.cat.Fork(rs.copies.Whole)
+	_, foreign := rs.cat.History().Fork(rs.copies.Whole)
 	passed = append(passed, foreign...)
 	if len(passed) > 0 && rs.fleet.WorthWaiting(passed[0], chosen, probed) {
 		return
@@ -190,7 +190,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 	if inherited && rs.fleet.AwaitsNodes() && !rs.fleet.Recovering() && rs.term.Since(began) < rs.term.RestoreWait() {
 		return
 	}
-	if err := rs.cat.Undecided(rs.copies.Whole); err != nil {
+	if err := rs.cat.History().Undecided(rs.copies.Whole); err != nil {
 		rs.fail(choice, err)
 		return
 	}
@@ -213,7 +213,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 
 // Fork returns what the operator must choose before any restore.
 func (rs *Restores) Fork() string {
-	if err := rs.cat.Undecided(rs.copies.Whole); err != nil && rs.cat.Recalled && !rs.cat.RollingBack() {
+	if err := rs.cat.History().Undecided(rs.copies.Whole); err != nil && rs.cat.Recalled && !rs.cat.RollingBack() {
 		return err.Error()
 	}
 	return ""

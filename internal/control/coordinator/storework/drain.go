@@ -103,7 +103,7 @@ func (w *Work) StepDrain(wishes []Wish, sweepsBehind bool) {
 		k = nil
 	}
 	if k == nil {
-		if k = w.cat.NextDrain(w.copies.Whole); urgent != nil && !w.takesItsTurn(k, urgent) {
+		if k = w.cat.Policy().NextDrain(w.copies.Whole); urgent != nil && !w.takesItsTurn(k, urgent) {
 			k = urgent
 		}
 		if k == nil {
@@ -162,7 +162,7 @@ func (w *Work) takesItsTurn(next, urgent *pb.Checkpoint) bool {
 	if next == nil || !w.servedWait || w.cannotWait(urgent) {
 		return false
 	}
-	return w.cat.Drain.PinTurn && !w.cat.DrainOf(next, w.copies.Whole).PinTurn
+	return w.cat.Drain.PinTurn && !w.cat.Policy().DrainOf(next, w.copies.Whole).PinTurn
 }
 
 // keepsItsTurn reports whether the drain of k, being pinned or owed, goes on although ranks wait for another. Their waits
@@ -178,7 +178,7 @@ func (w *Work) cannotWait(urgent *pb.Checkpoint) bool {
 
 // MustDrain reports whether a checkpoint is pinned or owed, so that a newer one is no substitute.
 func (w *Work) MustDrain(id uint64) bool {
-	return w.cat.Pinned(id) || slices.Contains(w.cat.Owed(w.copies.Whole), id)
+	return w.cat.Pinned(id) || slices.Contains(w.cat.Policy().Owed(w.copies.Whole), id)
 }
 
 // urgentDrain returns the source of a rollback, or else the newest checkpoint that a rank or an operator waits for.
@@ -226,7 +226,7 @@ func (w *Work) giveUp(k, urgent *pb.Checkpoint) bool {
 	case !w.copies.Whole(k):
 		return w.fleet.Gathered()
 	}
-	next := w.cat.NextDrain(w.copies.Whole)
+	next := w.cat.Policy().NextDrain(w.copies.Whole)
 	still := w.term.Since(w.drainMoved)
 	if next == nil || next == k || still <= w.term.AttemptDeadline()+w.stoodStill {
 		return false
@@ -240,7 +240,7 @@ func (w *Work) giveUp(k, urgent *pb.Checkpoint) bool {
 
 func (w *Work) setDrain(k *pb.Checkpoint, final bool) {
 	before := w.cat.Drain
-	drain := w.cat.DrainOf(k, w.copies.Whole)
+	drain := w.cat.Policy().DrainOf(k, w.copies.Whole)
 	drain.Final, drain.StartedUnixMs = final, before.StartedUnixMs
 	if final && k == w.urgentDrain() {
 		w.lastServed = max(w.lastServed, drain.Id)
@@ -278,7 +278,7 @@ func (w *Work) makeRoomInStore(k *pb.Checkpoint) {
 
 // GiveUpThinned frees the memory of a thinned checkpoint. The drain starts again with the newest.
 func (w *Work) GiveUpThinned() {
-	if k := w.cat.Find(w.cat.Drain.Id); k.Thinned() && slices.Contains(k.Written, false) && w.cat.NextDrain(w.copies.Whole) != k {
+	if k := w.cat.Find(w.cat.Drain.Id); k.Thinned() && slices.Contains(k.Written, false) && w.cat.Policy().NextDrain(w.copies.Whole) != k {
 		w.setDrain(nil, false)
 		w.term.StepAgain()
 	}

@@ -33,7 +33,7 @@ func (n *noticeState) NodesKnow() bool { return n.nodesKnow }
 func (w *Witness) LearnNotices() {
 	var all []*pb.Notices
 	for _, n := range w.fleet.Live() {
-		if kept := w.cat.Believed(n.Up().Notices); kept.Len() > 0 {
+		if kept := w.cat.History().Believed(n.Up().Notices); kept.Len() > 0 {
 			all = append(all, kept)
 		}
 	}
@@ -67,7 +67,7 @@ func (w *Witness) WitnessNotices() {
 	w.gapsWait = w.LeavesUnstored()
 	due := w.noticesDue()
 	keepsAll := func(n *fleet.Node) bool {
-		return n.Live() && catalog.Lacking(w.cat.Believed(n.Up().Notices), due).Len() == 0
+		return n.Live() && catalog.Lacking(w.cat.History().Believed(n.Up().Notices), due).Len() == 0
 	}
 	if w.nodesKnow = w.askingNodes && w.mostOfRoster(keepsAll); w.nodesKnow && !w.gapsWait {
 		w.term.Log(&pb.Entry{Op: &pb.Entry_Witnessed{Witnessed: true}})
@@ -98,7 +98,7 @@ func (w *Witness) NoticesFor(n *fleet.Node) *pb.Notices {
 	if w.cat.Unwitnessed && !w.askingNodes {
 		return nil
 	}
-	notices := catalog.Unknown(w.cat.Stored, w.cat.Believed(n.Up().Notices), w.noticesDue())
+	notices := catalog.Unknown(w.cat.Stored, w.cat.History().Believed(n.Up().Notices), w.noticesDue())
 	if notices.Members = w.unlogged.dueFrom(n.Up().Notices); notices.Len() > 0 {
 		notices.Epoch = &pb.Epoch{Number: w.cat.Epoch(), Nonce: w.cat.Stored.Nonce}
 	}
