@@ -85,12 +85,14 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	moved := taken - d.taken
 	d.taken = taken
 	d.set.storeWritten.Add(moved)
-	// The store waits for a whole piece or part, though that may stand for gigabytes of a state that hardly varies,
-	// or for minutes at a low rate. Such a drain is not stalled, so what it has handed over counts a little.
-	done, before := int64(float64(d.covered)*(float64(taken)/float64(d.file.end))), d.drained.Load()
+	counted := taken
+	if d.rate.Load() > 0 { // a part may take long to fill, which is no stall
+		counted += wholePieces(max(0, min(d.file.handed, progress.Awaited)-taken) / 2)
+	}
+	done, before := int64(float64(d.covered)*(float64(counted)/float64(d.file.end))), d.drained.Load()
+	// The store waits for a whole piece or part, though that may stand for gigabytes of a state that hardly varies.
 	if d.file.end < progress.Awaited {
-		unsent := (d.file.end - taken) / store.PieceAlignment * store.PieceAlignment
-		done = max(done, d.covered-max(0, unsent-(d.file.handed-taken)/16))
+		done = max(done, d.covered-bestRatio*wholePieces(d.file.end-counted))
 		moved = max(moved, (done-before)/bestRatio)
 	}
 	d.drained.Store(max(before, done))
@@ -120,6 +122,8 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	}
 	return round, nil
 }
+
+func wholePieces(bytes int64) int64 { return bytes - bytes%store.PieceAlignment }
 
 // catchUp has the reader get the chunks that the last round lacked, which finds out whose fault that is. After the last chunk it ends the file.
 func (d *drain) catchUp(ctx context.Context) error {
