@@ -66,7 +66,7 @@ type Region struct {
 	Description string
 }
 
-// Open returns a durable checkpoint of the store at location, a path or a URL.
+// Open returns a durable checkpoint of the store at location, a path or s3://BUCKET/PREFIX.
 // ID 0 is the newest. If that one is lost, Open fails, as a restore does.
 func Open(ctx context.Context, location string, id uint64) (*Checkpoint, error) {
 	return openWith(location, func(st store.Store) (*Checkpoint, error) { return open(ctx, st, id) })

@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +24,7 @@ import (
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/launch/outputs"
 	"halyard.example/kedge/internal/launch/watched"
+	"halyard.example/kedge/internal/store"
 )
 
 // Defaults for a zero field of Config.
@@ -172,7 +172,7 @@ func (c *Config) complete() (err error) {
 		}
 	}
 	// A rank or an agent may have another working directory.
-	if c.Store != "" && !strings.Contains(c.Store, "://") {
+	if store.IsPath(c.Store) {
 		if c.Store, err = filepath.Abs(c.Store); err != nil {
 			return err
 		}

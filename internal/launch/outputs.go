@@ -31,6 +31,9 @@ func (s *site) keepOutputs() (*outputs.Keeper, error) {
 	}
 	// A copy of the store is a job of its own, which must leave the original's outputs alone. So the roll's name comes from where the store lies.
 	resolved, _ := filepath.EvalSymlinks(location)
+	if !store.IsPath(location) {
+		resolved = store.BucketLocation(location)
+	}
 	name := fmt.Sprintf("%s%016x", outputs.RollPrefix, xxh3.HashString(cmp.Or(resolved, location)))
 	roll := filepath.Join(location, name)
 	if !filepath.IsAbs(location) { // a rank cannot write to a store's server

@@ -7,14 +7,16 @@ import (
 	"strings"
 
 	"github.com/kballard/go-shellquote"
+
+	"halyard.example/kedge/internal/store"
 )
 
-// settings returns Kedge's variables in env, each with its last value. Every process that `kedge run` starts
+// settings returns Kedge's variables in env, and those for a store in a bucket, each with its last value. Every process that `kedge run` starts
 // needs them, and each launcher has its own way to pass them on. A rank's place is the launcher's to give.
 func settings(env []string) (kept []string) {
 	seen := map[string]bool{"KEDGE_RANK": true, "KEDGE_SIZE": true}
 	for _, v := range slices.Backward(env) {
-		if name := nameOf(v); strings.HasPrefix(name, "KEDGE_") && !seen[name] {
+		if name := nameOf(v); (strings.HasPrefix(name, "KEDGE_") || store.ReadsVariable(name)) && !seen[name] {
 			seen[name], kept = true, append(kept, v)
 		}
 	}
@@ -38,7 +40,7 @@ func exportScript(env []string) string {
 	var script strings.Builder
 	for _, v := range settings(env) {
 		name := nameOf(v)
-		if name == "KEDGE_STORE_SECRET" || !shellName.MatchString(name) {
+		if store.IsSecret(name) || !shellName.MatchString(name) {
 			continue
 		} else if hostsOwn.MatchString(name) {
 			short := strings.TrimPrefix(strings.TrimPrefix(name, "KEDGE_"), "AGENT_")
@@ -68,6 +70,8 @@ func exportList(given string, env []string) string {
 		return ""
 	}
 	items = slices.DeleteFunc(items, func(item string) bool { return strings.EqualFold(item, "NONE") || strings.EqualFold(item, "NIL") })
+	// sbatch hands on its own list, with the values. A secret goes by its name alone, and srun takes it from the environment.
+	items = slices.DeleteFunc(items, func(item string) bool { return store.IsSecret(nameOf(item)) && slices.Contains(env, item) })
 	for _, v := range settings(env) {
 		if !slices.ContainsFunc(items, func(item string) bool { return nameOf(item) == nameOf(v) }) {
 			items = append(items, nameOf(v))

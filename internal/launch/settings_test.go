@@ -24,11 +24,17 @@ func TestSrunPassesOnTheSettingsWhateverItExports(t *testing.T) {
 }
 
 func TestAHostGetsTheSettingsButKeepsItsOwnPlace(t *testing.T) {
-	script := exportScript([]string{"KEDGE_CONFIG=/a b/$(c)'", "KEDGE_STORE_SECRET=hush", "KEDGE_KEEP=9", "KEDGE_AGENT_DOMAIN=rack1", "KEDGE_AGENT_DIR=/disk", "OTHER=1"})
+	script := exportScript([]string{"KEDGE_CONFIG=/a b/$(c)'", "AWS_SECRET_ACCESS_KEY=hush", "AWS_SESSION_TOKEN=hush", "KEDGE_KEEP=9", "KEDGE_AGENT_DOMAIN=rack1", "KEDGE_AGENT_DIR=/disk", "OTHER=1"})
 	require.NotContains(t, script, "hush")
 	cmd := exec.Command("sh", "-c", script+`echo "$KEDGE_CONFIG|$KEDGE_KEEP|$KEDGE_AGENT_DOMAIN|$KEDGE_DOMAIN|$KEDGE_AGENT_DIR|$OTHER"`)
 	cmd.Env = []string{"KEDGE_KEEP=2", "KEDGE_DOMAIN=rack2", "KEDGE_DIR=/opt/kedge"}
 	out, err := cmd.Output()
 	require.NoError(t, err)
 	require.Equal(t, "/a b/$(c)'|9||rack2|/disk|\n", string(out))
+}
+
+func TestSrunAndMpirunGetABucketsKeysByNameAlone(t *testing.T) {
+	env := []string{"SLURM_EXPORT_ENV=A=1,AWS_SECRET_ACCESS_KEY=hush", "AWS_SECRET_ACCESS_KEY=hush", "AWS_ENDPOINT_URL=http://127.0.0.1:9"}
+	require.Equal(t, []string{"--export=A=1,AWS_SECRET_ACCESS_KEY,AWS_ENDPOINT_URL", "model"}, exporting([]string{"model"}, env))
+	require.Equal(t, []string{"-x", "AWS_SECRET_ACCESS_KEY", "-x", "AWS_ENDPOINT_URL"}, exportOptions(env))
 }

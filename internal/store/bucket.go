@@ -61,7 +61,7 @@ func openBucket(name Name) (Store, error) {
 }
 
 func (b *bucket) Properties() Properties {
-	return Properties{KeyFile: b.keyFile, Exclusive: "make a conditional write", Otherwise: useAnotherServer}
+	return Properties{KeyFile: b.keyFile, Uploads: b, Exclusive: "make a conditional write", Otherwise: useAnotherServer}
 }
 
 func (b *bucket) Location(context.Context) (string, error) { return b.location, nil }
@@ -96,7 +96,7 @@ func (b *bucket) entries(ctx context.Context, dir string) ([]string, error) {
 	if dir == "" || dir == "." {
 		start = ""
 	}
-	names, err := b.endings(ctx, start)
+	names, err := b.endings(ctx, start, false)
 	if err != nil {
 		return nil, err
 	} else if len(names) == 0 {
@@ -105,9 +105,9 @@ func (b *bucket) entries(ctx context.Context, dir string) ([]string, error) {
 	return names, b.found(ctx, dir, nil)
 }
 
-// endings returns what follows start in the keys that begin so, up to their next slash.
-func (b *bucket) endings(ctx context.Context, start string) (names []string, err error) {
-	options := minio.ListObjectsOptions{Prefix: b.object(start), FetchOwner: new(false)}
+// endings returns what follows start in the keys that begin so: whole, or up to their next slash.
+func (b *bucket) endings(ctx context.Context, start string, whole bool) (names []string, err error) {
+	options := minio.ListObjectsOptions{Prefix: b.object(start), Recursive: whole, FetchOwner: new(false)}
 	err = b.call(ctx, start, usualTries, func() error {
 		names = nil
 		for object := range b.client.ListObjectsIter(ctx, b.name.bucket, options) {
@@ -127,7 +127,7 @@ func (b *bucket) checkRoot(ctx context.Context) error {
 		return nil
 	}
 	for _, name := range landmarks {
-		if found, err := b.endings(ctx, name); err != nil || slices.Contains(found, "") || slices.Contains(found, "/") {
+		if found, err := b.endings(ctx, name, false); err != nil || slices.Contains(found, "") || slices.Contains(found, "/") {
 			return err
 		}
 	}
@@ -153,10 +153,8 @@ func (b *bucket) Delete(ctx context.Context, key string) error {
 		return b.remove(ctx, key)
 	}
 	names, err := b.entries(ctx, name)
-	for _, note := range names {
-		if err == nil && IsUnfinished(note) {
-			err = b.clearUpload(ctx, key, note)
-		}
+	if err == nil {
+		err = b.clearUploads(ctx, key, names)
 	}
 	if err != nil {
 		return err

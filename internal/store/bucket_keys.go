@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"os/user"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -14,6 +16,27 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 )
+
+const (
+	accessKeyEnv = "AWS_ACCESS_KEY_ID"
+	secretKeyEnv = "AWS_SECRET_ACCESS_KEY"
+	tokenEnv     = "AWS_SESSION_TOKEN"
+)
+
+// IsSecret reports whether the value of an environment variable must stay off command lines.
+func IsSecret(variable string) bool {
+	return variable == accessKeyEnv || variable == secretKeyEnv || variable == tokenEnv
+}
+
+// ReadsVariable reports whether a process may need an environment variable to reach a bucket.
+func ReadsVariable(variable string) bool {
+	for _, names := range variables {
+		if slices.Contains(names, variable) {
+			return true
+		}
+	}
+	return IsSecret(variable) || variable == "SSL_CERT_FILE"
+}
 
 // accessKeys sign a bucket's requests. They come from the environment or from a file, and never from the network.
 // The library's own reader of that file would also run programs, and ask sign-on services.
@@ -27,27 +50,29 @@ type accessKeys struct {
 func findKeys(name Name) (*accessKeys, error) {
 	k := &accessKeys{profile: cmp.Or(name.setting(profileOption), "default")}
 	k.signer = credentials.New(k)
-	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	id, secret := os.Getenv(accessKeyEnv), os.Getenv(secretKeyEnv)
 	if id+secret != "" && !name.options.Has(credentialsOption) {
-		if !k.take(id, secret, os.Getenv("AWS_SESSION_TOKEN")) {
+		if !k.take(id, secret, os.Getenv(tokenEnv)) {
 			return nil, errcode.New(errcode.Invalid, "store %s needs both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and only one is set", name.short())
 		}
 		return k, nil
 	}
 	k.file = cmp.Or(name.setting(credentialsOption), inHome(".aws/credentials"))
 	if why := k.read(); why != "" {
-		return nil, errcode.New(errcode.Invalid, "store %s needs keys (%s): set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE", name.short(), why)
+		return nil, errcode.New(errcode.Invalid, "store %s needs keys (%s): set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE. "+
+			"A host that is reached by --shell needs the file, since no secret is put on its command line", name.short(), why)
 	}
 	return k, nil
 }
 
-// inHome returns "" for a process that has no home.
+// inHome returns "" for a user who has no home. An srun that exports only some variables leaves HOME out.
 func inHome(path string) string {
-	home, err := os.UserHomeDir()
-	if err != nil {
-		return ""
+	if home, err := os.UserHomeDir(); err == nil {
+		return filepath.Join(home, path)
+	} else if me, err := user.Current(); err == nil && me.HomeDir != "" {
+		return filepath.Join(me.HomeDir, path)
 	}
-	return filepath.Join(home, path)
+	return ""
 }
 
 func (k *accessKeys) take(id, secret, token string) bool {

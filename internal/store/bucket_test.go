@@ -49,13 +49,13 @@ func (m minioServer) lostCreate(t *testing.T) {
 	isCreate := func(r *http.Request) bool {
 		return r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/log/1")
 	}
-	winner, _ := m.through(t, losing(t, isCreate))
-	loser, _ := m.through(t, losing(t, isCreate))
+	winner := m.through(t, losing(t, isCreate))
+	loser := m.through(t, losing(t, isCreate))
 	require.NoError(t, winner.Create(t.Context(), "log/1", []byte("same")))
 	require.ErrorIs(t, loser.Create(t.Context(), "log/1", []byte("same")), fs.ErrExist)
 
 	// Here the writer sees nothing but a 412.
-	repeated, _ := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+	repeated := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 		server.ServeHTTP(httptest.NewRecorder(), r)
 		server.ServeHTTP(w, r)
 	})
@@ -69,7 +69,7 @@ func (m minioServer) lostInUpload(t *testing.T) {
 		"part":  func(r *http.Request) bool { return r.URL.Query().Get("partNumber") == "2" },
 		"end":   func(r *http.Request) bool { return r.Method == http.MethodPost && r.URL.Query().Has("uploadId") },
 	} {
-		s, _ := m.through(t, losing(t, matches))
+		s := m.through(t, losing(t, matches))
 		require.NoError(t, s.Put(t.Context(), name+"/f", bytes.NewReader(noise(threeParts))), name)
 		require.NoError(t, s.Delete(t.Context(), name+"/"))
 		require.Zero(t, m.uploads(t, name+"/f"), name)
@@ -81,7 +81,7 @@ func (m minioServer) ignoredConditions(t *testing.T) {
 	name, _ := nameAt(t, m.url, "bucket")
 	direct := storetest.Open(t, name)
 	require.NoError(t, direct.Create(t.Context(), "log/1", []byte("first")))
-	s, _ := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+	s := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 		if r.Header.Get("If-None-Match") != "" {
 			_ = m.RemoveObject(r.Context(), "bucket", strings.TrimPrefix(r.URL.Path, "/bucket/"), minio.RemoveObjectOptions{})
 		}
@@ -96,7 +96,7 @@ func (m minioServer) ignoredConditions(t *testing.T) {
 func (m minioServer) unfinishedUploads(t *testing.T) {
 	var dead atomic.Bool
 	partArrived := make(chan struct{}, 2)
-	s, _ := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+	s := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 		if dead.Load() && r.Method == http.MethodDelete {
 			panic(http.ErrAbortHandler)
 		}
@@ -156,7 +156,7 @@ func (m minioServer) newKeys(t *testing.T) {
 
 func (m minioServer) changedBytes(t *testing.T) {
 	var changed atomic.Bool
-	s, _ := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+	s := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 		if r.Method == http.MethodPut && r.ContentLength > 0 && !changed.Swap(true) {
 			body, _ := io.ReadAll(r.Body)
 			body[0]++
@@ -172,7 +172,7 @@ func (m minioServer) changedBytes(t *testing.T) {
 }
 
 func (m minioServer) badReads(t *testing.T) {
-	s, _ := m.through(t, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+	s := m.through(t, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
 		w.Header().Set("Content-Length", "10")
 		_, _ = w.Write([]byte("short"))

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
 )
 
 // upload writes one object: by one request if it has one part, and else as S3's multipart upload.
@@ -129,6 +130,32 @@ func (b *bucket) abort(ctx context.Context, key, id string) error {
 		}
 		return nil
 	})
+}
+
+func (b *bucket) Clear(ctx context.Context, dir string) error {
+	if err := checkKey(dir); err != nil {
+		return err
+	}
+	names, err := b.endings(ctx, dir+"/", true)
+	if err != nil {
+		return err
+	}
+	return b.clearUploads(ctx, dir+"/", names)
+}
+
+// clearsAtOnce is for an allocation that has ended in a drain, with an upload for each node.
+const clearsAtOnce = 16
+
+// clearUploads acts on the notes among the paths below dir.
+func (b *bucket) clearUploads(ctx context.Context, dir string, paths []string) error {
+	clears, ctx := errgroup.WithContext(ctx)
+	clears.SetLimit(clearsAtOnce)
+	for _, p := range paths {
+		if within, name := path.Split(p); IsUnfinished(name) {
+			clears.Go(func() error { return b.clearUpload(ctx, dir+within, name) })
+		}
+	}
+	return clears.Wait()
 }
 
 // clearUpload ends every upload of the file that a note in dir names, and then removes the note.

@@ -65,13 +65,13 @@ func nameAt(t *testing.T, endpoint, bucket string) (name, keys string) {
 type meddler func(w http.ResponseWriter, r *http.Request, server http.Handler)
 
 // through returns a store whose requests all go through meddle.
-func (m minioServer) through(t *testing.T, meddle meddler) (_ store.Store, keys string) {
+func (m minioServer) through(t *testing.T, meddle meddler) store.Store {
 	server := httputil.NewSingleHostReverseProxy(m.EndpointURL())
 	server.ErrorLog = log.New(io.Discard, "", 0)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { meddle(w, r, server) }))
 	t.Cleanup(proxy.Close)
-	name, keys := nameAt(t, proxy.URL, "bucket")
-	return storetest.Open(t, name), keys
+	name, _ := nameAt(t, proxy.URL, "bucket")
+	return storetest.Open(t, name)
 }
 
 // losing carries out the first request that matches, and hangs up.

@@ -89,14 +89,6 @@ func Parse(text string) (Name, error) {
 	return Name{bucket: bucket, prefix: prefix, options: options}, nil
 }
 
-// String returns text that Parse takes in any working directory.
-func (n Name) String() string {
-	if n.Dir != "" {
-		return n.Dir
-	}
-	return strings.TrimSuffix(n.short()+"?"+n.options.Encode(), "?")
-}
-
 // QuoteSetting returns a value as it is written after the = of a setting.
 func QuoteSetting(value string) string {
 	return strings.NewReplacer("%2F", "/", "%3A", ":", "%40", "@").Replace(url.QueryEscape(value))
@@ -104,16 +96,14 @@ func QuoteSetting(value string) string {
 
 func (n Name) short() string { return s3Scheme + path.Join(n.bucket, n.prefix) }
 
-// Below returns the name of another store, within this one's place.
-func (n Name) Below(key string) Name {
-	if n.Dir != "" {
-		return Name{Dir: filepath.Join(n.Dir, key)}
-	}
+// Below returns the text for another store, within the prefix of this one in a bucket.
+func (n Name) Below(key, keyFile string) string {
 	n.prefix, n.options = path.Join(n.prefix, key), maps.Clone(n.options)
+	n.options.Set(keyFileOption, keyFile)
 	if alias := n.options.Get(knownAsOption); alias != "" {
 		n.options.Set(knownAsOption, alias+"/"+key)
 	}
-	return n
+	return n.short() + "?" + n.options.Encode()
 }
 
 func (n Name) setting(option string) string {
@@ -143,6 +133,16 @@ func (n Name) location() (string, error) {
 	return cmp.Or(n.setting(knownAsOption), n.short()+"@"+endpoint.Host), nil
 }
 
+// BucketLocation returns the Location of a store in a bucket, which takes no request, or "" for any other text.
+func BucketLocation(text string) string {
+	name, err := Parse(text)
+	if err != nil || name.Dir != "" {
+		return ""
+	}
+	location, _ := name.location()
+	return location
+}
+
 // OnAnotherServer reports whether two Locations differ only in their servers' addresses, which may or may not lead to one server.
 func OnAnotherServer(a, b string) bool {
 	place := func(location string) string { return location[:strings.LastIndex(location, "@")+1] }
@@ -160,9 +160,17 @@ func SameName(a, b string) bool {
 		return false
 	}
 	if first.Dir == "" && second.Dir == "" {
-		one, errOne := first.location()
-		other, errOther := second.location()
-		return errOne == nil && errOther == nil && one == other
+		same := func() bool {
+			one, errOne := first.location()
+			other, errOther := second.location()
+			return errOne == nil && errOther == nil && one == other
+		}
+		if same() {
+			return true
+		}
+		first.options.Del(knownAsOption)
+		second.options.Del(knownAsOption)
+		return same()
 	}
 	one, errOne := os.Stat(a)
 	other, errOther := os.Stat(b)

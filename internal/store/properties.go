@@ -13,6 +13,8 @@ type Properties struct {
 	KeyFile string
 	// Volume is nil if the store tells nothing of its room, and a write that it has confirmed is safe.
 	Volume Volume
+	// Uploads is nil if what a dead writer leaves is a file that its owner can see.
+	Uploads Uploads
 	// Exclusive names what Create does, after the words "a store must be able to".
 	Exclusive string
 	// Otherwise is the way on from a store that lacks something that Kedge needs.
@@ -33,6 +35,12 @@ type Owners interface {
 type Volume interface {
 	Free(ctx context.Context) (bytes int64, known bool)
 	SettleTime(ctx context.Context) (time.Duration, error)
+}
+
+// Uploads is the part of a store whose unfinished writes take room out of sight.
+type Uploads interface {
+	// Clear ends all those below dir, at any depth, and removes no file. It is for a caller who knows that none is still wanted.
+	Clear(ctx context.Context, dir string) error
 }
 
 // CheckWriter fails if this user's writes would lock out the owner of key.

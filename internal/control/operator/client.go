@@ -191,6 +191,8 @@ func (c *Client) connect(ctx context.Context) (leader string, err error) {
 	for {
 		if leader, err = c.find(ctx); err == nil {
 			return leader, nil
+		} else if errors.Is(err, creds.ErrOtherKey) {
+			return "", errcode.New(errcode.NoAgent, "no leader can be asked: %w", err)
 		}
 		if cause == nil || ctx.Err() == nil {
 			cause = err

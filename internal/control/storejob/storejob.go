@@ -165,7 +165,17 @@ func (j *WriteManifest) Run(ctx context.Context, st store.Store) (err error) {
 	if err := ledger.WriteManifest(ctx, st, j.Dir, j.Record); err != nil {
 		return err
 	}
+	j.clearUploads(ctx, st)
 	return j.settle(ctx, st)
+}
+
+// clearUploads ends those that dead writers have left, now that every bundle is there. Any that stay go with the checkpoint.
+func (j *WriteManifest) clearUploads(ctx context.Context, st store.Store) {
+	if uploads := st.Properties().Uploads; uploads != nil {
+		ctx, cancel := context.WithTimeout(ctx, timing.StoreRead)
+		defer cancel()
+		_ = uploads.Clear(ctx, j.Dir)
+	}
 }
 
 // settle is for a store where no sync makes a name last. It looks for the files again once time has.

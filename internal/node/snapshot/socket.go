@@ -17,30 +17,31 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/store"
 )
 
 // SocketFor returns where this user's agent for a store listens unless told
 // otherwise. It reads no environment, which may differ between an agent and its
 // ranks, and does not touch the store, which may be down. client/c/address.c has
 // the same rule.
-func SocketFor(store string) string {
+func SocketFor(name string) string {
 	sum := fnv.New64a()
-	sum.Write([]byte(storeName(store)))
+	sum.Write([]byte(storeName(name)))
 	return fmt.Sprintf("%s/agent-%016x.sock", socketHome(), sum.Sum64())
 }
 
 func socketHome() string { return vfs.UserDir("/tmp", vfs.Private) }
 
 // storeName makes a directory's path absolute and clean.
-func storeName(store string) string {
-	if store = strings.TrimSpace(store); store == "" || strings.Contains(store, "://") {
-		return store
+func storeName(name string) string {
+	if name = strings.TrimSpace(name); !store.IsPath(name) {
+		return name
 	}
-	if !filepath.IsAbs(store) {
+	if !filepath.IsAbs(name) {
 		here, _ := unix.Getwd() // as the C library has it: os.Getwd prefers $PWD
-		store = filepath.Join(here, store)
+		name = filepath.Join(here, name)
 	}
-	return filepath.Clean(store)
+	return filepath.Clean(name)
 }
 
 // Dial connects to the agent at path, however long that is. An agent that

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/store"
 )
 
 // magics start the files of a store and of a node's disk: bundles, and sealed messages.
@@ -52,8 +53,8 @@ func checkOnlyRestartFiles(dir string) error {
 	refuse := func(what, path string) error {
 		return errcode.New(errcode.Unsafe, "%s holds %s (%s), which a restore would take away; name a directory that has only the program's restart files", dir, what, path)
 	}
-	if store := os.Getenv("KEDGE_STORE"); !strings.Contains(store, "://") && holds(dir, store) {
-		return refuse("the store", store)
+	if name := os.Getenv("KEDGE_STORE"); store.IsPath(name) && holds(dir, name) {
+		return refuse("the store", name)
 	}
 	if socket := os.Getenv("KEDGE_SOCKET"); holds(dir, socket) {
 		return refuse("the agent's socket", socket)

@@ -25,11 +25,13 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 		glance, stop := context.WithTimeout(ctx, glanceTimeout)
 		vacant, _ := visitor.Look(glance) // a leader can be reached while the store is down
 		stop()
+		var unasked error
 		if ended {
 			visitor.SkipLease()
 		} else if !vacant {
-			if answer, err := c.client.Do(ctx, command); errcode.CodeOf(err) != errcode.NoAgent || ctx.Err() != nil {
-				return answer, err
+			var answer *pb.Answer
+			if answer, unasked = c.client.Do(ctx, command); errcode.CodeOf(unasked) != errcode.NoAgent || ctx.Err() != nil {
+				return answer, unasked
 			}
 		}
 		if err := c.checkWriter(ctx); err != nil {
@@ -39,6 +41,8 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 		id, err := visitor.Do(ctx, command)
 		if errors.Is(err, ledger.ErrFenced) {
 			continue // agents have just started
+		} else if errcode.CodeOf(err) == errcode.NoAgent && errors.Is(unasked, creds.ErrOtherKey) {
+			return nil, unasked
 		} else if err != nil {
 			return nil, timedOut(ctx, err)
 		}

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/stored"
+	"halyard.example/kedge/internal/store/creds"
 	"halyard.example/kedge/internal/store/setup"
 )
 
@@ -51,11 +53,15 @@ func (c *Console) Recover(ctx context.Context) error {
 	}
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_RECOVER})
 	if errcode.CodeOf(err) == errcode.NoAgent && limited.Err() == nil {
+		agents := "no agents are running, and the store is ready for them; if they then wait for nodes that are gone, recover again"
+		if errors.Is(err, creds.ErrOtherKey) {
+			agents = "the store is ready, but " + err.Error()
+		}
 		all, err := c.listFound(limited)
 		if err != nil {
 			return timedOut(limited, err)
 		}
-		c.remark("no agents are running, and the store is ready for them; if they then wait for nodes that are gone, recover again")
+		c.remark("%s", agents)
 		answer = infos(all)
 	} else if err != nil {
 		return err

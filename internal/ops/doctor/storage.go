@@ -22,6 +22,7 @@ import (
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 	"halyard.example/kedge/internal/store/setup"
 )
 
@@ -83,12 +84,12 @@ func (c Config) disk(ctx context.Context) []Finding {
 }
 
 func (c Config) store(ctx context.Context) []Finding {
-	const fix = "give --store a writable directory that all nodes share, or the URL of a running server"
+	const fix = "give --store a writable directory that all nodes share, or s3://BUCKET/PREFIX"
 	if c.Store == "" {
 		return []Finding{warn("store", "not checked", "give --store or set KEDGE_STORE")}
 	}
 	location, found := c.Store, []Finding(nil)
-	if !strings.Contains(location, "://") {
+	if store.IsPath(location) {
 		location = nearest(location)
 		// Compression may make up for a shortfall.
 		found = append(found, space("store", c.Store, checkpointsInStore*c.State*int64(c.Nodes), Warn, "free some space, or check the quota; `kedge list` shows sizes after compression"))
@@ -107,6 +108,9 @@ func (c Config) store(ctx context.Context) []Finding {
 	}
 	if err := store.Probe(ctx, st); err != nil {
 		return append(found, fail("store write", err.Error(), fix))
+	}
+	if _, err := creds.Load(ctx, st); errors.Is(err, creds.ErrOtherKey) {
+		found = append(found, fail("store key", err.Error(), "give this node the file that the job's other nodes have"))
 	}
 	write, read, work, err := c.exercise(ctx, st)
 	if err != nil {

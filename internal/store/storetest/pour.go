@@ -79,7 +79,15 @@ func pourGivenUp(t *testing.T, name string) {
 // unfinished checks that a sweep can find a half-written file, and that only the deletion of its own directory ends it.
 func unfinished(t *testing.T, name string) {
 	s, sweeper := Open(t, name), Open(t, name)
-	write := func(dir string, deleted ...string) error {
+	deleting := func(keys ...string) func() error {
+		return func() (err error) {
+			for _, key := range keys {
+				err = errors.Join(err, sweeper.Delete(t.Context(), key))
+			}
+			return err
+		}
+	}
+	write := func(dir string, meanwhile func() error) error {
 		return s.Pour(t.Context(), dir+"/e/f", large, func(sink store.Sink) error {
 			defer sink.Recall()
 			p := newPourer(t, large)
@@ -91,16 +99,19 @@ func unfinished(t *testing.T, name string) {
 			if err := errors.Join(errInside, errAbove); err != nil || len(inside) != 0 || len(above) != 1 {
 				t.Errorf("a half-written file's directory lists %q, and its parent %q: %v", inside, above, err)
 			}
-			for _, key := range deleted {
-				if err := sweeper.Delete(t.Context(), key); err != nil {
-					t.Error(err)
-				}
+			if err := meanwhile(); err != nil {
+				t.Error(err)
 			}
 			return p.until(sink, large)
 		})
 	}
-	require.NoError(t, write("live", "live/e2/", "live/", "liv/"))
+	require.NoError(t, write("live", deleting("live/e2/", "live/", "liv/")))
 	RequireFile(t, s, "live/e/f", Noise(large))
-	require.Error(t, write("dead", "dead/e/", "dead/"))
+	require.Error(t, write("dead", deleting("dead/e/", "dead/")))
 	RequireList(t, s, "", "live/")
+	if uploads := sweeper.Properties().Uploads; uploads != nil {
+		require.NoError(t, write("live/a", func() error { return uploads.Clear(t.Context(), "liv") }))
+		require.Error(t, write("live/b", func() error { return uploads.Clear(t.Context(), "live") }))
+		RequireList(t, s, "live", "a/", "e/")
+	}
 }
