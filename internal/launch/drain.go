@@ -24,6 +24,7 @@ var errDeadline = errors.New("the deadline has passed, so the copies are left on
 func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	r.starved = result.starved
 	if r.Requeue && result.requeue {
 		go r.requeueAtTerm(ctx, result.Reason)
 	}
@@ -172,6 +173,9 @@ func (r *runner) watchDrain(ctx context.Context) error {
 		d := status.GetDrain()
 		if problem := status.GetStoreError() + status.GetWaiting(); problem != "" {
 			err = errors.New(problem)
+		}
+		if r.starved && status.GetTooFewNodes() && !status.Gathering {
+			return errcode.New(errcode.Unreachable, "the cluster cannot serve: %s", status.Waiting)
 		}
 		headway.update(time.Now(), status)
 		if headway.stuckAfter(r.Deadline, time.Now(), began, status) && (r.site.agents == nil || !onlyInMemory(r.last)) {

@@ -32,6 +32,7 @@ type runner struct {
 	wake   chan struct{} // a signal came, or news from the leader
 
 	launched bool
+	starved  bool // the job has waited out NodeWait, so its drain does not wait for nodes again
 
 	abort  context.CancelCauseFunc // ends the job with no drain
 	tenure tenure
@@ -109,7 +110,11 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		}
 		var err error
 		if o.status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
-			return Result{}, r.site.agents.explain(err)
+			if o.status, err = r.statusOnceStoreAnswers(ctx); errors.Is(err, errStoreSilent) {
+				return Result{}, err
+			} else if err != nil {
+				return Result{}, r.site.agents.explain(err)
+			}
 		}
 		answered, o.silence = answered || err == nil, err
 		if o.asleep = time.Since(due); o.asleep < askTimeout+lookEvery {

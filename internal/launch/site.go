@@ -151,12 +151,17 @@ func (s *site) startAgents(ctx context.Context, hosts []string, allocation strin
 // newAllocation names agents that last only as long as this supervisor.
 func newAllocation() string { return runPrefix + rand.Text() }
 
+// errServed has Run begin again. A cluster that is frozen or cut off can miss the first look for one.
+var errServed = errcode.New(errcode.Denied, "other agents turn out to serve the store")
+
 // checkFree refuses a cluster whose agents would end with the supervisor that this one replaced.
 func (s *site) checkFree(status *pb.Status) error {
 	allocation := leaderOf(status).GetAllocation()
 	launched := strings.HasPrefix(status.GetRun().GetId(), runPrefix) && status.Run.Connected > 0
 	if strings.HasPrefix(allocation, runPrefix) && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
 		return errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own")
+	} else if s.agents != nil && leaderOf(status) != nil && allocation != s.allocation && (s.alone || serving(status, s.shape.names) != nil) {
+		return errServed
 	}
 	return nil
 }

@@ -11,25 +11,29 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/setup"
 )
 
 // runOnceStoreAnswers is run, for a store that exists. Until the first launch, it waits out an outage as it would a node's.
 func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
-	if r.LocalDir != "" {
-		return r.run(ctx)
-	}
 	began := time.Now()
 	until := began.Add(r.NodeWait)
 	if !r.Deadline.IsZero() && r.Deadline.Before(until) {
 		until = r.Deadline
 	}
 	for tries := 0; ; tries++ {
-		err := withStore(ctx, r.Store, min(time.Duration(tries+1)*timing.StoreRead, timing.StoreWork), setup.Check)
+		var err error
+		if r.LocalDir == "" { // a local cluster has made its own
+			err = withStore(ctx, r.Store, min(time.Duration(tries+1)*timing.StoreRead, timing.StoreWork), setup.Check)
+		}
 		if err == nil {
 			var result Result
-			if result, err = r.run(ctx); err == nil || r.launched || !r.storeIsToBlame(ctx, err) {
+			if result, err = r.run(ctx); errors.Is(err, errServed) && time.Now().Before(until) {
+				r.emit(Event{Kind: "agents", Text: err.Error()})
+				continue
+			} else if err == nil || r.launched || !r.storeIsToBlame(ctx, err) {
 				return result, err
 			}
 		} else if !isOutage(err) {
@@ -49,8 +53,18 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 	}
 }
 
+// statusOnceStoreAnswers asks again, since the store may have been silent for just as long as the last look for the leader.
+func (r *runner) statusOnceStoreAnswers(ctx context.Context) (*pb.Status, error) {
+	if err := withStore(ctx, r.Store, timing.StoreRead, setup.Check); isOutage(err) {
+		return nil, fmt.Errorf("%w: %w", errStoreSilent, err)
+	}
+	return r.status(ctx)
+}
+
+var errStoreSilent = errors.New("the store does not answer")
+
 func (r *runner) storeIsToBlame(ctx context.Context, err error) bool {
-	if call, ok := errors.AsType[*fs.PathError](err); ok && strings.HasPrefix(call.Path, r.Store+"/") && isOutage(err) {
+	if call, ok := errors.AsType[*fs.PathError](err); ok && strings.HasPrefix(call.Path, r.Store+"/") && isOutage(err) || errors.Is(err, errStoreSilent) {
 		return true
 	}
 	return isOutage(withStore(ctx, r.Store, timing.StoreRead, setup.Check))

@@ -167,8 +167,11 @@ func (s *Session) hear(a arrival) error {
 
 // Leave tells the first node, which has the shared directories' start notes, that the program has gone from every node.
 func (s *Session) Leave() {
-	sent := make(chan error, 1) // without it, the launch is taken to have died
-	go func() { sent <- s.Nodes[0].Link.orders.send(s.Nodes[0].Name, order{Verb: leave}) }()
+	sent := make(chan struct{})
+	go func() {
+		defer close(sent)
+		_ = s.Nodes[0].Link.orders.send(s.Nodes[0].Name, order{Verb: leave}) // without it, the launch is taken to have died
+	}()
 	select {
 	case <-sent:
 	case <-time.After(closeWait):
