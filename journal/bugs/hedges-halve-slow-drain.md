@@ -33,3 +33,4 @@ The same runs showed another bug. The outage's error stood until a whole bundle 
 To clear it at the first byte would hide a full store, where bytes move too. It now ends when a try has moved for 10 s more than twice as long as any that failed.
 
 The script keeps the store slow to the end, and allows the last drain a tenth more bytes than the checkpoint has. `TestNoStreamIsHedgedForARateFromBeforeAnOutage` and `TestAWritesErrorEndsOnceAnotherTryHasLongOutlastedIt` fail without the fixes.
+That was checked again when [the script was deleted](stall-multiplies-drain.md). No test now counts the bytes that a real slow store takes.

@@ -20,3 +20,5 @@ So a rollback, a drain that is taken up again, and one that began under another 
 That projection can still be too short for a drain that is taken up again in a new epoch, until the first whole one ends.
 
 **0.3.0** did the same.
+
+**The script is gone.** It depended on the machine's speed, and failed at a load of 185. `TestARollbackIsNoMeasureOfADrain` fails if a drain with a head start counts as a whole one, and the supervisor's tests show that the stop follows that figure.

@@ -24,3 +24,6 @@ With a store that came back ten times slower, the last checkpoint was durable af
 **A fall that nobody saw.** That script later failed once more. The drain fell from over 75% to 50%, and by the code `kedge run` notices only if its last status, up to 5 s earlier, had more than that.
 The rate is now also measured anew when the store begins to report an error. `TestASetbackBetweenTwoStatusesIsMeasuredAnew` fails without that.
 That was not enough: the script still failed 2 runs of 6. Progress moves by chunks of 4%, so a tenth of the drain besides its longest advance took about all the time to spare. After a failure, a thirtieth now suffices.
+
+**`slow-after-outage-overruns.sh` is gone.** It took 200 s, depended on the machine's speed, and failed at a load of 185. `TestAStoreThatReturnsSlowStopsTheJobInTime` plays it with the outage after each chunk in turn.
+It fails if the rate is not measured anew, and also with a tenth in place of the thirtieth.

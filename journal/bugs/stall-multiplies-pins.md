@@ -11,3 +11,6 @@ with four checkpoints that the rule was owed. No work is lost, but the rest of t
 a drain later, and pins that miss the deadline are lost, which is worse than an early stop. A fix needs the leader to report each drain's time without its stalls.
 
 **Closed** in that way: the leader measures the stall, and the stop allows for it once. See [the last drain](../the-last-drain.md#stalls).
+
+**The first script is gone.** It depended on the machine's speed, and failed at a load of 185. `TestAStallOfTheStoreDoesNotStopAJobEarly/pins` plays its figures on a clock of its own, and fails if pins go by the stalled drain's time.
+`TestTheLeaderReportsAStallUntilItBecomesUsual` has the leader's half.

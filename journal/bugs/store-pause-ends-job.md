@@ -8,6 +8,8 @@ Script: `store-pause-ends-job.sh`. A model that tested [an earlier fix](deadline
 
 **Fix.** Those go by the shorter of the last two whole drains.
 
-**Test.** The script, and `TestOneStalledDrainDoesNotCountForAllThatIsOwed`.
+**Test.** The script, and `TestOneStalledDrainDoesNotCountForAllThatWait`.
 
 **Cost.** A store that becomes slow for good is believed one drain later.
+
+**The script is gone.** It depended on the machine's speed, and failed at a load of 185. `TestAStallOfTheStoreDoesNotStopAJobEarly/owed` plays its figures on a clock of its own, and fails if what is owed goes by the stalled drain's time.
