@@ -72,6 +72,9 @@ func filesSaveCommand() *cobra.Command {
 				}
 				o.After = &id
 			}
+			if p, err = unlessOnSpares(cmd.Context(), p, args[0]); err != nil {
+				return err
+			}
 			summary, err := archive.SaveDir(cmd.Context(), p, args[0], o)
 			if p.Index != 0 {
 				return err

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
 )
@@ -67,11 +69,11 @@ func (s *supervisor) replaced() {
 		Reason: fmt.Sprintf("another `kedge run` has taken over this store as %s; give each job a store of its own", s.status.Run.Id)}
 }
 
-// misfit returns why a node has turned the last launch away, if one has and no run began.
+// misfit returns why a node has turned the last launch away, if one has, and no run began or the script is at fault.
 func (s *supervisor) misfit() string {
 	before := byName(s.before)
 	for name, n := range byName(s.status) {
-		if n.Misfit != nil && s.run() == nil && n.Misfit.Run != before[name].GetMisfit().GetRun() {
+		if n.Misfit != nil && (s.run() == nil || strings.HasPrefix(n.Misfit.Run, rankenv.UnplacedPrefix)) && n.Misfit.Run != before[name].GetMisfit().GetRun() {
 			return n.Misfit.Reason
 		}
 	}

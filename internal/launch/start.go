@@ -215,7 +215,7 @@ func (s *site) placeOnHosts(p plan, args, env []string) (_, _ []string, err erro
 		env = append(env, "KEDGE_SOCKET="+socket)
 	}
 	if s.inSlurm() {
-		env = append(env, stepEnv(s.launcher)...)
+		env = append(append(env, stepEnv(s.launcher)...), sparesEnv(p))
 	}
 	switch {
 	case s.alone:
