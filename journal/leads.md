@@ -31,9 +31,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - A stop during a restore that waits for the store says "stopped, to be resumed", but exits with 1 after `--node-wait` if the store stays down.
 - By the code, a program that probes and never restores could have a real hang excused while the store is down and most nodes are away.
 - A rank that called only `kedge_advise` was reported as silent, also by 0.3.0.
-- `kedge run`, started on running agents while the store was frozen for 6 s, once exited with 3 and did not wait. By the code, its first look for the leader ends after 3 s. `storeIsToBlame` then waits up to 10 s
-  for the store, and so clears one that returns in that time. One more look for the leader after that would do. Two tries that froze the agents too met the next lead first.
-- If a local cluster's agents are frozen for the first second of `kedge run --store`, it starts an agent of its own. The store refuses that one, and the job was still waiting for it after 20 s, in both tries.
 - `kedge run` once said that "2 spares leave none of the 1 nodes", of six, during a fault. It now waits while the leader says that it is gathering (`TestAJobOnAllNodesWaitsForANewLeaderToHearOfThem`).
   That cause was found by reading, and the fault was not repeated. A leader whose agents have no `--nodes` may not know that any are missing.
 
