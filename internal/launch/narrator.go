@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,6 +19,7 @@ type narrator struct {
 	refusal  string          // as last reported
 	missed   map[string]bool // the pins that were reported, by run and call
 	disks    map[string]bool // the nodes whose disks were reported
+	memory   uint32          // the mode that was last reported
 	saving   trouble
 	draining trouble
 }
@@ -53,6 +55,9 @@ func (s *supervisor) narrate() {
 	s.narrateDraining()
 	s.narratePins()
 	s.narrateDisks()
+	if text := s.narrator.memoryNews(s.status); text != "" {
+		s.say("saving", "%s", text)
+	}
 	s.narrateBlowUps()
 	if refusal := s.status.Refusal; refusal != "" && refusal != s.narrator.refusal && s.launches > 0 {
 		s.narrator.refusal = refusal
@@ -87,6 +92,15 @@ func (s *supervisor) narrateDisks() {
 	if len(healed) > 0 {
 		s.say("saving", "the disk of %s works again", list(healed))
 	}
+}
+
+// memoryNews returns what to say, if diskless nodes have come to save in another way.
+func (n *narrator) memoryNews(status *pb.Status) string {
+	if status.MemoryMode == n.memory || status.Gathering { // a new leader has yet to judge
+		return ""
+	}
+	n.memory = status.MemoryMode
+	return cmp.Or(status.MemoryNote, "the nodes have the memory to save every call in two domains")
 }
 
 func (s *supervisor) narrateBlowUps() {

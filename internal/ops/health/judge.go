@@ -75,6 +75,7 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 	}
 	m.note(Warning, saved != redundant, "checkpoint %d has %s short of copies, until repair or the next checkpoint",
 		saved.GetId(), Count(saved.GetBundlesShort(), "bundle"))
+	m.note(Warning, m.Running && s.MemoryNote != "", "%s", s.MemoryNote)
 	m.judgePins(s)
 	m.judgeRoom(s, saved)
 	m.judgeNodes(s)

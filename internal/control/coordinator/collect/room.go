@@ -317,7 +317,7 @@ func (co *Collector) thinDrain() {
 		slices.ContainsFunc(co.cat.Find(co.cat.Drain.Id).Record.Bundles, inMemory) {
 		co.term.Log(entry)
 	}
-	if co.attempts.MemoryMode() != need.EveryCall && (co.restores.UnderWay() || co.cat.Running().GetStop()) {
+	if mode := co.attempts.MemoryMode(); mode == need.ThroughStore || mode == need.BetweenDrains && (co.restores.UnderWay() || co.cat.Running().GetStop()) {
 		co.work.GiveUpThinned() // it lies where the buffers have to go
 	}
 }
