@@ -133,6 +133,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 
 // serve is the part of a step that needs an active epoch.
 func (c *Coordinator) serve() {
+	c.witness.StepAnnouncements() // before the events of later calls
 	c.fleet.Recall()
 	c.copies.TakeDamage()
 	c.tasks.Step()
@@ -143,6 +144,7 @@ func (c *Coordinator) serve() {
 	c.attempts.Step(c.collector)
 	c.attempts.StepSaves()
 	c.witness.WitnessNotices()
+	c.witness.StepAnnouncements()
 	c.attempts.OwePins()
 	c.restores.Step(c.collector.NoteFailedRestore)
 	c.runs.StepVouch()

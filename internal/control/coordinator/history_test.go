@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/control/coordinator/tasks"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -106,5 +105,5 @@ func TestAReaderThatWasNotToldOfTheStoresCopyCannotMakeItLost(t *testing.T) {
 	s.pass(10 * time.Second)
 	run.Rounds = []*pb.RoundReport{{Error: "damaged", CorruptBundle: k.Record.Bundles[0].Id}}
 	s.pass(time.Second)
-	require.Equal(t, "durable", s.c.reporter.Info(k.Record.Id, witness.Requester).State)
+	require.Equal(t, "durable", s.c.reporter.Info(k).State)
 }

@@ -54,6 +54,7 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi 
 			at.unannounced = append(at.unannounced, k)
 		}
 	})
+	at.inheritAnnouncements()
 	return at
 }
 

@@ -3,8 +3,8 @@ package attempts
 import (
 	"slices"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -41,15 +41,26 @@ func (at *Attempts) AnnounceStored() {
 	})
 }
 
+// inheritAnnouncements takes over those for which the last leader had no leave yet.
+func (at *Attempts) inheritAnnouncements() {
+	told := at.term.LastSave().GetId()
+	for _, k := range at.cat.Checkpoints {
+		id := k.Record.Id
+		if _, ok := at.witness.Reportable(id); !ok && k.Saved() && id > told && catalog.EpochOf(id) == at.cat.Epoch() {
+			at.announceSave(k)
+		}
+	}
+}
+
 func (at *Attempts) announceSave(k *pb.Checkpoint) {
-	if leave, ok := at.witness.Reportable(k.Record.Id, witness.Events); ok && k.Record.Run != 0 {
-		event := leave.SavedEvent()
+	if k.Record.Run != 0 {
+		event := &pb.Event{Id: k.Record.Id, Step: k.Record.Step}
 		for _, b := range k.Record.Bundles {
 			event.Bytes += b.Bytes
 		}
 		if t := at.timelines[k.Record.Seq]; t != nil && k.Record.Run == at.cat.Run.Origin {
 			event.TookMs, event.PauseUs, event.SlowdownUs = at.term.Since(t.called).Milliseconds(), t.pauseUs, t.slowdownUs
 		}
-		at.term.Event(event)
+		at.witness.Announce(pb.Checkpoint_SAVED, event)
 	}
 }

@@ -209,11 +209,19 @@ func (d *Desk) onceStored(id uint64) poll {
 	}
 }
 
+// describeOne answers with checkpoint id, if there is one. It returns nil until that is reportable.
 func (d *Desk) describeOne(id uint64) *pb.Answer {
-	if info := d.reporter.Info(id, witness.Requester); info != nil {
+	k := d.cat.Find(id)
+	if k == nil {
+		return &pb.Answer{}
+	}
+	if info := d.reporter.Info(k); info != nil {
 		return &pb.Answer{Checkpoints: []*pb.CheckpointInfo{info}}
 	}
-	return &pb.Answer{}
+	if catalog.AwaitsLedger(k) && !d.copies.Whole(k) { // it may never be, but it can be unpinned
+		return &pb.Answer{}
+	}
+	return nil
 }
 
 func (d *Desk) reach() catalog.Reach {

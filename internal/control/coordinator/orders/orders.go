@@ -10,7 +10,6 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/attempts"
 	"halyard.example/kedge/internal/control/coordinator/collect"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -56,7 +55,7 @@ func (se *Sender) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 	lineage := &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq, Continues: run.Continues, Stop: run.Stop}
 	for _, o := range run.Outcomes {
 		if o.Id != 0 {
-			leave, ok := se.witness.Reportable(o.Id, witness.Ranks)
+			leave, ok := se.witness.Reportable(o.Id)
 			if !ok || o.Seq >= unsaved { // ranks hear of their calls in order
 				continue
 			}
@@ -69,8 +68,8 @@ func (se *Sender) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 		orders.Outcomes = append(orders.Outcomes, o)
 	}
 	for _, r := range run.Rounds {
-		if leave, ok := se.witness.Reportable(r.Choice.Id, witness.Readers); ok && r.Version <= se.witness.Confirmed() && se.cat.JobStored() {
-			orders.Choices = append(orders.Choices, leave.Choice(r.Choice))
+		if se.witness.MayTell(r.Choice) && r.Version <= se.witness.Confirmed() && se.cat.JobStored() {
+			orders.Choices = append(orders.Choices, r.Choice)
 		}
 	}
 	return orders, lineage

@@ -53,7 +53,7 @@ func New(
 func (rp *Reporter) List() []*pb.CheckpointInfo {
 	var infos []*pb.CheckpointInfo
 	for _, k := range rp.cat.Checkpoints {
-		if info := rp.Info(k.Record.Id, witness.Operators); info != nil {
+		if info := rp.Info(k); info != nil && rp.witness.Visible(k) {
 			infos = append(infos, info)
 		}
 	}
@@ -67,13 +67,12 @@ func (rp *Reporter) List() []*pb.CheckpointInfo {
 	return infos
 }
 
-// Info describes checkpoint id, or returns nil if the audience may not hear of it yet.
-func (rp *Reporter) Info(id uint64, to witness.Audience) *pb.CheckpointInfo {
-	leave, ok := rp.witness.Reportable(id, to)
+// Info describes k, or returns nil if it is not reportable.
+func (rp *Reporter) Info(k *pb.Checkpoint) *pb.CheckpointInfo {
+	leave, ok := rp.witness.Reportable(k.Record.Id)
 	if !ok {
 		return nil
 	}
-	k := rp.cat.Find(id)
 	r, h := k.Record, rp.copies.HealthOf(k)
 	info := &pb.CheckpointInfo{
 		Id: r.Id, Step: r.Step, State: leave.State(rp.copies.Lost(k)), Pinned: rp.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,

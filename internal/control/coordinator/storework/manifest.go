@@ -6,7 +6,6 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -53,16 +52,12 @@ func (w *Work) FinishManifest(job *storejob.WriteManifest, err error) {
 
 // AnnounceDurable logs the event of a checkpoint that the store log has just listed.
 func (w *Work) AnnounceDurable(k *pb.Checkpoint) {
-	leave, ok := w.witness.Reportable(k.Record.Id, witness.Events)
-	if !ok {
-		return
-	}
-	event := leave.DurableEvent()
+	event := &pb.Event{Id: k.Record.Id, Step: k.Record.Step, Bytes: k.StoredBytes}
 	// A whole drain takes at least as long as one with a head start, so that may raise the figure.
 	if took := w.lastDrain.Milliseconds(); !w.headStart {
 		event.TookMs, event.StallMs = took, w.lastStall.Milliseconds()
 	} else if last, stall := w.lastTookMs(); last > 0 && took > last {
 		event.TookMs, event.StallMs = took, min(w.lastStall.Milliseconds(), took-(last-stall))
 	}
-	w.term.Event(event)
+	w.witness.Announce(pb.Checkpoint_DURABLE, event)
 }

@@ -34,6 +34,8 @@ type Witness struct {
 	unlogged   unloggedMembers
 	unrecorded map[uint64]time.Time // the checkpoints that wait for a disk to take their records, and since when
 
+	announcements []announcement
+
 	noticeState
 }
 

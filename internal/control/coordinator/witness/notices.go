@@ -104,3 +104,10 @@ func (w *Witness) NoticesFor(n *fleet.Node) *pb.Notices {
 	}
 	return notices
 }
+
+// MayTell reports whether ranks may hear of a restore's choice. The job goes on from it, so it waits
+// until the store has what that checkpoint passed over. A rollback holds all restores up.
+func (w *Witness) MayTell(choice *pb.Choice) bool {
+	holdsUp := func(g *pb.Gap) bool { return w.cat.OfRollback(g) || w.gapsWait && g.Before <= choice.Id }
+	return !w.cat.Unwitnessed || w.nodesKnow && !slices.ContainsFunc(w.cat.Unstored.GetGaps(), holdsUp)
+}

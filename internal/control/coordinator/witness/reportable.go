@@ -2,89 +2,38 @@ package witness
 
 import (
 	"math"
-	"slices"
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// Audience is who is to hear of a checkpoint. The more that they would stake on it, the more must be sure.
-type Audience int
-
-// The audiences.
-const (
-	Events    Audience = iota + 1 // the event log, which times saves
-	Requester                     // of a command that has acted on the checkpoint
-	Operators                     // through lists and the status
-	Ranks                         // as the outcome of their call
-	Readers                       // as the choice of their restore
-)
-
-// Reportable is leave to tell one audience of one checkpoint. Only Witness.Reportable gives it, and its methods make every announcement of a save.
+// Reportable is leave to say that one checkpoint is saved. Only Witness.Reportable gives it, and
+// its methods make every such announcement: to ranks, in lists, in answers and in the event log.
 type Reportable struct {
 	id uint64
-	to Audience
 	k  *pb.Checkpoint // nil if it has been collected
 }
 
-// Reportable decides whether an audience may hear now of checkpoint id.
-func (w *Witness) Reportable(id uint64, to Audience) (leave Reportable, ok bool) {
+// Reportable decides whether anyone may hear now that checkpoint id is saved.
+func (w *Witness) Reportable(id uint64) (leave Reportable, ok bool) {
 	k := w.cat.Find(id)
-	saved := k.Saved() && !catalog.AwaitsLedger(k)
-	switch to {
-	case Events:
-		ok = saved
-	case Requester:
-		ok = k.Saved()
-	case Operators:
-		// An earlier epoch may have told them already.
-		withheld := w.cat.Withheld(id) && catalog.EpochOf(id) >= w.cat.Epoch()
-		ok = saved && !k.Thinned() && w.cat.JobStored() && !withheld && (!w.cat.Relic(k) || w.copies.Whole(k))
-	case Ranks:
-		ok = (saved || k == nil) && w.cat.JobStored() && !w.cat.Withheld(id) && !w.AwaitsRecord(id)
-	case Readers:
-		// They wait until the store has what the checkpoint passed over. A rollback holds all restores up.
-		holdsUp := func(g *pb.Gap) bool { return w.cat.OfRollback(g) || w.gapsWait && g.Before <= id }
-		ok = !w.cat.Unwitnessed || w.nodesKnow && !slices.ContainsFunc(w.cat.Unstored.GetGaps(), holdsUp)
-	}
-	if !ok {
+	unsaved := k != nil && (!k.Saved() || catalog.AwaitsLedger(k))
+	withheld := w.cat.Withheld(id) && catalog.EpochOf(id) >= w.cat.Epoch() // an earlier epoch may have said so already
+	if unsaved || withheld || !w.cat.JobStored() {
 		return Reportable{}, false
 	}
-	return Reportable{id, to, k}, true
+	return Reportable{id, k}, true
 }
 
-// Visible reports whether operators may hear that k is saved, or else lost.
-func (w *Witness) Visible(k *pb.Checkpoint) bool { return w.mayHear(k.Record.Id, Operators) }
-
-// MayTell reports whether ranks may hear of a choice.
-func (w *Witness) MayTell(choice *pb.Choice) bool { return w.mayHear(choice.Id, Readers) }
-
-func (w *Witness) mayHear(id uint64, to Audience) bool {
-	_, ok := w.Reportable(id, to)
-	return ok
-}
-
-func (r Reportable) mustCover(id uint64, to ...Audience) {
-	if r.id != id || !slices.Contains(to, r.to) {
+func (r Reportable) mustCover(id uint64) {
+	if r.id == 0 || r.id != id {
 		panic("a checkpoint was announced without leave")
 	}
 }
 
-// SavedEvent starts the event that tells of the save.
-func (r Reportable) SavedEvent() *pb.Event {
-	r.mustCover(r.id, Events)
-	return &pb.Event{Kind: "saved", Id: r.id, Step: r.k.Record.Step}
-}
-
-// DurableEvent starts the event that tells of its entry in the store log.
-func (r Reportable) DurableEvent() *pb.Event {
-	r.mustCover(r.id, Events)
-	return &pb.Event{Kind: "durable", Id: r.id, Step: r.k.Record.Step, Bytes: r.k.StoredBytes}
-}
-
-// State returns the checkpoint's state in a list.
+// State returns the checkpoint's state in a list or an answer.
 func (r Reportable) State(lost bool) string {
-	switch r.mustCover(r.id, Operators, Requester); {
+	switch r.mustCover(r.k.GetRecord().GetId()); {
 	case lost:
 		return "lost"
 	case catalog.Secure(r.k):
@@ -95,20 +44,55 @@ func (r Reportable) State(lost bool) string {
 
 // Outcome returns the outcome of the call that made the checkpoint, to send to its ranks.
 func (r Reportable) Outcome(o *pb.Outcome) *pb.Outcome {
-	r.mustCover(o.Id, Ranks)
+	r.mustCover(o.Id)
 	return &pb.Outcome{Seq: o.Seq, Step: o.Step, Id: o.Id}
 }
 
-// Choice passes a restore's choice of the checkpoint, to send to its ranks.
-func (r Reportable) Choice(choice *pb.Choice) *pb.Choice {
-	r.mustCover(choice.Id, Readers)
-	return choice
+func (r Reportable) event(a announcement) *pb.Event {
+	r.mustCover(a.event.Id)
+	if a.event.Kind = "saved"; a.stage == pb.Checkpoint_DURABLE {
+		a.event.Kind = "durable"
+	}
+	return a.event
 }
 
-// FirstUnsavedSeq returns the current run's oldest commit that its ranks may not yet hear of.
+// announcement is an event that waits for leave.
+type announcement struct {
+	stage pb.Checkpoint_Stage
+	event *pb.Event
+}
+
+// Announce logs that the checkpoint event.Id is saved, or durable, as soon as it is reportable.
+func (w *Witness) Announce(stage pb.Checkpoint_Stage, event *pb.Event) {
+	w.announcements = append(w.announcements, announcement{stage, event})
+	w.StepAnnouncements()
+}
+
+// StepAnnouncements logs the events that have got their leave.
+func (w *Witness) StepAnnouncements() {
+	var waiting []announcement
+	for _, a := range w.announcements {
+		switch leave, ok := w.Reportable(a.event.Id); {
+		case a.event.Id < w.cat.Next.ResetAt:
+		case ok:
+			w.term.Event(leave.event(a))
+		default:
+			waiting = append(waiting, a)
+		}
+	}
+	w.announcements = waiting
+}
+
+// Visible reports whether k is reportable, and is not as good as deleted.
+func (w *Witness) Visible(k *pb.Checkpoint) bool {
+	_, ok := w.Reportable(k.Record.Id)
+	return ok && !k.Thinned() && (!w.cat.Relic(k) || w.copies.Whole(k))
+}
+
+// FirstUnsavedSeq returns the current run's oldest commit that its ranks may not yet hear of. They go on from it, so they wait longer than others.
 func (w *Witness) FirstUnsavedSeq() uint64 {
 	for _, o := range w.cat.Run.Outcomes {
-		if o.Id != 0 && !w.mayHear(o.Id, Ranks) {
+		if _, ok := w.Reportable(o.Id); o.Id != 0 && (!ok || w.cat.Withheld(o.Id) || w.AwaitsRecord(o.Id)) {
 			return o.Seq
 		}
 	}
