@@ -74,7 +74,7 @@ def print_memory(samples: list[Record]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--rate", type=float, required=True, help="bytes a second, of all stripes together")
+    parser.add_argument("--rate", type=float, required=True, help="bytes a second, of the store's servers together")
     parser.add_argument("logs", type=Path, nargs="+")
     args = parser.parse_args()
     events = read(args.logs, "events.log")

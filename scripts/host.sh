@@ -2,7 +2,7 @@
 # One host's share of a test cluster that spans machines. hosts.sh runs it on a
 # list of hosts; so can any other way of running a command everywhere.
 #
-#   host.sh store ...      serve one stripe of the store; the rest goes to `kedge store serve`
+#   host.sh store ...      be server INDEX of the store's SERVERS; the rest goes to `kedge store serve`
 #   host.sh agents ...     start this host's agents, other than those that run, and record their memory
 #   host.sh ranks RUN ...  replace the ranks by one recording rank on each agent, coupled if BARRIER lists all
 #   host.sh watch          record the job's events, its checkpoints and the store's counters (needs jq)
@@ -16,13 +16,19 @@ set -euo pipefail
 shopt -s nullglob
 
 : "${KEDGE:=kedge}"
-: "${WORK:?the directory for disks and the stripe}" "${LOGS:?the directory for logs and histories}"
-: "${KEDGE_STORE_SECRET:?a secret that all hosts share}"
+: "${WORK:?the directory for disks and the store}" "${LOGS:?the directory for logs and histories}"
+: "${AWS_ACCESS_KEY_ID:?a name that all hosts share}" "${AWS_SECRET_ACCESS_KEY:?a secret that all hosts share}"
+: "${SERVERS:?the HOST:PORT of each server of the store, with commas}" "${INDEX:=0}"
 : "${ADDRESS:=$(hostname)}" "${PORT:=7400}"
 : "${PER_HOST:=1}"
 : "${BYTES:=200MB}" "${PACE:=30s}"
-export KEDGE_STORE_SECRET
 mkdir -p "$WORK" "$LOGS/pids"
+
+# The hosts are dealt out to the servers in turn, by their INDEX. KEY is the text of the cluster's key.
+IFS=, read -ra servers <<<"$SERVERS"
+export AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY KEDGE_KEY_FILE=$WORK/key.pem
+export KEDGE_STORE="s3://kedge?known-as=hosts&endpoint=http://${servers[INDEX % ${#servers[@]}]}"
+[ -z "${KEY:-}" ] || (umask 077 && echo "$KEY" >"$KEDGE_KEY_FILE.$$" && mv "$KEDGE_KEY_FILE.$$" "$KEDGE_KEY_FILE")
 
 now() { date +%s%6N; }
 
@@ -136,7 +142,7 @@ slow() {
 }
 
 case ${1:-} in
-store) start store "$KEDGE" store serve --dir "$WORK/store" --listen "${LISTEN:-$ADDRESS}:$PORT" "${@:2}" ;;
+store) start store "$KEDGE" store serve --dir "$WORK/store" --listen "${LISTEN:-$ADDRESS}:$PORT" --servers "$SERVERS" --index "$INDEX" "${@:2}" ;;
 agents)
   each_node agent "${@:2}"
   running sampler || start sampler every 10 each_node sample

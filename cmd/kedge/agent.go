@@ -81,7 +81,7 @@ from --topology, or from Slurm's topology.`,
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringVar(&c.Store, "store", c.Store, "the job's shared store: a directory or a kedge:// URL ($KEDGE_STORE)")
+	f.StringVar(&c.Store, "store", c.Store, "the job's shared store: a directory or an s3:// URL ($KEDGE_STORE)")
 	f.StringVar(&c.Dir, "dir", "", "a directory on this node's own disk (default /var/tmp/kedge-UID)")
 	f.BoolVar(&c.Diskless, "diskless", false, "keep copies in memory only; a power cut to all nodes then goes back to the store")
 	f.StringVar(&c.Domain, "domain", "", "this node's failure domain")

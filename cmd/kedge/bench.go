@@ -87,7 +87,7 @@ On several machines, start it on each with the same flags but --host. Then bring
 	flags.StringVar(&cfg.Records, "records", "", "a directory in which to keep each trial's record")
 	flags.StringSliceVar(&cfg.Hosts, "hosts", nil, "every machine; those of the job need equal --ranks-per-node")
 	flags.IntVar(&cfg.Host, "host", 0, "this machine's index in --hosts")
-	flags.IntVar(&cfg.StoreHosts, "store-hosts", 0, "so many of the last --hosts serve a stand-in for the store, with $KEDGE_STORE_SECRET")
+	flags.IntVar(&cfg.StoreHosts, "store-hosts", 0, "so many of the last --hosts serve a throttled S3 store, with $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY")
 	flags.IntVar(&cfg.Port, "port", 7400, "the first of the ports to use: one, one for each store host, and two for each rank")
 	flags.StringVar(&cfg.NetworkProcess, "network-process", "", "the name of a process that carries the network's traffic, to be replayed apart")
 	flags.DurationVar(&cfg.ShortestGap, "shortest-gap", 0, "leave shorter gaps out of the records, unless the library took them")

@@ -16,7 +16,7 @@ func benchScaleCommand() *cobra.Command {
 		Short: "Many real agents under a lagging drain, lost racks, a slow node and a cold restore",
 		Example: `  kedge bench scale --nodes 1000 --interval 5s
   kedge bench scale --nodes 1000 --drains 0
-  kedge bench scale --nodes 248 --stripes 8 --knee 4 --store-only`,
+  kedge bench scale --nodes 248 --knee 32 --store-only`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return scale.Run(cmd.Context(), config, cmd.OutOrStdout()) },
 	}
@@ -27,8 +27,8 @@ func benchScaleCommand() *cobra.Command {
 	flags.Var((*units.Size)(&config.Bytes), "size", "each rank's state")
 	flags.DurationVar(&config.Interval, "interval", 2*time.Second, "between checkpoints; the store is set to drain one in 6.7 of these")
 	flags.IntVar(&config.Drains, "drains", 2, "drains to watch before any fault; 0 measures only start-up and idle use")
-	flags.IntVar(&config.Knee, "knee", 64, "transfers at once above which a stripe slows down")
-	flags.IntVar(&config.Stripes, "stripes", 1, "store servers, which share the store's rate equally")
+	flags.IntVar(&config.Knee, "knee", 64, "transfers at once above which the store slows down")
+	flags.DurationVar(&config.Latency, "latency", 0, "of each operation of the store")
 	flags.BoolVar(&config.StoreOnly, "store-only", false, "measure only the lagging drain and the cold restores")
 	return cmd
 }

@@ -4,35 +4,36 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/base/vfs"
-	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/standin"
 )
 
 func init() {
 	var config standin.Config
-	var listen, secretFile string
+	var listen, credentialsFile string
 	serve := &cobra.Command{
 		Use:   "serve --dir DIR --rate RATE",
-		Short: "Serve a directory as a throttled stand-in for a parallel file system",
-		Long: `Serve a directory as a throttled stand-in for a parallel file system, and print its URL.
+		Short: "Serve a directory as a throttled S3 bucket",
+		Long: `Serve a directory as the throttled S3 bucket "kedge", and print its URL for this machine.
 
-All clients share one bandwidth budget. Server and clients prove to each other
-that they know one secret, from KEDGE_STORE_SECRET or KEDGE_STORE_SECRET_FILE.
-Several servers form one striped store: kedge://a:7400,b:7400.`,
-		Example: `  export KEDGE_STORE_SECRET_FILE=~/.kedge-secret
-  kedge store serve --dir /data/store --rate 400MB/s --listen 127.0.0.1:7400 &
-  kedge agent --store kedge://127.0.0.1:7400 --dir /local/kedge --domain rack1`,
+All clients share one budget of bandwidth. Requests are signed, but not encrypted, so this
+is for tests and benchmarks only. The directory also opens as a store by itself.
+
+Where one machine's network is the limit, start several with the same keys and --servers.
+Each serves the whole bucket, with limits of its own, and keeps the large files that it is
+sent. So spread the clients over them, and give all clients one ?known-as=NAME.`,
+		Example: `  kedge store serve --dir /data/store --rate 400MB/s --latency 50ms --credentials-file /data/keys >url &
+  kedge init "$(cat url)"`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.Secret, err = store.EnsureSecret(cmd.Context(), secretFile, vfs.Private); err != nil {
+			if config.Keys, err = standin.EnsureKeys(cmd.Context(), credentialsFile); err != nil {
 				return err
 			}
-			server, err := standin.New(cmd.Context(), config)
+			server, err := standin.New(config)
 			if err != nil {
 				return err
 			}
@@ -40,7 +41,7 @@ Several servers form one striped store: kedge://a:7400,b:7400.`,
 			if err != nil {
 				return fmt.Errorf("%w: choose another address with --listen", err)
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), standin.URL(listener))
+			fmt.Fprintln(cmd.OutOrStdout(), standin.URL(listener.Addr().String(), server.Dir(), credentialsFile))
 			return server.Serve(cmd.Context(), listener)
 		},
 	}
@@ -48,8 +49,14 @@ Several servers form one striped store: kedge://a:7400,b:7400.`,
 	flags.StringVar(&config.Dir, "dir", "", "the directory that holds the files")
 	flags.Var((*units.Rate)(&config.Rate), "rate", "bandwidth for all clients together, such as 400MB/s (default no limit)")
 	flags.StringVar(&listen, "listen", "127.0.0.1:0", "HOST:PORT to serve on; port 0 picks one")
-	flags.StringVar(&secretFile, "secret-file", "", "the file with the secret, created if absent (default $"+store.SecretFileEnv+")")
-	flags.DurationVar(&config.OpCost, "op-cost", standin.DefaultOpCost, "time for one file operation; they run one at a time")
+	flags.Func("credentials-file", "the `file` with the keys, created if absent (default: $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY)", func(path string) (err error) {
+		credentialsFile, err = filepath.Abs(path)
+		return err
+	})
+	flags.StringSliceVar(&config.Servers, "servers", nil, "HOST:PORT of each server, if there are several")
+	flags.IntVar(&config.Index, "index", 0, "this server's place in --servers, from 0")
+	flags.DurationVar(&config.OpCost, "op-cost", standin.DefaultOpCost, "time for each operation, which they spend one at a time")
+	flags.DurationVar(&config.Latency, "latency", 0, "further time for each operation, which they spend side by side")
 	flags.IntVar(&config.Knee, "knee", standin.DefaultKnee, "transfers at once above which bandwidth falls, to half at 4 times as many; 0 for never")
 	flags.Var((*units.Size)(&config.Capacity), "capacity", "size at which the store is full, such as 64GiB (default no limit)")
 
@@ -62,15 +69,10 @@ func storeCounters() *cobra.Command {
 	return &cobra.Command{
 		Use:     "counters URL",
 		Short:   "Print what a served store has read and written since it started, as JSON",
-		Example: `  kedge store counters kedge://a:7400,b:7400 | jq .bytes_read`,
+		Example: `  kedge store counters "$(cat url)" | jq .bytes_read`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := store.Open(args[0])
-			if err != nil {
-				return err
-			}
-			defer s.Close()
-			counters, err := store.ReadCounters(cmd.Context(), s)
+			counters, err := standin.ReadCounters(cmd.Context(), args[0])
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,6 @@
 package store
 
-// The tests are outside the package, since they run the server, which imports it.
+// The tests are outside the package, since they run package storetest, which imports it.
 const (
 	BlockBytes       = blockBytes
 	UnfinishedPrefix = unfinishedPrefix
@@ -8,6 +8,5 @@ const (
 
 var (
 	NewDirectory = newDirectory
-	Spread       = spread
 	Explain      = explain
 )

@@ -12,8 +12,8 @@ import (
 func Open(text string) (Store, error) {
 	name, err := Parse(text)
 	switch {
-	case strings.HasPrefix(text, Scheme):
-		return Dial(text, "")
+	case strings.HasPrefix(text, "kedge://"):
+		return nil, errcode.New(errcode.Invalid, "kedge:// stores are gone: start this release's `kedge store serve` on the same --dir, and give the s3:// URL that it prints")
 	case err != nil:
 		return nil, err
 	case name.Dir == "":

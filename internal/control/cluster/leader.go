@@ -15,7 +15,6 @@ import (
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
 )
 
@@ -56,7 +55,7 @@ type leader struct {
 func newLeader(ctx context.Context, e *era, term *quorum.Term, cat catalog.Catalog) *leader {
 	l := &leader{
 		ctx: ctx, era: e, term: term, wake: make(chan struct{}, 1), answered: make(chan struct{}, 1),
-		coordinator: coordinator.New(coordinator.Config{Hello: e.member.Hello, Term: term.Number, Heir: term.Yielded, Nonce: rand.Uint64()>>1 + 1, Stripes: store.Stripes(e.member.Store)}, cat, time.Now()),
+		coordinator: coordinator.New(coordinator.Config{Hello: e.member.Hello, Term: term.Number, Heir: term.Yielded, Nonce: rand.Uint64()>>1 + 1}, cat, time.Now()),
 		sessions:    map[uint64]*attendant{}, names: map[string]*attendant{}, disks: map[uint64]*attendant{}, watchers: map[*watcher]bool{}, requests: map[uint64]chan *pb.Answer{},
 	}
 	l.usual.Store(new(l.coordinator.Pace()))

@@ -19,7 +19,6 @@ import (
 const (
 	maxNodes      = 250 // they share one subnet
 	minShardBytes = 4 << 10
-	secretEnv     = "KEDGE_STORE_SECRET"
 )
 
 // Config is one experiment. The flags of `kedge bench job` describe its fields.
@@ -86,8 +85,8 @@ func (c *Config) check() error {
 		return invalid("--link and --memory-bound need the job to be on one machine")
 	case c.manyHosts() && (c.Records == "" || c.StoreHosts == 0 && c.Store == ""):
 		return invalid("several machines need --records, and either --store-hosts or a --store that they share")
-	case c.StoreHosts > 0 && os.Getenv(secretEnv) == "":
-		return invalid("--store-hosts needs the same %s on every machine", secretEnv)
+	case c.StoreHosts > 0 && (os.Getenv(keyIDEnv) == "" || os.Getenv(secretEnv) == ""):
+		return invalid("--store-hosts needs the same %s and %s on every machine; make up a new pair", keyIDEnv, secretEnv)
 	}
 	return nil
 }

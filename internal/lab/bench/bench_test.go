@@ -20,7 +20,7 @@ import (
 // job returns a tiny `kedge bench job`. Ranks check every restored word, so one that succeeds has restored correctly.
 func job(t *testing.T, args string) *exec.Cmd {
 	cmd := kedge(t, "bench job --ranks-per-node 1 --size 2MB --window 200ms --checkpoints 1 --drain 100kB/s --json "+args)
-	cmd.Env = append(os.Environ(), secretEnv+"=a secret for this test")
+	cmd.Env = append(os.Environ(), keyIDEnv+"=tester", secretEnv+"=a secret for this test")
 	return cmd
 }
 
@@ -71,8 +71,8 @@ func TestRecordsOfSeveralMachinesAreReplayedTogether(t *testing.T) {
 	// The machines must agree on their ports beforehand. These lie below those that the kernel hands out.
 	records, port := t.TempDir(), 10000+10*rand.IntN(2000)
 	var machines errgroup.Group
-	for host := range 3 {
-		machines.Go(job(t, fmt.Sprintf("kedge --nodes 1 --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --store-hosts 1 --host %d --records %s/%[1]d --port %[3]d", host, records, port)).Run)
+	for host := range 4 {
+		machines.Go(job(t, fmt.Sprintf("kedge --nodes 1 --hosts 127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1 --store-hosts 2 --host %d --records %s/%[1]d --port %[3]d", host, records, port)).Run)
 	}
 	require.NoError(t, machines.Wait())
 	require.Contains(t, figuresOf(t, kedge(t, "bench replay --json --barriers 5ms "+records)), "kedge/5ms replayed, all gaps/"+figureLost)
@@ -80,7 +80,7 @@ func TestRecordsOfSeveralMachinesAreReplayedTogether(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, joined[0].Ranks, 2)
 	_, err = Read([]string{records + "/0"})
-	require.ErrorContains(t, err, "from 1 of its 3 machines")
+	require.ErrorContains(t, err, "from 1 of its 4 machines")
 }
 
 func TestBadSettingsAreRefused(t *testing.T) {

@@ -15,7 +15,6 @@ import (
 
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/node/affinity"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 const (
@@ -187,39 +186,6 @@ func mask(cores affinity.Cores) string {
 		text = text[:at] + "," + text[at:]
 	}
 	return text
-}
-
-// openStore gives the trial an empty store.
-func (t *trial) openStore() {
-	t.placeStore()
-	if t.meet(); t.hosts.first && t.isKedge() {
-		t.check(setup.InitAt(t.ctx, t.store))
-		if t.StoreHosts == 0 && t.dropsRoot() {
-			t.check(filepath.WalkDir(t.store, func(path string, _ os.DirEntry, _ error) error { return os.Lchown(path, nobody, nobody) }))
-		}
-	}
-	t.meet()
-}
-
-// placeStore makes a directory, or serves a stripe of the stand-in on each of the last machines.
-func (t *trial) placeStore() {
-	if t.StoreHosts == 0 {
-		if t.hosts.first {
-			t.check(t.makeDir(t.store))
-		}
-		return
-	}
-	var stripes []string
-	for i, host := range t.Hosts[t.jobHosts():] {
-		stripes = append(stripes, hostPort(host, t.Port+1+i))
-	}
-	t.store = "kedge://" + strings.Join(stripes, ",")
-	if len(t.nodes) == 0 && t.isKedge() {
-		port := t.Port + 1 + t.Host - t.jobHosts()
-		t.stripe = t.start("the store", nil, t.kedge(), "store", "serve", "--dir", "store", "--listen", hostPort("", port),
-			"--rate", fmt.Sprint(t.Drain*int64(t.allNodes())/int64(t.StoreHosts), "B/s"), "--knee", "0")
-		t.reach("tcp", hostPort("localhost", port))
-	}
 }
 
 func (t *trial) reach(network, address string) {

@@ -38,7 +38,7 @@ type trial struct {
 	dir, store      string
 	env             []string
 	nodes           []*node
-	network, stripe *process
+	network, server *process
 	clock           offset
 	record          *Record
 }
@@ -268,7 +268,7 @@ func (t *trial) agentSeconds() (seconds float64) {
 // storeWritten is the size of this machine's part of the store.
 func (t *trial) storeWritten() float64 {
 	switch {
-	case t.stripe != nil:
+	case t.server != nil:
 		return sizeOf(filepath.Join(t.dir, "store"))
 	case t.StoreHosts == 0 && t.hosts.first:
 		return sizeOf(t.store)

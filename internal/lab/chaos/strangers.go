@@ -21,6 +21,7 @@ import (
 	"halyard.example/kedge/internal/lab/history"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
+	"halyard.example/kedge/internal/store/standin"
 )
 
 // strangers tries each door of the sandbox's own agents and store, under a running job.
@@ -52,17 +53,23 @@ func (r *runner) strangers() {
 			r.otherUser(node)
 		}
 	}
-	server, err := url.Parse(r.cluster.Store())
+	location, err := url.Parse(r.cluster.Store())
 	r.must(err)
+	server := strings.TrimPrefix(location.Query().Get("endpoint"), "http://")
 	for range 20 {
-		r.babble(net.Dial("tcp", server.Host))
+		r.babble(net.Dial("tcp", server))
 	}
-	st, err := store.Dial("kedge://"+server.Host, "not the secret of this store")
+	keys, err := standin.EnsureKeys(r.ctx, location.Query().Get("credentials-file"))
+	r.must(err)
+	keys.Secret = "not-the-secret-of-this-store"
+	wrongKeys := filepath.Join(scratch, "wrong-keys")
+	r.must(os.WriteFile(wrongKeys, keys.Credentials(), 0o600))
+	st, err := store.Open(standin.URL(server, r.storeDir(), wrongKeys))
 	r.must(err)
 	defer st.Close()
 	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
 	defer cancel()
-	_, err = st.Get(ctx, creds.Key)
+	_, err = st.List(ctx, "")
 	r.intrusion("the store with a wrong secret", err == nil)
 	for _, dir := range r.disks() {
 		for path, info := range files(dir) {

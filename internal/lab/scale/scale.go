@@ -27,9 +27,9 @@ type Config struct {
 	RackSize int
 	Bytes    int64 // of each node's one rank
 	Interval time.Duration
-	Drains   int // to watch before any fault; 0 stops after the idle figures
-	Stripes  int // servers that share the store's rate
-	Knee     int // transfers at once above which a stripe slows down
+	Drains   int           // to watch before any fault; 0 stops after the idle figures
+	Latency  time.Duration // of each operation of the store
+	Knee     int           // transfers at once above which the store slows down
 	// StoreOnly leaves out all but the lagging drain and the cold restores.
 	StoreOnly bool
 }
@@ -47,8 +47,8 @@ type bench struct {
 
 // Run prints each figure as it is measured.
 func Run(ctx context.Context, cfg Config, out io.Writer) error {
-	if cfg.RackSize < 1 || cfg.Nodes < 4*cfg.RackSize || cfg.Bytes < 1 || cfg.Interval <= 0 || cfg.Stripes < 1 {
-		return errcode.New(errcode.Invalid, "--nodes must fill four racks of --rack-size, and --size, --interval and --stripes must be positive")
+	if cfg.RackSize < 1 || cfg.Nodes < 4*cfg.RackSize || cfg.Bytes < 1 || cfg.Interval <= 0 {
+		return errcode.New(errcode.Invalid, "--nodes must fill four racks of --rack-size, and --size and --interval must be positive")
 	}
 	return local.InTempDir(ctx, cfg.Dir, func(dir string) (err error) {
 		b := &bench{Config: cfg, ctx: ctx, out: out}
@@ -56,7 +56,7 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 			Dir: dir, Attached: true, Memory: fmt.Sprint(max(cfg.Bytes*5/4, 8<<20)),
 			// Each agent would otherwise keep a thread spinning on every core of the shared machine.
 			Customize: func(n *local.Node) { n.Env = []string{"GOMAXPROCS=4"} },
-			Stripes:   cfg.Stripes, StoreRate: fmt.Sprint(int64(b.storeRate())/int64(cfg.Stripes), "B/s"), StoreArgs: []string{"--knee", fmt.Sprint(cfg.Knee)},
+			StoreRate: fmt.Sprint(int64(b.storeRate()), "B/s"), StoreArgs: []string{"--knee", fmt.Sprint(cfg.Knee), "--latency", cfg.Latency.String()},
 		}
 		for left := cfg.Nodes; left > 0; left -= cfg.RackSize {
 			b.setup.RackSizes = append(b.setup.RackSizes, min(left, cfg.RackSize))

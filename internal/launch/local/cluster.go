@@ -1,11 +1,11 @@
-// Package local runs a cluster of real agents and store servers on one machine.
+// Package local runs a cluster of real agents and a store server on one machine.
 //
 // Everything about a cluster is in its directory, so any process can Open it:
 //
 //	node0/ node1/ ...  the nodes' disks
-//	store/             the shared store; store/stripe0/ ... if it is striped
-//	logs/              one file for each agent and store server
-//	run/               the layout, the store's secret, the sockets and the recorded processes
+//	store/             the shared store
+//	logs/              one file for each agent, and for the store server
+//	run/               the layout, the store's keys, the sockets and the recorded processes
 //
 // A target is a node ("node3"), a rack ("rack1"), "store", or "all": every node, but not the store.
 package local
@@ -39,7 +39,7 @@ type layout struct {
 	Nodes      []Node
 }
 
-// server is one stripe of the store.
+// server is the store's. A cluster has at most one.
 type server struct{ Name, Dir, Address string }
 
 // Cluster is a handle on a local cluster. Its methods may be called concurrently.

@@ -30,11 +30,11 @@ type Config struct {
 	RestoreWait time.Duration // by default 10 s
 	AgentArgs   []string      // for every agent; they override the above
 
-	StoreRate  string   // of each stripe, such as "100MB/s"
-	Stripes    int      // store servers; by default 1
+	StoreRate  string   // such as "100MB/s"
+	Store      string   // a store elsewhere, for which there is no server
 	PlainStore bool     // no server: agents use Dir/store directly
-	StoreHost  string   // where the servers listen; by default on loopback
-	StoreArgs  []string // for every server
+	StoreHost  string   // where the server listens; by default on loopback
+	StoreArgs  []string // for the server
 
 	// Attached makes the cluster's processes die with the one that started them.
 	Attached bool `json:"-"`
@@ -60,11 +60,11 @@ func (cfg *Config) rackSizes() ([]int, error) {
 	if cfg.Dir == "" {
 		return nil, errcode.New(errcode.Invalid, "a local cluster needs a directory; give one with --dir")
 	}
-	if min(cfg.Racks, cfg.Spares, cfg.Stripes, cfg.Keep, cfg.KeepDurable, cfg.Copies) < 0 || cfg.RestoreWait < 0 {
-		return nil, errcode.New(errcode.Invalid, "racks, spares, stripes, keep, keep-durable, copies and restore-wait cannot be negative")
+	if min(cfg.Racks, cfg.Spares, cfg.Keep, cfg.KeepDurable, cfg.Copies) < 0 || cfg.RestoreWait < 0 {
+		return nil, errcode.New(errcode.Invalid, "racks, spares, keep, keep-durable, copies and restore-wait cannot be negative")
 	}
-	if cfg.PlainStore && (cfg.StoreRate != "" || cfg.Stripes > 1) {
-		return nil, errcode.New(errcode.Invalid, "a plain store has no server to throttle or stripe; leave out --plain-store, or --store-rate and --stripes")
+	if cfg.PlainStore && cfg.StoreRate != "" {
+		return nil, errcode.New(errcode.Invalid, "a plain store has no server to throttle; leave out --plain-store or --store-rate")
 	}
 	total := cfg.Nodes
 	if len(cfg.RackSizes) > 0 {
@@ -76,8 +76,8 @@ func (cfg *Config) rackSizes() ([]int, error) {
 			total += size
 		}
 	}
-	if total < 1 || total > MaxNodes-cfg.Spares || cfg.Stripes > MaxNodes {
-		return nil, errcode.New(errcode.Invalid, "a local cluster has 1 to %d nodes, spares included, and no more stripes; correct --nodes, --spares or --stripes", MaxNodes)
+	if total < 1 || total > MaxNodes-cfg.Spares {
+		return nil, errcode.New(errcode.Invalid, "a local cluster has 1 to %d nodes, spares included; correct --nodes or --spares", MaxNodes)
 	}
 	if len(cfg.RackSizes) > 0 {
 		return cfg.RackSizes, nil

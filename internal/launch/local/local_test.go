@@ -124,7 +124,7 @@ func TestShapesAndReuse(t *testing.T) {
 		}
 		return up
 	}
-	first := localtest.Up(t, local.Config{Dir: dir, RackSizes: []int{3, 1}, Spares: 1, Stripes: 2})
+	first := localtest.Up(t, local.Config{Dir: dir, RackSizes: []int{3, 1}, Spares: 1})
 	require.Equal(t, map[string]int{"rack0": 3, "rack1": 1, "rack2": 1}, domains(first))
 	require.Equal(t, []int{3, 0, 1, 2}, first.Placement(4, -1))
 
@@ -141,9 +141,12 @@ func TestShapesAndReuse(t *testing.T) {
 	require.NotZero(t, first.Pid(0))
 
 	require.NoError(t, first.Down())
+	stripe := filepath.Join(first.StoreDir(), "stripe0")
+	require.NoError(t, os.Mkdir(stripe, 0o700))
 	_, err = local.Up(t.Context(), local.Config{Dir: dir, Binary: localtest.Binary(t), Nodes: 2})
-	require.ErrorContains(t, err, "--stripes 2")
-	second := localtest.Up(t, local.Config{Dir: dir, Nodes: 2, Stripes: 2})
+	require.ErrorContains(t, err, "join the stripes")
+	require.NoError(t, os.Remove(stripe))
+	second := localtest.Up(t, local.Config{Dir: dir, Nodes: 2})
 	require.Equal(t, map[string]int{"rack0": 1, "rack1": 1}, domains(second))
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"os/exec"
@@ -15,52 +14,46 @@ import (
 	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/setup"
+	"halyard.example/kedge/internal/store/standin"
 )
 
-// planStore gives each stripe a directory and an address, which it keeps for the cluster's life. It takes
-// the last allocation's if that is free, so that commands which follow the job, such as the dashboard, find it again.
+// planStore gives the server an address, which it keeps for the cluster's life. It takes the last
+// allocation's if that is free, so that commands which follow the job, such as the dashboard, find it again.
 func (c *Cluster) planStore() error {
 	cfg := &c.layout.Config
-	// With another number of stripes, the files that are there would not be found.
-	if old := c.stripesOnDisk(); old != 0 && old != max(1, cfg.Stripes) {
-		return errcode.New(errcode.Invalid, "the store in %s has another layout; give --stripes %d, or choose another --dir", c.StoreDir(), old)
+	if _, err := os.Stat(filepath.Join(c.StoreDir(), "stripe0")); err == nil {
+		return errcode.New(errcode.Invalid, "an earlier release has striped the store in %s. Run `kedge drain --wait` on that release's cluster, and stop it. "+
+			"Then join the stripes, in that directory: cp -a stripe*/. . && rm -r stripe*", c.StoreDir())
 	}
-	if cfg.PlainStore {
+	if cfg.PlainStore || cfg.Store != "" {
 		return nil
 	}
-	last, _ := os.ReadFile(c.runPath("store-addresses")) // there is none at first
-	var addresses []string
-	// A copy of the directory must not answer for the original.
-	if own, found := strings.CutPrefix(string(last), c.Dir()+"\n"); found {
-		addresses = strings.Fields(own)
+	dir, err := resolve(c.StoreDir())
+	if err != nil {
+		return err
 	}
-	addresses = append(addresses, make([]string, max(1, cfg.Stripes))...)[:max(1, cfg.Stripes)]
-	// A child forked meanwhile would keep these listeners until its exec, and be taken for the server.
+	last, _ := os.ReadFile(c.runPath("store-addresses")) // there is none at first
+	fresh := net.JoinHostPort(cmp.Or(cfg.StoreHost, c.layout.Host), "0")
+	// A copy of the directory must not answer for the original.
+	address, own := strings.CutPrefix(string(last), c.Dir()+"\n")
+	if !own || cfg.StoreHost != "" && !strings.HasPrefix(address, net.JoinHostPort(cfg.StoreHost, "")) {
+		address = ""
+	}
+	// A child forked meanwhile would keep this listener until its exec, and be taken for the server.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	for stripe, old := range addresses {
-		// The ports stay taken until all are chosen, so that they differ.
-		fresh := net.JoinHostPort(cmp.Or(cfg.StoreHost, c.layout.Host), "0")
-		if cfg.StoreHost != "" && !strings.HasPrefix(old, net.JoinHostPort(cfg.StoreHost, "")) {
-			old = ""
-		}
-		listener, err := net.Listen("tcp", cmp.Or(old, fresh))
-		if err != nil {
-			listener, err = net.Listen("tcp", fresh)
-		}
-		if err != nil {
-			return fmt.Errorf("find a port for the store: %w", err)
-		}
-		defer listener.Close()
-		s := server{Name: "store", Dir: c.StoreDir(), Address: listener.Addr().String()}
-		if cfg.Stripes > 1 {
-			s.Name, s.Dir = fmt.Sprint("store", stripe), c.stripeDir(stripe)
-		}
-		c.layout.Servers, addresses[stripe] = append(c.layout.Servers, s), s.Address
+	listener, err := net.Listen("tcp", cmp.Or(address, fresh))
+	if err != nil {
+		listener, err = net.Listen("tcp", fresh)
 	}
-	return os.WriteFile(c.runPath("store-addresses"), []byte(c.Dir()+"\n"+strings.Join(addresses, " ")), 0o600)
+	if err != nil {
+		return fmt.Errorf("find a port for the store: %w", err)
+	}
+	defer listener.Close()
+	address = listener.Addr().String()
+	c.layout.Servers = []server{{Name: "store", Dir: dir, Address: address}}
+	return os.WriteFile(c.runPath("store-addresses"), []byte(c.Dir()+"\n"+address), 0o600)
 }
 
 // makeStore leaves a store that is there, or what is left of one, for the agents to judge.
@@ -71,20 +64,9 @@ func (c *Cluster) makeStore(ctx context.Context) error {
 	return nil
 }
 
-func (c *Cluster) stripeDir(stripe int) string {
-	return filepath.Join(c.StoreDir(), fmt.Sprint("stripe", stripe))
-}
-
-// stripesOnDisk returns 0 for an empty store.
-func (c *Cluster) stripesOnDisk() int {
-	entries, _ := os.ReadDir(c.StoreDir())
-	stripes, _ := fs.Glob(os.DirFS(c.StoreDir()), "stripe*")
-	return max(len(stripes), min(1, len(entries)))
-}
-
 func (c *Cluster) serverCommand(s server) *exec.Cmd {
 	cfg := &c.layout.Config
-	args := []string{"store", "serve", "--dir", s.Dir, "--listen", s.Address, "--secret-file", c.runPath("secret")}
+	args := []string{"store", "serve", "--dir", s.Dir, "--listen", s.Address, "--credentials-file", c.runPath("store-keys")}
 	if cfg.StoreRate != "" {
 		args = append(args, "--rate", cfg.StoreRate)
 	}
@@ -95,22 +77,14 @@ func (c *Cluster) serverCommand(s server) *exec.Cmd {
 
 // Store returns the store's location, which is all that store.Open needs.
 func (c *Cluster) Store() string {
-	if c.layout.Config.PlainStore {
-		return c.StoreDir()
+	if len(c.layout.Servers) == 0 {
+		return cmp.Or(c.layout.Config.Store, c.StoreDir())
 	}
-	var addresses []string
-	for _, s := range c.layout.Servers {
-		addresses = append(addresses, s.Address)
-	}
-	return "kedge://" + strings.Join(addresses, ",") + "?secret-file=" + c.runPath("secret")
+	s := c.layout.Servers[0]
+	return standin.URL(s.Address, s.Dir, c.runPath("store-keys"))
 }
 
-// StoreCounters returns what the store's servers have done since they last started.
-func (c *Cluster) StoreCounters(ctx context.Context) (store.Counters, error) {
-	shared, err := store.Open(c.Store())
-	if err != nil {
-		return store.Counters{}, err
-	}
-	defer shared.Close()
-	return store.ReadCounters(ctx, shared)
+// StoreCounters returns what the store's server has done since it last started.
+func (c *Cluster) StoreCounters(ctx context.Context) (standin.Counters, error) {
+	return standin.ReadCounters(ctx, c.Store())
 }

@@ -49,9 +49,10 @@ func TestTheSocketAnswersDuringAStoreOutage(t *testing.T) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()
-	t.Setenv("KEDGE_STORE_SECRET", "a secret that is long enough for the store")
+	t.Setenv("AWS_ACCESS_KEY_ID", "tester")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "a secret for this test")
 	c := testConfig(t)
-	c.Store = "kedge://" + silent.Addr().String()
+	c.Store = "s3://bucket?endpoint=http://" + silent.Addr().String() + "&key-file=" + t.TempDir() + "/key.pem"
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	ended := make(chan error)

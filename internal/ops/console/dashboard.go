@@ -19,7 +19,7 @@ const leastToken = 16
 func (c *Console) Dashboard(ctx context.Context, listen, tokenFile string) error {
 	token := rand.Text()
 	if tokenFile != "" {
-		text, err := store.EnsureSecret(ctx, tokenFile, vfs.Shared) // Prometheus may read it as another user
+		text, err := store.EnsureFile(ctx, tokenFile, []byte(token+"\n"), vfs.Shared) // Prometheus may read it as another user
 		if err != nil {
 			return errcode.New(errcode.Invalid, "--token-file: %w", err)
 		}

@@ -16,7 +16,6 @@ import (
 // capacity is a served directory's quota. As a real one does, it refuses the
 // smallest file, and counts a file's replacement beside it until that is whole.
 type capacity struct {
-	root  string
 	limit int64        // 0 for none
 	used  atomic.Int64 // by the files, and by the writes under way
 
@@ -26,7 +25,7 @@ type capacity struct {
 
 // newCapacity counts the files under root, and removes the writes that an earlier server left unfinished.
 func newCapacity(root string, limit int64) (*capacity, error) {
-	c := &capacity{root: root, limit: limit, sizes: map[string]int64{}}
+	c := &capacity{limit: limit, sizes: map[string]int64{}}
 	if limit == 0 {
 		return c, nil
 	}
@@ -35,20 +34,19 @@ func newCapacity(root string, limit int64) (*capacity, error) {
 			if store.IsUnfinished(entry.Name()) {
 				return os.Remove(filepath.Join(root, key))
 			}
-			c.settle(key, 0)
+			c.settle(filepath.Join(root, key), 0)
 		}
 		return err
 	})
 }
 
-// settle counts key's file as it is now, and frees the room that its write had claimed.
-func (c *capacity) settle(key string, claimed int64) {
+// settle counts a file as it is now, and frees the room that its write had claimed.
+func (c *capacity) settle(path string, claimed int64) {
 	if c.limit == 0 {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	path := filepath.Join(c.root, key)
 	change := -claimed - c.sizes[path]
 	delete(c.sizes, path)
 	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
@@ -56,6 +54,9 @@ func (c *capacity) settle(key string, claimed int64) {
 	}
 	c.used.Add(change + c.sizes[path])
 }
+
+// free gives back the room of a write that has failed.
+func (c *capacity) free(claimed int64) { c.used.Add(-claimed) }
 
 // claim is a reader that takes room for what passes through it.
 type claim struct {
@@ -69,7 +70,7 @@ func (r *claim) Read(p []byte) (int, error) {
 	if limit := r.capacity.limit; limit > 0 && n > 0 {
 		r.taken += int64(n)
 		if r.capacity.used.Add(int64(n)) > limit {
-			return 0, errcode.New(errcode.NoRoom, "the store is full at %s: raise the server's --capacity, unpin checkpoints, or shorten the rule with `kedge keep`", units.Size(limit))
+			return 0, errcode.New(errcode.NoRoom, "the server's --capacity is %s", units.Size(limit))
 		}
 	}
 	return n, err

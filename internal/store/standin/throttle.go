@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"math/bits"
+	"os"
 	"sync"
 	"time"
-
-	"halyard.example/kedge/internal/store"
 )
 
 const (
@@ -30,23 +30,27 @@ const (
 // throttle shares one budget of bytes, and one of operations, among all clients.
 // Each budget is the time until which it is booked.
 type throttle struct {
-	rate   int64
-	opCost time.Duration
-	knee   int
+	rate    int64
+	opCost  time.Duration
+	latency time.Duration
+	knee    int
 
 	mu                    sync.Mutex
 	bulk, first, metadata time.Time
 	clients               int
 	busySince             time.Time
-	counters              store.Counters
+	counters              Counters
 }
 
-// operate waits for one file operation. They are served one at a time.
-func (t *throttle) operate(ctx context.Context) error {
+// operate counts an operation, if it has a name, and waits for it. Their costs pass one at a time, and their latencies side by side.
+func (t *throttle) operate(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
 	t.mu.Lock()
-	t.counters.Operations++
+	t.counters.count(name, 1)
 	t.metadata = later(t.metadata, time.Now()).Add(t.opCost)
-	until := t.metadata
+	until := t.metadata.Add(t.latency)
 	t.mu.Unlock()
 	return sleepUntil(ctx, until)
 }
@@ -70,10 +74,11 @@ func (t *throttle) book(n int, first bool) time.Time {
 	return t.bulk
 }
 
-func (t *throttle) snapshot() store.Counters {
+func (t *throttle) snapshot() Counters {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	counters := t.counters
+	counters.ByName = maps.Clone(counters.ByName)
 	if t.clients > 0 {
 		counters.Busy += time.Since(t.busySince)
 	}
@@ -113,6 +118,21 @@ func (r *transfer) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// send has the kernel pass on length bytes of file, a turn at a time.
+func (r *transfer) send(to io.Writer, file *os.File, length int64) error {
+	for length > 0 {
+		n := min(length, int64(max(turnBytes, r.turn)))
+		r.book(int(n))
+		if err := sleepUntil(r.ctx, r.until); err != nil {
+			return err
+		} else if _, err := io.CopyN(to, file, n); err != nil {
+			return err
+		}
+		length -= n
+	}
+	return nil
+}
+
 func (r *transfer) book(n int) {
 	r.moved += int64(n)
 	t := r.throttle
@@ -133,10 +153,10 @@ func (r *transfer) book(n int) {
 	if !r.bulk {
 		return
 	}
-	r.turn = store.PieceBytes
+	r.turn = blockBytes
 	if t.rate > 0 {
 		share := max(1, t.rate/int64(t.clients))
-		r.turn = int(min(store.PieceBytes, share/turnsPerSecond))
+		r.turn = int(min(blockBytes, share/turnsPerSecond))
 		if r.writing {
 			r.beat = mostBeat >> bits.Len64(uint64(mostBeat.Seconds()*float64(share)/beatBytes))
 		}

@@ -53,15 +53,15 @@ func TestSmallFilesPassBundles(t *testing.T) {
 	})
 }
 
-func TestOperationsQueue(t *testing.T) {
+func TestCostsQueueAndLatenciesDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget, start := &throttle{opCost: time.Millisecond}, time.Now()
+		budget, start := &throttle{opCost: time.Millisecond, latency: 50 * time.Millisecond}, time.Now()
 		var group sync.WaitGroup
 		for range 100 {
-			group.Go(func() { assert.NoError(t, budget.operate(t.Context())) })
+			group.Go(func() { assert.NoError(t, budget.operate(t.Context(), "GetObject")) })
 		}
 		group.Wait()
-		require.Equal(t, 100*time.Millisecond, time.Since(start))
+		require.Equal(t, 150*time.Millisecond, time.Since(start))
 	})
 }
 

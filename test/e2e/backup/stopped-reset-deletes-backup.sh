@@ -3,11 +3,8 @@
 # Wrong: `recover` lists nothing and says that the store is ready. The next agents delete what was put back, and the job starts from the beginning.
 # Right (format.md: "If you copy a backup over the store, `kedge recover` also brings back what an unpin or a reset has deleted"): step 30 is restored.
 # CONTROL=1: the reset runs to its end.
-. "$(dirname "$0")/../../lib/lib.sh" agents
-export KEDGE_STORE_SECRET_FILE=$T/secret
-"$K" store serve --dir "$T/store" --op-cost 40ms >"$T/server.log" 2>&1 &
-within 30 grep -qs 'kedge://[0-9]' "$T/server.log" || no_setup "no server: $(cat "$T/server.log")"
-S=$(grep -om1 'kedge://[0-9.:]*' "$T/server.log")
+. "$(dirname "$0")/../../lib/lib.sh" agents served
+serve_store --op-cost 40ms; S=$served
 for i in 0 1; do agent n$i r$i A --nodes 2; done; up 2
 play first "n0 n1" p10 durable 20 durable 30 durable || no_setup "the first run"
 cp -a "$T/store" "$T/backup"

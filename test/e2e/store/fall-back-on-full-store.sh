@@ -4,5 +4,5 @@
 # With CONTROL=1 the store is mended at once.
 # Takes about 30 s.
 . "$(dirname "$0")/../../lib/lib.sh"
-spoil() { serve --capacity 6MiB; }
+spoil() { serve_for_cluster --capacity 6MiB; }
 . "$HERE/fall-back.sh.inc"

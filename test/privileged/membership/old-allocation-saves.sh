@@ -4,12 +4,10 @@
 # that is already durable, and their `kedge status` agrees. None of them can ever be restored. promises.md lists this as a limit.
 # Right (promises 5 and 9: "a run that a newer run has replaced commits nothing"): no save is reported to the old run.
 # CONTROL=1: the old nodes can reach the store when they wake. FIREWALL=1: while they stand still, a firewall refuses connections to them.
-. "$(dirname "$0")/../../lib/lib.sh"
+. "$(dirname "$0")/../../lib/lib.sh" served
 export KEDGE_SOCKET=$T/own.sock
-build_rank; export KB=2048 NOWAIT=1 OPTIONAL=1; mkdir store; export KEDGE_STORE_SECRET_FILE=$T/secret; (umask 077; head -c 24 /dev/urandom | base64 > secret)
-new_store
-port=$(/usr/bin/python3 -c "import socket; s = socket.socket(); s.bind(('127.0.0.1', 0)); print(s.getsockname()[1])")
-"$K" store serve --dir "$T/store" --listen 127.0.0.1:$port >serve.log 2>&1 & way=$!; own+=($way); sleep 1
+build_rank; export KB=2048 NOWAIT=1 OPTIONAL=1; mkdir store
+new_store; serve_store
 agents() {
   started=()
   for n in 0 1 2; do
@@ -19,10 +17,10 @@ agents() {
   within 60 eval "[ -S $T/${1}0.sock ]" || no_setup "$(tail -1 ${1}0.log)"
 }
 rank() { KEDGE_SOCKET=$T/${1}0.sock KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 WAIT=${WAIT:-60} timeout -s KILL 120 ./rank "${@:2}"; }
-agents old kedge://127.0.0.1:$port 127.0.0.2; old=("${started[@]}")
+agents old "$served" 127.0.0.2; old=("${started[@]}")
 GO_ON=1 WAIT=10 rank old 1 durable touchready awaitwoken 2 saved sleep5 3 saved sleep5 4 saved >old.out 2>&1 & job=$!
 within 60 eval '[ -e ready ]' || no_setup "$(cat old.out)"
-kill -STOP "${old[@]}"; [ -n "$CONTROL" ] || kill -9 $way
+kill -STOP "${old[@]}"; [ -n "$CONTROL" ] || kill -9 $server
 [ -z "$FIREWALL" ] || nft 'add table ip f; add chain ip f in { type filter hook input priority 0; }; add rule ip f in ip daddr 127.0.0.2 tcp flags syn reject with tcp reset' || no_setup "nft"
 agents new "$T/store" 127.0.0.1
 rank new 100 durable >new.out 2>&1; cat new.out; grep -q 'durable step 100' new.out || { touch woken; no_setup "the new allocation did not take over"; }

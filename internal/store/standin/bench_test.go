@@ -1,4 +1,4 @@
-package store_test
+package standin
 
 import (
 	"bytes"
@@ -12,8 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/standin"
+	"halyard.example/kedge/internal/store/storetest"
 )
 
 func processorTime() time.Duration {
@@ -27,10 +26,9 @@ func processorTime() time.Duration {
 func BenchmarkStore(b *testing.B) {
 	data := noise(512 << 20)
 	for _, c := range []struct{ rate, clients int }{{-1, 1}, {-1, 8}, {0, 1}, {0, 8}, {5e6, 4}, {400e6, 1}, {400e6, 32}, {400e6, 256}} {
-		var s store.Store = store.NewDirectory(b.TempDir())
+		s := storetest.Open(b, b.TempDir())
 		if c.rate >= 0 {
-			address, _ := serve(b, standin.Config{Dir: b.TempDir(), Rate: int64(c.rate), OpCost: standin.DefaultOpCost, Knee: standin.DefaultKnee})
-			s = dial(b, address)
+			s = serve(b, Config{Dir: b.TempDir(), Rate: int64(c.rate), OpCost: DefaultOpCost, Knee: DefaultKnee}).open(b)
 		}
 		data := data
 		if c.rate > 0 {

@@ -1,0 +1,55 @@
+package standin
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/store"
+)
+
+const (
+	// Bucket is the name of the one bucket.
+	Bucket = "kedge"
+	region = "us-east-1"
+)
+
+// URL is all that store.Open needs on the server's own machine. It makes the bucket and dir one store, so that a command may
+// name either. dir is absolute and has no links. With no credentialsFile, the keys must be in the environment.
+func URL(address, dir, credentialsFile string) string {
+	return RemoteURL(address, dir, credentialsFile, filepath.Join(dir, keyFile))
+}
+
+// RemoteURL is URL for a machine that has its own copy of the cluster's key. All must give the same name, whichever server they use.
+func RemoteURL(address, name, credentialsFile, keyFile string) string {
+	url := fmt.Sprintf("s3://%s?endpoint=http://%s&known-as=%s&key-file=%s", Bucket, store.QuoteSetting(address), store.QuoteSetting(name), store.QuoteSetting(keyFile))
+	if credentialsFile != "" {
+		url += "&profile=default&credentials-file=" + store.QuoteSetting(credentialsFile)
+	}
+	return url
+}
+
+const credentialsFormat = "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n"
+
+// Credentials returns the keys as the text of an AWS credentials file.
+func (k Keys) Credentials() []byte { return fmt.Appendf(nil, credentialsFormat, k.ID, k.Secret) }
+
+// EnsureKeys returns a server's keys: from a private file, which it creates if that is missing, or with no file from the environment.
+func EnsureKeys(ctx context.Context, file string) (k Keys, err error) {
+	if file == "" {
+		k = Keys{os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")}
+		return k, k.check()
+	}
+	text, err := store.EnsureFile(ctx, file, Keys{"kedge", rand.Text()}.Credentials(), vfs.Private)
+	if err != nil {
+		return k, err
+	}
+	if _, err := fmt.Sscanf(text, credentialsFormat, &k.ID, &k.Secret); err != nil {
+		return k, errcode.New(errcode.Invalid, "%s must have the lines [default], aws_access_key_id = ID and aws_secret_access_key = SECRET; delete it to have one made", file)
+	}
+	return k, k.check()
+}
