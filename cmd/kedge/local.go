@@ -73,7 +73,10 @@ func localUpCommand(dir *string) *cobra.Command {
 	flags.DurationVar(&cfg.RestoreWait, "restore-wait", 0, "how long a restore waits for unreachable nodes (default 10s)")
 	flags.StringVar(&cfg.StoreRate, "store-rate", "", "the store's bandwidth, such as 100MB/s (default: no limit)")
 	flags.BoolVar(&cfg.PlainStore, "plain-store", false, "use DIR/store as a directory, with no server")
+	flags.StringVar(&cfg.Store, "store-at", "", "use this store, and not DIR/store: a directory or an s3:// URL")
 	flags.StringVar(&cfg.Binary, "binary", "", "the kedge program for agents and store (default: this one)")
+	cmd.MarkFlagsMutuallyExclusive("store-at", "plain-store")
+	cmd.MarkFlagsMutuallyExclusive("store-at", "store-rate")
 	cmd.MarkFlagsMutuallyExclusive("rack-sizes", "nodes")
 	cmd.MarkFlagsMutuallyExclusive("rack-sizes", "racks")
 	return cmd

@@ -189,7 +189,7 @@ func (c *Cluster) selectTargets(targets []string) (selection, error) {
 			}
 		}
 		if last := nodes[len(nodes)-1]; !found && is("store") {
-			return selection{}, errcode.New(errcode.Invalid, "this cluster's store is a plain directory, with no server; bring it up without --plain-store")
+			return selection{}, errcode.New(errcode.Invalid, "this cluster has no server for its store; bring it up without --plain-store or --store-at")
 		} else if !found {
 			return selection{}, errcode.New(errcode.Invalid, "this cluster has no %q; name one of node0 to %s, rack0 to %s, store or all", typed, last.Name, last.Rack)
 		}

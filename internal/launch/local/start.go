@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/store"
 )
 
 const (
@@ -104,7 +105,7 @@ func (c *Cluster) agentCommand(node Node) *exec.Cmd {
 func serverEnv() []string {
 	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		name, _, _ := strings.Cut(variable, "=")
-		return strings.HasPrefix(name, "KEDGE_") && name != "KEDGE_STAGING" && name != medium.TrustEnv
+		return strings.HasPrefix(name, "KEDGE_") && name != "KEDGE_STAGING" && name != medium.TrustEnv && name != store.KeyFileEnv
 	})
 }
 

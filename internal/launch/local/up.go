@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/store"
 )
 
 const (
@@ -71,6 +72,11 @@ func (cfg *Config) prepare() (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	if store.IsPath(cfg.Store) {
+		if cfg.Store, err = filepath.Abs(cfg.Store); err != nil {
+			return err
+		}
 	}
 	if err := vfs.MakeOwnDir(cfg.Dir, vfs.Shared); err != nil {
 		return errcode.New(errcode.Invalid, "%w; choose a --dir that you can write", err)
