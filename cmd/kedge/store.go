@@ -33,7 +33,7 @@ sent. So spread the clients over them, and give all clients one ?known-as=NAME.`
 			if config.Keys, err = standin.EnsureKeys(cmd.Context(), credentialsFile); err != nil {
 				return err
 			}
-			server, err := standin.New(config)
+			server, err := standin.New(cmd.Context(), config)
 			if err != nil {
 				return err
 			}

@@ -33,6 +33,10 @@ func (c *Cluster) planStore() error {
 	if err != nil {
 		return err
 	}
+	// The key is the directory's, and may have been deleted or replaced since. The server shows that one's certificate.
+	if err := os.RemoveAll(filepath.Join(dir, standin.CertificateFile)); err != nil {
+		return err
+	}
 	last, _ := os.ReadFile(c.runPath("store-addresses")) // there is none at first
 	fresh := net.JoinHostPort(cmp.Or(cfg.StoreHost, c.layout.Host), "0")
 	// A copy of the directory must not answer for the original.

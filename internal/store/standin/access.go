@@ -3,7 +3,10 @@ package standin
 import (
 	"context"
 	"crypto/rand"
+	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -31,6 +34,28 @@ func RemoteURL(address, name, credentialsFile, keyFile string) string {
 		url += "&profile=default&credentials-file=" + store.QuoteSetting(credentialsFile)
 	}
 	return url
+}
+
+// CertificateFile tells the bucket's clients which key is the cluster's.
+const CertificateFile = "certificate.pem"
+
+// showCertificate gives a directory store's certificate to the bucket, if that has none. With
+// a new one, a store that has no identity.pem would no longer be the one that the nodes' copies belong to.
+func showCertificate(ctx context.Context, dir string) error {
+	files, err := store.Open(dir)
+	if err != nil {
+		return err
+	}
+	if _, err := files.Get(ctx, CertificateFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	text, err := files.Get(ctx, keyFile)
+	if block, _ := pem.Decode(text); block != nil && block.Type == "CERTIFICATE" {
+		return files.Create(ctx, CertificateFile, pem.EncodeToMemory(block))
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 const credentialsFormat = "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n"

@@ -53,7 +53,7 @@ type Server struct {
 }
 
 // New creates the directory if it is missing.
-func New(config Config) (*Server, error) {
+func New(ctx context.Context, config Config) (*Server, error) {
 	if config.Dir == "" || config.Rate < 0 || config.OpCost < 0 || config.Latency < 0 || config.Knee < 0 || config.Capacity < 0 {
 		return nil, errcode.New(errcode.Invalid, "a store server needs --dir, and limits of 0 or more")
 	}
@@ -65,6 +65,9 @@ func New(config Config) (*Server, error) {
 		return nil, err
 	}
 	if team.files, err = openFiles(config.Dir, config.Capacity); err != nil {
+		return nil, err
+	}
+	if err := showCertificate(ctx, config.Dir); err != nil {
 		return nil, err
 	}
 	return &Server{keys: config.Keys, files: team.files, team: team, uploads: uploads{byID: map[string]*upload{}},

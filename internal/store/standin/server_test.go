@@ -53,7 +53,7 @@ func serve(t testing.TB, config Config) running { return serveOn(t, config, list
 
 func serveOn(t testing.TB, config Config, listener net.Listener) running {
 	config.Keys = testKeys
-	server, err := New(config)
+	server, err := New(t.Context(), config)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
