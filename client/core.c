@@ -16,6 +16,7 @@
 #include "c/files.c"
 #include "c/finish.c"
 #include "c/flush.c"
+#include "c/former.c"
 #include "c/gate.c"
 #include "c/given.c"
 #include "c/guard.c"

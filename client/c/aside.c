@@ -95,7 +95,8 @@ static int copied_aside_step(const struct berth *b, char *text) {
 
 static int place_step(const struct berth *b, char *text) {
   int code = move_latest(b, b->place, text);
-  return code ? code : moor_for_run(b, text);
+  if (!code) code = moor_for_run(b, text);
+  return code ? code : kdg_release_formers(b, text);
 }
 
 static int unused_step(const struct berth *b, char *text) {

@@ -83,6 +83,12 @@ const char *kdg_run_entry(const struct berth *b, const char *run, const char *en
 
 const char *kdg_run_file(const struct berth *b, const char *run, char path[BERTH_PATH_BYTES]) { return kdg_run_entry(b, run, last_part(b->place) - 1, path); }
 
+const char *kdg_name_beside(const struct berth *b, const char *kind, char path[BERTH_PATH_BYTES]) {
+  const char *base = last_part(b->home);
+  snprintf(path, BERTH_PATH_BYTES, "%.*s%s-%s", (int)(base - b->home), b->home, base + 1, kind);
+  return path;
+}
+
 const char *kdg_link_text(const struct berth *b) { return b->file + (last_part(b->place) - b->place); }
 
 static char *add_path(char **end, const char *path) {

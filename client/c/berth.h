@@ -10,6 +10,7 @@
  *   .NAME.kedge/RUN.epoch    see stamp.c
  *   .NAME.kedge/RUN.fed      see feed.c
  *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
+ *   NAME.kedge-old/          see former.c
  */
 #ifndef KEDGE_BERTH_H
 #define KEDGE_BERTH_H
@@ -78,6 +79,7 @@ int kdg_tell_of_eviction(const struct berth *b, char *text);
 const char *kdg_name_member(const struct berth *b, char path[BERTH_PATH_BYTES]);
 const char *kdg_run_entry(const struct berth *b, const char *run, const char *ending, char path[BERTH_PATH_BYTES]);
 const char *kdg_run_file(const struct berth *b, const char *run, char path[BERTH_PATH_BYTES]);
+const char *kdg_name_beside(const struct berth *b, const char *kind, char path[BERTH_PATH_BYTES]); /* NAME.kedge-KIND */
 const char *kdg_link_text(const struct berth *b);
 /* Whether a name is a link to a run's file, and to which run's. */
 bool kdg_linked_run(const struct berth *b, const char *link, char run[RUN_DIGITS + 1]);
@@ -104,6 +106,14 @@ bool kdg_update_spare(const struct berth *b, int64_t bytes);
 int kdg_prefer_spare(const struct berth *b, const char *name, int *fd, struct stat *info, char *text);
 /* KEDGE_EUNSAFE says that the run's file has lost rows, and that the spare has been left for that reason. */
 int kdg_leave_spare(const struct berth *b, char *text);
+
+/* former.c */
+/* For a file that is about to lose the name `path`. */
+int kdg_keep_former(const struct berth *b, const char *path, char *text);
+/* Frees the room of the rows that the run's file has too. It comes before any is added, since the latest may still have readers. */
+void kdg_thin_formers(const struct berth *b, int own);
+/* For `kedge run`, once its launches have ended. What their scripts wrote becomes a cut. */
+int kdg_release_formers(const struct berth *b, char *text);
 
 /* stamp.c */
 bool kdg_stamp_run(const struct berth *b);

@@ -5,11 +5,7 @@
 #include "berth.h"
 #include "ulimits.h"
 
-const char *kdg_name_left_spare(const struct berth *b, char path[BERTH_PATH_BYTES]) {
-  const char *base = strrchr(b->home, '/') + 1;
-  snprintf(path, BERTH_PATH_BYTES, "%.*s%s-spare", (int)(base - b->home), b->home, base + 1);
-  return path;
-}
+const char *kdg_name_left_spare(const struct berth *b, char path[BERTH_PATH_BYTES]) { return kdg_name_beside(b, "spare", path); }
 
 int kdg_renew_spare(struct berth *b, char *text) {
   char next[BERTH_PATH_BYTES], spare[BERTH_PATH_BYTES];

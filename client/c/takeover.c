@@ -223,6 +223,7 @@ static int keep_open_version(struct berth *b, struct clearance *c, int fd, ino_t
 static int keep_version(struct berth *b, struct clearance *c, const char *path, int (*opener)(const char *, int *, struct stat *, char *), char *text) {
   struct stat info;
   int fd = -1, code = opener(path, &fd, &info, text);
+  if (!code && fd >= 0) code = kdg_keep_former(b, path, text);
   return code ? (kdg_close(&fd), code) : keep_open_version(b, c, fd, info.st_ino, text);
 }
 
@@ -250,6 +251,7 @@ static int keep_earlier_versions(struct berth *b, char *text) {
   int code = c.own < 0 || fstat(c.own, &info) || !add_inode(&c, info.st_ino, &(bool){0}) ? kdg_output_error(text, "open this run's file for", b->name) : KEDGE_OK;
   if (!code && !b->t.filled) code = follow_latest(b, c.own, text);
   if (!code && b->t.away) code = kdg_note_away(b->name, b->t.mark, text);
+  if (!code) kdg_thin_formers(b, c.own);
   if (!code) code = keep_latest(b, &c, text);
   for (size_t i = 0; !code && i < b->t.earlier.count; i++) code = keep_version(b, &c, kdg_run_file(b, b->t.earlier.at[i].name, path), kdg_open_output, text);
   if (!code) code = keep_version(b, &c, b->aside, open_surely, text);

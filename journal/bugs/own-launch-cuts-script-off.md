@@ -16,4 +16,4 @@ Script: `own-launch-cuts-script-off.sh`. A model that tested [a fix for programs
 
 [Three more ways](../outputs-last-gaps.md#a-script-on-another-machine) were weighed later.
 
-**Closed** for a script that holds the file from the job's first start, which [is now refused](../outputs-by-rule.md#a-script-out-of-sight). One that begins to hold it at a later start is still open: `script-begins-to-hold-output.sh`.
+**Closed** for a script that holds the file from the job's first start, which [is now refused](../outputs-by-rule.md#a-script-out-of-sight). One that begins to hold it at a later start [keeps its lines in the former file](../outputs-former-files.md): `script-begins-to-hold-output.sh`. So does one that `kedge run` has started: `launched-script-holds-output.sh`.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -121,7 +122,7 @@ func (r *outputRun) save() *outputRun {
 
 func (r *outputRun) end() { require.NoError(r.t, r.Close()) }
 
-// files returns the text of all in the output's directory but its list of cuts, and a spare that equals it.
+// files returns the text of all in the output's directory but its list of cuts, its former files, and a spare that equals it.
 // Whatever is not a plain file has its type instead.
 func (j outputJob) files() map[string]string {
 	entries, err := os.ReadDir(filepath.Dir(j.name))
@@ -136,6 +137,7 @@ func (j outputJob) files() map[string]string {
 		files[e.Name()] = string(text)
 	}
 	delete(files, "out.kedge-cuts")
+	delete(files, "out.kedge-old")
 	if files["out.kedge-spare"] == files["out"] {
 		delete(files, "out.kedge-spare")
 	}
@@ -192,6 +194,33 @@ func TestSavedRowsOutliveTheirLink(t *testing.T) {
 	j.resume().end()
 	require.Equal(t, map[string]string{"out": "1\n2\n", "out.cut-1": "another\n"}, j.files())
 	wantText(t, j.name+".kedge-spare", "1\n2\n")
+}
+
+func TestFormerFilesTakeTheRoomOfOne(t *testing.T) {
+	j, rows, backup := newOutputJob(t), strings.Repeat("row\n", 1<<18), filepath.Join(t.TempDir(), "backup")
+	j.resume().add(rows).save().end()
+	require.NoError(t, os.Link(j.name, backup))
+	for range 5 {
+		reader, err := os.Open(j.name)
+		require.NoError(t, err)
+		j.resume().end()
+		wantText(t, fmt.Sprint("/proc/self/fd/", reader.Fd()), rows)
+		require.NoError(t, reader.Close())
+	}
+	wantText(t, backup, rows)
+	require.NoError(t, os.Remove(backup))
+	j.resume().end()
+	wantText(t, j.name, rows)
+	formers, err := filepath.Glob(j.name + ".kedge-old/*")
+	require.NoError(t, err)
+	require.Len(t, formers, 6)
+	room := 0
+	for _, path := range formers {
+		var info syscall.Stat_t
+		require.NoError(t, syscall.Stat(path, &info))
+		room += int(info.Blocks) * 512
+	}
+	require.Less(t, room, 2*len(rows))
 }
 
 func TestAnOutputGoesWhereTheUsersLinkLeads(t *testing.T) {
