@@ -5,7 +5,7 @@ export OMPI_MCA_orte_tmpdir_base=$T OMPI_MCA_btl_vader_backing_directory=$T OMPI
 
 # cluster VERB [ARGUMENT...]: `kedge local VERB`, as a step of the set-up.
 cluster() { "$K" local "$1" --dir "${C:-$T/k}" "${@:2}" >>"$T/cluster.log" 2>&1 || no_setup "kedge local $*: $(tail -3 "$T/cluster.log")"; }
-# on COMMAND...: runs it on the cluster.
-on() { timeout -s KILL 90 "$K" local exec --dir "${C:-$T/k}" -- "$@"; }
+# on COMMAND...: runs it on the cluster. If $K is an earlier release's, that is the `kedge` on its PATH too.
+on() { PATH=${PATH/"$PREFIX/bin"/${K%/*}} timeout -s KILL 90 "$K" local exec --dir "${C:-$T/k}" -- "$@"; }
 # ranks COUNT COMMAND...: the same, under mpirun.
-ranks() { timeout -k 5 90 mpirun -n "$1" "$K" local exec --dir "${C:-$T/k}" -- "${@:2}"; }
+ranks() { PATH=${PATH/"$PREFIX/bin"/${K%/*}} timeout -k 5 90 mpirun -n "$1" "$K" local exec --dir "${C:-$T/k}" -- "${@:2}"; }
