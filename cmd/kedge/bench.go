@@ -37,7 +37,8 @@ Systems take turns. Each is KIND[+VARIATION...][:PREFIX], and the default is: fl
   scr, veloc, fti   that library, with Open MPI          +small-pages; scr +xor +undrained
 
 Root can shape links, run the other libraries, and see who took a rank's core. Kedge and
-its job then run as the user nobody, except with +cow.
+its job then run as the user nobody, except with +cow. kedge+long-slices needs a build with
+GOFLAGS=-tags=lab.
 
 On several machines, start it on each with the same flags but --host. Then bring their
 --records together for kedge bench replay.`,

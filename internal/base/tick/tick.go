@@ -6,8 +6,6 @@ package tick
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"runtime"
 	"time"
 )
@@ -17,8 +15,6 @@ const (
 	Chores = 10 * time.Second
 	// collectEvery is under the two minutes after which Go collects by itself, at another moment on each node.
 	collectEvery = 10 * Chores
-	// skewVariable, such as 2ms or -50ms, is for tests. The process acts as if its wall clock were that far ahead.
-	skewVariable = "KEDGE_TEST_CLOCK_SKEW"
 )
 
 // Job is this process's idea of the job's clock.
@@ -33,14 +29,7 @@ func After(period time.Duration) <-chan time.Time { return Job.After(period) }
 // Start is for a process that runs beside a job. It makes waits end within microseconds of the beat, where
 // Go's timers are a millisecond out. It also has the garbage collected on all nodes together, until ctx ends.
 func Start(ctx context.Context) error {
-	var skew time.Duration
-	if text := os.Getenv(skewVariable); text != "" {
-		var err error
-		if skew, err = time.ParseDuration(text); err != nil {
-			return fmt.Errorf("%s must be a time such as 2ms: %w", skewVariable, err)
-		}
-	}
-	Job.Reset(skew)
+	Job.Reset(0)
 	a, err := newAlarms()
 	if err != nil {
 		return err

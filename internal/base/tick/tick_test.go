@@ -33,8 +33,3 @@ func TestEveryPeriodHasABeatOnTheSecond(t *testing.T) {
 		assert.Equal(t, 998_000_000, time.Now().Nanosecond())
 	})
 }
-
-func TestABadSkewIsRefused(t *testing.T) {
-	t.Setenv(skewVariable, "2")
-	assert.ErrorContains(t, Start(t.Context()), skewVariable)
-}

@@ -89,6 +89,7 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		"unknown variation":    func(c *Config) { c.Systems = []string{"floor+xor"} },
 		"where it is":          func(c *Config) { c.Systems = []string{"kedge:/nowhere"} },
 		"needs --memory-bound": func(c *Config) { c.Systems = []string{"kedge+cow"} },
+		"-tags=lab":            func(c *Config) { c.Systems = []string{"kedge+long-slices:" + testenv.Prefix(t)} },
 		"2 nodes or more":      func(c *Config) { c.Nodes = 1 },
 		"--size":               func(c *Config) { c.Bytes = 1 },
 		"--data":               func(c *Config) { c.Data = os.DevNull },

@@ -2,12 +2,14 @@ package bench
 
 import (
 	"context"
+	"debug/buildinfo"
 	"embed"
 	"fmt"
 	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -73,8 +75,18 @@ func parseSystem(spec string, cfg *Config) (s system, err error) {
 	if _, err := os.Stat(filepath.Join(prefix, "include", s.backend+".h")); err != nil {
 		return s, invalid("%v; say where it is installed, as in %s:/opt/%s", err, head, s.backend)
 	}
+	if s.isKedge() && s.has("long-slices") && !isLabBuild(filepath.Join(prefix, "bin", "kedge")) {
+		return s, invalid("an ordinary build has no switch for %s: make one with `GOFLAGS=-tags=lab make install PREFIX=DIR`, and give %[1]s:DIR", head)
+	}
 	s.prefix, err = filepath.Abs(prefix)
 	return s, err
+}
+
+func isLabBuild(program string) bool {
+	info, err := buildinfo.ReadFile(program)
+	return err == nil && slices.ContainsFunc(info.Settings, func(s debug.BuildSetting) bool {
+		return s.Key == "-tags" && slices.Contains(strings.Split(s.Value, ","), "lab")
+	})
 }
 
 func (b *bench) compile(ctx context.Context) error {

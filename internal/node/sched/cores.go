@@ -61,9 +61,6 @@ const (
 	slice = 100 * time.Microsecond
 )
 
-// longSlices is for benchmarks. It shows what a kernel before 6.12 does, which ignores the request for a slice. See journal/one-beat.md.
-var longSlices = os.Getenv("KEDGE_TEST_LONG_SLICES") != ""
-
 // Seat is a rank's place on the node's cores.
 type Seat struct {
 	s    *Scheduler

@@ -1,0 +1,5 @@
+//go:build !lab
+
+package sched
+
+const longSlices = false
