@@ -7,6 +7,7 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,7 +112,9 @@ func (cfg Config) runOne(ctx context.Context, s scenario) (report string, err er
 	dir, err := os.MkdirTemp(cfg.Dir, fmt.Sprintf("%s-seed%d-", s.name, cfg.Seed))
 	if err == nil {
 		err = cfg.playIn(ctx, dir, s, &out)
-		checked := Check([]string{historyPath(dir)}, history.Defaults, &out)
+		options := history.Defaults
+		options.Keep = cmp.Or(s.keep, options.Keep)
+		checked := Check([]string{historyPath(dir)}, options, &out)
 		err = errors.Join(err, checked)
 	}
 	took := time.Since(start).Round(time.Second)

@@ -272,7 +272,11 @@ func (r *runner) conclude() {
 	}
 	var ranks sync.WaitGroup
 	for rank := range r.ranks {
-		m, err := newModel(rank, shardBytes(r.bytes, rank), r.smooth)
+		bytes := r.bytes
+		if !r.even {
+			bytes = shardBytes(bytes, rank)
+		}
+		m, err := newModel(rank, bytes, r.smooth)
 		r.must(err)
 		ranks.Go(func() {
 			defer m.close()

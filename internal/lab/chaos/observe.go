@@ -106,7 +106,7 @@ func processUsage(pid int, usage *history.Usage) {
 
 func entries(checkpoints []*pb.CheckpointInfo) (result []history.Entry) {
 	for _, k := range checkpoints {
-		result = append(result, history.Entry{ID: int64(k.Id), Step: k.Step, State: k.State, Pinned: k.Pinned})
+		result = append(result, history.Entry{ID: int64(k.Id), Step: k.Step, State: k.State, Pinned: k.Pinned, Short: int(k.BundlesShort)})
 	}
 	return result
 }

@@ -133,7 +133,7 @@ func (r *runner) disks() []string {
 
 func (r *runner) allocation() local.Config {
 	config := local.Config{
-		Dir: r.Dir, RackSizes: r.layout, Diskless: r.diskless, Attached: true,
+		Dir: r.Dir, RackSizes: r.layout, Diskless: r.diskless, Keep: r.keep, Attached: true,
 		RestoreWait: 3 * time.Second, AgentArgs: r.flags,
 		PlainStore: r.plainStore, StoreHost: storeIP,
 		Customize: func(node *local.Node) {

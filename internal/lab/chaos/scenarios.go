@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,7 @@ type scenario struct {
 
 	layout          []int // nodes in each rack
 	diskless        bool
+	keep            int  // the agents' --keep; 0 for the default
 	unlisted        bool // no operator keeps asking for the list, which has the leader look at the store
 	plainStore      bool
 	memory, diskCap int64
@@ -31,7 +33,7 @@ type scenario struct {
 	pace            time.Duration
 	longOutage      time.Duration
 	linkRate        string // into each node, as tc spells it; by default no limit
-	even            bool   // every shard has that size; such a job has no final digests
+	even            bool   // every shard has that size
 	smooth          bool   // most of the state compresses; otherwise it is noise
 	fullNodes       bool   // a spinning rank is bound to each of a node's cores
 	gridLayout      uint64 // if not 0, ranks hold blocks of global arrays
@@ -61,7 +63,7 @@ var noDrains = []string{"--drain-rate", "10kB/s"}
 var slowDrains = []string{"--drain-rate", "8MB/s"}
 
 func scenarios() []scenario {
-	all := append(smoothScenarios(), lastingScenarios()...)
+	all := slices.Concat(smoothScenarios(), lastingScenarios(), disklessScenarios())
 	for _, k := range kinds {
 		all = append(all, scenario{name: k.name, root: k.root, script: func(r *runner) {
 			r.warmUp()

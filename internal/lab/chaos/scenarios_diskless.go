@@ -1,0 +1,52 @@
+package chaos
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/lab/history"
+)
+
+// disklessScenarios have nodes with no disk and little memory, given in hundredths of a state that does not compress.
+func disklessScenarios() []scenario {
+	const state = 2 << 20
+	ofNodes := []string{"kill-rank", "kill-leader", "wipe-rack", "cut-rack", "freeze-agent", "power-cut"}
+	faults := tour(slices.Concat(ofNodes, []string{"kill-store"})...)
+	all := []scenario{
+		{name: "diskless-drain", script: singleCopyDrain, memory: 525, flags: []string{"--drain-rate", "2MB/s"}},
+		{name: "diskless-tight", script: faults, memory: 525, flags: slowDrains},
+		{name: "diskless-between-drains", script: faults, memory: 440, flags: slowDrains},
+		{name: "diskless-through-store", script: tour(ofNodes...), memory: 125},
+		{name: "diskless-rule", script: thinning(bySteps), memory: 3000, flags: []string{"--keep-durable", "2,10steps:6", "--drain-rate", "16MB/s"}, gridLayout: 1},
+	}
+	for i, s := range all {
+		s.diskless, s.keep, s.layout, s.ranks, s.even, s.bytes = true, 1, []int{1, 1, 1, 1}, 3, s.gridLayout == 0, state
+		s.memory, s.longOutage = s.memory*state/100, 3*time.Second
+		all[i] = s
+	}
+	return all
+}
+
+// singleCopyDrain loses each rack while the checkpoint in the drain has one copy, and a pin waits behind it.
+func singleCopyDrain(r *runner) {
+	r.warmUp()
+	for _, rack := range r.racks {
+		r.awaitStatus("a drain that is no longer listed", func(s *pb.Status) string {
+			if s.Drain.Id == 0 || slices.ContainsFunc(s.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == s.Drain.Id }) {
+				return fmt.Sprint(s.Drain, " of ", s.Checkpoints)
+			}
+			return ""
+		})
+		pin := r.steps(1).saved.ID
+		r.command(history.Pin, pb.Command_PIN, pin)
+		r.relaunch()
+		r.sleep(3 * r.pace)
+		r.loseRack(rack)
+		r.drain()
+		r.command(history.Unpin, pb.Command_UNPIN, pin)
+		r.settle()
+	}
+	r.conclude()
+}
