@@ -83,7 +83,7 @@ func (m minioServer) ignoredConditions(t *testing.T) {
 	require.NoError(t, direct.Create(t.Context(), "log/1", []byte("first")))
 	s := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 		if r.Header.Get("If-None-Match") != "" {
-			_ = m.RemoveObject(r.Context(), "bucket", strings.TrimPrefix(r.URL.Path, "/bucket/"), minio.RemoveObjectOptions{})
+			_ = m.Core.RemoveObject(r.Context(), "bucket", strings.TrimPrefix(r.URL.Path, "/bucket/"), minio.RemoveObjectOptions{})
 		}
 		server.ServeHTTP(w, r)
 	})
@@ -128,9 +128,9 @@ func (m minioServer) missingBucket(t *testing.T) {
 	name, _ := nameAt(t, m.url, "another")
 	s := storetest.Open(t, name)
 	requireAllFail(t, s, errcode.Invalid, "make the bucket")
-	require.NoError(t, m.MakeBucket(t.Context(), "another", minio.MakeBucketOptions{}))
+	require.NoError(t, m.Core.MakeBucket(t.Context(), "another", minio.MakeBucketOptions{}))
 	requireList(t, s, "")
-	require.NoError(t, m.RemoveBucket(t.Context(), "another"))
+	require.NoError(t, m.Core.RemoveBucket(t.Context(), "another"))
 	requireAllFail(t, s, errcode.Unreachable, "vanished")
 }
 

@@ -28,8 +28,8 @@ const accessKey, secretKey = "tester", "secret-for-the-tests"
 
 // minioServer is a real one, with an empty bucket named "bucket".
 type minioServer struct {
-	*minio.Core
-	url string
+	Core *minio.Core
+	url  string
 }
 
 func startMinIO(t *testing.T) minioServer {
@@ -66,7 +66,7 @@ type meddler func(w http.ResponseWriter, r *http.Request, server http.Handler)
 
 // through returns a store whose requests all go through meddle.
 func (m minioServer) through(t *testing.T, meddle meddler) store.Store {
-	server := httputil.NewSingleHostReverseProxy(m.EndpointURL())
+	server := httputil.NewSingleHostReverseProxy(m.Core.EndpointURL())
 	server.ErrorLog = log.New(io.Discard, "", 0)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { meddle(w, r, server) }))
 	t.Cleanup(proxy.Close)
@@ -88,7 +88,7 @@ func losing(t *testing.T, matches func(*http.Request) bool) meddler {
 }
 
 func (m minioServer) uploads(t *testing.T, key string) int {
-	found, err := m.ListMultipartUploads(t.Context(), "bucket", t.Name()+"/"+key, "", "", "", 0)
+	found, err := m.Core.ListMultipartUploads(t.Context(), "bucket", t.Name()+"/"+key, "", "", "", 0)
 	require.NoError(t, err)
 	return len(found.Uploads)
 }

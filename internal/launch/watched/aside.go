@@ -20,7 +20,7 @@ func (w *watcher) moveAside(stale map[string][]string) (notes []string, err erro
 			if err := w.checkCurrent(); err != nil {
 				return notes, err
 			}
-			dir, _ := w.linkAbove(path, false)
+			dir, _ := w.matcher.linkAbove(path, false)
 			below, err := filepath.Rel(dir, path)
 			to := filepath.Join(dir, aside, below)
 			if err := cmp.Or(err, os.MkdirAll(filepath.Dir(to), private)); err != nil {

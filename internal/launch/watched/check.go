@@ -27,7 +27,7 @@ type verdict struct {
 func (w *watcher) inspectedByRank() map[string][]string {
 	paths := map[string][]string{}
 	for _, f := range w.inspected.files {
-		n, _ := w.parse(f.Path)
+		n, _ := w.matcher.parse(f.Path)
 		if rank := byStep.key(n.rank); !f.isLink() {
 			paths[rank] = append(paths[rank], f.Path)
 		}

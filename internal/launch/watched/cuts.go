@@ -65,12 +65,12 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 		known.cursors = map[string]cursor{}
 		w.searches[path] = known
 	}
-	at, o := known.from(path, key), w.output[w.outputOf(path)]
+	at, o := known.from(path, key), w.matcher.output[w.matcher.outputOf(path)]
 	var wrong error
 	var next string
 	// A line that only looks like a later record is given away by those after it, so the search goes on to the end.
 	end, err := o.scan(io.NewSectionReader(f, 0, info.Size()), at.Bytes, func(offset int64, label, printed string) bool {
-		found := w.naming.key(label)
+		found := w.matcher.naming.key(label)
 		switch {
 		case offset < known.launched:
 		case len(found) != len(key):

@@ -14,7 +14,7 @@ func (w *watcher) checkCurrent() error {
 	if w.Rank != 0 {
 		return nil
 	}
-	for _, dir := range w.dirs() {
+	for _, dir := range w.matcher.dirs() {
 		sign, _, err := open(w.sign(dir))
 		if err != nil {
 			return fmt.Errorf("a later launch may have taken %s over, so this one leaves it alone: %w", dir, err)
@@ -25,7 +25,7 @@ func (w *watcher) checkCurrent() error {
 }
 
 func (w *watcher) removeSigns() {
-	for _, dir := range w.dirs() {
+	for _, dir := range w.matcher.dirs() {
 		if w.Rank == 0 {
 			os.Remove(w.sign(dir)) // the next launch clears what is left
 		}

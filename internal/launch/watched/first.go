@@ -87,12 +87,12 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 		return errcode.New(errcode.Unsafe, "%s; check the restart files and outputs, and delete %s to start from them as they are", fmt.Sprintf(format, args...), notePath)
 	}
 	before.Partial = !slices.Equal(sorted(before.Restart), sorted(now.Restart))
-	c := before.Compare(versions, w.Turn, func(path string) string { n, _ := w.parse(path); return n.key })
+	c := before.Compare(versions, w.Turn, func(path string) string { n, _ := w.matcher.parse(path); return n.key })
 	stale = c.Written
 	// An input whose name no later set takes stays, whoever has changed it.
 	c.Unknown = slices.DeleteFunc(c.Unknown, func(path string) bool {
 		_, input := before.Inputs[firststart.Key(path)]
-		return input && w.naming != byRename
+		return input && w.matcher.naming != byRename
 	})
 	maps.DeleteFunc(versions, func(path string, _ int64) bool {
 		for ; path != filepath.Dir(path); path = filepath.Dir(path) {
@@ -105,7 +105,7 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	switch noInput := !slices.ContainsFunc(slices.Collect(maps.Values(versions)), func(v int64) bool { return v != 0 }); {
 	case len(c.Unknown) > 0:
 		return nil, refuse("the job has no checkpoint, and a launch that did not finish may have written %s", c.Unknown[0])
-	case len(c.Overwritten) > 0 && w.naming == byRename:
+	case len(c.Overwritten) > 0 && w.matcher.naming == byRename:
 		return nil, refuse("the job wrote over %s, which it started from, and failed before a set was saved", c.Overwritten[0])
 	case len(c.Gone) > 0 && len(stale) > 0 && noInput:
 		return nil, refuse("the job has no checkpoint, and %s, which it started from, is gone", c.Gone[0])
@@ -178,7 +178,7 @@ func (w *watcher) keepFirst(dir string, first *firstNote, old string) error {
 // none again, the user has cleared its store, and means to start from the files.
 func (w *watcher) retireFirst() {
 	w.endFirst(false)
-	for _, dir := range where(w.dirs(), w.cares) {
+	for _, dir := range where(w.matcher.dirs(), w.cares) {
 		if first, path, _ := w.readFirst(dir); first != nil {
 			os.Remove(path) // the next launch tries again
 		}

@@ -154,7 +154,7 @@ func (r *renames) catchUp() (version, error) {
 // version looks at the file first, so that a rename on this node that brought it is heard of.
 func (w *watcher) version() (version, error) {
 	var present stamp
-	if path := w.fixedName(); w.cares(w.restart[0].dir) {
+	if path := w.matcher.fixedName(); w.cares(w.matcher.restart[0].dir) {
 		refresh(path)
 		if info, err := os.Lstat(path); err == nil && info.IsDir() {
 			return version{}, errcode.New(errcode.Invalid, "%s is a directory, which no rename can replace in one step; %s", path, useLabels)

@@ -20,14 +20,14 @@ type inspection struct {
 
 // inspect lists a set anew, since only now are its names and sizes final. With ended, the program has exited with 0.
 func (w *watcher) inspect(key string, ended bool) (r report, err error) {
-	if w.naming == byRename {
+	if w.matcher.naming == byRename {
 		key = ""
 	}
 	inSet := func(path string) bool {
-		n, _ := w.parse(path)
+		n, _ := w.matcher.parse(path)
 		return n.whole && !n.marker && n.key == key
 	}
-	all := openForWriting(w.processes(), w.leadingDirs(), w.isRestart)
+	all := openForWriting(w.processes(), w.leadingDirs(), w.matcher.isRestart)
 	if open, doubt := where(all, inSet), w.overlaps.doubt(key, all); len(open) > 0 {
 		return report{Against: slices.Min(open) + " is still open"}, nil
 	} else if doubt != "" && !ended {
@@ -46,8 +46,8 @@ func (w *watcher) inspect(key string, ended bool) (r report, err error) {
 
 // leadingDirs returns the fixed directories, and the links in them that lead to sets, such as a rank's directory in memory.
 func (w *watcher) leadingDirs() []string {
-	dirs := w.dirs()
-	for _, p := range w.restart {
+	dirs := w.matcher.dirs()
+	for _, p := range w.matcher.restart {
 		if len(p.elements) == 1 {
 			continue
 		}
@@ -75,7 +75,7 @@ func (w *watcher) examineAll(key string) (files []slice, err error) {
 
 // examine describes a file of a set. A link to a file counts as that file, and any other as a link.
 func (w *watcher) examine(path string) (s slice, err error) {
-	n, _ := w.parse(path)
+	n, _ := w.matcher.parse(path)
 	f, info, err := open(path)
 	if err == nil {
 		if f.Close(); info.Mode().IsRegular() {
@@ -96,7 +96,7 @@ func (w *watcher) examine(path string) (s slice, err error) {
 	if !filepath.IsAbs(target) {
 		target = filepath.Join(filepath.Dir(path), target)
 	}
-	if !n.inside && !w.isInSet(target, n.key) {
+	if !n.inside && !w.matcher.isInSet(target, n.key) {
 		return s, errcode.New(errcode.Invalid, "%s is a link to the directory %s, whose files would not be saved; "+
 			"watch those directories, with {step} or {time} in their name", path, s.Text)
 	}

@@ -68,9 +68,9 @@ func (s *Session) settleDoubt(ctx context.Context, d doubt) error {
 // inTheWay returns what stands where the files of an earlier set, which were saved beside the last, are to be put back.
 func (w *watcher) inTheWay(dir, key string, missing []slice) (stale []string) {
 	for _, s := range missing {
-		if n, _ := w.parse(s.Path); n.key >= key || w.dirOf(s.Path) != dir {
+		if n, _ := w.matcher.parse(s.Path); n.key >= key || w.matcher.dirOf(s.Path) != dir {
 			continue
-		} else if link, linked := w.linkAbove(s.Path, true); linked {
+		} else if link, linked := w.matcher.linkAbove(s.Path, true); linked {
 			stale = append(stale, link)
 		} else if _, err := os.Lstat(s.Path); err == nil {
 			stale = append(stale, s.Path)

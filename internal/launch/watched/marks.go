@@ -45,10 +45,10 @@ func (m mark) describes(path string) bool {
 // ownOutputs returns the sizes of the outputs in this node's care.
 func (w *watcher) ownOutputs() (sizes map[string]int64, err error) {
 	sizes = map[string]int64{}
-	for _, p := range w.output {
+	for _, p := range w.matcher.output {
 		if w.cares(p.dir) {
 			err = cmp.Or(err, walk(p.dir, func(path string, e fs.DirEntry) bool {
-				if !e.IsDir() && w.isOutput(path) {
+				if !e.IsDir() && w.matcher.isOutput(path) {
 					refresh(path)
 					sizes[path] = stampOf(path).Bytes
 				}
@@ -62,11 +62,11 @@ func (w *watcher) ownOutputs() (sizes map[string]int64, err error) {
 // syncOutputs syncs those that this node's processes have open, and the others in its care. The kernel drops
 // what it could not write and says so only once, so after a failure the launch must not go on.
 func (w *watcher) syncOutputs() error {
-	if len(w.output) == 0 {
+	if len(w.matcher.output) == 0 {
 		return nil
 	}
 	own, err := w.ownOutputs()
-	for _, path := range sorted(slices.AppendSeq(openForWriting(w.processes(), w.dirs(), w.isOutput), maps.Keys(own))) {
+	for _, path := range sorted(slices.AppendSeq(openForWriting(w.processes(), w.matcher.dirs(), w.matcher.isOutput), maps.Keys(own))) {
 		if err := vfs.Sync(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("some of an output may be lost, so the job must go back to its checkpoint: %w", err)
 		}
@@ -113,7 +113,7 @@ func (w *watcher) rewind(marks map[string]mark, covered func(path string) bool) 
 	present, err := w.ownOutputs()
 	for _, path := range sorted(slices.AppendSeq(slices.Collect(maps.Keys(present)), maps.Keys(marks))) {
 		m, known := marks[path]
-		if err != nil || !w.isOutput(path) || !known && !covered(path) {
+		if err != nil || !w.matcher.isOutput(path) || !known && !covered(path) {
 			continue
 		} else if !known {
 			m.Bytes = client.NoOutput

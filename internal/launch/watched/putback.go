@@ -21,7 +21,7 @@ import (
 
 // fetch restores this node's part of the checkpoint, and compares it with the directories.
 func (w *watcher) fetch() (r report, err error) {
-	r.Sees = where(w.dirs(), func(dir string) bool { return stampOf(w.sign(dir)) != stamp{} })
+	r.Sees = where(w.matcher.dirs(), func(dir string) bool { return stampOf(w.sign(dir)) != stamp{} })
 	for err = client.ErrLost; errors.Is(err, client.ErrLost); { // each time, one more checkpoint is ruled out
 		w.saved, err = w.restore()
 	}
@@ -33,14 +33,14 @@ func (w *watcher) fetch() (r report, err error) {
 	entries, err := w.k.SavedEntries()
 	if err != nil {
 		return r, err
-	} else if err := cmp.Or(w.saved.fit(entries), w.saved.withoutPointers(), w.checkNames(w.saved)); err != nil {
+	} else if err := cmp.Or(w.saved.fit(entries), w.saved.withoutPointers(), w.matcher.checkNames(w.saved)); err != nil {
 		return r, err
 	}
 	r.Saved = w.saved
 	same := make([]bool, len(w.saved.Slices))
 	err = w.eachSaved(func(i int, s slice, restored string) error {
 		// Such a link is moved aside, whatever it leads to.
-		if _, linked := w.linkAbove(s.Path, true); linked {
+		if _, linked := w.matcher.linkAbove(s.Path, true); linked {
 			return nil
 		}
 		if s.isLink() {
@@ -110,18 +110,18 @@ func (w *watcher) dropRestored() error {
 // awaitLeavers ends what is left of earlier launches on this node, and returns once no process here can write to the program's files.
 // A rank that was killed keeps its files for as long as a disk holds it, so it is given the time that a node is.
 func (w *watcher) awaitLeavers() error {
-	wanted := func(path string) bool { return w.isRestart(path) || w.isOutput(path) }
+	wanted := func(path string) bool { return w.matcher.isRestart(path) || w.matcher.isOutput(path) }
 	w.endLeftovers()
 	began := time.Now()
 	for excused := began; ; time.Sleep(max(leaversEvery, time.Since(began)/4)) {
 		leavers := processesOf(w.ownLaunches())
-		if held := openForWriting(leavers, w.dirs(), wanted); len(held) > 0 {
+		if held := openForWriting(leavers, w.matcher.dirs(), wanted); len(held) > 0 {
 			if excused = time.Now(); time.Since(began) > max(w.NodeWait, leavingWait) {
 				return errcode.New(errcode.Timeout, "a process of an earlier launch still has %s open for writing; end it, or look at this node's disks", held[0])
 			}
 			continue
 		}
-		open := openForWriting(ownProcesses(), w.dirs(), wanted)
+		open := openForWriting(ownProcesses(), w.matcher.dirs(), wanted)
 		if len(open) == 0 {
 			return nil
 		} else if time.Since(excused) > leavingWait {
@@ -137,7 +137,7 @@ func (w *watcher) prepare(o order) (r report, err error) {
 		return r, err
 	}
 	w.shared = o.Shared
-	w.lister = &lister{matcher: w.matcher, node: w.Rank, own: where(w.dirs(), w.cares)}
+	w.lister = &lister{matcher: w.matcher, node: w.Rank, own: where(w.matcher.dirs(), w.cares)}
 	marks, covered := map[string]mark{}, func(string) bool { return true }
 	if w.saved != nil {
 		// A checkpoint that was saved without some --output cannot tell how long its files were.
@@ -147,7 +147,7 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	stale := map[string][]string{}
 	for _, dir := range w.lister.own {
 		if w.saved != nil {
-			key := w.naming.key(w.saved.Label)
+			key := w.matcher.naming.key(w.saved.Label)
 			stale[dir], err = w.staleSince(dir, key, o.Paths)
 			stale[dir] = append(stale[dir], w.inTheWay(dir, key, o.Slices)...)
 		} else {
@@ -167,7 +167,7 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	r.Notes = append(r.Notes, moved...)
 	for _, s := range o.Slices {
 		if err = cmp.Or(err, w.checkCurrent()); err == nil {
-			err = w.inUnlocked(s.Path, func(root *os.Root, name string) error {
+			err = w.matcher.inUnlocked(s.Path, func(root *os.Root, name string) error {
 				return cmp.Or(root.MkdirAll(filepath.Dir(name), private), root.WriteFile(w.unfinished(name), nil, 0o600))
 			})
 		}
@@ -178,14 +178,14 @@ func (w *watcher) prepare(o order) (r report, err error) {
 // survey visits the sets' files in dir and the directories that lead to them, and deletes what an earlier launch of this job left.
 func (w *watcher) survey(dir string, visit func(path string, n name, isDir bool) (enter bool)) (err error) {
 	return cmp.Or(walk(dir, func(path string, e fs.DirEntry) bool {
-		n, ok := w.parse(path)
+		n, ok := w.matcher.parse(path)
 		if w.Owner.ownsScratch(e.Name()) && e.Name() != filepath.Base(w.sign(dir)) {
 			if err = cmp.Or(err, w.checkCurrent()); err == nil {
 				err = os.Remove(path)
 			}
 		}
 		isDir := e.IsDir() || !n.whole && e.Type() == fs.ModeSymlink
-		return ok && w.restart[n.pattern].dir == dir && (isDir || n.whole) && visit(path, n, isDir) && isDir
+		return ok && w.matcher.restart[n.pattern].dir == dir && (isDir || n.whole) && visit(path, n, isDir) && isDir
 	}), err)
 }
 
@@ -211,7 +211,7 @@ func (w *watcher) fill(paths []string) error {
 		if _, wanted := slices.BinarySearch(paths, s.Path); !wanted {
 			return nil
 		}
-		return w.inTarget(s.Path, func(root *os.Root, name string) error {
+		return w.matcher.inTarget(s.Path, func(root *os.Root, name string) error {
 			f, err := root.OpenFile(w.unfinished(name), os.O_WRONLY, 0)
 			if err != nil {
 				return err
@@ -223,7 +223,7 @@ func (w *watcher) fill(paths []string) error {
 
 // publish syncs nothing: every launch compares the files with the checkpoint again.
 func (w *watcher) publish(s slice) error {
-	return w.inUnlocked(s.Path, func(root *os.Root, name string) error {
+	return w.matcher.inUnlocked(s.Path, func(root *os.Root, name string) error {
 		at := w.unfinished(name)
 		if s.isLink() {
 			target, err := root.ReadFile(at)

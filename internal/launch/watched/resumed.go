@@ -69,7 +69,7 @@ func (s *Session) askForReaders(ctx context.Context) error {
 }
 
 // onlyRead reports whether a program can have no other reason to open a restored file. One that starts over may write any other name again in place.
-func (w *watcher) onlyRead() bool { return w.naming == byRename }
+func (w *watcher) onlyRead() bool { return w.matcher.naming == byRename }
 
 func (w *watcher) readings() uint32 {
 	if w.onlyRead() {

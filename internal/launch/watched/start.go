@@ -94,9 +94,9 @@ func (w *watcher) laterRecord(path, key string) (offset int64, label string, err
 		return 0, "", fmt.Errorf("read an output: %w", err)
 	}
 	defer f.Close()
-	key = cmp.Or(key, w.naming.key("0"))
-	offset, err = w.output[w.outputOf(path)].scan(f, 0, func(_ int64, text, _ string) bool {
-		if found := w.naming.key(text); found > key || len(found) != len(key) {
+	key = cmp.Or(key, w.matcher.naming.key("0"))
+	offset, err = w.matcher.output[w.matcher.outputOf(path)].scan(f, 0, func(_ int64, text, _ string) bool {
+		if found := w.matcher.naming.key(text); found > key || len(found) != len(key) {
 			label = text
 		}
 		return label == ""

@@ -23,11 +23,11 @@ func watcherOf(t *testing.T, p Patterns) *watcher {
 func TestForgedNamesAreRefused(t *testing.T) {
 	w := watcherOf(t, Patterns{Restart: []string{"r.{step}"}, Output: []string{"out={step}"}})
 	link := slice{Path: "r.1/l", Mode: fs.ModeSymlink}
-	require.NoError(t, w.checkNames(&record{Slices: []slice{link, {Path: "r.1/f"}}, Marks: map[string]mark{"out": {}}}))
+	require.NoError(t, w.matcher.checkNames(&record{Slices: []slice{link, {Path: "r.1/f"}}, Marks: map[string]mark{"out": {}}}))
 	for _, path := range []string{"r.1/l/f", "r.1/l/../f", "r.1/../../f", "/r.1/f", "r.1/"} {
-		require.Error(t, w.checkNames(&record{Slices: []slice{link, {Path: path}}}), path)
+		require.Error(t, w.matcher.checkNames(&record{Slices: []slice{link, {Path: path}}}), path)
 	}
-	require.Error(t, w.checkNames(&record{Marks: map[string]mark{"r.1/l/../../out": {}}}))
+	require.Error(t, w.matcher.checkNames(&record{Marks: map[string]mark{"r.1/l/../../out": {}}}))
 }
 
 func TestARestoreFollowsOnlyLinksThatLeadToSets(t *testing.T) {
@@ -37,9 +37,9 @@ func TestARestoreFollowsOnlyLinksThatLeadToSets(t *testing.T) {
 	require.NoError(t, os.Symlink(outside, "rank0/r.2"))
 	w := watcherOf(t, Patterns{Restart: []string{"rank{rank}/r.{step}"}})
 	write := func(root *os.Root, name string) error { return root.WriteFile(name, nil, 0o600) }
-	require.NoError(t, w.inTarget("rank0/r.1", write))
+	require.NoError(t, w.matcher.inTarget("rank0/r.1", write))
 	require.FileExists(t, filepath.Join(disk, "r.1"))
-	require.Error(t, w.inTarget("rank0/r.2/f", write))
+	require.Error(t, w.matcher.inTarget("rank0/r.2/f", write))
 	require.NoFileExists(t, filepath.Join(outside, "f"))
 }
 

@@ -20,7 +20,7 @@ import (
 // watcher carries out a Session's orders on one node.
 type watcher struct {
 	greeting
-	matcher
+	matcher   matcher
 	k         keeper
 	connect   func(client.Options) (keeper, error)
 	processes func() []string // the program's on this node, as directories in /proc
@@ -143,8 +143,8 @@ func (w *watcher) close() {
 func (w *watcher) lookAround() (r report, err error) {
 	began := time.Now()
 	err = w.lister.list()
-	if w.naming == byRename {
-		if now := stampOf(w.fixedName()); now != w.present {
+	if w.matcher.naming == byRename {
+		if now := stampOf(w.matcher.fixedName()); now != w.present {
 			w.present, w.lister.changed = now, began
 		}
 	} else {
@@ -219,12 +219,12 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	}
 	l := w.lister
 	l.start, l.strays, l.changed = floor, map[string]bool{}, time.Now()
-	if w.naming != byRename {
+	if w.matcher.naming != byRename {
 		l.sequence = sequence{highest: map[part]string{}, witnesses: map[string]witness{}}
 		if err = l.release(floor); err == nil && w.Done == "" {
 			w.overlaps, err = hearOverlaps(w.matcher, floor, w.cares)
 		}
-	} else if w.renames, err = hearRenames(w.fixedName(), w.news); err == nil {
+	} else if w.renames, err = hearRenames(w.matcher.fixedName(), w.news); err == nil {
 		r.Version, err = w.version()
 	}
 	if err == nil && len(l.own) > 0 {
@@ -234,7 +234,7 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 }
 
 func (w *watcher) list() (r report, err error) {
-	if w.naming == byRename {
+	if w.matcher.naming == byRename {
 		r.Version, err = w.version()
 		return r, err
 	}
@@ -244,7 +244,7 @@ func (w *watcher) list() (r report, err error) {
 
 // release forgets what concerns the sets before the one that was saved.
 func (w *watcher) release(floor string, superseded []string) (r report, err error) {
-	if w.lister.strays = nil; w.naming == byRename {
+	if w.lister.strays = nil; w.matcher.naming == byRename {
 		return r, nil
 	}
 	maps.DeleteFunc(w.verdicts, func(key string, _ verdict) bool { return key <= floor })
@@ -270,13 +270,13 @@ func (w *watcher) begin(g greeting) (err error) {
 	if w.matcher, err = g.compile(); err != nil {
 		return err
 	}
-	for _, p := range w.restart {
+	for _, p := range w.matcher.restart {
 		p.dir, _ = filepath.Abs(p.dir)
 		if n, _ := p.match(w.Store); n.whole || n.label != "" {
 			return errcode.New(errcode.Invalid, "--watch %q matches the store %s; narrow the pattern", p.text, w.Store)
 		}
 	}
-	for _, dir := range w.dirs() {
+	for _, dir := range w.matcher.dirs() {
 		if err = errors.Join(err, os.MkdirAll(dir, private)); w.Rank == 0 && err == nil {
 			err = os.WriteFile(w.sign(dir), nil, 0o600)
 		}
