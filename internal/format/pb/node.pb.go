@@ -1180,6 +1180,7 @@ type Skip struct {
 	Detail        string        `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"` // a sentence for people, with the next step
 	Node          string        `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	Shortage      Skip_Shortage `protobuf:"varint,10,opt,name=shortage,proto3,enum=kedge.Skip_Shortage" json:"shortage,omitempty"` // what dropping older copies could free
+	Pin           bool          `protobuf:"varint,11,opt,name=pin,proto3" json:"pin,omitempty"`                                    // the call asked for one, and detail says so
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1241,13 @@ func (x *Skip) GetShortage() Skip_Shortage {
 		return x.Shortage
 	}
 	return Skip_NONE
+}
+
+func (x *Skip) GetPin() bool {
+	if x != nil {
+		return x.Pin
+	}
+	return false
 }
 
 // A round is one choice of checkpoint. A rank is in round
@@ -2727,13 +2735,14 @@ const file_node_proto_rawDesc = "" +
 	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x12\n" +
 	"\x04hold\x18\x0e \x01(\tR\x04hold\x12\x19\n" +
 	"\bhold_seq\x18\x0f \x01(\x04R\aholdSeq\x12\x1a\n" +
-	"\bstranded\x18\x10 \x01(\bR\bstranded\"\xa6\x01\n" +
+	"\bstranded\x18\x10 \x01(\bR\bstranded\"\xb8\x01\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x120\n" +
 	"\bshortage\x18\n" +
-	" \x01(\x0e2\x14.kedge.Skip.ShortageR\bshortage\"*\n" +
+	" \x01(\x0e2\x14.kedge.Skip.ShortageR\bshortage\x12\x10\n" +
+	"\x03pin\x18\v \x01(\bR\x03pin\"*\n" +
 	"\bShortage\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +

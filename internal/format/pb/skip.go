@@ -2,7 +2,6 @@ package pb
 
 import (
 	"slices"
-	"strings"
 )
 
 // PinMissed starts the reason for the skip of a call with KEDGE_PIN. The next checkpoint
@@ -11,10 +10,10 @@ const PinMissed = "a pin was missed: "
 
 // Of returns the skip as it is told of a call that asked for a pin, or did not.
 func (s *Skip) Of(pin bool) *Skip {
-	if s == nil || !pin || strings.HasPrefix(s.Detail, PinMissed) {
+	if s == nil || !pin || s.Pin {
 		return s
 	}
-	return &Skip{Cause: s.Cause, Detail: PinMissed + s.Detail, Node: s.Node, Shortage: s.Shortage}
+	return &Skip{Cause: s.Cause, Detail: PinMissed + s.Detail, Node: s.Node, Shortage: s.Shortage, Pin: true}
 }
 
 // ForWantOfRoom reports whether the call found no buffer, no room or no partner in time.

@@ -166,7 +166,7 @@ func (a *Attempt) add(p Piece) {
 	switch {
 	case a.skip != nil:
 	case p.Skip != nil:
-		a.skip = &pb.Skip{Cause: p.Skip.Cause, Detail: p.Skip.Detail, Node: p.Node.Name(), Shortage: p.Skip.Shortage}
+		a.skip = &pb.Skip{Cause: p.Skip.Cause, Detail: p.Skip.Detail, Node: p.Node.Name(), Shortage: p.Skip.Shortage, Pin: p.Skip.Pin}
 	case p.Step != a.step:
 		a.skip = &pb.Skip{Cause: "step", Node: p.Node.Name(), Detail: fmt.Sprintf(
 			"ranks disagree on the step of checkpoint call %d: ranks %s on %s passed %d, and ranks %s on %s passed %d; every rank must make the same calls",
