@@ -3,6 +3,7 @@ package tree
 
 import (
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -12,13 +13,32 @@ import (
 
 const root = "../.."
 
+const leader = "internal/control/coordinator/"
+
+// leaderLayers are the leader's packages, each of which may import only those before it.
+var leaderLayers = strings.Fields("term fleet roles copies witness runs tasks inspect storework attempts restores collect repair storelog orders status commands")
+
+func TestEachOfTheLeadersPackagesHasALayer(t *testing.T) {
+	files, err := filepath.Glob(filepath.Join(root, leader, "*/*.go"))
+	require.NoError(t, err)
+	require.NotEmpty(t, files)
+	for _, file := range files {
+		require.Contains(t, leaderLayers, filepath.Base(filepath.Dir(file)))
+	}
+}
+
 // Each rule holds for imports at any depth. Tests may import what they like.
 func TestImportsFollowTheLayers(t *testing.T) {
-	rules := []struct{ packages, banned, reason string }{
+	type rule struct{ packages, banned, reason string }
+	rules := []rule{
 		{`^(client|reader|examples|internal/(base|control|format|launch|node|ops|store))\b`, `^internal/lab/`, "the product must not depend on its laboratory"},
 		{`^(reader|internal/format)\b`, `^internal/(node|control)/`, "reading a checkpoint must need no running service"},
 		{`^internal/(node|control)\b`, `^internal/ops/`, "an agent must not depend on the commands that operate it"},
 		{`^internal/base\b`, `^(client|reader|internal/(control|format|launch|node|ops|store))\b`, "all else is built on base"},
+		{`^internal/control/catalog\b`, `^internal/control/`, "the catalog must be the same on every voter"},
+	}
+	for i, name := range leaderLayers[:len(leaderLayers)-1] {
+		rules = append(rules, rule{"^" + leader + name + "$", "^" + leader + "(" + strings.Join(leaderLayers[i+1:], "|") + ")$", "that is a higher layer of the leader"})
 	}
 	list := exec.Command("go", "list", "-f", `{{.Module.Path}} {{.ImportPath}} {{join .Deps " "}}`, "./...")
 	list.Dir = root
