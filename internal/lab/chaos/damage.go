@@ -110,7 +110,7 @@ func flip(file *os.File, offset int64, bit int) error {
 }
 
 // spoil damages every bundle on the disks of nodes, or in the store.
-func (r *runner) spoil(d damage, nodes ...int) {
+func spoil(r *runner, d damage, nodes ...int) {
 	r.note(history.Corrupt, d.name, nodes...)
 	for _, node := range nodes {
 		r.must(d.spoil(r, bundleFiles(r.dirOf(node))))
@@ -118,7 +118,7 @@ func (r *runner) spoil(d damage, nodes ...int) {
 }
 
 // spoilRecords damages all else that Kedge keeps on the disks of nodes.
-func (r *runner) spoilRecords(d damage, nodes ...int) {
+func spoilRecords(r *runner, d damage, nodes ...int) {
 	r.note(history.Corrupt, d.name+" records", nodes...)
 	for _, node := range nodes {
 		r.must(d.spoil(r, slices.DeleteFunc(slices.Sorted(maps.Keys(files(r.disk(node)))), isBundle)))
@@ -127,7 +127,7 @@ func (r *runner) spoilRecords(d damage, nodes ...int) {
 
 // spoilMemory flips bits all over the buffers of agents. The job must be stopped,
 // since no service can know of a change to a snapshot that is not yet hashed.
-func (r *runner) spoilMemory(nodes ...int) {
+func spoilMemory(r *runner, nodes ...int) {
 	r.note(history.Corrupt, "memory", nodes...)
 	for _, node := range nodes {
 		descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", r.cluster.Pid(node)))
@@ -147,7 +147,7 @@ func (r *runner) spoilMemory(nodes ...int) {
 }
 
 // copiesOf returns, for each bundle of a durable checkpoint, its files on the disks and in the store.
-func (r *runner) copiesOf(id uint64) (copies [][]string) {
+func copiesOf(r *runner, id uint64) (copies [][]string) {
 	st, err := store.Open(r.storeDir())
 	r.must(err)
 	defer st.Close()

@@ -46,7 +46,7 @@ func (r *runner) aNode() []int    { return []int{pick(r, r.nodes)} }
 func (r *runner) aRack() []int    { return pick(r, r.racks) }
 func (r *runner) allNodes() []int { return r.nodes }
 
-func (r *runner) twoRacks() []int {
+func twoRacks(r *runner) []int {
 	order := r.rand.Perm(len(r.racks))
 	return slices.Concat(r.racks[order[0]], r.racks[order[1]])
 }
@@ -65,24 +65,24 @@ func (r *runner) voters() (voters []int) {
 
 func (r *runner) leader() []int { return r.voters()[:1] }
 
-func (r *runner) leadersRack() []int {
+func leadersRack(r *runner) []int {
 	leader := r.leader()[0]
 	return r.racks[slices.IndexFunc(r.racks, func(rack []int) bool { return slices.Contains(rack, leader) })]
 }
 
-func (r *runner) majority() []int {
+func majority(r *runner) []int {
 	voters := r.voters()
 	r.rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	return voters[:len(voters)/2+1]
 }
 
-func (r *runner) isolate(nodes ...int) { r.cut(nodes, append(r.except(nodes), theStore)) }
+func isolate(r *runner, nodes ...int) { r.cut(nodes, append(r.except(nodes), theStore)) }
 
 // estrange leaves nodes the store, where they could do harm.
-func (r *runner) estrange(nodes ...int) { r.cut(nodes, r.except(nodes)) }
+func estrange(r *runner, nodes ...int) { r.cut(nodes, r.except(nodes)) }
 
 // oneWay drops, in one direction, either all packets or only new and old connections that one side made.
-func (r *runner) oneWay(nodes ...int) {
+func oneWay(r *runner, nodes ...int) {
 	from, to := nodes, r.except(nodes)
 	if r.rand.IntN(2) == 0 {
 		from, to = to, from
@@ -94,7 +94,7 @@ func (r *runner) oneWay(nodes ...int) {
 }
 
 // cutData stops chunks to and from nodes, which still hear the leader.
-func (r *runner) cutData(nodes ...int) {
+func cutData(r *runner, nodes ...int) {
 	selector := fmt.Sprint("ipproto tcp dport ", dataPort)
 	r.note(history.Cut, "chunks only", nodes...)
 	r.avoid(nodes)
@@ -102,7 +102,7 @@ func (r *runner) cutData(nodes ...int) {
 	r.drop(r.except(nodes), nodes, selector)
 }
 
-func (r *runner) cutFromStore(nodes ...int) {
+func cutFromStore(r *runner, nodes ...int) {
 	r.note(history.Cut, fmt.Sprint("from ", nodes), theStore)
 	r.drop(nodes, []int{theStore}, "")
 	r.drop([]int{theStore}, nodes, "")
@@ -127,32 +127,32 @@ var kinds = []kind{
 	{name: "wipe-node", owes: relaunches, aim: on((*runner).aNode, (*runner).wipe)},
 	{name: "kill-leader", owes: relaunches, aim: on((*runner).leader, (*runner).kill)},
 	{name: "freeze-leader", owes: relaunches, aim: on((*runner).leader, (*runner).freeze)},
-	{name: "cut-leader", owes: relaunches, aim: on((*runner).leader, (*runner).estrange)},
-	{name: "kill-voters", aim: on((*runner).majority, (*runner).kill)},
-	{name: "freeze-voters", aim: on((*runner).majority, (*runner).freeze)},
+	{name: "cut-leader", owes: relaunches, aim: on((*runner).leader, estrange)},
+	{name: "kill-voters", aim: on(majority, (*runner).kill)},
+	{name: "freeze-voters", aim: on(majority, (*runner).freeze)},
 	{name: "kill-rack", owes: relaunches, aim: on((*runner).aRack, (*runner).kill)},
 	{name: "wipe-rack", owes: relaunches, aim: on((*runner).aRack, (*runner).wipe)},
 	{name: "freeze-rack", owes: relaunches, aim: on((*runner).aRack, (*runner).freeze)},
-	{name: "cut-rack", owes: relaunches, aim: on((*runner).aRack, (*runner).isolate)},
-	{name: "cut-leaders-rack", owes: relaunches, aim: on((*runner).leadersRack, (*runner).estrange)},
+	{name: "cut-rack", owes: relaunches, aim: on((*runner).aRack, isolate)},
+	{name: "cut-leaders-rack", owes: relaunches, aim: on(leadersRack, estrange)},
 	{name: "old-disk-rack", aim: oldDisks((*runner).aRack)},
-	{name: "one-way", aim: on((*runner).aRack, (*runner).oneWay)},
-	{name: "one-way-leader", aim: on((*runner).leader, (*runner).oneWay)},
-	{name: "cut-data", owes: relaunches, aim: on((*runner).aRack, (*runner).cutData)},
-	{name: "kill-two-racks", aim: on((*runner).twoRacks, (*runner).kill)},
-	{name: "wipe-two-racks", aim: on((*runner).twoRacks, (*runner).wipe)},
-	{name: "cut-two-racks", aim: on((*runner).twoRacks, (*runner).estrange)},
+	{name: "one-way", aim: on((*runner).aRack, oneWay)},
+	{name: "one-way-leader", aim: on((*runner).leader, oneWay)},
+	{name: "cut-data", owes: relaunches, aim: on((*runner).aRack, cutData)},
+	{name: "kill-two-racks", aim: on(twoRacks, (*runner).kill)},
+	{name: "wipe-two-racks", aim: on(twoRacks, (*runner).wipe)},
+	{name: "cut-two-racks", aim: on(twoRacks, estrange)},
 	{name: "power-cut", aim: now(func(r *runner) { r.kill(r.nodes...); r.stopStore(history.Kill) })},
 	{name: "freeze-all", aim: on((*runner).allNodes, (*runner).freeze)},
 	{name: "wipe-all", aim: on((*runner).allNodes, (*runner).wipe)},
 	{name: "old-disk-all", aim: oldDisks((*runner).allNodes)},
 	{name: "kill-store", owes: goesOn, aim: now(func(r *runner) { r.stopStore(history.Kill) })},
 	{name: "freeze-store", owes: goesOn, aim: now(func(r *runner) { r.stopStore(history.Freeze) })},
-	{name: "cut-store", owes: goesOn, aim: on((*runner).leadersRack, (*runner).cutFromStore)},
+	{name: "cut-store", owes: goesOn, aim: on(leadersRack, cutFromStore)},
 	{name: "full-store", owes: goesOn, root: true, aim: now(func(r *runner) { r.fill(theStore) })},
 	{name: "full-disk", owes: goesOn, root: true, aim: on((*runner).aNode, (*runner).fill)},
 	{name: "full-disks", root: true, aim: on((*runner).allNodes, (*runner).fill)},
-	{name: "spoil-rack", owes: relaunches, aim: on((*runner).aRack, func(r *runner, nodes ...int) { r.spoil(pick(r, damages), nodes...) })},
+	{name: "spoil-rack", owes: relaunches, aim: on((*runner).aRack, func(r *runner, nodes ...int) { spoil(r, pick(r, damages), nodes...) })},
 }
 
 func kindNamed(name string) kind {
@@ -165,15 +165,15 @@ type phase struct {
 	reach func(r *runner)
 }
 
-func (r *runner) nextCall() {
+func nextCall(r *runner) {
 	called := r.job.now().called
 	r.until("a checkpoint call", 0, func(_ *job, h heard) bool { return h.called > called })
 }
 
 var phases = []phase{
-	{"snapshot", (*runner).nextCall},
+	{"snapshot", nextCall},
 	{"copy or commit", func(r *runner) {
-		r.nextCall()
+		nextCall(r)
 		r.sleep(r.upTo(40 * time.Millisecond))
 	}},
 	{"collection", func(r *runner) { r.saving() }},
@@ -189,7 +189,7 @@ var phases = []phase{
 }
 
 // episode strikes once, in a phase, and holds the service to what it owes during and after.
-func (r *runner) episode(k kind, p phase) {
+func episode(r *runner, k kind, p phase) {
 	strike := k.aim(r)
 	p.reach(r)
 	struck := r.record.Now()
@@ -233,26 +233,26 @@ func (r *runner) recovered() {
 }
 
 // soak strikes at random, often several times over, until Failures nodes have failed.
-func (r *runner) soak() {
+func soak(r *runner) {
 	possible := slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k.root && !privileged() })
 	// As in real life, most failures are of single nodes.
 	for _, name := range []string{"kill-node", "wipe-node", "kill-rack", "wipe-rack"} {
 		possible = append(possible, slices.Repeat([]kind{kindNamed(name)}, 6)...)
 	}
-	r.warmUp()
+	warmUp(r)
 	r.watch(time.Second, r.meddler)
 	for r.failures < r.Failures {
 		if r.rand.IntN(3) > 0 {
-			r.episode(pick(r, possible), pick(r, phases))
+			episode(r, pick(r, possible), pick(r, phases))
 		} else {
-			r.pileUp(possible)
+			pileUp(r, possible)
 		}
 	}
 	r.conclude()
 }
 
 // pileUp strikes two or three times before anything is healed, so that later blows land in elections, repairs and restores.
-func (r *runner) pileUp(possible []kind) {
+func pileUp(r *runner, possible []kind) {
 	var strikes []func()
 	for range 2 + r.rand.IntN(2) {
 		strikes = append(strikes, pick(r, possible).aim(r))
@@ -269,7 +269,7 @@ func (r *runner) pileUp(possible []kind) {
 	r.recovered()
 }
 
-func (r *runner) unpinAll() {
+func unpinAll(r *runner) {
 	status := r.awaitStatus("a list", func(s *pb.Status) string { return s.Waiting })
 	for _, k := range status.Checkpoints {
 		if k.Pinned {
@@ -305,7 +305,7 @@ func (r *runner) meddler(ctx context.Context) func() {
 }
 
 // warmUp starts the job and lets it make a checkpoint durable, so that there is always one to fall back on.
-func (r *runner) warmUp() {
+func warmUp(r *runner) {
 	r.relaunch()
 	r.until("a first durable checkpoint", 0, func(_ *job, h heard) bool { return h.durable.ID != 0 })
 	r.plant()

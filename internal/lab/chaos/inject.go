@@ -118,7 +118,7 @@ func (r *runner) wipe(nodes ...int) {
 	nodes = r.doom(history.Wipe, "empty disk", nodes)
 	r.must(r.cluster.Kill(names(nodes)...))
 	for _, node := range nodes {
-		r.findPlanted(r.disk(node))
+		findPlanted(r, r.disk(node))
 	}
 	r.must(r.cluster.Wipe(names(nodes)...))
 }
@@ -251,7 +251,7 @@ func (r *runner) reallocate(between func()) {
 func (r *runner) emptyDisks() {
 	r.note(history.Wipe, "other nodes", r.nodes...)
 	for _, node := range r.nodes {
-		r.findPlanted(r.disk(node))
+		findPlanted(r, r.disk(node))
 		r.must(tool("", "find", r.disk(node), "-mindepth", "1", "-delete"))
 	}
 }

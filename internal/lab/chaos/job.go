@@ -142,7 +142,7 @@ func (r *runner) launch(flags func(rank int) []string) *job {
 		usable = r.nodes
 	}
 	if r.reshards {
-		r.anyLayout()
+		anyLayout(r)
 	}
 	r.launches++
 	j := &job{run: fmt.Sprint("r", r.launches), killed: map[int]history.Time{}, changed: make(chan struct{})}
@@ -267,7 +267,7 @@ func (r *runner) steps(n int) heard {
 func (r *runner) conclude() {
 	last := r.steps(2).called + 1
 	if r.gridLayout != 0 {
-		r.readArrays() // each restore was judged cell by cell
+		readArrays(r) // each restore was judged cell by cell
 		return
 	}
 	var ranks sync.WaitGroup

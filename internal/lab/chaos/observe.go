@@ -19,7 +19,7 @@ import (
 )
 
 // sample records what the kernel says of each agent, and of the store.
-func (r *runner) sample(crashed map[int]bool) {
+func sample(r *runner, crashed map[int]bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, node := range r.nodes {
@@ -160,7 +160,7 @@ func (r *runner) plant() {
 }
 
 // findPlanted records whether the files planted under dir are as they were, and forgets them.
-func (r *runner) findPlanted(dir string) {
+func findPlanted(r *runner, dir string) {
 	for path := range r.planted {
 		if !strings.HasPrefix(path, dir+"/") {
 			continue
@@ -177,7 +177,7 @@ func (r *runner) findPlanted(dir string) {
 var crashLine = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: |SIG[A-Z]+: |unexpected fault address).*`)
 
 // scanLogs records each agent or store that panicked or raced.
-func (r *runner) scanLogs() error {
+func scanLogs(r *runner) error {
 	logs, err := filepath.Glob(r.cluster.LogPath("*"))
 	for _, path := range logs {
 		text, err := os.ReadFile(path)

@@ -12,11 +12,11 @@ import (
 )
 
 // withOutputs has each rank append its steps to an output. Ranks that are frozen, cut off or merely replaced live on beside their successors.
-func (r *runner) withOutputs() {
+func withOutputs(r *runner) {
 	r.outputs = filepath.Join(r.Dir, "outputs")
-	r.warmUp()
+	warmUp(r)
 	for i, name := range []string{"kill-rank", "freeze-node", "cut-rack", "kill-leader", "freeze-rack", "wipe-all"} {
-		r.episode(kindNamed(name), pick(r, phases))
+		episode(r, kindNamed(name), pick(r, phases))
 		phases[i%4].reach(r)
 		r.launch(nil)
 		r.recovered()

@@ -107,13 +107,13 @@ func (r *runner) play(ctx context.Context) (err error) {
 	r.up()
 	r.plant()
 	crashed := map[int]bool{}
-	r.watch(500*time.Millisecond, func(context.Context) func() { return func() { r.sample(crashed) } })
+	r.watch(500*time.Millisecond, func(context.Context) func() { return func() { sample(r, crashed) } })
 	if !r.unlisted {
 		r.watch(150*time.Millisecond, r.lister)
 	}
 	r.watch(250*time.Millisecond, r.onlooker)
 	r.script(r)
-	r.findPlanted("")
+	findPlanted(r, "")
 	return nil
 }
 
@@ -143,7 +143,7 @@ func (r *runner) allocation() local.Config {
 				node.Prefix = append(node.Prefix, "taskset", "--cpu-list", r.coresOf(node.Index).String())
 			}
 			if r.ownFiles {
-				node.Prefix = append(node.Prefix, r.withOwnFiles(node.Index)...)
+				node.Prefix = append(node.Prefix, withOwnFiles(r, node.Index)...)
 			}
 		},
 	}
@@ -178,7 +178,7 @@ func (r *runner) finish(failed bool) (err error) {
 	for _, j := range r.jobs {
 		j.kill(r.record, func(int) bool { return true })
 	}
-	err = r.scanLogs()
+	err = scanLogs(r)
 	if failed && r.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(r.ctx, 3*time.Second)
 		defer cancel()

@@ -66,9 +66,9 @@ func scenarios() []scenario {
 	all := slices.Concat(smoothScenarios(), lastingScenarios(), disklessScenarios())
 	for _, k := range kinds {
 		all = append(all, scenario{name: k.name, root: k.root, script: func(r *runner) {
-			r.warmUp()
+			warmUp(r)
 			for _, p := range phases {
-				r.episode(k, p)
+				episode(r, k, p)
 			}
 			r.conclude()
 		}})
@@ -86,82 +86,82 @@ func scenarios() []scenario {
 		scenario{name: "diskless", script: few, diskless: true, memory: 192 << 20},
 		scenario{name: "large-shards", script: few, ranks: 6, bytes: 4 << 20, pace: 400 * time.Millisecond, memory: 128 << 20, diskCap: 200 << 20},
 		// A rank copies the first 16 MiB of a shard while the rest is verified, and one shard here has 22.
-		scenario{name: "streamed-restores", script: (*runner).streamedRestores, layout: []int{1, 1, 1}, ranks: 3, bytes: 8 << 20, pace: 500 * time.Millisecond, memory: 160 << 20, diskCap: 220 << 20},
+		scenario{name: "streamed-restores", script: streamedRestores, layout: []int{1, 1, 1}, ranks: 3, bytes: 8 << 20, pace: 500 * time.Millisecond, memory: 160 << 20, diskCap: 220 << 20},
 		scenario{name: "plain-store", script: tour("kill-leader", "wipe-rack", "wipe-all", "freeze-leader"), plainStore: true},
-		scenario{name: "one-rack", script: (*runner).oneRack, layout: []int{3}},
-		scenario{name: "each-rack", script: (*runner).eachRack, flags: noDrains},
-		scenario{name: "unsent", script: (*runner).unsent, layout: []int{1, 1, 1}, ranks: 3, bytes: 64 << 10},
-		scenario{name: "unsent-racks", script: (*runner).unsent, flags: noDrains},
-		scenario{name: "unsynced", script: (*runner).unsynced, flags: noDrains, root: true},
-		scenario{name: "repair", script: (*runner).repair, flags: noDrains, layout: []int{1, 2, 1, 2}},
-		scenario{name: "five-restores", script: (*runner).fiveRestores},
-		scenario{name: "rival-runs", script: (*runner).rivalRuns},
-		scenario{name: "outputs", script: (*runner).withOutputs},
-		scenario{name: "wrong-step", script: (*runner).wrongStep},
-		scenario{name: "full-memory", script: (*runner).fullMemory, memory: 16 << 20},
-		scenario{name: "full-cap", script: (*runner).fullCap, flags: noDrains, diskCap: 48 << 20},
+		scenario{name: "one-rack", script: oneRack, layout: []int{3}},
+		scenario{name: "each-rack", script: eachRack, flags: noDrains},
+		scenario{name: "unsent", script: unsent, layout: []int{1, 1, 1}, ranks: 3, bytes: 64 << 10},
+		scenario{name: "unsent-racks", script: unsent, flags: noDrains},
+		scenario{name: "unsynced", script: unsynced, flags: noDrains, root: true},
+		scenario{name: "repair", script: repair, flags: noDrains, layout: []int{1, 2, 1, 2}},
+		scenario{name: "five-restores", script: fiveRestores},
+		scenario{name: "rival-runs", script: rivalRuns},
+		scenario{name: "outputs", script: withOutputs},
+		scenario{name: "wrong-step", script: wrongStep},
+		scenario{name: "full-memory", script: fullMemory, memory: 16 << 20},
+		scenario{name: "full-cap", script: fullCap, flags: noDrains, diskCap: 48 << 20},
 		scenario{name: "tight-memory", script: few, layout: []int{1, 1, 1, 1}, ranks: 8, bytes: 1 << 20, memory: 10 << 20},
-		scenario{name: "damage-log", script: (*runner).damageLog},
-		scenario{name: "damage", script: (*runner).damageTiers},
-		scenario{name: "damage-all", script: (*runner).damageAll},
-		scenario{name: "purge", script: (*runner).purge, unlisted: true},
-		scenario{name: "torn-writes", script: (*runner).tornWrites},
+		scenario{name: "damage-log", script: damageLog},
+		scenario{name: "damage", script: damageTiers},
+		scenario{name: "damage-all", script: damageAll},
+		scenario{name: "purge", script: purge, unlisted: true},
+		scenario{name: "torn-writes", script: tornWrites},
 		// Its last save must not drain in the moment before the power cut.
-		scenario{name: "passed-over", script: (*runner).passedOver, layout: []int{1, 1, 1, 1, 1, 1, 1}, ranks: 1,
+		scenario{name: "passed-over", script: passedOver, layout: []int{1, 1, 1, 1, 1, 1, 1}, ranks: 1,
 			flags: []string{"--drain-rate", "1MB/s"}},
-		scenario{name: "missing-copies", script: (*runner).missingCopies, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},
-		scenario{name: "operator", script: (*runner).operate},
-		scenario{name: "recover", script: (*runner).recoverMinority, layout: []int{1, 1, 2, 2}},
-		scenario{name: "allocations", script: (*runner).allocations},
-		scenario{name: "unrestored", script: (*runner).unrestored},
-		scenario{name: "old-log", script: (*runner).oldLog, plainStore: true},
-		scenario{name: "old-data", script: (*runner).oldData, plainStore: true},
-		scenario{name: "fork", script: (*runner).fork, plainStore: true},
-		scenario{name: "added-nodes", script: (*runner).addedNodes, root: true, layout: []int{2, 2, 1}, ranks: 2, flags: []string{"--restore-wait", "20s"}},
-		scenario{name: "late-file", script: (*runner).lateFile, plainStore: true},
-		scenario{name: "pins", script: (*runner).pins, flags: slowDrains},
-		scenario{name: "stranded-pins", script: (*runner).strandedPins, flags: slowDrains},
-		scenario{name: "exit-status", script: (*runner).exitStatus, plainStore: true, layout: []int{1, 1, 1, 1, 1}, ranks: 2},
-		scenario{name: "hung-disk", script: (*runner).hungDisk, root: true},
-		scenario{name: "slow-disk", script: backToBack((*runner).slowDisk), root: true, defaultCaps: true},
-		scenario{name: "slow-partner", script: backToBack((*runner).slowLink), defaultCaps: true},
-		scenario{name: "slow-leader", script: backToBack((*runner).slowLeader), defaultCaps: true, longOutage: 40 * time.Second},
-		scenario{name: "slow-disk-and-partner", script: backToBack((*runner).slowDisk, (*runner).slowLink), root: true, defaultCaps: true},
-		scenario{name: "no-agents", script: (*runner).noAgents, plainStore: true},
+		scenario{name: "missing-copies", script: missingCopies, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},
+		scenario{name: "operator", script: operate},
+		scenario{name: "recover", script: recoverMinority, layout: []int{1, 1, 2, 2}},
+		scenario{name: "allocations", script: allocations},
+		scenario{name: "unrestored", script: unrestored},
+		scenario{name: "old-log", script: oldLog, plainStore: true},
+		scenario{name: "old-data", script: oldData, plainStore: true},
+		scenario{name: "fork", script: fork, plainStore: true},
+		scenario{name: "added-nodes", script: addedNodes, root: true, layout: []int{2, 2, 1}, ranks: 2, flags: []string{"--restore-wait", "20s"}},
+		scenario{name: "late-file", script: lateFile, plainStore: true},
+		scenario{name: "pins", script: pins, flags: slowDrains},
+		scenario{name: "stranded-pins", script: strandedPins, flags: slowDrains},
+		scenario{name: "exit-status", script: exitStatus, plainStore: true, layout: []int{1, 1, 1, 1, 1}, ranks: 2},
+		scenario{name: "hung-disk", script: hungDisk, root: true},
+		scenario{name: "slow-disk", script: backToBack(slowDisk), root: true, defaultCaps: true},
+		scenario{name: "slow-partner", script: backToBack(slowLink), defaultCaps: true},
+		scenario{name: "slow-leader", script: backToBack(slowLeader), defaultCaps: true, longOutage: 40 * time.Second},
+		scenario{name: "slow-disk-and-partner", script: backToBack(slowDisk, slowLink), root: true, defaultCaps: true},
+		scenario{name: "no-agents", script: noAgents, plainStore: true},
 		scenario{name: "default-caps", script: few, defaultCaps: true},
 		// The largest shard is too big for an agent to keep twice by default, so replicas go straight to the disk.
-		scenario{name: "default-caps-large", script: (*runner).largeOnDefaults, defaultCaps: true, imageBytes: 1 << 30, plainStore: true,
+		scenario{name: "default-caps-large", script: largeOnDefaults, defaultCaps: true, imageBytes: 1 << 30, plainStore: true,
 			layout: []int{1, 1, 1}, ranks: 3, bytes: 20 << 20, pace: time.Second, longOutage: 3 * time.Second},
 		scenario{name: "plain-wire", script: tour(many...), flags: []string{"--wire", "plain"}},
 		scenario{name: "full-nodes", script: onFullNodes(many...), fullNodes: true, defaultCaps: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 2 << 20, pace: 500 * time.Millisecond, longOutage: 3 * time.Second},
 		scenario{name: "full-nodes-large", script: onFullNodes(many[:6]...), fullNodes: true, defaultCaps: true, imageBytes: 2 << 30,
 			layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 20 << 20, pace: 2 * time.Second, longOutage: 3 * time.Second},
-		scenario{name: "reshard", script: (*runner).reshard, reshards: true, longOutage: 3 * time.Second},
+		scenario{name: "reshard", script: reshard, reshards: true, longOutage: 3 * time.Second},
 		scenario{name: "by-value", script: tour("kill-agent", "kill-rank", "freeze-agent", "wipe-rack", "spoil-rack", "kill-leader"), byValue: true, longOutage: 3 * time.Second},
-		scenario{name: "by-value-reshard", script: (*runner).reshard, byValue: true, reshards: true, longOutage: 3 * time.Second},
+		scenario{name: "by-value-reshard", script: reshard, byValue: true, reshards: true, longOutage: 3 * time.Second},
 		scenario{name: "thinning-steps", script: thinning(bySteps), flags: []string{"--keep-durable", "2,10steps:6"}, gridLayout: 1, longOutage: 3 * time.Second},
 		scenario{name: "thinning-time", script: thinning(byTime), flags: []string{"--keep-durable", "2,3s:6"}, gridLayout: 1, longOutage: 3 * time.Second},
-		scenario{name: "blow-ups", script: (*runner).blowUps, gridLayout: 1},
-		scenario{name: "watch", script: func(r *runner) { r.watched(keeps) }, ownFiles: true},
-		scenario{name: "watch-prunes", script: func(r *runner) { r.watched(marks) }, ownFiles: true},
-		scenario{name: "watch-deletes", script: func(r *runner) { r.watched(deletes) }, ownFiles: true},
-		scenario{name: "watch-directories", script: func(r *runner) { r.watched(nests) }, ownFiles: true},
+		scenario{name: "blow-ups", script: blowUps, gridLayout: 1},
+		scenario{name: "watch", script: func(r *runner) { watched(r, keeps) }, ownFiles: true},
+		scenario{name: "watch-prunes", script: func(r *runner) { watched(r, marks) }, ownFiles: true},
+		scenario{name: "watch-deletes", script: func(r *runner) { watched(r, deletes) }, ownFiles: true},
+		scenario{name: "watch-directories", script: func(r *runner) { watched(r, nests) }, ownFiles: true},
 		scenario{name: "strangers", script: (*runner).strangers, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},
-		scenario{name: "soak", script: (*runner).soak, layout: []int{3, 3, 3, 3}, ranks: 12, bytes: 800 << 10, longOutage: 10 * time.Second, long: true},
+		scenario{name: "soak", script: soak, layout: []int{3, 3, 3, 3}, ranks: 12, bytes: 800 << 10, longOutage: 10 * time.Second, long: true},
 		// Copies, commits and restores take most of the time here, so that is where the blows land.
-		scenario{name: "slow-soak", script: (*runner).soak, linkRate: "100mbit", bytes: 1 << 20, pace: 600 * time.Millisecond, longOutage: 6 * time.Second, long: true},
-		scenario{name: "reshard-soak", script: (*runner).soak, reshards: true, longOutage: 6 * time.Second, long: true},
-		scenario{name: "full-soak", script: (*runner).soak, fullNodes: true, defaultCaps: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, pace: 400 * time.Millisecond, longOutage: 6 * time.Second, long: true},
-		scenario{name: "steady", script: (*runner).steady, layout: []int{1, 1, 1}, ranks: 3, bytes: 16 << 10, pace: 25 * time.Millisecond, long: true},
+		scenario{name: "slow-soak", script: soak, linkRate: "100mbit", bytes: 1 << 20, pace: 600 * time.Millisecond, longOutage: 6 * time.Second, long: true},
+		scenario{name: "reshard-soak", script: soak, reshards: true, longOutage: 6 * time.Second, long: true},
+		scenario{name: "full-soak", script: soak, fullNodes: true, defaultCaps: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, pace: 400 * time.Millisecond, longOutage: 6 * time.Second, long: true},
+		scenario{name: "steady", script: steady, layout: []int{1, 1, 1}, ranks: 3, bytes: 16 << 10, pace: 25 * time.Millisecond, long: true},
 	)
 }
 
 // tour is one episode of each of some kinds.
 func tour(kinds ...string) func(*runner) {
 	return func(r *runner) {
-		r.warmUp()
+		warmUp(r)
 		for _, name := range kinds {
-			r.episode(kindNamed(name), pick(r, phases))
+			episode(r, kindNamed(name), pick(r, phases))
 		}
 		r.conclude()
 	}
@@ -169,7 +169,7 @@ func tour(kinds ...string) func(*runner) {
 
 // oneRack has the store for its second domain. It loses the rack, and the store's
 // unsynced writes, the moment that a checkpoint is called saved.
-func (r *runner) oneRack() {
+func oneRack(r *runner) {
 	r.relaunch()
 	for range 3 {
 		r.saving()
@@ -191,7 +191,7 @@ func (r *runner) oneRack() {
 }
 
 // loseRack wipes a rack, which returns empty, and goes on from what is left.
-func (r *runner) loseRack(rack []int) {
+func loseRack(r *runner, rack []int) {
 	r.wipe(rack...)
 	r.stop()
 	r.heal()
@@ -200,32 +200,32 @@ func (r *runner) loseRack(rack []int) {
 }
 
 // eachRack loses every rack in turn, the moment that a checkpoint is called saved.
-func (r *runner) eachRack() {
+func eachRack(r *runner) {
 	r.relaunch()
 	for _, rack := range r.racks {
 		r.saving()
-		r.loseRack(rack)
+		loseRack(r, rack)
 		r.settle()
 	}
 	r.conclude()
 }
 
 // unsent loses a rack whose latest chunks have reached neither a partner nor the store.
-func (r *runner) unsent() {
+func unsent(r *runner) {
 	r.relaunch()
 	for _, rack := range r.racks[:2] {
 		r.saving()
-		r.cutData(rack...)
-		r.cutFromStore(rack...)
+		cutData(r, rack...)
+		cutFromStore(r, rack...)
 		r.sleep(4 * r.pace)
-		r.loseRack(rack)
+		loseRack(r, rack)
 		r.settle()
 	}
 	r.conclude()
 }
 
 // unsynced cuts all power the moment that a checkpoint is called saved.
-func (r *runner) unsynced() {
+func unsynced(r *runner) {
 	r.splitDisks()
 	r.relaunch()
 	for range 3 {
@@ -238,7 +238,7 @@ func (r *runner) unsynced() {
 }
 
 // repair loses every rack in turn with no checkpoint between, so that only repair can keep the last one.
-func (r *runner) repair() {
+func repair(r *runner) {
 	r.steps(3)
 	for _, rack := range r.racks {
 		r.wipe(rack...)
@@ -256,7 +256,7 @@ func (r *runner) repair() {
 	r.conclude()
 }
 
-func (r *runner) fiveRestores() {
+func fiveRestores(r *runner) {
 	want := r.steps(3).saved
 	for _, name := range []string{"kill-node", "wipe-rack", "kill-leader", "power-cut", "wipe-node"} {
 		kindNamed(name).aim(r)()
@@ -269,20 +269,20 @@ func (r *runner) fiveRestores() {
 }
 
 // streamedRestores strikes while ranks copy their shards.
-func (r *runner) streamedRestores() {
-	r.warmUp()
+func streamedRestores(r *runner) {
+	warmUp(r)
 	for _, name := range []string{"kill-node", "wipe-rack", "freeze-node", "spoil-rack", "cut-data", "power-cut"} {
-		r.episode(kindNamed(name), phases[len(phases)-1])
+		episode(r, kindNamed(name), phases[len(phases)-1])
 	}
 	r.conclude()
 }
 
 // largeOnDefaults loses each rack, and then all power, the moment that a checkpoint is called saved.
-func (r *runner) largeOnDefaults() {
+func largeOnDefaults(r *runner) {
 	r.relaunch()
 	for _, rack := range r.racks {
 		r.saving()
-		r.loseRack(rack)
+		loseRack(r, rack)
 		r.settle()
 	}
 	r.saving()
@@ -292,8 +292,8 @@ func (r *runner) largeOnDefaults() {
 }
 
 // rivalRuns starts each run while the last one is still saving.
-func (r *runner) rivalRuns() {
-	r.warmUp()
+func rivalRuns(r *runner) {
+	warmUp(r)
 	for _, p := range phases[:4] {
 		p.reach(r)
 		r.launch(nil)
@@ -302,7 +302,7 @@ func (r *runner) rivalRuns() {
 	r.conclude()
 }
 
-func (r *runner) wrongStep() {
+func wrongStep(r *runner) {
 	// One rank shares its node, and one is alone on it.
 	for _, wrong := range []int{0, 2, 3} {
 		r.stop()
@@ -315,9 +315,9 @@ func (r *runner) wrongStep() {
 }
 
 // fullMemory holds up attempts until they fill every pool.
-func (r *runner) fullMemory() {
-	r.warmUp()
-	r.cutData(r.nodes...)
+func fullMemory(r *runner) {
+	warmUp(r)
+	cutData(r, r.nodes...)
 	r.until("a skip for want of memory", 0, func(_ *job, h heard) bool { return strings.Contains(h.skip, "memory") })
 	used := snapshotBytes(r.cluster.Pid(r.job.nodes[0]))
 	r.expect(used > 0, "snapshot buffers where the check of the cap looks for them", used)
@@ -334,7 +334,7 @@ func (r *runner) fullMemory() {
 
 // fullCap pins checkpoints that cannot be drained, until the disks are at their caps.
 // Plain calls are then skipped, and a pinned one waits for room.
-func (r *runner) fullCap() {
+func fullCap(r *runner) {
 	// Eight checkpoints fit on empty disks, but not in what full ones have left, wherever the ranks go.
 	pinning := func() *job { return r.relaunch("--pin-every", "1", "--steps", "8") }
 	noneMissed := func(j *job) heard {
@@ -363,9 +363,9 @@ func (r *runner) fullCap() {
 	r.until("a pinned call", 0, func(_ *job, h heard) bool { return h.called > 0 })
 	r.sleep(4 * time.Second) // plain calls would have been skipped by then
 	r.expect(waiting.now().exited == 0, "the pinned calls to wait for room", waiting.now())
-	r.unpinAll()
+	unpinAll(r)
 	noneMissed(waiting)
-	r.unpinAll()
+	unpinAll(r)
 	r.relaunch()
 	r.recovered()
 	r.conclude()
@@ -373,7 +373,7 @@ func (r *runner) fullCap() {
 
 // steady takes Checkpoints small checkpoints. Their rate is capped, because what an agent
 // holds at one time rises with the rate, which would otherwise follow the machine's other work.
-func (r *runner) steady() {
+func steady(r *runner) {
 	e := r.record.Begin(history.Event{Op: history.Steady})
 	r.relaunch("--lockstep")
 	for step := int64(0); step < r.Checkpoints; {

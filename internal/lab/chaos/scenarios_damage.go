@@ -17,29 +17,29 @@ import (
 )
 
 // whole records that the checkpoint has a good copy of each shard, for as long as restore takes.
-func (r *runner) whole(id uint64, restore func()) {
+func whole(r *runner, id uint64, restore func()) {
 	e := r.record.Begin(history.Event{Op: history.Whole, ID: int64(id)})
 	restore()
 	r.record.End(e)
 }
 
 // damageTiers spoils all copies but those of one tier, in each way.
-func (r *runner) damageTiers() {
+func damageTiers(r *runner) {
 	forget := func() { r.kill(r.nodes...) }
 	for _, d := range damages {
 		for _, spoil := range []func(){
-			func() { r.spoilMemory(r.nodes...); r.spoil(d, theStore) },
-			func() { r.spoilMemory(r.nodes...); r.spoil(d, r.nodes...) },
-			func() { r.spoil(d, r.nodes...); forget() },
-			func() { r.spoil(d, append(slices.Clone(r.aRack()), theStore)...); forget() },
-			func() { r.spoilRecords(d, r.aRack()...); forget() },
+			func() { spoilMemory(r, r.nodes...); spoil(r, d, theStore) },
+			func() { spoilMemory(r, r.nodes...); spoil(r, d, r.nodes...) },
+			func() { spoil(r, d, r.nodes...); forget() },
+			func() { spoil(r, d, append(slices.Clone(r.aRack()), theStore)...); forget() },
+			func() { spoilRecords(r, d, r.aRack()...); forget() },
 		} {
 			r.steps(2)
 			id := r.drain()
-			r.awaitSynced(id)
+			awaitSynced(r, id)
 			spoil()
 			r.heal()
-			r.whole(id, func() {
+			whole(r, id, func() {
 				r.steps(0)
 				r.command(history.Verify, pb.Command_VERIFY, id)
 			})
@@ -50,7 +50,7 @@ func (r *runner) damageTiers() {
 
 // damageLog spoils the small files in the store: log entries, manifests and leases. Each
 // time the next allocation, on other nodes, has only the store to go by.
-func (r *runner) damageLog() {
+func damageLog(r *runner) {
 	for _, d := range damages {
 		for _, twins := range []bool{false, true} {
 			r.steps(2)
@@ -65,7 +65,7 @@ func (r *runner) damageLog() {
 					return alone || isBundle(path) || filepath.Base(path) == creds.Key || strings.HasSuffix(path, ".copy") != twins
 				})))
 			})
-			r.whole(id, func() { r.steps(0) })
+			whole(r, id, func() { r.steps(0) })
 			// Verify mended the other twins last time, so the older checkpoint is whole too.
 			list := r.awaitStatus("a list", func(s *pb.Status) string { return s.Waiting }).Checkpoints
 			r.expect(!slices.ContainsFunc(list, func(k *pb.CheckpointInfo) bool { return k.State == "lost" }), "nothing lost", list)
@@ -76,10 +76,10 @@ func (r *runner) damageLog() {
 }
 
 // awaitSynced waits until each bundle of a durable checkpoint is on two disks as well.
-func (r *runner) awaitSynced(id uint64) (copies [][]string) {
+func awaitSynced(r *runner, id uint64) (copies [][]string) {
 	r.owed("both holders to flush", 0, func(ctx context.Context) error {
 		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			if copies = r.copiesOf(id); !slices.ContainsFunc(copies, func(paths []string) bool { return len(paths) < 3 }) {
+			if copies = copiesOf(r, id); !slices.ContainsFunc(copies, func(paths []string) bool { return len(paths) < 3 }) {
 				return nil
 			}
 		}
@@ -89,36 +89,36 @@ func (r *runner) awaitSynced(id uint64) (copies [][]string) {
 }
 
 // unrestorable checks that, with the newest durable checkpoint not whole, a run gets an error and nothing else.
-func (r *runner) unrestorable() {
+func unrestorable(r *runner) {
 	h := r.ended("an error for every rank", r.relaunch())
 	r.expect(h.started == 0 && h.failure != "", "an error for every rank", fmt.Sprintf("%+v", h))
 }
 
 // refused is for a checkpoint that is beyond saving.
-func (r *runner) refused() {
-	r.unrestorable()
+func refused(r *runner) {
+	unrestorable(r)
 	r.command(history.Reset, pb.Command_RESET, 0)
 }
 
 // damageAll spoils every copy.
-func (r *runner) damageAll() {
+func damageAll(r *runner) {
 	for _, d := range []damage{damageNamed("truncate"), damageNamed("swap")} {
 		r.steps(3)
-		r.awaitSynced(r.drain())
-		r.spoilMemory(r.nodes...)
-		r.spoil(d, append(slices.Clone(r.nodes), theStore)...)
+		awaitSynced(r, r.drain())
+		spoilMemory(r, r.nodes...)
+		spoil(r, d, append(slices.Clone(r.nodes), theStore)...)
 		r.heal()
-		r.refused()
+		refused(r)
 	}
 	r.conclude()
 }
 
 // missingCopies removes each subset of the six copies of two bundles.
-func (r *runner) missingCopies() {
+func missingCopies(r *runner) {
 	for missing := range 1 << 6 {
 		r.steps(1)
 		id := r.drain()
-		copies := r.awaitSynced(id)
+		copies := awaitSynced(r, id)
 		r.expect(len(copies) == 2 && len(slices.Concat(copies...)) == 6, "three copies of two bundles", copies)
 		r.reallocate(func() {
 			r.note(history.Corrupt, fmt.Sprintf("missing copies %06b", missing), 0, 1, theStore)
@@ -129,9 +129,9 @@ func (r *runner) missingCopies() {
 			}
 		})
 		if missing&7 == 7 || missing>>3 == 7 {
-			r.refused()
+			refused(r)
 		} else {
-			r.whole(id, func() { r.steps(0) })
+			whole(r, id, func() { r.steps(0) })
 		}
 	}
 	r.conclude()
@@ -140,8 +140,8 @@ func (r *runner) missingCopies() {
 // tornWrites cuts all power in each phase. It tears every file that was being written,
 // and then, as if their disks had ignored flushes, all of one rack's and one of each
 // pair of twins in the store.
-func (r *runner) tornWrites() {
-	r.warmUp()
+func tornWrites(r *runner) {
+	warmUp(r)
 	for _, p := range slices.Concat(phases, phases) {
 		r.command(history.Verify, pb.Command_VERIFY, 0)
 		r.settle()
@@ -172,7 +172,7 @@ func (r *runner) tornWrites() {
 
 // passedOver falls back past a checkpoint while the store is down. Its save must wait for the store. Then the
 // cluster restarts with that checkpoint whole again, and with nothing newer.
-func (r *runner) passedOver() {
+func passedOver(r *runner) {
 	holdersSince := func(before []string) (holders []int) {
 		r.owed("both holders to flush", 0, func(ctx context.Context) error {
 			for ; len(holders) < 2 && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {

@@ -31,7 +31,7 @@ func disklessScenarios() []scenario {
 
 // singleCopyDrain loses each rack while the checkpoint in the drain has one copy, and a pin waits behind it.
 func singleCopyDrain(r *runner) {
-	r.warmUp()
+	warmUp(r)
 	for _, rack := range r.racks {
 		r.awaitStatus("a drain that is no longer listed", func(s *pb.Status) string {
 			if s.Drain.Id == 0 || slices.ContainsFunc(s.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == s.Drain.Id }) {
@@ -43,7 +43,7 @@ func singleCopyDrain(r *runner) {
 		r.command(history.Pin, pb.Command_PIN, pin)
 		r.relaunch()
 		r.sleep(3 * r.pace)
-		r.loseRack(rack)
+		loseRack(r, rack)
 		r.drain()
 		r.command(history.Unpin, pb.Command_UNPIN, pin)
 		r.settle()

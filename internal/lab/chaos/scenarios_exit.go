@@ -20,32 +20,32 @@ import (
 const supervisedSteps = 8
 
 // exitStatus has kedge run supervise a program that heeds no error, and strikes as that pins and as it ends.
-func (r *runner) exitStatus() {
-	r.expect(r.supervised(0, func() {}) == 0, "a job with no fault to finish", r.cluster.LogTail("run", 3))
+func exitStatus(r *runner) {
+	r.expect(supervised(r, 0, func() {}) == 0, "a job with no fault to finish", r.cluster.LogTail("run", 3))
 	idle := r.nodes[r.ranks:]
 	for _, calls := range []int{2, supervisedSteps - 1} {
 		// Most voters restart, and the next cluster ends the run.
-		r.supervised(calls, func() {
+		supervised(r, calls, func() {
 			r.kill(idle...)
 			r.sleep(r.upTo(2 * time.Second))
 			r.heal()
 		})
 		r.settle()
 		// An agent stands still over several calls, and is back before its node counts as lost. A pin waits for it, so a rank's wrong step has one skipped.
-		r.supervisedWith("--pin-every 2 --wrong-step=$((KEDGE_RANK == 1))", calls, func() {
+		supervisedWith(r, "--pin-every 2 --wrong-step=$((KEDGE_RANK == 1))", calls, func() {
 			r.freezeAgent(0)
 			r.sleep(5 * r.pace)
 			r.heal()
 		})
 		r.reallocate(func() {})
-		r.supervised(0, func() {})
+		supervised(r, 0, func() {})
 		r.owed("the missed pins to be given up", 0, func(ctx context.Context) error {
 			return r.do(ctx, history.Unpin, &pb.Command{Verb: pb.Command_UNPIN, Missed: true})
 		})
-		r.expect(r.supervised(0, func() {}) == 0, "a job that owes no pin to finish", r.cluster.LogTail("run", 3))
+		r.expect(supervised(r, 0, func() {}) == 0, "a job that owes no pin to finish", r.cluster.LogTail("run", 3))
 	}
 	// With no pin to miss, only the last call itself can keep the status from being 0.
-	r.supervisedWith("", supervisedSteps-3, func() {
+	supervisedWith(r, "", supervisedSteps-3, func() {
 		r.freezeAgent(0)
 		r.sleep(5 * r.pace)
 		r.heal()
@@ -53,12 +53,12 @@ func (r *runner) exitStatus() {
 }
 
 // supervised runs kedge run to its end, strikes after some of the program's calls, and returns the exit status.
-func (r *runner) supervised(calls int, strike func()) int {
-	return r.supervisedWith("--pin-every 2", calls, strike)
+func supervised(r *runner, calls int, strike func()) int {
+	return supervisedWith(r, "--pin-every 2", calls, strike)
 }
 
 // supervisedWith is supervised with other flags for the ranks, as text for their shell.
-func (r *runner) supervisedWith(flags string, calls int, strike func()) int {
+func supervisedWith(r *runner, flags string, calls int, strike func()) int {
 	log, err := os.OpenFile(r.cluster.LogPath("run"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	r.must(err)
 	defer log.Close()

@@ -14,36 +14,36 @@ import (
 )
 
 // anyLayout gives three launches in four a new number of ranks and a new decomposition.
-func (r *runner) anyLayout() {
+func anyLayout(r *runner) {
 	if r.gridLayout == 0 || r.rand.IntN(4) > 0 {
 		r.ranks, r.gridLayout = 1+r.rand.IntN(13), 1+r.rand.Uint64N(1000)
 	}
 }
 
 // reshard changes the layout after failures, in the middle of restores, and with only the store left.
-func (r *runner) reshard() {
-	r.warmUp()
+func reshard(r *runner) {
+	warmUp(r)
 	for _, name := range []string{"kill-node", "wipe-rack", "kill-leader", "cut-data", "spoil-rack", "freeze-node", "power-cut", "wipe-all"} {
-		r.episode(kindNamed(name), pick(r, phases[:len(phases)-1]))
-		r.episode(kindNamed(name), phases[len(phases)-1])
+		episode(r, kindNamed(name), pick(r, phases[:len(phases)-1]))
+		episode(r, kindNamed(name), phases[len(phases)-1])
 	}
 	r.steps(1)
 	r.drain()
 	r.reallocate(r.emptyDisks)
 	r.conclude()
-	pins := r.pinsNow()
+	pins := pinsNow(r)
 	r.expect(len(pins) == 0, "no pin, since no cell was lost and no NaN gained", pins)
 }
 
 // readArrays records what the reader finds in each durable checkpoint of a job that has ended.
-func (r *runner) readArrays() {
+func readArrays(r *runner) {
 	r.drain()
 	for _, k := range r.awaitStatus("a list", func(s *pb.Status) string { return s.Waiting }).Checkpoints {
 		if k.State != "durable" {
 			continue
 		}
 		r.owed("global arrays from the store", 0, func(ctx context.Context) error {
-			err := r.readArraysOf(ctx, k.Id)
+			err := readArraysOf(r, ctx, k.Id)
 			// It may have been collected since it was listed. The checker judges whether that was right.
 			var now []history.Entry
 			if err != nil && r.list(ctx, &now) == nil && !slices.ContainsFunc(now, func(x history.Entry) bool { return x.ID == int64(k.Id) }) {
@@ -54,7 +54,7 @@ func (r *runner) readArrays() {
 	}
 }
 
-func (r *runner) readArraysOf(ctx context.Context, id uint64) error {
+func readArraysOf(r *runner, ctx context.Context, id uint64) error {
 	c, err := reader.Open(ctx, r.cluster.Store(), id)
 	if err != nil {
 		return err
@@ -76,11 +76,11 @@ func (r *runner) readArraysOf(ctx context.Context, id uint64) error {
 func thinning(term history.Event) func(*runner) {
 	return func(r *runner) {
 		r.record.Note(term)
-		r.warmUp()
+		warmUp(r)
 		for _, kinds := range [][]string{{"kill-leader", "kill-store", "wipe-rack", "freeze-leader"}, {"power-cut", "cut-leader", "wipe-all"}, {"kill-voters", "old-disk-all"}} {
 			for _, name := range kinds {
-				r.episode(kindNamed(name), pick(r, phases))
-				r.outlive()
+				episode(r, kindNamed(name), pick(r, phases))
+				outlive(r)
 			}
 			r.steps(1)
 			r.drain()
@@ -89,7 +89,7 @@ func thinning(term history.Event) func(*runner) {
 				r.emptyDisks()
 				r.losePower(r.storeDir())
 			})
-			r.outlive()
+			outlive(r)
 		}
 		r.conclude()
 		kept := r.awaitStatus("a list", func(s *pb.Status) string { return s.Waiting }).Checkpoints
@@ -104,7 +104,7 @@ var (
 
 // blowUps strikes as the first checkpoint with more NaNs is taken or saved. The last
 // clean one must be pinned all the same, and must restore from the store much later.
-func (r *runner) blowUps() {
+func blowUps(r *runner) {
 	for _, name := range []string{"kill-leader", "power-cut", "wipe-rack", "freeze-leader", "kill-store"} {
 		clean := r.steps(2).saved
 		r.nansFrom = clean.Step + 4
@@ -120,8 +120,8 @@ func (r *runner) blowUps() {
 		strike()
 		r.stop()
 		r.heal()
-		r.outlive()
-		pins := r.pinsNow()
+		outlive(r)
+		pins := pinsNow(r)
 		r.expect(len(pins) == 1 && pins[0].Step >= clean.Step && pins[0].Step < r.nansFrom, fmt.Sprint("one pin, on the last clean step before ", r.nansFrom), pins)
 		r.record.Note(history.Event{Op: history.Pin, ID: int64(pins[0].Id)})
 		r.steps(1)
@@ -129,11 +129,11 @@ func (r *runner) blowUps() {
 		r.reallocate(r.emptyDisks)
 		r.nansFrom = 0
 		r.command(history.Rollback, pb.Command_ROLLBACK, pins[0].Id)
-		r.resumes(client.Info{Step: pins[0].Step})
-		r.unpinAll()
+		resumes(r, client.Info{Step: pins[0].Step})
+		unpinAll(r)
 		r.settle()
 	}
 	r.conclude()
-	pins := r.pinsNow()
+	pins := pinsNow(r)
 	r.expect(len(pins) == 0, "no pin for a model that is well", pins)
 }

@@ -14,38 +14,38 @@ import (
 )
 
 // fork puts a backup of the store back. No run may resume until the operator has chosen a side, and none may ask after that.
-func (r *runner) fork() {
+func fork(r *runner) {
 	for _, nodesSide := range []bool{true, false} {
 		want := r.steps(2).saved
 		r.drain()
-		r.awaitSwept()
-		log, data := r.backUp("log"), r.backUp("checkpoints")
-		r.outlive()
+		awaitSwept(r)
+		log, data := backUp(r, "log"), backUp(r, "checkpoints")
+		outlive(r)
 		if later := r.steps(1).saved; nodesSide {
 			want = later
 		}
-		r.awaitSynced(r.drain())
+		awaitSynced(r, r.drain())
 		r.reallocate(func() {
 			r.note(history.Backup, "", theStore)
 			log()
 			data()
 		})
-		r.unrestorable()
+		unrestorable(r)
 		r.kill(r.nodes...)
 		r.heal()
-		r.unrestorable()
+		unrestorable(r)
 		r.command(history.Rollback, pb.Command_ROLLBACK, want.ID)
 		r.kill(r.nodes...)
 		r.heal()
-		r.resumes(want)
-		r.unpinAll()
-		r.outlive()
+		resumes(r, want)
+		unpinAll(r)
+		outlive(r)
 	}
 	r.conclude()
 }
 
 // takeNodesSide goes on from the nodes' newest checkpoint, if the status asks for a choice.
-func (r *runner) takeNodesSide() {
+func takeNodesSide(r *runner) {
 	status := r.awaitStatus("a list", func(s *pb.Status) string { return s.Waiting })
 	whole := slices.DeleteFunc(status.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.State == "lost" || k.BundlesUnreachable > 0 })
 	if status.Fork != "" {
@@ -54,27 +54,27 @@ func (r *runner) takeNodesSide() {
 }
 
 // addedNodes saves on two nodes that join while the store log cannot be written. After a power cut they return last, to nodes with their own disks or with empty ones.
-func (r *runner) addedNodes() {
+func addedNodes(r *runner) {
 	added := []int{r.racks[0][0], r.racks[1][0]}
 	logged := r.except(added)
 	for _, lose := range []func(...int){r.kill, r.wipe} {
 		r.kill(added...)
 		r.relaunch()
 		r.saving()
-		r.awaitRosterOf(len(logged))
+		awaitRosterOf(r, len(logged))
 		r.steps(0)
 		r.drain()
-		unlock := r.lockLog()
+		unlock := lockLog(r)
 		r.revive(added)
 		r.avoid(logged)
 		before := bundleFiles(r.Dir)
 		id := r.steps(1).saved.ID
-		r.awaitNewCopies(before, 2*len(added))
+		awaitNewCopies(r, before, 2*len(added))
 		r.kill(added...)
 		lose(logged...)
 		unlock()
 		r.revive(logged)
-		r.whole(id, func() {
+		whole(r, id, func() {
 			j := r.relaunch()
 			r.sleep(addedLate)
 			r.heal()
@@ -86,7 +86,7 @@ func (r *runner) addedNodes() {
 }
 
 // awaitNewCopies waits until the nodes' disks have so many files of bundles that they did not have before, and syncs them.
-func (r *runner) awaitNewCopies(before []string, count int) {
+func awaitNewCopies(r *runner, before []string, count int) {
 	old := func(path string) bool {
 		return strings.HasPrefix(path, r.storeDir()) || slices.ContainsFunc(before, func(other string) bool { return filepath.Base(other) == filepath.Base(path) })
 	}
@@ -100,7 +100,7 @@ func (r *runner) awaitNewCopies(before []string, count int) {
 }
 
 // lockLog lets the store be read, so that nodes can join, and its log not be written.
-func (r *runner) lockLog() (unlock func()) {
+func lockLog(r *runner) (unlock func()) {
 	log := filepath.Join(r.storeDir(), "log")
 	r.note(history.Full, "a read-only log", theStore)
 	r.must(tool("", "chattr", "+i", log))
@@ -111,7 +111,7 @@ func (r *runner) lockLog() (unlock func()) {
 const addedLate = 10 * time.Second
 
 // awaitRosterOf waits until the store log lists so many nodes.
-func (r *runner) awaitRosterOf(size int) {
+func awaitRosterOf(r *runner, size int) {
 	st, err := store.Open(r.storeDir())
 	r.must(err)
 	defer st.Close()

@@ -12,19 +12,19 @@ import (
 func lastingScenarios() []scenario {
 	aNode, aRack, leader := (*runner).aNode, (*runner).aRack, (*runner).leader
 	return []scenario{
-		{name: "lasting-refused-node", script: lasting(on(aNode, (*runner).refuse))},
-		{name: "lasting-refused-leader", script: lasting(on(leader, (*runner).refuse))},
-		{name: "lasting-cut-rack", script: lasting(on((*runner).leadersRack, (*runner).estrange))},
-		{name: "lasting-one-way", script: lasting(on(leader, (*runner).oneWay))},
-		{name: "lasting-cut-data", script: lasting(on(aRack, (*runner).cutData))},
+		{name: "lasting-refused-node", script: lasting(on(aNode, refuse))},
+		{name: "lasting-refused-leader", script: lasting(on(leader, refuse))},
+		{name: "lasting-cut-rack", script: lasting(on(leadersRack, estrange))},
+		{name: "lasting-one-way", script: lasting(on(leader, oneWay))},
+		{name: "lasting-cut-data", script: lasting(on(aRack, cutData))},
 		{name: "lasting-frozen-leader", script: lasting(on(leader, (*runner).freeze))},
-		{name: "lasting-leader-without-store", script: lasting(on(leader, (*runner).cutFromStore))},
+		{name: "lasting-leader-without-store", script: lasting(on(leader, cutFromStore))},
 		{name: "lasting-full-disk", script: lasting(on(aNode, (*runner).fill)), root: true},
-		{name: "lasting-dead-disk", script: lasting(on(aNode, (*runner).breakDisks)), root: true},
-		{name: "lasting-dead-disk-two-racks", script: lasting(on(aNode, (*runner).breakDisks)), root: true, layout: []int{2, 2}},
+		{name: "lasting-dead-disk", script: lasting(on(aNode, breakDisks)), root: true},
+		{name: "lasting-dead-disk-two-racks", script: lasting(on(aNode, breakDisks)), root: true, layout: []int{2, 2}},
 		{name: "lasting-uneven-racks", script: lasting(on(aNode, (*runner).kill)), layout: []int{6, 2}},
 		// Only 16 nodes keep the commit records.
-		{name: "lasting-twenty-nodes", script: lasting(on((*runner).leadersRack, (*runner).wipe)), layout: []int{5, 5, 5, 5}, ranks: 20, bytes: 256 << 10},
+		{name: "lasting-twenty-nodes", script: lasting(on(leadersRack, (*runner).wipe)), layout: []int{5, 5, 5, 5}, ranks: 20, bytes: 256 << 10},
 	}
 }
 
@@ -35,7 +35,7 @@ func lasting(aim func(*runner) (strike func())) func(*runner) {
 		mostEpochs  = 2 // the side that is cut off may take the store once, and the other side take it back
 	)
 	return func(r *runner) {
-		r.warmUp()
+		warmUp(r)
 		strike := aim(r)
 		first := r.job.now().saved.ID
 		pick(r, phases).reach(r)
@@ -55,7 +55,7 @@ func lasting(aim func(*runner) (strike func())) func(*runner) {
 }
 
 // refuse has a firewall answer with a reset between nodes and all others, as if their agents were dead. All keep the store.
-func (r *runner) refuse(nodes ...int) {
+func refuse(r *runner, nodes ...int) {
 	r.note(history.Cut, "resets both ways", nodes...)
 	r.avoid(nodes)
 	addresses := func(nodes []int) string {
@@ -74,10 +74,10 @@ func (r *runner) refuse(nodes ...int) {
 }
 
 // breakDisks makes every read and write of nodes' disks fail for good. Their agents and ranks live on.
-func (r *runner) breakDisks(nodes ...int) {
+func breakDisks(r *runner, nodes ...int) {
 	r.note(history.Corrupt, "its disk gives I/O errors", nodes...)
 	for _, node := range nodes {
-		r.findPlanted(r.disk(node))
+		findPlanted(r, r.disk(node))
 		r.must(shutDown(r.disk(node)))
 	}
 }

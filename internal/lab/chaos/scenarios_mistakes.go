@@ -15,14 +15,14 @@ import (
 )
 
 // unrestored launches runs that do not continue the saved work, when the cluster knows least of that work.
-func (r *runner) unrestored() {
+func unrestored(r *runner) {
 	strike := func(name string) func() {
 		return func() {
 			kindNamed(name).aim(r)()
 			r.heal()
 		}
 	}
-	r.warmUp()
+	warmUp(r)
 	for _, before := range []func(){func() {}, strike("kill-leader"), strike("power-cut"), func() { r.reallocate(r.emptyDisks) }} {
 		for _, start := range []string{startBlind, startProbe, startRewind} {
 			r.restored()
@@ -59,7 +59,7 @@ func (r *runner) unrestored() {
 }
 
 // backUp copies a directory of the store under the running job, and returns a fault that puts it back.
-func (r *runner) backUp(dir string) (putBack func()) {
+func backUp(r *runner, dir string) (putBack func()) {
 	kept, err := os.MkdirTemp(scratch, "backup")
 	r.must(err)
 	path := filepath.Join(r.storeDir(), dir)
@@ -73,7 +73,7 @@ func (r *runner) backUp(dir string) (putBack func()) {
 }
 
 // committed returns the store's bundles that have a manifest, and the newest manifest's ID.
-func (r *runner) committed() (bundles []string, newest uint64) {
+func committed(r *runner) (bundles []string, newest uint64) {
 	manifests, err := filepath.Glob(filepath.Join(r.storeDir(), "checkpoints", "*", "manifest-*"))
 	r.must(err)
 	for _, path := range manifests {
@@ -86,7 +86,7 @@ func (r *runner) committed() (bundles []string, newest uint64) {
 	return slices.Compact(bundles), newest
 }
 
-func (r *runner) findSpared(paths []string) {
+func findSpared(r *runner, paths []string) {
 	for _, path := range paths {
 		e := history.Event{Op: history.Spared, Note: path}
 		if _, err := os.Stat(path); err != nil {
@@ -98,7 +98,7 @@ func (r *runner) findSpared(paths []string) {
 
 // mismatch ends the allocation, and has change put the store's log and data out of step.
 // Agents must refuse that store, and after a recover the job goes on from all that it holds.
-func (r *runner) mismatch(otherNodes bool, change func()) {
+func mismatch(r *runner, otherNodes bool, change func()) {
 	var bundles []string
 	var newest uint64
 	r.reallocate(func() {
@@ -106,42 +106,42 @@ func (r *runner) mismatch(otherNodes bool, change func()) {
 			r.emptyDisks()
 		}
 		change()
-		bundles, newest = r.committed()
+		bundles, newest = committed(r)
 		cluster, err := local.Up(r.ctx, r.allocation())
 		if err == nil {
 			r.sleep(4 * time.Second) // for it to do its harm
 			r.must(cluster.Down())
 		}
-		r.findSpared(bundles)
+		findSpared(r, bundles)
 		r.expect(strings.Contains(fmt.Sprint(err), "kedge recover"), "agents to refuse the store, and name the way out", err)
-		r.typed(history.Recover, 0)
+		typed(r, history.Recover, 0)
 	})
-	r.takeNodesSide()
-	r.whole(newest, func() { r.steps(0) })
-	r.findSpared(bundles)
-	r.outlive()
-	r.findSpared(bundles)
-	r.unpinAll()
+	takeNodesSide(r)
+	whole(r, newest, func() { r.steps(0) })
+	findSpared(r, bundles)
+	outlive(r)
+	findSpared(r, bundles)
+	unpinAll(r)
 }
 
 // ageStore runs the job on, through a new epoch, until the store has none of its present checkpoints.
-func (r *runner) ageStore() {
-	r.kill(r.majority()...)
+func ageStore(r *runner) {
+	r.kill(majority(r)...)
 	r.heal()
-	r.outlive()
+	outlive(r)
 }
 
 // oldLog starts agents on a store whose log is older than its data, or missing.
-func (r *runner) oldLog() {
+func oldLog(r *runner) {
 	for _, otherNodes := range []bool{true, false} {
-		r.outlive()
-		putBack := r.backUp("log")
-		r.ageStore()
-		r.mismatch(otherNodes, func() {
+		outlive(r)
+		putBack := backUp(r, "log")
+		ageStore(r)
+		mismatch(r, otherNodes, func() {
 			r.note(history.Backup, "an old log", theStore)
 			putBack()
 		})
-		r.mismatch(otherNodes, func() {
+		mismatch(r, otherNodes, func() {
 			r.note(history.Corrupt, "no log", theStore)
 			r.must(os.RemoveAll(filepath.Join(r.storeDir(), "log")))
 		})
@@ -150,12 +150,12 @@ func (r *runner) oldLog() {
 }
 
 // oldData starts agents on a store whose log is newer than its data, as cp -r leaves it.
-func (r *runner) oldData() {
+func oldData(r *runner) {
 	for _, otherNodes := range []bool{true, false} {
-		r.outlive()
-		putBack := r.backUp("checkpoints")
-		r.ageStore()
-		r.mismatch(otherNodes, func() {
+		outlive(r)
+		putBack := backUp(r, "checkpoints")
+		ageStore(r)
+		mismatch(r, otherNodes, func() {
 			r.note(history.Wipe, "old data", theStore)
 			putBack()
 		})
@@ -166,7 +166,7 @@ func (r *runner) oldData() {
 // awaitSwept waits until the store has only the checkpoints that it keeps. A missing
 // manifest beside one that is still to be deleted is what oldData makes, and is refused.
 // A drain that a newer one has overtaken keeps its directory for as long as its checkpoint is listed.
-func (r *runner) awaitSwept() {
+func awaitSwept(r *runner) {
 	var listed []history.Entry
 	overtaken := func(dir os.DirEntry) bool {
 		manifests, _ := filepath.Glob(filepath.Join(r.storeDir(), "checkpoints", dir.Name(), "manifest-*"))
@@ -194,7 +194,7 @@ func (r *runner) awaitSwept() {
 
 // lateFile hides a part of the only copy of the newest durable checkpoint from one
 // restore. Once that is back, a restore or a verify must find the checkpoint whole.
-func (r *runner) lateFile() {
+func lateFile(r *runner) {
 	hidden := filepath.Join(r.storeDir(), foreignMark+"-hidden")
 	r.must(os.Mkdir(hidden, 0o700))
 	for _, part := range []string{"/00/*.bundle", "/*/*.bundle", "/manifest-*", ""} {
@@ -205,7 +205,7 @@ func (r *runner) lateFile() {
 		} {
 			r.steps(2)
 			id := r.drain()
-			r.awaitSwept()
+			awaitSwept(r)
 			paths, err := filepath.Glob(fmt.Sprint(r.storeDir(), "/checkpoints/", id, "-*", part))
 			r.expect(len(paths) > 0, "files to hide", err)
 			r.reallocate(func() {
@@ -217,15 +217,15 @@ func (r *runner) lateFile() {
 			})
 			left := bundleFiles(filepath.Join(r.storeDir(), "checkpoints"))
 			left = slices.DeleteFunc(left, func(path string) bool { return !strings.Contains(path, fmt.Sprint("/", id, "-")) })
-			r.unrestorable()
-			r.findSpared(left)
+			unrestorable(r)
+			findSpared(r, left)
 			r.note(history.Corrupt, "hidden files", theStore)
 			for i, path := range paths {
 				r.must(os.Rename(filepath.Join(hidden, fmt.Sprint(i)), path))
 			}
 			r.heal()
 			then(id)
-			r.whole(id, func() { r.steps(0) })
+			whole(r, id, func() { r.steps(0) })
 		}
 	}
 	r.conclude()

@@ -15,7 +15,7 @@ import (
 )
 
 // typed is command as an operator types it, which works with no agents too. An id of 0 is left out.
-func (r *runner) typed(op history.Op, id uint64, flags ...string) {
+func typed(r *runner, op history.Op, id uint64, flags ...string) {
 	args := append([]string{string(op), "--json"}, flags...)
 	e := history.Event{Op: op, ID: int64(id)}
 	if id != 0 {
@@ -45,18 +45,18 @@ func (r *runner) typed(op history.Op, id uint64, flags ...string) {
 }
 
 // resumes requires the next run to go on from the data of a checkpoint.
-func (r *runner) resumes(want client.Info) {
+func resumes(r *runner, want client.Info) {
 	got := r.steps(0).from
 	r.expect(got.Step == want.Step, fmt.Sprint("a restore of step ", want.Step), got)
 }
 
 // operate pins, rolls back and resets, with failures between.
-func (r *runner) operate() {
+func operate(r *runner) {
 	first := r.steps(2).saved
 	r.command(history.Pin, pb.Command_PIN, first.ID)
 	r.relaunch("--pin-every", "5")
 	r.until("pins from the job", 0, func(_ *job, h heard) bool { return h.saved.Step > 11 })
-	r.loseRack(r.leadersRack())
+	loseRack(r, leadersRack(r))
 	r.settle()
 	r.kill(r.nodes...)
 	r.heal()
@@ -70,7 +70,7 @@ func (r *runner) operate() {
 	r.expect(got.Step == first.Step, fmt.Sprint("step ", first.Step, " after a rollback"), got)
 	r.saving()
 	r.command(history.Unpin, pb.Command_UNPIN, first.ID)
-	r.awaitCollected(first.ID)
+	awaitCollected(r, first.ID)
 
 	r.steps(1)
 	bringBack := r.keepDisks(r.nodes...)
@@ -86,7 +86,7 @@ func (r *runner) operate() {
 
 // noAgents gives each command between allocations. The nodes then return
 // with newer checkpoints than the store has, and know nothing of the command.
-func (r *runner) noAgents() {
+func noAgents(r *runner) {
 	underLoad := func(command func()) {
 		r.relaunch()
 		r.saving()
@@ -96,36 +96,36 @@ func (r *runner) noAgents() {
 	r.steps(2)
 	first := r.steps(1).saved
 	r.drain()
-	r.reallocate(func() { r.typed(history.Pin, first.ID) })
-	r.outlive()
-	underLoad(func() { r.typed(history.Rollback, first.ID) })
-	r.resumes(first)
+	r.reallocate(func() { typed(r, history.Pin, first.ID) })
+	outlive(r)
+	underLoad(func() { typed(r, history.Rollback, first.ID) })
+	resumes(r, first)
 
 	// After a crash, the command has to wait out the leader's lease.
-	r.outlive()
+	outlive(r)
 	r.kill(r.nodes...)
-	r.typed(history.Rollback, first.ID)
+	typed(r, history.Rollback, first.ID)
 	r.losePower(r.storeDir())
 	r.heal()
-	r.resumes(first)
+	resumes(r, first)
 
 	// Agents that only seemed gone must go on from the command too.
-	r.outlive()
+	outlive(r)
 	r.freeze(r.nodes...)
-	r.typed(history.Rollback, first.ID)
+	typed(r, history.Rollback, first.ID)
 	r.heal()
-	r.resumes(first)
+	resumes(r, first)
 
-	underLoad(func() { r.typed(history.Unpin, first.ID) })
-	r.outlive()
-	r.awaitCollected(first.ID)
-	underLoad(func() { r.typed(history.Reset, 0, "--yes") })
-	r.resumes(client.Info{})
+	underLoad(func() { typed(r, history.Unpin, first.ID) })
+	outlive(r)
+	awaitCollected(r, first.ID)
+	underLoad(func() { typed(r, history.Reset, 0, "--yes") })
+	resumes(r, client.Info{})
 	r.conclude()
 }
 
 // outlive runs the job until retention would have dropped all that is now durable and not pinned.
-func (r *runner) outlive() {
+func outlive(r *runner) {
 	r.relaunch()
 	for range 4 {
 		r.saving()
@@ -134,7 +134,7 @@ func (r *runner) outlive() {
 	}
 }
 
-func (r *runner) awaitCollected(id uint64) {
+func awaitCollected(r *runner, id uint64) {
 	r.awaitStatus("an unpinned checkpoint to be collected", func(s *pb.Status) string {
 		if slices.ContainsFunc(s.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == id }) {
 			return fmt.Sprint(s.Checkpoints)
@@ -144,27 +144,27 @@ func (r *runner) awaitCollected(id uint64) {
 }
 
 // pinsNow returns the pinned checkpoints, oldest first.
-func (r *runner) pinsNow() []*pb.CheckpointInfo {
+func pinsNow(r *runner) []*pb.CheckpointInfo {
 	list := r.awaitStatus("a list", func(s *pb.Status) string { return s.Waiting }).Checkpoints
 	return slices.DeleteFunc(list, func(k *pb.CheckpointInfo) bool { return !k.Pinned })
 }
 
 // pins rolls back behind pins that the store does not have yet, and moves to other nodes
 // after a clean or a drain. Every pin must then restore, from the store alone.
-func (r *runner) pins() {
+func pins(r *runner) {
 	for _, last := range []pb.Command_Verb{pb.Command_CLEAN, pb.Command_DRAIN} {
 		first := r.steps(1).saved
 		r.command(history.Pin, pb.Command_PIN, first.ID)
 		r.relaunch("--pin-every", "2")
 		r.until("pins from the job", 0, func(_ *job, h heard) bool { return h.saved.Step > first.Step+10 })
-		r.wipe(r.leadersRack()...)
+		r.wipe(leadersRack(r)...)
 		r.stop()
 		r.heal()
 		r.command(history.Rollback, pb.Command_ROLLBACK, first.ID)
 		r.steps(2)
 		r.kill(r.leader()...)
 		r.heal()
-		pins := r.pinsNow()
+		pins := pinsNow(r)
 		r.expect(slices.ContainsFunc(pins, func(k *pb.CheckpointInfo) bool { return k.State == "saved" }), "a pin that is still to drain", pins)
 		r.owed(last.String(), 0, func(ctx context.Context) error {
 			return r.do(ctx, history.Drain, &pb.Command{Verb: last, Wait: true})
@@ -176,16 +176,16 @@ func (r *runner) pins() {
 		r.owed("a list", 0, func(ctx context.Context) error { return r.list(ctx, nil) })
 		for _, k := range pins {
 			r.command(history.Rollback, pb.Command_ROLLBACK, k.Id)
-			r.resumes(client.Info{Step: k.Step})
+			resumes(r, client.Info{Step: k.Step})
 		}
-		r.unpinAll()
+		unpinAll(r)
 	}
 	r.conclude()
 }
 
 // strandedPins loses the nodes before their pins have drained. No drain may pass over that in silence.
-func (r *runner) strandedPins() {
-	r.warmUp()
+func strandedPins(r *runner) {
+	warmUp(r)
 	r.relaunch("--pin-every", "1")
 	from := r.until("a restore", 0, func(_ *job, h heard) bool { return h.started == r.ranks }).from
 	r.until("pins from the job", 0, func(_ *job, h heard) bool { return h.saved.Step > from.Step+6 })
@@ -200,18 +200,18 @@ func (r *runner) strandedPins() {
 			return nil
 		})
 	}
-	r.unpinAll()
+	unpinAll(r)
 	r.drain()
 	r.conclude()
 }
 
 // recoverMinority goes on with a third of the nodes, which takes the operator's word.
-func (r *runner) recoverMinority() {
-	r.warmUp()
+func recoverMinority(r *runner) {
+	warmUp(r)
 	r.wipe(slices.Concat(r.racks[2:]...)...)
 	r.kill(r.nodes...)
 	r.revive(slices.Concat(r.racks[:2]...))
-	r.typed(history.Recover, 0)
+	typed(r, history.Recover, 0)
 	r.relaunch()
 	r.saving()
 	r.heal()
@@ -220,7 +220,7 @@ func (r *runner) recoverMinority() {
 }
 
 // allocations moves the job from one allocation to the next, on the same disks and on new ones.
-func (r *runner) allocations() {
+func allocations(r *runner) {
 	for _, between := range []func(){r.emptyDisks, func() {}, r.emptyDisks} {
 		r.steps(3)
 		r.drain()

@@ -13,18 +13,18 @@ import (
 )
 
 // purge is met once by the leader that made the files, and once by a new cluster after a power cut.
-func (r *runner) purge() {
-	r.purgeAnd(func() {})
-	r.purgeAnd(func() { r.kill(r.nodes...) })
+func purge(r *runner) {
+	purgeAnd(r, func() {})
+	purgeAnd(r, func() { r.kill(r.nodes...) })
 	r.conclude()
 }
 
 // purgeAnd deletes or empties every file that the store has of the newest checkpoint. No command
 // is given until the files are back. The next allocation, on other nodes, has only the store to go by.
-func (r *runner) purgeAnd(fault func()) {
+func purgeAnd(r *runner, fault func()) {
 	r.steps(2)
 	id := r.drain()
-	r.awaitSynced(id)
+	awaitSynced(r, id)
 	dirs, err := filepath.Glob(filepath.Join(r.storeDir(), "checkpoints", fmt.Sprint(id, "-*")))
 	r.must(err)
 	r.expect(len(dirs) == 1, "one directory for the checkpoint", dirs)
@@ -50,5 +50,5 @@ func (r *runner) purgeAnd(fault func()) {
 	})
 	r.drain()
 	r.reallocate(r.emptyDisks)
-	r.whole(id, func() { r.steps(0) })
+	whole(r, id, func() { r.steps(0) })
 }

@@ -15,11 +15,11 @@ import (
 )
 
 // hungDisk holds every write to one node's disk. The same run must go on saving, and survive a power cut to all.
-func (r *runner) hungDisk() {
-	r.warmUp()
+func hungDisk(r *runner) {
+	warmUp(r)
 	node := pick(r, r.job.nodes)
 	struck := r.record.Now()
-	r.stallDisk(node, time.Hour)
+	stallDisk(r, node, time.Hour)
 	r.savingSince(costPrefix+"hung-disk", struck)
 	r.awaitStatus("the disk to be named", func(s *pb.Status) string {
 		if !slices.ContainsFunc(s.Nodes, func(n *pb.NodeStatus) bool { return n.Hello.Name == local.NodeName(node) && n.DiskTrouble != "" }) {
@@ -44,7 +44,7 @@ func (r *runner) hungDisk() {
 // backToBack has the job call with no work between, beside parts that are slow. Every pause is still held to promise 6.
 func backToBack(slow ...func(*runner, int)) func(*runner) {
 	return func(r *runner) {
-		r.warmUp()
+		warmUp(r)
 		r.relaunch("--pace", "1ms")
 		r.saving()
 		for i, strike := range slow {
@@ -60,10 +60,10 @@ func backToBack(slow ...func(*runner, int)) func(*runner) {
 	}
 }
 
-func (r *runner) slowDisk(node int) { r.stallDisk(node, 700*time.Millisecond) }
+func slowDisk(r *runner, node int) { stallDisk(r, node, 700*time.Millisecond) }
 
 // stallDisk holds all writes to a node's disk for a time, lets some through, and starts again.
-func (r *runner) stallDisk(node int, stall time.Duration) {
+func stallDisk(r *runner, node int, stall time.Duration) {
 	const freeze, thaw = 0xc0045877, 0xc0045878 // FIFREEZE, FITHAW
 	r.note(history.Slow, fmt.Sprint("writes wait for ", stall), node)
 	dir, err := os.Open(r.disk(node))
@@ -92,11 +92,11 @@ func (r *runner) stallDisk(node int, stall time.Duration) {
 }
 
 // slowLink lets a node take in 2 MB/s, so that it is a slow partner.
-func (r *runner) slowLink(node int) {
+func slowLink(r *runner, node int) {
 	r.note(history.Slow, "its link takes 2 MB/s", node)
 	r.must(tool("", "tc", "qdisc", "add", "dev", local.NodeName(node), "root", "tbf", "rate", "16mbit", "burst", "256k", "latency", "100ms"))
 	r.undo = append(r.undo, func() { r.must(tool("", "tc", "qdisc", "del", "dev", local.NodeName(node), "root")) })
 }
 
 // slowLeader has every heartbeat share a slow link with the copies that are sent there.
-func (r *runner) slowLeader(int) { r.slowLink(r.leader()[0]) }
+func slowLeader(r *runner, _ int) { slowLink(r, r.leader()[0]) }

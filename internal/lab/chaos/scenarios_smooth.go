@@ -22,12 +22,12 @@ func smoothScenarios() []scenario {
 		{name: "smooth-diskless", script: tour("kill-rank", "kill-agent", "wipe-rack", "cut-data", "power-cut"), diskless: true, layout: []int{1, 1, 1, 1}, memory: 200 << 20},
 		{name: "smooth-full-nodes", script: onFullNodes("kill-rank", "kill-agent", "wipe-rack", "power-cut"), memory: 64 << 20,
 			fullNodes: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode},
-		{name: "smooth-restores", script: (*runner).restoresAmidSaves, defaultCaps: true},
-		{name: "smooth-slow-disk", script: backToBack((*runner).slowDisk), defaultCaps: true, root: true},
+		{name: "smooth-restores", script: restoresAmidSaves, defaultCaps: true},
+		{name: "smooth-slow-disk", script: backToBack(slowDisk), defaultCaps: true, root: true},
 		{name: "smooth-hung-disk", script: hungDiskUnderACap("400ms"), layout: []int{2, 2}, ranks: 4, even: true, memory: 7 << 20, root: true},
 		{name: "smooth-hung-disk-cap", script: hungDiskUnderACap("100ms"), layout: []int{2, 2}, ranks: 4, even: true, diskCap: 26 << 20, root: true},
 		{name: "smooth-hung-disk-busy", script: hungDiskUnderACap("1ms"), layout: []int{2, 2}, ranks: 4, even: true, bytes: 20 << 20, memory: 100 << 20, diskCap: 450 << 20, linkRate: "10gbit", root: true},
-		{name: "smooth-damage", script: (*runner).damageTiers, defaultCaps: true},
+		{name: "smooth-damage", script: damageTiers, defaultCaps: true},
 	}
 	for i, s := range all {
 		s.smooth, s.bytes, s.imageBytes, s.pace, s.longOutage = true, cmp.Or(s.bytes, 3<<20), 512<<20, 400*time.Millisecond, 3*time.Second
@@ -35,15 +35,15 @@ func smoothScenarios() []scenario {
 		all[i] = s
 		all[i].script = func(r *runner) {
 			s.script(r)
-			r.expect(r.diskless || r.holdsCompressed(), "a compressed chunk on a node's disk", "none")
+			r.expect(r.diskless || holdsCompressed(r), "a compressed chunk on a node's disk", "none")
 		}
 	}
 	return all
 }
 
 // restoresAmidSaves starts each run while the buffers that it restores from are still being sent and written.
-func (r *runner) restoresAmidSaves() {
-	r.warmUp()
+func restoresAmidSaves(r *runner) {
+	warmUp(r)
 	for range 12 {
 		r.relaunch("--pace", "1ms")
 		r.saving()
@@ -59,7 +59,7 @@ func hungDiskUnderACap(pace string) func(*runner) {
 	return func(r *runner) {
 		r.relaunch("--pace", pace)
 		r.saving()
-		r.stallDisk(r.job.nodes[0], time.Hour)
+		stallDisk(r, r.job.nodes[0], time.Hour)
 		r.sleep(8 * time.Second)
 		for range 3 {
 			r.relaunch("--pace", pace)
@@ -71,7 +71,7 @@ func hungDiskUnderACap(pace string) func(*runner) {
 }
 
 // holdsCompressed guards against a scenario that passes because nothing was compressed.
-func (r *runner) holdsCompressed() bool {
+func holdsCompressed(r *runner) bool {
 	for _, node := range r.nodes {
 		for _, path := range bundleFiles(r.disk(node)) {
 			file, _ := os.ReadFile(path) // it may have been collected just now

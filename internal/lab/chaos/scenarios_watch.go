@@ -16,7 +16,7 @@ import (
 func ownFilesOf(node int) string { return fmt.Sprint(ownFiles, "-of-", node) }
 
 // withOwnFiles goes before a command that is to see a node's directory as ownFiles.
-func (r *runner) withOwnFiles(node int) []string {
+func withOwnFiles(r *runner, node int) []string {
 	for _, dir := range []string{ownFiles, ownFilesOf(node), sharedFiles} {
 		r.must(os.MkdirAll(dir, 0o700))
 	}
@@ -26,7 +26,7 @@ func (r *runner) withOwnFiles(node int) []string {
 }
 
 // watched has kedge run protect an unchanged program, and strikes while that writes its sets.
-func (r *runner) watched(habit string) {
+func watched(r *runner, habit string) {
 	own, shared := "/part.{step}.{rank}", "/whole.{step}"
 	if habit == nests {
 		own, shared = "/{rank}/{step}", "/{step}/whole"
@@ -54,7 +54,7 @@ func (r *runner) watched(habit string) {
 		kindNamed("kill-node"), kindNamed("kill-leader"), kindNamed("kill-agent"), kindNamed("freeze-node"), kindNamed("cut-rack"), kindNamed("power-cut"),
 	}
 	for i, k := range slices.Repeat(blows, 2) {
-		r.setSaved("a set to be saved", 0)
+		setSaved(r, "a set to be saved", 0)
 		strike := k.aim(r)
 		r.sleep(r.upTo((fields + 2) * pieceGap))
 		hold := holdFile(r.rand.IntN(r.ranks), r.rand.IntN(fields+1))
@@ -66,12 +66,12 @@ func (r *runner) watched(habit string) {
 		strike()
 		r.must(os.RemoveAll(hold))
 		if k.owes == relaunches {
-			r.setSaved(costPrefix+k.name+", watched", struck)
+			setSaved(r, costPrefix+k.name+", watched", struck)
 		}
 		r.heal()
 		r.settle()
 	}
-	r.setSaved("a set to be saved", 0)
+	setSaved(r, "a set to be saved", 0)
 	r.must(launcher.Process.Signal(unix.SIGTERM))
 	r.owed("kedge run to stop", 0, func(ctx context.Context) error {
 		defer context.AfterFunc(ctx, func() { _ = launcher.Process.Kill() })()
@@ -83,7 +83,7 @@ func (r *runner) watched(habit string) {
 }
 
 // setSaved waits until a set that is not yet written has been saved.
-func (r *runner) setSaved(what string, since history.Time) {
+func setSaved(r *runner, what string, since history.Time) {
 	asked := r.record.Now()
 	r.owed(what, since, func(ctx context.Context) error {
 		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {

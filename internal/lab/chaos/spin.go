@@ -36,7 +36,7 @@ func spin(rank int) error {
 // onFullNodes is a tour that first makes sure that the agents work on the ranks' cores.
 func onFullNodes(kinds ...string) func(*runner) {
 	return func(r *runner) {
-		r.warmUp()
+		warmUp(r)
 		r.awaitStatus("agents to find their nodes full", func(s *pb.Status) string {
 			if s.GetTotals().GetSlowdownUs() == 0 {
 				return "they have taken nothing from the ranks' cores"

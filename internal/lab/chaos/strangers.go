@@ -26,7 +26,7 @@ import (
 
 // strangers tries each door of the sandbox's own agents and store, under a running job.
 func (r *runner) strangers() {
-	r.warmUp()
+	warmUp(r)
 	own := r.credentials(r.storeDir())
 	// These trust any server and name the right store, so that the agent has to refuse them for their keys.
 	others := map[string]*tls.Config{
