@@ -13,7 +13,7 @@ with kedge.Client() as k:
             step = saved.step
             saved.into("now", levels[step % 2])
             saved.into("before", levels[(step + 1) % 2])
-    print("from", step)
+    sys.stdout.write(f"from {step}\n")  # in one piece, since `kedge run` reports the resume just now
     while step < int(sys.argv[1]):
         levels[(step + 1) % 2] += 2 * levels[step % 2] + 1
         step += 1
