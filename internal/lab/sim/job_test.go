@@ -172,7 +172,7 @@ func (w *world) obeyRun(p *part, o *pb.RunOrders) {
 		return
 	}
 	p.number = o.Number
-	w.noteOwed(p.run, o.OwedPins)
+	w.noteOwed(p.run, o)
 	for _, outcome := range o.Outcomes {
 		if outcome.Id != 0 {
 			w.checkSaved(p.run.calls[outcome.Seq-1], outcome)

@@ -8,12 +8,12 @@ import (
 )
 
 // noteOwed takes in the pinned calls that a leader has let return.
-func (w *world) noteOwed(r *run, seqs []uint64) {
-	for _, seq := range seqs {
+func (w *world) noteOwed(r *run, o *pb.RunOrders) {
+	for _, seq := range o.OwedPins {
 		if c := r.calls[seq-1]; !c.owed {
 			w.logf("%s may return from its pinned call %d", r.id, seq)
 			c.owed, w.debts = true, append(w.debts, c)
-			w.checkRecorded(c)
+			w.checkRecorded(c, slices.Contains(o.UnrecordedPins, seq))
 		}
 	}
 }
@@ -29,9 +29,10 @@ func (w *world) excused(c *call) bool {
 }
 
 // checkRecorded requires that a power cut to all nodes would not take all word of a pinned call that returns now.
-func (w *world) checkRecorded(c *call) {
+// Unless the call is told that it is unrecorded, that word must be in the store log.
+func (w *world) checkRecorded(c *call, told bool) {
 	w.settleDebts(w.ledger())
-	onDisk := slices.ContainsFunc(w.nodes, func(n *node) bool { return c.listedIn(n.notices.GetPins(), n.notices.GetMissed()) })
+	onDisk := told && slices.ContainsFunc(w.nodes, func(n *node) bool { return c.listedIn(n.notices.GetPins(), n.notices.GetMissed()) })
 	if slices.Contains(w.debts, c) && !onDisk && !w.excused(c) {
 		w.violate("the pinned call %d of %s returned before it was recorded", c.seq, c.run.id)
 	}

@@ -77,5 +77,6 @@ plant empty-disks-vouch control/coordinator/fleet/roster.go 's/m.Disk == 0 ||/tr
 plant lent-copy-counts control/coordinator/copies/copies.go 's/h.Lent && !lent ||/false \&\& !lent ||/'
 plant rollback-ahead-of-store control/catalog/rollback.go 's/k.Route = pb.Checkpoint_BY_STORE/if source.InStore() { & }/'
 plant pin-returns-unrecorded control/coordinator/attempts/unsaved_pins.go 's/witnessed := !at.cat.Unwitnessed ||/witnessed := true ||/'
+plant unrecorded-pin-succeeds control/coordinator/attempts/unsaved_pins.go 's/case .*DebtUnstored(a.seq):/case false:/'
 plant pin-never-owed control/coordinator/attempts/unsaved_pins.go 's/a.step); entry != nil {/a.step); false {/'
 exit $missed
