@@ -209,7 +209,8 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 	if claimed == 0 && unused {
 		p.shedSegments(0)
 	}
-	if p.used() > b.optional() {
+	// A node may stay near its limit for good, so scratch goes only if it is much of what is left.
+	if p.used() > b.optional() && 4*p.ledger.of(forWork) > b.reach-p.used() {
 		p.Rooms.shedAll()
 	}
 	p.shedSegments(b.optional())

@@ -179,3 +179,13 @@ func TestALeanPoolNamesItsBacklogAndNotItsCap(t *testing.T) {
 	assert.ErrorIs(t, err, ErrBacklog)
 	assert.ErrorIs(t, err, ErrFull)
 }
+
+func TestALimitIsTheAgentsAloneOnlyIfARankIsSeenOutsideIt(t *testing.T) {
+	root := t.TempDir()
+	for process, group := range map[string]string{"self": "0::/job/agent\n", "7": "0::/job/ranks\n"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(root, "proc", process), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(root, "proc", process, "cgroup"), []byte(group), 0o600))
+	}
+	assert.Equal(t, map[string]bool{"cgroup /job/agent": false, "cgroup /job": true, "cgroup /": true}, sharedLimits(root, 7))
+	assert.True(t, sharedLimits(root, 0)["cgroup /job/agent"])
+}

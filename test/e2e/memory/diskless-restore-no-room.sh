@@ -1,5 +1,5 @@
 #!/bin/bash
-# Diskless agents have the --memory that they ask for, and the store is slow. While a checkpoint is being taken, the job crashes and
+# Diskless agents have the --memory that they need, and the store is slow. While a checkpoint is being taken, the job crashes and
 # two idle voters die, so the others form a new cluster. Every node with ranks stays up, with two copies of step 30.
 # Wrong: every restore fails for lack of memory. While a node is absent, a new leader keeps all garbage until a checkpoint is
 #   saved or skipped, and no run gets that far.
@@ -7,11 +7,7 @@
 # With CONTROL=1 the two voters come back.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=8192
-for i in 0 1; do agent "n$i" "r$i" A --diskless --memory 9MiB; done; up 2
-play probe "n0 n1" 1
-memory=$(sed -n 's/.*set it to \([0-9]*MiB\) or more.*/\1/p' "$T/probe" | head -1)
-[ -n "$memory" ] || no_setup "the agent named no size: $(cat "$T/probe")"
-stop n0 n1; rm -rf "$S"; new_store
+memory=57MiB # seven copies of a state that does not compress: two each of three checkpoints, and one in the drain
 flags=(--diskless --memory "$memory" --drain-rate 100KB/s --restore-wait 2s)
 start() { agent "$1" "r$((${1#?} % 2))" A "${flags[@]}"; }
 for n in s0 s1 s2; do start $n; done; up 3
@@ -21,7 +17,7 @@ for n in $ranks; do start "$n"; done; up 9
 launch first "$ranks" 10 20 30 "await$T/go" c40 "await$T/never"
 within 60 holds list "30 in [c['step'] for c in j]" || no_setup "the first run: $(cat "$T/first")"
 kill -STOP "${job[5]}"; touch "$T/go"
-within 30 holds status "sum(n['usage']['memory_used'] >= 64 << 20 for n in j['nodes']) >= 2" || no_setup "step 40 did not fill the memory"
+within 30 holds status "sum(n['usage']['memory_used'] >= 56 << 20 for n in j['nodes']) >= 2" || no_setup "step 40 did not fill the memory"
 stop s0 s1; crash
 if [ -n "$CONTROL" ]; then start s0; start s1; up 9; else up 7; fi
 for try in 1 2 3 4; do
