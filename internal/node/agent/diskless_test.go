@@ -13,6 +13,9 @@ import (
 	"halyard.example/kedge/internal/node/transfer"
 )
 
+// tight is what package need asks for, in states, for shards that pack to 0.52.
+const tight = 2.71
+
 func states(n float64) func(*Config) {
 	return func(c *Config) { c.Diskless, c.Keep, c.Memory = true, 1, int64(n*shardBytes) }
 }
@@ -44,7 +47,7 @@ func (p *pair) obey(more func(i int, o *pb.Orders)) {
 
 func (p *pair) call(t *testing.T, i int, seq uint64, data []byte) *pb.Bundle {
 	r := request(seq, len(data))
-	r.Required = true // it waits until the last copies have left the buffer
+	r.Required = true
 	c, err := p.ranks[i].Begin(timeout(t), r)
 	require.NoError(t, err)
 	fill(c, data)
@@ -83,7 +86,7 @@ func (p *pair) verify(t *testing.T) {
 
 func TestTwoPartnersSaveBesideADrainInLittleMemory(t *testing.T) {
 	t.Parallel()
-	p := newPair(t, 2.65)
+	p := newPair(t, tight)
 	var last [2]*pb.Bundle
 	for seq := uint64(1); seq < 10; seq++ {
 		b := p.copy(t, seq)
@@ -111,7 +114,7 @@ func refusesAPeer(r *pb.Report) bool { return r.Usage.Refusals > r.Usage.OwnRefu
 // The copy would fit in the buffer, but could never leave it.
 func TestACopyThatWouldLeaveNoRoomForARestoreIsRefused(t *testing.T) {
 	t.Parallel()
-	p := newPair(t, 2.65)
+	p := newPair(t, tight)
 	pinned := p.copy(t, 1)
 	p.saved(1)
 	p.obey(func(_ int, o *pb.Orders) { o.Lasting = []uint64{pinned[0].Id, pinned[1].Id} })
@@ -125,7 +128,7 @@ func TestACopyThatWouldLeaveNoRoomForARestoreIsRefused(t *testing.T) {
 
 func TestStateThatStopsCompressingCostsNoSavedCopy(t *testing.T) {
 	t.Parallel()
-	p := newPair(t, 2.65)
+	p := newPair(t, tight)
 	saved := p.copy(t, 1)
 	p.saved(1)
 	p.obey(func(int, *pb.Orders) {})
@@ -142,7 +145,7 @@ func TestStateThatStopsCompressingCostsNoSavedCopy(t *testing.T) {
 
 func TestAHedgeIsTakenOnlyIntoSpareRoom(t *testing.T) {
 	t.Parallel()
-	for memory, want := range map[float64]error{2.65: tier.ErrFull, 4: nil} {
+	for memory, want := range map[float64]error{tight: tier.ErrFull, 4: nil} {
 		p := newPair(t, memory)
 		p.copy(t, 1)
 		p.saved(1)
@@ -166,5 +169,20 @@ func TestOneBufferDrainsStraightToTheStore(t *testing.T) {
 		a.Obey(&pb.Orders{Runs: p.orders})
 		require.True(t, holds(b.Id, false)(a.Report()))
 		a.Obey(&pb.Orders{Runs: p.orders, Dispensable: []uint64{b.Id}})
+	}
+}
+
+func TestACallJustAfterASaveTakesNoSecondBuffer(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, 10)
+	var last [2]*pb.Bundle
+	for seq := uint64(1); seq < 6; seq++ {
+		b := p.copy(t, seq)
+		p.saved(seq)
+		p.obey(func(_ int, o *pb.Orders) { o.Drop = []uint64{last[0].GetId(), last[1].GetId()} })
+		last = b
+		for _, n := range p.nodes {
+			require.Less(t, float64(n.Report().Usage.MemoryUsed), tight*shardBytes)
+		}
 	}
 }

@@ -60,7 +60,8 @@ func (set *Set) receiveInMemory(ctx context.Context, offer transfer.Offer) (*Int
 		delete(set.arriving, in)
 	})
 	if kept.Borrows() {
-		set.background.Go(func() { set.repay(in, kept, lender) })
+		l := set.lodge(offer.Bundle, lender)
+		set.background.Go(func() { set.repay(in, kept, l) })
 	}
 	return in, nil
 }
@@ -95,6 +96,31 @@ func (set *Set) beside(offer transfer.Offer, own *Own) (bytes int64) {
 	return bytes
 }
 
+// lodger is a copy that lies in the buffers of one of the node's bundles: that bundle itself, or a partner's.
+type lodger struct {
+	id     uint64
+	lender *Own
+	stuck  bool // it should leave, and has found no room
+}
+
+func (set *Set) lodge(id uint64, lender *Own) *lodger {
+	l := &lodger{id: id, lender: lender}
+	set.lodgers[l] = true
+	return l
+}
+
+// Emptying reports whether the buffers of a saved checkpoint will be free as soon as its copies have moved, which takes
+// about as long as a snapshot. That is sooner than new ones would have their pages. The caller holds the board's lock.
+func (set *Set) Emptying() (moving bool) {
+	for l := range set.lodgers {
+		if l.stuck {
+			return false
+		}
+		moving = moving || l.lender.attempt.Saved() && set.Has(l.id)
+	}
+	return moving
+}
+
 // leaving reports whether the copies of the bundle's call should leave the buffers. Those of a call
 // that is open or skipped take no memory of their own, unless the buffers are wanted first.
 func (o *Own) leaving() bool { return o.attempt.Saved() || o.set.wanted > o.wanted }
@@ -108,28 +134,32 @@ func (set *Set) wantBuffers() {
 // moveToMemory is Own.run's part on a node with no disk.
 func (o *Own) moveToMemory() {
 	set := o.set
+	l := set.lodge(o.id, o)
+	defer set.Wake.Fire()
+	defer delete(set.lodgers, l)
 	_ = set.Await(o.ctx, o.leaving)
 	o.loan.End()
 	for o.moved == nil {
 		kept := set.Pool.Keep(false)
-		if !set.awaitMemory(o.id, func() bool { return o.moved != nil || o.GivenUp() }, func() error { return kept.Promise(o.packed, o.index.Bytes()) }) {
+		if !set.awaitMemory(l, func() bool { return o.moved != nil || o.GivenUp() }, func() error { return kept.Promise(o.packed, o.index.Bytes()) }) {
 			return
 		}
 		in := set.intakeTo(kept, o.id, errDiskless)
 		in.promised = true
-		set.Unlock()
-		if err := o.moveTo(in); err != nil {
-			in.abort()
-			rest(o.ctx, roomCheck)
-		}
-		set.Lock()
+		set.move(o.ctx, l, func() error {
+			defer in.abort()
+			return o.moveTo(in)
+		})
 	}
 }
 
 // repay gets a partner's copy out of the buffers when their own bundle leaves. One that is not whole by then is given up, if its call is settled.
-func (set *Set) repay(in *Intake, kept *tier.Kept, lender *Own) {
+func (set *Set) repay(in *Intake, kept *tier.Kept, l *lodger) {
 	set.Lock()
 	defer set.Unlock()
+	defer set.Wake.Fire()
+	defer delete(set.lodgers, l)
+	lender := l.lender
 	gone := func() bool { return !kept.Borrows() }
 	_ = set.Await(set.Life, func() bool {
 		if lender.settled() {
@@ -141,29 +171,44 @@ func (set *Set) repay(in *Intake, kept *tier.Kept, lender *Own) {
 		lender.loan.TakeBack(kept)
 	}
 	var r *tier.Repayment
-	for set.awaitMemory(in.id, gone, func() (err error) {
+	for set.awaitMemory(l, gone, func() (err error) {
 		r, err = kept.Repay()
 		return err
 	}) {
-		set.Unlock()
-		err := set.Sched.Each(r.Chunks(), set.Sched.Width(lender.index.Bytes()), r.Move)
-		if r.End(); err != nil {
-			rest(set.Life, roomCheck)
-		}
+		set.move(set.Life, l, func() error {
+			defer r.End()
+			return set.Sched.Each(r.Chunks(), set.Sched.Width(lender.index.Bytes()), r.Move)
+		})
+	}
+}
+
+// move lets the board's lock go while a copy moves. That fails only if the system refuses a mapping.
+func (set *Set) move(ctx context.Context, l *lodger, work func() error) {
+	set.Unlock()
+	defer set.Lock()
+	if work() != nil {
 		set.Lock()
+		l.stuck = true
+		set.Unlock()
+		set.Wake.Fire()
+		rest(ctx, roomCheck)
 	}
 }
 
 // awaitMemory returns true once promise has found the memory for a copy that lies in the buffers, and false if that has
 // gone. One with no room must not keep the ranks from their buffers once the store has it, so it is then dropped.
-func (set *Set) awaitMemory(id uint64, gone func() bool, promise func() error) (promised bool) {
+func (set *Set) awaitMemory(l *lodger, gone func() bool, promise func() error) (promised bool) {
 	for !promised && !gone() && set.Life.Err() == nil {
 		_ = set.AwaitFor(set.Life, roomCheck, func() bool {
 			if gone() {
 				return true
 			}
-			if promised = promise() == nil; !promised && slices.Contains(set.Orders.Dispensable, id) {
-				set.Drop(id)
+			if promised = promise() == nil; !promised && slices.Contains(set.Orders.Dispensable, l.id) {
+				set.Drop(l.id)
+			}
+			if l.stuck == promised {
+				l.stuck = !promised
+				set.Wake.Fire()
 			}
 			return promised || gone()
 		})

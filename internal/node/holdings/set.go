@@ -52,7 +52,8 @@ type Set struct {
 	// The board's lock guards what follows.
 	all         map[uint64]*Holding
 	arriving    map[*Intake]int64 // the packed bytes of the offers that were accepted into memory
-	wanted      uint64            // how often the ranks have needed their buffers
+	lodgers     map[*lodger]bool
+	wanted      uint64 // how often the ranks have needed their buffers
 	job         need.Job
 	stockedFor  string // a run
 	damage      []*pb.Damage
@@ -65,7 +66,7 @@ func Open(b *board.Board, caps Caps) (_ *Set, err error) {
 	b.Sched.Diskless = caps.Diskless
 	set := &Set{
 		Board: b, Caps: caps, serving: NewTurns(b.Sched), all: map[uint64]*Holding{}, reading: semaphore.NewWeighted(int64(16 + runtime.NumCPU())),
-		arriving: map[*Intake]int64{}, Packing: func(bundle.Hash, uint64) bool { return false },
+		arriving: map[*Intake]int64{}, lodgers: map[*lodger]bool{}, Packing: func(bundle.Hash, uint64) bool { return false },
 	}
 	// Memory that the user has not asked for is for copies, if there is no disk, and not for spare buffers.
 	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory, Life: b.Life}.NewPool(b.Sched, set.Wake.Fire)

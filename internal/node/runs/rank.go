@@ -151,6 +151,9 @@ func (k *rank) Skip(seq uint64, step int64, why *snapshot.Skipped) {
 
 // Begin implements snapshot.Rank.
 func (k *rank) Begin(ctx context.Context, request snapshot.Request) (snapshot.Capture, error) {
+	if request.Taken == nil {
+		k.awaitEmptying(ctx, request.Bytes)
+	}
 	brief, cancel := context.WithTimeout(ctx, allocationGrace)
 	defer cancel()
 	// A rank that copied into pages that do not exist yet would pause for many times as long as a copy takes.
@@ -178,6 +181,17 @@ func (k *rank) Begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 	c.Void(skipped)
 	c.Release()
 	return nil, skipped
+}
+
+// awaitEmptying lets a call that comes just after a save wait for its buffer, for as long as the rank is willing to.
+func (k *rank) awaitEmptying(ctx context.Context, bytes int64) {
+	host := k.host
+	host.Lock()
+	defer host.Unlock()
+	_ = host.Await(ctx, func() bool {
+		ready, _ := host.held.Pool.Ready(k.id, bytes)
+		return ready || !host.held.Emptying()
+	})
 }
 
 // awaitBuffer is for a rank whose buffer is still in use. It waits for that, or soon for a new one too, whichever is ready first.
