@@ -33,6 +33,11 @@ reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`
 		Example: `  kedge rehearse --compare 'history/*.nc' -- mpirun -n 4 ./model
   kedge rehearse --checkpoints 4 --resume-ranks 6 -- srun -n 8 ./model
   kedge rehearse --watch 'restart.{step}' --output 'log={step} ' -- ./model.sh`,
+		// This runs before the settings, which name the real job's store, fill in the flag.
+		Args: func(cmd *cobra.Command, _ []string) (err error) {
+			c.Store, err = cmd.Flags().GetString("store")
+			return err
+		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c.Command = args
 			verdict, err := rehearse.Run(cmd.Context(), c)
@@ -50,6 +55,7 @@ reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`
 	f.IntVar(&c.Checkpoints, "checkpoints", 0, "stop each run after this many checkpoints (default: run the job to its end)")
 	f.IntVar(&c.ResumeRanks, "resume-ranks", 0, "resume on this number of ranks")
 	f.StringVar(&c.Dir, "dir", ".", "where to make the copies; in Slurm, every node must see it")
+	f.String("store", "", "s3://BUCKET/PREFIX, below which each run gets a store for as long as it lasts (default: a directory)")
 	f.BoolVar(&c.Unconfined, "unconfined", false, "your word that the job writes only inside its working directory, for a kernel that cannot enforce it")
 	f.IntVar(&c.Ranks, "ranks", 0, "as for kedge run")
 	f.BoolVar(&c.Launcher, "launcher", false, "as for kedge run")

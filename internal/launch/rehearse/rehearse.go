@@ -38,7 +38,7 @@ type Config struct {
 	Ranks, ResumeRanks, Checkpoints int
 	Spares                          int
 	Launcher, Unconfined            bool
-	Dir                             string
+	Dir, Store                      string
 	Say                             func(text string)
 }
 
@@ -82,6 +82,9 @@ type rehearsal struct {
 func Run(ctx context.Context, c Config) (Verdict, error) {
 	r := &rehearsal{Config: c, input: launch.Replayed(os.Stdin), slurm: os.Getenv("SLURM_JOB_ID") != ""}
 	err := r.complete()
+	if err == nil {
+		err = checkBucket(ctx, c.Store)
+	}
 	if err == nil {
 		r.stage, err = newStage(ctx, c.Dir, c.Watch.Files())
 	}

@@ -1,6 +1,7 @@
 package rehearse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +25,9 @@ import (
 var confinedTasks = []string{"OMPI_MCA_btl_vader_single_copy_mechanism=none", "OMPI_MCA_smsc=^cma", "UCX_POSIX_USE_PROC_LINK=n", "SLURM_PMIX_TMPDIR=/dev/shm"}
 
 // inSlurm runs work on this job's nodes. The agents keep off the nodes' disks, where the real job has its copies.
-func (r *rehearsal) inSlurm(name string, work func(venue) error) error {
-	store, socket := filepath.Join(r.dir, "store"), filepath.Join("/dev/shm", filepath.Base(r.dir)+".sock")
+func (r *rehearsal) inSlurm(name, bucket string, work func(venue) error) error {
+	dir := filepath.Join(r.dir, "store")
+	store, socket := cmp.Or(bucket, dir), filepath.Join("/dev/shm", filepath.Base(r.dir)+".sock")
 	// The other nodes keep what a take leaves in its TMPDIR, so each take has its own.
 	v := venue{store: store, temporary: filepath.Join(os.TempDir(), filepath.Base(r.dir)+"-"+name)}
 	v.env = []string{"TMPDIR=" + v.temporary}
@@ -59,7 +61,7 @@ func (r *rehearsal) inSlurm(name string, work func(venue) error) error {
 	if err := errors.Join(os.MkdirAll(v.temporary, 0o700), setup.InitAt(context.Background(), store)); err != nil {
 		return err
 	}
-	return errors.Join(work(v), os.RemoveAll(store), os.RemoveAll(v.temporary))
+	return errors.Join(work(v), os.RemoveAll(dir), os.RemoveAll(v.temporary))
 }
 
 func onFirstNode(ctx context.Context, argv ...string) error {

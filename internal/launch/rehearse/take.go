@@ -98,11 +98,12 @@ func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, 
 		}
 		return r.read(ctx, v.store, t)
 	}
-	if r.slurm {
-		err = r.inSlurm(name, work)
-	} else {
-		err = r.onThisMachine(ctx, work)
-	}
+	err = r.withBucket(ctx, name, func(bucket string) error {
+		if r.slurm {
+			return r.inSlurm(name, bucket, work)
+		}
+		return r.onThisMachine(ctx, bucket, work)
+	})
 	if err = errors.Join(err, os.Rename(r.work, t.dir)); err == nil {
 		t.changed, err = r.written(t.dir)
 		t.written = slices.Sorted(maps.Keys(t.changed))
@@ -111,13 +112,13 @@ func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, 
 }
 
 // onThisMachine runs work on a local cluster: one node for the ranks, and two that outlive it.
-func (r *rehearsal) onThisMachine(ctx context.Context, work func(venue) error) error {
+func (r *rehearsal) onThisMachine(ctx context.Context, bucket string, work func(venue) error) error {
 	dir, err := local.TempDir("")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	c, err := local.Up(ctx, local.Config{Dir: dir, Nodes: 3, PlainStore: true, Attached: true})
+	c, err := local.Up(ctx, local.Config{Dir: dir, Nodes: 3, PlainStore: true, Store: bucket, Attached: true})
 	if err != nil {
 		return err
 	}
