@@ -27,7 +27,7 @@ Parts are 6 MiB, or more past 60 GB, and up to four go at once from the drain's 
 With 500 MB on each of two diskless agents, an agent's peak was 2,976 MiB on MinIO and 2,983 on a directory. That drain took 3.1 s against 0.7 on a busy machine, once. Nothing is tuned: each part has an MD5, and each write first looks that the store is still there.
 
 Progress was got wrong twice. Counting only sent bytes would call a drain stalled while a part fills, under `--drain-rate` or with a state of zeros. The first cure stopped counting as soon as a part was made
-but not yet handed over: at 200 kB/s it reported a stall of 23 s in 72, which `kedge run` would have taken off its lead before a deadline. Now, under a rate, half of a filling part counts.
+but not yet handed over: at 200 kB/s it reported a stall of 23 s in 72, which `kedge run` would have taken off its lead before a deadline. Now, under a rate, half of a filling part counts, and the stall is 2 s.
 
 ## Conditional writes and lost answers
 
@@ -50,6 +50,7 @@ A store's identity is its first certificate, and those were the same for one key
 
 Making a new key whenever the file is missing was rejected: nodes that share no home would each take the store from the others. `kedge rekey` waits for the lease to lapse, writes the certificate, and then claims an epoch.
 An agent looks at the certificate after each new log entry that it reads, so one with the old key can neither follow nor claim after that entry. The old leader is fenced as by any claim.
+A new cluster cannot tell old agents directly that they are replaced, as it lacks their key. If those have also lost the store they go on saving, which the promises list as a limit.
 
 ## Rules that leaned on a directory
 

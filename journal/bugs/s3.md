@@ -13,3 +13,5 @@ A model foresaw these while it built [the S3 backend](../s3.md), whose entry has
 | `s3-other-address` | A new address for the server drops what only the nodes have. |
 | `s3-remote-shell`, `s3-in-slurm` | A secret is on a command line. |
 | `s3-unfinished-uploads` | A killed agent's upload stays for as long as a pin does. The first design had this fault. |
+
+With each guard taken out, the scripts for lost answers, conditions, expiry, two keys, another address and the remote shell failed.

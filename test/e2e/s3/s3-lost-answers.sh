@@ -6,7 +6,7 @@
 start_minio; gateway g; AWS_ENDPOINT_URL=$(cat g.url)
 control || touch g.loses
 "$K" init "$S" || wrong "init took its own write for another's"
-store_made=1; export KB=13000
+store_made=1; export KB=13000 WAIT=120
 agent n0 a one; agent n1 b one; up 2
 play first "n0 n1" 1 durable 2 durable || wrong "$(cat first)"
 control || { grep -q '^lost PUT .*/log/0' g.log && grep -q '^lost POST .*uploadId' g.log; } || no_setup "no answers were lost"
