@@ -112,6 +112,7 @@ func unfinished(t *testing.T, name string) {
 	if uploads := sweeper.Properties().Uploads; uploads != nil {
 		require.NoError(t, write("live/a", func() error { return uploads.Clear(t.Context(), "liv") }))
 		require.Error(t, write("live/b", func() error { return uploads.Clear(t.Context(), "live") }))
-		RequireList(t, s, "live", "a/", "e/")
+		RequireList(t, s, "live/b/e")
+		RequireFile(t, s, "live/a/e/f", Noise(large))
 	}
 }
