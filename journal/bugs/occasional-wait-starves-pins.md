@@ -23,3 +23,5 @@ With the rule above, steps 1 and 10 to 110 were durable when the job ended.
 **Cost.** A job's second and later waits for the store can each take one more drain, while pins or owed checkpoints are behind. A new leader does not know what was waited for, so one more drain may be left.
 
 **0.3.0** did the same.
+
+The script is now the coordinator's story of the same name, which fails with the fix taken out.

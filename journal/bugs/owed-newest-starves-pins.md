@@ -21,3 +21,5 @@ If checkpoints are at least as far apart as the rule's smallest spacing in steps
 **Cost.** While a slow store is behind such a rule, the newest checkpoint gets every other drain where it got all of them, so the newest durable one can be one drain older.
 
 **0.3.0** did the same.
+
+The script is now the coordinator's story of the same name, which fails with the fix taken out.

@@ -18,3 +18,5 @@ See [the design](../durable-now.md).
 
 `kedge verify` on the store alone had the same gap: it printed the damage, and the next agents knew nothing of it. It now logs what it finds,
 which `TestDamageThatIsFoundWithNoAgentsIsLogged` checks.
+
+Both scripts are now the coordinator's stories of the same names. Each fails with its half of the bug planted again.

@@ -79,4 +79,8 @@ plant rollback-ahead-of-store control/catalog/rollback.go 's/k.Route = pb.Checkp
 plant pin-returns-unrecorded control/coordinator/attempts/unsaved_pins.go 's/witnessed := !at.cat.Unwitnessed ||/witnessed := true ||/'
 plant unrecorded-pin-succeeds control/coordinator/attempts/unsaved_pins.go 's/case .*DebtUnstored(a.seq):/case false:/'
 plant pin-never-owed control/coordinator/attempts/unsaved_pins.go 's/a.step); entry != nil {/a.step); false {/'
+plant owed-newest-takes-pins-turn control/catalog/policy.go 's/drain.PinTurn = k != pinned ||/drain.PinTurn = false \&\& k != pinned ||/' TestStories/owed-newest-starves-pins
+plant waits-starve-pins control/coordinator/storework/drain.go 's/ && !w.keepsItsTurn(k, urgent)//' TestStories/occasional-wait-starves-pins
+plant copies-of-damaged-released control/catalog/retain.go 's/why.restoring || !Secure(k)/why.restoring || !k.Durable()/' TestStories/store-damage-released
+plant damage-dies-with-leader control/coordinator/coordinator.go 's/^\tc.term = /\tfor _, k := range cat.Checkpoints { k.Health.Bad = nil }\n&/' TestStories/store-damage-forgotten
 exit $missed
