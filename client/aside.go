@@ -29,6 +29,14 @@ func PutUnusedOutputBack(name string) error {
 	return errorOf(C.kdg_put_back_unused(s.add(name), &text[0]), &text[0])
 }
 
+// DeleteOutputSpare deletes the second copy of a finished output.
+func DeleteOutputSpare(name string) error {
+	var s cStrings
+	defer s.free()
+	var text [C.KEDGE_ERROR_BYTES]C.char
+	return errorOf(C.kdg_delete_spare(s.add(name), &text[0]), &text[0])
+}
+
 // OutputEpoch returns the highest epoch that may have an output, or 0. It serves `kedge run`, and may change in any release.
 func OutputEpoch(name string) uint64 {
 	var s cStrings

@@ -104,6 +104,11 @@ static int unused_step(const struct berth *b, char *text) {
   return kdg_sync_directory(b->place) && !unlink(b->aside) ? KEDGE_OK : kdg_output_error(text, "move", b->name);
 }
 
+static int spare_step(const struct berth *b, char *text) {
+  char spare[BERTH_PATH_BYTES];
+  return !unlink(kdg_name_left_spare(b, spare)) || errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "delete the spare copy of", b->name);
+}
+
 static int take_step(int (*step)(const struct berth *, char *), const char *name, const char *run, char *text) {
   struct berth *b;
   *text = 0;
@@ -128,3 +133,5 @@ int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]) 
 int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]) { return take_step(place_step, name, run, text); }
 
 int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]) { return take_step(unused_step, name, "", text); }
+
+int kdg_delete_spare(const char *name, char text[KEDGE_ERROR_BYTES]) { return take_step(spare_step, name, "", text); }

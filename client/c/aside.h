@@ -16,6 +16,8 @@ int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]);
 int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]);
 /* Undoes it while the job runs, and so only if the name is still free. It gives KEDGE_NONE if nothing is aside. */
 int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]);
+/* For a finished output that no checkpoint has. */
+int kdg_delete_spare(const char *name, char text[KEDGE_ERROR_BYTES]);
 #pragma GCC visibility pop
 
 #endif

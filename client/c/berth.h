@@ -61,6 +61,7 @@ struct berth {
     int64_t common; /* how many bytes they share */
   } t;
   struct feed feed;
+  int closes; /* see closer.c; -1 unless the rank has yet to show that it writes a file of --output */
   bool lost; /* its directory went after it had settled */
   bool left; /* the rank has left it while it was live */
   uint64_t dropped_in; /* the first checkpoint call that lacked it, until its spare is deleted; or 0 */

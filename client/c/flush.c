@@ -1,5 +1,5 @@
 /* Flushes the program's outputs before each checkpoint and restore: the C library's streams here, and those of Fortran and Python through their bindings.
- * A file of --output is accepted only through such a stream. That shows that no row waits in another buffer, or in another process. */
+ * A file of --output is accepted only through such a stream, or if the rank closes it. That shows that no row waits in another buffer, or in another process. */
 #include "internal.h"
 #include "history.h"
 #include "survey.h"
@@ -24,7 +24,7 @@ extern void llvm_stream(void) __asm__("_ZNSt3__18ios_base4initEPv") __attribute_
 struct flushing {
   kedge_t *k;
   struct items paths; /* by which the program writes; each item's offset is the output's index, and `placed` says that it has an unknown descriptor */
-  bool any_fed;
+  bool printed, unknown; /* some output is standard output, or has a descriptor that nothing has flushed */
   int64_t (*flush)(const char *path, const char *name, int fd);
 };
 
@@ -33,7 +33,7 @@ static struct flushing list_paths(kedge_t *k) {
   for (const struct item *output = k->outputs.at; output < k->outputs.at + k->outputs.count; output++) {
     struct berth *b = kdg_berth_of(k, output);
     struct item *path = b ? kdg_add(&f.paths, b->fed ? b->place : b->file) : NULL;
-    if (path) path->offset = (uint64_t)(output - k->outputs.at), f.any_fed |= b->fed;
+    if (path) path->offset = (uint64_t)(output - k->outputs.at);
     else if (b) k->survey->unwritten = b->name;
   }
   return f;
@@ -76,48 +76,80 @@ static int is_named(struct dl_phdr_info *library, size_t size, void *name) { ret
  * Any language may write to the descriptor of an unused stdout. */
 static bool is_only_buffer(FILE *stream) {
   bool used = fwide(stream, 0);
-  if (stream == stdout) return used;
+  if (stream == stdout) return used && !kdg_has_printer_out_of_reach();
   if (llvm_stream || dl_iterate_phdr(is_named, "/libc++.so")) return false;
   return used || !(gnu_file_stream || dl_iterate_phdr(is_named, "/libstdc++.so"));
 }
 
-static void flush_stream(const struct flushing *f, FILE *stream) {
+/* Returns false if another thread has the stream. That thread may be waiting for the list of streams, so this one cannot wait for it. */
+static bool flush_stream(const struct flushing *f, FILE *stream) {
   char name[DESCRIPTOR_BYTES], real[PATH_MAX] = "";
   int fd = fileno_unlocked(stream);
   const struct item *output = fd >= 0 && readlink(name_descriptor(fd, name), real, sizeof real - 1) > 0 ? output_at(f, real, fd) : NULL;
-  if (!output) return;
-  if (__fpending(stream)) fflush(stream);
+  if (!output) return true;
+  if (__fpending(stream)) {
+    if (ftrylockfile(stream)) return false;
+    fflush(stream), funlockfile(stream);
+  }
   if (ferror_unlocked(stream)) f->k->survey->unwritten = kdg_berth_of(f->k, output)->name;
   if (is_only_buffer(stream)) kdg_add(&f->k->survey->flushed, name);
+  return true;
+}
+
+static bool flush_free_streams(const struct flushing *f) {
+  bool all = true;
+  lock_streams();
+  for (struct stream_cursor *at = first_stream(); at != end_of_streams(); at = next_stream(at)) all &= flush_stream(f, stream_at(at));
+  unlock_streams();
+  return all;
 }
 
 /* Standard error shows nothing, since `2>&1` leads it to the file that a pipe fills. */
 static void judge_descriptor(void *flushing, const char *real, int fd) {
-  const struct flushing *f = flushing;
+  struct flushing *f = flushing;
   const struct item *output = fd == STDERR_FILENO ? NULL : output_at(f, real, fd);
   if (!output) return;
   char name[DESCRIPTOR_BYTES];
   struct item *path = kdg_find(&f->paths, real);
   path->placed |= !kdg_find(&f->k->survey->flushed, name_descriptor(fd, name));
   protected_output(f->k, output)->flushed = !path->placed;
+  f->printed |= fd == STDOUT_FILENO, f->unknown |= path->placed;
+}
+
+static void credit_closes(kedge_t *k) {
+  for (const struct item *item = k->outputs.at; item < k->outputs.at + k->outputs.count; item++) {
+    struct output *o = protected_output(k, item);
+    if (!o || o->berth->closes < 0) continue;
+    o->flushed |= kdg_has_closed(o->berth->closes, o->berth->place);
+    if (o->flushed) kdg_close(&o->berth->closes);
+  }
 }
 
 void kdg_flush_streams(kedge_t *k) {
   struct flushing f = list_paths(k);
-  lock_streams();
-  for (struct stream_cursor *at = first_stream(); at != end_of_streams(); at = next_stream(at)) flush_stream(&f, stream_at(at));
-  unlock_streams();
-  if (f.any_fed) kdg_visit_descriptors(judge_descriptor, &f);
+  while (!flush_free_streams(&f)) usleep(50);
+  credit_closes(k);
+  kdg_visit_descriptors(judge_descriptor, &f);
+  if (f.printed) kdg_flush_other_printers();
+  if (f.unknown) kdg_flush_other_units();
   kdg_free_items(&k->survey->flushed);
   kdg_free_items(&f.paths);
 }
 
-int kdg_check_flushed(kedge_t *k) {
+/* A resumed rank may make a call before it has had a row to write. */
+static bool awaits_first_row(const struct berth *b) {
+  struct stat info;
+  return b->closes >= 0 && b->feed.base > 0 && !kdg_is_open_here(b->place, OPEN_TO_WRITE) && (stat(b->place, &info) || info.st_size == b->feed.skipped);
+}
+
+int kdg_check_flushed(kedge_t *k, bool required) {
   for (const struct item *item = k->outputs.at; item < k->outputs.at + k->outputs.count; item++) {
     const struct output *o = protected_output(k, item);
-    if (o && o->berth->fed && !o->flushed)
-      return kdg_fail(k, KEDGE_EINVAL, "rank %d is not writing --output \"%s\" through an open C stream, Fortran unit or Python file; have the rank write the file "
-                      "itself in that way, or use only kedge_output_path. Rows that wait in srun, a pipe or another buffer would be lost", k->rank, item->name);
+    if (!o || !o->berth->fed || o->flushed) continue;
+    if (!required && awaits_first_row(o->berth)) return kdg_fail(k, KEDGE_SKIPPED, "rank %d has not yet written to --output \"%s\" in this run", k->rank, item->name);
+    return kdg_fail(k, KEDGE_EINVAL, "rank %d is not writing --output \"%s\" through an open C stream, Fortran unit or Python file, %s; have the rank write the file "
+                    "itself in that way, or use only kedge_output_path. Rows that wait in srun, a pipe or another buffer would be lost", k->rank, item->name,
+                    o->berth->closes < 0 && !kdg_is_open_here(o->berth->place, OPEN_TO_WRITE) ? "and fanotify cannot show here who closes it" : "nor closing it after each row");
   }
   return KEDGE_OK;
 }

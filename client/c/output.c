@@ -67,6 +67,7 @@ int kdg_admit_given_outputs(kedge_t *k) {
     struct berth *b = NULL;
     int code = add_output(k, name, kdg_env("KEDGE_OUTPUT_DIR"), &b);
     if (code) return code;
+    if (!b->fed && !kdg_is_open_here(b->place, OPEN_TO_WRITE)) b->closes = kdg_listen_for_closes(b->place);
     b->fed = true;
   }
   return KEDGE_OK;
@@ -165,7 +166,7 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   if (s->gate.spoilt) return kdg_fail(k, KEDGE_ESYSTEM, "%s", s->gate.why);
   if (!any && (!idle || !s->files.count)) return KEDGE_OK;
   if (!idle) return no_answer(k, required);
-  if ((code = kdg_check_flushed(k))) return code;
+  if ((code = kdg_check_flushed(k, required))) return code;
   kdg_unlist_files(s);
   if ((code = list_outputs(k))) return code;
   s->gate.seq = k->calls, s->accepted |= k->saved_seq > 0;
@@ -208,6 +209,10 @@ int kdg_leave_outputs(kedge_t *k) {
   struct survey *s = k->survey;
   kdg_dismiss_wards(k);
   if (!s) return KEDGE_OK;
+  for (size_t i = 0; i < k->outputs.count; i++) {
+    const struct output *o = (const struct output *)k->outputs.at[i].text;
+    if (o && o->berth) kdg_close(&o->berth->closes);
+  }
   review_roll(k);
   kdg_leave_roll(k);
   bool idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));

@@ -31,7 +31,7 @@ struct survey {
 struct output {
   struct mark mark;
   struct berth *berth;
-  bool flushed;       /* for --output: the rank has had it open at a call, and at the latest such call Kedge flushed each descriptor */
+  bool flushed;       /* for --output: the rank has been seen to write it, and Kedge flushed each descriptor at the latest call that found any */
   bool unsaved;       /* the restore that is under way has no mark for it, so its region is withdrawn meanwhile */
   uint64_t marked_in; /* the latest checkpoint call that had it, or that preceded its naming; UINT64_MAX once it is off the roll */
 };
@@ -53,7 +53,14 @@ uint64_t kdg_run_epoch(kedge_t *k);
 int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
 /* flush.c. The second refuses a file of --output that the first cannot answer for. */
 void kdg_flush_streams(kedge_t *k);
-int kdg_check_flushed(kedge_t *k);
+int kdg_check_flushed(kedge_t *k, bool required);
+/* runtimes.c. The printers are those of standard output. One that is out of reach is flushed only by its own binding. */
+void kdg_flush_other_printers(void);
+void kdg_flush_other_units(void);
+bool kdg_has_printer_out_of_reach(void);
+/* closer.c. The first gives -1 where the system cannot tell. The second says whether this process has since closed the file as a writer. */
+int kdg_listen_for_closes(const char *place);
+bool kdg_has_closed(int listener, const char *place);
 /* orphans.c. b is NULL for a mark that will not be saved. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
 /* given.c. The first lists the names that --output gives to this rank, from an index of 0. */

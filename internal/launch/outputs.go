@@ -83,7 +83,7 @@ func (r *runner) confirmEpoch(ctx context.Context, epoch uint64) error {
 }
 
 // putOutputsInPlace fails only for a job that has finished. The next run finds the others' outputs wherever they are.
-func (r *runner) putOutputsInPlace(ctx context.Context, run string, finished bool) error {
+func (r *runner) putOutputsInPlace(ctx context.Context, run string, finished, saved bool) error {
 	if errors.Is(context.Cause(ctx), errReplaced) {
 		return nil
 	} else if !finished {
@@ -95,8 +95,10 @@ func (r *runner) putOutputsInPlace(ctx context.Context, run string, finished boo
 	err := r.awaitOutputs(ctx, len(r.signalsSoFar()), func(ctx context.Context) error { return r.site.outputs.PutInPlace(ctx, run, epoch) })
 	if !finished {
 		return nil
+	} else if err != nil || saved {
+		return err
 	}
-	return err
+	return r.awaitOutputs(ctx, len(r.signalsSoFar()), r.site.outputs.DeleteSpares)
 }
 
 // awaitOutputs gives a move as long as a node would get, or until there are more signals than so many.

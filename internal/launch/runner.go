@@ -71,7 +71,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		}
 	}
 	if !result.ousted && s.launches > 0 { // or else the outputs are another `kedge run`'s to move
-		err = cmp.Or(err, r.putOutputsInPlace(ctx, s.ownRun, err == nil && result.Outcome == Finished))
+		err = cmp.Or(err, r.putOutputsInPlace(ctx, s.ownRun, err == nil && result.Outcome == Finished, result.Durable != nil))
 	}
 	if !result.ousted && !errors.Is(context.Cause(ctx), errReplaced) && (s.launches > 0 || r.waited || s.last.GetFork() != "") {
 		r.poster.post(lastPost(result, err, r.last, s.leavesStrays()))

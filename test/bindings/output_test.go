@@ -164,6 +164,19 @@ func TestOutputThatChangedBetweenRuns(t *testing.T) {
 	wantText(t, j.name+".cut-3", "a new one, from a run that died\n")
 }
 
+func TestAChangedOutputBecomesACutWhileItHasASpare(t *testing.T) {
+	j, end := newOutputJob(t), strings.Repeat("0", 64<<10)
+	rows := end + "mine" + end
+	j.resume().add(rows).save().end()
+	want := map[string]string{"out": rows}
+	for i, text := range []string{"short", end + "ours" + end + end} {
+		require.NoError(t, os.WriteFile(j.name, []byte(text), 0o600))
+		j.resume().end()
+		want[fmt.Sprint("out.cut-", i+1)] = text
+		require.Equal(t, want, j.files())
+	}
+}
+
 func TestAFirstRunKeepsTheFileThatItFinds(t *testing.T) {
 	j := newOutputJob(t)
 	require.NoError(t, os.WriteFile(j.name, []byte("private\n"), 0o600))

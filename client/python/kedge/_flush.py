@@ -5,12 +5,15 @@ from __future__ import annotations
 import contextlib
 import gc
 import io
+import itertools
 import weakref
+from collections.abc import Iterator
 
 from . import _core
 from ._handle import Handle
 
 _FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
+_ANY_FILE = io.IOBase.__mro__[1]  # which is no abstract class, and so is quick to test for
 # What the core is told of a file's length.
 _UNKNOWN_FILE, _ANY_LENGTH, _NEVER_WRITTEN = -1, 0, 2**63 - 1
 
@@ -22,6 +25,34 @@ def _descriptor(file: io.IOBase | None) -> int:
     return -1
 
 
+def _generations() -> Iterator[list[object]]:
+    """Yields the collector's objects, the youngest first. It lists those of gc.freeze only once they are thawed."""
+    yield gc.get_objects(0) + gc.get_objects(1)
+    yield gc.get_objects()
+    if gc.get_freeze_count():
+        gc.unfreeze()
+        yield gc.get_objects()
+
+
+class _Search:
+    """Looks no further back than the raw file that owns a descriptor, since the buffers over it are younger."""
+
+    def __init__(self) -> None:
+        self._generations = _generations()
+        self._found: dict[int, list[io.IOBase]] = {}
+
+    def files_of(self, fd: int) -> list[io.IOBase]:
+        while not any(isinstance(file, io.FileIO) and file.closefd for file in self._found.get(fd, [])):
+            objects = next(self._generations, None)
+            if objects is None:
+                break
+            self._found = {}
+            for file in itertools.compress(objects, map(_ANY_FILE.__subclasscheck__, map(type, objects))):
+                if isinstance(file, _FILES):
+                    self._found.setdefault(_descriptor(file), []).append(file)
+        return self._found.get(fd, [])
+
+
 class Flusher:
     """Searches the interpreter's objects only for a descriptor whose open file it does not know."""
 
@@ -30,18 +61,14 @@ class Flusher:
 
     def __call__(self, handle: Handle) -> None:
         known, self._files = self._files, {}
-        found: dict[int, list[weakref.ref[io.IOBase]]] = {}
+        search = _Search()
         raised: list[BaseException] = []
 
         def files_of(path: bytes, fd: int) -> list[weakref.ref[io.IOBase]]:
             files = known.get((path, fd))
             if files and all(_descriptor(file()) == fd for file in files):
                 return files
-            if not found:
-                for file in gc.get_objects():
-                    if issubclass(type(file), _FILES):
-                        found.setdefault(_descriptor(file), []).append(weakref.ref(file))
-            return found.get(fd, [])
+            return [weakref.ref(file) for file in search.files_of(fd)]
 
         def flush(path: bytes, _: bytes, fd: int) -> int:
             try:
@@ -57,5 +84,6 @@ class Flusher:
             return _ANY_LENGTH if files else _UNKNOWN_FILE
 
         _core.library().kedge_flush_outputs(handle, _core.Flush(flush))
+        search = _Search()  # the callback lives until a collection, and must keep no file open
         if raised:
             raise raised[0]

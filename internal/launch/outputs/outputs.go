@@ -144,6 +144,11 @@ func (k *Keeper) PutInPlace(ctx context.Context, run string, epoch Epoch) error 
 	})
 }
 
+// DeleteSpares follows PutInPlace for a job that has finished with no checkpoint, and so has no saved rows.
+func (k *Keeper) DeleteSpares(ctx context.Context) error {
+	return k.move(ctx, func() error { return k.each(ctx, client.DeleteOutputSpare) })
+}
+
 // NoteSaved says that a checkpoint with outputs has been saved. No launch then goes ahead until their names have been read.
 // That begins now, in case the store is down by then.
 func (k *Keeper) NoteSaved() {

@@ -13,4 +13,5 @@ job() {
 job "header $(seq 20 | xargs)" ../model
 job "$(seq 7 20 | xargs)" LATE=1 ../model
 job "header $(seq 20 | xargs)" python3 "$HERE/hoarder.py"
+job "header $(seq 20 | xargs)" FROZEN=1 python3 "$HERE/hoarder.py"
 right "each step is there once"

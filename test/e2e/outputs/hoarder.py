@@ -1,5 +1,6 @@
-"""As hoarder.c."""
+"""As hoarder.c. With $FROZEN, the collector no longer lists its files."""
 
+import gc
 import os
 import signal
 
@@ -11,6 +12,8 @@ with open("own", "w") as own, kedge.Client() as k:
     with k.load() as saved:
         step = saved["step"] if saved else 0
     with open(path, "a") as named:
+        if "FROZEN" in os.environ:
+            gc.freeze()
         while step < 20:
             step += 1
             print(step, file=own)
