@@ -19,7 +19,7 @@ const (
 	DebtStored
 )
 
-// OwePins must follow witnessNotices, whose verdict covers only what earlier steps logged here.
+// OwePins must follow WitnessNotices, whose verdict covers only what earlier steps logged here.
 func (at *Attempts) OwePins() {
 	witnessed := !at.cat.Unwitnessed || at.witness.NodesKnow()
 	for _, a := range at.attempts {

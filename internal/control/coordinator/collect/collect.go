@@ -208,6 +208,7 @@ func (co *Collector) ForgetAbsent() {
 	co.fleet.Forget(func(n *fleet.Node) bool { return co.term.Since(n.Changed()) > 2*co.term.RestoreWait() })
 }
 
+// HoldsUnneeded reports whether n has a copy that it is about to drop.
 func (co *Collector) HoldsUnneeded(n *fleet.Node) bool {
 	return slices.ContainsFunc(n.Up().Report.GetHoldings(), func(h *pb.Holding) bool { return !co.stays(h) && (!co.inDoubt || co.accountedFor(h)) })
 }

@@ -63,6 +63,7 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles) *Copies {
 // Flawed returns when a bad file was last found in the store.
 func (c *Copies) Flawed() time.Time { return c.flawed }
 
+// AddCopies takes in copies that n has.
 func (c *Copies) AddCopies(n *fleet.Node, holdings []*pb.Holding) {
 	for _, h := range holdings {
 		list := c.copies[h.Bundle]
@@ -86,6 +87,7 @@ func (c *Copies) noteMoved(bundle uint64) {
 	}
 }
 
+// RemoveCopies takes in that n has them no more, or is down.
 func (c *Copies) RemoveCopies(n *fleet.Node, holdings []*pb.Holding) {
 	for _, h := range holdings {
 		if rest := slices.DeleteFunc(c.copies[h.Bundle], func(h Held) bool { return h.Node == n }); len(rest) > 0 {
@@ -98,6 +100,7 @@ func (c *Copies) RemoveCopies(n *fleet.Node, holdings []*pb.Holding) {
 	}
 }
 
+// ReplaceCopies takes in n's new list of copies.
 func (c *Copies) ReplaceCopies(n *fleet.Node, before, after []*pb.Holding) {
 	still := make(map[uint64]bool, len(after))
 	for _, h := range after {
@@ -142,6 +145,7 @@ func (c *Copies) RedundantWith(b *pb.Bundle, owner *fleet.Node, lent bool) bool 
 	return len(domains) >= c.fleet.CopiesWanted() && (synced || !disk)
 }
 
+// Written reports whether a bundle of k was written to the store, whatever has become of it.
 func Written(k *pb.Checkpoint, position int) bool { return k.Dir != "" && k.Written[position] }
 
 // Source says where a bundle of k can be read.
@@ -159,6 +163,7 @@ func (c *Copies) Source(k *pb.Checkpoint, position int) *pb.Source {
 	return source
 }
 
+// PositionOf returns the position of a bundle in k, or -1. k may be nil.
 func PositionOf(k *pb.Checkpoint, bundle uint64) int {
 	return slices.IndexFunc(k.GetRecord().GetBundles(), func(b *pb.Bundle) bool { return b.Id == bundle })
 }
@@ -204,6 +209,7 @@ func (c *Copies) Vouches(n *fleet.Node, k *pb.Checkpoint) bool {
 	return len(k.Record.Bundles) > 0 && slices.ContainsFunc(c.copies[k.Record.Bundles[0].Id], func(h Held) bool { return h.Node == n })
 }
 
+// AnyCopy reports whether a live node has any part of k.
 func (c *Copies) AnyCopy(k *pb.Checkpoint) bool {
 	return slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return len(c.Of(b.Id)) > 0 })
 }

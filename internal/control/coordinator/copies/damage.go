@@ -71,6 +71,7 @@ func (c *Copies) NoteVerified(k *pb.Checkpoint, position int, onNode bool) {
 	}
 }
 
+// IsDamaged reports whether a node's copy is known to be bad, or the store's if node is empty.
 func (c *Copies) IsDamaged(bundle uint64, node string) bool {
 	if node == "" {
 		return slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
@@ -146,6 +147,7 @@ func (c *Copies) loseBy(k *pb.Checkpoint, bundle uint64, why string) {
 	c.term.Event(&pb.Event{Kind: "lost", Id: k.Record.Id, Step: k.Record.Step, Detail: why})
 }
 
+// NoteFound logs that a lost checkpoint is back.
 func (c *Copies) NoteFound(record *pb.Record) {
 	c.term.Log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Regained{Regained: record}}))
 	c.term.Event(&pb.Event{Kind: "found", Id: record.Id, Step: record.Step})

@@ -27,6 +27,7 @@ func (c *Copies) CommittedBundle(id uint64) *pb.Bundle {
 	return c.committed[id]
 }
 
+// HealthOf returns nil for a checkpoint that the catalog lacks.
 func (c *Copies) HealthOf(k *pb.Checkpoint) *Health {
 	c.Survey()
 	return c.health[k.Record.Id]
@@ -71,6 +72,7 @@ func (c *Copies) Survey() {
 	}
 }
 
+// Whole reports whether every bundle of k can be read now.
 func (c *Copies) Whole(k *pb.Checkpoint) bool {
 	h := c.HealthOf(k)
 	return !k.Lost() && h != nil && h.unreachable == 0

@@ -8,8 +8,10 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
+// AnyAbsent reports whether a member is down.
 func (f *Fleet) AnyAbsent() bool { return len(f.live) < len(f.all) }
 
+// Absent returns the members that are down.
 func (f *Fleet) Absent() []*Node {
 	return slices.DeleteFunc(slices.Clone(f.all), (*Node).Live)
 }

@@ -127,6 +127,7 @@ func (f *Fleet) countLive() {
 	f.mergeRules()
 }
 
+// CountOf counts those of a roster that are members, and pass the test.
 func (f *Fleet) CountOf(roster []*pb.Member, test func(*Node) bool) int {
 	count := 0
 	for _, m := range roster {
@@ -145,6 +146,7 @@ func CountDomains(nodes []*Node) int {
 	return len(seen)
 }
 
+// CopiesWanted returns how many domains should have each bundle.
 func (f *Fleet) CopiesWanted() int { return max(2, min(int(f.term.Settings().Copies), f.domains)) }
 
 // mergeRules works out what the agents ask to keep.

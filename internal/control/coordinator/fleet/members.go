@@ -84,6 +84,7 @@ func (f *Fleet) Blocker() string {
 		have, len(roster), need)
 }
 
+// Forget drops from the roster the nodes that are down, and gone for good.
 func (f *Fleet) Forget(gone func(*Node) bool) {
 	change := &pb.Entry_Members{}
 	f.all = slices.DeleteFunc(f.all, func(n *Node) bool {

@@ -63,6 +63,7 @@ func (n *Node) Name() string   { return n.hello.Name }
 func (n *Node) Domain() string { return n.hello.Domain }
 func (n *Node) Live() bool     { return n.session != 0 }
 
+// DiskTrouble reports whether the node has said that its disk fails or hangs.
 func (n *Node) DiskTrouble() bool { return n.up.GetReport().GetDiskTrouble() != "" }
 
 // Run returns the node's latest report of a run, or nil.
@@ -110,6 +111,7 @@ func Notes[T any](n *Node) *T {
 	return own
 }
 
+// Peer describes n for other nodes.
 func Peer(n *Node) *pb.Peer {
 	return &pb.Peer{Name: n.Name(), Domain: n.Domain(), DataAddress: n.hello.DataAddress, Diskless: n.hello.Diskless}
 }

@@ -76,6 +76,7 @@ func (in *Inspector) FinishReread(job *storejob.ReadManifest) {
 	}
 }
 
+// StepSearches starts the checks that searches have queued.
 func (in *Inspector) StepSearches() {
 	for _, k := range in.cat.Checkpoints {
 		if s := in.searches[k.Record.Id]; s != nil {

@@ -158,6 +158,7 @@ func (ru *Runs) FencedRuns() (ids []string) {
 	return ids
 }
 
+// EndCurrent fences the current run, if there is one.
 func (ru *Runs) EndCurrent() {
 	if run := ru.cat.Running(); run != nil {
 		ru.endRun(run.Id)

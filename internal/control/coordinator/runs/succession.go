@@ -147,6 +147,7 @@ func reopened(id string) string {
 	return id + "+1"
 }
 
+// Begin fences the current run, and makes s the current one.
 func (ru *Runs) Begin(s *Sighting) {
 	event := &pb.Event{Kind: "run", Detail: fmt.Sprintf("run %s began with %d ranks", s.id, s.size)}
 	if ru.Failed() {

@@ -22,6 +22,7 @@ type vouching struct {
 	storeCheck     *storejob.Check
 }
 
+// StepVouch answers the nodes that have asked whether their run is still the current one.
 func (ru *Runs) StepVouch() {
 	defer ru.askStoreToVouch()
 	if ru.barrierFrom > ru.witness.Confirmed() {

@@ -16,6 +16,7 @@ type Streams struct {
 	ends  []time.Time
 }
 
+// Finished takes in a drain that has ended well.
 func (s *Streams) Finished(t *Task, now time.Time) {
 	from := max(0, len(s.rates)-31)
 	s.rates = append(s.rates[from:], t.rateOf(t.Bundle().Bytes+1, now))

@@ -91,6 +91,7 @@ func (ts *Tasks) All() []*Task { return ts.tasks }
 // Busy counts the store's slots that tasks use.
 func (ts *Tasks) Busy() int { return ts.busy }
 
+// Start orders a task.
 func (ts *Tasks) Start(t *Task) {
 	ts.lastTask++
 	t.id, t.started, t.moved, t.orphaned = ts.witness.Token(ts.lastTask), ts.term.Now(), ts.term.Now(), !t.Node.Live()
@@ -99,6 +100,7 @@ func (ts *Tasks) Start(t *Task) {
 	ts.useSlot(t, 1)
 }
 
+// End takes in a task's final report, or cancels it if that is nil.
 func (ts *Tasks) End(t *Task, report *pb.TaskReport) {
 	if t.ended {
 		return
@@ -174,6 +176,7 @@ func (ts *Tasks) Rested(n *fleet.Node, kind pb.Task_Kind, most int) bool {
 	return count < most && ts.term.Since(n.LastFailure()) > timing.TaskRetry
 }
 
+// Order returns what a task's node is told.
 func (ts *Tasks) Order(t *Task) *pb.Task {
 	order := &pb.Task{Id: t.id, Kind: t.Kind, Source: ts.copies.Source(t.Checkpoint, t.Position), Ranks: t.Ranks}
 	if t.usesSlot() {

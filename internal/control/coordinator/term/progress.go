@@ -19,6 +19,7 @@ func (m Motion) Bytes() int64 { return m.bytes }
 // At returns when it last rose.
 func (m Motion) At() time.Time { return m.at }
 
+// Add takes in more bytes.
 func (m *Motion) Add(bytes int64, now time.Time) {
 	if bytes > 0 {
 		m.bytes, m.at = m.bytes+bytes, now

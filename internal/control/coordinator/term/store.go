@@ -19,4 +19,5 @@ func (tm *Term) NoteStoreWorks(standing string) { tm.storeError = standing }
 // EndStoreRest is for a failure that says nothing of the rest of the store.
 func (tm *Term) EndStoreRest() { tm.storeFailed = time.Time{} }
 
+// StoreUsable is false for a moment after a job has failed.
 func (tm *Term) StoreUsable() bool { return tm.Since(tm.storeFailed) >= timing.StoreRetry }

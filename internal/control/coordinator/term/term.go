@@ -99,6 +99,7 @@ func (tm *Term) ForEachRun(reset func()) {
 	})
 }
 
+// Event logs an event, with the time.
 func (tm *Term) Event(e *pb.Event) {
 	e.UnixMs = tm.now.UnixMilli()
 	tm.Log(&pb.Entry{Op: &pb.Entry_Event{Event: e}})
@@ -106,12 +107,14 @@ func (tm *Term) Event(e *pb.Event) {
 
 func (tm *Term) Settings() *pb.Settings { return tm.config.Hello.Settings }
 
+// RestoreWait is how long a restore waits for nodes that are away.
 func (tm *Term) RestoreWait() time.Duration {
 	return time.Duration(tm.Settings().RestoreWaitMs) * time.Millisecond
 }
 
 func (tm *Term) Since(t time.Time) time.Duration { return tm.now.Sub(t) }
 
+// Earliest takes a zero time for none.
 func Earliest(a, b time.Time) time.Time {
 	if a.IsZero() || !b.IsZero() && b.Before(a) {
 		return b
@@ -119,6 +122,7 @@ func Earliest(a, b time.Time) time.Time {
 	return a
 }
 
+// Apply logs all the entries of a change.
 func (tm *Term) Apply(change *catalog.Change) {
 	for _, entry := range change.Entries {
 		if event := entry.GetEvent(); event != nil {

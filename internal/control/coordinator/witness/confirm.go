@@ -58,8 +58,10 @@ func (w *Witness) NeedConfirmation() { w.wanted = w.cat.Version }
 // RunConfirmed reports whether the newest run began while this epoch stood.
 func (w *Witness) RunConfirmed() bool { return w.cat.Run.GetVersion() <= w.confirmed }
 
+// Token turns a count into a number that no other leader uses.
 func (w *Witness) Token(version uint64) uint64 { return w.term.Config().Nonce + version }
 
+// StepConfirm asks the store or the nodes to confirm what waits, and takes in the nodes' echoes.
 func (w *Witness) StepConfirm() {
 	// Whoever confirms a commit must also know of every member, since any of them may hold it.
 	var needed unloggedMembers

@@ -34,6 +34,7 @@ func (w *Witness) AwaitRecord(k *pb.Checkpoint) {
 	}
 }
 
+// AwaitsRecord reports whether a checkpoint waits for a disk to take its record.
 func (w *Witness) AwaitsRecord(id uint64) bool {
 	_, waits := w.unrecorded[id]
 	return waits
