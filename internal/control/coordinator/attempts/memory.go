@@ -2,6 +2,7 @@ package attempts
 
 import (
 	"cmp"
+	"time"
 
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/diskless"
@@ -12,8 +13,10 @@ import (
 // memoryState is how a job saves on diskless nodes. That is judged when its size is known, and again at each call.
 type memoryState struct {
 	route     diskless.Route
-	judgedRun string // of the last call
-	judgedSeq uint64 // 0 for a run's start
+	judgedRun string    // of the last call
+	judgedSeq uint64    // 0 for a run's start
+	size      int64     // of the state, until the run's first call
+	sized     time.Time // when that last changed; zero once it has been judged
 }
 
 // judgeMemory takes in a call whose bundles are all sealed, or that is skipped. With nil it takes in the run's start.
@@ -22,7 +25,7 @@ func (at *Attempts) judgeMemory(a *Attempt) {
 	if a != nil {
 		seq = a.seq
 	}
-	if at.judgedRun == run && at.judgedSeq >= seq || at.fleet.Domains() < 2 || a == nil && !at.roles.AllSized() {
+	if at.judgedRun == run && at.judgedSeq >= max(1, seq) || at.fleet.Domains() < 2 || a == nil && !at.sizeSettled() {
 		return
 	}
 	at.judgedRun, at.judgedSeq = run, seq
@@ -46,6 +49,24 @@ func (at *Attempts) judgeMemory(a *Attempt) {
 		at.term.Event(&pb.Event{Kind: "keep", Detail: cmp.Or(at.route.Note(), "the nodes have the memory to save every call in two domains")})
 	}
 	at.FollowMemory()
+}
+
+// sizeSettled is true once for each size of the diskless nodes' state that lasts. Ranks protect their regions one by one.
+func (at *Attempts) sizeSettled() bool {
+	var size int64
+	for _, p := range at.runs.Parts() {
+		if p.Node.MemoryRoom() > 0 {
+			size += p.StateBytes
+		}
+	}
+	if size != at.size {
+		at.size, at.sized = size, at.term.Now()
+	}
+	if at.sized.IsZero() || at.term.Since(at.sized) < time.Second || !at.roles.AllSized() {
+		return false
+	}
+	at.sized = time.Time{}
+	return true
 }
 
 // FollowMemory takes the partners away while the job saves through the store. It tries two domains for as long as the store fails.

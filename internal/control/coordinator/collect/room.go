@@ -32,6 +32,7 @@ type roomState struct {
 	shed         map[uint64]bool      // the checkpoints whose copies were given up
 	unlooked     map[uint64]time.Time // when, for those of them that stay until the store has been looked at
 	owedLess     int                  // by how many fewer than usual may wait for the store
+	unrestored   uint64               // the checkpoint that a node last had no memory to restore
 	tight        bool                 // see catalog.Limits
 	crampedBy    []*pb.Checkpoint     // whose copies the nodes had to keep when the run turned to the store
 }
@@ -92,6 +93,7 @@ func (co *Collector) freesRoom(skip *pb.Skip) bool {
 // NoteFailedRestore takes in that n had no memory for a restore. That is a shortage only if older copies are in the way.
 func (co *Collector) NoteFailedRestore(n *fleet.Node) {
 	co.work.GiveUpThinned()
+	co.unrestored = co.cat.Run.GetChosen()
 	fits := n.StateBytes() <= n.Up().GetReport().GetUsage().GetMemoryCap()
 	co.short = co.short || fits && co.freesRoom(&pb.Skip{Node: n.Name(), Shortage: pb.Skip_MEMORY})
 }
@@ -171,7 +173,7 @@ func (co *Collector) maySpare(k *pb.Checkpoint) bool {
 	if next, _ := co.cat.Choose(co.copies.Whole); k == next && co.term.StoreError() != "" {
 		return false
 	}
-	return k.Record.Id != co.cat.Run.GetChosen() || !co.restores.UnderWay()
+	return k.Record.Id != co.cat.Run.GetChosen() || !co.restores.UnderWay() || k.Record.Id == co.unrestored
 }
 
 func (co *Collector) shedCopies(k *pb.Checkpoint, local map[uint64]bool) {
@@ -291,7 +293,7 @@ func (co *Collector) sumOfCaps() (sum int64) {
 }
 
 func (co *Collector) expendable(k *pb.Checkpoint) bool {
-	return (k.Lost() || k.PassedOver && !co.witness.LeavesUnstored()) && !co.cat.Pinned(k.Record.Id)
+	return (k.Lost() || k.Thinned() && !co.copies.Whole(k) || k.PassedOver && !co.witness.LeavesUnstored()) && !co.cat.Pinned(k.Record.Id)
 }
 
 // giveUpUnknown passes over what the copies in doubt may be of. They go once the store log says so.
