@@ -19,10 +19,13 @@ func disklessScenarios() []scenario {
 		{name: "diskless-tight", script: faults, memory: 525, flags: slowDrains},
 		{name: "diskless-between-drains", script: faults, memory: 440, flags: slowDrains},
 		{name: "diskless-through-store", script: tour(ofNodes...), memory: 125},
-		{name: "diskless-rule", script: thinning(bySteps), memory: 3000, flags: []string{"--keep-durable", "2,10steps:6", "--drain-rate", "16MB/s"}, gridLayout: 1},
+		{name: "diskless-rule", memory: 3000, flags: slices.Concat(slowDrains, []string{"--keep-durable", "2,10steps:6"}), script: func(r *runner) {
+			r.record.Note(bySteps)
+			faults(r)
+		}},
 	}
 	for i, s := range all {
-		s.diskless, s.keep, s.layout, s.ranks, s.even, s.bytes = true, 1, []int{1, 1, 1, 1}, 3, s.gridLayout == 0, state
+		s.diskless, s.keep, s.layout, s.ranks, s.even, s.bytes = true, 1, []int{1, 1, 1, 1}, 3, true, state
 		s.memory, s.longOutage = s.memory*state/100, 3*time.Second
 		all[i] = s
 	}

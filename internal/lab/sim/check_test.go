@@ -49,6 +49,7 @@ type truth struct {
 	released  uint64    // up to which an operator has left checkpoints to the store
 	debts     []*call   // pinned calls that have returned, and that the store log has yet to list
 	restores  int
+	thinned   int
 	fork      *fork
 	forgotten map[string]time.Time // when a leader last dropped each node
 	told      map[[2]string]bool   // the first node has had the second's name on its disk

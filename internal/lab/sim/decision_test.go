@@ -11,6 +11,7 @@ import (
 // a check of outcomes alone would forgive a leader that had taken a risk.
 func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	cat := l.group.cat
+	checkThinning(w, l, entry.GetUpkeep().GetThin())
 	w.checkFork(l, entry)
 	w.checkRoster(l, entry)
 	w.checkHoldersKnown(cat.Stored, cat.Find(entry.GetSave()).GetRecord())

@@ -107,7 +107,7 @@ func (w *world) withAges(n *node, up *pb.Up) *pb.Up {
 func (w *world) stepPart(n *node, p *part) bool {
 	r := p.run
 	p.exited = p.exited || r.broken && w.rand.IntN(10) == 0
-	if p.round != nil && p.choice.GetId() != 0 && p.round.Restored == 0 && p.round.Error == "" && w.rand.IntN(3) == 0 {
+	if p.round != nil && p.choice.GetId() != 0 && p.round.Restored == 0 && p.round.Error == "" && w.rand.IntN(3) == 0 && admitsRestore(w, n, p) {
 		source := p.choice.Sources[0]
 		if c, answered := w.read(n, source); c != nil {
 			p.round.Restored, p.got = 1, c.bundle.Id
@@ -132,7 +132,7 @@ func (w *world) stepPart(n *node, p *part) bool {
 func (w *world) snapshot(n *node, p *part, c *call) {
 	p.seq++
 	a := &pb.AttemptReport{Seq: p.seq, Step: w.stepOf(p.run.base) + int64(p.seq), Pin: c.pin}
-	if len(p.attempts) >= 2 || w.rand.IntN(60) == 0 {
+	if len(p.attempts) >= 2 || w.rand.IntN(60) == 0 || !admitsSnapshot(w, n) {
 		a.Skip = &pb.Skip{Cause: "memory", Shortage: pb.Skip_MEMORY}
 	} else {
 		a.Bundle = &pb.Bundle{Id: w.rand.Uint64(), Root: fmt.Append(nil, p.run.id, p.seq, p.rank), Ranks: p.spans(), Bytes: 1 << 20}
@@ -159,7 +159,7 @@ func (w *world) replicate(n *node, b *pb.Bundle) {
 	for _, p := range n.down.Orders.GetPartners() {
 		if partner := w.node(p.Name); w.linked(n, partner) && !domains[p.Domain] && len(domains) < int(n.down.Orders.Copies) {
 			domains[p.Domain] = true
-			if _, has := partner.copies[b.Id]; !has {
+			if _, has := partner.copies[b.Id]; !has && partner.admitsCopy(w.made[b.Id]) {
 				partner.copies[b.Id] = w.made[b.Id]
 			}
 		}

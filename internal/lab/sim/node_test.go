@@ -51,6 +51,7 @@ type node struct {
 	up, frozen   bool
 	side         int
 	cutFromStore bool
+	memory
 	process
 }
 
@@ -234,6 +235,7 @@ func (w *world) report(n *node) *pb.Up {
 		}
 		report.Runs = append(report.Runs, r)
 	}
+	n.reportMemory(report)
 	return &pb.Up{Report: report, Records: slices.Sorted(maps.Keys(n.records)), Fence: n.fence, Confirm: n.confirm, Notices: n.notices}
 }
 
@@ -306,6 +308,8 @@ func (w *world) runTask(n *node, t *pb.Task) *pb.TaskReport {
 		switch {
 		case c == nil:
 			report.Error, report.Corrupt = "no good copy", answered
+		case t.Kind == pb.Task_FETCH && n.copies[c.bundle.Id].bundle == nil && !n.fits(len(n.copies)+1, stateBytes):
+			report.Error, report.NoRoom = "no memory", true
 		case t.Kind == pb.Task_FETCH:
 			c.synced = !n.diskless
 			n.copies[c.bundle.Id] = *c

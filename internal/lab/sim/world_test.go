@@ -80,7 +80,7 @@ type request struct {
 	sent    time.Time
 }
 
-func newWorld(seed uint64, log func(string)) *world {
+func newWorld(seed uint64, log func(string), changes ...func(*world)) *world {
 	random := rand.New(rand.NewPCG(seed, 0))
 	w := &world{
 		rand: random, now: epochStart, log: log, files: map[string][]byte{"checkpoints/1-1/theirs": {1}, "log/theirs": {1}},
@@ -111,6 +111,9 @@ func newWorld(seed uint64, log func(string)) *world {
 		// A stall that only the deadline ends outlasts healTime with the second of these.
 		AttemptDeadlineMs: []int64{5000, 120_000}[random.IntN(2)],
 		IntervalMs:        1000, Nodes: uint32(len(w.nodes) * random.IntN(2)),
+	}
+	for _, change := range changes {
+		change(w)
 	}
 	w.logf("%d nodes in %d domains, %d ranks, keep %d and %d", len(w.nodes), domains, w.size, w.settings.Keep, w.settings.KeepDurable)
 	for _, n := range w.nodes {

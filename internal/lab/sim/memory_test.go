@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+const (
+	stateBytes  = 1 << 20
+	packedBytes = stateBytes / 2
+	asideBytes  = stateBytes / 10
+)
+
+// memory is a diskless node's limit. With a room of 0 it has none.
+type memory struct {
+	room                  int64
+	refusals, ownRefusals uint64
+}
+
+func (n *node) fits(copies int, more int64) bool {
+	return n.room == 0 || asideBytes+int64(copies)*packedBytes+more <= n.room
+}
+
+// hasBuffer gives up the node's only copy if the store has it, as an agent does that could not move it out of its buffers.
+func (n *node) hasBuffer() bool {
+	if dispensable := n.down.Orders.GetDispensable(); !n.fits(len(n.copies), stateBytes) && len(n.copies) == 1 && len(dispensable) == 1 {
+		delete(n.copies, dispensable[0])
+	}
+	return n.fits(len(n.copies), stateBytes)
+}
+
+func admitsSnapshot(w *world, n *node) bool {
+	if n.room == 0 {
+		return true
+	}
+	defer w.excuse()
+	if !n.hasBuffer() {
+		n.refusals, n.ownRefusals = n.refusals+1, n.ownRefusals+1
+	}
+	return n.hasBuffer()
+}
+
+// admitsRestore fails the round now and then, as an agent does that has waited for room in vain.
+func admitsRestore(w *world, n *node, p *part) bool {
+	if n.room == 0 {
+		return true
+	}
+	defer w.excuse()
+	if !n.hasBuffer() && w.rand.IntN(20) == 0 {
+		p.round.Error, p.round.ErrorCode = "no memory", int32(errcode.NoRoom)
+	}
+	return n.hasBuffer()
+}
+
+// admitsCopy takes a partner's copy after the node's own snapshot, unless that would leave no room for a restore.
+func (n *node) admitsCopy(c bundleCopy) bool {
+	if _, has := n.copies[c.bundle.Id]; has || n.room == 0 {
+		return true
+	} else if slices.ContainsFunc(n.parts, func(p *part) bool { return p.run.id == c.run && p.seq < c.seq && !p.exited }) {
+		return false
+	}
+	staying := 1
+	for id, other := range n.copies {
+		if other.run == c.run && other.seq == c.seq || slices.Contains(n.down.Orders.GetLasting(), id) {
+			staying++
+		}
+	}
+	if !n.fits(len(n.copies)+1, 0) || !n.fits(staying, stateBytes) {
+		n.refusals++
+		return false
+	}
+	return true
+}
+
+func (n *node) reportMemory(report *pb.Report) {
+	if n.room == 0 {
+		return
+	}
+	report.Usage = &pb.Usage{MemoryCap: n.room, MemoryRoom: n.room, MemoryUsed: int64(len(n.copies)) * packedBytes, Refusals: n.refusals, OwnRefusals: n.ownRefusals}
+	for _, h := range report.Holdings {
+		h.PackedBytes = packedBytes
+	}
+	for _, r := range report.Runs {
+		r.StateBytes = stateBytes
+	}
+}
+
+// checkThinning requires that a checkpoint is left with one copy only where it could have been deleted but for its drain.
+func checkThinning(w *world, l *leader, id uint64) {
+	cat, newer := l.group.cat, 0
+	if id == 0 {
+		return
+	}
+	w.thinned++
+	for _, k := range cat.Checkpoints {
+		if k.Record.Id > id && w.counts(l, k) {
+			newer++
+		}
+	}
+	if newer < int(w.settings.Keep) || cat.Pinned(id) || id != cat.Drain.Id || id == cat.Run.GetChosen() {
+		w.violate("checkpoint %d was left one copy, with %d good ones after it (pinned: %v)", id, newer, cat.Pinned(id))
+	}
+}
+
+// gaveUpForRoom takes in a gap that ends where an epoch begins. Nodes that lack room may so give up what an earlier epoch has left them no record of.
+func gaveUpForRoom(w *world, gap *pb.Gap) bool {
+	if w.nodes[0].room == 0 || catalog.EpochOf(gap.Before) == catalog.EpochOf(gap.Before-1) {
+		return false
+	}
+	for _, f := range w.facts {
+		f.passed = f.passed || gap.After < f.id && f.id < gap.Before
+	}
+	return true
+}
+
+// newTightWorld gives every node no disk, and the memory for one of the three ways to save.
+func newTightWorld(seed uint64, log func(string)) *world {
+	w := newWorld(seed, log, func(w *world) {
+		w.twist, w.settings.Keep, w.settings.Copies = plain, 1, 2
+		for _, n := range w.nodes {
+			n.diskless, n.room = true, stateBytes*[]int64{265, 215, 125}[seed%3]/100
+		}
+	})
+	w.play()
+	return w
+}
+
+func TestLittleMemoryCostsOnlyTime(t *testing.T) {
+	if *seed != 0 {
+		require.Empty(t, newTightWorld(*seed, func(line string) { t.Log(line) }).violation)
+		return
+	}
+	var thinned atomic.Int64
+	var all errgroup.Group
+	all.SetLimit(runtime.GOMAXPROCS(0))
+	for s := *from; s < *from+*seeds; s++ {
+		all.Go(func() error {
+			w := newTightWorld(s, nil)
+			if thinned.Add(int64(w.thinned)); w.violation != "" {
+				t.Errorf("seed %d %s", s, w.violation)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, all.Wait())
+	require.Positive(t, thinned.Load(), "some drains must be left one copy")
+}
