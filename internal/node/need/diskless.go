@@ -2,8 +2,8 @@ package need
 
 // The model of a node with no disk. See journal/diskless-memory.md.
 const (
-	// The heap, the connections and the least scratch take leastWorking. More workers take a workingShare of the state.
-	leastWorking, workingShare = 32 << 20, 32
+	// The heap, the connections and a part of a file for the store take leastWorking.
+	leastWorking = 32 << 20
 	// No more than an asideShare of the state comes out of --memory for those, so that a small state can have a small cap.
 	asideShare = 10
 )
@@ -17,6 +17,8 @@ func (j Job) peak() int64 { return max(j.State, j.Checkpoint()) + int64(j.HeldCo
 // HeldCopies is how many a node with no disk has outside its buffers: all those of the kept checkpoints, and one of that in the drain.
 func (j Job) HeldCopies() int { return j.Keep*j.Copies + 1 }
 
-func (j Job) working() int64 { return leastWorking + j.State/workingShare }
+func (j Job) working() int64 {
+	return leastWorking + int64(j.Workers())*workerScratch + 2*j.Window()
+}
 
 func (j Job) workingAside() int64 { return min(j.working(), j.State/asideShare) }

@@ -3,8 +3,9 @@ package need
 // Work on chunks takes memory for each chunk that is under way, so these bound how many are. With no disk, they keep it within Job.Work.
 const (
 	// A worker has two chunks of scratch, and the codec's own. There is one for each so many bytes, beyond the least.
-	leastWorkers, workerBytes                 = 8, 32 << 20
-	leastDisklessWorkers, disklessWorkerBytes = 2, 256 << 20
+	leastWorkers, workerBytes, workerScratch = 8, 32 << 20, 4 << 20
+	// With no disk there are fewer, and the first two workers' share goes to what every agent takes.
+	leastDisklessWorkers, mostDisklessWorkers, disklessWorkerBytes = 2, 256, 96 << 20
 
 	// LeastWindow is what a drain hands the store at first, if Job.Window allows.
 	LeastWindow = 8 << 20
@@ -22,7 +23,7 @@ func (j Job) Work() int64 {
 // Workers is how many may work on the state at once, given the cores.
 func (j Job) Workers() int {
 	if j.Diskless {
-		return leastDisklessWorkers + int(j.State/disklessWorkerBytes)
+		return int(min(max(leastDisklessWorkers, j.State/disklessWorkerBytes-2), mostDisklessWorkers))
 	}
 	return leastWorkers + int(j.State/workerBytes)
 }
@@ -38,7 +39,7 @@ func (j Job) Reads() int {
 // Window is the most that a drain hands the store at once.
 func (j Job) Window() int64 {
 	if j.Diskless {
-		return LeastWindow/2 + j.State/128
+		return max(LeastWindow/4, j.State/128)
 	}
 	return LeastWindow + min(j.State, smallBundle)/16 + j.State/64
 }
