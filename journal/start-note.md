@@ -16,7 +16,7 @@ If only some of its times lie in the launch, the writer is unknown: it may be th
 If one file of a set is the job's, all are. Otherwise, if one file's writer is unknown, so is the set's.
 A note that was made with other patterns may lack input, so by it no file is surely the job's.
 
-A watcher that knows the program to be gone from every node appends that to the note, and every later change is the user's. If nobody saw the end, the writer of any later change is unknown.
+A watcher that [knows](bugs/cut-off-rank-writes-input.md) the program to be gone from every node appends that to the note, and every later change is the user's. If nobody saw the end, the writer of any later change is unknown.
 Up to 0.4.0 the next three seconds counted as the job's, and all after five minutes as the user's. Both were guesses, and the first [took a user's input](bugs/input-brought-just-after-death.md).
 
 A requeued job has nobody to ask, but Slurm has a fact for it: a requeue sets the job's time of submission anew, once the last run has ended. So the same job's turn lasted until then.

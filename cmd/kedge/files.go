@@ -72,10 +72,10 @@ func filesSaveCommand() *cobra.Command {
 				}
 				o.After = &id
 			}
-			if p, err = unlessOnSpares(cmd.Context(), p, args[0]); err != nil {
-				return err
+			var summary archive.Summary
+			if p, err = unlessOnSpares(cmd.Context(), p, args[0]); err == nil {
+				summary, err = archive.SaveDir(cmd.Context(), p, args[0], o)
 			}
-			summary, err := archive.SaveDir(cmd.Context(), p, args[0], o)
 			if p.Index != 0 {
 				return err
 			} else if err == nil {

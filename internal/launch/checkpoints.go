@@ -53,13 +53,17 @@ func countOwed(status *pb.Status) (n int) {
 	return n
 }
 
+func lastID(status *pb.Status) (id uint64) {
+	for _, c := range status.GetCheckpoints() {
+		id = max(id, c.Id)
+	}
+	return id
+}
+
 // progressed reports whether a job got further. One that saves the step it has
 // just restored, and then crashes, did not.
 func progressed(before, after *pb.Status) bool {
-	old, known, fresh := newest(before), uint64(0), 0
-	for _, c := range before.GetCheckpoints() {
-		known = max(known, c.Id)
-	}
+	old, known, fresh := newest(before), lastID(before), 0
 	for _, c := range after.GetCheckpoints() {
 		if c.Id > known && c.State != "lost" && !c.PassedOver {
 			fresh++

@@ -38,6 +38,8 @@ func (s *supervisor) blame() {
 		s.end(Result{Outcome: GaveUp, Reason: s.status.Fork})
 	case s.failed.final:
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.failure})
+	case s.misfit() == "" && len(s.sparesLost()) > 0:
+		s.fail(s.failed.failure+", and the job has "+describeLoss(s.sparesLost()), false)
 	case slices.Contains(s.NoRetry, s.failed.code):
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.failure + ", which --no-retry makes final"})
 	case s.misfit() != "":
@@ -51,6 +53,21 @@ func (s *supervisor) blame() {
 	default:
 		s.fail(s.failed.failure, true)
 	}
+}
+
+// sparesLost returns the idle nodes that have gone since a script's launch, if it has yet to save. Its first save needs their answers.
+func (s *supervisor) sparesLost() (names []string) {
+	if !s.layout.scripted || lastID(s.status) > lastID(s.before) {
+		return nil
+	}
+	before := byName(s.before)
+	for name, n := range byName(s.status) {
+		if before[name].GetUp() && !n.Up {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // fenced reports whether the job goes on with a run that has ended. If a command ended it, that may

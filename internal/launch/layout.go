@@ -28,6 +28,7 @@ type shape struct {
 	components map[string]int
 	watched    bool  // the job has one rank in each slot, its watcher
 	direct     bool  // the command is a launcher, so it has no work of its own after the ranks'
+	scripted   bool  // it is a script, which may start ranks on any node
 	scheduled  bool  // Slurm starts the ranks, and may signal them and not this process
 	ordered    bool  // the slots' nodes stay in the order of names
 	parts      []int // each slot's part of an srun; nil outside Slurm
@@ -306,7 +307,7 @@ func (l *layout) idle(status *pb.Status) (all []idleNode) {
 	nodes, taken := byName(status), positions(slices.Concat(l.slots, l.removed))
 	for _, name := range l.pool(nodes) {
 		if _, is := taken[name]; !is {
-			all = append(all, idleNode{cmp.Or(nodes[name].GetHello(), &pb.Hello{Name: name, Host: name}), l.used[name]})
+			all = append(all, idleNode{cmp.Or(nodes[name].GetHello(), &pb.Hello{Name: name, Host: name}), l.used[name], !nodes[name].GetUp()})
 		}
 	}
 	return all

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -20,11 +23,15 @@ const lookoutWait = 20 * time.Second
 // idleNode is one of the job's that has no ranks in a launch.
 type idleNode struct {
 	*pb.Hello
-	used bool // by an earlier launch, whose ranks may wake there
+	used   bool // by an earlier launch, whose ranks may wake there
+	absent bool // as the launch began, so it can have none of its ranks
 }
 
 // lookouts find out whether a watched script has started ranks on the idle nodes, where no checkpoint would have their files.
 // Each has a command of its own, which may end without ending the job.
+//
+// A launch saves nothing until each node that could have its ranks has answered, after a set was finished. That shows the
+// script to place its model, so later saves go on without a node that has died.
 type lookouts struct {
 	*site
 	run   string
@@ -37,7 +44,9 @@ type lookout struct {
 	idleNode
 	questions chan []string // the shared directories
 	answers   chan sighting
-	behind    bool // its answer to an earlier question has yet to come
+	behind    bool        // its answer to an earlier question has yet to come
+	cleared   bool        // it has answered one
+	greeted   atomic.Bool // it runs commands, whatever became of its agent
 }
 
 type sighting struct {
@@ -64,7 +73,15 @@ func (all *lookouts) serve(ctx context.Context, l *lookout) {
 	// A child gets its parent-death signal when the thread that started it ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	ask, dismiss := all.start(ctx, l.Hello)
+	post, dismiss, err := all.start(ctx, l.Hello)
+	l.greeted.Store(err == nil && post.Greet() == nil)
+	ask := func(shared []string) sighting {
+		if err != nil {
+			return sighting{err: err}
+		}
+		path, err := post.Written(all.Watch, all.run, shared, all.began)
+		return sighting{path, err}
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -73,7 +90,7 @@ func (all *lookouts) serve(ctx context.Context, l *lookout) {
 			seen := ask(shared)
 			if seen.err != nil && ctx.Err() == nil {
 				dismiss()
-				ask, dismiss = all.start(ctx, l.Hello)
+				post, dismiss, err = all.start(ctx, l.Hello)
 				seen = ask(shared)
 			}
 			l.answers <- seen
@@ -81,7 +98,7 @@ func (all *lookouts) serve(ctx context.Context, l *lookout) {
 	}
 }
 
-func (all *lookouts) start(ctx context.Context, node *pb.Hello) (ask func(shared []string) sighting, dismiss func()) {
+func (all *lookouts) start(ctx context.Context, node *pb.Hello) (_ *watched.Lookout, dismiss func(), _ error) {
 	w := &watchers{job: all.newJob(true)}
 	w.orphans = nil // it writes nothing, so no launch need wait for its end
 	link, err := all.startWatcher(w, []*pb.Hello{node}, all.env, io.Discard)
@@ -89,13 +106,33 @@ func (all *lookouts) start(ctx context.Context, node *pb.Hello) (ask func(shared
 	ctx, dismiss = context.WithCancel(ctx)
 	context.AfterFunc(ctx, w.stop)
 	if err != nil {
-		return func([]string) sighting { return sighting{err: err} }, dismiss
+		return nil, dismiss, err
 	}
-	l := watched.NewLookout(watched.Node{Name: all.watcherName(node), Link: link})
-	return func(shared []string) (seen sighting) {
-		seen.path, seen.err = l.Written(all.Watch, all.run, shared, all.began)
-		return seen
-	}, dismiss
+	return watched.NewLookout(watched.Node{Name: all.watcherName(node), Link: link}), dismiss, nil
+}
+
+// callRoll returns a script's idle nodes. After a launch that saved nothing it also marks as
+// absent those that are up but run no command, or such a node would fail every launch.
+func (s *site) callRoll(ctx context.Context, p plan) []idleNode {
+	if !p.again || s.launcher != script || s.local != nil || !s.watching() && !s.inSlurm() {
+		return p.idle
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookoutWait)
+	defer cancel()
+	idle := slices.Clone(p.idle)
+	var calls sync.WaitGroup
+	for i, node := range idle {
+		if !node.absent {
+			calls.Go(func() {
+				runtime.LockOSThread() // as in serve
+				defer runtime.UnlockOSThread()
+				post, _, err := (&lookouts{site: s}).start(ctx, node.Hello)
+				idle[i].absent = err != nil || post.Greet() != nil
+			})
+		}
+	}
+	calls.Wait()
+	return idle
 }
 
 // check fails if the launch has written a watched file on an idle node.
@@ -127,7 +164,7 @@ func (all *lookouts) await(ctx context.Context, l *lookout, until time.Time) sig
 			return seen
 		case <-time.After(pollEvery):
 		}
-		if l.behind = ctx.Err() != nil || !all.isUp(l.Name) || time.Now().After(until); l.behind {
+		if l.behind = ctx.Err() != nil || !l.mustAnswer() && !all.isUp(l.Name) || time.Now().After(until); l.behind {
 			return sighting{err: errcode.New(errcode.Timeout, "it does not answer")}
 		}
 	}
@@ -135,12 +172,25 @@ func (all *lookouts) await(ctx context.Context, l *lookout, until time.Time) sig
 
 func (all *lookouts) isUp(node string) bool { return byName(all.heard.Load())[node].GetUp() }
 
+func (l *lookout) mustAnswer() bool { return !l.cleared && (!l.absent || l.greeted.Load()) }
+
+// unanswered and writtenOnUsed fail a launch, but not the job, so they hide their causes' codes.
+func unanswered(node string, why error) error {
+	return fmt.Errorf("the spare %s was lost before the launch's first save, and may have had a rank's files: %s", node, why.Error())
+}
+
+func writtenOnUsed(path, node string) error {
+	return fmt.Errorf("%s was written on %s, by a rank of an earlier launch or because %s", path, node, rankenv.ErrUnplaced.Error())
+}
+
 // judge refuses the script, unless the file may be an earlier launch's. Then only this launch fails.
 func (l *lookout) judge(seen sighting) error {
-	if seen.path == "" {
+	if l.cleared = l.cleared || seen.err == nil; l.mustAnswer() {
+		return unanswered(l.Name, seen.err)
+	} else if seen.path == "" {
 		return nil
 	} else if l.used {
-		return fmt.Errorf("%s was written on %s, by a rank of an earlier launch or because %s", seen.path, l.Name, rankenv.ErrUnplaced.Error())
+		return writtenOnUsed(seen.path, l.Name)
 	}
 	return fmt.Errorf("%s was written on %s, which is a spare: %w", seen.path, l.Name, rankenv.ErrUnplaced)
 }

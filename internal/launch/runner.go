@@ -195,6 +195,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 			if result, err := r.setOutputsAside(ctx, *d.launch, o.status); result != nil || err != nil {
 				return *cmp.Or(result, &Result{}), err
 			}
+			d.launch.idle = r.site.callRoll(ctx, *d.launch)
 			if job, err = r.site.launch(*d.launch); err != nil {
 				return Result{}, err
 			}

@@ -76,6 +76,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 		s.outputs, err = s.keepOutputs()
 	}
 	s.shape.ordered, s.shape.direct, s.shape.scheduled = s.needsOrder(), s.launcher > script, s.job != nil
+	s.shape.scripted = s.launcher == script && s.local == nil
 	if err == nil && s.launcher != none {
 		s.scratch, err = os.MkdirTemp("", "kedge-run-")
 	}

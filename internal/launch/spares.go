@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,64 +13,87 @@ import (
 	"halyard.example/kedge/internal/launch/topology"
 )
 
-// sparesVariable tells a Slurm script's commands the job, when the launch began, and the nodes that have had no ranks.
+// sparesVariable tells a Slurm script's commands about the launch and its idle nodes.
 const sparesVariable = "KEDGE_IDLE_NODES"
+
+// sparesFormat has the job, when the launch began, the checkpoint that it follows, and its idle, used and absent nodes.
+const sparesFormat = "%s %d %d %q %q %q"
 
 // SpareAnswer begins the line that Ask returns.
 const SpareAnswer = "kedge-found "
 
 func sparesEnv(p plan) string {
-	var hosts []string
-	for _, node := range p.idle {
-		if !node.used {
-			hosts = append(hosts, node.Host)
+	fold := func(keep func(idleNode) bool) string {
+		var hosts []string
+		for _, node := range p.idle {
+			if keep(node) {
+				hosts = append(hosts, node.Host)
+			}
 		}
+		return topology.Fold(hosts)
 	}
-	return fmt.Sprintf("%s=%s %d %s", sparesVariable, os.Getenv("SLURM_JOB_ID"), time.Now().UnixNano(), topology.Fold(hosts))
+	return fmt.Sprintf(sparesVariable+"="+sparesFormat, os.Getenv("SLURM_JOB_ID"), time.Now().UnixNano(), p.after,
+		fold(func(idleNode) bool { return true }), fold(func(n idleNode) bool { return n.used }), fold(func(n idleNode) bool { return n.absent }))
 }
 
-// Spares are the nodes that have had no ranks, in the launch that this process is part of.
+// Spares are the nodes that have no ranks, in the launch that this process is part of.
 type Spares struct {
-	Began time.Time // the launch
-	hosts []string
+	Began               time.Time // the launch
+	after               uint64
+	hosts, used, absent []string
 }
 
 // FindSpares reports whether there are any.
-func FindSpares() (Spares, bool) {
-	var job, folded string
+func FindSpares() (s Spares, found bool) {
+	var job string
 	var began int64
-	if _, err := fmt.Sscan(os.Getenv(sparesVariable), &job, &began, &folded); err != nil || job != os.Getenv("SLURM_JOB_ID") {
-		return Spares{}, false
+	var folded [3]string
+	_, err := fmt.Sscanf(os.Getenv(sparesVariable), sparesFormat, &job, &began, &s.after, &folded[0], &folded[1], &folded[2])
+	for i, hosts := range []*[]string{&s.hosts, &s.used, &s.absent} {
+		if err == nil {
+			*hosts, err = topology.Expand(folded[i])
+		}
 	}
-	hosts, err := topology.Expand(folded)
-	return Spares{time.Unix(0, began), hosts}, err == nil
+	s.Began = time.Unix(0, began)
+	return s, err == nil && job == os.Getenv("SLURM_JOB_ID") && len(s.hosts) > 0
 }
 
-// Ask runs a command on each spare that the leader does not call down, and returns what one of them has printed.
-// A spare that fails or is silent has nothing to say, since it may have died.
+// Ask runs a command on the spares, and returns the path that one has printed, with its host. It follows
+// the rules of lookouts, so it fails if the path may be an earlier launch's, or if a spare that must answer does not.
 func (s Spares) Ask(ctx context.Context, argv ...string) (string, error) {
 	job, err := allocation()
 	if err != nil {
 		return "", err
 	}
-	nodes, answers := byName(peek(ctx, os.Getenv("KEDGE_STORE"))), make([]string, len(s.hosts))
-	ctx, cancel := context.WithTimeout(ctx, lookoutWait)
+	status := peek(ctx, os.Getenv("KEDGE_STORE"))
+	nodes, answers, errs := byName(status), make([]string, len(s.hosts)), make([]error, len(s.hosts))
+	limited, cancel := context.WithTimeout(ctx, lookoutWait)
 	defer cancel()
+	first := lastID(status) <= s.after
 	var asking sync.WaitGroup
 	for i, host := range s.hosts {
-		if n := nodes[host]; n == nil || n.Up {
-			asking.Go(func() {
-				cmd := (&site{job: job}).ownSrun(ctx, "kedge-lookout", []string{host}, argv...)
-				cmd.WaitDelay = termGrace
-				out, _ := cmd.Output()
-				for line := range strings.Lines(string(out)) { // a task prolog may print too
-					if text, is := strings.CutPrefix(line, SpareAnswer); is {
-						answers[i] = strings.TrimSpace(text) + " on " + host
-					}
-				}
-			})
+		must := first && !slices.Contains(s.absent, host)
+		if n := nodes[host]; !first && n != nil && !n.Up { // one whose agent is down may yet run ranks
+			continue
 		}
+		asking.Go(func() {
+			cmd := (&site{job: job}).ownSrun(limited, "kedge-lookout", []string{host}, argv...)
+			cmd.WaitDelay = termGrace
+			out, err := cmd.Output()
+			_, path, _ := strings.Cut("\n"+string(out), "\n"+SpareAnswer) // a task prolog may print too
+			switch path, _, _ = strings.Cut(path, "\n"); {
+			case path != "" && slices.Contains(s.used, host):
+				errs[i] = writtenOnUsed(path, host)
+			case path != "":
+				answers[i] = path + " on " + host
+			case err != nil && must && (status != nil || lastID(peek(ctx, os.Getenv("KEDGE_STORE"))) <= s.after):
+				errs[i] = unanswered(host, err)
+			}
+		})
 	}
 	asking.Wait()
-	return cmp.Or(answers...), nil
+	if answer := cmp.Or(answers...); answer != "" {
+		return answer, nil
+	}
+	return "", cmp.Or(errs...)
 }

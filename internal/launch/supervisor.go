@@ -65,8 +65,10 @@ type plan struct {
 	number int // 1 for the first
 	nodes  []*pb.Hello
 	idle   []idleNode
-	counts []int // of each node's ranks
-	renew  bool  // ranks of an earlier launch may still have a watched job's outputs open
+	counts []int  // of each node's ranks
+	renew  bool   // ranks of an earlier launch may still have a watched job's outputs open
+	again  bool   // an earlier launch saved nothing
+	after  uint64 // the newest checkpoint's ID
 }
 
 // byRank returns each rank's node.
@@ -338,7 +340,8 @@ func (s *supervisor) launch() {
 	if s.launches++; s.launches == 1 {
 		s.first = s.status
 	}
-	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), idle: s.layout.idle(s.status), renew: s.strays}
+	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), idle: s.layout.idle(s.status), renew: s.strays,
+		again: s.launches > 1 && lastID(s.status) == lastID(s.before), after: lastID(s.status)}
 	s.out.launch, s.before, s.waitingFor, s.ownRun = p, s.status, "", p.run
 	s.narrator.resumed, s.signalled = 0, stepSignals{}
 	s.pulse.start(s.now)

@@ -16,3 +16,6 @@ A file that was made and not yet closed counts too, because a dying process leav
 
 **Limits.** A set's own directory is joined when this node's watcher hears of it. If another node made it on a network file system, that is only once a file is seen open in it, so a death before that look is missed.
 So is one whose watcher stood still from the directory's making until the death. Ranks that share a node and have no `{rank}` count as one. NFS and Lustre were not tried.
+
+A set that is opened again for writing after the next was begun also waits, if it has not been saved: its close looks the same. If it has been, the events come too late, since the checkpoint is committed.
+Only making every set wait would help, and by just one interval. Such a program breaks the manual's rule, and needs `--done`.

@@ -15,4 +15,4 @@ Script: `half-ported-loop-loses-rank.sh`. A model wrote it after [the same bug o
 A spare that shares the directories looks only at that of one more rank.
 
 **Cost.** Each save waits for those steps, and for up to 20 s if a spare is silent while the leader calls it up. A plain `srun` that copies input into such a directory on a spare is refused too.
-Nodes that are down, or that an earlier launch used, are not asked. The launch's time is by another node's clock.
+At first, nodes that were down or that an earlier launch had used [were not asked](spare-dies-with-stray-rank.md). The launch's time is by another node's clock.

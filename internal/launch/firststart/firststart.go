@@ -39,6 +39,7 @@ type Note struct {
 	BeganNs  int64            `json:"began_ns,omitempty"` // 0 unless the launch kept the note alive
 	AliveNs  int64            `json:"alive_ns,omitempty"` // until when it is known to have lived
 	Ended    bool             `json:"ended,omitempty"`    // the program had gone by then
+	Strays   bool             `json:"strays,omitempty"`   // ranks of an earlier launch may still write, so it never counts as ended
 
 	// Partial is for its reader to set, if the Inputs may lack files that were there, because they were looked for in another way.
 	Partial bool `json:"-"`
@@ -85,6 +86,7 @@ func Read(path string, into interface{ note() *Note }) (found bool, err error) {
 	if err == nil {
 		n := into.note()
 		n.dir, n.AliveNs = filepath.Dir(path), cmp.Or(n.AliveNs, info.ModTime().UnixNano()) // 0.4.0 only touched its notes
+		n.Ended = n.Ended && !n.Strays
 	}
 	return true, err
 }

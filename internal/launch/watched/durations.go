@@ -26,6 +26,8 @@ const (
 const (
 	// closeWait bounds a watcher's last call, which may wait for others that have gone.
 	closeWait = time.Second
+	// partWait is how long a launch that has saved nothing waits for each node to say that the program has gone.
+	partWait = 2 * time.Second
 	// leavingWait is how long a stranger may keep a file open, which may be a dying rank that has lost its environment.
 	leavingWait = 30 * time.Second
 	// leaversEvery bounds what looking for them adds to a recovery, or a quarter of the wait if that is more.

@@ -26,6 +26,9 @@ type firstNote struct {
 	Restart []string        `json:"restart"` // the patterns of --watch
 	Output  []string        `json:"output"`  // and of --output
 	Marks   map[string]mark `json:"lengths"`
+	// A job of one node leaves no strays if it starts there again, since its watcher ends them.
+	Nodes int    `json:"nodes,omitempty"`
+	Host  string `json:"host,omitempty"`
 }
 
 // readFirst returns this job's note in dir and its path, or nil and the path for a new one.
@@ -76,7 +79,8 @@ func (w *watcher) firstState(dir string) (marks map[string]mark, stale []string,
 		}
 	}
 	first.Note = firststart.Begin(w.Store, w.Turn, versions)
-	first.BeganNs = time.Now().UnixNano()
+	first.BeganNs, first.Nodes = time.Now().UnixNano(), w.Size
+	first.Strays = before != nil && !before.Ended && (before.Strays || before.Nodes != 1 || w.Size != 1 || before.Host != first.Host)
 	return marks, stale, w.keepFirst(dir, first, path)
 }
 
@@ -131,6 +135,7 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 
 func (w *watcher) describeFirst(dir string) (now *firstNote, versions map[string]int64, err error) {
 	now, versions = &firstNote{Restart: w.Restart, Output: w.OutputFiles(), Marks: map[string]mark{}}, map[string]int64{}
+	now.Host, _ = os.Hostname()
 	outputs, err := w.ownOutputs()
 	for path, bytes := range outputs {
 		if err == nil && filepath.Dir(path) == dir {
@@ -185,16 +190,17 @@ func (w *watcher) retireFirst() {
 	}
 }
 
-// leaveFirst ends the notes as the watcher leaves. A program that was signalled with it gets a moment to go.
-func (w *watcher) leaveFirst() {
-	if len(w.first) == 0 {
-		return
+// leaveFirst ends the notes of a watcher that leaves unbidden. It can speak for only its own node.
+func (w *watcher) leaveFirst() { w.endFirst(len(w.first) > 0 && w.programGone() && w.Size == 1) }
+
+// programGone gives a program that was signalled a moment to go from this node.
+func (w *watcher) programGone() bool {
+	for began := time.Now(); len(w.processes()) > 0; time.Sleep(leaversEvery) {
+		if time.Since(began) > closeWait/2 {
+			return false
+		}
 	}
-	goneHere := len(w.processes()) == 0
-	for began := time.Now(); !goneHere && time.Since(began) < closeWait/2; goneHere = len(w.processes()) == 0 {
-		time.Sleep(leaversEvery)
-	}
-	w.endFirst(goneHere && (w.Size == 1 || w.programGone.Load()))
+	return true
 }
 
 func (w *watcher) endFirst(gone bool) {

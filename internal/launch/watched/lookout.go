@@ -22,7 +22,7 @@ func NewLookout(node Node) *Lookout {
 	l := &Lookout{node, make(chan report, 1)}
 	go func() {
 		defer close(l.answers)
-		// Written reports that the answers have ended.
+		// ask reports that the answers have ended.
 		_ = receive(node.Link.reports, func(from string) bool { return from == node.Name }, func(_ string, r report) { l.answers <- r })
 	}()
 	return l
@@ -30,15 +30,28 @@ func NewLookout(node Node) *Lookout {
 
 // Written returns a restart file or output that has been written on the node since a launch began, or "". It waits for as long as the node is silent.
 func (l *Lookout) Written(patterns Patterns, run string, shared []string, began time.Time) (string, error) {
-	if err := l.node.Link.orders.send(l.node.Name, order{Verb: lookOut, Greeting: greeting{Patterns: patterns, Run: run}, Shared: shared}); err != nil {
+	r, err := l.ask(order{Verb: lookOut, Greeting: greeting{Patterns: patterns, Run: run}, Shared: shared})
+	if err != nil || r.Age >= time.Since(began) {
 		return "", err
 	}
-	if r, ok := <-l.answers; !ok || r.Failed != "" {
-		return "", errors.New(cmp.Or(r.Failed, "its watcher has gone"))
-	} else if r.Age < time.Since(began) {
-		return r.Newest, nil
+	return r.Newest, nil
+}
+
+// Greet returns once the watcher runs.
+func (l *Lookout) Greet() error {
+	_, err := l.ask(order{Verb: greet})
+	return err
+}
+
+func (l *Lookout) ask(o order) (report, error) {
+	if err := l.node.Link.orders.send(l.node.Name, o); err != nil {
+		return report{}, err
 	}
-	return "", nil
+	r, ok := <-l.answers
+	if !ok || r.Failed != "" {
+		return r, errors.New(cmp.Or(r.Failed, "its watcher has gone"))
+	}
+	return r, nil
 }
 
 // newestOwn finds the file that was last changed on this node's own storage, or one anywhere that the launch has open here.

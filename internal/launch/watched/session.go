@@ -53,12 +53,14 @@ type Session struct {
 	// ask gives each node its order, and returns their answers.
 	ask             func(ctx context.Context, orderFor func(node int) order) ([]report, error)
 	arrived         chan arrival
-	stirred         bool     // some node's sets have changed since the last look
-	ended           bool     // the program has exited with 0
-	shared          []string // directories
-	step            int64    // of the newest checkpoint, or -1
-	whole           shape    // of that, or else of the starting set
-	prunable        []string // the labels of that checkpoint, and of the sets before it that may be left
+	parting         chan report // has room for all, so it outlives the context
+	deafen          func()      // to all other reports
+	stirred         bool        // some node's sets have changed since the last look
+	ended           bool        // the program has exited with 0
+	shared          []string    // directories
+	step            int64       // of the newest checkpoint, or -1
+	whole           shape       // of that, or else of the starting set
+	prunable        []string    // the labels of that checkpoint, and of the sets before it that may be left
 	ledger          ledger
 	fixed           fixed
 	bare            map[located]bareLines
@@ -85,13 +87,18 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 		return nil, err
 	}
 	c.Turn.Launcher = firststart.LauncherOf(c.Run)
-	s := &Session{Config: c, matcher: m, arrived: make(chan arrival, len(c.Nodes)), bare: map[located]bareLines{}, strays: strays{shapes: map[string]bool{}}}
+	s := &Session{Config: c, matcher: m, step: -1, arrived: make(chan arrival, len(c.Nodes)), bare: map[located]bareLines{}, strays: strays{shapes: map[string]bool{}}}
+	ctx, s.deafen = context.WithCancel(ctx)
+	s.parting = make(chan report, 3*len(c.Nodes))
 	s.ask, s.ledger = s.askByLinks, ledger{entries: map[string]*entry{}, say: c.Say}
 	links, numbers := map[*Link]bool{}, map[string]int{}
 	for i, node := range c.Nodes {
 		links[node.Link], numbers[node.Name] = true, i
 	}
 	deliver := func(node string, r report) {
+		if r.Parting || r.Gone {
+			s.parting <- r
+		}
 		select {
 		case s.arrived <- arrival{numbers[node], r}:
 		case <-ctx.Done():
@@ -112,17 +119,7 @@ func (s *Session) askByLinks(ctx context.Context, orderFor func(node int) order)
 	for i := range orders {
 		orders[i] = orderFor(i)
 	}
-	// A write can block on a frozen node. If one fails, that link's reports end too.
-	go func() {
-		alike, told := !slices.ContainsFunc(orders, func(o order) bool { return !reflect.DeepEqual(o, orders[0]) }), map[*Link]bool{}
-		for i, node := range s.Nodes {
-			if !alike {
-				_ = node.Link.orders.send(node.Name, orders[i])
-			} else if !told[node.Link] {
-				told[node.Link], _ = true, node.Link.orders.send(everyNode, orders[i])
-			}
-		}
-	}()
+	go s.send(orders)
 	answers := make([]report, len(s.Nodes))
 	for waiting := len(answers); waiting > 0; {
 		select {
@@ -137,6 +134,18 @@ func (s *Session) askByLinks(ctx context.Context, orderFor func(node int) order)
 		}
 	}
 	return answers, nil
+}
+
+// send can block on a frozen node. If a write fails, that link's reports end too.
+func (s *Session) send(orders []order) {
+	alike, told := !slices.ContainsFunc(orders, func(o order) bool { return !reflect.DeepEqual(o, orders[0]) }), map[*Link]bool{}
+	for i, node := range s.Nodes {
+		if !alike {
+			_ = node.Link.orders.send(node.Name, orders[i])
+		} else if !told[node.Link] {
+			told[node.Link], _ = true, node.Link.orders.send(everyNode, orders[i])
+		}
+	}
 }
 
 func (s *Session) askAll(ctx context.Context, v verb) ([]report, error) {
@@ -165,16 +174,25 @@ func (s *Session) hear(a arrival) error {
 	return nil
 }
 
-// Leave tells the first node, which has the shared directories' start notes, that the program has gone from every node.
+// Leave has the start notes say that the launch has ended, but only if every node says in time that the program has gone.
+// The end of its launcher does not show that: ranks outlive one that is killed, or cut off from them.
 func (s *Session) Leave() {
-	sent := make(chan struct{})
-	go func() {
-		defer close(sent)
-		_ = s.Nodes[0].Link.orders.send(s.Nodes[0].Name, order{Verb: leave}) // without it, the launch is taken to have died
-	}()
-	select {
-	case <-sent:
-	case <-time.After(closeWait):
+	if s.deafen(); s.step >= 0 { // it has no notes
+		return
+	}
+	for _, v := range []verb{census, leave} {
+		go s.send(slices.Repeat([]order{{Verb: v}}, len(s.Nodes)))
+		late := time.After(partWait)
+		for range s.Nodes {
+			select {
+			case r := <-s.parting:
+				if r.Failed+r.Against != "" {
+					return
+				}
+			case <-late:
+				return
+			}
+		}
 	}
 }
 

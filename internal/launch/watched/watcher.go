@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/client"
@@ -45,8 +44,6 @@ type watcher struct {
 	marks     map[string]mark // of the outputs in this node's care, at the last set
 	marked    map[string]stamp
 	recounts  map[string]recount
-
-	programGone atomic.Bool // from every node
 }
 
 // keeper is what a watcher needs of the client library.
@@ -75,19 +72,13 @@ func newWatcher() *watcher {
 
 // Serve is the watcher of a node, until its orders end.
 func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer) {
-	w, out, queue := newWatcher(), &sender{w: reports}, make(chan order, 1)
+	w, out, queue := newWatcher(), &sender{w: reports}, make(chan order, 2) // a census may follow an order that was not waited for
 	ctx, ended := context.WithCancel(ctx)
 	defer ended()
 	go func() {
 		defer ended()
 		// The Session learns of an error from this process's exit.
-		_ = receive(orders, func(to string) bool { return to == node || to == everyNode }, func(_ string, o order) {
-			if o.Verb == leave {
-				w.programGone.Store(true)
-			} else {
-				queue <- o
-			}
-		})
+		_ = receive(orders, func(to string) bool { return to == node || to == everyNode }, func(_ string, o order) { queue <- o })
 	}()
 	done := make(chan struct{})
 	go func() {
@@ -115,7 +106,7 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 			r, err = w.lookAround()
 		case o := <-orders:
 			r, err = w.obey(ctx, o)
-			r.Answer = true
+			r.Answer, r.Parting = true, o.Verb >= census
 		}
 		if err != nil {
 			r.Failed, r.Code = err.Error(), errcode.CodeOf(err)
@@ -203,6 +194,12 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		return w.release(o.Key, o.Superseded)
 	case lookOut:
 		return newestOwn(o.Greeting, o.Shared)
+	case census:
+		if !w.programGone() {
+			r.Against = "the program still runs"
+		}
+	case leave:
+		w.endFirst(true)
 	}
 	return r, err
 }

@@ -39,7 +39,9 @@ const (
 	discard               // or drop it
 	release               // forget the sets up to one
 	lookOut               // on a node with no ranks: say what was last written there
-	leave                 // the program has gone; this alone has no answer
+	greet                 // only answer
+	census                // say whether the program has gone from this node
+	leave                 // it has from all, so end the start notes
 )
 
 type order struct {
@@ -70,6 +72,7 @@ type greeting struct {
 // report is a watcher's answer to an order, or else only its news.
 type report struct {
 	Answer  bool
+	Parting bool         // to census or leave
 	Stirred bool         // its sets have changed
 	Strays  []string     // new files that match nothing
 	Failed  string       // the watcher cannot go on
