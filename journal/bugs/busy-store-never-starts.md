@@ -12,3 +12,6 @@ The store's time grows with the number of agents, so thousands would meet the li
 **Test.** The script.
 
 **Cost.** After a long outage at the start, a request that hangs is given up later.
+
+**Again, on S3.** When the script's store became a bucket, a start took 27 requests, and the tries of 10, 20 and 40 s were all wasted. Now each call has its own limit,
+and only that call is made again. The agent starts in about 60 s, which is what those requests take.

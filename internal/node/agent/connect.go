@@ -8,16 +8,16 @@ import (
 	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
 	"halyard.example/kedge/internal/store/setup"
 )
 
 const (
 	storeRetryDelay = 250 * time.Millisecond
-	// storeTryTimeout is doubled after each try that runs out, since thousands of agents that start at once slow the store down.
-	storeTryTimeout = 10 * time.Second
+	// storeCallTimeout is a patientStore's first limit.
+	storeCallTimeout = 10 * time.Second
 	// storeWarnInterval is the time between warnings that the store is away.
 	storeWarnInterval = 30 * time.Second
 )
@@ -33,13 +33,14 @@ type knownStore struct {
 // connect waits for the store, and takes up the bundles that the disk has for it. It also returns the directory for commit records.
 func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 	var warned time.Time
-	for patience := storeTryTimeout; ; {
-		try, cancel := context.WithTimeout(ctx, patience)
-		known, err := a.identify(try)
-		if try.Err() != nil {
-			patience = min(2*patience, timing.StoreWork)
+	warn := func(err error) {
+		if time.Since(warned) > storeWarnInterval {
+			warned = time.Now()
+			a.Log.Warn("waiting for the store", "error", err)
 		}
-		cancel()
+	}
+	for st := (&patientStore{a.store, storeCallTimeout, warn}); ; {
+		known, err := a.identify(ctx, st)
 		if err == nil {
 			records, err := a.mount(known)
 			return known, records, err
@@ -47,10 +48,7 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 		if code := errcode.CodeOf(err); code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom || code == errcode.Unsafe {
 			return known, "", err
 		}
-		if time.Since(warned) > storeWarnInterval {
-			warned = time.Now()
-			a.Log.Warn("waiting for the store", "error", err)
-		}
+		warn(err)
 		select {
 		case <-time.After(storeRetryDelay):
 		case <-ctx.Done():
@@ -59,33 +57,33 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 	}
 }
 
-func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
-	if known.Location, err = a.store.Location(ctx); err != nil {
+func (a *Agent) identify(ctx context.Context, st store.Store) (known knownStore, err error) {
+	if known.Location, err = st.Location(ctx); err != nil {
 		return known, err
 	}
 	if !utf8.ValidString(known.Location) {
 		return known, errcode.New(errcode.Invalid, "the store's path, %q, is not valid UTF-8: rename the directory, or give another --store", known.Location)
 	}
-	if err := setup.Check(ctx, a.store); err != nil {
+	if err := setup.Check(ctx, st); err != nil {
 		return known, err
 	}
 	if err := setup.CheckForSeveralNodes(known.Location); err != nil && a.config.Nodes > 1 {
 		return known, err
 	}
-	if err := setup.CheckServer(ctx, a.store, known.Location); err != nil {
+	if err := setup.CheckServer(ctx, st, known.Location); err != nil {
 		return known, err
 	}
-	top, err := ledger.Top(ctx, a.store)
+	top, err := ledger.Top(ctx, st)
 	if known.isNew = top == 0; err != nil {
 		return known, err
 	}
-	if known.hasJob, err = ledger.HasJobMark(ctx, a.store); err != nil {
+	if known.hasJob, err = ledger.HasJobMark(ctx, st); err != nil {
 		return known, err
 	}
-	if known.credentials, err = creds.Ensure(ctx, a.store); err != nil {
+	if known.credentials, err = creds.Ensure(ctx, st); err != nil {
 		return known, err
 	}
-	known.Identity, err = creds.Identity(ctx, a.store, known.credentials)
+	known.Identity, err = creds.Identity(ctx, st, known.credentials)
 	return known, err
 }
 
