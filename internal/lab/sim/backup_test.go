@@ -22,7 +22,7 @@ type fork struct {
 }
 
 // backUp copies the store as it is, and puts all of that back a while later, or its log alone.
-func (w *world) backUp() {
+func backUp(w *world) {
 	files, taken, top, location := maps.Clone(w.files), maps.Clone(w.taken), w.ledger().Number, w.location
 	prefix, facts := []string{"", "log/"}[w.rand.IntN(2)], len(w.facts)
 	w.logf("back up %q at log entry %d", prefix, top)
@@ -31,7 +31,7 @@ func (w *world) backUp() {
 			return
 		}
 		for _, n := range w.nodes {
-			w.cutPower(n)
+			cutPower(w, n)
 		}
 		w.logf("put %q back", prefix)
 		maps.DeleteFunc(w.files, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) })
@@ -78,7 +78,7 @@ func asksOperator(choice *pb.Choice) bool {
 }
 
 // checkFork holds a leader to asking the operator when the store's history and the nodes' have parted, and only then.
-func (w *world) checkFork(l *leader, entry *pb.Entry) {
+func checkFork(w *world, l *leader, entry *pb.Entry) {
 	choice, cat, fork := entry.GetChoose(), l.group.cat, w.fork
 	if fork != nil && (entry.GetCommit() != nil || entry.GetResetJob()) {
 		fork.acted = true
@@ -98,7 +98,7 @@ func (w *world) checkFork(l *leader, entry *pb.Entry) {
 }
 
 // takeSide is the operator's answer to a restore that has asked for one.
-func (w *world) takeSide() {
+func takeSide(w *world) {
 	if len(w.groups) == 0 || w.request.command != nil {
 		return
 	}

@@ -74,7 +74,7 @@ func (w *world) fact(id uint64) *fact {
 
 func (w *world) goodInStore(key string) bool { return string(w.files[key]) == "good" }
 
-func (w *world) checkClaim(g *group) {
+func checkClaim(w *world, g *group) {
 	for _, k := range g.cat.Checkpoints {
 		w.fact(k.Record.Id).logged = true // some are found in the store
 	}
@@ -85,11 +85,11 @@ func (w *world) checkClaim(g *group) {
 	}
 }
 
-func (w *world) checkEntry(g *group, entry *pb.Entry) {
+func checkEntry(w *world, g *group, entry *pb.Entry) {
 	if e := entry.GetEvent(); e != nil {
 		w.logf("epoch %d: %s %d %s %s", g.cat.Epoch(), e.Kind, e.Id, e.Node, e.Detail)
 	}
-	w.checkOnce(g, entry)
+	checkOnce(w, g, entry)
 	if record := entry.GetAdopt(); record != nil {
 		// After a backup, two checkpoints can have one ID. It now means this one.
 		i := slices.IndexFunc(w.facts, func(f *fact) bool { return f.id == record.Id && f.record.EpochNonce == record.EpochNonce })
@@ -104,10 +104,10 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 	}
 	if id != 0 {
 		w.fact(id).logged = true
-		w.wentOnFrom(w.fact(id))
+		wentOnFrom(w, w.fact(id))
 	}
 	for _, gap := range entry.GetNotices().GetGaps() {
-		w.checkGap(gap)
+		checkGap(w, gap)
 	}
 	record := entry.GetCommit().GetRecord()
 	if record == nil {
@@ -128,18 +128,18 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 	}
 }
 
-func (w *world) checkSaved(c *call, o *pb.Outcome) {
+func checkSaved(w *world, c *call, o *pb.Outcome) {
 	f := w.fact(o.Id)
 	if f.call != c {
 		w.violate("call %d of %s was given checkpoint %d, which is another call's", c.seq, c.run.id, o.Id)
 	}
 	if f.saved.IsZero() {
 		// Its files can be spoiled between its manifest and its log entry. It has then been durable, and is no more.
-		if floor := w.ledger().Floor; f.lone && !o.Durable && (floor < f.id || floor == f.id && !w.spoiledInStore(f)) {
+		if floor := w.ledger().Floor; f.lone && !o.Durable && (floor < f.id || floor == f.id && !spoiledInStore(w, f)) {
 			w.violate("checkpoint %d was called saved with one domain, before it was durable", f.id)
 		}
 		f.saved, f.pinned = w.now, c.pin && !w.unpinned[f.id]
-		w.checkNotReplaced(f)
+		checkNotReplaced(w, f)
 		w.bury(f)
 		for _, other := range w.facts {
 			if !other.saved.IsZero() && other.saved.Before(c.at) && other.id > f.id && !w.beforeFork(other) {
@@ -149,19 +149,19 @@ func (w *world) checkSaved(c *call, o *pb.Outcome) {
 	}
 	if o.Durable && f.durable.IsZero() {
 		f.durable = w.now
-		if !slices.ContainsFunc(c.bundles, func(b uint64) bool { return w.everDrained(b) }) || w.ledger().Floor < f.id && w.resetAt.Before(c.at) {
+		if !slices.ContainsFunc(c.bundles, func(b uint64) bool { return everDrained(w, b) }) || w.ledger().Floor < f.id && w.resetAt.Before(c.at) {
 			w.violate("checkpoint %d was called durable, but the store does not have it", f.id)
 		}
 	}
 }
 
-func (w *world) spoiledInStore(f *fact) bool {
+func spoiledInStore(w *world, f *fact) bool {
 	return slices.ContainsFunc(w.ledger().Durable, func(d *pb.DurableEntry) bool {
-		return d.Id == f.id && slices.ContainsFunc(f.call.bundles, func(b uint64) bool { return w.everDrained(b) && !w.goodInStore(w.keyOf(d.Dir, b)) })
+		return d.Id == f.id && slices.ContainsFunc(f.call.bundles, func(b uint64) bool { return everDrained(w, b) && !w.goodInStore(w.keyOf(d.Dir, b)) })
 	})
 }
 
-func (w *world) everDrained(bundle uint64) bool {
+func everDrained(w *world, bundle uint64) bool {
 	for key := range w.drained {
 		if strings.Contains(key, fmt.Sprintf("%016x", bundle)) {
 			return true
@@ -170,13 +170,13 @@ func (w *world) everDrained(bundle uint64) bool {
 	return false
 }
 
-func (w *world) checkNotReplaced(f *fact) {
+func checkNotReplaced(w *world, f *fact) {
 	if r := f.call.run; !r.fenced.IsZero() && f.call.at.After(r.fenced) {
 		w.violate("checkpoint %d was taken by %s after it was replaced", f.id, r.id)
 	}
 }
 
-func (w *world) checkResumed(p *part, choice *pb.Choice) {
+func checkResumed(w *world, p *part, choice *pb.Choice) {
 	r := p.run
 	w.logf("%s rank %d resumes from %d", r.id, p.rank, choice.Id)
 	for _, other := range w.runs {
@@ -195,7 +195,7 @@ func (w *world) checkResumed(p *part, choice *pb.Choice) {
 	if f := w.fact(choice.Id); f != nil {
 		w.restores++
 		w.bury(f)
-		w.checkNotReplaced(f)
+		checkNotReplaced(w, f)
 		w.resumed = f.id
 		if f.call.bundles[p.rank] != p.got {
 			w.violate("rank %d of %s got bytes that are not of checkpoint %d", p.rank, r.id, f.id)
@@ -315,7 +315,7 @@ func (w *world) needing(bundle uint64) (facts []*fact) {
 	return facts
 }
 
-func (w *world) checkDrop(n *node, bundle uint64) {
+func checkDrop(w *world, n *node, bundle uint64) {
 	if _, has := n.copies[bundle]; !has {
 		return
 	}
@@ -326,7 +326,7 @@ func (w *world) checkDrop(n *node, bundle uint64) {
 	}
 }
 
-func (w *world) checkDelete(key string) {
+func checkDelete(w *world, key string) {
 	if key == "job" && !slices.ContainsFunc(w.stamped, func(c *pb.Command) bool { return c.Verb == pb.Command_RESET }) {
 		w.violate("the job's mark was deleted, though nobody asked for a reset")
 	}
@@ -341,12 +341,12 @@ func (w *world) checkDelete(key string) {
 }
 
 // checkStore holds the store log to the durable checkpoints that must survive.
-func (w *world) checkStore() {
+func checkStore(w *world) {
 	stored := w.ledger()
-	w.settleDebts(stored)
+	settleDebts(w, stored)
 	match := func() error { return ledger.Match(context.Background(), &storeClient{w: w}, stored) }
 	if w.location != stored.Location && match() != nil {
-		w.undoPurges() // a store that has moved and lacks files looks like an unfinished copy, which needs a person
+		undoPurges(w) // a store that has moved and lacks files looks like an unfinished copy, which needs a person
 	}
 	if err := match(); err != nil {
 		w.violate("agents would refuse a store that only they have written: %v", err)

@@ -42,14 +42,14 @@ func (w *world) sendAgain() {
 }
 
 // checkOnce refuses a second effect of a command. An epoch that has been replaced may not know of the first, and has none itself.
-func (w *world) checkOnce(g *group, entry *pb.Entry) {
+func checkOnce(w *world, g *group, entry *pb.Entry) {
 	if entry.Command != 0 && w.finished[entry.Command] && g.cat.Epoch() == w.ledger().Epoch {
 		w.violate("a command that had succeeded was carried out again: %v", entry)
 	}
 }
 
 // checkAnswer holds a success to what a new allocation on other nodes would find in the store.
-func (w *world) checkAnswer(r request, answer *pb.Answer) {
+func checkAnswer(w *world, r request, answer *pb.Answer) {
 	verb, stored := r.command.Verb, w.ledger()
 	if answer.Error != "" || r.leader.group.cat.Epoch() != stored.Epoch {
 		return
@@ -73,17 +73,17 @@ func (w *world) checkAnswer(r request, answer *pb.Answer) {
 			w.violate("rollback %d has succeeded, but the floor is %d", info.Id, stored.Floor)
 		}
 	case verb == pb.Command_DRAIN && len(answer.Checkpoints) > 0:
-		w.checkInStore(stored, answer.Checkpoints[0].Id, r.sent)
+		checkInStore(w, stored, answer.Checkpoints[0].Id, r.sent)
 		for _, f := range w.facts {
 			if f.pinned && !f.saved.IsZero() && f.saved.Before(r.sent) && f.call.at.After(w.resetAt) && slices.Contains(stored.Pins, f.id) {
-				w.checkInStore(stored, f.id, r.sent)
+				checkInStore(w, stored, f.id, r.sent)
 			}
 		}
 	}
 }
 
 // checkInStore requires every file of a checkpoint, unless a purge has come since the given time.
-func (w *world) checkInStore(stored *pb.Ledger, id uint64, since time.Time) {
+func checkInStore(w *world, stored *pb.Ledger, id uint64, since time.Time) {
 	i := slices.IndexFunc(stored.Durable, func(d *pb.DurableEntry) bool { return d.Id == id })
 	if i < 0 {
 		w.violate("a drain succeeded, though the store log does not list %d", id)
@@ -106,7 +106,7 @@ func (w *world) checkInStore(stored *pb.Ledger, id uint64, since time.Time) {
 }
 
 // purge deletes some bundles of a durable checkpoint, as a site's cleaning of old files does.
-func (w *world) purge() {
+func purge(w *world) {
 	durable := w.ledger().Durable
 	if len(durable) == 0 {
 		return
@@ -123,7 +123,7 @@ func (w *world) purge() {
 }
 
 // undoPurges puts back the files that the store log still needs.
-func (w *world) undoPurges() {
+func undoPurges(w *world) {
 	for _, dir := range ledger.Dirs(w.ledger()) {
 		for key, data := range w.taken {
 			if strings.HasPrefix(key, dir+"/") && w.files[key] == nil {

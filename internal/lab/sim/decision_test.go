@@ -9,12 +9,12 @@ import (
 
 // checkDecision holds an entry to what its leader knew. Faults excuse a loss, so
 // a check of outcomes alone would forgive a leader that had taken a risk.
-func (w *world) checkDecision(l *leader, entry *pb.Entry) {
+func checkDecision(w *world, l *leader, entry *pb.Entry) {
 	cat := l.group.cat
 	checkThinning(w, l, entry.GetUpkeep().GetThin())
-	w.checkFork(l, entry)
-	w.checkRoster(l, entry)
-	w.checkHoldersKnown(cat.Stored, cat.Find(entry.GetSave()).GetRecord())
+	checkFork(w, l, entry)
+	checkRoster(w, l, entry)
+	checkHoldersKnown(w, cat.Stored, cat.Find(entry.GetSave()).GetRecord())
 	short := func(b *pb.Bundle) bool {
 		return l.domains(owns(b)) < 2 || l.domains(holds(b, true)) == 0 && !w.node(b.Holders[0]).diskless
 	}
@@ -33,10 +33,10 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 		w.violate("checkpoint %d was saved without two domains and a synced copy", id)
 	}
 	lost := entry.GetUpkeep().GetLose().GetId()
-	if k := cat.Find(lost); k != nil && !k.PassedOver && !w.fact(k.Record.Id).excused && w.intactInStore(k) {
+	if k := cat.Find(lost); k != nil && !k.PassedOver && !w.fact(k.Record.Id).excused && intactInStore(w, k) {
 		w.violate("checkpoint %d was given up, though the store has all of it", k.Record.Id)
 	}
-	if k := cat.Find(lost); k != nil && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return w.rottedOn(cat.Members, b.Id) }) {
+	if k := cat.Find(lost); k != nil && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return rottedOn(w, cat.Members, b.Id) }) {
 		w.fact(k.Record.Id).excused = true
 	}
 	for _, g := range w.groups {
@@ -51,11 +51,11 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 		w.violate("checkpoint %d was chosen after the job had gone on without it", choice.Id)
 	}
 	if choice := entry.GetChoose(); choice != nil && cat.Round(choice.Round) == nil {
-		w.checkNotBuried(l, choice.Id, "chosen")
+		checkNotBuried(w, l, choice.Id, "chosen")
 	}
 	// A pin or a rollback's source that was passed over still goes to the store, but no restore may then have to reach it.
 	if k := cat.Find(entry.GetManifest()); !k.GetPassedOver() {
-		w.checkNotBuried(l, entry.GetManifest(), "made the floor")
+		checkNotBuried(w, l, entry.GetManifest(), "made the floor")
 	} else if !cat.Pinned(k.Record.Id) && k != cat.RollbackSource() {
 		w.violate("checkpoint %d was made durable, though it was passed over and is not pinned", k.Record.Id)
 	} else {
@@ -70,7 +70,7 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 		}
 	}
 	if entry.GetWitnessed() {
-		w.checkWitnesses(l)
+		checkWitnesses(w, l)
 	}
 	if entry.GetRecalled() && cat.Next.Job != "" && len(l.heard) < len(cat.Members) && w.now.Sub(l.group.founded).Milliseconds() < w.settings.RestoreWaitMs {
 		w.violate("epoch %d did not wait for the records of absent nodes", cat.Epoch())
@@ -93,7 +93,7 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 }
 
 // checkSurplus holds an order to drop a spare copy to what its leader knew of the other copies.
-func (w *world) checkSurplus(l *leader, n *node, bundle uint64) {
+func checkSurplus(w *world, l *leader, n *node, bundle uint64) {
 	elsewhere := func(synced bool) int {
 		return l.domains(func(up *pb.Up) bool { return up != l.heard[n] && holds(&pb.Bundle{Id: bundle}, synced)(up) })
 	}
@@ -109,7 +109,7 @@ func (w *world) checkSurplus(l *leader, n *node, bundle uint64) {
 
 // rottedOn reports whether the members have the bundle in two domains, and only rotten.
 // A node that was forgotten after its repair may still have it whole, but is owed no wait.
-func (w *world) rottedOn(members []*pb.Member, bundle uint64) bool {
+func rottedOn(w *world, members []*pb.Member, bundle uint64) bool {
 	domains := map[string]bool{}
 	for _, n := range w.nodes {
 		if c, has := n.copies[bundle]; has && slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == n.name }) {
@@ -132,7 +132,7 @@ func (w *world) counts(l *leader, k *pb.Checkpoint) bool {
 	return k.Saved() && !k.Lost() && !k.PassedOver && (k.Durable() || l.domains(keeps(k.Record.Id)) >= 2)
 }
 
-func (w *world) intactInStore(k *pb.Checkpoint) bool {
+func intactInStore(w *world, k *pb.Checkpoint) bool {
 	for position, b := range k.Record.Bundles {
 		if !w.goodInStore(ledger.BundleKey(k.Dir, position, b.Id)) {
 			return false

@@ -7,10 +7,10 @@ import (
 )
 
 // checkGap takes in a gap that a leader has logged. One that no record has may only pass over a single checkpoint, of which nobody has heard.
-func (w *world) checkGap(gap *pb.Gap) {
+func checkGap(w *world, gap *pb.Gap) {
 	same := func(g *pb.Gap) bool { return g.After == gap.After && g.Before == gap.Before }
 	if by := w.fact(gap.Before); by != nil && (gap.Before != gap.After+2 || slices.ContainsFunc(by.record.Gaps, same)) {
-		w.wentOnFrom(by)
+		wentOnFrom(w, by)
 	} else if gaveUpForRoom(w, gap) {
 		return
 	} else if f := w.fact(gap.After + 1); f == nil || gap.Before != f.id+1 || !f.saved.IsZero() {

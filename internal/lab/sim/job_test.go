@@ -175,7 +175,7 @@ func (w *world) obeyRun(p *part, o *pb.RunOrders) {
 	w.noteOwed(p.run, o)
 	for _, outcome := range o.Outcomes {
 		if outcome.Id != 0 {
-			w.checkSaved(p.run.calls[outcome.Seq-1], outcome)
+			checkSaved(w, p.run.calls[outcome.Seq-1], outcome)
 		}
 	}
 	p.attempts = slices.DeleteFunc(p.attempts, func(a *pb.AttemptReport) bool {
@@ -194,7 +194,7 @@ func (w *world) obeyRun(p *part, o *pb.RunOrders) {
 			p.run.broken = p.run.broken || p.round.Round > 2
 			p.round, p.choice, p.probed = &pb.RoundReport{Round: p.round.Round + 1}, nil, w.now
 		case choice.Id == 0 || choice.Restored:
-			w.checkResumed(p, choice)
+			checkResumed(w, p, choice)
 			p.round = nil
 		}
 	}

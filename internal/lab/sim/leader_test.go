@@ -111,10 +111,10 @@ func (w *world) resign(n *node) {
 
 func (w *world) commit(l *leader, entries []*pb.Entry) {
 	for _, entry := range entries {
-		w.checkDecision(l, entry)
+		checkDecision(w, l, entry)
 		l.commits++
 		l.group.cat.Apply(entry)
-		w.checkEntry(l.group, entry)
+		checkEntry(w, l.group, entry)
 	}
 }
 
@@ -212,9 +212,9 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 					w.violate("%s gave orders to %s without showing that it still leads", l.node.name, s.node.name)
 				}
 				for _, bundle := range down.Message.Orders.Drop {
-					w.checkSurplus(l, s.node, bundle)
+					checkSurplus(w, l, s.node, bundle)
 				}
-				w.checkHeard(l, down.Message)
+				checkHeard(w, l, down.Message)
 				s.downs = append(s.downs, down.Message)
 			}
 		}

@@ -13,7 +13,7 @@ func lent(n *node, c bundleCopy) bool {
 }
 
 // slowDisks keeps the victims' new copies in memory for a while.
-func (w *world) slowDisks(victims []*node) {
+func slowDisks(w *world, victims []*node) {
 	for _, n := range victims {
 		w.logf("the disk of %s is slow", n.name)
 		n.slow = true
@@ -22,7 +22,7 @@ func (w *world) slowDisks(victims []*node) {
 }
 
 // takeMemoryBack has the ranks on the victims grow. That is no fault, so it excuses the loss of nothing that was saved.
-func (w *world) takeMemoryBack(victims []*node) {
+func takeMemoryBack(w *world, victims []*node) {
 	for _, n := range victims {
 		for _, id := range slices.Sorted(maps.Keys(n.copies)) {
 			if !lent(n, n.copies[id]) {

@@ -143,7 +143,7 @@ func (w *world) seekLeader(n *node) {
 			n.epoch, n.term, n.left = view.Entry.Epoch, 0, false
 			if view.Claimed.State != nil {
 				g := &group{cat: view.Claimed, voters: []*pb.Voter{{Name: n.name, Incarnation: n.hello.Incarnation, Address: n.name}}, orphaned: w.now, founded: w.now}
-				w.checkClaim(g)
+				checkClaim(w, g)
 				w.groups = append(w.groups, g)
 				w.lead(g, n)
 			}
@@ -194,7 +194,7 @@ func (w *world) obey(n *node, down *pb.Down) {
 		delete(n.records, id)
 	}
 	for _, id := range down.Orders.Drop {
-		w.checkDrop(n, id)
+		checkDrop(w, n, id)
 		spare := slices.ContainsFunc(w.facts, func(f *fact) bool { return f.call == w.callOf[id] && (f.id <= w.released || w.spare(n, f, id)) })
 		if delete(n.copies, id); spare {
 			w.excuse() // faults may have taken the copies that stay, since the order was sent

@@ -24,7 +24,7 @@ func (w *world) bury(by *fact) {
 }
 
 // wentOnFrom notes that f counts as saved. A run or rollback that made it has then given up what came after its base.
-func (w *world) wentOnFrom(by *fact) {
+func wentOnFrom(w *world, by *fact) {
 	base, rollback := by.call.run.base, by.record.Run == 0
 	if rollback {
 		base = by.record.Parent
@@ -39,7 +39,7 @@ func (w *world) wentOnFrom(by *fact) {
 }
 
 // checkWitnesses holds a leader's word that most nodes keep its notices to what they told it.
-func (w *world) checkWitnesses(l *leader) {
+func checkWitnesses(w *world, l *leader) {
 	cat := l.group.cat
 	roster := catalog.Present(cat.Stored.Roster)
 	w.witnessed = append(w.witnessed, cat.Unstored.GetGaps()...)
@@ -65,7 +65,7 @@ func (w *world) checkWitnesses(l *leader) {
 
 // checkHeard requires that what a checkpoint passed over is in the store log before its leader reports it. One that
 // the leader cannot know of, or that was never saved, may be left to most nodes.
-func (w *world) checkHeard(l *leader, down *pb.Down) {
+func checkHeard(w *world, l *leader, down *pb.Down) {
 	for _, o := range down.Orders.Runs {
 		for _, outcome := range o.Outcomes {
 			by := w.fact(outcome.Id)
@@ -87,7 +87,7 @@ func covers(gaps []*pb.Gap, id uint64) bool {
 
 // checkNotBuried judges a leader's decision to restore or drain a checkpoint. It is
 // excused only if the store never heard, and faults have erased what its nodes knew.
-func (w *world) checkNotBuried(l *leader, id uint64, what string) {
+func checkNotBuried(w *world, l *leader, id uint64, what string) {
 	f := w.fact(id)
 	if f == nil || f.buriedBy == nil || !l.group.superseded.IsZero() {
 		return
@@ -99,7 +99,7 @@ func (w *world) checkNotBuried(l *leader, id uint64, what string) {
 }
 
 // fallBack keeps the holders of a bundle of the newest checkpoint away for longer than a restore waits.
-func (w *world) fallBack() {
+func fallBack(w *world) {
 	if len(w.facts) == 0 {
 		return
 	}
@@ -108,7 +108,7 @@ func (w *world) fallBack() {
 	away := time.Duration(w.settings.RestoreWaitMs+2000+w.rand.Int64N(6000)) * time.Millisecond
 	for _, n := range w.nodes {
 		if _, has := n.copies[newest.call.bundles[0]]; has {
-			w.cutPower(n)
+			cutPower(w, n)
 			w.undo = append(w.undo, timed{w.now.Add(away), func() { w.start(n) }})
 		}
 	}
@@ -118,7 +118,7 @@ func (w *world) fallBack() {
 // ambush follows a run that has gone back to base with the faults under which what it
 // passed over could return: a store outage, or a new epoch before its first commit;
 // then a restart of the cluster, with damage to all that the run has saved.
-func (w *world) ambush(base uint64) {
+func ambush(w *world, base uint64) {
 	newest, wait := w.facts[len(w.facts)-1].id, time.Duration(w.rand.IntN(5000))*time.Millisecond
 	if newest == base || w.ambushed || w.now.Sub(epochStart) > faultTime-15*time.Second || w.rand.IntN(2) == 0 {
 		return
@@ -140,7 +140,7 @@ func (w *world) ambush(base uint64) {
 	vanish := w.rand.IntN(2) == 0
 	w.undo = append(w.undo, timed{w.now.Add(wait), func() {
 		for _, n := range w.nodes {
-			w.cutPower(n)
+			cutPower(w, n)
 			w.start(n)
 		}
 		for _, f := range w.facts {
@@ -158,7 +158,7 @@ func (w *world) ambush(base uint64) {
 	}})
 }
 
-func (w *world) cutPower(n *node) {
+func cutPower(w *world, n *node) {
 	held := n.copies
 	if w.kill(n); n.diskless {
 		w.amnesia = w.now

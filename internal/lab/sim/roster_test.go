@@ -11,7 +11,7 @@ import (
 
 // addNodes has two more join while the store is read-only. After the job has saved on them all nodes lose power,
 // some of the others lose their disks, and the two return last.
-func (w *world) addNodes() {
+func addNodes(w *world) {
 	old := slices.Clone(w.nodes)
 	after := func(ms int, do func()) {
 		w.undo = append(w.undo, timed{w.now.Add(time.Duration(ms) * time.Millisecond), do})
@@ -31,7 +31,7 @@ func (w *world) addNodes() {
 	after(500, w.launch)
 	after(cut, func() {
 		for _, n := range w.nodes {
-			w.cutPower(n)
+			cutPower(w, n)
 		}
 		for _, n := range old {
 			if n.deaf = false; wipe && w.rand.IntN(8) > 0 {
@@ -58,7 +58,7 @@ func (w *world) wipe(n *node) {
 }
 
 // checkRoster requires an epoch that chooses before the restore wait is over to know of every node that a newer save rests on.
-func (w *world) checkRoster(l *leader, entry *pb.Entry) {
+func checkRoster(w *world, l *leader, entry *pb.Entry) {
 	cat, choice := l.group.cat, entry.GetChoose()
 	for _, name := range entry.GetMembers().GetForget() {
 		w.forgotten[name] = w.now
@@ -83,7 +83,7 @@ func (w *world) checkRoster(l *leader, entry *pb.Entry) {
 }
 
 // checkHoldersKnown requires that a save, if there is one, rests only on nodes that the store log or most of its roster have had word of.
-func (w *world) checkHoldersKnown(stored *pb.Ledger, saved *pb.Record) {
+func checkHoldersKnown(w *world, stored *pb.Ledger, saved *pb.Record) {
 	for _, b := range saved.GetBundles() {
 		for _, name := range b.Holders {
 			roster := catalog.Present(stored.Roster)

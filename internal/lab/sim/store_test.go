@@ -129,7 +129,7 @@ func (s *storeClient) List(_ context.Context, dir string) (names []string, err e
 func (s *storeClient) Delete(_ context.Context, key string) error {
 	return s.write(func() error {
 		if _, exists := s.w.files[key]; exists {
-			s.w.checkDelete(key)
+			checkDelete(s.w, key)
 			delete(s.w.files, key)
 		}
 		return nil

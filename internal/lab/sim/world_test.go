@@ -160,7 +160,7 @@ func (w *world) play() {
 		w.addTwist()
 		w.step()
 		if w.resumed != 0 {
-			w.ambush(w.resumed)
+			ambush(w, w.resumed)
 			w.resumed = 0
 		}
 	}
@@ -175,7 +175,7 @@ func (w *world) play() {
 			w.violate("nothing has been saved and drained since the faults stopped")
 		}
 	}
-	w.checkDebts(healed)
+	checkDebts(w, healed)
 }
 
 func (w *world) addTwist() {
@@ -185,14 +185,14 @@ func (w *world) addTwist() {
 	w.nextTwist = w.now.Add(time.Duration(20+w.rand.IntN(20)) * time.Second)
 	switch w.twist {
 	case backups:
-		w.backUp()
+		backUp(w)
 	case growing:
-		w.addNodes()
+		addNodes(w)
 	default:
 		if w.nextTwist = w.now.Add(time.Duration(w.rand.IntN(3000)) * time.Millisecond); w.rand.IntN(4) == 0 {
-			w.slowDisks(w.victims())
+			slowDisks(w, w.victims())
 		} else {
-			w.takeMemoryBack(w.victims())
+			takeMemoryBack(w, w.victims())
 		}
 	}
 }
@@ -216,11 +216,11 @@ func (w *world) step() {
 	if len(w.runs) == 0 || w.runs[len(w.runs)-1].broken && w.rand.IntN(10) == 0 {
 		// Only a fork, or the loss of every allowed checkpoint, needs a person.
 		if len(w.runs) > 0 && w.runs[len(w.runs)-1].stuck && w.request.command.GetVerb() != pb.Command_RESET {
-			w.checkStuck()
+			checkStuck(w)
 			w.command(&pb.Command{Verb: pb.Command_RESET})
 		}
 		if len(w.runs) > 0 && w.runs[len(w.runs)-1].asked {
-			w.takeSide()
+			takeSide(w)
 		}
 		w.launch()
 	}
@@ -235,11 +235,11 @@ func (w *world) step() {
 		w.resetAt = w.now.Add(3 * time.Second)
 	}
 	if w.survey(); w.rand.IntN(10) == 0 {
-		w.checkStore()
+		checkStore(w)
 	}
 }
 
-func (w *world) checkStuck() {
+func checkStuck(w *world) {
 	r := w.runs[len(w.runs)-1]
 	floor := w.ledger().Floor
 	for _, f := range w.facts {
@@ -281,7 +281,7 @@ func (w *world) fault() {
 	case 0, 1, 2, 3:
 		for _, n := range victims {
 			held := n.copies
-			if w.cutPower(n); kind >= 2 {
+			if cutPower(w, n); kind >= 2 {
 				w.amnesia = w.now
 			}
 			if kind == 2 {
@@ -332,9 +332,9 @@ func (w *world) fault() {
 	case 9:
 		w.corrupt(victims)
 	case 14:
-		w.purge()
+		purge(w)
 	case 13:
-		w.fallBack()
+		fallBack(w)
 	default:
 		w.launch()
 	}
@@ -426,7 +426,7 @@ func (w *world) command(command *pb.Command) {
 func (w *world) answered(answer *pb.Answer) {
 	command := w.request.command
 	w.logf("answer to %v: %s", command.Verb, answer.Error)
-	w.checkAnswer(w.request, answer)
+	checkAnswer(w, w.request, answer)
 	w.request = request{}
 	if command.Verb == pb.Command_ROLLBACK && answer.Error == "" && w.now.Sub(epochStart) < faultTime && w.rand.IntN(2) == 0 {
 		w.destroy(w.fact(command.Id))
