@@ -31,6 +31,8 @@ The same loss was then found under `kedge run`, which sees only the scripts arou
 
 To remember that a descriptor has no file would miss a later `os.fdopen`, so the last row stays.
 
+MITgcm then ran with `--output 'STDOUT.{rank:4}'`, and lost a node. Its 671 data files, and rank 0's 29,334 monitor lines, equalled those of an unbroken run. Its text fields were left out of the checkpoints.
+
 ## A file that is opened for each row
 To the rank, such a model looks like `model | while read row; do echo $row >>file; done`.
 
