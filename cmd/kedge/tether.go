@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/process"
 )
 
 // With these, no process of a launch outlives `kedge run`: a tether runs each rank that a
@@ -17,7 +17,7 @@ func init() {
 		Use: "tether COMMAND...", Hidden: true, Args: cobra.MinimumNArgs(1), DisableFlagParsing: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
-			status, err := launch.Tether(ctx, args, os.Stdin)
+			status, err := process.Tether(ctx, args, os.Stdin)
 			if stop(); status != 0 {
 				os.Exit(status)
 			}
@@ -25,6 +25,6 @@ func init() {
 		},
 	}, &cobra.Command{
 		Use: "sweeper LAUNCH", Hidden: true, Args: cobra.ExactArgs(1),
-		Run: func(_ *cobra.Command, args []string) { launch.Sweep(args[0], os.Stdin) },
+		Run: func(_ *cobra.Command, args []string) { process.Sweep(args[0], os.Stdin) },
 	})
 }

@@ -14,6 +14,8 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // agentStarter prepares the commands that run argv as the agent of each host.
@@ -56,7 +58,7 @@ type revival struct {
 func startAgents(c *Config, hosts, argv []string, prepare agentStarter) (*agents, error) {
 	a := &agents{config: c, argv: argv, prepare: prepare, running: map[*exec.Cmd]tethered{}, revivals: map[string]revival{}}
 	for _, host := range hosts {
-		a.revivals[host] = revival{time.Now().Add(joinWait), firstRevival}
+		a.revivals[host] = revival{time.Now().Add(waits.JoinWait), waits.FirstRevival}
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -71,7 +73,7 @@ func (a *agents) start(hosts []string) error {
 	}
 	for _, t := range commands {
 		log, logged := io.Pipe()
-		t.Stdout, t.Stderr, t.WaitDelay = logged, logged, termGrace
+		t.Stdout, t.Stderr, t.WaitDelay = logged, logged, waits.TermGrace
 		t.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		if err := t.Start(); err != nil {
 			return errcode.New(errcode.Invalid, "start the agents: %w", err)
@@ -130,18 +132,18 @@ func (a *agents) revive(status *pb.Status, now time.Time) {
 			}
 		}
 	}
-	nodes := byName(status)
+	nodes := facts.ByName(status)
 	var due []string
 	together := true
 	for host, r := range a.revivals {
 		switch {
 		case nodes[host].GetUp():
-			a.revivals[host] = revival{wait: firstRevival}
+			a.revivals[host] = revival{wait: waits.FirstRevival}
 		case r.at.IsZero(): // from now, since the last poll may be long past
-			a.revivals[host] = revival{now.Add(firstRevival), firstRevival}
+			a.revivals[host] = revival{now.Add(waits.FirstRevival), waits.FirstRevival}
 		case now.After(r.at) && !busy[host]:
-			a.revivals[host] = revival{now.Add(r.wait), min(2*r.wait, lastRevival)}
-			due, together = append(due, host), together && r.wait == firstRevival
+			a.revivals[host] = revival{now.Add(r.wait), min(2*r.wait, waits.LastRevival)}
+			due, together = append(due, host), together && r.wait == waits.FirstRevival
 		}
 	}
 	// A preemption ends every agent. They get one step again, not thousands, unless that has failed.
@@ -189,9 +191,9 @@ func (a *agents) stop() {
 		}
 	}
 	each(func(t tethered) { t.rope.Close() })
-	term := time.AfterFunc(agentGrace, func() { each(func(t tethered) { _ = t.Process.Signal(syscall.SIGTERM) }) })
+	term := time.AfterFunc(waits.AgentGrace, func() { each(func(t tethered) { _ = t.Process.Signal(syscall.SIGTERM) }) })
 	defer term.Stop()
-	kill := time.AfterFunc(agentGrace+termGrace, func() { each(func(t tethered) { _ = t.Process.Kill() }) })
+	kill := time.AfterFunc(waits.AgentGrace+waits.TermGrace, func() { each(func(t tethered) { _ = t.Process.Kill() }) })
 	defer kill.Stop()
 	a.ended.Wait()
 }

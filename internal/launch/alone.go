@@ -7,12 +7,13 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/store"
 )
 
 // openAlone gives the job an agent on this machine, unless the store has agents of its own.
 func (s *site) openAlone(ctx context.Context, emit func(Event)) error {
-	if s.launcher == srun || len(s.Shell) > 0 {
+	if s.launcher == mpi.Srun || len(s.Shell) > 0 {
 		return nil // the ranks are meant for other machines
 	}
 	if theirs, err := startedByHand(ctx, s.Store); theirs || err != nil || peek(ctx, s.Store) != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -13,6 +12,8 @@ import (
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // statusTries is how often a busy leader is asked how the job stands after its drain.
@@ -24,19 +25,19 @@ var errDeadline = errors.New("the deadline has passed, so the copies are left on
 func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r.starved = result.starved
-	if r.Requeue && result.requeue {
+	r.starved = result.Starved
+	if r.Requeue && result.Requeue {
 		go r.requeueAtTerm(ctx, result.Reason)
 	}
 	if result.Outcome == Stopped {
-		r.awaitFirstSave(ctx, r.Requeue && result.requeue)
+		r.awaitFirstSave(ctx, r.Requeue && result.Requeue)
 	}
 	if result.Outcome != Finished {
 		if result.Durable, err = r.drain(ctx, false); result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable {
 			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it failed
 			return nil
 		}
-		result.creditLastSave()
+		result.CreditLastSave()
 		return err
 	}
 	if result.Durable, err = r.drain(ctx, r.Clean); err != nil {
@@ -49,15 +50,11 @@ func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 	if err != nil {
 		return fmt.Errorf("it is not known whether the last checkpoint and every pin are durable: %w", err)
 	}
-	result.lastKept = slices.ContainsFunc(status.Checkpoints, func(c *pb.CheckpointInfo) bool { return c.Id == result.last.GetId() && c.State == "durable" })
-	told := result.missed
-	result.missed = nil
-	for _, m := range status.MissedPins {
-		if result.missed = append(result.missed, m.Step); !slices.Contains(told, m.Step) {
-			r.emit(Event{Kind: "saving", Text: fmt.Sprintf("step %d: %s", m.Step, m.Detail)})
-		}
+	events, err := result.Confirm(status)
+	for _, e := range events {
+		r.emit(e)
 	}
-	return result.shortfall()
+	return err
 }
 
 // awaitFirstSave gives a job's first save the time that the drain gives any later one. Until
@@ -68,18 +65,18 @@ func (r *runner) awaitFirstSave(ctx context.Context, requeue bool) {
 	defer cancel(nil)
 	if requeue {
 		go func() {
-			r.site.limit.await(ctx)
+			r.site.slurm.Limit().Await(ctx)
 			cancel(errors.New("the allocation has ended"))
 		}()
 	}
-	var headway headway
+	var headway facts.Headway
 	for asked, began := false, time.Now(); ctx.Err() == nil; asked = true {
 		status, _ := r.status(ctx)
 		inHand := status.GetDrain()
 		if status.GetJob() != "" || status.GetRun().GetOpenAttempts() == 0 || asked && inHand.GetId() == 0 || inHand.GetStillMs() > r.NodeWait.Milliseconds() {
 			return
 		}
-		if headway.update(time.Now(), status); asked && headway.stuckAfter(r.Deadline, time.Now(), began, status) {
+		if headway.Update(time.Now(), status); asked && headway.StuckAfter(r.Deadline, time.Now(), began, status) {
 			return
 		}
 		// The leader finds nothing to drain if the save cannot end, and also if the store pauses.
@@ -89,7 +86,7 @@ func (r *runner) awaitFirstSave(ctx context.Context, requeue bool) {
 			}
 			return
 		}
-		rpc.Sleep(ctx, lookEvery)
+		rpc.Sleep(ctx, waits.LookEvery)
 	}
 }
 
@@ -100,11 +97,11 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 	if err == nil && status.Waiting == "" && status.Job == "" {
 		return nil, nil
 	}
-	if last := newest(status); last != nil && last.State != "durable" {
+	if last := facts.Newest(status); last != nil && last.State != "durable" {
 		r.emit(Event{Kind: "drain", Text: fmt.Sprintf("draining checkpoint %d (step %d, %s)", last.Id, last.Step, units.Size(last.Bytes))})
 	}
-	if pinned := undrainedPins(status); len(pinned) > 0 {
-		r.emit(Event{Kind: "drain", Text: "draining the pins: " + describe(pinned...)})
+	if pinned := facts.UndrainedPins(status); len(pinned) > 0 {
+		r.emit(Event{Kind: "drain", Text: "draining the pins: " + facts.Describe(pinned...)})
 	}
 	return r.awaitDrain(ctx, clean)
 }
@@ -133,23 +130,23 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 	}
 	stalled(nil)
 	<-watched
-	durable := newest(&pb.Status{Checkpoints: answer.GetCheckpoints()})
+	durable := facts.Newest(&pb.Status{Checkpoints: answer.GetCheckpoints()})
 	if uncleaned != nil { // it reads the store's copies back, and may have found damage
 		var status *pb.Status
 		for try := 0; status == nil && try < statusTries; try++ {
 			status, _ = r.status(ctx)
 		}
-		if damaged := noLongerDurable(status, durable.GetId()); len(damaged) > 0 {
-			return nil, fmt.Errorf("the store has no whole copy of %s any more; keep the nodes' disks, and run `kedge verify` with agents on them", describe(damaged...))
+		if damaged := facts.NoLongerDurable(status, durable.GetId()); len(damaged) > 0 {
+			return nil, fmt.Errorf("the store has no whole copy of %s any more; keep the nodes' disks, and run `kedge verify` with agents on them", facts.Describe(damaged...))
 		}
 	}
-	switch stranded := undrainedPins(r.last); {
+	switch stranded := facts.UndrainedPins(r.last); {
 	case err == nil:
 		return durable, nil
 	case len(stranded) > 0 && errcode.CodeOf(err) != errcode.Lost: // which names them itself
-		err = fmt.Errorf("the store lacks the pins of %s; run again on the same nodes before their disks are wiped: %w", describe(stranded...), err)
+		err = fmt.Errorf("the store lacks the pins of %s; run again on the same nodes before their disks are wiped: %w", facts.Describe(stranded...), err)
 	}
-	if durable == nil && newest(r.last).GetState() != "durable" {
+	if durable == nil && facts.Newest(r.last).GetState() != "durable" {
 		err = fmt.Errorf("the newest checkpoint is not durable, so other nodes would resume from an older one: %w", err)
 	}
 	return durable, err
@@ -157,13 +154,13 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 
 // watchDrain reports progress until ctx ends or the drain stalls.
 func (r *runner) watchDrain(ctx context.Context) error {
-	var headway headway
+	var headway facts.Headway
 	began, reported := time.Now(), time.Now()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(lookEvery):
+		case <-time.After(waits.LookEvery):
 		}
 		if len(r.signalsSoFar()) > 0 && r.site.agents.gone() {
 			return errAgentsEnded
@@ -177,13 +174,13 @@ func (r *runner) watchDrain(ctx context.Context) error {
 		if r.starved && status.GetTooFewNodes() && !status.Gathering {
 			return errcode.New(errcode.Unreachable, "the cluster cannot serve: %s", status.Waiting)
 		}
-		headway.update(time.Now(), status)
-		if headway.stuckAfter(r.Deadline, time.Now(), began, status) && (r.site.agents == nil || !onlyInMemory(r.last)) {
+		headway.Update(time.Now(), status)
+		if headway.StuckAfter(r.Deadline, time.Now(), began, status) && (r.site.agents == nil || !facts.OnlyInMemory(r.last)) {
 			return fmt.Errorf("%w: %w", errDeadline, cmp.Or(err, errors.New("the drain stands still")))
-		} else if headway.still(time.Now(), began) > r.NodeWait {
+		} else if headway.Still(time.Now(), began) > r.NodeWait {
 			return errors.Join(fmt.Errorf("its drain made no progress for %v", r.NodeWait), err)
 		}
-		if d.GetId() != 0 && time.Since(reported) > progressEvery {
+		if d.GetId() != 0 && time.Since(reported) > waits.ProgressEvery {
 			reported = time.Now()
 			text := fmt.Sprintf("drained %s of %s, at %s", units.Size(d.BytesDone), units.Size(d.Bytes), units.Rate(d.BytesPerS))
 			if err != nil {

@@ -6,6 +6,9 @@ import (
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // giveUp tells the leader of the nodes that Slurm has taken out of the job, so that no
@@ -24,12 +27,12 @@ func (r *runner) giveUp(ctx context.Context, statuses <-chan *pb.Status) {
 			return
 		case status = <-statuses:
 		}
-		nodes := byName(status)
-		down := slices.DeleteFunc(slices.Clone(r.site.shape.names), func(name string) bool { return nodes[name].GetUp() })
+		nodes := facts.ByName(status)
+		down := slices.DeleteFunc(slices.Clone(r.site.shape.Names), func(name string) bool { return nodes[name].GetUp() })
 		asking := slices.ContainsFunc(down, func(name string) bool { return !slices.Contains(gone, name) })
 		if asking {
 			// No answer, as from a controller that is away, gives up nobody.
-			if hosts, _ := slurmHosts(ctx); len(hosts) > 0 {
+			if hosts, _ := slurm.HostsLeft(ctx); len(hosts) > 0 {
 				gone = slices.DeleteFunc(down, func(name string) bool { return slices.Contains(hosts, name) })
 			}
 		}
@@ -40,7 +43,7 @@ func (r *runner) giveUp(ctx context.Context, statuses <-chan *pb.Status) {
 		if asking {
 			select {
 			case <-ctx.Done():
-			case <-tick.After(slurmEvery):
+			case <-tick.After(waits.SlurmEvery):
 			}
 		}
 	}
@@ -50,5 +53,5 @@ func (r *runner) giveUp(ctx context.Context, statuses <-chan *pb.Status) {
 func (r *runner) tell(ctx context.Context, gone []string) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.NodeWait)
 	defer cancel()
-	return r.carryOut(ctx, &pb.Command{Verb: pb.Command_GIVE_UP, AssumeDead: gone}).failure == ""
+	return r.carryOut(ctx, &pb.Command{Verb: pb.Command_GIVE_UP, AssumeDead: gone}).Failure == ""
 }

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"os"
@@ -23,6 +22,8 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/launch/outputs"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/watched"
 	"halyard.example/kedge/internal/store"
 )
@@ -76,49 +77,19 @@ type Config struct {
 	OnEvent        func(Event) // called by one goroutine at a time
 }
 
-// Outcome is how a job ended. Its value is the exit status of `kedge run`.
-type Outcome int
-
-const (
-	Finished Outcome = 0
-	GaveUp   Outcome = 70 // EX_SOFTWARE: the same command would fail again
-	Stopped  Outcome = 75 // EX_TEMPFAIL: the same command resumes the job
+// Result, Outcome and Event are what Run reports.
+type (
+	Result  = supervisor.Result
+	Outcome = supervisor.Outcome
+	Event   = supervisor.Event
 )
 
-// Result is the end of a job.
-type Result struct {
-	Outcome  Outcome
-	Reason   string
-	Launches int
-	Durable  *pb.CheckpointInfo // the newest checkpoint; nil if the job has none
-	requeue  bool               // another allocation would help, and nobody asked for a stop
-	starved  bool               // it ran out of nodes
-	ousted   bool               // another supervisor has the job now
-	last     *pb.Outcome        // of the job's last checkpoint call, if that was saved
-	lastKept bool               // that checkpoint is durable, though the job was taken back from it
-	missed   []int64            // the steps of pins that were skipped
-	barren   string             // the part of Reason that says why it is not requeued
-	began    uint64             // the newest checkpoint at the first launch
-}
-
-// String is a line for the job's log.
-func (r Result) String() string {
-	text := map[Outcome]string{Stopped: "stopped, to be resumed by the same command: ", GaveUp: "gave up: "}[r.Outcome] + r.Reason
-	if r.Durable != nil {
-		text += fmt.Sprintf(". Checkpoint %d (step %d) is durable", r.Durable.Id, r.Durable.Step)
-	}
-	return text
-}
-
-// Event is a step that Run took.
-type Event struct {
-	Time time.Time
-	// One of agents, launch, resume, saving, failure, rollback, spare, wait, watch, halt, drain and requeue.
-	Kind  string
-	Text  string
-	Run   string   // of a launch
-	Nodes []string // of a launch, in rank order
-}
+// How a job can end.
+const (
+	Finished = supervisor.Finished
+	GaveUp   = supervisor.GaveUp
+	Stopped  = supervisor.Stopped
+)
 
 // Run supervises the job to its end, and makes its newest checkpoint durable.
 // If ctx ends first, the job is killed and nothing is drained.
@@ -138,7 +109,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	} else if ctx.Err() != nil {
 		return result, context.Cause(ctx)
 	}
-	if c.Requeue && result.requeue {
+	if c.Requeue && result.Requeue {
 		err = errors.Join(err, r.requeue(ctx, result.Reason))
 	}
 	return result, err
@@ -163,7 +134,7 @@ func (c *Config) complete() (err error) {
 	case c.Requeue && !c.inSlurm():
 		return errcode.New(errcode.Invalid, "--requeue works only in a Slurm batch job")
 	}
-	if err := cmp.Or(c.Watch.Check(), findProgram(c.Command[0])); err != nil {
+	if err := cmp.Or(c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
 		return err
 	}
 	if !c.watching() {
@@ -184,7 +155,12 @@ func (c *Config) complete() (err error) {
 		c.Kedge, err = os.Executable()
 	}
 	output := new(sync.Mutex)
-	c.Log = shared(c.Log, new(sync.Mutex))
-	c.Stdout, c.Stderr, c.AgentLog = shared(c.Stdout, output), shared(c.Stderr, output), shared(c.AgentLog, output)
+	c.Log = process.Shared(c.Log, new(sync.Mutex))
+	c.Stdout, c.Stderr, c.AgentLog = process.Shared(c.Stdout, output), process.Shared(c.Stderr, output), process.Shared(c.AgentLog, output)
 	return err
+}
+
+func (c *Config) supervision() supervisor.Config {
+	return supervisor.Config{Program: c.Command[0], Watched: c.watching(), Spares: c.Spares, MaxFailures: c.MaxFailures, FallBack: c.FallBack,
+		NoRetry: c.NoRetry, NodeWait: c.NodeWait, HangAfter: c.HangAfter, StopWait: c.StopWait, Deadline: c.Deadline}
 }

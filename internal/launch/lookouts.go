@@ -14,18 +14,16 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/launch/watched"
 )
 
 // lookoutWait is how long one save waits for a node that has no ranks. It may have died, and the job must go on.
 const lookoutWait = 20 * time.Second
-
-// idleNode is one of the job's that has no ranks in a launch.
-type idleNode struct {
-	*pb.Hello
-	used   bool // by an earlier launch, whose ranks may wake there
-	absent bool // as the launch began, so it can have none of its ranks
-}
 
 // lookouts find out whether a watched script has started ranks on the idle nodes, where no checkpoint would have their files.
 // Each has a command of its own, which may end without ending the job.
@@ -41,7 +39,7 @@ type lookouts struct {
 }
 
 type lookout struct {
-	idleNode
+	supervisor.IdleNode
 	questions chan []string // the shared directories
 	answers   chan sighting
 	behind    bool        // its answer to an earlier question has yet to come
@@ -55,13 +53,13 @@ type sighting struct {
 }
 
 // postLookouts starts them, until ctx ends. Only a script can start ranks that Kedge did not place.
-func (s *site) postLookouts(ctx context.Context, p plan, env []string) *lookouts {
-	all := &lookouts{site: s, run: p.run, env: env, began: time.Now()}
-	if s.launcher != script || s.local != nil {
+func (s *site) postLookouts(ctx context.Context, p supervisor.Plan, env []string) *lookouts {
+	all := &lookouts{site: s, run: p.Run, env: env, began: time.Now()}
+	if s.launcher != mpi.Script || s.local != nil {
 		return all
 	}
-	for _, node := range p.idle {
-		l := &lookout{idleNode: node, questions: make(chan []string, 1), answers: make(chan sighting, 1)}
+	for _, node := range p.Idle {
+		l := &lookout{IdleNode: node, questions: make(chan []string, 1), answers: make(chan sighting, 1)}
 		all.posts = append(all.posts, l)
 		go all.serve(ctx, l)
 	}
@@ -99,10 +97,9 @@ func (all *lookouts) serve(ctx context.Context, l *lookout) {
 }
 
 func (all *lookouts) start(ctx context.Context, node *pb.Hello) (_ *watched.Lookout, dismiss func(), _ error) {
-	w := &watchers{job: all.newJob(true)}
-	w.orphans = nil // it writes nothing, so no launch need wait for its end
+	w := &watchers{Job: process.New(process.Options{Gentle: true})} // it writes nothing, so no launch need wait for its end
 	link, err := all.startWatcher(w, []*pb.Hello{node}, all.env, io.Discard)
-	w.started()
+	w.Started()
 	ctx, dismiss = context.WithCancel(ctx)
 	context.AfterFunc(ctx, w.stop)
 	if err != nil {
@@ -113,21 +110,21 @@ func (all *lookouts) start(ctx context.Context, node *pb.Hello) (_ *watched.Look
 
 // callRoll returns a script's idle nodes. After a launch that saved nothing it also marks as
 // absent those that are up but run no command, or such a node would fail every launch.
-func (s *site) callRoll(ctx context.Context, p plan) []idleNode {
-	if !p.again || s.launcher != script || s.local != nil || !s.watching() && !s.inSlurm() {
-		return p.idle
+func (s *site) callRoll(ctx context.Context, p supervisor.Plan) []supervisor.IdleNode {
+	if !p.Again || s.launcher != mpi.Script || s.local != nil || !s.watching() && !s.inSlurm() {
+		return p.Idle
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookoutWait)
 	defer cancel()
-	idle := slices.Clone(p.idle)
+	idle := slices.Clone(p.Idle)
 	var calls sync.WaitGroup
 	for i, node := range idle {
-		if !node.absent {
+		if !node.Absent {
 			calls.Go(func() {
 				runtime.LockOSThread() // as in serve
 				defer runtime.UnlockOSThread()
 				post, _, err := (&lookouts{site: s}).start(ctx, node.Hello)
-				idle[i].absent = err != nil || post.Greet() != nil
+				idle[i].Absent = err != nil || post.Greet() != nil
 			})
 		}
 	}
@@ -162,7 +159,7 @@ func (all *lookouts) await(ctx context.Context, l *lookout, until time.Time) sig
 		select {
 		case seen := <-l.answers:
 			return seen
-		case <-time.After(pollEvery):
+		case <-time.After(waits.PollEvery):
 		}
 		if l.behind = ctx.Err() != nil || !l.mustAnswer() && !all.isUp(l.Name) || time.Now().After(until); l.behind {
 			return sighting{err: errcode.New(errcode.Timeout, "it does not answer")}
@@ -170,9 +167,9 @@ func (all *lookouts) await(ctx context.Context, l *lookout, until time.Time) sig
 	}
 }
 
-func (all *lookouts) isUp(node string) bool { return byName(all.heard.Load())[node].GetUp() }
+func (all *lookouts) isUp(node string) bool { return facts.ByName(all.heard.Load())[node].GetUp() }
 
-func (l *lookout) mustAnswer() bool { return !l.cleared && (!l.absent || l.greeted.Load()) }
+func (l *lookout) mustAnswer() bool { return !l.cleared && (!l.Absent || l.greeted.Load()) }
 
 // unanswered and writtenOnUsed fail a launch, but not the job, so they hide their causes' codes.
 func unanswered(node string, why error) error {
@@ -189,7 +186,7 @@ func (l *lookout) judge(seen sighting) error {
 		return unanswered(l.Name, seen.err)
 	} else if seen.path == "" {
 		return nil
-	} else if l.used {
+	} else if l.Used {
 		return writtenOnUsed(seen.path, l.Name)
 	}
 	return fmt.Errorf("%s was written on %s, which is a spare: %w", seen.path, l.Name, rankenv.ErrUnplaced)

@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/slurm"
 )
 
 // A script's steps leave these files in the scratch directory, to say whether each rank goes to the host that is listed for it.
@@ -42,24 +43,16 @@ func hasNote(scratch, name string) bool {
 	return err == nil
 }
 
-// keepOrder leaves the note for one step, and returns its arguments. While the list is out of order, the launcher must not sort it:
-// srun's distribution is left out, and a step that cannot be made to follow the list is refused.
-func keepOrder(l launcher, args []string, job []component, launched []string, scratch string) ([]string, error) {
-	all := l.programs(args)
-	if len(job) > 1 || len(all) == 1 && (l.rankOption(args) == 1 || l == srun && all[0].number(nodeOptions...) == 1) { // one node has no order
+// keepOrder leaves the note for one step, and returns its arguments. One that would sort a list that is out of order is refused.
+func keepOrder(l mpi.Launcher, args []string, job slurm.Job, launched []string, scratch string) ([]string, error) {
+	args, order := job.FollowList(l, args, launched)
+	switch order {
+	case slurm.NoOrder:
 		return args, nil
-	}
-	order := positions(job[0].hosts)
-	sorted := slices.IsSortedFunc(launched, func(a, b string) int { return order[a] - order[b] })
-	listable := l == srun && len(all) == 1 && len(launched) <= maxListed || l == mpirun || l >= openMPI && !mapsItself(args)
-	if listable && !sorted && l == srun && all[0].withinNode() != "" {
-		fmt.Fprintln(os.Stderr, "kedge run: --distribution is left out, so that each rank stays with its files after a spare")
-		args = all[0].asListed()
-	}
-	if listable {
+	case slurm.Listed:
 		return args, os.WriteFile(filepath.Join(scratch, listFollowed), nil, 0o600)
 	}
-	if err := os.WriteFile(filepath.Join(scratch, listIgnored), nil, 0o600); err != nil || sorted {
+	if err := os.WriteFile(filepath.Join(scratch, listIgnored), nil, 0o600); err != nil || order == slurm.SortedAlike {
 		return args, err
 	}
 	return nil, errors.Join(errOutOfOrder, os.WriteFile(filepath.Join(scratch, stepRefused), nil, 0o600))

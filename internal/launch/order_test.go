@@ -7,11 +7,21 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/slurm"
 )
 
+func fourNodes(t *testing.T) slurm.Job {
+	t.Setenv("SLURM_JOB_NODELIST", "n[0-3]")
+	job, err := slurm.ThisJob()
+	require.NoError(t, err)
+	return job
+}
+
 func TestRanksStayWithLocalOutputsOnlyWhileEveryStepFollowsTheList(t *testing.T) {
-	job, sorted, spared := []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n1", "n2"}, []string{"n0", "n3", "n2"}
-	for l, sorting := range map[launcher]string{srun: "-n 2 true : -n 1 true", openMPI: "--map-by node true"} {
+	job, sorted, spared := fourNodes(t), []string{"n0", "n1", "n2"}, []string{"n0", "n3", "n2"}
+	for l, sorting := range map[mpi.Launcher]string{mpi.Srun: "-n 2 true : -n 1 true", mpi.OpenMPI: "--map-by node true"} {
 		s := &site{scratch: t.TempDir()}
 		step := func(args string, launched []string) error {
 			_, err := keepOrder(l, strings.Fields(args), job, launched, s.scratch)
@@ -33,19 +43,14 @@ func TestRanksStayWithLocalOutputsOnlyWhileEveryStepFollowsTheList(t *testing.T)
 	}
 }
 
-func TestADistributionYieldsToAListThatIsOutOfOrder(t *testing.T) {
-	scratch, job, spared := t.TempDir(), []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n3", "n2"}
+func TestADistributionIsKeptWhileTheListIsInOrder(t *testing.T) {
+	scratch, job := t.TempDir(), fourNodes(t)
 	s := &site{scratch: scratch}
 	s.localOutputs.Store(true)
-	args, err := keepOrder(srun, strings.Fields("-m block:cyclic true"), job, []string{"n0", "n1", "n2"}, scratch)
+	args, err := keepOrder(mpi.Srun, strings.Fields("-m block:cyclic true"), job, []string{"n0", "n1", "n2"}, scratch)
 	require.NoError(t, err)
 	require.Equal(t, strings.Fields("-m block:cyclic true"), args)
 	require.True(t, s.ranksMustStay())
-	args, err = keepOrder(srun, strings.Fields("-m block:cyclic true"), job, spared, scratch)
-	require.NoError(t, err)
-	_, hosts, err := placeStep(args, job, spared, scratch)
-	require.NoError(t, err)
-	require.Equal(t, spared, hosts)
 }
 
 func TestOnlyTheSameScriptInTheSameAllocationInheritsThatRanksStay(t *testing.T) {
@@ -62,7 +67,7 @@ func TestOnlyTheSameScriptInTheSameAllocationInheritsThatRanksStay(t *testing.T)
 
 func TestAStepThatKedgeCannotPlaceIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	file, err := writeHosts(dir, hostfileName, []string{"n0", "n3"})
+	file, err := mpi.WriteHosts(dir, mpi.HostfileName, []string{"n0", "n3"})
 	require.NoError(t, err)
 	for _, name := range []string{"srun", "mpirun"} { // empty, so that neither could run
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), nil, 0o700))

@@ -13,7 +13,10 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/outputs"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -47,16 +50,16 @@ func (s *site) keepOutputs() (*outputs.Keeper, error) {
 }
 
 // setOutputsAside returns a result if the job has to stop instead. To launch it anyway might cost the saved rows.
-func (r *runner) setOutputsAside(ctx context.Context, p plan, status *pb.Status) (*Result, error) {
+func (r *runner) setOutputsAside(ctx context.Context, p supervisor.Plan, status *pb.Status) (*Result, error) {
 	if status.GetOutputs() {
 		r.site.outputs.NoteSaved()
 	}
 	epoch := r.epochOf(status)
-	err := r.awaitOutputs(ctx, 0, func(ctx context.Context) error { return r.site.outputs.SetAside(ctx, len(p.byRank()), epoch) })
+	err := r.awaitOutputs(ctx, 0, func(ctx context.Context) error { return r.site.outputs.SetAside(ctx, len(p.ByRank()), epoch) })
 	if err == nil || ctx.Err() != nil || errcode.CodeOf(err) == errcode.Invalid {
 		return nil, err
 	}
-	return &Result{Outcome: Stopped, Reason: err.Error(), Launches: p.number - 1}, nil
+	return &Result{Outcome: Stopped, Reason: err.Error(), Launches: p.Number - 1}, nil
 }
 
 func (r *runner) epochOf(status *pb.Status) outputs.Epoch {
@@ -103,7 +106,7 @@ func (r *runner) putOutputsInPlace(ctx context.Context, run string, finished, sa
 
 // awaitOutputs gives a move as long as a node would get, or until there are more signals than so many.
 func (r *runner) awaitOutputs(ctx context.Context, signals int, move func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, r.NodeWait+quietWait)
+	ctx, cancel := context.WithTimeout(ctx, r.NodeWait+waits.QuietWait)
 	defer cancel()
 	done := make(chan error, 1)
 	go func() { done <- move(ctx) }()
@@ -111,7 +114,7 @@ func (r *runner) awaitOutputs(ctx context.Context, signals int, move func(contex
 		select {
 		case err := <-done:
 			return err
-		case <-time.After(quietWait):
+		case <-time.After(waits.QuietWait):
 		}
 		if len(r.signalsSoFar()) > signals {
 			cancel()
@@ -128,11 +131,11 @@ type unusedOutputs struct {
 }
 
 func (u *unusedOutputs) review(ctx context.Context, r *runner, before, now *pb.Status) {
-	if id := newest(now).GetId(); id != u.newest && now.GetOutputs() {
+	if id := facts.Newest(now).GetId(); id != u.newest && now.GetOutputs() {
 		u.newest = id
 		r.site.outputs.NoteSaved()
 	}
-	if u.cancel != nil || newest(now).GetId() <= newest(before).GetId() || now.GetRun().GetId() == before.GetRun().GetId() {
+	if u.cancel != nil || facts.Newest(now).GetId() <= facts.Newest(before).GetId() || now.GetRun().GetId() == before.GetRun().GetId() {
 		return
 	}
 	ctx, u.cancel = context.WithCancel(ctx)

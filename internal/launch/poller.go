@@ -7,6 +7,7 @@ import (
 
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // poller asks for the status. A client takes seconds to give up a frozen leader,
@@ -18,7 +19,7 @@ type poller struct {
 }
 
 func (p *poller) status(ctx context.Context) (*pb.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 	defer cancel()
 	type reply struct {
 		client *operator.Client
@@ -33,7 +34,7 @@ func (p *poller) status(ctx context.Context) (*pb.Status, error) {
 			replies <- reply{client, answer, err}
 		}()
 	}
-	hedge := time.NewTicker(hedgeEvery)
+	hedge := time.NewTicker(waits.HedgeEvery)
 	defer hedge.Stop()
 	// The old client is kept if none answers: it alone can find a leader while the store is out.
 	best, others := reply{client: p.client}, []*operator.Client{p.client}

@@ -7,6 +7,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/store"
 )
@@ -43,10 +44,10 @@ func startPoster(ctx context.Context, location string, ranksStay func() uint64) 
 					return
 				}
 			}
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), postTimeout)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waits.PostTimeout)
 			n := &pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays}
 			if retry = nil; notice.PostWith(ctx, st, due.last, n) != nil {
-				retry = time.After(postRetry)
+				retry = time.After(waits.PostRetry)
 			}
 			cancel()
 		}
@@ -67,7 +68,7 @@ func (p *poster) close() {
 	close(p.next)
 	select {
 	case <-p.done:
-	case <-time.After(postTimeout):
+	case <-time.After(waits.PostTimeout):
 	}
 }
 
@@ -79,7 +80,7 @@ func lastRun(ctx context.Context, location string) (n *pb.Notice, leftRunning bo
 		return nil, true
 	}
 	defer st.Close()
-	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
+	ctx, cancel := context.WithTimeout(ctx, waits.PeekTimeout)
 	defer cancel()
 	n, err = notice.Last(ctx, st)
 	cutShort := slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState())
@@ -91,7 +92,7 @@ func lastPost(r Result, err error, last *pb.Status, strays bool) post {
 	switch {
 	case err != nil && errcode.CodeOf(err) != errcode.Unsafe: // status tells of missed pins for as long as they stand
 		return post{notice.GaveUp, err.Error(), last, strays}
-	case r.starved:
+	case r.Starved:
 		return post{notice.OutOfNodes, r.Reason, last, strays}
 	}
 	return post{map[Outcome]string{Finished: notice.Finished, Stopped: notice.Stopped, GaveUp: notice.GaveUp}[r.Outcome], r.Reason, last, strays}

@@ -4,9 +4,14 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/kballard/go-shellquote"
+
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/store"
 )
 
 // tethered is a command that ends when rope, its standard input, is closed. Neither ssh nor srun
@@ -27,4 +32,30 @@ func (c *Config) remote(host, script string, argv []string) (*exec.Cmd, error) {
 	// As with ssh, the command is one word, which the host's shell reads.
 	line := shellquote.Join(slices.Concat([]string{"sh", "-c", `cd "$0" || exit; ` + exportScript(os.Environ()) + script, dir}, argv)...)
 	return exec.Command(c.Shell[0], slices.Concat(c.Shell[1:], []string{host, line})...), nil
+}
+
+// hostsOwn matches the agent's settings that describe a node, and that a host may well set for itself.
+var hostsOwn = regexp.MustCompile(`^KEDGE_(AGENT_)?(DIR|DISKLESS|DOMAIN|MEMORY|DISK|SOCKET|NETWORK|LISTEN|ADVERTISE)$`)
+
+// shellName matches the names that a shell can export.
+var shellName = regexp.MustCompile(`^\w+$`)
+
+// exportScript returns shell commands that set env's settings on a host. Anyone there can read a command line, so the secret stays out.
+func exportScript(env []string) string {
+	var script strings.Builder
+	for _, v := range process.Settings(env) {
+		name := process.NameOf(v)
+		if store.IsSecret(name) || !shellName.MatchString(name) {
+			continue
+		} else if hostsOwn.MatchString(name) {
+			short := strings.TrimPrefix(strings.TrimPrefix(name, "KEDGE_"), "AGENT_")
+			own := "$KEDGE_AGENT_" + short
+			if short != "DIR" { // KEDGE_DIR is where Kedge is installed
+				own += "$KEDGE_" + short
+			}
+			script.WriteString(`[ -n "` + own + `" ] || `)
+		}
+		script.WriteString("export " + shellquote.Join(v) + "; ")
+	}
+	return script.String()
 }

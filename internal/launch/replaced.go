@@ -6,7 +6,10 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/leftovers"
+	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // errReplaced ends a supervisor that was frozen or cut off while the job went on without it.
@@ -28,7 +31,7 @@ type tenure uint64
 
 // endedBy notes a status, and reports whether it comes from another allocation that has taken over since.
 func (t *tenure) endedBy(status *pb.Status, own string) bool {
-	leader := leaderOf(status)
+	leader := facts.LeaderOf(status)
 	if leader.GetIncarnation() == 0 || own == "" {
 		return false
 	} else if leader.Allocation == own {
@@ -39,9 +42,9 @@ func (t *tenure) endedBy(status *pb.Status, own string) bool {
 
 // endIfRequeued is for when no leader can tell. Any step that this process started would land in the job's next allocation.
 func (r *runner) endIfRequeued(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 	defer cancel()
-	if job, _ := askStanding(ctx); job.requeued { // no answer changes nothing
+	if slurm.WasRequeued(ctx) { // no answer changes nothing
 		r.withdraw()
 	}
 }
@@ -53,13 +56,4 @@ func (r *runner) withdraw() {
 		leftovers.End(func(p leftovers.Process) bool { return p.Parent == os.Getpid() }, 0)
 	}
 	r.abort(errReplaced)
-}
-
-func leaderOf(status *pb.Status) *pb.Hello {
-	for _, n := range status.GetNodes() {
-		if n.Hello.GetName() == status.Leader {
-			return n.Hello
-		}
-	}
-	return nil
 }

@@ -4,58 +4,20 @@ import (
 	"context"
 	"errors"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"syscall"
-	"time"
 
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/waits"
 )
-
-// standing is what has become of this allocation, by Slurm's word.
-type standing struct {
-	requeued bool // so the job's ID now names its next allocation
-	ended    bool // and not by its time limit
-	// These are in Unix seconds, and 0 if Slurm gives none.
-	preemptedAt, endsAt int64
-}
-
-// cancelled reports whether a person has ended the job. A site may have a preempted one cancelled too, at the end that it was granted.
-func (s standing) cancelled(granted int64) bool {
-	bySite := s.preemptedAt > 0 && granted > 0 && s.endsAt >= granted
-	return s.ended && !bySite
-}
-
-// askStanding takes a job that squeue does not list for one that runs.
-func askStanding(ctx context.Context) (standing, error) {
-	out, err := slurmCommand(ctx, "squeue", "--noheader", "--states=all", "--Format=RestartCnt: ,State: ,PreemptTime: ,EndTime: ,Reason:", "--jobs="+slurmJob())
-	fields := strings.Fields(out) // the first component's come first
-	if len(fields) < 5 {
-		return standing{}, err
-	}
-	restarts, _ := strconv.Atoi(fields[0])
-	preemptedAt, _ := strconv.ParseInt(fields[2], 10, 64) // or "N/A"
-	endsAt, _ := strconv.ParseInt(fields[3], 10, 64)
-	return standing{
-		preemptedAt: preemptedAt, endsAt: endsAt,
-		requeued: restarts > envInt("SLURM_RESTART_COUNT"),
-		ended:    (fields[1] == "COMPLETING" || fields[1] == "CANCELLED") && fields[4] != "TimeLimit",
-	}, nil
-}
-
-var errCancelled = errors.New("the Slurm job was cancelled, so it is not requeued")
-
-// requeueTries is how often a controller that answers may fail to requeue the job. It may have been away in between.
-const requeueTries = 3
 
 // requeue does no harm if Slurm has requeued the job already.
 func (r *runner) requeue(ctx context.Context, reason string) error {
 	// Slurm may end this process before the caller can report anything.
 	r.emit(Event{Kind: "requeue", Text: "requeueing the Slurm job: " + reason})
-	err := requeueWithin(ctx, r.site.limit.grantedUnix(), r.NodeWait, retryEvery)
-	if errors.Is(err, errCancelled) {
+	err := r.site.slurm.Requeue(ctx, r.NodeWait)
+	if errors.Is(err, slurm.ErrCancelled) {
 		r.emit(Event{Kind: "requeue", Text: err.Error()})
 		return nil
 	}
@@ -65,36 +27,10 @@ func (r *runner) requeue(ctx context.Context, reason string) error {
 // requeueAtTerm runs beside the last drain, which may go on until Slurm kills this process. It asks
 // once Slurm has begun to end the allocation, since a requeue before that would cut the drain short.
 func (r *runner) requeueAtTerm(ctx context.Context, reason string) {
-	for r.site.limit.await(ctx); ctx.Err() == nil; rpc.Sleep(ctx, pollEvery) {
+	for r.site.slurm.Limit().Await(ctx); ctx.Err() == nil; rpc.Sleep(ctx, waits.PollEvery) {
 		if slices.Contains(r.signalsSoFar(), os.Signal(syscall.SIGTERM)) {
 			_ = r.requeue(ctx, reason) // Run tries again, and reports
 			return
 		}
 	}
 }
-
-// requeueWithin requeues the job, and waits up to limit for a controller that is away. Slurm would also
-// requeue the job's next allocation, or a job that was cancelled, so each try first asks how it stands.
-func requeueWithin(ctx context.Context, granted int64, limit, pause time.Duration) error {
-	for began, tries := time.Now(), 0; ; rpc.Sleep(ctx, pause) {
-		job, err := askStanding(ctx)
-		if job.requeued {
-			return nil
-		} else if job.cancelled(granted) {
-			return errCancelled
-		} else if err == nil {
-			tries, err = tries+1, requeue(ctx)
-		}
-		if err == nil || tries == requeueTries || unrequeueable.MatchString(err.Error()) || time.Since(began) > limit || ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-func requeue(ctx context.Context) error {
-	_, err := slurmCommand(ctx, "scontrol", "requeue", slurmJob())
-	return err
-}
-
-// unrequeueable matches Slurm's ESLURM_DISABLED and ESLURM_BATCH_ONLY.
-var unrequeueable = regexp.MustCompile(`presently disabled|Only batch jobs`)

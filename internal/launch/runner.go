@@ -16,6 +16,11 @@ import (
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/notice"
 )
 
@@ -60,31 +65,31 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer r.poster.close()
-	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
-	s.strays = strays
+	s := supervisor.New(r.supervision(), r.site.shape, strings.ToLower(rand.Text()[:10]), strays, time.Now())
 	result, err := r.supervise(ctx, s)
+	h := s.History()
 	// Even with no launch, the nodes may hold what an earlier one could not drain.
-	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
+	if err == nil && (h.Launches > 0 || h.Serving) {
 		if err = r.finish(ctx, &result); errors.Is(err, errDeadline) {
-			result.leaveUndrained(err, r.last)
+			result.LeaveUndrained(err, r.last)
 			err = nil
 		}
 	}
-	if !result.ousted && s.launches > 0 { // or else the outputs are another `kedge run`'s to move
-		err = cmp.Or(err, r.putOutputsInPlace(ctx, s.ownRun, err == nil && result.Outcome == Finished, result.Durable != nil))
+	if !result.Ousted && h.Launches > 0 { // or else the outputs are another `kedge run`'s to move
+		err = cmp.Or(err, r.putOutputsInPlace(ctx, h.RunID, err == nil && result.Outcome == Finished, result.Durable != nil))
 	}
-	if !result.ousted && !errors.Is(context.Cause(ctx), errReplaced) && (s.launches > 0 || r.waited || s.last.GetFork() != "") {
-		r.poster.post(lastPost(result, err, r.last, s.leavesStrays()))
+	if !result.Ousted && !errors.Is(context.Cause(ctx), errReplaced) && (h.Launches > 0 || r.waited || h.Last.GetFork() != "") {
+		r.poster.post(lastPost(result, err, r.last, s.LeavesStrays()))
 	}
 	return result, err
 }
 
-func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
+func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result, error) {
 	// A child gets its parent-death signal when the thread that started it ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var job *job
-	defer func() { job.end() }()
+	var job *process.Job
+	defer func() { job.End() }()
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -95,69 +100,69 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 	if r.inSlurm() && r.site.agents != nil {
 		background.Go(func() { r.giveUp(ctx, statuses) })
 	}
-	rolledBack, probed := make(chan *exit, 1), make(chan *exit, 1)
+	rolledBack, probed := make(chan *supervisor.Exit, 1), make(chan *supervisor.Exit, 1)
 	due := time.Now()   // when the next look should begin
 	askedSlurm := due   // whether it has requeued the job
 	var outlived uint32 // signals, by the agents
 	var unused unusedOutputs
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
-		o := observation{exit: job.exit(), suspended: job.suspended(), ranksMustStay: r.site.ranksMustStay()}
+		o := supervisor.Observation{Exit: job.Exit(), Suspended: job.Suspended(), RanksMustStay: r.site.ranksMustStay()}
 		select {
-		case o.rolledBack = <-rolledBack:
-		case o.probed = <-probed:
+		case o.RolledBack = <-rolledBack:
+		case o.Probed = <-probed:
 		default:
 		}
 		var err error
-		if o.status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
-			if o.status, err = r.statusOnceStoreAnswers(ctx); errors.Is(err, errStoreSilent) {
+		if o.Status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
+			if o.Status, err = r.statusOnceStoreAnswers(ctx); errors.Is(err, errStoreSilent) {
 				return Result{}, err
 			} else if err != nil {
 				return Result{}, r.site.agents.explain(err)
 			}
 		}
-		answered, o.silence = answered || err == nil, err
-		if o.asleep = time.Since(due); o.asleep < askTimeout+lookEvery {
-			o.asleep = 0
+		answered, o.Silence = answered || err == nil, err
+		if o.Asleep = time.Since(due); o.Asleep < waits.AskTimeout+waits.LookEvery {
+			o.Asleep = 0
 		} else {
-			r.site.limit.reread(ctx) // Slurm moves the end of a job that it has suspended
+			r.site.slurm.Limit().Reread(ctx) // Slurm moves the end of a job that it has suspended
 		}
-		if before := outlived; o.status != nil {
-			if outlived = mostSignals(o.status); outlived > before {
-				r.site.limit.reread(ctx) // it may be a preemption's
+		if before := outlived; o.Status != nil {
+			if outlived = facts.MostSignals(o.Status); outlived > before {
+				r.site.slurm.Limit().Reread(ctx) // it may be a preemption's
 			}
 		}
-		if r.inSlurm() && (o.asleep > 0 || o.status == nil && time.Since(askedSlurm) > slurmEvery) {
+		if r.inSlurm() && (o.Asleep > 0 || o.Status == nil && time.Since(askedSlurm) > waits.SlurmEvery) {
 			r.endIfRequeued(ctx)
 			askedSlurm = time.Now()
 		}
 		if ctx.Err() != nil {
 			return Result{}, ctx.Err()
 		}
-		if o.exit != nil && o.exit.failure != "" || o.probed != nil && o.probed.failure != "" {
-			r.site.noteRemoved()
+		if o.Exit != nil && o.Exit.Failure != "" || o.Probed != nil && o.Probed.Failure != "" {
+			r.site.slurm.NoteRemoved()
 		}
-		o.removed, o.witnessSignalled = r.site.removed, r.site.witness.signalled()
-		if s.launches == 0 {
-			if err := r.site.checkFree(o.status); err != nil {
+		o.Removed, o.WitnessSignalled = r.site.slurm.Removed(), r.site.slurm.Signalled()
+		if s.History().Launches == 0 {
+			if err := r.site.checkFree(o.Status); err != nil {
 				return Result{}, err
 			}
 		}
-		o.now, o.signals, o.allocationEnd = time.Now(), r.signalsSoFar(), r.site.limit.end()
-		if len(o.signals) > 0 && r.site.agents.gone() {
+		o.Now, o.Signals, o.AllocationEnd = time.Now(), r.signalsSoFar(), r.site.slurm.Limit().End()
+		if len(o.Signals) > 0 && r.site.agents.gone() {
 			return Result{}, errAgentsEnded
 		}
-		r.site.agents.revive(o.status, o.now)
-		if o.status != nil && s.launches > 0 {
+		r.site.agents.revive(o.Status, o.Now)
+		if o.Status != nil && s.History().Launches > 0 {
 			select {
-			case statuses <- o.status:
+			case statuses <- o.Status:
 			default:
 			}
 		}
 
-		d := s.decide(o)
-		r.site.heard.Store(s.last)
-		for _, e := range d.events {
+		d := s.Decide(o)
+		r.site.heard.Store(s.History().Last)
+		for _, e := range d.Events {
 			r.emit(e)
 			if e.Kind == "launch" {
 				r.launched = true
@@ -167,54 +172,56 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 				r.poster.post(post{state: notice.Waiting, reason: e.Text, last: r.last})
 			}
 		}
-		if d.rollback != nil {
-			background.Go(func() { rolledBack <- r.carryOut(ctx, d.rollback) })
+		if d.Rollback != nil {
+			background.Go(func() { rolledBack <- r.carryOut(ctx, d.Rollback) })
 		}
-		if d.probe != nil {
-			background.Go(func() { probed <- r.site.tryStep(ctx, d.probe) })
+		if d.Probe != nil {
+			background.Go(func() { probed <- r.site.slurm.Job().TryStep(ctx, d.Probe) })
 		}
-		for _, c := range d.commands {
+		for _, c := range d.Commands {
 			// HALT is repeated until the status shows it, and STAGE only saves time.
 			client := r.client
 			background.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, askTimeout)
+				ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 				defer cancel()
 				_, _ = client.Do(ctx, c)
 			})
 		}
-		if d.kill || o.exit != nil {
-			r.site.limit.refresh() // Slurm begins a preemption by signalling the steps
-			r.end(ctx, job, o.status, &background)
+		if d.Kill || o.Exit != nil {
+			r.site.slurm.Limit().Refresh() // Slurm begins a preemption by signalling the steps
+			r.end(ctx, job, o.Status, &background)
 			job = nil
 		}
-		if d.err != nil || d.result != nil {
-			return *cmp.Or(d.result, &Result{}), d.err
+		if d.Err != nil || d.Result != nil {
+			return *cmp.Or(d.Result, &Result{}), d.Err
 		}
-		if d.launch != nil {
+		if d.Launch != nil {
 			unused.reset()
-			if result, err := r.setOutputsAside(ctx, *d.launch, o.status); result != nil || err != nil {
+			if result, err := r.setOutputsAside(ctx, *d.Launch, o.Status); result != nil || err != nil {
 				return *cmp.Or(result, &Result{}), err
 			}
-			d.launch.idle = r.site.callRoll(ctx, *d.launch)
-			if job, err = r.site.launch(*d.launch); err != nil {
+			d.Launch.Idle = r.site.callRoll(ctx, *d.Launch)
+			if job, err = r.site.launch(*d.Launch); err != nil {
 				return Result{}, err
 			}
 		}
-		if d.launch == nil {
-			r.site.unstick(ctx, job, s.run())
+		if d.Launch == nil {
+			if r.site.launcher == mpi.Srun && !r.watching() {
+				r.site.step.Unstick(ctx, job, s.History().Run)
+			}
 			if job != nil {
-				unused.review(ctx, r, s.before, o.status)
+				unused.review(ctx, r, s.History().Before, o.Status)
 			}
 		}
-		pause := pollEvery + time.Duration(len(o.status.GetNodes()))*pollPerNode
-		if s.calm(calmEvery) {
-			pause = tick.Until(calmEvery)
+		pause := waits.PollEvery + time.Duration(len(o.Status.GetNodes()))*waits.PollPerNode
+		if s.Calm(waits.CalmEvery) {
+			pause = tick.Until(waits.CalmEvery)
 		}
 		due = time.Now().Add(pause)
 		select {
 		case <-ctx.Done():
 			return Result{}, ctx.Err()
-		case <-job.exited():
+		case <-job.Exited():
 		case <-r.wake:
 		case <-time.After(pause):
 		}
@@ -222,33 +229,33 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 }
 
 // carryOut has the leader do a command that may take long.
-func (r *runner) carryOut(ctx context.Context, command *pb.Command) *exit {
+func (r *runner) carryOut(ctx context.Context, command *pb.Command) *supervisor.Exit {
 	// The poller may close its client at any time.
 	leader, err := operator.Dial(ctx, r.Store)
 	if err != nil {
-		return &exit{failure: err.Error()}
+		return &supervisor.Exit{Failure: err.Error()}
 	}
 	defer leader.Close()
 	if _, err := leader.Do(ctx, command); err != nil {
-		return &exit{failure: err.Error()}
+		return &supervisor.Exit{Failure: err.Error()}
 	}
-	return &exit{}
+	return &supervisor.Exit{}
 }
 
 // end ends a job. A launcher that has lost a node lingers long after its other
 // ranks have gone, and the relaunch need not wait for that. Of a watched job's
 // ranks the leader knows nothing.
-func (r *runner) end(ctx context.Context, job *job, status *pb.Status, background *sync.WaitGroup) {
+func (r *runner) end(ctx context.Context, job *process.Job, status *pb.Status, background *sync.WaitGroup) {
 	ended := make(chan struct{})
 	background.Go(func() {
 		defer close(ended)
-		job.end()
+		job.End()
 	})
-	for polling := r.site.launcher > script && !r.watching() && status.GetRun().GetConnected() > 0; polling; {
+	for polling := r.site.launcher > mpi.Script && !r.watching() && status.GetRun().GetConnected() > 0; polling; {
 		select {
 		case <-ended:
 			return
-		case <-time.After(pollEvery):
+		case <-time.After(waits.PollEvery):
 			if status, err := r.status(ctx); err == nil && status.Run.GetConnected() == 0 {
 				return
 			}

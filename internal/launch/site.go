@@ -10,36 +10,37 @@ import (
 	"sync/atomic"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/launch/firststart"
+	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/outputs"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // site is where a job runs. It knows how to start processes there.
 type site struct {
 	*Config
-	shape      shape
-	launcher   launcher
-	local      *local.Cluster // nil on real machines
-	agents     *agents        // nil if others started them
-	limit      *timeLimit     // nil outside Slurm
-	orphans    *orphans       // nil outside Slurm
-	job        []component    // nil outside Slurm
-	parts      []part         // of the command, in Slurm
-	allocation string         // of the agents that it started, or would have
-	alone      bool           // the job and its one agent are on this machine
-	removed    []string       // of the nodes that it began with, those that Slurm has taken out of the job
-	witness    *witness       // of the last launch, in Slurm, if agents is nil
-	unguard    func()
+	shape      supervisor.Shape
+	launcher   mpi.Launcher
+	local      *local.Cluster    // nil on real machines
+	agents     *agents           // nil if others started them
+	slurm      *slurm.Allocation // nil outside Slurm
+	step       *slurm.Step       // of the last launch
+	allocation string            // of the agents that it started, or would have
+	alone      bool              // the job and its one agent are on this machine
 	emit       func(Event)
-	input      *input
+	input      *process.Input
 	scratch    string // holds what a launcher reads at its start
 	outputs    *outputs.Keeper
 
-	slurmTurn firststart.Turn
-	heard     atomic.Pointer[pb.Status] // the last
+	heard atomic.Pointer[pb.Status] // the last
 
 	afterFinish  bool        // the store's last `kedge run` finished
 	stayed       uint64      // what its stayingScript gave
@@ -48,17 +49,20 @@ type site struct {
 
 // openSite fills in what c leaves to the site: the store and spares.
 func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err error) {
-	s = &site{Config: c, launcher: launcherOf(c), shape: shape{ranks: c.Ranks}, unguard: func() {}, emit: emit, input: newInput(c.Stdin)}
-	if s.launcher > script {
-		if n := s.launcher.rankOption(c.Command[1:]); n != 0 && c.Ranks != 0 && n != c.Ranks {
+	s = &site{Config: c, launcher: mpi.LauncherOf(c.Command[0]), shape: supervisor.Shape{Ranks: c.Ranks}, emit: emit, input: process.NewInput(c.Stdin)}
+	if s.launcher == mpi.None && (c.Launcher || c.inSlurm()) {
+		s.launcher = mpi.Script
+	}
+	if s.launcher > mpi.Script {
+		if n := s.launcher.RankOption(c.Command[1:]); n != 0 && c.Ranks != 0 && n != c.Ranks {
 			return nil, errcode.New(errcode.Invalid, "--ranks is %d, but %s is told to start %d; give only one of them", c.Ranks, c.Command[0], n)
 		} else if n != 0 {
-			s.shape.ranks = n
+			s.shape.Ranks = n
 		}
-		if err := s.launcher.checkCounts(c.Command[0], c.Command[1:]); err != nil && (s.launcher != srun || !c.inSlurm()) {
+		if err := s.launcher.CheckCounts(c.Command[0], c.Command[1:]); err != nil && (s.launcher != mpi.Srun || !c.inSlurm()) {
 			return nil, err
 		}
-		if arg, ok := s.launcher.placesItself(c.Command[1:]); ok && c.LocalDir == "" {
+		if arg, ok := s.launcher.PlacesItself(c.Command[1:]); ok && c.LocalDir == "" {
 			return nil, ownHosts(arg, c.Command[0])
 		}
 	}
@@ -68,16 +72,16 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	case len(c.Hosts) > 0:
 		err = s.openHosts(ctx, c.Hosts, newAllocation(), s.shellAgents, emit)
 	case c.inSlurm():
-		err = s.openSlurm(ctx, emit)
+		err = s.openSlurm(ctx)
 	default:
 		err = s.openAlone(ctx, emit)
 	}
 	if err == nil {
 		s.outputs, err = s.keepOutputs()
 	}
-	s.shape.ordered, s.shape.direct, s.shape.scheduled = s.needsOrder(), s.launcher > script, s.job != nil
-	s.shape.scripted = s.launcher == script && s.local == nil
-	if err == nil && s.launcher != none {
+	s.shape.Ordered, s.shape.Direct, s.shape.Scheduled = s.needsOrder(), s.launcher > mpi.Script, s.slurm != nil
+	s.shape.Scripted = s.launcher == mpi.Script && s.local == nil
+	if err == nil && s.launcher != mpi.None {
 		s.scratch, err = os.MkdirTemp("", "kedge-run-")
 	}
 	if err != nil {
@@ -94,18 +98,15 @@ func ownHosts(option, launcher string) error {
 // needsOrder reports whether the job may keep files on its nodes, and its launcher may sort the hosts. Its
 // files are put back by slot, so the slots must be in that order too. A script may do anything with its hosts.
 func (s *site) needsOrder() bool {
-	if s.launcher == script {
+	if s.launcher == mpi.Script {
 		return s.local == nil && (s.watching() || s.inSlurm()) // as with `kedge files`
 	}
-	return s.local == nil && s.watching() && s.launcher >= openMPI && mapsItself(s.Command[1:])
+	return s.local == nil && s.watching() && s.launcher >= mpi.OpenMPI && mpi.MapsItself(s.Command[1:])
 }
 
 func (s *site) close() {
-	s.unguard()
-	s.witness.dismiss()
-	s.input.close()
-	s.agents.stop()
-	s.orphans.close()
+	s.input.Close()
+	s.slurm.Close(s.agents.stop)
 	os.RemoveAll(s.scratch)
 }
 
@@ -116,7 +117,7 @@ func (s *site) openLocal() (err error) {
 	s.Store = s.local.Store()
 	reserved := 0
 	for _, node := range s.local.Nodes() {
-		s.shape.names = append(s.shape.names, node.Name)
+		s.shape.Names = append(s.shape.Names, node.Name)
 		if node.Spare {
 			reserved++
 		}
@@ -128,7 +129,7 @@ func (s *site) openLocal() (err error) {
 // openHosts uses the agents on hosts if they already serve the store, and else starts them.
 func (s *site) openHosts(ctx context.Context, hosts []string, allocation string, start agentStarter, emit func(Event)) error {
 	s.allocation = allocation
-	if s.shape.names = serving(peek(ctx, s.Store), hosts); s.shape.names != nil {
+	if s.shape.Names = serving(peek(ctx, s.Store), hosts); s.shape.Names != nil {
 		return nil
 	}
 	return s.startAgents(ctx, hosts, allocation, start, emit)
@@ -136,13 +137,13 @@ func (s *site) openHosts(ctx context.Context, hosts []string, allocation string,
 
 func (s *site) startAgents(ctx context.Context, hosts []string, allocation string, start agentStarter, emit func(Event)) error {
 	if s.Spares >= len(hosts) {
-		return tooManySpares(s.Spares, len(hosts))
+		return supervisor.TooManySpares(s.Spares, len(hosts))
 	}
 	if err := probeStore(ctx, s.Store); err != nil {
 		return err
 	}
-	s.shape.names, s.shape.joining, s.allocation = hosts, true, allocation
-	emit(Event{Kind: "agents", Text: "starting agents on " + list(hosts)})
+	s.shape.Names, s.shape.Joining, s.allocation = hosts, true, allocation
+	emit(Event{Kind: "agents", Text: "starting agents on " + facts.List(hosts)})
 	argv := slices.Concat([]string{s.Kedge, "agent", "--store", s.Store, "--allocation", allocation, "--nodes", strconv.Itoa(len(hosts)), "--tethered"}, s.AgentFlags)
 	var err error
 	s.agents, err = startAgents(s.Config, hosts, argv, start)
@@ -150,18 +151,18 @@ func (s *site) startAgents(ctx context.Context, hosts []string, allocation strin
 }
 
 // newAllocation names agents that last only as long as this supervisor.
-func newAllocation() string { return runPrefix + rand.Text() }
+func newAllocation() string { return rankenv.LaunchPrefix + rand.Text() }
 
 // errServed has Run begin again. A cluster that is frozen or cut off can miss the first look for one.
 var errServed = errcode.New(errcode.Denied, "other agents turn out to serve the store")
 
 // checkFree refuses a cluster whose agents would end with the supervisor that this one replaced.
 func (s *site) checkFree(status *pb.Status) error {
-	allocation := leaderOf(status).GetAllocation()
-	launched := strings.HasPrefix(status.GetRun().GetId(), runPrefix) && status.Run.Connected > 0
-	if strings.HasPrefix(allocation, runPrefix) && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
+	allocation := facts.LeaderOf(status).GetAllocation()
+	launched := strings.HasPrefix(status.GetRun().GetId(), rankenv.LaunchPrefix) && status.Run.Connected > 0
+	if strings.HasPrefix(allocation, rankenv.LaunchPrefix) && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
 		return errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own")
-	} else if s.agents != nil && leaderOf(status) != nil && allocation != s.allocation && (s.alone || serving(status, s.shape.names) != nil) {
+	} else if s.agents != nil && facts.LeaderOf(status) != nil && allocation != s.allocation && (s.alone || serving(status, s.shape.Names) != nil) {
 		return errServed
 	}
 	return nil
@@ -169,7 +170,7 @@ func (s *site) checkFree(status *pb.Status) error {
 
 // peek returns the status of a cluster that already serves the store, or nil.
 func peek(ctx context.Context, store string) *pb.Status {
-	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
+	ctx, cancel := context.WithTimeout(ctx, waits.PeekTimeout)
 	defer cancel()
 	leader, err := operator.Dial(ctx, store)
 	if err != nil {
@@ -184,21 +185,13 @@ func peek(ctx context.Context, store string) *pb.Status {
 func serving(status *pb.Status, hosts []string) []string {
 	onHost := map[string]string{}
 	for _, n := range status.GetNodes() {
-		onHost[shortHost(n.Hello.GetHost())] = n.Hello.GetName()
+		onHost[topology.ShortHost(n.Hello.GetHost())] = n.Hello.GetName()
 	}
 	names := make([]string, len(hosts))
 	for i, host := range hosts {
-		if names[i] = onHost[shortHost(host)]; names[i] == "" {
+		if names[i] = onHost[topology.ShortHost(host)]; names[i] == "" {
 			return nil
 		}
 	}
 	return names
-}
-
-// shortHost drops the domain of a host's name, and leaves an address whole.
-func shortHost(host string) string {
-	if strings.Trim(host, "0123456789.") != "" {
-		host, _, _ = strings.Cut(host, ".")
-	}
-	return host
 }

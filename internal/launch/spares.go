@@ -10,7 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // sparesVariable tells a Slurm script's commands about the launch and its idle nodes.
@@ -22,18 +26,18 @@ const sparesFormat = "%s %d %d %q %q %q"
 // SpareAnswer begins the line that Ask returns.
 const SpareAnswer = "kedge-found "
 
-func sparesEnv(p plan) string {
-	fold := func(keep func(idleNode) bool) string {
+func sparesEnv(p supervisor.Plan) string {
+	fold := func(keep func(supervisor.IdleNode) bool) string {
 		var hosts []string
-		for _, node := range p.idle {
+		for _, node := range p.Idle {
 			if keep(node) {
 				hosts = append(hosts, node.Host)
 			}
 		}
 		return topology.Fold(hosts)
 	}
-	return fmt.Sprintf(sparesVariable+"="+sparesFormat, os.Getenv("SLURM_JOB_ID"), time.Now().UnixNano(), p.after,
-		fold(func(idleNode) bool { return true }), fold(func(n idleNode) bool { return n.used }), fold(func(n idleNode) bool { return n.absent }))
+	return fmt.Sprintf(sparesVariable+"="+sparesFormat, os.Getenv("SLURM_JOB_ID"), time.Now().UnixNano(), p.After,
+		fold(func(supervisor.IdleNode) bool { return true }), fold(func(n supervisor.IdleNode) bool { return n.Used }), fold(func(n supervisor.IdleNode) bool { return n.Absent }))
 }
 
 // Spares are the nodes that have no ranks, in the launch that this process is part of.
@@ -61,15 +65,15 @@ func FindSpares() (s Spares, found bool) {
 // Ask runs a command on the spares, and returns the path that one has printed, with its host. It follows
 // the rules of lookouts, so it fails if the path may be an earlier launch's, or if a spare that must answer does not.
 func (s Spares) Ask(ctx context.Context, argv ...string) (string, error) {
-	job, err := allocation()
+	job, err := slurm.ThisJob()
 	if err != nil {
 		return "", err
 	}
 	status := peek(ctx, os.Getenv("KEDGE_STORE"))
-	nodes, answers, errs := byName(status), make([]string, len(s.hosts)), make([]error, len(s.hosts))
+	nodes, answers, errs := facts.ByName(status), make([]string, len(s.hosts)), make([]error, len(s.hosts))
 	limited, cancel := context.WithTimeout(ctx, lookoutWait)
 	defer cancel()
-	first := lastID(status) <= s.after
+	first := facts.LastID(status) <= s.after
 	var asking sync.WaitGroup
 	for i, host := range s.hosts {
 		must := first && !slices.Contains(s.absent, host)
@@ -77,8 +81,8 @@ func (s Spares) Ask(ctx context.Context, argv ...string) (string, error) {
 			continue
 		}
 		asking.Go(func() {
-			cmd := (&site{job: job}).ownSrun(limited, "kedge-lookout", []string{host}, argv...)
-			cmd.WaitDelay = termGrace
+			cmd := job.OwnSrun(limited, "kedge-lookout", []string{host}, argv...)
+			cmd.WaitDelay = waits.TermGrace
 			out, err := cmd.Output()
 			_, path, _ := strings.Cut("\n"+string(out), "\n"+SpareAnswer) // a task prolog may print too
 			switch path, _, _ = strings.Cut(path, "\n"); {
@@ -86,7 +90,7 @@ func (s Spares) Ask(ctx context.Context, argv ...string) (string, error) {
 				errs[i] = writtenOnUsed(path, host)
 			case path != "":
 				answers[i] = path + " on " + host
-			case err != nil && must && (status != nil || lastID(peek(ctx, os.Getenv("KEDGE_STORE"))) <= s.after):
+			case err != nil && must && (status != nil || facts.LastID(peek(ctx, os.Getenv("KEDGE_STORE"))) <= s.after):
 				errs[i] = unanswered(host, err)
 			}
 		})

@@ -17,26 +17,34 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/topology"
 )
 
-// hostfileName is the file in a site's scratch directory that has each rank's host.
-const hostfileName, hostfileVariable = "hosts", "KEDGE_HOSTFILE"
+// hostfileVariable names the file that has each rank's host.
+const hostfileVariable = "KEDGE_HOSTFILE"
 
-func (s *site) launch(p plan) (*job, error) {
-	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.number)}, s.Env)
+func (s *site) launch(p supervisor.Plan) (*process.Job, error) {
+	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.Number)}, s.Env)
 	// A script may have many steps, and each must be a run of its own, as it is by Slurm's IDs.
-	if s.launcher != script || !s.inSlurm() {
-		env = append(env, "KEDGE_RUN="+p.run)
+	if s.launcher != mpi.Script || !s.inSlurm() {
+		env = append(env, "KEDGE_RUN="+p.Run)
 	}
-	if p.renew && s.watching() { // the nodes that share an output tell by the number that their launch has copied it
+	if p.Renew && s.watching() { // the nodes that share an output tell by the number that their launch has copied it
 		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)), openFiles())
 	}
 	if s.outputs != nil {
 		env = append(append(env, s.outputs.Env()...), launcherFiles())
 	}
-	if err := s.startWitness(p.nodes[0].Host); err != nil {
-		return nil, fmt.Errorf("start a step: %w", err)
+	if s.slurm != nil && s.agents == nil {
+		if err := s.slurm.StartWitness(p.Nodes[0].Host); err != nil {
+			return nil, fmt.Errorf("start a step: %w", err)
+		}
 	}
 	if s.Simulate != nil {
 		return s.simulate(p), nil
@@ -46,93 +54,66 @@ func (s *site) launch(p plan) (*job, error) {
 	return s.startProgram(p, env)
 }
 
-func (s *site) simulate(p plan) *job {
-	j := s.newJob(false)
-	ctx, cancel := context.WithCancel(context.Background())
-	j.cancel = cancel
-	j.alive.Go(func() {
-		defer cancel()
-		if err := s.Simulate(ctx, p.run, p.byRank()); err != nil {
-			j.finish(exit{failure: err.Error(), code: 1})
+func (s *site) simulate(p supervisor.Plan) *process.Job {
+	return process.Go(func(ctx context.Context, done func(supervisor.Exit)) {
+		var e supervisor.Exit
+		if err := s.Simulate(ctx, p.Run, p.ByRank()); err != nil {
+			e = supervisor.Exit{Failure: err.Error(), Code: 1}
 		}
+		done(e)
 	})
-	j.started()
-	return j
 }
 
 // overShell reports whether a remote shell starts the processes on the nodes.
 func (s *site) overShell() bool { return s.local == nil && len(s.Shell) > 0 }
 
-func (s *site) startProgram(p plan, env []string) (j *job, err error) {
-	j = s.newJob(s.launcher != none)
-	if s.launcher != none || !s.overShell() {
-		if j.sweeper, err = startSweeper(s.Kedge, p.run); err != nil {
+func (s *site) startProgram(p supervisor.Plan, env []string) (*process.Job, error) {
+	s.step = s.slurm.NewStep()
+	j := process.New(process.Options{Gentle: s.launcher != mpi.None, Orphaned: s.slurm.Adopter(), Explain: s.step.Explain})
+	if s.launcher != mpi.None || !s.overShell() {
+		mark, err := j.StartSweeper(s.Kedge, p.Run)
+		if err != nil {
 			return nil, err
 		}
-		env = append(slices.Clip(env), markVariable+"="+p.run)
+		env = append(slices.Clip(env), mark)
 	}
 	start := s.startLauncher
-	if s.launcher == none {
+	if s.launcher == mpi.None {
 		start = s.startRanks
 	}
 	if err := start(j, p, env); err != nil {
-		j.end()
+		j.End()
 		return nil, err
 	}
-	j.started()
+	j.Started()
 	return j, nil
 }
 
-func (s *site) startRanks(j *job, p plan, env []string) error {
-	nodes, argv := p.byRank(), s.Command
+func (s *site) startRanks(j *process.Job, p supervisor.Plan, env []string) error {
+	nodes, argv := p.ByRank(), s.Command
 	if s.overShell() {
 		argv = slices.Concat([]string{s.Kedge, "tether"}, argv)
 	}
 	for rank, node := range nodes {
-		env := slices.Concat(env, []string{"KEDGE_SOCKET=" + node.Socket}, local.RankEnv(p.run, rank, len(nodes)))
+		env := slices.Concat(env, []string{"KEDGE_SOCKET=" + node.Socket}, local.RankEnv(p.Run, rank, len(nodes)))
 		cmd, start, err := s.onNode(node, env, argv)
 		if err != nil {
 			return err
 		}
 		in := s.input
 		if rank > 0 {
-			in = &input{}
+			in = &process.Input{}
 		}
-		feed := feedHere
+		feed := process.FeedHere
 		if s.overShell() {
-			feed = feedTether
+			feed = process.FeedTether
 		}
 		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), s.Stdout, s.Stderr
-		if err := j.add(fmt.Sprintf("rank %d on %s", rank, node.Name), cmd, func() error { return feed(j, in, cmd, start) }); err != nil {
+		if err := j.Add(fmt.Sprintf("rank %d on %s", rank, node.Name), cmd, func() error { return feed(j, in, cmd, start) }); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// feedHere starts a process of j, and gives it its input.
-func feedHere(j *job, in *input, cmd *exec.Cmd, start func() error) error {
-	stdin, started, err := in.open(j.loseInput)
-	if err != nil {
-		return err
-	}
-	defer started()
-	cmd.Stdin = stdin
-	return start()
-}
-
-// feedTether is feedHere for a remote shell that runs a Tether.
-func feedTether(j *job, in *input, cmd *exec.Cmd, start func() error) error {
-	rope, err := cmd.StdinPipe()
-	if err != nil {
-		return err
-	}
-	go func() {
-		if err := sendInput(rope, in.reader()); err != nil {
-			j.loseInput(err)
-		}
-	}()
-	return start()
 }
 
 // onNode prepares argv to run on a node. Through a remote shell, it gets env.
@@ -142,12 +123,12 @@ func (s *site) onNode(node *pb.Hello, env, argv []string) (cmd *exec.Cmd, start 
 	case err != nil:
 		return nil, nil, err
 	case s.local != nil:
-		index := slices.Index(s.shape.names, node.Name)
+		index := slices.Index(s.shape.Names, node.Name)
 		cmd = s.local.Command(context.Background(), index, argv[0], argv[1:]...)
 		return cmd, func() error { return s.local.StartRank(index, cmd) }, nil
 	case len(s.Shell) > 0:
 		cmd, err = s.remote(node.Host, `exec "$@"`, slices.Concat([]string{"env"}, env, argv))
-	case shortHost(node.Host) != shortHost(here):
+	case topology.ShortHost(node.Host) != topology.ShortHost(here):
 		err = errcode.New(errcode.Invalid, "%s is on another machine; launch with mpirun or srun, or name a remote shell, as in --shell ssh", node.Name)
 	default:
 		cmd = exec.Command(argv[0], argv[1:]...)
@@ -155,10 +136,10 @@ func (s *site) onNode(node *pb.Hello, env, argv []string) (cmd *exec.Cmd, start 
 	return cmd, func() error { return cmd.Start() }, err
 }
 
-func (s *site) startLauncher(j *job, p plan, env []string) error {
+func (s *site) startLauncher(j *process.Job, p supervisor.Plan, env []string) error {
 	args := s.Command[1:]
-	if s.launcher > script && s.parts == nil || s.launcher >= mpirun {
-		args = s.launcher.counted(args, len(p.byRank()))
+	if s.launcher > mpi.Script && s.slurm == nil || s.launcher >= mpi.Mpirun {
+		args = s.launcher.Counted(args, len(p.ByRank()))
 	}
 	var err error
 	if s.local != nil {
@@ -170,10 +151,10 @@ func (s *site) startLauncher(j *job, p plan, env []string) error {
 		return err
 	}
 	whole := slices.Concat(os.Environ(), env)
-	if s.launcher == srun {
-		args = exporting(args, whole)
+	if s.launcher == mpi.Srun {
+		args = slurm.Exporting(args, whole)
 	}
-	env = append(env, exportEnv(whole)...)
+	env = append(env, slurm.ExportEnv(whole)...)
 	cmd := exec.Command(s.Command[0], args...)
 	// These would make every rank the same one, or come from a script that has submitted this job.
 	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool {
@@ -182,55 +163,54 @@ func (s *site) startLauncher(j *job, p plan, env []string) error {
 	// Open MPI would wait a second between the signals with which it ends its ranks.
 	cmd.Env = slices.Concat([]string{"OMPI_MCA_odls_base_sigkill_timeout=0"}, inherited, env)
 	cmd.Stdout, cmd.Stderr = s.Stdout, s.Stderr
-	if (len(s.NoRetry) > 0 || len(s.parts) > 1) && s.inSlurm() {
-		cmd.Stderr = io.MultiWriter(&j.task, s.Stderr)
+	if s.inSlurm() && (len(s.NoRetry) > 0 || s.step.HasParts()) {
+		cmd.Stderr = io.MultiWriter(s.step, s.Stderr)
 	}
-	return j.add(filepath.Base(s.Command[0]), cmd, func() error { return feedHere(j, s.input, cmd, cmd.Start) })
+	return j.Add(filepath.Base(s.Command[0]), cmd, func() error { return process.FeedHere(j, s.input, cmd, cmd.Start) })
 }
 
 // placeLocally has Open MPI start each rank through `kedge local exec`, which
 // finds its node in KEDGE_NODES. With another launcher, the user says so.
-func (s *site) placeLocally(p plan, env []string) ([]string, error) {
-	names := make([]string, len(p.nodes))
-	for i, node := range p.nodes {
+func (s *site) placeLocally(p supervisor.Plan, env []string) ([]string, error) {
+	names := make([]string, len(p.Nodes))
+	for i, node := range p.Nodes {
 		names[i] = node.Name
 	}
 	// A script, because Open MPI splits the command at spaces.
 	wrapper := filepath.Join(s.scratch, "exec")
 	text := "#!/bin/sh\nexec " + shellquote.Join(s.local.Binary(), "local", "exec", "--dir", s.local.Dir(), "--") + " \"$@\"\n"
-	env = append(env, "KEDGE_NODES="+strings.Join(names, ","), "KEDGE_SOCKET="+p.nodes[0].Socket,
+	env = append(env, "KEDGE_NODES="+strings.Join(names, ","), "KEDGE_SOCKET="+p.Nodes[0].Socket,
 		"OMPI_MCA_orte_fork_agent=/bin/sh "+wrapper, "PRTE_MCA_odls_base_exec_agent=/bin/sh "+wrapper)
 	return env, os.WriteFile(wrapper, []byte(text), 0o600)
 }
 
 // placeOnHosts writes a file with each rank's host, and points the launcher at it.
-func (s *site) placeOnHosts(p plan, args, env []string) (_, _ []string, err error) {
-	hosts := hostsOf(p.byRank())
-	hostfile, err := writeHosts(s.scratch, hostfileName, hosts)
+func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []string, err error) {
+	hosts := facts.HostsOf(p.ByRank())
+	hostfile, err := mpi.WriteHosts(s.scratch, mpi.HostfileName, hosts)
 	if err != nil {
 		return nil, nil, err
 	}
 	env = append(env, hostfileVariable+"="+hostfile)
-	if socket := p.nodes[0].Socket; !slices.ContainsFunc(p.nodes, func(n *pb.Hello) bool { return n.Socket != socket }) {
+	if socket := p.Nodes[0].Socket; !slices.ContainsFunc(p.Nodes, func(n *pb.Hello) bool { return n.Socket != socket }) {
 		env = append(env, "KEDGE_SOCKET="+socket)
 	}
 	if s.inSlurm() {
-		env = append(append(env, stepEnv(s.launcher)...), sparesEnv(p))
+		env = append(append(env, slurm.StepEnv(s.launcher)...), sparesEnv(p))
 	}
 	switch {
 	case s.alone:
-	case s.launcher >= mpirun:
-		if s.launcher == mpirun && s.inSlurm() {
-			env = append(env, hydraEnv(args, hosts)...)
+	case s.launcher >= mpi.Mpirun:
+		if s.launcher == mpi.Mpirun && s.inSlurm() {
+			env = append(env, mpi.HydraEnv(args, hosts)...)
 		}
-		args, err = placeMpirun(s.launcher, args, hosts, env, s.scratch)
-	case s.launcher == srun && s.inSlurm():
-		if len(s.parts) == 1 {
-			env = append(env, stepNodesEnv(s.job, hosts)...)
-		}
-		args, err = placeSrun(s.parts, hosts, len(s.job), s.scratch)
+		args, err = mpi.PlaceMpirun(s.launcher, args, hosts, env, s.scratch)
+	case s.launcher == mpi.Srun && s.inSlurm():
+		var more []string
+		args, more, err = s.slurm.Place(hosts, s.scratch)
+		env = append(env, more...)
 	case s.mustUseStep():
-		env = append(env, "KEDGE_RUN="+rankenv.UnplacedPrefix+p.run)
+		env = append(env, "KEDGE_RUN="+rankenv.UnplacedPrefix+p.Run)
 	}
 	return args, env, err
 }

@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/setup"
 )
@@ -48,7 +49,7 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 		select {
 		case <-ctx.Done():
 			return Result{}, ctx.Err()
-		case <-time.After(postRetry):
+		case <-time.After(waits.PostRetry):
 		}
 	}
 }

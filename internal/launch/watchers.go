@@ -13,6 +13,10 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/launch/watched"
 )
 
@@ -20,51 +24,44 @@ func (c *Config) watching() bool { return len(c.Watch.Restart) > 0 }
 
 // watchers are the processes that are a watched program's ranks: one on each of its nodes.
 type watchers struct {
-	*job
+	*process.Job
 	nodes           []watched.Node
 	orders, reports []io.Closer
 	reading         bool // they have put the checkpoint back
 }
 
 // launchWatched returns a job that puts the checkpoint back, runs the program, and saves its sets.
-func (s *site) launchWatched(p plan, env []string) *job {
-	j := s.newJob(false)
-	ctx, cancel := context.WithCancel(context.Background())
-	j.cancel = cancel
-	j.alive.Add(1)
-	go func() {
+func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
+	return process.Go(func(ctx context.Context, done func(supervisor.Exit)) {
 		// A child gets its parent-death signal when the thread that started it ends.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		defer cancel()
-		w := &watchers{job: s.newJob(true)}
+		w := &watchers{Job: process.New(process.Options{Gentle: true, Orphaned: s.slurm.Adopter()})}
 		defer w.stop()
 		e := s.runWatched(ctx, w, p, env)
 		// A relaunch need not wait for watchers that only read. With a node lost, they take seconds to end.
-		if e.failure == "" || !w.reading {
+		if e.Failure == "" || !w.reading {
 			w.stop()
 		}
-		j.finish(e)
-		j.alive.Done()
-	}()
-	return j
+		done(e)
+	})
 }
 
-func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string) exit {
-	failed := func(err error) exit {
+func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, env []string) supervisor.Exit {
+	failed := func(err error) supervisor.Exit {
 		final := slices.Contains([]errcode.Code{errcode.Invalid, errcode.Mismatch, errcode.Unsafe}, errcode.CodeOf(err))
-		return exit{failure: "--watch: " + err.Error(), code: -1, final: final}
+		return supervisor.Exit{Failure: "--watch: " + err.Error(), Code: -1, Final: final}
 	}
 	// No fence keeps the last launch's ranks from the files.
-	if !s.orphans.await(ctx, s.NodeWait) {
+	if !s.slurm.AwaitOrphans(ctx, s.NodeWait) {
 		return failed(errcode.New(errcode.Unsafe, "Slurm could not be told to end the last launch, whose ranks may still write; run again in a new allocation"))
 	}
 	if err := s.startWatchers(w, p, append(slices.Clip(env), fmt.Sprint(watched.AfterFinishVariable, "=", s.afterFinish))); err != nil {
 		return failed(err)
 	}
 	lookouts := s.postLookouts(ctx, p, env)
-	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.run, Store: s.Store, Ranks: len(p.byRank()),
-		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.slurmTurn,
+	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.Run, Store: s.Store, Ranks: len(p.ByRank()),
+		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.slurm.Turn(),
 		Say: func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
 	if err != nil {
 		return failed(err)
@@ -81,12 +78,12 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string
 		return failed(err)
 	}
 	// The session is over by then: to end the program closes its files, finished or not.
-	defer program.end()
+	defer program.End()
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
 	finished := make(chan struct{})
 	go func() {
-		if <-program.exited(); program.exit().failure == "" {
+		if <-program.Exited(); program.Exit().Failure == "" {
 			close(finished)
 		} else {
 			abandon()
@@ -94,18 +91,18 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string
 	}()
 	err = session.Follow(ctx, finished)
 	if s.takeRefusal() {
-		return exit{failure: errOutOfOrder.Error(), code: -1}
+		return supervisor.Exit{Failure: errOutOfOrder.Error(), Code: -1}
 	}
-	if e := program.exit(); e != nil && (e.failure != "" || err == nil) {
+	if e := program.Exit(); e != nil && (e.Failure != "" || err == nil) {
 		return *e
 	}
 	return failed(err)
 }
 
-func (s *site) startWatchers(w *watchers, p plan, env []string) error {
-	defer w.started()
+func (s *site) startWatchers(w *watchers, p supervisor.Plan, env []string) error {
+	defer w.Started()
 	links := map[*pb.Hello]*watched.Link{}
-	for _, nodes := range s.watcherGroups(p.nodes) {
+	for _, nodes := range s.watcherGroups(p.Nodes) {
 		link, err := s.startWatcher(w, nodes, env, s.Stderr)
 		if err != nil {
 			return err
@@ -114,7 +111,7 @@ func (s *site) startWatchers(w *watchers, p plan, env []string) error {
 			links[node] = link
 		}
 	}
-	for _, node := range p.nodes {
+	for _, node := range p.Nodes {
 		w.nodes = append(w.nodes, watched.Node{Name: s.watcherName(node), Socket: node.Socket, Link: links[node]})
 	}
 	return nil
@@ -137,7 +134,7 @@ func (s *site) startWatcher(w *watchers, nodes []*pb.Hello, env []string, stderr
 	defer written.Close()
 	w.orders, w.reports = append(w.orders, orders), append(w.reports, reports)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Environ(), env...), written, stderr
-	return watched.NewLink(orders, reports), w.add("a watcher", cmd, start)
+	return watched.NewLink(orders, reports), w.Add("a watcher", cmd, start)
 }
 
 // watcherGroups returns the nodes that each command serves. In Slurm, that is a step for each component.
@@ -145,11 +142,7 @@ func (s *site) watcherGroups(nodes []*pb.Hello) [][]*pb.Hello {
 	if !s.inSlurm() {
 		return slices.Collect(slices.Chunk(nodes, 1))
 	}
-	groups, in := make([][]*pb.Hello, len(s.job)), componentOf(s.job)
-	for _, node := range nodes {
-		groups[in[node.Host]] = append(groups[in[node.Host]], node)
-	}
-	return slices.DeleteFunc(groups, func(group []*pb.Hello) bool { return len(group) == 0 })
+	return s.slurm.Job().Groups(nodes)
 }
 
 // watcherName is one word, which a task of Slurm can tell by itself.
@@ -164,8 +157,8 @@ func (s *site) watcherCommand(nodes []*pb.Hello, env []string) (*exec.Cmd, func(
 	if !s.inSlurm() {
 		return s.onNode(nodes[0], env, []string{s.Kedge, "watcher", s.watcherName(nodes[0])})
 	}
-	hosts := hostsOf(nodes)
-	cmd := s.ownSrun(context.Background(), "kedge-watcher", hosts, "--kill-on-bad-exit=1", "--nodelist="+strings.Join(hosts, ","),
+	hosts := facts.HostsOf(nodes)
+	cmd := s.slurm.Job().OwnSrun(context.Background(), "kedge-watcher", hosts, "--kill-on-bad-exit=1", "--nodelist="+strings.Join(hosts, ","),
 		"sh", "-c", `exec "$0" watcher "$SLURMD_NODENAME"`, s.Kedge)
 	return cmd, cmd.Start, nil
 }
@@ -176,10 +169,10 @@ func (w *watchers) stop() {
 		orders.Close()
 	}
 	select {
-	case <-w.exited():
-	case <-time.After(termGrace):
+	case <-w.Exited():
+	case <-time.After(waits.TermGrace):
 	}
-	w.end()
+	w.End()
 	for _, reports := range w.reports {
 		reports.Close()
 	}

@@ -18,6 +18,8 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/watched"
 	"halyard.example/kedge/internal/ops/health"
 )
@@ -72,7 +74,7 @@ type rehearsal struct {
 	Config
 	*stage
 	names    watched.Names
-	input    launch.Input
+	input    *process.Input
 	kedge    string
 	slurm    bool
 	confined []string // the words of the guard
@@ -80,7 +82,7 @@ type rehearsal struct {
 
 // Run rehearses a job. Unless the restart is exact, it leaves the runs' files and logs for the user.
 func Run(ctx context.Context, c Config) (Verdict, error) {
-	r := &rehearsal{Config: c, input: launch.Replayed(os.Stdin), slurm: os.Getenv("SLURM_JOB_ID") != ""}
+	r := &rehearsal{Config: c, input: process.NewInput(os.Stdin), slurm: os.Getenv("SLURM_JOB_ID") != ""}
 	err := r.complete()
 	if err == nil {
 		err = checkBucket(ctx, c.Store)
@@ -129,7 +131,7 @@ func (r *rehearsal) complete() (err error) {
 			return errcode.New(errcode.Invalid, "%q: %w", pattern, err)
 		}
 	}
-	if _, err := launch.Uncounted(r.Command); err != nil && r.ResumeRanks != 0 {
+	if _, err := mpi.Uncounted(r.Command); err != nil && r.ResumeRanks != 0 {
 		return errcode.New(errcode.Invalid, "--resume-ranks: %w", err)
 	}
 	if !r.Unconfined {

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/standin"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/store/setup"
@@ -65,7 +65,7 @@ func (r *rehearsal) inSlurm(name, bucket string, work func(venue) error) error {
 }
 
 func onFirstNode(ctx context.Context, argv ...string) error {
-	cmd, err := launch.OnFirstNode(ctx, argv...)
+	cmd, err := slurm.OnFirstNode(ctx, argv...)
 	if err != nil {
 		return err
 	} else if out, err := cmd.CombinedOutput(); err != nil {
@@ -80,7 +80,7 @@ func Srun(guard string, argv []string) error {
 	if err != nil {
 		return err
 	}
-	args, err := launch.Prefixed(argv[1:], prefix)
+	args, err := slurm.Prefixed(argv[1:], prefix)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/ops/health"
 )
 
@@ -144,7 +145,7 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	cmd := r.command(v, l, cue)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	stdin, started, err := r.input(fail)
+	stdin, started, err := r.input.Open(fail)
 	if err != nil {
 		return err
 	}
@@ -222,7 +223,7 @@ var inherited = regexp.MustCompile(`^KEDGE_(JOB|SNAPSHOT|HUGE_PAGES|MAX_STALL|RE
 func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 	job, ranks := r.Command, r.Ranks
 	if l.ranks != 0 {
-		job, _ = launch.Uncounted(job) // it has been tried
+		job, _ = mpi.Uncounted(job) // it has been tried
 		ranks = l.ranks
 	}
 	// A crash is an answer here, so nothing is tried twice.

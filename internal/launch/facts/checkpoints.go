@@ -1,0 +1,96 @@
+// Package facts reads from a leader's status what has become of a job's nodes and checkpoints. It does no I/O.
+package facts
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// NewestWith returns the newest checkpoint that a restore may take and that passes test, or nil.
+func NewestWith(status *pb.Status, test func(*pb.CheckpointInfo) bool) *pb.CheckpointInfo {
+	for _, c := range slices.Backward(status.GetCheckpoints()) {
+		if c.State != "lost" && !c.PassedOver && test(c) {
+			return c
+		}
+	}
+	return nil
+}
+
+// Newest returns the checkpoint that a restore would take, or nil.
+func Newest(status *pb.Status) *pb.CheckpointInfo {
+	return NewestWith(status, func(*pb.CheckpointInfo) bool { return true })
+}
+
+// NewestDurable returns the one that it would take on other nodes.
+func NewestDurable(status *pb.Status) *pb.CheckpointInfo {
+	return NewestWith(status, func(c *pb.CheckpointInfo) bool { return c.State == "durable" })
+}
+
+// UndrainedPins returns the pins that the store lacks.
+func UndrainedPins(status *pb.Status) []*pb.CheckpointInfo {
+	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool { return !c.Pinned || c.State != "saved" })
+}
+
+// OnlyInMemory reports whether a saved checkpoint may end with the agents.
+func OnlyInMemory(status *pb.Status) bool {
+	undrained := Newest(status) != NewestDurable(status) || len(UndrainedPins(status))+CountOwed(status) > 0
+	return undrained && slices.ContainsFunc(status.GetNodes(), func(n *pb.NodeStatus) bool { return n.Hello.GetDiskless() })
+}
+
+// NoLongerDurable returns what a drain made durable, which is checkpoint last and the pins before it, but is not so now.
+func NoLongerDurable(status *pb.Status, last uint64) []*pb.CheckpointInfo {
+	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool {
+		return c.State == "durable" || c.Id > last || c.Id < last && !c.Pinned
+	})
+}
+
+// CountOwed leaves out the pins.
+func CountOwed(status *pb.Status) (n int) {
+	for _, c := range status.GetCheckpoints() {
+		if c.State == "saved" && !c.Pinned && c.Owed {
+			n++
+		}
+	}
+	return n
+}
+
+// LastID is the highest of any checkpoint, or 0.
+func LastID(status *pb.Status) (id uint64) {
+	for _, c := range status.GetCheckpoints() {
+		id = max(id, c.Id)
+	}
+	return id
+}
+
+// Progressed reports whether a job got further. One that saves the step it has
+// just restored, and then crashes, did not.
+func Progressed(before, after *pb.Status) bool {
+	old, known, fresh := Newest(before), LastID(before), 0
+	for _, c := range after.GetCheckpoints() {
+		if c.Id > known && c.State != "lost" && !c.PassedOver {
+			fresh++
+		}
+	}
+	return fresh > 1 || fresh == 1 && (old == nil || Newest(after).GetStep() != old.Step)
+}
+
+// Describe names checkpoints for the log.
+func Describe(checkpoints ...*pb.CheckpointInfo) string {
+	names := make([]string, len(checkpoints))
+	for i, c := range checkpoints {
+		names[i] = fmt.Sprintf("checkpoint %d (step %d)", c.Id, c.Step)
+	}
+	return List(names)
+}
+
+// List joins the first few names for the log.
+func List(names []string) string {
+	const most = 8
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,220 @@
+// Package process starts a launch's processes, gives them their input and settings, and leaves none behind. It knows no scheduler.
+package process
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// Job is the processes of one launch: a launcher, or one for each rank. A nil
+// job has none.
+type Job struct {
+	options Options
+	cancel  func() // ends what runs in place of processes
+	alive   sync.WaitGroup
+	over    chan struct{} // closed when one has failed, or all have succeeded
+	once    sync.Once
+	result  supervisor.Exit
+
+	sweeper *sweeper // nil if its processes are on other hosts
+	swept   sync.Once
+
+	scanned time.Time // for a stopped process
+	stopped int
+
+	mu     sync.Mutex
+	groups map[int]bool // process groups that may have members
+	killed []int        // that orphans has yet to hear of
+}
+
+// Options say how a job's processes end.
+type Options struct {
+	Gentle   bool                                  // they have others to end, so they get SIGTERM first
+	Orphaned func(pids []int)                      // if set, hears of those that were killed before they could
+	Explain  func(supervisor.Exit) supervisor.Exit // if set, may give a failure's true cause
+}
+
+// New returns a job with no processes yet.
+func New(o Options) *Job {
+	return &Job{options: o, cancel: func() {}, over: make(chan struct{}), groups: map[int]bool{}}
+}
+
+// Go returns a job that runs work in place of processes. The work calls done once, and may then tidy up.
+func Go(work func(ctx context.Context, done func(supervisor.Exit))) *Job {
+	j := New(Options{})
+	ctx, cancel := context.WithCancel(context.Background())
+	j.cancel = cancel
+	j.alive.Add(1)
+	go func() {
+		defer cancel()
+		work(ctx, func(e supervisor.Exit) {
+			j.Finish(e)
+			j.alive.Done()
+		})
+	}()
+	return j
+}
+
+// Add starts cmd by calling start. It gets a process group of its own, so that a
+// Ctrl-C reaches only the supervisor, and does not outlive this process.
+func (j *Job) Add(name string, cmd *exec.Cmd, start func() error) error {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if j.options.Gentle {
+		cmd.SysProcAttr.Pdeathsig = syscall.SIGTERM
+	}
+	cmd.WaitDelay = waits.TermGrace // a frozen child may hold its pipes open
+	if err := start(); err != nil {
+		return fmt.Errorf("start %s: %w", name, err)
+	}
+	pid := cmd.Process.Pid
+	j.mu.Lock()
+	j.groups[pid] = true
+	j.sweeper.tell(pid)
+	j.mu.Unlock()
+	j.alive.Go(func() {
+		if err := cmd.Wait(); !cmd.ProcessState.Success() {
+			e := supervisor.Exit{Failure: fmt.Sprintf("%s ended with %v", name, err), Code: cmd.ProcessState.ExitCode()}
+			if j.options.Explain != nil {
+				e = j.options.Explain(e)
+			}
+			j.Finish(e)
+		}
+		j.clear(pid, !cmd.ProcessState.Exited())
+	})
+	return nil
+}
+
+// clear ends what is left of a group whose leader has exited. A launcher inside a
+// script needs a moment to end its ranks. No other group can get the number
+// while this one has members.
+func (j *Job) clear(group int, leaderKilled bool) {
+	if j.options.Gentle && syscall.Kill(-group, syscall.SIGTERM) == nil {
+		for began := time.Now(); time.Since(began) < waits.TermGrace && syscall.Kill(-group, 0) == nil; {
+			time.Sleep(waits.TermGrace / 100)
+		}
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.signalGroup(group, syscall.SIGKILL) // it is usually empty
+	delete(j.groups, group)
+	j.sweeper.tell(-group)
+	if leaderKilled {
+		j.killed = append(j.killed, group)
+	}
+	j.orphan(j.killed)
+	j.killed = nil
+}
+
+func (j *Job) orphan(pids []int) {
+	if j.options.Orphaned != nil {
+		j.options.Orphaned(pids)
+	}
+}
+
+// Started is called after the last add.
+func (j *Job) Started() {
+	go func() {
+		j.alive.Wait()
+		j.Finish(supervisor.Exit{})
+	}()
+}
+
+// Finish gives the job its exit, unless it has one.
+func (j *Job) Finish(e supervisor.Exit) {
+	j.once.Do(func() {
+		j.result = e
+		close(j.over)
+	})
+}
+
+// Exited is closed once the job has an exit.
+func (j *Job) Exited() <-chan struct{} {
+	if j == nil {
+		return nil
+	}
+	return j.over
+}
+
+// Exit is nil until then.
+func (j *Job) Exit() *supervisor.Exit {
+	select {
+	case <-j.Exited():
+		return &j.result
+	default:
+		return nil
+	}
+}
+
+// loseInput fails a job whose standard input would be cut short.
+func (j *Job) loseInput(err error) {
+	j.Finish(supervisor.Exit{Failure: err.Error(), Code: -1, Final: true})
+	j.signal(syscall.SIGKILL)
+}
+
+// End returns when every process has gone. Only a job that has succeeded may leave one behind, outside its groups.
+func (j *Job) End() {
+	if j == nil {
+		return
+	}
+	succeeded := j.Exit() != nil && j.Exit().Failure == ""
+	j.cancel()
+	grace := time.Duration(0)
+	if j.options.Gentle {
+		j.signal(syscall.SIGTERM)
+		grace = waits.TermGrace
+	}
+	force := time.AfterFunc(grace, func() { j.signal(syscall.SIGKILL) })
+	defer force.Stop()
+	j.alive.Wait()
+	j.swept.Do(func() {
+		if !succeeded {
+			j.orphan(j.sweeper.sweep(grace))
+		}
+		j.sweeper.dismiss()
+	})
+}
+
+func (j *Job) signal(s syscall.Signal) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for group := range j.groups {
+		j.signalGroup(group, s)
+	}
+}
+
+// signalGroup needs j.mu.
+func (j *Job) signalGroup(group int, s syscall.Signal) {
+	if s == syscall.SIGKILL && j.options.Orphaned != nil && syscall.Kill(-group, 0) == nil {
+		j.killed = append(j.killed, members(group)...)
+	}
+	_ = syscall.Kill(-group, s) // it may have just exited
+}
+
+func members(group int) (pids []int) {
+	entries, _ := os.ReadDir("/proc")
+	for _, e := range entries {
+		if pid, err := strconv.Atoi(e.Name()); err == nil {
+			if its, _ := syscall.Getpgid(pid); its == group {
+				pids = append(pids, pid)
+			}
+		}
+	}
+	return pids
+}
+
+func FindProgram(name string) error {
+	if _, err := exec.LookPath(name); err != nil {
+		return errcode.New(errcode.Invalid, "cannot run the job: %w; give the program's path, as in ./model", err)
+	}
+	return nil
+}

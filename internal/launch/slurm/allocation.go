@@ -1,0 +1,137 @@
+// Package slurm is all that `kedge run` asks of Slurm or tells it: the job's nodes, steps, time limit and requeue.
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/firststart"
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// Request is the job that `kedge run` has been given.
+type Request struct {
+	Launcher      mpi.Launcher
+	Args          []string // the launcher's
+	Ranks, Spares int
+	Watched       bool
+	Kedge         string // the command
+	Emit          func(supervisor.Event)
+}
+
+// Allocation is this Slurm job, for as long as one `kedge run` supervises it. What follows the job's
+// end, nodes, signals and orphans also takes a nil one, for a site that has no Slurm.
+type Allocation struct {
+	job     Job
+	parts   []part // of the command
+	turn    firststart.Turn
+	limit   *timeLimit
+	orphans *orphans
+	witness *witness // of the last launch, if it has one
+	removed []string
+	unguard func()
+}
+
+// Open divides the job's nodes, and starts to follow its time limit and guard its first node.
+func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, err error) {
+	if envInt("SLURM_STEP_NUM_TASKS") > 1 {
+		return nil, s, errcode.New(errcode.Invalid, "kedge run was started once for each task; put it before srun, as in: kedge run -- srun ./model")
+	}
+	a = new(Allocation)
+	if a.job, err = ThisJob(); err != nil {
+		return nil, s, err
+	}
+	if a.parts, err = divideJob(a.job, r); err != nil {
+		return nil, s, err
+	}
+	if err := identifyJob(ctx); err != nil {
+		return nil, s, err
+	}
+	if a.turn, err = askTurn(ctx, r.Watched); err != nil {
+		return nil, s, err
+	}
+	if a.limit, err = followTimeLimit(ctx, r.Emit); err != nil {
+		return nil, s, err
+	}
+	a.orphans = newOrphans(a.job, func(err error) {
+		r.Emit(supervisor.Event{Kind: "wait", Text: "waiting for Slurm to end an earlier launch: " + err.Error()})
+	})
+	s = shapeOf(a.job, a.parts)
+	a.NoteRemoved()
+	a.unguard = a.guard(r.Kedge, s.Names)
+	return a, s, nil
+}
+
+// Close releases the guards and the witness, has the caller stop its own steps, and cancels what is left.
+func (a *Allocation) Close(stopSteps func()) {
+	if a != nil {
+		a.unguard()
+		a.witness.dismiss()
+		defer a.orphans.close()
+	}
+	stopSteps()
+}
+
+// Name differs for each run of a job that is requeued.
+func (a *Allocation) Name() string {
+	return fmt.Sprintf("slurm-%s.%d", os.Getenv("SLURM_JOB_ID"), envInt("SLURM_RESTART_COUNT"))
+}
+
+// Job returns the nodes that the allocation began with.
+func (a *Allocation) Job() Job { return a.job }
+
+// Limit returns its end.
+func (a *Allocation) Limit() *timeLimit {
+	if a == nil {
+		return nil
+	}
+	return a.limit
+}
+
+// Removed returns the nodes that Slurm had taken out of the job, when it was last asked.
+func (a *Allocation) Removed() []string {
+	if a == nil {
+		return nil
+	}
+	return a.removed
+}
+
+// NoteRemoved asks Slurm which nodes it has given up. No step can use one, even if its agent answers.
+// No answer, as from a controller that is away, changes nothing.
+func (a *Allocation) NoteRemoved() {
+	if a == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), waits.AskTimeout)
+	defer cancel()
+	if left, _ := HostsLeft(ctx); len(left) > 0 {
+		has := topology.Positions(left)
+		a.removed = slices.DeleteFunc(shapeOf(a.job, nil).Names, func(host string) bool { _, ok := has[host]; return ok })
+	}
+}
+
+// ByComponent groups those of hosts that the job still has, since a step serves only one component.
+func (a *Allocation) ByComponent(hosts []string) [][]string {
+	groups, in := make([][]string, len(a.job)), componentOf(a.job)
+	for _, host := range hosts {
+		if !slices.Contains(a.removed, host) {
+			groups[in[host]] = append(groups[in[host]], host)
+		}
+	}
+	return slices.DeleteFunc(groups, func(group []string) bool { return len(group) == 0 })
+}
+
+// Place returns the arguments and variables with which the job's srun starts its ranks on hosts. It writes their lists in dir.
+func (a *Allocation) Place(hosts []string, dir string) (args, env []string, err error) {
+	if len(a.parts) == 1 {
+		env = stepNodesEnv(a.job, hosts)
+	}
+	args, err = placeSrun(a.parts, hosts, len(a.job), dir)
+	return args, env, err
+}

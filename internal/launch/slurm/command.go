@@ -1,0 +1,31 @@
+package slurm
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+)
+
+// commandDefaults matches the variables with which a user filters or reshapes the answers of Slurm's commands.
+var commandDefaults = regexp.MustCompile(`^(SQUEUE|SCANCEL|SCONTROL)_`)
+
+func command(ctx context.Context, name string, args ...string) (string, error) {
+	var complaint bytes.Buffer
+	cmd := exec.CommandContext(ctx, name, args...)
+	cmd.Env, cmd.Stderr = append(slices.DeleteFunc(os.Environ(), commandDefaults.MatchString), "SLURM_TIME_FORMAT=%s"), &complaint
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("%s: %w: %s", cmd, err, bytes.TrimSpace(append(complaint.Bytes(), out...)))
+	}
+	return string(out), nil
+}
+
+func envInt(name string) int {
+	n, _ := strconv.Atoi(os.Getenv(name))
+	return n
+}

@@ -1,0 +1,162 @@
+package slurm
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+const lastBeat = "end"
+
+// guard has two other nodes requeue the job if this one dies. With --no-kill,
+// Slurm 22.05 keeps a job whose script has gone with its node, idle, in its allocation.
+// Each is a step of its own, so that a dead one cannot hold up the other's input. One that ends is replaced.
+func (a *Allocation) guard(kedge string, hosts []string) (release func()) {
+	first := os.Getenv("SLURMD_NODENAME")
+	if !slices.Contains(hosts, first) {
+		return func() {} // not a batch job, so Slurm could not start it again
+	}
+	idle := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == first || slices.Contains(a.removed, host) })
+	posts := slices.Clone(idle)
+	if len(idle) > 2 {
+		posts = []string{idle[len(idle)/2-1], idle[len(idle)-1]}
+	}
+	idle = slices.DeleteFunc(idle, func(host string) bool { return slices.Contains(posts, host) })
+	var mu sync.Mutex
+	// next trades a host whose guard has gone for the last idle one. It gets another turn after all of those.
+	next := func(host string) string {
+		mu.Lock()
+		defer mu.Unlock()
+		idle = slices.Insert(idle, 0, host)
+		host, idle = idle[len(idle)-1], idle[:len(idle)-1]
+		return host
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var guards sync.WaitGroup
+	for _, host := range posts {
+		guards.Go(func() {
+			for pause := time.Duration(0); ctx.Err() == nil; host = next(host) {
+				began := time.Now()
+				_ = a.job.stand(ctx, kedge, host, first) // its node may die like any other
+				if time.Since(began) > waits.LastRevival {
+					pause = 0
+				}
+				rpc.Sleep(ctx, pause)
+				pause = min(2*pause+waits.FirstRevival, waits.LastRevival)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		guards.Wait()
+	}
+}
+
+// stand runs one guard, until it is released or has gone.
+func (job Job) stand(ctx context.Context, kedge, host, first string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cmd := job.OwnSrun(ctx, "kedge-guard", []string{host}, kedge, "guard", first)
+	beats, err := cmd.StdinPipe()
+	if err != nil {
+		return err
+	}
+	cmd.Cancel = func() error {
+		_, err := io.WriteString(beats, lastBeat+"\n")
+		return err
+	}
+	cmd.WaitDelay, cmd.SysProcAttr = waits.TermGrace, &syscall.SysProcAttr{Setpgid: true}
+	go beat(ctx, beats)
+	return cmd.Run()
+}
+
+func beat(ctx context.Context, w io.Writer) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.After(waits.BeatEvery):
+			if _, err := io.WriteString(w, "\n"); err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Guard requeues this Slurm job once the node first has gone. That takes two
+// witnesses: its beats have stopped, and Slurm has taken it out of the job.
+// Silence alone may be a stalled srun, or the guard's own node cut off.
+func Guard(ctx context.Context, first string, beats io.Reader) error {
+	return guardFor(ctx, first, beats, waits.GuardSilence)
+}
+
+func guardFor(ctx context.Context, first string, beats io.Reader, silence time.Duration) error {
+	ctx, released := context.WithCancel(ctx)
+	defer released()
+	heard := make(chan struct{}, 1)
+	go func() {
+		for lines := bufio.NewScanner(beats); lines.Scan(); {
+			if lines.Text() == lastBeat {
+				released()
+			}
+			select {
+			case heard <- struct{}{}:
+			default:
+			}
+		}
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-heard:
+		case <-time.After(silence):
+			// A controller that does not answer, or refuses, is asked again.
+			hosts, err := HostsLeft(ctx)
+			switch {
+			case err != nil:
+			case !slices.Contains(hosts, os.Getenv("SLURMD_NODENAME")):
+				return nil // Slurm gave this node up, and the job may be healthy without it
+			case !slices.Contains(hosts, first) && vacate(ctx) == nil:
+				return nil
+			}
+		}
+	}
+}
+
+// vacate does what Slurm does for a job without --no-kill: it requeues the job, or ends one that may not be requeued.
+func vacate(ctx context.Context) error {
+	err := requeue(ctx)
+	if err != nil && unrequeueable.MatchString(err.Error()) {
+		_, err = command(ctx, "scancel", jobID())
+	}
+	return err
+}
+
+// HostsLeft returns the nodes that this allocation still has: none once the job has been requeued.
+func HostsLeft(ctx context.Context) ([]string, error) {
+	out, err := command(ctx, "squeue", "--noheader", "--Format=RestartCnt: ,NodeList:", "--jobs="+jobID())
+	var lists []string
+	for line := range strings.Lines(out) { // one for each component
+		restarts, hosts, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if restarts == strconv.Itoa(envInt("SLURM_RESTART_COUNT")) {
+			lists = append(lists, hosts)
+		}
+	}
+	if err != nil || lists == nil {
+		return nil, err
+	}
+	return topology.Expand(strings.Join(lists, ","))
+}

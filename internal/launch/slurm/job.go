@@ -1,0 +1,144 @@
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/topology"
+)
+
+// Inside reports whether this process is part of a Slurm job.
+func Inside() bool { return os.Getenv("SLURM_JOB_ID") != "" }
+
+// Job is the nodes of a Slurm job, by component. All but a heterogeneous job have one.
+type Job []component
+
+// ThisJob reads them from the environment.
+func ThisJob() (Job, error) {
+	job := make(Job, max(envInt("SLURM_HET_SIZE"), 1))
+	for i := range job {
+		suffix := ""
+		if len(job) > 1 {
+			suffix = fmt.Sprint("_HET_GROUP_", i)
+		}
+		hosts, err := topology.Expand(os.Getenv("SLURM_JOB_NODELIST" + suffix))
+		if err != nil {
+			return nil, err
+		} else if len(hosts) == 0 {
+			return nil, errcode.New(errcode.Invalid, "SLURM_JOB_ID is set, but SLURM_JOB_NODELIST%s is not; run this in sbatch or salloc, or unset it", suffix)
+		}
+		job[i] = component{id: os.Getenv("SLURM_JOB_ID" + suffix), hosts: hosts, tasks: envInt("SLURM_NTASKS" + suffix), perNode: envInt("SLURM_NTASKS_PER_NODE" + suffix)}
+	}
+	return job, nil
+}
+
+// divideJob decides which nodes are spares, and how many ranks the others have.
+func divideJob(job Job, r Request) (parts []part, err error) {
+	for i := range job {
+		if job[i].spares = r.Spares; len(job) > 1 {
+			job[i].spares = min(r.Spares, len(job[i].hosts)-1)
+		}
+	}
+	if nodes := len(job[0].hosts); job[0].spares >= nodes {
+		return nil, supervisor.TooManySpares(r.Spares, nodes)
+	}
+	var args []string // none: one program, on the first component
+	if r.Launcher == mpi.Srun {
+		args = r.Args
+	}
+	if r.Launcher == mpi.Script {
+		args = slices.Repeat([]string{":"}, len(job)-1) // it may use every component
+	}
+	if parts, err = divide(args, job, r.Ranks); err != nil {
+		return nil, err
+	}
+	// Files go back to their slots, so a job that may keep some there needs the same counts in every allocation.
+	if p := &parts[0]; len(parts) == 1 && len(job) == 1 && r.Launcher > mpi.Script && !r.Watched && !inSlurmsOrder(*p) {
+		p.counts = fit(p.counts, taskRoom(os.Getenv("SLURM_JOB_CPUS_PER_NODE"), envInt("SLURM_CPUS_PER_TASK")))
+	}
+	return parts, nil
+}
+
+// shapeOf gives each part the first free nodes of its component. The rest are spares.
+func shapeOf(job Job, parts []part) supervisor.Shape {
+	s, taken := supervisor.Shape{Components: componentOf(job)}, make([]int, len(job))
+	for _, p := range parts {
+		s.Names = append(s.Names, job[p.component].hosts[taken[p.component]:][:p.nodes]...)
+		s.Counts, s.Ranks = append(s.Counts, p.counts...), s.Ranks+p.ranks
+		for first := len(s.Parts); len(s.Parts) < len(s.Counts); {
+			if inSlurmsOrder(p) {
+				first = len(s.Parts) // a part for each node keeps them all in order
+			}
+			s.Parts = append(s.Parts, first)
+		}
+		taken[p.component] += p.nodes
+	}
+	for i, c := range job {
+		s.Names = append(s.Names, c.hosts[taken[i]:]...)
+	}
+	return s
+}
+
+func componentOf(job Job) map[string]int {
+	in := map[string]int{}
+	for i, c := range job {
+		for _, host := range c.hosts {
+			in[host] = i
+		}
+	}
+	return in
+}
+
+// Groups divides nodes by component.
+func (job Job) Groups(nodes []*pb.Hello) [][]*pb.Hello {
+	groups, in := make([][]*pb.Hello, len(job)), componentOf(job)
+	for _, node := range nodes {
+		groups[in[node.Host]] = append(groups[in[node.Host]], node)
+	}
+	return slices.DeleteFunc(groups, func(group []*pb.Hello) bool { return len(group) == 0 })
+}
+
+// taskDefaults matches the variables from which srun would take the shape, binding and streams of the job's own
+// tasks. It refuses some beside the options of Kedge's steps, and the others would confine them or garble their output.
+var taskDefaults = regexp.MustCompile(`^(SLURM|SRUN)_(EXACT|EXCLUSIVE|NTASKS_PER_|CPUS_PER_|TRES_|GPU|GRES|MEM_PER_GPU|MEM_BIND|HINT|THREADS_PER_CORE|` +
+	`DISTRIBUTION|HOSTFILE|LABELIO|STD(IN|OUT|ERR)MODE|INPUT|OUTPUT|ERROR|SRUN_MULTI|BCAST|TIMELIMIT)`)
+
+// OwnSrun prepares a step of Kedge's, with a task on one host, or on all of a component. It
+// shares its resources with the job's steps, and outlives them and any node. On
+// Slingshot it takes no virtual network: a node has few, and TCP needs none.
+func (job Job) OwnSrun(ctx context.Context, name string, hosts []string, args ...string) *exec.Cmd {
+	n := strconv.Itoa(len(hosts))
+	options := []string{"--job-name=" + name, "--overlap", "--whole", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--network=no_vni",
+		"--cpu-bind=none", "--export=ALL", "--input=all", "--quiet", "--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"}
+	if len(hosts) == 1 {
+		options = append(options, "--nodelist="+hosts[0])
+	}
+	if len(job) > 1 {
+		options = append(options, fmt.Sprint("--het-group=", componentOf(job)[hosts[0]]))
+	}
+	cmd := exec.CommandContext(ctx, "srun", append(options, args...)...)
+	cmd.Env = slices.DeleteFunc(os.Environ(), taskDefaults.MatchString)
+	return cmd
+}
+
+// StepEnv sets the defaults of the job's steps.
+func StepEnv(l mpi.Launcher) (env []string) {
+	// A step with a task on a silent node keeps its CPUs until Slurm gives the node up. A script's own steps may mean to queue.
+	if l != mpi.Script {
+		env = append(env, "SLURM_OVERLAP=1")
+	}
+	// Only srun sees the crash of a rank that has not opened Kedge. mpirun has srun start its own daemons.
+	if l < mpi.Mpirun {
+		env = append(env, "SLURM_KILL_BAD_EXIT=1")
+	}
+	return env
+}

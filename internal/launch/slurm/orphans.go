@@ -1,0 +1,120 @@
+package slurm
+
+import (
+	"context"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// orphans cancels the Slurm steps whose srun was killed. Only srun ends a step's tasks, so
+// those of one that had stalled would run on beside the next launch.
+type orphans struct {
+	ctx    context.Context
+	giveUp context.CancelFunc
+	job    Job
+	log    func(error)
+
+	mu        sync.Mutex
+	cancelled chan struct{} // closed once Slurm has been told of all so far
+}
+
+// Adopter returns what a launch tells of its killed processes, or nil.
+func (a *Allocation) Adopter() func(pids []int) {
+	if a == nil {
+		return nil
+	}
+	return a.orphans.adopt
+}
+
+// AwaitOrphans reports whether Slurm was told in time to kill their steps.
+func (a *Allocation) AwaitOrphans(ctx context.Context, limit time.Duration) bool {
+	return a == nil || a.orphans.await(ctx, limit)
+}
+
+func newOrphans(job Job, log func(error)) *orphans {
+	o := &orphans{job: job, log: log, cancelled: make(chan struct{})}
+	o.ctx, o.giveUp = context.WithCancel(context.Background()) // a job that is aborted leaves some too
+	close(o.cancelled)
+	return o
+}
+
+// adopt has the steps of some killed processes cancelled. It does not wait, as the controller may be away.
+func (o *orphans) adopt(pids []int) {
+	if len(pids) == 0 {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	earlier, done := o.cancelled, make(chan struct{})
+	o.cancelled = done
+	go func() {
+		defer close(done)
+		<-earlier
+		for first := true; ; first = false {
+			if err := cancelSteps(o.ctx, o.job, pids); err == nil || o.ctx.Err() != nil {
+				return
+			} else if first {
+				o.log(err)
+			}
+			rpc.Sleep(o.ctx, waits.SlurmEvery)
+		}
+	}()
+}
+
+// await reports whether Slurm was told in time to kill the steps. Their end
+// cannot be awaited: with a task on a silent node, that takes minutes.
+func (o *orphans) await(ctx context.Context, limit time.Duration) bool {
+	o.mu.Lock()
+	cancelled := o.cancelled
+	o.mu.Unlock()
+	select {
+	case <-cancelled:
+		return true
+	case <-ctx.Done():
+	case <-time.After(limit):
+	}
+	return false
+}
+
+// close waits only briefly, since the steps end with the allocation anyway.
+func (o *orphans) close() {
+	o.await(o.ctx, waits.AskTimeout)
+	o.giveUp()
+}
+
+// stepAndSrun leaves out the +N of a step's parts, which scancel refuses.
+var stepAndSrun = regexp.MustCompile(`(?m)^StepId=(\S+\.\d+)\S* .* SrunHost:Pid=(\S+):(\d+)\b`)
+
+// noSteps is how scontrol fails for a job that has none.
+var noSteps = regexp.MustCompile(`Job step \S+ not found`)
+
+// cancelSteps kills the job's steps that one of these processes of this machine started.
+func cancelSteps(ctx context.Context, job Job, pids []int) error {
+	here, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	for _, c := range job {
+		out, err := command(ctx, "scontrol", "--oneliner", "show", "step", c.id)
+		if err != nil && !noSteps.MatchString(err.Error()) {
+			return err
+		}
+		for _, match := range stepAndSrun.FindAllStringSubmatch(out, -1) {
+			if pid, _ := strconv.Atoi(match[3]); topology.ShortHost(match[2]) == topology.ShortHost(here) && slices.Contains(pids, pid) {
+				// With no signal named, scancel would call the nodes itself, and wait for a dead one.
+				if _, err := command(ctx, "scancel", "--quiet", "--signal=KILL", match[1]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package slurm
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each time that squeue or scontrol is run, it gives the next of some answers.
+func TestAJobIsRequeuedOnceAndOnlyByItsOwnAllocation(t *testing.T) {
+	const away, running, done = "! Unable to contact slurm controller", "1 RUNNING N/A 160 None", "requeued"
+	for name, c := range map[string]struct {
+		answers []string
+		fails   bool
+	}{
+		"the controller returns":        {answers: []string{away, away, running, away, running, done}},
+		"the answer was lost":           {answers: []string{running, "! Socket timed out", "2 PENDING N/A 160 BeginTime"}},
+		"the next allocation runs":      {answers: []string{"2 RUNNING N/A 160 None"}},
+		"the user has cancelled it":     {answers: []string{away, "1 COMPLETING N/A 160 None"}},
+		"its time is up":                {answers: []string{"1 COMPLETING N/A 160 TimeLimit", done}},
+		"its grace time is over":        {answers: []string{"1 COMPLETING 100 165 None", done}},
+		"it was cancelled in its grace": {answers: []string{"1 COMPLETING 100 130 None"}},
+		"squeue does not list it":       {answers: []string{"", done}},
+		"it may not be requeued":        {[]string{running, "! Requested operation is presently disabled"}, true},
+		"the controller always refuses": {[]string{running, "! denied", running, "! denied", running, "! denied"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			t.Chdir(dir)
+			require.NoError(t, os.WriteFile("answers", []byte(strings.Join(append(c.answers, "unasked"), "\n")+"\n"), 0o600))
+			for _, command := range []string{"squeue", "scontrol"} {
+				require.NoError(t, os.WriteFile(command, []byte("#!/bin/sh\nread -r a <answers; sed -i 1d answers; echo \"$a\"; [ \"${a#!}\" = \"$a\" ]\n"), 0o700))
+			}
+			t.Setenv("PATH", dir+string(filepath.ListSeparator)+os.Getenv("PATH"))
+			t.Setenv("SLURM_RESTART_COUNT", "1")
+			err := requeueWithin(t.Context(), 160, time.Hour, 0)
+			require.Equal(t, c.fails, err != nil && !errors.Is(err, ErrCancelled), err)
+			left, err := os.ReadFile("answers")
+			require.NoError(t, err)
+			require.Equal(t, "unasked\n", string(left))
+		})
+	}
+}

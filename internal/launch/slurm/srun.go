@@ -1,0 +1,176 @@
+package slurm
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/topology"
+)
+
+// maxListed is how many tasks srun can place from one list of hosts: MAX_RANGES in Slurm's hostlist.c.
+const maxListed = 256 << 10
+
+var (
+	nodeOptions         = []string{"-N", "--nodes"}
+	perNodeOptions      = []string{"--ntasks-per-node", "--tasks-per-node"}
+	distributionOptions = []string{"-m", "--distribution", "--dist"}
+	groupOptions        = []string{"--het-group", "--pack-group"}
+)
+
+// component is the nodes of a Slurm job, or of one part of a heterogeneous job.
+type component struct {
+	id             string // its own job ID
+	hosts          []string
+	tasks, perNode int // as asked of sbatch; 0 if they were not
+	spares         int
+}
+
+// part is one program of an srun, on nodes that no other shares.
+type part struct {
+	mpi.Program
+	component    int
+	ranks, nodes int
+	counts       []int // of each node's ranks
+}
+
+// withinNode returns how the user has asked for p's ranks to be dealt to a node's sockets and cores, as in ":block", or "".
+// Slurm takes that only with a distribution of its own, and so with the nodes in its own order.
+func withinNode(p mpi.Program) string {
+	asked, _ := p.Cut(distributionOptions...)
+	asked, _, _ = strings.Cut(cmp.Or(asked, os.Getenv("SLURM_DISTRIBUTION")), ",")
+	if strings.HasPrefix(strings.ToLower(asked), "plane") {
+		return ":block"
+	} else if i := strings.Index(asked, ":"); i >= 0 {
+		return asked[i:]
+	}
+	return ""
+}
+
+func inSlurmsOrder(p part) bool { return withinNode(p.Program) != "" }
+
+// divide shares the working nodes among srun's programs. It needs ranks only for a sole program with no -n.
+func divide(args []string, job Job, ranks int) ([]part, error) {
+	parts, err := assign(mpi.Srun.Programs(args), len(job))
+	if err != nil {
+		return nil, err
+	}
+	if len(parts) == 1 {
+		parts[0].ranks = cmp.Or(parts[0].ranks, ranks)
+	}
+	for i, c := range job {
+		var own []*part
+		for j := range parts {
+			if parts[j].component == i {
+				own = append(own, &parts[j])
+			}
+		}
+		if err := c.divide(own); err != nil {
+			return nil, err
+		}
+	}
+	var listable []part
+	for _, p := range parts {
+		listable = append(listable, p.split()...)
+	}
+	return listable, nil
+}
+
+// split spreads p's ranks over its nodes, and cuts it between nodes if it has more than srun can list.
+func (p part) split() (pieces []part) {
+	if inSlurmsOrder(p) {
+		p.counts = topology.Spread(p.ranks, p.nodes)
+		slices.SortFunc(p.counts, func(a, b int) int { return b - a }) // Slurm gives the first nodes one more
+		return []part{p}
+	}
+	for _, n := range topology.Spread(p.ranks, p.nodes) {
+		if len(pieces) == 0 || pieces[len(pieces)-1].ranks+n > maxListed {
+			pieces = append(pieces, part{Program: p.Program, component: p.component})
+		}
+		last := &pieces[len(pieces)-1]
+		last.ranks, last.nodes, last.counts = last.ranks+n, last.nodes+1, append(last.counts, n)
+	}
+	return pieces
+}
+
+// assign gives each program its component, as srun does. One that names several runs in each.
+func assign(all []mpi.Program, components int) (parts []part, err error) {
+	for i, p := range all {
+		named, p := p.Cut(groupOptions...)
+		groups := []string{"0"}
+		if components > 1 {
+			if groups, err = topology.Expand("[" + strings.Trim(cmp.Or(named, strconv.Itoa(i)), "[]") + "]"); err != nil {
+				return nil, errcode.New(errcode.Invalid, "srun's --het-group: %w", err)
+			}
+		}
+		for _, group := range groups {
+			c, err := strconv.Atoi(group)
+			if err != nil || c >= components {
+				return nil, errcode.New(errcode.Invalid, "srun's program %d is for component %s, but the job has %d; choose one with --het-group", i+1, group, components)
+			}
+			parts = append(parts, part{Program: p, component: c, ranks: p.Number(mpi.RankOptions...), nodes: p.Number(nodeOptions...)})
+		}
+	}
+	return parts, nil
+}
+
+// divide fills in the ranks and nodes that srun's options leave open.
+func (c component) divide(parts []*part) error {
+	working := len(c.hosts) - c.spares
+	var open []*part
+	free, unplaced := working, 0
+	for _, p := range parts {
+		perNode := cmp.Or(p.Number(perNodeOptions...), c.perNode)
+		if p.ranks == 0 && p.nodes == 0 && len(parts) > 1 {
+			return errcode.New(errcode.Invalid, "give each program its number of ranks, as in: srun -n 3 ./ocean : -n 1 ./ice")
+		} else if p.ranks == 0 {
+			// The spares' share of the job's tasks is not run.
+			p.nodes = cmp.Or(p.nodes, working)
+			p.ranks = cmp.Or(perNode*p.nodes, c.tasks*p.nodes/len(c.hosts), p.nodes)
+		}
+		if p.nodes == 0 && perNode > 0 {
+			p.nodes = min(working, (p.ranks+perNode-1)/perNode)
+		}
+		if p.nodes = min(p.nodes, p.ranks); p.nodes == 0 {
+			open, unplaced = append(open, p), unplaced+p.ranks
+		}
+		free -= p.nodes
+	}
+	if free < len(open) {
+		return errcode.New(errcode.Invalid, "srun needs %d nodes, as no two programs share one, but the job has %d besides its spares; ask sbatch for more nodes", working-free+len(open), working)
+	}
+	for i, p := range open {
+		share := (free*p.ranks + unplaced/2) / unplaced
+		p.nodes = min(max(share, 1), free-(len(open)-1-i), p.ranks)
+		free, unplaced = free-p.nodes, unplaced-p.ranks
+	}
+	return nil
+}
+
+// placeSrun returns srun's arguments for parts whose ranks are on hosts. Each
+// gets a list of hosts, which from Slurm 23.11 rules out a number of nodes.
+func placeSrun(parts []part, hosts []string, components int, dir string) ([]string, error) {
+	placed := make([]mpi.Program, len(parts))
+	for i, p := range parts {
+		listed, how := hosts[:p.ranks], []string{"--distribution=arbitrary"}
+		if inSlurmsOrder(p) {
+			listed, how = slices.Compact(slices.Clone(listed)), []string{"--distribution=block" + withinNode(p.Program) + ",NoPack", fmt.Sprint("--nodes=", p.nodes)}
+		}
+		file, err := mpi.WriteHosts(dir, fmt.Sprint("hosts.", i), listed)
+		if err != nil {
+			return nil, err
+		}
+		options := append([]string{fmt.Sprint("--ntasks=", p.ranks), "--nodelist=" + file}, how...)
+		if components > 1 {
+			options = append(options, fmt.Sprint("--het-group=", p.component))
+		}
+		_, bare := p.Cut(slices.Concat(nodeOptions, mpi.RankOptions, distributionOptions)...)
+		placed[i], hosts = mpi.Program{Options: append(options, bare.Options...), Command: p.Command}, hosts[p.ranks:]
+	}
+	return mpi.Arguments(placed), nil
+}

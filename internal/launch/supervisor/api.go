@@ -1,0 +1,135 @@
+// Package supervisor makes every decision of `kedge run`: where a job starts, and when it is relaunched, stopped or given up.
+// It is given observations and returns decisions, so its tests need no processes or clock.
+package supervisor
+
+import (
+	"os"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Supervisor decides what happens to a job. It reads no clock and does no I/O.
+type Supervisor interface {
+	// Decide takes in one moment, and says what to do.
+	Decide(Observation) Decision
+	// Calm reports whether nothing but news from the leader, a signal or the job's exit could call for a decision in the coming while.
+	Calm(while time.Duration) bool
+	// LeavesStrays reports whether the next `kedge run` has to shut old ranks out.
+	LeavesStrays() bool
+	History() History
+}
+
+// Config is what the user has asked for. The fields are those of launch.Config, with its defaults filled in.
+type Config struct {
+	Program                       string // the first word of the command
+	Watched                       bool   // the job has one rank in each slot, its watcher
+	Spares, MaxFailures, FallBack int
+	NoRetry                       []int
+	NodeWait, HangAfter, StopWait time.Duration
+	Deadline                      time.Time
+}
+
+// New returns a job's supervisor, which must have an ID of its own. With strays, an earlier `kedge run` may have left ranks behind.
+func New(c Config, site Shape, id string, strays bool, now time.Time) Supervisor {
+	s := newSupervisor(c, site, runPrefix+id, now)
+	s.strays = strays
+	return s
+}
+
+// History is what a supervisor has seen and done so far.
+type History struct {
+	Launches int
+	RunID    string        // of the last launch's last run
+	Run      *pb.RunStatus // that run, if the leader shows it now
+	Before   *pb.Status    // at the last launch
+	Last     *pb.Status    // the last that was heard
+	Serving  bool          // the cluster was, at the last observation
+}
+
+// Observation is all that the supervisor learns at one moment.
+type Observation struct {
+	Now     time.Time
+	Status  *pb.Status  // nil if no leader answered
+	Silence error       // and then why
+	Exit    *Exit       // set once, when the job has ended by itself
+	Signals []os.Signal // all so far
+	// AllocationEnd is zero if the scheduler has set none. It may move either way.
+	AllocationEnd time.Time
+	// Suspended is a process of the job on this machine that a signal has stopped, or 0.
+	Suspended int
+	// Asleep is for how long this process itself could not run, as when Slurm has suspended the whole job.
+	Asleep time.Duration
+	// RanksMustStay keeps a spare from moving other nodes' ranks for the sake of shape.ordered.
+	RanksMustStay bool
+	// Removed are the nodes that the scheduler has taken out of the job.
+	Removed []string
+	// RolledBack is set once, when a rollback has ended. status is newer than that.
+	RolledBack *Exit
+	// Probed is set once, when a probe has ended.
+	Probed *Exit
+	// WitnessSignalled says that a signal has ended the last launch's witness.
+	WitnessSignalled bool
+}
+
+// Exit is how a job's processes ended. failure is empty if all succeeded.
+type Exit struct {
+	Failure string
+	Code    int  // the exit status of the one that failed, or -1
+	Final   bool // only the user can mend it
+}
+
+// Decision is carried out in the order of its fields.
+type Decision struct {
+	Events   []Event
+	Commands []*pb.Command // sent once each, with no regard to the answer
+	Rollback *pb.Command   // its outcome comes in an observation
+	Probe    []*pb.Hello   // nodes for an empty step, whose outcome does too
+	Kill     bool
+	Err      error
+	Result   *Result
+	Launch   *Plan
+}
+
+// Plan is one launch.
+type Plan struct {
+	Run    string
+	Number int // 1 for the first
+	Nodes  []*pb.Hello
+	Idle   []IdleNode
+	Counts []int  // of each node's ranks
+	Renew  bool   // ranks of an earlier launch may still have a watched job's outputs open
+	Again  bool   // an earlier launch saved nothing
+	After  uint64 // the newest checkpoint's ID
+}
+
+// ByRank returns each rank's node.
+func (p Plan) ByRank() (nodes []*pb.Hello) {
+	for slot, n := range p.Counts {
+		nodes = append(nodes, slices.Repeat(p.Nodes[slot:slot+1], n)...)
+	}
+	return nodes
+}
+
+// IdleNode is one of the job's that has no ranks in a launch.
+type IdleNode struct {
+	*pb.Hello
+	Used   bool // by an earlier launch, whose ranks may wake there
+	Absent bool // as the launch began, so it can have none of its ranks
+}
+
+// Shape is what a site knows about the job before any node has answered.
+type Shape struct {
+	Names   []string // the nodes in rank order; nil: all that the leader lists
+	Joining bool     // their agents have only just been started
+	Ranks   int      // 0: as many as the checkpoints have, or one a node
+	Counts  []int    // of each slot's ranks; nil: they are spread over every node but the spares
+	// Components are those of a heterogeneous Slurm job, by node. A spare serves only its own.
+	Components map[string]int
+	Direct     bool  // the command is a launcher, so it has no work of its own after the ranks'
+	Scripted   bool  // it is a script, which may start ranks on any node
+	Scheduled  bool  // Slurm starts the ranks, and may signal them and not this process
+	Ordered    bool  // the slots' nodes stay in the order of names
+	Parts      []int // each slot's part of an srun; nil outside Slurm
+}

@@ -1,0 +1,222 @@
+package supervisor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/ops/health"
+)
+
+// Lost nodes are rarely the job's fault, so they get this many times MaxFailures. So do crashes after
+// checkpoints that repeat a step, since a program may give all its checkpoints the same one.
+const nodeFailureFactor = 10
+
+// retreat is how far crash loops have driven the job back.
+type retreat struct {
+	times    int
+	from, to int64 // steps: the furthest that it had got, and the last that it went back to
+}
+
+func (s *supervisor) blame() {
+	lost := s.layout.lost(s.Status)
+	switch {
+	case len(lost) > 0:
+		s.fail(describeLoss(lost), false)
+	case s.Status == nil:
+		s.fail(s.failed.Failure+", and the cluster does not answer", false)
+	case s.rival(s.Status.Run):
+		s.say("failure", "%s", s.failed.Failure)
+		s.replaced()
+	case s.Now.Sub(s.since) < waits.BlameWait || len(s.layout.down(s.Status)) > 0:
+	case s.signalled.fatal: // as if it had ended the agents too
+		s.fail(s.failed.Failure+", after a signal to the job's steps", false)
+	case s.Status.Fork != "":
+		s.end(Result{Outcome: GaveUp, Reason: s.Status.Fork})
+	case s.failed.Final:
+		s.end(Result{Outcome: GaveUp, Reason: s.failed.Failure})
+	case s.misfit() == "" && len(s.sparesLost()) > 0:
+		s.fail(s.failed.Failure+", and the job has "+describeLoss(s.sparesLost()), false)
+	case slices.Contains(s.NoRetry, s.failed.Code):
+		s.end(Result{Outcome: GaveUp, Reason: s.failed.Failure + ", which --no-retry makes final"})
+	case s.misfit() != "":
+		s.end(Result{Outcome: GaveUp, Reason: "the job may not begin: " + s.misfit()})
+	case s.refused():
+		s.end(refusal(s.run()))
+	case s.layout.Scheduled && s.stop.reason == "" && s.probe.answered.IsZero():
+		s.askProbe()
+	case s.probe.failure != "":
+		s.fail(s.failed.Failure+", and Slurm cannot start a step: "+s.probe.failure, false)
+	default:
+		s.fail(s.failed.Failure, true)
+	}
+}
+
+// sparesLost returns the idle nodes that have gone since a script's launch, if it has yet to save. Its first save needs their answers.
+func (s *supervisor) sparesLost() (names []string) {
+	if !s.layout.Scripted || facts.LastID(s.Status) > facts.LastID(s.before) {
+		return nil
+	}
+	before := facts.ByName(s.before)
+	for name, n := range facts.ByName(s.Status) {
+		if before[name].GetUp() && !n.Up {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// fenced reports whether the job goes on with a run that has ended. If a command ended it, that may
+// have been the program's own rollback, after which it opens a new run before its next checkpoint.
+func (s *supervisor) fenced() bool {
+	return slices.Contains(s.Status.FencedRuns, s.ownRun) && (s.Status.Run.GetId() != s.ownRun || s.lastCall().GetOutcome().GetSkip().GetCause() == "replaced")
+}
+
+// replaced acts on a run that can save nothing more. Its program need not have noticed.
+func (s *supervisor) replaced() {
+	if !s.rival(s.Status.Run) {
+		s.fail("its run was ended by a command, another run or a restart of the cluster, and could save nothing more", false)
+		return
+	}
+	s.out.Result = &Result{Outcome: GaveUp, Launches: s.launches, Ousted: true,
+		Reason: fmt.Sprintf("another `kedge run` has taken over this store as %s; give each job a store of its own", s.Status.Run.Id)}
+}
+
+// misfit returns why a node has turned the last launch away, if one has, and no run began or the script is at fault.
+func (s *supervisor) misfit() string {
+	before := facts.ByName(s.before)
+	for name, n := range facts.ByName(s.Status) {
+		if n.Misfit != nil && (s.run() == nil || strings.HasPrefix(n.Misfit.Run, rankenv.UnplacedPrefix)) && n.Misfit.Run != before[name].GetMisfit().GetRun() {
+			return n.Misfit.Reason
+		}
+	}
+	return ""
+}
+
+// unplaced reports whether a Slurm script has ranks on a spare, though its run's name did not give that away.
+// After a relaunch they might be an earlier launch's, and a lone process may be on the script's own node.
+func (s *supervisor) unplaced(run *pb.RunStatus) bool {
+	if !s.layout.Scheduled || s.layout.Direct || s.launches > 1 || run.GetSize() < 2 {
+		return false
+	}
+	slots := topology.Positions(s.layout.slots)
+	return slices.ContainsFunc(s.Status.Nodes, func(n *pb.NodeStatus) bool {
+		_, working := slots[n.Hello.GetName()]
+		return n.Connected > 0 && !working
+	})
+}
+
+// refused reports whether the run's checkpoints are refused for a reason that a relaunch would not change.
+func (s *supervisor) refused() bool {
+	const cause = "unrestored"
+	return s.run().GetSkipped() > 0 && s.Status.Totals.GetSkips()[cause] > s.before.GetTotals().GetSkips()[cause]
+}
+
+func refusal(run *pb.RunStatus) Result {
+	return Result{Outcome: GaveUp, Reason: "the job's checkpoints are refused: " + run.SkipDetail}
+}
+
+// fail counts a failure, and relaunches, falls back or gives up.
+func (s *supervisor) fail(cause string, crash bool) {
+	s.say("failure", "%s", cause)
+	s.mourned = s.layout.lost(s.Status)
+	progress := facts.Progressed(s.before, s.Status)
+	// Ranks can outlive a launcher that was killed.
+	s.strays = s.out.Kill || s.unclosed(s.run()) || len(s.mourned) > 0 || s.Status == nil || s.strays && !progress
+	if progress && facts.Newest(s.Status).GetStep() != facts.Newest(s.before).GetStep() {
+		s.repeats = 0
+	} else if progress && crash {
+		s.repeats++
+	}
+	if progress {
+		s.crashes, s.failures = 0, 0
+	} else {
+		s.failures++
+		if crash {
+			s.crashes++
+		}
+	}
+	if s.stop.reason != "" || s.crashes < s.MaxFailures && max(s.failures, s.repeats) < nodeFailureFactor*s.MaxFailures {
+		s.enter(placing)
+		return
+	}
+	since := "and never saved a checkpoint"
+	if c := facts.Newest(s.Status); c != nil {
+		since = fmt.Sprintf("without getting past step %d (checkpoint %d)", c.Step, c.Id)
+	} else if len(s.Status.GetCheckpoints()) > 0 {
+		since = "with no checkpoint that it can restore"
+	}
+	loop := fmt.Sprintf("the job failed %s in a row %s", health.Count(max(s.failures, s.repeats), "time"), since)
+	if !crash || !s.fallBack(loop) {
+		advice := "Look at its output"
+		// A launch that the leader never let begin, as with another rank count, did not fail for its checkpoint.
+		if s.run() != nil && facts.Newest(s.Status) != nil {
+			advice += ", or go back with `kedge rollback`"
+		}
+		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("%s; the last time, %s. %s", loop, cause, advice)})
+	}
+}
+
+// fallBack goes back to an earlier step than any that has failed, if it may. What
+// it leaves is pinned, since the fault may lie elsewhere.
+func (s *supervisor) fallBack(loop string) bool {
+	left := s.failedOn()
+	if left == nil {
+		return false
+	}
+	if s.retreat.times == 0 || left.Step > s.retreat.from {
+		s.retreat = retreat{from: left.Step, to: left.Step}
+	}
+	earlier := func(c *pb.CheckpointInfo) bool {
+		return c.Step < min(left.Step, s.retreat.to) && c.BundlesUnreachable == 0
+	}
+	// No try is spent on a checkpoint that has the same NaNs.
+	cleaner := func(c *pb.CheckpointInfo) bool { return earlier(c) && lastBlowUp(c) < lastBlowUp(left) }
+	to := cmp.Or(facts.NewestWith(s.Status, cleaner), facts.NewestWith(s.Status, earlier))
+	if to == nil || s.retreat.times >= s.FallBack {
+		return false
+	}
+	s.say("rollback", "%s; going back to %s, and pinning the newer ones", loop, facts.Describe(to))
+	s.retreat.times, s.retreat.to, s.crashes, s.failures, s.repeats = s.retreat.times+1, to.Step, 0, 0, 0
+	s.out.Rollback = &pb.Command{Verb: pb.Command_ROLLBACK, Id: to.Id, PinNewer: true}
+	s.enter(retreating)
+	return true
+}
+
+// failedOn returns the checkpoint that the job does not get past. That may be a lost one, which no restore may go behind.
+func (s *supervisor) failedOn() *pb.CheckpointInfo {
+	for _, c := range slices.Backward(s.Status.GetCheckpoints()) {
+		if !c.PassedOver && (c.State != "lost" || s.run().GetRestoredId() == 0) {
+			return c
+		}
+	}
+	return nil
+}
+
+// lastBlowUp returns the ID of the newest blow-up that a checkpoint comes after, or 0.
+func lastBlowUp(c *pb.CheckpointInfo) (id uint64) {
+	for _, b := range c.BlowUps {
+		id = max(id, b.Id)
+	}
+	return id
+}
+
+func (s *supervisor) awaitRollback() {
+	switch {
+	case s.RolledBack != nil && s.RolledBack.Failure != "":
+		s.end(Result{Outcome: GaveUp, Reason: "the job keeps failing, and so did the rollback: " + s.RolledBack.Failure})
+	case s.RolledBack != nil || s.stop.reason != "":
+		s.enter(placing)
+	case s.headway.Still(s.Now, s.since) > s.NodeWait:
+		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("the job keeps failing, and the rollback made no progress for %v", s.NodeWait)})
+	}
+}
+
+func describeLoss(nodes []string) string { return "lost " + facts.List(nodes) }

@@ -1,0 +1,118 @@
+package supervisor
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+const (
+	// With no --hang-after, a job that has shown its rhythm by saving twice is hung
+	// after silenceFactor times its longest silence, and minSilence at least.
+	rhythmSaves   = 2
+	silenceFactor = 4
+)
+
+// pulse tells a hung job from one in a long step. From outside, a deadlock in
+// MPI looks like work: both spin. So silence alone is given a long time, and
+// silence after a rank has died or been suspended a short one.
+type pulse struct {
+	hangAfter time.Duration
+	toTheEnd  bool // silence counts also once every rank has left
+
+	longest time.Duration // silence that the job ended by itself, or was killed for
+	saves   int
+	lastID  uint64
+
+	suspended   int
+	suspendedAt time.Time
+
+	seen    bool      // the leader has shown a run of this launch
+	heard   time.Time // the last sign of life
+	died    time.Time // when a dead rank was first seen
+	diedIn  string    // the ID of that rank's run
+	left    bool      // every rank has
+	excused time.Time // the last time that the ranks waited for Kedge
+	began   time.Time // the last time that they waited so before any checkpoint call, which is for a restore
+}
+
+func (p *pulse) start(now time.Time) {
+	p.seen, p.left, p.heard, p.died = false, false, now, time.Time{}
+}
+
+func (p *pulse) update(o Observation, run *pb.RunStatus) {
+	now, status := o.Now, o.Status
+	if o.Asleep > 0 {
+		p.heard = now
+	}
+	if o.Suspended != p.suspended {
+		p.suspended, p.suspendedAt = o.Suspended, now
+	}
+	if status == nil || status.Waiting != "" {
+		p.heard = now // ranks may be waiting for the cluster
+		return
+	}
+	idleMs, died := int64(math.MaxInt64), false
+	for _, n := range status.Nodes {
+		died = died || n.Died > 0
+		if n.Up && n.Connected > 0 {
+			idleMs = min(idleMs, n.IdleMs)
+		}
+	}
+	began := p.began // a wait that shows only now came after the silence that this status ends
+	if run.GetWaiting() {
+		p.excused = now
+		if run.LastId == 0 && run.OpenAttempts == 0 {
+			p.began = now
+		}
+	}
+	if run == nil {
+		return
+	}
+	if run.LastId > p.lastID {
+		p.lastID, p.saves = run.LastId, p.saves+1
+	}
+	// An agent soon forgets a run that has no rank left on its node, so the death is kept here.
+	if run.Id != p.diedIn || !died && run.Connected == run.Size { // the second had only lost its connection
+		p.died = time.Time{}
+	}
+	if died && p.died.IsZero() {
+		p.died, p.diedIn = now, run.Id
+	}
+	// Once every rank has left, what still runs is a script's own business.
+	if idleMs == math.MaxInt64 {
+		if !p.left || !p.toTheEnd {
+			p.heard = now
+		}
+	} else if called := now.Add(-time.Duration(idleMs) * time.Millisecond); called.After(p.heard) {
+		if p.seen {
+			p.longest = max(p.longest, min(called.Sub(p.heard), called.Sub(began)))
+		}
+		p.heard = called
+	}
+	p.seen, p.left = true, idleMs == math.MaxInt64
+}
+
+// hang describes the hang, if there is one.
+func (p *pulse) hang(now time.Time, run *pb.RunStatus) string {
+	silence := now.Sub(p.heard)
+	if p.suspended != 0 && min(silence, now.Sub(p.suspendedAt)) > waits.MaxSuspended {
+		return fmt.Sprintf("process %d of the job has been stopped by a signal, and the ranks are silent", p.suspended)
+	}
+	if !p.died.IsZero() && min(silence, now.Sub(p.died)) > max(waits.MinOrphaned, 2*p.longest) {
+		return fmt.Sprintf("a rank left without kedge_close, and the other %d have been silent for %v", run.GetConnected(), silence.Round(time.Second))
+	}
+	limit := p.hangAfter
+	if limit == 0 && p.saves >= rhythmSaves {
+		limit = max(waits.MinSilence, silenceFactor*p.longest)
+	}
+	if limit == 0 || min(silence, now.Sub(p.excused)) <= limit {
+		return ""
+	}
+	// If this was only a long step, the next launch gets through it.
+	p.longest = max(p.longest, silence)
+	return fmt.Sprintf("no rank has called Kedge for %v (if a step can take that long, set --hang-after)", silence.Round(time.Second))
+}

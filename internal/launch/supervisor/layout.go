@@ -1,0 +1,296 @@
+package supervisor
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/placement"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// lateLimit is how many checkpoints in a row a node may hold up.
+const lateLimit = 3
+
+// layout assigns nodes to slots. A slot's ranks never change.
+type layout struct {
+	Shape
+	spares  int
+	watched bool
+
+	slots        []string
+	incarnations map[string]uint64 // of the slots' agents, at the last launch
+	removed      []string          // by the scheduler
+	used         map[string]bool   // by any launch
+	shunned      map[string]bool   // replaced for being late; used again only as a last resort
+
+	leader, formerLeader string
+	epoch                uint64
+	regroupedBy          time.Time
+	regrouping           bool
+
+	mostUp int
+	joined time.Time // when mostUp last rose
+}
+
+// move is a node taking a slot.
+type move struct {
+	from, to string
+	ranks    []*pb.Span
+}
+
+// without returns a status in which some nodes are down, whatever their agents say.
+func without(status *pb.Status, nodes []string) *pb.Status {
+	if status == nil || len(nodes) == 0 {
+		return status
+	}
+	status = proto.CloneOf(status)
+	for _, n := range status.Nodes {
+		n.Up = n.Up && !slices.Contains(nodes, n.Hello.GetName())
+	}
+	return status
+}
+
+func (l *layout) dead(n *pb.NodeStatus) bool {
+	return n == nil || slices.Contains(l.removed, n.Hello.GetName()) ||
+		!n.Up && n.DownForMs >= waits.DownGrace.Milliseconds() && (!l.regrouping || n.Hello.GetName() == l.formerLeader)
+}
+
+// pool returns every node that may hold ranks.
+func (l *layout) pool(nodes map[string]*pb.NodeStatus) []string {
+	if l.Names != nil {
+		return l.Names
+	}
+	// By length first, so that node2 comes before node10.
+	return slices.SortedFunc(maps.Keys(nodes), func(a, b string) int {
+		return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b))
+	})
+}
+
+// complete reports whether the first launch need not wait for more agents.
+func (l *layout) complete(now time.Time, status *pb.Status) bool {
+	if l.Names == nil {
+		return !status.Gathering // or the leader may list only some of the pool
+	}
+	nodes, up := facts.ByName(status), 0
+	for _, name := range l.Names {
+		if nodes[name].GetUp() {
+			up++
+		}
+	}
+	if up > l.mostUp {
+		l.mostUp, l.joined = up, now
+	}
+	return !l.Joining || up >= len(l.Names)-len(l.removed) || now.Sub(l.joined) > waits.JoinWait
+}
+
+// choose gives the first nodes of the pool a slot each, dead or alive, so that
+// one command places the ranks alike every time.
+func (l *layout) choose(status *pb.Status) error {
+	pool := l.pool(facts.ByName(status))
+	working := len(pool) - l.spares
+	if working < 1 {
+		return TooManySpares(l.spares, len(pool))
+	}
+	if l.Counts == nil {
+		l.Ranks = cmp.Or(l.Ranks, int(facts.Newest(status).GetSize()), working)
+		l.Counts = topology.Spread(l.Ranks, min(working, l.Ranks))
+	}
+	l.slots = slices.Clone(pool[:len(l.Counts)])
+	if l.Ordered { // a part for each node keeps them all in order
+		l.Parts = make([]int, len(l.slots))
+		for slot := range l.Parts {
+			l.Parts[slot] = slot
+		}
+	}
+	return nil
+}
+
+// TooManySpares refuses a job that would have no working node.
+func TooManySpares(spares, nodes int) error {
+	return errcode.New(errcode.Invalid, "%d spares leave none of the %d nodes for the job; lower --spares or add nodes", spares, nodes)
+}
+
+// lost returns the slots' nodes that have died or restarted since the launch.
+func (l *layout) lost(status *pb.Status) []string {
+	nodes := facts.ByName(status)
+	return l.filter(func(name string) bool {
+		n := nodes[name]
+		incarnation, launched := l.incarnations[name]
+		// A new leader lists a node only once it has heard of it.
+		return n != nil && (l.dead(n) || n.Up && launched && n.Hello.Incarnation != incarnation)
+	})
+}
+
+// observe follows the agents as they gather round a new leader.
+func (l *layout) observe(now time.Time, status *pb.Status) {
+	if status == nil {
+		return
+	}
+	if l.leader != "" && (l.leader != status.Leader || l.epoch != status.Epoch) {
+		l.formerLeader, l.regroupedBy = l.leader, now.Add(waits.RegroupWait)
+	}
+	up := 0
+	for _, n := range status.Nodes {
+		if n.Up {
+			up++
+		}
+	}
+	if soon := now.Add(waits.StragglerWait); 2*up > len(status.Nodes) && soon.Before(l.regroupedBy) {
+		l.regroupedBy = soon
+	}
+	l.leader, l.epoch, l.regrouping = status.Leader, status.Epoch, now.Before(l.regroupedBy)
+}
+
+// down returns the slots' nodes that are not up, whether or not they count as dead yet.
+func (l *layout) down(status *pb.Status) []string {
+	nodes := facts.ByName(status)
+	return l.filter(func(name string) bool { return !nodes[name].GetUp() })
+}
+
+func (l *layout) filter(keep func(string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(l.slots), func(name string) bool { return !keep(name) })
+}
+
+// sparesFor returns the live nodes that could take one's slot, and that are shunned, or that are not.
+func (l *layout) sparesFor(node string, nodes map[string]*pb.NodeStatus, shunned bool) []string {
+	taken := make(map[string]bool, len(l.slots))
+	for _, name := range l.slots {
+		taken[name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(l.pool(nodes)), func(name string) bool {
+		return taken[name] || !nodes[name].GetUp() || l.shunned[name] != shunned || l.Components[name] != l.Components[node]
+	})
+}
+
+// shunLate picks a node that keeps holding up the run, if a spare can replace it.
+func (l *layout) shunLate(status *pb.Status, run *pb.RunStatus) *pb.NodeStatus {
+	nodes := facts.ByName(status)
+	late := l.filter(func(name string) bool { return nodes[name].GetLate() >= lateLimit && !l.shunned[name] })
+	if run == nil || len(late) == 0 || len(late) > len(l.sparesFor(late[0], nodes, false)) {
+		return nil
+	}
+	l.shunned[late[0]] = true
+	return nodes[late[0]]
+}
+
+// replace gives the slots of dead and shunned nodes to spares, as far as they last.
+func (l *layout) replace(status *pb.Status, ranksMustStay bool) []move {
+	nodes := facts.ByName(status)
+	before := slices.Clone(l.slots)
+	for slot, name := range l.slots {
+		gone := l.dead(nodes[name])
+		if !gone && !l.shunned[name] {
+			continue
+		}
+		spares := l.sparesFor(name, nodes, false)
+		if len(spares) == 0 && gone {
+			spares = l.sparesFor(name, nodes, true)
+		}
+		if len(spares) > 0 {
+			l.slots[slot] = pickSpare(nodes, name, spares)
+		}
+	}
+	if !ranksMustStay {
+		l.sortParts(l.pool(nodes))
+	}
+	var moves []move
+	for slot, name := range before {
+		if name != l.slots[slot] {
+			moves = append(moves, move{name, l.slots[slot], l.ranksOf(slot)})
+		}
+	}
+	return moves
+}
+
+// sortParts trades nodes until each part's all come before the next part's, within a
+// component. Slurm's PMIx numbers a step's nodes part by part but lists them sorted,
+// and MPI_Init fails if the two differ. A spare costs one trade for each border that it crosses.
+func (l *layout) sortParts(pool []string) {
+	order := topology.Positions(pool)
+	slotsOf := map[int][]int{}
+	for slot := range l.Parts {
+		component := l.Components[l.slots[slot]]
+		slotsOf[component] = append(slotsOf[component], slot)
+	}
+	for _, slots := range slotsOf {
+		held := slices.SortedFunc(slices.Values(slots), func(a, b int) int { return order[l.slots[a]] - order[l.slots[b]] })
+		// The node in held[i] belongs in the part of slots[i].
+		arriving := map[int][]string{}
+		var vacated []int
+		for i, slot := range held {
+			if part := l.Parts[slots[i]]; part != l.Parts[slot] {
+				arriving[part], vacated = append(arriving[part], l.slots[slot]), append(vacated, slot)
+			}
+		}
+		for _, slot := range vacated {
+			part := l.Parts[slot]
+			l.slots[slot], arriving[part] = arriving[part][0], arriving[part][1:]
+		}
+	}
+}
+
+func (l *layout) ranksOf(slot int) []*pb.Span {
+	if l.watched {
+		return ranks.Spans([]uint32{uint32(slot)})
+	}
+	first := 0
+	for _, n := range l.Counts[:slot] {
+		first += n
+	}
+	held := make([]uint32, l.Counts[slot])
+	for i := range held {
+		held[i] = uint32(first + i)
+	}
+	return ranks.Spans(held)
+}
+
+// occupy returns the slots' nodes for a launch. All are up.
+func (l *layout) occupy(status *pb.Status) []*pb.Hello {
+	nodes := facts.ByName(status)
+	hellos := make([]*pb.Hello, len(l.slots))
+	l.incarnations = make(map[string]uint64, len(l.slots))
+	for slot, name := range l.slots {
+		hellos[slot] = nodes[name].Hello
+		l.incarnations[name], l.used[name] = hellos[slot].Incarnation, true
+	}
+	return hellos
+}
+
+// idle returns the nodes that the job still has, and that have no slot. One whose agent is down may yet run ranks.
+func (l *layout) idle(status *pb.Status) (all []IdleNode) {
+	nodes, taken := facts.ByName(status), topology.Positions(slices.Concat(l.slots, l.removed))
+	for _, name := range l.pool(nodes) {
+		if _, is := taken[name]; !is {
+			all = append(all, IdleNode{cmp.Or(nodes[name].GetHello(), &pb.Hello{Name: name, Host: name}), l.used[name], !nodes[name].GetUp()})
+		}
+	}
+	return all
+}
+
+func pickSpare(nodes map[string]*pb.NodeStatus, gone string, spares []string) string {
+	describe := func(name string) placement.Node {
+		hello := nodes[name].GetHello()
+		return placement.Node{Name: name, Domain: hello.GetDomain(), Diskless: hello.GetDiskless() || nodes[name].GetDiskTrouble() != ""}
+	}
+	var live, idle []placement.Node
+	for name, n := range nodes {
+		if n.Up {
+			live = append(live, describe(name))
+		}
+	}
+	for _, name := range spares {
+		idle = append(idle, describe(name))
+	}
+	spare, _ := placement.Spare(idle, live, describe(gone))
+	return spare.Name
+}

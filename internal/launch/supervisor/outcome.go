@@ -1,0 +1,177 @@
+package supervisor
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/ops/health"
+)
+
+func (s *supervisor) end(r Result) {
+	s.result, s.result.Launches = r, s.launches
+	s.enter(settling)
+}
+
+// settle lets a checkpoint that the job took as it left be saved, so that the
+// drain takes that one.
+func (s *supervisor) settle() {
+	run := s.run()
+	if lost := s.layout.lost(s.Status); s.result.Outcome == Finished && len(lost) > 0 && !s.Watched && (run == nil || run.Failed) {
+		s.clean = false // a script may have hidden its launcher's status
+		s.fail(describeLoss(lost)+", and not every rank is known to have closed Kedge", false)
+		return
+	}
+	if s.unsettled(run) {
+		return
+	}
+	switch {
+	case s.result.Outcome != Finished:
+	case s.stop.advised && !s.Watched, len(s.Signals) > 0: // either may be heard of only after the exit
+		s.result = s.stop.result()
+	case s.signalled.any:
+		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0 after a signal to its steps, so it may not have finished", Requeue: s.stop.reason == "" || s.stop.requeue}
+	case s.stop.cutShort && !s.witnessed(): // Slurm has signalled the ranks together with the agents
+		s.result = Result{Outcome: Stopped, Reason: "the job left as it was preempted", Requeue: true}
+	default:
+		s.doubtFinish()
+	}
+	s.result.Launches, s.result.began = s.launches, facts.Newest(s.first).GetId()
+	// An allocation too short to get anywhere would be requeued for ever.
+	if s.result.Requeue && !s.result.Starved && !s.stop.cutShort && s.Status != nil && (s.launches == 0 || facts.Newest(s.Status).GetId() <= s.result.began) {
+		s.result.Requeue = false
+		s.result.barren = "; it saved no checkpoint" + cmp.Or(skips(run), ", so it needs a longer allocation")
+		s.result.Reason += s.result.barren
+	}
+	for _, m := range s.last.GetMissedPins() {
+		s.result.missed = append(s.result.missed, m.Step)
+	}
+	if missed := len(s.result.missed); missed > 0 {
+		s.result.Reason += "; it missed " + health.Count(missed, "pin")
+	}
+	s.out.Result = &s.result
+}
+
+// unsettled reports whether there is more to hear of the job's end.
+func (s *supervisor) unsettled(run *pb.RunStatus) bool {
+	call, lost := s.lastCall(), len(s.layout.lost(s.Status))
+	open := run.GetOpenAttempts() > 0 || call != nil && call.Outcome == nil
+	unheard := lost < len(s.layout.slots) && !s.witnessed()
+	brief := s.Now.Sub(s.since) < waits.SettleWait
+	switch {
+	case s.launches == 0:
+		return false
+	case !s.clean: // an attempt that a rank left before its call stays open for a long time
+		return lost == 0 && brief && (s.Status == nil || run.GetConnected() > 0)
+	case s.layout.Scheduled && s.Now.Sub(s.since) < waits.BlameWait: // a signal may have reached the ranks before the agents
+		return true
+	case brief && len(s.layout.down(s.Status)) > lost: // it may yet count as lost
+		return true
+	case (unheard || (open || s.unclosed(run)) && lost == 0) && !s.pressed() && s.headway.Still(s.Now, s.since) < s.NodeWait:
+		return true
+	}
+	return brief && (unheard || open && lost > 0 || run.GetConnected() > 0)
+}
+
+// pressed reports whether the deadline ends the wait for news. A job that has finished gains nothing by that while the store
+// has all that is saved: no drain could start. With one domain that is always so, and its open save is the last drain.
+func (s *supervisor) pressed() bool {
+	stopped := s.stop.advised && !s.Watched || len(s.Signals) > 0 || s.signalled.any || s.stop.cutShort && !s.witnessed()
+	undrained := facts.Newest(s.last) != facts.NewestDurable(s.last) || s.stop.pins+s.stop.owed > 0
+	return s.stop.late(s.Observation) && (stopped || undrained || s.outOfTime() || s.unclosed(s.last.GetRun()))
+}
+
+func (s *supervisor) outOfTime() bool {
+	return s.headway.StuckAfter(s.stop.deadline, s.Now, s.since, s.Status)
+}
+
+// unclosed reports whether ranks are still connected. A watched job's are its watchers, which
+// have saved its last set, and whose leaving a busy node may cut short.
+func (s *supervisor) unclosed(run *pb.RunStatus) bool {
+	return run.GetConnected() > 0 && !s.Watched
+}
+
+// LeavesStrays is denied only by a leader that hears all of the ranks' nodes.
+func (s *supervisor) LeavesStrays() bool {
+	if s.launches == 0 {
+		return s.strays
+	}
+	gone := s.Status != nil && !s.unclosed(s.run()) && len(s.layout.down(s.Status))+len(s.layout.lost(s.Status)) == 0
+	return !gone || s.strays && !facts.Progressed(s.before, s.Status)
+}
+
+// witnessed reports whether some agent has seen the whole of the last launch, and is heard now.
+func (s *supervisor) witnessed() bool {
+	nodes := facts.ByName(s.Status)
+	return slices.ContainsFunc(s.layout.slots, func(name string) bool {
+		return nodes[name].GetUp() && nodes[name].Hello.Incarnation == s.layout.incarnations[name]
+	})
+}
+
+// lastCall returns the last launch's last checkpoint call, or nil if it made none. It goes by
+// the nodes, since a new cluster knows nothing of a run that it did not take over.
+func (s *supervisor) lastCall() (last *pb.LastCall) {
+	before := facts.ByName(s.before)
+	var calls []*pb.LastCall
+	for _, n := range s.Status.GetNodes() {
+		switch c := n.LastCall; {
+		case c == nil || !n.Up: // a node that is down may have heard more since
+		case c.Run == s.before.GetRun().GetId() || c.Run == before[n.Hello.Name].GetLastCall().GetRun(): // from before the launch
+		case strings.HasPrefix(c.Run, runPrefix) && !strings.HasPrefix(c.Run+"+", s.runID()+"+"): // of another launch; a program that goes back adds +N
+		default:
+			calls = append(calls, c)
+		}
+	}
+	// A script's earlier runs may have used other nodes.
+	if own := slices.DeleteFunc(slices.Clone(calls), func(c *pb.LastCall) bool { return c.Run != s.ownRun }); len(own) > 0 {
+		calls = own
+	}
+	for _, c := range calls {
+		if last == nil || c.Seq > last.Seq || c.Seq == last.Seq && (last.Outcome == nil || c.Outcome.GetId() != 0) {
+			last = c
+		}
+	}
+	return last
+}
+
+// doubtFinish takes an exit status of 0 for a success only if the last checkpoint is known to be saved. The job
+// is not relaunched: if it did finish, that would write its last output twice.
+func (s *supervisor) doubtFinish() {
+	giveUp := func(why string) {
+		s.result = Result{Outcome: GaveUp, Reason: "the job exited with status 0, but " + why}
+	}
+	switch run, call := s.run(), s.lastCall(); {
+	case s.refused():
+		s.result = refusal(run)
+	case s.misfit() != "":
+		giveUp("its ranks were refused: " + s.misfit())
+	case s.unclosed(run):
+		giveUp("some of its ranks are still running; have its script wait for them")
+	case run.GetFailed() && !s.Watched:
+		giveUp("ranks left without kedge_close, as after an error. Look at its output; if it did finish, have every rank call kedge_close")
+	case !s.witnessed():
+		giveUp("no agent can say whether its last checkpoint was saved; `kedge list` shows what was")
+	case call == nil:
+	case call.Outcome == nil && s.outOfTime():
+		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0, but its last checkpoint was not saved by the deadline", Requeue: true}
+	case call.Outcome == nil:
+		giveUp("its last checkpoint is not saved yet; `kedge status` says why")
+	case call.Outcome.Id == 0:
+		giveUp("its last checkpoint was skipped: " + call.Outcome.Skip.GetDetail())
+		if call.Outcome.Skip.ForWantOfRoom() {
+			s.result.Reason += ". With KEDGE_REQUIRED, a call waits for room"
+		}
+	default:
+		s.result.last = call.Outcome
+	}
+}
+
+func skips(run *pb.RunStatus) string {
+	if run.GetSkipped() == 0 {
+		return ""
+	}
+	return ", as each was skipped: " + run.SkipDetail
+}

@@ -1,0 +1,106 @@
+package supervisor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+)
+
+// Outcome is how a job ended. Its value is the exit status of `kedge run`.
+type Outcome int
+
+const (
+	Finished Outcome = 0
+	GaveUp   Outcome = 70 // EX_SOFTWARE: the same command would fail again
+	Stopped  Outcome = 75 // EX_TEMPFAIL: the same command resumes the job
+)
+
+// Result is the end of a job.
+type Result struct {
+	Outcome  Outcome
+	Reason   string
+	Launches int
+	Durable  *pb.CheckpointInfo // the newest checkpoint; nil if the job has none
+	Requeue  bool               // another allocation would help, and nobody asked for a stop
+	Starved  bool               // it ran out of nodes
+	Ousted   bool               // another supervisor has the job now
+	last     *pb.Outcome        // of the job's last checkpoint call, if that was saved
+	lastKept bool               // that checkpoint is durable, though the job was taken back from it
+	missed   []int64            // the steps of pins that were skipped
+	barren   string             // the part of Reason that says why it is not requeued
+	began    uint64             // the newest checkpoint at the first launch
+}
+
+// String is a line for the job's log.
+func (r Result) String() string {
+	text := map[Outcome]string{Stopped: "stopped, to be resumed by the same command: ", GaveUp: "gave up: "}[r.Outcome] + r.Reason
+	if r.Durable != nil {
+		text += fmt.Sprintf(". Checkpoint %d (step %d) is durable", r.Durable.Id, r.Durable.Step)
+	}
+	return text
+}
+
+// Event is a step that Run took.
+type Event struct {
+	Time time.Time
+	// One of agents, launch, resume, saving, failure, rollback, spare, wait, watch, halt, drain and requeue.
+	Kind  string
+	Text  string
+	Run   string   // of a launch
+	Nodes []string // of a launch, in rank order
+}
+
+// CreditLastSave takes back that an allocation saved nothing, if its save ended during the last drain.
+func (r *Result) CreditLastSave() {
+	if r.barren != "" && r.Launches > 0 && r.Durable.GetId() > r.began {
+		r.Reason, r.barren, r.Requeue = strings.Replace(r.Reason, r.barren, "", 1), "", true
+	}
+}
+
+// LeaveUndrained takes in that the deadline has ended the wait for the last drain. A job that
+// has got nothing into the store is not requeued, since it would redo the same work for ever.
+func (r *Result) LeaveUndrained(why error, last *pb.Status) {
+	r.Requeue = (r.Requeue || r.Outcome == Finished) && facts.NewestDurable(last).GetId() > r.began
+	if r.Outcome == Finished {
+		r.Outcome = Stopped
+	}
+	r.Reason += ", but " + why.Error()
+}
+
+// Confirm judges a finished job by the status after its last drain. It returns what the log has yet to say of missed pins.
+func (r *Result) Confirm(status *pb.Status) (events []Event, err error) {
+	r.lastKept = slices.ContainsFunc(status.Checkpoints, func(c *pb.CheckpointInfo) bool { return c.Id == r.last.GetId() && c.State == "durable" })
+	told := r.missed
+	r.missed = nil
+	for _, m := range status.MissedPins {
+		if r.missed = append(r.missed, m.Step); !slices.Contains(told, m.Step) {
+			events = append(events, Event{Kind: "saving", Text: fmt.Sprintf("step %d: %s", m.Step, m.Detail)})
+		}
+	}
+	return events, r.shortfall()
+}
+
+// shortfall returns an error if the store lacks something of a job that has finished and was drained.
+func (r Result) shortfall() error {
+	switch {
+	case r.Durable.GetId() < r.last.GetId():
+		return errcode.New(errcode.Lost, "the job finished, but its last checkpoint, %d (step %d), was lost before it reached the store; run again to redo it", r.last.Id, r.last.Step)
+	case r.wentBack() && !r.lastKept:
+		return errcode.New(errcode.Lost, "the job finished, but was taken back to step %d before its last checkpoint, %d (step %d), reached the store; run again to go on from there",
+			r.Durable.Step, r.last.Id, r.last.Step)
+	case len(r.missed) > 0:
+		return errcode.New(errcode.Unsafe, "the job finished, but the pins of steps %v were skipped; the log says why. "+
+			"To get them, roll back and run again, or give them up with `kedge unpin --missed`", r.missed)
+	}
+	return nil
+}
+
+// wentBack reports whether the newest checkpoint does not go on from the job's last, as after a rollback.
+func (r Result) wentBack() bool {
+	return r.last != nil && r.Durable.GetId() > r.last.Id && (r.Durable.Parent < r.last.Id || r.Durable.Step < r.last.Step)
+}

@@ -1,0 +1,172 @@
+package supervisor
+
+import (
+	"cmp"
+	"fmt"
+	"syscall"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/ops/health"
+)
+
+// A job that saves this many checkpoints after the advice to stop, over
+// ignoredFor, does not read the advice. One may have been under way, and one be its last.
+// Any more that were under way do not count.
+const ignoredSaves = 3
+
+// stopper decides when a job is advised to stop, and when it is made to.
+type stopper struct {
+	started, given time.Time
+	deadline       time.Time // the earlier of the one given and the allocation's end
+	wait           time.Duration
+	watched        bool // the job hears no advice, and is ended after its next set
+
+	earlierHalt   *int64     // in the first status, and so meant for another supervisor
+	allocationEnd *time.Time // as last seen
+	cutShort      bool       // that has moved earlier, as by a preemption
+
+	drainTakes time.Duration // 0 until one has been measured
+	unstalled  time.Duration // the same without its stall
+	pace       drainPace     // of the one under way
+	storeError string        // in the last status
+	pins       int           // that have yet to drain
+	owed       int           // other checkpoints that the last drain waits for
+
+	reason  string // empty until a stop is due
+	requeue bool
+	advised bool // the job may have seen the advice
+	since   time.Time
+	runID   string // at that time
+	lastID  uint64
+	saves   int  // since then
+	backlog int  // of those, how many beyond the first were already under way
+	script  bool // one of them was by a watcher or a later run, as of `kedge files save`, which advice does not reach
+}
+
+// update returns the reason for a stop at the moment that one falls due. step is
+// the longest that the job has gone without calling the library.
+func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) string {
+	if s.deadline = s.given; s.given.IsZero() || !o.AllocationEnd.IsZero() && o.AllocationEnd.Before(s.given) {
+		s.deadline = o.AllocationEnd
+	}
+	if last, end := s.allocationEnd, o.AllocationEnd; last != nil && !end.IsZero() && (last.IsZero() || end.Before(*last)) {
+		s.cutShort = true
+	}
+	s.allocationEnd = new(o.AllocationEnd)
+	s.noteStoreError(o.Status.GetStoreError())
+	s.measure(o.Status.GetDrain())
+	if o.Status != nil {
+		s.pins, s.owed = len(facts.UndrainedPins(o.Status)), facts.CountOwed(o.Status)
+	}
+	halt := o.Status.GetHaltUnixMs()
+	if o.Status != nil && s.earlierHalt == nil {
+		s.earlierHalt = &halt
+	}
+	s.advised = s.advised || run.GetStop()
+	if s.watched {
+		s.wait = max(s.wait, 2*step)
+	}
+	if s.reason != "" {
+		if run.GetLastId() > s.lastID {
+			s.lastID, s.saves, s.script = run.LastId, s.saves+1, s.watched || s.runID != "" && run.Id != s.runID
+		}
+		return ""
+	}
+	switch {
+	case len(o.Signals) > 0:
+		// Schedulers warn of a time limit with SIGUSR1.
+		s.reason, s.requeue = fmt.Sprintf("got a signal (%v)", o.Signals[0]), o.Signals[0] == syscall.SIGUSR1
+	case run.GetStop() || halt != 0 && halt != *s.earlierHalt:
+		s.reason = "asked by `kedge halt`"
+	case s.due(o.Now, step):
+		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.Now).Round(time.Second))
+		if s.drainTakes > 0 {
+			s.reason += fmt.Sprintf(", and a drain takes %v", s.drainTakes.Round(time.Millisecond))
+		}
+		if s.pins > 0 {
+			s.reason += fmt.Sprintf(", with %s to drain first", health.Count(s.pins, "pin"))
+		}
+		if s.owed > 0 && s.unstalled > 0 {
+			s.reason += fmt.Sprintf(", with %s owed to the store", health.Count(s.owed, "checkpoint"))
+		}
+		s.requeue = true
+	default:
+		return ""
+	}
+	s.since, s.runID, s.lastID = o.Now, run.GetId(), run.GetLastId()
+	s.backlog = max(0, int(run.GetOpenAttempts())-1)
+	return s.reason
+}
+
+// due reports whether the deadline calls for a stop by then.
+func (s *stopper) due(at time.Time, step time.Duration) bool {
+	return !s.deadline.IsZero() && !at.Before(s.deadline.Add(-s.drainLead()-min(step, s.wait)-s.margin()))
+}
+
+func (s *stopper) noteStoreError(text string) {
+	s.pace.failed = s.pace.failed || text != "" && s.storeError == ""
+	s.storeError = text
+}
+
+// measure takes the longer of the last whole drain and the one under way. A new
+// leader knows of neither, so the figure is kept here.
+func (s *stopper) measure(d *pb.DrainStatus) {
+	takes := time.Duration(d.GetLastTookMs()) * time.Millisecond
+	projected, unstalled := s.pace.project(d)
+	if max(takes, projected) > 0 {
+		s.drainTakes = max(takes, projected)
+		s.unstalled = max(takes-time.Duration(d.LastStallMs)*time.Millisecond, unstalled, time.Millisecond)
+	}
+	// A store that takes the bytes at once and then syncs them shows no rate, but the drain takes at least as long as it has so far.
+	if d.GetBytesPerS() > 0 && d.BytesDone > d.Bytes/10 {
+		age := time.Duration(float64(d.BytesDone) / float64(d.BytesPerS) * float64(time.Second))
+		if age > cmp.Or(s.drainTakes, s.deadline.Sub(s.started)/10) {
+			s.drainTakes = age
+		}
+	}
+}
+
+func (s *stopper) margin() time.Duration { return min(waits.MaxMargin, s.deadline.Sub(s.started)/10) }
+
+// drainLead is how long before the deadline the drains of the pins, of what the store is owed, and of the last checkpoint
+// have to start. Other jobs share the store, so it allows half as much again as was measured.
+func (s *stopper) drainLead() time.Duration {
+	unmeasured := s.deadline.Sub(s.started) / 10
+	allow := func(measured time.Duration) time.Duration { return cmp.Or(measured*3/2, unmeasured) }
+	// A stall makes one drain long and leaves many waiting, so it counts once.
+	lead := allow(s.drainTakes) + time.Duration(s.pins)*allow(s.unstalled) + time.Duration(s.owed)*s.unstalled*3/2
+	if s.drainTakes > 0 {
+		lead += s.margin() / 2
+	}
+	return lead
+}
+
+// late reports whether any more waiting would put the last drain at risk.
+func (s *stopper) late(o Observation) bool {
+	return len(o.Signals) > 1 || !s.deadline.IsZero() && !o.Now.Before(s.deadline.Add(-s.drainLead())) && o.Now.Sub(s.since) >= s.margin()/2
+}
+
+// overdue says why a job that was advised to stop cannot be waited for, if so.
+func (s *stopper) overdue(o Observation, run *pb.RunStatus) string {
+	switch waited := o.Now.Sub(s.since); {
+	case len(o.Signals) > 1:
+		return "got a second signal"
+	case s.late(o):
+		return "the last drain has to start now"
+	case s.script:
+		return "it has saved its last checkpoint"
+	case s.saves >= ignoredSaves+s.backlog && waited >= waits.IgnoredFor:
+		return "it goes on saving checkpoints; to stop cleanly, have it call kedge_advise"
+	case run.GetWaiting() && (run.LastId > 0 || run.OpenAttempts > 0): // as for its last checkpoint to be durable
+	case waited >= s.wait:
+		return fmt.Sprintf("it is still running %v after the advice to stop (--stop-wait)", s.wait)
+	}
+	return ""
+}
+
+func (s *stopper) result() Result {
+	return Result{Outcome: Stopped, Reason: s.reason, Requeue: s.requeue}
+}

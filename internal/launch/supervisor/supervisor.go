@@ -1,0 +1,302 @@
+package supervisor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// runPrefix starts the ID of every run that a supervisor launches.
+const runPrefix = rankenv.LaunchPrefix
+
+type phase int
+
+const (
+	placing    phase = iota // no job; looking for its nodes
+	running                 // the job's processes exist
+	blaming                 // it failed by itself; looking for the cause
+	retreating              // it keeps failing; rolling back
+	settling                // it is over; waiting for its last checkpoint to be saved
+)
+
+type supervisor struct {
+	Config
+	name     string // starts the IDs of its runs
+	phase    phase
+	since    time.Time // of the phase
+	layout   layout
+	pulse    pulse
+	stop     stopper
+	narrator narrator
+	retreat  retreat
+	launches int
+	forming  time.Duration // for how long its own agents did not serve, before the first launch
+
+	first             *pb.Status // at the first launch
+	before            *pb.Status // at the last launch
+	last              *pb.Status // the last that was heard
+	failed            Exit       // while blaming
+	mourned           []string   // nodes reported lost since the last launch
+	crashes, failures int        // since the last progress; failures includes lost nodes
+	repeats           int        // crashes since the job last saved another step
+	result            Result     // while settling
+	clean             bool       // the job exited by itself, with success
+	strays            bool       // ranks may have outlived their launch, and no later one is known to have restored
+	signalled         stepSignals
+	probe             probe
+	forgone           forgone
+	waitingFor        string // as last reported
+	ownRun            string // the last of this launch that the leader has shown
+	headway           facts.Headway
+
+	Observation
+	out Decision
+}
+
+func newSupervisor(c Config, shape Shape, name string, now time.Time) *supervisor {
+	return &supervisor{
+		Config: c, name: name, since: now,
+		layout:   layout{Shape: shape, spares: c.Spares, watched: c.Watched, joined: now, shunned: map[string]bool{}, used: map[string]bool{}},
+		narrator: narrator{missed: map[string]bool{}, disks: map[string]bool{}},
+		pulse:    pulse{hangAfter: c.HangAfter, toTheEnd: shape.Direct && c.HangAfter > 0},
+		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched},
+	}
+}
+
+func (s *supervisor) Decide(o Observation) Decision {
+	o.Status = without(o.Status, o.Removed)
+	s.Observation, s.out, s.layout.removed = o, Decision{}, o.Removed
+	s.last = cmp.Or(o.Status, s.last)
+	s.excuseSleep()
+	s.layout.observe(o.Now, o.Status)
+	s.headway.Update(o.Now, o.Status)
+	s.ownRun = cmp.Or(s.run().GetId(), s.ownRun)
+	s.hearSignals()
+	s.hearProbe()
+	s.narrate()
+	s.forgo()
+	if reason := s.stop.update(o, s.run(), s.pulse.longest); reason != "" {
+		s.say("halt", "stopping: %s", reason)
+	}
+	// One observation can take the job from a failure to its relaunch.
+	if s.phase == running {
+		s.supervise()
+	}
+	if s.phase == blaming {
+		s.blame()
+	}
+	if s.phase == retreating {
+		s.awaitRollback()
+	}
+	if s.phase == placing {
+		s.place()
+	}
+	if s.phase == settling {
+		s.settle()
+	}
+	return s.out
+}
+
+// excuseSleep keeps the time in which nothing could run out of every wait, and lets the agents find each other again.
+func (s *supervisor) excuseSleep() {
+	if s.Asleep == 0 {
+		return
+	}
+	s.since, s.stop.since = s.since.Add(s.Asleep), s.stop.since.Add(s.Asleep)
+	s.layout.formerLeader, s.layout.regroupedBy = "", s.Now.Add(waits.RegroupWait)
+}
+
+// run returns the leader's run if it began after the last launch. Its ID need
+// not be the one given, as a program may name its own runs.
+func (s *supervisor) run() *pb.RunStatus {
+	run := s.Status.GetRun()
+	if s.launches == 0 || run == nil || run.Id == s.before.GetRun().GetId() || s.rival(run) {
+		return nil
+	}
+	return run
+}
+
+func (s *supervisor) History() History {
+	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, Serving: s.Status != nil && s.Status.Waiting == ""}
+}
+
+func (s *supervisor) Calm(while time.Duration) bool {
+	run := s.run()
+	return s.phase == running && run != nil && s.Status.Waiting == "" && run.Connected == run.Size && len(s.layout.down(s.Status)) == 0 &&
+		s.pulse.died.IsZero() && s.Suspended == 0 && s.stop.reason == "" && !s.stop.due(s.Now.Add(while), s.pulse.longest) &&
+		(s.HangAfter == 0 || s.Now.Add(while).Sub(s.pulse.heard) < s.HangAfter)
+}
+
+func (s *supervisor) rival(run *pb.RunStatus) bool {
+	return strings.HasPrefix(run.GetId(), runPrefix) && !strings.HasPrefix(run.Id, s.name) && run.Id != s.before.GetRun().GetId()
+}
+
+func (s *supervisor) supervise() {
+	run := s.run()
+	s.pulse.update(s.Observation, run)
+	s.clean = s.Exit != nil && s.Exit.Failure == ""
+	switch {
+	case s.clean:
+		s.end(Result{Outcome: Finished, Reason: "the job finished"})
+	case s.Exit != nil:
+		s.failed, s.probe = *s.Exit, probe{pending: s.probe.pending}
+		s.enter(blaming)
+	case s.stop.reason != "":
+		s.halt(run)
+	case s.Status != nil:
+		s.check(run)
+	}
+}
+
+// halt advises the job to stop, and ends it if it cannot or will not.
+func (s *supervisor) halt(run *pb.RunStatus) {
+	why := s.stop.overdue(s.Observation, run)
+	if !s.pulse.seen && s.Status != nil {
+		why = "it has not called Kedge yet"
+	}
+	if lost := s.layout.lost(s.Status); len(lost) > 0 {
+		why = describeLoss(lost)
+	}
+	if why != "" {
+		s.say("halt", "ending the job: %s", why)
+		s.out.Kill = true
+		s.end(s.stop.result())
+	} else if run.GetConnected() > 0 && !run.Stop {
+		s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_HALT})
+		s.stop.advised = true
+	}
+}
+
+// check looks for a reason to relaunch a job that has not exited.
+func (s *supervisor) check(run *pb.RunStatus) {
+	if lost := s.layout.lost(s.Status); len(lost) > 0 {
+		s.out.Kill = true
+		s.fail(describeLoss(lost), false)
+	} else if s.refused() {
+		s.out.Kill = true
+		s.end(refusal(run))
+	} else if s.unplaced(run) {
+		s.out.Kill = true
+		s.end(Result{Outcome: GaveUp, Reason: rankenv.ErrUnplaced.Error()})
+	} else if s.fenced() {
+		s.out.Kill = true
+		s.replaced()
+	} else if hang := s.pulse.hang(s.Now, run); hang != "" && s.pulse.left && s.pulse.toTheEnd && !run.GetFailed() {
+		s.out.Kill = true // a relaunch would write its last output twice
+		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("every rank has closed Kedge, but %s was ended, as it had not exited %v later (--hang-after); look at the job's output", s.Program, s.HangAfter)})
+	} else if hang != "" {
+		s.out.Kill = true
+		s.fail(hang, true)
+	} else if late := s.layout.shunLate(s.Status, run); late != nil {
+		s.out.Kill = true
+		s.fail(fmt.Sprintf("%s held up %d checkpoints in a row", late.Hello.Name, late.Late), false)
+	}
+}
+
+func (s *supervisor) place() {
+	if s.stop.reason != "" {
+		s.end(s.stop.result())
+		return
+	}
+	missing := "the cluster to answer"
+	if s.Status != nil {
+		missing = s.fill()
+	}
+	// New agents first wait out the lease of a cluster that died. The last of them join only after that.
+	limit, waited := s.NodeWait, s.Now.Sub(s.since)
+	if s.launches == 0 && s.layout.Joining && (s.Status == nil || s.Status.Waiting != "") {
+		limit, s.forming = max(limit, waits.JoinWait), waited
+	} else if s.launches == 0 {
+		waited -= min(s.forming, waits.JoinWait)
+	}
+	switch {
+	case s.out.Err != nil:
+	case missing == "" && s.Status.Fork != "":
+		s.end(Result{Outcome: GaveUp, Reason: s.Status.Fork})
+	case missing == "":
+		s.launch()
+	case waited > limit:
+		starved := s.probe.failure == "" || len(s.layout.down(s.Status)) > 0 // a probe may fail in every allocation
+		s.end(Result{Outcome: Stopped, Starved: starved, Requeue: s.launches > 0 || len(s.Removed) > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
+	case missing != s.waitingFor && s.Now.Sub(s.since) > waits.QuietWait:
+		s.waitingFor = missing
+		if s.Silence != nil {
+			missing += ": " + s.Silence.Error()
+		}
+		s.say("wait", "waiting for %s", missing)
+	}
+}
+
+// fill puts spares in dead nodes' places, and returns what is still missing.
+func (s *supervisor) fill() string {
+	if s.Status.Waiting != "" {
+		return "the cluster: " + s.Status.Waiting
+	}
+	if s.layout.slots == nil {
+		if !s.layout.complete(s.Now, s.Status) {
+			return "every agent to join"
+		}
+		if s.out.Err = s.layout.choose(s.Status); s.out.Err != nil {
+			return ""
+		}
+	}
+	s.mourn()
+	for _, m := range s.layout.replace(s.Status, s.RanksMustStay) {
+		s.say("spare", "%s takes the place of %s", m.to, m.from)
+		if facts.Newest(s.Status) != nil {
+			s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_STAGE, Node: m.to, Ranks: m.ranks})
+		}
+	}
+	if down := s.layout.down(s.Status); len(down) > 0 {
+		return facts.List(down) + " to return, as no spare is left"
+	}
+	if s.probe.failure != "" {
+		s.askProbe()
+		return "Slurm to start a step"
+	}
+	return ""
+}
+
+// mourn reports the nodes that were lost after the job had failed.
+func (s *supervisor) mourn() {
+	lost := slices.DeleteFunc(s.layout.lost(s.Status), func(name string) bool { return slices.Contains(s.mourned, name) })
+	if s.launches > 0 && len(lost) > 0 {
+		s.mourned, s.strays = append(s.mourned, lost...), true
+		s.say("failure", "%s", describeLoss(lost))
+	}
+}
+
+func (s *supervisor) launch() {
+	if s.launches++; s.launches == 1 {
+		s.first = s.Status
+	}
+	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays,
+		Again: s.launches > 1 && facts.LastID(s.Status) == facts.LastID(s.before), After: facts.LastID(s.Status)}
+	s.out.Launch, s.before, s.waitingFor, s.ownRun = p, s.Status, "", p.Run
+	s.narrator.resumed, s.signalled = 0, stepSignals{}
+	s.pulse.start(s.Now)
+	s.enter(running)
+	s.out.Events = append(s.out.Events, Event{Kind: "launch", Run: p.Run, Nodes: slices.Clone(s.layout.slots),
+		Text: fmt.Sprintf("launch %d: %d ranks on %s", s.launches, s.layout.Ranks, facts.List(s.layout.slots))})
+	if s.Status.Job == "" && s.Watched { // it may have restart files of its own
+		s.say("resume", "the job has no checkpoint yet")
+	} else if s.Status.Job == "" {
+		s.say("resume", "the job has no checkpoint yet, so it starts from the beginning")
+	}
+}
+
+// runID names the last launch.
+func (s *supervisor) runID() string { return fmt.Sprint(s.name, "-", s.launches) }
+
+func (s *supervisor) enter(p phase) { s.phase, s.since = p, s.Now }
+
+func (s *supervisor) say(kind, format string, args ...any) {
+	s.out.Events = append(s.out.Events, Event{Kind: kind, Text: fmt.Sprintf(format, args...)})
+}

@@ -1,0 +1,108 @@
+// Package waits says how long `kedge run` waits for each thing, and why.
+package waits
+
+import (
+	"time"
+
+	"halyard.example/kedge/internal/control/timing"
+)
+
+// Asking the leader.
+const (
+	// PollEvery bounds what polling adds to a recovery.
+	PollEvery = timing.Soon
+	// PollPerNode slows the polls of a large cluster, whose status costs its leader more.
+	PollPerNode = 100 * time.Microsecond
+	// CalmEvery is rare, since each poll interrupts the ranks beside the leader and this process.
+	CalmEvery = 5 * time.Second
+	// LookEvery spaces the looks that cost more than a poll, and that no recovery waits for.
+	LookEvery = time.Second
+	// AskTimeout is longer than the voters take to replace a leader.
+	AskTimeout = 3 * time.Second
+	// HedgeEvery starts another search for the leader while an answer is late.
+	HedgeEvery = 400 * time.Millisecond
+	// PeekTimeout is all that a job with no cluster yet spends looking for one.
+	PeekTimeout = time.Second
+)
+
+// Telling a dead node from a failed program.
+const (
+	// DownGrace lets an agent dial again before its node counts as dead.
+	DownGrace = 300 * time.Millisecond
+	// BlameWait is how long a failed job waits for the leader to name a dead node,
+	// before the failure counts as the program's own.
+	BlameWait = DownGrace + 4*PollEvery
+	// RegroupWait lets the agents find a new leader, which at first has met none.
+	RegroupWait = AskTimeout
+	// StragglerWait is what the rest get, once most have.
+	StragglerWait = RegroupWait / 4
+)
+
+// Telling a hang from a long step.
+const (
+	// MinSilence is the least silence that counts as a hang: a step with output may take minutes.
+	MinSilence = 10 * time.Minute
+	// MinOrphaned is the least silence allowed to ranks that have outlived a dead one.
+	MinOrphaned = 5 * time.Second
+	// MaxSuspended is longer than the leader takes to see that a whole node is frozen.
+	MaxSuspended = 4 * time.Second
+)
+
+// Starting and ending processes.
+const (
+	// JoinWait is how long after the last agent joined the job starts without the rest.
+	JoinWait = 30 * time.Second
+	// FirstRevival is how long an agent is down before it is started again: a live one dials back sooner.
+	FirstRevival = 2 * time.Second
+	// LastRevival is the most between tries, so that a node that returns is soon used.
+	LastRevival = time.Minute
+	// TermGrace is how long a launcher gets to end its ranks. It would wait much
+	// longer for those on a dead node. Slurm is told to kill any that survive, and the next run fences them.
+	TermGrace = time.Second
+	// AgentGrace lets an agent finish its writes before it is signalled.
+	AgentGrace = 3 * time.Second
+)
+
+// Stopping a job.
+const (
+	// IgnoredFor gives a job that saves very often time to hear the advice to stop.
+	IgnoredFor = 5 * time.Second
+	// SettleWait bounds the wait for the leader to hear that the ranks have gone.
+	SettleWait = 5 * time.Second
+	// MaxMargin covers the last save, and a scheduler whose clock runs ahead.
+	MaxMargin = 2 * time.Minute
+)
+
+// Asking Slurm, whose controller all jobs share.
+const (
+	// SlurmEvery spaces the questions while something is wrong.
+	SlurmEvery = 10 * time.Second
+	// LimitEvery spaces those about the job's end, which seldom moves.
+	LimitEvery = time.Minute
+	// RetryEvery spaces the tries at a controller that is away, while the job can do nothing without it.
+	RetryEvery = SlurmEvery / 5
+	// ProbeTimeout lets a busy controller start a step on thousands of nodes.
+	ProbeTimeout = time.Minute
+	// StuckAfter is how long srun gets to exit once its step has, and the time between questions.
+	StuckAfter = SlurmEvery / 2
+	// GuardSilence is how long a guard hears no beat before it asks, and then between questions.
+	GuardSilence = SlurmEvery
+	// BeatEvery is well inside guardSilence, and a whole number of heartbeats.
+	BeatEvery = GuardSilence / 5
+)
+
+// Telling the user.
+const (
+	// QuietWait keeps out of the log the waits that every launch has.
+	QuietWait = time.Second
+	// TroubleWait keeps out what mends itself: a job that checkpoints often skips some.
+	TroubleWait = 5 * time.Second
+	// ProgressEvery keeps a long drain to a few lines.
+	ProgressEvery = 30 * time.Second
+	// StillLimit is how long a drain may move no byte before it counts as stopped.
+	StillLimit = time.Minute
+	// PostTimeout keeps a store that is down from holding up the job.
+	PostTimeout = 5 * time.Second
+	// PostRetry spaces the tries at such a store.
+	PostRetry = PostTimeout / 5
+)
