@@ -18,6 +18,11 @@ const leader = "internal/control/coordinator/"
 // leaderLayers are the leader's packages, each of which may import only those before it.
 var leaderLayers = strings.Fields("term fleet roles copies witness runs tasks inspect storework attempts restores collect repair storelog orders status commands")
 
+const launch = "internal/launch/"
+
+// launchLayers are the same for `kedge run`.
+var launchLayers = strings.Fields("waits topology facts supervisor process mpi slurm watched")
+
 func TestEachOfTheLeadersPackagesHasALayer(t *testing.T) {
 	files, err := filepath.Glob(filepath.Join(root, leader, "*/*.go"))
 	require.NoError(t, err)
@@ -37,8 +42,10 @@ func TestImportsFollowTheLayers(t *testing.T) {
 		{`^internal/base\b`, `^(client|reader|internal/(control|format|launch|node|ops|store))\b`, "all else is built on base"},
 		{`^internal/control/catalog\b`, `^internal/control/`, "the catalog must be the same on every voter"},
 	}
-	for i, name := range leaderLayers[:len(leaderLayers)-1] {
-		rules = append(rules, rule{"^" + leader + name + "$", "^" + leader + "(" + strings.Join(leaderLayers[i+1:], "|") + ")$", "that is a higher layer of the leader"})
+	for dir, layers := range map[string][]string{leader: leaderLayers, launch: launchLayers} {
+		for i, name := range layers[:len(layers)-1] {
+			rules = append(rules, rule{"^" + dir + name + "$", "^" + dir + "(" + strings.Join(layers[i+1:], "|") + ")$", "that is a higher layer"})
+		}
 	}
 	list := exec.Command("go", "list", "-f", `{{.Module.Path}} {{.ImportPath}} {{join .Deps " "}}`, "./...")
 	list.Dir = root

@@ -27,10 +27,10 @@ var beforeVersion5 = regexp.MustCompile(`\) [1-4]\.`)
 func LauncherOf(command string) Launcher {
 	// Debian installs mpirun.openmpi and mpiexec.mpich beside the plain names.
 	name, _, _ := strings.Cut(filepath.Base(command), ".")
-	switch {
-	case name == "srun":
+	switch name {
+	case "srun":
 		return Srun
-	case name == "mpirun" || name == "mpiexec":
+	case "mpirun", "mpiexec":
 		version, _ := exec.Command(command, "--version").Output()
 		switch {
 		case !bytes.Contains(version, []byte("open-mpi.org")):
