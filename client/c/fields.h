@@ -54,7 +54,7 @@ void kdg_spell_sum(char digits[SUM_DIGITS], uint64_t sum);
 void kdg_find_runs(struct strided *s, const kedge_field_t *field, const struct description *d);
 void kdg_one_run(struct strided *s, const struct item *region);
 void kdg_gather(const struct strided *from, uint64_t offset, uint64_t bytes, char *to);
-/* An array takes all of its values, and then all of its zeros. See sparse.h. */
+/* A range takes its values, and then the very same range its zeros. See sparse.h. */
 enum half { VALUES, ZEROS };
 void kdg_scatter(enum half half, const struct strided *to, uint64_t offset, uint64_t bytes, const char *from);
 uint64_t kdg_sum_runs(const struct strided *from, char *copy); /* copy may be NULL */

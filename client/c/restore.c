@@ -243,7 +243,7 @@ static int unpack_region(kedge_t *k, struct fetched *s, const struct strided *r,
       k->torn = true;
       kdg_populate(buffer, at, bytes);
       kdg_scatter(VALUES, r, at - offset, bytes, buffer->base + at);
-      if (at + bytes == end) kdg_scatter(ZEROS, r, 0, r->bytes, buffer->base + offset);
+      kdg_scatter(ZEROS, r, at - offset, bytes, buffer->base + at);
     } else {
       code = kdg_fail_errno(k, "map the restored shard");
     }

@@ -1,7 +1,8 @@
 /* The copy of a restore, for the core and for the drop-in libraries. It writes no zeros over zeros, so
  * a page that the program has never touched gets no memory.
  *
- * An array takes its values before its zeros. To read a huge page before its first write can leave it in small ones. */
+ * A range takes its values before its zeros. To read a huge page before its first write can leave it in small ones.
+ * Both passes must get the same range, or they would cut it into different pieces, and each leave some to the other. */
 #ifndef KEDGE_SPARSE_H
 #define KEDGE_SPARSE_H
 
