@@ -16,7 +16,7 @@ import (
 
 func init() {
 	cmd := &cobra.Command{Use: "bench", Short: "Measure what Kedge costs a job, and how it scales"}
-	cmd.AddCommand(benchJobCommand(), benchReplayCommand(), benchControlCommand(), benchScaleCommand())
+	cmd.AddCommand(benchJobCommand(), benchReplayCommand(), benchControlCommand(), benchScaleCommand(), benchStoreCommand())
 	root.AddCommand(cmd)
 }
 

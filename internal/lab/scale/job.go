@@ -14,16 +14,16 @@ import (
 	"halyard.example/kedge/internal/launch/local"
 )
 
-// launch starts a new run, with rank r on node r.
+// launch starts a new run, whose ranks fill the nodes in order.
 func (b *bench) launch(flags ...string) (err error) {
 	b.stopRanks()
 	b.launches++
 	argv := append([]string{
-		b.cluster.Binary(), "chaos", "rank", "--history", b.historyPath(), "--run", fmt.Sprint("run", b.launches), "--size", fmt.Sprint(b.Nodes),
+		b.cluster.Binary(), "chaos", "rank", "--history", b.historyPath(), "--run", fmt.Sprint("run", b.launches), "--size", fmt.Sprint(b.Nodes * b.RanksPerNode),
 		"--bytes", fmt.Sprint(b.Bytes), "--even", "--pace", b.Interval.String(),
 	}, flags...)
-	b.ranks, err = b.cluster.StartRanks(b.ctx, b.cluster.Placement(b.Nodes, 0), argv, func(rank int, cmd *exec.Cmd) error {
-		cmd.Args = append(cmd.Args, "--rank", fmt.Sprint(rank), "--node", local.NodeName(rank))
+	b.ranks, err = b.cluster.StartRanks(b.ctx, b.cluster.Placement(b.Nodes*b.RanksPerNode, 0), argv, func(rank int, cmd *exec.Cmd) error {
+		cmd.Args = append(cmd.Args, "--rank", fmt.Sprint(rank), "--node", local.NodeName(rank/b.RanksPerNode))
 		cmd.Env, cmd.Stdout = append(cmd.Env, local.RankThreads), nil
 		return nil
 	})
@@ -39,7 +39,7 @@ func (b *bench) stopRanks() {
 // await returns the events of a kind that have come since a time, once there are count of them.
 // "a|b" is either kind. It calls each, if set, with every status that it sees.
 func (b *bench) await(kind string, count int, since time.Time, each func(*pb.Status)) ([]*pb.Event, error) {
-	ctx, cancel := context.WithTimeout(b.ctx, time.Duration(count+2)*3*b.drainTime())
+	ctx, cancel := context.WithTimeout(b.ctx, time.Minute+time.Duration(count+2)*3*b.drainTime())
 	defer cancel()
 	for {
 		status, err := b.cluster.Status(ctx)

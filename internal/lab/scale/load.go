@@ -95,7 +95,7 @@ func (b *bench) steady() error {
 	b.saySaves("time to saved", last, began)
 	b.say("an agent's memory", "%.0f MB on average after the first drain, %.0f MB after the last", mean(early), mean(late))
 	b.say("the store", "%.0f%% of its rate; the newest durable was at most %.0f s old, and two drains and an interval are %.0f s",
-		100*float64(after.BytesWritten-before.BytesWritten)/time.Since(from).Seconds()/b.storeRate(), oldest.Seconds(), 2*slices.Max(drains)+b.Interval.Seconds())
+		100*float64(after.BytesWritten-before.BytesWritten)/time.Since(from).Seconds()/float64(b.Rate), oldest.Seconds(), 2*slices.Max(drains)+b.Interval.Seconds())
 	return nil
 }
 

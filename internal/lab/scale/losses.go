@@ -11,7 +11,6 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/figures"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/launch/local"
 )
 
 const victim = "rack1"
@@ -92,32 +91,19 @@ func (b *bench) coldRestores() error {
 }
 
 func (b *bench) coldRestore(name, outcomes string, agentArgs ...string) error {
-	b.stopRanks()
-	b.setup.AgentArgs = agentArgs
-	err := b.harm(history.Wipe, b.nodesOf(), func() (err error) {
-		if err = errors.Join(b.cluster.Down(), b.cluster.Wipe("all")); err == nil {
-			b.cluster, err = local.Up(b.ctx, b.setup)
-		}
-		return err
-	})
-	began := time.Now()
-	if err = errors.Join(err, b.launch("--steps", "0")); err != nil {
-		return err
-	}
-	restores, err := b.await(outcomes, 1, began, nil)
+	restore, err := b.restoreOnEmptyNodes(outcomes, agentArgs...)
 	if err != nil {
 		return err
 	}
-	if first := restores[0]; first.Kind == "restore-failed" {
-		b.say(name, "failed after %.1f s: %s", time.UnixMilli(first.UnixMs).Sub(began).Seconds(), first.Detail)
+	if restore.Kind == "restore-failed" {
+		b.say(name, "failed: %s", restore.Detail)
 		return nil
 	}
 	counters, err := b.cluster.StoreCounters(b.ctx)
 	if err != nil {
 		return err
 	}
-	state, took := float64(b.Bytes)*float64(b.Nodes), figures.Took(restores[0])
-	b.say(name, "%.1f s, %.0f%% of the store's rate; it sent %.2f times the state, to at most %d at once",
-		took, 100*state/took/b.storeRate(), float64(counters.BytesRead)/state, counters.PeakClients)
+	b.say(name, "%s; it sent %.2f times the state, to at most %d at once",
+		b.share(figures.Took(restore)), float64(counters.BytesRead)/float64(b.Bytes)/float64(b.Nodes), counters.PeakClients)
 	return b.ranks.Wait()
 }
