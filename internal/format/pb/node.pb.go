@@ -25,6 +25,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Seating int32
+
+const (
+	Seating_NO_RANKS     Seating = 0
+	Seating_FREE_CORES   Seating = 1 // physical cores that have no rank
+	Seating_IDLE_THREADS Seating = 2 // hardware threads beside the ranks' own
+	Seating_RANKS_CORES  Seating = 3 // the node is full
+	Seating_UNBOUND      Seating = 4 // the ranks may use every core, but leave some idle, so the kernel chooses
+)
+
+// Enum value maps for Seating.
+var (
+	Seating_name = map[int32]string{
+		0: "NO_RANKS",
+		1: "FREE_CORES",
+		2: "IDLE_THREADS",
+		3: "RANKS_CORES",
+		4: "UNBOUND",
+	}
+	Seating_value = map[string]int32{
+		"NO_RANKS":     0,
+		"FREE_CORES":   1,
+		"IDLE_THREADS": 2,
+		"RANKS_CORES":  3,
+		"UNBOUND":      4,
+	}
+)
+
+func (x Seating) Enum() *Seating {
+	p := new(Seating)
+	*p = x
+	return p
+}
+
+func (x Seating) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Seating) Descriptor() protoreflect.EnumDescriptor {
+	return file_node_proto_enumTypes[0].Descriptor()
+}
+
+func (Seating) Type() protoreflect.EnumType {
+	return &file_node_proto_enumTypes[0]
+}
+
+func (x Seating) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Seating.Descriptor instead.
+func (Seating) EnumDescriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{0}
+}
+
 type Skip_Shortage int32
 
 const (
@@ -58,11 +113,11 @@ func (x Skip_Shortage) String() string {
 }
 
 func (Skip_Shortage) Descriptor() protoreflect.EnumDescriptor {
-	return file_node_proto_enumTypes[0].Descriptor()
+	return file_node_proto_enumTypes[1].Descriptor()
 }
 
 func (Skip_Shortage) Type() protoreflect.EnumType {
-	return &file_node_proto_enumTypes[0]
+	return &file_node_proto_enumTypes[1]
 }
 
 func (x Skip_Shortage) Number() protoreflect.EnumNumber {
@@ -121,11 +176,11 @@ func (x Task_Kind) String() string {
 }
 
 func (Task_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_node_proto_enumTypes[1].Descriptor()
+	return file_node_proto_enumTypes[2].Descriptor()
 }
 
 func (Task_Kind) Type() protoreflect.EnumType {
-	return &file_node_proto_enumTypes[1]
+	return &file_node_proto_enumTypes[2]
 }
 
 func (x Task_Kind) Number() protoreflect.EnumNumber {
@@ -134,7 +189,7 @@ func (x Task_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Task_Kind.Descriptor instead.
 func (Task_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23, 0}
+	return file_node_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Hello is what does not change while an agent's process lives.
@@ -1612,6 +1667,7 @@ type Usage struct {
 	Refusals      uint64                 `protobuf:"varint,7,opt,name=refusals,proto3" json:"refusals,omitempty"`                          // rises while the node turns away bundles of open attempts, for room that its copies take
 	OwnRefusals   uint64                 `protobuf:"varint,8,opt,name=own_refusals,json=ownRefusals,proto3" json:"own_refusals,omitempty"` // those of them that were its own ranks'
 	MemoryRoom    int64                  `protobuf:"varint,90,opt,name=memory_room,json=memoryRoom,proto3" json:"memory_room,omitempty"`   // memory_cap, or less if the ranks leave less; compare it with need.Room.Buffers
+	Workplace     *Workplace             `protobuf:"bytes,110,opt,name=workplace,proto3" json:"workplace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1765,66 @@ func (x *Usage) GetMemoryRoom() int64 {
 	return 0
 }
 
+func (x *Usage) GetWorkplace() *Workplace {
+	if x != nil {
+		return x.Workplace
+	}
+	return nil
+}
+
+// Workplace is where an agent does the work that a link, a disk or the store paces, while its ranks compute.
+type Workplace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seating       Seating                `protobuf:"varint,1,opt,name=seating,proto3,enum=kedge.Seating" json:"seating,omitempty"`
+	Cores         string                 `protobuf:"bytes,2,opt,name=cores,proto3" json:"cores,omitempty"` // as taskset takes them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Workplace) Reset() {
+	*x = Workplace{}
+	mi := &file_node_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Workplace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Workplace) ProtoMessage() {}
+
+func (x *Workplace) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Workplace.ProtoReflect.Descriptor instead.
+func (*Workplace) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Workplace) GetSeating() Seating {
+	if x != nil {
+		return x.Seating
+	}
+	return Seating_NO_RANKS
+}
+
+func (x *Workplace) GetCores() string {
+	if x != nil {
+		return x.Cores
+	}
+	return ""
+}
+
 type Orders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*RunOrders           `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"` // one for each active run in the Report that the leader has judged
@@ -1737,7 +1853,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1865,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1878,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Orders) GetRuns() []*RunOrders {
@@ -1892,7 +2008,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2020,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2033,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Peer) GetName() string {
@@ -1989,7 +2105,7 @@ type RunOrders struct {
 
 func (x *RunOrders) Reset() {
 	*x = RunOrders{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2117,7 @@ func (x *RunOrders) String() string {
 func (*RunOrders) ProtoMessage() {}
 
 func (x *RunOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2130,7 @@ func (x *RunOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunOrders.ProtoReflect.Descriptor instead.
 func (*RunOrders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RunOrders) GetId() string {
@@ -2115,7 +2231,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2243,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2256,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Outcome) GetSeq() uint64 {
@@ -2204,7 +2320,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2332,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2345,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Choice) GetRound() uint64 {
@@ -2323,7 +2439,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2451,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2464,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Route) GetSize() uint32 {
@@ -2398,7 +2514,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2526,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2539,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Source) GetBundle() *Bundle {
@@ -2461,7 +2577,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2589,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2602,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Task) GetId() uint64 {
@@ -2546,7 +2662,7 @@ type TaskReport struct {
 
 func (x *TaskReport) Reset() {
 	*x = TaskReport{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2674,7 @@ func (x *TaskReport) String() string {
 func (*TaskReport) ProtoMessage() {}
 
 func (x *TaskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2687,7 @@ func (x *TaskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
 func (*TaskReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TaskReport) GetId() uint64 {
@@ -2777,7 +2893,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xa3\x02\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xd3\x02\n" +
 	"\x05Usage\x12\x1f\n" +
 	"\vmemory_used\x18\x01 \x01(\x03R\n" +
 	"memoryUsed\x12\x1d\n" +
@@ -2791,7 +2907,11 @@ const file_node_proto_rawDesc = "" +
 	"\brefusals\x18\a \x01(\x04R\brefusals\x12!\n" +
 	"\fown_refusals\x18\b \x01(\x04R\vownRefusals\x12\x1f\n" +
 	"\vmemory_room\x18Z \x01(\x03R\n" +
-	"memoryRoom\"\xf0\x03\n" +
+	"memoryRoom\x12.\n" +
+	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
+	"\tWorkplace\x12(\n" +
+	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xf0\x03\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2887,7 +3007,14 @@ const file_node_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
 	"\acorrupt\x18\x05 \x01(\bR\acorrupt\x12!\n" +
 	"\fstored_bytes\x18\x06 \x01(\x03R\vstoredBytes\x12\x17\n" +
-	"\ano_room\x18\a \x01(\bR\x06noRoomB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\ano_room\x18\a \x01(\bR\x06noRoom*W\n" +
+	"\aSeating\x12\f\n" +
+	"\bNO_RANKS\x10\x00\x12\x0e\n" +
+	"\n" +
+	"FREE_CORES\x10\x01\x12\x10\n" +
+	"\fIDLE_THREADS\x10\x02\x12\x0f\n" +
+	"\vRANKS_CORES\x10\x03\x12\v\n" +
+	"\aUNBOUND\x10\x04B*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_node_proto_rawDescOnce sync.Once
@@ -2901,89 +3028,93 @@ func file_node_proto_rawDescGZIP() []byte {
 	return file_node_proto_rawDescData
 }
 
-var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_node_proto_goTypes = []any{
-	(Skip_Shortage)(0),    // 0: kedge.Skip.Shortage
-	(Task_Kind)(0),        // 1: kedge.Task.Kind
-	(*Hello)(nil),         // 2: kedge.Hello
-	(*DiskSite)(nil),      // 3: kedge.DiskSite
-	(*Settings)(nil),      // 4: kedge.Settings
-	(*Report)(nil),        // 5: kedge.Report
-	(*Signals)(nil),       // 6: kedge.Signals
-	(*LastCall)(nil),      // 7: kedge.LastCall
-	(*Misfit)(nil),        // 8: kedge.Misfit
-	(*RunReport)(nil),     // 9: kedge.RunReport
-	(*ModeCount)(nil),     // 10: kedge.ModeCount
-	(*AttemptReport)(nil), // 11: kedge.AttemptReport
-	(*Skip)(nil),          // 12: kedge.Skip
-	(*RoundReport)(nil),   // 13: kedge.RoundReport
-	(*TierBytes)(nil),     // 14: kedge.TierBytes
-	(*Holding)(nil),       // 15: kedge.Holding
-	(*Damage)(nil),        // 16: kedge.Damage
-	(*Usage)(nil),         // 17: kedge.Usage
-	(*Orders)(nil),        // 18: kedge.Orders
-	(*Peer)(nil),          // 19: kedge.Peer
-	(*RunOrders)(nil),     // 20: kedge.RunOrders
-	(*Outcome)(nil),       // 21: kedge.Outcome
-	(*Choice)(nil),        // 22: kedge.Choice
-	(*Route)(nil),         // 23: kedge.Route
-	(*Source)(nil),        // 24: kedge.Source
-	(*Task)(nil),          // 25: kedge.Task
-	(*TaskReport)(nil),    // 26: kedge.TaskReport
-	(*Span)(nil),          // 27: kedge.Span
-	(*Bundle)(nil),        // 28: kedge.Bundle
-	(*Atlas)(nil),         // 29: kedge.Atlas
-	(*Wish)(nil),          // 30: kedge.Wish
-	(*Versions)(nil),      // 31: kedge.Versions
+	(Seating)(0),          // 0: kedge.Seating
+	(Skip_Shortage)(0),    // 1: kedge.Skip.Shortage
+	(Task_Kind)(0),        // 2: kedge.Task.Kind
+	(*Hello)(nil),         // 3: kedge.Hello
+	(*DiskSite)(nil),      // 4: kedge.DiskSite
+	(*Settings)(nil),      // 5: kedge.Settings
+	(*Report)(nil),        // 6: kedge.Report
+	(*Signals)(nil),       // 7: kedge.Signals
+	(*LastCall)(nil),      // 8: kedge.LastCall
+	(*Misfit)(nil),        // 9: kedge.Misfit
+	(*RunReport)(nil),     // 10: kedge.RunReport
+	(*ModeCount)(nil),     // 11: kedge.ModeCount
+	(*AttemptReport)(nil), // 12: kedge.AttemptReport
+	(*Skip)(nil),          // 13: kedge.Skip
+	(*RoundReport)(nil),   // 14: kedge.RoundReport
+	(*TierBytes)(nil),     // 15: kedge.TierBytes
+	(*Holding)(nil),       // 16: kedge.Holding
+	(*Damage)(nil),        // 17: kedge.Damage
+	(*Usage)(nil),         // 18: kedge.Usage
+	(*Workplace)(nil),     // 19: kedge.Workplace
+	(*Orders)(nil),        // 20: kedge.Orders
+	(*Peer)(nil),          // 21: kedge.Peer
+	(*RunOrders)(nil),     // 22: kedge.RunOrders
+	(*Outcome)(nil),       // 23: kedge.Outcome
+	(*Choice)(nil),        // 24: kedge.Choice
+	(*Route)(nil),         // 25: kedge.Route
+	(*Source)(nil),        // 26: kedge.Source
+	(*Task)(nil),          // 27: kedge.Task
+	(*TaskReport)(nil),    // 28: kedge.TaskReport
+	(*Span)(nil),          // 29: kedge.Span
+	(*Bundle)(nil),        // 30: kedge.Bundle
+	(*Atlas)(nil),         // 31: kedge.Atlas
+	(*Wish)(nil),          // 32: kedge.Wish
+	(*Versions)(nil),      // 33: kedge.Versions
 }
 var file_node_proto_depIdxs = []int32{
-	4,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
-	3,  // 1: kedge.Hello.disk_site:type_name -> kedge.DiskSite
-	9,  // 2: kedge.Report.runs:type_name -> kedge.RunReport
-	15, // 3: kedge.Report.holdings:type_name -> kedge.Holding
-	26, // 4: kedge.Report.tasks:type_name -> kedge.TaskReport
-	16, // 5: kedge.Report.damage:type_name -> kedge.Damage
-	17, // 6: kedge.Report.usage:type_name -> kedge.Usage
-	8,  // 7: kedge.Report.misfit:type_name -> kedge.Misfit
-	7,  // 8: kedge.Report.last_call:type_name -> kedge.LastCall
-	6,  // 9: kedge.Report.signals:type_name -> kedge.Signals
-	21, // 10: kedge.LastCall.outcome:type_name -> kedge.Outcome
-	27, // 11: kedge.RunReport.ranks:type_name -> kedge.Span
-	11, // 12: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	13, // 13: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	10, // 14: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	27, // 15: kedge.RunReport.dead:type_name -> kedge.Span
-	21, // 16: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
-	12, // 17: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	28, // 18: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	29, // 19: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
-	0,  // 20: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	14, // 21: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	30, // 22: kedge.RoundReport.wish:type_name -> kedge.Wish
-	31, // 23: kedge.Holding.versions:type_name -> kedge.Versions
-	20, // 24: kedge.Orders.runs:type_name -> kedge.RunOrders
-	19, // 25: kedge.Orders.partners:type_name -> kedge.Peer
-	25, // 26: kedge.Orders.tasks:type_name -> kedge.Task
-	19, // 27: kedge.Orders.neighbors:type_name -> kedge.Peer
-	3,  // 28: kedge.Peer.disk_site:type_name -> kedge.DiskSite
-	21, // 29: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	22, // 30: kedge.RunOrders.choices:type_name -> kedge.Choice
-	12, // 31: kedge.Outcome.skip:type_name -> kedge.Skip
-	24, // 32: kedge.Choice.sources:type_name -> kedge.Source
-	23, // 33: kedge.Choice.route:type_name -> kedge.Route
-	29, // 34: kedge.Route.atlas:type_name -> kedge.Atlas
-	24, // 35: kedge.Route.sources:type_name -> kedge.Source
-	28, // 36: kedge.Source.bundle:type_name -> kedge.Bundle
-	19, // 37: kedge.Source.holders:type_name -> kedge.Peer
-	1,  // 38: kedge.Task.kind:type_name -> kedge.Task.Kind
-	24, // 39: kedge.Task.source:type_name -> kedge.Source
-	27, // 40: kedge.Task.ranks:type_name -> kedge.Span
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	5,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
+	4,  // 1: kedge.Hello.disk_site:type_name -> kedge.DiskSite
+	10, // 2: kedge.Report.runs:type_name -> kedge.RunReport
+	16, // 3: kedge.Report.holdings:type_name -> kedge.Holding
+	28, // 4: kedge.Report.tasks:type_name -> kedge.TaskReport
+	17, // 5: kedge.Report.damage:type_name -> kedge.Damage
+	18, // 6: kedge.Report.usage:type_name -> kedge.Usage
+	9,  // 7: kedge.Report.misfit:type_name -> kedge.Misfit
+	8,  // 8: kedge.Report.last_call:type_name -> kedge.LastCall
+	7,  // 9: kedge.Report.signals:type_name -> kedge.Signals
+	23, // 10: kedge.LastCall.outcome:type_name -> kedge.Outcome
+	29, // 11: kedge.RunReport.ranks:type_name -> kedge.Span
+	12, // 12: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	14, // 13: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	11, // 14: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	29, // 15: kedge.RunReport.dead:type_name -> kedge.Span
+	23, // 16: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
+	13, // 17: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	30, // 18: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	31, // 19: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	1,  // 20: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	15, // 21: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	32, // 22: kedge.RoundReport.wish:type_name -> kedge.Wish
+	33, // 23: kedge.Holding.versions:type_name -> kedge.Versions
+	19, // 24: kedge.Usage.workplace:type_name -> kedge.Workplace
+	0,  // 25: kedge.Workplace.seating:type_name -> kedge.Seating
+	22, // 26: kedge.Orders.runs:type_name -> kedge.RunOrders
+	21, // 27: kedge.Orders.partners:type_name -> kedge.Peer
+	27, // 28: kedge.Orders.tasks:type_name -> kedge.Task
+	21, // 29: kedge.Orders.neighbors:type_name -> kedge.Peer
+	4,  // 30: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	23, // 31: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	24, // 32: kedge.RunOrders.choices:type_name -> kedge.Choice
+	13, // 33: kedge.Outcome.skip:type_name -> kedge.Skip
+	26, // 34: kedge.Choice.sources:type_name -> kedge.Source
+	25, // 35: kedge.Choice.route:type_name -> kedge.Route
+	31, // 36: kedge.Route.atlas:type_name -> kedge.Atlas
+	26, // 37: kedge.Route.sources:type_name -> kedge.Source
+	30, // 38: kedge.Source.bundle:type_name -> kedge.Bundle
+	21, // 39: kedge.Source.holders:type_name -> kedge.Peer
+	2,  // 40: kedge.Task.kind:type_name -> kedge.Task.Kind
+	26, // 41: kedge.Task.source:type_name -> kedge.Source
+	29, // 42: kedge.Task.ranks:type_name -> kedge.Span
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2998,8 +3129,8 @@ func file_node_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   25,
+			NumEnums:      3,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,18 +22,44 @@ func Of(pid int) (Cores, error) {
 		cores = append(cores, OfThread(thread)...)
 		return nil
 	})
-	slices.Sort(cores)
-	return slices.Compact(cores), err
+	return Union(cores), err
+}
+
+// Union returns the cores that are in any of the lists.
+func Union(lists ...Cores) Cores {
+	all := slices.Concat(lists...)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// Has reports whether the core is one of c.
+func (c Cores) Has(core int) bool {
+	_, found := slices.BinarySearch(c, core)
+	return found
 }
 
 // Without returns the cores of c that are not in taken.
-func (c Cores) Without(taken Cores) Cores {
-	return slices.DeleteFunc(slices.Clone(c), func(core int) bool { return slices.Contains(taken, core) })
-}
+func (c Cores) Without(taken Cores) Cores { return slices.DeleteFunc(slices.Clone(c), taken.Has) }
 
-// String returns the list as taskset takes it.
+// String names every core, with commas between.
 func (c Cores) String() string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint([]int(c)), "[]"), " ", ",")
+}
+
+// Spans is a short form for people, such as "0-3,8".
+func (c Cores) Spans() string {
+	var spans []string
+	for first, last := 0, 0; first < len(c); first = last + 1 {
+		for last = first; last+1 < len(c) && c[last+1] == c[last]+1; {
+			last++
+		}
+		span := strconv.Itoa(c[first])
+		if last > first {
+			span += "-" + strconv.Itoa(c[last])
+		}
+		spans = append(spans, span)
+	}
+	return strings.Join(spans, ",")
 }
 
 // Confine moves every thread of this process to c. New threads and children follow.

@@ -22,3 +22,7 @@ func TestConfineMovesEveryThread(t *testing.T) {
 func TestWithout(t *testing.T) {
 	require.Equal(t, "0,12", Cores{0, 3, 12}.Without(Cores{3, 4}).String())
 }
+
+func TestSpans(t *testing.T) {
+	require.Equal(t, "0-2,5,7-8", Cores{0, 1, 2, 5, 7, 8}.Spans())
+}

@@ -17,7 +17,7 @@ func (n *node) crowd(t *testing.T) {
 	cores, err := affinity.Of(os.Getpid())
 	require.NoError(t, err)
 	for range cores {
-		n.Sched.Seat(os.Getpid()).Compute(1)
+		n.Sched.Seat(os.Getpid()).Compute()
 	}
 	go func() { assert.NoError(t, n.Sched.Run(n.Life, n.Log)) }()
 	n.until(t, "a full node", func(*pb.Report) bool { return n.Sched.Full() })

@@ -101,7 +101,7 @@ func (k *rank) resize(bytes int64) {
 	}
 }
 
-func (k *rank) compute() { k.seat.Compute(k.bytes) }
+func (k *rank) compute() { k.seat.Compute() }
 
 // advance notes that the rank has made every call before seq.
 func (k *rank) advance(seq uint64) {

@@ -52,13 +52,21 @@ type burst struct {
 	workers int
 }
 
+// BurstWidth is Width for a burst.
+func (s *Scheduler) BurstWidth(bytes int64) int {
+	if cores := s.bursting.Load(); cores != nil {
+		return min(len(*cores), s.Need(bytes).Workers())
+	}
+	return s.Width(bytes)
+}
+
 // Start queues work on so many bytes, which lie in a NUMA domain. The work does not wait, and Start never blocks.
 func (s *Scheduler) Start(domain int, bytes int, work func()) {
 	b := &s.burst
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.queue.Add(domain, work)
-	if b.bytes += int64(bytes); b.workers < s.Width(b.bytes) {
+	if b.bytes += int64(bytes); b.workers < s.BurstWidth(b.bytes) {
 		b.workers++
 		go s.work(domain)
 	}

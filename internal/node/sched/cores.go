@@ -13,44 +13,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/affinity"
 )
 
-// freeCoreBytes is the most state that one free core is left to save. That takes it some
-// seconds, and a longer wait would cost a job more, in failures, than sharing the ranks' cores.
-const freeCoreBytes = 10 << 30
-
-// chooseCores returns the cores that the agent keeps to, and whether it slows ranks on those. It takes the physical cores that no rank may use,
-// if they are enough. Else it leaves each rank one of its cores, to which the kernel can move it. If that is not enough either,
-// it takes the idle siblings of the ranks' threads, where it slows them least, or all.
-func chooseCores(machine *affinity.Topology, all affinity.Cores, ranks []affinity.Cores, state int64, demand float64) (_ affinity.Cores, full bool) {
-	var bound affinity.Cores
-	left := all
-	for _, allowed := range ranks {
-		bound = append(bound, allowed.Without(bound)...)
-		if i := slices.IndexFunc(left, func(core int) bool { return slices.Contains(allowed, core) }); i >= 0 {
-			left = left.Without(machine.WithSiblings(left[i : i+1]))
-		}
-	}
-	enough := func(free affinity.Cores) bool { return int64(machine.Physical(free))*freeCoreBytes > state }
-	if unused := all.Without(machine.WithSiblings(bound)); enough(unused) {
-		return unused, false
-	}
-	// Ranks that are few for their cores probably have many threads, or share the machine with other agents.
-	if spare := machine.Physical(left); enough(left) && spare > 1 && spare <= len(ranks) {
-		return left, false
-	}
-	physical := machine.Physical(all)
-	full = max(demand, float64(len(ranks))) >= fullShare*float64(physical)
-	if idle := all.Without(bound); full && machine.Physical(idle) == physical {
-		return idle, true
-	}
-	return all, full
-}
-
 const (
-	// A node is full once its ranks keep this share of its cores busy.
-	fullShare = 0.9
 	// surveyLife is how long a rank's binding and demand are taken to last.
 	surveyLife = time.Minute
 	// leastDemandSpan is the least time over which a rank's demand is measured.
@@ -81,13 +48,13 @@ func (s *Scheduler) Seat(pid int) *Seat { return &Seat{s: s, pid: pid} }
 // Domain returns the NUMA domain to which the rank's first thread is bound, or affinity.Anywhere.
 func (seat *Seat) Domain() int { return affinity.Machine().Domain(affinity.OfThread(seat.pid)...) }
 
-// Compute says that the rank, which protects so many bytes, needs its cores from now on.
-func (seat *Seat) Compute(bytes int64) {
+// Compute says that the rank needs its cores from now on.
+func (seat *Seat) Compute() {
 	s := seat.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if before, was := s.computing[seat]; !was || before != bytes {
-		s.computing[seat] = bytes
+	if !s.computing[seat] {
+		s.computing[seat] = true
 		delete(s.waiting, seat)
 		s.resurvey()
 	}
@@ -126,32 +93,22 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	s.home = all.Mask()
 	machine, threads := affinity.Machine(), 0
-	for current := all; ctx.Err() == nil; {
-		ranks, state, demand, waiting := s.survey()
-		cores, full := chooseCores(machine, all, ranks, state, demand)
-		if full {
-			s.filled.Store(int64(len(cores)))
-		} else if !waiting {
-			s.filled.Store(0)
+	for current := (place{home: all}); ctx.Err() == nil; {
+		ranks, demand, waiting := s.survey()
+		next := choosePlace(machine, all, ranks, demand)
+		if !waiting || next.seating == pb.Seating_RANKS_CORES {
+			s.usual.Store(&next)
 		}
 		if now := countThreads(); now != threads && !longSlices {
 			if threads = now; affinity.AskForSlice(slice) != nil {
 				log.Debug("cannot shorten the time slice")
 			}
 		}
-		if moved := !slices.Equal(cores, current); moved || full != s.Full() {
-			s.meter.note(s.spread.Swap(nil))
-			if current = cores; moved {
-				if err := s.confine(cores); err != nil {
-					log.Warn("cannot keep off the ranks' cores", "error", err)
-				}
+		if !next.equal(current) {
+			if err := s.move(machine, current, next); err != nil {
+				log.Warn("cannot keep off the ranks' cores", "error", err)
 			}
-			if full {
-				runtime.GOMAXPROCS(threadsPerCore*len(cores) + sharedWorkers)
-				s.spread.Store(describe(machine, cores))
-			} else {
-				runtime.SetDefaultGOMAXPROCS()
-			}
+			current = next
 		}
 		select {
 		case <-s.changed:
@@ -159,6 +116,32 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 		}
 	}
 	return nil
+}
+
+func (s *Scheduler) move(machine *affinity.Topology, from, to place) (err error) {
+	s.meter.note(s.spread.Swap(nil), s.bursting.Swap(nil))
+	if !slices.Equal(from.home, to.home) {
+		err = s.confine(to.home)
+	}
+	s.homeCores.Store(int64(len(to.home)))
+	cores := describe(machine, to.burst)
+	switch {
+	case to.seating == pb.Seating_RANKS_CORES:
+		runtime.GOMAXPROCS(threadsPerCore*len(to.burst) + sharedWorkers)
+		s.spread.Store(cores)
+	case cores != nil:
+		runtime.GOMAXPROCS(len(to.burst) + len(to.home))
+	default:
+		runtime.SetDefaultGOMAXPROCS()
+	}
+	s.bursting.Store(cores)
+	return err
+}
+
+// Workplace returns where the agent works while its ranks compute.
+func (s *Scheduler) Workplace() *pb.Workplace {
+	p := s.usual.Load()
+	return &pb.Workplace{Seating: p.seating, Cores: p.home.Spans()}
 }
 
 func (s *Scheduler) confine(cores affinity.Cores) error {
@@ -169,6 +152,9 @@ func (s *Scheduler) confine(cores affinity.Cores) error {
 }
 
 func describe(machine *affinity.Topology, ids affinity.Cores) *[]core {
+	if len(ids) == 0 {
+		return nil
+	}
 	var cores []core
 	for _, id := range ids {
 		cores = append(cores, core{id, machine.Domain(id), affinity.Cores{id}.Mask()})
@@ -182,19 +168,19 @@ func countThreads() int {
 	return int(sample[0].Value.Uint64())
 }
 
-// survey returns the cores that each computing rank may use, and the bytes and the demand of all,
+// survey returns the cores that each computing rank may use, and the demand of all,
 // and whether other ranks are waiting.
-func (s *Scheduler) survey() (ranks []affinity.Cores, state int64, demand float64, waiting bool) {
+func (s *Scheduler) survey() (ranks []affinity.Cores, demand float64, waiting bool) {
 	s.mu.Lock()
 	waiting = len(s.waiting) > 0
 	computing := maps.Clone(s.computing)
 	s.mu.Unlock()
 	bindings := map[int]affinity.Cores{} // by process, since one may have many ranks
-	for seat, bytes := range computing {
+	for seat := range computing {
 		seat.survey(bindings)
-		ranks, state, demand = append(ranks, seat.allowed), state+bytes, demand+seat.demand
+		ranks, demand = append(ranks, seat.allowed), demand+seat.demand
 	}
-	return ranks, state, demand, waiting
+	return ranks, demand, waiting
 }
 
 // survey looks often at first, while the rank may still be starting and binding its threads.

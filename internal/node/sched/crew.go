@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/node/affinity"
@@ -18,14 +19,15 @@ type core struct {
 // Crew shares workers out evenly among cores that ranks are using. A step of the job then loses
 // the mean of their work over the cores. Left to the kernel, it would lose nearly the sum.
 type Crew struct {
-	s *Scheduler
+	s     *Scheduler
+	cores *atomic.Pointer[[]core] // nil while its workers stay at home
 
 	mu      sync.Mutex
 	present map[int]int // by core
 	turn    int
 }
 
-// Worker is a goroutine that has joined a crew. While the node is full, it has a thread of its own on one core.
+// Worker is a goroutine that has joined a crew. While that shares the ranks' cores, it has a thread of its own on one core.
 type Worker struct {
 	crew   *Crew
 	wanted int     // the NUMA domain
@@ -57,10 +59,10 @@ func (c *Crew) book(cores []core, domain int) core {
 	return cores[best]
 }
 
-// Follow takes a core if the node has become full, or gives it up if not, and reports whether the worker has one.
+// Follow takes a core if the crew has come to share the ranks', or gives it up if not, and reports whether the worker has one.
 // If the kernel refuses the core, as after a change of the job's cpuset, the work runs where it is.
 func (w *Worker) Follow() bool {
-	if cores := w.crew.s.spread.Load(); cores != w.among {
+	if cores := w.crew.cores.Load(); cores != w.among {
 		if w.Leave(); cores != nil {
 			runtime.LockOSThread()
 			w.among, w.core, w.used = cores, w.crew.book(*cores, w.wanted), ThreadTime()

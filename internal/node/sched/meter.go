@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// meter estimates how much the agent slows the steps of a job that fills its node. Work that was
-// spread costs its mean over the cores. The rest falls on one core at a time, so all of it counts.
+// meter estimates how much the agent slows the job's steps. Work that was spread costs its mean over the cores.
+// On a full node the rest falls on one core at a time, so all of it counts.
 type meter struct {
 	spread atomic.Int64 // the time that workers have had on cores of their own
 
@@ -19,24 +19,25 @@ type meter struct {
 	lost             time.Duration // not yet taken
 }
 
-// note adds what was lost since the last reading, if the node was full meanwhile, with these cores.
-func (m *meter) note(cores *[]core) {
+// note adds what was lost since the last reading, while paced work and bursts were spread over these cores.
+func (m *meter) note(paced, bursts *[]core) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	used, spread := clock(unix.CLOCK_PROCESS_CPUTIME_ID), time.Duration(m.spread.Load())
-	if cores != nil {
-		m.lost += min(time.Since(m.read), loss(used-m.used, spread-m.usedSpread, len(*cores)))
+	var lost time.Duration
+	if bursts != nil {
+		lost = (spread - m.usedSpread) / time.Duration(len(*bursts))
 	}
+	if paced != nil {
+		lost += max(0, used-m.used-(spread-m.usedSpread))
+	}
+	m.lost += min(time.Since(m.read), lost)
 	m.used, m.usedSpread, m.read = used, spread, time.Now()
-}
-
-func loss(used, spread time.Duration, cores int) time.Duration {
-	return max(0, used-spread) + spread/time.Duration(cores)
 }
 
 // Slowdown returns about how long the agent has held up the ranks' steps since it was last asked.
 func (s *Scheduler) Slowdown() time.Duration {
-	s.meter.note(s.spread.Load())
+	s.meter.note(s.spread.Load(), s.bursting.Load())
 	s.meter.mu.Lock()
 	defer s.meter.mu.Unlock()
 	lost := s.meter.lost

@@ -2,8 +2,9 @@
 // knows whether the node has a free core.
 //
 // A job that meets at barriers waits for its slowest rank, so work that comes out of ranks' cores costs least if
-// all cores of all nodes do it at once. On a full node a Crew spreads it over the cores. Work that a link, a disk
-// or the store paces does not wait for those: it sleeps until a beat that all nodes share.
+// all cores of all nodes do it at once. A burst is such work, and a Crew spreads it over the cores. Work that a link, a disk
+// or the store paces is not, so it stays on the cores that the ranks leave free. On a full node it is spread too, and
+// does not wait for its device: it sleeps until a beat that all nodes share.
 package sched
 
 import (
@@ -41,24 +42,29 @@ type Scheduler struct {
 	meter   meter
 	burst   burst
 	changed chan struct{}
-	spread  atomic.Pointer[[]core] // set while the node is full
-	filled  atomic.Int64           // the agent's cores, if it is, or if its ranks only wait
+
+	spread    atomic.Pointer[[]core] // of paced work; set while the node is full
+	bursting  atomic.Pointer[[]core] // set while bursts share the ranks' cores
+	usual     atomic.Pointer[place]  // which outlasts the ranks' waits
+	homeCores atomic.Int64
 
 	// moving is held to put a thread back among the agent's cores, and exclusively to change those.
 	moving sync.RWMutex
 	home   *affinity.Mask
 
 	mu        sync.Mutex
-	computing map[*Seat]int64 // the bytes of each rank that is not waiting for the agent
-	waiting   map[*Seat]bool  // the others
+	computing map[*Seat]bool // the ranks that are not waiting for the agent
+	waiting   map[*Seat]bool // the others
 }
 
 // New returns a scheduler for a node with no ranks.
 func New() *Scheduler {
-	s := &Scheduler{changed: make(chan struct{}, 1), computing: map[*Seat]int64{}, waiting: map[*Seat]bool{}}
+	s := &Scheduler{changed: make(chan struct{}, 1), computing: map[*Seat]bool{}, waiting: map[*Seat]bool{}}
 	for _, crew := range []*Crew{&s.Bursts, &s.Sending, &s.Receiving, &s.Others} {
-		crew.s, crew.present = s, map[int]int{}
+		crew.s, crew.cores, crew.present = s, &s.spread, map[int]int{}
 	}
+	s.Bursts.cores = &s.bursting
+	s.usual.Store(&place{})
 	return s
 }
 
@@ -68,11 +74,11 @@ func (s *Scheduler) Full() bool { return s.spread.Load() != nil }
 // Need describes work on so many bytes, for package need to say how much of it may be under way.
 func (s *Scheduler) Need(bytes int64) need.Job { return need.Job{State: bytes, Diskless: s.Diskless} }
 
-// Width returns how many workers to give a job on so many bytes: at most one for each core.
+// Width returns how many workers to give a job on so many bytes: at most one for each of the agent's cores, which include those of ranks that wait.
 func (s *Scheduler) Width(bytes int64) int {
-	cores := int(s.filled.Load())
-	if cores == 0 {
-		cores = min(sharedWorkers, runtime.GOMAXPROCS(0))
+	cores := min(sharedWorkers, runtime.GOMAXPROCS(0))
+	if usual := s.usual.Load(); len(usual.burst) > 0 {
+		cores = max(len(usual.home), int(s.homeCores.Load()))
 	}
 	return min(cores, s.Need(bytes).Workers())
 }
@@ -109,7 +115,7 @@ func (s *Scheduler) Called() { s.resurvey() }
 
 // Pause says that the rank is paused while it copies so many bytes.
 func (seat *Seat) Pause(bytes int64) (end func()) {
-	if !seat.s.Full() { // with a free core, the agent's work does not lengthen the pause
+	if seat.s.bursting.Load() == nil { // work on free cores does not lengthen the pause
 		return func() {}
 	}
 	leave := seat.s.pauses.Hold()

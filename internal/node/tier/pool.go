@@ -74,7 +74,7 @@ type Limits struct {
 // NewPool returns an empty pool, whose pages are allocated where s says.
 func (l Limits) NewPool(s *sched.Scheduler, freed func()) *Pool {
 	p := &Pool{
-		capacity: l.Bytes, job: s.Need(0), life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Others}, byKey: map[Key]*slab{}, copies: map[*Kept]bool{},
+		capacity: l.Bytes, job: s.Need(0), life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Bursts}, byKey: map[Key]*slab{}, copies: map[*Kept]bool{},
 		budget: budget{lean: l.Lean, read: ReadMemory, changed: make(chan struct{}, 1)},
 	}
 	p.Rooms = &Rooms{ledger: &p.ledger}
