@@ -2,6 +2,7 @@
  * has a closed form, so every restored word can be checked. */
 #include <endian.h>
 #include <fcntl.h>
+#include <inttypes.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -92,7 +93,15 @@ void state_rewrite(size_t left) {
 
 void state_check(void) {
   uint64_t sweeps = progress.rewritten / count, ahead = progress.rewritten % count;
-  for (size_t i = 0; i < count; i++) require(words[i] == swept(first_word(i), sweeps + (i < ahead), noisy), "a restored word is wrong");
+  size_t wrong = 0, last = 0;
+  for (size_t i = 0; i < count; i++) {
+    uint64_t right = swept(first_word(i), sweeps + (i < ahead), noisy);
+    if (words[i] == right) continue;
+    if (!wrong++) fprintf(stderr, "word %zu of %zu is %" PRIx64 ", not %" PRIx64 "\n", i, count, words[i], right);
+    last = i;
+  }
+  if (wrong) fprintf(stderr, "%zu are wrong, up to word %zu\n", wrong, last);
+  require(!wrong, "a restored word is wrong");
 }
 
 bool state_write(const char *path, bool sync) {
