@@ -16,6 +16,7 @@ func disklessScenarios() []scenario {
 	faults := tour(slices.Concat(ofNodes, []string{"kill-store"})...)
 	all := []scenario{
 		{name: "diskless-drain", script: singleCopyDrain, memory: 525, flags: []string{"--drain-rate", "2MB/s"}},
+		{name: "diskless-holder-without-store", script: holderWithoutStore, memory: 525, flags: []string{"--drain-rate", "4MB/s", "--store-slots", "1"}},
 		{name: "diskless-tight", script: faults, memory: 525, flags: slowDrains},
 		{name: "diskless-between-drains", script: faults, memory: 440, flags: slowDrains},
 		{name: "diskless-through-store", script: tour(ofNodes...), memory: 125},
@@ -51,5 +52,18 @@ func singleCopyDrain(r *runner) {
 		r.command(history.Unpin, pb.Command_UNPIN, pin)
 		r.settle()
 	}
+	r.conclude()
+}
+
+// holderWithoutStore needs drains to end although the node with a bundle's only copy cannot reach the store.
+func holderWithoutStore(r *runner) {
+	warmUp(r)
+	leader := r.leader()
+	cutFromStore(r, slices.DeleteFunc(slices.Clone(r.job.nodes), func(node int) bool { return slices.Contains(leader, node) })[0])
+	for range 4 {
+		before := r.job.now().durable.ID
+		r.until("a drain while the fault lasts", 0, func(_ *job, h heard) bool { return h.durable.ID > before })
+	}
+	r.heal()
 	r.conclude()
 }

@@ -54,6 +54,9 @@ func (w *Work) drainOrder(k *pb.Checkpoint) []int {
 // drainBundle orders a holder that is not already at it to write one bundle.
 func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task) {
 	n := w.drainer(k.Record.Bundles[position], rivals)
+	if k.Thinned() && (len(rivals) > 0 || n != nil && w.failedLately(n)) {
+		n = w.relay(k.Record.Bundles[position], n, rivals)
+	}
 	if n == nil {
 		return
 	}
@@ -99,6 +102,19 @@ func (w *Work) drainer(b *pb.Bundle, rivals []*tasks.Task) *fleet.Node {
 			return n
 		}
 		if best == nil || n.LastFailure().Before(best.LastFailure()) || n.LastFailure().Equal(best.LastFailure()) && len(w.tasks.Of(n)) < len(w.tasks.Of(best)) {
+			best = n
+		}
+	}
+	return best
+}
+
+// relay returns a node that has failed less lately than best, which may be nil, to drain a bundle that it reads from its only holder. That may have no way to the store.
+func (w *Work) relay(b *pb.Bundle, best *fleet.Node, rivals []*tasks.Task) *fleet.Node {
+	const tries = 4
+	live := w.fleet.Live()
+	for i := range uint64(min(tries, len(live))) {
+		n := live[(b.Id+i)%uint64(len(live))] // IDs are random
+		if w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) && (len(rivals) == 0 || rivals[0].Node != n) && (best == nil || n.LastFailure().Before(best.LastFailure())) {
 			best = n
 		}
 	}
