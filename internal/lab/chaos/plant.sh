@@ -71,4 +71,6 @@ plant left-packed smooth-restores 3 internal/format/bundle/pack.go 's/^\traw := 
 plant rooms-leak smooth-tight 7 internal/node/tier/scratch.go 's/rooms.free = append(rooms.free, r)/_ = r/'
 plant output-not-cut outputs 15 client/c/rewind.c 's/append_version(&p, version, 0, mark.bytes, to)/append_version(\&p, version, 0, version ? mark.bytes : lseek(from, 0, SEEK_END), to)/'
 plant output-begun-anew outputs 15 client/c/takeover.c 's/b->t.mark.bytes > 0 ? kdg_copy_marked/b->t.earlier.count == 0 ? kdg_copy_marked/'
+plant one-copy-listed diskless-tight 8 internal/control/coordinator/witness/reportable.go 's/ && !k.Thinned()//'
+plant kept-has-one-copy diskless-tight 1 internal/control/coordinator/copies/health.go 's/k.Thinned() && c.secondCopy/k.Saved() \&\& c.secondCopy/'
 exit $missed
