@@ -61,7 +61,7 @@ func openBucket(name Name) (Store, error) {
 }
 
 func (b *bucket) Properties() Properties {
-	return Properties{KeyFile: b.keyFile, Uploads: b, Exclusive: "make a conditional write", Otherwise: useAnotherServer}
+	return Properties{KeyFile: b.keyFile, Uploads: b, AtOnce: callsAtOnce, Exclusive: "make a conditional write", Otherwise: useAnotherServer}
 }
 
 func (b *bucket) Location(context.Context) (string, error) { return b.location, nil }
@@ -142,28 +142,4 @@ func (b *bucket) found(ctx context.Context, key string, err error) error {
 		return cmp.Or(b.checkRoot(ctx), err)
 	}
 	return err
-}
-
-func (b *bucket) Delete(ctx context.Context, key string) error {
-	name, isDir := strings.CutSuffix(key, "/")
-	if err := checkKey(name); err != nil {
-		return err
-	}
-	if !isDir {
-		return b.remove(ctx, key)
-	}
-	names, err := b.entries(ctx, name)
-	if err == nil {
-		err = b.clearUploads(ctx, key, names)
-	}
-	if err != nil {
-		return err
-	}
-	return b.remove(ctx, key) // another tool's mark for the directory, or the real one of a server over a file system
-}
-
-func (b *bucket) remove(ctx context.Context, key string) error {
-	return ignoreMissing(b.call(ctx, key, usualTries, func() error {
-		return b.client.RemoveObject(ctx, b.name.bucket, b.object(key), minio.RemoveObjectOptions{})
-	}))
 }

@@ -35,6 +35,7 @@ func newTransport(secure bool) (*http.Transport, error) {
 	}
 	transport.ResponseHeaderTimeout = 0         // the callers' contexts know how long a call may take
 	transport.TLSHandshakeTimeout = time.Minute // all of a job's agents connect at once
+	transport.MaxIdleConnsPerHost = callsAtOnce
 	transport.DialContext = (&net.Dialer{Timeout: 30 * time.Second, Control: func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) {
 			// Both only keep the pace honest. With the second, a cancelled write stops taking the store's bandwidth.

@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"github.com/minio/minio-go/v7"
-	"golang.org/x/sync/errgroup"
 )
 
 // upload writes one object: by one request if it has one part, and else as S3's multipart upload.
@@ -143,19 +142,13 @@ func (b *bucket) Clear(ctx context.Context, dir string) error {
 	return b.clearUploads(ctx, dir+"/", names)
 }
 
-// clearsAtOnce is for an allocation that has ended in a drain, with an upload for each node.
-const clearsAtOnce = 16
-
-// clearUploads acts on the notes among the paths below dir.
+// clearUploads acts on the notes among the paths below dir. An allocation that has ended in a drain leaves one for each node.
 func (b *bucket) clearUploads(ctx context.Context, dir string, paths []string) error {
-	clears, ctx := errgroup.WithContext(ctx)
-	clears.SetLimit(clearsAtOnce)
-	for _, p := range paths {
-		if within, name := path.Split(p); IsUnfinished(name) {
-			clears.Go(func() error { return b.clearUpload(ctx, dir+within, name) })
-		}
-	}
-	return clears.Wait()
+	notes := slices.DeleteFunc(paths, func(p string) bool { _, name := path.Split(p); return !IsUnfinished(name) })
+	return Each(b, len(notes), func(i int) error {
+		within, name := path.Split(notes[i])
+		return b.clearUpload(ctx, dir+within, name)
+	})
 }
 
 // clearUpload ends every upload of the file that a note in dir names, and then removes the note.

@@ -38,7 +38,7 @@ func newDirectory(root string) *directory {
 }
 
 func (d *directory) Properties() Properties {
-	return Properties{Owners: d, Volume: d, Exclusive: "make a hard link", Otherwise: useAnother}
+	return Properties{Owners: d, Volume: d, AtOnce: callsAtOnce, Exclusive: "make a hard link", Otherwise: useAnother}
 }
 
 const (
@@ -173,11 +173,11 @@ func resolve(path string, dangling int) (string, error) {
 }
 
 func (d *directory) Put(ctx context.Context, key string, body io.Reader) error {
-	return d.write(ctx, key, vfs.Rename, func(file *vfs.File) error { return d.copy(ctx, file, body) })
+	return d.write(ctx, key, d.naming(vfs.Rename), func(file *vfs.File) error { return d.copy(ctx, file, body) })
 }
 
 func (d *directory) Create(ctx context.Context, key string, data []byte) error {
-	return d.write(ctx, key, link, func(file *vfs.File) error { return d.copy(ctx, file, bytes.NewReader(data)) })
+	return d.write(ctx, key, d.naming(link), func(file *vfs.File) error { return d.copy(ctx, file, bytes.NewReader(data)) })
 }
 
 func (d *directory) Get(ctx context.Context, key string) ([]byte, error) {
@@ -233,12 +233,35 @@ func (d *directory) Delete(ctx context.Context, key string) error {
 	return d.do(ctx, func() error {
 		path := d.path(name)
 		if err := remove(path); err != nil {
-			return ignoreMissing(d.found(name, &fs.PathError{Op: "delete", Path: path, Err: err}))
+			return d.undeleted(name, err)
 		}
 		// Lustre makes this durable only with the next new name. A deleted file that
 		// comes back with nothing that followed it is a deletion still to be done.
 		return ignoreMissing(vfs.Sync(filepath.Dir(path)))
 	})
+}
+
+// Discard takes the files in turn, since the kernel locks their directory for each.
+func (d *directory) Discard(ctx context.Context, keys []string) error {
+	if err := checkKeys(keys); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if err := d.do(ctx, func() error {
+			if err := syscall.Unlink(d.path(key)); err != nil {
+				return d.undeleted(key, err)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// undeleted passes on why a deletion has failed, unless the store is there and lacks the key.
+func (d *directory) undeleted(key string, err error) error {
+	return ignoreMissing(d.found(key, &fs.PathError{Op: "delete", Path: d.path(key), Err: err}))
 }
 
 func removeDir(path string) error {

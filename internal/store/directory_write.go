@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -27,8 +29,11 @@ var blocks = sync.Pool{New: func() any {
 	return (*block)(b[-uintptr(unsafe.Pointer(&b[0]))%alignBytes:])
 }}
 
+// publisher gives a temporary file, which is synced, a durable name, unless ctx has ended.
+type publisher func(ctx context.Context, temp *vfs.File, path string) error
+
 // write has fill write a temporary file, syncs it, and has publish give it its name.
-func (d *directory) write(ctx context.Context, key string, publish func(from, to string) error, fill func(*vfs.File) error) error {
+func (d *directory) write(ctx context.Context, key string, publish publisher, fill func(*vfs.File) error) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
@@ -43,23 +48,56 @@ func (d *directory) write(ctx context.Context, key string, publish func(from, to
 		return err
 	}
 	return d.do(ctx, func() error {
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		if err := file.Sync(); err != nil {
 			return err
 		}
-		// After a long sync, the caller may have given up and written something newer.
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		err := publish(temp, path)
-		// The loser of a Create acts on the winner's file, so that must be durable too.
+		err := publish(ctx, file, path)
 		if err == nil || errors.Is(err, fs.ErrExist) {
-			if err := vfs.SyncName(path, d.root); err != nil {
-				return err
-			}
 			d.saw(key)
 		}
 		return err
 	})
+}
+
+// naming syncs every directory up to the root.
+func (d *directory) naming(name func(from, to string) error) publisher {
+	return func(ctx context.Context, temp *vfs.File, path string) error {
+		// After a long sync, the caller may have given up and written something newer.
+		if err := cmp.Or(temp.Close(), ctx.Err()); err != nil {
+			return err
+		}
+		err := name(temp.Name(), path)
+		// The loser of a Create acts on the winner's file, so that must be durable too.
+		if err == nil || errors.Is(err, fs.ErrExist) {
+			return cmp.Or(vfs.SyncName(path, d.root), err)
+		}
+		return err
+	}
+}
+
+// nameAmongMany is for a directory that gets a file from each of many nodes. The directory's own name is made
+// durable before the file has its name. So whoever finds such a file there need not do that again.
+func (d *directory) nameAmongMany(ctx context.Context, temp *vfs.File, path string) error {
+	dir, err := vfs.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	if !slices.ContainsFunc(names, func(name string) bool { return filepath.Ext(name) == filepath.Ext(path) }) {
+		for above := dir.Name(); err == nil && above != filepath.Clean(d.root); {
+			above = filepath.Dir(above)
+			err = vfs.Sync(above)
+		}
+	}
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	if err := vfs.Rename(temp.Name(), path); err != nil {
+		return err
+	}
+	// The first two are for Lustre, as in vfs.SyncName.
+	return cmp.Or(temp.Chmod(0o600), temp.Sync(), dir.Sync(), temp.Close())
 }
 
 func discard(temp *vfs.File) {

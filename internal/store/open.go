@@ -36,6 +36,15 @@ func checkKey(key string) error {
 	return nil
 }
 
+func checkKeys(keys []string) error {
+	for _, key := range keys {
+		if err := checkKey(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkDir allows a trailing slash, and "" or "." for the top of the store.
 func checkDir(dir string) error {
 	if dir == "" || dir == "." {

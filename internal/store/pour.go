@@ -37,7 +37,7 @@ type Progress struct {
 }
 
 func (d *directory) Pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error {
-	return d.write(ctx, key, vfs.Rename, func(file *vfs.File) error {
+	return d.write(ctx, key, d.nameAmongMany, func(file *vfs.File) error {
 		return d.do(ctx, func() error { return pourFile(file, limit, fill) })
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/base/vfs/powercut"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/storetest"
 )
 
 // While a call runs, a key holds its old value or its new one, whole. Once the call has returned, only the new.
@@ -22,7 +23,7 @@ func TestPowerCutAtEveryOperation(t *testing.T) {
 	for _, system := range []powercut.FileSystem{powercut.POSIX, powercut.Lustre} {
 		t.Run(string(system), func(t *testing.T) {
 			ctx := t.Context()
-			allowed := map[string][]string{"a/b/file": {absent}, "log/1": {absent}, "log/2": {absent}}
+			allowed := map[string][]string{"a/b/file": {absent}, "log/1": {absent}, "log/2": {absent}, "c/d/1.bundle": {absent}, "c/d/2.bundle": {absent}}
 			disk := powercut.Watch(t, system, func(root string) error {
 				for key, values := range allowed {
 					got, err := store.NewDirectory(root+home).Get(ctx, key)
@@ -49,6 +50,13 @@ func TestPowerCutAtEveryOperation(t *testing.T) {
 			}
 			change("log/1", "mine", func() error { return s.Create(ctx, "log/1", []byte("mine")) })
 			change("a/b/file", absent, func() error { return s.Delete(ctx, "a/b/file") })
+
+			// One writer makes a directory, and dies before it has synced anything. The next must, and the third then need not.
+			require.NoError(t, os.MkdirAll(disk.Root+home+"/c/d", 0o700))
+			require.NoError(t, os.WriteFile(disk.Root+home+"/c/d/"+store.UnfinishedPrefix+"x", nil, 0o600))
+			for _, key := range []string{"c/d/1.bundle", "c/d/2.bundle"} {
+				change(key, string(storetest.Noise(77)), func() error { return storetest.PourNoise(t, s, key, 77) })
+			}
 
 			// The winner of a Create dies before it has synced the name, and the loser acts on its file.
 			change("log/2", "theirs", func() error {

@@ -15,6 +15,8 @@ type Properties struct {
 	Volume Volume
 	// Uploads is nil if what a dead writer leaves is a file that its owner can see.
 	Uploads Uploads
+	// AtOnce is how many calls Each makes side by side. With 0 it makes them in order, on its own goroutine.
+	AtOnce int
 	// Exclusive names what Create does, after the words "a store must be able to".
 	Exclusive string
 	// Otherwise is the way on from a store that lacks something that Kedge needs.

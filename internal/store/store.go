@@ -34,5 +34,7 @@ type Store interface {
 	// directory's unfinished writes, then the directory if that left it empty.
 	// A missing key is no error.
 	Delete(ctx context.Context, key string) error
+	// Discard removes many files of one directory, with fewer operations than Delete. A power cut may bring them back.
+	Discard(ctx context.Context, keys []string) error
 	Close() error
 }

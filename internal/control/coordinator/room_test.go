@@ -198,6 +198,7 @@ func TestDrainsWaitForASweepThatIsBehind(t *testing.T) {
 	s.claim("first", "a", "b")
 	run := s.launch("run1")
 	s.pass(5 * time.Second)
+	run.Connected = 1
 	s.holds = is[*storejob.Sweep] // and it never ends
 	for range 10 {
 		s.saveOne(run)
@@ -205,6 +206,11 @@ func TestDrainsWaitForASweepThatIsBehind(t *testing.T) {
 	}
 	require.EqualValues(t, 10, s.c.cat.Totals.Saved)
 	require.LessOrEqual(t, s.c.cat.Totals.Durable, uint64(5))
+
+	run.Connected = 0
+	s.pass(time.Second)
+	s.finishTasks(succeed)
+	require.True(t, s.c.cat.Find(s.c.cat.LastId).Durable(), "but not a job's last")
 }
 
 func TestCopiesGoForRoomOnlyAfterALookAtTheStore(t *testing.T) {

@@ -42,7 +42,7 @@ func Run(ctx context.Context, st store.Store, stored *pb.Ledger, job Job) error 
 func Timeout(job Job) time.Duration {
 	switch job.(type) {
 	case *Sweep:
-		return timing.Sweep // drains wait for it, and the next goes on where it stopped
+		return timing.Sweep // drains may wait for it, and the next goes on where it stopped
 	case *WriteManifest:
 		return timing.StoreWork + store.MostSettle
 	case *Patrol:

@@ -11,6 +11,7 @@ import (
 
 const (
 	checkpointsDir = "checkpoints"
+	fans           = 64              // directories in a drain's
 	resumedName    = "kedge-resumed" // an empty file beside bundles, whose writing synced their directory
 )
 
@@ -27,24 +28,24 @@ var (
 func Dir(id, drain uint64) string { return fmt.Sprintf("%s/%d-%d", checkpointsDir, id, drain) }
 
 // BundleKey names the file of the bundle at a position in its record. Bundles go round 64
-// directories. After the first round the name has the position too, by which a striped store deals them out.
+// directories. After the first round the name has the position too.
 func BundleKey(dir string, position int, bundle uint64) string {
 	name := fmt.Sprintf("%016x", bundle)
-	if position >= 64 {
+	if position >= fans {
 		name += fmt.Sprint("-", position)
 	}
-	return fmt.Sprintf("%s/%02x/%s.bundle", dir, position%64, name)
+	return fanDir(dir, position) + "/" + name + ".bundle"
 }
+
+func fanDir(dir string, position int) string { return fmt.Sprintf("%s/%02x", dir, position%fans) }
 
 func manifestKey(dir string, id uint64) string { return fmt.Sprintf("%s/manifest-%d", dir, id) }
 
 // WriteManifest stores record in dir, which already holds its bundles.
 func WriteManifest(ctx context.Context, st store.Store, dir string, record *pb.Record) error {
 	key, data := manifestKey(dir, record.Id), Encode(record)
-	if err := putSmall(ctx, st, key, data); err != nil {
-		return err
-	}
-	return putSmall(ctx, st, key+twinSuffix, data)
+	twins := []string{key, key + twinSuffix}
+	return store.Each(st, len(twins), func(i int) error { return putSmall(ctx, st, twins[i], data) })
 }
 
 // MendManifest rewrites the copies of a manifest that are missing or damaged, and returns their keys.

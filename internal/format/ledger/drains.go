@@ -53,19 +53,16 @@ func Manifests(ctx context.Context, st store.Store, dir string) (ids []uint64, e
 
 // FindBundles reports, for each of record's bundles, whether dir has its file.
 func FindBundles(ctx context.Context, st store.Store, dir string, record *pb.Record) ([]bool, error) {
+	listed := make([][]string, min(fans, len(record.Bundles)))
+	if err := store.Each(st, len(listed), func(fan int) (err error) {
+		listed[fan], err = st.List(ctx, fanDir(dir, fan))
+		return err
+	}); err != nil {
+		return nil, err
+	}
 	found := make([]bool, len(record.Bundles))
-	listed := map[string][]string{}
 	for position, b := range record.Bundles {
-		key := BundleKey(dir, position, b.Id)
-		names, known := listed[path.Dir(key)]
-		if !known {
-			var err error
-			if names, err = st.List(ctx, path.Dir(key)); err != nil {
-				return nil, err
-			}
-			listed[path.Dir(key)] = names
-		}
-		found[position] = slices.Contains(names, path.Base(key))
+		found[position] = slices.Contains(listed[position%fans], path.Base(BundleKey(dir, position, b.Id)))
 	}
 	return found, nil
 }
@@ -85,20 +82,21 @@ func MissingBundles(ctx context.Context, st store.Store, dir string, record *pb.
 // dir. Their writers may have died before they synced the names, so it does that.
 func Resume(ctx context.Context, st store.Store, dir string, record *pb.Record) (positions []uint32, err error) {
 	found, err := FindBundles(ctx, st, dir, record)
-	synced := map[string]bool{}
+	if err != nil {
+		return nil, err
+	}
+	var used []string
 	for position, there := range found {
-		if !there {
-			continue
-		}
-		positions = append(positions, uint32(position))
-		if key := path.Dir(BundleKey(dir, position, 0)) + "/" + resumedName; !synced[key] {
-			if err := st.Put(ctx, key, strings.NewReader("")); err != nil {
-				return nil, err
-			}
-			synced[key] = true
+		if there {
+			positions, used = append(positions, uint32(position)), append(used, fanDir(dir, position))
 		}
 	}
-	return positions, err
+	slices.Sort(used)
+	used = slices.Compact(used)
+	if err := store.Each(st, len(used), func(i int) error { return st.Put(ctx, used[i]+"/"+resumedName, strings.NewReader("")) }); err != nil {
+		return nil, err
+	}
+	return positions, nil
 }
 
 // Dirs returns the directories of entry's checkpoints, durable and unfinished.

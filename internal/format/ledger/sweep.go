@@ -90,12 +90,9 @@ func newestWhole(ctx context.Context, st store.Store, stored *pb.Ledger, doubted
 }
 
 func allEnd(ctx context.Context, st store.Store, dir string, record *pb.Record) bool {
-	for position, b := range record.Bundles {
-		if bundle.CheckEnd(bundle.InStore(ctx, st, BundleKey(dir, position, b.Id))) != nil {
-			return false
-		}
-	}
-	return true
+	return store.Each(st, len(record.Bundles), func(position int) error {
+		return bundle.CheckEnd(bundle.InStore(ctx, st, BundleKey(dir, position, record.Bundles[position].Id)))
+	}) == nil
 }
 
 // Undeleted is the error of a sweep that has done all its work, except in Dirs.
@@ -118,35 +115,34 @@ func (u *Undeleted) Unwrap() error { return u.first }
 
 // removeDrain deletes the manifests among names first, so that none outlives its bundles.
 func removeDrain(ctx context.Context, st store.Store, dir string, names []string) error {
-	if err := removeFiles(ctx, st, dir, names, manifestName); err != nil {
+	manifests := keysOf(dir, names, manifestName)
+	if err := store.Each(st, len(manifests), func(i int) error { return st.Delete(ctx, manifests[i]) }); err != nil {
 		return err
 	}
-	for _, name := range names {
-		if !fanName.MatchString(name) {
-			continue
-		}
-		fan := dir + "/" + strings.TrimSuffix(name, "/")
-		bundles, err := st.List(ctx, fan)
-		if err != nil {
-			return err
-		}
-		if err := removeFiles(ctx, st, fan, bundles, bundleName); err != nil {
-			return err
-		}
-		if err := st.Delete(ctx, fan+"/"); err != nil {
-			return err
-		}
+	inner := keysOf(dir, names, fanName)
+	if err := store.Each(st, len(inner), func(i int) error { return removeFan(ctx, st, strings.TrimSuffix(inner[i], "/")) }); err != nil {
+		return err
 	}
 	return st.Delete(ctx, dir+"/")
 }
 
-func removeFiles(ctx context.Context, st store.Store, dir string, names []string, ours *regexp.Regexp) error {
+// removeFan leaves any bundle that a power cut brings back to the next sweep.
+func removeFan(ctx context.Context, st store.Store, fan string) error {
+	names, err := st.List(ctx, fan)
+	if err != nil {
+		return err
+	}
+	if err := st.Discard(ctx, keysOf(fan, names, bundleName)); err != nil {
+		return err
+	}
+	return st.Delete(ctx, fan+"/")
+}
+
+func keysOf(dir string, names []string, ours *regexp.Regexp) (keys []string) {
 	for _, name := range names {
 		if ours.MatchString(name) {
-			if err := st.Delete(ctx, dir+"/"+name); err != nil {
-				return err
-			}
+			keys = append(keys, dir+"/"+name)
 		}
 	}
-	return nil
+	return keys
 }

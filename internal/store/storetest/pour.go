@@ -50,13 +50,18 @@ func (p *pourer) until(sink store.Sink, freed int64) error {
 	}
 }
 
+// PourNoise pours Noise(size).
+func PourNoise(t *testing.T, s store.Store, key string, size int) error {
+	return s.Pour(t.Context(), key, 1<<30, func(sink store.Sink) error {
+		defer sink.Recall()
+		return newPourer(t, size).until(sink, int64(size))
+	})
+}
+
 func pour(t *testing.T, name string) {
 	s := Open(t, name)
 	for _, size := range []int{77, 6 << 20, large} {
-		require.NoError(t, s.Pour(t.Context(), "d/f", 1<<30, func(sink store.Sink) error {
-			defer sink.Recall()
-			return newPourer(t, size).until(sink, int64(size))
-		}))
+		require.NoError(t, PourNoise(t, s, "d/f", size))
 		RequireFile(t, s, "d/f", Noise(size))
 	}
 }

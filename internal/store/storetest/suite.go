@@ -30,7 +30,7 @@ func Run(t *testing.T, place func(*testing.T) string) {
 	for name, test := range map[string]func(*testing.T, string){
 		"probe": probe, "files come back": filesComeBack, "ranges": ranges, "failed body": failedBody, "list and delete": listAndDelete,
 		"bad keys": badKeys, "racing creates": racingCreates, "racing puts": racingPuts, "vanished": vanished, "cancelled": cancelled,
-		"pour": pour, "pour given up": pourGivenUp, "unfinished": unfinished,
+		"pour": pour, "pour given up": pourGivenUp, "unfinished": unfinished, "discard": discard,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,6 +42,15 @@ func Run(t *testing.T, place func(*testing.T) string) {
 		require.Equal(t, location(t, one), location(t, one))
 		require.NotEqual(t, location(t, one), location(t, other))
 	})
+}
+
+func discard(t *testing.T, name string) {
+	s, keys := Open(t, name), []string{"d/a", "d/b & <c>", "d/kept"}
+	require.NoError(t, store.Each(s, len(keys), func(i int) error { return s.Put(t.Context(), keys[i], strings.NewReader("x")) }))
+	require.Equal(t, errcode.Invalid, errcode.CodeOf(s.Discard(t.Context(), []string{"d/kept", "../d"})))
+	require.NoError(t, s.Discard(t.Context(), nil))
+	require.NoError(t, s.Discard(t.Context(), []string{keys[0], "d/missing", keys[1]}))
+	RequireList(t, s, "d", "kept")
 }
 
 // Open is store.Open until the end of the test.

@@ -17,6 +17,7 @@ type sweepState struct {
 	swept              time.Time
 	undeleted          []string // as of the last sweep
 	unswept            int      // collected checkpoints whose files may still be in the store
+	inHand             int      // those of them that the running sweep deletes
 }
 
 // StepSweep deletes from the store what its log has given up, if that is due.
@@ -30,6 +31,7 @@ func (co *Collector) StepSweep() {
 		if co.cat.Flushed(co.cat.Version) {
 			sweep.Tombstoned = co.unswept
 		}
+		co.inHand = sweep.Tombstoned
 		co.term.AskStore(sweep)
 	}
 }
@@ -37,8 +39,8 @@ func (co *Collector) StepSweep() {
 // SweepSoon takes in that the store log has a new entry.
 func (co *Collector) SweepSoon() { co.sweepDue = true }
 
-// SweepsBehind reports whether the store may still have several checkpoints that were collected.
-func (co *Collector) SweepsBehind() bool { return co.unswept > 1 }
+// SweepsBehind reports whether several checkpoints were collected whose deletion has not even begun.
+func (co *Collector) SweepsBehind() bool { return co.unswept-co.inHand > 1 }
 
 // NoteSwept takes in the end of a sweep, and reports whether it has freed any room.
 func (co *Collector) NoteSwept(job *storejob.Sweep, err error) bool {
@@ -51,6 +53,7 @@ func (co *Collector) NoteSwept(job *storejob.Sweep, err error) bool {
 	}
 	// A sweep that fails is tried again, but holds up no drain.
 	co.sweeping, co.sweepDue, co.unswept, co.undeleted = false, co.sweepDue || err != nil, co.unswept-job.Tombstoned, undeleted
+	co.inHand = 0
 	gone := slices.DeleteFunc(slices.Clone(job.Stored.Tombstones), func(dir string) bool {
 		return !slices.Contains(co.cat.Next.Tombstones, dir) || slices.Contains(undeleted, dir)
 	})

@@ -109,8 +109,8 @@ func (w *Work) StepDrain(wishes []Wish, sweepsBehind bool) {
 		if k == nil {
 			w.drainError = ""
 		}
-		// Small checkpoints drain faster than they are deleted, and would fill the store.
-		if k == nil || sweepsBehind {
+		// Small checkpoints drain faster than they are deleted, and would fill the store. But a deadline allows for no wait.
+		if k == nil || sweepsBehind && !w.hurried(urgent) {
 			return
 		}
 		w.setDrain(k, urgent != nil)
@@ -174,6 +174,11 @@ func (w *Work) keepsItsTurn(k, urgent *pb.Checkpoint) bool {
 // cannotWait reports whether urgent is for an operator, or for a run that is stopping.
 func (w *Work) cannotWait(urgent *pb.Checkpoint) bool {
 	return w.cat.Run.GetStop() || urgent == w.cat.RollbackSource() || slices.ContainsFunc(w.wishes, func(wish Wish) bool { return wish.ID == urgent.Record.Id })
+}
+
+// hurried reports whether the job may be at its end: its ranks are gone or stopping, or an operator waits. Its pins are then in a hurry too.
+func (w *Work) hurried(urgent *pb.Checkpoint) bool {
+	return w.cat.Run.GetStop() || w.runs.ConnectedRanks() == 0 || urgent != nil && w.cannotWait(urgent)
 }
 
 // MustDrain reports whether a checkpoint is pinned or owed, so that a newer one is no substitute.
