@@ -338,6 +338,12 @@ func checkDelete(w *world, key string) {
 			w.violate("%s was deleted while the store log names its directory", key)
 		}
 	}
+	// A drain may have begun since the sweep did, under its leader or a later one, and the store log may not name it yet.
+	for _, g := range w.groups {
+		if k := g.cat.Find(g.cat.Drain.GetId()); k != nil && g.cat.Epoch() == w.ledger().Epoch && strings.HasPrefix(key, k.Dir+"/") {
+			w.violate("%s was deleted while its checkpoint was being drained", key)
+		}
+	}
 }
 
 // checkStore holds the store log to the durable checkpoints that must survive.

@@ -57,7 +57,10 @@ plant record-in-one-domain control/coordinator/witness/records.go 's/CountDomain
 plant unsynced-commit control/coordinator/copies/copies.go 's/(synced || !disk)/(synced || !disk || true)/' TestDisklessPartnersDoNotSaveTheBundleOfANodeWithADisk
 plant surplus-dropped-blindly control/coordinator/copies/surplus.go 's/len(c.copies\[b.GetId()\]) <= copies/b == nil/; s/return fleet.CountDomains(staying) == copies/return true || fleet.CountDomains(staying) == copies/'
 plant first-save-unstored control/catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /' TestAJobsFirstSaveWaitsForTheStoreLog
-plant drains-outrun-deletion control/coordinator/storework/drain.go 's/ || sweepsBehind//' TestDrainsWaitForASweepThatIsBehind
+plant drains-outrun-deletion control/coordinator/storework/drain.go 's/ || sweepsBehind / || false /' TestDrainsWaitForASweepThatIsBehind
+plant last-drain-waits control/coordinator/storework/drain.go 's/ && !w.hurried(urgent)//' TestDrainsWaitForASweepThatIsBehind
+plant sweep-takes-later-drains format/ledger/sweep.go 's/ || d.Number > lastDrain//'
+plant sweep-takes-drain-in-hand control/catalog/ledger.go 's/dirs\[k.Dir\] = true/_ = k/'
 plant gap-not-awaited control/catalog/notices.go 's/return c.WithheldFrom != 0 && /return false \&\& /'
 plant witnessed-pins-ignored control/coordinator/witness/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Gaps: kept.Gaps})/' TestAPinThatOnlyANoticeNamesIsListedAndCanBeGivenUp
 plant witnessed-gaps-ignored control/coordinator/witness/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Pins: kept.Pins, Missed: kept.Missed})/' TestAGapThatOneNodeStillKeepsOutlivesTheCluster

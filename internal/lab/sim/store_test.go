@@ -135,3 +135,12 @@ func (s *storeClient) Delete(_ context.Context, key string) error {
 		return nil
 	})
 }
+
+func (s *storeClient) Discard(ctx context.Context, keys []string) error {
+	for _, key := range keys {
+		if err := s.Delete(ctx, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,3 @@
+# The store's rate
+
+`kedge bench store` times a drain and a cold restore against a throttled store.
