@@ -137,7 +137,7 @@ func (c *Coordinator) serve() {
 	c.fleet.Recall()
 	c.copies.TakeDamage()
 	c.tasks.Step()
-	c.tasks.GrantStore(c.beaten, c.restores.PositionRead, c.restores.UnderWay)
+	c.tasks.GrantStore(c.beaten, c.restores.UnderWay)
 	c.witness.LearnNotices()
 	c.attempts.AnnounceStored()
 	c.witness.StepRecords()

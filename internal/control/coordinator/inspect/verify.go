@@ -184,7 +184,7 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 			return true
 		}
 		finding.Node = k.node.Name()
-	} else if !in.tasks.SlotFree(k.position) || len(in.fleet.Live()) == 0 {
+	} else if !in.tasks.SlotFree() || len(in.fleet.Live()) == 0 {
 		return false
 	} else {
 		t.Kind, t.Node = pb.Task_CHECK_STORE, in.storeReader(v, k)

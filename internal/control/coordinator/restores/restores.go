@@ -408,18 +408,3 @@ func (rs *Restores) Choosing() bool {
 	}
 	return false
 }
-
-// PositionRead returns the position of the bundle that a node wants from the
-// store: that of its first rank if it is restoring, or else of its first task.
-func (rs *Restores) PositionRead(n *fleet.Node) int {
-	run := n.Run(rs.cat.Running().GetId())
-	for _, report := range run.GetRounds() {
-		if r := rs.rounds[report.Round]; r != nil && len(run.Ranks) > 0 && int(run.Ranks[0].First) < len(r.owners) {
-			return int(r.owners[run.Ranks[0].First])
-		}
-	}
-	if own := rs.tasks.Of(n); len(own) > 0 {
-		return own[0].Position
-	}
-	return 0
-}

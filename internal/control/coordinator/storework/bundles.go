@@ -25,13 +25,13 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 		}
 	}
 	for _, position := range w.drainOrder(k) {
-		if !k.Written[position] && w.tasks.SlotFree(position) && len(running[position]) == 0 {
+		if !k.Written[position] && w.tasks.SlotFree() && len(running[position]) == 0 {
 			w.drainBundle(k, position, nil)
 		}
 	}
 	// A hedge spends the store's bandwidth twice, so it gets only slots that nothing else can use.
 	for _, t := range slices.Clone(w.tasks.All()) {
-		if rivals := running[t.Position]; len(rivals) == 1 && rivals[0] == t && w.tasks.SlotFree(t.Position) && w.streams.Lagging(t, w.tasks.All(), w.term.Now(), 2*w.fleet.Pace().Heartbeat) {
+		if rivals := running[t.Position]; len(rivals) == 1 && rivals[0] == t && w.tasks.SlotFree() && w.streams.Lagging(t, w.tasks.All(), w.term.Now(), 2*w.fleet.Pace().Heartbeat) {
 			w.drainBundle(k, t.Position, rivals)
 		}
 	}

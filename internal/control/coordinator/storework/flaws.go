@@ -132,7 +132,7 @@ func (w *Work) rewrite(k *pb.Checkpoint) {
 	}
 	for _, bad := range k.Health.Bad {
 		position := int(bad)
-		if busy[position] || !w.tasks.SlotFree(position) || w.copies.IsRotten(k, position) {
+		if busy[position] || !w.tasks.SlotFree() || w.copies.IsRotten(k, position) {
 			continue
 		}
 		if n := w.drainer(k.Record.Bundles[position], nil); n != nil {

@@ -10,61 +10,58 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// SlotFree reports whether a task may use the store for the bundle at a position.
-func (ts *Tasks) SlotFree(position int) bool {
-	stripe := ts.slots.stripeOf(position)
-	return ts.readers == 0 && ts.slots.stripes[stripe].tasks < ts.slots.limit(stripe) && (ts.slots.fixed == 0 || ts.busy < ts.slots.fixed)
-}
+// A node that reads the store may have so many requests under way. The slots that nobody wants go to make that more.
+const usualReads, mostReads = 4, 16
+
+// SlotFree reports whether another task may use the store.
+func (ts *Tasks) SlotFree() bool { return ts.readers == 0 && ts.slots.busy < ts.slots.limit() }
 
 // useSlot counts a task in or out.
 func (ts *Tasks) useSlot(t *Task, change int) {
 	if t.usesSlot() {
-		ts.busy += change
-		ts.slots.stripes[ts.slots.stripeOf(t.Position)].tasks += change
+		ts.slots.busy += change
 	}
 }
 
-// GrantStore shares the slots among nodes that have to read the store. They go
+// GrantStore gives turns to the nodes that have to read the store. They go
 // before drains, which do not start while a reader waits.
-func (ts *Tasks) GrantStore(beaten bool, positionRead func(*fleet.Node) int, restoring func() bool) {
+func (ts *Tasks) GrantStore(beaten bool, restoring func() bool) {
 	// Progress is reported at heartbeats, so a sample must end with one.
 	window := time.Duration(math.MaxInt64)
 	if beaten {
 		window = 4*ts.fleet.Pace().Lag - ts.fleet.Pace().Heartbeat/2
 	}
 	ts.slots.step(ts.term.Now(), window)
-	stripes := ts.slots.stripes
-	for i := range stripes {
-		stripes[i].readers = 0
-	}
-	var waiting []*fleet.Node
-	granted := 0
+	turns, reads := ts.turns, ts.readsEach()
+	turns.step(ts.term.Now(), window)
+	var waiting, granted []*fleet.Node
 	for _, n := range ts.fleet.Live() {
-		switch wants := n.Up().Report.GetWantsStore(); {
-		case wants && loadOf(n).granted:
-			stripes[loadOf(n).stripe].readers++
-			granted++
+		switch wants, l := n.Up().Report.GetWantsStore(), loadOf(n); {
+		case wants && l.granted:
+			granted = append(granted, n)
 		case wants:
-			loadOf(n).stripe, waiting = ts.slots.stripeOf(positionRead(n)), append(waiting, n)
-		case loadOf(n).granted:
-			loadOf(n).granted = false
+			waiting = append(waiting, n)
+		case l.granted:
+			turns.finish(l.grantedAt, ts.term.Now(), l.read)
+			l.granted = false
 			n.Touch()
 		}
 	}
-	ts.readers = granted + len(waiting)
-	full := func(n *fleet.Node) bool {
-		return stripes[loadOf(n).stripe].readers >= ts.slots.limit(loadOf(n).stripe) || ts.slots.fixed > 0 && granted >= ts.slots.fixed
-	}
-	// Neighbours by name share a rack's uplink, so turns go by a random number.
-	waiting = slices.DeleteFunc(waiting, full)
-	slices.SortStableFunc(waiting, func(a, b *fleet.Node) int { return cmp.Compare(a.Hello().Incarnation, b.Hello().Incarnation) })
-	for _, n := range waiting {
-		if !full(n) {
-			loadOf(n).granted = true
+	ts.readers, turns.busy = len(granted)+len(waiting), len(granted)
+	if ts.readsEach() != reads {
+		for _, n := range granted {
 			n.Touch()
-			stripes[loadOf(n).stripe].readers++
-			granted++
 		}
+	}
+	if free := min(len(waiting), turns.limit()-turns.busy); free > 0 {
+		// Neighbours by name share a rack's uplink, so turns go by a random number.
+		slices.SortStableFunc(waiting, func(a, b *fleet.Node) int { return cmp.Compare(a.Hello().Incarnation, b.Hello().Incarnation) })
+		for _, n := range waiting[:free] {
+			l := loadOf(n)
+			l.granted, l.grantedAt, l.read = true, ts.term.Now(), 0
+			n.Touch()
+		}
+		turns.busy += free
 	}
 	if ts.readers > 0 && restoring() {
 		for _, t := range ts.tasks {
@@ -75,35 +72,40 @@ func (ts *Tasks) GrantStore(beaten bool, positionRead func(*fleet.Node) int, res
 	}
 }
 
-// CountStoreUse credits the bytes that a node has moved to the stripes on which it has slots.
+func (ts *Tasks) readsEach() int {
+	return min(mostReads, usualReads*max(1, ts.turns.limit()/max(1, ts.readers)))
+}
+
+// StoreReads returns how many requests n may have under way.
+func (ts *Tasks) StoreReads(n *fleet.Node) uint32 {
+	if !ts.IsGranted(n) {
+		return 0
+	}
+	return uint32(ts.readsEach())
+}
+
+// CountStoreUse takes in the bytes that a node has moved.
 func (ts *Tasks) CountStoreUse(n *fleet.Node, before, after *pb.Usage) {
-	ts.slots.stripes[loadOf(n).stripe].fresh += max(0, after.GetStoreRead()-before.GetStoreRead())
-	var drains []int
-	for _, t := range loadOf(n).tasks {
-		if t.Kind == pb.Task_DRAIN {
-			drains = append(drains, ts.slots.stripeOf(t.Position))
-		}
-	}
-	for _, stripe := range drains {
-		ts.slots.stripes[stripe].fresh += max(0, after.GetStoreWritten()-before.GetStoreWritten()) / int64(len(drains))
-	}
+	read := max(0, after.GetStoreRead()-before.GetStoreRead())
+	loadOf(n).read += read
+	ts.turns.fresh += read
+	ts.slots.fresh += max(0, after.GetStoreWritten()-before.GetStoreWritten())
 }
 
 // IsGranted reports whether n may read the store.
 func (ts *Tasks) IsGranted(n *fleet.Node) bool { return loadOf(n).granted }
 
 // SlotsInAll returns how many streams the store is given at once.
-func (ts *Tasks) SlotsInAll() int { return ts.slots.total() }
+func (ts *Tasks) SlotsInAll() int { return ts.slots.limit() }
 
 // A stream may be shed while it has done less than one part in shedBelow.
 const shedBelow = 5
 
-// ShedDrains takes back the slots that a stripe has lost, from streams that have barely begun.
-// Otherwise a look at too many would slow the stripe for as long as a bundle takes.
+// ShedDrains takes back the slots that are too many, from long streams that have barely begun.
+// Otherwise a look at too many would slow the store for as long as a bundle takes.
 func (ts *Tasks) ShedDrains() {
 	for _, t := range slices.Backward(ts.tasks) {
-		stripe := ts.slots.stripeOf(t.Position)
-		if t.Kind == pb.Task_DRAIN && ts.slots.stripes[stripe].tasks > ts.slots.limit(stripe) && t.done < t.Bundle().Bytes/shedBelow && !t.Checkpoint.InStore() {
+		if t.Kind == pb.Task_DRAIN && ts.slots.busy > ts.slots.limit() && t.Bundle().Bytes >= slotSample && t.done < t.Bundle().Bytes/shedBelow && !t.Checkpoint.InStore() {
 			ts.End(t, nil)
 		}
 	}
@@ -112,7 +114,7 @@ func (ts *Tasks) ShedDrains() {
 // ShareRateCap splits the job's cap evenly among the drain tasks.
 func (ts *Tasks) ShareRateCap() {
 	limit := ts.term.Settings().DrainBytesPerS
-	if share := max(1, limit/int64(max(ts.busy, 1))); limit > 0 && share != ts.rateCap {
+	if share := max(1, limit/int64(max(ts.slots.busy, 1))); limit > 0 && share != ts.rateCap {
 		ts.rateCap = share
 		for _, t := range ts.tasks {
 			t.Node.Touch()

@@ -72,8 +72,8 @@ type Tasks struct {
 	tasks    []*Task
 	lastTask uint64
 	slots    *slots
-	busy     int // slots in use
-	readers  int // nodes that want the store
+	turns    *slots // for readers
+	readers  int    // nodes that want the store
 	rateCap  int64
 	stalled  map[uint64]time.Duration // by bundle: how long its drains have stood still, in all, after they had begun to write
 }
@@ -81,7 +81,8 @@ type Tasks struct {
 // New returns the Tasks of a new leader.
 func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness) *Tasks {
 	ts := &Tasks{cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi}
-	ts.slots, ts.stalled = newSlots(ts.term.Config().Stripes, int(ts.term.Settings().StoreSlots)), map[uint64]time.Duration{}
+	fixed := int(ts.term.Settings().StoreSlots)
+	ts.slots, ts.turns, ts.stalled = newSlots(fixed), newSlots(fixed), map[uint64]time.Duration{}
 	return ts
 }
 
@@ -89,7 +90,7 @@ func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness)
 func (ts *Tasks) All() []*Task { return ts.tasks }
 
 // Busy counts the store's slots that tasks use.
-func (ts *Tasks) Busy() int { return ts.busy }
+func (ts *Tasks) Busy() int { return ts.slots.busy }
 
 // Start orders a task.
 func (ts *Tasks) Start(t *Task) {
@@ -108,6 +109,9 @@ func (ts *Tasks) End(t *Task, report *pb.TaskReport) {
 	t.ended = true
 	t.Node.Touch()
 	loadOf(t.Node).tasks = slices.DeleteFunc(loadOf(t.Node).tasks, func(other *Task) bool { return other == t })
+	if t.Kind == pb.Task_DRAIN && report.GetError() == "" {
+		ts.slots.finish(t.started, ts.term.Now(), report.GetStoredBytes())
+	}
 	ts.useSlot(t, -1)
 	if report.GetError() != "" && !report.Corrupt {
 		t.Node.NoteFailure(ts.term.Now())
@@ -190,9 +194,10 @@ func (ts *Tasks) Order(t *Task) *pb.Task {
 
 // load is one node's share.
 type load struct {
-	tasks   []*Task
-	granted bool // it may read the store
-	stripe  int  // on which it reads
+	tasks     []*Task
+	granted   bool // it may read the store
+	grantedAt time.Time
+	read      int64 // since then
 }
 
 func loadOf(n *fleet.Node) *load { return fleet.Notes[load](n) }

@@ -14,8 +14,6 @@ type Config struct {
 	Hello *pb.Hello // the leader's own
 	Term  uint64
 	Nonce uint64 // random; keeps task IDs and confirmations apart from other leaders'
-	// Stripes is the number of servers that the store deals bundles out to; 0 if it is not known.
-	Stripes int
 	// Keepers is how many nodes keep each commit record; 0 means roles.MaxKeepers.
 	Keepers int
 	// TaskStall is how long a task may stand still; 0 means timing.TaskStall.
