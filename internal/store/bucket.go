@@ -30,7 +30,8 @@ type bucket struct {
 	seen atomic.Bool // the bucket
 	used atomic.Bool // a landmark
 
-	tested atomic.Bool // the server has refused a conditional write
+	tested    atomic.Bool          // the server has refused a conditional write
+	checksCRC atomic.Pointer[bool] // nil until that has been tried
 }
 
 func openBucket(name Name) (Store, error) {

@@ -103,7 +103,7 @@ func (b *bucket) explain(ctx context.Context, key string, err error, used *crede
 		answer.StatusCode = http.StatusForbidden
 	case "RequestTimeTooSkewed":
 		return false, fail(errcode.Denied, "refuses this machine's time", "set its clock")
-	case "BadDigest", "IncompleteBody", "RequestTimeout":
+	case "BadDigest", badChecksum, "IncompleteBody", "RequestTimeout":
 		answer.StatusCode = http.StatusRequestTimeout
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)

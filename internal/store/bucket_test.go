@@ -29,6 +29,7 @@ func TestMinIO(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"conforms": m.conforms, "lost answer to a create": m.lostCreate, "lost answers in an upload": m.lostInUpload, "ignored conditions": m.ignoredConditions,
 		"unfinished uploads": m.unfinishedUploads, "missing bucket": m.missingBucket, "new keys": m.newKeys, "changed bytes": m.changedBytes, "bad reads": m.badReads,
+		"sums": m.sums,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -100,7 +101,7 @@ func (m minioServer) unfinishedUploads(t *testing.T) {
 		if dead.Load() && r.Method == http.MethodDelete {
 			panic(http.ErrAbortHandler)
 		}
-		if server.ServeHTTP(w, r); r.URL.Query().Get("partNumber") == "1" {
+		if server.ServeHTTP(w, r); r.URL.Query().Get("partNumber") == "1" && r.ContentLength > 1 {
 			partArrived <- struct{}{}
 		}
 	})
@@ -157,7 +158,7 @@ func (m minioServer) newKeys(t *testing.T) {
 func (m minioServer) changedBytes(t *testing.T) {
 	var changed atomic.Bool
 	s := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
-		if r.Method == http.MethodPut && r.ContentLength > 0 && !changed.Swap(true) {
+		if r.Method == http.MethodPut && r.ContentLength > 1 && !changed.Swap(true) {
 			body, _ := io.ReadAll(r.Body)
 			body[0]++
 			r.Body = io.NopCloser(bytes.NewReader(body))
@@ -168,6 +169,27 @@ func (m minioServer) changedBytes(t *testing.T) {
 		require.NoError(t, s.Put(t.Context(), "f", bytes.NewReader(noise(size))))
 		require.True(t, changed.Swap(false))
 		requireFile(t, s, "f", noise(size))
+	}
+}
+
+// A part goes without MD5 only to a server that has refused a wrong CRC32C.
+func (m minioServer) sums(t *testing.T) {
+	for status, want := range map[int]string{0: "X-Amz-Checksum-Crc32c", http.StatusOK: "Content-Md5", http.StatusNotImplemented: "Content-Md5"} {
+		var summed atomic.Int32
+		s := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+			if status != 0 && r.Header.Get("X-Amz-Checksum-Crc32c") != "" {
+				w.WriteHeader(status)
+				return
+			}
+			if r.URL.Query().Has("partNumber") && r.ContentLength > 1 && r.Header.Get(want) != "" {
+				summed.Add(1)
+			}
+			server.ServeHTTP(w, r)
+		})
+		require.NoError(t, s.Put(t.Context(), "f", bytes.NewReader(noise(threeParts))))
+		require.GreaterOrEqual(t, summed.Load(), int32(3), want)
+		require.Zero(t, m.uploads(t, "f"))
+		requireFile(t, s, "f", noise(threeParts))
 	}
 }
 

@@ -24,6 +24,7 @@ type upload struct {
 	begin   sync.Once
 	noted   bool
 	id      string
+	byCRC   bool
 	unbegun error
 
 	mu    sync.Mutex
@@ -50,8 +51,16 @@ func (u *upload) start(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	return u.openChecked(ctx)
+}
+
+func (u *upload) open(ctx context.Context, byCRC bool) error {
+	options := writtenBy(u.writer)
+	if u.byCRC = byCRC; byCRC {
+		options.UserMetadata[crcAlgorithmHeader] = "CRC32C"
+	}
 	return u.call(ctx, u.key, usualTries, func() (err error) {
-		u.id, err = u.client.NewMultipartUpload(ctx, u.name.bucket, u.object(u.key), writtenBy(u.writer))
+		u.id, err = u.client.NewMultipartUpload(ctx, u.name.bucket, u.object(u.key), options)
 		// An upload whose ID was lost on the way can be found only through the note.
 		u.noted = u.noted && err == nil
 		return err
@@ -59,11 +68,11 @@ func (u *upload) start(ctx context.Context) error {
 }
 
 func (u *upload) send(ctx context.Context, p *part) error {
-	sum, err := digest(p.bytes())
-	if err != nil {
-		return err
-	}
 	if p.only {
+		sum, err := digest(p.bytes())
+		if err != nil {
+			return err
+		}
 		return u.call(ctx, u.key, usualTries, func() error {
 			_, err := u.client.PutObject(ctx, u.name.bucket, u.object(u.key), p.body(), p.length, sum, "", writtenBy(u.writer))
 			return err
@@ -72,13 +81,16 @@ func (u *upload) send(ctx context.Context, p *part) error {
 	if u.begin.Do(func() { u.unbegun = u.start(ctx) }); u.unbegun != nil {
 		return u.unbegun
 	}
+	options, err := u.partOptions(p.bytes())
+	if err != nil {
+		return err
+	}
 	return u.call(ctx, u.key, uploadTries, func() error {
-		options := minio.PutObjectPartOptions{Md5Base64: sum, DisableContentSha256: true}
 		sent, err := u.client.PutObjectPart(ctx, u.name.bucket, u.object(u.key), u.id, p.number, p.body(), p.length, options)
 		if err == nil {
 			u.mu.Lock()
 			defer u.mu.Unlock()
-			u.parts = append(u.parts, minio.CompletePart{PartNumber: p.number, ETag: sent.ETag})
+			u.parts = append(u.parts, minio.CompletePart{PartNumber: p.number, ETag: sent.ETag, ChecksumCRC32C: options.CustomHeader.Get(crcHeader)})
 		}
 		return err
 	})

@@ -3,9 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
-	"crypto/md5"
 	"crypto/rand"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -45,13 +43,6 @@ func (b *bucket) wrote(ctx context.Context, writer, key string, empty bool) (boo
 		err = fmt.Errorf("store %s: the write of %s was undone, or never took effect", b.name.short(), key)
 	}
 	return found == writer, err
-}
-
-// digest has the server refuse bytes that were changed on their way. Every server knows MD5.
-func digest(body io.Reader) (string, error) {
-	sum := md5.New()
-	_, err := io.Copy(sum, body)
-	return base64.StdEncoding.EncodeToString(sum.Sum(nil)), err
 }
 
 // Create is always one request. Some servers check a condition on that, and not on an upload in parts.

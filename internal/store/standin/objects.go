@@ -2,8 +2,10 @@ package standin
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"net/http"
@@ -75,7 +77,8 @@ func (s *Server) receive(x exchange, draft string, offset int64) (claimed int64,
 		return 0, err
 	}
 	defer file.Close()
-	body := &transfer{ctx: x.Context(), throttle: &s.throttle, from: x.Body, count: bundleCounter(x.key, &s.throttle.counters.BytesWritten), writing: true}
+	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	body := &transfer{ctx: x.Context(), throttle: &s.throttle, from: io.TeeReader(x.Body, sum), count: bundleCounter(x.key, &s.throttle.counters.BytesWritten), writing: true}
 	defer body.end()
 	room := &claim{capacity: s.files.room, from: body}
 	block := blocks.Get().(*[blockBytes]byte)
@@ -92,6 +95,9 @@ func (s *Server) receive(x exchange, draft string, offset int64) (claimed int64,
 		}
 		_, err = file.WriteAt(data, offset)
 		offset, left = offset+int64(len(data)), left-int64(len(data))
+	}
+	if given := x.Header.Get("X-Amz-Checksum-Crc32c"); err == nil && given != "" && given != base64.StdEncoding.EncodeToString(sum.Sum(nil)) {
+		err = refusal{http.StatusBadRequest, "BadDigest", "the body does not match its CRC32C"}
 	}
 	return room.taken, err
 }

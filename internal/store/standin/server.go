@@ -43,7 +43,7 @@ type Config struct {
 	Index   int      // this one's place among them
 }
 
-// Server answers the S3 requests that Kedge makes. It checks their signatures, but spends no time on hashes of their bodies.
+// Server answers the S3 requests that Kedge makes. It checks their signatures and a CRC32C, but spends no time on MD5.
 type Server struct {
 	keys     Keys
 	files    *files
