@@ -49,7 +49,7 @@ func (set *Set) receiveInMemory(ctx context.Context, offer transfer.Offer) (*Int
 		if !offer.Hedge {
 			set.noteRefusal(&set.refusals, err)
 		}
-		return nil, ExplainFull(err, "memory", offer.Packed, set.Pool.Usage)
+		return nil, set.memoryFull(err, offer.Packed)
 	}
 	in := set.intakeTo(kept, offer.Bundle, errDiskless)
 	in.promised = offer.Packed > 0
@@ -96,7 +96,7 @@ func (set *Set) beside(offer transfer.Offer, own *Own) (bytes int64) {
 	return bytes
 }
 
-// lodger is a copy that lies in the buffers of one of the node's bundles: that bundle itself, or a partner's.
+// lodger is a user of the buffers of one of the node's bundles: that bundle itself, its pushes, or a partner's copy.
 type lodger struct {
 	id     uint64
 	lender *Own
@@ -107,6 +107,21 @@ func (set *Set) lodge(id uint64, lender *Own) *lodger {
 	l := &lodger{id: id, lender: lender}
 	set.lodgers[l] = true
 	return l
+}
+
+// Sending notes that pushes pin the bundle's buffers, until end. With no disk, they stop as soon as it is saved.
+func (o *Own) Sending() (end func()) {
+	set := o.set
+	if set.Disk != nil {
+		return func() {}
+	}
+	l := set.lodge(o.id, o)
+	return func() { set.dislodge(l) }
+}
+
+func (set *Set) dislodge(l *lodger) {
+	delete(set.lodgers, l)
+	set.Wake.Fire()
 }
 
 // Emptying reports whether the buffers of a saved checkpoint will be free as soon as its copies have moved, which takes
@@ -134,9 +149,8 @@ func (set *Set) wantBuffers() {
 // moveToMemory is Own.run's part on a node with no disk.
 func (o *Own) moveToMemory() {
 	set := o.set
-	l := set.lodge(o.id, o)
-	defer set.Wake.Fire()
-	defer delete(set.lodgers, l)
+	l := o.lodger
+	defer set.dislodge(l)
 	_ = set.Await(o.ctx, o.leaving)
 	o.loan.End()
 	for o.moved == nil {
@@ -157,8 +171,7 @@ func (o *Own) moveToMemory() {
 func (set *Set) repay(in *Intake, kept *tier.Kept, l *lodger) {
 	set.Lock()
 	defer set.Unlock()
-	defer set.Wake.Fire()
-	defer delete(set.lodgers, l)
+	defer set.dislodge(l)
 	lender := l.lender
 	gone := func() bool { return !kept.Borrows() }
 	_ = set.Await(set.Life, func() bool {
@@ -218,6 +231,7 @@ func (set *Set) awaitMemory(l *lodger, gone func() bool, promise func() error) (
 
 // lend offers what compression has freed in the bundle's buffers. The first bundle also shows how large the copies will be.
 func (o *Own) lend() {
+	o.lodger = o.set.lodge(o.id, o)
 	for rank, buffer := range o.buffers {
 		o.loan.Add(buffer, o.chunks[rank])
 	}

@@ -108,7 +108,7 @@ func (in *Intake) reserve(rank uint32, shardBytes, stored int64) error {
 	case in.file != nil:
 		return in.set.diskFull(stored)
 	}
-	return ExplainFull(err, "memory", stored, in.set.Pool.Usage)
+	return in.set.memoryFull(err, stored)
 }
 
 // take has store put a chunk in the backing.
@@ -131,7 +131,7 @@ func (in *Intake) take(c transfer.Chunk, store func() error) error {
 	in.mu.Unlock()
 
 	if err = store(); in.file == nil {
-		err = ExplainFull(err, "memory", c.ShardBytes, in.set.Pool.Usage)
+		err = in.set.memoryFull(err, c.ShardBytes)
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -30,6 +30,7 @@ type Own struct {
 	chunks   map[uint32][]bundle.Sealed // where they lie; fixed from the seal on
 	index    *bundle.Index
 	packed   int64
+	lodger   *lodger
 	loan     tier.Loan
 	hurried  bool  // the ranks have called again
 	diskErr  error // why the disk is not to be counted on for it

@@ -35,6 +35,14 @@ func ExplainFull(err error, name string, need int64, usage func() (used, limit i
 	return &NoRoom{name, need, used, limit}
 }
 
+// memoryFull explains why memory has no room for a copy, if that is what err says.
+func (set *Set) memoryFull(err error, need int64) error {
+	if _, system := errors.AsType[*tier.Shortage](err); system {
+		return fmt.Errorf("no room in memory for %s more, as %w", units.Size(need), err)
+	}
+	return ExplainFull(err, "memory", need, set.Pool.Usage)
+}
+
 // diskFull explains why the disk has no room for a shard.
 func (set *Set) diskFull(need int64) error {
 	err := ExplainFull(tier.ErrFull, "disk", need, set.Disk.Usage)

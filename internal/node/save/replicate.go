@@ -34,10 +34,10 @@ type push struct {
 func (d *Draft) replicate() {
 	rp := &replication{Draft: d, pushes: map[*steer.Push]*push{}, steering: steer.New(d.saver.Habits, d.view())}
 	d.saver.line = append(d.saver.line, rp)
-	go rp.run()
+	go rp.run(d.own.Sending())
 }
 
-func (rp *replication) run() {
+func (rp *replication) run(end func()) {
 	saver := rp.saver
 	saver.Lock()
 	for {
@@ -62,6 +62,7 @@ func (rp *replication) run() {
 	for _, c := range rp.captures {
 		c.sending.Release()
 	}
+	end()
 }
 
 func (d *Draft) view() steer.View {

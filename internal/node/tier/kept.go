@@ -208,8 +208,8 @@ func (k *Kept) extend(bytes int64) ([]byte, error) {
 			return nil, err
 		}
 		k.segments, k.end = append(k.segments, s), 0
-		// The pages beyond its own promise may be those that other copies were promised.
-		if others := p.ledger.of(forPromise) - k.promise.bytes; others > p.ledger.of(forIdle) {
+		// It keeps no pages beyond its promise, which others may need. With no promise, it keeps those that nobody has been promised.
+		if k.promise.bytes > 0 || p.ledger.of(forPromise) > p.ledger.of(forIdle) {
 			s.cut(max(bytes, k.promise.bytes))
 		}
 		k.promise.resize(max(0, k.promise.bytes-s.pages.bytes))
