@@ -195,11 +195,11 @@ func (set *Set) repay(in *Intake, kept *tier.Kept, l *lodger) {
 	}
 }
 
-// move lets the board's lock go while a copy moves. That fails only if the system refuses a mapping.
+// move lets the board's lock go while a copy moves. Unless ctx ends, that fails only if the system refuses a mapping.
 func (set *Set) move(ctx context.Context, l *lodger, work func() error) {
 	set.Unlock()
 	defer set.Lock()
-	if work() != nil {
+	if work() != nil && ctx.Err() == nil {
 		set.Lock()
 		l.stuck = true
 		set.Unlock()
