@@ -27,7 +27,7 @@ func write(t testing.TB, compress bool, shards ...[]byte) []byte {
 			s.Hashes[ref.Chunk] = Sum(chunk)
 			p := Raw(chunk)
 			if compress {
-				packed, err := Seal(chunk).Pack(nil, nil)
+				packed, err := Pack(chunk, nil, nil)
 				require.NoError(t, err)
 				p = packed.Packed()
 			}

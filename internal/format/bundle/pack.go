@@ -1,10 +1,9 @@
 package bundle
 
 import (
-	"errors"
-	"fmt"
-	"slices"
+	"github.com/zeebo/xxh3"
 
+	"halyard.example/kedge/internal/base/uncached"
 	"halyard.example/kedge/internal/format/codec"
 )
 
@@ -40,41 +39,61 @@ func (h Hash) xor(other Hash) Hash {
 
 func (p Packed) sealedAs(chunk Hash) bool { return p.sealed != nil && *p.sealed == chunk }
 
-// encode is a variable so that a test can put a fault in it.
-var encode = codec.Encode
-
-// Pack compresses a raw chunk into room. It then decodes the result into trial and compares, as a restore
-// would. The chunk stays raw, where it lies, if nothing is gained. So it does with an error, which means a fault in the
+// Pack hashes a chunk of a snapshot and compresses it into room, in one pass. It decodes the result as a restore
+// would, and compares. If see is not nil, it is shown each piece of the chunk once, while that is in the cache.
+// Pieces start at multiples of 64 bytes.
+//
+// The chunk stays raw, where it lies, if nothing is gained. So it does with an error, which means a fault in the
 // codec or in this node's memory, and should be logged.
-func (s Sealed) Pack(room, trial []byte) (Sealed, error) {
-	data, id := encode(room[:0], s.data)
+func Pack(chunk, room []byte, see func(offset int, piece []byte)) (Sealed, error) {
+	var raw, stored xxh3.Hasher
+	seen := 0
+	data, id, err := codec.Pack(room, chunk, codec.Witness{
+		Original: func(offset int, piece []byte) {
+			add(&raw, offset, piece)
+			end := offset + len(piece)
+			if end < len(chunk) {
+				end &^= 63
+			}
+			if see != nil && end > seen {
+				see(seen, chunk[seen:end])
+				seen = end
+			}
+		},
+		Encoded: func(offset int, piece []byte) { add(&stored, offset, piece) },
+	})
+	hash := Hash(raw.Sum128().Bytes())
 	if id == codec.Raw {
-		return s, nil
+		return Sealed{Raw(chunk).Form, chunk, hash}, err
 	}
-	trial = slices.Grow(trial[:0], len(s.data))[:len(s.data)]
-	if err := codec.Decode(trial, data, id); err != nil {
-		return s, fmt.Errorf("a compressed chunk does not decode: %w", err)
+	return Sealed{Form{uint32(len(data)), id, hash.xor(stored.Sum128().Bytes())}, data, hash}, nil
+}
+
+func add(sum *xxh3.Hasher, offset int, piece []byte) {
+	if offset == 0 {
+		sum.Reset()
 	}
-	// The hash shows that what was compared has not changed since it was hashed.
-	if Sum(trial) != s.hash {
-		return s, errors.New("a compressed chunk does not match its hash")
-	}
-	return prove(data, id, s.hash), nil
+	_, _ = sum.Write(piece)
 }
 
 // Unpack puts a chunk's verified bytes in dst, which has its size, and returns them. A raw chunk may lie there already.
 // Its only error is ErrCorrupt.
 func (x *Index) Unpack(ref Ref, p Packed, dst []byte) (Sealed, error) {
-	raw := p.Codec == codec.Raw
-	if !raw || len(p.Data) != len(dst) || &p.Data[0] != &dst[0] {
-		if err := codec.Decode(dst, p.Data, p.Codec); err != nil {
-			return Sealed{}, corrupt("%s does not decode: %v", x.describe(ref), err)
+	chunk := Sealed{Raw(dst).Form, dst, x.Hash(ref)}
+	if p.Codec == codec.Raw && len(p.Data) == len(dst) {
+		if &p.Data[0] == &dst[0] {
+			return x.Seal(ref, Packed{chunk.form, dst, p.sealed}, nil)
+		} else if p.sealedAs(chunk.hash) {
+			uncached.Copy(dst, p.Data)
+			return chunk, nil
 		}
 	}
-	if !raw || !p.sealedAs(x.Hash(ref)) {
-		if err := x.Verify(ref, dst); err != nil {
-			return Sealed{}, err
-		}
+	var sum xxh3.Hasher
+	if err := codec.DecodeTiles(dst, p.Data, p.Codec, func(tile []byte) { _, _ = sum.Write(tile) }); err != nil {
+		return Sealed{}, corrupt("%s does not decode: %v", x.describe(ref), err)
 	}
-	return Sealed{Raw(dst).Form, dst, x.Hash(ref)}, nil
+	if sum.Sum128().Bytes() != chunk.hash {
+		return Sealed{}, x.mismatch(ref)
+	}
+	return chunk, nil
 }

@@ -87,6 +87,11 @@ func (c *chooser) start(words []byte, l layout) float64 {
 	return min(plain, costs[0])
 }
 
+// reachBytes is how far back the chunk's guesses may look.
+func (c *chooser) reachBytes() int {
+	return maxReach * max(c.strides[0], c.strides[1]) * c.trial.width
+}
+
 // choose sets the model of a block, which holds that of the one before.
 func (c *chooser) choose(b *block, words []byte) {
 	// A stride comes into reach only some way into the chunk.

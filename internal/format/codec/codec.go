@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -25,11 +26,17 @@ const (
 
 var errDamaged = errors.New("damaged chunk")
 
+const lineBytes = 64 // of the cache
+
 // workspace is the memory of one call.
 type workspace struct {
+	// Those that start with a block come first, each on a cache line.
 	block   block
-	spill   [blockRoom]byte // for a block near the end of the caller's bytes
+	_       [lineBytes - unsafe.Sizeof(block{})%lineBytes]byte
+	lanes   decoder
+	_       [lineBytes - unsafe.Sizeof(decoder{})%lineBytes]byte
 	chooser chooser
+	spill   [blockRoom]byte // for a block near the end of the caller's bytes
 	survey  survey
 
 	// These take their memory when a chunk first needs them.
@@ -89,7 +96,7 @@ func Encode(dst, src []byte) ([]byte, ID) {
 	w := takeWorkspace()
 	defer w.release()
 	grown := slices.Grow(dst, len(src))
-	size, id := w.encode(grown[len(dst):][:len(src)], src)
+	size, id := w.encode(grown[len(dst):][:len(src)], src, func([]byte) {}, func(int, []byte) {})
 	if id == Raw {
 		return dst, Raw
 	}
@@ -105,13 +112,24 @@ const (
 	worthCoding = 0.85
 )
 
-func (w *workspace) encode(out, src []byte) (size int, id ID) {
+// encode goes through src once. On the way it shows what Lanes has written, or if that has no chance, each tile of src.
+func (w *workspace) encode(out, src []byte, grown func(lanes []byte), passed func(offset int, tile []byte)) (size int, id ID) {
 	size, zstdPays := len(src), true
 	if len(src) >= smallChunk {
 		p := detect(src)
+		w.survey.drawn = 0
 		if words, _ := p.split(src); p.differing*p.live < noise && w.chooser.start(words, p.layout)*p.live < worthCoding {
-			if n, ok := w.encodeLanes(out, src, p.layout, w.chooser.choose); ok {
+			n, ok := w.encodeLanes(out, src, p.layout, w.chooser.choose, func(lanes []byte) {
+				w.survey.draw(src, (w.block.from+blockWords)*p.width)
+				grown(lanes)
+			})
+			if ok {
 				size, id = n, Lanes
+			}
+		} else {
+			for at := 0; at < len(src); at += tileBytes {
+				passed(at, src[at:min(at+tileBytes, len(src))])
+				w.survey.draw(src, at+tileBytes)
 			}
 		}
 		zstdPays = w.survey.zstdPays(src, out[:size], p)
@@ -126,16 +144,27 @@ func (w *workspace) encode(out, src []byte) (size int, id ID) {
 
 // Decode fills dst, which has the size of the original, from its encoding src.
 // Damage may also yield wrong bytes and no error: the chunk's hash decides.
-func Decode(dst, src []byte, id ID) error {
-	if id == Raw {
-		if len(src) != len(dst) {
-			return errDamaged
-		}
-		copy(dst, src)
-		return nil
-	}
+func Decode(dst, src []byte, id ID) error { return DecodeTiles(dst, src, id, func([]byte) {}) }
+
+// DecodeTiles is Decode, and shows each piece in turn while that is in the cache. Little of dst will be there.
+func DecodeTiles(dst, src []byte, id ID, see func(tile []byte)) error {
 	w := takeWorkspace()
 	defer w.release()
+	switch id {
+	case Raw:
+		return w.lanes.copyRaw(dst, src, see)
+	case Lanes:
+		return w.lanes.decode(dst, src, see)
+	}
+	err := w.decodeWhole(dst, src, id)
+	if err == nil {
+		see(dst)
+	}
+	return err
+}
+
+// decodeWhole is for the formats that have no tiles.
+func (w *workspace) decodeWhole(dst, src []byte, id ID) error {
 	switch id {
 	case Zstd:
 		out, err := w.unzstd(dst, src)
@@ -146,8 +175,6 @@ func Decode(dst, src []byte, id ID) error {
 		return err
 	case Field:
 		return w.decodeField(dst, src)
-	case Lanes:
-		return w.decodeLanes(dst, src)
 	}
 	return fmt.Errorf("unknown codec %d: the chunk is damaged, or needs a newer kedge", id)
 }

@@ -4,14 +4,14 @@ import "golang.org/x/sys/cpu"
 
 // tables are what the assembly looks up for one width of word.
 type tables struct {
-	// By a bit for each lane: the 32-bit parts that put the lanes whose bits are set first.
+	// By a bit for each lane: the 32-bit parts that put the lanes whose bits are clear first, and their bytes.
 	compress [256][8]uint32
+	kept     [256]uint64
 	// By a bit for each lane: the parts that spread the first lanes over those whose bits are set. These parts have their top bit set.
 	expand  [256][8]uint32
 	lengths [64]length
-	// By byte order: the bytes that make it this processor's.
-	orders [2][rowBytes]byte
-	last   [8]uint32 // the parts of the last lane, in every lane
+	swap    [rowBytes]byte // the bytes of each word, reversed
+	last    [8]uint32      // the parts of the last lane, in every lane
 }
 
 // length holds the constants for a number of bits.
@@ -24,11 +24,13 @@ var narrowTables, wideTables tables
 
 func (t *tables) fill(width int) {
 	parts := width / 4
-	for set := range 1 << (8 / parts) {
+	all := 1<<(8/parts) - 1
+	for set := range all + 1 {
 		n := uint32(0)
 		for part := range 8 {
 			if set>>(part/parts)&1 == 1 {
-				t.compress[set][n], t.expand[set][part], n = uint32(part), 1<<31|n, n+1
+				t.compress[all^set][n], t.expand[set][part], n = uint32(part), 1<<31|n, n+1
+				t.kept[all^set] += 4
 			}
 			t.last[part] = uint32(8 - parts + part%parts)
 		}
@@ -38,7 +40,7 @@ func (t *tables) fill(width int) {
 		t.lengths[n] = length{n, uint64(8*width) - n, (1<<n - 1) * each, 1 << n >> 1 * each}
 	}
 	for i := range rowBytes {
-		t.orders[0][i], t.orders[1][i] = byte(i%16), byte(i%16^(width-1))
+		t.swap[i] = byte(i%16 ^ (width - 1))
 	}
 }
 
@@ -48,14 +50,14 @@ var compressBytes, expandBytes [256][8]byte
 func fillByteTables() {
 	for set := range 256 {
 		for i := range 8 {
-			compressBytes[set][i] = byte(narrowTables.compress[set][i])
+			compressBytes[set][i] = byte(narrowTables.compress[255^set][i])
 			expandBytes[set][i] = byte(narrowTables.expand[set][i]) | ^byte(set>>i)<<7
 		}
 	}
 }
 
 func init() {
-	if cpu.X86.HasAVX2 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT && cpu.X86.HasPCLMULQDQ {
+	if cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT && cpu.X86.HasPCLMULQDQ {
 		narrowTables.fill(4)
 		wideTables.fill(8)
 		fillByteTables()

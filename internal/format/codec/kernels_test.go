@@ -105,7 +105,7 @@ func forced(t *testing.T, seed uint64, n int) (data, encoded []byte) {
 		size, ok := new(workspace).encodeLanes(out, fenced(t, data), l, func(b *block, _ []byte) {
 			b.model = model{stride: minStride + random.IntN(40), order: random.IntN(maxOrder + 1)}
 			b.reach = min(random.IntN(maxReach+1), b.from/b.stride)
-		})
+		}, func([]byte) {})
 		require.True(t, ok)
 		return out[:size]
 	})

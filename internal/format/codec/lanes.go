@@ -68,7 +68,8 @@ func (b *block) measure(out []byte) (sum int) {
 }
 
 // encodeLanes writes src to out, and returns the size. It fails if that is not less than out's.
-func (w *workspace) encodeLanes(out, src []byte, l layout, choose func(b *block, words []byte)) (int, bool) {
+// After each block, grown sees all that has been written.
+func (w *workspace) encodeLanes(out, src []byte, l layout, choose func(b *block, words []byte), grown func(out []byte)) (int, bool) {
 	words, tail := l.split(src)
 	head := binary.LittleEndian.AppendUint64(l.append(w.spill[:0]), l.fill)
 	size := copy(out, append(append(head, src[:l.skip]...), tail...))
@@ -81,6 +82,7 @@ func (w *workspace) encodeLanes(out, src []byte, l layout, choose func(b *block,
 		} else {
 			size += copy(out[size:], b.encode(w.spill[:0], words, choose))
 		}
+		grown(out[:size])
 	}
 	if size < len(out) && size == first+blocks*emptyBytes {
 		size = first
@@ -124,54 +126,17 @@ func (b *block) encode(out, words []byte, choose func(b *block, words []byte)) [
 	return out[:len(out)+b.packedBytes(sum)]
 }
 
-func (w *workspace) decodeLanes(dst, src []byte) error {
-	l, ok := parseLayout(src, len(dst))
-	if !ok {
-		return errDamaged
-	}
-	words, tail := l.split(dst)
-	if len(src) < headBytes+l.skip+len(tail) {
-		return errDamaged
-	}
-	l.fill, src = binary.LittleEndian.Uint64(src[layoutBytes:]), src[headBytes:]
-	src = src[copy(dst[:l.skip], src):]
-	src = src[copy(tail, src):]
-	b, allEmpty := &w.block, len(src) == 0
-	b.layout = l
-	for from, n := 0, len(words)/l.width; from < n; from += blockWords {
-		b.from, b.units = from, min(blockWords, n-from)/unitWords
-		if allEmpty {
-			src = emptyBlock[:]
-		}
-		in := src
-		if len(in) < blockRoom {
-			in = w.spill[:]
-			copy(in, src)
-		}
-		size, ok := b.decode(words, in[:blockRoom])
-		if !ok || size > len(src) {
-			return errDamaged
-		}
-		src = src[size:]
-	}
-	if len(src) > 0 {
-		return errDamaged
-	}
-	return nil
-}
-
-// decode returns how much of in, which has blockRoom, it used.
-func (b *block) decode(words, in []byte) (size int, ok bool) {
+// read takes all that scatter needs from in, which has blockRoom, and returns how much it used.
+func (b *block) read(in []byte) (size int, ok bool) {
 	size = best.readBitmap(b.live[:b.units], in)
 	size += best.readBitmap(b.signs[:b.units], in[size:])
 	k := b.kernels()
 	if b.model, b.count = (model{}), countSet(b.live[:b.units]); b.count == 0 {
-		k.scatter(b, words)
 		return size, true
 	}
 	b.model = model{reach: int(in[size] >> 4), order: int(in[size] & 15), stride: int(binary.LittleEndian.Uint16(in[size+2:]))}
 	b.shift, b.base = uint64(in[size+1]), binary.LittleEndian.Uint64(in[size+modelBytes:])
-	if b.order > maxOrder || b.reach > maxReach || b.reach*b.stride > b.from || b.reach > 0 && b.stride < minStride || b.shift > uint64(8*b.width) {
+	if b.order > maxOrder || b.reach > maxReach || b.reach > 0 && b.stride < minStride || b.shift > uint64(8*b.width) {
 		return 0, false
 	}
 	if size += modelBytes + b.width; b.exact() {
@@ -182,6 +147,5 @@ func (b *block) decode(words, in []byte) (size int, ok bool) {
 			k.accumulate(b)
 		}
 	}
-	k.scatter(b, words)
 	return size, true
 }

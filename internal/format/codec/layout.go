@@ -34,9 +34,11 @@ func (l layout) kernels() *kernels {
 
 // split returns the chunk's whole units of words, and the bytes after them.
 func (l layout) split(chunk []byte) (words, tail []byte) {
-	end := len(chunk) - (len(chunk)-l.skip)%(unitWords*l.width)
+	end := len(chunk) - l.tailBytes(len(chunk))
 	return chunk[l.skip:end], chunk[end:]
 }
+
+func (l layout) tailBytes(size int) int { return (size - l.skip) % (unitWords * l.width) }
 
 // magnitude returns twice that of a word.
 func (l layout) magnitude(words []byte, i int) uint64 {

@@ -8,6 +8,7 @@ import (
 // survey judges whether zstd is worth its time, which is many times that of all else.
 type survey struct {
 	pairs [2048][2]uint64
+	drawn int
 	seen  [1 << 13]uint32
 }
 
@@ -57,19 +58,25 @@ func (s *survey) again(a, b uint64) bool {
 	return before == mark
 }
 
-// anyCopy reports whether a small sample holds some pair of words twice.
-func (s *survey) anyCopy(src []byte) bool {
+// draw goes on with a small sample of src's pairs of words, as far as that many bytes, which should be in the cache.
+func (s *survey) draw(src []byte, bytes int) {
 	words := wordsOf[uint64](src)
 	// Among so many, 8 match if each pair stands twice.
-	pairs := s.pairs[:min(len(s.pairs), 4*int(math.Sqrt(float64(len(words)))))]
-	step := (len(words) - 1) / len(pairs)
-	// In a loop of their own, many loads wait for memory at once.
-	for i := range pairs {
+	count := min(len(s.pairs), 4*int(math.Sqrt(float64(len(words)))))
+	step := (len(words) - 1) / count
+	i := s.drawn
+	for end := min(count, bytes/8/step); i < end; i++ {
 		// Evenly spread spots would be at few distances from each other.
-		pairs[i] = [2]uint64(words[i*step+spread(i*i*i, step):])
+		s.pairs[i] = [2]uint64(words[i*step+spread(i*i*i, step):])
 	}
+	s.drawn = i
+}
+
+// anyCopy reports whether that sample holds some pair twice.
+func (s *survey) anyCopy(src []byte) bool {
+	s.draw(src, len(src))
 	clear(s.seen[:])
-	for _, pair := range pairs {
+	for _, pair := range s.pairs[:s.drawn] {
 		if min(pair[0], pair[1], pair[0]^pair[1]) != 0 && s.again(pair[0], pair[1]) {
 			return true
 		}

@@ -67,7 +67,7 @@ plant half-chunk-revisited by-value-reshard 3 internal/node/restore/recent.go 's
 plant rule-forgotten thinning-steps 8 internal/control/coordinator/collect/keep.go 's/co.cat.Rule().Union(co.fleet.AskedRule())/co.fleet.AskedRule()/'
 plant clock-runs-fast thinning-time 8 internal/control/coordinator/attempts/commit.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
 plant closed-is-complete watch 14 internal/launch/watched/rule.go 's/c.proof, later.p. = unfinished, count/later[p] = count/'
-plant left-packed smooth-restores 3 internal/format/bundle/pack.go 's/^\traw := p.Codec == codec.Raw/\tif p.Proven() { return Sealed{data: dst}, nil }\n&/'
+plant left-packed smooth-restores 3 internal/format/bundle/pack.go 's/^\tchunk := Sealed{Raw(dst)/\tif p.Proven() { return Sealed{data: dst}, nil }\n&/'
 plant rooms-leak smooth-tight 7 internal/node/tier/scratch.go 's/rooms.free = append(rooms.free, r)/_ = r/'
 plant output-not-cut outputs 15 client/c/rewind.c 's/append_version(&p, version, 0, mark.bytes, to)/append_version(\&p, version, 0, version ? mark.bytes : lseek(from, 0, SEEK_END), to)/'
 plant output-begun-anew outputs 15 client/c/takeover.c 's/b->t.mark.bytes > 0 ? kdg_copy_marked/b->t.earlier.count == 0 ? kdg_copy_marked/'

@@ -28,6 +28,9 @@ func (j Job) Workers() int {
 	return leastWorkers + int(j.State/workerBytes)
 }
 
+// Packers is how many may compress the state at once. Each takes only one chunk of scratch.
+func (j Job) Packers() int { return 2 * j.Workers() }
+
 // Reads is how many chunks of the state may be asked of one place at once.
 func (j Job) Reads() int {
 	if j.Diskless {

@@ -45,13 +45,11 @@ func (c *capture) Ready(chunk int) {
 	})
 }
 
-// take makes all passes over a chunk at once, while it is in the core's cache.
+// take hashes, counts, compresses and checks a chunk, in one pass.
 func (c *capture) take(chunk uint32) {
 	d := c.draft
 	data := bundle.Slice(c.buffer.Bytes()[:c.shard.Bytes], chunk)
-	sealed := bundle.Seal(data)
-	c.floats.Count(int64(chunk)*bundle.ChunkBytes, data)
-	sealed = d.saver.pack(sealed, data)
+	sealed := d.saver.pack(data, func(offset int, piece []byte) { c.floats.Count(int64(chunk)*bundle.ChunkBytes+int64(offset), piece) })
 	c.shard.Hashes[chunk], c.chunks[chunk] = sealed.Hash(), sealed
 	out := transfer.Outgoing{Ref: bundle.Ref{Rank: c.shard.Rank, Chunk: chunk}, ShardBytes: c.shard.Bytes, Sealed: sealed}
 	d.mu.Lock()
@@ -67,17 +65,20 @@ func (c *capture) take(chunk uint32) {
 }
 
 // pack is the one place where an agent compresses. The result takes the place of the raw chunk, which nobody else has seen yet.
-func (saver *Saver) pack(chunk bundle.Sealed, place []byte) bundle.Sealed {
-	_ = saver.held.Pool.Rooms.WithTwo(func(room, trial []byte) error { // with no room, the chunk stays raw
-		packed, fault := chunk.Pack(room, trial)
-		if fault != nil {
-			saver.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", fault)
-		}
-		if len(packed.Bytes()) < len(place) {
-			chunk = packed.CopyTo(place)
-		}
-		return nil
-	})
+func (saver *Saver) pack(place []byte, see func(offset int, piece []byte)) bundle.Sealed {
+	room, release, err := saver.held.Pool.Rooms.Take()
+	if err != nil { // with no room, the chunk stays raw
+		see(0, place)
+		return bundle.Seal(place)
+	}
+	defer release()
+	chunk, fault := bundle.Pack(place, room, see)
+	if fault != nil {
+		saver.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", fault)
+	}
+	if len(chunk.Bytes()) < len(place) {
+		return chunk.CopyTo(place)
+	}
 	return chunk
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"halyard.example/kedge/internal/base/uncached"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
@@ -171,7 +172,7 @@ func copyPieces(to, from [][]byte) {
 			if len(dst) == 0 {
 				dst, to = to[0], to[1:]
 			}
-			n := copy(dst, src)
+			n := uncached.Copy(dst, src)
 			dst, src = dst[n:], src[n:]
 		}
 	}

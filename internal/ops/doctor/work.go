@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -115,13 +114,8 @@ func (s sample) copy(_ context.Context, chunk uint32) error {
 	return nil
 }
 
-// trials are where a compressed chunk is decoded again.
-var trials = sync.Pool{New: func() any { return new([bundle.ChunkBytes]byte) }}
-
 func (s sample) pack(_ context.Context, chunk uint32) error {
-	data, trial := bundle.Slice(s.state, chunk), trials.Get().(*[bundle.ChunkBytes]byte)
-	defer trials.Put(trial)
-	_, err := bundle.Seal(data).Pack(bundle.Slice(s.room, chunk), trial[:])
+	_, err := bundle.Pack(bundle.Slice(s.state, chunk), bundle.Slice(s.room, chunk), nil)
 	return err
 }
 
