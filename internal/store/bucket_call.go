@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"net/http"
-	"syscall"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
@@ -24,8 +21,6 @@ const (
 	// uploadTries take about eight, since one request's failure costs all the parts that were sent before it.
 	uploadTries = 9
 	firstDelay  = 25 * time.Millisecond
-	// unsentBytes may wait in a socket. So bytes that a writer has sent are nearly bytes that the store has taken.
-	unsentBytes = 128 << 10
 )
 
 func newTransport(secure bool) (*http.Transport, error) {
@@ -36,13 +31,7 @@ func newTransport(secure bool) (*http.Transport, error) {
 	transport.ResponseHeaderTimeout = 0         // the callers' contexts know how long a call may take
 	transport.TLSHandshakeTimeout = time.Minute // all of a job's agents connect at once
 	transport.MaxIdleConnsPerHost = callsAtOnce
-	transport.DialContext = (&net.Dialer{Timeout: 30 * time.Second, Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) {
-			// Both only keep the pace honest. With the second, a cancelled write stops taking the store's bandwidth.
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-			_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-		})
-	}}).DialContext
+	transport.DialContext = dial
 	return transport, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
@@ -17,6 +18,8 @@ const (
 	maxParts       = 10_000
 	leastPartBytes = 3 * blockBytes
 	partsAtOnce    = 4
+	// Kernels let a socket hold about half of the least part, and its answer waits for a third look.
+	lookBytes = partsAtOnce * leastPartBytes / 3
 )
 
 // partSink cuts a file into parts, and sends several at once from the writer's own memory.
@@ -30,12 +33,12 @@ type partSink struct {
 	send      func(context.Context, *part) error
 	sending   sync.WaitGroup
 	partBytes int64
+	tended    bool // by calls of Progress
 
 	size     int64   // -1 until End
 	gapless  int64   // the pieces reach so far
 	begun    int     // parts
 	underWay []*part // from the first that is not confirmed
-	sent     int64
 }
 
 // part is a range of the file. The sink's lock guards what changes.
@@ -43,8 +46,9 @@ type part struct {
 	sink           *partSink
 	number         int // from 1
 	offset, length int64
-	only           bool // it is the whole file
-	sent           int64
+	only           bool                   // it is the whole file
+	socket         atomic.Pointer[socket] // while one is tended for it
+	read, sent     int64                  // by the latest try; the most that any has got to the server
 	confirmed      bool
 }
 
@@ -106,11 +110,25 @@ func (s *partSink) update(change func()) {
 func (s *partSink) Progress() (Progress, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.progress(), s.err
+	idle := true
+	for _, p := range s.underWay {
+		queued, answered := 0, p.confirmed
+		if socket := p.socket.Load(); socket != nil {
+			queued, answered = socket.tend(p)
+		}
+		p.sent, idle = max(p.sent, p.read-int64(queued)), idle && answered
+	}
+	progress := s.progress()
+	progress.Idle = idle
+	return progress, s.err
 }
 
 func (s *partSink) progress() Progress {
-	return Progress{Sent: s.sent, Freed: s.taken, Awaited: s.taken + s.partBytes}
+	progress := Progress{Sent: s.taken, Freed: s.taken, Awaited: s.taken + s.partBytes, Stride: lookBytes}
+	for _, p := range s.underWay {
+		progress.Sent += p.sent
+	}
+	return progress
 }
 
 // await is for a condition that the parts under way will bring about.
@@ -170,7 +188,6 @@ func (c *sentCounter) Write(data []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c.read += int64(len(data))
-	more := max(0, c.read-c.part.sent)
-	c.part.sent, s.sent = c.part.sent+more, s.sent+more
+	c.part.read = c.read
 	return len(data), nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"path"
 	"slices"
 	"strings"
@@ -86,13 +87,15 @@ func (u *upload) send(ctx context.Context, p *part) error {
 		return err
 	}
 	return u.call(ctx, u.key, uploadTries, func() error {
-		sent, err := u.client.PutObjectPart(ctx, u.name.bucket, u.object(u.key), u.id, p.number, p.body(), p.length, options)
-		if err == nil {
-			u.mu.Lock()
-			defer u.mu.Unlock()
-			u.parts = append(u.parts, minio.CompletePart{PartNumber: p.number, ETag: sent.ETag, ChecksumCRC32C: options.CustomHeader.Get(crcHeader)})
-		}
-		return err
+		return p.try(ctx, func(ctx context.Context, body io.Reader) error {
+			sent, err := u.client.PutObjectPart(ctx, u.name.bucket, u.object(u.key), u.id, p.number, body, p.length, options)
+			if err == nil {
+				u.mu.Lock()
+				defer u.mu.Unlock()
+				u.parts = append(u.parts, minio.CompletePart{PartNumber: p.number, ETag: sent.ETag, ChecksumCRC32C: options.CustomHeader.Get(crcHeader)})
+			}
+			return err
+		})
 	})
 }
 

@@ -97,7 +97,10 @@ func (b *bucket) create(ctx context.Context, key string, data []byte) error {
 }
 
 func (b *bucket) Pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error {
-	return b.write(ctx, key, limit, func(sink *partSink) error { return fill(sink) })
+	return b.write(ctx, key, limit, func(sink *partSink) error {
+		sink.tended = true
+		return fill(sink)
+	})
 }
 
 // Put holds only the parts that are under way.

@@ -20,7 +20,7 @@ type Sink interface {
 	Add(piece []byte, offset int64)
 	// End gives the file's length, before or after its last pieces.
 	End(size int64)
-	// Progress never waits.
+	// Progress never waits. A sink may put work off until the next call, so that all is done on the caller's beat.
 	Progress() (Progress, error)
 	// Recall comes last. The pieces' memory is then free, and a file that was not all freed is given up.
 	Recall()
@@ -34,6 +34,10 @@ type Progress struct {
 	Freed int64
 	// Awaited is the offset that the pieces must reach, unless the file ends first, for Freed to move again.
 	Awaited int64
+	// Stride is about the most that it sends from one call to the next, or 0 if only the pieces limit that.
+	Stride int64
+	// Idle is set if it takes more calls, or more pieces, before the store has anything to do. A sink that starts on each piece at once leaves it unset.
+	Idle bool
 }
 
 func (d *directory) Pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error {
@@ -67,6 +71,10 @@ func (p *pending) Recall() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pieces = nil
+}
+
+func (p *pending) progress() Progress {
+	return Progress{Sent: p.taken, Freed: p.taken, Awaited: p.taken + PieceAlignment}
 }
 
 func (p *pending) hasNext() bool { return len(p.pieces) > 0 && p.pieces[0].offset == p.taken }
@@ -108,7 +116,7 @@ func (s *fileSink) Progress() (Progress, error) {
 		}
 		s.taken, s.pieces = s.taken+int64(len(s.pieces[0].data)), s.pieces[1:]
 	}
-	return Progress{s.taken, s.taken, s.taken + PieceAlignment}, s.err
+	return s.progress(), s.err
 }
 
 // PourByPut is Pour for a store that has no better way than its Put.
@@ -142,7 +150,7 @@ func (s *readerSink) End(int64) {}
 func (s *readerSink) Progress() (Progress, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Progress{s.taken, s.taken, s.taken + PieceAlignment}, s.err
+	return s.progress(), s.err
 }
 
 // end has Read fail with err.

@@ -1,6 +1,7 @@
 package tasks
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -103,11 +104,15 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 
 	most, elapsed := d.set.Sched.Need(d.x.Bytes()).Window(), time.Since(d.last)
 	growth := 1 / max(d.period, elapsed).Seconds()
-	d.period, d.last = d.pace.Next(2*float64(moved)/float64(most)), time.Now()
+	used, starved := float64(moved)/float64(min(most/2, cmp.Or(progress.Stride, most))), progress.Idle && d.rate.Load() == 0 && d.canGoOn()
+	if starved {
+		used = 1
+	}
+	d.period, d.last = d.pace.Next(used), time.Now()
 	growth *= d.period.Seconds()
 	window := min(most, max(need.LeastWindow, int64(2*float64(moved)*max(1, growth))))
 	// More than a beat's worth is made ready, since the next beat may be longer, or the store faster.
-	hand, next := min(max(taken+window, progress.Awaited), progress.Awaited+most)-d.file.handed, min(most*3/4, 2*window)
+	hand, next := min(max(taken+window, progress.Awaited), progress.Awaited+most)-d.file.handed, max(min(most*3/4, 2*window), progress.Awaited-d.file.end)
 	if rate := float64(d.rate.Load()); rate > 0 {
 		d.allowance = min(d.allowance+rate*elapsed.Seconds(), 2*rate+store.PieceAlignment)
 		hand, next = min(hand, int64(d.allowance)), min(next, int64(1.25*rate*min(1, 4*d.period.Seconds()))+store.PieceAlignment)
@@ -120,8 +125,14 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	if round.Period = d.period; len(d.ahead) == 0 && d.file.end-d.file.handed <= next {
 		round.Period = sched.Beat(sched.Patience(min(d.period, lastBeat), d.began))
 	}
+	if starved {
+		round.Period = sched.Beat(0)
+	}
 	return round, nil
 }
+
+// canGoOn reports whether the disk has the next chunk ready.
+func (d *drain) canGoOn() bool { return len(d.ahead) == 0 || d.ahead[0].isReady() }
 
 func wholePieces(bytes int64) int64 { return bytes - bytes%store.PieceAlignment }
 
