@@ -1835,6 +1835,7 @@ type Orders struct {
 	Drop         []uint64 `protobuf:"fixed64,4,rep,packed,name=drop,proto3" json:"drop,omitempty"`
 	Tasks        []*Task  `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"` // a task that is no longer listed is cancelled
 	StoreGranted bool     `protobuf:"varint,6,opt,name=store_granted,json=storeGranted,proto3" json:"store_granted,omitempty"`
+	StoreReads   uint32   `protobuf:"varint,95,opt,name=store_reads,json=storeReads,proto3" json:"store_reads,omitempty"` // with that: how many requests it may have under way
 	DamageSeen   uint64   `protobuf:"varint,7,opt,name=damage_seen,json=damageSeen,proto3" json:"damage_seen,omitempty"`
 	IntervalMs   int64    `protobuf:"varint,8,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // advice: checkpoint this often
 	Keep         uint32   `protobuf:"varint,9,opt,name=keep,proto3" json:"keep,omitempty"`
@@ -1921,6 +1922,13 @@ func (x *Orders) GetStoreGranted() bool {
 		return x.StoreGranted
 	}
 	return false
+}
+
+func (x *Orders) GetStoreReads() uint32 {
+	if x != nil {
+		return x.StoreReads
+	}
+	return 0
 }
 
 func (x *Orders) GetDamageSeen() uint64 {
@@ -2911,7 +2919,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xf0\x03\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\x91\x04\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2919,6 +2927,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04drop\x18\x04 \x03(\x06R\x04drop\x12!\n" +
 	"\x05tasks\x18\x05 \x03(\v2\v.kedge.TaskR\x05tasks\x12#\n" +
 	"\rstore_granted\x18\x06 \x01(\bR\fstoreGranted\x12\x1f\n" +
+	"\vstore_reads\x18_ \x01(\rR\n" +
+	"storeReads\x12\x1f\n" +
 	"\vdamage_seen\x18\a \x01(\x04R\n" +
 	"damageSeen\x12\x1f\n" +
 	"\vinterval_ms\x18\b \x01(\x03R\n" +

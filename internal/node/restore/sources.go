@@ -19,7 +19,6 @@ import (
 
 const (
 	usualWorkers = 4
-	storeStreams = 2
 	// retryDelay is the rest between two looks at the sources.
 	retryDelay = 200 * time.Millisecond
 )
@@ -49,7 +48,7 @@ type Sources struct {
 func New(held *holdings.Set, shared store.Store, patience time.Duration) *Sources {
 	return &Sources{
 		Board: held.Board, Store: shared, Patience: patience, HedgeDelay: hedgeDelay, held: held,
-		prefetching: semaphore.NewWeighted(int64(PrefetchShards)), streaming: semaphore.NewWeighted(storeStreams),
+		prefetching: semaphore.NewWeighted(int64(PrefetchShards)), streaming: semaphore.NewWeighted(allStreams),
 		filling: map[tier.Key]bool{},
 	}
 }

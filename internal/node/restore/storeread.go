@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/format/bundle"
 )
@@ -67,12 +70,65 @@ func (m *meteredRead) Close() error {
 	return m.ReadCloser.Close()
 }
 
+const (
+	// allStreams is what a node's streams from the store each take a share of.
+	allStreams = 1 << 20
+	// A node may always have leastStreams.
+	leastStreams = 2
+	// A stream is cut only into runs of so many chunks, since each costs a request and its own buffers.
+	shortestRun, longestRun = 4, 64
+)
+
+// streams returns how many streams of so many bytes the leader allows this node, and its memory has room for. Each holds two chunks.
+func (r *Reader) streams(length int64) int {
+	r.src.Lock()
+	allowed := int64(r.src.Orders.StoreReads)
+	r.src.Unlock()
+	room := int64(r.src.Sched.Need(r.Bundle.Bytes).Reads()) * bundle.ChunkBytes / 2
+	return int(max(leastStreams, min(allowed, room/max(1, min(length, bundle.ChunkBytes)))))
+}
+
+// runs sorts chunks into lists that lie end to end in the file, of up to longest each.
+func runs(layout *bundle.Layout, refs []bundle.Ref, longest int) (all [][]bundle.Ref) {
+	end := int64(-1)
+	for _, ref := range slices.SortedFunc(slices.Values(refs), func(a, b bundle.Ref) int {
+		return cmp.Or(cmp.Compare(layout.Places[a].Offset, layout.Places[b].Offset), cmp.Compare(layout.Places[a].Length, layout.Places[b].Length))
+	}) {
+		place := layout.Places[ref]
+		if place.Offset != end || len(all[len(all)-1]) == longest {
+			all = append(all, nil)
+		}
+		all[len(all)-1], end = append(all[len(all)-1], ref), place.Offset+int64(place.Length)
+	}
+	return all
+}
+
+// stream is the layout's StreamPacked. If a rank waits, it has several requests under way, so that the store never idles for a round trip.
+func (r *Reader) stream(layout *bundle.Layout, from bundle.Source, refs []bundle.Ref, visit func(bundle.Ref, bundle.Packed, error) error) error {
+	if r.Background {
+		return layout.StreamPacked(from, refs, usualWorkers, visit)
+	}
+	width := r.streams(bundle.ChunkBytes)
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(width)
+	for _, run := range runs(layout, refs, min(max(len(refs)/width, shortestRun), longestRun)) {
+		group.Go(func() error {
+			if failed.Err() != nil {
+				return context.Cause(failed)
+			}
+			return layout.StreamPacked(from, run, 1, visit)
+		})
+	}
+	return group.Wait()
+}
+
 // storeSource reads the store's copy, a few streams at a time on this node, while the leader allows.
 func (r *Reader) storeSource(ctx context.Context, key string) bundle.Source {
 	src := r.src
 	r.wantStore(true)
 	return func(offset, length int64) (io.ReadCloser, error) {
-		if err := src.streaming.Acquire(ctx, 1); err != nil {
+		share := int64(allStreams / r.streams(length))
+		if err := src.streaming.Acquire(ctx, share); err != nil {
 			return nil, err
 		}
 		ctx, cancel := context.WithCancelCause(ctx)
@@ -80,7 +136,7 @@ func (r *Reader) storeSource(ctx context.Context, key string) bundle.Source {
 		m.stop = func() {
 			m.stall.Stop()
 			cancel(nil)
-			src.streaming.Release(1)
+			src.streaming.Release(share)
 		}
 		err := errNotGranted
 		if src.storeGranted() {
@@ -143,7 +199,7 @@ func (r *Reader) storePass(ctx context.Context, t *try, o *Order) error {
 	var mu sync.Mutex
 	var undelivered error
 	arrived := map[bundle.Ref]bool{}
-	err := layout.StreamPacked(r.storeSource(ctx, t.source.StoreKey), o.Refs, min(r.Workers, usualWorkers), func(ref bundle.Ref, p bundle.Packed, failure error) (err error) {
+	err := r.stream(layout, r.storeSource(ctx, t.source.StoreKey), o.Refs, func(ref bundle.Ref, p bundle.Packed, failure error) (err error) {
 		if failure == nil {
 			err = r.src.Sched.Do(r.Index.Len(ref), func() (err error) {
 				failure, err = r.deliver(o, ref, p, &r.tiers.store)

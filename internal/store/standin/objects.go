@@ -97,6 +97,7 @@ func (s *Server) receive(x exchange, draft string, offset int64) (claimed int64,
 		offset, left = offset+int64(len(data)), left-int64(len(data))
 	}
 	if given := x.Header.Get("X-Amz-Checksum-Crc32c"); err == nil && given != "" && given != base64.StdEncoding.EncodeToString(sum.Sum(nil)) {
+		body.uncount()
 		err = refusal{http.StatusBadRequest, "BadDigest", "the body does not match its CRC32C"}
 	}
 	return room.taken, err

@@ -163,6 +163,15 @@ func (r *transfer) book(n int) {
 	}
 }
 
+// uncount is for a body that is refused, as is a client's trial of a wrong sum.
+func (r *transfer) uncount() {
+	r.throttle.mu.Lock()
+	defer r.throttle.mu.Unlock()
+	if r.count != nil {
+		*r.count -= r.moved
+	}
+}
+
 func (r *transfer) end() {
 	if !r.bulk {
 		return

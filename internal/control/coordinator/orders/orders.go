@@ -79,7 +79,7 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders) *pb.Down {
 	all, each := shared.down, shared.down.Orders
 	orders := &pb.Orders{
 		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains,
-		DamageSeen: se.copies.DamageSeen(n), StoreGranted: se.tasks.IsGranted(n), Neighbors: se.roles.Neighbors(n),
+		DamageSeen: se.copies.DamageSeen(n), StoreGranted: se.tasks.IsGranted(n), StoreReads: se.tasks.StoreReads(n), Neighbors: se.roles.Neighbors(n),
 	}
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
 	for _, p := range se.roles.Partners(n) {
