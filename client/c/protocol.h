@@ -6,7 +6,7 @@
 #include <stdint.h>
 
 enum {
-  PROTOCOL = 0x4b440003, /* "KD" and the version */
+  PROTOCOL = 0x4b440004, /* "KD" and the version */
   CHUNK = 2 << 20,
   ALIGN = 64,
   WORKERS = 4, /* of the agent, on one snapshot */

@@ -51,7 +51,7 @@ const (
 )
 
 // Run keeps node in the cluster until ctx ends, or until it may not join: the
-// store belongs to another live allocation, or its name is taken.
+// store belongs to another live allocation or release, or its name is taken.
 func Run(ctx context.Context, config Config, node Node) error {
 	config.Hello.Incarnation = rand.Uint64() | 1
 	config.Clock = cmp.Or(config.Clock, &tick.Job)
@@ -240,6 +240,8 @@ func (m *member) nextAddress() (address string, known int) {
 func (m *member) followLeader(ctx context.Context) error {
 	var failed, redirect string
 	var refusedSince time.Time
+	var foreign *era // the last in which it met another release
+	var joined bool  // from then on, the node's memory may have copies that the job needs
 	for tries := 1; ctx.Err() == nil; tries++ {
 		e, _ := m.state()
 		address, known := redirect, 1
@@ -253,7 +255,7 @@ func (m *member) followLeader(ctx context.Context) error {
 			switch {
 			case served:
 				m.Log.Info("lost the leader", "address", address, "error", err)
-				failed, refusedSince, tries = address, time.Time{}, 0
+				failed, refusedSince, tries, joined = address, time.Time{}, 0, true
 				if errors.As(err, &turned) {
 					redirect = turned.redirect // the election is over
 					continue
@@ -267,6 +269,11 @@ func (m *member) followLeader(ctx context.Context) error {
 				}
 				rpc.Sleep(ctx, m.pace().Stagger())
 				continue
+			case errors.Is(err, rpc.ErrOtherRelease) && !joined:
+				return err
+			case errors.Is(err, rpc.ErrOtherRelease) && e != foreign:
+				foreign = e
+				m.Log.Error("an agent of another release of Kedge has started a cluster of its own; stop that agent", "address", address)
 			case !errors.As(err, &turned):
 			case turned.claiming:
 				m.rival.Store(true)

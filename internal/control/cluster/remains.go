@@ -60,15 +60,15 @@ func (m *member) quorumFate(ctx context.Context, epoch uint64, voters []string) 
 	return unknown
 }
 
-// leaderAnswers reports whether one of the voters says that it leads the epoch.
+// leaderAnswers reports whether one of the voters says that it leads the epoch. One of another release cannot be asked, so it counts while it lives.
 func (m *member) leaderAnswers(ctx context.Context, epoch uint64, voters []string) bool {
 	ctx, cancel := context.WithTimeout(ctx, timing.Hold+m.pace().Patience())
 	defer cancel()
 	answers := make(chan bool, len(voters))
 	for _, address := range voters {
 		go func() {
-			down, _, _ := m.probe(ctx, epoch, address)
-			answers <- down.Redirect == address
+			down, _, err := m.probe(ctx, epoch, address)
+			answers <- down.Redirect == address || errors.Is(err, rpc.ErrOtherRelease)
 		}()
 	}
 	for range voters {

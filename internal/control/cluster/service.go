@@ -25,6 +25,10 @@ func (s *service) serve(kind rpc.Kind, link *rpc.Link) {
 		s.renew(link)
 	case rpc.Replaced:
 		s.replaced(link)
+	case rpc.OldSession:
+		s.refuseAgent(link)
+	case rpc.OldCommands:
+		refuseCommands(link)
 	case rpc.News:
 		if l := s.leader(); l != nil {
 			l.inform(link)

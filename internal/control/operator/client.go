@@ -191,6 +191,8 @@ func (c *Client) connect(ctx context.Context) (leader string, err error) {
 	for {
 		if leader, err = c.find(ctx); err == nil {
 			return leader, nil
+		} else if errors.Is(err, rpc.ErrOtherRelease) {
+			return "", err
 		} else if errors.Is(err, creds.ErrOtherKey) {
 			return "", errcode.New(errcode.NoAgent, "no leader can be asked: %w", err)
 		}
@@ -210,36 +212,38 @@ func (c *Client) connect(ctx context.Context) (leader string, err error) {
 func (c *Client) find(ctx context.Context) (string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.leader != "" && (!c.doubted.Swap(false) || c.ask(ctx, c.leader)) {
+	if c.leader != "" && (!c.doubted.Swap(false) || c.ask(ctx, c.leader) == nil) {
 		return c.leader, nil
 	}
 	if len(c.voters) > 0 {
 		// Only the store knows of a newer epoch, but one that is down must not hold up the search.
 		glance, cancel := context.WithTimeout(ctx, lookTimeout/10)
 		defer cancel()
-		if c.look(glance) == nil && c.ask(ctx, c.known...) || c.ask(ctx, c.voters...) {
+		if c.look(glance) == nil && c.ask(ctx, c.known...) == nil || c.ask(ctx, c.voters...) == nil {
 			return c.leader, nil
 		}
 	}
 	if err := c.look(ctx); len(c.known) == 0 {
 		return "", cmp.Or(err, errors.New("no agent has started since the store was last changed"))
 	}
-	if !c.ask(ctx, c.known...) {
-		return "", fmt.Errorf("the store last listed %v", c.known)
-	}
-	return c.leader, nil
+	err := c.ask(ctx, c.known...)
+	return c.leader, err
 }
 
-// ask pings every address at once, and reports whether the leader is at one. The caller holds the lock.
-func (c *Client) ask(ctx context.Context, addresses ...string) bool {
+// ask pings every address at once, and fails unless the leader is at one. The caller holds the lock.
+func (c *Client) ask(ctx context.Context, addresses ...string) error {
 	c.forget()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var first sync.Once
 	var pings sync.WaitGroup
+	var otherRelease atomic.Bool
 	for _, address := range addresses {
 		pings.Go(func() {
 			link, err := c.open(ctx, address, rpc.Commands)
+			if errors.Is(err, rpc.ErrOtherRelease) {
+				otherRelease.Store(true)
+			}
 			if err != nil {
 				return
 			}
@@ -252,7 +256,13 @@ func (c *Client) ask(ctx context.Context, addresses ...string) bool {
 		})
 	}
 	pings.Wait()
-	return c.leader != ""
+	switch {
+	case c.leader != "":
+		return nil
+	case otherRelease.Load():
+		return rpc.ErrOtherRelease
+	}
+	return fmt.Errorf("the store last listed %v", c.known)
 }
 
 func (c *Client) look(ctx context.Context) error {

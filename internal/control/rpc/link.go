@@ -10,20 +10,35 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Kind is what a Link is for. The TLS handshake names it.
 type Kind string
 
+// protocol rises with each release that changes what agents or commands exchange, so that no cluster mixes two.
+const protocol = "4"
+
 // The messages that each kind carries from the end that opened it, and back.
 const (
-	Session  Kind = "kedge-session-2"  // pb.Up; pb.Down
-	Raft     Kind = "kedge-raft-3"     // pb.RaftPacket; nothing
-	News     Kind = "kedge-news-2"     // an empty answer to each; pb.News
-	Commands Kind = "kedge-commands-2" // pb.Command; pb.News, up to one with the answer
-	Renewal  Kind = "kedge-renewal-2"  // pb.Renewal; pb.Renewal
+	Session  Kind = "kedge-session-" + protocol  // pb.Up; pb.Down
+	Raft     Kind = "kedge-raft-" + protocol     // pb.RaftPacket; nothing
+	News     Kind = "kedge-news-" + protocol     // an empty answer to each; pb.News
+	Commands Kind = "kedge-commands-" + protocol // pb.Command; pb.News, up to one with the answer
+	Renewal  Kind = "kedge-renewal-" + protocol  // pb.Renewal; pb.Renewal
+	// Replaced passes between allocations, so it is the same in every release.
 	Replaced Kind = "kedge-replaced-2" // pb.Replaced; nothing
 )
+
+// Release 0.4.0 opens these, and takes a failed handshake for a fault of the network. They are accepted only to refuse it in words.
+const (
+	OldSession  Kind = "kedge-session-2"
+	OldCommands Kind = "kedge-commands-2"
+)
+
+// ErrOtherRelease is Open's error if the agent has this job's credentials, but another protocol.
+var ErrOtherRelease = errcode.New(errcode.Invalid, "the job's running agents are of another release of Kedge; use that release, or drain the job with it and stop its agents first")
 
 const (
 	lengthSize = 4
@@ -53,12 +68,17 @@ func Open(ctx context.Context, address string, config *tls.Config, kind Kind) (*
 		return nil, err
 	}
 	config = config.Clone()
-	config.NextProtos = []string{string(kind)}
+	// An agent that lacks the first kind takes the second, and so proves that it is no stranger on a reused port.
+	config.NextProtos = []string{string(kind), string(Replaced)}
 	link, err := newLink(ctx, raw, config, tls.Client)
-	if err == nil {
-		link.Address = address
+	if err != nil {
+		return nil, err
+	} else if link.secure.ConnectionState().NegotiatedProtocol != string(kind) {
+		link.Close()
+		return nil, ErrOtherRelease
 	}
-	return link, err
+	link.Address = address
+	return link, nil
 }
 
 // newLink shakes hands as the client or the server, and closes raw if that fails.

@@ -22,7 +22,8 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, serve
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	config = config.Clone()
-	config.NextProtos = []string{string(Session), string(Raft), string(News), string(Commands), string(Renewal), string(Replaced)}
+	// The first that the other end offers is taken, and every end offers Replaced.
+	config.NextProtos = []string{string(Session), string(Raft), string(News), string(Commands), string(Renewal), string(OldSession), string(OldCommands), string(Replaced)}
 	for {
 		raw, err := listener.Accept()
 		if ctx.Err() != nil && err != nil {

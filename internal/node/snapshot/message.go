@@ -35,7 +35,7 @@ type message struct {
 	lacks bool       // the kernel had no descriptor left for one of them
 }
 
-var errVersion = errcode.New(errcode.Invalid, "this program's libkedge and the agent speak different protocols; use one version of Kedge for both")
+var errVersion = errcode.New(errcode.Invalid, "this program's libkedge and the agent speak different protocols; link the program with the library of the agent's release")
 
 func (m *message) encode() []byte {
 	f := []frame{{Protocol: protocol, Kind: uint32(m.kind), Id: m.id, Code: m.code, Arg: m.arg}}

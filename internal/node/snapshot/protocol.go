@@ -70,7 +70,7 @@ type (
 )
 
 const (
-	protocol       = 0x4b440003
+	protocol       = 0x4b440004
 	messageBytes   = 0x438
 	rankChunkBytes = 0x200000
 	regionAlign    = 0x40
