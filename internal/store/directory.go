@@ -177,7 +177,7 @@ func (d *directory) Put(ctx context.Context, key string, body io.Reader) error {
 }
 
 func (d *directory) Create(ctx context.Context, key string, data []byte) error {
-	return d.write(ctx, key, d.naming(link), func(file *vfs.File) error { return d.copy(ctx, file, bytes.NewReader(data)) })
+	return d.create(ctx, key, func(file *vfs.File) error { return d.copy(ctx, file, bytes.NewReader(data)) })
 }
 
 func (d *directory) Get(ctx context.Context, key string) ([]byte, error) {

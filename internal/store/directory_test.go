@@ -4,12 +4,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/storetest"
 )
@@ -35,6 +37,20 @@ func TestFilesArePrivate(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+// The pattern is GlusterFS's default cluster.rsync-hash-regex.
+func TestACreatedFileBeginsOnTheBrickOfItsName(t *testing.T) {
+	var made []string
+	defer vfs.Observe(func(op vfs.Op) {
+		if op.Verb == vfs.Created {
+			made = append(made, filepath.Base(op.Path))
+		}
+	})()
+	require.NoError(t, store.NewDirectory(t.TempDir()).Create(t.Context(), "log/7.copy", nil))
+	require.Len(t, made, 1)
+	require.Equal(t, "7.copy", regexp.MustCompile(`^\.(.+)\.[^.]+$`).ReplaceAllString(made[0], "$1"))
+	require.True(t, store.IsUnfinished(made[0]))
 }
 
 func TestACrashedWriteIsHiddenAndCleared(t *testing.T) {

@@ -34,11 +34,22 @@ type publisher func(ctx context.Context, temp *vfs.File, path string) error
 
 // write has fill write a temporary file, syncs it, and has publish give it its name.
 func (d *directory) write(ctx context.Context, key string, publish publisher, fill func(*vfs.File) error) error {
+	return d.writeVia(ctx, "", key, publish, fill)
+}
+
+// create is write by an exclusive link. GlusterFS lets two links to one name succeed if their files
+// are on different bricks. It puts a file called ".NAME.SUFFIX" on the brick of NAME.
+func (d *directory) create(ctx context.Context, key string, fill func(*vfs.File) error) error {
+	return d.writeVia(ctx, "."+filepath.Base(key), key, d.naming(link), fill)
+}
+
+// writeVia begins the temporary file's name with stem.
+func (d *directory) writeVia(ctx context.Context, stem, key string, publish publisher, fill func(*vfs.File) error) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
 	path := d.path(key)
-	temp := filepath.Join(filepath.Dir(path), unfinishedPrefix+rand.Text())
+	temp := filepath.Join(filepath.Dir(path), stem+unfinishedPrefix+rand.Text())
 	file, err := d.open(ctx, func() (*vfs.File, error) { return d.createFile(temp) }, discard)
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ func Open(text string) (Store, error) {
 	return d, nil
 }
 
-// unfinishedPrefix starts the name of a file that is still being written.
+// unfinishedPrefix comes before the random part of the name of a file that is still being written.
 const unfinishedPrefix = ".kedge-unfinished-"
 
 func checkKey(key string) error {
@@ -54,4 +54,4 @@ func checkDir(dir string) error {
 }
 
 // IsUnfinished reports whether a name in a directory store is that of a write which has not ended.
-func IsUnfinished(name string) bool { return strings.HasPrefix(name, unfinishedPrefix) }
+func IsUnfinished(name string) bool { return strings.Contains(name, unfinishedPrefix) }

@@ -11,4 +11,4 @@ During the outage the job must save five more times. MooseFS's clients hang whil
 **Running many at once.** The file servers have fixed ports and state under `/run` and `/var`, so each script has its own network, mounts and process IDs,
 and the kernel ends whatever is left. MinIO needs no root: it gets a random loopback address, and a port below those that the kernel hands out.
 
-**What they found.** Nothing: all three ended exact the first time.
+**What they found.** All three ended exact the first time. A second brick for GlusterFS then showed [a hang](racing-renames-hang-glusterfs.md).

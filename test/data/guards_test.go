@@ -15,7 +15,7 @@ func TestRestoreTakesAwayNothingOfKedges(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{PlainStore: true})
 	u.run(`mkdir -p d/log d/checkpoints; echo 1 >d/log/1; save --durable d
-mkdir -p job/backup; tar -c -C "$KEDGE_STORE" --exclude=reserve --exclude=".kedge-unfinished-*" . | tar -x -C job/backup`) // the agents are still writing
+mkdir -p job/backup; tar -c -C "$KEDGE_STORE" --exclude=reserve --exclude="*.kedge-unfinished-*" . | tar -x -C job/backup`) // the agents are still writing
 	for dir, what := range map[string]string{
 		`"$KEDGE_STORE"`:             "the store",
 		`"$KEDGE_STORE"/checkpoints`: "a store",

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"io"
 	"time"
 
 	"halyard.example/kedge/internal/control/timing"
@@ -17,22 +16,16 @@ type patientStore struct {
 	late  func(error)
 }
 
-func (s *patientStore) try(ctx context.Context, call func(context.Context) error) (ranOut bool, err error) {
-	limited, cancel := context.WithTimeout(ctx, s.limit)
-	defer cancel()
-	if err = call(limited); err == nil || limited.Err() == nil || ctx.Err() != nil {
-		return false, err
-	}
-	s.limit = min(2*s.limit, timing.StoreWork)
-	s.late(err)
-	return true, err
-}
-
 func (s *patientStore) insist(ctx context.Context, call func(context.Context) error) error {
 	for {
-		if ranOut, err := s.try(ctx, call); !ranOut {
+		limited, cancel := context.WithTimeout(ctx, s.limit)
+		err := call(limited)
+		ranOut := err != nil && limited.Err() != nil && ctx.Err() == nil
+		if cancel(); !ranOut {
 			return err
 		}
+		s.limit = min(2*s.limit, timing.StoreWork)
+		s.late(err)
 	}
 }
 
@@ -56,10 +49,8 @@ func (s *patientStore) Create(ctx context.Context, key string, data []byte) erro
 	return s.insist(ctx, func(ctx context.Context) error { return s.Store.Create(ctx, key, data) })
 }
 
-// Put cannot read its body twice.
-func (s *patientStore) Put(ctx context.Context, key string, body io.Reader) error {
-	_, err := s.try(ctx, func(ctx context.Context) error { return s.Store.Put(ctx, key, body) })
-	return err
+func (s *patientStore) Delete(ctx context.Context, key string) error {
+	return s.insist(ctx, func(ctx context.Context) error { return s.Store.Delete(ctx, key) })
 }
 
 func (s *patientStore) Location(ctx context.Context) (location string, err error) {

@@ -21,7 +21,8 @@ const identityKey = "identity.pem"
 // credentials. The nodes keep their copies under a name made from them. config is from Ensure.
 func Identity(ctx context.Context, s store.Store, config *tls.Config) ([]byte, error) {
 	file, err := s.Get(ctx, identityKey)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	found := err == nil
+	if !found && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read the store's identity: %w", err)
 	}
 	entry, _, err := ledger.LastGood(ctx, s)
@@ -35,9 +36,13 @@ func Identity(ctx context.Context, s store.Store, config *tls.Config) ([]byte, e
 	} else if len(identity) == 0 {
 		identity = config.Certificates[0].Certificate[0]
 	}
-	// Racing agents all write the same. A full store must still be restored from, and the leader tries again.
-	if !bytes.Equal(file, encodeCertificate(identity)) {
-		_ = putIdentity(ctx, s, identity)
+	// Racing agents all write the same, but not by Put: GlusterFS deadlocks if several nodes rename to one name at once.
+	// A full store must still be restored from, and the leader tries again.
+	if right := encodeCertificate(identity); !bytes.Equal(file, right) {
+		if found {
+			_ = s.Delete(ctx, identityKey)
+		}
+		_ = s.Create(ctx, identityKey, right)
 	}
 	return identity, nil
 }

@@ -13,4 +13,4 @@ await test ! "$T/server/store/credentials.pem" -ef "$T/server/first"
 touch "$T/end"; wait $! || no_setup "$(cat log)"
 run -- ../rank 3 || wrong "the next allocation ended with $?"
 # An agent can exit between making a temporary file and its chmod. Nothing is ever written to that file, or read from it.
-! find "$S" -perm /077 ! \( -type f -empty -name '.kedge-unfinished-*' \) | grep . || wrong "those are open to others"
+! find "$S" -perm /077 ! \( -type f -empty -name '*.kedge-unfinished-*' \) | grep . || wrong "those are open to others"

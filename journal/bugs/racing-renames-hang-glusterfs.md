@@ -1,0 +1,20 @@
+# A new job hung GlusterFS, whose links were not exclusive either
+
+Script: `racing-renames-hang-glusterfs`. A model found it, by trying the main job on a volume with two bricks.
+
+**How it showed.** One start in four never ended, and an agent survived SIGKILL. With one brick, 442 starts in a row had no trouble.
+
+**Cause.** The kernel's stacks showed several agents in `rename`, waiting for GlusterFS 10.3. Each agent of a new store wrote `identity.pem`, and so renamed a file to that one name
+at the same moment. That had seemed harmless, since all wrote the same bytes. The mounts never answered again for that directory.
+
+**Fix.** Agents create the file with an exclusive link, as they do the credentials, after deleting one that is wrong. Only the leader replaces it.
+
+**The hang had hidden worse.** With that fix, 3 starts of about 90 failed because the agents disagreed on the store's identity. Six clients then raced bare `link` calls,
+and 12 of 600 races went wrong: two won, or a loser found no file, an empty one, or another error. The log's fence rests on that call, so two leaders could have written one entry.
+
+**Second fix.** GlusterFS picks a brick by a file's name, but hashes `.NAME.SUFFIX` as `NAME`, for rsync's sake. With such temporary names none of 600 races went wrong, so `Create` now uses them.
+The guess that this would cure the renames too was wrong: alone, it hung in 10 runs of 10.
+
+**Test.** The script, and a unit test of the name. The main job on GlusterFS now has two bricks too.
+
+**Not tried.** Replicated volumes, a volume that is being rebalanced, and a hedged drain, in which two nodes can rename to one bundle's name at the same moment.
