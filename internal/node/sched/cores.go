@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"runtime"
 	"runtime/metrics"
 	"slices"
 	"sync/atomic"
@@ -127,12 +126,12 @@ func (s *Scheduler) move(machine *affinity.Topology, from, to place) (err error)
 	cores := describe(machine, to.burst)
 	switch {
 	case to.seating == pb.Seating_RANKS_CORES:
-		runtime.GOMAXPROCS(threadsPerCore*len(to.burst) + sharedWorkers)
+		s.threads.allow(threadsPerCore*len(to.burst)+sharedWorkers, 0)
 		s.spread.Store(cores)
 	case cores != nil:
-		runtime.GOMAXPROCS(len(to.burst) + len(to.home))
+		s.threads.allow(len(to.home), len(to.burst))
 	default:
-		runtime.SetDefaultGOMAXPROCS()
+		s.threads.allow(0, 0)
 	}
 	s.bursting.Store(cores)
 	return err

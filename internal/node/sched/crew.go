@@ -64,6 +64,7 @@ func (c *Crew) book(cores []core, domain int) core {
 func (w *Worker) Follow() bool {
 	if cores := w.crew.cores.Load(); cores != w.among {
 		if w.Leave(); cores != nil {
+			w.crew.s.threads.send(1)
 			runtime.LockOSThread()
 			w.among, w.core, w.used = cores, w.crew.book(*cores, w.wanted), ThreadTime()
 			_ = w.core.mask.Enter()
@@ -110,4 +111,5 @@ func (w *Worker) Leave() {
 	s.moving.RUnlock()
 	w.among = nil
 	runtime.UnlockOSThread()
+	s.threads.send(-1)
 }

@@ -40,6 +40,7 @@ type Scheduler struct {
 
 	pauses  Gate
 	meter   meter
+	threads threads
 	burst   burst
 	changed chan struct{}
 
