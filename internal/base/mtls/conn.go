@@ -115,14 +115,41 @@ func (c *Conn) Write(b []byte) (written int, err error) {
 }
 
 func (c *Conn) writeRecord(text []byte) error {
-	if c.out.count == maxRecords {
-		return errors.New("the connection's key is used up, so it needs a new connection")
-	}
 	r := records.Get().(*record)
 	defer records.Put(r)
-	header := binary.LittleEndian.AppendUint32(r[:0], uint32(len(text)))
-	_, err := c.Conn.Write(c.out.aead.Seal(header, c.out.nextNonce(), text, nil))
+	sealed, err := c.out.seal(r[:0], text)
+	if err == nil {
+		_, err = c.Conn.Write(sealed)
+	}
 	return err
+}
+
+// seal appends the next record to dst.
+func (d *direction) seal(dst, text []byte) ([]byte, error) {
+	if d.count == maxRecords {
+		return nil, errors.New("the connection's key is used up, so it needs a new connection")
+	}
+	return d.aead.Seal(binary.LittleEndian.AppendUint32(dst, uint32(len(text))), d.nextNonce(), text, nil), nil
+}
+
+// SealedBytes returns what a Write of so many bytes puts on the wire. It follows the handshake.
+func (c *Conn) SealedBytes(text int) int {
+	return text + (text+RecordBytes-1)/RecordBytes*(headerBytes+c.out.aead.Overhead())
+}
+
+// Seal appends to dst what a Write of each text would put on the wire. It follows the handshake.
+// The caller must write all of that to the socket before any other record, or else close the connection.
+func (c *Conn) Seal(dst []byte, texts ...[]byte) ([]byte, error) {
+	c.out.Lock()
+	defer c.out.Unlock()
+	for _, whole := range texts {
+		for text := range slices.Chunk(whole, RecordBytes) {
+			if c.out.err == nil {
+				dst, c.out.err = c.out.seal(dst, text)
+			}
+		}
+	}
+	return dst, c.out.err
 }
 
 func (c *Conn) Read(b []byte) (int, error) {

@@ -30,6 +30,7 @@ type Client struct {
 
 	config *tls.Config
 	log    *slog.Logger
+	rings  rings
 
 	mu     sync.Mutex
 	idle   []*conn           // oldest first

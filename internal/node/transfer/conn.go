@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	version      = 4
+	version      = 5
 	maxTextBytes = 4 << 10
 )
 
@@ -39,7 +39,7 @@ const (
 	// opStream starts the push's stream with the number in Ref.Chunk, in place of any that had it. The
 	// reply has the number of chunks that those delivered. opChunk then follows, any number of times, and opEnd.
 	opStream
-	opChunk
+	opChunk // if its ID is not 0, a beat echoes that once the bytes have been read
 	opEnd
 	opIndex
 	opRead
@@ -125,6 +125,7 @@ func (c *conn) send(f frame, body []byte) error { return c.sendBy(c.records, f, 
 
 // sendBy writes the body to way.
 func (c *conn) sendBy(way io.Writer, f frame, body []byte) error {
+	c.socket.owing = c.records.SealedBytes(frameBytes) + len(body)
 	if err := c.sendFrame(f, int64(len(body))); err != nil || len(body) == 0 {
 		return err
 	}
@@ -132,9 +133,17 @@ func (c *conn) sendBy(way io.Writer, f frame, body []byte) error {
 	return err
 }
 
-func (c *conn) sendFrame(f frame, bodyBytes int64) error {
+var frameBytes = binary.Size(frame{})
+
+func (c *conn) encode(f frame, bodyBytes int64) []byte {
 	f.Version, f.Wire, f.Length = version, c.wire, uint32(bodyBytes)
-	return binary.Write(c.records, binary.LittleEndian, f)
+	encoded, _ := binary.Append(nil, binary.LittleEndian, f) // its fields have fixed sizes
+	return encoded
+}
+
+func (c *conn) sendFrame(f frame, bodyBytes int64) error {
+	_, err := c.records.Write(c.encode(f, bodyBytes))
+	return err
 }
 
 func (c *conn) sendIndex(k kind, x *bundle.Index) error {

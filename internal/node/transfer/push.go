@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/sched"
 )
@@ -184,13 +185,15 @@ func (s *stream) try(w *sched.Worker, next func() (Outgoing, bool)) error {
 func (s *stream) send(c *conn, from int, next func() (Outgoing, bool)) error {
 	way := io.Writer(c.records)
 	if c.wire == Plain {
-		pipe, err := newLender(c.socket)
+		pipe, err := newLender(c.socket, mtls.RecordBytes)
 		if err != nil {
 			return err
 		}
 		defer pipe.close()
 		way = pipe
 	}
+	var r *ring
+	defer func() { s.push.client.rings.give(r) }()
 	for i := from; ; i++ {
 		if i == len(s.chunks) {
 			chunk, more := next()
@@ -200,9 +203,18 @@ func (s *stream) send(c *conn, from int, next func() (Outgoing, bool)) error {
 			s.chunks = append(s.chunks, chunk)
 			s.taken.Add(int64(len(chunk.Bytes())))
 		}
+		if r == nil && c.wire == Encrypted && s.taken.Load() > ringAfter && !c.socket.onBeat() {
+			r = s.push.client.rings.take(c)
+		}
 		o, form := s.chunks[i], s.chunks[i].Form()
-		c.calls++
-		if err := c.sendBy(way, frame{Kind: opChunk, Ref: o.Ref, ShardBytes: o.ShardBytes, Hash: o.Hash(), Codec: form.Codec, Proof: form.Proof}, o.Bytes()); err != nil {
+		f := frame{Kind: opChunk, Ref: o.Ref, ShardBytes: o.ShardBytes, Hash: o.Hash(), Codec: form.Codec, Proof: form.Proof}
+		var err error
+		if c.calls++; r != nil && !c.socket.onBeat() {
+			err = r.send(f, o.Bytes())
+		} else {
+			err = c.sendBy(way, f, o.Bytes())
+		}
+		if err != nil {
 			return err
 		}
 	}

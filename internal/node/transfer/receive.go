@@ -166,7 +166,7 @@ func (s *session) takeChunks(ctx context.Context, in *intake, flow *inflow) erro
 	s.socket.attend(w)
 	defer s.socket.attend(nil)
 	s.socket.patience, s.socket.heard = 0, &in.heard
-	for ; ; flow.delivered++ {
+	for {
 		f, err := s.receive()
 		if err != nil || f.Kind == opEnd && f.Length == 0 {
 			return err
@@ -183,6 +183,11 @@ func (s *session) takeChunks(ctx context.Context, in *intake, flow *inflow) erro
 				in.fail(err)
 			}
 			return err
+		}
+		if flow.delivered++; f.ID != 0 {
+			if err := s.send(frame{Kind: replyBeat, ID: f.ID}, nil); err != nil {
+				return err
+			}
 		}
 	}
 }

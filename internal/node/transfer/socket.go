@@ -20,6 +20,8 @@ import (
 
 const (
 	batchBytes = mtls.RecordBytes
+	// unsentBytes may wait in a socket that wakes its writer.
+	unsentBytes = 1 << 20
 	// BeatBytes is what a socket is asked to hold from one beat to the next. It is the most that kernels give by default.
 	BeatBytes = 3 << 20
 )
@@ -33,6 +35,7 @@ type timed struct {
 	raw      syscall.RawConn
 	patience time.Duration // for reads; 0 is for ever
 	owed     int           // at least so many bytes are on their way
+	owing    int           // and at least so many are about to be written
 	batch    int           // the bytes that wake a reader
 	unsent   int           // the most that a writer may leave waiting
 
@@ -120,10 +123,19 @@ func (t *timed) readNow(b []byte) (n int, err error) {
 }
 
 func (t *timed) Write(b []byte) (int, error) {
-	if err := t.transmit(len(b), func(fd, done int) (int, error) { return unix.SendmsgN(fd, b[done:], nil, nil, unix.MSG_NOSIGNAL) }); err != nil {
+	flags := unix.MSG_NOSIGNAL | t.ifMore(len(b), unix.MSG_MORE)
+	if err := t.transmit(len(b), func(fd, done int) (int, error) { return unix.SendmsgN(fd, b[done:], nil, nil, flags) }); err != nil {
 		return 0, err
 	}
 	return len(b), nil
+}
+
+// ifMore returns the flag if a write of so many bytes is not the last of its message. Its end then waits to fill a packet.
+func (t *timed) ifMore(bytes, flag int) int {
+	if t.owing = max(0, t.owing-bytes); t.owing > 0 {
+		return flag
+	}
+	return 0
 }
 
 // transmit calls write, with the bytes that are done, until that has put all in the socket.
@@ -135,7 +147,7 @@ func (t *timed) transmit(bytes int, write func(fd, done int) (int, error)) error
 			t.leaveUnsent(math.MaxInt32)
 			_ = t.SetWriteDeadline(time.Time{})
 		} else {
-			t.leaveUnsent(batchBytes)
+			t.leaveUnsent(unsentBytes)
 			_ = t.SetWriteDeadline(time.Now().Add(beatInterval))
 		}
 		var n int

@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"halyard.example/kedge/internal/base/mtls"
 )
 
 // Wire is how the bytes of chunks travel between agents. It is the value of a flag.
@@ -51,13 +49,13 @@ type lender struct {
 	pipe   [2]int
 }
 
-func newLender(socket *timed) (*lender, error) {
+func newLender(socket *timed, pipeBytes int) (*lender, error) {
 	l := &lender{socket: socket}
 	if err := unix.Pipe2(l.pipe[:], unix.O_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}
 	// A user's pipes have a quota, and a smaller one only takes more calls.
-	_, _ = unix.FcntlInt(uintptr(l.pipe[0]), unix.F_SETPIPE_SZ, mtls.RecordBytes)
+	_, _ = unix.FcntlInt(uintptr(l.pipe[0]), unix.F_SETPIPE_SZ, pipeBytes)
 	return l, nil
 }
 
@@ -67,6 +65,7 @@ func (l *lender) close() {
 }
 
 func (l *lender) Write(b []byte) (written int, err error) {
+	l.socket.owing = len(b)
 	for written < len(b) && err == nil {
 		pages := unix.Iovec{Base: &b[written]}
 		pages.SetLen(len(b) - written)
@@ -81,8 +80,9 @@ func (l *lender) Write(b []byte) (written int, err error) {
 
 // empty moves the bytes in the pipe to the socket.
 func (l *lender) empty(bytes int) error {
+	flags := unix.SPLICE_F_NONBLOCK | l.socket.ifMore(bytes, unix.SPLICE_F_MORE)
 	return l.socket.transmit(bytes, func(fd, done int) (int, error) {
-		n, err := unix.Splice(l.pipe[0], nil, fd, nil, bytes-done, unix.SPLICE_F_NONBLOCK)
+		n, err := unix.Splice(l.pipe[0], nil, fd, nil, bytes-done, flags)
 		return int(n), err
 	})
 }
