@@ -180,27 +180,13 @@ func (s *stalling) Read(b []byte) (int, error) {
 func TestAStreamWhoseConnectionStallsGoesOnFromTheChunkThatWasCut(t *testing.T) {
 	t.Parallel()
 	config, near, far := credentials(t), newMemory(t, 3*bundle.ChunkBytes), newMemory(t, 3*bundle.ChunkBytes)
-	address := serveOn(t, Encrypted, config, far)
-	proxy, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer proxy.Close()
-	var stalled atomic.Bool
-	go func() {
-		for in, err := proxy.Accept(); err == nil; in, err = proxy.Accept() {
-			out, err := net.Dial("tcp", address)
-			if assert.NoError(t, err) {
-				go func() { _, _ = io.Copy(out, &stalling{in, 3 * bundle.ChunkBytes / 2, &stalled, t.Context().Done()}) }()
-				go func() { _, _ = io.Copy(in, out) }()
-			}
-		}
-	}()
-	push, err := NewClient(config, quiet).Push(t.Context(), proxy.Addr().String(), Offer{Bundle: 1})
+	address := stallOnce(t, serveOn(t, Encrypted, config, far), 3*bundle.ChunkBytes/2)
+	push, err := NewClient(config, quiet).Push(t.Context(), address, Offer{Bundle: 1})
 	require.NoError(t, err)
 	defer push.Close()
 	require.NoError(t, send(push, near.outgoing(0), near.outgoing(1), near.outgoing(2)))
 	assert.True(t, bytes.Equal(near.shard, far.shard))
 	assert.EqualValues(t, 3, far.verified.Load())
-	assert.True(t, stalled.Load())
 	assert.EqualValues(t, 3*bundle.ChunkBytes, push.Sent())
 }
 
