@@ -23,4 +23,4 @@ A new allocation takes any living voter of another release for a leader, since i
 - New names alone end in a TLS alert, which any program on a reused port could send. Release 0.4.0 would try for ever, and its `kedge list` would fall back to the store.
 - The old library could have been let in. But it would report pins by notes that only a claim now reads, and guard outputs by leases that `kedge run` no longer keeps.
 
-**Tests.** Both scripts failed before the fix. None covers the stray agent's claim.
+**Tests.** Both scripts failed before the fix. `old-agent-claims-epoch` covers the stray agent's claim.
