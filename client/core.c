@@ -37,6 +37,7 @@
 #include "c/plan.c"
 #include "c/regions.c"
 #include "c/rehearsal.c"
+#include "c/relay.c"
 #include "c/reopen.c"
 #include "c/reshard.c"
 #include "c/restore.c"

@@ -61,6 +61,8 @@ bool kdg_has_printer_out_of_reach(void);
 /* closer.c. The first gives -1 where the system cannot tell. The second says whether this process has since closed the file as a writer. */
 int kdg_listen_for_closes(const char *place);
 bool kdg_has_closed(int listener, const char *place);
+/* relay.c. It gives 0 if there is none, and takes too long for a pause. */
+pid_t kdg_find_relay(const char *real);
 /* orphans.c. b is NULL for a mark that will not be saved. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
 /* given.c. The first lists the names that --output gives to this rank, from an index of 0. */

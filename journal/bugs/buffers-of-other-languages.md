@@ -8,4 +8,4 @@ A model found these in [a review](../outputs-former-files.md#what-the-review-fou
 - A model that opens its file for each row was refused: `opened-for-each-row.sh`.
 - A job with no checkpoint left spares: `unsaved-job-leaves-no-spare.sh`.
 
-**Closed.** The core flushes the other libraries that the program has loaded, and refuses standard output if it sees one that it cannot flush. It does not know LLVM's `cout`.
+**Closed.** The core flushes the other libraries that the program has loaded, and refuses standard output if it sees one that it cannot flush. LLVM's `cout` was feared to be one more gap, and is none. It has no buffer of its own even when it is unsynced, and writes through `stdout`. `llvm-cout-shares-stdout.sh` passed with no change, and stays in case that library gains one.

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -23,11 +24,20 @@ const (
 
 var beforeVersion5 = regexp.MustCompile(`\) [1-4]\.`)
 
+// nameOf drops the ending with which Debian installs mpirun.openmpi and mpiexec.mpich beside the plain names.
+func nameOf(command string) string {
+	name, _, _ := strings.Cut(filepath.Base(command), ".")
+	return name
+}
+
+// IsLauncher is whether LauncherOf would find one. It runs nothing.
+func IsLauncher(command string) bool {
+	return slices.Contains([]string{"srun", "mpirun", "mpiexec"}, nameOf(command))
+}
+
 // LauncherOf tells a launcher by its name and version. Any other command is None.
 func LauncherOf(command string) Launcher {
-	// Debian installs mpirun.openmpi and mpiexec.mpich beside the plain names.
-	name, _, _ := strings.Cut(filepath.Base(command), ".")
-	switch name {
+	switch nameOf(command) {
 	case "srun":
 		return Srun
 	case "mpirun", "mpiexec":

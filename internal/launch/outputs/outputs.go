@@ -73,6 +73,17 @@ func (k *Keeper) Env() []string {
 	return append(env, "KEDGE_OUTPUT_DIR="+k.dir)
 }
 
+// OfFirstRank returns the files that --output gives to rank 0, as a descriptor shows them.
+func (k *Keeper) OfFirstRank() (paths []string) {
+	if k == nil {
+		return nil
+	}
+	for _, p := range k.given {
+		paths = append(paths, p.resolved(k.dir))
+	}
+	return paths
+}
+
 // SetAside frees the outputs' names for a launch of so many ranks.
 func (k *Keeper) SetAside(ctx context.Context, ranks int, epoch Epoch) error {
 	return k.move(ctx, func() error {
