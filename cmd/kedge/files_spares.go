@@ -50,6 +50,8 @@ func unlessOnSpares(ctx context.Context, p archive.Process, dir string) (archive
 	if found != "" {
 		fmt.Fprintf(os.Stderr, "kedge: the job has written %s, which is a spare\n", found)
 		p = p.Unplaced()
+	} else if err != nil && ctx.Err() == nil {
+		p.Doubt()
 	}
 	return p, err
 }

@@ -15,21 +15,21 @@ import (
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
-	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/launch/watched"
 )
 
-// lookoutWait is how long one save waits for a node that has no ranks. It may have died, and the job must go on.
+// lookoutWait is how long one save waits for a node that has no ranks. It may have died, and the job must then be launched without it.
 const lookoutWait = 20 * time.Second
+
+var errNoAnswer = errcode.New(errcode.Timeout, "it does not answer")
 
 // lookouts find out whether a watched script has started ranks on the idle nodes, where no checkpoint would have their files.
 // Each has a command of its own, which may end without ending the job.
 //
-// A launch saves nothing until each node that could have its ranks has answered, after a set was finished. That shows the
-// script to place its model, so later saves go on without a node that has died.
+// Every save needs the answer of each node that could have ranks of the launch.
 type lookouts struct {
 	*site
 	run   string
@@ -43,7 +43,6 @@ type lookout struct {
 	questions chan []string // the shared directories
 	answers   chan sighting
 	behind    bool        // its answer to an earlier question has yet to come
-	cleared   bool        // it has answered one
 	greeted   atomic.Bool // it runs commands, whatever became of its agent
 }
 
@@ -55,7 +54,7 @@ type sighting struct {
 // postLookouts starts them, until ctx ends. Only a script can start ranks that Kedge did not place.
 func (s *site) postLookouts(ctx context.Context, p supervisor.Plan, env []string) *lookouts {
 	all := &lookouts{site: s, run: p.Run, env: env, began: time.Now()}
-	if s.launcher != mpi.Script || s.local != nil {
+	if !s.shape.Scripted {
 		return all
 	}
 	for _, node := range p.Idle {
@@ -91,6 +90,7 @@ func (all *lookouts) serve(ctx context.Context, l *lookout) {
 				post, dismiss, err = all.start(ctx, l.Hello)
 				seen = ask(shared)
 			}
+			l.greeted.CompareAndSwap(false, seen.err == nil)
 			l.answers <- seen
 		}
 	}
@@ -108,10 +108,10 @@ func (all *lookouts) start(ctx context.Context, node *pb.Hello) (_ *watched.Look
 	return watched.NewLookout(watched.Node{Name: all.watcherName(node), Link: link}), dismiss, nil
 }
 
-// callRoll returns a script's idle nodes. After a launch that saved nothing it also marks as
+// callRoll returns a script's idle nodes. After a launch whose saves needed their answers it also marks as
 // absent those that are up but run no command, or such a node would fail every launch.
 func (s *site) callRoll(ctx context.Context, p supervisor.Plan) []supervisor.IdleNode {
-	if !p.Again || s.launcher != mpi.Script || s.local != nil || !s.watching() && !s.inSlurm() {
+	if !p.RollCall {
 		return p.Idle
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookoutWait)
@@ -142,6 +142,8 @@ func (all *lookouts) check(ctx context.Context, shared []string) (err error) {
 		if !l.behind {
 			l.questions <- shared
 			asked = append(asked, l)
+		} else if l.mustAnswer() {
+			err = cmp.Or(err, unanswered(l.Name, errNoAnswer))
 		}
 	}
 	until := time.Now().Add(lookoutWait)
@@ -162,18 +164,18 @@ func (all *lookouts) await(ctx context.Context, l *lookout, until time.Time) sig
 		case <-time.After(waits.PollEvery):
 		}
 		if l.behind = ctx.Err() != nil || !l.mustAnswer() && !all.isUp(l.Name) || time.Now().After(until); l.behind {
-			return sighting{err: errcode.New(errcode.Timeout, "it does not answer")}
+			return sighting{err: errNoAnswer}
 		}
 	}
 }
 
 func (all *lookouts) isUp(node string) bool { return facts.ByName(all.heard.Load())[node].GetUp() }
 
-func (l *lookout) mustAnswer() bool { return !l.cleared && (!l.Absent || l.greeted.Load()) }
+func (l *lookout) mustAnswer() bool { return !l.Absent || l.greeted.Load() }
 
 // unanswered and writtenOnUsed fail a launch, but not the job, so they hide their causes' codes.
 func unanswered(node string, why error) error {
-	return fmt.Errorf("the spare %s was lost before the launch's first save, and may have had a rank's files: %s", node, why.Error())
+	return fmt.Errorf("the spare %s was lost, and may have had a rank's files: %s", node, why.Error())
 }
 
 func writtenOnUsed(path, node string) error {
@@ -182,7 +184,7 @@ func writtenOnUsed(path, node string) error {
 
 // judge refuses the script, unless the file may be an earlier launch's. Then only this launch fails.
 func (l *lookout) judge(seen sighting) error {
-	if l.cleared = l.cleared || seen.err == nil; l.mustAnswer() {
+	if seen.err != nil && l.mustAnswer() {
 		return unanswered(l.Name, seen.err)
 	} else if seen.path == "" {
 		return nil

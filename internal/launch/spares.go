@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/topology"
@@ -20,30 +19,30 @@ import (
 // sparesVariable tells a Slurm script's commands about the launch and its idle nodes.
 const sparesVariable = "KEDGE_IDLE_NODES"
 
-// sparesFormat has the job, when the launch began, the checkpoint that it follows, and its idle, used and absent nodes.
-const sparesFormat = "%s %d %d %q %q %q"
+// sparesFormat has the job, when the launch began, and its idle, used and absent nodes.
+const sparesFormat = "%s %d %q %q %q"
 
 // SpareAnswer begins the line that Ask returns.
 const SpareAnswer = "kedge-found "
 
-func sparesEnv(p supervisor.Plan) string {
+// sparesEnv lists no node if Kedge places the ranks itself.
+func (s *site) sparesEnv(p supervisor.Plan) string {
 	fold := func(keep func(supervisor.IdleNode) bool) string {
 		var hosts []string
 		for _, node := range p.Idle {
-			if keep(node) {
+			if s.shape.Scripted && keep(node) {
 				hosts = append(hosts, node.Host)
 			}
 		}
 		return topology.Fold(hosts)
 	}
-	return fmt.Sprintf(sparesVariable+"="+sparesFormat, os.Getenv("SLURM_JOB_ID"), time.Now().UnixNano(), p.After,
+	return fmt.Sprintf(sparesVariable+"="+sparesFormat, os.Getenv("SLURM_JOB_ID"), time.Now().UnixNano(),
 		fold(func(supervisor.IdleNode) bool { return true }), fold(func(n supervisor.IdleNode) bool { return n.Used }), fold(func(n supervisor.IdleNode) bool { return n.Absent }))
 }
 
 // Spares are the nodes that have no ranks, in the launch that this process is part of.
 type Spares struct {
 	Began               time.Time // the launch
-	after               uint64
 	hosts, used, absent []string
 }
 
@@ -52,7 +51,7 @@ func FindSpares() (s Spares, found bool) {
 	var job string
 	var began int64
 	var folded [3]string
-	_, err := fmt.Sscanf(os.Getenv(sparesVariable), sparesFormat, &job, &began, &s.after, &folded[0], &folded[1], &folded[2])
+	_, err := fmt.Sscanf(os.Getenv(sparesVariable), sparesFormat, &job, &began, &folded[0], &folded[1], &folded[2])
 	for i, hosts := range []*[]string{&s.hosts, &s.used, &s.absent} {
 		if err == nil {
 			*hosts, err = topology.Expand(folded[i])
@@ -69,17 +68,11 @@ func (s Spares) Ask(ctx context.Context, argv ...string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	status := peek(ctx, os.Getenv("KEDGE_STORE"))
-	nodes, answers, errs := facts.ByName(status), make([]string, len(s.hosts)), make([]error, len(s.hosts))
+	answers, errs := make([]string, len(s.hosts)), make([]error, len(s.hosts))
 	limited, cancel := context.WithTimeout(ctx, lookoutWait)
 	defer cancel()
-	first := facts.LastID(status) <= s.after
 	var asking sync.WaitGroup
-	for i, host := range s.hosts {
-		must := first && !slices.Contains(s.absent, host)
-		if n := nodes[host]; !first && n != nil && !n.Up { // one whose agent is down may yet run ranks
-			continue
-		}
+	for i, host := range s.hosts { // one whose agent is down may yet run ranks
 		asking.Go(func() {
 			cmd := job.OwnSrun(limited, "kedge-lookout", []string{host}, argv...)
 			cmd.WaitDelay = waits.TermGrace
@@ -90,7 +83,7 @@ func (s Spares) Ask(ctx context.Context, argv ...string) (string, error) {
 				errs[i] = writtenOnUsed(path, host)
 			case path != "":
 				answers[i] = path + " on " + host
-			case err != nil && must && (status != nil || facts.LastID(peek(ctx, os.Getenv("KEDGE_STORE"))) <= s.after):
+			case err != nil && !slices.Contains(s.absent, host):
 				errs[i] = unanswered(host, err)
 			}
 		})

@@ -196,7 +196,7 @@ func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []strin
 		env = append(env, "KEDGE_SOCKET="+socket)
 	}
 	if s.inSlurm() {
-		env = append(append(env, slurm.StepEnv(s.launcher)...), sparesEnv(p))
+		env = append(append(env, slurm.StepEnv(s.launcher)...), s.sparesEnv(p))
 	}
 	switch {
 	case s.alone:

@@ -22,4 +22,4 @@ It takes a script that was changed in part, against the manual, and a model that
 - It answers with that file's age, which `kedge run` compares with the launch's. A list taken at the start would have made each launch wait for every spare, dead ones too. With no state, a lookout that has died is simply started again.
 - A file on a node that an earlier launch used may be a thawed rank's. That fails only the launch, so that a fault does not end a right script.
 - A save does not wait for a node that the leader calls down, and waits 20 s, once, for one that is up and silent. A launch's first save [needs every answer](spare-dies-with-stray-rank.md).
-- `lookout-dies.sh` shows that a launch outlives its spare.
+- `lookout-dies.sh` shows that a job outlives its spare.

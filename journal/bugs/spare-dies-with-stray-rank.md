@@ -1,16 +1,23 @@
 # A spare that dies with a stray rank lets a set through
 
-Scripts: `spare-dies-with-stray-rank.sh` and `loop-strays-on-unasked-node.sh`. A model named these gaps when it added [lookouts](half-ported-script-loses-rank.md).
+Scripts: `spare-dies-with-stray-rank.sh`, `loop-strays-on-unasked-node.sh`, `spare-dies-in-later-round.sh` and `loop-outlives-spare.sh`. A model named these gaps when it added [lookouts](half-ported-script-loses-rank.md).
 
 **Cause.** Silence counted as "no file here". `kedge files` also left out the nodes that an earlier launch had used.
 
 | Idea | Verdict |
 |---|---|
-| Every save needs every answer | Each death of a spare would cost a right script its launch. |
+| Every save needs every answer | Chosen in the end. Each death of a spare costs a right script its launch, as that of any other node does. |
 | Ask Slurm whether a step was on the dead node | It forgets a step that has ended, and cannot tell a model from a `cp`. |
-| A launch's first save needs every answer, or the launch fails | Chosen. One finished set with clean spares shows that the script places its model. |
+| A launch's first save needs every answer, or the launch fails | Chosen at first, on the guess that one clean set shows that the script places its model. It shows that only of the first round. |
 
-The next launch does not wait for a node that was down as it began. A node can also be up and run no command, and would then fail every launch. So after a launch that saved nothing, `kedge run` first calls the roll of the spares.
-Such a launch counts as a lost node, not as a crash, if the leader has lost the spare too. A file on a node that an earlier launch used fails the save, and not the job, since a thawed rank may have written it.
+**Closed.** The supervisor relaunches for a lost spare only if the command is a script, and is watched or its latest run is a command's. A library's ranks are refused by their agents, and need no lookout.
+A `kedge files save` that lacks an answer opens a run whose name its agent refuses and reports. So the launch ends even if the script ignores the failure, and even if it had opened no run before.
 
-**Limits.** A launch's first `kedge files save` asks dead nodes too, for up to 20 s. A script that places its model at first, and not in a later round, is caught only while the spare lives. A loop that ignores a failed `kedge files save` is not launched again, and each of its saves fails while the spare is silent.
+The next launch does not need a node that was down as it began. A node can also be up and run no command, and would then fail every launch. So before such a script's relaunch, `kedge run` calls the roll of the spares.
+A file on a node that an earlier launch used fails the launch, and not the job, since a thawed rank may have written it.
+
+`loop-strays-on-unasked-node.sh` then failed now and then, for an older fault. If the lost node had been the leader, the next one did not know its host, so nobody asked it.
+
+`lookout-dies.sh` had demanded that the launch outlive its spare. It now demands that the job finish in its second launch, with no crash counted.
+
+**Limits.** Each `kedge files save` asks dead nodes too, for up to 20 s, until Slurm has given them up. A node whose agent was down as the launch began need not answer it.

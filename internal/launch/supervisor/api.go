@@ -98,10 +98,10 @@ type Plan struct {
 	Number int // 1 for the first
 	Nodes  []*pb.Hello
 	Idle   []IdleNode
-	Counts []int  // of each node's ranks
-	Renew  bool   // ranks of an earlier launch may still have a watched job's outputs open
-	Again  bool   // an earlier launch saved nothing
-	After  uint64 // the newest checkpoint's ID
+	Counts []int // of each node's ranks
+	Renew  bool  // ranks of an earlier launch may still have a watched job's outputs open
+	// RollCall says that an idle node which is up but runs no command may have failed the last launch.
+	RollCall bool
 }
 
 // ByRank returns each rank's node.

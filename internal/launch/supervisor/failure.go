@@ -24,6 +24,11 @@ type retreat struct {
 	from, to int64 // steps: the furthest that it had got, and the last that it went back to
 }
 
+func (s *supervisor) seekBlame(e Exit) {
+	s.failed, s.probe = e, probe{pending: s.probe.pending}
+	s.enter(blaming)
+}
+
 func (s *supervisor) blame() {
 	lost := s.layout.lost(s.Status)
 	switch {
@@ -41,8 +46,8 @@ func (s *supervisor) blame() {
 		s.end(Result{Outcome: GaveUp, Reason: s.Status.Fork})
 	case s.failed.Final:
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.Failure})
-	case s.misfit() == "" && len(s.sparesLost()) > 0:
-		s.fail(s.failed.Failure+", and the job has "+describeLoss(s.sparesLost()), false)
+	case s.misfit() == "" && len(s.sparesDown()) > 0:
+		s.fail(s.failed.Failure+", and the job has "+describeLoss(s.sparesDown()), false)
 	case slices.Contains(s.NoRetry, s.failed.Code):
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.Failure + ", which --no-retry makes final"})
 	case s.misfit() != "":
@@ -56,21 +61,6 @@ func (s *supervisor) blame() {
 	default:
 		s.fail(s.failed.Failure, true)
 	}
-}
-
-// sparesLost returns the idle nodes that have gone since a script's launch, if it has yet to save. Its first save needs their answers.
-func (s *supervisor) sparesLost() (names []string) {
-	if !s.layout.Scripted || facts.LastID(s.Status) > facts.LastID(s.before) {
-		return nil
-	}
-	before := facts.ByName(s.before)
-	for name, n := range facts.ByName(s.Status) {
-		if before[name].GetUp() && !n.Up {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
 }
 
 // fenced reports whether the job goes on with a run that has ended. If a command ended it, that may
@@ -91,9 +81,16 @@ func (s *supervisor) replaced() {
 
 // misfit returns why a node has turned the last launch away, if one has, and no run began or the script is at fault.
 func (s *supervisor) misfit() string {
+	return s.turnedAway(func(run string) bool {
+		return s.run() == nil && !isDoubtful(run) || strings.HasPrefix(run, rankenv.UnplacedPrefix)
+	})
+}
+
+// turnedAway returns why a node has refused such a run since the last launch, if one has.
+func (s *supervisor) turnedAway(match func(run string) bool) string {
 	before := facts.ByName(s.before)
 	for name, n := range facts.ByName(s.Status) {
-		if n.Misfit != nil && (s.run() == nil || strings.HasPrefix(n.Misfit.Run, rankenv.UnplacedPrefix)) && n.Misfit.Run != before[name].GetMisfit().GetRun() {
+		if n.Misfit != nil && match(n.Misfit.Run) && n.Misfit.Run != before[name].GetMisfit().GetRun() {
 			return n.Misfit.Reason
 		}
 	}

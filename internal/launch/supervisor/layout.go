@@ -271,7 +271,11 @@ func (l *layout) idle(status *pb.Status) (all []IdleNode) {
 	nodes, taken := facts.ByName(status), topology.Positions(slices.Concat(l.slots, l.removed))
 	for _, name := range l.pool(nodes) {
 		if _, is := taken[name]; !is {
-			all = append(all, IdleNode{cmp.Or(nodes[name].GetHello(), &pb.Hello{Name: name, Host: name}), l.used[name], !nodes[name].GetUp()})
+			hello := nodes[name].GetHello()
+			if !nodes[name].GetUp() && hello.GetHost() == "" { // a leader knows the host only of a node that it has heard from
+				hello = &pb.Hello{Name: name, Host: name}
+			}
+			all = append(all, IdleNode{hello, l.used[name], !nodes[name].GetUp()})
 		}
 	}
 	return all

@@ -41,6 +41,7 @@ type supervisor struct {
 
 	first             *pb.Status // at the first launch
 	before            *pb.Status // at the last launch
+	idle              []IdleNode // likewise
 	last              *pb.Status // the last that was heard
 	failed            Exit       // while blaming
 	mourned           []string   // nodes reported lost since the last launch
@@ -146,8 +147,7 @@ func (s *supervisor) supervise() {
 	case s.clean:
 		s.end(Result{Outcome: Finished, Reason: "the job finished"})
 	case s.Exit != nil:
-		s.failed, s.probe = *s.Exit, probe{pending: s.probe.pending}
-		s.enter(blaming)
+		s.seekBlame(*s.Exit)
 	case s.stop.reason != "":
 		s.halt(run)
 	case s.Status != nil:
@@ -176,9 +176,12 @@ func (s *supervisor) halt(run *pb.RunStatus) {
 
 // check looks for a reason to relaunch a job that has not exited.
 func (s *supervisor) check(run *pb.RunStatus) {
-	if lost := s.layout.lost(s.Status); len(lost) > 0 {
+	if lost := append(s.layout.lost(s.Status), s.sparesLost()...); len(lost) > 0 {
 		s.out.Kill = true
 		s.fail(describeLoss(lost), false)
+	} else if why := s.doubt(); why != "" {
+		s.out.Kill = true
+		s.seekBlame(Exit{Failure: why, Code: -1})
 	} else if s.refused() {
 		s.out.Kill = true
 		s.end(refusal(run))
@@ -278,8 +281,8 @@ func (s *supervisor) launch() {
 		s.first = s.Status
 	}
 	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays,
-		Again: s.launches > 1 && facts.LastID(s.Status) == facts.LastID(s.before), After: facts.LastID(s.Status)}
-	s.out.Launch, s.before, s.waitingFor, s.ownRun = p, s.Status, "", p.Run
+		RollCall: s.launches > 1 && s.needsSpares()}
+	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, p.Idle, "", p.Run
 	s.narrator.resumed, s.signalled = 0, stepSignals{}
 	s.pulse.start(s.Now)
 	s.enter(running)

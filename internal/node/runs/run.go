@@ -94,6 +94,8 @@ func (host *Host) checkHello(h snapshot.Hello) error {
 	err := atlas.Fits(host.Orders, h.Job, h.Size)
 	if strings.HasPrefix(h.Run, rankenv.UnplacedPrefix) {
 		err = rankenv.ErrUnplaced
+	} else if strings.HasPrefix(h.Run, rankenv.DoubtfulPrefix) {
+		err = rankenv.ErrDoubtful
 	}
 	if err != nil {
 		host.misfit = &pb.Misfit{Run: h.Run, Reason: err.Error()}

@@ -35,7 +35,7 @@ type Process struct {
 func ThisProcess() (Process, error) {
 	index, count, err := rankenv.Get()
 	if err != nil || count <= 1 {
-		return Process{Count: 1, run: "command-" + rand.Text()}, err
+		return Process{Count: 1, run: rankenv.CommandPrefix + rand.Text()}, err
 	}
 	if run := os.Getenv("KEDGE_RUN"); strings.HasPrefix(run, rankenv.UnplacedPrefix) {
 		return Process{index, count, run, run}, nil // by this name, agents refuse it
@@ -44,7 +44,7 @@ func ThisProcess() (Process, error) {
 	if launch == "" {
 		return Process{}, errcode.New(errcode.Invalid, "this launcher gives its ranks no common name; set KEDGE_RUN to one that is new at each launch")
 	}
-	name := fmt.Sprintf("command-%.12x", sha256.Sum256([]byte(launch)))
+	name := fmt.Sprintf("%s%.12x", rankenv.CommandPrefix, sha256.Sum256([]byte(launch)))
 	tally := fmt.Sprint(cmp.Or(os.Getenv("KEDGE_SOCKET"), snapshot.SocketFor(os.Getenv("KEDGE_STORE"))), ".commands-", index)
 	commands := 0
 	if last, err := os.ReadFile(tally); err == nil {

@@ -17,6 +17,12 @@ func (p Process) Unplaced() Process {
 	return p
 }
 
+// Doubt has `kedge run` end this launch, whose saves may lack a spare's files.
+func (p Process) Doubt() {
+	p.run = rankenv.DoubtfulPrefix + p.run
+	_, _ = p.open("", "", p.Index, p.Count) // the agent passes its refusal on
+}
+
 // DirOf returns a rank's directory.
 func DirOf(dir string, rank int) string { return filepath.Clean(expand(dir, rank)) }
 
