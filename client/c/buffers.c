@@ -34,6 +34,11 @@ struct mapping *kdg_mapped(kedge_t *k, uint64_t id) {
   return NULL;
 }
 
+void kdg_unmap(kedge_t *k, uint64_t id) {
+  struct mapping *m = kdg_mapped(k, id);
+  if (m) unmap(m);
+}
+
 /* Returns the buffer that the message names, or NULL with errno. */
 struct mapping *kdg_map(kedge_t *k, const struct message *message, int fd) {
   uint64_t id = message->arg[0], bytes = message->arg[1];

@@ -37,7 +37,8 @@ struct attempt {
 struct fetched {
   struct message reply;
   int fd;
-  uint64_t verified;
+  uint64_t from, verified; /* the part of the shard that is in the buffer */
+  uint64_t window;         /* the ID of a buffer that holds only one stretch of it at a time, if there has been one */
   bool anew;      /* earlier restores of this checkpoint do not count */
   bool has_files; /* they are in place */
   bool moved;     /* the rank has asked for other blocks than it saved, and so has given its shard up */

@@ -434,6 +434,7 @@ struct mapping *kdg_map(kedge_t *k, const struct message *m, int fd);
 #define PAGES_NOT_READY "the pages of its buffer were not ready within KEDGE_MAX_STALL; checkpoint less often, or in C and Go protect the regions earlier"
 void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes);
 bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t deadline);
+void kdg_unmap(kedge_t *k, uint64_t id);
 void kdg_unmap_all(kedge_t *k);
 
 /* snapshot.c */

@@ -28,7 +28,8 @@ enum kind {
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
   PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step, the saved number of ranks */
              /* if that is another; text is a note; {table} */
-  FETCH,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
+  FETCH,     /* bytes wanted, 1 + the first that is needed, or 0 for all -> buffer ID, bytes, bytes verified, {buffer} */
+             /* or -> window ID, bytes, the end of the stretch in it, 1 + its start, {window}; offsets wrap around in a window */
   RESTORED,  /* code and text are the rank's failure; {see kdg_list_arrays} -> whether any rank was resharded, whether any dropped a block */
   CANCEL,    /* seq, step and flags of a call that may have been skipped; no reply */
   BYE,       /* the agent replies once the rank's snapshots are decided, and hangs up */

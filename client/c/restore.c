@@ -207,14 +207,23 @@ const char *kdg_late_block(const kedge_t *k) {
 /* Enough to make the round trip cheap. */
 #define STRIDE (8 * (uint64_t)CHUNK)
 
-static int fetch(kedge_t *k, struct fetched *s, uint64_t want) {
+/* In place of an offset, for a rank that needs all of its shard at once. */
+#define WHOLE_SHARD UINT64_MAX
+
+static bool is_window(const struct fetched *s) { return s->reply.arg[3]; }
+
+/* Gets the bytes from `at` on, or some of them. At the shard's end, it waits until all of that has been verified. */
+static int fetch(kedge_t *k, struct fetched *s, uint64_t at) {
+  uint64_t all = k->saved.table->bytes;
   kdg_close(&s->fd);
-  s->reply = (struct message){.kind = FETCH, .arg = {kdg_min(want, k->saved.table->bytes)}};
+  s->reply = (struct message){.kind = FETCH, .arg = {all}};
+  if (at != WHOLE_SHARD) s->reply.arg[0] = kdg_min(at + STRIDE, all), s->reply.arg[1] = 1 + at;
   int code = kdg_ask(k, &s->reply, &s->fd, NEVER);
-  s->verified = s->reply.arg[2];
-  s->ended = code != KEDGE_OK;
-  if (!code && s->reply.arg[1] < k->saved.table->bytes) return kdg_fail(k, KEDGE_ESYSTEM, "the agent fetched too few bytes; use one version of Kedge for both");
-  return code;
+  if ((s->ended = code != KEDGE_OK)) return s->verified = 0, code;
+  s->from = is_window(s) ? s->reply.arg[3] - 1 : 0, s->verified = s->reply.arg[2];
+  if (is_window(s) && at < all) s->window = s->reply.arg[0];
+  if (!is_window(s) && s->reply.arg[1] < all) return kdg_fail(k, KEDGE_ESYSTEM, "the agent fetched too few bytes; use one version of Kedge for both");
+  return KEDGE_OK;
 }
 
 /* The files come first, so that one that cannot be written leaves the regions as they were. */
@@ -222,7 +231,7 @@ int kdg_load_files(kedge_t *k, struct fetched *s) {
   bool any = false;
   for (size_t i = 0; i < k->saved.table->entries; i++) any |= k->saved.entries[i].is_file;
   if (!any || s->has_files) return KEDGE_OK;
-  int code = fetch(k, s, k->saved.table->bytes);
+  int code = fetch(k, s, WHOLE_SHARD);
   if (code) return code;
   s->has_files = true;
   kdg_lock(k);
@@ -235,15 +244,15 @@ int kdg_load_files(kedge_t *k, struct fetched *s) {
 static int unpack_region(kedge_t *k, struct fetched *s, const struct strided *r, uint64_t offset) {
   int code = KEDGE_OK;
   for (uint64_t at = offset, end = offset + r->bytes; !code && at < end;) {
-    if (s->verified <= at && (code = fetch(k, s, at + STRIDE))) break;
-    uint64_t bytes = kdg_min(end, s->verified) - at;
+    if ((at < s->from || at >= s->verified) && (code = fetch(k, s, at))) break;
+    uint64_t bytes = kdg_min(end, s->verified) - at, place = at % s->reply.arg[1];
     kdg_lock(k);
     struct mapping *buffer = kdg_map(k, &s->reply, s->fd);
     if (buffer) {
       k->torn = true;
-      kdg_populate(buffer, at, bytes);
-      kdg_scatter(VALUES, r, at - offset, bytes, buffer->base + at);
-      kdg_scatter(ZEROS, r, at - offset, bytes, buffer->base + at);
+      kdg_populate(buffer, place, bytes);
+      kdg_scatter(VALUES, r, at - offset, bytes, buffer->base + place);
+      kdg_scatter(ZEROS, r, at - offset, bytes, buffer->base + place);
     } else {
       code = kdg_fail_errno(k, "map the restored shard");
     }
@@ -264,7 +273,7 @@ static int take_own_shard(kedge_t *k, struct fetched *s) {
     kdg_one_run(&memory, region);
     code = unpack_region(k, s, &memory, saved->offset);
   }
-  return code || (s->fd >= 0 && s->verified == k->saved.table->bytes) ? code : fetch(k, s, k->saved.table->bytes);
+  return code || (s->fd >= 0 && !is_window(s) && s->verified == k->saved.table->bytes) ? code : fetch(k, s, k->saved.table->bytes);
 }
 
 /* The field has its saved, verified bytes when this succeeds. */
@@ -297,6 +306,9 @@ static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, int fa
   if (!failure) failure = kdg_check_regions(k, true);
   if (!failure) failure = s->moved || kdg_must_reshard(k) ? kdg_reshard(k, &s->ended) : take_own_shard(k, s);
   kdg_close(&s->fd);
+  kdg_lock(k);
+  if (s->window) kdg_unmap(k, s->window);
+  kdg_unlock(k);
   kdg_fit_outputs(k, false); /* a failure stops the next checkpoint */
   if (s->ended) return failure;
   /* So that all ranks fail together. No file is changed until the leader has answered that this run is current. */

@@ -23,6 +23,7 @@ func smoothScenarios() []scenario {
 		{name: "smooth-full-nodes", script: onFullNodes("kill-rank", "kill-agent", "wipe-rack", "power-cut"), memory: 64 << 20,
 			fullNodes: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode},
 		{name: "smooth-restores", script: restoresAmidSaves, defaultCaps: true},
+		{name: "smooth-windows", script: restoresAmidSaves, layout: []int{1, 1}, ranks: 2, even: true, bytes: 20 << 20, defaultCaps: true},
 		{name: "smooth-slow-disk", script: backToBack(slowDisk), defaultCaps: true, root: true},
 		{name: "smooth-hung-disk", script: hungDiskUnderACap("400ms"), layout: []int{2, 2}, ranks: 4, even: true, memory: 7 << 20, root: true},
 		{name: "smooth-hung-disk-cap", script: hungDiskUnderACap("100ms"), layout: []int{2, 2}, ranks: 4, even: true, diskCap: 26 << 20, root: true},

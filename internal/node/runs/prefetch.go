@@ -65,7 +65,7 @@ func (k *rank) startPrefetch(source *pb.Source) {
 	go func() {
 		defer end()
 		defer reader.Close()
-		err := k.prefetch(ctx, rs, reader)
+		err := k.prefetch(ctx, rs, reader, end)
 		host.Lock()
 		defer host.Unlock()
 		rs.ended = true
@@ -77,16 +77,29 @@ func (k *rank) startPrefetch(source *pb.Source) {
 	}()
 }
 
-func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader) error {
+// prefetch calls idle if nothing can be done before the rank asks for it.
+func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader, idle func()) error {
 	host := k.host
 	shard, err := r.Shard(ctx, k.id)
 	if err != nil {
 		return err
 	}
+	window := r.OpenWindow(shard)
 	host.Lock()
-	rs.shard = shard
+	rs.shard, rs.window = shard, window
 	host.Unlock()
 	k.restoreNews.Fire()
+	if window != nil {
+		idle()
+		served, err := window.Serve(ctx, k.restoreNews.Fire)
+		host.Lock()
+		rs.window, rs.slid = nil, served
+		host.Unlock()
+		window.Memory.Release()
+		if k.restoreNews.Fire(); served || err != nil {
+			return err
+		}
+	}
 	return r.Prefetch(ctx, shard, restore.Prefetching{
 		Placed: func(buffer *tier.Buffer) error {
 			host.Lock()
@@ -109,34 +122,70 @@ func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader) er
 var errNoProbe = errcode.New(errcode.Invalid, "there is no checkpoint to restore: call kedge_probe first")
 
 // Prefetch implements snapshot.Rank.
-func (k *rank) Prefetch(ctx context.Context, want int64) (snapshot.Buffer, int64, func(), error) {
+func (k *rank) Prefetch(ctx context.Context, want int64) (_ snapshot.Buffer, verified int64, _ func(), _ error) {
 	k.host.Lock()
 	defer k.host.Unlock()
-	k.run.called(false)
-	rs := k.restore
-	if rs == nil || rs.shard == nil {
-		return nil, 0, nil, errNoProbe
-	}
-	if rs.copied == nil {
-		rs.copied = k.host.Sched.Restoring.Hold()
-		rs.round.reviewWishes()
-	}
-	var verified int64
-	err := k.awaitRound(ctx, func() bool {
-		verified = rs.front.reach(want)
-		return rs.round.verdict() != nil || rs.ended || rs.buffer != nil && verified >= max(1, want)
+	rs, err := k.awaitBytes(ctx, func(rs *recovery) bool {
+		if verified = rs.front.reach(want); rs.window != nil {
+			rs.window.Leave()
+		}
+		return rs.buffer != nil && verified >= max(1, want)
 	})
 	if err != nil {
-		rs.round.fail(errcode.New(errcode.Timeout, "rank %d stopped waiting for its shard", k.id))
-		_ = k.endRestore(ctx, nil)
 		return nil, 0, nil, err
-	}
-	if rs.round.verdict() != nil || rs.err != nil {
-		return nil, 0, nil, k.endRestore(ctx, rs.err)
+	} else if rs.slid {
+		return nil, 0, nil, errNoProbe
 	}
 	if rs.ended {
 		verified = rs.shard.Bytes
 	}
 	buffer := rs.buffer.Pin()
 	return buffer, verified, sync.OnceFunc(buffer.Release), nil
+}
+
+// Slide implements snapshot.Rank.
+func (k *rank) Slide(ctx context.Context, offset int64) (*snapshot.Stretch, error) {
+	k.host.Lock()
+	defer k.host.Unlock()
+	s, there := &snapshot.Stretch{}, false
+	rs, err := k.awaitBytes(ctx, func(rs *recovery) bool {
+		if rs.window != nil {
+			s.From, s.To, there = rs.window.Want(offset)
+		}
+		return there || rs.window == nil
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case there:
+		memory := rs.window.Memory
+		memory.Hold()
+		s.Window, s.Release = memory, sync.OnceFunc(memory.Release)
+		return s, nil
+	case rs.slid && offset >= rs.shard.Bytes:
+		return &snapshot.Stretch{}, nil
+	}
+	return nil, nil
+}
+
+// awaitBytes waits until there says so, or the prefetch has ended. A failure ends the restore.
+func (k *rank) awaitBytes(ctx context.Context, there func(*recovery) bool) (*recovery, error) {
+	k.run.called(false)
+	rs := k.restore
+	if rs == nil || rs.shard == nil {
+		return nil, errNoProbe
+	}
+	if rs.copied == nil {
+		rs.copied = k.host.Sched.Restoring.Hold()
+		rs.round.reviewWishes()
+	}
+	if err := k.awaitRound(ctx, func() bool { return there(rs) || rs.round.verdict() != nil || rs.ended }); err != nil {
+		rs.round.fail(errcode.New(errcode.Timeout, "rank %d stopped waiting for its shard", k.id))
+		_ = k.endRestore(ctx, nil)
+		return nil, err
+	}
+	if rs.round.verdict() != nil || rs.err != nil {
+		return nil, k.endRestore(ctx, rs.err)
+	}
+	return rs, nil
 }

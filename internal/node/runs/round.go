@@ -43,6 +43,8 @@ type recovery struct {
 	shard  *bundle.Shard      // once the index is read
 	buffer *tier.Buffer       // once there is one, until the rank has copied it
 	front  front
+	window *restore.Window // in place of those two, while it is open
+	slid   bool            // the rank has had its shard through that
 	err    error
 	wished bool   // for other blocks than the rank saved
 	ended  bool   // the prefetch has
@@ -52,7 +54,7 @@ type recovery struct {
 // isBusy reports whether a restore is under way, or may be about to be. A rank
 // that has probed and does other work is not.
 func (rs *recovery) isBusy() bool {
-	return rs != nil && (rs.round.choice == nil || rs.round.choice.Id != 0 && !rs.ended || rs.copied != nil)
+	return rs != nil && (rs.round.choice == nil || rs.round.choice.Id != 0 && !rs.ended && rs.window == nil || rs.copied != nil)
 }
 
 // restoring reports whether the rank is in a round that may give it a checkpoint.

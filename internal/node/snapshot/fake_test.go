@@ -307,6 +307,8 @@ func (r *fakeRank) Prefetch(_ context.Context, want int64) (Buffer, int64, func(
 	return b, want, func() { r.put(b) }, nil
 }
 
+func (*fakeRank) Slide(context.Context, int64) (*Stretch, error) { return nil, nil }
+
 func (r *fakeRank) Restored(_ context.Context, failure error) error {
 	r.locked(func() { r.failures, failure = append(r.failures, failure), cmp.Or(failure, r.verdict) })
 	return failure

@@ -123,12 +123,22 @@ type Rank interface {
 	// Prefetch returns the probed shard once its first want bytes are verified, and how
 	// many are. Those do not change until release. The rank calls again for the rest.
 	Prefetch(ctx context.Context, want int64) (buffer Buffer, verified int64, release func(), err error)
+	// Slide is for a rank that needs only one stretch of its shard at a time. It returns the one with the byte at offset, or nil if
+	// the rank is to call Prefetch. The last call is for the shard's end, and returns an empty stretch once all of it is verified.
+	Slide(ctx context.Context, offset int64) (*Stretch, error)
 	// Restored ends the restore of the probed checkpoint, with the rank's own
 	// failure if it had one, and blocks until every rank of the run has its bytes
-	// or one cannot. It is not called after Probe or Prefetch has failed.
+	// or one cannot. It is not called after Probe, Prefetch or Slide has failed.
 	Restored(ctx context.Context, failure error) error
 	// Close comes last. Captures that are complete on the rank's side outlive it.
 	Close(clean bool)
+}
+
+// Stretch is the verified bytes of a shard from From up to To. Until Release, each lies at its offset, modulo the window's size.
+type Stretch struct {
+	From, To int64
+	Window   Buffer
+	Release  func()
 }
 
 // Capture is an admitted snapshot. Complete or Void is called exactly once, and

@@ -345,12 +345,31 @@ func (s *session) probe(r request) error {
 
 // fetch holds the shard until the rank's next message, by which it has been copied.
 func (s *session) fetch(r request) error {
+	if r.arg[1] > 0 {
+		stretch, err := s.rank.Slide(r.ctx, int64(min(r.arg[1]-1, maxBytes)))
+		if err != nil {
+			return err
+		} else if stretch != nil {
+			s.sendStretch(r, stretch)
+			return nil
+		}
+	}
 	buffer, verified, release, err := s.rank.Prefetch(r.ctx, int64(min(r.arg[0], maxBytes)))
 	if err == nil {
 		s.letGo = release
 		sendBuffer(s.conn, message{kind: kindReply, id: r.id, arg: [4]uint64{2: uint64(verified)}}, buffer)
 	}
 	return err
+}
+
+func (s *session) sendStretch(r request, stretch *Stretch) {
+	reply := message{kind: kindReply, id: r.id, arg: [4]uint64{2: uint64(stretch.To), 3: 1 + uint64(stretch.From)}}
+	if stretch.Window == nil {
+		send(s.conn, reply)
+		return
+	}
+	s.letGo = stretch.Release
+	sendBuffer(s.conn, reply, stretch.Window)
 }
 
 func (s *session) restored(r request) error {

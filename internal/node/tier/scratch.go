@@ -77,15 +77,18 @@ func (rooms *Rooms) Scratch(bytes int) ([]byte, func(), error) {
 // Spare is Rooms.Scratch for a cache. It fails with ErrFull where that would leave the work itself under half of its memory.
 func (p *Pool) Spare(bytes int) ([]byte, func(), error) {
 	p.mu.Lock()
-	most := p.job.Work() / 2
+	can := p.canSpare(int64(bytes))
 	p.mu.Unlock()
-	p.Rooms.mu.Lock()
-	cached := p.ledger.of(forWork) - int64(p.Rooms.count)*bundle.ChunkBytes
-	p.Rooms.mu.Unlock()
-	if cached+int64(bytes) > most {
+	if !can {
 		return nil, nil, ErrFull
 	}
 	return p.Rooms.Scratch(bytes)
+}
+
+func (p *Pool) canSpare(bytes int64) bool {
+	p.Rooms.mu.Lock()
+	defer p.Rooms.mu.Unlock()
+	return p.ledger.of(forWork)-int64(p.Rooms.count)*bundle.ChunkBytes+bytes <= p.job.Work()/2
 }
 
 // Take lends a whole chunk's scratch. Its callers bound how many are out.

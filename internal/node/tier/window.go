@@ -1,0 +1,55 @@
+package tier
+
+import (
+	"sync/atomic"
+
+	"halyard.example/kedge/internal/format/bundle"
+)
+
+// Window is a small buffer through which a rank gets a shard that stays packed in its own. Its memory is that of work.
+type Window struct {
+	*Buffer
+	packed *Buffer
+	forms  []bundle.Form
+	users  atomic.Int32
+}
+
+// OpenWindow returns one of so many bytes. It returns nil unless a buffer holds the shard packed, and there is memory to spare.
+// With inUse, that must also be a buffer which Stage could not unpack in.
+func (p *Pool) OpenWindow(key Key, bytes int64, inUse bool) *Window {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.byKey[key]
+	if s == nil || !p.withdraw(s) || !s.whole || s.forms == nil || inUse && s.pins == 0 || !p.canSpare(bytes) {
+		return nil
+	}
+	own, err := newSlab(p.ledger.grant(forWork, 0))
+	if err != nil {
+		return nil
+	}
+	p.lastID++
+	if own.resize(bytes, p.lastID, s.domain, func() {}) != nil {
+		own.close(false)
+		return nil
+	}
+	w := &Window{Buffer: p.view(own), packed: p.pin(s), forms: s.forms}
+	w.Hold()
+	return w
+}
+
+// Packed returns a chunk of the shard where it lies, unverified.
+func (w *Window) Packed(chunk uint32) bundle.Packed {
+	form := w.forms[chunk]
+	return bundle.Packed{Form: form, Data: w.packed.data[int64(chunk)*bundle.ChunkBytes:][:form.Length]}
+}
+
+// Hold keeps the window open for one more Release.
+func (w *Window) Hold() { w.users.Add(1) }
+
+// Release closes the window after its last user. A rank that has it mapped can still read it.
+func (w *Window) Release() {
+	if w.users.Add(-1) == 0 {
+		w.slab.close(false)
+		w.packed.Release()
+	}
+}
