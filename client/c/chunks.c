@@ -10,14 +10,14 @@
 enum { READ_AHEAD = 3 }; /* chunks */
 
 /* The kernel's copy is half as fast, but fails where ours would crash. */
-static bool read_memory(char *to, uint64_t from, size_t bytes, struct range trusted) {
+static bool read_memory(char *to, uint64_t from, size_t bytes, struct range trusted, struct range *mapped) {
   if (from < trusted.start || from + bytes > trusted.end) {
     ssize_t got = process_vm_readv(getpid(), &(struct iovec){to, bytes}, 1, &(struct iovec){kdg_pointer(from), bytes}, 1, 0);
     bool forbidden = got < 0 && errno != EFAULT; /* by a sandbox */
     if (!forbidden) return got == (ssize_t)bytes;
   }
-  if (!kdg_is_mapped(from, bytes)) return false;
-  kdg_stream(to, kdg_pointer(from), bytes);
+  if (!kdg_is_next_mapped(mapped, from, bytes)) return false;
+  kdg_stream_more(to, kdg_pointer(from), bytes);
   return true;
 }
 
@@ -25,15 +25,17 @@ static bool read_memory(char *to, uint64_t from, size_t bytes, struct range trus
 static bool read_chunk(kedge_t *k, uint32_t chunk, char *to, struct range trusted) {
   const struct view *v = &k->snapshot.view;
   uint64_t start = (uint64_t)chunk * CHUNK, end = start + CHUNK;
-  for (const struct span *s = v->spans + kdg_span_after(v, start); s < v->spans + v->table->spans && s->offset < end; s++) {
+  struct range mapped = {0, 0};
+  bool read = true;
+  for (const struct span *s = v->spans + kdg_span_after(v, start); read && s < v->spans + v->table->spans && s->offset < end; s++) {
     uint64_t from = kdg_max(s->offset, start), bytes = kdg_min(s->offset + s->bytes, end) - from;
     uint64_t address = s->address + (from - s->offset);
     if (*kdg_lifted(&k->snapshot, s, address / BLOCK)) continue; /* a field whose own call copies this part */
-    if (read_memory(to + (from - start), address, bytes, trusted)) continue;
-    kdg_void(k, "an array was freed before its copy had finished; wait for the save first, or in C call kedge_unprotect");
-    return false;
+    read = read_memory(to + (from - start), address, bytes, trusted, &mapped);
   }
-  return true;
+  kdg_end_stream();
+  if (!read) kdg_void(k, "an array was freed before its copy had finished; wait for the save first, or in C call kedge_unprotect");
+  return read;
 }
 
 /* A call that leaves its copy for later has not waited for the buffer's pages. New ones hold up a write fault

@@ -270,6 +270,7 @@ void kdg_all_signals(sigset_t *signals);
 const char *kdg_env(const char *name); /* NULL if unset or empty */
 bool kdg_is_name(const char *name, size_t max_bytes);
 bool kdg_is_mapped(uint64_t address, uint64_t bytes);
+bool kdg_is_next_mapped(struct range *known, uint64_t address, uint64_t bytes);
 bool kdg_add_range(struct range **ranges, size_t *count, struct range r);
 bool kdg_fits_file_limit(uint64_t bytes);
 void kdg_pair(char *to, size_t capacity, const char *first, const char *second);

@@ -43,15 +43,21 @@ static uint64_t heap_start(void) {
   return start = at ? strtoull(at, NULL, 10) : UINT64_MAX;
 }
 
+/* What the allocator gave for a size. To ask can make it grow the heap and shrink it again, so regions of one size share the answer. */
+struct probes {
+  uint64_t bytes, addresses[PROBES];
+};
+
 /* If the allocator hands out a region's memory, that memory was free. Requests of the same size are the likeliest to get it. */
-static bool is_free(const struct item *r) {
-  void *volatile probes[PROBES];
-  bool given = false;
-  for (int i = 0; i < PROBES; i++) {
-    uint64_t address = (uintptr_t)(probes[i] = malloc(r->bytes));
-    given |= address && address < r->address + r->bytes && r->address < address + r->bytes;
+static bool is_free(const struct item *r, struct probes *last) {
+  if (last->bytes != r->bytes) {
+    void *volatile probes[PROBES];
+    for (int i = 0; i < PROBES; i++) last->addresses[i] = (uintptr_t)(probes[i] = malloc(r->bytes));
+    for (int i = PROBES; i--;) free(probes[i]);
+    last->bytes = r->bytes;
   }
-  for (int i = PROBES; i--;) free(probes[i]);
+  bool given = false;
+  for (const uint64_t *at = last->addresses; at < last->addresses + PROBES; at++) given |= *at && *at < r->address + r->bytes && r->address < *at + r->bytes;
   return given;
 }
 
@@ -63,11 +69,12 @@ static int refuse_freed(kedge_t *k, const struct item *r) {
 /* A pause has time to probe only some of the regions, so they take turns. */
 int kdg_check_heap(kedge_t *k, bool pausing) {
   uint64_t start = heap_start(), end = (uintptr_t)sbrk(0);
+  struct probes last = {0};
   for (size_t looked = 0, probed = 0; looked < k->regions.count && (!pausing || probed < PROBED_IN_PAUSE); looked++) {
     const struct item *r = &k->regions.at[k->next_probed++ % k->regions.count];
     if (r->pass || !r->bytes || r->bytes > LARGEST_ON_HEAP || r->address < start || r->address >= end) continue;
     probed++;
-    if (!is_free(r)) continue;
+    if (!is_free(r, &last)) continue;
     k->next_probed--;
     return refuse_freed(k, r);
   }

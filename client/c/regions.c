@@ -15,8 +15,8 @@ static void secure_region(kedge_t *k, const struct item *region, void (*release)
 }
 
 /* Turns what would be a crash in the copy into an error. */
-static int check_access(kedge_t *k, const struct item *region, bool writing) {
-  if (!kdg_is_mapped(region->address, region->bytes))
+static int check_access(kedge_t *k, const struct item *region, bool writing, struct range *mapped) {
+  if (!kdg_is_next_mapped(mapped, region->address, region->bytes))
     return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed or moved; protect it again, or unprotect it", region->name);
   if (!region->bytes || (region->placed && !writing)) return KEDGE_OK;
   char byte;
@@ -85,8 +85,9 @@ int kdg_check_regions(kedge_t *k, bool writing) {
     return kdg_fail(k, KEDGE_EINVAL, "the last kedge_protect of \"%.255s\" failed (%s); protect it again, or unprotect it", failed->name,
                     failed->text ? failed->text : "no memory");
   int code = check_overlap(k);
+  struct range mapped = {0, 0};
   for (size_t i = 0; !code && i < k->regions.count; i++)
-    if (!k->regions.at[i].pass) code = check_access(k, &k->regions.at[i], writing);
+    if (!k->regions.at[i].pass) code = check_access(k, &k->regions.at[i], writing, &mapped);
   return code ? code : check_permissions(k, writing);
 }
 

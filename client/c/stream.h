@@ -8,10 +8,10 @@
 #include <emmintrin.h>
 #endif
 
-/* Copies past the cache. memcpy does so only for sizes far above a chunk. */
-static inline void kdg_stream(char *to, const char *from, size_t bytes) {
+/* Copies past the cache. memcpy does so only for sizes far above a chunk. Other threads may not see the bytes before kdg_end_stream. */
+static inline void kdg_stream_more(char *to, const char *from, size_t bytes) {
 #ifdef __SSE2__
-  if (bytes >= 64 << 10) {
+  if (bytes >= 1 << 10) {
     size_t head = -(uintptr_t)to % 64;
     memcpy(to, from, head);
     to += head, from += head, bytes -= head;
@@ -21,10 +21,25 @@ static inline void kdg_stream(char *to, const char *from, size_t bytes) {
       __m128i *out = (__m128i *)to;
       _mm_stream_si128(out, a), _mm_stream_si128(out + 1, b), _mm_stream_si128(out + 2, c), _mm_stream_si128(out + 3, d);
     }
-    _mm_sfence();
   }
 #endif
   memcpy(to, from, bytes);
+}
+
+static inline void kdg_end_stream(void) {
+#ifdef __SSE2__
+  _mm_sfence();
+#endif
+}
+
+/* Both of those, where that is worth the wait at the end. */
+static inline void kdg_stream(char *to, const char *from, size_t bytes) {
+  if (bytes < 64 << 10) {
+    memcpy(to, from, bytes);
+  } else {
+    kdg_stream_more(to, from, bytes);
+    kdg_end_stream();
+  }
 }
 
 #endif

@@ -106,6 +106,15 @@ bool kdg_is_mapped(uint64_t address, uint64_t bytes) {
   return !bytes || !msync(kdg_pointer(start), address + bytes - start, MS_ASYNC) || errno != ENOMEM;
 }
 
+/* kdg_is_mapped for many ranges in a row. Small ones are mostly neighbours, so it asks about their surroundings, and remembers those. */
+bool kdg_is_next_mapped(struct range *known, uint64_t address, uint64_t bytes) {
+  enum { SURROUNDINGS = 128 << 10 };
+  if (address >= known->start && address + bytes <= known->end) return true;
+  struct range around = {kdg_down(address, SURROUNDINGS), kdg_up(address + bytes, SURROUNDINGS)};
+  if (!bytes || bytes >= SURROUNDINGS / 2 || !kdg_is_mapped(around.start, around.end - around.start)) return kdg_is_mapped(address, bytes);
+  return *known = around, true;
+}
+
 /* Appends to a list, which the caller frees. */
 bool kdg_add_range(struct range **ranges, size_t *count, struct range r) {
   if (*count && (*ranges)[*count - 1].end == r.start) return (*ranges)[*count - 1].end = r.end, true;
