@@ -3,6 +3,7 @@ package tasks
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ const (
 	bestRatio = 4
 	// readPatience is how long the disk may take over a chunk, before the reader looks for it elsewhere too.
 	readPatience = 3 * time.Second
+	// The store is given what it takes in answerTime, however short the beats are. Otherwise it would idle for each of its round trips.
+	answerTime = time.Second / 2
 	// lastBeat is the longest that a drain sleeps once all its chunks are read, since others wait for its slot.
 	lastBeat = time.Second / 16
 )
@@ -61,6 +64,7 @@ type drain struct {
 	period      time.Duration
 	began, last time.Time
 	taken       int64   // by the store
+	lately      float64 // in about the last answerTime
 	allowance   float64 // under the task's rate
 
 	mu      sync.Mutex
@@ -110,7 +114,8 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	}
 	d.period, d.last = d.pace.Next(used), time.Now()
 	growth *= d.period.Seconds()
-	window := min(most, max(need.LeastWindow, int64(2*float64(moved)*max(1, growth))))
+	d.lately = d.lately*math.Exp(-elapsed.Seconds()/answerTime.Seconds()) + float64(moved)
+	window := min(most, max(need.LeastWindow, int64(d.lately), int64(2*float64(moved)*max(1, growth))))
 	// More than a beat's worth is made ready, since the next beat may be longer, or the store faster.
 	hand, next := min(max(taken+window, progress.Awaited), progress.Awaited+most)-d.file.handed, max(min(most*3/4, 2*window), progress.Awaited-d.file.end)
 	if rate := float64(d.rate.Load()); rate > 0 {
