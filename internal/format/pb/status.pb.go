@@ -59,7 +59,7 @@ type Status struct {
 	RollingBack     bool                   `protobuf:"varint,90,opt,name=rolling_back,json=rollingBack,proto3" json:"rolling_back,omitempty"`                  // a rollback has yet to take effect, and no restore begins before then
 	PatrolWaitMs    int64                  `protobuf:"varint,100,opt,name=patrol_wait_ms,json=patrolWaitMs,proto3" json:"patrol_wait_ms,omitempty"`            // for this long, the leader has been looking for the same few kept files
 	MemoryNote      string                 `protobuf:"bytes,130,opt,name=memory_note,json=memoryNote,proto3" json:"memory_note,omitempty"`                     // why diskless nodes cannot save every call in two domains, and what that costs
-	MemoryMode      uint32                 `protobuf:"varint,131,opt,name=memory_mode,json=memoryMode,proto3" json:"memory_mode,omitempty"`                    // a need.Mode
+	MemoryMode      *uint32                `protobuf:"varint,131,opt,name=memory_mode,json=memoryMode,proto3,oneof" json:"memory_mode,omitempty"`              // a need.Mode; unset until this leader has chosen one
 	StoreFreeBytes  *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"` // added by the command that asked; unset if the store cannot tell
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -334,8 +334,8 @@ func (x *Status) GetMemoryNote() string {
 }
 
 func (x *Status) GetMemoryMode() uint32 {
-	if x != nil {
-		return x.MemoryMode
+	if x != nil && x.MemoryMode != nil {
+		return *x.MemoryMode
 	}
 	return 0
 }
@@ -1156,7 +1156,8 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\xfe\t\n" +
+	"node.proto\x1a\rlisting.proto\"\x93\n" +
+	"\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1200,10 +1201,11 @@ const file_status_proto_rawDesc = "" +
 	"\frolling_back\x18Z \x01(\bR\vrollingBack\x12$\n" +
 	"\x0epatrol_wait_ms\x18d \x01(\x03R\fpatrolWaitMs\x12 \n" +
 	"\vmemory_note\x18\x82\x01 \x01(\tR\n" +
-	"memoryNote\x12 \n" +
-	"\vmemory_mode\x18\x83\x01 \x01(\rR\n" +
-	"memoryMode\x12-\n" +
-	"\x10store_free_bytes\x18\x1e \x01(\x03H\x00R\x0estoreFreeBytes\x88\x01\x01B\x13\n" +
+	"memoryNote\x12%\n" +
+	"\vmemory_mode\x18\x83\x01 \x01(\rH\x00R\n" +
+	"memoryMode\x88\x01\x01\x12-\n" +
+	"\x10store_free_bytes\x18\x1e \x01(\x03H\x01R\x0estoreFreeBytes\x88\x01\x01B\x0e\n" +
+	"\f_memory_modeB\x13\n" +
 	"\x11_store_free_bytesJ\x04\bP\x10Q\"\xae\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +

@@ -98,10 +98,10 @@ func (s *supervisor) narrateDisks() {
 
 // memoryNews returns what to say, if diskless nodes have come to save in another way.
 func (n *narrator) memoryNews(status *pb.Status) string {
-	if status.MemoryMode == n.memory || status.Gathering { // a new leader has yet to judge
+	if status.MemoryMode == nil || *status.MemoryMode == n.memory {
 		return ""
 	}
-	n.memory = status.MemoryMode
+	n.memory = *status.MemoryMode
 	return cmp.Or(status.MemoryNote, "the nodes have the memory to save every call in two domains")
 }
 

@@ -8,6 +8,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/need"
 )
 
 // A node is late if its bundle takes lateFactor times the median, and lateMargin more.
@@ -81,6 +82,10 @@ func (at *Attempts) noteLoneSkip(a *Attempt, n *fleet.Node) {
 	shared := slices.ContainsFunc(others, func(p Piece) bool { return p.Skip != nil })
 	// A spare would have no more room for ranks that have more bytes.
 	if n == nil || !slices.ContainsFunc(at.runs.Parts(), func(p runs.Part) bool { return p.Node != n && p.StateBytes >= n.StateBytes() }) {
+		return
+	}
+	// Nor for the copies that the job has to keep, which are what fills a diskless node that can hold its snapshot.
+	if room := n.MemoryRoom(); room > 0 && (need.Job{State: n.StateBytes(), Diskless: true}).Least(need.ThroughStore) <= room {
 		return
 	}
 	last := fleet.Notes[loneSkip](n)

@@ -43,6 +43,8 @@ func (at *Attempts) judgeMemory(a *Attempt) {
 			}
 		}
 		at.route.Measure(raw, packed)
+	} else if len(nodes) > 0 {
+		at.route.Measure(at.newestSizes())
 	}
 	job := diskless.Job{Keep: at.fleet.Keep(), Copies: at.fleet.CopiesWanted(), DrainRate: at.term.Settings().DrainBytesPerS, LastDrain: at.work.LastDrain()}
 	if at.route.Judge(job, nodes) {
@@ -50,6 +52,25 @@ func (at *Attempts) judgeMemory(a *Attempt) {
 	}
 	at.FollowMemory()
 }
+
+// newestSizes returns those of the newest checkpoint, as far as its copies or the store tell.
+func (at *Attempts) newestSizes() (raw, packed int64) {
+	k, _ := at.cat.Choose(at.copies.Whole)
+	var all int64
+	for _, b := range k.GetRecord().GetBundles() {
+		all += b.Bytes
+		if bytes := copies.PackedBytes(at.copies.Of(b.Id)); bytes > 0 {
+			raw, packed = raw+b.Bytes, packed+bytes
+		}
+	}
+	if packed == 0 && k.Durable() {
+		return all, k.StoredBytes
+	}
+	return raw, packed
+}
+
+// MemoryJudged is false until this leader has chosen a mode.
+func (at *Attempts) MemoryJudged() bool { return at.judgedRun != "" }
 
 // sizeSettled is true once for each size of the diskless nodes' state that lasts. Ranks protect their regions one by one.
 func (at *Attempts) sizeSettled() bool {

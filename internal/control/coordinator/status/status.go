@@ -100,7 +100,10 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 	if s.Waiting == "" && rp.fleet.Behind() {
 		s.Waiting = "starting again, since the nodes know of later epochs than the store does"
 	}
-	s.Fork, s.MemoryNote, s.MemoryMode = rp.restores.Fork(), rp.attempts.MemoryNote(), uint32(rp.attempts.MemoryMode())
+	s.Fork, s.MemoryNote = rp.restores.Fork(), rp.attempts.MemoryNote()
+	if rp.attempts.MemoryJudged() {
+		s.MemoryMode = new(uint32(rp.attempts.MemoryMode()))
+	}
 	s.UnansweredMs = rp.term.Since(cmp.Or(rp.fleet.Unanswered(), rp.term.Now())).Milliseconds()
 	// The floor rises with a manifest, a moment before its checkpoint is durable.
 	s.Floor, s.EventsAfter, s.Refusal = min(rp.cat.Next.Floor, rp.cat.Stored.Floor), rp.cat.EventsAfter, rp.refusedRun()

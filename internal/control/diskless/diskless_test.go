@@ -1,0 +1,44 @@
+package diskless
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/node/need"
+)
+
+func TestTheTightestNodeDecidesHowAJobSaves(t *testing.T) {
+	var r Route
+	judge := func(room int64) bool {
+		return r.Judge(Job{Keep: 1, Copies: 2, DrainRate: 1e9}, []Node{{"small", 20e9, room}, {"large", 40e9, room}})
+	}
+	require.False(t, judge(106e9))
+	require.Empty(t, r.Note())
+
+	require.True(t, judge(90e9))
+	require.Equal(t, need.BetweenDrains, r.Mode())
+	edge := need.Job{State: 40e9, Keep: 1, Copies: 2, Diskless: true, Ratio: 2}.Least(need.EveryCall)
+	require.False(t, judge(edge), "a better mode needs some slack")
+	require.True(t, judge(106e9))
+	require.False(t, judge(edge))
+
+	r.Measure(100, 100)
+	require.True(t, judge(106e9))
+	require.Regexp(t, "saves through the store.* in 1m0s.*node large", r.Note())
+	r.Measure(100, 50)
+	require.True(t, judge(106e9))
+	require.Equal(t, need.EveryCall, r.Mode())
+}
+
+func TestRepairsGoToTheEmptiestNodeUntilNoneHasRoom(t *testing.T) {
+	all := Sorted([]Vacancy[string]{{"full", 1}, {"small", 2}, {"spare", 5}, {"same domain", 9}})
+	suits, ready := func(n string) bool { return n != "same domain" }, func(string) bool { return true }
+	_, full := all.Take(2, suits, func(string) bool { return false })
+	require.False(t, full, "a busy node is worth waiting for")
+	for _, want := range []string{"spare", "spare", "small", ""} {
+		got, full := all.Take(2, suits, ready)
+		require.Equal(t, want, got)
+		require.Equal(t, want == "", full)
+	}
+}
