@@ -14,7 +14,7 @@ These cost time or end in an error, as far as is known. They were not tried agai
   A job under `kedge run` once stood still for 75 s, when one rack had just thawed and the leader's was then cut off. The leader kept its lease with 3 of 9 nodes up.
 - With `--keep 1000`, saves slow to 100 ms each and worse.
 - A diskless node near its memory limit drops copies of durable checkpoints even while the store is down. Eight restores in one recorded run failed, perhaps for that.
-  By the code it still does. Promise 7 allows it, and the kernel would otherwise kill the ranks.
+  With 2.65 states it no longer does (`diskless/store-down.sh`). It still does if the ranks grow into that memory, or the job saves through the store. Promise 7 allows it.
 - An agent that was restarted on an old disk once logged nothing and never joined. The test's own harness may be to blame.
 - By the code, `kedge export ID` has no time limit for a drain that cannot end. It says that it waits.
 - `kedge status` does not say that a restore waits for the store. By the code, that wait can also hold a checkpoint that was reported saved, if only the nodes know of an earlier gap.
@@ -71,7 +71,8 @@ A halt that races a leader's death, resharding on a sick node, a real sshd and r
 ## Memory and pauses that were not tried
 
 - On an Intel machine, a plain call after a deferred and required one took longer than promise 6 allows. [The fix](bugs/pause-after-lazy-required.md) has run only on AMD, and a plain call still dirties the pages of a new buffer itself.
-- A spare, or the one partner of many nodes, holds [lists of regions](bugs/million-regions-memory.md) that no cap counts.
+- A spare, or the one partner of many nodes, holds [lists of regions](bugs/million-regions-memory.md) that no cap counts. The diskless rules do not count them either, though an agent sees them in a cgroup's use.
+- A push to a diskless node waits for that node's own snapshot. By the code, a node whose partner calls late is then counted late too.
 - A [full spare](bugs/full-spare-cannot-restore.md) may lack room for a node that is larger than all whose copies it has.
 
 ## Tests that are less strict than they were

@@ -7,3 +7,5 @@ Fixed: only a node that cannot hold one snapshot refuses, and the leader chooses
 
 - `test/e2e/diskless/small-memory.sh` is the case itself.
 - `test/e2e/diskless/told-at-the-start.sh` has two racks and 1.25 states.
+- `test/e2e/diskless/full-node-is-blamed.sh` checks that a skip for the drain's copy counts against no node.
+- In `test/privileged/diskless`, under cgroup limits: `peak.sh`, `noise.sh`, `thirty-intervals.sh`, `pin.sh`, `node-then-rack.sh`, `stops-compressing.sh`, `compresses-again.sh`, `through-the-store.sh` and `store-down.sh`.

@@ -1,0 +1,56 @@
+/* A rank with MIB of state, which checks every byte of its restore, and then obeys the lines that come in a file:
+ *
+ *   call N, pin N   checkpoint step N, and wait until it is saved or skipped
+ *   hasty N         checkpoint step N, and go on
+ *   bits N          from now on, so many of each 64 bits are noise; the default, 32, packs to half
+ *   durable N       wait until the last checkpoint is durable
+ *
+ * It prints a line for each: the verb, N, and "ok" or the error. */
+#include <kedge.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static uint64_t word(uint64_t seed, uint64_t mask, size_t i) {
+    if (i == 0) return mask;
+    if (mask != UINT64_MAX && (i >> 10) % 24 == 0) return 0; /* makes up for the codec's bitmaps */
+    uint64_t x = seed * 0x9e3779b97f4a7c15u + i;
+    x = (x ^ x >> 30) * 0xbf58476d1ce4e5b9u, x = (x ^ x >> 27) * 0x94d049bb133111ebu;
+    return (x ^ x >> 31) & mask;
+}
+
+int main(int argc, char **argv) {
+    if (argc != 3) return 2;
+    setvbuf(stdout, NULL, _IOLBF, 0);
+    size_t length = (size_t)atol(argv[1]) << 17;
+    uint64_t *state = malloc(length * 8), rank = (uint64_t)atol(getenv("KEDGE_RANK")) << 32;
+    memset(state, 1, length * 8);
+    kedge_t *k;
+    kedge_info_t from = {0};
+    int rc = kedge_open(&k, NULL);
+    if (!rc) rc = kedge_protect(k, "state", state, length * 8);
+    if (!rc) rc = kedge_restore(k, &from);
+    if (rc < 0) return printf("restore 0 %s\n", kedge_error(k)), 1;
+    for (size_t i = 0; rc == KEDGE_OK && i < length; i++)
+        if (state[i] != word(rank + from.step, state[0], i) || !state[0])
+            return printf("restore %lld has %llx for %llx in word %zu of %zu\n", (long long)from.step, (long long)state[i], (long long)word(rank + from.step, state[0], i), i, length), 1;
+    printf("restore %lld ok\n", (long long)from.step);
+
+    FILE *orders = fopen(argv[2], "r");
+    uint64_t mask = UINT32_MAX;
+    for (char verb[16];;) {
+        long step;
+        while (fscanf(orders, "%15s %ld", verb, &step) != 2) clearerr(orders), usleep(5000);
+        if (!strcmp(verb, "durable")) {
+            rc = kedge_wait(k, KEDGE_DURABLE, 200, NULL);
+        } else if (!strcmp(verb, "bits")) {
+            mask = UINT64_MAX >> (64 - step), rc = 0;
+        } else {
+            for (size_t i = 0; i < length; i++) state[i] = word(rank + step, mask, i);
+            rc = kedge_checkpoint(k, step, strcmp(verb, "pin") ? 0 : KEDGE_PIN);
+            if (!rc && strcmp(verb, "hasty")) rc = kedge_wait(k, KEDGE_SAVED, 200, NULL);
+        }
+        printf("%s %ld %s\n", verb, step, rc ? kedge_error(k) : "ok");
+    }
+}
