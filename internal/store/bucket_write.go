@@ -53,6 +53,12 @@ func (b *bucket) Create(ctx context.Context, key string, data []byte) error {
 	if err := b.checkRoot(ctx); err != nil {
 		return err
 	}
+	if ctx.Value(harmless{}) != nil { // its refusal shows as much as testConditions would
+		if err := b.create(ctx, key, data); err != nil {
+			b.tested.CompareAndSwap(false, errors.Is(err, fs.ErrExist))
+			return err
+		}
+	}
 	if err := b.testConditions(ctx, key); err != nil {
 		return err
 	}

@@ -80,10 +80,19 @@ func (d *directory) naming(name func(from, to string) error) publisher {
 		err := name(temp.Name(), path)
 		// The loser of a Create acts on the winner's file, so that must be durable too.
 		if err == nil || errors.Is(err, fs.ErrExist) {
-			return cmp.Or(vfs.SyncName(path, d.root), err)
+			return cmp.Or(d.syncAbove(path, func() error { return vfs.SyncName(path, path) }), err)
 		}
 		return err
 	}
+}
+
+// syncAbove syncs the directories that lead from the root to path, side by side with each other and with syncs.
+func (d *directory) syncAbove(path string, syncs ...func() error) error {
+	for root := filepath.Clean(d.root); path != root; path = filepath.Dir(path) {
+		above := filepath.Dir(path)
+		syncs = append(syncs, func() error { return vfs.Sync(above) })
+	}
+	return Each(d, len(syncs), func(i int) error { return syncs[i]() })
 }
 
 // nameAmongMany is for a directory that gets a file from each of many nodes. The directory's own name is made
@@ -96,10 +105,7 @@ func (d *directory) nameAmongMany(ctx context.Context, temp *vfs.File, path stri
 	defer dir.Close()
 	names, err := dir.Readdirnames(0)
 	if !slices.ContainsFunc(names, func(name string) bool { return filepath.Ext(name) == filepath.Ext(path) }) {
-		for above := dir.Name(); err == nil && above != filepath.Clean(d.root); {
-			above = filepath.Dir(above)
-			err = vfs.Sync(above)
-		}
+		err = cmp.Or(err, d.syncAbove(dir.Name()))
 	}
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err

@@ -81,10 +81,13 @@ func Probe(ctx context.Context, s Store) (err error) {
 
 const notExclusive = "an exclusive create replaced a file, so two leaders could both write here"
 
+// harmless marks the context of a Create that does no harm if it replaces its file.
+type harmless struct{}
+
 // CheckExclusive tries the one need whose lack nothing else would show, and is cheap enough for every agent.
 // It creates key again, which holds data, so a store that fails is not harmed.
 func CheckExclusive(ctx context.Context, s Store, key string, data []byte) error {
-	if err := s.Create(ctx, key, data); !errors.Is(err, fs.ErrExist) {
+	if err := s.Create(context.WithValue(ctx, harmless{}, true), key, data); !errors.Is(err, fs.ErrExist) {
 		return s.Properties().expect(err, false, notExclusive)
 	}
 	return nil

@@ -11,12 +11,16 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/chaos"
 	"halyard.example/kedge/internal/lab/figures"
 	"halyard.example/kedge/internal/lab/history"
 	"halyard.example/kedge/internal/launch/local"
 )
+
+// modelStart stands for a model's own start-up, during which a new leader writes its first entries to the store.
+const modelStart = 3 * time.Second
 
 // StoreConfig describes a run of RunStore.
 type StoreConfig struct {
@@ -119,6 +123,7 @@ func (b *bench) restoreOnEmptyNodes(outcomes string, agentArgs ...string) (*pb.E
 	}); err != nil {
 		return nil, err
 	}
+	rpc.Sleep(b.ctx, modelStart)
 	began := time.Now()
 	if err := b.launch("--steps", "0"); err != nil {
 		return nil, err

@@ -108,13 +108,15 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 
 	most, elapsed := d.set.Sched.Need(d.x.Bytes()).Window(), time.Since(d.last)
 	growth := 1 / max(d.period, elapsed).Seconds()
-	used, starved := float64(moved)/float64(min(most/2, cmp.Or(progress.Stride, most))), progress.Idle && d.rate.Load() == 0 && d.canGoOn()
+	kept := math.Exp(-elapsed.Seconds() / answerTime.Seconds())
+	d.lately = d.lately*kept + float64(moved)
+	// Writes end in bunches, and a beat between two is no sign that the store has slowed.
+	used, starved := max(float64(moved), d.lately*(1-kept))/float64(min(most/2, cmp.Or(progress.Stride, most))), progress.Idle && d.rate.Load() == 0 && d.canGoOn()
 	if starved {
 		used = 1
 	}
 	d.period, d.last = d.pace.Next(used), time.Now()
 	growth *= d.period.Seconds()
-	d.lately = d.lately*math.Exp(-elapsed.Seconds()/answerTime.Seconds()) + float64(moved)
 	window := min(most, max(need.LeastWindow, int64(d.lately), int64(2*float64(moved)*max(1, growth))))
 	// More than a beat's worth is made ready, since the next beat may be longer, or the store faster.
 	hand, next := min(max(taken+window, progress.Awaited), progress.Awaited+most)-d.file.handed, max(min(most*3/4, 2*window), progress.Awaited-d.file.end)
