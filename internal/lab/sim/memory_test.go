@@ -134,6 +134,13 @@ func newTightWorld(seed uint64, log func(string)) *world {
 	return w
 }
 
+// In these seeds, a restore falls back while the remains of newer checkpoints fill a node.
+func TestRemainsMakeWayForARestore(t *testing.T) {
+	for _, s := range []uint64{415, 433, 1191} {
+		require.Empty(t, newTightWorld(s, nil).violation, "seed %d", s)
+	}
+}
+
 func TestLittleMemoryCostsOnlyTime(t *testing.T) {
 	if *seed != 0 {
 		require.Empty(t, newTightWorld(*seed, func(line string) { t.Log(line) }).violation)

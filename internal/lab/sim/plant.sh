@@ -86,4 +86,5 @@ plant owed-newest-takes-pins-turn control/catalog/policy.go 's/drain.PinTurn = k
 plant waits-starve-pins control/coordinator/storework/drain.go 's/ && !w.keepsItsTurn(k, urgent)//' TestStories/occasional-wait-starves-pins
 plant copies-of-damaged-released control/catalog/retain.go 's/why.restoring || !Secure(k)/why.restoring || !k.Durable()/' TestStories/store-damage-released
 plant damage-dies-with-leader control/coordinator/coordinator.go 's/^\tc.term = /\tfor _, k := range cat.Checkpoints { k.Health.Bad = nil }\n&/' TestStories/store-damage-forgotten
+plant kept-is-thinned control/catalog/thinned.go 's/!slices.Contains(r.reasons, reasons{id: k.Record.Id, draining: true})/false/'
 exit $missed

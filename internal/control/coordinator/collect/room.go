@@ -293,7 +293,9 @@ func (co *Collector) sumOfCaps() (sum int64) {
 }
 
 func (co *Collector) expendable(k *pb.Checkpoint) bool {
-	return (k.Lost() || k.Thinned() && !co.copies.Whole(k) || k.PassedOver && !co.witness.LeavesUnstored()) && !co.cat.Pinned(k.Record.Id)
+	// What is missing from memory does not come back, as a disk's files may.
+	broken := k.Lost() || k.Thinned() && !co.copies.Whole(k) || co.copies.Lost(k) && !slices.ContainsFunc(co.fleet.Live(), func(n *fleet.Node) bool { return !n.Hello().Diskless })
+	return (broken || k.PassedOver && !co.witness.LeavesUnstored()) && !co.cat.Pinned(k.Record.Id)
 }
 
 // giveUpUnknown passes over what the copies in doubt may be of. They go once the store log says so.
