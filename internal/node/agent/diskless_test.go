@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -185,4 +186,26 @@ func TestACallJustAfterASaveTakesNoSecondBuffer(t *testing.T) {
 			require.Less(t, float64(n.Report().Usage.MemoryUsed), tight*shardBytes)
 		}
 	}
+}
+
+func TestAnOfferWaitsUntilTheNodesOwnSnapshotIsPacked(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, 10)
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	offer := func(run string, seq uint64) error {
+		_, err := p.nodes[0].held.Receive(impatient, transfer.Offer{Bundle: seq, Run: transfer.RunOf(run), Seq: seq, Packed: 1, State: 1})
+		return err
+	}
+	require.ErrorIs(t, offer("run", 1), context.Canceled)
+	require.NoError(t, offer("another", 1))
+	c, err := p.ranks[0].Begin(timeout(t), request(1, shardBytes))
+	require.NoError(t, err)
+	require.ErrorIs(t, offer("run", 1), context.Canceled)
+	fill(c, ocean(1))
+	p.nodes[0].sealed(t, 1)
+	require.NoError(t, offer("run", 1))
+	require.ErrorIs(t, offer("run", 2), context.Canceled)
+	p.ranks[0].Close(true)
+	require.NoError(t, offer("run", 2))
 }
