@@ -33,15 +33,15 @@ func (set *Set) WhileDiskDelivers(ctx context.Context, least int64, patience tim
 // AwaitRoom waits until done. It gives up once no bundle has got further out of the ranks' buffers for patience.
 // The caller holds the board's lock.
 func (set *Set) AwaitRoom(ctx context.Context, patience time.Duration, done func() bool) error {
-	if done() {
-		return nil
+	set.cramped.Add(1)
+	defer set.cramped.Add(-1)
+	if err := set.Await(ctx, func() bool { return !set.Emptying() }); err != nil || done() {
+		return err
 	}
 	if set.Flushing() { // a disk that has just hung must first be found sick, before a copy takes another way
 		patience += tier.DiskPatience
 	}
 	set.wantBuffers()
-	set.cramped.Add(1)
-	defer set.cramped.Add(-1)
 	for ended := false; ; {
 		before := set.outflow()
 		err := set.AwaitFor(ctx, patience, func() bool {

@@ -62,9 +62,6 @@ func (r *Reader) Prefetch(ctx context.Context, s *bundle.Shard, how Prefetching)
 
 // bufferFor is Pool.Stage, but waits for room. The caller holds the board's lock.
 func (src *Sources) bufferFor(ctx context.Context, key tier.Key, bytes int64) (buffer *tier.Buffer, err error) {
-	if err := src.Await(ctx, func() bool { return !src.held.Emptying() }); err != nil {
-		return nil, err
-	}
 	waitErr := src.held.AwaitRoom(ctx, src.Patience, func() bool {
 		buffer, err = src.held.Pool.Stage(key, bytes)
 		return !errors.Is(err, tier.ErrFull) || tier.Round(bytes) > src.held.Caps.Memory

@@ -78,7 +78,8 @@ func (k *Kept) promiseMore(packed, state int64) error {
 	}
 	wanted := func() int64 { return p.buffered() + p.committed() + packed }
 	if excess := wanted() - modest; excess > 0 {
-		p.shedSlabs(p.used()-excess, p.isSurplus)
+		// A copy that must be kept may be on its way out of a rank's older buffer, which the rank then gets back.
+		p.shedSlabs(p.used()-excess, func(s *slab) bool { return p.isSurplus(s) || !k.optional && p.inUse(s.rank) > 0 })
 	}
 	if wanted() > ceiling {
 		return p.whyFull(ceiling, p.limit())

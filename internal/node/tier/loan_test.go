@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/affinity"
 )
 
 // Whatever the chunks' sizes, a copy that borrows leaves the lender's chunks alone, reads the same before
@@ -77,4 +78,18 @@ func TestALoanIsRepaidToTheByte(t *testing.T) {
 			require.Zero(t, p.ledger.of(u))
 		}
 	})
+}
+
+// Otherwise the copy could never leave the older buffer, nor the other ranks get theirs back.
+func TestACopyTakesThePlaceOfANewerBufferThatIsIdle(t *testing.T) {
+	p := NewPool(20*Block, noop)
+	defer p.Close()
+	p.Claim(map[uint32]Claim{0: {Bytes: 8 * Block, Domain: affinity.Anywhere}})
+	lender, err := p.Take(0, 8*Block)
+	require.NoError(t, err)
+	defer lender.Release()
+	newer, err := p.Take(0, 8*Block)
+	require.NoError(t, err)
+	newer.Release()
+	require.NoError(t, p.Keep(false).Promise(8*Block, 8*Block))
 }
