@@ -28,16 +28,15 @@ type (
 	}
 )
 
-var kernel struct {
+var kernel = struct {
 	sync.Mutex
 	last     uint64
 	requests map[uint64]*Request
-}
+}{requests: map[uint64]*Request{}}
 
 // queue is 0 if the system has none left to give. What a process asks for counts against a limit for
 // the whole machine, and the kernel allots at least twice as much.
 var queue = sync.OnceValue(func() (id uintptr) {
-	kernel.requests = map[uint64]*Request{}
 	_, _, _ = unix.Syscall(unix.SYS_IO_SETUP, uintptr(16+2*runtime.NumCPU()), uintptr(unsafe.Pointer(&id)), 0)
 	return id
 })
@@ -68,8 +67,14 @@ func (r *Request) submit() bool {
 	return errno == 0
 }
 
-// reap notes the requests that have ended.
+// reap notes the requests that have ended. With none under way it makes no system call, which would wake Go's monitor.
 func reap() {
+	kernel.Lock()
+	idle := len(kernel.requests) == 0
+	kernel.Unlock()
+	if idle {
+		return
+	}
 	var events [64]ioEvent
 	for {
 		n, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, queue(), 0, uintptr(len(events)),

@@ -49,15 +49,16 @@ func (c Cores) String() string {
 // Spans is a short form for people, such as "0-3,8".
 func (c Cores) Spans() string {
 	var spans []string
-	for first, last := 0, 0; first < len(c); first = last + 1 {
-		for last = first; last+1 < len(c) && c[last+1] == c[last]+1; {
+	for len(c) > 0 {
+		last := 0
+		for last+1 < len(c) && c[last+1] == c[last]+1 {
 			last++
 		}
-		span := strconv.Itoa(c[first])
-		if last > first {
+		span := strconv.Itoa(c[0])
+		if last > 0 {
 			span += "-" + strconv.Itoa(c[last])
 		}
-		spans = append(spans, span)
+		spans, c = append(spans, span), c[last+1:]
 	}
 	return strings.Join(spans, ",")
 }

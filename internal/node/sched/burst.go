@@ -55,7 +55,7 @@ type burst struct {
 // BurstWidth is Width for a burst.
 func (s *Scheduler) BurstWidth(bytes int64) int {
 	if cores := s.bursting.Load(); cores != nil {
-		return min(len(*cores), s.Need(bytes).Workers())
+		return min(len(*cores), s.Need(bytes).Packers())
 	}
 	return s.Width(bytes)
 }

@@ -190,7 +190,7 @@ func (f *File) Add(ctx context.Context, ref bundle.Ref, chunk bundle.Sealed) err
 func (f *File) write(ctx context.Context, ref bundle.Ref, rooms int, get func() (chunk bundle.Sealed, release func(), err error)) error {
 	t := &f.disk.traffic
 	f.mu.Lock()
-	most := max(leastWrites, min(leastWrites+int(f.needed/writeBytes), writesPerCore*f.disk.Sched.Width(f.needed)))
+	most := max(leastWrites, min(leastWrites+int(f.needed/writeBytes), max(oneCoreWrites, writesPerCore*f.disk.Sched.Width(f.needed))))
 	f.mu.Unlock()
 	err := f.await(ctx, func() bool {
 		if f.admitted >= most || len(t.calls) >= diskFiles*most || f.Yields.Load() && t.behind(f) {

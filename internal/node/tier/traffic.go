@@ -17,6 +17,8 @@ const (
 	leastWrites   = 8
 	writeBytes    = 16 << 20
 	writesPerCore = 3
+	// oneCoreWrites keep a fast disk busy while the only core sends and receives.
+	oneCoreWrites = 32
 	// A file that yields may write earlyBytes beside others. More would use up the cache that makes a drive fast at first.
 	earlyBytes = 256 << 20
 	// diskFiles is how many files' worth the disk is given in all, so one that hangs keeps little memory.
