@@ -48,6 +48,13 @@ func screen(s *pb.Status, m *health.Summary) string {
 	}
 	w.section("Modes").addSome(len(m.Modes), mostModes, "kedge status --nodes", func(i int) { w.add(max(1, mostModes/len(m.Modes)), "%s", describeMode(m.Modes[i])) })
 	w.section("Nodes").add(1, "%d of %d up, in %s", m.NodesUp, len(s.Nodes), health.Count(m.Domains, "domain"))
+	var places []string
+	for _, p := range m.Workplaces {
+		places = append(places, fmt.Sprintf("on %s (%s)", p.Text, health.Count(p.Nodes, "node")))
+	}
+	if len(places) > 0 {
+		w.section("Agents").add(1, "%s", strings.Join(places, ", "))
+	}
 	w.section("Memory").add(1, "%s", describeTier(m.Memory))
 	w.section("Disk").add(1, "%s", describeTier(m.Disk))
 	addSkips(w.section("Skips"), s, m)

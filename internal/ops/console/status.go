@@ -88,7 +88,7 @@ func nodeTable(s *pb.Status, summary *health.Summary) string {
 	for _, suspect := range summary.Suspects {
 		blame[suspect.Name] = suspect.Why
 	}
-	rows := [][]string{{"NODE", "DOMAIN", "STATE", "RANKS", "PARTNERS", "MEMORY", "DISK", "BLAME", "MODES"}}
+	rows := [][]string{{"NODE", "DOMAIN", "STATE", "RANKS", "PARTNERS", "MEMORY", "DISK", "WORKS ON", "BLAME", "MODES"}}
 	for _, nodes := range health.ByDomain(s.Nodes) {
 		for _, n := range nodes {
 			state, memory, disk := "up", usedOf(n.Usage.GetMemoryUsed(), n.Usage.GetMemoryCap()), usedOf(n.Usage.GetDiskUsed(), n.Usage.GetDiskCap())
@@ -106,7 +106,7 @@ func nodeTable(s *pb.Status, summary *health.Summary) string {
 			}
 			rows = append(rows, []string{
 				n.Hello.GetName(), n.Hello.GetDomain(), state, ranks.String(n.Ranks), strings.Join(n.Partners, ","),
-				memory, disk, blame[n.Hello.GetName()], strings.Join(modes, "; "),
+				memory, disk, worksOn(n), blame[n.Hello.GetName()], strings.Join(modes, "; "),
 			})
 		}
 	}
@@ -115,4 +115,11 @@ func nodeTable(s *pb.Status, summary *health.Summary) string {
 
 func usedOf(used, limit int64) string {
 	return fmt.Sprintf("%v of %v", units.Size(used), units.Size(limit))
+}
+
+func worksOn(n *pb.NodeStatus) string {
+	if place := n.Usage.GetWorkplace(); n.Up && place.GetSeating() != pb.Seating_NO_RANKS {
+		return health.Seatings[place.Seating] + ": " + place.Cores
+	}
+	return "-"
 }

@@ -55,6 +55,8 @@ type Summary struct {
 	SkipsInARow int       `json:"skips_in_a_row"`
 	Skips       []Skip    `json:"skips"`    // latest first
 	Suspects    []Suspect `json:"suspects"` // worst first
+
+	Workplaces []Workplace `json:"workplaces"`
 }
 
 // Point is a checkpoint.
@@ -91,7 +93,7 @@ func Summarize(s *pb.Status) *Summary {
 	m.addRuntime(s)
 	m.addNodes(s)
 	m.addSkips(s)
-	m.Suspects = suspects(s)
+	m.Suspects, m.Workplaces = suspects(s), workplaces(s)
 	m.judge(s, saved, redundant)
 	return m
 }
