@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -21,16 +22,19 @@ type post struct {
 
 // poster writes posts to the store in order, and never holds up a relaunch: a newer one replaces one that waits.
 type poster struct {
-	next chan post
-	done chan struct{}
+	next    chan post
+	startUp atomic.Int64 // as in pb.Notice
+	latest  post
+	done    chan struct{}
 }
 
-func startPoster(ctx context.Context, location string, ranksStay func() uint64) (*poster, error) {
+func startPoster(ctx context.Context, location string, before *pb.Notice, ranksStay func() uint64) (*poster, error) {
 	st, err := store.Open(location)
 	if err != nil {
 		return nil, err
 	}
-	p := &poster{make(chan post, 1), make(chan struct{})}
+	p := &poster{next: make(chan post, 1), done: make(chan struct{})}
+	p.startUp.Store(before.GetStartUpMs())
 	go func() {
 		defer close(p.done)
 		defer st.Close()
@@ -45,7 +49,7 @@ func startPoster(ctx context.Context, location string, ranksStay func() uint64) 
 				}
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waits.PostTimeout)
-			n := &pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays}
+			n := &pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays, StartUpMs: p.startUp.Load()}
 			if retry = nil; notice.PostWith(ctx, st, due.last, n) != nil {
 				retry = time.After(waits.PostRetry)
 			}
@@ -60,7 +64,15 @@ func (p *poster) post(next post) {
 	case <-p.next:
 	default:
 	}
+	p.latest = next
 	p.next <- next
+}
+
+// timeStartUp repeats the latest post, if a start-up has just been timed.
+func (p *poster) timeStartUp(took time.Duration) {
+	if ms := took.Milliseconds(); ms > 0 && p.startUp.Swap(ms) != ms {
+		p.post(p.latest)
+	}
 }
 
 // close gives the last post a moment to be written.

@@ -61,7 +61,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	defer func() { r.client.Close() }()
 	before, strays := lastRun(ctx, r.Store)
 	r.site.afterFinish, r.site.stayed = before.GetState() == notice.Finished, before.GetRanksStay()
-	if r.poster, err = startPoster(ctx, r.Store, r.site.stayingScript); err != nil {
+	if r.poster, err = startPoster(ctx, r.Store, before, r.site.stayingScript); err != nil {
 		return Result{}, err
 	}
 	defer r.poster.close()
@@ -166,6 +166,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 
 		d := s.Decide(o)
 		r.site.heard.Store(s.History().Last)
+		r.poster.timeStartUp(s.History().StartUp)
 		for _, e := range d.Events {
 			r.emit(e)
 			if e.Kind == "launch" {

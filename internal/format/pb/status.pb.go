@@ -353,10 +353,11 @@ type Notice struct {
 	State         string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"` // running, waiting, finished, stopped, out-of-nodes or gave-up
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	UnixMs        int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	Run           uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                               // the newest run's number at that time
-	Id            uint64                 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`                                 // and the newest checkpoint's ID
-	RanksStay     uint64                 `protobuf:"fixed64,6,opt,name=ranks_stay,json=ranksStay,proto3" json:"ranks_stay,omitempty"` // a hash of the Slurm job and the command, if a spare must move no other node's ranks
-	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`                         // ranks may have outlived their launch, and no later one has taken their outputs over
+	Run           uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                 // the newest run's number at that time
+	Id            uint64                 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`                                   // and the newest checkpoint's ID
+	RanksStay     uint64                 `protobuf:"fixed64,6,opt,name=ranks_stay,json=ranksStay,proto3" json:"ranks_stay,omitempty"`   // a hash of the Slurm job and the command, if a spare must move no other node's ranks
+	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`                           // ranks may have outlived their launch, and no later one has taken their outputs over
+	StartUpMs     int64                  `protobuf:"varint,20,opt,name=start_up_ms,json=startUpMs,proto3" json:"start_up_ms,omitempty"` // from a launch until the ranks asked for their state, when they last restored one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +439,13 @@ func (x *Notice) GetStrays() bool {
 		return x.Strays
 	}
 	return false
+}
+
+func (x *Notice) GetStartUpMs() int64 {
+	if x != nil {
+		return x.StartUpMs
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -1206,7 +1214,7 @@ const file_status_proto_rawDesc = "" +
 	"memoryMode\x88\x01\x01\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x01R\x0estoreFreeBytes\x88\x01\x01B\x0e\n" +
 	"\f_memory_modeB\x13\n" +
-	"\x11_store_free_bytesJ\x04\bP\x10Q\"\xae\x01\n" +
+	"\x11_store_free_bytesJ\x04\bP\x10Q\"\xce\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1215,7 +1223,8 @@ const file_status_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"ranks_stay\x18\x06 \x01(\x06R\tranksStay\x12\x16\n" +
-	"\x06strays\x18\a \x01(\bR\x06straysJ\x04\b<\x10A\"\xa3\x04\n" +
+	"\x06strays\x18\a \x01(\bR\x06strays\x12\x1e\n" +
+	"\vstart_up_ms\x18\x14 \x01(\x03R\tstartUpMsJ\x04\b<\x10A\"\xa3\x04\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +

@@ -45,6 +45,7 @@ type History struct {
 	Run      *pb.RunStatus // that run, if the leader shows it now
 	Before   *pb.Status    // at the last launch
 	Last     *pb.Status    // the last that was heard
+	StartUp  time.Duration // from a launch until the ranks asked for their state, when they last restored one; 0 for a watched job
 	Serving  bool          // the cluster was, at the last observation
 }
 

@@ -33,6 +33,7 @@ type supervisor struct {
 	since    time.Time // of the phase
 	layout   layout
 	pulse    pulse
+	startUp  startUp
 	stop     stopper
 	narrator narrator
 	retreat  retreat
@@ -125,7 +126,8 @@ func (s *supervisor) run() *pb.RunStatus {
 }
 
 func (s *supervisor) History() History {
-	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, Serving: s.Status != nil && s.Status.Waiting == ""}
+	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took,
+		Serving: s.Status != nil && s.Status.Waiting == ""}
 }
 
 func (s *supervisor) Calm(while time.Duration) bool {
@@ -142,6 +144,9 @@ func (s *supervisor) rival(run *pb.RunStatus) bool {
 func (s *supervisor) supervise() {
 	run := s.run()
 	s.pulse.update(s.Observation, run)
+	if !s.Watched { // its files are restored before its program starts
+		s.startUp.update(s.Now, run)
+	}
 	s.clean = s.Exit != nil && s.Exit.Failure == ""
 	switch {
 	case s.clean:
@@ -285,6 +290,7 @@ func (s *supervisor) launch() {
 	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, p.Idle, "", p.Run
 	s.narrator.resumed, s.signalled = 0, stepSignals{}
 	s.pulse.start(s.Now)
+	s.startUp.launch(s.Now)
 	s.enter(running)
 	s.out.Events = append(s.out.Events, Event{Kind: "launch", Run: p.Run, Nodes: slices.Clone(s.layout.slots),
 		Text: fmt.Sprintf("launch %d: %d ranks on %s", s.launches, s.layout.Ranks, facts.List(s.layout.slots))})
