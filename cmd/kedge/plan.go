@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -9,27 +11,29 @@ import (
 
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/retention"
+	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/ops/plan"
+	"halyard.example/kedge/internal/store"
 )
 
 func init() {
-	c := plan.Config{State: 40e9, NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9}
-	var node plan.Node
-	// docs/plan.md says where each default was measured.
+	c, aCore := plan.Defaults(128), plan.Defaults(1)
+	node := c.Node
 	coreRates := []struct {
 		rate       *int64
 		name, help string
 		aCore      int64
 	}{
-		{&c.MemoryRate, "memory-rate", "how fast a node's ranks copy their state together", 1.5e9},
-		{&node.PackRate, "pack-rate", "how fast all of its cores compress", 1.4e9},
-		{&node.SaveRate, "save-rate", "how fast they hash, send, receive and verify", 170e6},
-		{&node.InterruptRate, "interrupt-rate", "how fast they do the kernel's part of that; 0 if it is on other cores", 1e9},
-		{&node.DiskWorkRate, "disk-work-rate", "how fast they hand bytes to the disk", 21e9},
-		{&node.StoreWorkRate, "store-work-rate", "how fast they verify bytes and hand them to the store", 3.3e9},
+		{&c.MemoryRate, "memory-rate", "how fast a node's ranks copy their state together", aCore.MemoryRate},
+		{&node.PackRate, "pack-rate", "how fast all of its cores compress", aCore.Node.PackRate},
+		{&node.SaveRate, "save-rate", "how fast they hash, send, receive and verify", aCore.Node.SaveRate},
+		{&node.InterruptRate, "interrupt-rate", "how fast they do the kernel's part of that; 0 if it is on other cores", aCore.Node.InterruptRate},
+		{&node.DiskWorkRate, "disk-work-rate", "how fast they hand bytes to the disk", aCore.Node.DiskWorkRate},
+		{&node.StoreWorkRate, "store-work-rate", "how fast they verify bytes and hand them to the store", aCore.Node.StoreWorkRate},
 	}
 	rule := retention.Rule{Last: 2}
 	var asJSON bool
+	var location string
 	cmd := &cobra.Command{
 		Use:   "plan",
 		Short: "Simulate a whole run: runtime lost, the best interval, and what it needs",
@@ -46,11 +50,18 @@ command with your own nodes' rates. No cluster is needed.`,
 					*r.rate = r.aCore * int64(node.Cores)
 				}
 			}
-			if !cmd.Flags().Changed("slowdown") {
-				c.Node = &node
+			if cmd.Flags().Changed("slowdown") {
+				c.Node = nil
 			}
-			if !cmd.Flags().Changed("pause") && c.MemoryRate > 0 {
-				c.Pause = time.Duration(float64(c.State) / float64(c.MemoryRate) * float64(time.Second))
+			if !cmd.Flags().Changed("pause") {
+				c.Pause = c.CopyTime()
+			}
+			if !cmd.Flags().Changed("relaunch") && location != "" {
+				timed, err := lastStartUp(cmd.Context(), location)
+				if err != nil {
+					return fmt.Errorf("read the job's relaunch time: %w; or give it with --relaunch", err)
+				}
+				c.Relaunch = cmp.Or(timed, c.Relaunch)
 			}
 			report, err := plan.Make(cmd.Context(), c)
 			if err != nil {
@@ -63,36 +74,53 @@ command with your own nodes' rates. No cluster is needed.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.IntVar(&c.Nodes, "nodes", 2048, "nodes with ranks")
-	flags.IntVar(&c.RackSize, "rack-size", 32, "nodes in a failure domain")
+	flags.IntVar(&c.Nodes, "nodes", c.Nodes, "nodes with ranks")
+	flags.IntVar(&c.RackSize, "rack-size", c.RackSize, "nodes in a failure domain")
 	flags.Var((*units.Size)(&c.State), "state", "one node's state")
-	flags.DurationVar(&c.Work, "work", 76*24*time.Hour, "the run's length with no checkpoints and no failures")
-	flags.DurationVar(&c.Interval, "interval", 5*time.Minute, "work between checkpoints")
+	flags.DurationVar(&c.Work, "work", c.Work, "the run's length with no checkpoints and no failures")
+	flags.DurationVar(&c.Interval, "interval", c.Interval, "work between checkpoints")
 	flags.DurationVar(&c.Allocation, "allocation-time", 0, "the length of an allocation (default: the run fits in one)")
 	flags.DurationVar(&c.Pause, "pause", 0, "the slowest rank's pause (default one copy at --memory-rate)")
 	flags.DurationVar(&c.Slowdown, "slowdown", 0, "what a checkpoint adds to the steps after it (default worked out from the cores and rates)")
-	flags.IntVar(&node.Cores, "cores", 128, "a node's cores, all with a rank")
-	flags.DurationVar(&node.Barrier, "barrier", 20*time.Millisecond, "time between the job's barriers")
-	flags.Float64Var(&node.IdlePercent, "idle-percent", 0.2, "what idle agents take from the job, as kedge bench job prints it")
+	flags.IntVar(&node.Cores, "cores", node.Cores, "the cores of a node that could have a rank")
+	flags.Var(&c.AgentCore, "agent-core", "the agent's own: none, a free one of --cores, or a spare one beside them")
+	flags.Var((*units.Rate)(&node.CoreRate), "core-rate", "how fast that core sends and receives at once")
+	flags.DurationVar(&node.Barrier, "barrier", node.Barrier, "time between the job's barriers")
+	flags.Float64Var(&node.IdlePercent, "idle-percent", node.IdlePercent, "what idle agents take from the job, as kedge bench job prints it")
 	for _, r := range coreRates {
 		flags.Var((*units.Rate)(r.rate), r.name, fmt.Sprintf("%s (default %v a core)", r.help, units.Rate(r.aCore)))
 	}
-	flags.DurationVar(&c.Relaunch, "relaunch", 15*time.Second, "from a fault until the new ranks call kedge_restore")
-	flags.DurationVar(&c.RestoreWait, "restore-wait", 30*time.Second, "how long a restore waits for dead nodes before it takes an older checkpoint")
+	flags.DurationVar(&c.Relaunch, "relaunch", c.Relaunch, "from a fault until the new ranks call kedge_restore; the job's own, if --store has it")
+	flags.StringVar(&location, "store", "", "the store of a job that kedge run has resumed (default $KEDGE_STORE)")
+	flags.DurationVar(&c.RestoreWait, "restore-wait", c.RestoreWait, "how long a restore waits for dead nodes before it takes an older checkpoint")
 	flags.Var((*units.Rate)(&c.NetworkRate), "network-rate", "from one agent to another, with TLS")
 	flags.Var((*units.Rate)(&c.DiskRate), "disk-rate", "one node's disk")
 	flags.Var((*units.Rate)(&c.StoreRate), "store-rate", "the store, for the whole job")
-	flags.Float64Var(&c.Compression, "compression", 1, "how many times smaller the state is once compressed")
+	flags.Float64Var(&c.Compression, "compression", c.Compression, "how many times smaller the state is once compressed")
 	flags.BoolVar(&c.Diskless, "diskless", false, "nodes keep their copies in memory")
 	flags.Var((*units.Size)(&c.Memory), "memory", "what a diskless agent may use, which decides how it saves (default enough)")
-	flags.DurationVar(&c.NodeFailure, "node-failure", 3*time.Hour, "mean time between node failures in the whole machine; 0 for never")
-	flags.DurationVar(&c.RackFailure, "rack-failure", 30*24*time.Hour, "mean time between losses of a whole rack; 0 for never")
-	flags.IntVar(&c.Keep, "keep", 2, "saved checkpoints to keep")
+	flags.DurationVar(&c.NodeFailure, "node-failure", c.NodeFailure, "mean time between node failures in the whole machine; 0 for never")
+	flags.DurationVar(&c.RackFailure, "rack-failure", c.RackFailure, "mean time between losses of a whole rack; 0 for never")
+	flags.IntVar(&c.Keep, "keep", c.Keep, "saved checkpoints to keep")
 	flags.Var(&rule, "keep-durable", retention.Usage)
 	flags.DurationVar(&c.Step, "step", 0, "the time of one step, if --keep-durable counts steps")
-	flags.IntVar(&c.Copies, "copies", 2, "domains that hold each shard")
-	flags.IntVar(&c.Runs, "runs", 8, "runs to average, each with its own failures")
-	flags.Uint64Var(&c.Seed, "seed", 1, "decides the failures")
+	flags.IntVar(&c.Copies, "copies", c.Copies, "domains that hold each shard")
+	flags.IntVar(&c.Runs, "runs", c.Runs, "runs to average, each with its own failures")
+	flags.Uint64Var(&c.Seed, "seed", c.Seed, "decides the failures")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.MarkFlagsMutuallyExclusive("slowdown", "agent-core")
 	root.AddCommand(cmd)
+}
+
+// lastStartUp returns how long the job last took from its launch to its restore, or 0 if that is not known.
+func lastStartUp(ctx context.Context, location string) (time.Duration, error) {
+	st, err := store.Open(location)
+	if err != nil {
+		return 0, err
+	}
+	defer st.Close()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	n, err := notice.Last(ctx, st)
+	return time.Duration(n.GetStartUpMs()) * time.Millisecond, err
 }

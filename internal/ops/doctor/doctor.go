@@ -104,7 +104,7 @@ func Examine(ctx context.Context, c Config) ([]Finding, error) {
 		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.network(), c.judgeMemory(memory, staging), c.staging(staging)},
 		limits, c.work(ctx), disk, store,
 	)
-	return append(findings, c.planCommand(findings, memory)), nil
+	return append(findings, c.priceCore(findings), c.planCommand(findings, memory)), nil
 }
 
 // rosterCheck names the finding on the domains that the store lists.

@@ -40,7 +40,7 @@ func TestItMeasuresAndLeavesNothingBehind(t *testing.T) {
 	dir := localtest.Dir(t)
 	c := Config{Dir: filepath.Join(dir, "new", "disk"), Store: filepath.Join(dir, "new", "store"), Domain: "Rack1", Name: "n1"}
 	found := examine(t.Context(), t, dir, c)
-	for _, check := range []string{memoryRateCheck, saveRateCheck, packRateCheck, diskWorkCheck, storeWorkCheck, "disk write", "disk read", "store write", "store read"} {
+	for _, check := range []string{memoryRateCheck, saveRateCheck, packRateCheck, coreRateCheck, diskWorkCheck, storeWorkCheck, "disk write", "disk read", "store write", "store read"} {
 		require.Equal(t, OK, found[check].Result, found[check].Detail)
 		require.Positive(t, found[check].PerSecond)
 	}
@@ -69,7 +69,7 @@ func TestItTimesCopiesToAPeer(t *testing.T) {
 	dir := localtest.Dir(t)
 	found := examine(t.Context(), t, dir, Config{Diskless: true, Peer: fmt.Sprint("127.0.0.1:", reservePort(t))}) // its own peer
 	require.Positive(t, found[networkRateCheck].PerSecond, found[saveRateCheck].Detail)
-	require.Regexp(t, `^kedge plan --cores \d+ --nodes 4 --rack-size 2 --diskless --keep 2 --memory-rate \S+ --pack-rate \S+ --save-rate \S+ --interrupt-rate \S+ --network-rate \S+$`, found["plan"].Detail)
+	require.Regexp(t, `^kedge plan --cores \d+ --nodes 4 --rack-size 2 --diskless --keep 2 --memory-rate \S+ --pack-rate \S+ --core-rate \S+ --save-rate \S+ --interrupt-rate \S+ --network-rate \S+$`, found["plan"].Detail)
 	require.Equal(t, Fail, examine(t.Context(), t, dir, Config{Diskless: true, Peer: "no-port"})[saveRateCheck].Result)
 }
 
@@ -130,4 +130,11 @@ func TestItShowsTheNetworkForCopies(t *testing.T) {
 	require.Equal(t, Warn, c.judgeNetwork([]fabric.Link{slow}).Result)
 	require.Contains(t, Config{Network: "lo"}.network().Detail, "copies use lo (")
 	require.Equal(t, Fail, Config{Network: "absent0"}.network().Result)
+}
+
+func TestItPricesAFreeCoreWithTheRatesThatItMeasured(t *testing.T) {
+	c := Config{State: 40e9, Nodes: 2048}
+	fast, slow := c.priceCore([]Finding{{Check: coreRateCheck, PerSecond: 2e9}}), c.priceCore([]Finding{{Check: coreRateCheck, PerSecond: 2e8}})
+	require.Regexp(t, `every 5 minutes, a free core costs [\d.]+%, of which the core itself is [\d.]+%; a full node costs [\d.]+%$`, fast.Detail)
+	require.NotEqual(t, fast.Detail, slow.Detail)
 }

@@ -34,7 +34,7 @@ const (
 // sets the pace, so the rate comes from all the time that this process's cores were busy, in which the network's driver counts too.
 func (c Config) save(ctx context.Context, s sample) []Finding {
 	if c.Peer == "" {
-		rate, err := s.exchange(ctx, "127.0.0.1:0", "")
+		rate, err := s.exchange(ctx, "127.0.0.1:0", "", runtime.GOMAXPROCS(0))
 		if err != nil {
 			return []Finding{fail(saveRateCheck, err.Error(), tooSlow)}
 		}
@@ -44,7 +44,7 @@ func (c Config) save(ctx context.Context, s sample) []Finding {
 	_, port, err := net.SplitHostPort(c.Peer)
 	before, interruptsBefore, errBefore := busySeconds()
 	if err == nil {
-		rate, err = s.exchange(ctx, ":"+port, c.Peer)
+		rate, err = s.exchange(ctx, ":"+port, c.Peer, runtime.GOMAXPROCS(0))
 	}
 	after, interrupts, errAfter := busySeconds()
 	if err = errors.Join(err, errBefore, errAfter); err != nil {
@@ -56,6 +56,16 @@ func (c Config) save(ctx context.Context, s sample) []Finding {
 		c.onAllCores(interruptCheck, int64(moved/max(interrupts-interruptsBefore, tickSeconds)), "for the kernel's part of that"),
 		measured(networkRateCheck, rate, c.State, "each way with "+c.Peer, "a node's state"),
 	}
+}
+
+// oneCore gives what a free core would send and receive at once, from the processor time of one stream to the node itself.
+func (c Config) oneCore(ctx context.Context, s sample) Finding {
+	onAllCores := stopwatch()
+	if _, err := s.exchange(ctx, "127.0.0.1:0", "", 1); err != nil {
+		return fail(coreRateCheck, err.Error(), tooSlow)
+	}
+	rate := onAllCores(int64(passes*len(s.state))) / int64(runtime.GOMAXPROCS(0))
+	return measured(coreRateCheck, rate, c.State, saveWork+", on one core", "a node's state")
 }
 
 // busySeconds returns how long this process's cores have worked for anyone, and how much of that was in interrupts.
@@ -74,7 +84,7 @@ func busySeconds() (busy, interrupts float64, err error) {
 }
 
 // exchange sends the sample to peer, or with none to itself, and returns the rate once the peer's has come too.
-func (s sample) exchange(ctx context.Context, listen, peer string) (int64, error) {
+func (s sample) exchange(ctx context.Context, listen, peer string, streams int) (int64, error) {
 	// The key is no secret: the sample is made up, and what arrives is thrown away.
 	certificate, err := mtls.Certificate(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	if err != nil {
@@ -92,7 +102,7 @@ func (s sample) exchange(ctx context.Context, listen, peer string) (int64, error
 	server.Go(func() {
 		transfer.Encrypted.Serve(ctx, listener, config, partner{room: s.room, end: sync.OnceFunc(func() { close(received) })}, sched.New(), time.Hour)
 	})
-	rate, err := s.send(ctx, transfer.NewClient(config, slog.New(slog.DiscardHandler)), cmp.Or(peer, listener.Addr().String()))
+	rate, err := s.send(ctx, transfer.NewClient(config, slog.New(slog.DiscardHandler)), cmp.Or(peer, listener.Addr().String()), streams)
 	if err != nil {
 		return 0, err
 	}
@@ -104,7 +114,7 @@ func (s sample) exchange(ctx context.Context, listen, peer string) (int64, error
 	}
 }
 
-func (s sample) send(ctx context.Context, client *transfer.Client, peer string) (int64, error) {
+func (s sample) send(ctx context.Context, client *transfer.Client, peer string, streams int) (int64, error) {
 	defer client.Close()
 	for ; ; time.Sleep(redial) {
 		push, err := client.Push(ctx, peer, transfer.Offer{Bundle: 1})
@@ -114,15 +124,15 @@ func (s sample) send(ctx context.Context, client *transfer.Client, peer string) 
 			continue
 		}
 		defer push.Close()
-		return s.stream(push)
+		return s.stream(push, streams)
 	}
 }
 
-// stream sends the sample in each pass, through a stream for each core.
-func (s sample) stream(push *transfer.Push) (int64, error) {
+// stream sends the sample in each pass, through so many streams.
+func (s sample) stream(push *transfer.Push, count int) (int64, error) {
 	chunks := make(chan transfer.Outgoing)
 	streams, ctx := errgroup.WithContext(push.Life)
-	for range runtime.GOMAXPROCS(0) {
+	for range count {
 		streams.Go(func() error {
 			return push.Stream(nil, func() (transfer.Outgoing, bool) {
 				chunk, more := <-chunks

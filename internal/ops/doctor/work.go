@@ -7,15 +7,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -23,6 +20,7 @@ import (
 const (
 	memoryRateCheck  = "memory rate"
 	saveRateCheck    = "save rate"
+	coreRateCheck    = "core rate"
 	packRateCheck    = "pack rate"
 	interruptCheck   = "interrupts"
 	networkRateCheck = "network rate"
@@ -59,7 +57,7 @@ func (c Config) work(ctx context.Context) []Finding {
 		}
 		return c.onAllCores(check, perSecond, how)
 	}
-	found := []Finding{rate(memoryRateCheck, "to copy", s.copy), rate(packRateCheck, "to compress and check", s.pack)}
+	found := []Finding{rate(memoryRateCheck, "to copy", s.copy), rate(packRateCheck, "to compress and check", s.pack), c.oneCore(ctx, s)}
 	return append(found, c.save(ctx, s)...)
 }
 
@@ -117,40 +115,4 @@ func (s sample) copy(_ context.Context, chunk uint32) error {
 func (s sample) pack(_ context.Context, chunk uint32) error {
 	_, err := bundle.Pack(bundle.Slice(s.state, chunk), bundle.Slice(s.room, chunk), nil)
 	return err
-}
-
-// PlanCheck names the finding whose detail is a command to paste.
-const PlanCheck = "plan"
-
-// planCommand gathers the measured rates as flags of `kedge plan`.
-func (c Config) planCommand(findings []Finding, m tier.Memory) Finding {
-	command := fmt.Sprint("kedge plan --cores ", runtime.GOMAXPROCS(0))
-	if c.State > 0 {
-		command += fmt.Sprint(" --state ", c.State)
-	}
-	if c.Nodes > 1 { // the plan needs two racks
-		command += fmt.Sprint(" --nodes ", c.Nodes)
-		if c.Nodes <= 32 {
-			command += fmt.Sprint(" --rack-size ", c.Nodes/2)
-		}
-	}
-	if c.Diskless {
-		command += fmt.Sprint(" --diskless --keep ", c.job().Keep)
-		if c.State > 0 && c.job().Mode(c.buffers(m)) != need.Never {
-			command += fmt.Sprint(" --memory ", c.buffers(m))
-		}
-	}
-	if c.Compression > 1 {
-		command += fmt.Sprint(" --compression ", c.Compression)
-	}
-	flags := map[string]string{
-		memoryRateCheck: "memory", saveRateCheck: "save", packRateCheck: "pack", interruptCheck: "interrupt",
-		networkRateCheck: "network", "disk write": "disk", diskWorkCheck: "disk-work", storeWorkCheck: "store-work",
-	}
-	for _, f := range findings {
-		if flag, taken := flags[f.Check]; taken && f.PerSecond > 0 {
-			command += fmt.Sprintf(" --%s-rate %s", flag, strings.ReplaceAll(units.Rate(f.PerSecond).String(), " ", ""))
-		}
-	}
-	return ok(PlanCheck, "%s", command)
 }

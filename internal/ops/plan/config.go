@@ -26,6 +26,7 @@ type Config struct {
 
 	Pause, Slowdown time.Duration // of one checkpoint
 	Node            *Node         // if set, the slowdown is worked out from it instead
+	AgentCore       AgentCore     // only with Node
 	Relaunch        time.Duration // from a fault until the ranks could restore
 	RestoreWait     time.Duration // for dead nodes to return, before a restore takes an older checkpoint
 
@@ -49,10 +50,12 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--nodes must fill more than one rack of --rack-size, and be 100,000 at most")
 	case min(c.State, c.MemoryRate, c.NetworkRate, c.DiskRate, c.StoreRate) <= 0 || !(c.Compression >= 1):
 		return errcode.New(errcode.Invalid, "--state and every rate must be positive, and --compression at least 1")
-	case c.Node != nil && (c.Node.Cores < 1 || c.Node.Cores > 10_000 || min(c.Node.SaveRate, c.Node.PackRate, c.Node.DiskWorkRate, c.Node.StoreWorkRate) <= 0 || c.Node.Barrier <= 0):
+	case c.Node != nil && (c.Node.Cores < 1 || c.Node.Cores > 10_000 || min(c.Node.SaveRate, c.Node.PackRate, c.Node.DiskWorkRate, c.Node.StoreWorkRate, c.Node.CoreRate) <= 0 || c.Node.Barrier <= 0):
 		return errcode.New(errcode.Invalid, "--cores must be 1 to 10,000, and --barrier and the cores' rates positive")
 	case c.Node != nil && !(c.Node.IdlePercent >= 0 && c.Node.IdlePercent <= 100):
 		return errcode.New(errcode.Invalid, "--idle-percent must be 0 to 100")
+	case c.coreShare() == 1:
+		return errcode.New(errcode.Invalid, "--agent-core free needs --cores 2 or more")
 	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.RestoreWait, c.NodeFailure, c.RackFailure) < 0:
 		return errcode.New(errcode.Invalid, "--work and --interval must be positive, and no time can be negative")
 	case c.Work.Seconds()/c.Interval.Seconds() > maxEvents:
@@ -92,6 +95,9 @@ func (c Config) mode() need.Mode {
 // moveTime is the seconds for a node to send a copy of so many bytes to each partner. Each disk writes its own and its partners' at once.
 func (c Config) moveTime(bytes float64) float64 {
 	sending := bytes * float64(c.Copies-1) / float64(c.NetworkRate)
+	if c.hasCore() {
+		sending = max(sending, bytes*float64(c.Copies-1)/float64(c.Node.CoreRate))
+	}
 	if c.Diskless {
 		return sending
 	}
@@ -103,7 +109,11 @@ func (c Config) saveTime() float64 {
 	if c.mode() == need.ThroughStore {
 		return float64(c.State)/float64(c.MemoryRate) + c.drainTime()
 	}
-	return max(float64(c.State)/float64(c.MemoryRate), c.moveTime(c.copyBytes()))
+	if c.Node == nil {
+		return max(c.CopyTime().Seconds(), c.moveTime(c.copyBytes()))
+	}
+	// The burst has half of each core.
+	return c.CopyTime().Seconds() + 2*float64(c.State)/float64(c.Node.PackRate) + c.moveTime(c.copyBytes())
 }
 
 // fetchTime is the seconds to bring one bundle from another node.
@@ -127,4 +137,14 @@ func (c Config) durableAfter() float64 {
 		return 0
 	}
 	return c.drainTime()
+}
+
+// failureRate is the failures in a second.
+func (c Config) failureRate() (rate float64) {
+	for _, mean := range []time.Duration{c.NodeFailure, c.RackFailure} {
+		if mean > 0 {
+			rate += 1 / mean.Seconds()
+		}
+	}
+	return rate
 }

@@ -19,6 +19,8 @@ type Node struct {
 	DiskWorkRate  int64 // handing bytes to the disk
 	StoreWorkRate int64 // verifying bytes, and handing them to the store
 
+	CoreRate int64 // what one core alone sends and receives at once, each way
+
 	Barrier     time.Duration // between the job's barriers
 	IdlePercent float64       // of the job's time, for agents that have nothing to do
 }
@@ -48,13 +50,8 @@ type Cost struct {
 
 func (k Cost) total() float64 { return k.Pause + k.Pack + k.Copy + k.Disk + k.Drain + k.Idle + k.Given }
 
-// packs reports whether the agent compresses each snapshot at once. It does where that saves memory, or more time than it takes.
-func (c Config) packs() bool {
-	if c.Node == nil || c.Compression < leastCompression {
-		return false
-	}
-	return c.Diskless || c.moveTime(float64(c.State))*(1-1/c.Compression) > float64(c.State)/float64(c.Node.PackRate)
-}
+// packs reports whether the copies on the nodes are compressed.
+func (c Config) packs() bool { return c.Node != nil && c.Compression >= leastCompression }
 
 // copyBytes is the size of one copy of a node's state, on a link, on a disk or in memory.
 func (c Config) copyBytes() float64 {
@@ -71,6 +68,9 @@ func (c Config) cost() Cost {
 		k.Given = c.Slowdown.Seconds()
 		return k
 	}
+	if k.Pack = n.burst(float64(c.State) / float64(n.PackRate)); c.hasCore() {
+		return k
+	}
 	k.Idle = n.IdlePercent / 100 * c.Interval.Seconds()
 	span := c.moveTime(c.copyBytes())
 	k.Copy = c.copyCost(c.copyBytes()*float64(c.Copies-1), span)
@@ -82,15 +82,16 @@ func (c Config) cost() Cost {
 	if !c.Diskless {
 		eachChunk += chunk / float64(n.DiskWorkRate)
 	}
-	if c.packs() {
-		k.Pack = n.burst(float64(c.State) / float64(n.PackRate))
-	} else {
-		eachChunk += chunkBytes / float64(n.PackRate)
-	}
 	share := min(1, c.Interval.Seconds()/c.drainTime())
 	k.Drain = share * n.onBeats(float64(c.State)/chunkBytes, eachChunk, c.drainTime()/drainBeat)
+	more := c.growth()
+	k.Copy, k.Disk, k.Drain = more*k.Copy, more*k.Disk, more*k.Drain
 	return k
 }
+
+// growth is how many times more paced work costs on the ranks' cores of many nodes, which are never quite alike.
+// It is fitted to runs on 4 to 96 machines, and claims no more growth beyond those.
+func (c Config) growth() float64 { return math.Pow(min(max(float64(c.Nodes), 4), 96)/4, 0.36) }
 
 // burst is the seconds lost to work that takes every core so long. The kernel gives the agent and a spinning rank
 // turns, so that lasts twice as long. Cores are not in step, so in each step some rank waits out whole turns.

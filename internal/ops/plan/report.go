@@ -18,6 +18,7 @@ import (
 // Lost is runtime lost, in percent of the real time.
 type Lost struct {
 	Total       float64 `json:"total"`
+	Core        float64 `json:"free_core"`
 	Pauses      float64 `json:"pauses"`
 	Slowdown    float64 `json:"slowdown"`
 	Redone      float64 `json:"work_redone"`
@@ -31,6 +32,11 @@ type Report struct {
 	BestIntervalS float64 `json:"best_interval_s"`
 	BestLost      Lost    `json:"runtime_lost_percent_at_best"`
 	Cost          Cost    `json:"checkpoint_cost_s"`
+	RelaunchS     float64 `json:"relaunch_s"`
+
+	// These two are left out if the slowdown was given.
+	AgentCore AgentCore `json:"agent_core,omitempty"`
+	Prices    *Prices   `json:"prices_percent,omitempty"`
 
 	Saved     float64 `json:"saved"`
 	Skipped   float64 `json:"skipped"`
@@ -58,10 +64,19 @@ func Make(ctx context.Context, c Config) (*Report, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
+	if c.Node != nil && c.AgentCore == CheaperCore {
+		c.AgentCore = c.Prices().cheaper()
+	}
+	if err := c.validate(); err != nil { // a save from one core takes longer
+		return nil, err
+	}
 	l := newLayout(c)
 	report, err := average(ctx, c, l)
 	if err != nil {
 		return nil, err
+	}
+	if c.Node != nil {
+		report.AgentCore, report.Prices = c.AgentCore, new(c.Prices())
 	}
 	report.BestIntervalS, report.BestLost = c.Interval.Seconds(), report.Lost
 	if c.Interval = c.bestInterval(); c.Work/c.Interval > enoughCheckpoints {
@@ -78,13 +93,7 @@ func Make(ctx context.Context, c Config) (*Report, error) {
 // bestInterval tries every interval, in steps of 2%, on the two losses that depend on it: the checkpoints' cost, and
 // half an interval for each failure. Young's formula would not do, since part of the cost grows with the interval.
 func (c Config) bestInterval() (best time.Duration) {
-	failures := 0.0 // a second
-	for _, mean := range []time.Duration{c.NodeFailure, c.RackFailure} {
-		if mean > 0 {
-			failures += 1 / mean.Seconds()
-		}
-	}
-	least := math.Inf(1)
+	failures, least := c.failureRate(), math.Inf(1)
 	for interval := max(c.saveTime()*1.05, 1e-3); best == 0 || interval <= cmp.Or(c.Allocation/2, c.Work).Seconds(); interval *= 1.02 {
 		c.Interval = time.Duration(interval * float64(time.Second))
 		period := interval + c.cost().total()
@@ -121,11 +130,12 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 	paused := cost * c.Pause.Seconds() / max(c.cost().total(), 1e-9)
 	r := &Report{
 		Lost: Lost{
-			Total: 100 * (1 - c.Work.Seconds()/length), Pauses: paused, Slowdown: cost - paused,
+			Total: 100 * (1 - (1-c.coreShare())*c.Work.Seconds()/length), Core: 100 * c.coreShare() * c.Work.Seconds() / length,
+			Pauses: paused, Slowdown: cost - paused,
 			Redone: share(func(t tally) float64 { return t.redone }), Resuming: share(func(t tally) float64 { return t.resume }),
 			Allocations: share(func(t tally) float64 { return t.allocation }),
 		},
-		Cost:  c.cost(),
+		Cost: c.cost(), RelaunchS: c.Relaunch.Seconds(),
 		Saved: sum(func(t tally) float64 { return t.saved }), Skipped: sum(func(t tally) float64 { return t.skipped }),
 		Durable: sum(func(t tally) float64 { return t.durable }), Failures: sum(func(t tally) float64 { return t.failures }),
 		Fallbacks:    sum(func(t tally) float64 { return t.fallbacks }),
@@ -167,22 +177,26 @@ func (r *Report) WriteText(w io.Writer) error {
 	a, b, k := r.Lost, r.BestLost, r.Cost
 	slower := fmt.Sprintf("%v compressing, %v copying, %v for the disk, %v for the drain, %v for idle agents",
 		seconds(k.Pack), seconds(k.Copy), seconds(k.Disk), seconds(k.Drain), seconds(k.Idle))
-	if k.Copy == 0 {
-		slower = fmt.Sprint(seconds(k.Given), " of slowdown")
+	agents := fmt.Sprintf("Agents          %s\nTo compare      %v\n", map[AgentCore]string{
+		NoCore: "on the ranks' cores", FreeCore: "on a core that the job leaves free", SpareCore: "on a spare core",
+	}[r.AgentCore], r.Prices)
+	if r.Prices == nil {
+		slower, agents = fmt.Sprint(seconds(k.Given), " of slowdown"), ""
+	} else if k.Copy == 0 {
+		slower = fmt.Sprint(seconds(k.Pack), " compressing")
 	}
 	_, err := fmt.Fprint(w, fmt.Sprintf("%-22s %8s %10s\n", "", "as given", "best"),
-		row("Runtime lost", a.Total, b.Total), row("  pauses", a.Pauses, b.Pauses), row("  slowdown", a.Slowdown, b.Slowdown),
+		row("Runtime lost", a.Total, b.Total), row("  the free core", a.Core, b.Core), row("  pauses", a.Pauses, b.Pauses), row("  slowdown", a.Slowdown, b.Slowdown),
 		row("  work redone", a.Redone, b.Redone), row("  resuming", a.Resuming, b.Resuming), row("  changing allocation", a.Allocations, b.Allocations),
-		fmt.Sprintf(`
-Best interval   %v
+		"\n", agents, fmt.Sprintf(`Best interval   %v
 One checkpoint  %v of pause, %s
 Checkpoints     %.0f saved, %.0f skipped, %.0f durable; each saved in %v and drained in %v
-Failures        %.0f, of which %.1f also cost the newest saved checkpoint
+Failures        %.0f, of which %.1f also cost the newest saved checkpoint; a relaunch takes %v
 Durable lag     %v on average, %v at most
 Each node       %v of agent memory, %v of disk, %v written a day
 With files      %v more memory, in /dev/shm, unless KEDGE_STAGING is on a disk
 The store       %v
-`, seconds(r.BestIntervalS), seconds(k.Pause), slower, r.Saved, r.Skipped, r.Durable, seconds(r.TimeToSavedS), seconds(r.DrainS), r.Failures, r.Fallbacks,
+`, seconds(r.BestIntervalS), seconds(k.Pause), slower, r.Saved, r.Skipped, r.Durable, seconds(r.TimeToSavedS), seconds(r.DrainS), r.Failures, r.Fallbacks, seconds(r.RelaunchS),
 			seconds(r.DurableLagMeanS), seconds(r.DurableLagMaxS), units.Size(r.MemoryBytes), units.Size(r.DiskBytes), units.Size(r.DiskBytesPerDay),
 			units.Size(r.StagingBytes), units.Size(r.StoreBytes)))
 	return err
