@@ -1,5 +1,6 @@
 #!/bin/sh
 #SBATCH --nodes=3 --ntasks-per-node=2 --no-kill
+#SBATCH --exclusive  # give a node one rank fewer than it has cores, to leave one for Kedge
 # A coupled model in the style of CESM: each component writes dated NetCDF files, and a pointer that names the newest.
 # Before the first submission: kedge init checkpoints
 

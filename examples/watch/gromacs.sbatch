@@ -1,5 +1,6 @@
 #!/bin/sh
 #SBATCH --nodes=3 --ntasks-per-node=2 --no-kill
+#SBATCH --exclusive  # give a node one rank fewer than it has cores, to leave one for Kedge
 # GROMACS cuts its own output back, so it needs no --output.
 # If Kedge does not know your release's format, and asks for a check, give: --check 'gmx dump -cp "$1" >/dev/null'
 # Before the first submission: kedge init checkpoints

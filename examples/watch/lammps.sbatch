@@ -1,5 +1,6 @@
 #!/bin/sh
 #SBATCH --nodes=3 --ntasks-per-node=2 --no-kill
+#SBATCH --exclusive  # give a node one rank fewer than it has cores, to leave one for Kedge
 # Before the first submission: kedge init checkpoints
 # If the number of atoms changes, so do the restart files' sizes, and the job needs a --check.
 

@@ -1,5 +1,6 @@
 #!/bin/sh
 #SBATCH --nodes=3 --ntasks-per-node=2 --no-kill
+#SBATCH --exclusive  # give a node one rank fewer than it has cores, to leave one for Kedge
 # Before the first submission: kedge init checkpoints
 # Keep the inputs in input/. In data, set pChkptFreq, chkptFreq=0. and dumpFreq=0., and use nIter0 and nEndIter.
 # Leave useSingleCpuIO and globalFiles off, so that each rank writes its own pickups.

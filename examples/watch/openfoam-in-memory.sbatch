@@ -1,5 +1,6 @@
 #!/bin/sh
 #SBATCH --nodes=3 --ntasks-per-node=2 --no-kill
+#SBATCH --exclusive  # give a node one rank fewer than it has cores, to leave one for Kedge
 # Like openfoam.sbatch, but the time directories are in the nodes' memory, so writing one never waits for the shared file system.
 # Only the times that the store keeps are left afterwards. Get them with `kedge export`.
 # Before the first submission: kedge init checkpoints

@@ -1,5 +1,6 @@
 #!/bin/sh
 #SBATCH --nodes=3 --ntasks-per-node=2 --no-kill
+#SBATCH --exclusive  # give a node one rank fewer than it has cores, to leave one for Kedge
 # In system/controlDict, set "startFrom latestTime" and "writeFormat binary".
 # With "purgeWrite 2", OpenFOAM frees its old sets.
 # Function objects may write time directories too, so the second pattern names a field that only the solver writes.

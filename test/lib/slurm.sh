@@ -2,6 +2,7 @@
 export T SLURM_CONF=$T/slurm.conf
 
 # start_slurm NODES [GRACE]: a controller, and the nodes n0, n1 and so on, in racks of $RACK, or of two. MORE_CONF is added to slurm.conf.
+# NODE_CPUS and TASK_PLUGIN change the nodes.
 start_slurm() {
   local N=$1 i j
   mkdir -p $T/local $T/state
@@ -21,14 +22,14 @@ SlurmdPidFile=$T/local/slurmd.pid
 TmpFS=$T/local
 MailProg=/bin/true
 ProctrackType=proctrack/linuxproc
-TaskPlugin=task/none
+TaskPlugin=task/${TASK_PLUGIN:-none}
 MpiDefault=pmix
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
 SlurmdParameters=config_overrides
 TopologyPlugin=topology/tree
 SchedulerParameters=batch_sched_delay=0,sched_interval=1,bf_interval=1
-NodeName=n[0-$((N-1))] CPUs=2
+NodeName=n[0-$((N-1))] CPUs=${NODE_CPUS:-2}
 PreemptType=preempt/partition_prio
 PreemptMode=REQUEUE
 PartitionName=all Nodes=ALL Default=YES State=UP GraceTime=${2:-40}
