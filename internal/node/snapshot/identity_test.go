@@ -121,7 +121,7 @@ func TestOtherVersionIsRefused(t *testing.T) {
 	frame[0]++
 	reply := refusal(t, conn, frame)
 	require.EqualValues(t, 3, reply.id)
-	require.Contains(t, reply.text[0], "one version")
+	require.Contains(t, reply.text[0], "library of the agent's release")
 }
 
 // Three checks stand between users: the socket's mode, the rank's and the agent's.
