@@ -8,10 +8,11 @@ launch first "n0 n1" 10 durable "await$T/away" q20 "touch$T/called" "await$T/nev
 await said first durable
 control || mv "$S" "$S.away"
 touch "$T/away"
-within 60 test -e "$T/called" && ! said first "missed q20" || wrong "the outage cost the pin, or held the job up"
-if said first "unrecorded q20"; then
+# Either rank's call may be the first to return.
+within 60 test -e "$T/called" && ! grep -q "missed q20" "$T/first" || wrong "the outage cost the pin, or held the job up"
+if grep -q "unrecorded q20" "$T/first"; then
   control && wrong "the store was there"
-  within 60 grep -q "^rank 1 unrecorded q20" "$T/first" && right "each rank's call said so"
+  within 60 said first "unrecorded q20" && within 60 grep -q "^rank 1 unrecorded q20" "$T/first" && right "each rank's call said so"
 fi
 stop n0 n1 n2; crash
 control || mv "$S.away" "$S"
