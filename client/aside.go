@@ -1,6 +1,6 @@
 package client
 
-// #include "c/aside.h"
+// #include "c/outputs/aside.h"
 import "C"
 
 // These functions serve `kedge run`, and may change in any release. c/aside.h describes them.

@@ -1,6 +1,6 @@
 package client
 
-// #include "c/rewind.h"
+// #include "c/outputs/rewind.h"
 import "C"
 
 import (

@@ -2,7 +2,6 @@ package client
 
 /*
 #include "c/history.h"
-const char *store_of(kedge_t *k);
 */
 import "C"
 
@@ -17,4 +16,4 @@ func (c *Client) Label(label string) error {
 }
 
 // Store returns the name of the job's store: the environment's, or else the agent's.
-func (c *Client) Store() string { return C.GoString(C.store_of(c.k)) }
+func (c *Client) Store() string { return C.GoString(C.kedge_store_name(c.k)) }

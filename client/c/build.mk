@@ -1,6 +1,6 @@
 # libkedge: the client core.
 
-CORE_SOURCES := $(wildcard client/c/*.c)
+CORE_SOURCES := $(wildcard client/c/*/*.c)
 CORE_OBJECTS := $(CORE_SOURCES:%.c=$(BUILD)/obj/%.o)
 CORE_HEADERS := $(patsubst client/c/%,$(BUILD)/include/%,client/c/kedge.h client/c/kedge_mpi.h)
 LIBKEDGE     := $(BUILD)/lib/libkedge.so
@@ -10,7 +10,7 @@ PARTS += $(CORE_HEADERS) $(BUILD)/lib/libkedge.a $(LIBKEDGE).$(ABI) $(LIBKEDGE)
 $(CORE_HEADERS): $(BUILD)/include/%: client/c/%
 	install -D -m 644 $< $@
 
-$(CORE_OBJECTS): $(BUILD)/obj/%.o: %.c $(wildcard client/c/*.h)
+$(CORE_OBJECTS): $(BUILD)/obj/%.o: %.c $(wildcard client/c/*.h client/c/*/*.h)
 	@mkdir -p $(@D)
 	$(CC) -std=gnu11 -fPIC -pthread $(WARN) $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
 

@@ -3,7 +3,7 @@
 DROPIN_OBJECTS := $(patsubst %.c,$(BUILD)/obj/%.o,$(wildcard client/dropin/*.c))
 
 $(patsubst %.c,$(BUILD)/obj/%.o,$(wildcard client/dropin/*.c client/veloc/*.c client/scr/*.c)): $(BUILD)/obj/%.o: %.c \
-    $(wildcard client/c/*.h client/dropin/*.h client/veloc/*.h client/scr/*.h)
+    $(wildcard client/c/*.h client/c/base/*.h client/dropin/*.h client/veloc/*.h client/scr/*.h)
 	@mkdir -p $(@D)
 	$(MPICC) -std=gnu11 -fPIC -Iclient/c -Iclient/dropin $(WARN) $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
 

@@ -5,7 +5,7 @@
 
 #include "dropin.h"
 #include "history.h"
-#include "ulimits.h"
+#include "base/ulimits.h"
 
 /* Attempts have a deadline of their own. This one ends a wait for a cluster that has no leader. */
 static const double SAVE_TIMEOUT_S = 3600;

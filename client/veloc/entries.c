@@ -5,7 +5,7 @@
 #include <string.h>
 #include <sys/mman.h>
 
-#include "ulimits.h"
+#include "base/ulimits.h"
 
 static struct entries protected; /* sorted by name */
 

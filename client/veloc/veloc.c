@@ -8,7 +8,7 @@
 
 #include "lineage.h"
 #include "persistent.h"
-#include "sparse.h"
+#include "base/sparse.h"
 
 static struct {
   bool sync;

@@ -12,7 +12,7 @@ import (
 )
 
 // A restore that replaced an output by a copy would cut off the scripts that have it open, which may be on another
-// machine than the rank. So scriptFilesVariable lists the hashes of their files' paths, for client/c/rewind.c.
+// machine than the rank. So scriptFilesVariable lists the hashes of their files' paths, for client/c/outputs/rewind.c.
 const (
 	scriptFilesVariable = "KEDGE_SCRIPT_FILES"
 	anyFile             = "all"
@@ -30,7 +30,7 @@ func openFiles() string {
 	return scriptFilesVariable + "=" + strings.Join(hashes, ":")
 }
 
-// launcherFiles lists what this process and the scripts around it are writing. A rank refuses those as outputs: see client/c/opened.c.
+// launcherFiles lists what this process and the scripts around it are writing. A rank refuses those as outputs: see client/c/outputs/opened.c.
 func launcherFiles() string {
 	var line []int
 	for pid := os.Getpid(); pid > 0 && !slices.Contains(line, pid); {

@@ -6,7 +6,7 @@ import (
 	"os"
 )
 
-// userDirs is how many names UserDir tries. client/c/address.c has the same number.
+// userDirs is how many names UserDir tries. client/c/session/address.c has the same number.
 const userDirs = 8
 
 // UserDir names this user's directory in parent, which is open to all. That is kedge-UID, but another user may have

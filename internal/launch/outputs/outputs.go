@@ -1,5 +1,5 @@
 // Package outputs keeps a library job's appended files from the program while it starts, and puts them in place when the job ends.
-// The ranks do the rest: see client/c/berth.h.
+// The ranks do the rest: see client/c/outputs/berth.h.
 package outputs
 
 import (

@@ -15,7 +15,7 @@ import (
 // longestPattern leaves room for a rank's digits in the name of a region.
 const longestPattern = 250
 
-// pattern is the name of rank 0's file, or with a rank field that of each rank's. The ranks read it too, in client/c/output.c.
+// pattern is the name of rank 0's file, or with a rank field that of each rank's. The ranks read it too, in client/c/outputs/output.c.
 type pattern string
 
 var rankField = regexp.MustCompile(`\{rank(?::([1-8]))?\}`)

@@ -17,7 +17,7 @@ const (
 	workLink, homeLink = "work-", "home-"
 )
 
-// roll is a directory in which the ranks keep a link to each of their outputs: see client/c/roll.c.
+// roll is a directory in which the ranks keep a link to each of their outputs: see client/c/outputs/roll.c.
 type roll struct {
 	dir     string
 	targets map[string]string // by the name of the link, which a hash of the target ends

@@ -3,7 +3,7 @@
 //
 // Each run is a `kedge run` with a store of its own, in a copy of the working directory,
 // and the kernel keeps it from writing elsewhere. The library does the timing: it keeps the
-// first checkpoints of a run, and then waits to be killed (client/c/rehearsal.c).
+// first checkpoints of a run, and then waits to be killed (client/c/session/rehearsal.c).
 package rehearse
 
 import (

@@ -52,7 +52,7 @@ func (f file) read(root *os.Root, to []byte, offset int64) error {
 	}
 	defer opened.Close()
 	source := opened
-	// The rank has made this copy if the file was still open for writing. See hold_still in client/c/files.c.
+	// The rank has made this copy if the file was still open for writing. See hold_still in client/c/regions/files.c.
 	if still, err := root.OpenFile(fmt.Sprint("\x01", f.Offset), os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
 		defer still.Close()
 		source = still
@@ -66,7 +66,7 @@ func (f file) read(root *os.Root, to []byte, offset int64) error {
 	return err
 }
 
-// filesHome holds the directories of this user's ranks. See client/c/files.c.
+// filesHome holds the directories of this user's ranks. See client/c/regions/files.c.
 func filesHome() string {
 	return fmt.Sprintf("%s/kedge-%d", cmp.Or(os.Getenv("KEDGE_STAGING"), "/dev/shm"), os.Geteuid())
 }

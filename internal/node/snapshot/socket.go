@@ -22,7 +22,7 @@ import (
 
 // SocketFor returns where this user's agent for a store listens unless told
 // otherwise. It reads no environment, which may differ between an agent and its
-// ranks, and does not touch the store, which may be down. client/c/address.c has
+// ranks, and does not touch the store, which may be down. client/c/session/address.c has
 // the same rule.
 func SocketFor(name string) string {
 	sum := fnv.New64a()

@@ -1,6 +1,6 @@
 package snapshot
 
-// Voucher is a Rank that can answer client/c/vouch.c.
+// Voucher is a Rank that can answer client/c/session/vouch.c.
 type Voucher interface {
 	// Vouch calls byLeader only if the run is shown to be the current one at some time after this call.
 	// It calls byStore only if the store has also shown that no later allocation had begun.

@@ -137,7 +137,7 @@ func (ru *Runs) reopening(s *Sighting) bool {
 	return run != nil && s.size == run.Size && s.id == reopened(run.Id) && !ru.Failed() && ru.ConnectedRanks() > 0
 }
 
-// reopened returns the ID that client/c/reopen.c gives a process which has closed a run.
+// reopened returns the ID that client/c/base/reopen.c gives a process which has closed a run.
 func reopened(id string) string {
 	if i := strings.LastIndexByte(id, '+'); i >= 0 {
 		if count, err := strconv.ParseUint(id[i+1:], 10, 32); err == nil {

@@ -1,0 +1,159 @@
+/* The thread that touches shared file systems for a rank, since they can hold up any system call for ever.
+ * It has a table of descriptors of its own. So its files do not count against the program's limit, and to
+ * close one does not release the POSIX locks that the program holds on it. */
+#include "base.h"
+
+#include <dirent.h>
+#include <link.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <time.h>
+
+#include "../history.h"
+
+#ifndef SYS_close_range
+#define SYS_close_range 436
+#endif
+
+enum { STACK_BYTES = 1 << 20, RANGE_UNSHARE = 2, HIGH_DESCRIPTOR = 4096, OWN_DESCRIPTORS = 256 };
+
+struct clerk {
+  pthread_mutex_t lock; /* never held during a task */
+  pthread_cond_t changed;
+  void (*task)(void *); /* NULL while it is idle */
+  void *argument;
+  bool reported;
+  atomic_bool wanted;
+  void (*last_task)(void *); /* set once the handle has gone */
+  void *last_argument;
+  pthread_t thread;
+};
+
+static int add_tls(struct dl_phdr_info *object, size_t size, void *bytes) {
+  (void)size;
+  for (int i = 0; i < object->dlpi_phnum; i++)
+    if (object->dlpi_phdr[i].p_type == PT_TLS) *(size_t *)bytes += object->dlpi_phdr[i].p_memsz + 2 * object->dlpi_phdr[i].p_align;
+  return 0;
+}
+
+/* The C library takes the program's thread-local data out of each thread's stack. */
+int kedge_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, const char *name) {
+  size_t bytes = STACK_BYTES, usual = 0;
+  pthread_attr_t attributes;
+  dl_iterate_phdr(add_tls, &bytes);
+  pthread_attr_init(&attributes);
+  pthread_attr_getstacksize(&attributes, &usual);
+  int failure = pthread_attr_setstacksize(&attributes, kdg_up(kdg_max(bytes, usual), kdg_page()));
+  sigset_t blocked, old;
+  kdg_all_signals(&blocked);
+  pthread_sigmask(SIG_BLOCK, &blocked, &old); /* the thread inherits that */
+  if (!failure) failure = pthread_create(thread, &attributes, run, argument);
+  pthread_sigmask(SIG_SETMASK, &old, NULL);
+  pthread_attr_destroy(&attributes);
+  if (!failure) pthread_setname_np(*thread, name);
+  return failure;
+}
+
+/* Linux before 5.9 can only copy the table. A sandbox that forbids both calls leaves it shared. */
+static void leave_descriptors(void) {
+  if (syscall(SYS_close_range, 0u, ~0u, RANGE_UNSHARE)) {
+    if (unshare(CLONE_FILES)) return;
+    DIR *copies = opendir("/proc/thread-self/fd");
+    for (const struct dirent *e; copies && (e = readdir(copies));)
+      if (*e->d_name != '.' && atoi(e->d_name) != dirfd(copies)) close(atoi(e->d_name));
+    if (copies) closedir(copies);
+  }
+  /* Preloaded I/O libraries know a file by its number alone. So the clerk fills the numbers that the program is likely to have, unseen by them. */
+  struct rlimit limit = {0};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  long first = (long)kdg_min(limit.rlim_cur, HIGH_DESCRIPTOR) - OWN_DESCRIPTORS, fd = syscall(SYS_openat, AT_FDCWD, "/dev/null", O_RDWR);
+  while (fd >= 0 && (fd < STDERR_FILENO || fd + 1 < first)) fd = syscall(SYS_dup, fd);
+}
+
+static void *serve(void *clerk) {
+  struct clerk *c = clerk;
+  leave_descriptors();
+  pthread_mutex_lock(&c->lock);
+  while (c->task || !c->last_task) {
+    if (!c->task) {
+      pthread_cond_wait(&c->changed, &c->lock);
+      continue;
+    }
+    pthread_mutex_unlock(&c->lock);
+    c->task(c->argument);
+    pthread_mutex_lock(&c->lock);
+    c->task = NULL, c->reported = true;
+    pthread_cond_broadcast(&c->changed);
+  }
+  pthread_mutex_unlock(&c->lock);
+  c->last_task(c->last_argument);
+  pthread_cond_destroy(&c->changed);
+  pthread_mutex_destroy(&c->lock);
+  free(c);
+  return NULL;
+}
+
+/* Returns NULL with errno set. */
+struct clerk *kdg_new_clerk(void) {
+  struct clerk *c = calloc(1, sizeof *c);
+  if (!c) return NULL;
+  pthread_condattr_t monotonic;
+  pthread_condattr_init(&monotonic);
+  pthread_condattr_setclock(&monotonic, CLOCK_MONOTONIC);
+  pthread_cond_init(&c->changed, &monotonic);
+  pthread_condattr_destroy(&monotonic);
+  pthread_mutex_init(&c->lock, NULL);
+  int failure = kedge_start_thread(&c->thread, serve, c, "kedge-clerk");
+  if (!failure) return c;
+  free(c);
+  return errno = failure, NULL;
+}
+
+static bool await_clerk(struct clerk *c, bool idle, int64_t deadline) {
+  struct timespec until = {deadline / SECOND, deadline % SECOND};
+  pthread_mutex_lock(&c->lock);
+  while (c->task && (idle || !c->reported) && !pthread_cond_timedwait(&c->changed, &c->lock, &until)) continue;
+  bool done = !c->task || (!idle && c->reported);
+  pthread_mutex_unlock(&c->lock);
+  return done;
+}
+
+/* Once this has returned true, the caller may touch all that the last task did. */
+bool kdg_await_idle(struct clerk *c, int64_t deadline) {
+  c->wanted = true;
+  return await_clerk(c, true, deadline);
+}
+
+/* For the task to end, or to call kdg_report. */
+bool kdg_await_report(struct clerk *c, int64_t deadline) { return await_clerk(c, false, deadline); }
+
+/* The clerk must be idle. */
+void kdg_assign(struct clerk *c, void (*task)(void *), void *argument) {
+  pthread_mutex_lock(&c->lock);
+  c->task = task, c->argument = argument, c->reported = c->wanted = false;
+  pthread_cond_broadcast(&c->changed);
+  pthread_mutex_unlock(&c->lock);
+}
+
+void kdg_report(struct clerk *c) {
+  pthread_mutex_lock(&c->lock);
+  c->reported = true;
+  pthread_cond_broadcast(&c->changed);
+  pthread_mutex_unlock(&c->lock);
+}
+
+/* Whether a task should leave what can be done later. */
+bool kdg_is_wanted(const struct clerk *c) { return c->wanted; }
+
+/* Has the clerk end with this task. One that is stuck is left to do so when it can. */
+void kdg_dismiss(struct clerk *c, void (*task)(void *), void *argument) {
+  pthread_mutex_lock(&c->lock);
+  pthread_t thread = c->thread;
+  bool stuck = c->task;
+  c->last_task = task, c->last_argument = argument, c->wanted = true;
+  pthread_cond_broadcast(&c->changed);
+  pthread_mutex_unlock(&c->lock);
+  if (stuck) pthread_detach(thread);
+  else pthread_join(thread, NULL);
+}

@@ -1,0 +1,67 @@
+/* Copies between an array with any strides and its dense form. */
+#include "base.h"
+#include "sparse.h"
+
+/* The description must be the field's. */
+void kdg_find_runs(struct strided *s, const kedge_field_t *field, const struct description *d) {
+  s->first = field->ptr, s->bytes = s->run = (uint64_t)d->bytes, s->levels = 0;
+  if (!field->strides || !s->bytes) return;
+  s->run = (uint64_t)d->element_bytes;
+  for (int64_t i = 0; i < field->dimensions; i++) {
+    int64_t axis = field->order == KEDGE_ORDER_F ? i : field->dimensions - 1 - i, count = field->shape[axis], stride = field->strides[axis];
+    if (count == 1) continue;
+    if (!s->levels && stride == (int64_t)s->run) s->run *= (uint64_t)count;
+    else s->count[s->levels] = count, s->stride[s->levels++] = stride;
+  }
+}
+
+void kdg_one_run(struct strided *s, const struct item *region) { s->first = kdg_pointer(region->address), s->bytes = s->run = region->bytes, s->levels = 0; }
+
+enum direction { GATHER, SCATTER_VALUES, SCATTER_ZEROS };
+
+/* Inlined for each usual size, so that an element is one move and not a call. */
+static inline __attribute__((always_inline)) void move_runs(enum direction way, char *array, int64_t stride, char *dense, uint64_t run, uint64_t runs) {
+  if (way == GATHER)
+    for (; runs--; array += stride, dense += run) kdg_stream(dense, array, run);
+  else if (way == SCATTER_VALUES)
+    for (; runs--; array += stride, dense += run) kdg_put_values(array, dense, run);
+  else
+    for (; runs--; array += stride, dense += run) kdg_put_zeros(array, dense, run);
+}
+
+static void move_row(enum direction way, char *array, int64_t stride, char *dense, uint64_t run, uint64_t runs) {
+  if (run == 8) move_runs(way, array, stride, dense, 8, runs);
+  else if (run == 4) move_runs(way, array, stride, dense, 4, runs);
+  else move_runs(way, array, stride, dense, run, runs);
+}
+
+static void move_range(enum direction way, const struct strided *s, uint64_t offset, uint64_t bytes, char *dense) {
+  for (uint64_t moved; bytes; offset += moved, dense += moved, bytes -= moved) {
+    uint64_t number = offset / s->run, within = offset % s->run, run = kdg_min(s->run - within, bytes), runs = 1;
+    if (s->levels && run == s->run) runs = kdg_min(bytes / run, (uint64_t)s->count[0] - number % (uint64_t)s->count[0]);
+    char *array = s->first + within;
+    for (int i = 0; i < s->levels; number /= (uint64_t)s->count[i++]) array += (int64_t)(number % (uint64_t)s->count[i]) * s->stride[i];
+    move_row(way, array, s->levels ? s->stride[0] : 0, dense, run, runs);
+    moved = run * runs;
+  }
+}
+
+void kdg_gather(const struct strided *from, uint64_t offset, uint64_t bytes, char *to) { move_range(GATHER, from, offset, bytes, to); }
+
+void kdg_scatter(enum half half, const struct strided *to, uint64_t offset, uint64_t bytes, const char *from) {
+  move_range(half == VALUES ? SCATTER_VALUES : SCATTER_ZEROS, to, offset, bytes, (char *)from);
+}
+
+/* kdg_sum of the dense form. Each piece is summed while it is in the cache, so the array is read once. */
+uint64_t kdg_sum_runs(const struct strided *from, char *copy) {
+  if (!from->levels && !copy) return kdg_sum(0, from->first, from->bytes);
+  char piece[128 * sizeof(struct lanes)];
+  struct lanes lanes = kdg_begin_sum(0);
+  for (uint64_t at = 0; at < from->bytes; at += sizeof piece) {
+    uint64_t bytes = kdg_min(sizeof piece, from->bytes - at);
+    char *to = copy ? copy + at : piece;
+    kdg_gather(from, at, bytes, to);
+    kdg_add_to_sum(&lanes, to, bytes);
+  }
+  return kdg_end_sum(&lanes);
+}

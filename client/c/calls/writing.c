@@ -1,0 +1,15 @@
+/* The calls about outputs that depend on how far the run has got. */
+#include "private.h"
+#include "../history.h"
+
+int kedge_output_path(kedge_t *k, const char *name, char *path, size_t size) {
+  if (path && size) *path = 0;
+  int code = kdg_usable(k);
+  if (code) return code;
+  code = kdg_give_output_path(k, name, path, size, k->progress->started);
+  return code ? kdg_refuse(k, name, code) : KEDGE_OK;
+}
+
+void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd)) {
+  if (k && !k->forked && !k->broken && !kdg_is_saving(k) && !kedge_is_loading(k)) kdg_flush_by_binding(k, flush);
+}

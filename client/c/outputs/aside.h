@@ -1,0 +1,23 @@
+/* What `kedge run` does with a library job's outputs while no rank runs. Each name is absolute, and text says why a call failed. */
+#ifndef KEDGE_ASIDE_H
+#define KEDGE_ASIDE_H
+
+#include <stdbool.h>
+
+#include "../kedge.h"
+
+#pragma GCC visibility push(hidden)
+/* As kdg_latest_epoch, or 0 if the name leads to no directory. */
+uint64_t kdg_output_epoch(const char *name);
+/* Frees the name, so that a program which empties that file as it starts cannot empty the saved rows.
+ * as_copy is for a name that the program is known to open. */
+int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]);
+/* Undoes that, if no run has. If the output is this run's, its file is renamed into place. */
+int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]);
+/* Undoes it while the job runs, and so only if the name is still free. It gives KEDGE_NONE if nothing is aside. */
+int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]);
+/* For a finished output that no checkpoint has. */
+int kdg_delete_spare(const char *name, char text[KEDGE_ERROR_BYTES]);
+#pragma GCC visibility pop
+
+#endif

@@ -1,0 +1,149 @@
+/* A run's own file for an output, and the names around it. For the output NAME, and a run whose ID has the hash RUN:
+ *
+ *   NAME                     a link to the current run's file; once the job has ended, that file itself
+ *   .NAME.kedge-aside        the same, while `kedge run` keeps it from a program that is starting
+ *   .NAME.kedge/RUN/NAME     the run's file. A later run removes its directory, so that the path leads nowhere.
+ *   .NAME.kedge/RUN.ranks/   an entry for each rank that uses the file
+ *   .NAME.kedge/RUN.keeper   names the rank that acts for them all, and shows that the leader has accepted the run
+ *   .NAME.kedge/RUN.left     shows that too, once that rank has left
+ *   .NAME.kedge/RUN.link1-2  links that wait to become NAME
+ *   .NAME.kedge/RUN.epoch    see stamp.c
+ *   .NAME.kedge/RUN.fed      see feed.c
+ *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
+ *   NAME.kedge-old/          see former.c
+ */
+#ifndef KEDGE_BERTH_H
+#define KEDGE_BERTH_H
+
+#include "outputs.h"
+#include "rewind.h"
+
+enum { RUN_DIGITS = 16, NO_RANK = -1, BERTH_PATH_BYTES = PATH_MAX + 512 };
+
+/* How long a file system's client may go on denying a name that its server has. */
+#define CACHE_PATIENCE (120 * SECOND)
+
+#define ANY_EPOCH UINT64_MAX
+
+#define NOT_APPENDED "has been emptied, moved or rewritten; open its path only to append, as with \"a\" or position='append'"
+
+/* How a program's own file goes into the run's. */
+struct feed {
+  int64_t base, skipped; /* the run's file has at `base` what the program's has at `skipped` */
+  int64_t taken;         /* how far the program's file has been copied */
+  struct mark seen;      /* the program's file, when it was last measured */
+  int fd;                /* of that file, while a copy is unfinished */
+};
+
+struct berth {
+  char *name;  /* absolute, as the program spelt it; the cuts go by it */
+  char *place; /* where the user's own links lead */
+  char *aside, *home, *file;
+  char run[RUN_DIGITS + 1];
+  int rank;
+  bool fed;          /* --output gives it */
+  bool unvetted;     /* the job names it at its first start, and no `kedge run` has looked at the job's script */
+  uint64_t epoch;    /* the run's, once the leader has accepted it */
+
+  /* The rest is cleared when the rank leaves. */
+  struct tenure {
+    bool joined, keeper;
+    bool live;         /* the file has begun as this run's version of the output */
+    int64_t staged_at; /* when the earlier runs were listed, or 0 */
+    enum voucher by;   /* the store, if the run would take the place of any file */
+    bool outranked;    /* a later epoch may have the output, so even a restore needs the store */
+    bool settled;      /* the leader has since shown the run to be current, and the rank has done its part of taking over */
+    struct items earlier;
+    bool filled, away; /* by a restore to `mark`, which may have found no file */
+    bool spared;       /* the rank keeps RUN.spare */
+    struct mark mark;
+    ino_t source;   /* of the version that the file follows on from */
+    int64_t common; /* how many bytes they share */
+  } t;
+  struct feed feed;
+  int closes; /* see closer.c; -1 unless the rank has yet to show that it writes a file of --output */
+  bool lost; /* its directory went after it had settled */
+  bool left; /* the rank has left it while it was live */
+  uint64_t dropped_in; /* the first checkpoint call that lacked it, until its spare is deleted; or 0 */
+  char paths[];
+};
+
+#pragma GCC visibility push(hidden)
+/* berth.c. A result's text says why it failed. */
+int kdg_new_berth(const char *name, const char *run, int rank, struct berth **b, char *text); /* for the caller to free; a rank's makes missing directories */
+/* Makes the run's file if need be, and counts the rank among its users. */
+int kdg_join_berth(struct berth *b, char *text);
+void kdg_end_tenure(struct berth *b);
+/* Fails if the run's directory has gone. */
+int kdg_check_berth(const struct berth *b, char *text);
+int kdg_tell_of_eviction(const struct berth *b, char *text);
+const char *kdg_name_member(const struct berth *b, char path[BERTH_PATH_BYTES]);
+const char *kdg_run_entry(const struct berth *b, const char *run, const char *ending, char path[BERTH_PATH_BYTES]);
+const char *kdg_run_file(const struct berth *b, const char *run, char path[BERTH_PATH_BYTES]);
+const char *kdg_name_beside(const struct berth *b, const char *kind, char path[BERTH_PATH_BYTES]); /* NAME.kedge-KIND */
+const char *kdg_link_text(const struct berth *b);
+/* Whether a name is a link to a run's file, and to which run's. */
+bool kdg_linked_run(const struct berth *b, const char *link, char run[RUN_DIGITS + 1]);
+/* Takes from a run the means to change the output's name. */
+bool kdg_disarm_run(const struct berth *b, const char *run);
+bool kdg_remove_run(const struct berth *b, const char *run);
+/* As lstat, but a name counts as missing only if the server lets it be taken. */
+bool kdg_look_surely(const char *path, bool *found, struct stat *info);
+/* Gives a new file the group and mode of the one that it follows. */
+void kdg_inherit_access(int fd, const struct stat *info);
+
+/* moor.c */
+int kdg_leave_berth(struct berth *b, char *text);
+int kdg_tell_of_hidden_rows(const struct berth *b, int code, char *text);
+/* Renames the run's file into place, and removes the rest. */
+int kdg_moor(const struct berth *b, char *text);
+
+/* spare.c */
+const char *kdg_name_left_spare(const struct berth *b, char path[BERTH_PATH_BYTES]);
+int kdg_renew_spare(struct berth *b, char *text);
+/* For a file that has been seen to grow to so many bytes by appending. */
+bool kdg_update_spare(const struct berth *b, int64_t bytes);
+/* Changes the open version, which has that name, for its spare, if it has lost any of the spare's rows. */
+int kdg_prefer_spare(const struct berth *b, const char *name, int *fd, struct stat *info, char *text);
+/* KEDGE_EUNSAFE says that the run's file has lost rows, and that the spare has been left for that reason. */
+int kdg_leave_spare(const struct berth *b, char *text);
+
+/* former.c */
+/* For a file that is about to lose the name `path`. */
+int kdg_keep_former(const struct berth *b, const char *path, char *text);
+/* Frees the room of the rows that the run's file has too. It comes before any is added, since the latest may still have readers. */
+void kdg_thin_formers(const struct berth *b, int own);
+/* For `kedge run`, once its launches have ended. What their scripts wrote becomes a cut. */
+int kdg_release_formers(const struct berth *b, char *text);
+
+/* stamp.c */
+bool kdg_stamp_run(const struct berth *b);
+bool kdg_is_stamped(const char *path);
+bool kdg_copy_stamp(int from, int to);
+/* The highest epoch that has the output or has finished it: 0 if none has, or ANY_EPOCH if the file system cannot tell. */
+uint64_t kdg_latest_epoch(const struct berth *b);
+
+/* takeover.c */
+/* Fails if the program or a script has the output open by its public name. */
+int kdg_check_not_held(const struct berth *b, char *text);
+/* Fails if a script that the rank cannot see may have it open. */
+int kdg_check_no_stranger(const struct berth *b, char *text);
+/* For a run that the leader has accepted. */
+int kdg_stage_berth(struct berth *b, char *text);
+/* Stages, and makes the run's file what the mark describes. It changes no other run's. */
+int kdg_fill_berth(struct berth *b, struct mark mark, char *text);
+/* Only once the leader has shown the run to be current at some time after it was staged. */
+int kdg_take_over(struct berth *b, char *text);
+
+/* feed.c */
+/* Has all that the program writes from now on follow what the run's file holds. */
+int kdg_restart_feed(struct berth *b, char *text);
+int kdg_note_feed(const struct berth *b, char *text);
+/* Together these bring the run's file up to date. The first is brief, and copies all that a checkpoint call reads. */
+int kdg_feed_ends(struct berth *b, int64_t first_bytes, char *text);
+bool kdg_feed_rest(struct berth *b);
+/* For `kedge run`, once the program has gone. */
+int kdg_finish_feed(const struct berth *b, char *text);
+#pragma GCC visibility pop
+
+#endif

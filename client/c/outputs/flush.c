@@ -1,0 +1,153 @@
+/* Flushes the program's outputs before each checkpoint and restore: the C library's streams here, and those of Fortran and Python through their bindings.
+ * A file of --output is accepted only through such a stream, or if the rank closes it. That shows that no row waits in another buffer, or in another process. */
+#include "private.h"
+
+#include <link.h>
+#include <stdio_ext.h>
+#include <wchar.h>
+
+/* glibc exports its list of streams, but no longer declares it. fflush(NULL) would wait for every stream, even one that another thread is reading. */
+struct stream_cursor;
+extern void lock_streams(void) __asm__("_IO_list_lock");
+extern void unlock_streams(void) __asm__("_IO_list_unlock");
+extern struct stream_cursor *first_stream(void) __asm__("_IO_iter_begin");
+extern struct stream_cursor *end_of_streams(void) __asm__("_IO_iter_end");
+extern struct stream_cursor *next_stream(struct stream_cursor *) __asm__("_IO_iter_next");
+extern FILE *stream_at(struct stream_cursor *) __asm__("_IO_iter_file");
+
+/* These show a C++ library that is linked statically. */
+extern void gnu_file_stream(void) __asm__("_ZNSt12__basic_fileIcE5closeEv") __attribute__((weak));
+extern void llvm_stream(void) __asm__("_ZNSt3__18ios_base4initEPv") __attribute__((weak));
+
+struct flushing {
+  kedge_t *k;
+  struct items paths; /* by which the program writes; each item's offset is the output's index, and `placed` says that it has an unknown descriptor */
+  bool printed, unknown; /* some output is standard output, or has a descriptor that nothing has flushed */
+  int64_t (*flush)(const char *path, const char *name, int fd);
+};
+
+static struct flushing list_paths(kedge_t *k) {
+  struct flushing f = {.k = k};
+  FOR_ITEMS(output, &k->outputs->list) {
+    struct berth *b = kdg_berth_of(k, output);
+    struct item *path = b ? kdg_add(&f.paths, b->fed ? b->place : b->file) : NULL;
+    if (path) path->offset = (uint64_t)(output - k->outputs->list.at);
+    else if (b) k->outputs->survey->unwritten = b->name;
+  }
+  return f;
+}
+
+static const struct item *output_at(const struct flushing *f, const char *real, int fd) {
+  const struct item *path = kdg_find(&f->paths, real);
+  return path && (fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY ? &f->k->outputs->list.at[path->offset] : NULL;
+}
+
+enum { DESCRIPTOR_BYTES = 32 };
+
+static const char *name_descriptor(int fd, char name[DESCRIPTOR_BYTES]) { return snprintf(name, DESCRIPTOR_BYTES, "/proc/self/fd/%d", fd), name; }
+
+/* gfortran's library tells nobody of a write that fails, so the length is checked too. */
+static void flush_by_binding(void *flushing, const char *real, int fd) {
+  const struct flushing *f = flushing;
+  const struct item *output = output_at(f, real, fd);
+  if (!output) return;
+  const struct berth *b = kdg_berth_of(f->k, output);
+  char name[DESCRIPTOR_BYTES];
+  struct stat info;
+  int64_t bytes = f->flush(real, b->fed ? output->name : real, fd);
+  if (bytes >= 0) kdg_add(&f->k->outputs->survey->flushed, name_descriptor(fd, name));
+  if (bytes > 0 && !fstat(fd, &info) && info.st_size < bytes) f->k->outputs->survey->unwritten = b->name;
+}
+
+void kdg_flush_by_binding(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd)) {
+  if (!k->outputs->survey) return;
+  struct flushing f = list_paths(k);
+  f.flush = flush;
+  kdg_free_items(&k->outputs->survey->flushed);
+  kdg_visit_descriptors(flush_by_binding, &f);
+  kdg_free_items(&f.paths);
+}
+
+static int is_named(struct dl_phdr_info *library, size_t size, void *name) { return (void)size, strstr(library->dlpi_name, name) != NULL; }
+
+/* A C++ file stream has a FILE too, and a buffer of its own above it. GNU's never writes through the FILE, and LLVM's does.
+ * Any language may write to the descriptor of an unused stdout. */
+static bool is_only_buffer(FILE *stream) {
+  bool used = fwide(stream, 0);
+  if (stream == stdout) return used && !kdg_has_printer_out_of_reach();
+  if (llvm_stream || dl_iterate_phdr(is_named, "/libc++.so")) return false;
+  return used || !(gnu_file_stream || dl_iterate_phdr(is_named, "/libstdc++.so"));
+}
+
+/* Returns false if another thread has the stream. That thread may be waiting for the list of streams, so this one cannot wait for it. */
+static bool flush_stream(const struct flushing *f, FILE *stream) {
+  char name[DESCRIPTOR_BYTES], real[PATH_MAX] = "";
+  int fd = fileno_unlocked(stream);
+  const struct item *output = fd >= 0 && readlink(name_descriptor(fd, name), real, sizeof real - 1) > 0 ? output_at(f, real, fd) : NULL;
+  if (!output) return true;
+  if (__fpending(stream)) {
+    if (ftrylockfile(stream)) return false;
+    fflush(stream), funlockfile(stream);
+  }
+  if (ferror_unlocked(stream)) f->k->outputs->survey->unwritten = kdg_berth_of(f->k, output)->name;
+  if (is_only_buffer(stream)) kdg_add(&f->k->outputs->survey->flushed, name);
+  return true;
+}
+
+static bool flush_free_streams(const struct flushing *f) {
+  bool all = true;
+  lock_streams();
+  for (struct stream_cursor *at = first_stream(); at != end_of_streams(); at = next_stream(at)) all &= flush_stream(f, stream_at(at));
+  unlock_streams();
+  return all;
+}
+
+/* Standard error shows nothing, since `2>&1` leads it to the file that a pipe fills. */
+static void judge_descriptor(void *flushing, const char *real, int fd) {
+  struct flushing *f = flushing;
+  const struct item *output = fd == STDERR_FILENO ? NULL : output_at(f, real, fd);
+  if (!output) return;
+  char name[DESCRIPTOR_BYTES];
+  struct item *path = kdg_find(&f->paths, real);
+  path->placed |= !kdg_find(&f->k->outputs->survey->flushed, name_descriptor(fd, name));
+  protected_output(f->k, output)->flushed = !path->placed;
+  f->printed |= fd == STDOUT_FILENO, f->unknown |= path->placed;
+}
+
+static void credit_closes(kedge_t *k) {
+  FOR_ITEMS(item, &k->outputs->list) {
+    struct output *o = protected_output(k, item);
+    if (!o || o->berth->closes < 0) continue;
+    o->flushed |= kdg_has_closed(o->berth->closes, o->berth->place);
+    if (o->flushed) kdg_close(&o->berth->closes);
+  }
+}
+
+void kdg_flush_streams(kedge_t *k) {
+  struct flushing f = list_paths(k);
+  while (!flush_free_streams(&f)) usleep(50);
+  credit_closes(k);
+  kdg_visit_descriptors(judge_descriptor, &f);
+  if (f.printed) kdg_flush_other_printers();
+  if (f.unknown) kdg_flush_other_units();
+  kdg_free_items(&k->outputs->survey->flushed);
+  kdg_free_items(&f.paths);
+}
+
+/* A resumed rank may make a call before it has had a row to write. */
+static bool awaits_first_row(const struct berth *b) {
+  struct stat info;
+  return b->closes >= 0 && b->feed.base > 0 && !kdg_is_open_here(b->place, OPEN_TO_WRITE) && (stat(b->place, &info) || info.st_size == b->feed.skipped);
+}
+
+int kdg_check_flushed(kedge_t *k, bool required) {
+  FOR_ITEMS(item, &k->outputs->list) {
+    const struct output *o = protected_output(k, item);
+    if (!o || !o->berth->fed || o->flushed) continue;
+    if (!required && awaits_first_row(o->berth)) return kdg_fail(k, KEDGE_SKIPPED, "rank %d has not yet written to --output \"%s\" in this run", k->rank, item->name);
+    return kdg_fail(k, KEDGE_EINVAL, "rank %d is not writing --output \"%s\" through an open C stream, Fortran unit or Python file, %s; have the rank write the file "
+                    "itself in that way, or use only kedge_output_path. Rows that wait in srun, a pipe or another buffer would be lost", k->rank, item->name,
+                    o->berth->closes < 0 && !kdg_is_open_here(o->berth->place, OPEN_TO_WRITE) ? "and fanotify cannot show here who closes it" : "nor closing it after each row");
+  }
+  return KEDGE_OK;
+}

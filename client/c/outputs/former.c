@@ -1,0 +1,82 @@
+/* A file that has had an output's name may be open in a script on another machine, which no rank can see. So before it loses that name,
+ * it gets one in the directory NAME.kedge-old, where all that is still written to it can be found.
+ *
+ * `kedge run` sees the scripts around it, and hides the output from those that it starts. They can hold only a file that they have made
+ * at its name, and only until they end. Such a file's entry begins with LAUNCHED. */
+#include "berth.h"
+#include "../base/ulimits.h"
+
+#include <dirent.h>
+#include <inttypes.h>
+
+#define LAUNCHED "launch-"
+
+enum { FREED_BLOCK = 64 << 10 };
+
+static bool leads_to(const char *path, const struct stat *info) {
+  struct stat other;
+  return !stat(path, &other) && other.st_ino == info->st_ino && other.st_dev == info->st_dev;
+}
+
+/* The entry goes by the inode, so that a second try makes no second one. A copy of the job has other inodes under those numbers. */
+static bool link_former(const char *directory, const char *prefix, const char *path, const struct stat *info) {
+  char entry[BERTH_PATH_BYTES + 32];
+  if (mkdir(directory, 0777) && errno != EEXIST) return false;
+  for (uintmax_t number = info->st_ino;; number++) {
+    snprintf(entry, sizeof entry, "%s/%s%ju", directory, prefix, number);
+    if (!linkat(AT_FDCWD, path, AT_FDCWD, entry, AT_SYMLINK_FOLLOW)) return kdg_sync_directory(entry);
+    if (errno != EEXIST) return errno == ENOENT; /* a run that is closing has moved it to the output's name */
+    if (leads_to(entry, info)) return true;
+  }
+}
+
+int kdg_keep_former(const struct berth *b, const char *path, char *text) {
+  char directory[BERTH_PATH_BYTES];
+  struct stat info;
+  bool launched = kdg_env("KEDGE_OUTPUT_ROLL");
+  if (launched && path != b->place) return KEDGE_OK;
+  if ((launched ? lstat : stat)(path, &info)) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "look for", b->name);
+  if (!S_ISREG(info.st_mode) || leads_to(b->file, &info) || link_former(kdg_name_beside(b, "old", directory), launched ? LAUNCHED : "", path, &info)) return KEDGE_OK;
+  return kdg_say(text, KEDGE_ESYSTEM, "cannot keep the former file of the output \"%s\", which a script may have open: %s; that needs room, hard links, "
+                 "and the right to write to the file", b->name, kdg_strerror(errno));
+}
+
+/* A hole moves no byte that is appended meanwhile. A file with a second name is still the output, or a cut, or the user's. */
+static void free_shared_start(const struct berth *b, int former, int own) {
+  char why[KEDGE_ERROR_BYTES];
+  struct stat info;
+  int64_t shared = 0;
+  if (fstat(former, &info) || !S_ISREG(info.st_mode) || info.st_nlink != 1 || kdg_check_berth(b, why)) return;
+  while (kdg_are_equal(former, shared, own, shared, FREED_BLOCK)) shared += FREED_BLOCK;
+  if (shared) fallocate(former, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, shared);
+}
+
+void kdg_thin_formers(const struct berth *b, int own) {
+  char directory[BERTH_PATH_BYTES];
+  DIR *formers = opendir(kdg_name_beside(b, "old", directory));
+  for (const struct dirent *e; formers && (e = readdir(formers));) {
+    int fd = openat(dirfd(formers), e->d_name, O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
+    if (fd >= 0) free_shared_start(b, fd, own);
+    kdg_close(&fd);
+  }
+  if (formers) closedir(formers);
+}
+
+int kdg_release_formers(const struct berth *b, char *text) {
+  char directory[BERTH_PATH_BYTES];
+  DIR *formers = opendir(kdg_name_beside(b, "old", directory));
+  if (!formers) return KEDGE_OK;
+  int code = KEDGE_OK, output = open(b->place, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  for (const struct dirent *e; !code && (e = readdir(formers));) {
+    struct stat info;
+    int fd = strncmp(e->d_name, LAUNCHED, strlen(LAUNCHED)) ? -1 : openat(dirfd(formers), e->d_name, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
+    if (fd < 0) continue;
+    if (fstat(fd, &info) || info.st_nlink == 1) code = kdg_keep_unless_begins(b->name, fd, output, KEEP_ITSELF, text);
+    close(fd);
+    if (!code) unlinkat(dirfd(formers), e->d_name, 0);
+  }
+  kdg_close(&output);
+  closedir(formers);
+  rmdir(directory);
+  return code;
+}

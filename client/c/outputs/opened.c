@@ -1,0 +1,91 @@
+/* Finds the descriptors that the program and its scripts have for a file. Even from the clerk, "self" has the program's. */
+#include "../base/base.h"
+#include "rewind.h"
+
+#include <dirent.h>
+#include <inttypes.h>
+
+static bool is_opened_so(const char *process, const char *fd, enum opened how) {
+  char path[PATH_MAX];
+  long long offset = 0;
+  unsigned flags = 0;
+  if (how == OPEN_AT_ALL) return true;
+  snprintf(path, sizeof path, "/proc/%s/fdinfo/%s", process, fd);
+  FILE *info = fopen(path, "re");
+  bool writes = info && fscanf(info, "pos: %lld flags: %o", &offset, &flags) == 2 && (flags & O_ACCMODE) != O_RDONLY;
+  if (info) fclose(info);
+  return writes && (how == OPEN_TO_OVERWRITE ? !(flags & O_APPEND) : how == OPEN_AND_WRITTEN ? offset > 0 : true);
+}
+
+static DIR *list_descriptors(const char *process) {
+  char path[PATH_MAX];
+  snprintf(path, sizeof path, "/proc/%s/fd", process);
+  return opendir(path);
+}
+
+/* Returns the next descriptor's number, or NULL. */
+static const char *next_descriptor(DIR *fds, char real[PATH_MAX]) {
+  const struct dirent *e = fds ? readdir(fds) : NULL;
+  ssize_t bytes = e ? readlinkat(dirfd(fds), e->d_name, real, PATH_MAX - 1) : 0;
+  real[bytes < 0 ? 0 : bytes] = 0;
+  return e ? e->d_name : NULL;
+}
+
+bool kdg_is_open_here(const char *real, enum opened how) {
+  char name[PATH_MAX];
+  DIR *fds = list_descriptors("self");
+  bool open = false;
+  for (const char *fd; !open && (fd = next_descriptor(fds, name));) open = !strcmp(name, real) && is_opened_so("self", fd, how);
+  if (fds) closedir(fds);
+  return open;
+}
+
+void kdg_visit_descriptors(void (*visit)(void *context, const char *real, int fd), void *context) {
+  char name[PATH_MAX];
+  DIR *fds = list_descriptors("self");
+  for (const char *fd; (fd = next_descriptor(fds, name));) visit(context, name, atoi(fd));
+  if (fds) closedir(fds);
+}
+
+static pid_t parent_of(const char *process) {
+  char path[64], line[256];
+  pid_t parent = 0;
+  snprintf(path, sizeof path, "/proc/%s/status", process);
+  FILE *status = fopen(path, "re");
+  while (status && fgets(line, sizeof line, status) && sscanf(line, "PPid: %d", &parent) != 1) continue;
+  if (status) fclose(status);
+  return parent;
+}
+
+static void list_written(const char *process, struct items *written) {
+  char name[PATH_MAX];
+  DIR *fds = list_descriptors(process);
+  for (const char *fd; (fd = next_descriptor(fds, name));)
+    if (*name == '/' && !kdg_find(written, name) && is_opened_so(process, fd, OPEN_TO_WRITE)) kdg_add(written, name);
+  if (fds) closedir(fds);
+}
+
+/* It is read only once, since a launcher has many descriptors and a rank may have many outputs. */
+static struct items written_by_ancestors;
+
+static void list_ancestors_files(void) {
+  char process[16];
+  for (pid_t pid = getppid(); pid > 0; pid = parent_of(process)) {
+    snprintf(process, sizeof process, "%d", pid);
+    list_written(process, &written_by_ancestors);
+  }
+}
+
+/* See internal/launch/scriptfiles.go. */
+static bool is_open_around_launch(const char *real) {
+  const char *listed = kdg_env("KEDGE_LAUNCHER_FILES");
+  char hash[17];
+  snprintf(hash, sizeof hash, "%016" PRIx64, kdg_hash(0, real));
+  return listed && strstr(listed, hash);
+}
+
+bool kdg_is_open_in_job(const char *real) {
+  static pthread_once_t once = PTHREAD_ONCE_INIT;
+  pthread_once(&once, list_ancestors_files);
+  return kdg_find(&written_by_ancestors, real) || is_open_around_launch(real) || kdg_is_open_here(real, OPEN_TO_WRITE);
+}

@@ -1,0 +1,277 @@
+/* Keeps appended output in step with a restore. Each output has a region of the same name, which holds its mark. */
+#include "private.h"
+
+/* How long a call waits for the leader before it leaves an output's link to a later one. */
+#define VOUCH_PATIENCE (5 * SECOND)
+
+struct outputs *kdg_new_outputs(void) { return calloc(1, sizeof(struct outputs)); }
+
+void kdg_free_outputs(struct outputs *o) {
+  if (o) kdg_free_items(&o->list);
+  free(o);
+}
+
+static int no_answer(kedge_t *k, bool required) {
+  return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
+                  k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");
+}
+
+/* For a run that has its state. An output that the restored checkpoint holds still waits for a restore. */
+static void enliven_outputs(kedge_t *k) {
+  for (size_t i = 0; i < k->outputs->list.count; i++) {
+    const struct output *o = protected_output(k, &k->outputs->list.at[i]);
+    if (o && !kdg_is_unfilled(k, k->outputs->list.at[i].name)) o->berth->t.live = true;
+  }
+}
+
+static void pass_vouches(kedge_t *k, int64_t verdict_at) {
+  k->outputs->survey->epoch = kdg_run_epoch(k), k->outputs->survey->saved_seq = kdg_tally(k).saved_seq;
+  for (int by = 0; by < VOUCHERS; by++) k->outputs->survey->vouched[by] = verdict_at ? verdict_at : kdg_vouched(k, by);
+}
+
+static int advance_outputs(kedge_t *k, int64_t verdict_at) {
+  struct survey *s = k->outputs->survey;
+  s->accepted = true;
+  pass_vouches(k, verdict_at);
+  int code = kdg_advance_berths(s, kdg_after(k->required_timeout));
+  return code == KEDGE_ETIMEOUT ? no_answer(k, true) : code ? kdg_fail(k, code, "%s", s->error) : KEDGE_OK;
+}
+
+/* The program can write without the links. So while the leader is silent, they wait for a later call. */
+int kdg_claim_outputs(kedge_t *k) {
+  if (!k->outputs->survey) return KEDGE_OK;
+  if (!kdg_await_idle(k->outputs->survey->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  bool silent = k->outputs->survey->unsettled && k->outputs->survey->accepted && k->outputs->survey->vouched[k->outputs->survey->awaited] == kdg_vouched(k, k->outputs->survey->awaited);
+  enliven_outputs(k);
+  int code = advance_outputs(k, 0);
+  if (code || !k->outputs->survey->unsettled) return code;
+  return kdg_await_vouch(k, k->outputs->survey->awaited, silent ? k->max_stall : VOUCH_PATIENCE) ? advance_outputs(k, 0) : KEDGE_OK;
+}
+
+static int add_output(kedge_t *k, const char *name, const char *directory, struct berth **berth) {
+  char absolute[PATH_MAX + MAX_NAME + 2];
+  snprintf(absolute, sizeof absolute, "%s%s%s", *name == '/' ? "" : directory, *name == '/' ? "" : "/", name);
+  if (!k->outputs->survey && !(k->outputs->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
+  struct survey *s = k->outputs->survey;
+  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  if (kdg_admit_output(s, absolute, k->run, k->rank)) return kdg_fail(k, s->code, "%s", s->error);
+  struct item *item = kdg_add(&k->outputs->list, name);
+  if (!item || (!item->text && !(item->text = calloc(1, sizeof(struct output))))) return kdg_fail_errno(k, "remember the output");
+  struct output *o = (struct output *)item->text;
+  *berth = s->berth;
+  if (protected_output(k, item) && o->berth == s->berth) return kdg_forget_refusal(k, name), KEDGE_OK;
+  if ((o->berth && !kdg_enrol_output(k, o->berth->name, false)) || !kdg_enrol_output(k, s->berth->name, true)) return kdg_fail_errno(k, "remember the output");
+  o->berth = s->berth, o->marked_in = kdg_tally(k).calls;
+  o->berth->unvetted = !k->outputs->roll && !kdg_tally(k).calls && !kdg_restored_id(k);
+  kdg_update_roll(k, 0);
+  return kdg_protect_mark(k, name, o->berth, &o->mark, sizeof o->mark);
+}
+
+int kdg_admit_given_outputs(kedge_t *k) {
+  char name[MAX_NAME + 1];
+  for (int index = 0; kdg_next_given(k, &index, name);) {
+    struct berth *b = NULL;
+    int code = add_output(k, name, kdg_env("KEDGE_OUTPUT_DIR"), &b);
+    if (code) return code;
+    if (!b->fed && !kdg_is_open_here(b->place, OPEN_TO_WRITE)) b->closes = kdg_listen_for_closes(b->place);
+    b->fed = true;
+  }
+  return KEDGE_OK;
+}
+
+int kdg_give_output_path(kedge_t *k, const char *name, char *path, size_t size, bool started) {
+  char directory[PATH_MAX] = "";
+  struct berth *b = NULL;
+  if (!kdg_is_name(name, MAX_NAME) || name[strlen(name) - 1] == '/')
+    return kdg_fail(k, KEDGE_EINVAL, "an output's name must be a file's path, of 1 to %d bytes of UTF-8; give a relative one", MAX_NAME);
+  if (*name != '/' && !getcwd(directory, sizeof directory)) return kdg_fail_errno(k, "find the current directory");
+  int code = kdg_check_not_given(k, name);
+  if (!code) code = add_output(k, name, directory, &b);
+  if (code) return code;
+  const char *own = b->fed ? b->place : b->file;
+  if (!path || strlen(own) >= size) return kdg_fail(k, KEDGE_EINVAL, "the path of the output \"%s\" needs %zu bytes; give a larger buffer", name, strlen(own) + 1);
+  /* No restore may follow, and the program is about to write. */
+  if (started && !b->t.settled && (code = kdg_claim_outputs(k))) return code;
+  strcpy(path, own);
+  return KEDGE_OK;
+}
+
+/* No later run would know of an output that was withdrawn while its rows were hidden. */
+static int await_takeover(kedge_t *k, const struct berth *b) {
+  int code = kdg_claim_outputs(k);
+  if (!code && !b->t.settled && kdg_await_vouch(k, b->t.by, k->required_timeout)) code = advance_outputs(k, 0);
+  return code || b->t.settled ? code : kdg_tell_of_hidden_rows(b, KEDGE_ETIMEOUT, k->error);
+}
+
+/* The program may move the file as soon as this returns, so the rename does not wait for the clerk's syncs. A clerk that is stuck before
+ * its report may yet touch the berth. It is then left to rename the file itself. */
+static int withdraw_output(kedge_t *k, const char *name) {
+  const struct item *item = kdg_find(&k->outputs->list, name);
+  const struct output *o = item ? (const struct output *)item->text : NULL;
+  if (!o || !o->berth || o->unsaved || !kdg_await_report(k->outputs->survey->clerk, kdg_after(k->max_stall))) return KEDGE_OK;
+  for (size_t i = 0; i < k->outputs->list.count; i++) {
+    const struct output *other = (const struct output *)k->outputs->list.at[i].text;
+    if (other && other->berth == o->berth && protected_output(k, &k->outputs->list.at[i])) return KEDGE_OK;
+  }
+  char why[KEDGE_ERROR_BYTES];
+  int code = o->berth->t.live && !o->berth->t.settled ? await_takeover(k, o->berth) : KEDGE_OK;
+  if (code) return code;
+  code = kdg_is_listed(k->outputs->survey, o->berth->file) && o->berth->t.settled ? kdg_leave_berth(o->berth, why) : KEDGE_OK;
+  return code ? kdg_fail(k, code, "%s", why) : KEDGE_OK;
+}
+
+int kedge_unprotect(kedge_t *k, const char *name) {
+  int code = kdg_usable(k);
+  if (!code) code = kdg_unprotect(k, name ? name : "");
+  return code ? code : withdraw_output(k, name);
+}
+
+static size_t count_outputs(const kedge_t *k) {
+  size_t count = 0;
+  for (size_t i = 0; i < k->outputs->list.count; i++) count += protected_output(k, &k->outputs->list.at[i]) != NULL;
+  return count;
+}
+
+static int list_outputs(kedge_t *k) {
+  for (size_t i = 0; i < k->outputs->list.count; i++) {
+    struct output *o = protected_output(k, &k->outputs->list.at[i]);
+    if (o && !kdg_list_file(k->outputs->survey, o->berth->file)) return kdg_fail_errno(k, "look at the outputs");
+    if (o) o->marked_in = kdg_tally(k).calls;
+  }
+  return KEDGE_OK;
+}
+
+/* A withdrawn output stays on the roll until a checkpoint without it is saved. */
+static void review_roll(kedge_t *k) {
+  for (size_t i = 0; k->outputs->roll && i < k->outputs->list.count; i++) {
+    struct output *o = (struct output *)k->outputs->list.at[i].text;
+    if (o && o->berth && o->marked_in < kdg_tally(k).saved_seq && !protected_output(k, &k->outputs->list.at[i]) && kdg_enrol_output(k, o->berth->name, false)) o->marked_in = UINT64_MAX;
+  }
+  kdg_update_roll(k, 0);
+}
+
+/* Sets *gate if the snapshot may be completed only once the outputs are synced. */
+int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate) {
+  struct survey *s = k->outputs->survey;
+  int code = kdg_tally(k).saved_seq ? KEDGE_OK : kdg_check_given_writers(k);
+  if (code || !s) return code;
+  /* To withdraw the outputs is the way to save while their file system hangs. */
+  bool any = count_outputs(k), idle = kdg_await_idle(s->clerk, any ? deadline : 0);
+  kdg_read_status(k);
+  review_roll(k);
+  if (any && idle) kdg_flush_streams(k);
+  if (s->unwritten) return kdg_fail(k, KEDGE_ESYSTEM, "some writes to the output \"%s\" have failed; make room on its file system, and run again", s->unwritten);
+  if (s->gate.spoilt) return kdg_fail(k, KEDGE_ESYSTEM, "%s", s->gate.why);
+  if (!any && (!idle || !s->files.count)) return KEDGE_OK;
+  if (!idle) return no_answer(k, required);
+  if ((code = kdg_check_flushed(k, required))) return code;
+  kdg_unlist_files(s);
+  if ((code = list_outputs(k))) return code;
+  s->gate.seq = kdg_tally(k).calls, s->accepted |= kdg_tally(k).saved_seq > 0;
+  pass_vouches(k, 0);
+  if (kdg_tally(k).saved_seq) enliven_outputs(k);
+  kdg_start_survey(s);
+  if (any && !kdg_await_report(s->clerk, deadline)) return no_answer(k, required);
+  for (size_t i = 0; i < k->outputs->list.count; i++) {
+    struct output *o = protected_output(k, &k->outputs->list.at[i]);
+    if (o) o->mark = kdg_surveyed_mark(s, o->berth->file);
+  }
+  if (any && s->unsettled) kdg_ask_for_vouch(k);
+  *gate = &s->gate;
+  return any && s->code ? kdg_fail(k, s->code, "%s", s->error) : KEDGE_OK;
+}
+
+/* Lets the outputs of a snapshot that can still be of use be synced, or else voids it. */
+void kdg_settle_outputs(kedge_t *k) {
+  struct survey *s = k->outputs->survey;
+  if (!s || s->gate.state != HANDED_OVER) return;
+  int64_t deadline = kdg_after(k->required_timeout);
+  while (s->gate.state == HANDED_OVER && kdg_now() < deadline && !kdg_is_moot(k, s->gate.seq)) kdg_await_idle(s->clerk, kdg_after(SECOND / 20));
+  if (kdg_shut_gate(&s->gate) && s->gate.seq == kdg_tally(k).calls && kdg_tally(k).skipped_seq < kdg_tally(k).calls) kdg_report_void(k, NOT_SYNCED);
+  if (s->gate.state == SYNCED) kdg_await_idle(s->clerk, deadline); /* the clerk may be about to mark the snapshot complete */
+}
+
+/* While the agent is still there to ask. */
+void kdg_claim_outputs_at_last(kedge_t *k) {
+  if (k->outputs->survey && kdg_await_idle(k->outputs->survey->clerk, kdg_after(k->max_stall))) kdg_claim_outputs(k);
+}
+
+/* A clerk that is stuck leaves when it can. Until then, each name is a link to its file. */
+int kdg_leave_outputs(kedge_t *k) {
+  struct survey *s = k->outputs->survey;
+  kdg_dismiss_wards(k);
+  if (!s) return KEDGE_OK;
+  for (size_t i = 0; i < k->outputs->list.count; i++) {
+    const struct output *o = (const struct output *)k->outputs->list.at[i].text;
+    if (o && o->berth) kdg_close(&o->berth->closes);
+  }
+  review_roll(k);
+  kdg_leave_roll(k);
+  bool idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));
+  if (idle) s->saved_seq = kdg_tally(k).saved_seq;
+  int code = idle ? kdg_leave_berths(s, kdg_after(count_outputs(k) ? k->required_timeout : k->max_stall)) : KEDGE_OK;
+  kdg_end_survey(s);
+  k->outputs->survey = NULL;
+  return code == KEDGE_ETIMEOUT ? KEDGE_OK : code;
+}
+
+/* On another number of ranks, a new rank's output begins empty. So does one that the command line has gained. */
+int kdg_fit_outputs(kedge_t *k, bool to_saved) {
+  int code = to_saved ? kdg_protect_wards(k) : (kdg_unprotect_wards(k), KEDGE_OK);
+  for (size_t i = 0; !code && i < k->outputs->list.count; i++) {
+    const struct item *item = &k->outputs->list.at[i], *saved = kdg_find(&kdg_saved(k)->items, item->name);
+    struct output *o = (struct output *)item->text;
+    if (!o || (!o->unsaved && !protected_output(k, item))) continue;
+    if (o->unsaved && !to_saved) {
+      o->unsaved = false, o->mark = (struct mark){.bytes = NO_OUTPUT};
+      code = kdg_protect_mark(k, item->name, o->berth, &o->mark, sizeof o->mark);
+    } else if (!saved && to_saved && !o->unsaved && (kdg_saved(k)->ranks || o->berth->fed)) {
+      o->unsaved = true;
+      code = kedge_unprotect(k, item->name);
+    } else if (saved && (saved->bytes == offsetof(struct mark, sum) || saved->bytes == offsetof(struct mark, summed))) {
+      memset((char *)&o->mark + saved->bytes, 0, sizeof o->mark - saved->bytes);
+      code = kdg_protect_mark(k, item->name, o->berth, &o->mark, to_saved ? saved->bytes : sizeof o->mark);
+    }
+  }
+  return code;
+}
+
+/* The restore's own verdict shows that the run was current after every rank had staged. */
+static int rewind_own_outputs(kedge_t *k, bool trial) {
+  struct survey *s = k->outputs->survey;
+  if (!count_outputs(k)) return KEDGE_OK;
+  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  if (!trial) return enliven_outputs(k), advance_outputs(k, kdg_now());
+  kdg_flush_streams(k);
+  for (size_t i = 0; i < k->outputs->list.count; i++) {
+    const struct output *o = protected_output(k, &k->outputs->list.at[i]);
+    if (o) o->berth->epoch = kdg_run_epoch(k);
+    if (o && kdg_restore_output(s, o->berth, o->mark)) return kdg_fail(k, s->code, "%s", s->error);
+  }
+  int code = KEDGE_OK;
+  for (size_t i = 0; !code && i < k->outputs->list.count; i++) {
+    const struct berth *b = kdg_berth_of(k, &k->outputs->list.at[i]);
+    if (b) code = kdg_check_not_outranked(k, b);
+  }
+  return code;
+}
+
+int kdg_rewind_outputs(kedge_t *k, bool trial) {
+  int code = trial ? kdg_join_wards(k) : kdg_cut_orphans(k);
+  if (!trial) kdg_dismiss_wards(k);
+  return code ? code : rewind_own_outputs(k, trial);
+}
+
+/* The job has gone back to a time before any sync failed. */
+void kdg_trust_outputs(kedge_t *k) {
+  if (!k->outputs->survey) return;
+  k->outputs->survey->gate.spoilt = false;
+  k->outputs->survey->unwritten = NULL;
+}
+
+/* Epochs start again in a new store, and go back with a backup. */
+int kdg_check_not_outranked(kedge_t *k, const struct berth *b) {
+  if (!b->t.outranked || kdg_vouched(k, BY_STORE) >= b->t.staged_at || kdg_await_vouch(k, BY_STORE, k->required_timeout)) return KEDGE_OK;
+  return kdg_fail(k, KEDGE_ETIMEOUT, "a later allocation may have the output \"%s\", and the store has not shown this one to be current; "
+                  "end this one if it has been replaced, or else run it again once the store is back", b->name);
+}

@@ -1,0 +1,74 @@
+/* For this directory alone. */
+#ifndef KEDGE_OUTPUTS_PRIVATE_H
+#define KEDGE_OUTPUTS_PRIVATE_H
+
+#include "outputs.h"
+
+#include "../regions/regions.h"
+#include "../session/session.h"
+#include "survey.h"
+
+struct outputs {
+  struct items list;
+  struct items wards; /* see orphans.c */
+  struct survey *survey; /* of them; NULL until there is one */
+  struct roll *roll; /* see roll.c; may be NULL */
+};
+
+/* The text of an item of k->outputs->list, so that it is freed with the item. */
+struct output {
+  struct mark mark;
+  struct berth *berth;
+  bool flushed;       /* for --output: the rank has been seen to write it, and Kedge flushed each descriptor at the latest call that found any */
+  bool unsaved;       /* the restore that is under way has no mark for it, so its region is withdrawn meanwhile */
+  uint64_t marked_in; /* the latest checkpoint call that had it, or that preceded its naming; UINT64_MAX once it is off the roll */
+};
+
+/* NULL once the name has been unprotected, or given to other memory. */
+static inline struct output *protected_output(const kedge_t *k, const struct item *item) {
+  const struct item *region = kdg_find(kdg_regions(k), item->name);
+  return region && item->text && region->address == (uintptr_t)item->text ? (struct output *)item->text : NULL;
+}
+
+static inline struct berth *kdg_berth_of(const kedge_t *k, const struct item *output) {
+  return protected_output(k, output) ? protected_output(k, output)->berth : NULL;
+}
+
+#pragma GCC visibility push(hidden)
+
+/* output.c. For a berth that a restore has filled. If it is outranked, this waits for the store to show that the run is current even so. */
+int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
+/* flush.c. The second refuses a file of --output that the first cannot answer for. */
+void kdg_flush_streams(kedge_t *k);
+int kdg_check_flushed(kedge_t *k, bool required);
+/* runtimes.c. The printers are those of standard output. One that is out of reach is flushed only by its own binding. */
+void kdg_flush_other_printers(void);
+void kdg_flush_other_units(void);
+bool kdg_has_printer_out_of_reach(void);
+/* closer.c. The first gives -1 where the system cannot tell. The second says whether this process has since closed the file as a writer. */
+int kdg_listen_for_closes(const char *place);
+bool kdg_has_closed(int listener, const char *place);
+/* relay.c. It gives 0 if there is none, and takes too long for a pause. */
+pid_t kdg_find_relay(const char *real);
+/* orphans.c. b is NULL for a mark that will not be saved. */
+int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
+/* given.c. The first lists the names that --output gives to this rank, from an index of 0. */
+bool kdg_next_given(const kedge_t *k, int *index, char name[MAX_NAME + 1]);
+/* Both refuse a file that --output gives to rank 0, on any other rank that names it or has written to it. */
+int kdg_check_not_given(kedge_t *k, const char *name);
+int kdg_check_given_writers(kedge_t *k);
+
+/* orphans.c, in the order in which a restore calls them */
+int kdg_protect_wards(kedge_t *k);
+void kdg_unprotect_wards(kedge_t *k);
+int kdg_join_wards(kedge_t *k);
+int kdg_cut_orphans(kedge_t *k); /* after the verdict */
+void kdg_dismiss_wards(kedge_t *k);
+
+/* roll.c */
+bool kdg_enrol_output(kedge_t *k, const char *name, bool present);
+void kdg_update_roll(kedge_t *k, int64_t deadline);
+void kdg_leave_roll(kedge_t *k);
+
+#pragma GCC visibility pop
+#endif

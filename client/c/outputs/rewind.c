@@ -1,0 +1,508 @@
+/* Marks an appended file, and brings it back to a mark. Nothing is ever deleted: what is cut
+ * from NAME goes to NAME.cut-N. The file NAME.kedge-cuts, or else .NAME.kedge-cuts, has a line for each event:
+ *
+ *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
+ *   moved N 0        the file itself was about to become NAME.cut-N, which is empty if it did not; a cut line follows
+ *   away BYTES SUM   the file with this mark was gone, so a run began a new one
+ *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
+ *
+ * Undoing the cuts, newest first, gives each earlier version of the file. */
+#include "../base/base.h"
+#include "rewind.h"
+#include "../base/ulimits.h"
+
+#include <inttypes.h>
+#include <stdarg.h>
+
+/* A format that is no plain stream keeps a count in its header, or an index at its end. */
+enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, NO_CUT = -1, NO_VERSION = -1, UNREADABLE = -2, CUT_PATH_BYTES = PATH_MAX + 32 };
+
+#define COPY_PATIENCE (600 * SECOND)
+
+#define NOT_A_STREAM \
+  "is a NetCDF or HDF5 file, which no cut leaves whole; do not give it as an output, and either take each record's index from the step, " \
+  "or write a file for each period: see docs/reference/outputs.md"
+
+/* Version 0 is the file as it is. Version i is what it was before its i-th latest cut. */
+struct past {
+  int versions;
+  struct version {
+    int fd; /* has the bytes from `from` on; earlier ones are those of the next newer version */
+    int64_t from;
+    bool moved; /* that cut took the whole file away, after it was marked */
+  } at[1 + UNDONE_CUTS];
+  int uncut;        /* the newest version whose marked bytes nothing has cut yet; it may be out of reach */
+  bool begun_anew;  /* by a run that found the marked file gone */
+  const char *file; /* of version 0 */
+};
+
+int kdg_say(char *text, int code, const char *format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  vsnprintf(text, KEDGE_ERROR_BYTES, format, arguments);
+  va_end(arguments);
+  return code;
+}
+
+int kdg_output_error(char *text, const char *action, const char *path) {
+  return kdg_say(text, KEDGE_ESYSTEM, "cannot %s the output \"%s\": %s", action, path, kdg_strerror(errno));
+}
+
+/* Returns 1, or 0 if the version ends too soon, or -1. */
+static int read_version(const struct past *p, int version, char *to, int64_t bytes, int64_t at) {
+  while (bytes) {
+    const struct version *v = &p->at[version];
+    int64_t wanted = bytes;
+    for (; at < v->from; v--) wanted = (int64_t)kdg_min((uint64_t)wanted, (uint64_t)(v->from - at));
+    ssize_t got = v->fd < 0 ? 0 : pread(v->fd, to, (size_t)wanted, at - v->from);
+    if (got <= 0) return (int)got;
+    to += got, at += got, bytes -= got;
+  }
+  return 1;
+}
+
+/* Sums the two ends of a version's first bytes. Returns as read_version. */
+static int sample(const struct past *p, int version, int64_t bytes, uint64_t *sum, bool *stream) {
+  static const char *const magic[] = {"CDF\1", "CDF\2", "CDF\5", "\211HDF\r\n\032\n", "\016\3\023\1"};
+  char ends[2 * SAMPLE_BYTES];
+  int64_t head = (int64_t)kdg_min((uint64_t)bytes, SAMPLE_BYTES), tail = (int64_t)kdg_min((uint64_t)(bytes - head), SAMPLE_BYTES);
+  int got = read_version(p, version, ends, head, 0);
+  if (got > 0) got = read_version(p, version, ends + head, tail, bytes - tail);
+  if (got <= 0) return got;
+  *sum = kdg_sample_sum(ends, (uint64_t)(head + tail)) | 1, *stream = true;
+  for (size_t i = 0; i < sizeof magic / sizeof *magic; i++) *stream &= (size_t)head < strlen(magic[i]) || memcmp(ends, magic[i], strlen(magic[i]));
+  return 1;
+}
+
+/* Adds a version's whole blocks before `end` to a mark's chain. Returns as read_version. */
+static int sum_blocks(const struct past *p, int version, struct mark *mark, int64_t end) {
+  if (end - mark->summed < SUMMED_BLOCK) return 1;
+  char *piece = malloc(PIECE);
+  int got = piece ? 1 : -1;
+  while (got > 0 && end - mark->summed >= SUMMED_BLOCK) {
+    int64_t bytes = (int64_t)kdg_down(kdg_min((uint64_t)(end - mark->summed), PIECE), SUMMED_BLOCK);
+    if ((got = read_version(p, version, piece, bytes, mark->summed)) <= 0) break;
+    for (int64_t at = 0; at < bytes; at += SUMMED_BLOCK) mark->chain = kdg_sum(mark->chain, piece + at, SUMMED_BLOCK);
+    mark->summed += bytes;
+  }
+  free(piece);
+  return got;
+}
+
+int64_t kdg_sum_further(int fd, struct mark *mark, int64_t most) {
+  int64_t before = mark->summed;
+  sum_blocks(&(struct past){.at[0].fd = fd}, 0, mark, mark->bytes - before < most ? mark->bytes : before + most);
+  return mark->summed - before;
+}
+
+/* Whether a version begins with the marked bytes. Returns as read_version. */
+static int has_mark(const struct past *p, int version, struct mark mark, bool *stream) {
+  struct mark own = {0};
+  int got = sample(p, version, mark.bytes, &own.sum, stream);
+  if (got <= 0 || (mark.sum && own.sum != mark.sum)) return got < 0 ? got : 0;
+  got = sum_blocks(p, version, &own, mark.summed);
+  return got > 0 ? own.chain == mark.chain : got;
+}
+
+int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]) {
+  *text = 0, *info = (struct stat){0};
+  if ((*fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "open", path);
+  if (fstat(*fd, info)) return kdg_output_error(text, "measure", path);
+  return S_ISREG(info->st_mode) ? KEDGE_OK : kdg_say(text, KEDGE_EINVAL, "the output \"%s\" is not a plain file; do not give it as an output", path);
+}
+
+static int directory_bytes(const char *path) { return strrchr(path, '/') ? (int)(strrchr(path, '/') + 1 - path) : 0; }
+
+static void name_hidden_events(char events[CUT_PATH_BYTES], const char *path) {
+  snprintf(events, CUT_PATH_BYTES, "%.*s.%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+}
+
+static void name_open_events(char events[CUT_PATH_BYTES], const char *path) {
+  snprintf(events, CUT_PATH_BYTES, "%.*s%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+}
+
+static void name_events(char events[CUT_PATH_BYTES], const char *path) {
+  name_open_events(events, path);
+  if (access(events, F_OK)) name_hidden_events(events, path);
+}
+
+/* A library job leaves nothing hidden. A watched job's list stays so, since its patterns might match the other name. */
+static void show_events(const char *path, bool adding) {
+  char hidden[CUT_PATH_BYTES], shown[CUT_PATH_BYTES];
+  name_hidden_events(hidden, path), name_open_events(shown, path);
+  if (access(shown, F_OK) && rename(hidden, shown) && errno == ENOENT && adding) kdg_close(&(int){open(shown, O_WRONLY | O_CREAT | O_CLOEXEC, 0666)});
+}
+
+int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
+  struct stat info;
+  bool stream;
+  *mark = (struct mark){.bytes = NO_OUTPUT};
+  if (fd < 0 || bytes == NO_OUTPUT) return KEDGE_OK;
+  if (fstat(fd, &info)) return kdg_output_error(text, "measure", path);
+  *mark = (struct mark){.bytes = bytes < 0 ? info.st_size : bytes, .inode = info.st_ino};
+  char events[CUT_PATH_BYTES];
+  name_events(events, path);
+  if (!stat(events, &info)) mark->events = info.st_size;
+  else if (errno != ENOENT && errno != ENAMETOOLONG) return kdg_output_error(text, "find the cuts of", path);
+  int got = sample(&(struct past){.at[0].fd = fd}, 0, mark->bytes, &mark->sum, &stream);
+  if (got < 0) return kdg_output_error(text, "read", path);
+  if (!got) return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has become shorter than %" PRId64 " bytes; only append to it", path, mark->bytes);
+  return stream ? KEDGE_OK : kdg_say(text, KEDGE_EINVAL, "the output \"%s\" " NOT_A_STREAM, path);
+}
+
+int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
+  struct stat info;
+  *mark = (struct mark){.bytes = NO_OUTPUT};
+  int fd, code = kdg_open_output(path, &fd, &info, text);
+  if (!code) code = kdg_mark_file(path, fd, bytes, mark, text);
+  kdg_close(&fd);
+  return code;
+}
+
+bool kdg_sync_directory(const char *path) {
+  char directory[CUT_PATH_BYTES];
+  snprintf(directory, sizeof directory, "%.*s.", directory_bytes(path), path);
+  int fd = open(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  /* A directory may be closed to readers, and some file systems sync none. */
+  bool synced = fd < 0 ? errno == EACCES : !fsync(fd) || errno == EINVAL;
+  kdg_close(&fd);
+  return synced;
+}
+
+bool kdg_sync_name(const char *path) {
+  char real[PATH_MAX];
+  return realpath(path, real) && kdg_sync_directory(real);
+}
+
+static FILE *open_events(const char *path, const char *mode) {
+  char events[CUT_PATH_BYTES];
+  name_events(events, path);
+  return fopen(events, mode);
+}
+
+/* Adds a line, and syncs it with all else that is new in the directory. */
+static bool add_event(const char *path, const char *kind, int64_t first, uint64_t second) {
+  FILE *events = open_events(path, "ae");
+  if (!events) return false;
+  bool synced = fprintf(events, "%s %" PRId64 " %" PRIu64 "\n", kind, first, second) > 0 && !fflush(events) && !fsync(fileno(events));
+  fclose(events);
+  return synced && kdg_sync_directory(path);
+}
+
+static bool has_bytes(const char *path, int64_t cut) {
+  char kept[CUT_PATH_BYTES];
+  struct stat info;
+  snprintf(kept, sizeof kept, "%s.cut-%" PRId64, path, cut);
+  return !stat(kept, &info) && info.st_size;
+}
+
+/* Adds the versions back to where the file was last begun anew, as far as their cuts are still there. */
+static void read_past(const char *path, struct mark mark, struct past *p) {
+  int64_t numbers[UNDONE_CUTS], offsets[UNDONE_CUTS], first, just_moved = NO_CUT;
+  uint64_t second, cuts = 0;
+  bool moved[UNDONE_CUTS];
+  char line[128], kept[CUT_PATH_BYTES];
+  FILE *events = open_events(path, "re");
+  while (events && fgets(line, sizeof line, events)) {
+    if (sscanf(line, "away %" SCNd64 " %" SCNu64, &first, &second) == 2)
+      cuts = 0, p->uncut = mark.bytes > 0 ? 1 + UNDONE_CUTS : 0, p->begun_anew = first == mark.bytes && second == mark.sum;
+    bool moving = sscanf(line, "moved %" SCNd64, &first) == 1 && has_bytes(path, first);
+    bool cutting = sscanf(line, "cut %" SCNd64 " %" SCNu64, &first, &second) == 2 && second <= INT64_MAX;
+    if (moving || (cutting && first != just_moved)) {
+      int64_t offset = moving ? 0 : (int64_t)second;
+      numbers[cuts % UNDONE_CUTS] = first, moved[cuts % UNDONE_CUTS] = moving && ftell(events) > mark.events, offsets[cuts++ % UNDONE_CUTS] = offset;
+      p->uncut += p->uncut || offset < mark.bytes;
+    }
+    just_moved = moving ? first : NO_CUT;
+  }
+  if (events) fclose(events);
+  for (; cuts-- && p->versions <= UNDONE_CUTS; p->versions++) {
+    snprintf(kept, sizeof kept, "%s.cut-%" PRId64, path, numbers[cuts % UNDONE_CUTS]);
+    p->at[p->versions] = (struct version){open(kept, O_RDONLY | O_CLOEXEC | O_NONBLOCK), offsets[cuts % UNDONE_CUTS], moved[cuts % UNDONE_CUTS]};
+    if (p->at[p->versions].fd < 0) break;
+  }
+}
+
+bool kdg_copy_bytes(int from, int64_t at, int64_t end, int to, int64_t to_at) {
+  /* This clones the bytes, or copies them on the server, where the file system can. It refuses to cross file systems. */
+  while (at < end && copy_file_range(from, &at, to, &to_at, (size_t)(end - at), 0) > 0) continue;
+  char *piece = at < end ? malloc(PIECE) : NULL;
+  for (ssize_t bytes; piece && at < end; at += bytes, to_at += bytes) {
+    errno = ENODATA;
+    if ((bytes = pread(from, piece, kdg_min((uint64_t)(end - at), PIECE), at)) <= 0 || (bytes = pwrite(to, piece, (size_t)bytes, to_at)) <= 0) break;
+  }
+  free(piece);
+  return at >= end;
+}
+
+/* Writes a version's bytes from `at` up to `end` at the end of a file, and syncs it. */
+static bool append_version(const struct past *p, int version, int64_t at, int64_t end, int fd) {
+  for (int64_t to_at = lseek(fd, 0, SEEK_END), until; at < end; to_at += until - at, at = until) {
+    const struct version *v = &p->at[version];
+    for (until = end; at < v->from; v--) until = (int64_t)kdg_min((uint64_t)until, (uint64_t)v->from);
+    if (!kdg_copy_bytes(v->fd, at - v->from, until - v->from, fd, to_at)) return false;
+  }
+  return !fsync(fd);
+}
+
+/* Opens for writing the file that was examined, or a new one if there was none. A process that is
+ * frozen from then on cannot change the copy that a later launch puts in the file's place. */
+static int open_examined(const char *path, const struct past *p, const struct stat *info) {
+  struct stat own;
+  int fd = open(path, O_WRONLY | O_APPEND | O_CLOEXEC | O_NONBLOCK | (p->at[0].fd < 0 ? O_CREAT : 0), 0666);
+  if (fd < 0 || (!fstat(fd, &own) && (p->at[0].fd < 0 ? !own.st_size : own.st_ino == info->st_ino))) return fd;
+  close(fd);
+  return errno = ESTALE, -1;
+}
+
+/* Creates the first free PATH.cut-N. */
+static int new_cut(const char *path, const struct stat *info, char kept[CUT_PATH_BYTES], int *number) {
+  for (*number = 1;; ++*number) {
+    snprintf(kept, CUT_PATH_BYTES, "%s.cut-%d", path, *number);
+    int fd = open(kept, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, info->st_mode & 0666);
+    if (fd >= 0 || errno != EEXIST) return fd;
+  }
+}
+
+/* Moves what lies from `offset` on to a new cut, or with NO_OUTPUT the file itself, for which writer may be -1. */
+static int cut(const char *path, const struct past *p, const struct stat *info, int writer, int64_t offset, char *text) {
+  char kept[CUT_PATH_BYTES];
+  int number, fd = new_cut(path, info, kept, &number);
+  if (fd < 0) return kdg_output_error(text, "cut back", path);
+  bool whole = offset == NO_OUTPUT, copied = whole ? add_event(path, "moved", number, 0) && !rename(path, kept) : append_version(p, 0, offset, info->st_size, fd);
+  bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) && (whole || (!ftruncate(writer, offset) && !fsync(writer)));
+  int code = done ? KEDGE_OK : kdg_output_error(text, "cut back", path);
+  if (!copied && !whole) unlink(kept); /* a line may name the other, so no later cut must get its number */
+  close(fd);
+  if (code) return code;
+  if (whole) return kdg_say(text, KEDGE_OK, "moved %s, which was begun after the checkpoint, to %s", path, kept);
+  return kdg_say(text, KEDGE_OK, "cut %s back to %" PRId64 " bytes; the rest is in %s", path, offset, kept);
+}
+
+/* Makes the file the first bytes of a version. */
+static int bring_back(const char *path, const struct past *p, const struct stat *info, int version, int64_t bytes, char *text) {
+  int64_t common = bytes;
+  for (int i = 1; i <= version; i++) common = (int64_t)kdg_min((uint64_t)common, (uint64_t)p->at[i].from);
+  if (info->st_size < common) return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has been shortened; put it back, or move it away to begin a new one", path);
+  if (info->st_size == bytes && common == bytes) return KEDGE_OK;
+  if (p->file != path) show_events(path, true);
+  int fd = open_examined(p->file, p, info);
+  if (fd < 0) return kdg_output_error(text, "write to", path);
+  int code = info->st_size > common ? cut(path, p, info, fd, common, text) : KEDGE_OK;
+  if (code || common == bytes) return close(fd), code;
+  /* From here the versions' bytes past `common` all come from cuts, so the file itself is not read. */
+  code = append_version(p, version, common, bytes, fd) ? KEDGE_OK : kdg_output_error(text, "put back", path);
+  kdg_close(&fd);
+  return code ? code : kdg_say(text, KEDGE_OK, "put back %" PRId64 " bytes of %s that an earlier restore had cut", bytes - common, path);
+}
+
+/* For a file that was begun after the checkpoint. */
+static int move_aside(const char *path, const struct past *p, const struct stat *info, char *text) {
+  if (!info->st_size) return KEDGE_OK;
+  /* The job must go on writing where a link points, or to the file that it has open. */
+  char real[PATH_MAX];
+  bool stays = p->file != path || readlink(path, &(char){0}, 1) > 0 || (realpath(path, real) && kdg_is_open_here(real, OPEN_TO_WRITE));
+  return stays ? bring_back(path, p, info, 0, 0, text) : cut(path, p, info, -1, NO_OUTPUT, text);
+}
+
+/* Returns the newest version that can be cut at the mark, or NO_VERSION, or UNREADABLE with errno set. */
+static int find_version(const struct past *p, struct mark mark) {
+  bool found = p->at[0].fd >= 0;
+  /* A length alone cannot tell one version from another. But only release 0.2.0 saved no sum, so such a mark is older than every event. */
+  for (int version = mark.sum ? 0 : p->uncut; version < p->versions && (mark.sum || version == p->uncut); version++) {
+    struct stat kept;
+    /* A missing file comes back only if it was Kedge that moved it. What was cut from it before is its own too.
+     * Only its inode shows a move that has no line. */
+    found = found || (version && (p->at[version].moved || (!fstat(p->at[version].fd, &kept) && kept.st_ino == mark.inode)));
+    if (!found) continue;
+    bool stream;
+    int got = has_mark(p, version, mark, &stream);
+    if (got < 0) return UNREADABLE;
+    if (got && (stream || !read_version(p, version, &(char){0}, 1, mark.bytes))) return version;
+  }
+  return NO_VERSION;
+}
+
+static int refuse_unmarked(const char *path, struct mark mark, const struct past *p, char *text) {
+  struct mark now;
+  if (kdg_mark_file(path, p->at[0].fd, WHOLE_OUTPUT, &now, text) == KEDGE_EINVAL) return KEDGE_EMISMATCH;
+  if (!mark.sum && p->uncut >= p->versions)
+    return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has been cut or begun anew since the checkpoint, which knows only its length; move it away to begin a new one, "
+                   "or put the old one back and delete the .kedge-cuts file beside it", path);
+  return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has %" PRId64 " bytes, and does not begin with the %" PRId64 " that it had at the checkpoint; put it back, "
+                 "or move it away to begin a new one. Open an output only after the restore, and only append to it", path, now.bytes, mark.bytes);
+}
+
+static int note_away(const char *path, struct mark mark, const struct past *p, char *text) {
+  if (mark.bytes <= 0 || p->begun_anew) return KEDGE_OK;
+  if (p->file != path) show_events(path, true);
+  return add_event(path, "away", mark.bytes, mark.sum) || errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "note", path);
+}
+
+static int rewind_to(const char *path, struct mark mark, const struct past *p, const struct stat *info, char *text) {
+  if (mark.bytes == NO_OUTPUT) return move_aside(path, p, info, text);
+  int version = find_version(p, mark);
+  if (version == UNREADABLE) return kdg_output_error(text, "read", path);
+  if (version != NO_VERSION) return bring_back(path, p, info, version, mark.bytes, text);
+  if (p->at[0].fd < 0) return note_away(path, mark, p, text);
+  return p->begun_anew ? move_aside(path, p, info, text) : refuse_unmarked(path, mark, p, text);
+}
+
+static void close_cuts(struct past *p) {
+  for (int i = 1; i < p->versions; i++) kdg_close(&p->at[i].fd);
+}
+
+int kdg_rewind_file(const char *name, const char *file, struct mark mark, char text[KEDGE_ERROR_BYTES]) {
+  struct past p = {.versions = 1, .file = file};
+  struct stat info;
+  int code = kdg_open_output(file, &p.at[0].fd, &info, text);
+  if (!code) read_past(name, mark, &p);
+  if (!code) code = rewind_to(name, mark, &p, &info, text);
+  close_cuts(&p);
+  kdg_close(&p.at[0].fd);
+  return code;
+}
+
+int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return kdg_rewind_file(path, path, mark, text); }
+
+int kdg_copy_marked(const char *name, int from, struct mark mark, int to, int64_t *common, char text[KEDGE_ERROR_BYTES]) {
+  struct past p = {.versions = 1, .at[0].fd = from};
+  read_past(name, mark, &p);
+  int version = find_version(&p, mark), code = KEDGE_OK;
+  if (version == UNREADABLE) code = kdg_output_error(text, "read", name);
+  else if (version == NO_VERSION) code = from < 0 || p.begun_anew ? KEDGE_NONE : refuse_unmarked(name, mark, &p, text);
+  else if (!append_version(&p, version, 0, mark.bytes, to))
+    code = kdg_say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\" for this run: %s; make room for its %" PRId64 " bytes, or mend its file system", name,
+                   kdg_strerror(errno), mark.bytes);
+  *common = code ? 0 : mark.bytes;
+  for (int i = 1; i <= version; i++) *common = (int64_t)kdg_min((uint64_t)*common, (uint64_t)p.at[i].from);
+  close_cuts(&p);
+  return code;
+}
+
+int kdg_note_away(const char *name, struct mark mark, char text[KEDGE_ERROR_BYTES]) {
+  struct past p = {.versions = 1};
+  read_past(name, mark, &p);
+  close_cuts(&p);
+  return note_away(name, mark, &p, text);
+}
+
+void kdg_show_cuts(const char *name) { show_events(name, false); }
+
+/* Gives an open file the name of a new cut, and returns its number, or 0 where links cannot be made. */
+static int link_cut(const char *name, int fd) {
+  char own[64], kept[CUT_PATH_BYTES];
+  snprintf(own, sizeof own, "/proc/thread-self/fd/%d", fd);
+  for (int number = 1;; number++) {
+    snprintf(kept, sizeof kept, "%s.cut-%d", name, number);
+    if (!linkat(AT_FDCWD, own, AT_FDCWD, kept, AT_SYMLINK_FOLLOW)) return number;
+    if (errno != EEXIST) return 0;
+  }
+}
+
+int kdg_keep_rest(const char *name, int fd, int64_t offset, unsigned how, char text[KEDGE_ERROR_BYTES]) {
+  char kept[CUT_PATH_BYTES];
+  struct stat info;
+  if (fstat(fd, &info)) return kdg_output_error(text, "measure", name);
+  if (info.st_size <= offset) return KEDGE_OK;
+  int number = offset || !(how & KEEP_ITSELF) ? 0 : link_cut(name, fd), code = KEDGE_OK;
+  if (!number) {
+    int to = new_cut(name, &info, kept, &number);
+    if (to < 0 || !kdg_copy_bytes(fd, offset, info.st_size, to, 0) || fsync(to)) code = kdg_output_error(text, "cut back", name);
+    if (code && to >= 0) unlink(kept);
+    kdg_close(&to);
+  }
+  if (code) return code;
+  if (how & KEEP_LISTED) show_events(name, true);
+  bool named = how & KEEP_LISTED ? add_event(name, "cut", number, (uint64_t)offset) : kdg_sync_directory(name);
+  return named ? KEDGE_OK : kdg_output_error(text, "cut back", name);
+}
+
+bool kdg_are_equal(int a, int64_t a_at, int b, int64_t b_at, int64_t bytes) {
+  char x[SAMPLE_BYTES], y[SAMPLE_BYTES];
+  for (ssize_t done = 0, got; done < bytes; done += got)
+    if ((got = pread(a, x, kdg_min((uint64_t)(bytes - done), sizeof x), a_at + done)) <= 0 || pread(b, y, (size_t)got, b_at + done) != got || memcmp(x, y, (size_t)got))
+      return false;
+  return true;
+}
+
+int kdg_keep_unless_begins(const char *name, int fd, int longer, unsigned how, char text[KEDGE_ERROR_BYTES]) {
+  struct stat info;
+  return !fstat(fd, &info) && kdg_are_equal(fd, 0, longer, 0, info.st_size) ? KEDGE_OK : kdg_keep_rest(name, fd, 0, how, text);
+}
+
+/* See internal/launch/scriptfiles.go. */
+static bool is_scripts(const char *real) {
+  const char *listed = kdg_env("KEDGE_SCRIPT_FILES");
+  char hash[17];
+  snprintf(hash, sizeof hash, "%016" PRIx64, kdg_hash(0, real));
+  return listed && (!strcmp(listed, "all") || strstr(listed, hash));
+}
+
+/* Each launch has its own name for the copy, so that a frozen rank cannot rename a later launch's. */
+static void name_copy(char copy[CUT_PATH_BYTES], const char *real, int64_t launch) {
+  snprintf(copy, CUT_PATH_BYTES, "%.*s.kedge-copy.%" PRId64 ".%.220s", directory_bytes(real), real, launch, real + directory_bytes(real));
+}
+
+/* Returns the last launch that began a copy, or 0. */
+static int64_t last_copier(const char *real, bool *finished) {
+  int64_t launch = 0;
+  int done = 0;
+  char line[128];
+  FILE *events = open_events(real, "re");
+  while (events && fgets(line, sizeof line, events)) sscanf(line, "copy %" SCNd64 " %d", &launch, &done);
+  if (events) fclose(events);
+  *finished = done;
+  return launch;
+}
+
+/* Waits for another rank's copy to leave its name, for as long as it grows. */
+static bool await_copy(const char *copy) {
+  struct stat info;
+  int64_t size = -1, deadline = 0;
+  for (useconds_t pause = 1000; !stat(copy, &info); usleep(pause = (useconds_t)kdg_min(2 * pause, 200000))) {
+    if (info.st_size != size) size = info.st_size, deadline = kdg_after(COPY_PATIENCE);
+    if (kdg_now() > deadline) return errno = ETIMEDOUT, false;
+  }
+  return errno == ENOENT || errno == ESTALE;
+}
+
+/* Several ranks may protect one file. The one that creates the copy fills it, and the others wait until it is in place. */
+static bool copy_once(const char *real, const struct past *p, const struct stat *info, int64_t launch) {
+  char copy[CUT_PATH_BYTES], stale[CUT_PATH_BYTES];
+  name_copy(copy, real, launch);
+  int fd = open(copy, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  if (fd < 0 && (errno != EEXIST || !await_copy(copy))) return false;
+  bool finished;
+  int64_t last = last_copier(real, &finished);
+  bool done = last == launch && finished, renamed = false;
+  if (fd < 0) return errno = ECANCELED, done;
+  if (!done) {
+    name_copy(stale, real, last);
+    if (last != launch) unlink(stale); /* of a restore that was cut short */
+    bool same_group = !fchown(fd, (uid_t)-1, info->st_gid);
+    renamed = add_event(real, "copy", launch, 0) && !fchmod(fd, info->st_mode & (same_group ? 0777 : 0707)) && append_version(p, 0, 0, info->st_size, fd) &&
+              add_event(real, "copy", launch, 1) && !rename(copy, real);
+    done = renamed && kdg_sync_directory(real);
+  }
+  int error = errno;
+  kdg_close(&fd);
+  if (!renamed) unlink(copy);
+  return errno = error, done;
+}
+
+int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYTES]) {
+  char real[PATH_MAX];
+  *text = 0;
+  if (!realpath(path, real)) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "find", path);
+  /* A program or script that opened it before the restore would write to the old file for ever. */
+  if (kdg_is_open_here(real, OPEN_AT_ALL) || is_scripts(real)) return KEDGE_OK;
+  struct past p = {.versions = 1};
+  struct stat info;
+  int code = kdg_open_output(path, &p.at[0].fd, &info, text);
+  if (!code && p.at[0].fd >= 0 && !copy_once(real, &p, &info, launch))
+    code = kdg_say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
+               "make room for a copy, or run again once those ranks have ended", path, kdg_strerror(errno));
+  kdg_close(&p.at[0].fd);
+  return code;
+}

@@ -1,0 +1,62 @@
+/* A second copy of an output's saved rows, under a name that the program is never given.
+ *
+ * Any start of the program may empty the output's name before it calls Kedge, or write over the run's file as it opens that.
+ * So each run keeps a spare, and leaves it as NAME.kedge-spare for as long as the job's newest checkpoint has the output. */
+#include "berth.h"
+#include "../base/ulimits.h"
+
+const char *kdg_name_left_spare(const struct berth *b, char path[BERTH_PATH_BYTES]) { return kdg_name_beside(b, "spare", path); }
+
+int kdg_renew_spare(struct berth *b, char *text) {
+  char next[BERTH_PATH_BYTES], spare[BERTH_PATH_BYTES];
+  struct stat info;
+  int from = open(b->file, O_RDONLY | O_CLOEXEC), code = KEDGE_OK;
+  int to = from < 0 || fstat(from, &info) ? -1 : open(kdg_run_entry(b, b->run, ".spare-new", next), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  if (to >= 0) kdg_inherit_access(to, &info);
+  if (to < 0 || !kdg_copy_bytes(from, 0, info.st_size, to, 0) || fsync(to) || rename(next, kdg_run_entry(b, b->run, ".spare", spare)) || !kdg_sync_directory(spare))
+    code = kdg_say(text, KEDGE_ESYSTEM, "cannot make a spare copy of the output \"%s\": %s; make room for it, or mend its file system", b->name, kdg_strerror(errno));
+  if (code && to >= 0) unlink(next);
+  kdg_close(&from);
+  kdg_close(&to);
+  b->t.spared |= !code;
+  return code;
+}
+
+static bool extend_spare(const struct berth *b, int64_t bytes, bool sync) {
+  char spare[BERTH_PATH_BYTES];
+  struct stat info;
+  kdg_run_entry(b, b->run, ".spare", spare);
+  int from = open(b->file, O_RDONLY | O_CLOEXEC), to = from < 0 ? -1 : open(spare, O_WRONLY | O_CLOEXEC);
+  bool done = to < 0 ? errno == ENOENT : !fstat(to, &info) && (info.st_size >= bytes || (kdg_copy_bytes(from, info.st_size, bytes, to, info.st_size) && (!sync || !fdatasync(to))));
+  kdg_close(&from);
+  kdg_close(&to);
+  return done;
+}
+
+bool kdg_update_spare(const struct berth *b, int64_t bytes) { return extend_spare(b, bytes, true); }
+
+/* A run that was closing may have left its spare, and not yet its file. */
+int kdg_prefer_spare(const struct berth *b, const char *name, int *fd, struct stat *info, char *text) {
+  char run[RUN_DIGITS + 1], path[BERTH_PATH_BYTES];
+  struct stat spare_info;
+  int spare = -1, code = kdg_linked_run(b, name, run) ? kdg_open_output(kdg_run_entry(b, run, ".spare", path), &spare, &spare_info, text) : KEDGE_OK;
+  if (!code && spare < 0) code = kdg_open_output(kdg_name_left_spare(b, path), &spare, &spare_info, text);
+  if (code || spare < 0 || kdg_are_equal(spare, 0, *fd, 0, spare_info.st_size)) return kdg_close(&spare), code;
+  close(*fd);
+  *fd = spare, *info = spare_info;
+  return KEDGE_OK;
+}
+
+/* The program may be withdrawing an output whose syncs hang, so this makes none. */
+int kdg_leave_spare(const struct berth *b, char *text) {
+  char own[BERTH_PATH_BYTES], left[BERTH_PATH_BYTES];
+  struct stat info, file_info;
+  int spare = -1, file = -1, code = kdg_open_output(kdg_run_entry(b, b->run, ".spare", own), &spare, &info, text);
+  if (!code && spare >= 0) code = kdg_open_output(b->file, &file, &file_info, text);
+  bool both = !code && file >= 0, spoilt = both && !kdg_are_equal(spare, 0, file, 0, info.st_size);
+  kdg_close(&spare);
+  kdg_close(&file);
+  if (!both) return code;
+  if ((!spoilt && !extend_spare(b, file_info.st_size, false)) || rename(own, kdg_name_left_spare(b, left))) return kdg_output_error(text, "keep the spare copy of", b->name);
+  return spoilt ? kdg_say(text, KEDGE_EUNSAFE, "the output \"%s\" " NOT_APPENDED ". Its saved rows are in %s", b->name, left) : KEDGE_OK;
+}

@@ -1,0 +1,268 @@
+/* Marks a rank's outputs for a checkpoint call, and syncs what the marks count. The clerk does all of it. */
+#include "private.h"
+#include "../base/ulimits.h"
+
+#include <sys/resource.h>
+
+/* How much a call waits to have summed. The rest is summed after it, for the next call's marks. */
+enum { SUMMED_IN_CALL = 1 << 20, SPARE_DESCRIPTORS = 96 };
+
+/* An item's text. */
+struct followed {
+  bool listed, dropped; /* the handle wants it marked; or it did not, and the clerk has let go of it */
+  struct berth *berth;
+  struct mark reported; /* for the handle, since mark goes on being summed */
+  struct mark mark;
+  int fd; /* kept, since Linux tells of a failed write only those who had the file open */
+  bool assumed; /* the mark is of a restore by another rank, which may have found the file moved away */
+  bool spared;  /* the latest survey has marked it, and it has a spare */
+  bool unsynced, unnamed; /* its bytes, and its entry in the directory, may not be on the disk */
+  int former_fd;          /* the file that had the name before, until it is synced */
+};
+
+static struct followed *followed(const struct item *item) { return (struct followed *)item->text; }
+
+/* A file that has lost rows is refused now, and not by the restore that needs them. */
+static int judge_change(const char *path, int fd, struct mark before, struct mark *now, char *why) {
+  struct mark again = *now;
+  if (before.bytes <= 0 || !before.sum) return KEDGE_OK;
+  int code = now->bytes > before.bytes ? kdg_mark_file(path, fd, before.bytes, &again, why) : KEDGE_OK;
+  if (!code && (now->bytes < before.bytes || again.sum != before.sum)) return kdg_say(why, KEDGE_EINVAL, "the output \"%s\" " NOT_APPENDED, path);
+  now->summed = before.summed, now->chain = before.chain;
+  return code;
+}
+
+/* More outputs than the limit allows are opened for each use. */
+static void spare_descriptor(int *fd) {
+  struct rlimit limit;
+  if (!getrlimit(RLIMIT_NOFILE, &limit) && (rlim_t)*fd + SPARE_DESCRIPTORS > limit.rlim_cur) kdg_close(fd);
+}
+
+static bool is_same_file(int fd, const struct stat *info) {
+  struct stat held;
+  return !fstat(fd, &held) && held.st_dev == info->st_dev && held.st_ino == info->st_ino;
+}
+
+static int mark_file(const char *path, struct followed *f, int64_t *allowance, char *why) {
+  struct mark before = f->mark, now;
+  struct stat info;
+  int fd = -1, code = f->berth->fed ? kdg_feed_ends(f->berth, SUMMED_IN_CALL, why) : KEDGE_OK;
+  if (!code) code = kdg_open_output(f->berth->file, &fd, &info, why);
+  if (!code && fd < 0) code = kdg_check_berth(f->berth, why);
+  if (!code) code = kdg_mark_file(path, fd, info.st_size, &now, why);
+  if (!code && (code = judge_change(path, fd, before, &now, why)) == KEDGE_EINVAL && f->assumed) code = KEDGE_OK;
+  if (code) return kdg_close(&fd), code;
+  if (f->fd >= 0 && fd >= 0 && is_same_file(f->fd, &info)) kdg_close(&fd);
+  else f->former_fd = f->fd, f->fd = fd, f->unnamed |= f->former_fd >= 0 || now.inode != before.inode;
+  f->unsynced |= now.bytes != before.bytes;
+  f->mark = now, f->assumed = false;
+  *allowance -= kdg_sum_further(f->fd, &f->mark, *allowance);
+  spare_descriptor(&f->fd);
+  return code;
+}
+
+/* EINVAL is from a file system that has nothing to sync. */
+static bool is_synced(int fd) { return fd < 0 || !fdatasync(fd) || errno == EINVAL; }
+
+static bool sync_file(const char *path, struct followed *f) {
+  /* What was written to a file before it was withdrawn or moved away is not written again after this checkpoint. */
+  if (!f->listed && !f->dropped && f->fd < 0) f->fd = open(f->berth->t.joined ? path : f->berth->place, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (!f->listed) f->former_fd = f->fd, f->fd = -1, f->dropped = true;
+  bool due = f->listed && f->mark.bytes > 0 && (f->unsynced || f->unnamed);
+  if (due && f->fd < 0 && (f->fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0 && errno != ENOENT) return false;
+  if (due && (!is_synced(f->fd) || (f->unnamed && !kdg_sync_name(path) && errno != ENOENT))) return false;
+  if (due) f->unsynced = f->unnamed = false;
+  spare_descriptor(&f->fd);
+  return is_synced(f->former_fd) || errno == ESTALE || errno == ENOENT; /* another node has deleted it */
+}
+
+static void sum_rest(const struct survey *s, const char *path, struct followed *f) {
+  int fd = f->fd >= 0 ? f->fd : open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  while (fd >= 0 && kdg_sum_further(fd, &f->mark, SUMMED_IN_CALL) && !kdg_is_wanted(s->clerk)) continue;
+  if (fd != f->fd) kdg_close(&fd);
+}
+
+static int advance_berth(struct survey *s, struct berth *b, char *why) {
+  if (!b->t.live || b->t.settled) return KEDGE_OK;
+  b->epoch = s->epoch;
+  int code = KEDGE_OK;
+  if (!b->t.staged_at && s->accepted && !(code = kdg_check_no_stranger(b, why))) code = kdg_stage_berth(b, why);
+  if (b->t.staged_at && b->t.staged_at <= s->vouched[b->t.by]) code = kdg_take_over(b, why);
+  if (!b->t.settled && (!s->unsettled || b->t.by > s->awaited)) s->awaited = b->t.by;
+  s->unsettled |= !b->t.settled;
+  return code;
+}
+
+/* An output that a saved checkpoint lacks is the user's own file again. */
+static void delete_spent_spares(const struct survey *s) {
+  char spare[BERTH_PATH_BYTES];
+  for (size_t i = 0; i < s->berths.count; i++) {
+    struct berth *b = (struct berth *)s->berths.at[i].text;
+    if (b->left && b->dropped_in && b->dropped_in <= s->saved_seq) unlink(kdg_name_left_spare(b, spare)), b->dropped_in = 0;
+  }
+}
+
+static void refuse_relay(struct gate *gate, const struct berth *b) {
+  pid_t relay = gate->spoilt ? 0 : kdg_find_relay(b->place);
+  if (!relay) return;
+  snprintf(gate->why, sizeof gate->why, "process %d writes --output \"%.200s\" beside rank %d, and rows that wait in it would be lost; "
+           "give srun, mpirun or tee a file of its own, and have the rank write the file itself", relay, b->name, b->rank);
+  gate->spoilt = true;
+}
+
+static void take_survey(void *survey) {
+  struct survey *s = survey;
+  const struct item *first = s->files.at, *end = first + s->files.count;
+  char why[KEDGE_ERROR_BYTES];
+  int64_t allowance = SUMMED_IN_CALL;
+  for (const struct item *i = first; i < end; i++) {
+    struct berth *b = followed(i)->berth;
+    int code = advance_berth(s, b, why);
+    if (!code && followed(i)->listed) code = mark_file(b->name, followed(i), &allowance, why);
+    followed(i)->spared = !code && followed(i)->listed && b->t.spared;
+    if (code && !s->code) s->code = code, strcpy(s->error, why);
+    followed(i)->reported = followed(i)->mark;
+  }
+  kdg_report(s->clerk);
+  for (const struct item *i = first; i < end; i++) {
+    struct followed *f = followed(i);
+    if (f->listed && f->berth->fed && !s->saved_seq) refuse_relay(&s->gate, f->berth);
+    if (!(kdg_feed_rest(f->berth) && sync_file(i->name, f) && (!f->spared || kdg_update_spare(f->berth, f->mark.bytes))) && !s->gate.spoilt) {
+      snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%s), so what was written since the last checkpoint may be lost; "
+               "mend its file system, and restore or run again", followed(i)->berth->name, kdg_strerror(errno));
+      s->gate.spoilt = true;
+    }
+    kdg_close(&followed(i)->former_fd);
+    if (!f->listed) f->berth->dropped_in = s->gate.seq;
+  }
+  /* Before the checkpoint can be saved, since a run that restores it will not know of them. */
+  for (const struct item *i = first; i < end; i++)
+    if (!followed(i)->listed && (followed(i)->berth->t.settled || !followed(i)->berth->t.live)) kdg_leave_berth(followed(i)->berth, why);
+  kdg_open_gate(&s->gate);
+  delete_spent_spares(s);
+  for (const struct item *i = first; i < end; i++)
+    if (followed(i)->listed && followed(i)->mark.bytes - followed(i)->mark.summed >= SUMMED_BLOCK) sum_rest(s, i->name, followed(i));
+}
+
+void kdg_start_survey(struct survey *s) {
+  s->code = KEDGE_OK, s->unsettled = false, s->gate.state = SYNCING;
+  kdg_assign(s->clerk, take_survey, s);
+}
+
+void kdg_unlist_files(struct survey *s) {
+  for (size_t i = s->files.count; i--;) {
+    struct followed *f = followed(&s->files.at[i]);
+    f->listed = false;
+    if (f->dropped && !f->berth->t.joined) kdg_remove(&s->files, s->files.at[i].name);
+  }
+}
+
+bool kdg_list_file(struct survey *s, const char *path) {
+  struct item *item = kdg_add(&s->files, path);
+  if (item && (!item->text || followed(item)->dropped)) {
+    if (!item->text && !(item->text = malloc(sizeof(struct followed)))) return kdg_remove(&s->files, path), false;
+    *followed(item) = (struct followed){.berth = (struct berth *)kdg_find(&s->berths, path)->text, .fd = -1, .former_fd = -1};
+  }
+  return item && (followed(item)->listed = true);
+}
+
+struct mark kdg_surveyed_mark(const struct survey *s, const char *path) { return followed(kdg_find(&s->files, path))->reported; }
+
+bool kdg_is_listed(const struct survey *s, const char *path) { return kdg_find(&s->files, path) && followed(kdg_find(&s->files, path))->listed; }
+
+static int run_task(struct survey *s, void (*task)(void *), int64_t deadline) {
+  s->code = KEDGE_OK;
+  kdg_assign(s->clerk, task, s);
+  return kdg_await_idle(s->clerk, deadline) ? s->code : KEDGE_ETIMEOUT;
+}
+
+/* Two spellings of one name share a berth. */
+static int find_berth(struct survey *s) {
+  int code = kdg_new_berth(s->name, s->run, s->rank, &s->berth, s->error);
+  if (code) return code;
+  struct item *item = kdg_add(&s->berths, s->berth->file);
+  if (!item || item->text) free(s->berth);
+  if (!item) return kdg_output_error(s->error, "remember", s->name);
+  if (item->text) s->berth = (struct berth *)item->text;
+  else item->text = (char *)s->berth;
+  return KEDGE_OK;
+}
+
+/* Refuses now what a checkpoint would. */
+static int check_place(const struct berth *b, char *why) {
+  struct stat info;
+  bool found = !b->t.joined && !lstat(b->place, &info);
+  if (found && S_ISDIR(info.st_mode)) kdg_look_surely(b->place, &found, &info);
+  return found && kdg_mark_output(b->name, WHOLE_OUTPUT, &(struct mark){0}, why) == KEDGE_EINVAL ? KEDGE_EINVAL : KEDGE_OK;
+}
+
+/* An output that the rank has withdrawn and names again goes on where it was. */
+static void admit_task(void *survey) {
+  struct survey *s = survey;
+  if ((s->code = find_berth(s)) || (s->code = check_place(s->berth, s->error)) || (s->code = kdg_join_berth(s->berth, s->error))) return;
+  struct berth *b = s->berth;
+  struct mark left;
+  struct stat info;
+  if (b->left && !stat(b->file, &info) && !info.st_size && !(s->code = kdg_mark_output(b->place, WHOLE_OUTPUT, &left, s->error)))
+    s->code = kdg_fill_berth(b, left, s->error);
+  if (!s->code) b->left = false, b->dropped_in = 0;
+  const struct item *earlier = b->t.live ? NULL : kdg_find(&s->files, b->file);
+  if (earlier && !b->t.filled) followed(earlier)->mark = (struct mark){0}; /* its directory may have been deleted */
+  if (!s->code && !kdg_list_file(s, b->file)) s->code = kdg_output_error(s->error, "remember", b->name);
+}
+
+int kdg_admit_output(struct survey *s, const char *name, const char *run, int rank) {
+  s->name = name, s->run = run, s->rank = rank;
+  return run_task(s, admit_task, NEVER);
+}
+
+static void restore_task(void *survey) {
+  struct survey *s = survey;
+  struct followed *f = followed(kdg_find(&s->files, s->berth->file));
+  kdg_close(&f->fd);
+  *f = (struct followed){.berth = s->berth, .listed = true, .fd = -1, .former_fd = -1, .unsynced = true, .unnamed = true};
+  s->code = kdg_fill_berth(s->berth, s->mark, s->error);
+  /* The sums go on from the mark's, if the next survey finds the file to begin so. Another rank may still be filling it. */
+  struct stat info;
+  f->assumed = !s->berth->t.keeper;
+  if (!s->code && !stat(s->berth->file, &info) && (f->assumed || info.st_size == s->mark.bytes)) f->mark = s->mark, f->mark.inode = info.st_ino;
+}
+
+int kdg_restore_output(struct survey *s, struct berth *b, struct mark mark) {
+  s->berth = b, s->mark = mark;
+  return run_task(s, restore_task, NEVER);
+}
+
+static void advance_task(void *survey) {
+  struct survey *s = survey;
+  s->unsettled = false;
+  for (size_t i = 0; !s->code && i < s->files.count; i++) s->code = advance_berth(s, followed(&s->files.at[i])->berth, s->error);
+}
+
+int kdg_advance_berths(struct survey *s, int64_t deadline) { return run_task(s, advance_task, deadline); }
+
+static void leave_task(void *survey) {
+  struct survey *s = survey;
+  for (size_t i = 0; i < s->berths.count; i++)
+    if (kdg_leave_berth((struct berth *)s->berths.at[i].text, s->error)) s->code = KEDGE_ESYSTEM;
+  delete_spent_spares(s);
+}
+
+int kdg_leave_berths(struct survey *s, int64_t deadline) { return run_task(s, leave_task, deadline); }
+
+struct survey *kdg_new_survey(void) {
+  struct survey *s = calloc(1, sizeof *s);
+  if (s && !(s->clerk = kdg_new_clerk())) return free(s), NULL;
+  return s;
+}
+
+static void free_survey(void *survey) {
+  struct survey *s = survey;
+  for (size_t i = 0; i < s->files.count; i++) kdg_close(&followed(&s->files.at[i])->fd);
+  leave_task(s);
+  kdg_free_items(&s->files);
+  kdg_free_items(&s->berths);
+  free(s);
+}
+
+void kdg_end_survey(struct survey *s) { kdg_dismiss(s->clerk, free_survey, s); }

@@ -1,0 +1,50 @@
+/* What the clerk does with a rank's outputs. */
+#ifndef KEDGE_SURVEY_H
+#define KEDGE_SURVEY_H
+
+#include "berth.h"
+
+struct survey {
+  struct clerk *clerk;
+  struct gate gate;
+  const char *unwritten; /* the name of an output that is shorter than the program believes */
+  struct items flushed;  /* the descriptors that have been flushed for the call in hand */
+  /* The handle touches these lists only while the clerk is idle. Both go by the path of the run's file. */
+  struct items files;  /* those that are followed */
+  struct items berths; /* each item's text is one; none is ever removed */
+  int code;            /* of the latest task */
+  char error[KEDGE_ERROR_BYTES];
+  /* A task's arguments. */
+  struct berth *berth;
+  const char *name, *run;
+  int rank;
+  struct mark mark;
+  uint64_t epoch;            /* the run's */
+  uint64_t saved_seq;        /* the latest checkpoint call that is known to be saved */
+  bool accepted;             /* the leader has accepted the run */
+  int64_t vouched[VOUCHERS]; /* the latest time at which the run is known to have been current */
+  bool unsettled;            /* after a survey: some berth waits for a later time */
+  enum voucher awaited;      /* the last of those for whom one waits */
+};
+
+#pragma GCC visibility push(hidden)
+struct survey *kdg_new_survey(void); /* NULL with errno set */
+void kdg_end_survey(struct survey *s);
+/* After the clerk's report. */
+struct mark kdg_surveyed_mark(const struct survey *s, const char *path);
+bool kdg_is_listed(const struct survey *s, const char *path);
+
+/* The rest need an idle clerk. */
+void kdg_unlist_files(struct survey *s);
+bool kdg_list_file(struct survey *s, const char *path);
+/* Has the listed files marked, which the clerk reports, and then synced, which opens the gate. */
+void kdg_start_survey(struct survey *s);
+/* Finds or makes the berth for an absolute name, joins it, and lists its file. It is then s->berth. */
+int kdg_admit_output(struct survey *s, const char *name, const char *run, int rank);
+int kdg_restore_output(struct survey *s, struct berth *b, struct mark mark);
+/* These two give KEDGE_ETIMEOUT if the clerk is still at it. The first takes each live berth as far as s->accepted and s->vouched allow. */
+int kdg_advance_berths(struct survey *s, int64_t deadline);
+int kdg_leave_berths(struct survey *s, int64_t deadline);
+#pragma GCC visibility pop
+
+#endif

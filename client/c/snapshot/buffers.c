@@ -1,0 +1,93 @@
+/* Mappings of the agent's buffers. They are kept, because to fill the page table
+ * of a buffer on small pages costs as much as to copy into it. */
+#include "private.h"
+
+static void unmap(struct mapping *m) {
+  if (m->base) munmap(kdg_pointer(m->reserved.start), m->reserved.end - m->reserved.start);
+  *m = (struct mapping){0};
+}
+
+void kdg_unmap_all(kedge_t *k) {
+  for (int i = 0; i < MAPPINGS; i++) unmap(&k->copier->mappings[i]);
+}
+
+/* The buffer starts on a block, so that its huge pages are mapped whole. The
+ * notes come first, in shared memory, which is never write-protected. */
+static bool map(struct mapping *m, uint64_t id, uint64_t bytes, int fd) {
+  uint64_t notes = kdg_up(bytes / CHUNK + 1, kdg_page()), total = notes + BLOCK + kdg_up(bytes, kdg_page());
+  char *start = mmap(NULL, total, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (start == MAP_FAILED) return false;
+  char *base = kdg_pointer(kdg_up((uintptr_t)start + notes, BLOCK));
+  *m = (struct mapping){.id = id, .bytes = bytes, .base = base, .populated = (unsigned char *)start};
+  m->reserved = (struct range){(uintptr_t)start, (uintptr_t)start + total};
+  if (mmap(start, notes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED ||
+      (bytes && mmap(base, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED))
+    return unmap(m), false;
+  madvise(start, total, MADV_DONTFORK);
+  madvise(start, total, MADV_DONTDUMP);
+  return true;
+}
+
+struct mapping *kdg_mapped(kedge_t *k, uint64_t id) {
+  for (struct mapping *m = k->copier->mappings; m < k->copier->mappings + MAPPINGS; m++)
+    if (m->base && m->id == id) return m->used_at = kdg_now(), m;
+  return NULL;
+}
+
+void kdg_unmap(kedge_t *k, uint64_t id) {
+  struct mapping *m = kdg_mapped(k, id);
+  if (m) unmap(m);
+}
+
+/* Returns the buffer that the message names, or NULL with errno. */
+struct mapping *kdg_map(kedge_t *k, const struct message *message, int fd) {
+  uint64_t id = message->arg[0], bytes = message->arg[1];
+  struct mapping *found = kdg_mapped(k, id), *oldest = NULL;
+  if (found) return found;
+  for (struct mapping *m = k->copier->mappings; m < k->copier->mappings + MAPPINGS; m++)
+    if (m != k->copier->snapshot.buffer && (!oldest || m->used_at < oldest->used_at)) oldest = m;
+  unmap(oldest);
+  return map(oldest, id, bytes, fd) ? kdg_mapped(k, id) : NULL;
+}
+
+/* A read maps shared memory writable too, and many pages to a fault. Linux 5.14 can be asked for them all. */
+static void read_pages(char *start, uint64_t bytes) {
+  if (!madvise(start, bytes, MADV_POPULATE_READ) || errno != EINVAL) return;
+  for (uint64_t at = 0; at < bytes; at += kdg_page()) (void)((volatile char *)start)[at];
+}
+
+/* Does for one block what the agent has yet to: left to page faults, it would stay on small pages. */
+static void allocate_huge(char *block) {
+  unsigned char exists;
+  if (mincore(block + BLOCK - kdg_page(), 1, &exists) || exists & 1) return;
+  read_pages(block, 1);
+  madvise(block, BLOCK, MADV_COLLAPSE);
+}
+
+/* The processor marks a page dirty at its first write, which is slow on some. The agent may be writing here too. */
+static void dirty_pages(char *start, uint64_t bytes) {
+  for (uint64_t at = 0, page = kdg_page(); at < bytes; at += page) atomic_fetch_or((volatile _Atomic char *)(start + at), 0);
+}
+
+enum readiness { PAGES_UNMAPPED, PAGES_MAPPED, PAGES_DIRTY };
+
+static bool populate(struct mapping *m, enum readiness wanted, uint64_t offset, uint64_t bytes, int64_t deadline) {
+  for (uint64_t at = kdg_down(offset, CHUNK); at < offset + bytes; at += CHUNK) {
+    if (m->populated[at / CHUNK] >= wanted) continue;
+    if (kdg_now() >= deadline) return false;
+    if (m->populated[at / CHUNK] == PAGES_UNMAPPED) {
+      if (!m->allocated && at + BLOCK <= m->bytes) allocate_huge(m->base + at);
+      read_pages(m->base + at, kdg_min(CHUNK, m->bytes - at));
+    }
+    if (wanted == PAGES_DIRTY) dirty_pages(m->base + at, kdg_min(CHUNK, m->bytes - at));
+    m->populated[at / CHUNK] = wanted;
+  }
+  return true;
+}
+
+/* Returns false if the deadline came first. A call that has none leaves no cost for the next. */
+bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t deadline) {
+  return populate(m, deadline == NEVER ? PAGES_DIRTY : PAGES_MAPPED, offset, bytes, deadline);
+}
+
+void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes) { populate(m, PAGES_MAPPED, offset, bytes, NEVER); }
