@@ -12,3 +12,5 @@ During the outage the job must save five more times. MooseFS's clients hang whil
 and the kernel ends whatever is left. MinIO needs no root: it gets a random loopback address, and a port below those that the kernel hands out.
 
 **What they found.** All three ended exact the first time. A second brick for GlusterFS then showed [a hang](racing-renames-hang-glusterfs.md).
+
+**Unexplained.** With two bricks, the main job hung once in about 35 runs, after the outage: in the halt or in the second allocation. The script now prints what each part is doing if a job does not end.
