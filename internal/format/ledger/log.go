@@ -147,11 +147,30 @@ func Check(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 	if err != nil {
 		return err
 	}
+	if begun, err := isBegun(ctx, st, last+1); !begun {
+		return err
+	}
 	for n := last + 1; ; n++ {
 		if found, err := holds(ctx, st, n, entry); err != nil || !found {
 			return err
 		}
 	}
+}
+
+// isBegun asks for both copies of an entry at once, since neither is likely to be there.
+func isBegun(ctx context.Context, st store.Store, number uint64) (bool, error) {
+	keys := []string{logKey(number), logKey(number) + twinSuffix}
+	answers := make([]error, len(keys))
+	_ = store.Each(st, len(keys), func(i int) error {
+		_, answers[i] = st.Get(ctx, keys[i])
+		return nil
+	})
+	if slices.Contains(answers, nil) {
+		return true, nil
+	} else if unknown := slices.IndexFunc(answers, func(err error) bool { return !errors.Is(err, fs.ErrNotExist) }); unknown >= 0 {
+		return false, fmt.Errorf("read %s: %w", keys[0], answers[unknown])
+	}
+	return false, nil
 }
 
 // lastOwn returns the number of an entry of own's epoch that is no older than own. A store with none is another
