@@ -8,7 +8,7 @@ RACK=1 start_slurm 3
 cat >model.sh <<'M'
 steps='1 2 3'
 [ $KEDGE_LAUNCH = 1 ] || { cat $T/local/run/restart.2; steps=3; }
-for step in $steps; do echo $step >$T/local/run/restart.$step; done
+$HERE/write-sets $steps
 until [ -e go ]; do sleep 0.05; done
 echo 4 >$T/local/run/restart.4
 M

@@ -14,7 +14,7 @@ $launch srun kedge files restore --delete "$T/local/restart/%d"
 $launch srun sh -c 'mkdir -p $T/local/restart/$SLURM_PROCID; echo 30 >$T/local/restart/$SLURM_PROCID/day'
 $launch srun kedge files save "$T/local/restart/%d"
 M
-echo 'mkdir -p $T/local/run; for step in 1 2 3; do echo $step >$T/local/run/restart.$step; done' >model.sh
+echo 'mkdir -p $T/local/run; $HERE/write-sets 1 2 3' >model.sh
 cat >job.sh <<'M'
 #!/bin/sh
 kedge run --store loop --spares 1 -- sh -e loop.sh; echo "loop: $?"

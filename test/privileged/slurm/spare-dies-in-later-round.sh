@@ -7,7 +7,7 @@
 stepper_job
 RACK=1 start_slurm 3
 cat >script.sh <<'M'
-write() { steps=$1; shift; "$@" sh -c "for step in $steps; do echo \$step >$T/local/run/restart.\$step; done"; }
+write() { steps=$1; shift; "$@" $HERE/write-sets $steps; }
 place='kedge launch --'
 if [ $KEDGE_LAUNCH = 1 ]; then
   write '1 2 3' $place srun

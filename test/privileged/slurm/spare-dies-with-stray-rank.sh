@@ -8,7 +8,7 @@ stepper_job
 RACK=1 start_slurm 3
 cat >model.sh <<'M'
 mkdir -p $T/local/run
-for step in 1 2; do echo $step >$T/local/run/restart.$step; done
+$HERE/write-sets 1 2
 touch wrote.$SLURM_PROCID
 until [ -e dead ]; do sleep 0.05; done
 echo 3 >$T/local/run/restart.3
