@@ -14,6 +14,8 @@ first_at_exit 'speed 0'; at_exit 'umount -l "$T/n0"; within 10 rmdir "$memory"; 
 rate=25000000; [ -z "$NEIGHBOR" ] || rate=4000000 # so that even a slow job grows before the disk has the copy
 losetup --direct-io=on "$(findmnt -no SOURCE "$T/n0")" && speed $rate || no_setup "the disk cannot be slowed"
 confine() { echo "$1" >"$memory/cgroup.procs" && echo "$1" >"$blkio/cgroup.procs" || no_setup "the cgroups"; }
+written_kb() { awk '{ printf "%.0f", $7 / 2 }' "/sys/dev/block/$(mountpoint -d "$T/n0")/stat"; }
+at_start=$(written_kb) || no_setup "the disk has no counters"
 flags=(--drain-rate 100KB/s --restore-wait 2s)
 agent n0 r0 A "${flags[@]}"; confine "${pid[n0]}"; agent n1 r1 A "${flags[@]}"
 [ -z "$NEIGHBOR" ] || agent n3 r0 A "${flags[@]}"
@@ -48,7 +50,7 @@ freed() { awk '$1 == "total_shmem" { exit $2 > 100e6 }' "$memory/memory.stat"; }
 if [ -n "$NEIGHBOR" ] && [ -z "$CONTROL" ]; then
     ((SECONDS - began < (KB << 10) / rate - 1)) || no_setup "the disk may have had the copy before the job grew"
     within 60 freed || wrong "the agent keeps its buffer"
-    grep -q "gave the job the memory of a copy" "$T/n0.log" || wrong "the agent waited for its disk, and handed nothing over"
+    (($(written_kb) - at_start < KB)) || wrong "the agent waited for its disk, and handed nothing over"
 else
     within 2 lacks
 fi

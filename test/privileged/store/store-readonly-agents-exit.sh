@@ -10,7 +10,8 @@ mend() { if [ -d $T/away ]; then mv $T/away $T/store; elif mountpoint -q $T/stor
 first_at_exit 'mend'
 build steps.c steps
 job() { KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 timeout 100 $K local exec --dir $T -- $T/steps "${@:2}"; }
-agents() { for f in $T/run/pids/node*/server/*; do pid=${f##*/}; grep -qs '^State:.[^Z]' /proc/${pid%%.*}/status && echo; done | wc -l; }
+# A dead agent's PID may be another process's by now. Each name ends in the start time.
+agents() { for f in $T/run/pids/node*/server/*; do pid=${f##*/}; awk -v born=${f##*-} '$3 != "Z" && $22 == born' /proc/${pid%%.*}/stat 2>/dev/null; done | wc -l; }
 cluster up --nodes 6 --racks 2 --plain-store --diskless
 job first 100 durable || no_setup
 sleep 1
