@@ -77,6 +77,10 @@ CI ran whole at load averages of 150 to 210 on 32 cores. Four of 796 scripts fai
 | `TestAProgramThatKeepsOnlyItsLastSet` | Each set lasted 0.3 s, and none of 167 could be copied in that time. | Later sets last longer. |
 | `backup-takes-later-rollback` | It killed the agents before they had the rollback's record. | It waits for the record. |
 | `squeeze-hands-over` | The job had 13 s to grow before the disk had the copy. | The disk takes 4 MB/s and not 25, and the same handover must be logged. |
+| `squeeze-hands-over`, again | A write stalled before the job grew, so the agent gave up its copy under another message. A disk of 400 KB/s shows that. | The disk's own counter must show that it never took the copy. |
+| `pin-owed-while-store-is-away` | Rank 1's call could return first, and rank 0's silence passed for success. | It reads both ranks. |
+| `store-readonly-agents-exit` | It counted four of three agents, most likely by a PID that had been reused. | It compares start times too. |
+| `lookout-dies` | One rank wrote three sets before the other had begun, which the limits forbid. | Its ranks keep in step, as do those of three scripts like it. |
 | `private-directory-opened`, `watch-short-varying` | The model crashed a fixed time after a set. | It also waits for the save. |
 
 The last two suggested a whole kind, so all 136 scripts on watching were run with a watcher that sleeps for a second at each look for open files. Fifteen failed.
