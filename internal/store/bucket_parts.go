@@ -18,8 +18,6 @@ const (
 	maxParts       = 10_000
 	leastPartBytes = 3 * blockBytes
 	partsAtOnce    = 4
-	// Kernels let a socket hold about half of the least part, and its answer waits for a third look.
-	lookBytes = partsAtOnce * leastPartBytes / 3
 )
 
 // partSink cuts a file into parts, and sends several at once from the writer's own memory.
@@ -38,6 +36,7 @@ type partSink struct {
 	size     int64   // -1 until End
 	gapless  int64   // the pieces reach so far
 	begun    int     // parts
+	stride   int64   // half of what the sockets held when there last were any
 	underWay []*part // from the first that is not confirmed
 }
 
@@ -110,21 +109,23 @@ func (s *partSink) update(change func()) {
 func (s *partSink) Progress() (Progress, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	idle := true
+	idle, room := true, 0
 	for _, p := range s.underWay {
 		queued, answered := 0, p.confirmed
 		if socket := p.socket.Load(); socket != nil {
 			queued, answered = socket.tend(p)
+			room += socket.room()
 		}
 		p.sent, idle = max(p.sent, p.read-int64(queued)), idle && answered
 	}
+	s.stride = cmp.Or(int64(room/2), s.stride)
 	progress := s.progress()
 	progress.Idle = idle
 	return progress, s.err
 }
 
 func (s *partSink) progress() Progress {
-	progress := Progress{Sent: s.taken, Freed: s.taken, Awaited: s.taken + s.partBytes, Stride: lookBytes}
+	progress := Progress{Sent: s.taken, Freed: s.taken, Awaited: s.taken + s.partBytes, Stride: s.stride}
 	for _, p := range s.underWay {
 		progress.Sent += p.sent
 	}

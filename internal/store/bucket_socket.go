@@ -125,6 +125,12 @@ func (s *socket) tend(p *part) (queued int, answered bool) {
 	return queued, answered
 }
 
+// room is what the kernel lets the socket hold, which grows with the connection's speed.
+func (s *socket) room() (bytes int) {
+	s.control(func(fd int) { bytes, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF) })
+	return bytes
+}
+
 // try makes one request that sends p.
 func (p *part) try(ctx context.Context, request func(context.Context, io.Reader) error) error {
 	if !p.sink.tended {

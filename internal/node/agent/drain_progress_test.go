@@ -62,7 +62,8 @@ func (s *site) serveThrough(g *gate) string {
 
 // `kedge run` projects a last drain from this progress. Sockets hold megabytes of the parts under way, which must not count.
 func TestADrainsProgressIsWhatTheBucketHasTaken(t *testing.T) {
-	const size, taken = 48 << 20, 8 << 20
+	// Each of up to three parts has some slack, in the writer's buffer and in the server's.
+	const size, taken, slack = 48 << 20, 8 << 20, 512 << 10
 	halved := state(1, size)
 	for at := 0; at < size; at += 16 << 10 {
 		clear(halved[at : at+8<<10])
@@ -80,7 +81,7 @@ func TestADrainsProgressIsWhatTheBucketHasTaken(t *testing.T) {
 			b := saveAndEnd(t, c.state, n)
 			n.Obey(&pb.Orders{Tasks: []*pb.Task{{Id: 1, Kind: pb.Task_DRAIN, Source: &pb.Source{Bundle: b}, StoreKey: "d/bundle", BytesPerS: c.rate}}})
 			n.until(t, "progress", func(r *pb.Report) bool { return r.Tasks[0].BytesDone > c.ratio*taken*7/8 })
-			most := c.ratio * taken * 17 / 16
+			most := c.ratio * (taken + 3*slack)
 			if c.rate > 0 { // half of the rest of a part then counts
 				most += c.ratio * taken / 4
 			}
