@@ -46,7 +46,7 @@ func newBusyShard(t *testing.T) *busyShard {
 	s.until(t, "a copy", holds(b.Id, true))
 	s.Obey(&pb.Orders{Runs: outcome("first", &pb.Outcome{Seq: 1, Step: 10, Id: 7})})
 	require.NoError(t, c.Close())
-	s.source, s.pin = &pb.Source{Bundle: b}, s.held.Pool.OpenWindow(tier.Key{Bundle: b.Id}, bundle.ChunkBytes, false)
+	s.source, s.pin = &pb.Source{Bundle: b}, s.held.Pool.OpenWindow(tier.Key{Bundle: b.Id}, bundle.ChunkBytes)
 	t.Cleanup(s.pin.Release)
 	return s
 }

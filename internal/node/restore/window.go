@@ -17,8 +17,8 @@ const (
 	none                        = -1
 )
 
-// Window gives a rank its shard one stretch at a time, so that a restore needs no second buffer while the first is still being
-// sent or written. The rank copies from one half while the next stretch is unpacked into the other.
+// Window gives a rank its shard one stretch at a time. The shard stays packed in its buffer, from which a link or a
+// disk may still be taking it. The rank copies from one half while the next stretch is unpacked into the other.
 type Window struct {
 	Memory  *tier.Window
 	reader  *Reader
@@ -31,6 +31,7 @@ type Window struct {
 	halves   [2]int // the stretches in them
 	verified []bool // at any time, by stretch
 	loads    int
+	loading  bool
 	left     bool // for a buffer with the whole shard
 }
 
@@ -41,7 +42,7 @@ func (r *Reader) OpenWindow(s *bundle.Shard) *Window {
 		return nil
 	}
 	stretch := max(1, min(chunks/stretchShare, max(usualWorkers, r.Workers)))
-	memory := r.src.held.Pool.OpenWindow(holdings.KeyOf(r.Index, s.Rank), 2*int64(stretch)*bundle.ChunkBytes, true)
+	memory := r.src.held.Pool.OpenWindow(holdings.KeyOf(r.Index, s.Rank), 2*int64(stretch)*bundle.ChunkBytes)
 	if memory == nil {
 		return nil
 	}
@@ -67,11 +68,13 @@ func (w *Window) Want(offset int64) (from, to int64, there bool) {
 	return from, min(from+bytes, w.shard.Bytes), !w.left && w.halves[w.wanted%2] == w.wanted
 }
 
-// Leave says that the rank needs its whole shard at once.
+// Leave says that the rank needs its whole shard at once, or none of it.
 func (w *Window) Leave() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.left = true
+	if w.left = true; !w.loading { // a checkpoint call may need the buffer at once
+		w.Memory.Unpin()
+	}
 	w.changed.Fire()
 }
 
@@ -95,13 +98,16 @@ func (w *Window) Serve(ctx context.Context, arrived func()) (served bool, err er
 	for {
 		err := w.changed.Await(ctx, &w.mu, func() bool { return w.left || w.wanted == len(w.verified) || w.next() != none })
 		i := w.next()
-		if err != nil || w.left || i == none {
-			return err == nil && !w.left, err
+		if err != nil || w.left {
+			return false, context.Cause(ctx)
+		} else if i == none {
+			return true, nil
 		}
-		w.halves[i%2], w.loads = none, w.loads+1
+		w.halves[i%2], w.loads, w.loading = none, w.loads+1, true
 		w.mu.Unlock()
 		err = w.load(ctx, i)
-		if w.mu.Lock(); err != nil {
+		w.mu.Lock()
+		if w.loading = false; err != nil {
 			return false, err
 		}
 		w.halves[i%2], w.verified[i] = i, true

@@ -3,6 +3,7 @@ package runs
 import (
 	"context"
 	"sync"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
@@ -90,7 +91,7 @@ func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader, id
 	host.Unlock()
 	k.restoreNews.Fire()
 	if window != nil {
-		idle()
+		time.AfterFunc(probeGrace, idle)
 		served, err := window.Serve(ctx, k.restoreNews.Fire)
 		host.Lock()
 		rs.window, rs.slid = nil, served

@@ -75,6 +75,9 @@ func (rs *recovery) stop() {
 	if rs.cancel != nil {
 		rs.cancel()
 	}
+	if rs.window != nil {
+		rs.window.Leave()
+	}
 	if rs.copied != nil {
 		rs.copied()
 	}

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"halyard.example/kedge/internal/format/bundle"
@@ -11,16 +12,16 @@ type Window struct {
 	*Buffer
 	packed *Buffer
 	forms  []bundle.Form
+	unpin  sync.Once
 	users  atomic.Int32
 }
 
 // OpenWindow returns one of so many bytes. It returns nil unless a buffer holds the shard packed, and there is memory to spare.
-// With inUse, that must also be a buffer which Stage could not unpack in.
-func (p *Pool) OpenWindow(key Key, bytes int64, inUse bool) *Window {
+func (p *Pool) OpenWindow(key Key, bytes int64) *Window {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.byKey[key]
-	if s == nil || !p.withdraw(s) || !s.whole || s.forms == nil || inUse && s.pins == 0 || !p.canSpare(bytes) {
+	if s == nil || !p.withdraw(s) || !s.whole || s.forms == nil || !p.canSpare(bytes) {
 		return nil
 	}
 	own, err := newSlab(p.ledger.grant(forWork, 0))
@@ -43,6 +44,9 @@ func (w *Window) Packed(chunk uint32) bundle.Packed {
 	return bundle.Packed{Form: form, Data: w.packed.data[int64(chunk)*bundle.ChunkBytes:][:form.Length]}
 }
 
+// Unpin lets go of the buffer with the shard. No call of Packed follows.
+func (w *Window) Unpin() { w.unpin.Do(w.packed.Release) }
+
 // Hold keeps the window open for one more Release.
 func (w *Window) Hold() { w.users.Add(1) }
 
@@ -50,6 +54,6 @@ func (w *Window) Hold() { w.users.Add(1) }
 func (w *Window) Release() {
 	if w.users.Add(-1) == 0 {
 		w.slab.close(false)
-		w.packed.Release()
+		w.Unpin()
 	}
 }
