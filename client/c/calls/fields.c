@@ -21,18 +21,20 @@ static void begin_turn(struct fields *f, enum turn turn) { f->turn = turn, f->pa
 
 /* Removes the fields that no run since this one has named. */
 static void forget_fields_before(kedge_t *k, uint64_t pass) {
+  const struct items *all = kdg_regions(k);
   k->fields->count = 0;
-  for (size_t i = kdg_regions(k)->count; i--;) {
-    const struct item *r = &kdg_regions(k)->at[i];
+  for (size_t i = all->count; i--;) {
+    const struct item *r = &all->at[i];
     k->fields->count += r->pass >= pass;
     if (r->pass && r->pass < pass) kdg_remove_field(k, r);
   }
 }
 
 static struct item *find_field(kedge_t *k, const char *name) {
+  const struct items *all = kdg_regions(k);
   size_t next = k->fields->next;
-  struct item *r = next < kdg_regions(k)->count && !strcmp(kdg_regions(k)->at[next].name, name) ? &kdg_regions(k)->at[next] : kdg_find(kdg_regions(k), name);
-  if (r) k->fields->next = (size_t)(r - kdg_regions(k)->at) + 1;
+  struct item *r = next < all->count && !strcmp(all->at[next].name, name) ? &all->at[next] : kdg_find(all, name);
+  if (r) k->fields->next = (size_t)(r - all->at) + 1;
   return r;
 }
 
