@@ -108,8 +108,8 @@ func (all *lookouts) start(ctx context.Context, node *pb.Hello) (_ *watched.Look
 	return watched.NewLookout(watched.Node{Name: all.watcherName(node), Link: link}), dismiss, nil
 }
 
-// callRoll returns a script's idle nodes. After a launch whose saves needed their answers it also marks as
-// absent those that are up but run no command, or such a node would fail every launch.
+// callRoll returns a script's idle nodes, of which those that run no command are absent. One that is up would otherwise fail
+// every launch, and one that is down could die unnoticed with a rank's files. A watched launch leaves the latter to its lookouts.
 func (s *site) callRoll(ctx context.Context, p supervisor.Plan) []supervisor.IdleNode {
 	if !p.RollCall {
 		return p.Idle
@@ -119,7 +119,7 @@ func (s *site) callRoll(ctx context.Context, p supervisor.Plan) []supervisor.Idl
 	idle := slices.Clone(p.Idle)
 	var calls sync.WaitGroup
 	for i, node := range idle {
-		if !node.Absent {
+		if !node.Absent || !s.watching() {
 			calls.Go(func() {
 				runtime.LockOSThread() // as in serve
 				defer runtime.UnlockOSThread()

@@ -14,4 +14,5 @@ Scripts: `rank-and-relay-share-file.sh` and `rank-and-far-relay-share-file.sh`. 
 **Closed.** The clerk looks through `/proc` after each call has returned and before its snapshot can be complete, until the run has saved. So the pause does not grow.
 A rank cannot see `srun` on another node, so `kedge run` looks among its own descendants as soon as it hears of the run, and ends the job. A first checkpoint could beat that look, but the job is refused all the same.
 
-**Limits.** Neither look sees a loop that opens the file for each line, or a relay that opens it later. Both look like a script that adds a line, which is allowed.
+**Open:** `rank-and-loop-share-file.sh`. Neither look sees a loop that opens the file for each line, or a relay that opens it later. Until it writes, it leaves no trace, and then it looks like a script that adds a line.
+To refuse every rank whose standard output is a pipe would refuse all that `srun` starts.

@@ -101,7 +101,7 @@ type Plan struct {
 	Idle   []IdleNode
 	Counts []int // of each node's ranks
 	Renew  bool  // ranks of an earlier launch may still have a watched job's outputs open
-	// RollCall says that an idle node which is up but runs no command may have failed the last launch.
+	// RollCall says that the idle nodes must be tried with a command, since their agents do not show which could have ranks.
 	RollCall bool
 }
 

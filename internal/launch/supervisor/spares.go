@@ -16,10 +16,29 @@ func (s *supervisor) needsSpares() bool {
 	return s.layout.Scripted && (s.Watched || s.layout.Scheduled && (commands || s.doubt() != ""))
 }
 
+// needsRollCall goes by the last launch. A script that has not called Kedge may turn out to need its spares too.
+func (s *supervisor) needsRollCall(idle []IdleNode) bool {
+	unknown := s.layout.Scripted && s.layout.Scheduled && !s.Watched && !s.pulse.seen
+	return s.launches > 1 && s.needsSpares() || unknown && slices.ContainsFunc(idle, func(n IdleNode) bool { return n.Absent })
+}
+
 func isDoubtful(run string) bool { return strings.HasPrefix(run, rankenv.DoubtfulPrefix) }
 
 // doubt is not empty once a command's save has lacked such an answer. The script may have ignored that.
 func (s *supervisor) doubt() string { return s.turnedAway(isDoubtful) }
+
+// noteReturns counts an idle node that has come up since the launch as one that could have its ranks.
+func (s *supervisor) noteReturns() {
+	if !s.layout.Scripted || len(s.idle) == 0 {
+		return
+	}
+	nodes := facts.ByName(s.Status)
+	for i, spare := range s.idle {
+		if n := nodes[spare.Name]; spare.Absent && n.GetUp() {
+			s.idle[i].Hello, s.idle[i].Absent = n.Hello, false
+		}
+	}
+}
 
 // sparesLost returns the idle nodes that the launch cannot go on without, and that it has lost as it would a rank's node.
 func (s *supervisor) sparesLost() []string { return s.sparesThat(s.layout.dead) }

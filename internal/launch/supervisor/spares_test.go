@@ -35,6 +35,14 @@ func TestOnlyAScriptThatSavesFilesIsRelaunchedForASpare(t *testing.T) {
 			w.step(nil)
 			require.Equal(t, job.launches, w.plan.Number)
 			require.Equal(t, job.launches > 1, w.plan.Idle[0].Absent)
+			spare.Up = true
+			w.step(nil)
+			if job.commands {
+				w.state.Run.Id = rankenv.CommandPrefix + "2"
+			}
+			spare.Up = false
+			w.step(nil)
+			require.Equal(t, 2*job.launches-1, w.plan.Number, "it had returned")
 			require.Zero(t, w.crashes)
 		})
 	}

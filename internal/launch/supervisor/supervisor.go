@@ -80,6 +80,7 @@ func (s *supervisor) Decide(o Observation) Decision {
 	s.layout.observe(o.Now, o.Status)
 	s.headway.Update(o.Now, o.Status)
 	s.ownRun = cmp.Or(s.run().GetId(), s.ownRun)
+	s.noteReturns()
 	s.hearSignals()
 	s.hearProbe()
 	s.narrate()
@@ -285,9 +286,9 @@ func (s *supervisor) launch() {
 	if s.launches++; s.launches == 1 {
 		s.first = s.Status
 	}
-	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays,
-		RollCall: s.launches > 1 && s.needsSpares()}
-	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, p.Idle, "", p.Run
+	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays}
+	p.RollCall = s.needsRollCall(p.Idle)
+	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, slices.Clone(p.Idle), "", p.Run
 	s.narrator.resumed, s.signalled = 0, stepSignals{}
 	s.pulse.start(s.Now)
 	s.startUp.launch(s.Now)
