@@ -56,3 +56,25 @@ These are seconds for 2 nodes on 8-core VMs with AVX-512 off. The builds took tu
 The window lost at every size, and was removed. We did not profile it. The likely causes are a round trip for each half, and that the largest shard no longer gets all cores.
 It may still win while the disk is busy, which is a few seconds in every five minutes. That was not shown: with the disk held to 150 MiB/s and calls seconds apart, both trials in place and four of
 eight with a window ended when a rank failed, probably on a skipped checkpoint. The other four restored in 0.32 to 0.43 s, and in two of them the agents held 8 to 10 states, which was not traced.
+
+## The window, again
+A restore with no node lost took 0.7 to 1.1 s for 8.7 GB. The bytes must cross memory 3.5 times: 0.5 to be read packed, 1 to be written for the rank, and 2 in its copy.
+At the 115 to 205 GB/s that [32 cores get](tiles.md), that is 0.15 to 0.27 s. A decoder in the rank would make it 1.5 crossings. That needs the codec and the hash again in C, and a way to
+go to the next tier from there, so it was not built. Nor does the agent write to the rank's memory: one that froze and woke could do so after the restore had failed.
+
+So the window is back, with three differences from the one that lost. Chunks are decoded in the core's cache, hashed there, and stored past it. They are read where they lie, with no copy and no second hash. And a half
+has as many workers as chunks, so the largest shard gets the cores that the others leave.
+
+| 4 diskless nodes of 8 ranks with 128 MB, quiet 32-core Zen 3 VM, three trials | Restore, s |
+|---|---|
+| In place, with the new decoder | 0.21, 0.21, 0.21 |
+| Through a window with halves of 4 chunks | 0.19, 0.19, 0.19 |
+| A checkpoint that was never compressed | 0.17, 0.19, 0.20 |
+
+The shard also stays packed for the drain, and a buffer that a disk is still writing needs no second one. The window costs up to 16 MiB of new pages for each of those ranks, and nothing is unpacked between
+a probe and the restore. On an overloaded machine each hand-over waits for a core: 1.6 GB took 0.33 to 0.39 s on four cores at a load of 110.
+A shard with files, or of under 8 chunks, is unpacked whole as before. So is one whose fields are loaded so far out of order that it has been unpacked twice over.
+
+**A wrong guess.** We had blamed new pages for the slow restore beside a busy disk. With the window and no new buffer, it still took 0.98 to 1.08 s.
+A restore needs three synced entries in the leader's log, and writes were meant to give way to it. But each worker went on after 100 ms, and 28 workers of 1 MB each make 280 MB/s, which was
+all that the disk could take. They now stop altogether for the first 0.75 s.
