@@ -36,6 +36,7 @@ The first version judged once every node had reported some state, and so priced 
 - **A node without the store stopped all drains.** Its partner used to drain for it, and now had no copy. In `diskless-holder-without-store`, 313 checkpoints were saved and none became durable. Any node can now drain such a bundle, reading it from its holder.
 - **The first rule collected a thinned checkpoint too eagerly,** even when no later one was whole. The simulation showed that in 4 of 600 seeds.
 - **A fall-back restore could fail for ever** at 2.15 states, beside the remains of a newer checkpoint, in 2 of 750 seeds with little memory, and in 1 of 2,000 at 2.65. Those remains, if thinned or listed as lost, and the copies of the durable checkpoint being restored may now go.
+- **A save through the store was reported a moment early,** in 1 of 2,000 seeds. A new epoch found its manifest and gave the nodes its record, from which the next leader concluded that it had been saved already. All its files were in the store. Nodes now get such a record once it is durable.
 - **A full node was replaced as late.** A former spare holds no copy of the drain, so only the others skipped. A diskless node that can hold its snapshot is no longer blamed for such a skip.
 - Runs of zeros in the tests' state uncovered [a wrong restore](bugs/restore-skips-zeros-at-an-edge.md) that had nothing to do with memory.
 - A wrong guess: words with 32 random bits do not pack to half, but 1.93 times. At 2.65 states of 512 MiB the third call was skipped, as `need` had predicted.

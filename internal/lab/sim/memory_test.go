@@ -134,9 +134,10 @@ func newTightWorld(seed uint64, log func(string)) *world {
 	return w
 }
 
-// In these seeds, a restore falls back while the remains of newer checkpoints fill a node.
-func TestRemainsMakeWayForARestore(t *testing.T) {
-	for _, s := range []uint64{415, 433, 1191} {
+// In three of these, a restore falls back while the remains of newer checkpoints fill a node.
+// In the last, the leader changes just after an epoch has found an unlogged manifest.
+func TestRareSeedsWithLittleMemory(t *testing.T) {
+	for _, s := range []uint64{415, 433, 1191, 2102} {
 		require.Empty(t, newTightWorld(s, nil).violation, "seed %d", s)
 	}
 }

@@ -108,7 +108,7 @@ func (se *Sender) findGrounds() grounds {
 		if k.Dir != "" {
 			g.dirs[k.Dir] = k.Health.Unsearched
 		}
-		if k.Lone() && !k.Durable() || k.Thinned() {
+		if se.witness.Unkept(k) {
 			g.lone++
 		}
 	}

@@ -15,8 +15,13 @@ import (
 func (w *Witness) ShouldKeep(n *fleet.Node, k *pb.Checkpoint) bool {
 	stays := w.copies.IsLocal(k.Record.Id) || !w.copies.Retaining() && catalog.EpochOf(k.Record.Id) == w.cat.Epoch() // retention has not begun
 	wanted := k.Saved() && stays || !k.Saved() && k.Version <= w.confirmed
-	// Until a lone or thinned one is durable, a later epoch that found its record would take it for saved.
-	return wanted && !k.Thinned() && (!k.Lone() || k.Durable()) && (w.roles.IsKeeper(n) || w.copies.Vouches(n, k))
+	return wanted && !w.Unkept(k) && (w.roles.IsKeeper(n) || w.copies.Vouches(n, k))
+}
+
+// Unkept reports whether no node is given k's record until it is durable, since a later leader that found the record would take
+// k for saved. That is so if it is lone or thinned, or was found in the store and so may have been lone.
+func (w *Witness) Unkept(k *pb.Checkpoint) bool {
+	return k.Lone() && !k.Durable() || k.Thinned() || catalog.AwaitsLedger(k) && catalog.EpochOf(k.Record.Id) < w.cat.Epoch()
 }
 
 // mayRecord reports whether n is to hold k's record, on a disk that is in use.
