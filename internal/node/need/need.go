@@ -25,6 +25,7 @@ type Job struct {
 	Ranks, Keep, Copies int
 	Diskless            bool
 	Ratio               float64 // by which compression shrinks the state; it counts only with no disk, and 0 is 1
+	Spare               int64   // memory that a diskless node would have left even if nothing compressed; it lets more work be under way
 }
 
 // Room is in bytes.

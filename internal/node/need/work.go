@@ -6,6 +6,8 @@ const (
 	leastWorkers, workerBytes, workerScratch = 8, 32 << 20, 4 << 20
 	// With no disk there are fewer, and the first two workers' share goes to what every agent takes.
 	leastDisklessWorkers, mostDisklessWorkers, disklessWorkerBytes = 2, 256, 96 << 20
+	// Workers, the window and caches each get a spareShare of Job.Spare, up to what they have with a disk.
+	spareShare = 8
 
 	// LeastWindow is what a drain hands the store at first, if Job.Window allows.
 	LeastWindow = 8 << 20
@@ -14,35 +16,37 @@ const (
 
 // Work is the memory for chunks that are under way. What they take beyond it comes out of --memory.
 func (j Job) Work() int64 {
+	withDisk := Working + j.State/4
 	if j.Diskless {
-		return j.working()
+		return min(withDisk, j.working()+j.Spare/spareShare)
 	}
-	return Working + j.State/4
+	return withDisk
 }
 
 // Workers is how many may work on the state at once, given the cores.
 func (j Job) Workers() int {
+	withDisk := leastWorkers + int(j.State/workerBytes)
 	if j.Diskless {
-		return int(min(max(leastDisklessWorkers, j.State/disklessWorkerBytes-2), mostDisklessWorkers))
+		return min(withDisk, j.fewestWorkers()+int(j.Spare/spareShare/workerScratch))
 	}
-	return leastWorkers + int(j.State/workerBytes)
+	return withDisk
+}
+
+func (j Job) fewestWorkers() int {
+	return int(min(max(leastDisklessWorkers, j.State/disklessWorkerBytes-2), mostDisklessWorkers))
 }
 
 // Packers is how many may compress the state at once. Each takes only one chunk of scratch.
 func (j Job) Packers() int { return 2 * j.Workers() }
 
 // Reads is how many chunks of the state may be asked of one place at once.
-func (j Job) Reads() int {
-	if j.Diskless {
-		return 2 * j.Workers()
-	}
-	return j.Workers() - 2
-}
+func (j Job) Reads() int { return max(2*j.fewestWorkers(), j.Workers()-2) }
 
 // Window is the most that a drain hands the store at once.
 func (j Job) Window() int64 {
+	withDisk := LeastWindow + min(j.State, smallBundle)/16 + j.State/64
 	if j.Diskless {
-		return max(LeastWindow/4, j.State/128)
+		return min(withDisk, max(LeastWindow/4, j.State/128)+j.Spare/spareShare)
 	}
-	return LeastWindow + min(j.State, smallBundle)/16 + j.State/64
+	return withDisk
 }

@@ -24,6 +24,7 @@ type Kept struct {
 	end      int64 // in the last
 	loan     *Loan
 	lent     [][]byte // all of the loan
+	owed     int64    // the bytes of its chunks that lie there
 	chunks   map[bundle.Ref]keptChunk
 
 	// The pool's lock guards these.
@@ -161,6 +162,7 @@ func (k *Kept) list(ref bundle.Ref, c keptChunk) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if !k.aborted {
+		k.owed += c.owed() - k.chunks[ref].owed()
 		k.chunks[ref] = c
 	}
 }
@@ -278,7 +280,7 @@ func (k *Kept) use(ref bundle.Ref) (_ keptChunk, done func()) {
 
 // Abort gives the copy up, whole or not, when no Put is running.
 func (k *Kept) Abort() {
-	k.free(func() { k.aborted, k.chunks = true, nil })
+	k.free(func() { k.aborted, k.chunks, k.owed = true, nil, 0 })
 	k.endLoan()
 }
 

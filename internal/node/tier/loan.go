@@ -102,17 +102,18 @@ type Repayment struct {
 func (k *Kept) Repay() (*Repayment, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	r := &Repayment{kept: k}
-	var owed int64
-	for ref, c := range k.chunks {
-		if c.borrowed > 0 {
-			r.refs, owed = append(r.refs, ref), owed+c.owed()
+	if k.owed > 0 {
+		if err := k.Promise(k.owed, 0); err != nil {
+			return nil, err
 		}
 	}
-	if owed == 0 {
-		return r, nil
+	r := &Repayment{kept: k}
+	for ref, c := range k.chunks {
+		if c.borrowed > 0 {
+			r.refs = append(r.refs, ref)
+		}
 	}
-	return r, k.Promise(owed, 0)
+	return r, nil
 }
 
 func (c keptChunk) owed() (bytes int64) {
@@ -147,7 +148,7 @@ func (r *Repayment) End() {
 	k := r.kept
 	k.Finish()
 	k.mu.Lock()
-	owes := slices.ContainsFunc(r.refs, func(ref bundle.Ref) bool { return k.chunks[ref].borrowed > 0 })
+	owes := k.owed > 0
 	k.mu.Unlock()
 	if !owes {
 		k.endLoan()

@@ -1,5 +1,7 @@
 package tier
 
+import "slices"
+
 // Ticket is the way in which a rank can take a buffer without asking. Its
 // methods are called with the pool's lock held, and never block.
 type Ticket interface {
@@ -16,10 +18,16 @@ func (p *Pool) Offer(rank uint32, bytes int64, ticket Ticket, show func(*Buffer)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	size := Round(bytes)
-	for _, s := range p.idleFor(rank) {
+	var fit []*slab
+	for _, s := range p.slabs {
+		if s.rank == rank && s.pins == 0 && s.size() >= size && s.ready() {
+			fit = append(fit, s)
+		}
+	}
+	slices.SortStableFunc(fit, byWorth)
+	for _, s := range fit {
 		// Take would shrink one that is too large, and the other ranks may need what that frees.
-		wasteful := s.size() > size+size/16 && p.used()+p.claimed() > p.limit()
-		if s.rank == rank && s.size() >= size && s.ready() && !wasteful {
+		if wasteful := s.size() > size+size/16 && p.used()+p.claimed() > p.limit(); !wasteful {
 			s.offer.Store(&ticket)
 			show(p.pin(s))
 			return

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/node/affinity"
 	"halyard.example/kedge/internal/node/sched"
 )
 
@@ -134,6 +135,11 @@ func (a *allocator) add(t *touching, domain, need int) {
 		a.workers++
 		go a.work(domain)
 	}
+}
+
+// repeat queues so many calls of stock, behind all that is needed sooner.
+func (a *allocator) repeat(count int64, stock func() error) {
+	a.add(newTouching(max(0, count), 1, func(_, _ int64) error { return stock() }, func() {}), affinity.Anywhere, needLater)
 }
 
 func (a *allocator) work(domain int) {

@@ -11,7 +11,6 @@ import (
 
 	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/affinity"
 )
 
 // Scratch returns aligned memory outside the Go heap, and the function that frees it. An agent gets its own from Rooms.
@@ -144,12 +143,12 @@ func (p *Pool) StockRooms(state int64) {
 	rooms.mu.Lock()
 	defer rooms.mu.Unlock()
 	wanted := min(state/8, int64(2*p.job.Workers())*bundle.ChunkBytes, int64(32+4*runtime.NumCPU())*bundle.ChunkBytes, p.budget.optional()-p.used()) / bundle.ChunkBytes
-	for ; int64(rooms.count) < wanted; rooms.count++ {
-		p.pages.add(newTouching(1, 1, rooms.stock, func() {}), affinity.Anywhere, needLater)
-	}
+	more := max(0, wanted-int64(rooms.count))
+	rooms.count += int(more)
+	p.pages.repeat(more, rooms.stock)
 }
 
-func (rooms *Rooms) stock(_, _ int64) error {
+func (rooms *Rooms) stock() error {
 	memory, unmap, err := rooms.Scratch(bundle.ChunkBytes)
 	clear(memory)
 	rooms.mu.Lock()

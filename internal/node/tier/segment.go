@@ -4,19 +4,20 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/rlimit"
-	"halyard.example/kedge/internal/node/affinity"
 )
 
 // A copy grows by about a segmentShare of its state at a time, so that what it has yet to fill is small beside it.
 const (
 	leastSegment, mostSegment = 2 * hugePage, 16 * hugePage
 	segmentShare              = 64
+	// A huge copy has larger segments than that, and no more than mostSegments. Each takes two of a process's 65,530 mappings.
+	mostSegments = 1024
 )
 
 func roundHuge(bytes int64) int64 { return (bytes + hugePage - 1) / hugePage * hugePage }
 
 func segmentBytes(state int64) int64 {
-	return min(max(leastSegment, roundHuge(state/segmentShare)), mostSegment)
+	return roundHuge(max(leastSegment, min(state/segmentShare, mostSegment), state/mostSegments))
 }
 
 // segment is private memory that holds chunks end to end. New pages are dear, so it serves one copy after another.
@@ -104,7 +105,7 @@ func (p *Pool) Stock(bytes int64) {
 	state := p.claimed()
 	size := segmentBytes(state)
 	lacking := func() int64 { return min(bytes+p.buffered(), p.affordable()/2) - p.used() }
-	stock := func(_, _ int64) error {
+	stock := func() error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if lacking()-p.stocking < size {
@@ -125,7 +126,5 @@ func (p *Pool) Stock(bytes int64) {
 		}
 		return err
 	}
-	for range (lacking() - p.stocking) / size {
-		p.pages.add(newTouching(1, 1, stock, func() {}), affinity.Anywhere, needLater)
-	}
+	p.pages.repeat((lacking()-p.stocking)/size, stock)
 }
