@@ -74,12 +74,12 @@ func (s *Scheduler) Start(domain int, bytes int, work func()) {
 
 func (s *Scheduler) work(domain int) {
 	b := &s.burst
+	s.AwaitPauses(context.Background())
 	w := s.Bursts.Join(domain)
 	defer w.Leave()
 	for {
-		if w.Follow() {
-			s.pauses.on(w.core.id).Wait(context.Background())
-		}
+		s.AwaitPauses(context.Background())
+		w.Follow()
 		b.mu.Lock()
 		if b.queue.Len() == 0 {
 			if b.workers--; b.workers == 0 {

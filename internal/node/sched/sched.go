@@ -38,7 +38,7 @@ type Scheduler struct {
 	// Diskless is set before any work, on a node that has memory for fewer workers.
 	Diskless bool
 
-	pauses  pauses
+	pauses  Gate
 	meter   meter
 	threads threads
 	burst   burst
@@ -119,7 +119,7 @@ func (seat *Seat) Pause(bytes int64) (end func()) {
 	if seat.s.bursting.Load() == nil { // work on free cores does not lengthen the pause
 		return func() {}
 	}
-	leave := seat.s.pauses.hold(affinity.OfThread(seat.pid))
+	leave := seat.s.pauses.Hold()
 	limit := time.AfterFunc(time.Duration(float64(bytes)/slowestCopy*float64(time.Second)), leave)
 	return func() {
 		limit.Stop()
@@ -128,4 +128,4 @@ func (seat *Seat) Pause(bytes int64) (end func()) {
 }
 
 // AwaitPauses returns when the agent's work would lengthen no rank's pause.
-func (s *Scheduler) AwaitPauses(ctx context.Context) { s.pauses.all.Wait(ctx) }
+func (s *Scheduler) AwaitPauses(ctx context.Context) { s.pauses.Wait(ctx) }
