@@ -59,7 +59,11 @@ func (r *runner) setOutputsAside(ctx context.Context, p supervisor.Plan, status 
 	if err == nil || ctx.Err() != nil || errcode.CodeOf(err) == errcode.Invalid {
 		return nil, err
 	}
-	return &Result{Outcome: Stopped, Reason: err.Error(), Launches: p.Number - 1}, nil
+	outcome := Stopped
+	if errors.As(err, new(outputs.RefusedError)) {
+		outcome = GaveUp
+	}
+	return &Result{Outcome: outcome, Reason: err.Error(), Launches: p.Number - 1}, nil
 }
 
 func (r *runner) epochOf(status *pb.Status) outputs.Epoch {

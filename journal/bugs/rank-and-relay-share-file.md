@@ -14,5 +14,19 @@ Scripts: `rank-and-relay-share-file.sh` and `rank-and-far-relay-share-file.sh`. 
 **Closed.** The clerk looks through `/proc` after each call has returned and before its snapshot can be complete, until the run has saved. So the pause does not grow.
 A rank cannot see `srun` on another node, so `kedge run` looks among its own descendants as soon as it hears of the run, and ends the job. A first checkpoint could beat that look, but the job is refused all the same.
 
-**Open:** `rank-and-loop-share-file.sh`. Neither look sees a loop that opens the file for each line, or a relay that opens it later. Until it writes, it leaves no trace, and then it looks like a script that adds a line.
-To refuse every rank whose standard output is a pipe would refuse all that `srun` starts.
+## Writers that no look can see
+
+Neither look saw a loop that opens the file for each line, or a relay that opens it later: `rank-and-loop-share-file.sh`. A model sought one rule to replace the looks.
+
+| Idea | Verdict |
+|---|---|
+| Refuse after any write by another process | That refuses a command that the rank runs and waits for, which prints through the rank's own descriptor. |
+| Drop the looks | Only they see a relay that has written nothing yet, and only they work before Linux 5.13. |
+| Listen on every rank | A node has 128 listeners, and ranks that open their files for each row cannot do without theirs. |
+| Listen in `kedge run` | Without privilege, it cannot tell a rank from a loop. |
+| Give the name to a decoy once the rank has the file open, and refuse if that grows | It would see other machines too, but a model may open its own file again. It was not built. |
+| **Rank 0 listens from its restore on** | Another process that wrote the file and closed it is refused. One that only wrote it brings a new look. |
+
+A refusal that comes after a save must be final. Otherwise each launch could save once before its loop wrote, lose that loop's lines, and count as progress. So the rank leaves a link that stops the next launch.
+
+**Open:** `loop-keeps-all-lines.sh`. A loop that has not yet written in this launch is like `| cat`, and to refuse every rank whose standard output is a pipe would refuse all that `srun` starts. Nor does fanotify hear another machine.

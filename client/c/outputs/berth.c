@@ -101,7 +101,7 @@ int kdg_new_berth(const char *name, const char *run, int rank, struct berth **be
   char place[BERTH_PATH_BYTES], path[BERTH_PATH_BYTES];
   struct berth *b = *berth = find_place(name, rank != NO_RANK, place) ? calloc(1, sizeof *b + strlen(name) + 5 * strlen(place) + 128) : NULL;
   if (!b) return kdg_output_error(text, "find or make the directory of", name);
-  b->rank = rank, b->feed.fd = b->closes = -1;
+  b->rank = rank, b->feed.fd = b->closes = b->writers = -1;
   snprintf(b->run, sizeof b->run, "%016" PRIx64, kdg_hash(0, run));
   char *end = b->paths;
   b->name = add_path(&end, name), b->place = add_path(&end, place);

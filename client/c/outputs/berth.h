@@ -10,6 +10,7 @@
  *   .NAME.kedge/RUN.epoch    see stamp.c
  *   .NAME.kedge/RUN.fed      see feed.c
  *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
+ *   .kedge-refused-HASH      see relay.c
  *   NAME.kedge-old/          see former.c
  */
 #ifndef KEDGE_BERTH_H
@@ -33,6 +34,13 @@ struct feed {
   int64_t taken;         /* how far the program's file has been copied */
   struct mark seen;      /* the program's file, when it was last measured */
   int fd;                /* of that file, while a copy is unfinished */
+};
+
+/* What has been done to a file of --output: see closer.c. */
+struct heard {
+  bool own_close;   /* this process has closed it as a writer */
+  bool other_write; /* another has written to it */
+  bool other_row;   /* another has written to it, and was the last to close that descriptor */
 };
 
 struct berth {
@@ -62,6 +70,8 @@ struct berth {
   } t;
   struct feed feed;
   int closes; /* see closer.c; -1 unless the rank has yet to show that it writes a file of --output */
+  int writers; /* see closer.c; -1 but for rank 0's file of --output, from its restore on */
+  struct heard heard; /* by that, since the last survey */
   bool lost; /* its directory went after it had settled */
   bool left; /* the rank has left it while it was live */
   uint64_t dropped_in; /* the first checkpoint call that lacked it, until its spare is deleted; or 0 */

@@ -114,19 +114,21 @@ static void judge_descriptor(void *flushing, const char *real, int fd) {
   f->printed |= fd == STDOUT_FILENO, f->unknown |= path->placed;
 }
 
-static void credit_closes(kedge_t *k) {
+static void ask_listeners(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->list) {
     struct output *o = protected_output(k, item);
-    if (!o || o->berth->closes < 0) continue;
-    o->flushed |= kdg_has_closed(o->berth->closes, o->berth->place);
-    if (o->flushed) kdg_close(&o->berth->closes);
+    if (!o) continue;
+    struct berth *b = o->berth;
+    struct heard closes = {0};
+    kdg_hear(b->writers, b->place, &b->heard), kdg_hear(b->closes, b->place, &closes);
+    if ((o->flushed |= closes.own_close)) kdg_close(&b->closes);
   }
 }
 
 void kdg_flush_streams(kedge_t *k) {
   struct flushing f = list_paths(k);
   while (!flush_free_streams(&f)) usleep(50);
-  credit_closes(k);
+  ask_listeners(k);
   kdg_visit_descriptors(judge_descriptor, &f);
   if (f.printed) kdg_flush_other_printers();
   if (f.unknown) kdg_flush_other_units();

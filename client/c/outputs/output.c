@@ -203,7 +203,7 @@ int kdg_leave_outputs(kedge_t *k) {
   if (!s) return KEDGE_OK;
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     const struct output *o = (const struct output *)k->outputs->list.at[i].text;
-    if (o && o->berth) kdg_close(&o->berth->closes);
+    if (o && o->berth) kdg_close(&o->berth->closes), kdg_close(&o->berth->writers);
   }
   review_roll(k);
   kdg_leave_roll(k);
@@ -262,11 +262,20 @@ int kdg_rewind_outputs(kedge_t *k, bool trial) {
   return code ? code : rewind_own_outputs(k, trial);
 }
 
+/* A node has few listeners to give, and a script that wraps the other ranks wraps rank 0 too. */
+static void listen_for_writers(const kedge_t *k) {
+  FOR_ITEMS(item, &k->outputs->list) {
+    struct berth *b = kdg_berth_of(k, item);
+    if (!k->rank && b && b->fed && b->writers < 0) b->writers = kdg_listen_for_writers(b->place);
+  }
+}
+
 /* The job has gone back to a time before any sync failed. */
 void kdg_trust_outputs(kedge_t *k) {
   if (!k->outputs->survey) return;
   k->outputs->survey->gate.spoilt = false;
   k->outputs->survey->unwritten = NULL;
+  listen_for_writers(k);
 }
 
 /* Epochs start again in a new store, and go back with a backup. */

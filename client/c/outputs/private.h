@@ -45,11 +45,12 @@ int kdg_check_flushed(kedge_t *k, bool required);
 void kdg_flush_other_printers(void);
 void kdg_flush_other_units(void);
 bool kdg_has_printer_out_of_reach(void);
-/* closer.c. The first gives -1 where the system cannot tell. The second says whether this process has since closed the file as a writer. */
+/* closer.c. A listener is -1 where the system cannot tell, and then hears nothing. */
 int kdg_listen_for_closes(const char *place);
-bool kdg_has_closed(int listener, const char *place);
-/* relay.c. It gives 0 if there is none, and takes too long for a pause. */
-pid_t kdg_find_relay(const char *real);
+int kdg_listen_for_writers(const char *place);
+void kdg_hear(int listener, const char *place, struct heard *heard);
+/* relay.c. It spoils the gate, and can take too long for a pause. */
+void kdg_refuse_relay(struct gate *gate, struct berth *b, bool has_saved);
 /* orphans.c. b is NULL for a mark that will not be saved. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
 /* given.c. The first lists the names that --output gives to this rank, from an index of 0. */

@@ -3,6 +3,7 @@
 #include "private.h"
 
 #include <dirent.h>
+#include <inttypes.h>
 #include <linux/kcmp.h>
 #include <sys/syscall.h>
 
@@ -58,7 +59,7 @@ static bool writes_by_itself(const char *process, const char *real) {
   return writes;
 }
 
-pid_t kdg_find_relay(const char *real) {
+static pid_t find_relay(const char *real) {
   DIR *processes = opendir("/proc");
   pid_t relay = 0;
   for (const struct dirent *e; processes && !relay && (e = readdir(processes));) {
@@ -67,4 +68,19 @@ pid_t kdg_find_relay(const char *real) {
   }
   if (processes) closedir(processes);
   return relay;
+}
+
+/* Each new launch could save once before the relay shows itself, so the link tells `kedge run` to make none. */
+void kdg_refuse_relay(struct gate *gate, struct berth *b, bool has_saved) {
+  char who[32] = "another process", link[BERTH_PATH_BYTES];
+  struct heard heard = b->heard;
+  b->heard = (struct heard){0};
+  pid_t relay = !has_saved || heard.other_write ? find_relay(b->place) : 0;
+  if (gate->spoilt || (!relay && !heard.other_row)) return;
+  if (relay) snprintf(who, sizeof who, "process %d", relay);
+  snprintf(gate->why, sizeof gate->why, "%s writes --output \"%.200s\" beside rank %d, and rows that wait in it would be lost; "
+           "give srun, mpirun, tee or the script a file of its own, and have the rank write the file itself", who, b->name, b->rank);
+  snprintf(link, sizeof link, "%.*s/.kedge-refused-%016" PRIx64, (int)(strrchr(b->name, '/') - b->name), b->name, kdg_hash(0, b->name));
+  if (!symlink(gate->why, link)) kdg_sync_directory(link);
+  gate->spoilt = true;
 }

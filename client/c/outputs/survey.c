@@ -102,14 +102,6 @@ static void delete_spent_spares(const struct survey *s) {
   }
 }
 
-static void refuse_relay(struct gate *gate, const struct berth *b) {
-  pid_t relay = gate->spoilt ? 0 : kdg_find_relay(b->place);
-  if (!relay) return;
-  snprintf(gate->why, sizeof gate->why, "process %d writes --output \"%.200s\" beside rank %d, and rows that wait in it would be lost; "
-           "give srun, mpirun or tee a file of its own, and have the rank write the file itself", relay, b->name, b->rank);
-  gate->spoilt = true;
-}
-
 static void take_survey(void *survey) {
   struct survey *s = survey;
   const struct item *first = s->files.at, *end = first + s->files.count;
@@ -126,7 +118,7 @@ static void take_survey(void *survey) {
   kdg_report(s->clerk);
   for (const struct item *i = first; i < end; i++) {
     struct followed *f = followed(i);
-    if (f->listed && f->berth->fed && !s->saved_seq) refuse_relay(&s->gate, f->berth);
+    if (f->listed && f->berth->fed) kdg_refuse_relay(&s->gate, f->berth, s->saved_seq);
     if (!(kdg_feed_rest(f->berth) && sync_file(i->name, f) && (!f->spared || kdg_update_spare(f->berth, f->mark.bytes))) && !s->gate.spoilt) {
       snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%s), so what was written since the last checkpoint may be lost; "
                "mend its file system, and restore or run again", followed(i)->berth->name, kdg_strerror(errno));

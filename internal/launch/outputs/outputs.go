@@ -98,6 +98,9 @@ func (k *Keeper) SetAside(ctx context.Context, ranks int, epoch Epoch) error {
 		if err := k.checkEpoch(ctx, epoch); err != nil {
 			return err
 		}
+		if err := k.takeRefusal(ctx); err != nil {
+			return err
+		}
 		return k.each(ctx, func(name string) error { return client.SetOutputAside(name, k.named[name]) })
 	})
 }
@@ -151,6 +154,7 @@ func (k *Keeper) PutInPlace(ctx context.Context, run string, epoch Epoch) error 
 		if err := k.checkEpoch(ctx, epoch); err != nil {
 			return err
 		}
+		_ = k.takeRefusal(ctx) // no launch follows
 		return k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) })
 	})
 }
