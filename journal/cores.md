@@ -41,3 +41,5 @@ are put on the spare cores too: a review pointed out that SCR's had inherited th
 **With no spare core, the order of work matters.** The first full comparison gave cow a cost of 1,738 ms there, and copy 702. The agent
 hashed and sent each chunk as the rank's write faults copied it, on the same core, and a profile showed ranks spinning at their barrier.
 Holding that work back until the shard is copied, as was done already with a spare core, gave 604 ms against copy's 544.
+
+The limit of 10 GiB has since gone: see [free-core.md](free-core.md).
