@@ -61,4 +61,4 @@ A new cluster cannot tell old agents directly that they are replaced, as it lack
 | A purge leaves directories, so `kedge init` refuses. | Nothing is left. Only the nodes' own check guards that. |
 | A file that gives an error is not lost. | A 403 is never a missing file, though Amazon gives one to keys that may not list. |
 | The lease compares no clocks. | Unchanged. A renewal that lands late only lengthens the wait. |
-| The reserve makes room in a full store. | Unchanged, where a quota is counted at once. Free space is unknown. |
+| The reserve makes room in a full store. | Unchanged, where a quota is counted at once. MinIO let a bucket of 30 MB reach 51 MiB, which no reserve covers. Free space is unknown. |

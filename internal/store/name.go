@@ -59,7 +59,7 @@ func Parse(text string) (Name, error) {
 	if text == "" {
 		return Name{}, errcode.New(errcode.Invalid, "no store: give --store or set KEDGE_STORE to a directory that all nodes share, or to s3://BUCKET/PREFIX")
 	}
-	if IsPath(text) {
+	if IsPath(text) && !strings.HasPrefix(text, "s3:/") { // which a script's function for paths makes of a URL
 		dir, err := filepath.Abs(text)
 		if err != nil {
 			return Name{}, errcode.New(errcode.Invalid, "store %s: %w", text, err)
@@ -86,6 +86,9 @@ func Parse(text string) (Name, error) {
 	if !known {
 		return Name{}, errcode.New(errcode.Invalid, "after its ?, a store's URL takes only these settings, each once: %s", strings.Join(slices.Sorted(maps.Keys(variables)), ", "))
 	}
+	if strings.Contains(options.Get(knownAsOption), "@") {
+		return Name{}, errcode.New(errcode.Invalid, "%s takes a name for the server alone, with no @", knownAsOption)
+	}
 	return Name{bucket: bucket, prefix: prefix, options: options}, nil
 }
 
@@ -100,9 +103,6 @@ func (n Name) short() string { return s3Scheme + path.Join(n.bucket, n.prefix) }
 func (n Name) Below(key, keyFile string) string {
 	n.prefix, n.options = path.Join(n.prefix, key), maps.Clone(n.options)
 	n.options.Set(keyFileOption, keyFile)
-	if alias := n.options.Get(knownAsOption); alias != "" {
-		n.options.Set(knownAsOption, alias+"/"+key)
-	}
 	return n.short() + "?" + n.options.Encode()
 }
 
@@ -124,13 +124,18 @@ func (n Name) endpoint() (*url.URL, error) {
 	return &url.URL{Scheme: u.Scheme, Host: strings.TrimSuffix(strings.ToLower(u.Host), usualPort)}, nil
 }
 
-// location includes the server, since a copy on another may have the same bucket and prefix.
+// location includes the server, since a copy on another may have the same bucket and prefix. No setting replaces those two,
+// or a copy could pass for the store, and the store for a copy. A server that is known as a directory serves that directory.
 func (n Name) location() (string, error) {
 	endpoint, err := n.endpoint()
 	if err != nil {
 		return "", err
 	}
-	return cmp.Or(n.setting(knownAsOption), n.short()+"@"+endpoint.Host), nil
+	server := cmp.Or(n.setting(knownAsOption), endpoint.Host)
+	if filepath.IsAbs(server) {
+		return filepath.Join(server, n.prefix), nil
+	}
+	return n.short() + "@" + server, nil
 }
 
 // BucketLocation returns the Location of a store in a bucket, which takes no request, or "" for any other text.

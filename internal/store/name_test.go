@@ -25,7 +25,7 @@ func TestBadNamesAreRefusedAndNotRepeated(t *testing.T) {
 	for _, name := range []string{
 		"", "gs://me:hush@bucket", "s3://", "s3://me:hush@bucket/job", "s3://me:hush/x@bucket/job", "s3://bucket/a/../b", "s3://bucket/a//b", "s3://bucket/a\nb", "s3://bucket?secret=hush",
 		"s3://bucket?region=a&region=b", "s3://bucket?endpoint=127.0.0.1:9", "s3://bucket?endpoint=http://me:hush@127.0.0.1:9", "s3://bucket?endpoint=http://127.0.0.1:9/bucket",
-		"s3://bucket?credentials-file=" + broken, "s3://bucket?credentials-file=" + broken + "-missing",
+		"s3://bucket?credentials-file=" + broken, "s3://bucket?credentials-file=" + broken + "-missing", "s3:/bucket/job", "s3://bucket?known-as=me:hush@site",
 	} {
 		_, err := store.Open(name)
 		require.Equal(t, errcode.Invalid, errcode.CodeOf(err), name)
@@ -43,8 +43,8 @@ func TestNamesOfOneStore(t *testing.T) {
 		return location
 	}
 	for other, same := range map[string]bool{
-		name + "/": true, name + "?endpoint=http://127.0.0.1:9/": true, elsewhere + "&known-as=" + store.QuoteSetting(location(name)): true,
-		name + "2": false, "s3://bucket": false, elsewhere: false, "/bucket/job": false,
+		name + "/": true, name + "?endpoint=http://127.0.0.1:9/": true, elsewhere + "&known-as=127.0.0.1:9": true,
+		name + "2": false, "s3://bucket": false, elsewhere: false, "/bucket/job": false, "s3://bucket/copy?known-as=127.0.0.1:9": false,
 	} {
 		require.Equal(t, same, store.SameName(name, other), other)
 		require.Equal(t, same, location(name) == location(other), other)

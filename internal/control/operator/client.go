@@ -20,6 +20,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 const (
@@ -193,7 +194,7 @@ func (c *Client) connect(ctx context.Context) (leader string, err error) {
 			return leader, nil
 		} else if errors.Is(err, rpc.ErrOtherRelease) {
 			return "", err
-		} else if errors.Is(err, creds.ErrOtherKey) {
+		} else if errors.Is(err, creds.ErrOtherKey) || errors.Is(err, setup.ErrOtherServer) {
 			return "", errcode.New(errcode.NoAgent, "no leader can be asked: %w", err)
 		}
 		if cause == nil || ctx.Err() == nil {
@@ -287,6 +288,9 @@ func (c *Client) look(ctx context.Context) error {
 		return err
 	}
 	if entry.Location != location {
+		if err := setup.CheckServer(ctx, c.store, location); err != nil {
+			return err
+		}
 		// It may be a copy, whose lease names the original's cluster.
 		return fmt.Errorf("%w as %s, only as %q", errUnused, location, entry.Location)
 	}

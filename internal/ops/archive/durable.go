@@ -112,8 +112,8 @@ func anyVoterListens(ctx context.Context, location string) bool {
 	if err != nil {
 		return false
 	}
-	// A copy's lease names the original's cluster.
-	if here, err := st.Location(ctx); err != nil || here != entry.Location {
+	// A copy's lease names the original's cluster. A bucket at another address may be the original.
+	if here, err := st.Location(ctx); err != nil || here != entry.Location && !store.OnAnotherServer(here, entry.Location) {
 		return false
 	}
 	lease, _ := ledger.ReadLease(ctx, st, entry) // with none, nobody is known to ask

@@ -2,7 +2,9 @@ package setup
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
+	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/medium"
@@ -19,6 +21,9 @@ func CheckForSeveralNodes(location string) error {
 	return nil
 }
 
+// ErrOtherServer is in CheckServer's refusal.
+var ErrOtherServer = errors.New("the store was last used at another address")
+
 // CheckServer refuses a bucket that was last used through another address. Taken for a copy, the store
 // itself would lose what only the nodes have. Taken for the store, a copy would take its cluster over.
 func CheckServer(ctx context.Context, st store.Store, location string) error {
@@ -29,6 +34,7 @@ func CheckServer(ctx context.Context, st store.Store, location string) error {
 	if err != nil || !store.OnAnotherServer(entry.Location, location) {
 		return err
 	}
-	return errcode.New(errcode.Invalid, "the store was last used as %s, and is now reached as %s. If that is the same server, or the store has moved there, "+
-		"end --store with ?known-as=%s. If it is a copy, give it another bucket or prefix", entry.Location, location, store.QuoteSetting(entry.Location))
+	server := entry.Location[strings.LastIndex(entry.Location, "@")+1:]
+	return errcode.New(errcode.Invalid, "%w, as %s, and is now reached as %s. If that is the same server, or the store has moved there, "+
+		"give --store the setting ?known-as=%s. If it is a copy, give it another bucket or prefix", ErrOtherServer, entry.Location, location, store.QuoteSetting(server))
 }
