@@ -132,6 +132,10 @@ func (b *bucket) checkRoot(ctx context.Context) error {
 			return err
 		}
 	}
+	// MinIO lists nothing at the store's top while an object has the prefix for its name.
+	if found, err := b.endings(ctx, "log/", false); err != nil || len(found) > 0 {
+		return err
+	}
 	return errcode.New(errcode.Unreachable, "store %s has vanished from its bucket: put its files back", b.name.short())
 }
 

@@ -29,7 +29,7 @@ func TestMinIO(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"conforms": m.conforms, "lost answer to a create": m.lostCreate, "lost answers in an upload": m.lostInUpload, "ignored conditions": m.ignoredConditions,
 		"unfinished uploads": m.unfinishedUploads, "missing bucket": m.missingBucket, "new keys": m.newKeys, "changed bytes": m.changedBytes, "bad reads": m.badReads,
-		"sums": m.sums,
+		"sums": m.sums, "shadowed prefix": m.shadowedPrefix,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -133,6 +133,17 @@ func (m minioServer) missingBucket(t *testing.T) {
 	requireList(t, s, "")
 	require.NoError(t, m.Core.RemoveBucket(t.Context(), "another"))
 	requireAllFail(t, s, errcode.Unreachable, "vanished")
+}
+
+// An object can have the name of a store's prefix, as the file "job" of a store above it does. MinIO then lists nothing at the store's top.
+func (m minioServer) shadowedPrefix(t *testing.T) {
+	name, _ := nameAt(t, m.url, "bucket")
+	outer, inner := storetest.Open(t, name), storetest.Open(t, strings.Replace(name, "?", "/job?", 1))
+	require.NoError(t, inner.Create(t.Context(), "log/1", nil))
+	require.NoError(t, outer.Create(t.Context(), "job", nil))
+	require.NoError(t, inner.Create(t.Context(), "log/2", nil))
+	require.NoError(t, outer.Delete(t.Context(), "job"))
+	requireList(t, inner, "log", "1", "2")
 }
 
 func requireAllFail(t *testing.T, s store.Store, code errcode.Code, text string) {
