@@ -89,6 +89,7 @@ func scenarios() []scenario {
 		scenario{name: "streamed-restores", script: streamedRestores, layout: []int{1, 1, 1}, ranks: 3, bytes: 8 << 20, pace: 500 * time.Millisecond, memory: 160 << 20, diskCap: 220 << 20},
 		scenario{name: "plain-store", script: tour("kill-leader", "wipe-rack", "wipe-all", "freeze-leader"), plainStore: true},
 		scenario{name: "one-rack", script: oneRack, layout: []int{3}},
+		scenario{name: "one-rack-plain-store", script: oneRackOnADirectory, layout: []int{3}, plainStore: true, root: true},
 		scenario{name: "each-rack", script: eachRack, flags: noDrains},
 		scenario{name: "unsent", script: unsent, layout: []int{1, 1, 1}, ranks: 3, bytes: 64 << 10},
 		scenario{name: "unsent-racks", script: unsent, flags: noDrains},
@@ -188,6 +189,22 @@ func oneRack(r *runner) {
 	r.restored()
 	r.saving()
 	tour("kill-leader", "wipe-node", "kill-rank", "cut-leader")(r)
+}
+
+// oneRackOnADirectory is the start of oneRack for a store whose syncs are the agents' own, and not a server's.
+func oneRackOnADirectory(r *runner) {
+	r.relaunch()
+	for range 3 {
+		r.saving()
+		r.must(tool("", "sync", "-f", r.storeDir())) // so that a missing sync costs a checkpoint, and not the whole store
+		r.saving()
+		r.wipe(r.nodes...)
+		r.note(history.Kill, "power cut", theStore)
+		r.losePower(r.storeDir())
+		r.heal()
+		r.restored()
+	}
+	r.conclude()
 }
 
 // loseRack wipes a rack, which returns empty, and goes on from what is left.
