@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -31,10 +32,12 @@ type directory struct {
 	// empty store would hide checkpoints and reuse the numbers of log entries.
 	seen atomic.Bool
 	used atomic.Bool // likewise for its landmarks
+
+	takesTurns func() bool
 }
 
 func newDirectory(root string) *directory {
-	return &directory{root: root, calls: make(chan struct{}, maxCalls)}
+	return &directory{root: root, calls: make(chan struct{}, maxCalls), takesTurns: sync.OnceValue(func() bool { return isOnGluster(root) })}
 }
 
 func (d *directory) Properties() Properties {
@@ -173,7 +176,7 @@ func resolve(path string, dangling int) (string, error) {
 }
 
 func (d *directory) Put(ctx context.Context, key string, body io.Reader) error {
-	return d.write(ctx, key, d.naming(vfs.Rename), func(file *vfs.File) error { return d.copy(ctx, file, body) })
+	return d.write(ctx, key, d.naming(d.rename), func(file *vfs.File) error { return d.copy(ctx, file, body) })
 }
 
 func (d *directory) Create(ctx context.Context, key string, data []byte) error {

@@ -40,7 +40,7 @@ func (d *directory) write(ctx context.Context, key string, publish publisher, fi
 // create is write by an exclusive link. GlusterFS lets two links to one name succeed if their files
 // are on different bricks. It puts a file called ".NAME.SUFFIX" on the brick of NAME.
 func (d *directory) create(ctx context.Context, key string, fill func(*vfs.File) error) error {
-	return d.writeVia(ctx, "."+filepath.Base(key), key, d.naming(link), fill)
+	return d.writeVia(ctx, "."+filepath.Base(key), key, d.naming(func(_ context.Context, from, to string) error { return link(from, to) }), fill)
 }
 
 // writeVia begins the temporary file's name with stem.
@@ -71,13 +71,13 @@ func (d *directory) writeVia(ctx context.Context, stem, key string, publish publ
 }
 
 // naming syncs every directory up to the root.
-func (d *directory) naming(name func(from, to string) error) publisher {
+func (d *directory) naming(name func(ctx context.Context, from, to string) error) publisher {
 	return func(ctx context.Context, temp *vfs.File, path string) error {
 		// After a long sync, the caller may have given up and written something newer.
 		if err := cmp.Or(temp.Close(), ctx.Err()); err != nil {
 			return err
 		}
-		err := name(temp.Name(), path)
+		err := name(ctx, temp.Name(), path)
 		// The loser of a Create acts on the winner's file, so that must be durable too.
 		if err == nil || errors.Is(err, fs.ErrExist) {
 			return cmp.Or(d.syncAbove(path, func() error { return vfs.SyncName(path, path) }), err)
@@ -110,7 +110,7 @@ func (d *directory) nameAmongMany(ctx context.Context, temp *vfs.File, path stri
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
-	if err := vfs.Rename(temp.Name(), path); err != nil {
+	if err := d.rename(ctx, temp.Name(), path); err != nil {
 		return err
 	}
 	// The first two are for Lustre, as in vfs.SyncName.

@@ -1,6 +1,6 @@
 # A new job hung GlusterFS, whose links were not exclusive either
 
-Script: `racing-renames-hang-glusterfs`. A model found it, by trying the main job on a volume with two bricks.
+Scripts: `racing-renames-hang-glusterfs`, `racing-writers-hang-glusterfs`. A model found it, by trying the main job on a volume with two bricks.
 
 **How it showed.** One start in four never ended, and an agent survived SIGKILL. With one brick, 442 starts in a row had no trouble.
 
@@ -17,4 +17,18 @@ The guess that this would cure the renames too was wrong: alone, it hung in 10 r
 
 **Test.** The script, and a unit test of the name. The main job on GlusterFS now has two bricks too.
 
-**Not tried.** Replicated volumes, a volume that is being rebalanced, and a hedged drain, in which two nodes can rename to one bundle's name at the same moment.
+**The whole kind.** Two nodes still renamed to one name in a hedged drain, and with a lease or a log's twin at a change of leader. Another model raced bare calls behind a barrier:
+
+| Clients, and what they do | Result |
+|---|---|
+| 2 rename to one name | 400 rounds pass |
+| 2 do so, and then sync the file, as Kedge does | A hang in round 11 |
+| 3 and 6 rename to a new name | A hang in rounds 26 and 5 |
+| 6 rename to six names in one directory | 200 rounds pass |
+| 6 take turns by an exclusive lock file | 200 rounds did not end in 100 s |
+| 6 take turns by `fcntl` | 200 rounds pass |
+
+So on GlusterFS each rename in a store locks a byte of one empty file. The lock ends with its process. A frozen holder is waited for only a few seconds, as no answer depends on the turn.
+Other file systems go without, since it costs three calls, and Lustre is often mounted with no locks. Linking first, and renaming only over a file that exists, would not have helped the lease.
+
+**Not tried.** Replicated volumes, and a volume that is being rebalanced.
