@@ -62,7 +62,7 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	}
 	credentials := known.credentials
 	peers := transfer.NewClient(credentials, a.Log)
-	peers.Wire = c.Wire
+	peers.Wire, peers.Need = c.Wire, a.held.Pool.Need
 	defer peers.Close()
 	a.saver.Peers, a.sources.Peers = peers, peers
 	hello := c.hello(c.advertised(control), transfer.Join(addresses))

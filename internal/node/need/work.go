@@ -12,6 +12,9 @@ const (
 	// LeastWindow is what a drain hands the store at first, if Job.Window allows.
 	LeastWindow = 8 << 20
 	smallBundle = 640 << 20
+
+	// Rings is the memory through which a free core sends with no copy.
+	Rings = 12 << 20
 )
 
 // Work is the memory for chunks that are under way. What they take beyond it comes out of --memory.
@@ -38,6 +41,9 @@ func (j Job) fewestWorkers() int {
 
 // Packers is how many may compress the state at once. Each takes only one chunk of scratch.
 func (j Job) Packers() int { return 2 * j.Workers() }
+
+// HasRings reports whether there is memory for Rings. Workers gain more from it, so they come first.
+func (j Job) HasRings() bool { return j.Workers() >= leastWorkers }
 
 // Reads is how many chunks of the state may be asked of one place at once.
 func (j Job) Reads() int { return max(2*j.fewestWorkers(), j.Workers()-2) }

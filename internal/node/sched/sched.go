@@ -37,6 +37,8 @@ type Scheduler struct {
 	Restoring Gate
 	// Diskless is set before any work, on a node that has memory for fewer workers.
 	Diskless bool
+	// Spare is that of need.Job. The node's pool keeps it up to date.
+	Spare atomic.Int64
 
 	pauses  Gate
 	meter   meter
@@ -73,7 +75,9 @@ func New() *Scheduler {
 func (s *Scheduler) Full() bool { return s.spread.Load() != nil }
 
 // Need describes work on so many bytes, for package need to say how much of it may be under way.
-func (s *Scheduler) Need(bytes int64) need.Job { return need.Job{State: bytes, Diskless: s.Diskless} }
+func (s *Scheduler) Need(bytes int64) need.Job {
+	return need.Job{State: bytes, Diskless: s.Diskless, Spare: s.Spare.Load()}
+}
 
 // Width returns how many workers to give a job on so many bytes: at most one for each of the agent's cores, which include those of ranks that wait.
 func (s *Scheduler) Width(bytes int64) int {

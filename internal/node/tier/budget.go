@@ -202,6 +202,7 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 	p.mu.Lock()
 	// Pages that came or went during the read must not look like the ranks'.
 	b.note(max(allocated, p.allocated()), system)
+	p.noteSpare()
 	before, claimed, unused := p.used(), p.claimed(), time.Since(b.takenAt) > surplusLife
 	if b.lean && (claimed > 0 && b.calm >= 2*claimed || unused) {
 		p.shedSlabs(p.used()-p.buffered()+leanBytes(claimed), p.isSurplus)

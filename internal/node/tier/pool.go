@@ -42,6 +42,7 @@ type Pool struct {
 	life   context.Context
 	freed  func()
 	pages  allocator
+	sched  *sched.Scheduler
 
 	mu                sync.Mutex
 	capacity, lists   int64
@@ -75,7 +76,7 @@ type Limits struct {
 func (l Limits) NewPool(s *sched.Scheduler, freed func()) *Pool {
 	p := &Pool{
 		capacity: l.Bytes, job: s.Need(0), life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Bursts}, byKey: map[Key]*slab{}, copies: map[*Kept]bool{},
-		budget: budget{lean: l.Lean, read: ReadMemory, changed: make(chan struct{}, 1)},
+		sched: s, budget: budget{lean: l.Lean, read: ReadMemory, changed: make(chan struct{}, 1)},
 	}
 	p.Rooms = &Rooms{ledger: &p.ledger}
 	p.budget.note(0, ReadMemory())
@@ -286,6 +287,7 @@ func (p *Pool) reconsider(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	change()
+	p.noteSpare()
 	p.shedSegments(p.limit())
 	p.shedSlabs(p.limit(), p.isSurplus)
 }

@@ -87,7 +87,7 @@ func (p *Pool) Spare(bytes int) ([]byte, func(), error) {
 func (p *Pool) canSpare(bytes int64) bool {
 	p.Rooms.mu.Lock()
 	defer p.Rooms.mu.Unlock()
-	return p.ledger.of(forWork)-int64(p.Rooms.count)*bundle.ChunkBytes+bytes <= p.job.Work()/2
+	return p.ledger.of(forWork)-int64(p.Rooms.count)*bundle.ChunkBytes+bytes <= p.need().Work()/2
 }
 
 // Take lends a whole chunk's scratch. Its callers bound how many are out.

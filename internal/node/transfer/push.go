@@ -193,6 +193,7 @@ func (s *stream) send(c *conn, from int, next func() (Outgoing, bool)) error {
 		way = pipe
 	}
 	var r *ring
+	mayRing := c.wire == Encrypted && s.push.client.Need().HasRings()
 	defer func() { s.push.client.rings.give(r) }()
 	for i := from; ; i++ {
 		if i == len(s.chunks) {
@@ -203,7 +204,7 @@ func (s *stream) send(c *conn, from int, next func() (Outgoing, bool)) error {
 			s.chunks = append(s.chunks, chunk)
 			s.taken.Add(int64(len(chunk.Bytes())))
 		}
-		if r == nil && c.wire == Encrypted && s.taken.Load() > ringAfter && !c.socket.onBeat() {
+		if r == nil && mayRing && s.taken.Load() > ringAfter && !c.socket.onBeat() {
 			r = s.push.client.rings.take(c)
 		}
 		o, form := s.chunks[i], s.chunks[i].Form()
