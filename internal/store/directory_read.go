@@ -93,7 +93,7 @@ func (r *fileReader) next() error {
 		return io.EOF
 	}
 	if r.buf == nil {
-		r.buf = blocks.Get().(*block)
+		r.buf = blocks.Get()
 	}
 	// O_DIRECT needs both ends aligned, so this reads a little more than it needs.
 	from := r.offset % alignBytes

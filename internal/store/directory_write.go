@@ -10,10 +10,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/idle"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -24,7 +24,7 @@ const (
 
 type block [blockBytes]byte
 
-var blocks = sync.Pool{New: func() any {
+var blocks = idle.List[block]{New: func() *block {
 	b := make([]byte, blockBytes+alignBytes)
 	return (*block)(b[-uintptr(unsafe.Pointer(&b[0]))%alignBytes:])
 }}
@@ -174,7 +174,7 @@ func (d *directory) makeBelowRoot(dir string) error {
 func (d *directory) copy(ctx context.Context, file *vfs.File, body io.Reader) error {
 	var writing <-chan error
 	for first, last := true, false; !last; first = false {
-		buf := blocks.Get().(*block)
+		buf := blocks.Get()
 		n, err := fill(buf[:], body)
 		if err != nil {
 			return err
