@@ -111,7 +111,8 @@ func (r *Reader) stream(layout *bundle.Layout, from bundle.Source, refs []bundle
 	width := r.streams(bundle.ChunkBytes)
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(width)
-	for _, run := range runs(layout, refs, min(max(len(refs)/width, shortestRun), longestRun)) {
+	cuts := max(2, 2*width/max(1, len(layout.Index.Shards))) // other shards are likely to be read beside this one
+	for _, run := range runs(layout, refs, min(max(len(refs)/cuts, shortestRun), longestRun)) {
 		group.Go(func() error {
 			if failed.Err() != nil {
 				return context.Cause(failed)
