@@ -36,6 +36,7 @@ type scenario struct {
 	even            bool   // every shard has that size
 	smooth          bool   // most of the state compresses; otherwise it is noise
 	fullNodes       bool   // a spinning rank is bound to each of a node's cores
+	freeCores       int    // such a node has so many more, with no rank
 	gridLayout      uint64 // if not 0, ranks hold blocks of global arrays
 	reshards        bool   // in a layout that changes between launches
 	byValue         bool   // see Rank
@@ -135,6 +136,8 @@ func scenarios() []scenario {
 			layout: []int{1, 1, 1}, ranks: 3, bytes: 20 << 20, pace: time.Second, longOutage: 3 * time.Second},
 		scenario{name: "plain-wire", script: tour(many...), flags: []string{"--wire", "plain"}},
 		scenario{name: "full-nodes", script: onFullNodes(many...), fullNodes: true, defaultCaps: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 2 << 20, pace: 500 * time.Millisecond, longOutage: 3 * time.Second},
+		scenario{name: "free-core", script: onFullNodes(many[:6]...), fullNodes: true, freeCores: 1, defaultCaps: true,
+			layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 2 << 20, pace: 500 * time.Millisecond, longOutage: 3 * time.Second},
 		scenario{name: "full-nodes-large", script: onFullNodes(many[:6]...), fullNodes: true, defaultCaps: true, imageBytes: 2 << 30,
 			layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 20 << 20, pace: 2 * time.Second, longOutage: 3 * time.Second},
 		scenario{name: "reshard", script: reshard, reshards: true, longOutage: 3 * time.Second},

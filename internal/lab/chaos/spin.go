@@ -14,8 +14,9 @@ const coresPerNode = 2
 func (r *runner) coresOf(node int) (cores affinity.Cores) {
 	all, err := affinity.Of(os.Getpid())
 	r.must(err)
-	for i := range coresPerNode {
-		cores = append(cores, all[(node*coresPerNode+i)%len(all)])
+	size := coresPerNode + r.freeCores
+	for i := range size {
+		cores = append(cores, all[(node*size+i)%len(all)])
 	}
 	return cores
 }
@@ -30,10 +31,10 @@ func spin(rank int) error {
 		for { //nolint:staticcheck // an MPI rank that waits does the same
 		}
 	}()
-	return affinity.Cores{all[rank%len(all)]}.Confine()
+	return affinity.Cores{all[rank%coresPerNode%len(all)]}.Confine()
 }
 
-// onFullNodes is a tour that first makes sure that the agents work on the ranks' cores.
+// onFullNodes is a tour that first makes sure that the agents work on the ranks' cores, if only in their bursts.
 func onFullNodes(kinds ...string) func(*runner) {
 	return func(r *runner) {
 		warmUp(r)
