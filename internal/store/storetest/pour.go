@@ -52,7 +52,7 @@ func (p *pourer) until(sink store.Sink, freed int64) error {
 
 // PourNoise pours Noise(size).
 func PourNoise(t *testing.T, s store.Store, key string, size int) error {
-	return s.Pour(t.Context(), key, 1<<30, func(sink store.Sink) error {
+	return s.Pour(t.Context(), key, 2*int64(size)+pieceBytes, func(sink store.Sink) error {
 		defer sink.Recall()
 		return newPourer(t, size).until(sink, int64(size))
 	})
