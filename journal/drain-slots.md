@@ -79,3 +79,5 @@ Letting the two halves of the stripes take turns on trial did not raise that. It
 
 Four bundles of 256 MiB reached only 10 of 16 MB/s by the status, and one was ended for making no progress while it was writing at full speed. Its node was a spare. A node reported at
 each heartbeat only if its last report had listed a task, and a node with no ranks has no other reason to report. It now goes by its orders.
+
+The stripes have since been removed, and deletion holds back fewer drains: see [the store's rate](the-stores-rate.md).
