@@ -50,6 +50,7 @@ A store's identity is its first certificate, and those were the same for one key
 
 Making a new key whenever the file is missing was rejected: nodes that share no home would each take the store from the others. `kedge rekey` waits for the lease to lapse, writes the certificate, and then claims an epoch.
 An agent looks at the certificate after each new log entry that it reads, so one with the old key can neither follow nor claim after that entry. The old leader is fenced as by any claim.
+It claims one on a new store too. Without that, in one of seven races with the first agents, it reported success while one with the old key led.
 A new cluster cannot tell old agents directly that they are replaced, as it lacks their key. If those have also lost the store they go on saving, which the promises list as a limit.
 
 ## Rules that leaned on a directory

@@ -1,10 +1,16 @@
 package epoch
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // Fence makes a change beside the log, and then claims an epoch. So no agent goes on without having looked at the store again.
 func (v *Visitor) Fence(ctx context.Context, change func(context.Context) error) error {
 	cat, err := v.open(ctx)
+	if errors.Is(err, errUnused) { // its first agents may be starting
+		cat, err = v.next(ctx)
+	}
 	if err == nil {
 		err = change(ctx)
 	}

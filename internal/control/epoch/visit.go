@@ -44,6 +44,8 @@ func (v *Visitor) Look(ctx context.Context) (vacant bool, err error) {
 // SkipLease saves the wait for the lease that Look last read, for a caller who knows that its agents have ended.
 func (v *Visitor) SkipLease() { v.skipped = v.watcher.stillSince }
 
+var errUnused = errcode.New(errcode.NoAgent, "no agent has used this store; check --store")
+
 // awaitLapse fails if an agent keeps the lease.
 func (v *Visitor) awaitLapse(ctx context.Context) error {
 	w := &v.watcher
@@ -54,7 +56,7 @@ func (v *Visitor) awaitLapse(ctx context.Context) error {
 		case err != nil:
 			return err
 		case w.entry.Number == 0:
-			return errcode.New(errcode.NoAgent, "no agent has used this store; check --store")
+			return errUnused
 		case vacant || w.stillSince.Equal(v.skipped) || time.Since(w.stillSince) > w.lasts():
 			return nil
 		case !first && !w.stillSince.Equal(before):
@@ -139,10 +141,15 @@ func (v *Visitor) Verified(ctx context.Context, found []uint64, damage []*pb.Fin
 
 // open returns the catalog of an epoch that is not claimed yet, so a command that is refused writes nothing.
 func (v *Visitor) open(ctx context.Context) (catalog.Catalog, error) {
-	w := &v.watcher
 	if err := v.awaitLapse(ctx); err != nil {
 		return catalog.Catalog{}, err
 	}
+	return v.next(ctx)
+}
+
+// next is open, once no lease is in the way.
+func (v *Visitor) next(ctx context.Context) (catalog.Catalog, error) {
+	w := &v.watcher
 	claim, err := nextClaim(ctx, w.Store, w.entry, newRand())
 	if err != nil {
 		return catalog.Catalog{}, err

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
@@ -22,13 +23,9 @@ func (c *Console) Rekey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	top, err := ledger.Top(ctx, st)
-	if err == nil && top == 0 {
-		err = rekey(ctx) // no cluster has formed yet
-	} else if err == nil {
-		err = epoch.NewVisitor(st).Fence(ctx, rekey)
-	}
-	if errcode.CodeOf(err) == errcode.NoAgent {
+	if err = epoch.NewVisitor(st).Fence(ctx, rekey); errors.Is(err, ledger.ErrFenced) {
+		return errcode.New(errcode.Unsafe, "agents have started meanwhile, and may have the old key: stop them, and run this again")
+	} else if errcode.CodeOf(err) == errcode.NoAgent {
 		return errcode.New(errcode.Unsafe, "agents are still using the store, so nothing was changed: stop them first, or copy their key from one of their nodes")
 	} else if err != nil {
 		return timedOut(ctx, err)
