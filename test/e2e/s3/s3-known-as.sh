@@ -7,11 +7,11 @@
 start_minio; gateway g; AWS_ENDPOINT_URL=$(cat g.url); export KB=13000
 agent n0 a one; agent n1 b one; up 2
 play first "n0 n1" 1 durable "touch$T/g.holds" 2 || no_setup "$(cat first)"
-S=$S?known-as=site op export exported >out 2>&1
+S="$S?known-as=site" op export exported >out 2>&1
 grep -q 'a newer checkpoint may be saved.*known-as=' out || wrong "export does not tell of the running agents: $(cat out)"
 stop n0 n1; rm g.holds n0.log
 
-S=$S?known-as=site agent n0 a two
+S="$S?known-as=site" agent n0 a two
 within 60 grep -q 'known-as=\|agent started' n0.log && ! grep -q 'agent started' n0.log && ! wait "${pid[n0]}" || wrong "the agent was not refused: $(tail -n 1 n0.log)"
 setting=$(grep -o '?known-as=[^ ]*[0-9]' n0.log); S+=$setting
 agent n0 a two; agent n1 b two; up 2
