@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"halyard.example/kedge/internal/base/idle"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -81,17 +82,16 @@ func (l *Layout) Stream(src Source, refs []Ref, workers int, visit func(Ref, Unp
 	})
 }
 
+var storedChunks = idle.List[[]byte]{New: func() *[]byte { return new([]byte) }}
+
 // StreamPacked is Stream for chunks as the file has them, unverified. A visit gets an ErrCorrupt if the file ends before its chunk does.
+// The bytes last only until the visit returns.
 func (l *Layout) StreamPacked(src Source, refs []Ref, workers int, visit func(ref Ref, p Packed, short error) error) error {
 	refs = slices.SortedFunc(slices.Values(refs), func(a, b Ref) int {
 		return cmp.Compare(l.Places[a].Offset, l.Places[b].Offset)
 	})
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(workers)
-	buffers := make(chan []byte, workers+1)
-	for range cap(buffers) {
-		buffers <- nil
-	}
 	read := func(run []Ref, bytes int64) error {
 		r, err := src(l.Places[run[0]].Offset, bytes)
 		if err != nil {
@@ -103,13 +103,15 @@ func (l *Layout) StreamPacked(src Source, refs []Ref, workers int, visit func(re
 				break
 			}
 			length := int(l.Places[ref].Length)
-			stored := slices.Grow((<-buffers)[:0], length)[:length]
+			buffer := storedChunks.Get()
+			*buffer = slices.Grow(*buffer, length)
+			stored := (*buffer)[:length]
 			short := fill(r, stored)
 			if short != nil && !errors.Is(short, ErrCorrupt) {
 				return short
 			}
 			group.Go(func() error {
-				defer func() { buffers <- stored }()
+				defer storedChunks.Put(buffer)
 				return visit(ref, Packed{Form: l.Places[ref].Form, Data: stored}, short)
 			})
 		}
