@@ -47,6 +47,10 @@ And a diskless node has no room for a second form of its chunks, so its own copy
 
 Profiles of a smaller job split the second row. Of 6.0 s for 6.1 packed GB, `GOMAXPROCS=1` between bursts took 0.2 s off Go's scheduler. The ring and shared packets took 0.6 s off sending.
 
+Go's monitor thread took the free core at the end of every short time slice, for 25 to 35 us each time in a VM. Threads at home now keep the usual slice, and only a burst's workers ask for the short one.
+In two pairs of that smaller job on a busy VM, an agent's switches fell from 33,000-38,000 to 27,000-30,000, and the monitor's time from 208-254 ms to 131-218.
+Nice 19 for the monitor was not built: the threads that it starts would inherit that for good.
+
 ## What gained nothing
 These took turns on the same VM while its host was overloaded, so that steps alone were 25 to 260% slow and saves took 5 to 10 s. Only processor time and the replay mean anything.
 

@@ -9,7 +9,7 @@ import (
 )
 
 // AskForSlice gives the threads of this process a shorter time slice. Such a thread gets no more of a core
-// than before, but takes it as soon as it wakes. Linux before 6.12 ignores this.
+// than before, but takes it as soon as it wakes. 0 is the usual slice. Linux before 6.12 ignores this.
 //
 // The exception is Go's monitor, which wakes every 20 µs while anything runs. It loses the right to take a core
 // by waking, so it runs when the core next changes hands. Threads that it starts are like it until the next call.
@@ -43,4 +43,13 @@ func monitorThread() (int, error) {
 		return 0, err
 	}
 	return strconv.Atoi(names[len(names)-1])
+}
+
+// AskForOwnSlice is AskForSlice for the calling thread.
+func AskForOwnSlice(slice time.Duration) error {
+	attr, err := unix.SchedGetAttr(0, 0)
+	if err != nil || attr.Policy != unix.SCHED_NORMAL {
+		return err
+	}
+	return unix.SchedSetAttr(0, &unix.SchedAttr{Nice: attr.Nice, Runtime: uint64(slice)}, 0)
 }

@@ -23,8 +23,8 @@ const (
 	leastDemandSpan = 500 * time.Millisecond
 	// A core has a worker of each crew, which keeps its share of GOMAXPROCS while it sleeps.
 	threadsPerCore = 4
-	// slice lets a thread that wakes take a core from a rank at once, and not at the next tick.
-	slice = 100 * time.Microsecond
+	// shortSlice lets a thread that wakes take a core from a rank at once, and not at the next tick.
+	shortSlice = 100 * time.Microsecond
 )
 
 // Seat is a rank's place on the node's cores.
@@ -98,8 +98,8 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 		if !waiting || next.seating == pb.Seating_RANKS_CORES {
 			s.usual.Store(&next)
 		}
-		if now := countThreads(); now != threads && !longSlices {
-			if threads = now; affinity.AskForSlice(slice) != nil {
+		if now := countThreads(); (now != threads || next.slice() != current.slice()) && !longSlices {
+			if threads = now; affinity.AskForSlice(next.slice()) != nil {
 				log.Debug("cannot shorten the time slice")
 			}
 		}
@@ -122,6 +122,7 @@ func (s *Scheduler) move(machine *affinity.Topology, from, to place) (err error)
 	if !slices.Equal(from.home, to.home) {
 		err = s.confine(to.home)
 	}
+	s.homeSlice.Store(int64(to.slice()))
 	s.homeCores.Store(int64(len(to.home)))
 	cores := describe(machine, to.burst)
 	switch {

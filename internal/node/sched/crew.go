@@ -67,6 +67,7 @@ func (w *Worker) Follow() bool {
 			w.crew.s.threads.send(1)
 			runtime.LockOSThread()
 			w.among, w.core, w.used = cores, w.crew.book(*cores, w.wanted), ThreadTime()
+			w.crew.s.changeSlice(shortSlice)
 			_ = w.core.mask.Enter()
 		}
 	}
@@ -109,7 +110,15 @@ func (w *Worker) Leave() {
 	s.moving.RLock()
 	_ = s.home.Enter()
 	s.moving.RUnlock()
+	s.changeSlice(0)
 	w.among = nil
 	runtime.UnlockOSThread()
 	s.threads.send(-1)
+}
+
+// changeSlice is for a worker that leaves a home with the usual time slice, or returns to it.
+func (s *Scheduler) changeSlice(slice time.Duration) {
+	if s.homeSlice.Load() == 0 && !longSlices {
+		_ = affinity.AskForOwnSlice(slice) // it only saves time
+	}
 }

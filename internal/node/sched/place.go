@@ -2,6 +2,7 @@ package sched
 
 import (
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/affinity"
@@ -21,6 +22,14 @@ type place struct {
 
 func (p place) equal(q place) bool {
 	return p.seating == q.seating && slices.Equal(p.home, q.home) && slices.Equal(p.burst, q.burst)
+}
+
+// slice is the time slice of the threads at home. On cores of their own they keep the usual one, since Go's monitor takes the core at the end of each.
+func (p place) slice() time.Duration {
+	if p.seating == pb.Seating_FREE_CORES || p.seating == pb.Seating_IDLE_THREADS {
+		return 0
+	}
+	return shortSlice
 }
 
 // choosePlace takes the cores that each computing rank may use, and the cores that they keep busy together. The agent's home is the first of:

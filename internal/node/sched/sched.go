@@ -50,6 +50,7 @@ type Scheduler struct {
 	bursting  atomic.Pointer[[]core] // set while bursts share the ranks' cores
 	usual     atomic.Pointer[place]  // which outlasts the ranks' waits
 	homeCores atomic.Int64
+	homeSlice atomic.Int64
 
 	// moving is held to put a thread back among the agent's cores, and exclusively to change those.
 	moving sync.RWMutex
