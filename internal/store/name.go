@@ -154,6 +154,21 @@ func OnAnotherServer(a, b string) bool {
 	return a != b && strings.HasPrefix(place(a), s3Scheme) && place(a) == place(b)
 }
 
+// AsSeenBy returns what a store's name means in another process's environment.
+func AsSeenBy(getenv func(string) string, text string) string {
+	name, err := Parse(text)
+	if err != nil || name.Dir != "" || name.options.Get(endpointOption) != "" {
+		return text
+	}
+	for _, variable := range variables[endpointOption] {
+		if server := getenv(variable); server != "" {
+			name.options.Set(endpointOption, server)
+			return name.short() + "?" + name.options.Encode()
+		}
+	}
+	return text
+}
+
 // SameName reports whether two names plainly mean one store: they are equal, or lead to one place. It asks no server.
 func SameName(a, b string) bool {
 	if a == b {

@@ -1,6 +1,6 @@
 # `known-as` made a store pass for a copy, and a copy for the store
 
-Script: `s3-known-as`. A model found it, by following the manual's advice for gateways on a job that had already run.
+Scripts: `s3-known-as`, `s3-namesake-killed`. A model found it, by following the manual's advice for gateways on a job that had already run.
 
 **How it showed.** With `?known-as=site` added, the next allocation resumed from the last durable step, and said nothing of a newer one on its disks.
 A copy under another prefix, whose URL kept the setting, reached the original's agents, and its `kedge reset` deleted their checkpoints.
@@ -9,3 +9,5 @@ A copy under another prefix, whose URL kept the setting, reached the original's 
 
 **Fix.** It names only the server, so the bucket and prefix always count, and a new name is refused like a new address.
 Commands at another address now name the setting too, where they had said that no agent had used the store. `kedge export` had taken an older checkpoint there in silence.
+
+**A URL is not the whole name either.** When watched jobs ran side by side, each with its own MinIO, they killed each other's ranks as leftovers. A watcher now reads a process's URL with that process's own endpoint.

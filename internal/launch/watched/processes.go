@@ -41,7 +41,7 @@ func (w *watcher) endLeftovers() {
 	}
 	leftovers.End(func(p leftovers.Process) bool {
 		run := p.Getenv(runVariable)
-		return run != "" && strings.HasPrefix(run, prefix) && run != w.Run && run != inherited && !p.InOtherJob() && store.SameName(p.Getenv("KEDGE_STORE"), w.Store)
+		return run != "" && strings.HasPrefix(run, prefix) && run != w.Run && run != inherited && !p.InOtherJob() && store.SameName(store.AsSeenBy(p.Getenv, p.Getenv("KEDGE_STORE")), w.Store)
 	}, 0)
 }
 
