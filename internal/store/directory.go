@@ -33,11 +33,11 @@ type directory struct {
 	seen atomic.Bool
 	used atomic.Bool // likewise for its landmarks
 
-	takesTurns func() bool
+	isOnGluster func() bool
 }
 
 func newDirectory(root string) *directory {
-	return &directory{root: root, calls: make(chan struct{}, maxCalls), takesTurns: sync.OnceValue(func() bool { return isOnGluster(root) })}
+	return &directory{root: root, calls: make(chan struct{}, maxCalls), isOnGluster: sync.OnceValue(func() bool { return isOnGluster(root) })}
 }
 
 func (d *directory) Properties() Properties {

@@ -50,7 +50,7 @@ func (d *directory) writeVia(ctx context.Context, stem, key string, publish publ
 	}
 	path := d.path(key)
 	temp := filepath.Join(filepath.Dir(path), stem+unfinishedPrefix+rand.Text())
-	file, err := d.open(ctx, func() (*vfs.File, error) { return d.createFile(temp) }, discard)
+	file, err := d.open(ctx, func() (*vfs.File, error) { return d.createInTurn(ctx, key, temp) }, discard)
 	if err != nil {
 		return err
 	}

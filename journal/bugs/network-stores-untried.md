@@ -13,9 +13,4 @@ and the kernel ends whatever is left. MinIO needs no root: it gets a random loop
 
 **What they found.** All three ended exact the first time. A second brick for GlusterFS then showed [a hang](racing-renames-hang-glusterfs.md).
 
-**A killed brick can ruin a directory.** With two bricks, the main job hung once in about 45 runs, after the outage. Racing renames were the first guess. Another model then caught a failure with its logs:
-every node got `stale file handle` for one drain's directory, for good. The outage begins just as a drain does, and a brick had been killed between its `mkdir` and the attribute that holds the directory's ID.
-The bricks then had different IDs for it. The first hang left no logs, so it is only likely to be the same.
-
-The leader leaves such a drain for a newer one only after an attempt's deadline, and a new allocation waits for a directory that it cannot list, which might have a manifest. Skipping it would be a guess, so that stays, and the manual names the way on.
-The script now cuts the bricks off for three saves before it kills them. It no longer kills one within a call, and it has gained a store that hangs.
+With two bricks the main job also failed once in about 45 runs. That page has the cause.

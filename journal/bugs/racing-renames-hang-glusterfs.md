@@ -31,4 +31,13 @@ The guess that this would cure the renames too was wrong: alone, it hung in 10 r
 So on GlusterFS each rename in a store locks a byte of one empty file. The lock ends with its process. A frozen holder is waited for only a few seconds, as no answer depends on the turn.
 Other file systems go without, since it costs three calls, and Lustre is often mounted with no locks. Linking first, and renaming only over a file that exists, would not have helped the lease.
 
+**Racing for a directory.** The main job's rare failure was something else. In 2 of 31 runs on a busy machine, every node got `stale file handle` for one drain's directory, for good.
+The two bricks had different IDs for it. Nothing more became durable in two minutes, and a new allocation waits for a directory that it cannot list.
+
+The first guess was a brick killed within a `mkdir`, so the script was changed to let the bricks end their calls. It then failed before any brick was killed, and that change was taken back.
+The bricks' logs show a lookup that met the new directory before it had its ID. With a pause of 10 ms after each of the bricks' `mkdir` calls, four writers ruined the very first.
+
+So a turn covers the look as well as the `mkdir`, for all of a drain's directory, and `kedge init` makes the directories at the top.
+A reader takes no turn. It looks for a drain's directory only after a listing has shown it, or for a drain that was cut short.
+
 **Not tried.** Replicated volumes, and a volume that is being rebalanced.

@@ -1,17 +1,23 @@
-// Writer replaces a small file and a bundle in the store that it is given, until each has succeeded a hundred times.
+// Writer, given a store and a name, writes a bundle of that name in many new directories. Then it replaces a small file and a bundle many times.
 package main
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"syscall"
+	"time"
 
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/setup"
 )
+
+// beat keeps the writers nearly in step.
+const beat = 200 * time.Millisecond
 
 func main() {
 	ctx := context.Background()
@@ -22,8 +28,15 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	empty := func(store.Sink) error { return nil }
+	for drain := range 30 {
+		time.Sleep(time.Until(time.Now().Truncate(beat).Add(beat + rand.N(beat/10))))
+		if err := st.Pour(ctx, fmt.Sprintf("checkpoints/%d/%s/own.bundle", drain, os.Args[2]), 0, empty); err != nil {
+			log.Fatal(err)
+		}
+	}
 	repeat(func() error { return st.Put(ctx, "lease/1", strings.NewReader("beat")) })
-	repeat(func() error { return st.Pour(ctx, "drain/one.bundle", 0, func(store.Sink) error { return nil }) })
+	repeat(func() error { return st.Pour(ctx, "checkpoints/0/0/own.bundle", 0, empty) })
 }
 
 func repeat(write func() error) {
