@@ -59,6 +59,8 @@ func (s *site) Read(ctx context.Context, key string, _, _ int64) (io.ReadCloser,
 	return io.NopCloser(strings.NewReader("KEDGEBDL")), err
 }
 
+func (*site) Properties() store.Properties { return store.Properties{AtOnce: 1} }
+
 // List is asked only once the log's entry has been missed.
 func (*site) List(context.Context, string) ([]string, error) { return nil, nil }
 
