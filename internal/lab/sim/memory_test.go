@@ -31,9 +31,11 @@ func (n *node) fits(copies int, more int64) bool {
 }
 
 // hasBuffer gives up the node's only copy if the store has it, as an agent does that could not move it out of its buffers.
-func (n *node) hasBuffer() bool {
+func hasBuffer(w *world, n *node) bool {
 	if dispensable := n.down.Orders.GetDispensable(); !n.fits(len(n.copies), stateBytes) && len(n.copies) == 1 && len(dispensable) == 1 {
+		checkDrop(w, n, dispensable[0])
 		delete(n.copies, dispensable[0])
+		w.excuse() // a fault may have taken the store's file
 	}
 	return n.fits(len(n.copies), stateBytes)
 }
@@ -42,11 +44,10 @@ func admitsSnapshot(w *world, n *node) bool {
 	if n.room == 0 {
 		return true
 	}
-	defer w.excuse()
-	if !n.hasBuffer() {
+	if !hasBuffer(w, n) {
 		n.refusals, n.ownRefusals = n.refusals+1, n.ownRefusals+1
 	}
-	return n.hasBuffer()
+	return hasBuffer(w, n)
 }
 
 // admitsRestore fails the round now and then, as an agent does that has waited for room in vain.
@@ -54,11 +55,10 @@ func admitsRestore(w *world, n *node, p *part) bool {
 	if n.room == 0 {
 		return true
 	}
-	defer w.excuse()
-	if !n.hasBuffer() && w.rand.IntN(20) == 0 {
+	if !hasBuffer(w, n) && w.rand.IntN(20) == 0 {
 		p.round.Error, p.round.ErrorCode = "no memory", int32(errcode.NoRoom)
 	}
-	return n.hasBuffer()
+	return hasBuffer(w, n)
 }
 
 // admitsCopy takes a partner's copy after the node's own snapshot, unless that would leave no room for a restore.
@@ -111,13 +111,21 @@ func checkThinning(w *world, l *leader, id uint64) {
 	}
 }
 
-// gaveUpForRoom takes in a gap that ends where an epoch begins. Nodes that lack room may so give up what an earlier epoch has left them no record of.
+// gaveUpForRoom takes in a gap that ends where an epoch begins. Nodes that lack room may so give up what an earlier epoch has left them no record of,
+// but a saved checkpoint only if the job has resumed without it (promise 7).
 func gaveUpForRoom(w *world, gap *pb.Gap) bool {
 	if w.nodes[0].room == 0 || catalog.EpochOf(gap.Before) == catalog.EpochOf(gap.Before-1) {
 		return false
 	}
 	for _, f := range w.facts {
-		f.passed = f.passed || gap.After < f.id && f.id < gap.Before
+		if !covers([]*pb.Gap{gap}, f.id) {
+			continue
+		}
+		without := func(r *run) bool { return w.answeredAt[r].After(f.saved) && r.base < f.id }
+		if !f.saved.IsZero() && !f.passed && !f.expired && f.call.at.After(w.resetAt) && !slices.ContainsFunc(w.runs, without) {
+			w.violate("checkpoint %d was given up for room, though the job had not resumed without it", f.id)
+		}
+		f.passed = true
 	}
 	return true
 }

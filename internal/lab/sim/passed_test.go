@@ -73,7 +73,10 @@ func checkHeard(w *world, l *leader, down *pb.Down) {
 				continue
 			}
 			for _, f := range w.facts {
-				if r := by.call.run; w.fact(f.id) == f && r.base != 0 && r.base < f.id && f.id < by.id && f.call.run != r && (!covers(w.witnessed, f.id) || l.group.cat.Find(f.id) != nil) && !covers(w.ledger().Gaps, f.id) && w.ledger().ResetAt < f.id {
+				if w.fact(f.id) != f && w.beforeFork(f) { // its ID was given out again
+					continue
+				}
+				if r := by.call.run; r.base != 0 && r.base < f.id && f.id < by.id && f.call.run != r && (!covers(w.witnessed, f.id) || l.group.cat.Find(f.id) != nil) && !covers(w.ledger().Gaps, f.id) && w.ledger().ResetAt < f.id {
 					w.violate("%s reported %d saved, though a later epoch need not learn that it passed over %d", l.node.name, by.id, f.id)
 				}
 			}
