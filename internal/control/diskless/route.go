@@ -37,6 +37,7 @@ type Route struct {
 	ratio float64
 	mode  need.Mode
 	note  string
+	drain string // its size and time, for people; empty if no node is diskless
 }
 
 // Mode is that of the node with the least room for its state.
@@ -44,6 +45,14 @@ func (r *Route) Mode() need.Mode { return r.mode }
 
 // Note tells the user why not every call is saved in two domains, and what that costs. It is empty if all are.
 func (r *Route) Note() string { return r.note }
+
+// CrampedNote stands in for Note once the partners have turned out to lack room. It is empty if no node is diskless.
+func (r *Route) CrampedNote() string {
+	if r.drain == "" {
+		return ""
+	}
+	return r.cost(need.ThroughStore) + "; the other domains have no memory for all of the copies, so give the job's domains more equal numbers of nodes, or more memory"
+}
 
 // Measure takes in that so many bytes of a checkpoint were packed into so many.
 func (r *Route) Measure(raw, packed int64) {
@@ -68,15 +77,17 @@ func (r *Route) Judge(job Job, nodes []Node) (changed bool) {
 			mode, tightest = own, n
 		}
 	}
-	changed, r.mode, r.note = mode != r.mode, mode, ""
+	changed, r.mode, r.note, r.drain = mode != r.mode, mode, "", ""
+	if len(nodes) > 0 {
+		r.drain = describeDrain(job, float64(total)/max(1, cmp.Or(r.ratio, usualRatio)))
+	}
 	if mode != need.EveryCall {
-		r.note = r.explain(job, share(tightest), tightest, total)
+		r.note = r.explain(share(tightest), tightest)
 	}
 	return changed
 }
 
-func (r *Route) explain(job Job, share need.Job, n Node, total int64) string {
-	packed := float64(total) / max(1, share.Ratio)
+func describeDrain(job Job, packed float64) string {
 	drain, took := fmt.Sprint("about ", units.Size(packed)), job.LastDrain
 	if took == 0 && job.DrainRate > 0 {
 		took = time.Duration(packed / float64(job.DrainRate) * float64(time.Second))
@@ -84,15 +95,22 @@ func (r *Route) explain(job Job, share need.Job, n Node, total int64) string {
 	if took >= time.Second {
 		drain += fmt.Sprint(" in ", took.Round(time.Second))
 	}
-	text := fmt.Sprintf("checkpoint calls are skipped while a drain (%s) outlasts the interval, so a failure can lose a drain's time of work", drain)
-	if r.mode == need.ThroughStore {
-		text = fmt.Sprintf("this job saves through the store: each save takes a whole drain (%s), calls meanwhile are skipped, and a failure can lose an interval and two drains' time of work", drain)
+	return drain
+}
+
+func (r *Route) cost(mode need.Mode) string {
+	if mode == need.ThroughStore {
+		return fmt.Sprintf("this job saves through the store: each save takes a whole drain (%s), calls meanwhile are skipped, and a failure can lose an interval and two drains' time of work", r.drain)
 	}
+	return fmt.Sprintf("checkpoint calls are skipped while a drain (%s) outlasts the interval, so a failure can lose a drain's time of work", r.drain)
+}
+
+func (r *Route) explain(share need.Job, n Node) string {
 	how := fmt.Sprintf("as the state compresses %.2f times", max(1, r.ratio))
 	if r.ratio == 0 {
 		how = "if the state compresses to half"
 	}
-	text += fmt.Sprintf("; node %s has %v of memory for %v of state, and needs %v to save every call in two domains, %s",
+	text := r.cost(r.mode) + fmt.Sprintf("; node %s has %v of memory for %v of state, and needs %v to save every call in two domains, %s",
 		n.Name, units.Size(n.Room), units.Size(n.State), units.Size(share.Least(need.EveryCall)), how)
 	if share.Keep > 1 {
 		share.Keep = 1

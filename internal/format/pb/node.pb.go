@@ -1848,6 +1848,7 @@ type Orders struct {
 	// Holdings that must stay even after the next checkpoint is saved. A diskless node takes
 	// no checkpoint that would, with these, leave it no room for a restore.
 	Lasting       []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
+	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"` // holdings that stay only for their drain, and so give way to ranks that need their memory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1997,6 +1998,13 @@ func (x *Orders) GetNeighbors() []*Peer {
 func (x *Orders) GetLasting() []uint64 {
 	if x != nil {
 		return x.Lasting
+	}
+	return nil
+}
+
+func (x *Orders) GetThinned() []uint64 {
+	if x != nil {
+		return x.Thinned
 	}
 	return nil
 }
@@ -2919,7 +2927,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\x91\x04\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xab\x04\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2941,7 +2949,8 @@ const file_node_proto_rawDesc = "" +
 	"\adomains\x18\f \x01(\rR\adomains\x12 \n" +
 	"\vdispensable\x18\r \x03(\x06R\vdispensable\x12)\n" +
 	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighbors\x12\x18\n" +
-	"\alasting\x18Z \x03(\x06R\alastingJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
+	"\alasting\x18Z \x03(\x06R\alasting\x12\x18\n" +
+	"\athinned\x18[ \x03(\x06R\athinnedJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +

@@ -11,12 +11,12 @@ import (
 // counts on can leave no faster than the network takes it, and the job can grow faster. So memory counts only on a diskless node.
 func (set *Set) lent(h *Holding) bool { return set.Disk != nil && h.File == nil }
 
-// ReturnMemory drops the copies that have borrowed the job's memory, and those in memory that the store has.
+// ReturnMemory drops the copies that have borrowed the job's memory, and those in memory that the store has or that stay only for their drain.
 func (set *Set) ReturnMemory() {
 	set.Lock()
 	defer set.Unlock()
 	for id, h := range set.all {
-		if set.lent(h) || h.File == nil && slices.Contains(set.Orders.Dispensable, id) {
+		if set.lent(h) || h.File == nil && (slices.Contains(set.Orders.Dispensable, id) || slices.Contains(set.Orders.Thinned, id)) {
 			set.Log.Info("gave the job the memory of a copy that no saved checkpoint counts on", "bundle", Name(id))
 			set.Drop(id)
 		}

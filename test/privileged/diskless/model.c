@@ -3,6 +3,7 @@
  *   call N, pin N   checkpoint step N, and wait until it is saved or skipped
  *   hasty N         checkpoint step N, and go on
  *   bits N          from now on, so many of each 64 bits are noise; the default, 32, packs to half
+ *   grow N          take N hundredths of the state more, a MiB at a time
  *   durable N       wait until the last checkpoint is durable
  *
  * It prints a line for each: the verb, N, and "ok" or the error. */
@@ -10,6 +11,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 static uint64_t word(uint64_t seed, uint64_t mask, size_t i) {
@@ -44,6 +46,10 @@ int main(int argc, char **argv) {
         while (fscanf(orders, "%15s %ld", verb, &step) != 2) clearerr(orders), usleep(5000);
         if (!strcmp(verb, "durable")) {
             rc = kedge_wait(k, KEDGE_DURABLE, 200, NULL);
+        } else if (!strcmp(verb, "grow")) {
+            rc = 0;
+            for (long mib = atol(argv[1]) * step / 100; mib > 0; mib--, usleep(50000))
+                if (mmap(NULL, 1 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0) == MAP_FAILED) return 1;
         } else if (!strcmp(verb, "bits")) {
             mask = UINT64_MAX >> (64 - step), rc = 0;
         } else {

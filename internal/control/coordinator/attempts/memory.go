@@ -106,5 +106,10 @@ func (at *Attempts) FollowMemory() {
 // MemoryMode returns how the job saves on diskless nodes.
 func (at *Attempts) MemoryMode() need.Mode { return at.route.Mode() }
 
-// MemoryNote explains that to people.
-func (at *Attempts) MemoryNote() string { return at.route.Note() }
+// MemoryNews returns how the job saves in fact, and explains that to people. The mode assumes that each node takes as many copies as it sends.
+func (at *Attempts) MemoryNews() (need.Mode, string) {
+	if note := at.route.CrampedNote(); note != "" && at.roles.Cramped() && at.route.Mode() != need.ThroughStore {
+		return need.ThroughStore, note
+	}
+	return at.route.Mode(), at.route.Note()
+}

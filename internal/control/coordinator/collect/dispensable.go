@@ -22,6 +22,9 @@ type Copy struct {
 // Cached is a copy that its node may drop, should it need the room.
 type Cached struct{ Holding *pb.Holding }
 
+// Thinned is a copy that stays only for its drain. Its node may drop it, should the ranks need the memory.
+type Thinned struct{ Holding *pb.Holding }
+
 // Record is a node's copy of a commit record.
 type Record struct {
 	Node *fleet.Node
@@ -36,6 +39,7 @@ type directories struct{}
 
 func (Copy) item()        {}
 func (Cached) item()      {}
+func (Thinned) item()     {}
 func (Record) item()      {}
 func (checkpoint) item()  {}
 func (directories) item() {}
@@ -53,6 +57,8 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 		ok = co.garbage(it.Holding) || co.crowdsOut(it.Node, it.Holding) || co.copies.IsSurplus(it.Node, it.Holding.Bundle)
 	case Cached:
 		ok = co.secure[call{it.Holding.Run, it.Holding.Seq}]
+	case Thinned:
+		ok = co.thinned != call{} && co.thinned == call{it.Holding.Run, it.Holding.Seq}
 	case Record:
 		k := co.cat.Find(it.ID)
 		ok = co.copies.Retaining() && (k == nil && !it.Node.HasUnjudged(it.ID) || k.Saved() && !co.copies.IsLocal(it.ID) || k.Thinned() || it.Node.HasAnother(k))
@@ -71,13 +77,15 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 
 const noLeave = "something was deleted without leave"
 
-// Order adds the deletion of a Copy, a Cached or a Record to its node's orders.
+// Order adds the deletion of a Copy, a Cached, a Thinned or a Record to its node's orders.
 func (d Dispensable) Order(down *pb.Down) {
 	switch it := d.item.(type) {
 	case Copy:
 		down.Orders.Drop = append(down.Orders.Drop, it.Holding.Bundle)
 	case Cached:
 		down.Orders.Dispensable = append(down.Orders.Dispensable, it.Holding.Bundle)
+	case Thinned:
+		down.Orders.Thinned = append(down.Orders.Thinned, it.Holding.Bundle)
 	case Record:
 		down.Forget = append(down.Forget, it.ID)
 	default:
@@ -106,4 +114,14 @@ func (co *Collector) secureCalls() map[call]bool {
 	}
 	maps.DeleteFunc(found, func(_ call, dispensable bool) bool { return !dispensable })
 	return found
+}
+
+// thinnedCall returns the checkpoint in the drain, if it is thinned and no rollback has its bundles.
+func (co *Collector) thinnedCall() call {
+	k := co.cat.Find(co.cat.Drain.Id)
+	shares := func(other *pb.Checkpoint) bool { return other != k && callOf(other) == callOf(k) }
+	if !k.Thinned() || slices.ContainsFunc(co.cat.Checkpoints, shares) {
+		return call{}
+	}
+	return callOf(k)
 }

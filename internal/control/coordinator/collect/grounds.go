@@ -12,6 +12,7 @@ type Grounds struct {
 	bundles int             // of those
 	secure  map[call]bool
 	lasting []call
+	thinned call
 
 	behind, inDoubt, anyRun, runConfirmed bool
 
@@ -22,13 +23,14 @@ type Grounds struct {
 // Review comes before a round of orders.
 func (co *Collector) Review() Grounds {
 	if co.cat.Active {
-		co.secure, co.lasting = co.secureCalls(), nil
+		co.secure, co.lasting, co.thinned = co.secureCalls(), nil, co.thinnedCall()
 		for _, k := range co.cat.Policy().Lasting(co.kept) {
 			co.lasting = append(co.lasting, callOf(k))
 		}
 	}
 	g := Grounds{
-		local: co.copies.LocalSet(), secure: co.secure, lasting: co.lasting, behind: co.fleet.Behind(), inDoubt: co.inDoubt, anyRun: co.cat.Run != nil, runConfirmed: co.witness.RunConfirmed(), released: co.cat.Released,
+		local: co.copies.LocalSet(), secure: co.secure, lasting: co.lasting, thinned: co.thinned,
+		behind: co.fleet.Behind(), inDoubt: co.inDoubt, anyRun: co.cat.Run != nil, runConfirmed: co.witness.RunConfirmed(), released: co.cat.Released,
 		missingPins: len(co.missingPins), vanishedRuns: co.runs.Vanished(), damaged: co.copies.CountDamaged(), collected: len(co.collected), lacking: co.copies.CountLacking(),
 	}
 	for _, due := range co.strays {

@@ -34,6 +34,7 @@ type roomState struct {
 	owedLess     int                  // by how many fewer than usual may wait for the store
 	unrestored   uint64               // the checkpoint that a node last had no memory to restore
 	tight        bool                 // see catalog.Limits
+	thinned      call                 // as of the last Review
 	crampedBy    []*pb.Checkpoint     // whose copies the nodes had to keep when the run turned to the store
 }
 
@@ -265,7 +266,7 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 		co.crampedBy, co.tooMany = held, 0
 		co.attempts.LeaveToStore()
 		co.term.Event(&pb.Event{Kind: "keep", Detail: "the other domains have no room for a checkpoint, so this run's are saved through the store; " +
-			"give the job's domains more equal numbers of nodes, raise the agents' --disk, or mend the disks that fail"})
+			"give the job's domains more equal numbers of nodes, raise the agents' --disk or --memory, or mend the disks that fail"})
 	default:
 		return
 	}

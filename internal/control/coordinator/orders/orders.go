@@ -101,6 +101,8 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders) *pb.Down {
 			leave.Order(down)
 		} else if leave, ok := se.collector.Dispensable(collect.Cached{Holding: h}); ok {
 			leave.Order(down)
+		} else if leave, ok := se.collector.Dispensable(collect.Thinned{Holding: h}); ok {
+			leave.Order(down)
 		} else if n.Hello().Diskless && se.collector.Lasts(h) {
 			orders.Lasting = append(orders.Lasting, h.Bundle)
 		}

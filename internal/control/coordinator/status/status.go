@@ -100,9 +100,10 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 	if s.Waiting == "" && rp.fleet.Behind() {
 		s.Waiting = "starting again, since the nodes know of later epochs than the store does"
 	}
-	s.Fork, s.MemoryNote = rp.restores.Fork(), rp.attempts.MemoryNote()
+	mode, note := rp.attempts.MemoryNews()
+	s.Fork, s.MemoryNote = rp.restores.Fork(), note
 	if rp.attempts.MemoryJudged() {
-		s.MemoryMode = new(uint32(rp.attempts.MemoryMode()))
+		s.MemoryMode = new(uint32(mode))
 	}
 	s.UnansweredMs = rp.term.Since(cmp.Or(rp.fleet.Unanswered(), rp.term.Now())).Milliseconds()
 	// The floor rises with a manifest, a moment before its checkpoint is durable.
