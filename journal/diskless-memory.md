@@ -62,3 +62,21 @@ Its drain has a small window too, which gave 50 MB/s a node to S3 at 512 MiB on 
 
 The margin under a limit is for ranks to grow into, and is up to 96 MiB in a small cgroup. Where the ranks are seen to be outside the cgroup, it is now 8 MiB and 0.4%.
 Where they share it, a state under about 1 GiB needs more than 2.65.
+
+## Small states, and real data
+Three misses were left. Each had its own cause.
+
+**256 MiB took 2.67 states.** At its peak, an agent's `smaps` had 14 MiB of heap, 10 of scratch and 12 of send rings, which no model counted. Rings only speed up one free core,
+so a node now has them once it has the memory for eight workers. With `MIB=256`, `thirty-intervals.sh` went from 2.66 to 2.60, and skips no call under a cgroup limit of exactly 2.65.
+
+**The benchmark's ocean took 2.69.** The first guess was scratch, but most of it is the ratio. The ocean's file has land that is `-0.0`, which the benchmark's rewrite took for sea and gave noisy digits.
+That packs 1.887 times, and five such copies are 2.65 states by themselves. Repeated with its zeros kept, the file packs 1.958 times. These are single runs of 10 to 15 calls, under a limit of 2.65:
+
+| Real ocean data, MiB a node | 256 | 384 | 512 | 1,024 |
+|---|---|---|---|---|
+| Peak, in states | **skips its third call** | 2.61 | 2.59 | 2.58 |
+
+At 256 MiB, that ratio leaves 25 MiB, and the heap, scratch and margin take 35.
+
+**Two workers served seven cores,** even with 100 GB free. `need.Job.Spare` is now the memory that a node would have left if nothing compressed.
+Workers, the drain's window and caches each get an eighth of it, up to what they have with a disk. Reckoning with the real ratio would widen more nodes, but could cost a call when the state stops compressing.

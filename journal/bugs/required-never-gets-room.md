@@ -13,6 +13,7 @@ for room, and a restore fails, so neither opened that way out.
 required call that stands still beside a full disk is a shortage, and so is a restore that fails for room. See [the
 design](../silence-and-room.md).
 
-**Tests.** `TestRoomIsMadeForARequiredCallThatWaitsForIt`, and both scripts.
+**Tests.** `TestRoomIsMadeForARequiredCallThatWaitsForIt`, and both scripts. With packed copies, `diskless-restore-no-room` needed a smaller `--memory`.
+It still fails, in all four launches, if `NoteFailedRestore` does nothing.
 
 **Cost.** None beyond those of the design.
