@@ -6,8 +6,8 @@
 ## The roofline
 
 A drain takes its bytes over the rate, and the round trips that nothing can hide. Those come before the first byte, and after the last: the bundle's name, a look at all bundles,
-the manifest, and the log's entry, each only once the one before is safe. At 50 ms they take about 1.2 s on S3, and 2.2 s on a directory, where a durable name needs five calls in a row.
-So a drain reaches 90% only if it lasts 12 s or 22 s. A restore has three round trips, and needs the rate times the latency under way.
+the manifest, and the log's entry, each only once the one before is safe. At 50 ms they take about 1.2 s on S3, and 2.4 s on a directory, where a durable name needs five calls in a row.
+So a drain reaches 90% only if it lasts 12 s or 24 s. A restore has three round trips, and needs the rate times the latency under way.
 
 ## Each change
 
@@ -30,8 +30,8 @@ So a drain reaches 90% only if it lasts 12 s or 22 s. A restore has three round 
 Counting bytes in a span of time would be misled by streams that end in bunches. In the test's model, 4,096 bundles of 1 MB that each wait 0.5 s get 94% of 50 MB/s, where nine slots allow 36%.
 More first slots for small bundles was the other choice, but any number suits only one store. Readers have their own tuner, since they wait for fewer answers. Nothing set the stripes any more, so they went.
 
-**Restores gained nothing at these rates.** Two streams from each of two nodes already fill 40 MB/s. They cap a node at 80 MB/s from a directory, so it now has 4 to 16, as the leader and its memory allow.
-That was not timed at a rate where the cap binds, beside the old build. A wrong guess: restores seemed stuck at 65%, and a trace showed the reads at 96%. The benchmark had launched while the new leader was still writing
+**Restores gain only from a fast store.** Two streams from each of two nodes already fill 40 MB/s. They cap a node at 80 MB/s from a directory, so it now has 4 to 16, as the leader and its memory allow.
+At 300 MB/s that took two nodes from 39-43% to 70-83%, in restores of under 5 s; what holds back the rest was not found. A wrong guess: restores seemed stuck at 65%, and a trace showed the reads at 96%. The benchmark had launched while the new leader was still writing
 its first log entries. It now waits 3 s, as a model's start-up would.
 
 ## Operations
