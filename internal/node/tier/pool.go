@@ -272,6 +272,9 @@ func (p *Pool) Forget(id uint64) {
 func (p *Pool) Claim(claims map[uint32]Claim) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if len(claims) < len(p.claims) { // only further checkpoints can show that the rank will not come back for its shard
+		p.budget.calm = 0
+	}
 	p.claims = claims
 	p.budget.ranks = max(p.budget.ranks, len(claims))
 	p.budget.wake()
