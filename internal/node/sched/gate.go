@@ -10,7 +10,6 @@ import (
 type Gate struct {
 	mu     sync.Mutex
 	holds  int
-	shut   time.Time
 	opened Signal
 }
 
@@ -18,9 +17,7 @@ type Gate struct {
 func (g *Gate) Hold() (end func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.holds++; g.holds == 1 {
-		g.shut = time.Now()
-	}
+	g.holds++
 	return sync.OnceFunc(func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -37,19 +34,12 @@ func (g *Gate) Wait(ctx context.Context) {
 	_ = g.opened.Await(ctx, &g.mu, func() bool { return g.holds == 0 })
 }
 
-const (
-	// Most restores end within fullStop. Even a trickle keeps a slow disk's queue full, and their few syncs would wait behind that.
-	fullStop = 750 * time.Millisecond
-	// After that, wayPatience keeps what gives way moving, or the store would be idle on all nodes at once.
-	wayPatience = 100 * time.Millisecond
-)
+// wayPatience keeps what gives way moving. To stop it would leave the store idle on all nodes at once.
+const wayPatience = 100 * time.Millisecond
 
 // GiveWay is Wait, for a short time at most.
 func (g *Gate) GiveWay(ctx context.Context) {
-	g.mu.Lock()
-	patience := max(wayPatience, fullStop-time.Since(g.shut))
-	g.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, wayPatience)
 	defer cancel()
 	g.Wait(ctx)
 }
