@@ -142,7 +142,11 @@ func (p *Pool) StockRooms(state int64) {
 	rooms := p.Rooms
 	rooms.mu.Lock()
 	defer rooms.mu.Unlock()
-	wanted := min(state/8, int64(2*p.job.Workers())*bundle.ChunkBytes, int64(32+4*runtime.NumCPU())*bundle.ChunkBytes, p.budget.optional()-p.used()) / bundle.ChunkBytes
+	usable := 32 + 4*runtime.NumCPU()
+	if p.job.Diskless { // no room waits for a disk
+		usable = 2 * runtime.NumCPU()
+	}
+	wanted := min(state/8, int64(min(usable, 2*p.job.Workers()))*bundle.ChunkBytes, p.budget.optional()-p.used()) / bundle.ChunkBytes
 	more := max(0, wanted-int64(rooms.count))
 	rooms.count += int(more)
 	p.pages.repeat(more, rooms.stock)
