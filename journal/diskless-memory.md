@@ -69,8 +69,10 @@ Three misses were left. Each had its own cause.
 **256 MiB took 2.67 states.** At its peak, an agent's `smaps` had 14 MiB of heap, 10 of scratch and 12 of send rings, which no model counted. Rings only speed up one free core,
 so a node now has them once it has the memory for eight workers. With `MIB=256`, `thirty-intervals.sh` went from 2.66 to 2.60, and skips no call under a cgroup limit of exactly 2.65.
 
-**The benchmark's ocean took 2.69.** The first guess was scratch, but most of it is the ratio. The ocean's file has land that is `-0.0`, which the benchmark's rewrite took for sea and gave noisy digits.
-That packs 1.887 times, and five such copies are 2.65 states by themselves. Repeated with its zeros kept, the file packs 1.958 times. These are single runs of 10 to 15 calls, under a limit of 2.65:
+**The benchmark's ocean took 2.69.** That made-up ocean packs 1.916 times, so its five copies are 2.61 states. A diskless node also stocked scratch for a disk's queues. Without that, 2.68 became 2.66.
+
+The real ocean's file has land that is `-0.0`. Giving that noisy digits, as the benchmark's rewrite and the first try here did, makes it pack 1.887 times, and five such copies fill 2.65 states.
+Repeated with its zeros kept, it packs 1.958 times. These are single runs of `thirty-intervals.sh`, with that file as `SAMPLE` and 10 to 15 calls, under a limit of 2.65:
 
 | Real ocean data, MiB a node | 256 | 384 | 512 | 1,024 |
 |---|---|---|---|---|

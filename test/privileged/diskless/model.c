@@ -6,25 +6,39 @@
  *   grow N          take N hundredths of the state more, a MiB at a time
  *   durable N       wait until the last checkpoint is durable
  *
- * It prints a line for each: the verb, N, and "ok" or the error. */
+ * It prints a line for each: the verb, N, and "ok" or the error.
+ * SAMPLE names a file of big-endian doubles. The state then repeats those, with their last byte changed. */
+#include <endian.h>
+#include <fcntl.h>
 #include <kedge.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/mman.h>
 #include <unistd.h>
+
+static const uint64_t *sample;
+static size_t sample_words;
 
 static uint64_t word(uint64_t seed, uint64_t mask, size_t i) {
     if (i == 0) return mask;
-    if (mask != UINT64_MAX && (i >> 10) % 24 == 0) return 0; /* makes up for the codec's bitmaps */
+    if (!sample && mask != UINT64_MAX && (i >> 10) % 24 == 0) return 0; /* makes up for the codec's bitmaps */
     uint64_t x = seed * 0x9e3779b97f4a7c15u + i;
     x = (x ^ x >> 30) * 0xbf58476d1ce4e5b9u, x = (x ^ x >> 27) * 0x94d049bb133111ebu;
-    return (x ^ x >> 31) & mask;
+    if (!sample) return (x ^ x >> 31) & mask;
+    x = be64toh(sample[i % sample_words]);
+    return x << 1 == 0 ? x : x ^ seed % 251; /* land is a zero of either sign */
 }
 
 int main(int argc, char **argv) {
     if (argc != 3) return 2;
     setvbuf(stdout, NULL, _IOLBF, 0);
+    if (getenv("SAMPLE")) {
+        int file = open(getenv("SAMPLE"), O_RDONLY);
+        sample_words = (size_t)lseek(file, 0, SEEK_END) / 8;
+        if ((sample = mmap(NULL, sample_words * 8, PROT_READ, MAP_PRIVATE, file, 0)) == MAP_FAILED) return puts("restore 0 cannot read SAMPLE"), 1;
+    }
     size_t length = (size_t)atol(argv[1]) << 17;
     uint64_t *state = malloc(length * 8), rank = (uint64_t)atol(getenv("KEDGE_RANK")) << 32;
     memset(state, 1, length * 8);

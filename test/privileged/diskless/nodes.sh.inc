@@ -2,8 +2,8 @@
 # MIB is the largest node's state. An agent has no --memory, so only the kernel's limit binds it.
 need agents
 MIB=${MIB:-128} groups=/sys/fs/cgroup/memory/${T##*/} launches=0
-# An agent's heap does not shrink with the state. So below 512 MiB, a node gets the 0.15 states for it that it would have at 512.
-extra=$((MIB < 512 ? (512 - MIB) * 15 / 100 : 0))
+# An agent's heap does not shrink with the state. So below 256 MiB, a node gets the 0.15 states for it that it would have at 512.
+extra=$((MIB < 256 ? (512 - MIB) * 15 / 100 : 0))
 # The script calls again as soon as a save ends, so a call must be able to wait for a slow machine's agent to empty its buffers.
 export KEDGE_SNAPSHOT=copy KEDGE_MAX_STALL=${KEDGE_MAX_STALL:-20} GOMAXPROCS=4
 declare -A peak
