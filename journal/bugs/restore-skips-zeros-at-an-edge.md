@@ -9,3 +9,4 @@ one pass over the whole region. Where two stretches met within a page that had z
 **Why no test saw it.** It takes a region that arrives in several stretches, is not aligned to a page, has zeros up to such a boundary, and held other bytes before. The tests' large states were noise.
 
 **Fix.** Each stretch gets both passes, so they cut it alike. Resharding and VeloC already gave both the same ranges. The script is `test/e2e/restore/zeros-at-a-chunk-edge.sh`.
+[Random states](../random-states.md) now look for its whole kind: `random-states.sh`, `random-states-of-0.1.sh`, `random-states-of-0.2.sh`, `random-states-of-0.3.sh` and `random-states-of-0.4.sh`.
