@@ -36,7 +36,7 @@ plant early-commit unsent 1 internal/control/coordinator/copies/copies.go 's/len
 plant same-rack-partner unsent-racks 1 internal/control/coordinator/fleet/node.go 's/return n.hello.Domain/return n.hello.Name/'
 plant unsynced-bundle unsynced 1 internal/node/tier/file.go 's/file.Sync(), //; s/return size, vfs.Sync(f.disk.dir)/return size, nil/'
 plant unsynced-record unsynced 1 "internal/store/directory_write.go internal/base/vfs/sync.go" 's/err := file.Sync();/err := error(nil);/; s/^\treturn f.Sync()/\treturn nil/'
-plant unsynced-store one-rack-plain-store "a restore" "internal/store/directory_write.go internal/base/vfs/sync.go" 's/err := file.Sync();/err := error(nil);/; s/^\treturn f.Sync()/\treturn nil/'
+plant unsynced-store one-rack-plain-store "a checkpoint in the store" "internal/store/directory_write.go internal/base/vfs/sync.go" 's/err := file.Sync();/err := error(nil);/; s/^\treturn f.Sync()/\treturn nil/'
 plant collected-pin operator 2 internal/control/catalog/retain.go 's/pinned: *c.cat().Pinned(id)/pinned: false/'
 plant reused-id damage-all 5 "internal/control/catalog/catalog.go internal/control/coordinator/fleet/recall.go" 's/newest == f.cat.LastId/newest >= f.cat.LastId/; s/c.LastId++ .. so that every reset.*/c.LastId -= c.LastId % epochSpan/'
 plant unguarded-chunk rival-runs 3 client/c/snapshot/guard.c 's/{span.address, span.address + span.bytes}, true/{span.address, span.address + span.bytes \/ 8192 * 4096}, true/'

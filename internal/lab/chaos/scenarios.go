@@ -10,6 +10,7 @@ import (
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
+	"halyard.example/kedge/reader"
 )
 
 // scenario is a script and the cluster that it needs. A zero field takes the value in withDefaults.
@@ -204,6 +205,9 @@ func oneRackOnADirectory(r *runner) {
 		r.wipe(r.nodes...)
 		r.note(history.Kill, "power cut", theStore)
 		r.losePower(r.storeDir())
+		newest, err := reader.Open(r.ctx, r.storeDir(), 0)
+		r.expect(err == nil, "a checkpoint in the store after its power cut", err)
+		newest.Close()
 		r.heal()
 		r.restored()
 	}
