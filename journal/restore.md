@@ -75,6 +75,11 @@ The shard also stays packed for the drain, and a buffer that a disk is still wri
 a probe and the restore. On an overloaded machine each hand-over waits for a core: 1.6 GB took 0.33 to 0.39 s on four cores at a load of 110.
 A shard with files, or of under 8 chunks, is unpacked whole as before. So is one whose fields are loaded so far out of order that it has been unpacked twice over.
 
-**A wrong guess.** We had blamed new pages for the slow restore beside a busy disk. With the window and no new buffer, it still took 0.98 to 1.08 s.
-A restore needs three synced entries in the leader's log, and writes were meant to give way to it. But each worker went on after 100 ms, and 28 workers of 1 MB each make 280 MB/s, which was
-all that the disk could take. They now stop altogether for the first 0.75 s.
+**Two wrong guesses, and the cause.** We had blamed new pages for the slow restore on nodes with a disk. With the window, 8.7 GB still took 0.98 to 1.08 s.
+We then blamed the leader's three syncs, which might wait behind the disk's queue, and stopped all background writes for a restore's first 0.75 s (commit e6b8d63e). That gave 0.92 to 1.01 s, and was reverted.
+
+Only then did we time the steps. The choice took 4 to 8 ms, and the bytes 0.9 to 1.0 s. **From 46 to 75% of them came from the disk.** A run's ranks exit one by one. The pool saw the state shrink,
+took the buffers of the first to go for surplus, and freed them with the newest checkpoint in them. The benchmark does not report the tiers, so nobody had seen that. We should have looked at them first.
+
+The pool now frees a departed rank's buffer only after the others have taken two more checkpoints, or after ten minutes, or when the job needs the memory. `TestBuffersOutlastARelaunch` failed before that.
+The full size was not timed again. The diskless nodes above took 0.17 to 0.20 s for 4.1 GB, which would make 0.36 to 0.43 s, against a target of 0.35.

@@ -68,3 +68,18 @@ Even on loopback, a byte now costs more to send and keep than to compress away. 
 That job pays for every crossing of memory, at about 30 ms for each. The pause makes 2 and the burst 1.5 to 2. By our count, encrypting, the kernel's copies, decrypting and the moves
 out of the buffers make about 5 more. A diskless node now makes those moves with non-temporal stores, which were not timed by themselves. To pack straight into a
 copy's own memory would save one more crossing, but a node with 2.5 states has no room for that until the save has ended.
+
+## What a job gains, and the misses
+[Performance](../docs/performance.md) has three trials of each beside 0.4.0. They include other changes to the links, the disk and diskless nodes.
+
+| | 0.4.0 | With tiles | Goal |
+|---|---|---|---|
+| Agents' s a GiB, on full nodes with a disk | 2.05-2.19 | 1.70-1.83 | 1.0 |
+| A memory-bound job's checkpoint, ms | 448-499 | 377-445 | half |
+
+The first fell by about what the burst alone had gained. The burst is now 0.8 of it, so the goal would leave 0.2 for the link and two writes to the disk. No change to the burst can reach it.
+The second counts a trial's first checkpoint three times in ten, and that one now takes the pages for all later copies. Without it, the cost went from 446-485 to 341-410.
+
+SCR 3.1.0 could be built only on a machine with a load of over 100, where steps with no library took 1.5 to 3 times their time. There, with 2 diskless nodes of 2 ranks and 312 MB, a later checkpoint cost Kedge 480 to 660 ms
+in three trials, and SCR paused for 815 and 1,693 ms in two. But Kedge's first took 1.9 to 3.0 s, and its idle agents 0.6 to 1.0%. So its runtime lost was 0.65 to 1.39%, and SCR's 0.27 and 0.58%.
+That is too noisy to replace the figures in the manual, and nothing shows that the goal of half of SCR's loss is met.
