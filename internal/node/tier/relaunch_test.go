@@ -15,7 +15,7 @@ func TestBuffersOutlastARelaunch(t *testing.T) {
 	p := Limits{Bytes: 1 << 30, Lean: true}.NewPool(sched.New(), func() {})
 	defer p.Close()
 	p.budget.read = func() Memory { return Memory{Limit: 1 << 40, Free: 1 << 40} }
-	p.review()
+	_, _ = p.review()
 	save := func(ranks ...uint32) {
 		for _, rank := range ranks {
 			b, err := p.Take(rank, bytes)
@@ -23,7 +23,7 @@ func TestBuffersOutlastARelaunch(t *testing.T) {
 			b.Label(Key{1, rank}, nil)
 			b.Release()
 		}
-		p.review()
+		_, _ = p.review()
 	}
 	claim := Claim{Bytes: bytes, Domain: affinity.Anywhere}
 	p.Claim(map[uint32]Claim{0: claim, 1: claim})
