@@ -50,7 +50,7 @@ A masked array exports only its data, and would come back with the wrong mask. I
 
 ## Cost
 
-The target was 10% over C, and for files 10% over a write to tmpfs. docs/integrate.md has the current figures.
+The target was 10% over C, and for files 10% over a write to tmpfs.
 
 The first benchmark compared whole calls. On a busy machine, C against itself came out at 0.84, 0.98 and 1.09 on 256 MiB,
 so it could not show 10%. The benchmark now also subtracts the core's own pause from each call, which pairs the two

@@ -132,7 +132,7 @@ next writer went on from there. The reader now drops such a stump. That soak, of
 
 ## Each promise against its check
 
-Writing [the list of checks](../docs/checks.md) showed where none existed, and two faults in `kedge clean`.
+Writing the list of checks showed where none existed, and two faults in `kedge clean`.
 
 | What was seen | Cause, and what changed |
 |---|---|

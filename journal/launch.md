@@ -2,7 +2,7 @@
 
 After a fault, every second until the first new step is lost on every node. The target was 3 s on a
 local cluster, detection included. The opposite risk is as real: ending a healthy job loses all its
-work since the last checkpoint. The figures are in docs/run.md.
+work since the last checkpoint.
 
 ## One pure supervisor, fed by polling
 

@@ -48,3 +48,48 @@ The Fortran sketch never closed Kedge, for which `kedge run` exits with 70.
 
 Removing repetition saved only a few hundred words, and the missing names took most of them back. Nearly all that is left is a limit, a reason, a format or a figure.
 To reach 16,000 words, the product needs fewer rules, or the formats and figures need another home.
+
+## A third pass: six pages and a reference
+
+That last guess was wrong. With S3, diskless nodes and the free core, the manual had 39,600 words by `wc -w`, and it came to about 15,500 with the formats and figures still in it.
+The earlier passes had asked of each sentence whether it was true and said once. This one asked whether a reader would act on it before Kedge told them.
+A refusal that names its own way on fails that test, and a mistake that Kedge cannot notice passes it. The promises kept their words.
+
+What went:
+
+- Lists of cases in which Kedge refuses, pins or passes over something, and says so at the time. They were half of the pages for outputs, `--watch` and SCR.
+- The rehearsal's and the launcher's tables of statuses, and the plan's table of flags, which `--help` has.
+- The table of the log's and the manifest's fields, which record.proto already explained.
+- The glossary. Nobody reads 45 definitions in a row, so Concepts tells one checkpoint's story, and each rarer word is defined on the page that uses it.
+
+A script compared the flags, variables, calls and file names of 0.4.0's manual with the new pages, `--help`, kedge.h and the changelog, and a dozen went back in.
+The writer, a model, then ran the start page's commands as an ordinary user, and got the same digest through a wiped node. No fresh reader has tried the new text.
+
+### Reasons and numbers that the pages had carried
+
+- The encoder judges a chunk by samples, and stores numbers as lanes unless that saves under about 15%. It tries zstd, which is ten times slower, only on text, chunks under 4 KiB, long runs, and where over an eighth of the words repeat.
+- A copy in memory counts only on a diskless node, so that any other agent can give memory back at once. The price is that a save waits for the node's own disk too.
+- A diskless agent leaves 1.2% of a shared limit free, and at least 96 MiB of one over 1 GiB. Until it has compressed a checkpoint, it takes the state to compress to half.
+- A repair goes to the nodes with the most room, which are the spares if there are any.
+- The leader gives up on a silent node after 1.25 s, which rises to 10 s at 4,000 nodes, and by up to 15 s while the whole network is slow.
+- Each node takes the beat from the leader's heartbeats, because its own clock may be wrong. A bad estimate costs only speed.
+- A restore asks other nodes once a disk has taken 0.5 s, and a copy that hangs for 30 s is replaced.
+- The leader's look at kept files is one at a time so that its load does not grow with the job. A checkpoint of 2,048 nodes takes it 128 s.
+- With no measured drain, `kedge run` allows a tenth of the whole time for the last checkpoint and for each waiting pin.
+- A crash closes files too, so a watched set that was open when the next began waits for one more.
+- `--output` refuses a file that the rank does not write itself, because rows could be waiting in `srun` or a pipe. It learns of a file that is opened for each row from fanotify, which by default serves 128 on a node.
+
+### Which scenarios check which promise
+
+| Promise | Above all in |
+|---|---|
+| 1, 2 | `each-rack`, `unsent`, `unsynced`, `torn-writes`, `one-rack` |
+| 3 | `damage`, `missing-copies`, `reshard`, the `by-value` ones, and the `smooth` ones, whose state compresses |
+| 4, 5 | `passed-over`, `old-disk-all`, `allocations`, `wipe-all`, `fork`, `added-nodes` |
+| 6 | `freeze-agent`, `cut-data`, `full-nodes`, `hung-disk`, `slow-disk-and-partner` |
+| 7, 8 | `full-memory`, `full-cap`, `steady`, `operator`, `thinning-steps`, `blow-ups`, and the `diskless` ones |
+| 9, 10 | `rival-runs`, `cut-rack`, `strangers` |
+| 11 | `old-log`, `old-data`, `late-file` |
+| 12, 13 | `unrestored`, `pins`, `stranded-pins`, `exit-status` |
+| 14 | `watch`, `watch-prunes`, `watch-deletes`, `watch-directories` |
+| 15 | `outputs` |

@@ -1,7 +1,7 @@
 # 1,000 agents on one machine
 
 **Problem.** `kedge bench scale --nodes 1000` had never finished. On a loaded machine, at an interval of 3 s, it fell
-into repeated elections. It was run again at 3cdd697 on an idle 32-core machine, at 5 s. docs/scale.md has the figures.
+into repeated elections. It was run again at 3cdd697 on an idle 32-core machine, at 5 s.
 
 **Elections.** None beyond the one that starts each allocation. The machine, the interval and the code had all changed,
 so this does not say which of them cured it.

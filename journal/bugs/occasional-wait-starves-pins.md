@@ -6,7 +6,7 @@
 was begun six times and never finished, so the pin stayed on the nodes alone while the job ran. With the rule `2,10steps:20` and a wait at steps 5, 15, 25 and so on,
 no multiple of 10 reached the store in 125 steps, and the first five that were owed (steps 1, 10, 20, 30, 40) were deleted with "the store is too slow"; steps 5, 15, 25, 35 and 45 stood in for them.
 
-**Promise.** architecture.md: the store gets "the newest saved checkpoint, taking turns with pinned ones". No numbered promise is broken at once, since
+**Promise.** internals.md: the store gets "the newest saved checkpoint, taking turns with pinned ones". No numbered promise is broken at once, since
 `kedge run` and `drain --wait` still drain the pin at the end. But the pin is lost with the allocation however long ago it was taken, and such pins pile up on the nodes' disks.
 
 **Cause.** coordinator/drain.go. After a drain that ranks waited for, nobody waits, so the pin's drain begins with `Final` false and sets `servedWait` false.

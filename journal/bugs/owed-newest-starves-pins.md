@@ -7,7 +7,7 @@ stayed on the nodes alone while eight later checkpoints became durable. Its drai
 With `2,1000steps:5,100000steps:20`, no multiple of 100,000 ever reached the store, though the store finished two drains in each such period. Steps 100,000, 200,000
 and 300,000 were deleted with "the store is too slow", and steps 116,000, 211,000 and 306,000 were kept in their place.
 
-**Promise.** architecture.md: the store gets "the newest saved checkpoint, taking turns with pinned ones". operate.md: the rule keeps "one at each of the last five multiples".
+**Promise.** internals.md: the store gets "the newest saved checkpoint, taking turns with pinned ones". operate.md: the rule keeps "one at each of the last five multiples".
 `kedge run` and `drain --wait` still drain the pin at the end. Until then it is lost with the allocation or with two racks, however long ago it was taken, and
 such pins pile up on the nodes' disks, which are sized for none.
 

@@ -55,7 +55,7 @@ func TestTheCoupledModelChangesItsRanks(t *testing.T) {
 		require.True(t, bytes.Equal(field, fields[name]), name)
 	}
 
-	manual, err := os.ReadFile(testenv.Path("docs", "data.md"))
+	manual, err := os.ReadFile(testenv.Path("docs", "reference", "data.md"))
 	require.NoError(t, err)
 	plot := string(regexp.MustCompile("(?s)```python\n(.*?)```").FindSubmatch(manual)[1])
 	require.LessOrEqual(t, strings.Count(plot, "\n"), 5)

@@ -1,5 +1,5 @@
 // Package ledger reads and writes what must outlive a cluster: the store log,
-// manifests and leases. docs/format.md gives the layout.
+// manifests and leases. docs/reference/format.md gives the layout.
 package ledger
 
 import (

@@ -79,7 +79,7 @@ func TestMetrics(t *testing.T) {
 	for _, name := range names.FindAllString(string(alerts), -1) {
 		require.Contains(t, body, "# TYPE "+name+" ")
 	}
-	manual, err := os.ReadFile(testenv.Path("docs", "operate.md"))
+	manual, err := os.ReadFile(testenv.Path("docs", "reference", "metrics.md"))
 	require.NoError(t, err)
 	for _, match := range regexp.MustCompile(`# TYPE (\w+)`).FindAllStringSubmatch(body, -1) {
 		require.Regexp(t, "`"+match[1]+"[`{]", string(manual))

@@ -2,7 +2,7 @@ package plan
 
 import "time"
 
-// Defaults describes 2,048 nodes with so many cores and 40 GB each. docs/plan.md says where each rate was measured.
+// Defaults describes 2,048 nodes with so many cores and 40 GB each. docs/reference/plan.md says where each rate was measured.
 func Defaults(cores int) Config {
 	all := func(aCore int64) int64 { return aCore * int64(cores) }
 	c := Config{

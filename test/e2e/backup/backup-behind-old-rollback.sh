@@ -2,7 +2,7 @@
 # The store is backed up at step 300. The job is rolled back to step 100 for a trial, and then reset. The operator copies the backup over the store,
 # and runs `kedge recover`, which undoes the reset.
 # Wrong: the job resumes from step 100, behind the backup's newest checkpoint.
-# Right (format.md, "Copies and backups"): the job goes on from the backup, at step 300.
+# Right (operate.md, "After a backup is put back"): the job goes on from the backup, at step 300.
 # With CONTROL=1 there is no rollback.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up && TAG=1 pair_job p100 durable 200 durable 300 durable >log || no_setup "$(cat log)"

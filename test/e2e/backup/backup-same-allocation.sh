@@ -2,7 +2,7 @@
 # The store is backed up at step 9000, while the agents are up and idle. In the same allocation the job is reset by mistake, and
 # starts again from 0. The operator stops the agents, puts the backup in the store's place, and runs `kedge recover`, which lists step 9000.
 # Wrong: the next run resumes from the restarted campaign's step 20, which the nodes still have, and deletes the backup's checkpoints.
-# Right (format.md, "Copies and backups"): the job goes on from the backup.
+# Right (operate.md, "After a backup is put back"): the job goes on from the backup.
 # With CONTROL=1 the agents are started again between the backup and the reset.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up && TAG=1 pair_job 8000 durable 9000 durable >log || no_setup "$(cat log)"

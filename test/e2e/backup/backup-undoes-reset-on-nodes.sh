@@ -2,7 +2,7 @@
 # The store is backed up at step 9000. The job is reset, and a trial campaign saves steps 10 and 20. With no agents running, the operator
 # resets that too, copies the backup over the store, and runs `kedge recover`, which lists only the backup's checkpoints.
 # Wrong: the next run resumes from the trial's step 20, which `kedge reset` deleted and which the backup never had.
-# Right (format.md, "Copies and backups"): the job goes on from the backup.
+# Right (operate.md, "After a backup is put back"): the job goes on from the backup.
 # With CONTROL=1 the nodes' disks are emptied before the last allocation.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up && TAG=1 pair_job 8000 durable 9000 durable >log || no_setup "$(cat log)"

@@ -2,7 +2,7 @@
 # A store is copied twice into the same backup. The second pass gets the log and the manifests of steps 30 and 40, but not all their bundles.
 # The store and the nodes are lost, the backup is moved to the store's path, and a queued job starts its agents.
 # Wrong: they follow the log's tombstone and delete step 20, the newest checkpoint that is whole.
-# Right (format.md, "Copies and backups"): nothing whole is deleted, and after `kedge recover` the job can go on from step 20.
+# Right (operate.md, "After a backup is put back"): nothing whole is deleted, and after `kedge recover` the job can go on from step 20.
 # With CONTROL=1 the operator runs `kedge recover` before the agents start.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export WAIT=30

@@ -2,7 +2,7 @@
 # As copy-in-place-loses-whole, but the second `cp` into the backup was cut short in the middle of a file: step 30 lacks a bundle, and step 40's last is short.
 # The store and the nodes are lost, the backup is moved to the store's path, and a queued job starts its agents.
 # Wrong: step 40 has all its names, so the agents delete step 20, the only checkpoint that is whole.
-# Right (format.md, "Copies and backups"): nothing whole is deleted, and after `kedge recover` the job can go on from step 20.
+# Right (operate.md, "After a backup is put back"): nothing whole is deleted, and after `kedge recover` the job can go on from step 20.
 # CONTROL=1: the copy ended just before that file, not in it.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 for i in 0 1; do agent n$i r$i A --nodes 2; done; up 2

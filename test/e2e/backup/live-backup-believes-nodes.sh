@@ -2,7 +2,7 @@
 # The store is backed up while the job runs, and the copy takes the log first, so its log is older than its data, which ends at step 9000. Later in
 # that allocation the job is reset by mistake, and starts again from 0. The operator stops the agents, puts the backup in place, and runs `kedge recover`.
 # Wrong: recover lists step 9000, but the next run resumes from the restarted campaign's step 20, which the nodes still have.
-# Right (format.md, "Copies and backups": "The job goes on from the backup. Newer checkpoints on the nodes are passed over"): it resumes from 9000.
+# Right (operate.md, "After a backup is put back": "The job goes on from the backup. Newer checkpoints on the nodes are passed over"): it resumes from 9000.
 # With CONTROL=1 the log is copied last.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 start() { local n; for n in a b; do agent $n r$n "$1" --nodes 2; done; up 2; }

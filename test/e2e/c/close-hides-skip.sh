@@ -1,5 +1,5 @@
 #!/bin/bash
-# docs/snapshots.md: a checkpoint is skipped if the agent is dead or a file changes after the call, and "kedge_wait, kedge_status
+# docs/reference/snapshots.md: a checkpoint is skipped if the agent is dead or a file changes after the call, and "kedge_wait, kedge_status
 # and kedge_close report such skips". In both cases kedge_checkpoint and kedge_close give KEDGE_OK, 2 s after the skip, though
 # nothing is ever saved. After the agent's death kedge_status counts no skip either.
 # Right: a result other than KEDGE_OK from the call, or else from the close, with the skip shown by kedge_status. CONTROL=1 leaves the agent and the file alone.

@@ -2,7 +2,7 @@
 # Step 10 is saved, and the store is slow. One of its holders dies for good. An idle spare's agent keeps dying and being restarted,
 # about once a second. Much later, the node that has the other copy of that shard dies too.
 # Wrong: no repair ever starts while the spare flaps, so the second death loses the checkpoint.
-# Right (architecture.md: "repair brings the kept checkpoints back to two domains"): step 10 is restored.
+# Right (internals.md: "repair brings the kept checkpoints back to two domains"): step 10 is restored.
 # With CONTROL=1 the spare dies once, and stays dead.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=1024

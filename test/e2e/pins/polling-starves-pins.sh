@@ -2,7 +2,7 @@
 # The job pins step 2, and goes on checkpointing faster than the store drains. After each save it asks, without waiting,
 # whether that checkpoint is durable. There is no fault.
 # Wrong: the pin never gets its turn. One later checkpoint after another becomes durable, and the pin stays on the nodes alone.
-# Right (architecture.md: the store gets "the newest saved checkpoint, taking turns with pinned ones"): it is among the first few.
+# Right (internals.md: the store gets "the newest saved checkpoint, taking turns with pinned ones"): it is among the first few.
 # With CONTROL=1 the job does not ask.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=256

@@ -2,7 +2,7 @@
 # --keep 4, with the --disk that the agent itself asks for. The operator rolls back to a pin, and the job goes on. There is no fault.
 # Wrong: after two checkpoints every other is skipped for good. The four abandoned ones stay on the nodes until four new ones
 #   count, and there is no room for those. All four are whole in the store, and no command deletes them.
-# Right (install.md's sizes; operate.md: they "stay until new ones replace them"): the job goes on saving.
+# Right (memory.md's sizes; operate.md: they "stay until new ones replace them"): the job goes on saving.
 # With CONTROL=1 there is no rollback.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=4096

@@ -3,7 +3,7 @@
 # and one rank is half a second behind. There is no fault. The rank that is ahead takes the other's idle buffer for its second call.
 # The late rank then waits for a buffer that only its own call can free. All ranks stand still for the whole --attempt-deadline (2 min),
 # and both required checkpoints are skipped.
-# Right (kedge.h: KEDGE_REQUIRED "wait for room instead of skipping"; docs/install.md on --memory): both are saved within seconds.
+# Right (kedge.h: KEDGE_REQUIRED "wait for room instead of skipping"; docs/reference/memory.md on --memory): both are saved within seconds.
 # CONTROL=1: no rank is behind, and all rest for half a second between the two calls.
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/none.sock KEDGE_SNAPSHOT=copy

@@ -3,7 +3,7 @@
 # While the job runs, one more spare joins another rack, so the leader gives out partners again and forgets the former ones.
 # Wrong: from then on every checkpoint is skipped, though the spare's two neighbours have room. A node's two hedges are both in
 #   its first partner's rack, so nothing can stand in for the second.
-# Right (architecture.md: "If the partner is slow, the agent starts the copy to another as well"): a checkpoint is saved.
+# Right (internals.md: "If the partner is slow, the agent starts the copy to another as well"): a checkpoint is saved.
 # With CONTROL=1 the agents have --copies 2, and the same spares.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=1024

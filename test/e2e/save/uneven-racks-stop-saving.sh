@@ -1,10 +1,10 @@
 #!/bin/bash
 # Eight nodes lie 6 + 2 in two racks, as a scheduler may well deal them out. Each has 4 MiB of state, and a --disk of 9 times that,
-# where install.md ("What an agent takes from its node") and `kedge doctor` say that 8 times is enough. The store is healthy and idle.
+# where memory.md and `kedge doctor` say that 8 times is enough. The store is healthy and idle.
 # Wrong: the small rack's nodes take three partners' copies each, and are full after two checkpoints. Both of those are durable, yet
 # nothing is ever dropped, and the store is not used as the second domain. Every later checkpoint is skipped, for the rest of the job.
 # (With RACKS="9 1", not even the first is saved. With RACKS="8", one domain, all are.)
-# Right (install.md's table, promise 7 and the brief's "save every few minutes"): the job goes on saving.
+# Right (memory.md's table, promise 7 and the brief's "save every few minutes"): the job goes on saving.
 # With CONTROL=1 the racks are 4 + 4.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=4096 WAIT=8

@@ -1,5 +1,5 @@
 #!/bin/bash
-# An SCR job has SCR_GLOBAL_RESTART=1 in its script, as docs/veloc-scr.md and Kedge's own error advise. It has saved step 20.
+# An SCR job has SCR_GLOBAL_RESTART=1 in its script, as docs/reference/veloc-scr.md and Kedge's own error advise. It has saved step 20.
 # It is then launched once with its restart switch off: it makes no restart call, opens no file, and starts at step 0.
 # Its checkpoints succeed, push step 20 out of Kedge, and replace the files in the prefix. `kedge run` exits with 0.
 # Right (promise 12; veloc-scr.md, "A run that did not restart cannot checkpoint"): step 20 stays, because it is pinned first, or they are refused.

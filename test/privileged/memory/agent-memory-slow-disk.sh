@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two nodes with default caps have 128 MiB of state each, and checkpoint every 2 s. One's disk writes only 5 MB/s, and the store is slow.
 # That agent turns diskless by itself, and takes 8 to 9 times the state: at Halyard's 40 GB a node, 360 GB.
-# Right (install.md: with a disk, "memory can reach three times the state"; promise 7): at most 3.25 states plus 384 MiB, or 800 MiB.
+# Right (memory.md: with a disk, "memory can reach three times the state"; promise 7): at most 3.25 states plus 384 MiB, or 800 MiB.
 # Needs cgroup v1 and a loop device.
 # CONTROL=1: the disk is not slowed.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts local

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A node boots with its "disk" on a loop device whose file lies in a tmpfs that is no longer in view, as after an initramfs has
 # switched root, or inside a container. The agent takes it for a disk, and a checkpoint that was reported saved is gone after a power cut.
-# Right (promise 1; install.md: an agent refuses a --dir "that is really memory"): the agent refuses, or the checkpoint survives.
+# Right (promise 1; memory.md: an agent refuses a --dir "that is really memory"): the agent refuses, or the checkpoint survives.
 # CONTROL=1: the tmpfs stays in view.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts
 new_store

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two nodes in two racks have default caps, 128 MiB each, and a slow store. One disk hangs, one step is saved, and a second waits for the store. Both ranks then pin step 3, the sick node's 4 s later.
 # Wrong: the sick node lifts its limit on memory only once its own rank has called, so it refuses the partner's copy, and the pin is skipped.
-# Right (install.md: it takes more memory "for calls with KEDGE_REQUIRED or KEDGE_PIN"): the pin is saved. Needs a loop device.
+# Right (memory.md: it takes more memory "for calls with KEDGE_REQUIRED or KEDGE_PIN"): the pin is saved. Needs a loop device.
 # CONTROL=1: the ranks call together.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
 export KEDGE_SNAPSHOT=copy KB=$((128 << 10))

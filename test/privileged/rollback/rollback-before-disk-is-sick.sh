@@ -1,5 +1,5 @@
 #!/bin/bash
-# Four nodes in two racks have the --memory that install.md asks for, and --restore-wait 2s. One disk hangs, step 2 is saved, and the job is at once rolled back and launched.
+# Four nodes in two racks have the --memory that memory.md asks for, and --restore-wait 2s. One disk hangs, step 2 is saved, and the job is at once rolled back and launched.
 # Wrong: step 2 has that node's only buffer until the disk is called sick, after 5 s. The restore gives up before that, for want of room.
 # Right (promise 4, and "a node's disk hangs"): the launch resumes from step 1. Needs cgroup v1 and a loop device.
 # CONTROL=1: the disk does not hang.

@@ -2,7 +2,7 @@
 # A pin waits on the nodes for a slow store. One holder's disk dies, and its node stays up. The job saves on, and status names
 # the disk. Much later the node with the pin's other copy dies.
 # Wrong: the files on the dead disk still count as good copies. Nothing is short, nothing is repaired, and the pin is lost.
-# Right (promise 1; architecture.md: "repair brings the kept checkpoints back to two domains"): the pin can still be restored.
+# Right (promise 1; internals.md: "repair brings the kept checkpoints back to two domains"): the pin can still be restored.
 # With CONTROL=1 the node dies with its disk. Needs root, for an ext4 image in a mount namespace of its own.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
 export KB=1024

@@ -2,7 +2,7 @@
 # One job runs in a container that binds the user's home directory at its own path, as Apptainer does by default, with its store in there.
 # Later the user starts another job on the same node, with no container and a new store elsewhere in the home directory. Nothing is unmounted.
 # Wrong: the agent says that the file system "is not mounted", and exits. It does so for every new store under the home directory.
-# Right (0.3.0 ran so; install.md: jobs may share a --dir): the agent starts.
+# Right (0.3.0 ran so; memory.md: jobs may share a --dir): the agent starts.
 # CONTROL=1: the container binds nothing.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 unshare --mount true || no_setup "no mount namespace"

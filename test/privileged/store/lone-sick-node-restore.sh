@@ -1,5 +1,5 @@
 #!/bin/bash
-# Two nodes in two racks have the --memory that install.md asks for. One disk hangs, a checkpoint is saved through the store,
+# Two nodes in two racks have the --memory that memory.md asks for. One disk hangs, a checkpoint is saved through the store,
 # and the job crashes. The sick node has nobody to hand its copy to.
 # Wrong: that copy stays in the rank's buffer, compressed. The restore wants a second buffer, and fails.
 # Right (promise 4): the job resumes, and the checkpoint still survives the loss of the other node (promise 1). Needs a loop device.

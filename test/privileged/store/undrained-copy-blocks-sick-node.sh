@@ -2,7 +2,7 @@
 # Two nodes in two racks have default caps and 128 MiB each. While step 1 drains, one disk hangs, step 2 is saved, and step 3 is pinned.
 # The drain goes on with step 3, so step 2 stays in the sick node's memory as one of the last two saved, and the store never gets it.
 # Wrong: with those copies the node has no room for another checkpoint, and only another checkpoint would free them. Nothing is saved again.
-# Right (install.md: it "saves only as often as the store takes a checkpoint"): a later checkpoint is saved. Needs a loop device.
+# Right (memory.md: it "saves only as often as the store takes a checkpoint"): a later checkpoint is saved. Needs a loop device.
 # CONTROL=1: the disk does not hang.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
 export KEDGE_SNAPSHOT=copy KB=$((128 << 10))
