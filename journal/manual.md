@@ -51,16 +51,16 @@ To reach 16,000 words, the product needs fewer rules, or the formats and figures
 
 ## A third pass: six pages and a reference
 
-That last guess was wrong. With S3, diskless nodes and the free core, the manual had 39,600 words by `wc -w`, and it came to about 15,500 with the formats and figures still in it.
+That last guess was wrong. With S3, diskless nodes and the free core, the manual had 28,000 words by `wc -w`, and it came to about 15,500 with the formats and figures still in it.
 The earlier passes had asked of each sentence whether it was true and said once. This one asked whether a reader would act on it before Kedge told them.
 A refusal that names its own way on fails that test, and a mistake that Kedge cannot notice passes it. The promises kept their words.
 
 What went:
 
-- Lists of cases in which Kedge refuses, pins or passes over something, and says so at the time. They were half of the pages for outputs, `--watch` and SCR.
+- Lists of cases in which Kedge refuses, pins or passes over something, and says so at the time. They were much of the pages for outputs, `--watch` and SCR.
 - The rehearsal's and the launcher's tables of statuses, and the plan's table of flags, which `--help` has.
 - The table of the log's and the manifest's fields, which record.proto already explained.
-- The glossary. Nobody reads 45 definitions in a row, so Concepts tells one checkpoint's story, and each rarer word is defined on the page that uses it.
+- The glossary. Nobody reads forty definitions in a row, so Concepts tells one checkpoint's story, and each rarer word is defined on the page that uses it.
 
 A script compared the flags, variables, calls and file names of 0.4.0's manual with the new pages, `--help`, kedge.h and the changelog, and a dozen went back in.
 The writer, a model, then ran the start page's commands as an ordinary user, and got the same digest through a wiped node. No fresh reader has tried the new text.
@@ -75,7 +75,7 @@ The writer, a model, then ran the start page's commands as an ordinary user, and
 - Each node takes the beat from the leader's heartbeats, because its own clock may be wrong. A bad estimate costs only speed.
 - A restore asks other nodes once a disk has taken 0.5 s, and a copy that hangs for 30 s is replaced.
 - The leader's look at kept files is one at a time so that its load does not grow with the job. A checkpoint of 2,048 nodes takes it 128 s.
-- With no measured drain, `kedge run` allows a tenth of the whole time for the last checkpoint and for each waiting pin.
+- With no measured drain, `kedge run` allows a tenth of the whole time for the last checkpoint, and more for pins that wait.
 - A crash closes files too, so a watched set that was open when the next began waits for one more.
 - `--output` refuses a file that the rank does not write itself, because rows could be waiting in `srun` or a pipe. It learns of a file that is opened for each row from fanotify, which by default serves 128 on a node.
 
