@@ -107,16 +107,18 @@ func TestMPIRunUnderLocalExec(t *testing.T) {
 
 func TestAHungRunIsRelaunched(t *testing.T) {
 	t.Parallel()
-	for flags, want := range map[string]string{"": "stopped by a signal", "--hang-after 3s": "no rank has called Kedge"} {
+	// On a busy machine, a launch may need more than 3 s to start, and is then tried again.
+	for flags, want := range map[string]string{"": "stopped by a signal", "--hang-after 3s --max-failures 100": "no rank has called Kedge"} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()
 			c := localtest.Up(t, local.Config{})
 			pids := t.TempDir()
 			j := start(t, run(c, flags), []string{"sh", "-c", `"$@" & echo $! >"$0/$KEDGE_RANK"; wait $!`, pids}, model(t))
 			j.awaitSave(1)
+			starts, earlier := len(j.events.Events(ocean.Started)), len(j.said())
 			require.NoError(t, syscall.Kill(readPid(t, filepath.Join(pids, "2")), syscall.SIGSTOP))
-			j.awaitSave(2)
-			require.Contains(t, j.said(), want)
+			j.awaitSave(starts + 1)
+			require.Contains(t, j.said()[earlier:], want)
 			halt(t, c)
 			j.wantStopped(c.Store())
 		})
