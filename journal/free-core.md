@@ -44,12 +44,17 @@ And a diskless node has no room for a second form of its chunks, so its own copy
 |---|---|---|---|
 | The burst on all cores | 4.11-5.00 | 562-607 | 1.44-1.62 |
 | One thread, shared packets and the ring | 3.41-3.78 | 569-632 | 1.33-1.47 |
+| The burst in one pass, stores past the cache, and the usual time slice | 3.40-3.56 | 385-516 | 1.06-1.26 |
 
 Profiles of a smaller job split the second row. Of 6.0 s for 6.1 packed GB, `GOMAXPROCS=1` between bursts took 0.2 s off Go's scheduler. The ring and shared packets took 0.6 s off sending.
 
 Go's monitor thread took the free core at the end of every short time slice, for 25 to 35 us each time in a VM. Threads at home now keep the usual slice, and only a burst's workers ask for the short one.
 In two pairs of that smaller job on a busy VM, an agent's switches fell from 33,000-38,000 to 27,000-30,000, and the monitor's time from 208-254 ms to 131-218.
 Nice 19 for the monitor was not built: the threads that it starts would inherit that for good.
+
+**The goal of 2.4 s is missed, and one core of this VM cannot meet it.** The pause takes 0.27 s and the burst about 0.8, and a diskless node [sends only after that](diskless-memory.md#waiting-for-the-room).
+Its 3.6 GB then take about 2.3 s, which is 1.5 GB/s each way. There the C program moved 1.4 GB/s as records, 1.9 to 2.0 if encrypted beforehand, and 2.1 in plain, though on a busy host.
+So even with no cipher a save would take 2.8 s. The next step is to send during the burst.
 
 ## What gained nothing
 These took turns on the same VM while its host was overloaded, so that steps alone were 25 to 260% slow and saves took 5 to 10 s. Only processor time and the replay mean anything.
