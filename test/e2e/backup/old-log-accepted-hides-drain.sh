@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=1024
 start() { local n; for n in $2; do agent "$n" "r$n" "$1" --nodes 2 --restore-wait 2s "${@:3}"; done; up 2; }
-named() { rm -rf "$T/log"; cp -a "$S/log" "$T/log" 2>/dev/null && grep -qrsF "$1" "$T/log"; }
+named() { rm -rf "$T/log"; cp -a "$S/log" "$T/log" 2>/dev/null && grep -qrsF --exclude='.kedge-unfinished-*' "$1" "$T/log"; }
 manifest() { find "$S" -name "manifest-$(saved_id first 20)"; }
 start A "a b"; play zeroth "a b" 10 durable || no_setup "the first run: $(cat "$T/zeroth")"
 stop a b
