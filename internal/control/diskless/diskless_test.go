@@ -11,7 +11,7 @@ import (
 func TestTheTightestNodeDecidesHowAJobSaves(t *testing.T) {
 	var r Route
 	judge := func(room int64) bool {
-		return r.Judge(Job{Keep: 1, Copies: 2, DrainRate: 1e9}, []Node{{"small", 20e9, room}, {"large", 40e9, room}})
+		return r.Judge(Job{Keep: 1, Copies: 2, DrainRate: 1e9}, []Node{{Name: "small", State: 20e9, Room: room}, {Name: "large", State: 40e9, Room: room}})
 	}
 	require.False(t, judge(106e9))
 	require.Empty(t, r.Note())

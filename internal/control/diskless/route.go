@@ -23,6 +23,17 @@ type Node struct {
 	Name  string
 	State int64 // of its ranks
 	Room  int64 // the --memory that it can use
+	Load
+}
+
+// Load is the packed bytes that a node has of a checkpoint. It is zero before the first.
+type Load struct{ Own, Others int64 }
+
+// forEveryCall is the --memory with which n skips no call. That is more than an even share's if its
+// state compresses worse than the job's, or if it takes more copies than it sends.
+func (n Node) forEveryCall(share need.Job) int64 {
+	held := n.Own + n.Others
+	return max(share.Least(need.EveryCall), share.Aside()+max(n.State, held)+int64(share.Keep)*held+n.Own)
 }
 
 // Job is what all nodes share.
@@ -69,9 +80,15 @@ func (r *Route) Judge(job Job, nodes []Node) (changed bool) {
 	mode, tightest, total := need.EveryCall, Node{}, int64(0)
 	for _, n := range nodes {
 		total += n.State
-		own := share(n).Mode(n.Room)
+		modeWith := func(room int64) need.Mode {
+			if room >= n.forEveryCall(share(n)) {
+				return need.EveryCall
+			}
+			return max(need.BetweenDrains, share(n).Mode(room))
+		}
+		own := modeWith(n.Room)
 		if own < r.mode {
-			own = min(r.mode, share(n).Mode(n.Room-n.Room/slackShare))
+			own = min(r.mode, modeWith(n.Room-n.Room/slackShare))
 		}
 		if own = min(own, need.ThroughStore); own > mode || own == mode && n.State > tightest.State {
 			mode, tightest = own, n
@@ -109,12 +126,14 @@ func (r *Route) explain(share need.Job, n Node) string {
 	how := fmt.Sprintf("as the state compresses %.2f times", max(1, r.ratio))
 	if r.ratio == 0 {
 		how = "if the state compresses to half"
+	} else if n.forEveryCall(share) > share.Least(need.EveryCall)+n.Room/slackShare {
+		how = fmt.Sprintf("as its state compresses to %v, and it holds %v for other nodes", units.Size(n.Own), units.Size(n.Others))
 	}
 	text := r.cost(r.mode) + fmt.Sprintf("; node %s has %v of memory for %v of state, and needs %v to save every call in two domains, %s",
-		n.Name, units.Size(n.Room), units.Size(n.State), units.Size(share.Least(need.EveryCall)), how)
+		n.Name, units.Size(n.Room), units.Size(n.State), units.Size(n.forEveryCall(share)), how)
 	if share.Keep > 1 {
 		share.Keep = 1
-		text += fmt.Sprintf("; with --keep 1 it needs %v", units.Size(share.Least(need.EveryCall)))
+		text += fmt.Sprintf("; with --keep 1 it needs %v", units.Size(n.forEveryCall(share)))
 	}
 	return text
 }

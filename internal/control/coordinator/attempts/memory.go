@@ -35,6 +35,7 @@ func (at *Attempts) judgeMemory(a *Attempt) {
 			nodes = append(nodes, diskless.Node{Name: p.Node.Name(), State: p.StateBytes, Room: room})
 		}
 	}
+	at.addLoads(nodes)
 	if a != nil && len(nodes) > 0 {
 		var raw, packed int64
 		for _, p := range a.pieces {
@@ -51,6 +52,28 @@ func (at *Attempts) judgeMemory(a *Attempt) {
 		at.term.Event(&pb.Event{Kind: "keep", Detail: cmp.Or(at.route.Note(), "the nodes have the memory to save every call in two domains")})
 	}
 	at.FollowMemory()
+}
+
+// addLoads goes by where the newest checkpoint's copies were when it was committed.
+func (at *Attempts) addLoads(nodes []diskless.Node) {
+	if len(nodes) == 0 {
+		return
+	}
+	k, _ := at.cat.Choose(at.copies.Whole)
+	own, others := map[string]int64{}, map[string]int64{}
+	for _, b := range k.GetRecord().GetBundles() {
+		bytes := copies.PackedBytes(at.copies.Of(b.Id))
+		for i, name := range b.Holders[:min(len(b.Holders), at.fleet.CopiesWanted())] {
+			if i == 0 {
+				own[name] += bytes
+			} else {
+				others[name] += bytes
+			}
+		}
+	}
+	for i, n := range nodes {
+		nodes[i].Load = diskless.Load{Own: own[n.Name], Others: others[n.Name]}
+	}
 }
 
 // newestSizes returns those of the newest checkpoint, as far as its copies or the store tell.
