@@ -15,6 +15,7 @@ step = int(os.environ["KEDGE_RESTORED_STEP"])
 x = int(open(f"restart.{step}").read()) if step else 1
 while step < 60:
     time.sleep(0.2)
+    while step == 17 and not os.path.exists("saved"): time.sleep(0.05)
     step += 1
     x = (x * 31 + step) % 1000003
     with open("out.txt", "a") as f: print(step, x, file=f)
@@ -26,8 +27,7 @@ printf '#!/bin/bash -e\n%s python3 model.py\n' "$([ -n "$CONTROL" ] && echo exec
 echo 'echo "the model has ended"' >> model.sh; chmod +x model.sh
 cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --output 'out.txt={step}' -- ./model.sh)
 "${cmd[@]}" >log1 2>&1 & first=$!
-for _ in $(seq 300); do [ -e restart.15 ] && break; sleep 0.1; done
-[ -e restart.15 ] || { kill $first; cat log1; exit 2; }
+await holds list "any(c['step'] == 10 for c in j)"; touch saved
 sleep 0.5; kill -9 $first; wait $first 2>/dev/null; sleep 2.4
 timeout -k 10 100 "${cmd[@]}" >log2 2>&1 & second=$!
 # The first model is left to go on for two more seconds only.
