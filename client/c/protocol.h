@@ -19,7 +19,7 @@ enum {
 /* Each kind lists its arguments, then {descriptors}, then -> its reply's. */
 enum kind {
   /* Requests. A newer one cancels an older one. */
-  HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket, a file with the store's name} */
+  HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket, a file with the store's name [NUL server]} */
              /* code is how many restores have ended since the last call */
              /* -> text is the agent's store, if it fits; {status page} */
   BEGIN,     /* seq, step, flags, the newest ID that it may replace; text is mode NUL reason NUL hold; {table, files} */

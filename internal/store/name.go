@@ -169,6 +169,16 @@ func AsSeenBy(getenv func(string) string, text string) string {
 	return text
 }
 
+// ServerOf returns the endpoint of a store in a bucket, or "" for any other text.
+func ServerOf(text string) string {
+	if name, err := Parse(text); err == nil && name.Dir == "" {
+		if endpoint, err := name.endpoint(); err == nil {
+			return endpoint.String()
+		}
+	}
+	return ""
+}
+
 // SameName reports whether two names plainly mean one store: they are equal, or lead to one place. It asks no server.
 func SameName(a, b string) bool {
 	if a == b {

@@ -11,3 +11,7 @@ A copy under another prefix, whose URL kept the setting, reached the original's 
 Commands at another address now name the setting too, where they had said that no agent had used the store. `kedge export` had taken an older checkpoint there in silence.
 
 **A URL is not the whole name either.** When watched jobs ran side by side, each with its own MinIO, they killed each other's ranks as leftovers. A watcher now reads a process's URL with that process's own endpoint.
+
+**Nor was it for a rank** (`s3-namesake-socket`, found by a model's reading). Two such jobs have one default socket. The second agent was refused it, but a rank that was started by hand then restored the first job's checkpoint and saved into its store,
+since the agent compared only the text of their names. A rank's greeting now has its server, and a rank that has none is refused unless `kedge run` launched it. The socket's name still leaves the server out, since one server may have many addresses.
+Reading the rank's variables from /proc was the other choice, but that misses what a program sets for itself.

@@ -39,6 +39,9 @@ static int set_store(kedge_t *k, const char *store) {
   int code = make_absolute(k, k->session->store, store, "store");
   for (char *end = strchr(k->session->store, 0); end > k->session->store && isspace((unsigned char)end[-1]);) *--end = 0;
   if (!code && !strstr(store, "://")) clean_path(k->session->store);
+  /* One URL on two servers is two stores. The variables are those of internal/store/name.go. */
+  const char *server = kdg_env(kdg_env("AWS_ENDPOINT_URL_S3") ? "AWS_ENDPOINT_URL_S3" : "AWS_ENDPOINT_URL");
+  if (server && strstr(store, "://")) snprintf(k->session->server, sizeof k->session->server, "%s", server);
   return code;
 }
 

@@ -85,9 +85,14 @@ int kdg_ask(kedge_t *k, struct message *m, int *fd, int64_t deadline) {
   return code ? code : kdg_await(k, m, fd, deadline);
 }
 
+static bool name_store(const kedge_t *k, int to) {
+  const char *store = k->session->store, *server = k->session->server;
+  return write(to, store, strlen(store) + (*server != 0)) >= 0 && write(to, server, strlen(server)) >= 0;
+}
+
 static int greet(kedge_t *k) {
   int pair[2], store = memfd_create("kedge-store", MFD_CLOEXEC); /* a path may not fit in a message */
-  if (store < 0 || write(store, k->session->store, strlen(k->session->store)) < 0 || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair)) {
+  if (store < 0 || !name_store(k, store) || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair)) {
     kdg_fail_errno(k, "greet the agent");
     return kdg_close(&store), KEDGE_ESYSTEM;
   }
@@ -106,7 +111,10 @@ static int await_welcome(kedge_t *k, int64_t deadline) {
   int fd = -1, code = kdg_await(k, &m, &fd, deadline);
   if (code) return code;
   /* Another job's agent may have the socket when the rank reconnects. */
-  if (!*k->session->store) strcpy(k->session->store, m.text);
+  if (!*k->session->store) {
+    size_t second = strlen(strcpy(k->session->store, m.text)) + 1;
+    if (second < sizeof m.text) strcpy(k->session->server, m.text + second);
+  }
   void *page = mmap(NULL, sizeof *k->session->status_page, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, fd, 0);
   if (page == MAP_FAILED) code = kdg_fail_errno(k, "map the agent's status");
   else k->session->status_page = page, k->session->hello_id = 0, madvise(page, sizeof *k->session->status_page, MADV_DONTFORK);

@@ -7,6 +7,7 @@
 struct session {
   char socket[PATH_MAX];
   char store[PATH_MAX]; /* empty until the agent tells, if the rank names none */
+  char server[PATH_MAX]; /* of a store in a bucket, if the environment or the agent has named one */
   bool searching; /* socket is only a guess */
 
   int link; /* the helper sends on it too, but only a notice */

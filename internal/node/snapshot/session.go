@@ -58,7 +58,7 @@ func (s *server) converse(ctx context.Context, conn *net.UnixConn) {
 		return
 	}
 	defer ss.page.close()
-	send(conn, message{kind: kindReply, id: hello.id, text: [3]string{s.store.forReply()}}, int(ss.page.file.Fd()))
+	send(conn, message{kind: kindReply, id: hello.id, text: s.store.forReply()}, int(ss.page.file.Fd()))
 	ss.run()
 }
 

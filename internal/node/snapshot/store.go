@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -25,11 +26,11 @@ type ownStore struct {
 // check reads the name of a rank's store, which may be none, and fails if that is
 // another store. It reaches for the stores only if the names differ.
 func (s *ownStore) check(ctx context.Context, named *os.File, run string, pid int) error {
-	text, err := io.ReadAll(io.NewSectionReader(named, 0, unix.PathMax))
+	text, err := io.ReadAll(io.NewSectionReader(named, 0, 2*unix.PathMax))
 	if err != nil {
 		return errMalformed
 	}
-	name := string(text)
+	name, server, _ := strings.Cut(string(text), "\x00")
 	// Such a rank has taken the only agent that it found.
 	if name == "" && !strings.HasPrefix(run, rankenv.LaunchPrefix) {
 		const wayOn = "start this program with `kedge run --store DIR`, on a store of its own"
@@ -40,7 +41,20 @@ func (s *ownStore) check(ctx context.Context, named *os.File, run string, pid in
 				"%s, or set KEDGE_STORE if it does belong to that job", s.name, wayOn)
 		}
 	}
-	if _, known := s.aliases.Load(name); known || name == s.name || name == "" || s.name == "" {
+	if name == "" || s.name == "" {
+		return nil
+	}
+	meant := name
+	// A launcher need not pass on the server, where `kedge run` has chosen the rank's agent.
+	if server != "" || !strings.HasPrefix(run, rankenv.LaunchPrefix) {
+		// The agent's own server must not stand in for one that the rank lacks.
+		meant = store.AsSeenBy(func(string) string { return cmp.Or(server, "none") }, name)
+	}
+	if meant != name && store.ServerOf(meant) == "" {
+		return errcode.New(errcode.Mismatch, "this rank names the store %s but no server for it, so the agent at its socket may be another job's; "+
+			"give the rank its job's AWS_ENDPOINT_URL", name)
+	}
+	if _, known := s.aliases.Load(meant); known || meant == s.name {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
@@ -48,9 +62,12 @@ func (s *ownStore) check(ctx context.Context, named *os.File, run string, pid in
 	own, err := locate(ctx, s.name)
 	if err == nil {
 		var other string
-		if other, err = locate(ctx, name); err == nil && other == own {
-			s.aliases.Store(name, nil)
+		if other, err = locate(ctx, meant); err == nil && other == own {
+			s.aliases.Store(meant, nil)
 			return nil
+		} else if store.OnAnotherServer(other, own) {
+			return errcode.New(errcode.Mismatch, "this rank names the store %s, but the agent at its socket serves %s, on another server; "+
+				"give this job's agent a --socket of its own, and the rank that KEDGE_SOCKET; if they are one job's, add ?endpoint=URL to KEDGE_STORE", other, own)
 		}
 	}
 	refusal := errcode.New(errcode.Mismatch, "this rank names the store %s, but the agent at its socket serves %s; "+
@@ -75,6 +92,9 @@ func inSlurmJob(pid int, job string) bool {
 }
 
 func locate(ctx context.Context, name string) (string, error) {
+	if location := store.BucketLocation(name); location != "" { // which takes no keys
+		return location, nil
+	}
 	s, err := store.Open(name)
 	if err != nil {
 		return "", err
@@ -83,11 +103,12 @@ func locate(ctx context.Context, name string) (string, error) {
 	return s.Location(ctx)
 }
 
-// forReply returns the name for a rank that named none to give when it
+// forReply returns the name and server for a rank that named none to give when it
 // reconnects, unless a message would cut it short.
-func (s *ownStore) forReply() string {
-	if len(s.name) >= len(frame{}.Text) {
-		return ""
+func (s *ownStore) forReply() [3]string {
+	server := store.ServerOf(s.name)
+	if len(s.name)+1+len(server) >= len(frame{}.Text) {
+		return [3]string{}
 	}
-	return s.name
+	return [3]string{s.name, server}
 }
