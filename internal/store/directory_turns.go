@@ -79,7 +79,7 @@ func (d *directory) prepareGluster() {
 func awaitTurn(ctx context.Context, turns *os.File, key string) error {
 	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(crc32.ChecksumIEEE([]byte(key))), Len: 1}
 	for end := time.Now().Add(turnWait/2 + rand.N(turnWait)); ctx.Err() == nil && time.Now().Before(end); time.Sleep(rand.N(turnEvery)) {
-		if err := unix.FcntlFlock(turns.Fd(), unix.F_OFD_SETLK, &lock); !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
+		if err := unix.FcntlFlock(turns.Fd(), vfs.TryLock, &lock); !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
 			break
 		}
 	}

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package medium tells whether a directory's files lie on this node's own disk.
 // It follows overlays, loop devices, partitions and volumes down to what holds the bytes.
 // Only a block device of this kernel counts, so no shared file system has to be known by name.
@@ -9,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 	"unsafe"
 
@@ -164,27 +165,4 @@ func mountOf(dir string) procfs.MountInfo {
 	dir, _ = filepath.Abs(dir)
 	dir, _ = filepath.EvalSymlinks(dir)
 	return mountAbove(dir)
-}
-
-// Type returns the type under which the file system of path is mounted. The path is absolute, and has no links.
-func Type(path string) string { return mountAbove(path).FSType }
-
-func mountAbove(dir string) (found procfs.MountInfo) {
-	mounts, _ := procfs.GetMounts()
-	for _, m := range mounts {
-		if strings.HasPrefix(dir+"/", strings.TrimSuffix(unescape(m.MountPoint), "/")+"/") && len(m.MountPoint) >= len(found.MountPoint) {
-			found = *m
-		}
-	}
-	return found
-}
-
-var octal = regexp.MustCompile(`\\[0-3][0-7]{2}`)
-
-// unescape reads a path as /proc/self/mountinfo writes it.
-func unescape(path string) string {
-	return octal.ReplaceAllStringFunc(path, func(code string) string {
-		b, _ := strconv.ParseUint(code[1:], 8, 8)
-		return string([]byte{byte(b)})
-	})
 }

@@ -16,3 +16,6 @@ func (f *File) SetDirect(on bool) {
 
 // NoAccessTime is a flag for OpenFile.
 const NoAccessTime = unix.O_NOATIME
+
+// TryLock is a command of fcntl. Its lock belongs to the open file.
+const TryLock = unix.F_OFD_SETLK

@@ -2,6 +2,8 @@
 
 package vfs
 
+import "golang.org/x/sys/unix"
+
 // SetDirect does nothing here, where only the reader runs.
 func (f *File) SetDirect(bool) {}
 
@@ -11,3 +13,6 @@ func reap() {}
 
 // NoAccessTime is a flag for OpenFile.
 const NoAccessTime = 0
+
+// TryLock is a command of fcntl. Its lock belongs to the process.
+const TryLock = unix.F_SETLK

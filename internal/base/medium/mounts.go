@@ -1,0 +1,32 @@
+package medium
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+)
+
+// Type returns the type under which the file system of path is mounted. The path is absolute, and has no links.
+func Type(path string) string { return mountAbove(path).FSType }
+
+func mountAbove(dir string) (found procfs.MountInfo) {
+	mounts, _ := procfs.GetMounts()
+	for _, m := range mounts {
+		if strings.HasPrefix(dir+"/", strings.TrimSuffix(unescape(m.MountPoint), "/")+"/") && len(m.MountPoint) >= len(found.MountPoint) {
+			found = *m
+		}
+	}
+	return found
+}
+
+var octal = regexp.MustCompile(`\\[0-3][0-7]{2}`)
+
+// unescape reads a path as /proc/self/mountinfo writes it.
+func unescape(path string) string {
+	return octal.ReplaceAllStringFunc(path, func(code string) string {
+		b, _ := strconv.ParseUint(code[1:], 8, 8)
+		return string([]byte{byte(b)})
+	})
+}
