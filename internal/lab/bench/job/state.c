@@ -42,7 +42,7 @@ static uint64_t first_word(size_t i) {
 }
 
 static inline uint64_t swept(uint64_t x, uint64_t sweeps, uint64_t mask) {
-  uint64_t high = x & ~mask, wet = -((high | -high) >> 63);
+  uint64_t high = x & ~mask, magnitude = high << 1, wet = -((magnitude | -magnitude) >> 63);
   return high | ((x + (sweeps * STRIDE & wet)) & mask);
 }
 
