@@ -82,3 +82,5 @@ At 256 MiB, that ratio leaves 25 MiB, and the heap, scratch and margin take 35.
 
 **Two workers served seven cores,** even with 100 GB free. `need.Job.Spare` is now the memory that a node would have left if nothing compressed.
 Workers, the drain's window and caches each get an eighth of it, up to what they have with a disk. Reckoning with the real ratio would widen more nodes, but could cost a call when the state stops compressing.
+At 64 MB a rank, with `--window 500ms` and three quiet runs of each, the slowdown by wall time is now 184-204 ms, and 0.4.0's is 189-205. Both save in 0.25-0.26 s, in 2.80 and 5.4-5.6 states.
+The burst had been made faster too. The first checkpoint still loses more than 0.4.0's: 282-296 ms against 222-263.

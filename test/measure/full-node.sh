@@ -1,8 +1,9 @@
 #!/bin/bash
 # Takes one large node from its start to restores from its memory, from its partner and from the store. Every restored byte is checked.
 # Each figure is the seconds since the call, and then the processor seconds that the node's agent took in them. The ranks sleep while they wait.
+# It needs 3.3 times the state in memory, and 1.5 times on the disk. With less than about 5 in memory, the last save waits for a drain.
 #
-#   MB, RANKS       the node's state, which packs to half, and its ranks: 2500 and 128. It needs 3.2 times MB of memory, and once MB of disk.
+#   MB, RANKS       the node's state, which packs to half, and its ranks: 2500 and 128
 #   PARTNER_RANKS   ranks of the same size on the other node: 1
 #   DISK=1          nodes with disks
 #   S3=1            a served bucket for the store, in place of a directory
