@@ -235,9 +235,11 @@ func eachRack(r *runner) {
 }
 
 // unsent loses a rack whose latest chunks have reached neither a partner nor the store.
+// Each rack is lost twice, since a hedge's third copy can hide a badly placed second.
 func unsent(r *runner) {
 	r.relaunch()
-	for _, rack := range r.racks[:2] {
+	for turn := range 2 * len(r.racks) {
+		rack := r.racks[turn%len(r.racks)]
 		r.saving()
 		cutData(r, rack...)
 		cutFromStore(r, rack...)
