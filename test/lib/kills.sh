@@ -60,6 +60,7 @@ end_launcher() {
   kill -9 "$(pgrep -of '^kedge run')"
   scancel "$J"
   within 120 is_over || no_setup "Slurm did not end the job"
+  await scontrol reconfigure # Slurm 22.05 may not free the CPUs of a job that lost a node and was requeued
 }
 kill_launcher() { end_launcher; launch; }
 
