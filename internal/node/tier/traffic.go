@@ -19,8 +19,6 @@ const (
 	writesPerCore = 3
 	// oneCoreWrites keep a fast disk busy while the only core sends and receives.
 	oneCoreWrites = 32
-	// A file that yields may write earlyBytes beside others. More would use up the cache that makes a drive fast at first.
-	earlyBytes = 256 << 20
 	// diskFiles is how many files' worth the disk is given in all, so one that hangs keeps little memory.
 	diskFiles = 2
 	// All senders together may be filling fillingRooms. Beyond those, firstRooms are for files that have none, so senders that have stopped starve nobody.
@@ -72,9 +70,6 @@ func (t *traffic) inDemand() bool { return time.Since(t.pressed) < 4*longestDisk
 
 // behind reports whether the disk has work that f should give way to. The caller holds t.mu, and has reaped.
 func (t *traffic) behind(f *File) bool {
-	if f.Written() > earlyBytes && t.inDemand() {
-		return true
-	}
 	limit := sched.Patience(longestDiskBeat/2, f.began)
 	return slices.ContainsFunc(t.calls, func(c *call) bool { return !c.file.Yields.Load() && time.Since(c.began) > limit })
 }
@@ -99,7 +94,7 @@ func (t *traffic) reap() {
 
 // awaitDisk sleeps from beat to beat until done, which is called with the lock held. The beats
 // are twice as frequent as the disk gets through its queue, so that it does not run dry.
-// A file that yields to others leaves that to them, and wakes as seldom as they do.
+// On a full node, a file that yields to others leaves that to them, and wakes as seldom as they do.
 func (f *File) awaitDisk(ctx context.Context, done func() bool) error {
 	d, t := f.disk, &f.disk.traffic
 	for {
@@ -109,7 +104,7 @@ func (f *File) awaitDisk(ctx context.Context, done func() bool) error {
 			return nil
 		}
 		period := min(t.latency/2, longestDiskBeat)
-		if f.Yields.Load() && t.inDemand() {
+		if f.Yields.Load() && t.inDemand() && d.Sched.Full() {
 			period = longestDiskBeat
 		} else if len(t.calls) > 0 {
 			period = min(max(period, time.Since(t.calls[0].began)/2), longestDiskBeat)
