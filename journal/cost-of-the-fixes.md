@@ -7,7 +7,7 @@ Release 0.3.0 (commit 20ecaeb) and release 0.4.0 (commit c3331b6) took turns, th
     sudo kedge bench job kedge --nodes 4 --ranks-per-node 7 --size 312MB --link 39MB/s --drain 15MB/s \
       --data global_ocean.f64be --without-avx512 --checkpoints 1 --lose-node --repeats 1
 
-A cell has the median and the range. [Performance](../docs/performance.md) explains the rows.
+A cell has the median and the range. [Performance](../docs/reference/performance.md) explains the rows.
 
 | | 0.3.0 | 0.4.0 |
 |---|---|---|

@@ -43,7 +43,7 @@ The first version judged once every node had reported some state, and so priced 
 
 ## Figures
 
-[The manual](../docs/performance.md#diskless-nodes) has the peaks, which include the 20 MB of the program's own pages. Alternating with those runs, 0.4.0 refused the first call at 2.65 states in three of three.
+[The manual](../docs/reference/performance.md#diskless-nodes) has the peaks, which include the 20 MB of the program's own pages. Alternating with those runs, 0.4.0 refused the first call at 2.65 states in three of three.
 Given 6.5 states of 1.5 GiB, it peaked at 3.86 in four calls and a restore, in two runs, and skipped a call in the third. The new agent peaked at 2.51 to 2.52 in that script, at 2 GiB. The machine was busy.
 
 The scripts are in `test/privileged/diskless`: `peak.sh`, `noise.sh`, `thirty-intervals.sh`, `pin.sh`, `node-then-rack.sh`, `stops-compressing.sh`, `compresses-again.sh`, `through-the-store.sh` and `store-down.sh`.

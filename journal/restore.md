@@ -36,7 +36,7 @@ The last row is from another instance of the machine, and includes changes to th
 | The first two changes, and larger pieces (one run) | 200 | 786 |
 | The next two as well (two runs) | 119-124 | 417-437 |
 
-[Performance](../docs/performance.md) has the other tiers against their floors.
+[Performance](../docs/reference/performance.md) has the other tiers against their floors.
 
 **Not tried.** The agent's spare cores could share the rank's copy, with `process_vm_writev`. That would help a node with one large
 rank; with eight nodes on one machine, memory bandwidth is the limit.

@@ -1,7 +1,7 @@
 # The store's rate, and what a drain costs
 
 **Problem.** Nothing had timed a drain or a cold restore on a store that answers slowly, or through S3. A model built `kedge bench store` and a FUSE directory with a rate and a latency, and made these decisions.
-[Performance](../docs/performance.md#the-store) has the final figures. Those below are single runs on a 32-core VM with a load of 90 to 190, unless they say otherwise.
+[Performance](../docs/reference/performance.md#the-store) has the final figures. Those below are single runs on a 32-core VM with a load of 90 to 190, unless they say otherwise.
 
 ## The roofline
 

@@ -56,7 +56,7 @@ bytes depend on which worker took it, and was not built.
 the rank's arrays would save two crossings of memory. But the pause would be twice as long, and promise 6 allows one copy.
 
 ## Not compressing on a fast link
-0.4.0 left chunks raw where the link was faster than the codec. That choice was tried again with tiles, on the memory-bound job of [Performance](../docs/performance.md), with three timed checkpoints in each trial.
+0.4.0 left chunks raw where the link was faster than the codec. That choice was tried again with tiles, on the memory-bound job of [the comparison](beside-earlier-releases.md), with three timed checkpoints in each trial.
 
 | | Slowdown, ms | For a checkpoint that goes to the store | Agents' s a GiB | To saved, s | Memory, in states |
 |---|---|---|---|---|---|
@@ -70,7 +70,7 @@ out of the buffers make about 5 more. A diskless node now makes those moves with
 copy's own memory would save one more crossing, but a node with 2.5 states has no room for that until the save has ended.
 
 ## What a job gains, and the misses
-[Performance](../docs/performance.md) has three trials of each beside 0.4.0. They include other changes to the links, the disk and diskless nodes.
+[The comparison](beside-earlier-releases.md) has three trials of each beside 0.4.0. They include other changes to the links, the disk and diskless nodes.
 
 | | 0.4.0 | With tiles | Goal |
 |---|---|---|---|

@@ -57,7 +57,7 @@ Nothing wrong is saved. The count stays, since the format cannot tell a rare fil
 
 ## The pause in memory
 
-The [figures](../docs/performance.md#an-unchanged-model) are from these trials, at loads of 130 to 200 on 32 cores. The pause by itself is the file's size over the rate, 2.93 s. The whole run's time mostly shows the load.
+The [figures](../docs/reference/performance.md#an-unchanged-model) are from these trials, at loads of 130 to 200 on 32 cores. The pause by itself is the file's size over the rate, 2.93 s. The whole run's time mostly shows the load.
 
 | Trial | Pause by itself, s | By the recipe | Whole run by itself, s | By the recipe |
 |---|---|---|---|---|

@@ -13,7 +13,7 @@ import (
 	"halyard.example/kedge/internal/lab/figures"
 )
 
-// The figures, which docs/performance.md defines.
+// The figures, which docs/reference/performance.md defines.
 const (
 	figureAlone      = "step alone ms"
 	figureIdle       = "idle %"

@@ -1,33 +1,7 @@
-# Performance
+# Figures beside earlier releases
 
-Most of these figures are from release 0.3.0, and [three trials of each](../journal/cost-of-the-fixes.md) did not tell 0.4.0 apart from it.
-Only those that stand beside release 0.4.0, and those for the unchanged model and for state by value, include [the latest changes](../CHANGELOG.md#unreleased). A save now also waits for its node's own disk, so it can take longer than shown.
-
-Kedge runs as an ordinary user with default settings, and a rank
-fills every core of its node. Every restored byte is checked. Bold figures miss their target.
-
-A figure is one of four kinds. **Measured** is read from a clock. **Replayed** is worked out from a record of a real run, as below.
-**Emulated** has the real leader but model agents. **Projected** comes from [`kedge plan`](reference/plan.md).
-
-## How the benchmark works
-
-**Runtime lost** is the share of a job's time that it would not need without checkpoints. `kedge bench job` times each part of it once:
-
-| Part | What it is |
-|---|---|
-| Idle | How much slower the steps are beside agents that have nothing to do |
-| Drain | How much slower still they are while a checkpoint goes to the store |
-| Pause | The slowest rank's time in the checkpoint call |
-| Slowdown | What the steps lose after the call, until the checkpoint is saved and the agents are quiet |
-
-It adds these up for a job that saves 312 MB a rank every 5 minutes, and whose drain never stops. Three checkpoints in ten go to the store,
-and count as the trial's first one does. Failures are not included. Shards are 0.25 to 1.75 times their mean size.
-The *floor* is the same job with one copy in memory, plain TCP and direct I/O, and with no checks or compression.
-
-On a virtual machine, the job alone runs 3 to 20% slow, and that drifts. So wall time cannot show 1%. Instead each rank records when it was
-off its core, and who had the core. The **replay** puts those records through barriers of any period, and counts only the time that the
-checkpoint library took. It leaves out interrupts, the kernel's own threads, caches and memory bandwidth. It is good to about 0.1%, and
-[agrees with wall time](../journal/one-benchmark.md#checks) where the cost is large.
+[Performance](../docs/reference/performance.md) gives only the latest figure of each kind, and explains the rows. These are the full comparisons with 0.4.0, taken after the one-pass burst and the free core.
+Where a table does not name 0.4.0, "Kedge" is release 0.3.0. Bold figures miss their target.
 
 ## One machine, at full size
 
@@ -95,7 +69,7 @@ These are replayed too, on the same machine, with the flags shown. A range is ov
 
 - On those 14 nodes, a drain of 15 MB/s each takes **0.9%** at 1 ms. The target is 0.1%.
 - With `--receive-on-ranks`, the kernel receives packets on the ranks' own cores. By wall time, the slowdown was then 1,613 and **3,161** ms, and the floor's was 1,610 and 1,651.
-- The diskless figures for memory on this page are from release 0.4.0 or earlier. [Nodes with no disk](#diskless-nodes) has the current ones.
+- The diskless figures for memory on this page are from release 0.4.0 or earlier. [Nodes with no disk](../docs/reference/performance.md#diskless-nodes) has the current ones.
 
 ### Measured: a memory-bound job
 
@@ -141,17 +115,6 @@ Those in memory had a `--warm-up` of 0 to 2.
 SCR pauses while its link carries the state, so Kedge's lead depends on the link. **On unlimited links the two are level**, where the target is half.
 On limited links, a third or more of SCR's loss is its flush to the store.
 
-## An unchanged model
-
-LAMMPS has 4 ranks on 2 nodes, and writes five restart files of 44 MB. By itself, it writes them to a FUSE mount that takes 15 MB/s. With [its recipe](../examples/watch/lammps.sbatch),
-it writes them to `/dev/shm`, and the store is on that mount. The two took turns four times on the 32-core VM, which other work kept overloaded.
-
-    sudo go run ./test/run -v test/measure/watched-pause.sh
-
-| Measured by LAMMPS | By itself | With `--watch` and `--prune` |
-|---|---|---|
-| Pause for a restart file, s | 2.95-3.00 | 0.06-0.11 |
-
 ## The store
 
 These are measured shares of a throttled store's rate, at 50 ms an operation. The target is 90%. A cell has the range of three runs, taken in turn on the 32-core VM, which other work kept overloaded.
@@ -173,24 +136,6 @@ A drain spends about 1.2 s on round trips to S3, and 2.4 s to a directory, whate
 A drain to S3 takes the agents 1.4 s of processor time for a GiB, and one to a directory 0.4 to 0.8 s.
 
 On two full nodes of 7 ranks, draining 15 MB/s each costs the job **1.1 to 1.5%** through S3, and 0.1 to **0.3%** to a directory, where the floor takes 0.03%. Those are replayed at 1 ms, on a quiet machine.
-
-## Diskless nodes
-
-An agent's peak resident memory, in states, over three runs on one 32-core machine. Each node had 2 GiB of state that compresses 2.01 times, in two uneven shards, under cgroup limits.
-
-    MIB=2048 go run ./test/run -j 1 -v test/privileged/diskless
-
-| | Peak | `kedge plan` |
-|---|---|---|
-| 30 intervals with a drain of 6.7, and no skip | 2.53 | 2.56 |
-| A pin and a restore | 2.52-2.53 | |
-| A node and then a rack lost, with three spares | 2.26-2.27 | |
-| 1.5 GiB of noise | 5.00-5.01 | 5.07 |
-
-In one run, a node of 40 GB and 128 sleeping ranks paused for 0.7 s. Its three saves took 8.1, 3.4 and 22 s, the last because its partner on the same machine lacked memory.
-It restored in 1.6 s from memory, 4.9 s from the partner and 7.1 s from the store.
-
-    MB=40000 go run ./test/run -v test/measure/full-node.sh
 
 ## Parts
 
@@ -252,20 +197,3 @@ and called for a checkpoint every 50 s. The store took 832 MB/s. The history che
 | The power to all nodes is cut during a save | Every rank had the last saved checkpoint 4.2 s after the relaunch, from disks that the hosts probably had in their caches. Three nodes in eight lost their unsynced writes, and the others were only killed. |
 | A drain | Both whole drains used 95 to 96% of the store's rate. |
 | The first save of new agents | **62 of 1,000** pushes were judged slow, and so hedged. The target is none. |
-
-### Emulated: 10,000 agents
-
-In one run of `kedge bench control --nodes 10000` on the 32-core Zen 3 VM, saves resumed 2.0 s after the leader was killed, and 5.5 s after it froze.
-The idle leader took 70% of a core. With 1,000 agents it took 7%.
-
-### Projected: 2,048 nodes of 40 GB
-
-[`kedge plan`](reference/plan.md) assumes 128 cores a node, a store of 40 GB/s, a node lost every 3 hours, and a relaunch of 60 s. For full nodes it is [probably too hopeful](reference/plan.md#how-far-to-trust-it).
-A cell has the runtime lost with `--agent-core free`, which counts that core, and then with `--agent-core none`.
-
-| Runtime lost, % | `--compression 2` | No compression | Target |
-|---|---|---|---|
-| With no failures: `--node-failure 0 --rack-failure 0` | **0.9**; **3.0** | **0.9**; **5.5** | 0.5 |
-| With failures, every 5 minutes | **3.0**; **4.9** | **3.1**; **7.4** | 2 |
-| At the best interval | **2.3**; **4.7** | **2.5**; **6.2** | 1.3 |
-| With `--allocation-time 12h` | 7.7; 9.5 | 12.4; 16.3 | |
