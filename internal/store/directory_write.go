@@ -95,18 +95,27 @@ func (d *directory) syncAbove(path string, syncs ...func() error) error {
 	return Each(d, len(syncs), func(i int) error { return syncs[i]() })
 }
 
-// nameAmongMany is for a directory that gets a file from each of many nodes. The directory's own name is made
-// durable before the file has its name. So whoever finds such a file there need not do that again.
-func (d *directory) nameAmongMany(ctx context.Context, temp *vfs.File, path string) error {
+// openAmongMany opens the directory of path, which gets a file from each of many nodes. The directory's own name is
+// made durable before the file has its name. So whoever finds such a file there need not do that again.
+func (d *directory) openAmongMany(path string) (*vfs.File, error) {
 	dir, err := vfs.Open(filepath.Dir(path))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer dir.Close()
 	names, err := dir.Readdirnames(0)
 	if !slices.ContainsFunc(names, func(name string) bool { return filepath.Ext(name) == filepath.Ext(path) }) {
 		err = cmp.Or(err, d.syncAbove(dir.Name()))
 	}
+	if err != nil {
+		dir.Close()
+		return nil, err
+	}
+	return dir, nil
+}
+
+// nameAmongMany is a publisher, given the result of openAmongMany.
+func (d *directory) nameAmongMany(ctx context.Context, temp *vfs.File, path string, opened func() (*vfs.File, error)) error {
+	dir, err := opened()
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}

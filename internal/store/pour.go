@@ -41,8 +41,29 @@ type Progress struct {
 }
 
 func (d *directory) Pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error {
-	return d.write(ctx, key, d.nameAmongMany, func(file *vfs.File) error {
-		return d.do(ctx, func() error { return pourFile(file, limit, fill) })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var naming sync.Mutex // a name that was given is synced, even if the caller has left
+	// The directory is made ready while the last pieces are written and synced.
+	opened := sync.OnceValues(func() (*vfs.File, error) {
+		dir, err := d.openAmongMany(d.path(key))
+		if err == nil {
+			context.AfterFunc(ctx, func() {
+				naming.Lock()
+				defer naming.Unlock()
+				dir.Close()
+			})
+		}
+		return dir, err
+	})
+	ending := func() { go func() { _, _ = opened() }() }
+	publish := func(ctx context.Context, temp *vfs.File, path string) error {
+		naming.Lock()
+		defer naming.Unlock()
+		return d.nameAmongMany(ctx, temp, path, opened)
+	}
+	return d.write(ctx, key, publish, func(file *vfs.File) error {
+		return d.do(ctx, func() error { return (&fileSink{file: file, ending: ending}).pour(limit, fill) })
 	})
 }
 
@@ -82,20 +103,20 @@ func (p *pending) hasNext() bool { return len(p.pieces) > 0 && p.pieces[0].offse
 // fileSink writes past the page cache, which a bundle would only flood.
 type fileSink struct {
 	pending
-	file *vfs.File
+	file   *vfs.File
+	ending func()
 }
 
-func pourFile(file *vfs.File, limit int64, fill func(Sink) error) error {
-	sink := &fileSink{file: file}
-	file.SetDirect(true)
+func (s *fileSink) pour(limit int64, fill func(Sink) error) error {
+	s.file.SetDirect(true)
 	// Only writes inside a file go on in the background. The hole takes no room.
-	if err := file.Truncate(limit + PieceAlignment); err != nil {
+	if err := s.file.Truncate(limit + PieceAlignment); err != nil {
 		return err
 	}
-	if err := fill(sink); err != nil {
+	if err := fill(s); err != nil {
 		return err
 	}
-	return file.Truncate(sink.taken)
+	return s.file.Truncate(s.taken)
 }
 
 func (s *fileSink) Add(data []byte, offset int64) {
@@ -103,7 +124,7 @@ func (s *fileSink) Add(data []byte, offset int64) {
 	s.insert(piece{data, offset, s.file.StartWrite(padded, offset)})
 }
 
-func (s *fileSink) End(int64) {}
+func (s *fileSink) End(int64) { s.ending() }
 
 func (s *fileSink) Progress() (Progress, error) {
 	vfs.Reap()
