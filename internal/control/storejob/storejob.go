@@ -3,6 +3,7 @@
 package storejob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -24,8 +25,10 @@ type Job interface {
 
 // Run runs job, unless the store is no longer the one that holds stored, the leader's own last entry.
 func Run(ctx context.Context, st store.Store, stored *pb.Ledger, job Job) error {
-	switch job.(type) {
+	switch job := job.(type) {
 	case *Check, *Renew: // they begin with that
+	case *WriteManifest:
+		return job.runIf(ctx, st, func() error { return ledger.Check(ctx, st, stored) })
 	default:
 		if err := ledger.Check(ctx, st, stored); err != nil {
 			return err
@@ -158,9 +161,27 @@ type WriteManifest struct {
 }
 
 // Run implements Job.
-func (j *WriteManifest) Run(ctx context.Context, st store.Store) (err error) {
-	if j.Missing, err = ledger.MissingBundles(ctx, st, j.Dir, j.Record); err != nil || len(j.Missing) > 0 {
+func (j *WriteManifest) Run(ctx context.Context, st store.Store) error {
+	return j.runIf(ctx, st, func() error { return nil })
+}
+
+// runIf looks for the bundles while guard runs. If that fails, nothing is written, and what was seen does not count.
+func (j *WriteManifest) runIf(ctx context.Context, st store.Store, guard func() error) error {
+	var missing []uint32
+	var refused, unlisted error
+	_ = store.Each(st, 2, func(i int) error {
+		if i == 0 {
+			refused = guard()
+			return refused
+		}
+		missing, unlisted = ledger.MissingBundles(ctx, st, j.Dir, j.Record)
+		return nil
+	})
+	if err := cmp.Or(refused, unlisted); err != nil {
 		return err
+	}
+	if j.Missing = missing; len(missing) > 0 {
+		return nil
 	}
 	if err := ledger.WriteManifest(ctx, st, j.Dir, j.Record); err != nil {
 		return err
