@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"hash"
+	"encoding/binary"
 	"hash/crc32"
 	"io"
 	"net/http"
@@ -24,22 +24,42 @@ const (
 	badChecksum = "XAmzContentChecksumMismatch"
 )
 
-func sumOf(body io.Reader, sum hash.Hash) (string, error) {
+func digest(body io.Reader) (string, error) {
+	sum := md5.New()
 	_, err := io.Copy(sum, body)
 	return base64.StdEncoding.EncodeToString(sum.Sum(nil)), err
 }
 
-func digest(body io.Reader) (string, error) { return sumOf(body, md5.New()) }
+// crc is a CRC32C: a polynomial over the bits, whose highest bit stands for 1.
+type crc uint32
+
+func crcOf(data []byte) crc { return crc(crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))) }
+
+// then returns the sum of c's bytes followed by so many, whose own sum is next. Each of those multiplies c by x to the 8th.
+func (c crc) then(next crc, bytes int) crc {
+	for power := crc(1 << (31 - 8)); bytes > 0; bytes, power = bytes/2, power.times(power) {
+		if bytes%2 == 1 {
+			c = c.times(power)
+		}
+	}
+	return c ^ next
+}
+
+func (c crc) times(other crc) (product crc) {
+	for ; c != 0; c, other = c<<1, other>>1^(other&1)*crc32.Castagnoli {
+		product ^= (c >> 31) * other
+	}
+	return product
+}
 
 // partOptions has the sum that the upload was begun for.
-func (u *upload) partOptions(body io.Reader) (options minio.PutObjectPartOptions, err error) {
+func (u *upload) partOptions(body io.Reader, sum crc) (options minio.PutObjectPartOptions, err error) {
 	if options.DisableContentSha256 = true; !u.byCRC {
 		options.Md5Base64, err = digest(body)
 		return options, err
 	}
-	sum, err := sumOf(body, crc32.New(crc32.MakeTable(crc32.Castagnoli)))
-	options.CustomHeader = http.Header{crcHeader: {sum}}
-	return options, err
+	options.CustomHeader = http.Header{crcHeader: {base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, uint32(sum)))}}
+	return options, nil
 }
 
 // openChecked begins the upload with CRC32C if the server is shown to enforce that, and otherwise with MD5.
@@ -67,7 +87,7 @@ func (u *upload) openChecked(ctx context.Context) error {
 }
 
 func (u *upload) refusesWrongSum(ctx context.Context) (refused bool, err error) {
-	options, _ := u.partOptions(strings.NewReader("a"))
+	options, _ := u.partOptions(strings.NewReader("a"), crcOf([]byte("a")))
 	err = u.call(ctx, u.key, usualTries, func() error {
 		_, err := u.client.PutObjectPart(ctx, u.name.bucket, u.object(u.key), u.id, 1, strings.NewReader("b"), 1, options)
 		code := minio.ToErrorResponse(err).Code

@@ -45,6 +45,7 @@ type part struct {
 	sink           *partSink
 	number         int // from 1
 	offset, length int64
+	sum            crc
 	only           bool                   // it is the whole file
 	socket         atomic.Pointer[socket] // while one is tended for it
 	read, sent     int64                  // by the latest try; the most that any has got to the server
@@ -58,9 +59,12 @@ func newPartSink(ctx context.Context, limit int64, send func(context.Context, *p
 	return s
 }
 
+// Add sums the piece, since a drain calls it on all its cores at once, while a part has one goroutine.
 func (s *partSink) Add(data []byte, offset int64) {
-	if len(data) > 0 {
-		s.insert(piece{data: data, offset: offset})
+	for len(data) > 0 {
+		n := min(int64(len(data)), s.partBytes-offset%s.partBytes)
+		s.insert(piece{data: data[:n], offset: offset, sum: crcOf(data[:n])})
+		data, offset = data[n:], offset+n
 	}
 	s.update(func() {
 		for _, p := range s.pieces {
@@ -97,6 +101,11 @@ func (s *partSink) update(change func()) {
 		if p.number > maxParts {
 			s.err = errcode.New(errcode.Invalid, "a file for S3 is longer than the %d bytes that were planned for it", p.offset)
 			return
+		}
+		for _, piece := range s.pieces {
+			if p.offset <= piece.offset && piece.offset < p.offset+p.length {
+				p.sum = p.sum.then(piece.sum, len(piece.data))
+			}
 		}
 		s.begun, s.underWay = p.number, append(s.underWay, p)
 		s.sending.Go(func() {

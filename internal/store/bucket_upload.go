@@ -82,7 +82,7 @@ func (u *upload) send(ctx context.Context, p *part) error {
 	if u.begin.Do(func() { u.unbegun = u.start(ctx) }); u.unbegun != nil {
 		return u.unbegun
 	}
-	options, err := u.partOptions(p.bytes())
+	options, err := u.partOptions(p.bytes(), p.sum)
 	if err != nil {
 		return err
 	}

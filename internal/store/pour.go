@@ -70,7 +70,8 @@ func (d *directory) Pour(ctx context.Context, key string, limit int64, fill func
 type piece struct {
 	data    []byte
 	offset  int64
-	request *vfs.Request
+	request *vfs.Request // for a directory
+	sum     crc          // for a bucket
 }
 
 // pending is the pieces that are not taken yet, in order.
@@ -121,7 +122,7 @@ func (s *fileSink) pour(limit int64, fill func(Sink) error) error {
 
 func (s *fileSink) Add(data []byte, offset int64) {
 	padded := data[:(len(data)+PieceAlignment-1)/PieceAlignment*PieceAlignment]
-	s.insert(piece{data, offset, s.file.StartWrite(padded, offset)})
+	s.insert(piece{data: data, offset: offset, request: s.file.StartWrite(padded, offset)})
 }
 
 func (s *fileSink) End(int64) { s.ending() }
