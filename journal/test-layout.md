@@ -81,6 +81,11 @@ CI ran whole at load averages of 150 to 210 on 32 cores. Four of 796 scripts fai
 | `pin-owed-while-store-is-away` | Rank 1's call could return first, and rank 0's silence passed for success. | It reads both ranks. |
 | `store-readonly-agents-exit` | It counted four of three agents, most likely by a PID that had been reused. | It compares start times too. |
 | `lookout-dies` | One rank wrote three sets before the other had begun, which the limits forbid. | Its ranks keep in step, as do those of three scripts like it. |
+| `coupled-survives-kills`, `openfoam-survives-kills` | After the batch host was lost and its job requeued, Slurm kept the next job pending beside idle nodes, in four of eight runs. | `scontrol reconfigure` comes between the jobs. Eight of eight passed. |
+| `old-log-accepted-hides-drain` | Most likely only a temporary file in its copy of the log named the drain. Such a log gives the same failure. | It looks only at finished entries. |
+| `orphan-writes-on` | It killed `kedge run` before the first save. | The model waits for that save. |
+| `pins-take-memory` | Its output was lost. But a log write of over a second makes a pin return `KEDGE_UNRECORDED`, and that ended its model. | It goes on after that result, as do two other models. |
+| `TestAHungRunIsRelaunched` | Three launches in a row took longer to start than its `--hang-after`. | More may fail, and the message must follow the stop. |
 | `private-directory-opened`, `watch-short-varying` | The model crashed a fixed time after a set. | It also waits for the save. |
 
 The last two suggested a whole kind, so all 136 scripts on watching were run with a watcher that sleeps for a second at each look for open files. Fifteen failed.

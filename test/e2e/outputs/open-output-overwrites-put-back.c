@@ -15,7 +15,7 @@ int main(int argc, char **argv) {
   if (!early) out = fopen(path, "a");
   while (step < atoi(argv[1])) {
     fprintf(out, "%d\n", ++step), fflush(out);
-    if (kedge_checkpoint(k, step, KEDGE_REQUIRED | KEDGE_PIN) || kedge_wait(k, KEDGE_DURABLE, 60, NULL)) return puts(kedge_error(k)), 1;
+    if (kedge_checkpoint(k, step, KEDGE_REQUIRED | KEDGE_PIN) < 0 || kedge_wait(k, KEDGE_DURABLE, 60, NULL)) return puts(kedge_error(k)), 1;
   }
   return kedge_close(k) < 0;
 }

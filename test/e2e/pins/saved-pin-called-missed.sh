@@ -17,7 +17,7 @@ int main(int argc, char **argv) {
     setvbuf(stdout, NULL, _IOLBF, 0);
     if (kedge_open(&k, NULL) || kedge_protect(k, "x", &x, 8) || kedge_restore(k, NULL) < 0) return 1;
     SAVE(0, KEDGE_DURABLE); puts("ready"); AWAIT(4);
-    if (kedge_checkpoint(k, 1, KEDGE_PIN)) return 1;
+    if (kedge_checkpoint(k, 1, KEDGE_PIN) < 0) return 1;
     puts("pinned"); AWAIT(1);
     kedge_skip(k, "busy");
     if (kedge_checkpoint(k, 3, KEDGE_REQUIRED)) return 1;
