@@ -13,6 +13,7 @@ import (
 type Kept struct {
 	pool     *Pool
 	optional bool
+	faults   faults
 
 	// gathering is held to touch borrowed memory, and exclusively to give that back.
 	gathering sync.RWMutex
@@ -115,6 +116,7 @@ func (k *Kept) Put(ctx context.Context, ref bundle.Ref, length int, fill Fill) e
 	if err != nil {
 		return err
 	} else if place != nil {
+		k.faults.populate(place)
 		chunk, err := fill(place)
 		if err == nil {
 			k.list(ref, keptChunk{form: chunk.Form(), pieces: [][]byte{place}})
@@ -151,6 +153,7 @@ func (k *Kept) Add(_ context.Context, ref bundle.Ref, chunk bundle.Sealed) error
 	own, err := k.place(rest)
 	k.mu.Unlock()
 	if err == nil {
+		k.faults.populate(own...)
 		c.pieces = slices.Concat(pieces, own)
 		copyPieces(c.pieces, [][]byte{chunk.Bytes()})
 		k.list(ref, c)

@@ -137,6 +137,7 @@ func (r *Repayment) Move(i int) error {
 	own, err := k.place(c.owed())
 	k.mu.Unlock()
 	if err == nil {
+		k.faults.populate(own...)
 		copyPieces(own, c.pieces[:c.borrowed])
 		k.list(r.refs[i], keptChunk{form: c.form, pieces: append(own, c.pieces[c.borrowed:]...)})
 	}
