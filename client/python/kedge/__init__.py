@@ -1,4 +1,4 @@
-"""Checkpoints of NumPy arrays and plain values. See docs/reference/python.md, and docs/reference/data.md for reading them."""
+"""Checkpoints of NumPy arrays and plain values. See docs/reference/python.md, and data.md there for reading them."""
 
 from ._client import Advice, Client, Communicator, Info, Level, Status
 from ._errors import (
