@@ -69,7 +69,7 @@ suffer() {
 
 # An agent stores a chunk raw if the codec fails it, and takes a bad chunk from elsewhere. That would hide such faults from the ranks.
 judge_logs() {
-  local faults='did not survive|^panic|^fatal error|^SIG'
+  local faults='did not survive|^panic|^fatal error|^SIG|DATA RACE'
   [[ $story == *event=damage* ]] || faults+='|damaged|corrupt'
   ! grep -E "$faults" "$T"/n?.log || wrong "seed $seed:$story"
 }
