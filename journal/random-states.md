@@ -20,3 +20,8 @@ The first version passed every seed, and also 13 of the first 14 with that bug p
 A shard with a file is always fetched whole, so only a third of the seeds have files.
 
 The short forms are `test/e2e/restore/random-states.sh`, and `random-states-of-0.1.sh` to `random-states-of-0.4.sh`. They do not try halos, negative strides, S3, a cap on memory, or a fault during a call.
+
+## The first search
+
+Over 700 jobs showed no wrong byte, hang or crash. Of them, 36 began with an earlier release, 12 used MinIO, 7 had items of up to 400 MB, and 20 had agents built with the race detector.
+About 4,000 chunks from the same generator also went straight through `codec.Pack`, before guard pages. The assembly and the portable code gave the same bytes.
