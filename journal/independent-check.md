@@ -75,7 +75,7 @@ the rank's memory lock. Six runs of `slow-partner` at once on six busy cores bro
 The guess was wrong. The rank slept in a write fault, and the library's helper thread, which serves those, was ready to run and had no core. In one pause of 1.2 s
 the helper ran for 10 ms and waited for 1,259. The checker excused only the rank's own wait for a core, although promise 6 assumes that the rank has one, and
 the helper runs there while the rank sleeps. It now excuses the helper's wait too, but for no longer than the rank slept.
-A second helper planted a sleep, a spin and a wait of 0.7 s, and each was caught. A planted helper that never got the core from its rank's own spinning thread was
+A second model planted a sleep, a spin and a wait of 0.7 s, and each was caught. A planted helper that never got the core from its rank's own spinning thread was
 mostly excused, so the time that the rank's other threads ran no longer counts. On a busy machine, that plant's six longest pauses then
 still counted for 0.3 to 2.3 s of 0.7 to 6.9, and three were over the limit. The planted sleep counted in full.
 

@@ -5,7 +5,7 @@
 **How it showed.** The store took a bundle's bytes at once and needed 40 s for the sync. The leader ended each drain for making "no progress". The sync then succeeded, the file
 was thrown away, and the next try fared the same. After four tries of each bundle nothing was durable, and status said "the store fails". With 20 s it was durable at the first try.
 
-**Promise.** The brief's slow store (B5, B7), and promise 13: `drain --wait` and `kedge run` can never succeed, so all work goes with the allocation. Status does warn.
+**Promise.** 13, with a slow store: `drain --wait` and `kedge run` can never succeed, so all work goes with the allocation. Status does warn.
 timing.go says of its durations that "a wrong one costs time".
 
 **Cause.** coordinator/tasks.go, `watchTask`: the sync may take `TaskStall` (30 s) plus as long as the writing did. That limit never grows from one try to the next, and

@@ -5,7 +5,7 @@ Script: `slow-sync-pins-oust-each-other` (with `cachingfs.c`). A model that test
 **How it shows.** The store needs 20 s to sync a bundle, and `--attempt-deadline` is 10 s. The job pins steps 2 and 3, and ends. The leader then drains 2, 3, 2, 3 and so on, leaving each
 after 10 s. The store synced 12 bundles without an error, and nothing became durable. With `kedge drain --wait` running, step 3's drain is left and begun again every 10 s.
 
-**Promise.** 13, and the brief's slow store: the pins never reach the store, so all work goes with the allocation. `slow-sync-never-drains.md` allows for this only "while the job saves on".
+**Promise.** 13, with a slow store: the pins never reach the store, so all work goes with the allocation. `slow-sync-never-drains.md` allows for this only "while the job saves on".
 
 **Cause.** `giveUp` leaves a drain that has stood still for `--attempt-deadline` if `NextDrain` names another checkpoint. Before 44ae0ba0, the drain of a newest checkpoint that was pinned or owed
 left `PinTurn` false, so `NextDrain` named the same one and it ran to its end. Now `PinTurn` is true during it, so each drain is left for the other. Unlike a task's patience since f8f45751, that limit

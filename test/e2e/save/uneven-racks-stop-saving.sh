@@ -4,7 +4,7 @@
 # Wrong: the small rack's nodes take three partners' copies each, and are full after two checkpoints. Both of those are durable, yet
 # nothing is ever dropped, and the store is not used as the second domain. Every later checkpoint is skipped, for the rest of the job.
 # (With RACKS="9 1", not even the first is saved. With RACKS="8", one domain, all are.)
-# Right (memory.md's table, promise 7 and the brief's "save every few minutes"): the job goes on saving.
+# Right (memory.md's table and promise 7): the job goes on saving.
 # With CONTROL=1 the racks are 4 + 4.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=4096 WAIT=8

@@ -2,7 +2,7 @@
 # A pin (step 20) of four bundles is being drained when the allocation ends: three are in the store. The next allocation has one of
 # the old nodes, a holder of the fourth. So every byte of step 20 is in reach, partly in the store and partly on a node.
 # Wrong: the new leader never looks into the unfinished drain's directory. It lists the pin as lost, and restores step 10.
-# Right (promises 4 and 13, and the brief's "may mix tiers"): the restore takes step 20.
+# Right (promises 4 and 13; a restore may mix tiers): the restore takes step 20.
 # With CONTROL=1 the next allocation has all of the old nodes.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export WAIT=30

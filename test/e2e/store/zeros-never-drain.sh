@@ -2,7 +2,7 @@
 # A node's state begins with 3 GB that hardly vary: zeros, as in fields that are not in use yet. There is no fault, and the store is fast.
 # The checkpoint is saved, but never becomes durable. The drain goes through such data at 64 MiB/s, and shows progress only once
 # 64 KiB of compressed bytes have been written, so the leader ends it after 30 s ("it made no progress"), and starts it again, for ever.
-# Right (the brief: every checkpoint is drained to the shared store; promises 2 and 13): it becomes durable, and its drain shows progress
+# Right (promises 2 and 13): it becomes durable, and its drain shows progress
 # meanwhile. A longer limit only moves the bug to a larger state.
 # CONTROL=1 puts 1 MiB of noise before the zeros.
 . "$(dirname "$0")/../../lib/lib.sh" local

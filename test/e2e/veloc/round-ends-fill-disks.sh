@@ -2,7 +2,7 @@
 # A VeloC program writes three names at each step. The agents have the --disk that they ask for, and the store is slow.
 # Wrong: the end of the last round is a fifth checkpoint, where the agents ask for room for four. Until the drain ends, each call stands until
 #   its deadline and is skipped, and the message says to check or replace the nodes.
-# Right (memory.md on the disk that an agent takes; promise 7 on telling why; the brief's "the drain cannot keep up"): every call is saved.
+# Right (memory.md on the disk that an agent takes; promise 7 on telling why): every call is saved.
 # CONTROL=1: --disk is ample.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 build three-names-rounds.c

@@ -1,8 +1,8 @@
 #!/bin/bash
 # A watched program writes three whole sets of one size. Then its quota is full for a while: it gives four sets in a row up
 # after 1 kB, and crashes. Kedge doubts two, saves the third and fourth without a word, and deletes every whole set that it had.
-# Promise 14 admits that the third is saved. Right (promises 8 and 12 in spirit; the brief's "committed checkpoints are never
-# dropped"): sets that Kedge has reason to doubt do not cost the last whole one, which is restored, or else kept while the job is stopped. No relaunch computes from a stump.
+# Promise 14 admits that the third is saved. Right (promises 8 and 12 in spirit; committed checkpoints are never
+# dropped): sets that Kedge has reason to doubt do not cost the last whole one, which is restored, or else kept while the job is stopped. No relaunch computes from a stump.
 # CONTROL=1: only two sets are short.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cd "$T"

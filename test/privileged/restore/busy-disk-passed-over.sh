@@ -2,7 +2,7 @@
 # The agents are started again on the same nodes, as in a new allocation. Every node has a whole, good copy on its own disk, which reads
 # 25 MB/s: healthy by Kedge's line of 16 MB/s. So the restore should take about 27 s. But the agent queues up to 64 chunks at the disk,
 # takes its own queue for a hung disk after 3 s, and then reads all the rest from the store, which gives each node 1 MB/s.
-# Right (the brief: "each shard is restored from the fastest tier that still has a complete copy", and no read storm; README: resumes
+# Right (internals.md: each chunk comes from the fastest place that has it, and no read storm; README: resumes
 # without reading the store): restored in about the disk's time. CONTROL=1 leaves the disks unthrottled. Needs root, for loop mounts and a blkio cgroup.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts local
 export KEDGE_SOCKET=$T/none.sock KEDGE_SNAPSHOT=copy

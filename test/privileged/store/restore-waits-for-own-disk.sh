@@ -2,7 +2,7 @@
 # No node or disk has a fault. The agents have the documented --memory, 1.25 times the state, and disks that write 40 MB/s.
 # The job crashes just after a save, and is launched again. Each node is still writing its own copy, from the compressed buffer.
 # The restore will not unpack into that buffer, finds no room for a second, and fails with KEDGE_ENOROOM after --restore-wait.
-# Right (promise 4, and the brief's "resume quickly"): the job resumes from step 1, which is whole in memory and on the partner's disk.
+# Right (promise 4): the job resumes from step 1, which is whole in memory and on the partner's disk.
 # CONTROL=1 launches only once the disks are idle. Needs root, for loop mounts and a blkio cgroup.
 # Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts local

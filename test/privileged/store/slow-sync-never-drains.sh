@@ -1,7 +1,7 @@
 #!/bin/bash
 # The store takes a bundle's bytes at once and needs 40 s to sync them, as a busy store or one with a write-back cache does. Every call succeeds.
 # Wrong: the leader ends each drain after 30 s for making "no progress", the synced file is thrown away, and the next try fares the same. Nothing ever becomes durable.
-# Right (promise 13, and the brief's slow store): the checkpoint becomes durable. With CONTROL=1 the sync takes 20 s.
+# Right (promise 13): the checkpoint becomes durable. With CONTROL=1 the sync takes 20 s.
 # Needs: libfuse3-dev fuse3 pkg-config
 # Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" agents
