@@ -63,7 +63,7 @@ What went:
 - The glossary. Nobody reads forty definitions in a row, so Concepts tells one checkpoint's story, and each rarer word is defined on the page that uses it.
 
 A script compared the flags, variables, calls and file names of 0.4.0's manual with the new pages, `--help`, kedge.h and the changelog, and a dozen went back in.
-The writer, a model, then ran the start page's commands as an ordinary user, and got the same digest through a wiped node. No fresh reader has tried the new text.
+The writer, a model, then ran the start page's commands as an ordinary user, and got the same digest through a wiped node.
 
 ### Reasons and numbers that the pages had carried
 
@@ -93,3 +93,38 @@ The writer, a model, then ran the start page's commands as an ordinary user, and
 | 12, 13 | `unrestored`, `pins`, `stranded-pins`, `exit-status` |
 | 14 | `watch`, `watch-prunes`, `watch-deletes`, `watch-directories` |
 | 15 | `outputs` |
+
+## Checking the third pass
+
+Another model, which had seen neither the code nor the old manual, wrote a Python model with a random generator and an appended output from the new pages alone.
+Through a wiped node, with disks and without, the output had the bytes of an unbroken run. It had to guess that `output_path` returns the path, and guessed wrongly how a local cluster becomes diskless. The pages now say both.
+
+It then read the old manual beside the new. The promises differ only in their links, and in definitions that moved to Concepts. The formats had lost the alignment of chunks on a node's disk, and three facts about old releases, which went back in. A short reader written from those pages verified a real store's log, manifest and indexes, and listed its regions. It decoded no codec.
+
+The third pass had assumed that Kedge reports whatever was cut. About thirty limits and duties were silent ones, and went back in for 400 words.
+Once, a shorter sentence had become weaker advice. A watched output's time needs enough digits to tell each step from the next. The new page asked only for as many as the set's label has.
+
+### Limits that the manual no longer gives
+
+Kedge refuses or reports these when they happen. The messages of about a dozen were found in the source, and the others rest on the old manual's word. None was provoked.
+
+- **Outputs.** An output has lost rows, or a script keeps it open. A first start without `kedge run` finds another's file. A finished file was edited and its spare deleted. The job has moved and changed its ranks. The store is away when a new output must replace a file.
+- **`--output`.** Another process writes the file. A stream that C++ may share has not been written to yet. After a resume, calls are skipped until a file that is opened for each row has had one.
+- **`--watch`.** A fixed name is written in place. Records fall, are later than the input, or have too few digits. A check takes over 10 minutes and a second for each MiB, or a built-in one finds fewer files. A launch ended unseen before the first checkpoint.
+- **`kedge files`.** `--after` is missing or stale, or the step is earlier. The input has changed before the first checkpoint, for which there is `--as-is`.
+- **SCR and VeloC.** The prefix has checkpoints and the store has none. One rank's checkpoint is invalid, or some name's latest version was not saved. A copy of the job writes outside its prefix.
+- **Slurm.** A script starts its model without `kedge launch`, or writes on a spare. A launcher has its own mapping after a spare took over a local output. `--requeue` does nothing if the allocation saved nothing or was cancelled.
+- **Libraries.** Fortran's two runs name different fields. Python saves a masked array, or fills `u[mask]`, which is a copy. A first save on another layout lacks a value. A call has over 4,096 files, or a node over 1 GiB of names. A program opens Kedge again and does not restore.
+- **Operating.** A pin was missed. A copy of the store was made while the job ran. An export was edited or cut short, or is imported under another `--job`. One domain has over half of the state. A newer checkpoint is passed over for its room. With one domain, a checkpoint gives way to the last.
+
+These are silent, but cost no data:
+
+- What a resumed model writes to an `--output` before its restore is left out, and kept as a cut if it differs.
+- Without `kedge run`, an output that is never closed stays a link, and a file system that cannot punch holes keeps a copy for each restore.
+- `--prune` spares the input. An `=` in a watched output's name is written `\=`.
+- Spares are the last nodes of the allocation. Under srun, coupled programs share no node, and over 262,144 ranks run as several programs.
+- A script's command with fewer ranks than the job fills the first nodes. Once all ranks have closed, a script may run for as long as it likes.
+- `--fall-back` reaches only kept checkpoints. Exporting one that is not yet durable drains and pins it.
+- A rehearsal compares a watched file that has no label only at the end.
+- `.kedge-placed` covers at least 8 checkpoints or 65,536 files.
+- On NFS, the leader's look at kept files changes their access times.
