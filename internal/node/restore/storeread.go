@@ -166,7 +166,7 @@ func (r *Reader) loadLayout(ctx context.Context, t *try) *bundle.Layout {
 	if t.source.StoreKey == "" {
 		return nil
 	}
-	layout, err := bundle.Open(r.storeSource(ctx, t.source.StoreKey))
+	layout, err := bundle.Open(withEnding(r.storeSource(ctx, t.source.StoreKey), r.Bundle.Bytes/endShare))
 	if err == nil {
 		err = r.checkRoot(layout.Index)
 	}
