@@ -31,7 +31,7 @@ Counting bytes in a span of time would be misled by streams that end in bunches.
 More first slots for small bundles was the other choice, but any number suits only one store. Readers have their own tuner, since they wait for fewer answers. Nothing set the stripes any more, so they went.
 
 **Restores gain only from a fast store.** Two streams from each of two nodes already fill 40 MB/s. They cap a node at 80 MB/s from a directory, so it now has 4 to 16, as the leader and its memory allow.
-At 300 MB/s that took two nodes from 39-43% to 70-83%, in restores of under 5 s; what holds back the rest was not found. A wrong guess: restores seemed stuck at 65%, and a trace showed the reads at 96%. The benchmark had launched while the new leader was still writing
+At 300 MB/s that took two nodes from 39-43% to 70-83%, in restores of under 5 s. A wrong guess: restores seemed stuck at 65%, and a trace showed the reads at 96%. The benchmark had launched while the new leader was still writing
 its first log entries. It now waits 3 s, as a model's start-up would.
 
 ## Operations
@@ -70,5 +70,61 @@ Two full nodes of 7 ranks drained 15 MB/s each, three times in turn on a quiet m
 | A directory; release 0.4.0 | 0.07-0.30; -0.14-0.29 |
 | The floor | 0.03 |
 
-**So S3 is still far from the floor, and a directory is as it was.** The likely cause, which was not profiled: a part's sum, its copy and TCP run on one goroutine, about 12 ms in each second, while the drain's other work is spread over all cores.
+**So S3 is still far from the floor, and a directory is as it was.** The first guess at the cause: a part's sum, its copy and TCP run on one goroutine, about 12 ms in each second, while the drain's other work is spread over all cores.
 Loopback also charges the sender for receiving. Having the drain's workers sum and send the pieces would divide that by the cores, but needs a body that does not go through the client library.
+
+## A second attempt
+
+A model traced the FUSE directory's calls with their times, for 2 nodes of 512 MiB at 50 ms and 300 MB/s. The bytes need 3.58 s, so 90% leaves 0.4 s, or 8 round trips.
+The writes took 4.0 s, from the first to the last. These came after them, in a row. That directory charges two for a sync, and none for a name.
+
+| Step | Round trips | Now |
+|---|---|---|
+| The node truncates and syncs | 3 | 3 |
+| It lists the bundle's directory, and syncs those above | 4 | 0 |
+| It renames, and syncs the name | 3 | 3 |
+| The leader checks the log, and lists the bundles | 4 | 2 |
+| The manifest and its copy, side by side | 7 | 7 |
+| It checks the log, and the job's mark | 3 | 3 |
+| The log's entry, and then its copy | 15 | 15 |
+
+**So this drain cannot reach 90%.** Bundle, manifest and entry must each be durable before the next has a name, and their six syncs alone take 12 round trips.
+The entry's copy must wait too, since a leader that loses the entry would overwrite the winner's copy.
+
+Each row adds one change to the row above. The first three ran in turn, three times, and the last after them.
+
+| Change | Drain, % | Cold restore, % |
+|---|---|---|
+| None | 59, 58, 60 | 89, 88, 86 |
+| The directories are synced beside the last writes | 62, 62, 59 | 79, 88, 85 |
+| The bundles are listed beside the log's check; within the noise | 63, 60, 61 | 87, 87, 88 |
+| A large bundle's trailer and index come in one read | 61, 61, 64 | 90, 91, 90 |
+
+Syncing the directories at the drain's start would hide as much, but fewer writers would find a finished bundle that spares them the work.
+Three savings were left, worth about 8 round trips, or 4 points. Keeping a small file open across its naming changes what a network file system shows before a close.
+Writing the entry's temporary files early needs a write in two steps from every backend. Removing the temporary name beside the sync needs a trial on GlusterFS.
+
+A restore reads at the whole rate once it has begun. It lost 0.3 s before its first chunk, which is now 0.2 s, and loses 0.15 s as its last streams end.
+The earlier 70-83% came back in only one of nine runs with the same reader, so it was probably the machine's load.
+
+### Where S3's time goes
+
+`perf record -e cpu-clock -g` sampled two agents that drained 15 MB/s each, for 10 s, twice before and twice after. These are milliseconds of processor time in a second, for one node.
+
+| | Before | Summed by the workers |
+|---|---|---|
+| A part's copy and sum, on its own goroutine | 1.9-2.0 | 0.02 |
+| Its copy for net/http, and TCP | 4.3 | 5.2-5.3 |
+| Signing, and the answer | 1.0-1.1 | 1.0 |
+| **All that the workers do not share** | 7.3 | 6.2-6.3 |
+| Handing pieces over, which they do share | 0.1 | 2.2-2.5 |
+
+Each piece is now summed as it is handed over, and a part's sum is combined from those. Half of that gain was lost again in sending, probably since the sum no longer warms the sender's cache.
+So the work is about 1 ms more in all, and should end sooner on three cores or more. The job's time was not measured again, but a seventh less cannot bring it near a directory's.
+
+**The wakes off the beat are the smaller part.** Only 0.6 to 1.0 ms of the sending came more than 20 ms after the workers had run. Most of the time is spent on the beat, on one goroutine for each part.
+Two thirds of the sending is the kernel's, which one connection cannot spread over cores. At this rate a beat has only two or three parts, since S3 takes none under 5 MiB.
+
+### TLS
+
+`TestADrainInPartsOverTLS` found no stall under TLS 1.2 or 1.3, with a server that is late to read, an early refusal, answers under and over the mark, and a closed connection. It hangs if the beat does not lower the mark.
