@@ -52,7 +52,7 @@ Go's monitor thread took the free core at the end of every short time slice, for
 In two pairs of that smaller job on a busy VM, an agent's switches fell from 33,000-38,000 to 27,000-30,000, and the monitor's time from 208-254 ms to 131-218.
 Nice 19 for the monitor was not built: the threads that it starts would inherit that for good.
 
-**The goal of 2.4 s is missed, and one core of this VM cannot meet it.** The pause takes 0.27 s and the burst about 0.8, and a diskless node [sends only after that](diskless-memory.md#waiting-for-the-room).
+**The goal of 2.4 s is missed.** The pause takes 0.27 s and the burst about 0.8, and a diskless node [sends only after that](diskless-memory.md#waiting-for-the-room).
 Its 3.6 GB then take about 2.3 s, which is 1.5 GB/s each way. There the C program moved 1.4 GB/s as records, 1.9 to 2.0 if encrypted beforehand, and 2.1 in plain, though on a busy host.
 So even with no cipher a save would take 2.8 s. The next step is to send during the burst.
 
@@ -67,6 +67,23 @@ These took turns on the same VM while its host was overloaded, so that steps alo
 | The same with records of 128 KiB, for a cache of 512 | 1.32-1.39 | 541-594 |
 
 The second row cannot change the slowdown, so it shows the noise. The third deserves a quiet machine: by the shards' sizes it could save up to 40 ms.
+
+## Two copies on one disk
+On 4 full nodes of 7 ranks with 312 MB, saves took 5.9, 14.3 and 14.3 s, where release 0.4.0 took 4.8 to 8.1. That had two causes.
+
+A node's own copy stopped after 256 MiB for as long as its partner's was coming, even while the link left the disk idle. That suited a save which needed only the partner's copy.
+A save now needs both, so it took the sum of their times. The own copy now gives way only while the disk keeps another's writes waiting.
+
+| Three trials in turn | To saved, s | Slowdown at 1 ms, in ms |
+|---|---|---|
+| Before | 5.75, 5.78, 5.85 | 1,137, 1,124, 1,370 |
+| After | 4.92, 5.11, 15.8 | 1,072, 1,196, 2,479 |
+
+The long saves remained. We suspected a stream that waited out its 9 s of patience, since 5.3 and 9 make 14.3. Then we read the disk's counters once a second, on a busy host.
+In five of six second saves, with either build, the disk fell from 2.5 GB/s to 0.33-0.56 for 2 to 6 s, and was busy throughout. Saves took 6.1, 7.6 and 10.4 s, and 0.4.0's took 6.9, 8.2 and 8.6.
+The saves of 14 s and more were not watched in that way, but twice the bytes at that rate would explain them.
+
+With one free core and 11 GB a node, one save took 13.2 s, or 1.5 times the disk's own time. That was before this change, and was not timed again.
 
 ## Idle agents on a full node
 A record of every stay on a core, on a busy VM and under `perf`, gave 0.3 to 1.0 ms a second for an agent and 1.2 to 2.3 for the leader of four, nearly all of it on the beat.

@@ -84,3 +84,4 @@ took the buffers of the first to go for surplus, and freed them with the newest 
 The pool now frees a departed rank's buffer only after the others have taken two more checkpoints, or after ten minutes, or when the job needs the memory. `TestBuffersOutlastARelaunch` failed before that.
 With four real ranks that exit 40 ms apart, three of the shards came from the disk before, and none does now.
 The full size was not timed again. The diskless nodes above took 0.17 to 0.20 s for 4.1 GB, which would make 0.36 to 0.43 s, against a target of 0.35.
+Three later trials at the full size took 0.34, 0.34 and 0.44 s.
