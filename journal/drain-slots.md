@@ -81,3 +81,7 @@ Four bundles of 256 MiB reached only 10 of 16 MB/s by the status, and one was en
 each heartbeat only if its last report had listed a task, and a node with no ranks has no other reason to report. It now goes by its orders.
 
 The stripes have since been removed, and deletion holds back fewer drains: see [the store's rate](the-stores-rate.md).
+
+Three of the model's striped cases have no successor in the test, since they miss its limit of 90% as one store with the same total rate and knee.
+With about 1,000 bundles of 200 MB under a new leader, links of 20, 25 and 6 MB/s get 56%, 72% and 81% of the store.
+The former tuner got 91% to 93% when it knew the stripes, and 55%, 72% and 81% when it did not. A model that reread the tests found this.
