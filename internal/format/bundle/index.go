@@ -169,14 +169,6 @@ func (x *Index) Len(ref Ref) int {
 // Hash returns the hash of a chunk that the bundle has.
 func (x *Index) Hash(ref Ref) Hash { return x.Shard(ref.Rank).Hashes[ref.Chunk] }
 
-// Verify checks the bytes of a chunk that the bundle has.
-func (x *Index) Verify(ref Ref, data []byte) error {
-	if Sum(data) != x.Hash(ref) {
-		return x.mismatch(ref)
-	}
-	return nil
-}
-
 func (x *Index) mismatch(ref Ref) error {
 	return corrupt("%s does not match its hash", x.describe(ref))
 }

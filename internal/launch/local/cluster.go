@@ -139,14 +139,6 @@ func (c *Cluster) Nodes() []Node {
 	return slices.Clone(c.layout.Nodes)
 }
 
-// Configure changes a node's settings, from its next start.
-func (c *Cluster) Configure(node int, change func(*Node)) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	change(&c.layout.Nodes[node])
-	return c.save()
-}
-
 // Pid returns the process ID of a node's agent, or 0 if it is not running.
 func (c *Cluster) Pid(node int) int {
 	if agents, _ := c.recorded(roleServer, NodeName(node)); len(agents) > 0 {

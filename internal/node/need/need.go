@@ -42,9 +42,6 @@ type Room struct {
 // Memory is all that the agent takes.
 func (r Room) Memory() int64 { return r.Buffers + r.Beside }
 
-// LeastMemory is all that it takes with LeastBuffers.
-func (r Room) LeastMemory() int64 { return r.LeastBuffers + r.Beside }
-
 // Of returns the room that one node needs. Each pin, and each checkpoint that is owed to the store, takes a Checkpoint more.
 func Of(j Job) Room {
 	aside := j.Aside()
