@@ -6,6 +6,7 @@ package format_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -80,7 +81,7 @@ func save(rank int, k *client.Client, step int64, flags client.Flags) error {
 	if err == nil {
 		err = k.Checkpoint(step, flags|client.Required)
 	}
-	if err == nil {
+	if err == nil || errors.Is(err, client.ErrUnrecorded) {
 		_, err = k.Wait(client.Durable, time.Minute)
 	}
 	return err

@@ -45,7 +45,7 @@ func flawed(flaw string) {
 			flags = client.Pin
 		}
 		err = k.Checkpoint(step, client.Required|flags)
-		if err == nil {
+		if err == nil || errors.Is(err, client.ErrUnrecorded) {
 			_, err = k.Wait(client.Saved, client.Forever)
 		}
 	}

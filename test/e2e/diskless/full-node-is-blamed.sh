@@ -6,7 +6,7 @@
 export KB=8192 OPTIONAL=1
 flags=(--diskless --keep 1 --nodes 2 --drain-rate 10kB/s)
 agent a r0 A "${flags[@]}" --memory 35MiB; agent b r1 A "${flags[@]}" --memory 100MiB; up 2
-launch out "a b" 1 2 t3 sleep1 t4 sleep1 t5 sleep1 t6 "touch$T/called" "await$T/never"
+launch out "a b" r1 r2 t3 sleep1 t4 sleep1 t5 sleep1 t6 "touch$T/called" "await$T/never"
 await test -e called
 await holds status "sum(j['totals']['skips'].values()) >= 3"
 holds status "not any(n.get('late') for n in j['nodes'])" || wrong "$(ask status "[n.get('late') for n in j['nodes']]") checkpoints were held against the nodes"

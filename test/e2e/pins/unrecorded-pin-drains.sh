@@ -5,13 +5,17 @@
 cat >model.py <<'PY'
 import os, sys, warnings, kedge
 store, away = sys.argv[1:]
+warnings.simplefilter("always", kedge.UnrecordedWarning)
+def is_told(step):
+    with warnings.catch_warnings(record=True) as caught:
+        assert k.save(step, {"step": step}, pin=step > 1, required=True)
+    k.wait()
+    return any(w.category is kedge.UnrecordedWarning for w in caught)
 with kedge.Client("job") as k:
     for step in 1, 2, 3, 4:
-        with warnings.catch_warnings(record=True) as caught:
-            assert k.save(step, {"step": step}, pin=step > 1, required=True)
-        if any(w.category is kedge.UnrecordedWarning for w in caught):
+        tries = 5 if os.path.exists(store) else 1  # a slow write counts as an absence
+        if all(is_told(step) for _ in range(tries)):
             print(step, end=" ")
-        k.wait()
         if step == 3:
             os.rename(away, store)
         if step != 2:
@@ -24,6 +28,6 @@ away=$T/away told="2 3 "
 control && away=$T/k/store told=
 on /usr/bin/python3 model.py "$T/k/store" "$away" >log 2>&1 || wrong "the job did not go on: $(cat log)"
 [ "$(cat log)" = "$told" ] || wrong "it was told of the steps: $(cat log)"
-drained() { [ "$(steps durable | tr ' ' '\n' | grep -c '^[234]$')" = 3 ]; }
+drained() { [ "$(steps durable | tr ' ' '\n' | sort -u | grep -c '^[234]$')" = 3 ]; }
 within 60 drained || wrong "only these are durable: $(steps durable)"
 right "every pin reached the store"

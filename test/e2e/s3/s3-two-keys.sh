@@ -7,7 +7,7 @@ other() { KEDGE_KEY_FILE=$T/other.pem "$@"; }
 other new_store s3://bucket/unrelated
 new_store; store_made=1; op rekey || wrong "rekey fails on a new store"
 agent n0 a one; agent n1 b one; up 2
-WAIT=20 launch old "n0 n1" 1 durable "await$T/thawed" 9
+launch old "n0 n1" 1 durable "await$T/thawed" 9
 old=("${job[@]}")
 await said old 'durable step 1'
 other agent n2 a one

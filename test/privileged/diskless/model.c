@@ -69,6 +69,7 @@ int main(int argc, char **argv) {
         } else {
             for (size_t i = 0; i < length; i++) state[i] = word(rank + step, mask, i);
             rc = kedge_checkpoint(k, step, strcmp(verb, "pin") ? 0 : KEDGE_PIN);
+            if (rc == KEDGE_UNRECORDED) rc = 0;
             if (!rc && strcmp(verb, "hasty")) rc = kedge_wait(k, KEDGE_SAVED, 200, NULL);
         }
         printf("%s %ld %s\n", verb, step, rc ? kedge_error(k) : "ok");

@@ -13,7 +13,6 @@ start 0 a0:100 b0:100
 for step in 1 2; do must call $step; done
 stayed_within
 crash
-sleep 10 # for the agents to notice the room
-stayed_within
+for _ in {1..90}; do sleep 1; stayed_within; done # for the agents to notice the room
 start 2 a0:100 b0:100
 right "the ranks' memory stayed free"

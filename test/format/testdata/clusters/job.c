@@ -26,7 +26,9 @@ int main(int argc, char **argv) {
     for (int i = 0; i < CELLS; i++) wrong |= from.step != step || field[i] != value(step, i);
   } else if (!failed) {
     for (int i = 0; i < CELLS; i++) field[i] = value(step, i);
-    failed = kedge_checkpoint(k, step, KEDGE_REQUIRED | (argc > 3 ? KEDGE_PIN : 0)) || kedge_wait(k, strcmp(argv[2], "saved") ? KEDGE_DURABLE : KEDGE_SAVED, 60, NULL);
+    int rc = kedge_checkpoint(k, step, KEDGE_REQUIRED | (argc > 3 ? KEDGE_PIN : 0));
+    if (rc == 3) rc = 0; /* KEDGE_UNRECORDED, which releases lack */
+    failed = rc || kedge_wait(k, strcmp(argv[2], "saved") ? KEDGE_DURABLE : KEDGE_SAVED, 60, NULL);
   }
   if (failed) puts(kedge_error(k));
   if (wrong) printf("step %d was restored, and is not what step %d saved\n", (int)from.step, (int)step);
