@@ -12,5 +12,7 @@
 **Fix.** It also goes by the packed bytes that each node held of the newest checkpoint at its commit. That needs no state, and a new leader finds the same. It can only turn "every call" into "between drains":
 a job that saves through the store has no partners to measure, and would have changed back at each call. The script is `test/privileged/diskless/uneven-load-is-told.sh`.
 
-**Still open.** The calls are still skipped, as `test/privileged/diskless/uneven-load-skips.sh` shows. In the first job, the drain's one copy would fit on the small nodes. It stays with its owner because a fixed order keeps two drops from crossing,
-so a choice by room would have to be logged with the mark. In the second job no choice helps, and the manual now says so.
+**The skips.** In the first job, the drain's one copy fits on a small node. So an owner whose peak would pass that of an even job hands its drain, with that copy, to its partner, if that lowers the higher of their peaks.
+The choice follows from the commit record alone. One by the room that nodes report would differ between leaders, and two drops could cross. The script is `test/privileged/diskless/uneven-load-skips.sh`.
+
+In the second job no choice helps, and the manual says so. The first has no room to spare: with small nodes of 0.70 of the large, and not 0.67, the partner that took the drain skipped instead. The record has only raw sizes, so a state that packs badly is not handed over.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/need"
 )
 
@@ -29,6 +30,20 @@ func TestTheTightestNodeDecidesHowAJobSaves(t *testing.T) {
 	r.Measure(100, 50)
 	require.True(t, judge(106e9))
 	require.Equal(t, need.EveryCall, r.Mode())
+}
+
+func TestOnlyANodeWithTooManyCopiesHandsItsDrainOver(t *testing.T) {
+	record := &pb.Record{Bundles: []*pb.Bundle{
+		{Id: 1, Bytes: 100, Holders: []string{"a0", "b0"}},
+		{Id: 2, Bytes: 100, Holders: []string{"a1", "b1"}},
+		{Id: 3, Bytes: 67, Holders: []string{"b0", "a0"}},
+		{Id: 4, Bytes: 67, Holders: []string{"b1", "a1"}},
+		{Id: 5, Bytes: 67, Holders: []string{"b2", "a1", "a0"}}, // a hedge does not stay
+	}}
+	var d Drainers
+	for i, want := range []string{"a0", "b1", "b0", "b1", "b2"} {
+		require.Equal(t, want, d.Of(record, record.Bundles[i], 2))
+	}
 }
 
 func TestRepairsGoToTheEmptiestNodeUntilNoneHasRoom(t *testing.T) {

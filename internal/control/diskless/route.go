@@ -27,13 +27,16 @@ type Node struct {
 }
 
 // Load is the packed bytes that a node has of a checkpoint. It is zero before the first.
-type Load struct{ Own, Others int64 }
+type Load struct {
+	Own, Others int64
+	Drains      int64 // those of them that it drains
+}
 
 // forEveryCall is the --memory with which n skips no call. That is more than an even share's if its
 // state compresses worse than the job's, or if it takes more copies than it sends.
 func (n Node) forEveryCall(share need.Job) int64 {
 	held := n.Own + n.Others
-	return max(share.Least(need.EveryCall), share.Aside()+max(n.State, held)+int64(share.Keep)*held+n.Own)
+	return max(share.Least(need.EveryCall), share.Aside()+max(n.State, held)+int64(share.Keep)*held+n.Drains)
 }
 
 // Job is what all nodes share.

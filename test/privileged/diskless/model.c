@@ -3,6 +3,7 @@
  *   call N, pin N   checkpoint step N, and wait until it is saved or skipped
  *   hasty N         checkpoint step N, and go on
  *   bits N          from now on, so many of each 64 bits are noise; the default, 32, packs to half
+ *   first-bits N    the same, for the two ranks of the first node
  *   grow N          take N hundredths of the state more, a MiB at a time
  *   durable N       wait until the last checkpoint is durable
  *
@@ -64,8 +65,9 @@ int main(int argc, char **argv) {
             rc = 0;
             for (long mib = atol(argv[1]) * step / 100; mib > 0; mib--, usleep(50000))
                 if (mmap(NULL, 1 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0) == MAP_FAILED) return 1;
-        } else if (!strcmp(verb, "bits")) {
-            mask = UINT64_MAX >> (64 - step), rc = 0;
+        } else if (strstr(verb, "bits")) {
+            if (!strcmp(verb, "bits") || rank >> 32 < 2) mask = UINT64_MAX >> (64 - step);
+            rc = 0;
         } else {
             for (size_t i = 0; i < length; i++) state[i] = word(rank + step, mask, i);
             rc = kedge_checkpoint(k, step, strcmp(verb, "pin") ? 0 : KEDGE_PIN);

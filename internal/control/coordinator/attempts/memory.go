@@ -60,9 +60,10 @@ func (at *Attempts) addLoads(nodes []diskless.Node) {
 		return
 	}
 	k, _ := at.cat.Choose(at.copies.Whole)
-	own, others := map[string]int64{}, map[string]int64{}
+	own, others, drains := map[string]int64{}, map[string]int64{}, map[string]int64{}
 	for _, b := range k.GetRecord().GetBundles() {
 		bytes := copies.PackedBytes(at.copies.Of(b.Id))
+		drains[at.copies.Drainer(k, b)] += bytes
 		for i, name := range b.Holders[:min(len(b.Holders), at.fleet.CopiesWanted())] {
 			if i == 0 {
 				own[name] += bytes
@@ -72,7 +73,7 @@ func (at *Attempts) addLoads(nodes []diskless.Node) {
 		}
 	}
 	for i, n := range nodes {
-		nodes[i].Load = diskless.Load{Own: own[n.Name], Others: others[n.Name]}
+		nodes[i].Load = diskless.Load{Own: own[n.Name], Others: others[n.Name], Drains: drains[n.Name]}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/roles"
 	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/diskless"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -33,6 +34,8 @@ type Copies struct {
 	term  *term.Term
 	fleet *fleet.Fleet
 	roles *roles.Roles
+
+	drainers diskless.Drainers
 
 	copies  map[uint64][]Held   // by bundle, in the order of the nodes' names
 	damaged map[Place]string    // on nodes; the catalog has the store's

@@ -53,7 +53,7 @@ func (c *Copies) Survey() {
 		for i, b := range k.Record.Bundles {
 			h.bytes += b.Bytes
 			for _, copy := range c.copies[b.Id] {
-				if k.Thinned() && c.secondCopy(copy.Node, b) || !k.Thinned() && c.surplus(copy.Node, c.committed[b.Id]) {
+				if k.Thinned() && c.secondCopy(copy.Node, k, b) || !k.Thinned() && c.surplus(copy.Node, c.committed[b.Id]) {
 					c.surplusAt[Place{Bundle: b.Id, Node: copy.Node.Name()}] = true
 					copy.Node.Touch()
 				}

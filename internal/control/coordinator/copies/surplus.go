@@ -50,9 +50,20 @@ func (c *Copies) IsSurplus(n *fleet.Node, bundle uint64) bool {
 	return c.surplusAt[Place{Bundle: bundle, Node: n.Name()}]
 }
 
+// Drainer names the holder that should drain b. If k is thinned, that one keeps its copy.
+func (c *Copies) Drainer(k *pb.Checkpoint, b *pb.Bundle) string {
+	if len(b.Holders) > 0 {
+		if owner := c.fleet.Named(b.Holders[0]); owner != nil && !owner.Hello().GetDiskless() {
+			return b.Holders[0]
+		}
+	}
+	return c.drainers.Of(k.Record, b, int(c.term.Settings().Copies))
+}
+
 // secondCopy reports whether n has in memory a copy of b that comes after another good one. The order is fixed, so no two drops can cross.
-func (c *Copies) secondCopy(n *fleet.Node, b *pb.Bundle) bool {
-	place := func(n *fleet.Node) uint { return uint(slices.Index(b.Holders, n.Name())) } // strangers last
+func (c *Copies) secondCopy(n *fleet.Node, k *pb.Checkpoint, b *pb.Bundle) bool {
+	order := append([]string{c.Drainer(k, b)}, b.Holders...)
+	place := func(n *fleet.Node) uint { return uint(slices.Index(order, n.Name())) } // strangers last
 	return n.Hello().Diskless && slices.ContainsFunc(c.Holders(b), func(h Held) bool {
 		return cmp.Or(cmp.Compare(place(h.Node), place(n)), cmp.Compare(h.Node.Name(), n.Name())) < 0 && !h.Lent && !c.IsDamaged(b.Id, h.Node.Name())
 	})

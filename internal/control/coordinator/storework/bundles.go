@@ -53,7 +53,7 @@ func (w *Work) drainOrder(k *pb.Checkpoint) []int {
 
 // drainBundle orders a holder that is not already at it to write one bundle.
 func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task) {
-	n := w.drainer(k.Record.Bundles[position], rivals)
+	n := w.drainer(k, k.Record.Bundles[position], rivals)
 	if k.Thinned() && (len(rivals) > 0 || n != nil && w.failedLately(n)) {
 		n = w.relay(k.Record.Bundles[position], n, rivals)
 	}
@@ -91,14 +91,14 @@ func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task)
 	w.tasks.Start(t)
 }
 
-// drainer prefers the node whose ranks wrote the bundle, so that every node has one to drain, and then the least busy holder.
-func (w *Work) drainer(b *pb.Bundle, rivals []*tasks.Task) *fleet.Node {
+// drainer prefers the bundle's own, which is mostly its owner, so that every node has one to drain, and then the least busy holder.
+func (w *Work) drainer(k *pb.Checkpoint, b *pb.Bundle, rivals []*tasks.Task) *fleet.Node {
 	var best *fleet.Node
 	for _, h := range w.copies.Holders(b) {
 		n := h.Node
 		if !w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].Node == n {
 			continue
-		} else if len(b.Holders) > 0 && n.Name() == b.Holders[0] && !w.failedLately(n) {
+		} else if n.Name() == w.copies.Drainer(k, b) && !w.failedLately(n) {
 			return n
 		}
 		if best == nil || n.LastFailure().Before(best.LastFailure()) || n.LastFailure().Equal(best.LastFailure()) && len(w.tasks.Of(n)) < len(w.tasks.Of(best)) {

@@ -135,7 +135,7 @@ func (w *Work) rewrite(k *pb.Checkpoint) {
 		if busy[position] || !w.tasks.SlotFree() || w.copies.IsRotten(k, position) {
 			continue
 		}
-		if n := w.drainer(k.Record.Bundles[position], nil); n != nil {
+		if n := w.drainer(k, k.Record.Bundles[position], nil); n != nil {
 			w.rewriteBundle(n, k, position)
 		}
 	}
