@@ -130,3 +130,25 @@ For promises 7, 10 and 11 it looked only at the default caps, the credentials' m
 
 The same model read the scripts that had been changed for owed pins. Six of the seven still fail on 0.3.0, and `exit-status` still catches `missed-pin-forgotten`.
 The seventh, `saved-pin-called-missed`, passes with the guard in `newMiss` taken out, since ranks no longer repeat their pins.
+
+## A record of S3 and diskless nodes
+
+A model that wrote none of the code added five jobs to that recorder: Python and `kedge files` on MinIO, and a C program on diskless nodes with 2.65, 2.3 and 1.25 states free. Its largest node had 512 MiB, and its store took 60 MB/s.
+Half of those agents had a cgroup limit of their own, and half shared one with the ranks. The new checks are of kills for memory, peaks, skips in calm, the status's note, saved checkpoints in one domain, the key's absence from the bucket, and others' uploads.
+
+| In two records of 200 s, on a busy machine | Count |
+|---|---|
+| Faults; those that hit a leader; store outages | 397; 212; 202 |
+| Saves; restores; pins | 2,568; 662; 513 |
+| Allocations; rollbacks; purges; backups | 78; 37; 22; 17 |
+
+No restore gave a wrong byte or row, or too old a checkpoint, and no pin went untold. Each new check caught its planted lie. Once, [the kernel killed an agent](bugs/takes-dead-ranks-memory.md).
+Trials by hand found [ranks killed for the drain's copy](bugs/drains-copy-kills-ranks.md), [a silent turn to the store](bugs/unequal-racks-untold.md), and [skips on unevenly loaded nodes](bugs/uneven-load.md).
+Crashes and pins just after a save, partners that called 25 s apart, `--copies 3`, mixed nodes, state that turned to noise, and commands across an outage with a change of leader all went right.
+
+Two of the recorder's alarms were its own. A block gets its saved halo back even if another rank now has it. And a node without ranks may pass 2.65 states under a shared limit, so only an agent's own limit bounds its peak.
+The diskless jobs had no purges or backups, and no job had its links cut.
+
+**Second reading.** With little memory, the simulation excused any copy that a node dropped on the leader's word, and let any gap at an epoch's start pass over saved work. Both are judged now, and 300 seeds pass.
+`checkHeard` excuses an ID that was given out twice only after a backup. The four stories and the tests that replaced four deadline scripts each fail with their bug put back. They no longer move real bytes, and
+nothing now counts the bytes of a last drain after an outage; a test of hedging stands in for that.

@@ -15,4 +15,5 @@ a job that saves through the store has no partners to measure, and would have ch
 **The skips.** In the first job, the drain's one copy fits on a small node. So an owner whose peak would pass that of an even job hands its drain, with that copy, to its partner, if that lowers the higher of their peaks.
 The choice follows from the commit record alone. One by the room that nodes report would differ between leaders, and two drops could cross. The script is `test/privileged/diskless/uneven-load-skips.sh`.
 
-In the second job no choice helps, and the manual says so. The first has no room to spare: with small nodes of 0.70 of the large, and not 0.67, the partner that took the drain skipped instead. The record has only raw sizes, so a state that packs badly is not handed over.
+In the second job no choice helps, and the manual says so. The first needs the memory that a small node's ranks leave unused, since a node keeps the room to restore any copy that it holds.
+With each agent held to 2.65 states, the partner that took the drain skipped instead, which the status says. The record has only raw sizes, so a state that packs badly is not handed over.

@@ -30,13 +30,14 @@ type Node struct {
 type Load struct {
 	Own, Others int64
 	Drains      int64 // those of them that it drains
+	Largest     int64 // of those bundles, before compression; a node leaves the room to restore it
 }
 
 // forEveryCall is the --memory with which n skips no call. That is more than an even share's if its
 // state compresses worse than the job's, or if it takes more copies than it sends.
 func (n Node) forEveryCall(share need.Job) int64 {
 	held := n.Own + n.Others
-	return max(share.Least(need.EveryCall), share.Aside()+max(n.State, held)+int64(share.Keep)*held+n.Drains)
+	return max(share.Least(need.EveryCall), share.Aside()+max(n.State, n.Largest, held)+int64(share.Keep)*held+n.Drains)
 }
 
 // Job is what all nodes share.

@@ -60,12 +60,12 @@ func (at *Attempts) addLoads(nodes []diskless.Node) {
 		return
 	}
 	k, _ := at.cat.Choose(at.copies.Whole)
-	own, others, drains := map[string]int64{}, map[string]int64{}, map[string]int64{}
+	own, others, drains, largest := map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string]int64{}
 	for _, b := range k.GetRecord().GetBundles() {
 		bytes := copies.PackedBytes(at.copies.Of(b.Id))
 		drains[at.copies.Drainer(k, b)] += bytes
 		for i, name := range b.Holders[:min(len(b.Holders), at.fleet.CopiesWanted())] {
-			if i == 0 {
+			if largest[name] = max(largest[name], b.Bytes); i == 0 {
 				own[name] += bytes
 			} else {
 				others[name] += bytes
@@ -73,7 +73,7 @@ func (at *Attempts) addLoads(nodes []diskless.Node) {
 		}
 	}
 	for i, n := range nodes {
-		nodes[i].Load = diskless.Load{Own: own[n.Name], Others: others[n.Name], Drains: drains[n.Name]}
+		nodes[i].Load = diskless.Load{Own: own[n.Name], Others: others[n.Name], Drains: drains[n.Name], Largest: largest[n.Name]}
 	}
 }
 
