@@ -104,8 +104,11 @@ Syncing the directories at the drain's start would hide as much, but fewer write
 Three savings were left, worth about 8 round trips, or 4 points. Keeping a small file open across its naming changes what a network file system shows before a close.
 Writing the entry's temporary files early needs a write in two steps from every backend. Removing the temporary name beside the sync needs a trial on GlusterFS.
 
-A restore reads at the whole rate once it has begun. It lost 0.3 s before its first chunk, which is now 0.2 s, and loses 0.15 s as its last streams end.
+The short restore reads at the whole rate once it has begun. It lost 0.3 s before its first chunk, which is now 0.2 s, and loses 0.15 s as its last streams end.
 The earlier 70-83% came back in only one of nine runs with the same reader, so it was probably the machine's load.
+
+**A long drain meets the target.** In one run on a quiet machine, 2 nodes of 4.3 GiB, whose bytes need 30.8 s, drained in 33.3 s (92%) and restored in 32.2 s (95%).
+With the short runs, that makes a drain about 2.2 s and then 99% of the rate.
 
 ### Where S3's time goes
 
