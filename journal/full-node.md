@@ -52,3 +52,20 @@ A loan's pieces are taken from the front, in constant time. S3's parts grow with
 One shard of 4.5 GB came back whole from memory, the partner and S3, so its offsets pass 32 bits. So did 7 GB with huge pages turned off.
 
 Loans between equal nodes of 128 ranks were run only up to 2.5 GB, nodes with disks up to 1.5 GB, and S3 up to 4.5 GB.
+
+## Several threads cleared the same page
+A copy's chunks lie end to end, so two or three workers reach each new huge page together. Linux clears a page for each, and keeps one. Now a worker first writes one byte to each of its pages, under a lock for that page.
+A segment for each worker was not built, since their ends would raise the peak. Nor was populating a whole segment, which would leave most workers waiting for one.
+
+These are three runs of each in turn, on a 32-core VM whose load was 60 to 150. The 2.5 GB are `full-node.sh` in a cgroup of 3.35 states, counted with perf's `kmem:mm_page_alloc`.
+
+| | Before | Now |
+|---|---|---|
+| `BenchmarkFirstCopy`, processor ms a GB | 237, 137, 134 | 66, 90, 95 |
+| Its faults for each huge page | 2.30, 2.33, 2.38 | 1.19, 1.19, 1.22 |
+| 2.5 GB, huge pages cleared in the move, beside 400 that were stocked | 561, 565, 503 | 241, 296, 224 |
+| Those that all agents cleared in the whole script | 6,014, 6,161, 6,040 | 5,325, 5,388, 5,193 |
+| 5 GB, the agent's processor seconds from saved to quiet | 2.3, 2.5, 0.6 | 0.3, 2.5, 3.2 |
+
+The last row shows no gain. Samples in the unchanged code that stocks pages ranged from 14 to 978 in those runs, probably because the VM gives free pages back to its host. So pages were counted instead.
+The 40 GB were not run again, and nodes with disks and state that does not compress were not measured.
