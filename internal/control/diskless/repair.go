@@ -18,6 +18,23 @@ func Vacant(room, held, largest int64) int64 {
 	return room - held - need.Job{State: largest, Diskless: true}.Least(need.ThroughStore)
 }
 
+// Room is a node's cap, and what its ranks leave of that. Left is 0 if it is not known.
+type Room struct{ Cap, Left int64 }
+
+// Tighter returns the one of which the ranks take more.
+func (r Room) Tighter(other Room) Room {
+	if other.Left > 0 && other.Cap-other.Left > r.Cap-r.Left {
+		return other
+	}
+	return r
+}
+
+// WithRanksOf returns what a spare would have left if it got another node's ranks. It cannot give back its copies by then.
+// A lower cap may be the user's own, and so does not show that the spare has less memory.
+func (r Room) WithRanksOf(other Room) int64 {
+	return min(r.Left, other.Left+max(0, r.Cap-other.Cap))
+}
+
 // Vacancies deals out room for repairs. The emptiest nodes come first, and those are the spares.
 type Vacancies[N any] []Vacancy[N]
 

@@ -122,9 +122,22 @@ func (k *rank) call(seq uint64) *attempt {
 	k.advance(seq)
 	k.calls, k.restores, k.behind = max(k.calls, seq), 0, 0
 	r.noteCall(seq)
+	if r.allCalled(seq) {
+		k.host.held.Pool.AllCalled()
+	}
 	k.last = r.attempt(seq)
 	k.host.Notify()
 	return k.last
+}
+
+// allCalled reports whether all of the run's ranks here are connected, and have come to that call.
+func (r *run) allCalled(seq uint64) bool {
+	for _, k := range r.ranks {
+		if !k.connected || k.calls < seq {
+			return false
+		}
+	}
+	return true
 }
 
 // impostor reports whether the run has saved a call that this rank has yet to make,

@@ -48,6 +48,7 @@ type budget struct {
 	ranksIn  map[string]bool // by Memory.Source: whether any rank has been under that limit
 	system   Memory
 	reach    int64 // the size at which the pool would leave the system nothing
+	leftover int64 // the most that it may have, for the ranks to get back what they have had
 	measured time.Time
 	short    bool // a Take has failed with a Shortage since Watch last looked
 	ranks    int  // the most that have had claims; they allocate before they claim again
@@ -68,10 +69,15 @@ func (b *budget) critical() int64  { return b.reach - b.margin()*2/3 }
 
 // margin is small under a limit that is known to be the agent's alone.
 func (b *budget) margin() int64 {
-	if shared, known := b.ranksIn[b.system.Source]; known && !shared {
+	if b.alone() {
 		return ownMargin + b.system.Limit/256
 	}
 	return need.Margin(b.system.Limit)
+}
+
+func (b *budget) alone() bool {
+	shared, known := b.ranksIn[b.system.Source]
+	return known && !shared
 }
 
 // NoteRank finds out which of the agent's limits a rank's process shares.
@@ -95,7 +101,7 @@ func (p *Pool) allocated() (n int64) {
 func (p *Pool) measure() {
 	if b := &p.budget; time.Since(b.measured) > measureLife {
 		system := b.read()
-		b.note(p.allocated(), system)
+		p.note(p.allocated(), system)
 	}
 }
 
@@ -114,7 +120,9 @@ func (b *budget) wake() {
 func (p *Pool) ceiling() int64 { return min(p.limit(), max(p.used(), p.budget.necessary())) }
 
 // affordable is the cap for buffers that the pool could do without.
-func (p *Pool) affordable() int64 { return min(p.limit(), max(p.used(), p.budget.optional())) }
+func (p *Pool) affordable() int64 {
+	return min(p.limit(), p.budget.leftover, max(p.used(), p.budget.optional()))
+}
 
 // target is what the buffers keep to while the pool has a choice.
 func (p *Pool) target() int64 {
@@ -134,7 +142,9 @@ func (p *Pool) whyFull(ceiling, limit int64) error {
 	if ceiling >= limit {
 		return ErrFull
 	}
-	return &Shortage{p.budget.system}
+	system := p.budget.system
+	system.Free -= max(0, max(0, p.budget.critical())-p.budget.leftover) // which is the ranks'
+	return &Shortage{system}
 }
 
 // full is whyFull for a caller that waits, and so has Watch look out for more room.
@@ -201,7 +211,7 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 
 	p.mu.Lock()
 	// Pages that came or went during the read must not look like the ranks'.
-	b.note(max(allocated, p.allocated()), system)
+	p.note(max(allocated, p.allocated()), system)
 	p.noteSpare()
 	before, claimed, unused := p.used(), p.claimed(), time.Since(b.takenAt) > surplusLife
 	if b.lean && (claimed > 0 && b.calm >= 2*claimed || unused) {

@@ -63,7 +63,7 @@ func (k *Kept) Promise(packed, state int64) error {
 func (k *Kept) promiseMore(packed, state int64) error {
 	p := k.pool
 	p.measure()
-	ceiling := p.ceiling()
+	ceiling := p.lasting()
 	if k.optional {
 		ceiling = p.affordable()
 	}
@@ -104,7 +104,7 @@ func (p *Pool) Fits(copies, state int64) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.measure()
-	if ceiling := p.ceiling(); copies+max(p.claimed(), p.largestCopy(), state) > ceiling {
+	if ceiling := p.lasting(); copies+max(p.claimed(), p.largestCopy(), state) > ceiling {
 		return p.whyFull(ceiling, p.limit())
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -76,7 +77,7 @@ type Limits struct {
 func (l Limits) NewPool(s *sched.Scheduler, freed func()) *Pool {
 	p := &Pool{
 		capacity: l.Bytes, job: s.Need(0), life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Bursts}, byKey: map[Key]*slab{}, copies: map[*Kept]bool{},
-		sched: s, budget: budget{lean: l.Lean, read: ReadMemory, changed: make(chan struct{}, 1)},
+		sched: s, budget: budget{lean: l.Lean, read: ReadMemory, leftover: math.MaxInt64, changed: make(chan struct{}, 1)},
 	}
 	p.Rooms = &Rooms{ledger: &p.ledger}
 	p.budget.note(0, ReadMemory())
@@ -319,7 +320,7 @@ func (p *Pool) Usage() (used, limit int64) {
 func (p *Pool) Room() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.ceiling() + p.aside()
+	return p.lasting() + p.aside()
 }
 
 func (p *Pool) claimed() (n int64) {

@@ -33,7 +33,7 @@ func (p *Pool) Prepare(rank uint32, bytes int64) (buffers []*Buffer, release fun
 			if s != nil {
 				more -= s.size()
 			}
-			if p.shedSegments(p.ceiling() - more); s != nil && s.pins > 0 || p.used()+more > p.ceiling() {
+			if p.shedSegments(p.lasting() - more); s != nil && s.pins > 0 || p.used()+more > p.lasting() {
 				continue
 			}
 			var err error

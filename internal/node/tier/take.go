@@ -78,6 +78,9 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 		limit = min(limit, p.used())
 	}
 	ceiling := min(limit, p.ceiling())
+	if staged { // Ranks may touch their memory only as they are restored. What earlier ones left never denies them one buffer each.
+		ceiling = min(ceiling, max(p.lasting(), p.committed()+max(size, p.claimed(), p.largestCopy())))
+	}
 	s, found := p.choose(rank, size, ceiling)
 	if !found && p.withdrawAll() {
 		s, found = p.choose(rank, size, ceiling)

@@ -12,17 +12,29 @@ import (
 // vacancies returns the room that the diskless nodes have for more copies of k.
 func (re *Repairer) vacancies(k *pb.Checkpoint) diskless.Vacancies[*fleet.Node] {
 	var all []diskless.Vacancy[*fleet.Node]
+	var tightest diskless.Room
+	for _, n := range re.fleet.Live() {
+		tightest = tightest.Tighter(roomOf(n))
+	}
 	for _, n := range re.fleet.Live() {
 		if !n.Hello().Diskless {
 			continue
+		}
+		room := n.MemoryRoom()
+		if n.StateBytes() == 0 {
+			room = roomOf(n).WithRanksOf(tightest)
 		}
 		var held int64
 		for _, h := range n.Up().GetReport().GetHoldings() {
 			held += h.PackedBytes
 		}
-		all = append(all, diskless.Vacancy[*fleet.Node]{Node: n, Bytes: diskless.Vacant(n.MemoryRoom(), held, k.Record.Bundles[0].Bytes)}) // the first is the largest
+		all = append(all, diskless.Vacancy[*fleet.Node]{Node: n, Bytes: diskless.Vacant(room, held, k.Record.Bundles[0].Bytes)}) // the first is the largest
 	}
 	return diskless.Sorted(all)
+}
+
+func roomOf(n *fleet.Node) diskless.Room {
+	return diskless.Room{Cap: n.Up().GetReport().GetUsage().GetMemoryCap(), Left: n.MemoryRoom()}
 }
 
 // holderInMemory returns a rested node with room for b, in a domain that lacks it. A kept checkpoint's second copy goes before a thinned one's only copy.

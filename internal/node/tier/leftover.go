@@ -1,0 +1,34 @@
+package tier
+
+import "math"
+
+// Ranks that end free their memory, and need it again when they are launched. A diskless node could not give back the
+// copies that it had put there. So it keeps to the least that its ranks have left it, and only a checkpoint call, with
+// all of them alive, shows that they have come to need less. See journal/bugs/takes-dead-ranks-memory.md.
+
+// note takes in a reading of the system's memory.
+func (p *Pool) note(allocated int64, system Memory) {
+	p.budget.note(allocated, system)
+	p.noteLeftover()
+}
+
+// noteLeftover goes by the critical margin, so that the agent's own passing use of scratch takes nothing from the copies.
+func (p *Pool) noteLeftover() {
+	if b := &p.budget; p.job.Diskless && len(p.claims) > 0 && !b.alone() {
+		b.leftover = min(b.leftover, max(p.used(), b.critical()))
+	}
+}
+
+// AllCalled says that all of a run's ranks on this node are connected, and have just made the same checkpoint call.
+func (p *Pool) AllCalled() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.job.Diskless {
+		p.measure()
+		p.budget.leftover = math.MaxInt64
+		p.noteLeftover()
+	}
+}
+
+// lasting is the ceiling for memory that may be taken while the ranks are away.
+func (p *Pool) lasting() int64 { return min(p.ceiling(), p.budget.leftover) }
