@@ -5,7 +5,7 @@ Script: `buffered-drain-not-projected` (with `cachingfs.c`). A model that tested
 **How it shows.** The store takes the bytes at once and needs 28 s to sync them. With a deadline of 54 s, `kedge run` stopped the job only when the first drain had ended, with 26 s left,
 and the last checkpoint was durable 2 s after the deadline. The earlier code stops it with 36 s left, and ends 7 s before the deadline.
 
-**Promise.** "Kedge stops the job early enough for the last drain" (run.md, R6). The changelog says that a stall "counts once in the time of the drain that it holds up".
+**Promise.** "Kedge stops the job early enough for the last drain" (run.md). The changelog says that a stall "counts once in the time of the drain that it holds up".
 
 **Cause.** `drainPace.project` (813d9e9f, f58b5fff) leaves out the longest advance, and returns 0 if what remains is under a tenth. A drain that had one advance is so never projected, even at 100% and however old it is.
 By the code the same holds after progress has fallen, until another tenth has moved. It matters only if the store first shows itself slow between about 1.5 and 2 drains before the deadline.

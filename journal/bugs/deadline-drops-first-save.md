@@ -6,7 +6,7 @@ Script: `deadline-drops-first-save`. A model that tested the operator's tools fo
 with 75: "it saved no checkpoint, so it needs a longer allocation". The next run started from the beginning. After `kedge halt`, the same checkpoint became durable.
 With agents that stay up, it gave up in the same way 48 s before the deadline, on a drain that had 20 s to go.
 
-**Promise.** `--deadline` has "the last checkpoint durable by then", and Kedge stops the job early enough for the last drain (run.md, R6).
+**Promise.** `--deadline` has "the last checkpoint durable by then", and Kedge stops the job early enough for the last drain (run.md).
 
 **Cause.** With one domain, the save is the drain. `supervisor.unsettled` stops waiting for an open save once `stopper.late` says that the last drain has to start. `runner.drain` then returns at once, since
 `status.Job` is empty until a first save has ended, though the leader's `DRAIN` would wait for that commit.

@@ -5,7 +5,7 @@ Script: `deadline-fails-finished-job`. A model that tested the operator's tools 
 **How it showed.** A job on one machine took its last checkpoint and exited with 0. The drain ended about 15 s before the deadline. `kedge run` exited with 70: "the job exited with status 0, but its last
 checkpoint is not saved yet; `kedge status` says why. Checkpoint 2000000001 (step 1000) is durable". With a far deadline it exited with 0.
 
-**Promise.** The status is 0 if the job has finished and its last checkpoint is durable, and 70 if it failed (R2).
+**Promise.** The status is 0 if the job has finished and its last checkpoint is durable, and 70 if it failed.
 
 **Cause.** As in `deadline-drops-first-save`: `supervisor.unsettled` stops waiting for the open save at `stopper.late`, and `doubtFinish` then gives the job up. Nothing revises that after the drain.
 

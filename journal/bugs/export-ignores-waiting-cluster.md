@@ -5,7 +5,7 @@ Script: `export-ignores-waiting-cluster`. A model that tested the operator's too
 **How it showed.** Step 10 was durable and step 20 saved when all nodes lost power. With fewer than half of the agents back, `kedge export` wrote step 10 as the newest,
 exited with 0 and gave no warning. `kedge drain --wait` waits or fails in the same state. `kedge status` is CRITICAL, but also says "nothing that was saved: step 10 is safe".
 
-**Promise.** `kedge export` "writes the newest checkpoint" (data.md), and if a cluster runs, "a checkpoint that is only saved is drained first" (its help, O10).
+**Promise.** `kedge export` "writes the newest checkpoint" (data.md), and if a cluster runs, "a checkpoint that is only saved is drained first" (its help).
 
 **Cause.** `archive.OpenDurable` went by the checkpoints in a status, which a leader answers before it has taken in the nodes' records. It did not look at `Status.Waiting` or `Status.Gathering`.
 

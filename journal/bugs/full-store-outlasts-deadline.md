@@ -5,7 +5,7 @@ Scripts: full-store-outlasts-deadline (also with `FORM=finish`), full-store-hold
 **How it showed.** A job was stopped for its deadline of 15 s, with `--node-wait 10s`, and took its first checkpoint. 76 s and 21 tries later `kedge run` still waited.
 Its log had only "drained 1.9 MiB of 12 MiB", and did not say that the store was full. A job that had finished waited likewise.
 
-**Promise.** R6, and deadline-drops-first-save.md: "If the store is full, that lasts for `--node-wait`". deadline-fails-finished-job.md: past the deadline, the wait ends after 5 s with no progress.
+**Promise.** The deadline in run.md, and deadline-drops-first-save.md: "If the store is full, that lasts for `--node-wait`". deadline-fails-finished-job.md: past the deadline, the wait ends after 5 s with no progress.
 
 **Cause.** Each try writes until the store is full, and begins again. `headway.update` takes any change of `BytesDone` for progress, so neither `watchDrain` nor `pressed`'s `hopeless` ever fires. `StillMs` is reset likewise.
 

@@ -6,7 +6,7 @@ Script: `leftover-pointer-misleads`. A model that tested the last fixes of `--wa
 After a crash the checkpoint of step 12 had `rpointer.2`, which names step 10. The program began there, and Kedge gave up with 70: "the job was given a later set, but wrote restart.11".
 The pointer is in the checkpoint, so a restore puts it back if the user removes it.
 
-**Promise.** Killing may cost time only (R4, R9); a pattern with no label "names the newest set". The script would also go wrong without Kedge. It is the pointers' twin of `slot-input-in-other-layout`, for which the same rule was not landed.
+**Promise.** Killing may cost time only; a pattern with no label "names the newest set". The script would also go wrong without Kedge. It is the pointers' twin of `slot-input-in-other-layout`, for which the same rule was not landed.
 
 **Cause.** `stillStanding` (watched/standing.go) saves any unchanged pointer, also one that names an earlier set.
 

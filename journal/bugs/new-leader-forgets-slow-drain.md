@@ -4,7 +4,7 @@ Script: `new-leader-forgets-slow-drain`. A model that tested the latest fixes fo
 
 **How it showed.** The job's first drain was quick, and its second took over 40 s. The leader died during the second. Once that had ended, `kedge run` went back to the first drain's time, and stopped the job too late for its deadline.
 
-**Promise.** "Kedge stops the job early enough for the last drain" (run.md, R6).
+**Promise.** "Kedge stops the job early enough for the last drain" (run.md).
 
 **Cause.** Since [the fix for a rollback's time](rollback-shortens-deadline-lead.md), a drain had no time unless one leader saw all of its bundles written. The status then gave the time of the drain before.
 

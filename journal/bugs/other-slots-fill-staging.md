@@ -4,7 +4,7 @@ Script: `other-slots-fill-staging`, which needs `unshare -m`. A model that teste
 
 **How it showed.** Each of three slots has a link to one mesh of 20 MB. A link counts as its file, so each set now stages 60 MB in place of 20. With 48 MB for staging, no set was saved, and the job ended with 70.
 
-**Promise.** A job that 0.3.0 protects is now unprotected (R4). The journal's "Cost" and run.md say that these files are saved, but not that staging needs room for them.
+**Promise.** A job that 0.3.0 protects is now unprotected. The journal's "Cost" and run.md say that these files are saved, but not that staging needs room for them.
 
 **Cause.** `stillStanding` adds every slot's unchanged files, and `examine` follows links, so one file is copied once for each slot at each set.
 

@@ -4,7 +4,7 @@ Script: preempted-first-save-not-requeued. A model that tested the fixes to `ked
 
 **How it showed.** The job was preempted, took its first checkpoint, and exited. `kedge run --requeue` waited for that drain through Slurm's `SIGTERM`, until it was killed. The job left the queue as PREEMPTED.
 
-**Promise.** `--requeue` requeues "unless the allocation saved nothing and was not preempted, or you have cancelled the job" (run.md, R6, R7).
+**Promise.** `--requeue` requeues "unless the allocation saved nothing and was not preempted, or you have cancelled the job" (run.md).
 
 **Cause.** `Run` requeues only after `finish`, which now waits in `awaitFirstSave`. `watchDrain` gives up after a signal only if the agents have gone, and diskless agents outlive `SIGTERM`.
 

@@ -4,7 +4,7 @@ Script: preempted-later-save-not-requeued. A model that tested the fixes to `ked
 
 **How it shows.** As in [preempted-first-save-not-requeued](preempted-first-save-not-requeued.md), but the job has saved before. It leaves the queue as PREEMPTED, and has to be submitted again.
 
-**Promise.** `--requeue` requeues a preempted job (run.md, R6, R7).
+**Promise.** `--requeue` requeues a preempted job (run.md).
 
 **Cause.** `Run` requeues only after the last drain. Diskless agents outlive `SIGTERM`, so `kedge run` waits for that drain until Slurm kills it.
 

@@ -4,7 +4,7 @@ Script: `read-only-set-stops-relaunch`. A model that tested the clients found it
 
 **How it showed.** An ordinary user's program makes each finished `restart.{step}` directory read-only. After a crash, each launch failed with `rename restart.3 kedge-aside-.../restart.3: permission denied`, and the job gave up with 70.
 
-**Promise.** "Before each launch it puts the chosen set back, and moves newer and partial sets to `kedge-aside-TIME`" (R4, R9). `files-restore-read-only-directory` was the same fault in `kedge files`.
+**Promise.** "Before each launch it puts the chosen set back, and moves newer and partial sets to `kedge-aside-TIME`". `files-restore-read-only-directory` was the same fault in `kedge files`.
 
 **Cause.** `watcher.move` (watched/putback.go) renames the directory to another parent, which needs write permission on the directory itself. Root does not see it.
 

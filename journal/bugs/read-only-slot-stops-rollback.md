@@ -5,7 +5,7 @@ It is the case that `read-only-set-stops-relaunch.md` calls not covered.
 
 **How it showed.** An ordinary user's program makes each finished slot read-only. After `kedge rollback` to a set whose slot had been written again, each launch failed with `openat restart.1/.kedge-scratch-...: permission denied`, and the job gave up with 70.
 
-**Promise.** "Before each launch it puts the chosen set back" (R4, R9).
+**Promise.** "Before each launch it puts the chosen set back".
 
 **Cause.** 323527ef lends write permission only to `move`. `prepare` and `publish` (watched/putback.go) make and rename a file in the same directory.
 

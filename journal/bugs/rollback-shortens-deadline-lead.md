@@ -6,7 +6,7 @@ Script: `rollback-shortens-deadline-lead`. A model that tested the operator's to
 its deadline. Without the rollback it stopped 42 s before. In Slurm the last checkpoint would be cut off by the time limit, and the job not requeued.
 It needs the stop to fall due before the next checkpoint has a tenth of its drain done, so it matters most to jobs that save seldom.
 
-**Promise.** "Kedge stops the job early enough for the last drain" (run.md, R6).
+**Promise.** "Kedge stops the job early enough for the last drain" (run.md).
 
 **Cause.** A rollback to a durable checkpoint only writes a manifest, but counts as a drain (`lastDrain` in `coordinator/jobs.go`, and `TookMs` of its `durable` event).
 `stopper.measure` replaces its figure with that one. By the code, `--fall-back`, a rollback by SCR or VeloC, and a drain that an earlier allocation had nearly finished do the same. Those were not run.

@@ -2,7 +2,7 @@
 # Agents are started by hand, on a fixed port. A store is copied with cp -r, and an experiment runs on the copy, on node a.
 # Node a then goes back to the real job, and the experiment moves to node c. Its agent follows the copy's old lease to node a,
 # and joins the real job's cluster. The experiment's ranks then restore the real job's state, and their checkpoints replace its own.
-# Right (S12: "A copy of the store counts as a job of its own"; P3a): the real store is left alone.
+# Right ("A copy of the store counts as a job of its own"; promise 3): the real store is left alone.
 # CONTROL=1 gives the real job another port.
 # Takes about 50 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair

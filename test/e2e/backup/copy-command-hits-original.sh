@@ -1,7 +1,7 @@
 #!/bin/bash
 # A site gives the agents a fixed port (--listen). A store is copied with cp -r for an experiment, which runs and ends.
 # The real job then runs again. `kedge reset --yes --store COPY` goes to the real job's leader, and deletes its checkpoints.
-# Right (S12: "A copy of the store counts as a job of its own"): the real store keeps its checkpoints.
+# Right ("A copy of the store counts as a job of its own"): the real store keeps its checkpoints.
 # CONTROL=1 runs the experiment on another port.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 new_store "$T/real"

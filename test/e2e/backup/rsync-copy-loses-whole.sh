@@ -2,7 +2,7 @@
 # A store is backed up with rsync, and later again into the same copy while the job runs. The link is slow, so the job deletes steps 30 and 40 when only their manifests
 # and first bundles have been copied. The copy still has steps 10 and 20 whole, from the first pass.
 # Wrong: nothing refuses the copy. `list` calls 30 and 40 durable, `recover` finds nothing to do, and agents delete the newest WHOLE checkpoint. The job cannot resume.
-# Right (O12, O13; operate.md, "After a backup is put back"): the copy is refused with nothing deleted, and after `kedge recover` the job resumes from step 20.
+# Right (operate.md, "After a backup is put back"): the copy is refused with nothing deleted, and after `kedge recover` the job resumes from step 20.
 # With CONTROL=1 the job saves nothing during the second pass.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export WAIT=30

@@ -2,7 +2,7 @@
 # While the agents run, the store is put back from a backup that was made at step 10. The job has since pinned step 20, and made step 30 durable. The nodes still have both.
 # Wrong: the leader does not notice that its own log entries are gone. Status and the metrics say that nothing is at risk if every node dies, and
 # `drain --wait` says that the store holds step 30, and writes nothing. The next allocation, on other nodes, does not get step 30.
-# Right (promises 2 and 13, O2): drain them again, or fail, and say in the status that the store is not sound.
+# Right (promises 2 and 13): drain them again, or fail, and say in the status that the store is not sound.
 # CONTROL=1 leaves the store alone.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export WAIT=30

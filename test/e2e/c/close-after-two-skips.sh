@@ -1,7 +1,7 @@
 #!/bin/bash
 # The sync of an output hangs, so its checkpoint is skipped, and so is the next. The program knows of both, and closes.
 # kedge_close still waits ten minutes for the first one's sync. Release 0.3.0 closed at once.
-# Right (B1, C18): kedge_close does not wait for a snapshot that has been skipped. CONTROL=1 leaves the second call out.
+# Right: kedge_close does not wait for a snapshot that has been skipped. CONTROL=1 leaves the second call out.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'END'
 import contextlib, kedge, os, pathlib, signal

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A rank saves 65,536 files of one byte, each in its own directory. Wrong: a plain kedge_checkpoint visits each of them
 # before it returns, which takes over a second. One that is skipped also deletes them. No bound here depends on the machine's speed.
-# Right (P6, C19): the calling thread makes fewer than 65,536 system calls. Whether its agent answers or not, it computes for less
+# Right (promise 6): the calling thread makes fewer than 65,536 system calls. Whether its agent answers or not, it computes for less
 # time than 65,536 lstat calls take, and sleeps for at most 0.6 s. It may be refused, if a call with KEDGE_REQUIRED then saves the files, and 4,096 need no flag. CONTROL=1 saves 100 files.
 . "$(dirname "$0")/../../lib/lib.sh" local
 most=65536 files=65536; control && files=100

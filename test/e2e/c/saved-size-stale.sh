@@ -2,7 +2,7 @@
 # A program asks kedge_saved_size how much to read and then restores, at its start and again later in the run. The first time, the call probes by itself.
 # The second time it answers for the checkpoint that the run started from, although the run has saved another since, which the restore then takes.
 # Every call succeeds, and the program goes on with half of its particles. kedge_saved_entry has the same stale list.
-# Right (C9): the size in the checkpoint that the restore takes. With CONTROL=1 the program calls kedge_probe first.
+# Right: the size in the checkpoint that the restore takes. With CONTROL=1 the program calls kedge_probe first.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build saved-size-stale.c
 probe=(); control && probe=(probe)

@@ -1,7 +1,7 @@
 #!/bin/bash
 # In a restored run, rank 0 asks kedge_saved_size after its checkpoint call, and then sends what rank 1 needs to reach its own call.
 # kedge_saved_size used to answer from its table. If it probes, that waits for the checkpoint that rank 1 has not called yet, so both wait.
-# Right (P0, and a program of 0.3.0 keeps working): the run ends, and no restore belies the size. With CONTROL=1 rank 0 asks before its call.
+# Right (a program of 0.3.0 keeps working): the run ends, and no restore belies the size. With CONTROL=1 rank 0 asks before its call.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build saved-size-waits-for-all.c
 early=(); control && early=(early)

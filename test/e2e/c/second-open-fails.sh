@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program has four phases, and opens Kedge, restores, checkpoints and closes in each. Under kedge run all handles get the launch's KEDGE_RUN,
 # so the second restore fails: the ID "was used by an earlier launch: give each launch its own, or leave KEDGE_RUN unset", which the user cannot do.
-# Right (R1, C2, C22): the job finishes in one launch. With CONTROL=1 all phases share one handle.
+# Right: the job finishes in one launch. With CONTROL=1 all phases share one handle.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'E'
 import sys, kedge, numpy as np

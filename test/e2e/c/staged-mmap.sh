@@ -1,7 +1,7 @@
 #!/bin/bash
 # A rank writes its restart file through a shared mapping, as numpy.memmap does, closes the descriptor and checkpoints. It then changes
 # the mapped array. On tmpfs that changes no modification time, so Kedge saves bytes from after the call, and calls that saved.
-# Right (promise 3; C18: a checkpoint is skipped "if a file changes after the call"): the bytes at the call, or a skip.
+# Right (promise 3; a checkpoint is skipped "if a file changes after the call"): the bytes at the call, or a skip.
 # A file that is still mapped but does not change must be saved.
 # CONTROL=1: nothing is written after the call.
 . "$(dirname "$0")/../../lib/lib.sh" local

@@ -2,7 +2,7 @@
 # Linux gives a direct read of a bad sector ENODATA ("critical medium error"), and keeps EIO for reads through the page
 # cache. Kedge reads its nodes' disks directly, but counts only EIO as damage. So a copy with a bad sector is never
 # replaced, by a restore or by `kedge verify`, and goes on counting as one of the checkpoint's two.
-# Right (S16, O7): the copy is reported as damaged, and mended from the other node.
+# Right: the copy is reported as damaged, and mended from the other node.
 # strace gives the error to reads of that one file. Needs: strace gcc. CONTROL=1 makes the error EIO.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 build counter.c counter

@@ -2,7 +2,7 @@
 # A purge takes a pin's files from the store. `kedge drain --wait` finds that, and has the nodes write them again. The store's log is late with
 # its next entry (a directory has that name for a while), and the agents end once the command has returned. Under `kedge run` that needs no delay, in one of three tries.
 # Wrong: the command says "it is durable" while the log still has the files as bad. `kedge list` then calls the pin lost, and `kedge rollback` refuses it.
-# Right (P13, O7): after a status of 0, the store has the pin as durable. CONTROL=1 purges nothing.
+# Right (promise 13): after a status of 0, the store has the pin as durable. CONTROL=1 purges nothing.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 for n in a b; do agent $n $n one --nodes 2 --drain-rate 100KB/s; done; up 2
 play out "a b" p10 durable || no_setup "$(cat "$T/out")"

@@ -2,7 +2,7 @@
 # A saved checkpoint has two copies, and one has a flipped byte. `kedge verify` finds it while the other's node is paused, so it
 # cannot be mended yet. The allocation ends, and the next one has the same nodes, all well. Kedge now counts two good copies, says
 # that the checkpoint survives a rack, and mends nothing. The loss of one rack then loses it.
-# Right (promise 1; S16; O2): damage that was found is mended once a good copy is in reach, and the checkpoint survives one rack.
+# Right (promise 1): damage that was found is mended once a good copy is in reach, and the checkpoint survives one rack.
 # CONTROL=1: the paused node goes on before the allocation ends.
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/own.sock

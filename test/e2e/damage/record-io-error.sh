@@ -1,7 +1,7 @@
 #!/bin/bash
 # One small commit record on one node's own disk gives an I/O error when it is read (here: a link to /proc/self/mem). Other nodes have the same record.
 # Wrong: that node's agent exits at every start, so its good copies and its ranks are out of the job, and `kedge run` on those hosts cannot start.
-# Right (S6, P9a): the agent skips that record, and the job restores step 20.
+# Right (promise 9): the agent skips that record, and the job restores step 20.
 # With CONTROL=1 the same file holds wrong bytes instead.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export WAIT=30

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A node's copy is damaged, and its disk has no room for the mended one. The node restarts while `kedge verify` waits for the mending.
 # Wrong: verify says "mended" and exits with 0. The file is as damaged as before, and no agent knows of it any more.
-# Right (O7): verify fails, or the copy is good.
+# Right: verify fails, or the copy is good.
 # With CONTROL=1 the node does not restart.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=1024

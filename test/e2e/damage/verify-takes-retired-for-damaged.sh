@@ -2,7 +2,7 @@
 # `kedge verify --store-only` reads the store of a running job, whose rule retires old checkpoints. Nothing is damaged.
 # Wrong: the manifests are read again after all bundles, so a checkpoint that was retired after its bundles had been verified
 # is called "missing or damaged", and the status is 7.
-# Right (O7; verify --help: "7 if damage is left or a checkpoint is lost"): 0. CONTROL=1 saves nothing meanwhile.
+# Right (verify --help: "7 if damage is left or a checkpoint is lost"): 0. CONTROL=1 saves nothing meanwhile.
 # The verify is held with SIGSTOP once it has begun to read the second checkpoint, in the place of a large store's long read.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 export KB=65536

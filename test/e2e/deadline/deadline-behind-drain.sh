@@ -2,7 +2,7 @@
 # A job asks after each checkpoint whether it is durable yet, with kedge_wait and a short timeout. That makes the drain in hand one that is never left, so
 # the last checkpoint has to wait for it. `kedge run` allows for 1.5 drains, needs up to 2, and misses --deadline. Under Slurm it would be killed with
 # its last checkpoint undrained, and before it requeues. (With drains of 2,000 s it can be late by 10 minutes.)
-# Right (R6; --deadline: "have the last checkpoint durable by then"). CONTROL=1: the job does not ask, and ends with 25 s to spare.
+# Right (--deadline: "have the last checkpoint durable by then"). CONTROL=1: the job does not ask, and ends with 25 s to spare.
 # Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat > model.c <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job that has saved before runs on one machine, so its checkpoints are saved by their drain, which takes 12 s. In this allocation it takes one, when it is advised to stop.
 # Wrong: that becomes durable in time, but `kedge run` has already decided that "it saved no checkpoint, so it needs a longer allocation". That verdict also cancels --requeue.
-# Right (run.md: it requeues "unless the allocation saved nothing"; R6): no such verdict. CONTROL=1 drains at full speed.
+# Right (run.md: it requeues "unless the allocation saved nothing"): no such verdict. CONTROL=1 drains at full speed.
 # Takes about 80 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 cat >model.c <<'C'

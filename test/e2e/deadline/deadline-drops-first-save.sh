@@ -3,7 +3,7 @@
 # and exits with 0.
 # Wrong: 4 s later, `kedge run` finds that "the last drain has to start now", and that the job has saved nothing. It ends its agents in the middle of that very drain,
 # with time to finish it. The whole allocation's work is lost.
-# Right (--deadline: "have the last checkpoint durable by then"; R6): it lets the drain finish, and the next run resumes. CONTROL=1 has a far deadline, and stops the job with `kedge halt`.
+# Right (--deadline: "have the last checkpoint durable by then"): it lets the drain finish, and the next run resumes. CONTROL=1 has a far deadline, and stops the job with `kedge halt`.
 # Takes about 80 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 cat >model.c <<'C'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job that has saved before runs on one machine, so its checkpoints are saved by their drain, which takes 34 s. It takes its last checkpoint and finishes, 50 s before its deadline.
 # Wrong: `kedge run` gives up with 70, since "its last checkpoint is not saved yet". It then waits for that checkpoint, and says that it is durable, well before the deadline.
-# Right (R2: 0 if the job has finished and its last checkpoint is durable): it exits with 0. CONTROL=1 has a far deadline.
+# Right (0 if the job has finished and its last checkpoint is durable): it exits with 0. CONTROL=1 has a far deadline.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 cat >model.c <<'C'
 #include <kedge.h>

@@ -3,7 +3,7 @@
 # slow store. The job obeys kedge_advise, and has a deadline of 30 s.
 # Wrong: the stop allows time for the last checkpoint and the pins, but not for what the rule is owed (stopper.drainLead), though the last drain waits for
 # all of that. `kedge run` overruns its deadline by several drains. In Slurm it is killed at the time limit before it requeues the job, and what was owed is lost.
-# Right (run.md: "Kedge stops the job early enough for the last drain"; R6): it exits with 75 by the deadline. CONTROL=1 has the rule 2.
+# Right (run.md: "Kedge stops the job early enough for the last drain"): it exits with 75 by the deadline. CONTROL=1 has the rule 2.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 build obeys.c obeys
 rule=2,3steps:30; [ -z "$CONTROL" ] || rule=2

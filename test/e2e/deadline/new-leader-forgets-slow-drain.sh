@@ -2,7 +2,7 @@
 # The store takes 600 KB/s. The job's first checkpoint is of zeros, and drains at once. Its second is 24 MB of noise. The leader dies when that drain has written two bundles of six, and
 # comes back. Under `kedge run --deadline 240s` the job takes its next checkpoint when it is advised to stop.
 # Wrong: the slow drain gets no time, since it began under another leader. When it ends, `kedge run` goes back to the first drain's time. It stops too late, and overruns.
-# Right (run.md: "Kedge stops the job early enough for the last drain"; R6): the stop allows for a drain of 40 s. With CONTROL=1 no node dies.
+# Right (run.md: "Kedge stops the job early enough for the last drain"): the stop allows for a drain of 40 s. With CONTROL=1 no node dies.
 # Takes about 180 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 cat >model.c <<'C'

@@ -2,7 +2,7 @@
 # All nodes are in one rack, so a checkpoint is saved only by its drain, which takes 34 s. The job takes step 1, and the stop for its deadline of 62 s comes early in that
 # drain. It takes step 2 at once, and exits.
 # Wrong: step 2 waits for all of step 1's drain, though the stop allows only one and a half. `kedge run` needs two whole drains, and overruns the deadline.
-# Right (CHANGELOG: "A job's last checkpoint does not wait behind an earlier drain"; run.md; R6): step 1 gives way, or the run ends in time. CONTROL=1 has two racks.
+# Right (CHANGELOG: "A job's last checkpoint does not wait behind an earlier drain"; run.md): step 1 gives way, or the run ends in time. CONTROL=1 has two racks.
 # Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 cat >model.c <<'C'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A drain takes 6 s, the rule is 2,20steps:30, and the deadline is 300 s away. The store stands still once, in the job's FIRST drain, for 40 s or until 4 checkpoints are owed.
 # Wrong: with only one whole drain, "the shorter of the last two" is the stalled one, and counts for each checkpoint that is owed. The job is stopped with over a third of its time unused.
-# Right (S7 "Store down: saves continue"): it goes on. With CONTROL=1 the same stall comes after the first drain.
+# Right ("Store down: saves continue"): it goes on. With CONTROL=1 the same stall comes after the first drain.
 # Takes about 80 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 build obeys.c obeys

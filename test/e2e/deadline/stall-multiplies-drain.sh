@@ -1,7 +1,7 @@
 #!/bin/bash
 # A drain takes 6 s, and the deadline is 200 s away. The store stands still for 30 s when a drain is 10 to 30% done, and then works as before.
 # Wrong: the whole drain is projected from its rate so far, which counts the stall three to ten times. The job is stopped with most of its time unused.
-# Right (S7 "Store down: saves continue"): the job is still running when that drain has ended. CONTROL=1 has no stall.
+# Right ("Store down: saves continue"): the job is still running when that drain has ended. CONTROL=1 has no stall.
 # Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 build obeys.c obeys

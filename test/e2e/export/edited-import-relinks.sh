@@ -1,7 +1,7 @@
 #!/bin/bash
 # `kedge files save` saves a directory in which restart.latest is a hard link to restart.100. The export has them as two files. The user
 # edits restart.latest there, and imports with --edited. Wrong: `kedge files restore` succeeds, but links the two again, so the edit is gone.
-# Right (P3a, O11): the restore gives the imported bytes, and does without a third file that the user has removed. With CONTROL=1 the second name is a copy.
+# Right (promise 3): the restore gives the imported bytes, and does without a third file that the user has removed. With CONTROL=1 the second name is a copy.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 run() { timeout -k 5 60 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 -- "$K" "$@" >log 2>&1; }
 mkdir saved; echo before >saved/restart.100; echo old >saved/restart.90

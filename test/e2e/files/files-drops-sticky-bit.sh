@@ -1,7 +1,7 @@
 #!/bin/bash
 # `kedge files save` is to keep links, permissions and modification times. But a restore drops the sticky bit, so a directory of mode 1777
 # comes back as one in which anyone may delete files, and it gives each symbolic link the time of the restore.
-# Right (R13): the same modes and times. With CONTROL=1 the directory has neither.
+# Right: the same modes and times. With CONTROL=1 the directory has neither.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
 mkdir -p restart/common && echo 1 >restart/state || no_setup "no directory"

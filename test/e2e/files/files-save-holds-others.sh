@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two ranks run `kedge files save`. One file of rank 1 cannot be read (an I/O error, injected with strace), so that rank fails at once.
 # Wrong: it leaves without kedge_skip, and rank 0 waits for the attempt's deadline, 2 minutes, and is then told only that time ran out.
-# Right (R13, C7; the command does so for a directory that it cannot list): rank 0 fails within seconds.
+# Right (the command does so for a directory that it cannot list): rank 0 fails within seconds.
 # With CONTROL=1, rank 1's directory is empty instead.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 command -v strace >/dev/null || no_setup "no strace"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A campaign restores and saves under a launcher. From the same shell, a script with no restore and no launcher is then run four times, and saves once each time.
-# Wrong: each later run pushes out the results of those before it. Right (P12a): each is refused or kept, and so is the campaign.
+# Wrong: each later run pushes out the results of those before it. Right (promise 12): each is refused or kept, and so is the campaign.
 # With CONTROL=1 the campaign has no launcher.
 . "$(dirname "$0")/../../lib/lib.sh" local
 unset SLURM_JOB_ID

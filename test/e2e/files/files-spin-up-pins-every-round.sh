@@ -1,7 +1,7 @@
 #!/bin/bash
 # Outside `kedge run` and Slurm, a script calls a helper script that restores and saves the spin-up. It then saves four rounds itself, each command under a launcher.
 # The helper is taken for the script. After it, each save takes its own launcher for the script, so every round is pinned, and the store fills.
-# Right (P8a): a job that restored and went on has at most one pin, as before. With CONTROL=1 the helper's commands are in the script itself.
+# Right (promise 8): a job that restored and went on has at most one pin, as before. With CONTROL=1 the helper's commands are in the script itself.
 . "$(dirname "$0")/../../lib/lib.sh" local
 unset SLURM_JOB_ID
 cluster up --nodes 2 --racks 2

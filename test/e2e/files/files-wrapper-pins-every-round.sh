@@ -1,7 +1,7 @@
 #!/bin/bash
 # Outside `kedge run` and Slurm, a helper script restores and saves the spin-up. The script then saves four rounds, each by `mpirun sh -c '...'`, as for a directory for each rank.
 # Wrong: such a launcher is taken for a new script each time, so every round is pinned, and the store fills.
-# Right (P8a): at most one pin. With CONTROL=1 the launcher has the command's words at the end of its own.
+# Right (promise 8): at most one pin. With CONTROL=1 the launcher has the command's words at the end of its own.
 . "$(dirname "$0")/../../lib/lib.sh" local
 unset SLURM_JOB_ID
 cluster up --nodes 2 --racks 2

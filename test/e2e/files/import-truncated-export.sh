@@ -1,7 +1,7 @@
 #!/bin/bash
 # An export is copied to another site, and the copy is cut short: checkpoint.json, which comes first by name, arrived, and one file is half there.
 # Wrong: `kedge import` commits it as a durable checkpoint, though checkpoint.json gives the true number of bytes. The restore returns the damaged files with no error.
-# Right (O10, O11, promise 3): refuse an export that does not have the bytes that its checkpoint.json names.
+# Right (promise 3): refuse an export that does not have the bytes that its checkpoint.json names.
 # CONTROL=1 imports the whole export.
 . "$(dirname "$0")/../../lib/lib.sh" run
 mkdir restart; for f in ice ocean tracers; do head -c 1000000 /dev/urandom > restart/$f; done

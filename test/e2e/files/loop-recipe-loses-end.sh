@@ -1,7 +1,7 @@
 #!/bin/bash
 # The loop of docs/run.md, "Saving between runs". The model writes `finished` in its last round, and the job fails before that round's `kedge files save`.
 # The relaunch restores the round before, with --delete over the final files, skips the loop, and exits with 0. The final state is nowhere.
-# Right (promise 13, R2): exit 0 only with the last round durable. It is the recipe that needs mending.
+# Right (promise 13): exit 0 only with the last round durable. It is the recipe that needs mending.
 # The loop is taken from the installed docs/run.md (or from MANUAL). The model writes `finished` both in the working directory and in its restart directory.
 # CONTROL=1 has the failure one round earlier. srun is stood in for by a function, as the job has one rank.
 . "$(dirname "$0")/../../lib/lib.sh"

@@ -2,7 +2,7 @@
 # The loop of docs/run.md, "Saving between runs", with each node's own disk. The agent of the script's node dies, and rank 0 moves to a spare.
 # The script stays where it was, and looks for the mark of the end on its own disk. It never sees it, so the model runs on past its end,
 # and those rounds push the final state out of the store.
-# Right (R3, R2): the job ends after day 120. CONTROL=1 has a crash in place of the agent's death, so rank 0 stays.
+# Right: the job ends after day 120. CONTROL=1 has a crash in place of the agent's death, so rank 0 stays.
 # A function stands in for srun, and a directory for each node's disk.
 . "$(dirname "$0")/../../lib/lib.sh" local
 export T

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The loop of docs/run.md, "Saving between runs", at a site whose task prolog prints a line in every step.
 # Wrong: the loop takes that line for the mark of the end, and the job exits with 0 before the model has run.
-# Right (R2): the job ends after day 120. CONTROL=1 has no prolog. A function stands in for srun.
+# Right: the job ends after day 120. CONTROL=1 has no prolog. A function stands in for srun.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 export PATH=$P/bin:$PATH

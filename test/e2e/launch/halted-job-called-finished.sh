@@ -2,7 +2,7 @@
 # `kedge halt` stops a job at step 1 of 9 while `kedge run` itself is paused. When `kedge run` goes on, no leader answers for a few seconds.
 # It takes the exit status of 0 for the job's end. Then it hears of the halt, logs "stopping: asked by `kedge halt`", and still
 # says "the job finished" and exits with 0, so nothing resumes the job.
-# Right (R2, R5): 75. With CONTROL=1 `kedge run` is paused just the same, but the leader answers at once.
+# Right: 75. With CONTROL=1 `kedge run` is paused just the same, but the leader answers at once.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 sed -e 's/SLURM_PROCID/KEDGE_RANK/' "$PROGRAMS/slurm-stepper.c" >stepper.c
 build "$T/stepper.c" stepper

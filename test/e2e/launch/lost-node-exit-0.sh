@@ -2,7 +2,7 @@
 # The job is a script, `mpirun ./model | tee model.log`, so its status is tee's. A node dies at step 33 of 200, and mpirun ends the other ranks,
 # none of which has called kedge_close. If `kedge run` learns of the exit and of the lost node in one look, it says "the job finished", and exits
 # with 0. By itself that takes a script that ends 0.3 s after the node (about 1 try in 10); here `kedge run` is paused for a second to be sure of it.
-# Right (R2; docs/run.md: "70 if the program exits with 0, but did not call kedge_close"): a relaunch that finishes, or status 70 or 75.
+# Right (docs/run.md: "70 if the program exits with 0, but did not call kedge_close"): a relaunch that finishes, or status 70 or 75.
 # CONTROL=1 kills only the rank and not its node, for which Kedge does give 70.
 # Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" local

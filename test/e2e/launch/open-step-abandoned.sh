@@ -3,7 +3,7 @@
 # to the first step 10 with --pin-newer, and the job goes on to step 50.
 # Wrong: kedge.open(step=10) returns the ABANDONED step 10, though the job's own is in the store, and `rollback --step 10` would take that one.
 # kedge.open(step=20) returns the abandoned line too, and nothing in the result or on stderr says so.
-# Right (O9; format.md: "Leave out those marked lost or passed_over"): of several with a step, give the one that the job went on from.
+# Right (format.md: "Leave out those marked lost or passed_over"): of several with a step, give the one that the job went on from.
 # CONTROL=1: the second run does not save step 10 again.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export WAIT=30

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Every rank has saved and closed, but mpirun never ends, since a rank hangs on its way to MPI_Finalize. kedge run waits until the
 # allocation ends, even with --hang-after 5s, and says nothing. run.md admits it.
-# Right (R4; --hang-after: "when no rank calls Kedge for this long"): it ends the launcher, and exits with 70 or 75, or with 0 after a relaunch that finishes.
+# Right (--hang-after: "when no rank calls Kedge for this long"): it ends the launcher, and exits with 70 or 75, or with 0 after a relaunch that finishes.
 # CONTROL=1: no rank hangs.
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/own.sock

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job saves step 5 twice, as a regular checkpoint and then a last one, and crashes as it writes its results. Each relaunch does the same.
 # Wrong: two new checkpoints count as progress, whatever their step, so the job is relaunched until its allocation ends.
-# Right (R4): Kedge gives up, with status 70. CONTROL=1 saves the step once.
+# Right: Kedge gives up, with status 70. CONTROL=1 saves the step once.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 build_rank model; export KB=2048 NOWAIT=1 OPTIONAL=1

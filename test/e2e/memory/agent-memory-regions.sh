@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two nodes have 8 ranks each, with 8 MiB of state in 65,536 named arrays, which snapshots.md allows. The agents have --memory 200MiB. They
 # checkpoint every 2 s, with no fault. Each agent grows to well over 1 GiB, since nothing counts or bounds what it keeps for each region.
-# Right (promise 7): at most the cap, plus 384 MiB, plus a quarter of the node's 64 MiB: 600 MiB. The checkpoints must still be saved (C19).
+# Right (promise 7): at most the cap, plus 384 MiB, plus a quarter of the node's 64 MiB: 600 MiB. The checkpoints must still be saved.
 # CONTROL=1: the same state is in 64 arrays.
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/own.sock

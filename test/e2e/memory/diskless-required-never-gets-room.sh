@@ -3,7 +3,7 @@
 # The job passes KEDGE_REQUIRED, as SCR and VeloC programs do. Steps 1 and 2 are saved and durable. There is no fault.
 # Wrong: nothing is ever saved again. A required call waits for room instead of being skipped, and the leader looks only at disks for
 #   the cause of such a wait. So the nodes keep their copies of the two durable checkpoints, and each call runs into its deadline.
-# Right (promise 7: the nodes give up "copies that the job has no use for: those of durable checkpoints"; C17): a later step is saved.
+# Right (promise 7: the nodes give up "copies that the job has no use for: those of durable checkpoints"): a later step is saved.
 # With CONTROL=1 the calls lack KEDGE_REQUIRED, and get through after a skip.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=1024 WAIT=6 KEDGE_REQUIRED_TIMEOUT=6 GOMAXPROCS=2

@@ -1,6 +1,6 @@
 #!/bin/bash
 # The sync of an output hangs. The program withdraws the output, and saves a later checkpoint without it.
-# Release 0.3.0 then closed at once. Right (B1, C18): kedge_close does not wait for a snapshot that is no longer of use.
+# Release 0.3.0 then closed at once. Right: kedge_close does not wait for a snapshot that is no longer of use.
 # CONTROL=1: the sync does not hang.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'END'

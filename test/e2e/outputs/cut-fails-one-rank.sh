@@ -1,7 +1,7 @@
 #!/bin/bash
 # The disk fails as rank 0's output is cut back, which is after the other rank was told OK. The program tries its restore up to three times.
 # Wrong: rank 0's second try waits for ever for the other rank of its node.
-# Right (C2, C5, C15, P0): the program gives up with an error. CONTROL=1 has a sound disk.
+# Right: the program gives up with an error. CONTROL=1 has a sound disk.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build restore-retried-alone.c
 cluster up --nodes 1

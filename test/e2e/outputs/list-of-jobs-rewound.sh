@@ -1,7 +1,7 @@
 #!/bin/bash
 # A shell loop reads a list of cases from a file, and calls `kedge run` for each. The job does not read its input.
 # Wrong: `kedge run` rewinds the file, whose offset it shares with the shell, so the loop runs the first case for ever.
-# Right (R8): each case runs once. CONTROL=1 gives `kedge run` /dev/null.
+# Right: each case runs once. CONTROL=1 gives `kedge run` /dev/null.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 [ -z "$CONTROL" ] || exec 3</dev/null

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program has its output open at the end, without O_APPEND, through its restore. The operator goes back to step 1, and then returns to step 4, so the restore puts steps 2 to 4 back.
 # Kedge moves a descriptor only if it stands past the end. This one stands before it, so step 5 is written over step 2, and the program ends with 0.
-# Right (C14; journal/bugs/open-output-gets-hole.md): each step once, or an error. With CONTROL=1 the program opens it after the restore, as the manual's example would.
+# Right (journal/bugs/open-output-gets-hole.md): each step once, or an error. With CONTROL=1 the program opens it after the restore, as the manual's example would.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build open-output-overwrites-put-back.c
 early=(early); control && early=()

@@ -2,7 +2,7 @@
 # A program holds a POSIX lock (fcntl, lockf) on its output, to keep a second copy of itself from appending. Closing any
 # descriptor of a file releases all of the process's locks on it, and each checkpoint call opens and closes every protected
 # output inside the rank. So the lock is gone after the first checkpoint, with no word.
-# Right (C14; a checkpoint call changes nothing in the program): the lock is still held.
+# Right (a checkpoint call changes nothing in the program): the lock is still held.
 # Needs: gcc. CONTROL=1 does not protect the output.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 build appender.c appender; mkdir out; agent n0 r0 a --dir $T/disk0 --memory 256MiB; within 30 are_up 1 || no_setup "no agent"

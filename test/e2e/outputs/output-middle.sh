@@ -2,7 +2,7 @@
 # An output is a raw field for each step, with land (zeros) in its first and last rows, as ocean models write. Between two allocations,
 # another experiment's longer sst.bin takes the name, and the spare is deleted. Kedge knows a file by its first and last 16 KiB, takes it for its own, cuts it, and
 # appends: the result mixes two experiments, with exit status 0. integrate.md admits the 16 KiB.
-# Right (C15: "If another file has taken its name, the restore leaves that alone and fails"): that.
+# Right ("If another file has taken its name, the restore leaves that alone and fails"): that.
 # CONTROL=1: the fields have no land in their first rows.
 . "$(dirname "$0")/../../lib/lib.sh"
 export KEDGE_SOCKET=$T/own.sock

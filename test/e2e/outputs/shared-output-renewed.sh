@@ -1,7 +1,7 @@
 #!/bin/bash
 # Four ranks append to one file, and each protects it. `kedge run` is killed, and the same command is run again, which has the restore put a copy in the file's place.
 # Wrong: each rank makes a copy under the same temporary name. One renames another's half-made copy over the output, or replaces the file that another has opened.
-# Right (C14, P14d): the job finishes, and the file has its old bytes and each step once. CONTROL=1 has one rank.
+# Right (promise 14): the job finishes, and the file has its old bytes and each step once. CONTROL=1 has one rank.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 build shared-appender.c

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0's output was changed in the middle, which only its running sum shows. The program tries its restore up to three times.
 # Wrong: the first try fails on rank 0 alone, after the other rank was told OK, and its second try waits for ever.
-# Right (C2, C5, C15, P0): every rank gets the error, and the program gives up. CONTROL=1 leaves the output alone.
+# Right: every rank gets the error, and the program gives up. CONTROL=1 leaves the output alone.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build restore-retried-alone.c
 cluster up --nodes 1

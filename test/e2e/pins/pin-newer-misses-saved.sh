@@ -2,7 +2,7 @@
 # An allocation ends with step 200 saved on the nodes and only step 100 in the store. With no agents running, the operator gives
 # `kedge rollback --step 100 --pin-newer` ("pin the checkpoints that it leaves behind"). It exits 0, and says nothing of step 200,
 # which is passed over with no pin, and is deleted once the job has saved twice.
-# Right (P8a, P13a): step 200 is pinned and reaches the store, or the command fails. CONTROL=1 gives the command with the agents up.
+# Right (promises 8 and 13): step 200 is pinned and reaches the store, or the command fails. CONTROL=1 gives the command with the agents up.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 { pair_up && pair_job 100 durable >log && pair_down && pair_up -- --drain-rate 10KB/s; } || no_setup "$(cat log)"
 for r in 0 1; do KEDGE_RANK=$r KEDGE_SIZE=2 KEDGE_RUN=second timeout 60 "$K" local exec --dir k -- ./rank 200 saved >>log 2>&1 & done; wait

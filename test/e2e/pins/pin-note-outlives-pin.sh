@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job pins step 2, and crashes before it has heard that the pin was saved. The user releases the pin with `kedge unpin`, and runs the job to its end.
 # Wrong: rank 0's note of the pin is still there, so the job ends with status 11 for a pin that was never skipped.
-# Right (R2, P13c): status 0. CONTROL=1 saves step 2 with no pin.
+# Right (promise 13): status 0. CONTROL=1 saves step 2 with no pin.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 build_rank model; export KB=2048 NOWAIT=1 OPTIONAL=1

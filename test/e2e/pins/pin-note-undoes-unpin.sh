@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job's pin of step 2 is skipped, as one rank leaves it out, and the job goes on. The user gives the pin up with `kedge unpin --missed` while it runs.
 # Wrong: rank 0's note of the pin is still there, so the pin is missed anew at the job's end, and the status is 11.
-# Right (P13c: remembered "until retaken or unpin --missed"): status 0. CONTROL=1 does not give it up, and must get 11.
+# Right (promise 13: remembered "until retaken or unpin --missed"): status 0. CONTROL=1 does not give it up, and must get 11.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 build skipped-pin.c

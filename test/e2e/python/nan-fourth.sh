@@ -1,7 +1,7 @@
 #!/bin/bash
 # Three diagnostic arrays each gain one harmless NaN, at steps 4, 10 and 16, and nobody dismisses the warnings. At step 30 the model's
 # main array turns to NaN altogether. It gets no pin and no warning of its own, and the last clean checkpoints are deleted.
-# Right (S11: "Kedge pins the checkpoint before"): step 29 is kept.
+# Right ("Kedge pins the checkpoint before"): step 29 is kept.
 # CONTROL=1: only two diagnostics gain a NaN.
 . "$(dirname "$0")/../../lib/lib.sh" run
 run_limit=100

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A model has 4,000 patches whose masks of NaNs shrink, and one array that never had a NaN. At step 30 that array gains one. Past 1,024
 # names Kedge counts by hash groups, so the shrinking masks hide the gain: there is no pin and no warning.
-# Right (S11): step 29 is kept.
+# Right: step 29 is kept.
 # CONTROL=1: there are 1,000 patches.
 . "$(dirname "$0")/../../lib/lib.sh" run
 run_limit=100

@@ -1,6 +1,6 @@
 #!/bin/bash
 # When the Python binding itself refuses a save(pin=True), it makes a plain kedge_skip of it. No missed pin is recorded,
-# and `kedge run` exits with 0. Right (P13c, R2): it exits with 11, as when the C library refuses the call, which CONTROL=1 shows.
+# and `kedge run` exits with 0. Right (promise 13): it exits with 11, as when the C library refuses the call, which CONTROL=1 shows.
 . "$(dirname "$0")/../../lib/lib.sh" local
 how=masked; control && how=unwritten
 cluster up --nodes 2 --racks 2

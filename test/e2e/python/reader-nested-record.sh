@@ -1,7 +1,7 @@
 #!/bin/bash
 # A record has a field that is an array of smaller records with padding at their end, like struct { struct { double; int; } layers[3]; }.
 # kedge.open() gives it a type without that padding, so all elements but the first are read from the wrong bytes, with no error.
-# Right (O9): the saved values. CONTROL=1 uses inner records without padding.
+# Right: the saved values. CONTROL=1 uses inner records without padding.
 . "$(dirname "$0")/../../lib/lib.sh" local
 how=padded; control && how=dense
 cluster up --nodes 2 --racks 2

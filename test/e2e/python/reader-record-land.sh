@@ -1,7 +1,7 @@
 #!/bin/bash
 # A global array of records has no block over land. The manual says that such cells read as NaN, or as zero if they are integers.
 # But a record's float fields read as 0.0, so xarray shows land as water of 0 degrees, and a mean is wrong.
-# Right (O9): NaN. With CONTROL=1 it reads a plain array of floats.
+# Right: NaN. With CONTROL=1 it reads a plain array of floats.
 . "$(dirname "$0")/../../lib/lib.sh" local
 /usr/bin/python3 -c 'import xarray' || no_setup "no xarray"
 field=cells_temperature; control && field=plain

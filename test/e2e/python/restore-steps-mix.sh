@@ -2,7 +2,7 @@
 # A program restores in two steps, as kedge.h allows: a file first, and then the region whose size the file gives.
 # The nodes with the newest checkpoint are late, so the first restore takes the one before. They join while the program sets up,
 # and its second restore takes the newest. Both succeed, and the mixture of two steps is then saved.
-# Right (B12, P3a, C9): both steps of the restore get one checkpoint, or an error. CONTROL=1 leaves those nodes down.
+# Right (promise 3): both steps of the restore get one checkpoint, or an error. CONTROL=1 leaves those nodes down.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 7 --racks 7 --restore-wait 2s
 on /usr/bin/python3 "$HERE/restore-steps-mix.py" save >save.log 2>&1 &

@@ -2,7 +2,7 @@
 # Under `kedge run`, a coupled model's two components each open Kedge on their own communicator of two ranks, as "ocean" and "ice",
 # on different nodes. Both get the launch's run ID, and nothing refuses the second. A checkpoint commits with the quicker one's ranks
 # alone, and kedge_wait tells the other that it is durable too.
-# Right (B10, P2, P3a): a refusal or a skip. CONTROL=1 opens Kedge once, on all four ranks.
+# Right (promises 2 and 3): a refusal or a skip. CONTROL=1 opens Kedge once, on all four ranks.
 . "$(dirname "$0")/../../lib/lib.sh" local
 how="split"; control && how=whole
 cluster up --nodes 2 --racks 2

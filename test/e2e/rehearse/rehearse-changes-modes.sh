@@ -1,7 +1,7 @@
 #!/bin/bash
 # The job's directory has a link to a real file, as the manual advises for inputs. The job's script runs chmod and touch on it.
 # Wrong: the rehearsal changes the real file's mode and time, with no word.
-# Right (R16; rehearse.md: "your files stay as they were"): the rehearsal runs, and the file is unchanged.
+# Right (rehearse.md: "your files stay as they were"): the rehearsal runs, and the file is unchanged.
 # With CONTROL=1 the script tries to append to the file instead, which the guard stops.
 . "$(dirname "$0")/../../lib/lib.sh" run
 mkdir ../data; echo input > ../data/forcing; touch -d 2020-01-01 ../data/forcing; ln -s "$T/data/forcing" forcing

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched program never reads its restart file: every launch starts from the beginning. The file has the date in its header, so the user
 # leaves it out with --ignore, as the rehearsal advises. The verdict is "exact". rehearse.md half admits it.
-# Right (R14): 20 (a bad restart) or 22 (unproven).
+# Right: 20 (a bad restart) or 22 (unproven).
 # CONTROL=1: the file has no date, so nothing is ignored.
 . "$(dirname "$0")/../../lib/lib.sh"
 export KEDGE_SOCKET=$T/own.sock

@@ -1,7 +1,7 @@
 #!/bin/bash
 # At a site that allows no namespace, a Python model with a timer, as for a progress line or a sampling profiler, touches a file of its own.
 # Wrong: the call waits for Kedge's supervisor, a signal ends that wait, and it fails with EINTR, which no local file system gives.
-# The rehearsal says that the job fails, with 70. Right (R14), as before the supervisor: status 0. CONTROL=1 has the real unshare.
+# The rehearsal says that the job fails, with 70. Right, as before the supervisor: status 0. CONTROL=1 has the real unshare.
 . "$(dirname "$0")/../../lib/lib.sh" run
 mkdir ../bin; [ -n "$CONTROL" ] || ln -s /bin/false ../bin/unshare
 cat >model.py <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A model builds a table in $TMPDIR, on its node, only on a cold start, and falls back to a default if it is not there. On a spare it would give
 # another result. `kedge rehearse` wipes the killed node's Kedge disk, but hands the resumed run the same TMPDIR, and says EXACT.
-# Right (R14; --help: "Prove that a job resumes exactly after a node is killed"): 20. CONTROL=1 keeps the table in memory only, and Kedge gives 20.
+# Right (--help: "Prove that a job resumes exactly after a node is killed"): 20. CONTROL=1 keeps the table in memory only, and Kedge gives 20.
 . "$(dirname "$0")/../../lib/lib.sh"
 mkdir job; cd job
 cat > model.sh <<'M'

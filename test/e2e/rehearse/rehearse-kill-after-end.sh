@@ -2,7 +2,7 @@
 # A watched model with three sets writes a history file every 5 steps. It forgets when the next is due, so after a resume it writes none.
 # `kedge rehearse --compare history` says EXACT. The third set is saved only once the program has exited, so the node was "killed" after the
 # job's end, and the resumed run was credited with the files of the run before the kill.
-# Right (R14, R15): 20, or 22; not 0. CONTROL=1 runs the same model for eight sets, and Kedge then gives 20.
+# Right: 20, or 22; not 0. CONTROL=1 runs the same model for eight sets, and Kedge then gives 20.
 . "$(dirname "$0")/../../lib/lib.sh"
 mkdir job; cd job
 cat > model.sh <<'M'

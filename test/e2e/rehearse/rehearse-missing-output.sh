@@ -2,7 +2,7 @@
 # A model forgets to protect one thing: the step at which its next history record is due. After a resume it
 # never writes history again. `kedge rehearse --checkpoints 10 --compare history.txt` says EXACT, and counts history.txt as equal,
 # though the resumed run's has half the records. Both runs were stopped at the same checkpoint.
-# Right (R14, R15): 20, or 22; not 0. CONTROL=1 leaves out --checkpoints, and Kedge then gives 20.
+# Right: 20, or 22; not 0. CONTROL=1 leaves out --checkpoints, and Kedge then gives 20.
 . "$(dirname "$0")/../../lib/lib.sh"
 mkdir job; cd job
 cat > ../model.c <<'M'

@@ -2,7 +2,7 @@
 # A site's agents are started by hand, and the job's script sets KEDGE_STORE and KEDGE_SOCKET for them. `kedge rehearse` of that script
 # reaches the real agents: only the kedge command refuses another store in a rehearsal, and the library does not. The rehearsed program
 # becomes the real job's newest run, and its checkpoints go to the real store, pinned. The real job's next restore takes the rehearsal's state.
-# Right (R16; docs/reference/rehearse.md: "Each run has its own store"; --help: "cannot write elsewhere"): the real store is unchanged.
+# Right (docs/reference/rehearse.md: "Each run has its own store"; --help: "cannot write elsewhere"): the real store is unchanged.
 # CONTROL=1: the script leaves the two variables alone if they are set.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched program never reads its restart files: it always starts from step 0. With `--checkpoints 2`, or with only two or three sets, the rehearsal
 # resumes from the FIRST set. The program then writes no earlier set, which is the only sign that Kedge looks for, and the verdict is EXACT.
-# Right (R14; docs/reference/rehearse.md warns of this only for a set that is ignored): 20, or 22. CONTROL=1 gives --checkpoints 4, and Kedge then gives 20.
+# Right (docs/reference/rehearse.md warns of this only for a set that is ignored): 20, or 22. CONTROL=1 gives --checkpoints 4, and Kedge then gives 20.
 . "$(dirname "$0")/../../lib/lib.sh"
 mkdir job; cd job
 cat > model.sh <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The store has steps 100, 200 and 300, and a file of step 300 has rotted. A new allocation runs with --fall-back 1.
 # It goes back to step 100, though step 200 is whole and was never tried. With the default rule of 2 (KEEP=2) it gives up instead.
-# Right (R4: "with --fall-back tries an older checkpoint"; the flag: "go back one checkpoint"): the job resumes from step 200.
+# Right ("with --fall-back tries an older checkpoint"; the flag: "go back one checkpoint"): the job resumes from step 200.
 # CONTROL=1 leaves the file whole, and has the program itself fail on step 300.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 { pair_up --keep-durable "${KEEP:-3}" && pair_job 100 durable 200 durable 300 durable >log; } || no_setup "$(cat log)"

@@ -2,7 +2,7 @@
 # The store is down. Step 20 of line 1 is saved, and its two nodes go away. The job falls back to step 10, takes another course (line 2),
 # and is told that step 30 is saved: step 20 is passed over. The five nodes that know this are then lost, and the other two and the store
 # return. The restore gives step 20 of the abandoned line. promises.md lists this as a limit.
-# Right (S1: "no restore chooses it"): step 10 or an error, or else step 30 is not reported saved until the store knows.
+# Right ("no restore chooses it"): step 10 or an error, or else step 30 is not reported saved until the store knows.
 # CONTROL=1: the store is back for a moment before the five nodes are lost.
 # Takes about 40 s.
 . "$(dirname "$0")/../../lib/lib.sh" local

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job makes its last checkpoint durable, closes and exits with 0, just as the leader's node, which holds none of its ranks, dies.
 # `kedge status` then says for good that the job has failed and stands still.
-# Right (O2): it says that the job has ended, as it does if the leader dies a moment later.
+# Right: it says that the job has ended, as it does if the leader dies a moment later.
 # CONTROL=1: the leader dies 2 s after the job has ended.
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/own.sock

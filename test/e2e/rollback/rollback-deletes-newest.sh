@@ -1,7 +1,7 @@
 #!/bin/bash
 # The agents have --keep 1 --keep-durable 1. Step 10 is pinned, and step 30 is the newest and durable. The user rolls back to step 10, once.
 # Wrong: the rollback's copy counts as the one checkpoint to keep, so step 30 is deleted at once, and a mistaken rollback cannot be undone.
-# Right (O4, and the command's help: newer checkpoints "are deleted as the job goes on"): step 30 stays until the job has saved again.
+# Right (the command's help: newer checkpoints "are deleted as the job goes on"): step 30 stays until the job has saved again.
 # CONTROL=1 has the default settings, 2 and 2.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export WAIT=30

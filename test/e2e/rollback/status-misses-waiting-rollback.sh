@@ -1,7 +1,7 @@
 #!/bin/bash
 # The store goes down, and the operator gives a rollback, which ends the run and times out. The job is launched again, and stands still in kedge_restore, as operate.md says.
 # Wrong: `kedge status` says WARNING, and only that nothing becomes durable. It names a checkpoint as safe, and never the rollback. So no critical alert fires.
-# Right (operate.md: CRITICAL if "the job stands still when it should run, or nothing can be saved or restored"; O2). CONTROL=1 leaves out the rollback, and the job runs.
+# Right (operate.md: CRITICAL if "the job stands still when it should run, or nothing can be saved or restored"). CONTROL=1 leaves out the rollback, and the job runs.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 timeout 60 "$K" local up --dir "$T/k" --nodes 2 --racks 2 >/dev/null && pair_job 10 durable 20 durable >log || no_setup "$(cat log)"
 "$K" local kill --dir "$T/k" store || no_setup "no kill"

@@ -2,7 +2,7 @@
 # The rule is 2,100steps:3, and the store is slow, so step 200 waits on the nodes ("owed to the store"). The operator rolls back from 250 to 100, thinks again,
 # and rolls forward to 250 once the store is fast again.
 # Wrong: step 200 is an ancestor of the job again, but Catalog.owedBy and Drainable go by PassedOver and not by Abandoned. It is never drained, and is deleted with no event.
-# Right (operate.md: those that the rule wants wait on the nodes, or a `keep` event says so; P8a; journal/bugs/undone-rollback-loses-rule.md): the store gets step 200.
+# Right (operate.md: those that the rule wants wait on the nodes, or a `keep` event says so; promise 8; journal/bugs/undone-rollback-loses-rule.md): the store gets step 200.
 # CONTROL=1 leaves out the two rollbacks.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up --keep-durable 2,100steps:3 && pair_job 100 durable >log && pair_down && pair_up -- --drain-rate 10KB/s || no_setup "$(cat log)"

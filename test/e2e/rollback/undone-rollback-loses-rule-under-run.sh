@@ -1,7 +1,7 @@
 #!/bin/bash
 # The rule is 2,100steps:3. The operator rolls back from step 250 to step 100, thinks again, and rolls forward to step 250.
 # Step 200 is now an ancestor of the job, but stays "passed over", and is deleted when step 300 is saved.
-# Right (P8a, O3: "one at each of the last three multiples of 100 steps"): 100, 200 and 300 are in the store.
+# Right (promise 8: "one at each of the last three multiples of 100 steps"): 100, 200 and 300 are in the store.
 # CONTROL=1 leaves out the two rollbacks.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 { pair_up --keep-durable 2,100steps:3 && pair_job 100 durable 200 durable 240 durable 250 durable >log; } || no_setup "$(cat log)"

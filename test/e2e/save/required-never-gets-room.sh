@@ -3,7 +3,7 @@
 # node but one idle spare comes back. The job resumes, and passes KEDGE_REQUIRED, as SCR and VeloC programs do.
 # Wrong: nothing is ever saved again. While a node is absent, a new leader keeps all garbage until a call is skipped for lack of
 #   room. A required call waits for room instead, and is skipped for its deadline, which does not count.
-# Right (P0, C17): the garbage makes way, and a checkpoint is saved.
+# Right: the garbage makes way, and a checkpoint is saved.
 # With CONTROL=1 the spare comes back too. (Calls without KEDGE_REQUIRED also get through, after one skip.)
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=4096

@@ -1,7 +1,7 @@
 #!/bin/bash
 # With SCR_CACHE_BYPASS=1, checkpoints route ../restart, outside the prefix. The user copies the job and its store at checkpoint one, and the
 # first job goes on to two. SCR_Init in the copy takes one's files out of the FIRST job's .kedge-kept, and sweeps that job's only files of two away.
-# Right (O12; docs/reference/veloc-scr.md, "a copy may not write the first job's paths"): the first job keeps its files. CONTROL=1 keeps them below the prefix.
+# Right (docs/reference/veloc-scr.md, "a copy may not write the first job's paths"): the first job keeps its files. CONTROL=1 keeps them below the prefix.
 . "$(dirname "$0")/../../lib/lib.sh" scr-steps
 export SCR_CACHE_BYPASS=1
 dir=../restart; control && dir=restart

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program that opens its restart files by itself keeps them in ../restart, outside its prefix. The user copies the job and its store at
 # step 3, and the first job goes on to step 8. SCR_Init in the copy puts step 3 at the FIRST job's paths, which that job then reads as an edit.
-# Right (P3a, O12): the first job keeps its files. CONTROL=1 keeps the files below the prefix.
+# Right (promise 3): the first job keeps its files. CONTROL=1 keeps the files below the prefix.
 . "$(dirname "$0")/../../lib/lib.sh" scr-steps
 state=../restart/state; control && state=restart/state
 mkdir -p first/work && cd first/work || exit 2

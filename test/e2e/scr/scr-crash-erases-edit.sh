@@ -2,7 +2,7 @@
 # An SCR job has finished at step 3. The user edits its restart files in the prefix, to 100. The next launch says that it will
 # read them, and is killed inside SCR_Init, as rank 0 syncs .kedge-placed. The relaunch writes Kedge's copies over the
 # edited files, and restarts from step 3. It prints nothing about that, and the edit is kept nowhere.
-# Right (D4; promise 8, "Kedge never deletes a file that it did not write"): the relaunch reads the edit.
+# Right (promise 8, "Kedge never deletes a file that it did not write"): the relaunch reads the edit.
 # The script kills rank 0 at its first sync of any file, then at its second, and so on, until a launch gets through its restart.
 # CONTROL=1 kills no launch.
 . "$(dirname "$0")/../../lib/lib.sh" connector

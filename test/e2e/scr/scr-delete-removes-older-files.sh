@@ -1,7 +1,7 @@
 #!/bin/bash
 # An SCR program routes an existing directory for an output dataset, adds one file to it, and later calls SCR_Delete on the dataset.
 # Kedge deletes everything in the directory, including last year's files, which this run never touched.
-# Right (promise 8, "Kedge never deletes a file that it did not write"; D12, "only files that this run wrote"): they stay, and the new file goes.
+# Right (promise 8, "Kedge never deletes a file that it did not write"; "only files that this run wrote"): they stay, and the new file goes.
 # CONTROL=1 routes the new file, and not its directory.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build scr_plots.c

@@ -2,7 +2,7 @@
 # An SCR job with SCR_FLUSH=1 has a directory for each checkpoint. It goes wrong at step 3. The user rolls back to step 2 and tries
 # again, with the same result. The user rolls back once more, and this time edits step2/state.R, the newest checkpoint's files.
 # The restart reads Kedge's unedited copy and says nothing, because the second try has written over step3/.
-# Right (D4: "If you edit the newest checkpoint's file at its original path, the restart reads that and says so").
+# Right ("If you edit the newest checkpoint's file at its original path, the restart reads that and says so").
 # CONTROL=1 leaves the second try out.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build scr_model.c

@@ -2,7 +2,7 @@
 # An SCR program that opens its restart files by itself writes each checkpoint to the same paths. Rank 0 is killed in the checkpoint of step 3, which is
 # saved and then durable, between the truncation of .kedge-placed and the write to it.
 # Wrong: the next SCR_Init does not finish the move. The program starts at step 2, behind the durable step 3, and its checkpoints are accepted.
-# Right (D9, promise 4): it starts at the newest durable step. If the list is renamed into place, the kill falls on that
+# Right (promise 4): it starts at the newest durable step. If the list is renamed into place, the kill falls on that
 # rename; and if that comes before the save, the newest is step 2.
 # CONTROL=1 kills it a moment later, at the sync of that file.
 . "$(dirname "$0")/../../lib/lib.sh" connector

@@ -3,7 +3,7 @@
 # step 1 is durable, and steps 2 and 3 are only saved. The allocation ends abruptly while step 3's files are moved into restart1/.
 # On other nodes the job restarts from step1. Kedge takes rank 0's file of step 3 for the user's edit, and fills in rank 1's
 # from step 1. The restart succeeds, with the ranks at different steps. Nobody edited anything.
-# Right (promise 3; D9): every rank gets step 1.
+# Right (promise 3): every rank gets step 1.
 # CONTROL=1 leaves SCR_FLUSH unset, so that step 3 goes only to Kedge.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 cc -shared -fPIC -o $T/slow.so "$PROGRAMS/slow_rename.c" || exit 2

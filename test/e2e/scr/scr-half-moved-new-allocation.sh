@@ -3,7 +3,7 @@
 # step 3, which is saved but not durable, are being moved: rank 0's is in place, and rank 1's is not. In a new allocation on other
 # nodes, SCR_Init loads step 2, sees the unfinished move, leaves the paths as they are, and succeeds.
 # The program opens them, and starts with rank 0 at step 3 and rank 1 at step 2. Its checkpoints are then refused.
-# Right (promise 3; D9, "a crash never damages the checkpoint before"): all ranks read one checkpoint, and the job saves again (S10).
+# Right (promise 3; "a crash never damages the checkpoint before"): all ranks read one checkpoint, and the job saves again.
 # CONTROL=1 gives the new allocation the same nodes.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 cc -shared -fPIC -o $T/slow.so "$PROGRAMS/slow_rename.c" || exit 2

@@ -1,7 +1,7 @@
 #!/bin/bash
 # With SCR's default settings, a program writes RESTART/state and reads INPUT/state, which its user has linked to the first. It adds 1 to a sum three times a run, and checkpoints each time.
 # A run's later checkpoints go only to Kedge, so after a crash RESTART/state is of the first. The restart routes INPUT/state, which Kedge takes for an input.
-# Wrong: it is told that it restarts from "sum3", is given the bytes of "sum1", and ends with 0 and a wrong result. Right (P3, veloc-scr.md: "not a file of another checkpoint"): sum 6, or an error.
+# Wrong: it is told that it restarts from "sum3", is given the bytes of "sum1", and ends with 0 and a wrong result. Right (promise 3, veloc-scr.md: "not a file of another checkpoint"): sum 6, or an error.
 # FORM=dir links the directory and not the file. CONTROL=1 reads RESTART/state.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.c <<'C'

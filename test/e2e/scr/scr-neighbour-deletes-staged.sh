@@ -2,7 +2,7 @@
 # Two SCR jobs, each with its own store, its own SCR_PREFIX and its own file names, write their checkpoints to one directory, with SCR_CACHE_BYPASS=1.
 # Job A's checkpoint of step 3 waits for its store, which is slow. Job B completes a checkpoint meanwhile, and deletes all of .kedge-new, with A's files.
 # Wrong: A takes the missing files for moved, and SCR_Complete_output succeeds. The checkpoint is durable and has no files; its restart is given step 2's as "step3".
-# Right (promises 3 and 8, D9): B leaves A's files alone, and A restarts from step 3.
+# Right (promises 3 and 8): B leaves A's files alone, and A restarts from step 3.
 # With CONTROL=1 there is no job B.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build scr_job.c; C=$T/cb cluster up --nodes 2 --racks 2; cluster up --nodes 2 --racks 2

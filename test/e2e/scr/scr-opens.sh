@@ -2,7 +2,7 @@
 # An SCR program with no restart calls has reached day 9000. In its next run, rank 0 opens its own restart file to see that it is there,
 # reads nothing, and the run starts from day 0. No other rank opens anything. Kedge takes that for a restart: day 9000 is
 # overwritten at its own paths and deleted from the store.
-# Right (promise 12; D3): the checkpoints of a run that read nothing are refused, or day 9000 is still kept.
+# Right (promise 12): the checkpoints of a run that read nothing are refused, or day 9000 is still kept.
 # CONTROL=1: rank 0 does not open the file.
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/own.sock

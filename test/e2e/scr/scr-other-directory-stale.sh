@@ -1,6 +1,6 @@
 #!/bin/bash
 # With SCR's default settings, a program names its restart file by its full path. It saves "sum1" to "sum3" and crashes, and is started again from another working directory, which is the default prefix.
-# Wrong: it is told that it restarts from "sum3", and is given the bytes of "sum1". Right (P3): those of "sum3", or an error. CONTROL=1 keeps the directory.
+# Wrong: it is told that it restarts from "sum3", and is given the bytes of "sum1". Right (promise 3): those of "sum3", or an error. CONTROL=1 keeps the directory.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.c <<'C'
 #include <mpi.h>

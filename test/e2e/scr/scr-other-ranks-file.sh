@@ -2,7 +2,7 @@
 # An SCR program writes processorR/field with SCR_Start_checkpoint, and at a restart also reads its neighbour's file.
 # It has SCR_GLOBAL_RESTART=1, which docs/reference/veloc-scr.md gives for a program that "reads other ranks' files".
 # SCR_Route_file("processor1/field") on rank 0 succeeds, and returns the path of processor0/field. Nothing is printed.
-# Right (promise 3; D11): the rank gets the file that it named.
+# Right (promise 3): the rank gets the file that it named.
 # CONTROL=1 gives the checkpoint a name, with SCR_Start_output.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build scr_neighbours.c

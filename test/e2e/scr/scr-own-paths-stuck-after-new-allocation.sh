@@ -2,7 +2,7 @@
 # An SCR program that makes no restart calls has fixed file names, and no settings. Step 2 is durable. Step 3 is saved and whole at its
 # own paths, when the allocation ends abruptly. On other nodes the program opens its files and restarts well, from step 3.
 # Every checkpoint is then refused with "this run has not restarted", in this launch and each later one until one reaches SCR_Finalize.
-# Right (promise 0; S10, "a new allocation resumes"): the job goes on from step 2 or 3, and saves.
+# Right (promise 0; "a new allocation resumes"): the job goes on from step 2 or 3, and saves.
 # CONTROL=1 lets step 3 drain first.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build scr_model.c

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program with SCR_CACHE_BYPASS=1 routes two more files during its restart: a mesh that it once wrote as an output, and an input
 # that has the same last name as its state. Each is taken for a file of another step, and the job cannot restart. It could with 0.3.0.
-# Right (D1): it restarts. CONTROL=1 routes only the state.
+# Right: it restarts. CONTROL=1 routes only the state.
 . "$(dirname "$0")/../../lib/lib.sh" scr-steps
 export SCR_CACHE_BYPASS=1
 mkdir input && echo input | tee input/state.0 >input/state.1

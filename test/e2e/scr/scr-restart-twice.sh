@@ -2,7 +2,7 @@
 # Two components of an SCR program each read the newest checkpoint in a restart phase of their own, which SCR has allowed since 3.1 (LLNL/scr issue 392).
 # After the ocean's SCR_Complete_restart, SCR_Have_restart tells the ice that there is no checkpoint. So the ice begins again at every launch,
 # and that mixture is saved over the real one, with status 0 and no message.
-# Right (D1, P4d, B12): both components go on. With CONTROL=1 they read in one phase.
+# Right (promise 4): both components go on. With CONTROL=1 they read in one phase.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build scr-restart-twice.c
 together=(); control && together=(together)

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job ends with an output at its checkpoint's paths, and is later launched with the wrong store, which is empty.
 # The prefix no longer shows a campaign, so the job starts afresh and writes over the result. Release 0.3.0 refused.
-# Right (D10): SCR_Init fails. CONTROL=1 leaves the output out.
+# Right: SCR_Init fails. CONTROL=1 leaves the output out.
 . "$(dirname "$0")/../../lib/lib.sh" scr-steps
 last=(output final state); control && last=()
 must restart state checkpoint step9 state "${last[@]}"

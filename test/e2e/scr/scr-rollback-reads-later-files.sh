@@ -2,7 +2,7 @@
 # An SCR program has fixed file names. Its first run ends at step 3. The job script then moves restart/ to an archive,
 # and the second run goes on from Kedge's copy to step 6. The user goes back with SCR_CURRENT=step3 (`kedge rollback` does the same).
 # Kedge takes the files that it placed itself for step 6 for the user's edit of step 3, and the "restart from step3" has step 6's bytes.
-# Right (promise 3; D2): the restart gets step 3's bytes.
+# Right (promise 3): the restart gets step 3's bytes.
 # CONTROL=1 copies restart/ to the archive, and does not move it.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build scr_model.c

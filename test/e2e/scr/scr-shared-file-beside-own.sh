@@ -1,7 +1,7 @@
 #!/bin/bash
 # Every rank routes a file of its own, and rank 0 also routes one that all of them open. From the second checkpoint on that gets a path
 # on rank 0's node, so every checkpoint fails, and so does the restart.
-# Right (D1): the job saves again, and restarts. CONTROL=1 sets SCR_CACHE_BYPASS=1.
+# Right: the job saves again, and restarts. CONTROL=1 sets SCR_CACHE_BYPASS=1.
 . "$(dirname "$0")/../../lib/lib.sh" scr-steps
 control && export SCR_CACHE_BYPASS=1
 files=index+state

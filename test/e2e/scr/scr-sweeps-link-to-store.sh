@@ -1,7 +1,7 @@
 #!/bin/bash
 # The job names its store restart/store, which is a symbolic link to another file system, and its checkpoints route restart.
 # The first checkpoint moves the link to .kedge-kept, so the job loses its store. With 0.3.0 the job worked.
-# Right (P2; docs/reference/veloc-scr.md, "The job's store is never moved"): the job restarts. CONTROL=1 makes restart/store a directory.
+# Right (promise 2; docs/reference/veloc-scr.md, "The job's store is never moved"): the job restarts. CONTROL=1 makes restart/store a directory.
 . "$(dirname "$0")/../../lib/lib.sh" scr-steps
 cluster down
 mkdir restart || exit 2

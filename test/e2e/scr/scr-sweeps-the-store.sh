@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job's store lies in the directory that its checkpoints route. Placing the first checkpoint moves the store's files to .kedge-kept.
 # With 0.3.0 the job worked.
-# Right (P2, P8a): the store stays whole. CONTROL=1 keeps the store elsewhere.
+# Right (promises 2 and 8): the store stays whole. CONTROL=1 keeps the store elsewhere.
 . "$(dirname "$0")/../../lib/lib.sh" scr-steps
 cluster down
 control || { mkdir restart && mv "$T/k/store" restart/ && ln -s "$T/run/restart/store" "$T/k/store"; } || exit 2

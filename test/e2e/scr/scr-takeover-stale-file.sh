@@ -1,7 +1,7 @@
 #!/bin/bash
 # With SCR_CACHE_BYPASS=0, a job takes over a campaign with SCR_CURRENT. That checkpoint has the files "state" and "extra". The job's next has only "state".
 # A restart routes "extra" to learn whether its checkpoint has that. Only this release is involved.
-# Wrong: it is given the file of the checkpoint that was taken over. Right (P3): the route fails. With CONTROL=1 Kedge writes the first checkpoint too.
+# Wrong: it is given the file of the checkpoint that was taken over. Right (promise 3): the route fails. With CONTROL=1 Kedge writes the first checkpoint too.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.c <<'C'
 #include <mpi.h>

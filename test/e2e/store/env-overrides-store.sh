@@ -1,7 +1,7 @@
 #!/bin/bash
 # KEDGE_LOCAL_DIR is still set from work with a local cluster. `kedge run --store OTHER` ignores its flag without a word:
 # the new job resumes from the local cluster's checkpoint, pushes that job's checkpoints out, and exits 0 with OTHER empty.
-# Right (O17: flags beat the environment): the job uses OTHER, or is refused. CONTROL=1 leaves the variable unset.
+# Right (flags beat the environment): the job uses OTHER, or is refused. CONTROL=1 leaves the variable unset.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 { pair_up --keep-durable 2 && pair_job 100 durable 200 durable >log; } || no_setup "$(cat log)"
 [ -n "$CONTROL" ] || export KEDGE_LOCAL_DIR=$T/k

@@ -2,7 +2,7 @@
 # Another file has taken the name of rank 0's output. kedge_restore then fails on rank 0 alone, after the other ranks were told OK.
 # The program tries up to three times. Rank 0's second try waits for ever for the other rank, since that is on the same node:
 # the leader's time limit, which is 3 s here, counts a node's ranks as having joined if any one has.
-# Right (C2, C5, C15, P0): the program gives up with the error. CONTROL=1 leaves the output alone.
+# Right: the program gives up with the error. CONTROL=1 leaves the output alone.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build restore-retried-alone.c
 cluster up --nodes "${NODES:-1}" -- --attempt-deadline 3s

@@ -3,7 +3,7 @@
 # B starts from nothing, and makes its steps 1 and 2 durable. A's leader never notices that the store is another one, with other credentials:
 # it writes its next log entries there, which have higher numbers than B's.
 # Wrong: B's next allocation is given A's checkpoint, or B's store no longer lists B's durable checkpoint.
-# Right (promises 3, 4 and 9; S12): A stops writing to a store that is not its own, and B resumes from its step 2.
+# Right (promises 3, 4 and 9): A stops writing to a store that is not its own, and B resumes from its step 2.
 # CONTROL=1 ends A before its store is moved.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export WAIT=30

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC job goes wrong at version 50, so its user restarts it from 40 with a corrected setting, and it writes 50 to 90 anew. Later the user asks
 # for the newest version up to 70. Kedge offers the first version 50, which the job had left behind and has since written over, and says nothing of that.
-# Right (D1, D2): a version of the corrected run, or none. With CONTROL=1 the first run ends at 40, so nothing is left behind.
+# Right: a version of the corrected run, or none. With CONTROL=1 the first run ends at 40, so nothing is left behind.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc-abandoned-version.c
 last=50; control && last=40

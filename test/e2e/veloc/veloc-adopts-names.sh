@@ -1,6 +1,6 @@
 #!/bin/bash
 # A VeloC job's first launch finds the real library's links of "mesh" in `persistent`. Links of "tides" and "winds" appear after it has saved.
-# Right (P3a): it keeps its mesh without being asked. For the others it is refused until the user chooses, and a misspelt name is no choice.
+# Right (promise 3): it keeps its mesh without being asked. For the others it is refused until the user chooses, and a misspelt name is no choice.
 # The choice lasts, and a name that was declined can still be adopted. With CONTROL=1 all the links are there from the start.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A coupled VeloC program writes "ocean" every 10 steps and "ice" every 60, and restarts from a version that both have. It crashes at step 40.
 # There is no such version, so it begins again, and its checkpoints are refused at every launch.
-# Right (D1, P0): the job goes on, and step 40 is kept. With CONTROL=1 it crashes at step 10.
+# Right: the job goes on, and step 40 is kept. With CONTROL=1 it crashes at step 10.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

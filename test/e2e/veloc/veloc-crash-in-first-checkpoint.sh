@@ -2,7 +2,7 @@
 # A new VeloC job in file mode, with a `persistent` directory. Rank 1 is killed while it writes its first checkpoint file.
 # Rank 0 has by then linked its own file from `persistent`, though nothing was saved. Every relaunch takes that stray link for
 # a campaign that it failed to restart from, and refuses all checkpoints ("set KEDGE_REPLACE=0"). `kedge run` gives up.
-# Right (promise 0; R4): the relaunch starts from the beginning, as the job has saved nothing, and finishes.
+# Right (promise 0): the relaunch starts from the beginning, as the job has saved nothing, and finishes.
 # CONTROL=1 kills the rank in its second checkpoint.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_model.c

@@ -2,7 +2,7 @@
 # A VeloC job saves its last version, 3, and ends before that has drained. The next launch restarts from it, has no step left, and calls
 # VELOC_Finalize(1), which returns success at once. Version 3 is not durable, and when the nodes go, the job is back at version 2.
 # SCR_Finalize shares the code.
-# Right (D6; veloc.h: "Waits until the last checkpoint is saved, and with drain until it is durable"): it waits.
+# Right (veloc.h: "Waits until the last checkpoint is saved, and with drain until it is durable"): it waits.
 # CONTROL=1 lets the second launch take one more checkpoint.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_model.c

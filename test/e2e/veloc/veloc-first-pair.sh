@@ -1,7 +1,7 @@
 #!/bin/bash
 # A coupled VeloC program crashes in its very first checkpoint, after "ocean" and before "ice". No version is common to its names, so it rightly begins again.
 # Kedge refuses its first checkpoint at every launch, because "this run has not restarted from ocean", although the refused version is the one that it has.
-# Right (D1, P0, R4): the job runs to its end, as it does on VeloC. With CONTROL=1 it crashes after all names of that step.
+# Right: the job runs to its end, as it does on VeloC. With CONTROL=1 it crashes after all names of that step.
 . "$(dirname "$0")/../../lib/lib.sh" local
 sed 's/step == 50/step == 10/' "$HERE/veloc-three-names.c" >first-pair.c
 build "$T/first-pair.c"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A new VeloC job has a routed file and a memory region in each checkpoint, and a `persistent` directory. The allocation ends before the first
 # checkpoint is saved, and the next has other nodes. Every rank has by then linked its file from `persistent`, so each later launch is offered that version, which has no regions, and fails.
-# Right (promise 0; R4): the next launch starts from the beginning, as the job has saved nothing. CONTROL=1: the checkpoint is saved first.
+# Right (promise 0): the next launch starts from the beginning, as the job has saved nothing. CONTROL=1: the checkpoint is saved first.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_model.c
 cluster up --nodes 4 --racks 4

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC job that never saw 0.3.0 is rolled back to its first checkpoint, "ocean" 10. It writes "ice" 10, begins two names that it only writes, and crashes between "ocean" 20 and "ice" 20.
 # The rollback's copy of "ocean" 10 counts as having all four names, so it is kept in place of the checkpoint that has version 10 of both.
-# Wrong: no kept checkpoint has one version of "ocean" and "ice", so the job can never restart. Right (P8, D1): it restarts from version 10. With CONTROL=1 there is no rollback.
+# Wrong: no kept checkpoint has one version of "ocean" and "ice", so the job can never restart. Right (promise 8): it restarts from version 10. With CONTROL=1 there is no rollback.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A VeloC program saves its state at step 10, writes histories 15 and 20, goes back to its state within the run, as after an instability, and writes history 15 again.
-# That is refused, though a new launch may do just the same. Right (D1): the manual lets a name that is only written and has no regions "repeat the versions that came after the one that it restarted from".
+# That is refused, though a new launch may do just the same. Right: the manual lets a name that is only written and has no regions "repeat the versions that came after the one that it restarted from".
 # With CONTROL=1 a new launch does the restart.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program checkpoints its state every 10 steps, and writes history files under a second name every 2. It crashes in step 15, and restarts from step 10.
 # Kedge refuses history 12, because it has history 14 and "this run has not restarted from history". That happens at every launch, so the job is given up.
-# Right (D1, P0, R4): the job has restarted from its newest state, so it goes on, as it does on VeloC. With CONTROL=1 it writes history every 5 steps.
+# Right: the job has restarted from its newest state, so it goes on, as it does on VeloC. With CONTROL=1 it writes history every 5 steps.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc-history-ahead.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A coupled VeloC program writes "ocean" and "ice" every 40 steps, and a history by the clock. It crashes in its round of step 80, after "ocean" and a history.
-# Wrong: no kept checkpoint has version 40 of both, so the job can never restart. Right (P8a): it restarts from version 40. With CONTROL=1 it writes no history.
+# Wrong: no kept checkpoint has version 40 of both, so the job can never restart. Right (promise 8): it restarts from version 40. With CONTROL=1 it writes no history.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program saves its state and then writes a history file, and crashes once that is saved. It restarts from the state, and finishes.
 # Only the name that a run restarts from is placed, so the history's path keeps the version before for good, with no message.
-# Right (D1): the saved history is at its original path. With CONTROL=1 the program waits before it crashes.
+# Right: the saved history is at its original path. With CONTROL=1 the program waits before it crashes.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program saves state 10, writes histories 15 to 30, and crashes. The next launch restarts, and its history 15 is not valid, as when a write fails. It goes on, saves state 17, and crashes.
 # The failed attempt made Kedge forget how far the run had come, so state 17's marker names the abandoned history 30. Every later launch is refused its history 20.
-# Right (D1, P0): a name that is only written may repeat the versions after the restart. With CONTROL=1 history 15 is valid.
+# Right: a name that is only written may repeat the versions after the restart. With CONTROL=1 history 15 is valid.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

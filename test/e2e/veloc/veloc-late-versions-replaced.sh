@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program keeps its state in a file, and its steps count from 1000000. It writes its mesh once, just after its first state.
 # The next launch reads the mesh but, by mistake, not the state. Kedge takes its state for a history that is written again, and all of the work is deleted with no pin or message.
-# Right (P12a): the run is refused, or the last step is kept. With CONTROL=1 the steps count from 0.
+# Right (promise 12): the run is refused, or the last step is kept. With CONTROL=1 the steps count from 0.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

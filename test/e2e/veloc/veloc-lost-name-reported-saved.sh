@@ -2,7 +2,7 @@
 # A coupled VeloC program ends with checkpoints of "ocean" 20 and "ice" 20, then VELOC_Checkpoint_wait and VELOC_Finalize(1).
 # Just after the ocean's call has returned, one node pauses for longer than --attempt-deadline, so ocean 20 is skipped. Ice 20 is saved,
 # and carries ocean 10. Every call returns success on every rank, and the job exits with 0, but ocean 20 exists nowhere.
-# Right (D6: wait and Finalize mean saved, and every name's latest version is carried): ocean 20 is saved, or some call fails.
+# Right (wait and Finalize mean saved, and every name's latest version is carried): ocean 20 is saved, or some call fails.
 # CONTROL=1 leaves the pause out.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_last_pair.c

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program writes its mesh once, just after its first state, and runs to step 1000. The next launch reads the mesh but, by mistake, not the state.
 # It checkpoints by the clock, so its first version is 14 and not 13. Kedge takes that for a history that is written again, and step 1000 is deleted with no pin or message.
-# Right (P12a): the run is refused, as it was before, or step 1000 is kept. With CONTROL=1 the mesh is written before any state.
+# Right (promise 12): the run is refused, as it was before, or step 1000 is kept. With CONTROL=1 the mesh is written before any state.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -3,7 +3,7 @@
 # with an empty store. Rank 0's link for version 2 leads to version 3's file, which passes for unchanged since both were made in one
 # tick of the file system's clock: Kedge links a version in the very call that copies the next. So the ranks start at different steps.
 # The files are in /dev/shm, where the syncs between the two take no time. It tries up to twelve times.
-# Right (P3a, D5): one version on all ranks, or none. CONTROL=1 gives each version its own file.
+# Right (promise 3): one version on all ranks, or none. CONTROL=1 gives each version its own file.
 # Takes about 50 s.
 . "$(dirname "$0")/../../lib/lib.sh" local
 how=same; control && how=numbered

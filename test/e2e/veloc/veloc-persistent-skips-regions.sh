@@ -2,7 +2,7 @@
 # A VeloC checkpoint has a routed file and memory regions. Only the file goes to `persistent`. The job is then started with an
 # empty store, which by docs/reference/veloc-scr.md restarts from that directory. VELOC_Recover_mem and VELOC_Restart_end return success,
 # but no region is restored: the job goes on with the file of step 3 and the memory of step 0, and saves that mixture.
-# Right (promise 3; D5): the regions get their bytes, or a call of the restart fails.
+# Right (promise 3): the regions get their bytes, or a call of the restart fails.
 # CONTROL=1 keeps the store.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_model.c

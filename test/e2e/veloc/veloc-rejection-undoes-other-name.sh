@@ -2,7 +2,7 @@
 # A coupled VeloC program has saved ocean 30, ice 30, ocean 40 and ice 40, each durable, and then ocean 50, which is not yet durable.
 # It rejects ocean 50, takes ocean 40, and asks for the newest ice. With no KEDGE_PAST_DURABLE, the job goes back behind the
 # durable ice 40: VELOC_Restart_test("ice") now says 30, and the job runs on with ocean 40 and ice 30.
-# Right (promise 4; D2, D6): it gets ocean 40 and ice 40.
+# Right (promise 4): it gets ocean 40 and ice 40.
 # CONTROL=1 saves ice before ocean at step 40.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_coupled.c

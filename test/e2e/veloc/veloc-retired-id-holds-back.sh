@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two VELOC_Init_single processes take versions 1 and 2. The campaign goes on with process 0 alone, in a new store, up to version 5.
 # Taken up from `persistent` with an empty store, it is put back to version 2. With 0.3.0 it restarted from version 5.
-# Right (D5): it restarts from version 5. CONTROL=1 has one process throughout.
+# Right: it restarts from version 5. CONTROL=1 has one process throughout.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_single_pair.c
 export VELOC_PERSISTENT=persistent

@@ -2,7 +2,7 @@
 # A VeloC program has a second name, "stats", that begins after a spin-up. The job comes to step 30, and the user rolls it back to step 20.
 # That checkpoint has no "stats", so the library looks in `persistent`, and hands out version 30, which the rollback has abandoned.
 # The run mixes ocean 20 with stats 30, counts ten steps twice, and exits with 0.
-# Right (P3a, B12, D5; veloc-scr.md: `persistent` serves "if Kedge has no checkpoint"): the result of an unbroken run.
+# Right (promise 3; veloc-scr.md: `persistent` serves "if Kedge has no checkpoint"): the result of an unbroken run.
 # With CONTROL=1 the user also empties `persistent`.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc-rollback-later-name.c

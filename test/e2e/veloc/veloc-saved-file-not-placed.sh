@@ -2,7 +2,7 @@
 # A VeloC program routes its files, and crashes while it computes after its last checkpoint, which is durable. Kedge moves a copy to its original path only
 # in the program's next VeloC call, and the restart from that version does not make up for it. The relaunch ends with VELOC_Finalize(1) and status 0,
 # and the original paths and `persistent` still have the version before. With a new file name for each version, a crash during the copy leaves a gap for good.
-# Right (D5, D6): the files of version 3 are at their paths. With CONTROL=1 the program calls VELOC_Checkpoint_wait before it crashes.
+# Right: the files of version 3 are at their paths. With CONTROL=1 the program calls VELOC_Checkpoint_wait before it crashes.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc-saved-file-not-placed.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program has two phases, and calls VELOC_Init and VELOC_Finalize for each, as the real library allows. It works under plain mpirun.
 # Wrong: under `kedge run` the second VELOC_Init fails, since it uses KEDGE_RUN again. The second phase has no checkpoints, and `kedge run` exits with 0.
-# Right (D1, R2): the second phase is saved, and the status is 0.
+# Right: the second phase is saved, and the status is 0.
 # CONTROL=1 starts it with plain mpirun.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_phases.c; cluster up --nodes 2 --racks 2

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VELOC_Init_single program routes a new file at each version, and is killed after version 3. It is then taken up from `persistent` with
 # an empty store. Version 3 is not noted as saved, and the older ones are not tried, so it cannot restart. With 0.3.0 it could.
-# Right (D5): it restarts from version 2 or 3. CONTROL=1 lets it finish.
+# Right: it restarts from version 2 or 3. CONTROL=1 lets it finish.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_single.c
 export VELOC_PERSISTENT=persistent

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two VELOC_Init_single processes route a new file at each version. They are killed when one has noted version 3 as saved and the other has
 # not. Taken up from `persistent` with an empty store, one restarts from version 3, and the other is told that there is none. With 0.3.0 both restarted.
-# Right (D5, P3a): both restart from one version. CONTROL=1 lets them finish.
+# Right (promise 3): both restart from one version. CONTROL=1 lets them finish.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_single_pair.c
 export VELOC_PERSISTENT=persistent

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A coupled VeloC program writes "ice" every 40 steps, then "ocean" every 20, and a history every 25. It crashes between "ice" 80 and "ocean" 80.
-# Wrong: version 40, the last that "ice" and "ocean" have, has been deleted. Right (P8a): it restarts from version 40. With CONTROL=1 it writes "ocean" first, and no history.
+# Wrong: version 40, the last that "ice" and "ocean" have, has been deleted. Right (promise 8): it restarts from version 40. With CONTROL=1 it writes "ocean" first, and no history.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A coupled VeloC program writes "ice" every 40 steps, and then "ocean" every 20. It crashes between "ice" 80 and "ocean" 80.
-# Wrong: version 40, the last that both have, has been deleted. Right (P8a): it restarts from version 40. With CONTROL=1 it writes "ocean" first.
+# Wrong: version 40, the last that both have, has been deleted. Right (promise 8): it restarts from version 40. With CONTROL=1 it writes "ocean" first.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

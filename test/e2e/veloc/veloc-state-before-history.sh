@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program writes a history every 5 steps, and its state by the clock. It crashes after history 20, restarts from state 10, and saves state 12.
 # History 15 is then refused, since Kedge forgets what the run restarted from once it has checkpointed that name. Every later launch is refused too.
-# Right (D1, P0): the manual lets a name that is only written repeat the versions after the restart. With CONTROL=1 history 15 comes before the next state.
+# Right: the manual lets a name that is only written repeat the versions after the restart. With CONTROL=1 history 15 comes before the next state.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job takes over version 100 of two names from the real VeloC's `persistent`, and crashes after saving version 110 of only one.
 # The next launch asks for 100, which is all that both have. Kedge now has that name, so it no longer looks in `persistent`, and every launch fails.
-# Right (D1, P0): the job goes on from 100. With CONTROL=1 it crashes before it saves.
+# Right: the job goes on from 100. With CONTROL=1 it crashes before it saves.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

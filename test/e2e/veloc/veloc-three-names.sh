@@ -2,7 +2,7 @@
 # A coupled VeloC program checkpoints three names at each step, and restarts from the newest version that all three have, as it would on VeloC.
 # It crashes between the second and third calls of step 50. Kedge keeps the last two calls, not the last two versions of each name,
 # so it has deleted every checkpoint that has version 40 of "ocean". No step is left that all names have, and no launch can ever restart.
-# Right (D1, B1, P0): the job goes on from step 40, which was durable for all three names. With CONTROL=1 it crashes after the third call.
+# Right: the job goes on from step 40, which was durable for all three names. With CONTROL=1 it crashes after the third call.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc-three-names.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\nmax_versions = 2\n' "$T" "$T" >veloc.cfg

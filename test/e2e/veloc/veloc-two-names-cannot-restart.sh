@@ -2,7 +2,7 @@
 # A coupled VeloC program checkpoints "ocean" and then "ice", and restarts from the newest version that both have.
 # It dies between the two calls of step 50. Kedge, with its default settings, keeps the checkpoint labelled "ice 40", which
 # holds version 40 of both names. But VELOC_Restart("ocean", 40) fails with "is not kept", at every relaunch.
-# Right (D2, D6; promise 0): the job restarts with ocean 40 and ice 40, as it does on VeloC.
+# Right (promise 0): the job restarts with ocean 40 and ice 40, as it does on VeloC.
 # CONTROL=1 lets it die after both calls.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_coupled.c

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program writes its state every 20 steps, and every 5 some regions for another program to read. It crashes after step 50.
 # It restarts from state 40, and its version 45 of those regions is refused at every launch.
-# Right (D1, P0): the job goes on, and needs no pin. With CONTROL=1 it writes a file in place of the regions.
+# Right: the job goes on, and needs no pin. With CONTROL=1 it writes a file in place of the regions.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc_calls.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The example in VeloC's manual checkpoints at i = 0, and restarts only `if (v > 0)`. After any fault in the first interval, the relaunch
 # begins again at 0, as it should. Kedge refuses all of its checkpoints, since it "has not restarted", and the job is given up. So is every later run.
-# Right (D1, P0, R4): the job finishes. Version 0 again replaces no later work. With CONTROL=1 the crash comes after version 10.
+# Right: the job finishes. Version 0 again replaces no later work. With CONTROL=1 the crash comes after version 10.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc-version-zero.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

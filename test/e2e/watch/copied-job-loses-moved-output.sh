@@ -2,7 +2,7 @@
 # A watched job writes an output for each step, and saves steps 1 to 3. A rollback to step 1 and a launch make Kedge move month2.txt and month3.txt aside.
 # The job's directory is then copied whole with `cp -a`, as by a backup or a move to another file system. The operator returns to step 3.
 # Wrong: Kedge knows a file that it has moved aside only by its inode. The restore succeeds and says nothing, and the job finishes without those two outputs.
-# Right (C14: the rest "can return"; R12: each step once): they are put back, or the launch is refused. CONTROL=1 leaves out the copy.
+# Right (the rest "can return"; each step once): they are put back, or the launch is refused. CONTROL=1 leaves out the copy.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 cat >model.sh <<'M'
 #!/bin/bash

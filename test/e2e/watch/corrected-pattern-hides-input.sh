@@ -2,7 +2,7 @@
 # A job is to go on from a spin-up's restart.100. Its first `kedge run` has a typing error in --watch, and the program fails at once.
 # The user corrects the pattern. The start note does not list restart.100, so that is taken for the failed launch's, and moved aside.
 # The program starts cold, and the job ends with 0 and a wrong result. Release 0.3.0 left the input in place.
-# Right (R9, docs/run.md: only "what earlier launches wrote" is moved aside): the program starts from restart.100.
+# Right (docs/run.md: only "what earlier launches wrote" is moved aside): the program starts from restart.100.
 # CONTROL=1 has the right pattern in both runs.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

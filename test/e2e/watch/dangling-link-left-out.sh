@@ -1,6 +1,6 @@
 #!/bin/bash
 # Each set's directory has a symbolic link whose target does not exist, such as one to the next year's forcing, or one that only holds a value.
-# Wrong: the link is not in the checkpoint, and the restore moves it aside, with no warning. Right (B12, R10): a directory stands for all the files and links in it.
+# Wrong: the link is not in the checkpoint, and the restore moves it aside, with no warning. Right: a directory stands for all the files and links in it.
 # With CONTROL=1 the target exists.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Each set has four files. Sets 3 and 4 are given up, and lack file d. Files b and c of set 3 come late, after set 4 has begun, so Kedge looks at set 3 again for each.
 # Wrong: set 3 counts as two short sets, so set 4, only the SECOND in a row, is saved; after a crash the program is given it in place of the whole set 2.
-# Right (P14b; run.md: a set with a missing file "is saved only if it is the third in a row"): the relaunch gets set 2.
+# Right (promise 14; run.md: a set with a missing file "is saved only if it is the third in a row"): the relaunch gets set 2.
 # With CONTROL=1, they come on time.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'

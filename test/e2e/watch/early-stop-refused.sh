@@ -2,7 +2,7 @@
 # A watched job with an --output is stopped after its first set and before its second, so nothing is saved yet. `kedge run` exits with 75,
 # "to be resumed by the same command". The same command then gives up with 70, every time. (Its advice, to delete .kedge-first.json,
 # restarts the job at step 0 with the output uncut.) A requeue after the first node's death meets the same.
-# Right (R2, R1, R12): the same command resumes, and each step is there once. CONTROL=1 stops the job after its third set.
+# Right: the same command resumes, and each step is there once. CONTROL=1 stops the job after its third set.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store
 export KEDGE_SOCKET=$T/own.sock

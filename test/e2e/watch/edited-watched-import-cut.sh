@@ -3,7 +3,7 @@
 # imports it into a new store with --edited, as data.md says. The import succeeds.
 # Wrong: the next launch puts back only as many bytes as the file had at the export, and says nothing. The program reads 125 for 12500,
 # and finishes with status 0.
-# Right (P3a, O11): the program gets the imported file, or the import or the launch is refused. With CONTROL=1 the edit keeps the length.
+# Right (promise 3): the program gets the imported file, or the import or the launch is refused. With CONTROL=1 the edit keeps the length.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 cat >model.sh <<'M'
 #!/bin/bash

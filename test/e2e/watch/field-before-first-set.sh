@@ -1,7 +1,7 @@
 #!/bin/bash
 # A model starts from set.0/state, writes a plot into set.STEP at every step, and its state there at every fifth. It crashes at step 4.
 # Kedge has saved a directory with only the plot, and gives the model that to start from at every launch, until `kedge reset`.
-# Right (R9, P14b): the job starts again from its input, and finishes. CONTROL=1 writes the plots elsewhere.
+# Right (promise 14): the job starts again from its input, and finishes. CONTROL=1 writes the plots elsewhere.
 . "$(dirname "$0")/../../lib/lib.sh" run
 mkdir set.0; echo " 0" > set.0/state
 cat > ../model.sh <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # GROMACS leaves its sums of energies out of state.cpt at a step where it has just written them, so that whole file is some hundred bytes shorter.
 # If the job ends at such a step, Kedge takes the file for a stump, and ends the finished job with 70.
-# Right (R2): status 0, with the last set saved and nothing pinned. CONTROL=1 ends at another step.
+# Right: status 0, with the last set saved and nothing pinned. CONTROL=1 ends at another step.
 # Needs: gromacs
 . "$(dirname "$0")/../../lib/lib.sh" run
 gmx solvate -cs spc216.gro -box 2 2 2 -o conf.gro >../made 2>&1 || no_setup "GROMACS made no box"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # With `integrator = md-vv`, GROMACS ignores write errors in the part of its checkpoint that has the state. The disk is full for a moment during the last one.
 # So that file lacks a fifth of its bytes, still has its trailer, and is renamed into place. GROMACS exits with 0.
-# Wrong: Kedge trusts the trailer, saves the stump as the newest set, and ends with 0. Right (P14b): a short set is not saved, or ends the job with 70, as before 0417fd79. With CONTROL=1 no write fails.
+# Wrong: Kedge trusts the trailer, saves the stump as the newest set, and ends with 0. Right (promise 14): a short set is not saved, or ends the job with 70, as before 0417fd79. With CONTROL=1 no write fails.
 # Needs: gromacs strace
 . "$(dirname "$0")/../../lib/lib.sh" run
 gmx solvate -cs spc216.gro -box 2 2 2 -o conf.gro >../made 2>&1 || no_setup "GROMACS made no box"

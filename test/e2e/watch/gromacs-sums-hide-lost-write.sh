@@ -1,6 +1,6 @@
 #!/bin/bash
 # Three checkpoints of GROMACS lack its sums of energies. The last has them, but one of its writes fails unnoticed, so it is short by less than that write.
-# Wrong: its trailer excuses the loss, and the job ends with 0. Right (P14b): the job ends with 70, and names the short set. With CONTROL=1 no write fails.
+# Wrong: its trailer excuses the loss, and the job ends with 0. Right (promise 14): the job ends with 70, and names the short set. With CONTROL=1 no write fails.
 # Needs: gromacs strace
 . "$(dirname "$0")/../../lib/lib.sh" run
 gmx solvate -cs spc216.gro -box 2 2 2 -o conf.gro >../made 2>&1 || no_setup "GROMACS made no box"

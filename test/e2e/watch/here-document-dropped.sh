@@ -3,7 +3,7 @@
 # /dev/null, with no word. LAMMPS then does nothing and exits with 0, and kedge run says "the job finished", exit 0.
 # A model that has defaults would run with those.
 #
-# Right (R2; R8 promises only that a file is reread): the program gets its input. A warning is not enough.
+# Right (run.md promises only that a file is reread): the program gets its input. A warning is not enough.
 # CONTROL=1 gives the same text from a file.
 # Needs: lammps openmpi-bin
 . "$(dirname "$0")/../../lib/lib.sh"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Of two watched ranks on one node, rank 1 keeps a log open. At every set it has written its file, and logged the next step, before rank 0 begins.
 # Wrong: the next step stays in the log after a restore.
-# Right (R12, P14c): each step once. With CONTROL=1 rank 1 is the late one, and logs a step before its file, so the job must resume from a set.
+# Right (promise 14): each step once. With CONTROL=1 rank 1 is the late one, and logs a step before its file, so the job must resume from a set.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 cat >model.py <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0 keeps the log open. At each set it opens its restart file, logs that step, flushes, and only then lets rank 1 begin. No rank has finished, so none can be ahead.
 # Kedge saves no set at all, so a crash loses everything, and the job ends with 70. It saves them all if rank 0 opens the log anew for each line.
-# Right (R2, and as in 0.3.0): the job resumes from a set, and its log has each step once. CONTROL=1 logs before rank 0 opens its file.
+# Right (as in 0.3.0): the job resumes from a set, and its log has each step once. CONTROL=1 logs before rank 0 opens its file.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 mkfifo go back

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A new job starts from set.0/initial, and writes set.STEP/state. No set is saved in its first hour, so a crash costs all of its work,
 # and a job whose allocations are shorter never gets on. Release 0.3.0 saved these sets.
-# Right (R9, R10): the relaunch is given a set that the program wrote.
+# Right: the relaunch is given a set that the program wrote.
 # CONTROL=1 calls the input set.0/state.
 . "$(dirname "$0")/../../lib/lib.sh" run
 mkdir set.0; echo input > "set.0/$([ -n "$CONTROL" ] && echo state || echo initial)"

@@ -2,7 +2,7 @@
 # A watched program names its sets by the date, as month-day-year, and passes New Year. From then on each label sorts below the last
 # saved one, and Kedge ignores the sets with no word. The job runs unprotected, and exits with 0 with its last set in no checkpoint.
 # A {step} that begins again (LAMMPS's reset_timestep, a second phase), a time of day, or years that count down do the same.
-# Right (promise 13, R2, R11): exit 0 only if the last set is durable; otherwise end the job, and say why.
+# Right (promise 13): exit 0 only if the last set is durable; otherwise end the job, and say why.
 # CONTROL=1 writes the dates as year-month-day.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

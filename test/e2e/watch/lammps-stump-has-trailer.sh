@@ -1,7 +1,7 @@
 #!/bin/bash
 # LAMMPS looks for write errors only after it has written its trailer. The disk is full for a moment during the last restart file, so that lacks its atoms and still has the trailer.
 # LAMMPS fails, but its script goes on to exit with 0.
-# Wrong: the stump is saved as the newest set, and the job ends with 0. Right (P14b): a short set is not saved. With CONTROL=1 no write fails.
+# Wrong: the stump is saved as the newest set, and the job ends with 0. Right (promise 14): a short set is not saved. With CONTROL=1 no write fails.
 # Needs: lammps strace
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat >in.melt <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Of two ranks in step with each other, the last one gathers the diagnostics, appends them to a log, closes it, and then writes its restart file.
 # The other rank has written its own by then. Kedge saves none of the sets, so a crash loses all, and a job that runs for a minute is ended.
-# Right (R2; docs/run.md of 0.3.0): the job resumes from a set, and its log has each step once. CONTROL=1 has the first rank do the logging.
+# Right (docs/run.md of 0.3.0): the job resumes from a set, and its log has each step once. CONTROL=1 has the first rank do the logging.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 cat >model.py <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program keeps a small file `busy` in its newest set's directory, and removes it just before it begins the next set, or exits. Nothing fails.
 # Kedge saves that file with every set but the last, where it takes it for a marker. It then refuses the last set, since that lacks a file.
-# Wrong: status 70, and the job's result is not saved. Right (R2): status 0. With CONTROL=1 the program makes no such file.
+# Wrong: status 70, and the job's result is not saved. Right: status 0. With CONTROL=1 the program makes no such file.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 6); do

@@ -1,7 +1,7 @@
 #!/bin/bash
 # LAMMPS deletes some atoms before it writes its last set, and exits with 0. Kedge does not save the shorter set. Each rerun moves it aside,
 # computes it again and refuses it again, so the job can never finish.
-# Right (R2): the job finishes, at once or with the --check that the log names.
+# Right: the job finishes, at once or with the --check that the log names.
 # CONTROL=1 deletes no atoms.
 # Needs: lammps
 . "$(dirname "$0")/../../lib/lib.sh" run

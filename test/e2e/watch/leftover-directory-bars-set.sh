@@ -1,7 +1,7 @@
 #!/bin/bash
 # As leftover-temporary-bars-set, but the program fills a temporary directory, and renames that into place. Each run does one segment, and the second crashes before its rename.
 # The relaunch writes the directory's file again. Kedge dates the set by that file's birth in the launch before, and finds that the output has grown since.
-# Wrong: the first set after such a crash is not saved, and if it is the last, the finished job ends with 70. Right (R2, R12): status 0. With CONTROL=1 the crash leaves no file.
+# Wrong: the first set after such a crash is not saved, and if it is the last, the finished job ends with 70. Right: status 0. With CONTROL=1 the crash leaves no file.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'out.txt={step}' --watch 'restart.{step}' --output out.txt
 cat > ../model.sh <<'M'

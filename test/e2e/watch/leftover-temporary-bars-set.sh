@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program appends a step's line, writes state.tmp, and renames that to state.STEP. It crashes while it writes the last set, and so leaves state.tmp behind.
 # The relaunch empties and writes that file again. Kedge dates the set by the file's birth in the launch before, and finds that the output has grown since.
-# Wrong: the first set after such a crash is not saved, and if it is the last, the finished job ends with 70. Right (R2, R12): status 0. With CONTROL=1 the crash leaves no file.
+# Wrong: the first set after such a crash is not saved, and if it is the last, the finished job ends with 70. Right: status 0. With CONTROL=1 the crash leaves no file.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 last=$KEDGE_RESTORED_STEP

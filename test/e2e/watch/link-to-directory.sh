@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program writes each set to a new directory, and then renames a link, `latest`, into place. With `--watch latest`, Kedge saves the
 # link's text and none of the files, calls each checkpoint durable, and exits with 0. On new nodes it puts back a link to nothing.
-# Right (R10, R11, promise 13; docs/run.md: "A directory that matches stands for all that is in it"): the files come back, or the job is ended with the reason.
+# Right (promise 13; docs/run.md: "A directory that matches stands for all that is in it"): the files come back, or the job is ended with the reason.
 # CONTROL=1 has the link name the file in that directory, which Kedge does save.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The --output is a link to a file in another directory, as on scratch. The program keeps it open, and its lines are still in the buffer. Kedge does not
 # see the writer through the link, takes the file for untouched, and saves each set with a length of 0. After a crash, the steps up to the set are gone for good.
-# Right (promise 14: Kedge "has to know that no steps were left in the program's buffer"; R12): the sets are not saved, and each step is there once.
+# Right (promise 14: Kedge "has to know that no steps were left in the program's buffer"): the sets are not saved, and each step is there once.
 # CONTROL=1 makes the output a plain file.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

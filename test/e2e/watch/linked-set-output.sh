@@ -1,7 +1,7 @@
 #!/bin/bash
 # A set is written in the background under a temporary name, and published with ln. The model meanwhile appends a step to its output.
 # Kedge takes the link for the whole writing of the set, so after a crash the job exits with 0 and has that step twice.
-# Right (promise 14, R12): each step once, or the sets are refused. With CONTROL=1 the model waits for the set, which must then be saved.
+# Right (promise 14): each step once, or the sets are refused. With CONTROL=1 the model waits for the set, which must then be saved.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 publish() { [ ! -e set.tmp ] || { echo end >> set.tmp; ln set.tmp restart.$begun; rm set.tmp; sleep 0.2; }; }

@@ -2,7 +2,7 @@
 # While a program writes a set's directory, it keeps a lock there, which is a symbolic link that holds its host and process id. It starts from the newest directory that has no lock.
 # Kedge takes that link to nothing for a part of the set, and keeps it under a second name once it is removed.
 # Wrong: the restore puts the lock into a finished set. The program goes back one more, and has a step twice in its output, and its last set is refused for having no lock.
-# Right (B12, R9, R12): the set comes back as the program left it, and the job ends with 0. With CONTROL=1 the program takes no lock.
+# Right: the set comes back as the program left it, and the job ends with 0. With CONTROL=1 the program takes no lock.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 last=0

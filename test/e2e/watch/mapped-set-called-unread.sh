@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched program maps its restart file, and keeps the mapping, as np.load(mmap_mode="r") does. The kernel reports neither a read nor a close,
 # so the rehearsal says that it was not seen to read, with status 22. Each real relaunch also pins a checkpoint. Release 0.3.0 said EXACT.
-# Right (R14): status 0. CONTROL=1 closes the mapping.
+# Right: status 0. CONTROL=1 closes the mapping.
 . "$(dirname "$0")/../../lib/lib.sh"
 mkdir job; cd job || exit 2
 cat >model.py <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Sets are named by year and month, as ocn.2030.12.nc, and watched as 'ocn.{time}.*'. At New Year Kedge takes the months for tiles, and
 # ends the job. Release 0.3.0 ran it to its end.
-# Right (R10): the job finishes.
+# Right: the job finishes.
 # CONTROL=1 writes 2030-12.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'spell out' --watch 'ocn.{time}.*'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two members of an ensemble, each with a store and a pattern of its own, start together in one directory. One deletes the other's sign,
 # whose launch then fails as if a later one had taken over. Each such failure counts towards --max-failures. Release 0.3.0 ran both.
-# Right (R1, R4): both finish at their first launch. CONTROL=1 starts the second member in another directory.
+# Right: both finish at their first launch. CONTROL=1 starts the second member in another directory.
 # The script holds a's input open for a moment, only so that the two starts overlap on every run.
 . "$(dirname "$0")/../../lib/lib.sh" run
 member() {

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program makes the empty directory of its next set when it begins an interval, appends its steps to an output, and then writes the set's file there.
 # Kedge dates the set by its directory, and finds that the output has grown since. Release 0.3.0 saved these sets.
-# Wrong: no set is saved, and the job ends with 70. Right (R12): it resumes, and has each step once. With CONTROL=1 the directory is made just before its file.
+# Wrong: no set is saved, and the job ends with 70. Right: it resumes, and has each step once. With CONTROL=1 the directory is made just before its file.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'out.txt={step}' --watch 'restart.{step}' --output out.txt
 cat > ../model.sh <<'M'

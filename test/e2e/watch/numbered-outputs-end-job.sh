@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0 of three watched ranks on a node appends to two outputs, probe1.txt and probe2.txt, and then writes its restart file. The others have begun theirs a moment earlier.
 # Wrong: the 1 and 2 are taken for the writers' ranks, so no set is saved, and the job is ended.
-# Right (R12), as in 0.3.0: the job resumes after its crash, and has each step once. CONTROL=1 names the outputs probeA.txt and probeB.txt.
+# Right, as in 0.3.0: the job resumes after its crash, and has each step once. CONTROL=1 names the outputs probeA.txt and probeB.txt.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 cat >model.py <<'M'

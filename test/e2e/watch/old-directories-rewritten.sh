@@ -1,7 +1,7 @@
 #!/bin/bash
 # A second phase counts its steps from 1 again, and writes over the files in the first phase's set directories. Kedge hears nothing of it,
 # and exits with 0 although the program's last set is in no checkpoint.
-# Right (promise 13, R2): exit 0 only if the last set is durable.
+# Right (promise 13): exit 0 only if the last set is durable.
 # With CONTROL=1 the second phase only adds a plot to each old directory, and the job must finish.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # When its model has finished, a job script packs the older sets anew under the same names, as nccopy -d or h5repack do, and leaves the last.
 # Kedge takes them for later sets and ends with 70, although the last set is durable. Release 0.3.0 exited with 0.
-# Right (R2): status 0. CONTROL=1 gives the packed files other names.
+# Right: status 0. CONTROL=1 gives the packed files other names.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 5); do sleep 0.3; mkdir set.$step; echo "step $step" > set.$step/state; done

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program with an output writes a whole set at step 0, gives the next three up with under half of their bytes, and crashes.
 # Wrong: there is no checkpoint to pin, so the third is saved in no doubt, and the relaunch is started from it.
-# Right (P14b): the relaunch starts again or from a whole set, or is stopped with 70. CONTROL=1 finishes each set.
+# Right (promise 14): the relaunch starts again or from a whole set, or is stopped with 70. CONTROL=1 finishes each set.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 [ $KEDGE_LAUNCH = 1 ] || { echo $KEDGE_RESTORED_STEP $(cat restart.$KEDGE_RESTORED_STEP | wc -c) > ../restored; exit 0; }

@@ -1,7 +1,7 @@
 #!/bin/bash
 # An OpenFOAM case has compressed input fields, 0/U.gz and 0/p.gz, and writes plain ones, as "writeFormat binary" makes it do.
 # Kedge takes each of the solver's sets for a function object's, and saves none for an hour, so a crash goes back to the start. Release 0.3.0 saved them.
-# Right (P14a, R10): the job resumes from the last set but one.
+# Right (promise 14): the job resumes from the last set but one.
 # CONTROL=1 leaves the input uncompressed.
 # Needs: openfoam openfoam-examples
 . "$(dirname "$0")/../../lib/lib.sh" run

@@ -1,7 +1,7 @@
 #!/bin/bash
 # OpenFOAM's writeObjects writes p more often than the solver writes its sets, and the end time is no multiple of the solver's interval.
 # The last time directory so has only p. Kedge passes over the like before it, but ends with 70 for this one, and so does every rerun.
-# Right (R2; docs/run.md: such directories "are passed over"): status 0, with the last whole set durable.
+# Right (docs/run.md: such directories "are passed over"): status 0, with the last whole set durable.
 # CONTROL=1 ends at a whole set.
 # Needs: openfoam openfoam-examples
 . "$(dirname "$0")/../../lib/lib.sh" run

@@ -1,7 +1,7 @@
 #!/bin/bash
 # OpenFOAM's writeObjects writes U and p more often than the solver writes its sets, which also have the flux phi. Kedge saves such a
 # directory as the newest checkpoint. After a crash icoFoam silently makes up phi, and the job exits with 0 and another result.
-# Right (P14b, R9; docs/run.md: such directories "are passed over"): the result is that of an unbroken run.
+# Right (promise 14; docs/run.md: such directories "are passed over"): the result is that of an unbroken run.
 # CONTROL=1 has the function object write only p.
 # Needs: openfoam openfoam-examples
 . "$(dirname "$0")/../../lib/lib.sh" run

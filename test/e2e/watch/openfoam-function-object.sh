@@ -3,7 +3,7 @@
 # often than the solver does. Kedge saves those time directories, which have no U or p, as sets. They push the whole
 # sets out, so after one crash the job cannot resume (exit 70), and no kept checkpoint is worth a rollback.
 #
-# Right (R9, R10, P14b, P0): the job resumes from a whole set and finishes.
+# Right (promise 14): the job resumes from a whole set and finishes.
 # CONTROL=1 has the function object write together with the solver.
 # Needs: openfoam openfoam-examples openmpi-bin
 . "$(dirname "$0")/../../lib/lib.sh"

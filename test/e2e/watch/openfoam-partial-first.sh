@@ -1,7 +1,7 @@
 #!/bin/bash
 # OpenFOAM, watched as in examples/watch/openfoam.sbatch, with a function object that writes p more often than the solver writes its sets.
 # Kedge saves time directories that have only p, so after a crash before the first whole set the job cannot start again.
-# Right (R9, P14b): the job starts again from its input, and finishes.
+# Right (promise 14): the job starts again from its input, and finishes.
 # CONTROL=1 has the function object write together with the solver.
 # Needs: openfoam openfoam-examples
 . "$(dirname "$0")/../../lib/lib.sh" run

@@ -2,7 +2,7 @@
 # `kedge run --watch --output -- ./model.sh` is killed with SIGKILL, as by the OOM killer. model.sh is a wrapper, which
 # starts the model as its child. Only the wrapper gets the parent-death signal, so the model goes on. The same command is
 # then run again. It cuts the output back, and starts a second model beside the first.
-# Right (R1, R12, promise 14): the second run finishes, and the output has each step once.
+# Right (promise 14): the second run finishes, and the output has each step once.
 # CONTROL=1 has the wrapper exec the model, so that nothing is left over.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

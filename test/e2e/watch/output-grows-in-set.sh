@@ -3,7 +3,7 @@
 # one more step to its output while the data file is being written. Kedge saves the set with the output's LATER length.
 # After a crash the job exits with 0, and the output has a step twice.
 # Right (promise 14: "cut back only to a length that it kept while the set was written"; docs/run.md: saved only if "the output does
-# not grow while the set is written"; R12): each step once, or the set is not saved.
+# not grow while the set is written"): each step once, or the set is not saved.
 # CONTROL=1 has the model wait for the set.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

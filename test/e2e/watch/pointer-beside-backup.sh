@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched program writes "last=30 next=40" after the set 30, and its script copies all restart files before each start.
 # The set 30 comes back with "last=20". It has been read, so Kedge takes the program to continue it, and the job ends with 0 and has a step twice.
-# Right (R9, R12): each step once. With CONTROL=1 the script copies nothing.
+# Right: each step once. With CONTROL=1 the script copies nothing.
 # A pattern for the pointer is refused, so the script writes it before each launch.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'KEDGE_RESTORED_SET' --watch 'restart.{step}' --watch latest

@@ -2,7 +2,7 @@
 # Sets are named by a decimal time, 0.5, 1, ... 4.5, 5, and a pointer file names the newest. Kedge finds the label "5" in the text "4.5", and so saves
 # the set 5 with the pointer of the set 4.5 (or of 5.5, if that has been written). After a crash it puts back the set 5, cuts the output to time 5, and
 # makes the pointer name another set. The program resumes from there, and exits with 0 with a record twice; on new nodes it could not start at all.
-# Right (B12, R9, R10): the pointer that is put back names the set that is put back. CONTROL=1 crashes one set earlier.
+# Right: the pointer that is put back names the set that is put back. CONTROL=1 crashes one set earlier.
 # A pattern for the pointer is refused, so the script writes it before each launch.
 . "$(dirname "$0")/../../lib/lib.sh" refusals
 refused 'KEDGE_RESTORED_SET' --watch 'restart.{time}' --watch rpointer

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched program writes "last=30 next=40" after the set 30, and keeps only its newest set.
 # The set 30 comes back with "last=20". That set has gone, so each launch fails before it writes anything, and the job is given up.
-# Right (R9, R10): the job resumes. With CONTROL=1 the pointer has no "next".
+# Right: the job resumes. With CONTROL=1 the pointer has no "next".
 # A pattern for the pointer is refused, so the script writes it before each launch.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'KEDGE_RESTORED_SET' --watch 'restart.{step}' --watch latest

@@ -2,7 +2,7 @@
 # Of two watched ranks on one node, only rank 0 appends to a log. Rank 0 is a step ahead: it has written its file of set 2, and logged step 3, when rank 1
 # begins its file of set 2. The job crashes after set 4 is begun, and resumes from set 2.
 # Wrong: the growth of rank 0's log is taken for a late rank's output of step 2, so step 3 stays in it, and the job exits with 0.
-# Right (R12, P14c): each step once. With CONTROL=1 rank 0 is not ahead.
+# Right (promise 14): each step once. With CONTROL=1 rank 0 is not ahead.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 cat >model.py <<'M'

@@ -2,7 +2,7 @@
 # Two nodes write sets to 'processor{rank}/{time}' on shared storage, and each appends to an output of its own. All is well until the first
 # relaunch. From then on processor1/ exists before the launch, and only the first node follows existing directories. So no later set is ever
 # saved, for the false reason that the output's writer writes no restart file, and `kedge run` gives up on a job that did nothing wrong.
-# Right (R10, R12, R4): the job resumes, saves, and exits with 0. CONTROL=1 leaves the crash out.
+# Right: the job resumes, saves, and exits with 0. CONTROL=1 leaves the crash out.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 3 --racks 3
 mkdir job; cd job

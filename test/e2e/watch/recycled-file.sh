@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched program keeps one restart file: at each set it renames the file to the new step, and writes over it. Kedge takes the old name for removed,
 # holds on to such files by a hard link, and so saves the NEXT set's bytes under each step. After a crash the job exits with 0, and a wrong result.
-# Right (B12, promise 14, R11: "a job that rewrites its only file in place is ended with the reason"): the unbroken run's result, or a refusal.
+# Right (promise 14: "a job that rewrites its only file in place is ended with the reason"): the unbroken run's result, or a refusal.
 # CONTROL=1 writes a new file, and removes the old one.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

@@ -2,7 +2,7 @@
 # While a program writes a set's directory, it keeps a file UNFINISHED there, and it starts from the newest directory that has none.
 # Kedge takes that file's removal for the removal of an old set, keeps it under a second name, and saves it as a part of each later set.
 # Wrong: the restore puts UNFINISHED into a finished set. The program goes back one more, and ends with 0 and a step twice in its output.
-# Right (B12, R9, R12): the set comes back as the program left it. With CONTROL=1 the program makes no such file.
+# Right: the set comes back as the program left it. With CONTROL=1 the program makes no such file.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'out.txt={step}' --watch 'restart.{step}' --output out.txt
 cat > ../model.sh <<'M'

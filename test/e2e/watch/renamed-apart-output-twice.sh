@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two ranks each rename a new restart file to state.RANK every ten steps, and rank 1 appends each step to an output before that. Rank 0 is the first to rename at step 10.
 # At step 20 it is late, and rank 1 has logged step 21 by then. Kedge takes rank 1's rename for a part of the set before, and goes by rank 0's file alone.
-# Wrong: the set of step 20 is saved with the output's length at step 21, and after a crash the output has that step twice. Right (P14c, R12): each step once.
+# Wrong: the set of step 20 is saved with the output's length at step 21, and after a crash the output has that step twice. Right (promise 14): each step once.
 # With CONTROL=1 rank 1 waits for rank 0 before it goes on.
 # Several fixed names are refused, so the program has the step in them.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals

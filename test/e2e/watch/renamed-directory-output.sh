@@ -1,7 +1,7 @@
 #!/bin/bash
 # A script makes an empty RESTART, runs the model, which fills it at its end, and renames it to set.STEP. Kedge takes the making of
 # the directory for the beginning of the set, finds that the output grew since, and saves nothing. Release 0.3.0 saved these sets.
-# Right (R12, R10): the output does not grow while any file of a set is written, so the job resumes and has each step once.
+# Right: the output does not grow while any file of a set is written, so the job resumes and has each step once.
 # CONTROL=1 makes the directory just before its file.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'

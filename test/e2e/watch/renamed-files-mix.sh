@@ -2,7 +2,7 @@
 # A coupled program renames ocean.cpt and then ice.cpt into place at each step. The ice model also writes its initial state, once, at the start.
 # Wrong: Kedge pairs the files by counting each one's renames, so EVERY set is the ocean of one step with the ice of the step before. After a crash,
 # the relaunch has the good ice.cpt moved aside and is given that mix.
-# Right (B12, "It never mixes versions"; promise 14): both files from one step, or a refusal that names them.
+# Right ("It never mixes versions"; promise 14): both files from one step, or a refusal that names them.
 # CONTROL=1 leaves out the ice's initial write.
 # Several fixed names are refused, so the program has the step in them.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals

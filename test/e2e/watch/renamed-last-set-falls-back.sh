@@ -1,7 +1,7 @@
 #!/bin/bash
 # A model renames its restart file into place. The file holds the year's means so far, so it grows each month, and is small again when the run ends with the year.
 # Kedge passes that set over before the program has exited, and does not look again. So a healthy job ends with 70, at every rerun, with no way to accept the set.
-# Right (R2): status 0 with the --check that the log names, as under 'state.{step}'. CONTROL=1 lets the last file grow too.
+# Right: status 0 with the --check that the log names, as under 'state.{step}'. CONTROL=1 lets the last file grow too.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 for month in $(seq $((KEDGE_RESTORED_STEP + 1)) 12); do

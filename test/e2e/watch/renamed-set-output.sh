@@ -2,7 +2,7 @@
 # A watched program writes each set in the background under a temporary name, and renames it to restart.STEP when it is whole. The model meanwhile
 # appends three more steps to its output. Kedge takes the moment of the rename for the whole writing of the set, and saves the later length.
 # After a crash the job exits with 0, and has three steps twice. (For a pattern with no label, Kedge does follow the temporary file.)
-# Right (promise 14: "cut back only to a length that it kept while the set was written"; R12): each step once, or the set is not saved.
+# Right (promise 14: "cut back only to a length that it kept while the set was written"): each step once, or the set is not saved.
 # CONTROL=1 has the model wait for the set.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

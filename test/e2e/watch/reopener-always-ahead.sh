@@ -1,7 +1,7 @@
 #!/bin/bash
 # Of two watched ranks on one node, rank 1 opens a log anew for each line. At every set it has written its file, and logged the next step, just before rank 0 begins.
 # Wrong: from the third set on, Kedge takes the late rank 0 for the writer, so the next step stays in the log after a restore.
-# Right (R12, P14c): each step once. With CONTROL=1 rank 1 is ahead at every second set only.
+# Right (promise 14): each step once. With CONTROL=1 rank 1 is ahead at every second set only.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'out.txt={step}' --watch 'restart.{step}' --output out.txt
 settings_in_environment

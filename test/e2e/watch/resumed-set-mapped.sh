@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program writes "30 previous 20" to its pointer after the set 30. It reads the set that it resumes from through a writable mapping, and sets a flag in it.
 # Wrong: Kedge sees no read, takes the launch for one that went back, and gives later ones a pointer to a set that is not there.
-# Right (R9, R12): it finishes with each step once. With CONTROL=1 it sets no flag.
+# Right: it finishes with each step once. With CONTROL=1 it sets no flag.
 # A pattern for the pointer is refused, so the script writes it before each launch.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'KEDGE_RESTORED_SET' --watch 'r.{step}' --watch latest

@@ -1,7 +1,7 @@
 #!/bin/bash
 # As resumed-set-marked, but the script first writes a line to the output, then appends its note to the restored set, and the program then reads that set.
 # A write to the set after one to an output is what a misled program does too. So Kedge gives the file up, misses the read, and takes the launch for one that went back.
-# Wrong: the job is given up, and so is each rerun. Right (R9, R12): it finishes with each step once. With CONTROL=1 the note comes before the line.
+# Wrong: the job is given up, and so is each rerun. Right: it finishes with each step once. With CONTROL=1 the note comes before the line.
 # A pattern for the pointer is refused, so the script writes it before each launch.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'KEDGE_RESTORED_SET' --watch 'r.{step}' --watch latest

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program writes "30 previous 20" to its pointer after the set 30. Its script appends a note to the set that it resumes from, and the program then reads that set.
 # Kedge gives the file up at the note, misses the read, and takes the launch for one that went back. Later launches get a pointer to a set that is not there.
-# Wrong: the job is given up, and so is each rerun. Right (R9, R12): it finishes with each step once. With CONTROL=1 there is no note.
+# Wrong: the job is given up, and so is each rerun. Right: it finishes with each step once. With CONTROL=1 there is no note.
 # A pattern for the pointer is refused, so the script writes it before each launch.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'KEDGE_RESTORED_SET' --watch 'r.{step}' --watch latest

@@ -2,7 +2,7 @@
 # A watched program writes a directory for each set. Between two runs the user moves the newest, restart.3, to another disk, and leaves a link to it.
 # Wrong: Kedge finds the files in place, through the link, so it puts none back; and then it moves the link aside. The program is told to resume from
 # set 3, which is not there. One that takes the newest directory resumes from 2, and its output has step 3 twice, with exit 0.
-# Right (R9, R12): the set is there when the program starts, and the job finishes.
+# Right: the set is there when the program starts, and the job finishes.
 # CONTROL=1 moves the directory away, and leaves no link.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'

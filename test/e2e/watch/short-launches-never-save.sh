@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0 appends to a log, closes it, and writes its restart file just after rank 1 has written its own. Each launch has time for three sets, as in a short allocation.
 # Kedge saves such a set only as the third in a row, and counts anew in each launch. The third is never proven, so the job never gets anywhere.
-# Right (R2): the job finishes, as with release 0.3.0, and its log has each step once. CONTROL=1 has rank 0 come first.
+# Right: the job finishes, as with release 0.3.0, and its log has each step once. CONTROL=1 has rank 0 come first.
 . "$(dirname "$0")/../../lib/lib.sh" run
 settings_in_environment
 cat >model.py <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two ranks rename directories to the slots A and B in turn, under a pattern with {rank}, and rank 0 appends each step to an output before its set. Once, rank 1 falls behind:
 # it writes its part of step 2 only when rank 0 has logged step 3 and written that set. Kedge forgets when the slot B was begun, and goes by rank 1's file alone.
-# Wrong: the set of step 2 is saved with the output's length at step 3, and after a crash the output has step 3 twice. Right (P14c, R12): each step once.
+# Wrong: the set of step 2 is saved with the output's length at step 3, and after a crash the output has step 3 twice. Right (promise 14): each step once.
 # With CONTROL=1 rank 1 keeps up.
 # {slot} is refused, so the program has the step in those names instead.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals

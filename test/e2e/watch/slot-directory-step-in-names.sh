@@ -2,7 +2,7 @@
 # A program empties ckptA and ckptB in turn, and writes two files there: `info`, and its state, which has the step in its name. Kedge counts each name's turns by itself,
 # so it gives each new name to the oldest open set of that slot, and the later sets have only `info`.
 # Wrong: such a set is saved with no state, no warning and no pin. The restore moves the state aside, and the job can never go on.
-# Right (B12, R10): a directory stands for all the files in it. With CONTROL=1 the state has a fixed name.
+# Right: a directory stands for all the files in it. With CONTROL=1 the state has a fixed name.
 # {slot} is refused, so the program has the step in those names instead.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'put {step}' --watch 'ckpt{slot}'

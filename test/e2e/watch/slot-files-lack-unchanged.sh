@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program writes its state into ckptA and ckptB in turn. Each also has a file of settings that was put there before the job. The pattern names the files, and not their directory.
 # Wrong: the checkpoint lacks the settings, the restore moves them aside, and the program goes on with its defaults, and ends with 0 and a wrong result.
-# Right (promise 3, R10): the result is that of a run with no crash. With CONTROL=1 there is no crash.
+# Right (promise 3): the result is that of a run with no crash. With CONTROL=1 there is no crash.
 # {slot} is refused, so the program has the step in those names instead.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'put {step}' --watch 'ckpt{slot}/*'

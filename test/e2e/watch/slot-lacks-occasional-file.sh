@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program writes the slots A and B in turn, twice a month. In mid-month a set also has the sums of the monthly means, so that file always goes to the slot A.
 # Kedge counts that file's turns by its changes of slot, so it takes each later version for a part of the first set.
-# Wrong: later sets are saved without it, with no warning and no pin, and the restore moves it aside. Right (B12, R10): a restored set has all its files.
+# Wrong: later sets are saved without it, with no warning and no pin, and the restore moves it aside. Right: a restored set has all its files.
 # With CONTROL=1 every set has that file.
 # {slot} is refused, so the program has the step in those names instead.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched program writes two slots in turn. Before its last set, the files' times step back by a minute, as when the file server's clock is set (here: touch).
 # Wrong: the last set is taken for late news and dropped with no word. `kedge run` exits with 0, and the next one puts the set BEFORE back over it.
-# Right (R2, promise 13; S17, "wrong clocks cost only speed"): the last set is durable, and the exit status is 0.
+# Right (promise 13; "wrong clocks cost only speed"): the last set is durable, and the exit status is 0.
 # CONTROL=1 leaves the times alone.
 # {slot} is refused, so the program has the step in those names instead.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two ranks write the slots A and B in turn, under a pattern with {rank}. Rank 1 is late, and catches up by writing two sets at once. Later it falls behind again.
 # Since one listing has shown both of its slots, Kedge from then on pairs its files by their times, and takes its step 3 for a part of rank 0's step 5.
-# Wrong: that set is saved, and after a crash the ranks start from different steps. Right (B12, P14a): from one step. With CONTROL=1 rank 1 pauses between those two sets.
+# Wrong: that set is saved, and after a crash the ranks start from different steps. Right (promise 14): from one step. With CONTROL=1 rank 1 pauses between those two sets.
 # {slot} is refused, so the program has the step in those names instead.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'put {step}' --watch 'restart.{slot}.{rank}'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # As slots-apart-mix-steps, but rank 0 has begun a third set when rank 1 writes its first two at once. One listing shows both of rank 1's slots, as it would
 # if that rank had caught up. So Kedge counts it as two sets further than it is, and takes its step 3 for a part of rank 0's step 5.
-# Wrong: that set is saved, and after a crash the ranks start from different steps. Right (B12, P14a): from one step. With CONTROL=1 rank 1 pauses between those two sets.
+# Wrong: that set is saved, and after a crash the ranks start from different steps. Right (promise 14): from one step. With CONTROL=1 rank 1 pauses between those two sets.
 # {slot} is refused, so the program has the step in those names instead.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'put {step}' --watch 'restart.{slot}.{rank}'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A script makes the directories ckptA/data and ckptB/data before its program starts, which writes one set into each, and exits.
 # Kedge dates a rank's first set in each slot from that mkdir, and so finds that the output grew meanwhile.
-# Wrong: neither set is saved, and the status is 70. Right (R2): status 0. With CONTROL=1 each directory is made just before its set.
+# Wrong: neither set is saved, and the status is 70. Right: status 0. With CONTROL=1 each directory is made just before its set.
 # {slot} is refused, so the program has the step in those names instead.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'put {step}' --watch 'ckpt{slot}/data/state.{rank}'

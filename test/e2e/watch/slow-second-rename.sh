@@ -1,7 +1,7 @@
 #!/bin/bash
 # A coupled program computes the ocean and renames ocean.cpt, then computes the ice, which takes longer, and renames ice.cpt. Counting the renames
 # pairs them rightly, as release 0.3.0 did. Kedge now ends the job, since it looks like one that renamed a file once more than the other.
-# Right (R10): the job finishes.
+# Right: the job finishes.
 # CONTROL=1 makes the ocean the slower.
 # Several fixed names are refused, so the program has the step in them.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A script runs a model in segments. Each ends with a set of two files: the fields, and a small one with the clock. The next segment gets
 # a link to the fields as its input, and the clock is moved there. Kedge takes the clock for a marker, and saves each set without it.
-# Wrong: no checkpoint can be resumed, and nothing says so until a crash. Right (B12, R10): the job goes on. With CONTROL=1 the clock is copied.
+# Wrong: no checkpoint can be resumed, and nothing says so until a crash. Right: the job goes on. With CONTROL=1 the clock is copied.
 # The script takes each set apart before the next, so it needs --done.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'

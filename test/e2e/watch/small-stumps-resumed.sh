@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program gives up three sets in a row just before their ends, and goes on. Kedge pins the checkpoint before them, but after a crash it starts
 # the program from the third.
-# Right (B12): the relaunch is given a whole set, or is stopped with 70.
+# Right: the relaunch is given a whole set, or is stopped with 70.
 # CONTROL=1 finishes each set.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'

@@ -3,7 +3,7 @@
 # crashes once. To end rank 0 on its host, Kedge kills only the wrapper, so its model goes on. The relaunch waits 5 s for that process,
 # and then starts a second model beside it. The job exits with 0, and rank 0's output has steps twice, and out of order.
 # "shell" stands in for ssh: as under sshd, the command is in a process group of its own, and is joined to the caller only by its pipes.
-# Right (R12, promise 14, promise 0, R4): the job finishes, with each step once. CONTROL=1: the wrapper uses exec.
+# Right (promise 14, promise 0): the job finishes, with each step once. CONTROL=1: the wrapper uses exec.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store
 first_at_exit 'for p in $(cat "$T"/pids.*); do [ "$(readlink /proc/$p/cwd)" = "$T" ] && kill -9 $p; done'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program with an output writes a whole set at step 0, gives the next one up half written, and goes on. It crashes in its third.
 # Wrong: the set of step 0 is not saved, and so does not serve to judge the stump, from which the relaunch is started.
-# Right (P14b): the job starts again, or from a whole set. CONTROL=1 finishes each set.
+# Right (promise 14): the job starts again, or from a whole set. CONTROL=1 finishes each set.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 [ $KEDGE_LAUNCH = 1 ] || { echo $KEDGE_RESTORED_STEP $(cat restart.$KEDGE_RESTORED_STEP | wc -c) > ../restored; exit 0; }

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A set is four tiles that are numbered by row and column, as ocn.DATE.001.002.nc, and watched as 'ocn.{time}.*'. Each file counts as a set.
 # The job exits with 0, and its last checkpoint has one tile.
-# Right (R10, promise 14): the store has the whole last set, once the pattern spells the tiles out.
+# Right (promise 14): the store has the whole last set, once the pattern spells the tiles out.
 # CONTROL=1 names the tiles t001.001 and so on.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'spell out' --watch 'ocn.{time}.*'

@@ -2,7 +2,7 @@
 # A set is four tiles, ocn.DATE.0000.nc to ocn.DATE.0003.nc, watched as 'ocn.{time}.*'. {time} also takes the tile's number, so each FILE
 # counts as a set, and is "proven" by the next tile of the same date. Every checkpoint holds one tile of four. The job exits with 0,
 # and the store cannot give its last set back; after a crash, Kedge moves the good set's later tiles aside.
-# Right (R10, promises 13 and 14): the store has the whole last set, once the pattern spells the tiles out.
+# Right (promises 13 and 14): the store has the whole last set, once the pattern spells the tiles out.
 # CONTROL=1 names the tiles t0000 to t0003.
 . "$(dirname "$0")/../../lib/lib.sh" refusals
 refused 'spell out' --watch 'ocn.{time}.*'

@@ -3,7 +3,7 @@
 # while it writes its FIRST set (here by --stop-wait after SIGTERM; a deadline, scancel or the first node's death do the same).
 # `kedge run` exits with 75, "the same command resumes it". The same command then leaves the half-written set in place,
 # the program starts from it, and the job ends with 0 and a wrong result.
-# Right (R9, docs/run.md "moves newer and partial sets to kedge-aside-TIME"): the partial set is moved aside, and the job finishes (R2).
+# Right (docs/run.md "moves newer and partial sets to kedge-aside-TIME"): the partial set is moved aside, and the job finishes.
 # CONTROL=1 stops the job in its third set instead, when a checkpoint exists.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

@@ -2,7 +2,7 @@
 # Two watched jobs, as of a job array, run in one directory. Each has its own store, restart files and output. Job a crashes once
 # before its first set is saved. Job b has meanwhile overwritten .kedge-first.json, so a's relaunch takes what the failed launch
 # wrote for input: its output is not cut back, and it exits with 0 with steps in it twice.
-# Right (R12, R9): both jobs finish, and a.out has each step once. CONTROL=1 leaves job b out.
+# Right: both jobs finish, and a.out has each step once. CONTROL=1 leaves job b out.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store store-a; new_store store-b
 first_at_exit 'touch "$T/go"'

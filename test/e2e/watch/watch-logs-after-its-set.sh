@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched program writes its restart file and then logs that same step.
 # A restore cuts the step's line off, the program goes on with the next step, and the job exits with 0 and lacks a step.
-# Right (R12): each step once. With CONTROL=1 it logs before the set.
+# Right: each step once. With CONTROL=1 it logs before the set.
 . "$(dirname "$0")/../../lib/lib.sh" local refusals
 refused 'out.txt={step}' --watch 'restart.{step}' --output out.txt
 cat >model <<'E'

@@ -2,7 +2,7 @@
 # The twin of watch-logs-after-its-set: the same numbers are written in the same order, in both launches, but here the restore must cut the line "10".
 # The program logs the number of each particle that it loses, before that step's set, and at its end the number of steps. Its runs are not reproducible:
 # only the first launch loses particle 10, in step 11. With CONTROL=1 neither does.
-# Right (R12): the output has nothing of the steps that were taken back.
+# Right: the output has nothing of the steps that were taken back.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model <<'M'
 #!/bin/bash

@@ -2,7 +2,7 @@
 # The job's directory still has the output of an earlier trial. The watched program begins that file anew on a first start, as integrate.md's
 # `fresh ? "w" : "a"` does, and a rank is killed before the first set is saved. Kedge tries to cut the file back to the trial's bytes,
 # finds that it does not begin with them, and gives the job up.
-# Right (P0, R4, R12): the job is relaunched, and finishes with each step once. With CONTROL=1 there is no old output.
+# Right: the job is relaunched, and finishes with each step once. With CONTROL=1 there is no old output.
 . "$(dirname "$0")/../../lib/lib.sh" local refusals
 refused 'out.txt={step}' --watch 'restart.{step}' --output out.txt
 cat >model <<'E'

@@ -2,7 +2,7 @@
 # A watched program's pointer file has the newest set's step and that of the next one, as in "last=30 next=40".
 # Kedge saves each set with the first version of the pointer that mentions its label, which is the version of the set before.
 # After a crash it puts back set 30 with "last=20", and cuts the output to step 30. The program goes on from 20, and the job exits with 0 with ten steps twice.
-# Right (R9, R10, R12, B12): the pointer names the restored set, and the output has each step once. With CONTROL=1 the pointer has no "next".
+# Right: the pointer names the restored set, and the output has each step once. With CONTROL=1 the pointer has no "next".
 # A pattern for the pointer is refused, so the script writes it before each launch.
 . "$(dirname "$0")/../../lib/lib.sh" local refusals
 refused 'KEDGE_RESTORED_SET' --watch 'restart.{step}' --watch latest

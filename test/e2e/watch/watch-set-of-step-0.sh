@@ -2,7 +2,7 @@
 # A watched program logs its initial state and writes a set at step 0. Its script starts afresh when KEDGE_RESTORED_STEP is 0, as run.md
 # and the LAMMPS recipe have it. After a crash in the second interval, Kedge restores the set 0, keeps the output up to it, and gives 0, as at first.
 # The job exits with 0, and the output has step 0 twice.
-# Right (R12): each step once. With CONTROL=1 there is no set at step 0.
+# Right: each step once. With CONTROL=1 there is no set at step 0.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model <<'E'
 #!/bin/bash

@@ -2,7 +2,7 @@
 # A watched job starts from spinup.rst, which no pattern matches. Its program trims the output to that step, as GROMACS does, and appends.
 # It is killed before its first set. Wrong: the job counts as starting from nothing, so the whole output is moved to out.txt.cut-1.
 # The job exits with 0, and its output lacks the 100 steps that it has with no crash.
-# Right (R12, P0): each step once, or a refusal.
+# Right: each step once, or a refusal.
 # With CONTROL=1 there is no crash.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model <<'M'

@@ -2,7 +2,7 @@
 # A watched program writes each set as a directory whose files also carry the step, as RAMSES (output_00003/amr_00003.out00001)
 # and Gadget (snapdir_003/snap_003.0) do. With --watch 'output_{step}', only the directory's label is taken out of a part's name.
 # So every set "lacks" all files of the one before: two of three whole sets are not saved, the third leaves a pin, and the finished job ends with 70.
-# Right (R10, R2, run.md "A directory that matches stands for all the files and links in it"): status 0, with the last set durable.
+# Right (run.md "A directory that matches stands for all the files and links in it"): status 0, with the last set durable.
 # With CONTROL=1 the files' names have no step.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model <<'E'

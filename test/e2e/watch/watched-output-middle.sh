@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched job appends 64 kB records, which are mostly zeros, as a masked field is. Between two runs, another experiment's file takes
 # the output's name. It differs only inside the records. The restore takes it for the job's own, and the job appends to it.
-# Right (C15; docs/integrate.md, to which --output refers: "the restore leaves that alone and fails"). CONTROL=1: the file is the job's own.
+# Right (docs/integrate.md, to which --output refers: "the restore leaves that alone and fails"). CONTROL=1: the file is the job's own.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 record() { echo "# $2"; head -c 32768 /dev/zero; echo "$1 step $2"; head -c 32768 /dev/zero; echo; }

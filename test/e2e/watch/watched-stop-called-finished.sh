@@ -2,7 +2,7 @@
 # SIGTERM reaches both `kedge run` and a watched model, as when a service manager or a scheduler signals every process of a job.
 # The model renames each restart file into place, and on SIGTERM leaves in good order, with 0, at step 3 of 100. `kedge run` has logged
 # "stopping: got a signal", and yet says "the job finished" and exits with 0.
-# Right (R2): 75, as for a program that calls Kedge. CONTROL=1 signals only `kedge run`.
+# Right: 75, as for a program that calls Kedge. CONTROL=1 signals only `kedge run`.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 cat >model.sh <<'M'
 #!/bin/bash

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched program reads its restart file through a mapping in the default mode of np.memmap and mmap.mmap, which is shared and writable, and closes it at once.
 # The rehearsal says that it was not seen to read, with status 22. Release 0.3.0 said EXACT.
-# Right (R14): status 0. CONTROL=1 maps the file for reading only.
+# Right: status 0. CONTROL=1 maps the file for reading only.
 . "$(dirname "$0")/../../lib/lib.sh"
 mkdir job; cd job || exit 2
 cat >model.py <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A model writes a set each month. Its file holds the state, and the monthly means of the year so far, so it grows all year and falls back in January.
 # Every set is whole, and none is smaller than last January's. The model crashes in May of its second year, and Kedge stops the relaunch with 70.
-# Right (R2): the job is relaunched from a set of the second year, as with release 0.3.0. CONTROL=1 keeps the first year's means.
+# Right: the job is relaunched from a set of the second year, as with release 0.3.0. CONTROL=1 keeps the first year's means.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 [ "$KEDGE_LAUNCH" = 1 ] || { echo "$KEDGE_RESTORED_STEP" >../got; exit 0; }

@@ -1,7 +1,7 @@
 #!/bin/bash
 # docs/reference/snapshots.md says that a checkpoint is skipped "if a guarded region is freed". With KEDGE_SNAPSHOT=cow, every later
 # checkpoint of the run then fails too, required ones included, so the run's remaining work cannot be saved. Needs /dev/userfaultfd.
-# Right (C18): that one checkpoint is skipped. CONTROL=1 protects the new array before it frees the old.
+# Right: that one checkpoint is skipped. CONTROL=1 protects the new array before it frees the old.
 . "$(dirname "$0")/../../lib/lib.sh" local
 how=free-first; control && how=protect-first
 build cow-never-again.c

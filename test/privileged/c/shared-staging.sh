@@ -3,7 +3,7 @@
 # deletes every staging directory that it can flock. NFS keeps a directory's flock on the client that took it, and so does
 # Lustre under localflock. So each agent deletes the files that the other nodes' ranks are writing, or have just restored.
 # Checkpoints are skipped with the blame on logind, and one can be saved with files missing that its rank wrote without error.
-# Right (C13, P3a): every checkpoint is saved whole; or such a KEDGE_STAGING is refused by name.
+# Right (promise 3): every checkpoint is saved whole; or such a KEDGE_STAGING is refused by name.
 # Two FUSE mounts of one directory stand for two clients, and each node has its own host name, boot ID and disk. Needs: libfuse3-dev fuse3 pkg-config gcc.
 # CONTROL=1 gives each node a directory of its own, through the same FUSE program.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents

@@ -2,7 +2,7 @@
 # A rank stages its restart file, checkpoints, and at once overwrites a part through a descriptor that is still open. Both writes fall in
 # one tick of the file system's clock, so Kedge sees no change and saves bytes from after the call. KEDGE_STAGING is a ramfs here, which has
 # the coarse timestamps that tmpfs has before Linux 6.13.
-# Right (promise 3; C18: a checkpoint is skipped "if a file changes after the call"): the bytes at the call, or a skip.
+# Right (promise 3; a checkpoint is skipped "if a file changes after the call"): the bytes at the call, or a skip.
 # A file that is still open but does not change must be saved.
 # CONTROL=1: nothing is written after the call.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts local

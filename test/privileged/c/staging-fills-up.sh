@@ -3,7 +3,7 @@
 # a file of 4 MiB, and the staging directory has room for 16 of those. The shell here, like ssh, passes on no environment.
 # Wrong: `kedge run` gives KEDGE_STAGING to the ranks (mpirun -x), but not to the agents that it starts. An agent deletes staged files only under
 # its own KEDGE_STAGING, so every checkpoint's files stay for ever. Once the directory is full the job can never checkpoint again, in any launch.
-# Right (R1, and integrate.md: the checkpoint "takes the file away"): the job finishes, and leaves nothing behind.
+# Right (integrate.md: the checkpoint "takes the file away"): the job finishes, and leaves nothing behind.
 # With CONTROL=1 the shell passes the environment on.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

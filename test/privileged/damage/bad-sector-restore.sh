@@ -2,7 +2,7 @@
 # The newest checkpoint is only saved, a node is lost with its disk, and the copy that is left has a bad sector. A direct read
 # of that gives ENODATA on Linux, which Kedge does not count as damage. So the checkpoint is never listed as lost, every
 # restore chooses it again and fails, and the whole durable one before it is never taken.
-# Right (S4, P4a): KEDGE_ELOST, and then a restore of the checkpoint before.
+# Right (promise 4): KEDGE_ELOST, and then a restore of the checkpoint before.
 # strace gives the error to reads of those files. Needs: strace gcc e2fsprogs. CONTROL=1 makes the error EIO.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 at_exit 'chattr -i $S/checkpoints'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job runs on one machine, so its checkpoints are saved by their drain. The store has room for only 10 MB of its first, which has 12. The job is stopped for its deadline of 15 s, and --node-wait is 10 s.
 # Wrong: each new try at the drain counts as progress, so `kedge run` never ends, and never says that the store is full.
-# Right (R6; deadline-drops-first-save.md: "If the store is full, that lasts for --node-wait"): it ends. FORM=finish has the job finish instead, and FORM=later has it save once before. CONTROL=1 has room.
+# Right (deadline-drops-first-save.md: "If the store is full, that lasts for --node-wait"): it ends. FORM=finish has the job finish instead, and FORM=later has it save once before. CONTROL=1 has room.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts pair
 cat >model.c <<'C'
 #include <kedge.h>

@@ -2,7 +2,7 @@
 # Six nodes of one rack run the job, and two spares are in a second rack. Kedge gives idle nodes the votes, so the spares have two of the three, and the lead.
 # The spares' rack is cut off from the other, and both still reach the store.
 # Wrong: the two spares keep the lease, so the six working nodes never form a cluster, and the job saves nothing while the cut lasts.
-# Right (promise 0; S9, "Most of the voters are lost: the agents form a new cluster"): the job saves again within a minute.
+# Right (promise 0; "Most of the voters are lost: the agents form a new cluster"): the job saves again within a minute.
 # With CONTROL=1 the spares die instead.
 # Takes about 50 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network agents

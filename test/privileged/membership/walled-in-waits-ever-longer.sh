@@ -2,7 +2,7 @@
 # Racks of three nodes and one. The lone node answers the leader, but its port for copies is cut off. The store is healthy and fast. The job makes 11 calls.
 # Wrong: a call waits half of the deadline before it turns to the store, and the deadline is three times what the last saves took, that wait included.
 #   So the wait grows by half with every second save, without bound, and so does the work at risk.
-# Right (journal/bugs/cut-off-rack-stops-saving.md: "each save takes half of the deadline and a drain"; B2): the last saves take about as long as the first.
+# Right (journal/bugs/cut-off-rack-stops-saving.md: "each save takes half of the deadline and a drain"): the last saves take about as long as the first.
 # CONTROL=1 stops the lone node instead, so that the saves go through the store too.
 . "$(dirname "$0")/../../lib/lib.sh" own-network agents
 export KB=64 GOMAXPROCS=2

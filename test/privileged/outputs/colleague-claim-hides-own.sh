@@ -2,7 +2,7 @@
 # Two users share a project directory that their group can write. The first runs a job in project/run, loses a node, finishes, and deletes project/run.
 # Its claim stays in project, with mode 0644. The second user runs the same case in a new project/run, so the store has the same path, and loses a node too.
 # Wrong: the new launch cannot write the colleague's file, and claims only lower directories. The old rank watches only the highest, so it is never held,
-# and the job exits with 0 and lacks two steps. Right (P0, C14): each step once. With CONTROL=1 the first user's directory has another name.
+# and the job exits with 0 and lacks two steps. Right: each step once. With CONTROL=1 the first user's directory has another name.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build late-directory.c
 chmod 755 "$T"; install -d -m 2775 -g 61000 "$T/project" || no_setup "needs root"

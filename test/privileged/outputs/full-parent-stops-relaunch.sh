@@ -2,7 +2,7 @@
 # A job runs in a directory that has a quota of its own, with room to spare. The user can also write the project's directory above it, whose quota is used up.
 # The job needs nothing there. A node is lost, and a spare takes over.
 # Wrong: the claim must go in the highest directory, so every restore fails with "Disk quota exceeded", and the job is given up.
-# Right (P0, R3): the job goes on. With CONTROL=1 no node is lost.
+# Right: the job goes on. With CONTROL=1 no node is lost.
 # Needs: libfuse3-dev fuse3 pkg-config
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build paused-appender.c

@@ -2,7 +2,7 @@
 # A program that finds no checkpoint makes its output's directory anew. Its node freezes before the first checkpoint, and a spare starts again.
 # The node thaws once the new launch has written step 2, and its rank runs before the news of its end has come.
 # Wrong: the claim went with the old directory, so the old rank renews its lease and appends. The job exits with 0.
-# Right (P0, C14): each step once. With CONTROL=1 the program deletes only the output.
+# Right: each step once. With CONTROL=1 the program deletes only the output.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build fresh-wiper.c
 wipe="rm -rf out; mkdir out"; [ -z "$CONTROL" ] || wipe="rm -f out/history"

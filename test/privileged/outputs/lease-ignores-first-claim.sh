@@ -2,7 +2,7 @@
 # A model spins up with no output, and protects its history from step 4 on. Its node freezes after step 3, and a spare takes over and writes step 4.
 # The node thaws, and its rank runs before the news of its end has come. It protects the history, as the new launch did, and begins it.
 # Wrong: the rank takes the later launch's claim for an old one, since it is the first that it sees. It empties the file, and the job exits with 0.
-# Right (P0, C14): steps 4 to 7 once each. With CONTROL=1 the output is protected from the start.
+# Right: steps 4 to 7 once each. With CONTROL=1 the output is protected from the start.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build late-protector.c
 run -- env CONTROL="${CONTROL:-}" "$T/model" >../log 2>&1 </dev/null & job=$!

@@ -2,7 +2,7 @@
 # A program has a directory for each simulated day. Its last checkpoint is of day 2, and it is in day 5 when its node is cut off from the
 # others, though not from the files. A spare restores, and comes to day 5. Then the network returns, and the old rank appends its next step.
 # Wrong: the new launch has claimed only day 2, and the old rank watches days 1, 3, 4 and 5, so it was never held. The job exits with 0.
-# Right (P0, C14): each step once. With CONTROL=1 the checkpoint is of day 3.
+# Right: each step once. With CONTROL=1 the checkpoint is of day 3.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build daily-outputs.c
 saved=3; [ -z "$CONTROL" ] || saved=5

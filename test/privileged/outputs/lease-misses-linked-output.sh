@@ -1,7 +1,7 @@
 #!/bin/bash
 # As thawed-rank-reopens, but each node runs the program in a directory of its own, where the output is a symbolic link to the shared file.
 # Wrong: the new launch leaves its claim beside its own link, where the old rank never looks. The job exits with 0 and has step 4 twice.
-# Right (P0, C14): each step once. With CONTROL=1 all nodes run in the shared directory.
+# Right: each step once. With CONTROL=1 all nodes run in the shared directory.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build gated-appender.c
 : > history

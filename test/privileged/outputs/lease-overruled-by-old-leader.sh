@@ -2,7 +2,7 @@
 # A whole allocation is suspended, and the user runs the job to its end on other hosts. That launch leaves its claim beside the outputs.
 # The old allocation is resumed while the store hangs; a store that takes 0.1 s for each look-up does as well. The outputs are elsewhere.
 # Wrong: the old rank sees the claim, but its own leader vouches for it, so it appends step 4 to the finished output.
-# Right (P0, C14): each step once. With CONTROL=1 the store has no fault.
+# Right: each step once. With CONTROL=1 the store has no fault.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 faulty_view
 build gated-appender.c

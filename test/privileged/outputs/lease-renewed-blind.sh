@@ -2,7 +2,7 @@
 # A node is cut off for 15 s. Its rank runs on, and the outputs' file system gives it errors, as a soft NFS mount or an evicted Lustre client does.
 # A spare takes over and restores. Then the network returns, and the old rank, which was waiting between two steps, opens the output and appends step 4.
 # Wrong: after 10 s of errors the rank renews its lease with no answer, so it is not held. The job exits with 0 and has step 4 twice.
-# Right (P0, C14): each step once. With CONTROL=1 the file system hangs instead.
+# Right: each step once. With CONTROL=1 the file system hangs instead.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 faulty_view
 build gated-appender.c

@@ -2,7 +2,7 @@
 # A program makes its output's directory when it first writes. Before that, its node is cut off from the others, though not from the files.
 # A spare starts again and writes three steps. Then the network returns, and the old rank begins the output anew.
 # Wrong: the new launch found no directory to put its claim in, so the old rank was never held. The job exits with 0 and lacks two steps.
-# Right (P0, C14): each step once. With CONTROL=1 the directory is there from the start.
+# Right: each step once. With CONTROL=1 the directory is there from the start.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build late-directory.c
 [ -z "$CONTROL" ] || mkdir out

@@ -1,6 +1,6 @@
 #!/bin/bash
 # The file system of a protected output hangs for 15 s, while a rank of a job with spare hosts makes checkpoint calls and does not touch it.
-# Wrong: the lease holds the rank inside a call until the file system is back. Right (P6): no call takes much more than max_stall. CONTROL=1 has no fault.
+# Wrong: the lease holds the rank inside a call until the file system is back. Right (promise 6): no call takes much more than max_stall. CONTROL=1 has no fault.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 faulty_view
 build monthly-outputs.c

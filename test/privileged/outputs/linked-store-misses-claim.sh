@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0's node freezes, and the job is stopped. The next `kedge run` names the same store through a link, as after `cd ~/scratch/job`. The old rank thaws and opens its output by name.
 # Wrong: the claim is named for the store's path as it was spelt, so the old rank never sees it. The job exits with 0 and has a stray step.
-# Right (P0, C14): each step once. With CONTROL=1 both runs spell the path alike.
+# Right: each step once. With CONTROL=1 both runs spell the path alike.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build gated-reopener.c
 ln -s "$T" ../link

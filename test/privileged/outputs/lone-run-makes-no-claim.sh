@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0's node freezes, and the job is stopped. The next `kedge run` goes on with both ranks on the one machine where it is started. The old rank thaws and opens its output by name.
 # Wrong: a job on one machine gets no launch number, so it makes no claim, though it knows that a node was lost. It exits with 0 and has stray steps.
-# Right (P0, C14): each step once. With CONTROL=1 the second run has several nodes.
+# Right: each step once. With CONTROL=1 the second run has several nodes.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build gated-reopener.c
 on() { exec timeout -k 10 120 "$K" run --store "$T/store" --hosts "$1" --ranks 2 --spares "$2" --shell "bash $T/shell" --agent "--listen 127.0.0.1:0" -- "$T/model" "${@:3}" </dev/null; }

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0's node freezes, and the job is stopped. The next `kedge run` goes on on one machine, and the store takes 2 s to read the notice, once. The old rank thaws and opens its output by name.
 # Wrong: with no notice the last launch's number is 0, and a run on one machine does not fall back on the clock. It gets KEDGE_STRAYED=0 and makes no claim. It exits with 0 and has stray steps.
-# Right (P0, C14): each step once. With CONTROL=1 the store takes 1 ms.
+# Right: each step once. With CONTROL=1 the store takes 1 ms.
 # Needs: strace
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build gated-reopener.c

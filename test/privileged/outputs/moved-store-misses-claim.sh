@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0's node freezes, and the job is stopped and drained. The user renames the store's directory, and resumes on other nodes. The old rank thaws and opens its output by name.
 # Wrong: the claim's name has the store's location in it, so the new launch makes a claim that the old rank does not look for. The job exits with 0 and has stray steps.
-# Right (P0, C14): each step once. With CONTROL=1 the store stays where it is.
+# Right: each step once. With CONTROL=1 the store stays where it is.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build gated-reopener.c
 store=$T/store

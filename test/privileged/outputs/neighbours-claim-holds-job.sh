@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two members of an ensemble run in directories side by side. Each is in a container that binds its own store at the same path. One loses a node, and goes on.
 # Wrong: the claim is named for the store's path, and now lies above both directories. The other member, which is healthy, takes it for its own successor's,
-# and is held for good. Right (P0, S12): both finish. With CONTROL=1 the stores are bound at different paths.
+# and is held for good. Right: both finish. With CONTROL=1 the stores are bound at different paths.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build paused-appender.c
 mkdir -p "$G"/h{5,6,7,8} {a,b}/store ../bound ../bound-b

@@ -2,7 +2,7 @@
 # The disk under a protected output fails its writes for one step. Linux then drops the dirty pages, and reports that once,
 # to the next sync: which is Kedge's own. The library ignores the result. Later checkpoints count the lost bytes and are called
 # durable. Once the page cache has gone, the restore says OK, and the output has zeros in place of that step.
-# Right (C14, R12): no checkpoint counts output whose sync has failed, so on a healthy disk the next run ends with all four steps.
+# Right: no checkpoint counts output whose sync has failed, so on a healthy disk the next run ends with all four steps.
 # Needs: e2fsprogs gcc, loop devices. CONTROL=1 leaves the disk healthy.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 at_exit 'umount -l $T/out; [ -z "$loop" ] || losetup -d $loop; umount -l $T/pool'

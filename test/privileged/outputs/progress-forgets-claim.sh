@@ -1,7 +1,7 @@
 #!/bin/bash
 # A program protects its output after a spin-up. Rank 0's node freezes when that has begun, and the job is stopped. The next run resumes in the spin-up, saves a step of it, and ends.
 # Wrong: that progress makes the launcher forget the lost node, though no launch has made a claim. The third run begins the output, the old rank thaws and appends, and the job exits with 0.
-# Right (P0, C14): each step once. With CONTROL=1 the second run is left out.
+# Right: each step once. With CONTROL=1 the second run is left out.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build spun-up-writer.c
 on() { exec timeout -k 10 120 "$K" run --store "$T/store" --hosts "$1" --ranks 2 --spares "$2" --shell "bash $T/shell" --agent "--listen 127.0.0.1:0" -- "$T/model" "${@:3}" </dev/null; }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Every host of a job with a protected output stands still for longer than the lease, and so does `kedge run`, as in a suspension.
-# Right (R4, R7): the job goes on in its first launch, and has each step once. CONTROL=1 leaves out the suspension.
+# Right: the job goes on in its first launch, and has each step once. CONTROL=1 leaves out the suspension.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build paused-appender.c
 mkdir $G/h5

@@ -2,7 +2,7 @@
 # A program that uses the library appends to a protected output. Rank 0's node freezes at step 12. A spare takes over, cuts the output back, and goes on.
 # The node thaws at step 27, and the old rank appends its next step before it is ended.
 # Wrong: the stray step stays in the output, later checkpoints count it in, and the job exits with 0.
-# Right (promise 0; C14): each step once, and exit 0. The limits admit this only for watched programs.
+# Right (promise 0): each step once, and exit 0. The limits admit this only for watched programs.
 # With CONTROL=1 the node never thaws.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build step-appender.c

@@ -2,7 +2,7 @@
 # A program that uses the library opens a protected output anew for each step. Its node freezes after step 3, and a spare takes over.
 # The node thaws once the new launch has restored. Its rank runs before the news of its end has come, and appends step 4.
 # Wrong: the copy that the restore made has the file's name, so the stray step is in it, and the job exits with 0.
-# Right (P0, C14): each step once. With CONTROL=1 the program keeps the file open.
+# Right: each step once. With CONTROL=1 the program keeps the file open.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build late-appender.c
 [ -n "$CONTROL" ] || export REOPEN=1

@@ -2,7 +2,7 @@
 # A rank has two protected outputs, which it opens once, after the restore. Its node freezes while a restore cuts the first, and a spare takes over.
 # The node thaws once the new launch has written step 4, and its rank runs before the news of its end has come.
 # Wrong: Kedge's own restore goes on to the second output, and cuts the file that the new launch is writing. The job exits with 0.
-# Right (P0, C14): each step once. With CONTROL=1 the node never thaws.
+# Right: each step once. With CONTROL=1 the node never thaws.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build slow-restorer.c model -rdynamic
 run -- "$T/model" >../log 2>&1 </dev/null & job=$!

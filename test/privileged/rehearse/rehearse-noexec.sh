@@ -2,7 +2,7 @@
 # In Slurm, `kedge rehearse` confines the tasks through a script named srun, which it writes under the working directory and
 # puts first in PATH. On a file system that is mounted noexec, a search of PATH passes over that script with no error. The
 # real srun then starts the tasks with no guard, and they write over the real job's files. The verdict does not mention it.
-# Right (R16): the real file is unchanged, because the write is denied or the rehearsal refuses to start and says why.
+# Right: the real file is unchanged, because the write is denied or the rehearsal refuses to start and says why.
 # Needs: slurm-wlm munge iproute2 gcc, Landlock. CONTROL=1 mounts the working directory without noexec.
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm
 build counter.c counter

@@ -2,7 +2,7 @@
 # The nodes' disks have 16 KiB sectors, which Linux has supported since 6.12 (XFS) for large flash drives. Direct I/O then
 # needs 16 KiB alignment, as statx(STATX_DIOALIGN) says. Kedge turns O_DIRECT on, and aligns to 4 KiB whatever the disk.
 # The agents start without complaint, but every write of a copy fails with EINVAL, and no checkpoint is saved.
-# Right (P1a, R1): the checkpoints are saved, with copies on both disks.
+# Right (promise 1): the checkpoints are saved, with copies on both disks.
 # Needs: xfsprogs gcc, loop devices, Linux 6.15. CONTROL=1 uses sectors of 4 KiB.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 at_exit 'umount -l $T/mnt; [ -z "$loop" ] || losetup -d $loop'

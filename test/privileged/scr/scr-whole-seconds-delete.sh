@@ -1,7 +1,7 @@
 #!/bin/bash
 # On a file system that keeps whole seconds, two checkpoints of one size go to the same paths within a second, with SCR_CACHE_BYPASS=1.
 # SCR_Delete of the first takes the second's files for its own, and deletes the job's only restart files.
-# Right (D12): the newest checkpoint stays. CONTROL=1 uses an ordinary file system.
+# Right: the newest checkpoint stays. CONTROL=1 uses an ordinary file system.
 . "$(dirname "$0")/../../lib/lib.sh" scr-steps
 control || whole_seconds
 export SCR_CACHE_BYPASS=1

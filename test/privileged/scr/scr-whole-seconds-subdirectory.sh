@@ -1,7 +1,7 @@
 #!/bin/bash
 # On a file system that keeps whole seconds, with SCR_CACHE_BYPASS=1, two checkpoints route one directory within a second, and have their
 # files in a subdirectory. The wait looks only at the routed directory's own time, so SCR_Delete of the first deletes the second's only files.
-# Right (D12): the newest checkpoint stays. CONTROL=1 has the files directly in the routed directory.
+# Right: the newest checkpoint stays. CONTROL=1 has the files directly in the routed directory.
 . "$(dirname "$0")/../../lib/lib.sh" scr-steps
 whole_seconds
 export SCR_CACHE_BYPASS=1

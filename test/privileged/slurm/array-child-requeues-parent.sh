@@ -2,7 +2,7 @@
 # A task of a job array prepares an ensemble member, and submits its run as an ordinary job. That job inherits SLURM_ARRAY_JOB_ID and
 # SLURM_ARRAY_TASK_ID, and Kedge takes them for its own name. It asks Slurm for the other job's end, nodes and restarts.
 # Wrong: at a stop, `--requeue` requeues the array's task, which prepares the member again, and the stopped job is not requeued.
-# Right (R6, R7): the job itself is requeued, and the task runs once. CONTROL=1 submits the run from an ordinary job.
+# Right: the job itself is requeued, and the task runs once. CONTROL=1 submits the run from an ordinary job.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job

@@ -2,7 +2,7 @@
 # A job that was requeued once submits the next job of a chain, which thus inherits SLURM_RESTART_COUNT=1. Slurm sets that variable only after
 # a requeue, so the next job's first and second allocations both have the count 1. Kedge gives both the same name.
 # Wrong: after a clean stop and `--requeue`, on other nodes, the agents wait for the first allocation's nodes, and the job ends without a launch.
-# Right (R1, R6): the requeued job resumes, and finishes. CONTROL=1 submits the next job without that variable.
+# Right: the requeued job resumes, and finishes. CONTROL=1 submits the next job without that variable.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job

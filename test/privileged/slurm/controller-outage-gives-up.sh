@@ -2,7 +2,7 @@
 # Slurm's controller goes away between two sruns of a script. Each srun then fails, also just after its return,
 # and Kedge takes that for a crash of the program, relaunches at once, and gives up with 70.
 #
-# Right (P0; run.md: 70 means "The job keeps failing"): it waits for the controller, and the job finishes.
+# Right (run.md: 70 means "The job keeps failing"): it waits for the controller, and the job finishes.
 # CONTROL=1 leaves the controller running. One failure stands for the default's three, to keep this short.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes

@@ -2,7 +2,7 @@
 # In Slurm, a watched script runs a coupled model, `srun -n 2 ./model ocean : -n 2 ./model ice`, whose ranks keep their restart files on their nodes'
 # own disks. One node dies, and a spare takes its place. Kedge puts the dead node's files on the spare, but then sorts the step's hosts, so the
 # later ranks each move by one node, and find another rank's file. The job exits with 0, and a wrong result.
-# Right (B12, R8, R9, S15): each rank resumes from its own file. CONTROL=1 gives the same srun to `kedge run` directly, with no script.
+# Right: each rank resumes from its own file. CONTROL=1 gives the same srun to `kedge run` directly, with no script.
 # It starts a Slurm of its own, in namespaces of its own.
 # Takes about 40 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

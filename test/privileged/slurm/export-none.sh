@@ -3,7 +3,7 @@
 # its caller's variables to the tasks. `kedge run --watch -- srun ./model` hands KEDGE_RESTORED_STEP and KEDGE_RESTORED_SET
 # to srun alone, so the program does not learn that a set was put back. It starts from step 0, its sets are saved as
 # the newest, the campaign's are deleted, and `kedge run` exits with 0.
-# Right (R9, P12a): the program gets both variables, and goes on from step 10.
+# Right (promise 12): the program gets both variables, and goes on from step 10.
 # Needs: slurm-wlm munge iproute2. CONTROL=1 leaves out --export=NONE.
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm
 cat >model <<'END'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A script with a spare places `kedge files` with `kedge launch`, and starts its model with a plain srun. The files are on the nodes' disks.
 # Wrong: a rank runs on the spare, whose directory is never saved. On fresh disks that rank begins again, and the job ends with 0 and a wrong sum.
-# Right (R9, R10): the script is refused, or every rank has the right sum. CONTROL=1 starts the model with `kedge launch` too.
+# Right: the script is refused, or every rank has the right sum. CONTROL=1 starts the model with `kedge launch` too.
 # Needs: slurm-wlm munge iproute2 util-linux.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 start_slurm 3; new_store

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched script with a spare uses `kedge launch` to make its directories, and starts its model with a plain srun. The files are on the nodes' disks.
 # Wrong: a rank runs on the spare, which has no watcher, so no set has its file. On fresh disks that rank begins again, and the job ends with 0 and a wrong sum.
-# Right (R9, R10): the script is refused, or every rank has the right sum. CONTROL=1 starts the model with `kedge launch` too.
+# Right: the script is refused, or every rank has the right sum. CONTROL=1 starts the model with `kedge launch` too.
 # Needs: slurm-wlm munge iproute2 util-linux.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 start_slurm 3; new_store

@@ -2,7 +2,7 @@
 # A program that uses the library appends to a protected output from the second node. Its srun is killed, as by the OOM killer, so its tasks run on until
 # Slurm has been told to end them. Here scancel is slow, as with a busy controller: it takes until the next launch has restored.
 # Wrong: the next launch neither waits for that nor renews the output, and the old rank's steps stay in it.
-# Right (C14): each step once, and status 0. CONTROL=1 kills a rank in place of srun.
+# Right: each step once, and status 0. CONTROL=1 kills a rank in place of srun.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 build late-appender.c

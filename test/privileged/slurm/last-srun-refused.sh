@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched script runs a model with a plain srun. Its ranks keep restart files and a log on their own disks. A last srun, with --distribution, collects the logs. A node dies.
 # Wrong: the model finishes on a spare, but Kedge refuses the last srun. The relaunch then moves the ranks away from their logs, and the job is given up.
-# Right (R3, R12), as in 0.3.0: the job finishes. With CONTROL=1 the last srun has no --distribution.
+# Right, as in 0.3.0: the job finishes. With CONTROL=1 the last srun has no --distribution.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 cat >model <<'M'

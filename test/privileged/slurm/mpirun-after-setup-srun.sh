@@ -2,7 +2,7 @@
 # A watched script prepares its nodes with srun, and starts its ranks with mpirun. They keep restart files and a log on their own disks.
 # In its second segment a node dies during the preparation. The script is the same throughout.
 # Wrong: the preparing srun is taken for the model's, so mpirun gets hosts that are out of order, and ranks go on from other ranks' restart files.
-# Right (P0, R12): no rank gets another's file. The run may give up instead. CONTROL=1 loses no node.
+# Right: no rank gets another's file. The run may give up instead. CONTROL=1 loses no node.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 cat >model <<'M'

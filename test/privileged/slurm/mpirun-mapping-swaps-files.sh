@@ -2,7 +2,7 @@
 # A watched program is launched with Open MPI's `mpirun -n 4 --npernode 1` (MAP='--map-by node' does the same), and its ranks keep their restart files on their
 # nodes' own disks. One node dies, and a spare takes its place. Kedge puts the dead node's files on the spare, but Open MPI sorts the hosts, so the
 # later ranks each move by one node, and find another rank's file. The job exits with 0, and a wrong result.
-# Right (B12, R8, R9, S15): each rank resumes from its own file. CONTROL=1 leaves the option out.
+# Right: each rank resumes from its own file. CONTROL=1 leaves the option out.
 # It starts a Slurm of its own, in namespaces of its own.
 # Takes about 40 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -3,7 +3,7 @@
 # `mpirun --mca btl_openib_allow_ib true -n 4 ./heat` or `--mca plm_rsh_agent ssh -n 4`. It then misses
 # every later option: -n, --host and --map-by. Here it lays out 2 ranks, and mpirun fails at each launch (exit 70).
 #
-# Right (R8: mpirun is given its hosts): the job runs on 4 ranks, as it does without Kedge.
+# Right (mpirun is given its hosts): the job runs on 4 ranks, as it does without Kedge.
 # CONTROL=1 writes the value as 1, which means the same to Open MPI.
 # Needs: slurm-wlm munge iproute2 util-linux openmpi-bin libopenmpi-dev pkg-config.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -2,7 +2,7 @@
 # A watched script starts its ranks with a plain srun. They keep restart files and a log on their own disks. A node dies, and the job finishes on a spare.
 # A second `kedge run` in the same allocation then runs the next segment.
 # Wrong: it has forgotten that the ranks must stay, moves those of the later nodes, and gives up on finding other ranks' logs.
-# Right (R1, R12), as in 0.3.0: it finishes. CONTROL=1 gives srun itself as the command.
+# Right, as in 0.3.0: it finishes. CONTROL=1 gives srun itself as the command.
 # Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes

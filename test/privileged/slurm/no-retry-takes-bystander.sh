@@ -3,7 +3,7 @@
 # srun end the others, and one of them exits with 1 at that SIGTERM, as many programs with a handler do.
 # Kedge takes that bystander's status for the failure's, calls it final, and gives the job up with 70.
 #
-# Right (R4: a crash relaunches): the first task to fail died of a signal, so the job is relaunched and finishes.
+# Right (a crash relaunches): the first task to fail died of a signal, so the job is relaunched and finishes.
 # CONTROL=1 leaves out the other rank's handler for SIGTERM.
 # Needs: slurm-wlm munge iproute2 util-linux.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Slurm's NodeName may be any string if NodeHostname or NodeAddr is given, as with cloud nodes. `kedge run` passes it to the
 # agents as their network address. Nobody can resolve it, so no cluster answers, though srun works, and the job never starts.
-# Right (R7, R1): the job runs.
+# Right: the job runs.
 # Needs: slurm-wlm munge iproute2 gcc. CONTROL=1 names the node after its host.
 [ -n "$CONTROL" ] || NODE=compute1
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm

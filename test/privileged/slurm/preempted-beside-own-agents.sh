@@ -2,7 +2,7 @@
 # A batch script starts its own agent, and then `kedge run`, which uses it. A preemption with a GraceTime sends SIGTERM to the job's steps only,
 # so that agent lives on, as one under systemd would. The program leaves on SIGTERM with 0, at step 3 of 9.
 # Wrong: `kedge run` tells a preemption from the job's end only by its agents' death. It exits with 0, and the job is COMPLETED and not requeued.
-# Right (R2, R6; run.md: "After a preemption with a GraceTime, the job stops and drains"): any other status, or step 9.
+# Right (run.md: "After a preemption with a GraceTime, the job stops and drains"): any other status, or step 9.
 # CONTROL=1 leaves the agent to `kedge run`.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

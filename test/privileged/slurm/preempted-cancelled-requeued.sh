@@ -1,7 +1,7 @@
 #!/bin/bash
 # A diskless job is preempted with a grace time, stops, and drains its last checkpoint. Its user cancels it meanwhile.
 # Wrong: Kedge takes any job with a PreemptTime for one that nobody has cancelled, and requeues it.
-# Right (R6; run.md: `--requeue` requeues "unless ... you have cancelled the job"): the job stays cancelled. CONTROL=1 stops it by SIGUSR1 and not by a preemption.
+# Right (run.md: `--requeue` requeues "unless ... you have cancelled the job"): the job stays cancelled. CONTROL=1 stops it by SIGUSR1 and not by a preemption.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job

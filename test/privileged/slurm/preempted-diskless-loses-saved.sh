@@ -2,7 +2,7 @@
 # A job with --diskless agents is preempted with a GraceTime of 40 s, and needs 8 s to drain. Slurm begins the grace time
 # with SIGTERM to every step. The agents exit at once, and every saved checkpoint goes with their memory.
 #
-# Right (R7, B17; run.md: "After a preemption with a GraceTime, the job stops and drains in the time left"; promise 1
+# Right (run.md: "After a preemption with a GraceTime, the job stops and drains in the time left"; promise 1
 # exempts --diskless only from a power cut): the saved step 3 reaches the store.
 # CONTROL=1 gives the agents disks.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.

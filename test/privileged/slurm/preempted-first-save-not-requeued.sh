@@ -2,7 +2,7 @@
 # The site cancels preempted jobs (PreemptMode=CANCEL), with a grace time of 10 s and the default KillWait. A job with `--requeue` and `--diskless` agents runs in one rack, so its checkpoints are saved by their drain.
 # It is preempted, and takes its first checkpoint, whose drain takes longer than Slurm allows.
 # Wrong: `kedge run` waits for that drain until Slurm kills it, so the job is not requeued and leaves the queue.
-# Right (R6, R7; run.md: `--requeue` requeues "unless the allocation saved nothing and was not preempted"): the job is requeued. CONTROL=1 has a store that is fast enough. With FORM=later the job has saved before.
+# Right (run.md: `--requeue` requeues "unless the allocation saved nothing and was not preempted"): the job is requeued. CONTROL=1 has a store that is fast enough. With FORM=later the job has saved before.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job

@@ -3,7 +3,7 @@
 # the agents, and `kedge run` hears no signal. A model that answers SIGTERM by leaving with status 0, just as it answers
 # KEDGE_STOP_NOW, is taken to have reached its end. `kedge run --requeue` gives up with 70, so the batch job is FAILED
 # before Slurm can requeue it, and the campaign stands still until somebody submits it again.
-# Right (R2, R6, R7): the job is requeued, as it is if the model dies of the signal.
+# Right: the job is requeued, as it is if the model dies of the signal.
 # Needs: slurm-wlm munge iproute2 gcc. CONTROL=1 runs the model with no handler for SIGTERM.
 # Takes about 60 s.
 GRACE=60 MORE_CONF=$'PreemptType=preempt/partition_prio\nPreemptMode=REQUEUE'

@@ -4,7 +4,7 @@
 # and exits with 75 a few seconds before Slurm would have requeued the job. The job leaves the queue as FAILED.
 # With the GROMACS recipe's `-cpt 5`, that is any preemption in the first five minutes of any allocation.
 #
-# Right (R7 and R6; examples/slurm/job.sbatch: "one script for the first run, every restart and every requeue"):
+# Right (examples/slurm/job.sbatch: "one script for the first run, every restart and every requeue"):
 # a preempted job goes back into the queue. The rule against endless requeues is meant for short time limits.
 # CONTROL=1 has the model write a set every second, so that one is saved.
 # Needs: slurm-wlm munge iproute2 util-linux.

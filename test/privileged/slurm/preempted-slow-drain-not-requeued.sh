@@ -2,7 +2,7 @@
 # The site cancels preempted jobs (PreemptMode=CANCEL), with a grace time. A job with `--requeue` is preempted, stops and saves, but its drain takes longer than the grace time.
 # Nobody has cancelled it.
 # Wrong: Kedge takes the end of the grace time for the user's scancel, and does not requeue, so the campaign leaves the queue.
-# Right (R6, R7; run.md: `--requeue` requeues "unless the allocation saved nothing and was not preempted, or you have cancelled the job"): the job is requeued.
+# Right (run.md: `--requeue` requeues "unless the allocation saved nothing and was not preempted, or you have cancelled the job"): the job is requeued.
 # CONTROL=1 has a store that is fast enough.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

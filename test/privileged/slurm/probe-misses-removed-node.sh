@@ -2,7 +2,7 @@
 # One node's slurmd hangs, and its agent lives on. A rank crashes, so Kedge's probe fails on that node, and Kedge waits for Slurm.
 # Slurm then marks the node down and takes it out of the job (--no-kill).
 # Wrong: Kedge asks which nodes were removed only at a launch's exit. It probes the removed node until --node-wait is over, and stops with its spare idle.
-# Right (R3, R7): the spare takes over, and the job finishes. `scontrol update state=down` stands in for the wait of SlurmdTimeout.
+# Right: the spare takes over, and the job finishes. `scontrol update state=down` stands in for the wait of SlurmdTimeout.
 # CONTROL=1 has Slurm give the node up before the crash.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -2,7 +2,7 @@
 # A script begins each launch with a fresh run directory, in which `kedge run` itself was started. Its model crashes once.
 # Wrong: Kedge's probe fails, as srun has no working directory. Kedge blames Slurm, does not relaunch, and stops after --node-wait.
 # With --requeue, a model that always crashes is thus requeued for ever, though it saves nothing.
-# Right (R4), as before the probe: the job is relaunched, and finishes. CONTROL=1 empties the directory and keeps it.
+# Right, as before the probe: the job is relaunched, and finishes. CONTROL=1 empties the directory and keeps it.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job

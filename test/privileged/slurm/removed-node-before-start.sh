@@ -4,7 +4,7 @@
 # Slurm never grants. No agent starts, the allocation idles for --node-wait, and the job leaves the queue in spite of --requeue.
 # Here the dead node is the spare, so every node that the job needs is well.
 #
-# Right (R3, R7; run.md: "--no-kill keeps the job when Slurm gives a node up"): the job runs, or is requeued.
+# Right (run.md: "--no-kill keeps the job when Slurm gives a node up"): the job runs, or is requeued.
 # CONTROL=1 leaves the node alive.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

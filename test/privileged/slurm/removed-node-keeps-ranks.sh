@@ -3,7 +3,7 @@
 # Kedge places ranks there again, srun refuses three times within two seconds, and Kedge gives the job up
 # with 70 as one that keeps crashing. The spare is never used, and the job is not requeued.
 #
-# Right (R3, R7; run.md: "--no-kill keeps the job when Slurm gives a node up"): the spare takes over, or the job is requeued.
+# Right (run.md: "--no-kill keeps the job when Slurm gives a node up"): the spare takes over, or the job is requeued.
 # `scontrol update state=down` stands in for the wait of SlurmdTimeout. CONTROL=1 leaves slurmd running, so that it ends the agent.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -2,7 +2,7 @@
 # Slurm's controller is being restarted while a job stops for SIGUSR1, with hours of its allocation left.
 # Kedge tries `scontrol requeue` once and exits, so the campaign leaves the queue as FAILED.
 #
-# Right (R6; run.md: "--requeue then requeues the job"): it asks again, as its guards do, and the job is requeued.
+# Right (run.md: "--requeue then requeues the job"): it asks again, as its guards do, and the job is requeued.
 # CONTROL=1 leaves the controller running.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -3,7 +3,7 @@
 # node wakes. Its old `kedge run` takes the new allocation's cluster for its own, and as the job's ID is the same, its
 # srun launches the program a second time there. The rightful `kedge run` gives up with 70, and the job leaves the queue as FAILED.
 #
-# Right (P0, P9, R7): a node that returns misleads nobody, and the requeued job finishes.
+# Right (promise 9): a node that returns misleads nobody, and the requeued job finishes.
 # CONTROL=1 leaves the node frozen. Slurm needs about 40 s to start the job again.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 # Takes about 40 s.

@@ -3,7 +3,7 @@
 # counting the spares, while a plain srun gets only the working nodes' tasks. So srun fails at each launch with
 # "Too few NodeNames in Slurm Hostfile", and the job is given up.
 #
-# Right (R8, R3, run.md "Each srun in it is placed", "count them in --nodes"): the model runs on the working nodes' 4 tasks, or is refused with the way on.
+# Right (run.md "Each srun in it is placed", "count them in --nodes"): the model runs on the working nodes' 4 tasks, or is refused with the way on.
 # CONTROL=1 leaves -n out.
 # Needs: slurm-wlm munge iproute2 util-linux.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -2,7 +2,7 @@
 # A job's script starts its model with `kedge launch -- mpirun -n 4`. A node dies. The log says that
 # the spare takes its place, but mpirun goes by the whole allocation, and tries the dead node at each launch. The job is given up beside an idle spare.
 #
-# Right (R3, P0): the job goes on on the spare. CONTROL=1 uses srun.
+# Right: the job goes on on the spare. CONTROL=1 uses srun.
 # Needs: slurm-wlm munge iproute2 util-linux openmpi-bin.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"

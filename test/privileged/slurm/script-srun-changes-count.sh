@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job has `--nodes=3 --ntasks=5`, and its script caps the nodes with `srun --ntasks-per-node=2`. Slurm starts the job's 5 tasks, and so did Kedge.
 # Since 11234c9b it starts 6, says nothing, and exits with 0. (PER=1 starts 3, so two tasks' work is left undone. PER=4 does not start.)
-# Right (R8; run.md "Each srun in it is spread over the nodes"): as many ranks as without Kedge. CONTROL=1 leaves the option out.
+# Right (run.md "Each srun in it is spread over the nodes"): as many ranks as without Kedge. CONTROL=1 leaves the option out.
 # Needs: slurm-wlm munge iproute2 util-linux.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"

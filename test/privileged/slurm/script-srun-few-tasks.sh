@@ -1,7 +1,7 @@
 #!/bin/bash
 # In a job of three nodes and six tasks, a script starts two tasks of two cores each, and one task on the second node.
 # Wrong: under kedge run the first does not start, and the second runs on the first node.
-# Right (R8): both run where they do without Kedge. CONTROL=1 starts a task on each node instead.
+# Right: both run where they do without Kedge. CONTROL=1 starts a task on each node instead.
 # Needs: slurm-wlm munge iproute2 util-linux.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"

@@ -3,7 +3,7 @@
 # Under kedge run, an srun with no -N is placed by SLURM_HOSTFILE, which has a line for each rank. So its three tasks run on n0, n0 and n1,
 # and nothing is said. The ranks of n2 read the input that an earlier job left there, and the job exits with 0.
 #
-# Right (R8, P0, run.md "Each srun in it is placed", "Copy any input in from the script"): one task on each node, as without Kedge.
+# Right (run.md "Each srun in it is placed", "Copy any input in from the script"): one task on each node, as without Kedge.
 # CONTROL=1 adds -N.
 # Needs: slurm-wlm munge iproute2 util-linux.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

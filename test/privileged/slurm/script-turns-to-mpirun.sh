@@ -2,7 +2,7 @@
 # A watched script starts its ranks with a plain srun. They keep restart files and a log on their own disks. A node dies, and the job finishes on a spare.
 # The script is then rewritten to use mpirun, which sorts its hosts, and a second `kedge run` in the allocation runs the next segment.
 # Wrong: it takes the script for one that follows its list of hosts, so ranks go on from other ranks' restart files, and the job exits with 0.
-# Right (P0, R12): no rank gets another's file. The run may give up instead. CONTROL=1 keeps srun.
+# Right: no rank gets another's file. The run may give up instead. CONTROL=1 keeps srun.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 cat >model <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Slurm has taken a dead node out of a job with --no-kill, whose script then comes to a `kedge run`. A spare is left.
 # Wrong: the agents' step asks for every node that the job began with, so it never starts, and the run finds no leader.
-# Right (R2, R3): the job runs on the other nodes. CONTROL=1 loses no node.
+# Right: the job runs on the other nodes. CONTROL=1 loses no node.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 submit_on_five "touch began; until [ -e go ]; do sleep 0.1; done; kedge run --store store --spares 1 -- srun true"

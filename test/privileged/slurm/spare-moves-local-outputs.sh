@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched script runs a model whose ranks keep their restart files and an appended log on their nodes' own disks. The second of four nodes dies.
 # Wrong: the ranks of the later nodes each move by one node, and find another rank's log under the name of their own. The restore refuses that, for good.
-# Right (R3, R12, S15), as in 0.3.0: the job finishes, and the ranks that lost no node have each step once in one file. CONTROL=1 gives srun itself as the command.
+# Right, as in 0.3.0: the job finishes, and the ranks that lost no node have each step once in one file. CONTROL=1 gives srun itself as the command.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 cat >model <<'M'

@@ -3,7 +3,7 @@
 # users keep in their profile and sbatch copies into the job. They apply beside --jobs, so squeue prints nothing for a
 # job in another partition, and exits with 0. `kedge run` reads that as "no time limit", and says nothing. So it neither
 # stops nor drains nor requeues, and Slurm kills the job at its limit.
-# Right (R6, R7): the job is advised to stop before the limit, and is requeued.
+# Right: the job is advised to stop before the limit, and is requeued.
 # Needs: slurm-wlm munge iproute2 gcc. CONTROL=1 leaves SQUEUE_PARTITION unset.
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm
 build counter.c counter

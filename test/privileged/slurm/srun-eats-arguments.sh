@@ -3,7 +3,7 @@
 # kedge run looks only on PATH and from its own directory, finds no program, and so takes the model's arguments for srun's.
 # It deletes those that look like -n, -N, -m or -mANYTHING. The model runs with its defaults, and the job exits with 0.
 #
-# Right (P0, R8, run.md "Kedge gives it the hosts"): the model gets the arguments that it gets without Kedge, or the command is refused.
+# Right (run.md "Kedge gives it the hosts"): the model gets the arguments that it gets without Kedge, or the command is refused.
 # CONTROL=1 writes ./model.
 # Needs: slurm-wlm munge iproute2 util-linux.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -3,7 +3,7 @@
 # script whose first command fails.
 # Wrong: the stand-in for srun runs under `bash -p`, which ignores an inherited SHELLOPTS and BASHOPTS and exports its own in their place. The task loses errexit
 #   and pipefail, goes on past the failure, and `kedge run` exits with 0.
-# Right (R2, R8), as without Kedge: the task has the script's options, and the job fails. CONTROL=1 runs the script without `kedge run`.
+# Right, as without Kedge: the task has the script's options, and the job fails. CONTROL=1 runs the script without `kedge run`.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 cat >script <<'M'

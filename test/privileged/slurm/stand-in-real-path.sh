@@ -2,7 +2,7 @@
 # A job's script finds srun by its real path, as `readlink -f`, realpath and Python's Path.resolve() do.
 # Since 1f8d6315 that is kedge itself, which takes srun's arguments for its own: `unknown command "hostname" for "kedge"`. The same holds for sbatch.
 # It also links to srun under another name.
-# Right (R8): the steps run, as they did before. CONTROL=1 does not resolve the path.
+# Right: the steps run, as they did before. CONTROL=1 does not resolve the path.
 # Needs: slurm-wlm munge iproute2 util-linux.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir "$T/job"

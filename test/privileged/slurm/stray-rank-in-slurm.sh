@@ -4,7 +4,7 @@
 # `kedge run`, resumes from the first job's checkpoint and saves its own state there. The first job is relaunched from
 # that, and ends with exit 0 and a wrong result.
 #
-# Right (P12a, X4: "agents refuse another store's ranks"; B12): the stray is refused, and the first job's sum is 100.
+# Right (promise 12: "agents refuse another store's ranks"): the stray is refused, and the first job's sum is 100.
 # CONTROL=1 leaves the second job out.
 # Needs: slurm-wlm munge iproute2 util-linux gcc pkg-config.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -2,7 +2,7 @@
 # A script under `kedge run` submits a smaller job, as one does to post-process a segment or to run the next.
 # That job inherits the variables with which Kedge places the script's own sruns, and its srun fails.
 #
-# Right (R3): the submitted job runs on its own nodes. CONTROL=1 runs the script without `kedge run`.
+# Right: the submitted job runs on its own nodes. CONTROL=1 runs the script without `kedge run`.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 cat >script <<'M'

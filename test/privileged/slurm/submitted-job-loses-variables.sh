@@ -2,7 +2,7 @@
 # A script under `kedge run` exports the variables `list` and `bin` and a shell function, as `module` is one, and submits a job with no srun.
 # Wrong: Kedge's stand-in for sbatch keeps its own work in shell variables of those names, so the submitted job gets a PATH in $list and a
 # directory of Kedge's in $bin. Where /bin/sh is dash, it also drops every exported function.
-# Right (P0, R8), as before that stand-in: the job gets what the script exported. CONTROL=1 runs the script without `kedge run`.
+# Right, as before that stand-in: the job gets what the script exported. CONTROL=1 runs the script without `kedge run`.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 cat >script <<'M'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Slurm suspends the whole job, `kedge run` and the agents included, and resumes it. The time in which nothing could run is
 # counted as the ranks' silence, so `kedge run` calls the healthy job hung, kills it, and has it redo its work.
-# Right (R4, R7): the job goes on after the resume, in its first launch.
+# Right: the job goes on after the resume, in its first launch.
 # Needs: slurm-wlm munge iproute2 gcc. CONTROL=1 leaves out the suspension.
 # Takes about 50 s.
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm

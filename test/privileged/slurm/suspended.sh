@@ -2,7 +2,7 @@
 # Slurm does not count the time for which a job is suspended (scontrol suspend, or PreemptMode=SUSPEND,GANG), and moves
 # the job's end when it resumes. `kedge run` wakes with the old end, which has passed, and acts on it before it has asked
 # again. It stops the job and exits with 75, with nearly all of the time limit unused.
-# Right (R5, R7): the job goes on after the resume, and finishes.
+# Right: the job goes on after the resume, and finishes.
 # Needs: slurm-wlm munge iproute2 gcc. CONTROL=1 suspends it for 5 s, which is not past the old end.
 # Takes about 90 s.
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm

@@ -2,7 +2,7 @@
 # `sbatch --ntasks=5` on nodes of 4 CPUs gets 4 on one node and 1 on the other, as SLURM_TASKS_PER_NODE says. Any job that
 # asks for tasks and not for nodes can get such shares. `kedge run` ignores them and spreads the ranks evenly, so
 # a node gets more ranks than it has CPUs, with no word.
-# Right (R7, R8): the job runs, with no node holding more ranks than Slurm gave it CPUs.
+# Right: the job runs, with no node holding more ranks than Slurm gave it CPUs.
 # Needs: slurm-wlm munge iproute2 gcc. CONTROL=1 asks for 8 tasks, which is 4 and 4.
 SECOND=1
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm

@@ -2,7 +2,7 @@
 # A watched script runs `srun -n 6 -m block:block` on 4 working nodes of 2 tasks. Its ranks keep restart files and a log on the nodes' own disks. A node dies.
 # Wrong: since 11234c9b the nodes first have 2,2,1,1 ranks (part.split sorts the counts for Slurm). After the spare the distribution is left out
 # "so that each rank stays with its files", and they have 2,1,2,1 (spread). Rank 3 leaves its files, finds none, and begins again.
-# Right (R3, R9, B12; run.md "They then stay where they are"): every rank goes on. With CONTROL=1 the srun has no distribution.
+# Right (run.md "They then stay where they are"): every rank goes on. With CONTROL=1 the srun has no distribution.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 cat >model <<'M'

@@ -2,7 +2,7 @@
 # A watched job's script starts `srun -n 4` in 3 nodes of 2 tasks, and its ranks keep their restart files on the nodes' own disks.
 # It was begun under 0.3.0, where rank 3 ran on the second node. Since 11234c9b it runs on the third, and its file is put back on the second.
 # The rank finds none and begins again, and nothing is said. A program that checks would fail at every launch.
-# Right (U1, R9, R10, B12): the script is refused until it has `kedge launch`, and then each rank finds its file.
+# Right: the script is refused until it has `kedge launch`, and then each rank finds its file.
 # Needs: slurm-wlm munge iproute2 util-linux.
 # OLD is release 0.3.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -3,7 +3,7 @@
 # The rack returns, and step 20 is committed in two racks. Then all agents restart, with a store that is well. Needs: root, for chattr.
 # Wrong: step 20 becomes durable, but step 10 waits for its log entry for ever, since no drain takes a checkpoint older than the newest
 #   durable one. `kedge drain --wait` waits for it without end.
-# Right (promise 13, O7): `kedge drain --wait` exits with 0.
+# Right (promise 13): `kedge drain --wait` exits with 0.
 # With CONTROL=1 the store takes the log's entry before the restart.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 at_exit 'chattr -i "$S/log"'

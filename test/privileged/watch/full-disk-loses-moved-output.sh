@@ -2,7 +2,7 @@
 # A watched job begins an output at step 2, and saves steps 1 and 3. After a rollback to step 1, a launch finds the disk full. It renames the output, cannot note that
 # in the list of cuts, and fails. The operator makes room and returns to step 3.
 # Wrong: nothing shows that Kedge moved the file. The restore begins it anew and says nothing, and the job finishes without steps 2 and 3.
-# Right (C14: the rest "can return"; R12: each step once): they are put back, or the launch is refused. With CONTROL=1 the disk has room.
+# Right (the rest "can return"; each step once): they are put back, or the launch is refused. With CONTROL=1 the disk has room.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 cat >model.sh <<'M'
 #!/bin/bash

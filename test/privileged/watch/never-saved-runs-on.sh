@@ -1,7 +1,7 @@
 #!/bin/bash
 # No set of a watched job can ever be saved: the sets do not fit in KEDGE_STAGING (as they may not in /dev/shm). Kedge logs a line for each set, and
 # lets the job run on with no checkpoint for as long as it likes. With MODE=open the program leaves its restart files open instead, to the same effect.
-# Right (R11; docs/run.md: "If no set can be saved, Kedge ends the job and says why"): the job is ended, as it is after a minute for other reasons.
+# Right (docs/run.md: "If no set can be saved, Kedge ends the job and says why"): the job is ended, as it is after a minute for other reasons.
 # CONTROL=1 gives it room.
 # Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh"

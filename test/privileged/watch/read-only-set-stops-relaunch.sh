@@ -1,7 +1,7 @@
 #!/bin/bash
 # An ordinary user's program writes each set into a directory, and makes that read-only once it is whole. The job crashes after its third set, so the second is the checkpoint.
 # The restore has to move the third aside, and a directory that its owner cannot write cannot be moved to another parent.
-# Wrong: no launch can start. Right (R4, R9): the job resumes and finishes, and the directories are still read-only. With CONTROL=1 they never are.
+# Wrong: no launch can start. Right: the job resumes and finishes, and the directories are still read-only. With CONTROL=1 they never are.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 4); do

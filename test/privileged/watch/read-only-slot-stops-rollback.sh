@@ -1,6 +1,6 @@
 #!/bin/bash
 # An ordinary user's program makes each slot's directory read-only once it is whole. The user rolls back to a set whose slot has been written again, so a file has to be put back there.
-# Wrong: no launch can start. Right (R4, R9): the job resumes. With CONTROL=1 the directories stay writable.
+# Wrong: no launch can start. Right: the job resumes. With CONTROL=1 the directories stay writable.
 # {slot} is refused, so the program has the step in those names instead.
 . "$(dirname "$0")/../../lib/lib.sh" run refusals
 refused 'put {step}' --watch 'restart.{slot}'

@@ -2,7 +2,7 @@
 # A watched job crashes once. During the relaunch the first node freezes, just as its watcher is told to prepare the shared directory. A spare takes over, and the job
 # goes on. When the node thaws, its watcher carries out the old order: it cuts the running job's output back to the old set, and moves the newer sets aside.
 # Wrong: the job exits with 0, and its output lacks steps; or the job is ended.
-# Right (promise 0, "pausing a node never costs a right answer"; R12): each step once, and exit 0.
+# Right (promise 0, "pausing a node never costs a right answer"): each step once, and exit 0.
 # With CONTROL=1 the node never thaws.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 # The orders pass unchanged; the third is the one to prepare.

@@ -4,7 +4,7 @@
 # They have "#SBATCH --no-kill", but no --requeue for kedge run, and only that flag starts the guards.
 # So Slurm keeps the job RUNNING on the other nodes, with no script and no ranks, until its time
 # limit, of which the recipes set none. Without --no-kill, Slurm would have requeued it.
-# Right (R7; docs/run.md: after the first node's death "the job then resumes from the newest
+# Right (docs/run.md: after the first node's death "the job then resumes from the newest
 # checkpoint"): the job is requeued, or at least ends, so that someone can notice.
 #
 # This submits examples/watch/lammps.sbatch to a private Slurm, and powers off its first node. The recipe keeps its

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The disk under a watched job's output fails its writes for one step. Linux then drops the dirty pages, and reports that once, to Kedge's own sync.
 # Wrong: Kedge passes over that one set, and later checkpoints count the lost bytes. Once the page cache has gone, the output has zeros in place of that step.
-# Right (R12): no checkpoint counts output whose sync has failed, so on a healthy disk the next run ends with all four steps.
+# Right: no checkpoint counts output whose sync has failed, so on a healthy disk the next run ends with all four steps.
 # Needs: e2fsprogs, loop devices. CONTROL=1 leaves the disk healthy.
 . "$(dirname "$0")/../../lib/lib.sh" run
 at_exit 'umount -l $T/job/out; [ -z "$loop" ] || losetup -d $loop; umount -l $T/job/pool'

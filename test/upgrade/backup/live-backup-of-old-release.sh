@@ -4,7 +4,7 @@
 # The operator stops the agents, upgrades, removes the store, puts the backup in its place, and runs `kedge recover`, which lists step 9000.
 # Wrong: the next run resumes from the mistaken run's work, which the nodes still have, and deletes the backup's checkpoints.
 # Right (CHANGELOG: "The job goes on from the backup, even if that was taken under running agents, the nodes last ran 0.3.0";
-# operate.md, "After a backup is put back"; P9a): the job resumes from step 9000. With CONTROL=1 the new release does all of it.
+# operate.md, "After a backup is put back"; promise 9): the job resumes from step 9000. With CONTROL=1 the new release does all of it.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 first=${OLD:?}; [ -z "$CONTROL" ] || first=$P
 P=$first build_rank; K=$first/bin/kedge

@@ -3,7 +3,7 @@
 # step 10 with --pin-newer for a trial, which writes steps 21, 31 and 41. Then the operator gives the trial up, and returns to step 30.
 # Wrong: the restore succeeds with step 30's state, and the output has the trial's lines 21 and 31 in place of 20 and 30. Kedge itself
 # had cut those to out.cut-1, and noted that in .out.kedge-cuts, a file that 0.2.0 never wrote, so each cut in it came after the checkpoint.
-# Right (C14, C15, U1): the output is 10 20 30, or the restore fails. With CONTROL=1 the new release saves the first three steps too.
+# Right: the output is 10 20 30, or the restore fails. With CONTROL=1 the new release saves the first three steps too.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 first=${OLD:?}; [ -z "$CONTROL" ] || first=$P
 export OUT=out

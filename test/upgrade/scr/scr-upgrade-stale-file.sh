@@ -1,7 +1,7 @@
 #!/bin/bash
 # With SCR_CACHE_BYPASS=0, release 0.3.0 puts a checkpoint with the file "extra" at its own paths, and then one without it.
 # After the upgrade, the program routes "extra" to learn whether its checkpoint has that. Nothing says who wrote the file, so it looks like an input.
-# Wrong: it is given the earlier checkpoint's file. Right (P4): the route fails. OLD is release 0.3, installed. With CONTROL=1 the file is deleted first.
+# Wrong: it is given the earlier checkpoint's file. Right (promise 4): the route fails. OLD is release 0.3, installed. With CONTROL=1 the file is deleted first.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.c <<'C'
 #include <mpi.h>

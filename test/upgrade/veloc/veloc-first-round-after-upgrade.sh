@@ -1,7 +1,7 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC program writes version 20 of two names. Kedge is upgraded, and the program restarts, and crashes between "ocean" 30 and "ice" 30.
 # It then asks for version 20 of both. The kept checkpoint of "ice" 20 carries "ocean" 20, but its label does not say so, and the newest checkpoint is no longer 0.3.0's.
-# Wrong: every restart fails. Right (D1, P0): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
+# Wrong: every restart fails. Right: it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 new=$P

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC job takes over "mesh" in `persistent`, which it never writes, and begins a slow name, "stats", after step 20. No checkpoint of "stats" is kept.
 # It is upgraded and rolled back to step 20. It goes on without asking for "stats", until the checkpoints that it left are gone.
-# Right (P3a, B12, D5): it is refused until it adopts "mesh". It is offered that and not "stats", then and later, whatever the links' times.
+# Right (promise 3): it is refused until it adopts "mesh". It is offered that and not "stats", then and later, whatever the links' times.
 # OLD is release 0.3, installed. With CONTROL=1 the job never wrote "stats".
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

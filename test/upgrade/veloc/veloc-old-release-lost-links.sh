@@ -1,6 +1,6 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC job begins a second name after step 20. Only step 20 reaches the store before all nodes are lost, and the job is then upgraded.
-# Right (P3a, D5): it does not go on with "ocean" 20 and "stats" 30, and does go on once those links are moved away. OLD is release 0.3, installed. With CONTROL=1 it never wrote "stats".
+# Right (promise 3): it does not go on with "ocean" 20 and "stats" 30, and does go on once those links are moved away. OLD is release 0.3, installed. With CONTROL=1 it never wrote "stats".
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

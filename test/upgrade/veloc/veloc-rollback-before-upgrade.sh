@@ -1,7 +1,7 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC job begins a second name after step 20, is rolled back to step 10, and goes on until the checkpoints that it left are gone. Only then is it upgraded.
 # Wrong: it is offered the abandoned version of "stats" from `persistent`, as it would be under 0.3.0.
-# Right (P3a, B12, D5): it is asked, is offered none, and goes on once those links are moved away. OLD is release 0.3, installed. With CONTROL=1 the user also empties `persistent`.
+# Right (promise 3): it is asked, is offered none, and goes on once those links are moved away. OLD is release 0.3, installed. With CONTROL=1 the user also empties `persistent`.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

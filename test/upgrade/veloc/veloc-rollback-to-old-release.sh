@@ -1,7 +1,7 @@
 #!/bin/bash
 # As veloc-rollback-later-name, but the job came to step 30 under 0.3.0. After the upgrade, the user rolls it back to step 20, which has no "stats".
 # Wrong: the library takes the abandoned version 30 of "stats" from `persistent`, since its file has no note. The run counts ten steps twice, and exits with 0.
-# Right (P3a, B12, D5): the result of an unbroken run. OLD is release 0.3, installed. With CONTROL=1 the user also empties `persistent`.
+# Right (promise 3): the result of an unbroken run. OLD is release 0.3, installed. With CONTROL=1 the user also empties `persistent`.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$1" >log 2>&1; }

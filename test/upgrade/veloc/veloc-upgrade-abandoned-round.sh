@@ -2,7 +2,7 @@
 # Under 0.3.0, a VeloC job saves "ocean" every 10 steps and "ice" every 30. The user pins steps 30 and 60, rolls back to 30, and runs on to 80 with a corrected rate.
 # After the upgrade it asks for version 60, the last that both names have.
 # Wrong: it is given the step 60 that it had left, with the old rate's sum, and every call succeeds.
-# Right (P3a, B12): it gets the corrected run's step 60, or is refused. OLD is release 0.3, installed. With CONTROL=1 step 60 is not pinned.
+# Right (promise 3): it gets the corrected run's step 60, or is refused. OLD is release 0.3, installed. With CONTROL=1 step 60 is not pinned.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

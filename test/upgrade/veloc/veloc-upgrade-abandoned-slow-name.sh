@@ -1,7 +1,7 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC job pins "ice" 10 and 20, is rolled back to 10, and comes as far as "ice" 30. Then "ocean" pushes those checkpoints out.
 # No old label says how far "ice" has come. Wrong: after the upgrade, a restart from "ice" 20 is given the one that the job had left.
-# Right (P3a, B12): it gets an earlier version, or is refused. OLD is release 0.3, installed. With CONTROL=1 "ice" 20 is not pinned.
+# Right (promise 3): it gets an earlier version, or is refused. OLD is release 0.3, installed. With CONTROL=1 "ice" 20 is not pinned.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Release 0.3.0 leaves "ocean" 20 and then "ice" 20. After the upgrade, a VeloC program saves "ocean" 30 and "ice" 40, and crashes before "ocean" 40.
 # The checkpoint of "ice" 20 is kept and carries "ocean" 20, but neither its label nor any name's newest version says so.
-# Wrong: the restart is told that "ocean" 20 is not kept. Right (P8, D1): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
+# Wrong: the restart is told that "ocean" 20 is not kept. Right (promise 8): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC program writes version 20 of three names. Kedge is upgraded, and the program restarts, writes version 30 of two of them, and crashes.
 # The old labels do not say what a checkpoint carries, so the one with version 20 of all names is not known as such, and the two new ones push it out.
-# Wrong: no kept checkpoint has one version of all names, so the job can never restart. Right (P8): that of "air" 20 is kept.
+# Wrong: no kept checkpoint has one version of all names, so the job can never restart. Right (promise 8): that of "air" 20 is kept.
 # OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,7 +1,7 @@
 #!/bin/bash
 # As veloc-upgrade-history-last, but the first call after the upgrade is "history" 29, and it is not saved (the program calls it not valid). Then come "ocean" 30, more history, and a crash.
 # Wrong: only the first call is looked at, so nothing is pinned and no label shows the round. The only checkpoint with "ocean" 20 is deleted.
-# Right (P8, D1): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 that first call is saved.
+# Right (promise 8): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 that first call is saved.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

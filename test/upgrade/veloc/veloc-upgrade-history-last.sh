@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program saves "ocean" and "ice" in rounds, and a "history" more often. Release 0.3.0 leaves version 20 of the first two, in the checkpoint of "history" 28.
 # After the upgrade it saves "ocean" 30 and more of its history, and crashes before "ice" 30. No label shows that the two names shared version 20.
-# Wrong: that checkpoint is deleted, so the job can never restart. Right (P8, D1): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
+# Wrong: that checkpoint is deleted, so the job can never restart. Right (promise 8): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Release 0.4.0 keeps version 20 of three VeloC names only as the end of their last round, since two have gone on to 30.
 # New agents start on empty disks, and apply the store's rule before any program runs.
-# Right (P8): the store alone and the agents both say why that checkpoint stays, and the program restarts from it.
+# Right (promise 8): the store alone and the agents both say why that checkpoint stays, and the program restarts from it.
 # OLD is release 0.4, installed. With CONTROL=1 the new release writes every version.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,7 +1,7 @@
 #!/bin/bash
 # As veloc-upgrade-later-names-roll-back, but "wave" and "swell" never have one version at a time, though each begins with 30. A run asks for "wave" 30, which is not kept.
 # Wrong: they look like names that shared version 30 before the upgrade, so the job is rolled back to step 20 and forward again, with pins.
-# Right ("Going back"; P4): the version is called not kept, and nothing is rolled back. OLD is release 0.3, installed. With CONTROL=1 "swell" begins with 31.
+# Right ("Going back"; promise 4): the version is called not kept, and nothing is rolled back. OLD is release 0.3, installed. With CONTROL=1 "swell" begins with 31.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Release 0.3.0 leaves "ocean" 20, which the operator pins before the upgrade. The program then gains "wave" and "swell" at step 30, and goes on to 50. A run asks for "wave" 30, which is not kept.
 # Wrong: both names have the first version 30, so the checkpoint of 0.3.0 is taken to carry it, though it is of step 20 and has neither. The job is rolled back to step 20 and forward again, with pins.
-# Right ("Going back"; P4): the version is called not kept, and nothing is rolled back. OLD is release 0.3, installed. With CONTROL=1 there is no pin.
+# Right ("Going back"; promise 4): the version is called not kept, and nothing is rolled back. OLD is release 0.3, installed. With CONTROL=1 there is no pin.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

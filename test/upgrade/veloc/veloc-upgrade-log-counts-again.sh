@@ -1,7 +1,7 @@
 #!/bin/bash
 # As veloc-upgrade-own-counter-last, but the program numbers its "log" from 1 in each run. Release 0.3.0 leaves "ocean" 20, "ice" 20, "log" 2. Then come "ocean" 30, "log" 1, and a crash.
 # Wrong: the first known version of "log" has become 1, so the kept checkpoint of "log" 2 is not taken for the last of 0.3.0, and "ocean" 20 is called not kept.
-# Right (P8, D1): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the log goes on with 3.
+# Right (promise 8): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the log goes on with 3.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC program saves version 20 of "ocean" and "ice", a "log" that it numbers 1, 2, 3, and "ocean" 30. It crashes, and Kedge is upgraded.
 # The kept checkpoint of "log" 2 carries "ocean" 20, but nothing that the library can read says so. It fails under 0.3.0 too.
-# Wrong: the restart is told that "ocean" 20 is not kept. Right (D1, P0): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes every version.
+# Wrong: the restart is told that "ocean" 20 is not kept. Right: it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes every version.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

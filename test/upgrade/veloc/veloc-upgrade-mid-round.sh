@@ -1,7 +1,7 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC program writes each version under two names, and crashes between "ocean" 30 and "ice" 30. Kedge is upgraded, and the program asks for version 20 of both.
 # The kept checkpoint of "ice" 20 carries "ocean" 20, but its label does not say so, and the restart fails. It failed under 0.3.0 too.
-# Right (D1, P0): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the user first runs `kedge rollback --step 20`.
+# Right: it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the user first runs `kedge rollback --step 20`.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 new=$P P=${OLD:?} K=$OLD/bin/kedge

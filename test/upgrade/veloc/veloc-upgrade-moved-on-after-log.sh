@@ -1,6 +1,6 @@
 #!/bin/bash
 # As veloc-upgrade-own-counter-last, but the upgraded job saves "ocean" 30 and "ice" 40 before it crashes. The checkpoint of "log" 2 is kept, and carries version 20 of both.
-# Wrong: "ocean" 20 is called not kept. Right (P8, D1): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
+# Wrong: "ocean" 20 is called not kept. Right (promise 8): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

@@ -2,7 +2,7 @@
 # Two jobs with stores of their own share `persistent`. One only reads the name "forcing", which the other writes. The reader's last checkpoint is from 0.3.0.
 # The writer, which is upgraded, adds a version whose note names that job. Wrong: the upgraded reader is offered no version, and its checkpoints are refused.
 # With ROLLBACK=1 the reader then saves once more under 0.3.0, and is rolled back. Wrong: the version is noted as its own for good, and passed over.
-# Right (D1, P0): "the restart takes the newest there that this store's job did not write". OLD is release 0.3, installed. With CONTROL=1 the reader was never run under 0.3.0.
+# Right: "the restart takes the newest there that this store's job did not write". OLD is release 0.3, installed. With CONTROL=1 the reader was never run under 0.3.0.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 new=$P old=${OLD:?}; control && old=$new

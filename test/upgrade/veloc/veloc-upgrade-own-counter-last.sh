@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program saves "ocean" and "ice" by the step, and then a "log" that it numbers 1, 2, 3. Release 0.3.0 leaves version 20 of the first two. After the upgrade it saves "ocean" 30 and crashes.
 # The catalog guesses that all three names had version 2 in the checkpoint of "log" 2, and looks no further back for the end of the round.
-# Wrong: the checkpoint of "ice" 20 is deleted, so the job can never restart. Right (P8, D1): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
+# Wrong: the checkpoint of "ice" 20 is deleted, so the job can never restart. Right (promise 8): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

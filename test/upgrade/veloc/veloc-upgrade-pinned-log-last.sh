@@ -1,6 +1,6 @@
 #!/bin/bash
 # As veloc-upgrade-pinned-round, but 0.3.0's last call is "log" 2, which carries version 20 of "ocean" and "ice", and which the operator pins. The upgraded job goes on to step 50 with no crash, and a run then asks for version 20.
-# Wrong: "ocean" 20 is called not kept. Right (P8, "Going back"): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 "log" comes before the round.
+# Wrong: "ocean" 20 is called not kept. Right (promise 8, "Going back"): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 "log" comes before the round.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Release 0.3.0 leaves "ice" 20, "log" 2 and "ocean" 20. After the upgrade, a VeloC program goes on to step 40, and then asks for "ocean" 20. Only the checkpoint of "log" 2 is left of 0.3.0, and it has "ocean" 10.
-# Right (P3a, P12a): the upgrade pins nothing, the restart fails, and the job can still go on from step 40. OLD is release 0.3, installed. With CONTROL=1 it does not ask.
+# Right (promises 3 and 12): the upgrade pins nothing, the restart fails, and the job can still go on from step 40. OLD is release 0.3, installed. With CONTROL=1 it does not ask.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC program saves version 20 of "ocean" and "ice", a "log" and "ocean" 30, and crashes. None of it reaches the store before the upgrade.
-# Right (P8): a restart that asks for versions up to 25 gets version 20 of both. One that asks for a version of "ice" which never was fails, and pins nothing.
+# Right (promise 8): a restart that asks for versions up to 25 gets version 20 of both. One that asks for a version of "ice" which never was fails, and pins nothing.
 # OLD is release 0.3, installed. With CONTROL=1 the new release writes every version.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program saves "ice" every 20 steps, and then "ocean" every 10. Release 0.3.0 leaves version 20 of both. After the upgrade it saves "ocean" 30 and "ice" 40, and crashes before "ocean" 40.
 # No name has version 20 any more, so the catalog stops counting 0.3.0's last checkpoint as the end of a round.
-# Wrong: it is deleted, so the job can never restart. Right (P8, D1): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
+# Wrong: it is deleted, so the job can never restart. Right (promise 8): it restarts from version 20. OLD is release 0.3, installed. With CONTROL=1 the new release writes version 20 too.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

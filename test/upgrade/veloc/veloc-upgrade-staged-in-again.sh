@@ -1,7 +1,7 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC job takes over "mesh" in `persistent`, which it never writes. Its second run stages the mesh in again, and begins a slow name, "stats".
 # It is upgraded, and rolled back behind that run. Links and times are now the same for both names. Wrong: it goes on without its mesh, or with the abandoned "stats".
-# Right (P3a, D5): it is refused until the user has said which is which, even after it has saved again. OLD is release 0.3, installed. With CONTROL=1 the mesh keeps its times.
+# Right (promise 3): it is refused until the user has said which is which, even after it has saved again. OLD is release 0.3, installed. With CONTROL=1 the mesh keeps its times.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 run() { ranks 2 ./model "$@" >log 2>&1; }

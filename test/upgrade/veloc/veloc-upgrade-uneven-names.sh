@@ -1,6 +1,6 @@
 #!/bin/bash
 # Under 0.3.0, a VeloC program saves "ocean" 15, "ice" 20 and "ocean" 30, which looks like the middle of a round. After the upgrade it asks for "ocean" 20, which never was.
-# Right (P3a, P12a): the restart fails, and the job can still go on from step 30. OLD is release 0.3, installed. With CONTROL=1 it does not ask.
+# Right (promises 3 and 12): the restart fails, and the job can still go on from step 30. OLD is release 0.3, installed. With CONTROL=1 it does not ask.
 . "$(dirname "$0")/../../lib/lib.sh" local
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 new=$P P=${OLD:?} K=$OLD/bin/kedge

@@ -1,7 +1,7 @@
 #!/bin/bash
 # OLD is release 0.2.0, whose checkpoints have only the length of an output. Its watched job is rolled back for a trial under the new release, and then forward again.
 # Wrong: a trial that wrote more than was cut stays in the output, with status 0. One that wrote less has the output refused.
-# Right (U1, promise 14): the output is as it was at the checkpoint, or it is refused if what was cut has been deleted. CONTROL=1 has the new release make the checkpoints.
+# Right (promise 14): the output is as it was at the checkpoint, or it is refused if what was cut has been deleted. CONTROL=1 has the new release make the checkpoints.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) "$2"); do echo "$1 $step" >>log.txt; sleep 0.5; echo state >restart.$step; done

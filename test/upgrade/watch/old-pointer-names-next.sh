@@ -1,7 +1,7 @@
 #!/bin/bash
 # The last release has saved the set 30 with the pointer "last=20 next=30", and with no later version. OLD is release 0.3.
 # Wrong: the program goes on from 20, and the job ends with 0 and has a step twice.
-# Right (R12): the job is refused, and ends well once its script does what the refusal says. With CONTROL=1 the pointer has no "next".
+# Right: the job is refused, and ends well once its script does what the refusal says. With CONTROL=1 the pointer has no "next".
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat >../model.sh <<'M'
 [ "$1" != advised ] || echo last=$KEDGE_RESTORED_SET >latest

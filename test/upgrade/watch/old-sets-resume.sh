@@ -1,6 +1,6 @@
 #!/bin/bash
 # OLD is release 0.4. It saves a job under each form of --watch that stays, and the job's restart files are then lost.
-# Right (U1): the new release puts the same bytes back, cuts the output, and the job ends as an unbroken one does. CONTROL=1 keeps the files.
+# Right: the new release puts the same bytes back, cuts the output, and the job ends as an unbroken one does. CONTROL=1 keeps the files.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat >../model.sh <<'M'
 name() { case $form in step) echo r.$1 ;; time) echo p0/2030-01-0$1/U ;; fixed) echo state ;; esac; }

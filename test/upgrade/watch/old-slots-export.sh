@@ -1,6 +1,6 @@
 #!/bin/bash
 # OLD is release 0.4. It saves one job with {slot}, one with two fixed names and one with a pointer, on two nodes that take a slice of each file.
-# Right (U1): the new release exports each whole. The slots 0 and 1 are not taken for steps, and that job goes on from its renamed files in a new store.
+# Right: the new release exports each whole. The slots 0 and 1 are not taken for steps, and that job goes on from its renamed files in a new store.
 # CONTROL=1 has the old release export.
 . "$(dirname "$0")/../../lib/lib.sh" local
 new=$K exporter=$K; ! control || exporter=$OLD/bin/kedge
