@@ -24,3 +24,6 @@ A new allocation takes any living voter of another release for a leader, since i
 - The old library could have been let in. But it would report pins by notes that only a claim now reads, and guard outputs by leases that `kedge run` no longer keeps.
 
 **Tests.** Both scripts failed before the fix. `old-agent-claims-epoch` covers the stray agent's claim.
+
+**A false refusal.** Once in CI, a new allocation was told that the last one's agents, which had exited, were of another release. Any handshake that agreed on no protocol counted as that, and a data port agrees on none.
+So the new agent's data port had probably got the old leader's number; the ports were not logged. Now only a peer that chooses `Replaced` counts. `TestADataPortIsNotTakenForAnotherRelease` failed before.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -73,12 +74,18 @@ func Open(ctx context.Context, address string, config *tls.Config, kind Kind) (*
 	link, err := newLink(ctx, raw, config, tls.Client)
 	if err != nil {
 		return nil, err
-	} else if link.secure.ConnectionState().NegotiatedProtocol != string(kind) {
-		link.Close()
-		return nil, ErrOtherRelease
 	}
-	link.Address = address
-	return link, nil
+	switch Kind(link.secure.ConnectionState().NegotiatedProtocol) {
+	case kind:
+		link.Address = address
+		return link, nil
+	case Replaced:
+		err = ErrOtherRelease
+	default: // a data port has the job's credentials too
+		err = errors.New(address + " is no longer a control port")
+	}
+	link.Close()
+	return nil, err
 }
 
 // newLink shakes hands as the client or the server, and closes raw if that fails.

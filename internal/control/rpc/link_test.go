@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -49,4 +50,26 @@ func TestALinkCarriesMessagesOfAnyAllowedSizeAndOnlyForItsOwn(t *testing.T) {
 	_, err = link.secure.Write(bytes.Repeat([]byte{0xff}, headerSize))
 	require.NoError(t, err)
 	require.Error(t, link.Receive(down), "the other end hangs up on such a length")
+}
+
+// A new agent's data port may get the number of the last leader's control port.
+func TestADataPortIsNotTakenForAnotherRelease(t *testing.T) {
+	for _, offered := range [][]string{nil, {string(Replaced)}} {
+		config := newConfig(t)
+		theirs := config.Clone()
+		theirs.NextProtos = offered
+		listener, err := tls.Listen("tcp", "127.0.0.1:0", theirs)
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		go func() {
+			if conn, err := listener.Accept(); err == nil {
+				_, _ = conn.Read(make([]byte, 1))
+				conn.Close()
+			}
+		}()
+
+		_, err = Open(t.Context(), listener.Addr().String(), config, Session)
+		require.Error(t, err)
+		require.Equal(t, offered != nil, errors.Is(err, ErrOtherRelease), err)
+	}
 }
