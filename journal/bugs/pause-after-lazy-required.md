@@ -8,7 +8,7 @@ Script: pause-after-lazy-required. A model that reproduced the known bugs wrote 
 
 **Fix.** A required call maps its whole buffer itself. Giving the earlier snapshot the later call's patience was rejected, since that would skip a required checkpoint.
 
-**Test.** The script, which fails on 0.3.0. The plain call's time on a core and asleep must be at most one copy plus 0.6 s, and it must make almost no page faults.
+**Test.** The script, which fails on 0.3.0. The plain call's time on a core and asleep had to be at most one copy plus 0.6 s (the last section replaces that), and it must make almost no page faults.
 A copy that was timed beforehand failed the fixed code in 2 of 8 runs on an overloaded machine. So a second thread now times copies on the same core during the call, where both meet the same load.
 With a load average of 140 on 32 cores, six runs computed for 0.62 to 0.74 copies and made at most 5 faults. Release 0.3.0 computed for 2.5 copies, and made 65,543.
 
@@ -29,3 +29,17 @@ That form is the promise itself, so the promise was broken there. Today's form s
 The call differs from that `memcpy` in two ways. It is the first write to each page through this mapping, so the processor must mark a million pages dirty. And it uses Kedge's own loop.
 A required call now dirties its pages, which removes the first difference for 4 ms a GiB, once for each buffer. `MADV_POPULATE_WRITE` would triple the time to map them.
 The loop stays, since the only other that was tried is at least twice as slow here. No Intel machine was at hand, so **the gain is not measured**.
+
+**Counting passes.** At a load near 100 the script failed with 613 ms against a copy of 489, or 1.25 copies. The call sleeps for 0.5 s, so two different loops had to agree within 100 ms.
+No regression showed. Builds took turns with 1 GiB, at a load of 66 to 79:
+
+| Build | Copies, in three runs |
+|---|---|
+| 0.4.0 | 0.95, 0.88, 0.85 |
+| 8a9f1824 | 1.11, 1.35, 0.99 |
+| After small regions were streamed and the core was split | 0.97, 0.78, 0.94 |
+
+So a second run, with 1 GiB, now counts the pages that the call touches. It reads and clears their referenced bits after each 20 ms of the call's work, and allows 2,112 MiB.
+Today's code goes over 2,048 MiB, and with one planted read of the state, 3,072. Load can only merge two counts, which lowers the sum. The bug itself still shows by its faults.
+The count cannot see a slower loop, or a chunk that is copied twice in a row. For those the time on a core keeps a limit of two copies, which is wider than before.
+Two things failed. Counting in the timed run tripled its time. And a count from a signal's handler missed the planted read, probably because the library blocks signals.
