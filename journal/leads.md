@@ -34,6 +34,21 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - `kedge run` once said that "2 spares leave none of the 1 nodes", of six, during a fault. It now waits while the leader says that it is gathering (`TestAJobOnAllNodesWaitsForANewLeaderToHearOfThem`).
   That cause was found by reading, and the fault was not repeated. A leader whose agents have no `--nodes` may not know that any are missing.
 
+### Buckets, GlusterFS and diskless nodes
+
+Models saw these by reading, and none was tried.
+
+- The notes of `kedge files` have a bucket's name without its server. Two jobs with one URL on two servers, in one directory, would look alike.
+- One drain's directory that cannot be read blocks new allocations.
+- The outputs' `link` was not raced across mounts of GlusterFS, where [it need not be exclusive](../internal/store/directory_write.go).
+- A hedge or a partner's copy that goes to a diskless node which has never had ranks leaves no room for them. A rank that dies just as its node's last rank calls could raise the room.
+- On a large full node where only one rank waits for the agent, paced work shrinks to that rank's core.
+
+These were seen once.
+
+- `FuzzOpen` failed exactly at its time limit, with no input saved and its message lost. A further 300,000 runs passed.
+- On an overloaded machine, something killed a `kedge local up` in a script's set-up. The kernel had logged no lack of memory.
+
 ## Repeated, and fixed
 
 Each test failed before its fix.
