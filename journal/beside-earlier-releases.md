@@ -3,6 +3,81 @@
 [Performance](../docs/reference/performance.md) gives only the latest figure of each kind, and explains the rows. These are the full comparisons with 0.4.0, taken after the one-pass burst and the free core.
 Where a table does not name 0.4.0, "Kedge" is release 0.3.0. Bold figures miss their target.
 
+## The latest trials: a513ca81 beside 0.4.0
+
+The builds took turns, 0.4.0 first, each with its own `kedge bench`. A cell lists every trial in order. The first two jobs shared one new VM of 32 AMD EPYC cores, and the last two another.
+About 96 and 50 GiB of their memory were written once beforehand, so that the host would have backed it. Earlier trials may not have had that help, so compare builds only within a table.
+
+    sudo kedge bench job kedge --data global_ocean.f64be --without-avx512 --checkpoints 1 ...
+
+Runtime lost is the replay of the library's own gaps. The replay that adds kernel threads is given too, but a busy host can make it negative.
+*Host wait* is how long the VM's processors waited for the host's in all, over a turn of two jobs.
+
+### In memory, on unlimited links
+
+`--nodes 3 --ranks-per-node 2 --size 312MB --drain 4MB/s --diskless --warm-up 1 --window 2s --lose-node`
+
+| | Kedge | Release 0.4.0 |
+|---|---|---|
+| Runtime lost at 1 ms, % | 0.45, 0.46, 0.40 | 0.44, 0.47, 0.34 |
+| The same with kernel threads | 0.61, 0.48, 0.41 | 0.44, 0.47, 0.33 |
+| A checkpoint by wall time, ms | 648, 513, 510 | 654, 568, 537 |
+| Time to saved, s | 0.80, 0.53, 0.54 | 0.68, 0.56, 0.55 |
+| Memory, in states | 3.7, 3.7, 3.7 | 5.7, 6.0, 5.7 |
+| Restore, s | 0.20, 0.18, 0.17 | 0.16, 0.14, 0.16 |
+| After a lost node, s | 0.48, 0.37, 0.39 | 0.27, 0.28, 0.30 |
+
+**SCR was not measured**, since that VM had no way to get its source. Kedge loses no less than 0.4.0, so nothing shows that the goal of half of SCR's loss is met.
+The 0.75 to 0.91% of SCR below are from other machines, and cannot be set against these. Both restores were slower than 0.4.0's in every trial, and we have not looked for the cause.
+
+### With a free core
+
+`--nodes 2 --ranks-per-node 14 --spare-cores 1 --size 480MB --link 357MB/s --drain 15MB/s --diskless --warm-up 1 --window 2s`
+
+| | Kedge | Release 0.4.0 | Target |
+|---|---|---|---|
+| Time to saved, s | **3.63, 3.32, 2.94** | 10.0, 6.90, 6.04 | 2.4 |
+| Pause and slowdown by wall time, s | -0.75, **0.74, 0.62** | 0.78, 0.06, 0.45 | 0.6 |
+| The same with the slowdown replayed | 0.76, 0.69, 0.65 | 0.25, 0.26, 0.25 | |
+| The first checkpoint's, by wall time | 1.49, 1.22, 1.21 | 0.88, 0.41, 0.40 | |
+| Runtime lost at 1 ms, % | 0.22, 0.18, 0.18 | 0.05, 0.06, 0.06 | |
+| The same with kernel threads | 0.31, 0.18, 0.32 | -0.62, 0.06, 0.00 | |
+| Agents' processor time, s for a GiB | 1.18, 1.13, 1.01 | 3.37, 1.28, 1.17 | |
+| Restore, s | 0.53, 0.47, 0.46 | 0.58, 0.59, 0.65 | |
+| Host wait, s | 26, 1.3, 0.1 | 55, 5.7, 1.0 | |
+
+The pause alone takes 0.25 s, so the wall times of -0.75 and 0.06 s are drift. A save takes half as long as in 0.4.0, and the ranks' cores pay three to four times as much for it.
+
+### On full nodes
+
+`--nodes 4 --ranks-per-node 7 --size 312MB --link 39MB/s --drain 15MB/s --window 3s`
+
+| Ocean data | Kedge | Release 0.4.0 | Target |
+|---|---|---|---|
+| Runtime lost at 20 ms, % | **0.85, 0.82, 0.75** | 1.52, 1.14, 0.83 | 0.4 |
+| At 1 ms | **1.05, 0.99, 0.90** | 1.86, 1.44, 1.00 | 0.5 |
+| The same with kernel threads | 1.04, 0.95, 0.86 | -3.43, 0.68, 0.82 | |
+| Time to saved, s | **9.1, 10.5**, 4.6 | 5.1, 5.4, 4.9 | 5 |
+| Agents' processor time, s for a GiB | **1.96, 1.89, 1.74** | 2.19, 2.22, 2.25 | 1.0 |
+| Restore, s | **0.37, 0.36**, 0.33 | 0.77, 0.98, 1.05 | 0.35 |
+| Host wait, s | 44, 38, 11 | 166, 66, 21 | |
+
+| `--data noise` | Kedge | Release 0.4.0 |
+|---|---|---|
+| Runtime lost at 20 ms, % | 1.17, 0.96, 1.03 | 2.92, 2.48, 1.84 |
+| At 1 ms | 1.43, 1.20, 1.33 | 3.46, 3.06, 2.37 |
+| The same with kernel threads | 1.36, 1.08, 1.32 | 1.78, 2.98, 2.39 |
+| The drain alone at 1 ms, % | 0.17, 0.28, 0.30 | 1.44, 2.01, 1.57 |
+| Slowdown, replayed at 1 ms, in ms | 2,207, 1,828, 2,198 | 5,040, 2,401, 1,344 |
+| Time to saved, s. The link needs 8. | 9.8, 9.7, 15.1 | 26.7, 16.8, 9.3 |
+| Agents' processor time, s for a GiB | 2.25, 2.29, 2.13 | 3.08, 3.41, 2.14 |
+| Restore, s | 0.25, 0.24, 0.28 | 1.38, 0.24, 0.31 |
+
+This host was busy, and more so in each of 0.4.0's turns, which flatters Kedge. The third pair is the fairest. In it, the gain on noise is all the drain's, and the save itself costs more than in 0.4.0.
+Two of three ocean saves still took about twice as long as 0.4.0's. [The shared disk](free-core.md#two-copies-on-one-disk) may explain that, but it was not watched.
+
+The sections below are from earlier builds.
+
 ## One machine, at full size
 
 The machine is a VM with 32 AMD EPYC cores (Zen 3, with no AVX-512) and Linux 6.18. It holds 4 nodes of 7 ranks, which share one disk.
