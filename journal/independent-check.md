@@ -152,3 +152,9 @@ The diskless jobs had no purges or backups, and no job had its links cut.
 **Second reading.** With little memory, the simulation excused any copy that a node dropped on the leader's word, and let any gap at an epoch's start pass over saved work. Both are judged now, and 300 seeds pass.
 `checkHeard` excuses an ID that was given out twice only after a backup. The four stories and the tests that replaced four deadline scripts each fail with their bug put back. They no longer move real bytes, and
 nothing now counts the bytes of a last drain after an outage; a test of hedging stands in for that.
+
+## A last record
+
+After the fixes above, a record of all eleven jobs had 204 faults, 1,427 saves and 332 restores. It found no wrong byte and no loss, and raised one alarm:
+[a diskless job could not restore after a rollback](bugs/rollback-behind-pins.md), which is open. The checker caught 166 planted lies and missed one, an emptied list of checkpoints in that same job.
+That check forgets earlier saves at a rollback, and the job saved nothing after it.
