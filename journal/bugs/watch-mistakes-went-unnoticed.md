@@ -25,3 +25,6 @@ so it can only be there to choose labels. Before, 17 such directories ahead of t
 **Too few digits cannot be refused exactly.** Two records with one label are right for a log with a row for each rank or probe, and a lone record of 5.02 that reads `5.0` has no twin.
 A record with the restored label, after a restore, does show a doubled row. But that comes only after the first failure, and would bar every relaunch of a program that logs the step that it starts from.
 Such logs were [refused later](rounded-log-doubles-row.md), with some right ones. `rounded-log-fails-rehearsal` shows that a rehearsal fails for such a log, and passes once it has the digits.
+
+**It came back** for a program that rewrote a name before the watcher's first look: `quick-slots-run-unprotected.sh`. CI met that once. The set then seemed to have been open when the next was begun,
+and the inspection gave up on it before it had noted the file by which rewrites are counted. It now notes that file first.

@@ -28,10 +28,9 @@ func (w *watcher) inspect(key string, ended bool) (r report, err error) {
 		return n.whole && !n.marker && n.key == key
 	}
 	all := openForWriting(w.processes(), w.leadingDirs(), w.matcher.isRestart)
-	if open, doubt := where(all, inSet), w.overlaps.doubt(key, all); len(open) > 0 {
+	open, doubt := where(all, inSet), w.overlaps.doubt(key, all)
+	if len(open) > 0 {
 		return report{Against: slices.Min(open) + " is still open"}, nil
-	} else if doubt != "" && !ended {
-		return report{Against: doubt}, nil
 	} else if err := w.lister.list(); err != nil {
 		return r, err
 	}
@@ -40,6 +39,9 @@ func (w *watcher) inspect(key string, ended bool) (r report, err error) {
 	}
 	if w.inspected = (inspection{key, r.Files}); len(r.Files) > 0 {
 		w.lister.sequence.closed(key, r.Files[0].Path)
+	}
+	if doubt != "" && !ended { // only now, since a name that is used again puts its set in doubt too
+		return report{Against: doubt}, nil
 	}
 	return r, err
 }
