@@ -68,6 +68,8 @@ func TestUnderTheRealLeader(t *testing.T) {
 	launch("second", nodes, restoreLast)
 	for _, n := range nodes {
 		assert.Zero(t, n.sources.StoreRead.Load())
+	}
+	for _, n := range nodes { // only now, since a second lost node starts a repair from the store
 		wipe(n)
 	}
 	launch("third", startAll("two")[1:], restoreLast)
