@@ -38,3 +38,7 @@ refused within 128 KiB.
   If the program abandons such a file and goes on, it passes.
 - Holes, and wrong values.
 - Other releases of OpenFOAM were not run. If one ends its files otherwise, the check refuses them, which is the safe side.
+
+## A lost write that added up
+CI once passed a checkpoint of GROMACS's modular simulator that lacked 512 bytes. The gap began within the count of its velocities, and a random byte made that 27 in place of 36, which fitted what was left. That would come in about one run of 128.
+The count must now be the number of atoms. All 256 values were then tried for the last byte of each word in the files' last 4,000 bytes. One other place passes, with a byte that the files did not have there. The format has no checksum, so the check cannot be perfect.

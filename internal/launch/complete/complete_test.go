@@ -63,6 +63,14 @@ func TestRealFilesPassOnlyAtTheirWholeLength(t *testing.T) {
 				if bytes.HasSuffix(data, []byte("\n)\n")) { // decomposePar adds a newline to the last block, and a solver does not
 					data = data[:len(data)-1]
 				}
+				if at := bytes.Index(data, []byte(velocitiesKey)); at >= 0 {
+					const velocityBytes = 52
+					first := at + len(velocitiesKey) + 4
+					fewer := slices.Concat(data[:first-1], []byte{data[first-1] - 1}, data[first+velocityBytes:])
+					if format.check(inMemory(path, fewer)) == nil {
+						t.Errorf("%s passes with a velocity too few", path)
+					}
+				}
 				for length := range data {
 					if cuts++; format.check(inMemory(path, data[:length])) == nil {
 						t.Errorf("%s passes with %d of its %d bytes", path, length, len(data))

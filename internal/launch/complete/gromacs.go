@@ -1,6 +1,8 @@
 package complete
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -13,6 +15,8 @@ const (
 	gromacsHeader, gromacsTrailer = 171817, 171819
 	// treeDepth is far more than GROMACS nests, and bounds the stack.
 	treeDepth = 100
+	// velocitiesKey comes before the length of the modular simulator's array, which has an entry for each atom.
+	velocitiesKey = "\x00\x00\x00\x0b\x00\x00\x00\x0avelocities\x00\x00\x00\x00\x00A"
 )
 
 // The known versions of the format, by what each added.
@@ -29,7 +33,7 @@ var errMisplaced = errors.New("its sections do not add up, so a write was lost")
 // checkpoint is a GROMACS file whose header has been read. A set of flags has a bit for each entry of its section.
 type checkpoint struct {
 	*xdr
-	version, realBytes, lambdas, dynamicsSets        int64
+	version, realBytes, atoms, lambdas, dynamicsSets int64
 	state, kinetic, energies, freeEnergy, bias, pull int64 // flags
 }
 
@@ -48,7 +52,8 @@ func readCheckpoint(f file) checkpoint {
 	}
 	c.realBytes = 4 + 4*c.word()
 	c.skipText() // the host
-	c.skip(4, 4) // how many atoms and thermostats
+	c.atoms = c.word()
+	c.skip(3, 4) // how many thermostats
 	c.lambdas = c.word()
 	c.skip(11, 4) // the integrator, the part, the step, the time and the ranks
 	c.state, c.kinetic, c.energies, c.freeEnergy = c.word(), c.word(), c.word(), c.word()
@@ -165,6 +170,7 @@ func (c checkpoint) skipTree(letter int64, depth int) {
 		}
 		for range c.times(c.word()) {
 			if letter == 'O' {
+				c.checkVelocities()
 				c.skipTree('s', depth)
 			}
 			c.skipTree(c.word(), depth-1)
@@ -177,6 +183,14 @@ func (c checkpoint) skipTree(letter int64, depth int) {
 	case 'l', 'd':
 		c.skip(8)
 	default:
+		c.fail(errMisplaced)
+	}
+}
+
+// checkVelocities comes before a key. A write that is lost within an array's length can leave a shorter array that adds up.
+func (c checkpoint) checkVelocities() {
+	next, err := c.ahead.Peek(len(velocitiesKey) + 4)
+	if length, is := bytes.CutPrefix(next, []byte(velocitiesKey)); err == nil && is && int64(binary.BigEndian.Uint32(length)) != c.atoms {
 		c.fail(errMisplaced)
 	}
 }
