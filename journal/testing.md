@@ -65,3 +65,5 @@ Stalls of 4 s at the agents' start broke neither.
 The test of a stalled `srun` failed three times in about 30 runs. Both logs that were kept show a rank of the plain MPI program jumping to a null address as it started, before any fault.
 That resembles Open MPI's issues 11438 and 12495, where a rank crashes in `MPI_Init`, but we got no stack. The test had one rank on a node, and `--max-failures 1` to show that
 the stall counts as no crash. It now has two ranks on a node, like the other test of that program, and asserts that no launch failed to put the checkpoint back. It then passed 42 runs of 42, 14 at a time.
+
+A local cluster once started no agent in place of one that it had just killed. A process that was being reaped passed for a living one, since Linux then shows the state `X`. That cause was inferred, and `TestAProcessStaysEndedWhileItIsReaped` shows it.

@@ -46,7 +46,9 @@ func Find(pid int) (Stat, error) {
 	s := Stat{ID: ID{pid, string(bytes.TrimSpace(boot)) + "-" + fields[22-3]}}
 	s.Parent, _ = strconv.Atoi(fields[4-3])
 	s.Group, _ = strconv.Atoi(fields[5-3])
-	s.Zombie = fields[0] == "Z" && fields[20-3] == "1" // a process whose first thread has exited may have others
+	// A process whose first thread has exited may have others. One that is being reaped is in state X, or has none.
+	state, threads := fields[0], fields[20-3]
+	s.Zombie = state == "X" || state == "Z" && (threads == "1" || threads == "0")
 	return s, nil
 }
 
