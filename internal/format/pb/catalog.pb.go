@@ -74,7 +74,7 @@ func (x Checkpoint_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Checkpoint_Stage.Descriptor instead.
 func (Checkpoint_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Route is what can save it.
@@ -124,7 +124,7 @@ func (x Checkpoint_Route) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Checkpoint_Route.Descriptor instead.
 func (Checkpoint_Route) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2, 1}
+	return file_catalog_proto_rawDescGZIP(), []int{3, 1}
 }
 
 type Run_Standing int32
@@ -173,7 +173,7 @@ func (x Run_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Standing.Descriptor instead.
 func (Run_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Catalog struct {
@@ -211,6 +211,7 @@ type Catalog struct {
 	Electorate     []*Member `protobuf:"bytes,20,rep,name=electorate,proto3" json:"electorate,omitempty"`                             // the roster at the claim
 	NewAllocation  bool      `protobuf:"varint,21,opt,name=new_allocation,json=newAllocation,proto3" json:"new_allocation,omitempty"` // that roster was another allocation's
 	BeganShort     bool      `protobuf:"varint,51,opt,name=began_short,json=beganShort,proto3" json:"began_short,omitempty"`          // the claim's short_roster
+	Cession        *Cession  `protobuf:"bytes,140,opt,name=cession,proto3" json:"cession,omitempty"`                                  // once set, no run begins in this epoch
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -462,6 +463,66 @@ func (x *Catalog) GetBeganShort() bool {
 	return false
 }
 
+func (x *Catalog) GetCession() *Cession {
+	if x != nil {
+		return x.Cession
+	}
+	return nil
+}
+
+// Cession is an epoch's decision to make way for one of another allocation.
+type Cession struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Newest        uint64                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // as in Handover
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cession) Reset() {
+	*x = Cession{}
+	mi := &file_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cession) ProtoMessage() {}
+
+func (x *Cession) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cession.ProtoReflect.Descriptor instead.
+func (*Cession) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Cession) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Cession) GetNewest() uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
 type Absence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -473,7 +534,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +546,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +559,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Absence) GetName() string {
@@ -539,7 +600,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +612,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +625,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Checkpoint) GetRecord() *Record {
@@ -658,7 +719,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +731,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +744,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Run) GetId() string {
@@ -836,7 +897,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +909,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +922,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Round) GetChoice() *Choice {
@@ -890,7 +951,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +963,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +976,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Drain) GetId() uint64 {
@@ -955,7 +1016,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1028,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1041,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Batch) GetEntries() []*Entry {
@@ -1026,6 +1087,8 @@ type Entry struct {
 	//	*Entry_Roll_
 	//	*Entry_Upkeep
 	//	*Entry_Standing
+	//	*Entry_Cede
+	//	*Entry_ReleaseDonors
 	Op            isEntry_Op `protobuf_oneof:"op"`
 	Idle          []string   `protobuf:"bytes,62,rep,name=idle,proto3" json:"idle,omitempty"`         // with standing: as in Run
 	Command       uint64     `protobuf:"fixed64,61,opt,name=command,proto3" json:"command,omitempty"` // with a reset or a rollback's commit: the command's nonce
@@ -1035,7 +1098,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1110,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1123,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetOp() isEntry_Op {
@@ -1358,6 +1421,24 @@ func (x *Entry) GetStanding() Run_Standing {
 	return Run_PARTIAL
 }
 
+func (x *Entry) GetCede() *Cession {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Cede); ok {
+			return x.Cede
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetReleaseDonors() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_ReleaseDonors); ok {
+			return x.ReleaseDonors
+		}
+	}
+	return false
+}
+
 func (x *Entry) GetIdle() []string {
 	if x != nil {
 		return x.Idle
@@ -1504,6 +1585,14 @@ type Entry_Standing struct {
 	Standing Run_Standing `protobuf:"varint,60,opt,name=standing,proto3,enum=kedge.Run_Standing,oneof"` // of the current run
 }
 
+type Entry_Cede struct {
+	Cede *Cession `protobuf:"bytes,140,opt,name=cede,proto3,oneof"`
+}
+
+type Entry_ReleaseDonors struct {
+	ReleaseDonors bool `protobuf:"varint,141,opt,name=release_donors,json=releaseDonors,proto3,oneof"`
+}
+
 func (*Entry_Barrier) isEntry_Op() {}
 
 func (*Entry_Members_) isEntry_Op() {}
@@ -1568,6 +1657,10 @@ func (*Entry_Upkeep) isEntry_Op() {}
 
 func (*Entry_Standing) isEntry_Op() {}
 
+func (*Entry_Cede) isEntry_Op() {}
+
+func (*Entry_ReleaseDonors) isEntry_Op() {}
+
 // Health is the evidence against it.
 type Checkpoint_Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1583,7 +1676,7 @@ type Checkpoint_Health struct {
 
 func (x *Checkpoint_Health) Reset() {
 	*x = Checkpoint_Health{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1688,7 @@ func (x *Checkpoint_Health) String() string {
 func (*Checkpoint_Health) ProtoMessage() {}
 
 func (x *Checkpoint_Health) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1701,7 @@ func (x *Checkpoint_Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint_Health.ProtoReflect.Descriptor instead.
 func (*Checkpoint_Health) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *Checkpoint_Health) GetLost() bool {
@@ -1664,7 +1757,7 @@ type Entry_Members struct {
 
 func (x *Entry_Members) Reset() {
 	*x = Entry_Members{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1769,7 @@ func (x *Entry_Members) String() string {
 func (*Entry_Members) ProtoMessage() {}
 
 func (x *Entry_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1782,7 @@ func (x *Entry_Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Members.ProtoReflect.Descriptor instead.
 func (*Entry_Members) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Entry_Members) GetJoin() []*Member {
@@ -1723,7 +1816,7 @@ type Entry_Begin struct {
 
 func (x *Entry_Begin) Reset() {
 	*x = Entry_Begin{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1828,7 @@ func (x *Entry_Begin) String() string {
 func (*Entry_Begin) ProtoMessage() {}
 
 func (x *Entry_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1841,7 @@ func (x *Entry_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Begin.ProtoReflect.Descriptor instead.
 func (*Entry_Begin) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 1}
+	return file_catalog_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *Entry_Begin) GetRun() *Run {
@@ -1777,7 +1870,7 @@ type Entry_Commit struct {
 
 func (x *Entry_Commit) Reset() {
 	*x = Entry_Commit{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1882,7 @@ func (x *Entry_Commit) String() string {
 func (*Entry_Commit) ProtoMessage() {}
 
 func (x *Entry_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1895,7 @@ func (x *Entry_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Commit.ProtoReflect.Descriptor instead.
 func (*Entry_Commit) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 2}
+	return file_catalog_proto_rawDescGZIP(), []int{8, 2}
 }
 
 func (x *Entry_Commit) GetRecord() *Record {
@@ -1844,7 +1937,7 @@ type Entry_Drained struct {
 
 func (x *Entry_Drained) Reset() {
 	*x = Entry_Drained{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1949,7 @@ func (x *Entry_Drained) String() string {
 func (*Entry_Drained) ProtoMessage() {}
 
 func (x *Entry_Drained) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1962,7 @@ func (x *Entry_Drained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Drained.ProtoReflect.Descriptor instead.
 func (*Entry_Drained) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 3}
+	return file_catalog_proto_rawDescGZIP(), []int{8, 3}
 }
 
 func (x *Entry_Drained) GetId() uint64 {
@@ -1904,7 +1997,7 @@ type Entry_ViaStore struct {
 
 func (x *Entry_ViaStore) Reset() {
 	*x = Entry_ViaStore{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2009,7 @@ func (x *Entry_ViaStore) String() string {
 func (*Entry_ViaStore) ProtoMessage() {}
 
 func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2022,7 @@ func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_ViaStore.ProtoReflect.Descriptor instead.
 func (*Entry_ViaStore) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 4}
+	return file_catalog_proto_rawDescGZIP(), []int{8, 4}
 }
 
 func (x *Entry_ViaStore) GetId() uint64 {
@@ -1963,7 +2056,7 @@ type Entry_Abandon struct {
 
 func (x *Entry_Abandon) Reset() {
 	*x = Entry_Abandon{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2068,7 @@ func (x *Entry_Abandon) String() string {
 func (*Entry_Abandon) ProtoMessage() {}
 
 func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2081,7 @@ func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Abandon.ProtoReflect.Descriptor instead.
 func (*Entry_Abandon) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 5}
+	return file_catalog_proto_rawDescGZIP(), []int{8, 5}
 }
 
 func (x *Entry_Abandon) GetId() uint64 {
@@ -2015,7 +2108,7 @@ type Entry_Roll struct {
 
 func (x *Entry_Roll) Reset() {
 	*x = Entry_Roll{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2120,7 @@ func (x *Entry_Roll) String() string {
 func (*Entry_Roll) ProtoMessage() {}
 
 func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2133,7 @@ func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Roll.ProtoReflect.Descriptor instead.
 func (*Entry_Roll) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 6}
+	return file_catalog_proto_rawDescGZIP(), []int{8, 6}
 }
 
 func (x *Entry_Roll) GetDown() []*Absence {
@@ -2062,7 +2155,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\xce\b\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\xf9\b\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -2100,7 +2193,11 @@ const file_catalog_proto_rawDesc = "" +
 	"electorate\x12%\n" +
 	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\x12\x1f\n" +
 	"\vbegan_short\x183 \x01(\bR\n" +
-	"beganShort\"Y\n" +
+	"beganShort\x12)\n" +
+	"\acession\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionR\acession\"1\n" +
+	"\aCession\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\x04R\x06newest\"Y\n" +
 	"\aAbsence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\"\n" +
@@ -2176,7 +2273,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xfa\r\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xcb\x0e\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -2210,7 +2307,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x12'\n" +
 	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x12'\n" +
 	"\x06upkeep\x182 \x01(\v2\r.kedge.UpkeepH\x00R\x06upkeep\x121\n" +
-	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x12\x12\n" +
+	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x12%\n" +
+	"\x04cede\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionH\x00R\x04cede\x12(\n" +
+	"\x0erelease_donors\x18\x8d\x01 \x01(\bH\x00R\rreleaseDonors\x12\x12\n" +
 	"\x04idle\x18> \x03(\tR\x04idle\x12\x18\n" +
 	"\acommand\x18= \x01(\x06R\acommand\x1ab\n" +
 	"\aMembers\x12!\n" +
@@ -2255,88 +2354,91 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_catalog_proto_goTypes = []any{
 	(Checkpoint_Stage)(0),     // 0: kedge.Checkpoint.Stage
 	(Checkpoint_Route)(0),     // 1: kedge.Checkpoint.Route
 	(Run_Standing)(0),         // 2: kedge.Run.Standing
 	(*Catalog)(nil),           // 3: kedge.Catalog
-	(*Absence)(nil),           // 4: kedge.Absence
-	(*Checkpoint)(nil),        // 5: kedge.Checkpoint
-	(*Run)(nil),               // 6: kedge.Run
-	(*Round)(nil),             // 7: kedge.Round
-	(*Drain)(nil),             // 8: kedge.Drain
-	(*Batch)(nil),             // 9: kedge.Batch
-	(*Entry)(nil),             // 10: kedge.Entry
-	(*Checkpoint_Health)(nil), // 11: kedge.Checkpoint.Health
-	(*Entry_Members)(nil),     // 12: kedge.Entry.Members
-	(*Entry_Begin)(nil),       // 13: kedge.Entry.Begin
-	(*Entry_Commit)(nil),      // 14: kedge.Entry.Commit
-	(*Entry_Drained)(nil),     // 15: kedge.Entry.Drained
-	(*Entry_ViaStore)(nil),    // 16: kedge.Entry.ViaStore
-	(*Entry_Abandon)(nil),     // 17: kedge.Entry.Abandon
-	(*Entry_Roll)(nil),        // 18: kedge.Entry.Roll
-	(*Member)(nil),            // 19: kedge.Member
-	(*Ledger)(nil),            // 20: kedge.Ledger
-	(*Notices)(nil),           // 21: kedge.Notices
-	(*Totals)(nil),            // 22: kedge.Totals
-	(*Event)(nil),             // 23: kedge.Event
-	(*Record)(nil),            // 24: kedge.Record
-	(*Outcome)(nil),           // 25: kedge.Outcome
-	(*Choice)(nil),            // 26: kedge.Choice
-	(*Upkeep)(nil),            // 27: kedge.Upkeep
-	(*Lineage)(nil),           // 28: kedge.Lineage
-	(*Skip)(nil),              // 29: kedge.Skip
+	(*Cession)(nil),           // 4: kedge.Cession
+	(*Absence)(nil),           // 5: kedge.Absence
+	(*Checkpoint)(nil),        // 6: kedge.Checkpoint
+	(*Run)(nil),               // 7: kedge.Run
+	(*Round)(nil),             // 8: kedge.Round
+	(*Drain)(nil),             // 9: kedge.Drain
+	(*Batch)(nil),             // 10: kedge.Batch
+	(*Entry)(nil),             // 11: kedge.Entry
+	(*Checkpoint_Health)(nil), // 12: kedge.Checkpoint.Health
+	(*Entry_Members)(nil),     // 13: kedge.Entry.Members
+	(*Entry_Begin)(nil),       // 14: kedge.Entry.Begin
+	(*Entry_Commit)(nil),      // 15: kedge.Entry.Commit
+	(*Entry_Drained)(nil),     // 16: kedge.Entry.Drained
+	(*Entry_ViaStore)(nil),    // 17: kedge.Entry.ViaStore
+	(*Entry_Abandon)(nil),     // 18: kedge.Entry.Abandon
+	(*Entry_Roll)(nil),        // 19: kedge.Entry.Roll
+	(*Member)(nil),            // 20: kedge.Member
+	(*Ledger)(nil),            // 21: kedge.Ledger
+	(*Notices)(nil),           // 22: kedge.Notices
+	(*Totals)(nil),            // 23: kedge.Totals
+	(*Event)(nil),             // 24: kedge.Event
+	(*Record)(nil),            // 25: kedge.Record
+	(*Outcome)(nil),           // 26: kedge.Outcome
+	(*Choice)(nil),            // 27: kedge.Choice
+	(*Upkeep)(nil),            // 28: kedge.Upkeep
+	(*Lineage)(nil),           // 29: kedge.Lineage
+	(*Skip)(nil),              // 30: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
-	5,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
-	19, // 1: kedge.Catalog.members:type_name -> kedge.Member
-	4,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
-	6,  // 3: kedge.Catalog.run:type_name -> kedge.Run
-	8,  // 4: kedge.Catalog.drain:type_name -> kedge.Drain
-	20, // 5: kedge.Catalog.next:type_name -> kedge.Ledger
-	20, // 6: kedge.Catalog.pending:type_name -> kedge.Ledger
-	20, // 7: kedge.Catalog.stored:type_name -> kedge.Ledger
-	21, // 8: kedge.Catalog.unstored:type_name -> kedge.Notices
-	22, // 9: kedge.Catalog.totals:type_name -> kedge.Totals
-	23, // 10: kedge.Catalog.events:type_name -> kedge.Event
-	19, // 11: kedge.Catalog.electorate:type_name -> kedge.Member
-	24, // 12: kedge.Checkpoint.record:type_name -> kedge.Record
-	0,  // 13: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
-	1,  // 14: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
-	11, // 15: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
-	25, // 16: kedge.Run.outcomes:type_name -> kedge.Outcome
-	7,  // 17: kedge.Run.rounds:type_name -> kedge.Round
-	26, // 18: kedge.Run.verdict:type_name -> kedge.Choice
-	2,  // 19: kedge.Run.standing:type_name -> kedge.Run.Standing
-	26, // 20: kedge.Round.choice:type_name -> kedge.Choice
-	10, // 21: kedge.Batch.entries:type_name -> kedge.Entry
-	12, // 22: kedge.Entry.members:type_name -> kedge.Entry.Members
-	24, // 23: kedge.Entry.adopt:type_name -> kedge.Record
-	13, // 24: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	25, // 25: kedge.Entry.skip:type_name -> kedge.Outcome
-	14, // 26: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	26, // 27: kedge.Entry.choose:type_name -> kedge.Choice
-	8,  // 28: kedge.Entry.drain:type_name -> kedge.Drain
-	15, // 29: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	23, // 30: kedge.Entry.event:type_name -> kedge.Event
-	21, // 31: kedge.Entry.notices:type_name -> kedge.Notices
-	16, // 32: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
-	17, // 33: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
-	18, // 34: kedge.Entry.roll:type_name -> kedge.Entry.Roll
-	27, // 35: kedge.Entry.upkeep:type_name -> kedge.Upkeep
-	2,  // 36: kedge.Entry.standing:type_name -> kedge.Run.Standing
-	19, // 37: kedge.Entry.Members.join:type_name -> kedge.Member
-	6,  // 38: kedge.Entry.Begin.run:type_name -> kedge.Run
-	28, // 39: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	24, // 40: kedge.Entry.Commit.record:type_name -> kedge.Record
-	29, // 41: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	4,  // 42: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	6,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
+	20, // 1: kedge.Catalog.members:type_name -> kedge.Member
+	5,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
+	7,  // 3: kedge.Catalog.run:type_name -> kedge.Run
+	9,  // 4: kedge.Catalog.drain:type_name -> kedge.Drain
+	21, // 5: kedge.Catalog.next:type_name -> kedge.Ledger
+	21, // 6: kedge.Catalog.pending:type_name -> kedge.Ledger
+	21, // 7: kedge.Catalog.stored:type_name -> kedge.Ledger
+	22, // 8: kedge.Catalog.unstored:type_name -> kedge.Notices
+	23, // 9: kedge.Catalog.totals:type_name -> kedge.Totals
+	24, // 10: kedge.Catalog.events:type_name -> kedge.Event
+	20, // 11: kedge.Catalog.electorate:type_name -> kedge.Member
+	4,  // 12: kedge.Catalog.cession:type_name -> kedge.Cession
+	25, // 13: kedge.Checkpoint.record:type_name -> kedge.Record
+	0,  // 14: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
+	1,  // 15: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
+	12, // 16: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
+	26, // 17: kedge.Run.outcomes:type_name -> kedge.Outcome
+	8,  // 18: kedge.Run.rounds:type_name -> kedge.Round
+	27, // 19: kedge.Run.verdict:type_name -> kedge.Choice
+	2,  // 20: kedge.Run.standing:type_name -> kedge.Run.Standing
+	27, // 21: kedge.Round.choice:type_name -> kedge.Choice
+	11, // 22: kedge.Batch.entries:type_name -> kedge.Entry
+	13, // 23: kedge.Entry.members:type_name -> kedge.Entry.Members
+	25, // 24: kedge.Entry.adopt:type_name -> kedge.Record
+	14, // 25: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	26, // 26: kedge.Entry.skip:type_name -> kedge.Outcome
+	15, // 27: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	27, // 28: kedge.Entry.choose:type_name -> kedge.Choice
+	9,  // 29: kedge.Entry.drain:type_name -> kedge.Drain
+	16, // 30: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	24, // 31: kedge.Entry.event:type_name -> kedge.Event
+	22, // 32: kedge.Entry.notices:type_name -> kedge.Notices
+	17, // 33: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	18, // 34: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	19, // 35: kedge.Entry.roll:type_name -> kedge.Entry.Roll
+	28, // 36: kedge.Entry.upkeep:type_name -> kedge.Upkeep
+	2,  // 37: kedge.Entry.standing:type_name -> kedge.Run.Standing
+	4,  // 38: kedge.Entry.cede:type_name -> kedge.Cession
+	20, // 39: kedge.Entry.Members.join:type_name -> kedge.Member
+	7,  // 40: kedge.Entry.Begin.run:type_name -> kedge.Run
+	29, // 41: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	25, // 42: kedge.Entry.Commit.record:type_name -> kedge.Record
+	30, // 43: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	5,  // 44: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2349,7 +2451,7 @@ func file_catalog_proto_init() {
 	file_status_proto_init()
 	file_session_proto_init()
 	file_upkeep_proto_init()
-	file_catalog_proto_msgTypes[7].OneofWrappers = []any{
+	file_catalog_proto_msgTypes[8].OneofWrappers = []any{
 		(*Entry_Barrier)(nil),
 		(*Entry_Members_)(nil),
 		(*Entry_Activate)(nil),
@@ -2382,6 +2484,8 @@ func file_catalog_proto_init() {
 		(*Entry_Roll_)(nil),
 		(*Entry_Upkeep)(nil),
 		(*Entry_Standing)(nil),
+		(*Entry_Cede)(nil),
+		(*Entry_ReleaseDonors)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2389,7 +2493,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

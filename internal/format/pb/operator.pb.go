@@ -42,6 +42,8 @@ const (
 	Command_CLEAN            Command_Verb = 13 // DRAIN with wait; then the nodes drop their copies
 	Command_KEEP             Command_Verb = 20 // rule replaces the store's
 	Command_GIVE_UP          Command_Verb = 21 // the scheduler has taken the nodes in assume_dead away for good, so nothing waits for them
+	Command_TAKE_OVER        Command_Verb = 40 // allocation to is ready to take the job from allocation from; it must be repeated, or it lapses
+	Command_HAND_OVER        Command_Verb = 41 // from's model has ended, so epoch id makes way for one of to; after an error, nothing has changed
 )
 
 // Enum value maps for Command_Verb.
@@ -63,6 +65,8 @@ var (
 		13: "CLEAN",
 		20: "KEEP",
 		21: "GIVE_UP",
+		40: "TAKE_OVER",
+		41: "HAND_OVER",
 	}
 	Command_Verb_value = map[string]int32{
 		"VERB_UNSPECIFIED": 0,
@@ -81,6 +85,8 @@ var (
 		"CLEAN":            13,
 		"KEEP":             20,
 		"GIVE_UP":          21,
+		"TAKE_OVER":        40,
+		"HAND_OVER":        41,
 	}
 )
 
@@ -129,6 +135,10 @@ type Command struct {
 	RunId         string                 `protobuf:"bytes,61,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`           // ROLLBACK: the run that asks, which must not have been replaced
 	Supervising   bool                   `protobuf:"varint,70,opt,name=supervising,proto3" json:"supervising,omitempty"`           // STATUS: from a `kedge run`, which heeds halt_unix_ms
 	Missed        bool                   `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                     // UNPIN with no id: give up the pins that were skipped
+	From          string                 `protobuf:"bytes,140,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,141,opt,name=to,proto3" json:"to,omitempty"`
+	Stages        []*Stage               `protobuf:"bytes,142,rep,name=stages,proto3" json:"stages,omitempty"` // STAGE: in place of node and ranks
+	Size          uint32                 `protobuf:"varint,143,opt,name=size,proto3" json:"size,omitempty"`    // with stages: the ranks of the coming run; nothing is fetched if the checkpoint has another number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +285,86 @@ func (x *Command) GetMissed() bool {
 	return false
 }
 
+func (x *Command) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Command) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Command) GetStages() []*Stage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *Command) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+type Stage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Ranks         []*Span                `protobuf:"bytes,2,rep,name=ranks,proto3" json:"ranks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stage) Reset() {
+	*x = Stage{}
+	mi := &file_operator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stage) ProtoMessage() {}
+
+func (x *Stage) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stage.ProtoReflect.Descriptor instead.
+func (*Stage) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Stage) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Stage) GetRanks() []*Span {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
+}
+
 type Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -289,7 +379,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_operator_proto_msgTypes[1]
+	mi := &file_operator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +391,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[1]
+	mi := &file_operator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +404,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{1}
+	return file_operator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Answer) GetError() string {
@@ -372,7 +462,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +474,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +487,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{2}
+	return file_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Finding) GetId() uint64 {
@@ -449,7 +539,7 @@ type RestorePlan struct {
 
 func (x *RestorePlan) Reset() {
 	*x = RestorePlan{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +551,7 @@ func (x *RestorePlan) String() string {
 func (*RestorePlan) ProtoMessage() {}
 
 func (x *RestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +564,7 @@ func (x *RestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePlan.ProtoReflect.Descriptor instead.
 func (*RestorePlan) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestorePlan) GetId() uint64 {
@@ -524,7 +614,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xf9\x04\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xf9\x05\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -543,7 +633,11 @@ const file_operator_proto_rawDesc = "" +
 	"\x05nonce\x18< \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06run_id\x18= \x01(\tR\x05runId\x12 \n" +
 	"\vsupervising\x18F \x01(\bR\vsupervising\x12\x16\n" +
-	"\x06missed\x18( \x01(\bR\x06missed\"\xd2\x01\n" +
+	"\x06missed\x18( \x01(\bR\x06missed\x12\x13\n" +
+	"\x04from\x18\x8c\x01 \x01(\tR\x04from\x12\x0f\n" +
+	"\x02to\x18\x8d\x01 \x01(\tR\x02to\x12%\n" +
+	"\x06stages\x18\x8e\x01 \x03(\v2\f.kedge.StageR\x06stages\x12\x13\n" +
+	"\x04size\x18\x8f\x01 \x01(\rR\x04size\"\xf0\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -563,8 +657,13 @@ const file_operator_proto_rawDesc = "" +
 	"\x05STAGE\x10\f\x12\t\n" +
 	"\x05CLEAN\x10\r\x12\b\n" +
 	"\x04KEEP\x10\x14\x12\v\n" +
-	"\aGIVE_UP\x10\x15\"\x04\b\x16\x10\x16B\a\n" +
-	"\x05_step\"\xf1\x01\n" +
+	"\aGIVE_UP\x10\x15\x12\r\n" +
+	"\tTAKE_OVER\x10(\x12\r\n" +
+	"\tHAND_OVER\x10)\"\x04\b\x16\x10\x16B\a\n" +
+	"\x05_step\">\n" +
+	"\x05Stage\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
+	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +
@@ -600,31 +699,34 @@ func file_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_operator_proto_goTypes = []any{
 	(Command_Verb)(0),      // 0: kedge.Command.Verb
 	(*Command)(nil),        // 1: kedge.Command
-	(*Answer)(nil),         // 2: kedge.Answer
-	(*Finding)(nil),        // 3: kedge.Finding
-	(*RestorePlan)(nil),    // 4: kedge.RestorePlan
-	(*Span)(nil),           // 5: kedge.Span
-	(*Status)(nil),         // 6: kedge.Status
-	(*CheckpointInfo)(nil), // 7: kedge.CheckpointInfo
-	(*TierBytes)(nil),      // 8: kedge.TierBytes
+	(*Stage)(nil),          // 2: kedge.Stage
+	(*Answer)(nil),         // 3: kedge.Answer
+	(*Finding)(nil),        // 4: kedge.Finding
+	(*RestorePlan)(nil),    // 5: kedge.RestorePlan
+	(*Span)(nil),           // 6: kedge.Span
+	(*Status)(nil),         // 7: kedge.Status
+	(*CheckpointInfo)(nil), // 8: kedge.CheckpointInfo
+	(*TierBytes)(nil),      // 9: kedge.TierBytes
 }
 var file_operator_proto_depIdxs = []int32{
 	0, // 0: kedge.Command.verb:type_name -> kedge.Command.Verb
-	5, // 1: kedge.Command.ranks:type_name -> kedge.Span
-	6, // 2: kedge.Answer.status:type_name -> kedge.Status
-	7, // 3: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
-	3, // 4: kedge.Answer.findings:type_name -> kedge.Finding
-	4, // 5: kedge.Answer.plan:type_name -> kedge.RestorePlan
-	8, // 6: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 1: kedge.Command.ranks:type_name -> kedge.Span
+	2, // 2: kedge.Command.stages:type_name -> kedge.Stage
+	6, // 3: kedge.Stage.ranks:type_name -> kedge.Span
+	7, // 4: kedge.Answer.status:type_name -> kedge.Status
+	8, // 5: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
+	4, // 6: kedge.Answer.findings:type_name -> kedge.Finding
+	5, // 7: kedge.Answer.plan:type_name -> kedge.RestorePlan
+	9, // 8: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -643,7 +745,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

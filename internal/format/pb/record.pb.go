@@ -1655,7 +1655,8 @@ type Ledger struct {
 	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`  // the highest ID that unpinned has had to forget
 	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                     // the last few that this log has had, oldest first
 	Patrol           *Patrol                `protobuf:"bytes,70,opt,name=patrol,proto3" json:"patrol,omitempty"`
-	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"` // no agent leads this epoch: it was claimed only to fence the last one
+	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"` // set while one is under way
+	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`     // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1977,11 +1978,71 @@ func (x *Ledger) GetPatrol() *Patrol {
 	return nil
 }
 
+func (x *Ledger) GetHandover() *Handover {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
 func (x *Ledger) GetVacant() bool {
 	if x != nil {
 		return x.Vacant
 	}
 	return false
+}
+
+// Handover says that agents of other allocations may still have checkpoints which the job needs.
+type Handover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Donors        []string               `protobuf:"bytes,1,rep,name=donors,proto3" json:"donors,omitempty"`  // those allocations
+	Newest        uint64                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // the last checkpoint that was saved before the job was handed over, if any
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_record_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Handover) GetDonors() []string {
+	if x != nil {
+		return x.Donors
+	}
+	return nil
+}
+
+func (x *Handover) GetNewest() uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
 }
 
 // Lease is rewritten by the leader of an epoch for as long as it leads.
@@ -1999,7 +2060,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2072,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2085,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -2222,7 +2283,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xa4\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xd2\n" +
 	"\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
@@ -2276,8 +2337,12 @@ const file_record_proto_rawDesc = "" +
 	"\x06spared\x18A \x03(\x04R\x06spared\x12$\n" +
 	"\x0eunpinned_up_to\x18> \x01(\x04R\funpinnedUpTo\x12$\n" +
 	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12%\n" +
-	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12\x16\n" +
-	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"\x9c\x01\n" +
+	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12,\n" +
+	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12\x16\n" +
+	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\":\n" +
+	"\bHandover\x12\x16\n" +
+	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\x04R\x06newest\"\x9c\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +
@@ -2300,7 +2365,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -2321,8 +2386,9 @@ var file_record_proto_goTypes = []any{
 	(*Epoch)(nil),        // 16: kedge.Epoch
 	(*Patrol)(nil),       // 17: kedge.Patrol
 	(*Ledger)(nil),       // 18: kedge.Ledger
-	(*Lease)(nil),        // 19: kedge.Lease
-	(*Atlas)(nil),        // 20: kedge.Atlas
+	(*Handover)(nil),     // 19: kedge.Handover
+	(*Lease)(nil),        // 20: kedge.Lease
+	(*Atlas)(nil),        // 21: kedge.Atlas
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -2336,7 +2402,7 @@ var file_record_proto_depIdxs = []int32{
 	11, // 8: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
 	12, // 9: kedge.Record.missed_pins:type_name -> kedge.MissedPin
 	3,  // 10: kedge.Record.versions:type_name -> kedge.Versions
-	20, // 11: kedge.Record.atlas:type_name -> kedge.Atlas
+	21, // 11: kedge.Record.atlas:type_name -> kedge.Atlas
 	4,  // 12: kedge.Record.floats:type_name -> kedge.Floats
 	5,  // 13: kedge.Record.blow_ups:type_name -> kedge.BlowUp
 	6,  // 14: kedge.Record.holds:type_name -> kedge.Hold
@@ -2354,11 +2420,12 @@ var file_record_proto_depIdxs = []int32{
 	15, // 26: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
 	16, // 27: kedge.Ledger.epochs:type_name -> kedge.Epoch
 	17, // 28: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 29: kedge.Ledger.handover:type_name -> kedge.Handover
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2373,7 +2440,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,7 @@ type Up struct {
 	Lineage       *Lineage               `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`                     // of the run that fence names; only in the first message
 	Answer        bool                   `protobuf:"varint,11,opt,name=answer,proto3" json:"answer,omitempty"`                      // to a heartbeat, so its report has no news
 	CopyPace      float32                `protobuf:"fixed32,13,opt,name=copy_pace,json=copyPace,proto3" json:"copy_pace,omitempty"` // in an answer: the seconds a byte of its latest copy to a partner, so far
+	Successor     bool                   `protobuf:"varint,140,opt,name=successor,proto3" json:"successor,omitempty"`               // with hello: its allocation has yet to get the job
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +165,13 @@ func (x *Up) GetCopyPace() float32 {
 	return 0
 }
 
+func (x *Up) GetSuccessor() bool {
+	if x != nil {
+		return x.Successor
+	}
+	return false
+}
+
 // Down without orders is a heartbeat, a redirect or a refusal.
 type Down struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -183,8 +191,9 @@ type Down struct {
 	Forget        []uint64               `protobuf:"varint,8,rep,packed,name=forget,proto3" json:"forget,omitempty"`
 	Fence         uint64                 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`
 	Confirm       uint64                 `protobuf:"fixed64,10,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	Notices       *Notices               `protobuf:"bytes,11,opt,name=notices,proto3" json:"notices,omitempty"` // to keep in place of those before; if unset, those stay
-	Lineage       *Lineage               `protobuf:"bytes,12,opt,name=lineage,proto3" json:"lineage,omitempty"` // of the run that fence names
+	Notices       *Notices               `protobuf:"bytes,11,opt,name=notices,proto3" json:"notices,omitempty"`     // to keep in place of those before; if unset, those stay
+	Lineage       *Lineage               `protobuf:"bytes,12,opt,name=lineage,proto3" json:"lineage,omitempty"`     // of the run that fence names
+	Released      bool                   `protobuf:"varint,140,opt,name=released,proto3" json:"released,omitempty"` // the job has no more use for this node's allocation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +352,13 @@ func (x *Down) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Down) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
 }
 
 // Lineage is what a later epoch must know of a run in order to resume it.
@@ -686,6 +702,7 @@ type Replaced struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // the earlier one
 	Allocation    string                 `protobuf:"bytes,2,opt,name=allocation,proto3" json:"allocation,omitempty"`
+	Donors        []string               `protobuf:"bytes,140,rep,name=donors,proto3" json:"donors,omitempty"` // as in Handover
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +749,13 @@ func (x *Replaced) GetAllocation() string {
 		return x.Allocation
 	}
 	return ""
+}
+
+func (x *Replaced) GetDonors() []string {
+	if x != nil {
+		return x.Donors
+	}
+	return nil
 }
 
 type RaftSnapshot struct {
@@ -799,7 +823,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\x99\x03\n" +
+	"node.proto\x1a\x0eoperator.proto\"\xb8\x03\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -814,7 +838,8 @@ const file_session_proto_rawDesc = "" +
 	"\alineage\x18\n" +
 	" \x01(\v2\x0e.kedge.LineageR\alineage\x12\x16\n" +
 	"\x06answer\x18\v \x01(\bR\x06answer\x12\x1b\n" +
-	"\tcopy_pace\x18\r \x01(\x02R\bcopyPace\"\x9d\x04\n" +
+	"\tcopy_pace\x18\r \x01(\x02R\bcopyPace\x12\x1d\n" +
+	"\tsuccessor\x18\x8c\x01 \x01(\bR\tsuccessor\"\xba\x04\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x15\n" +
@@ -834,7 +859,8 @@ const file_session_proto_rawDesc = "" +
 	"\aconfirm\x18\n" +
 	" \x01(\x06R\aconfirm\x12(\n" +
 	"\anotices\x18\v \x01(\v2\x0e.kedge.NoticesR\anotices\x12(\n" +
-	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"\xc0\x01\n" +
+	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\x12\x1b\n" +
+	"\breleased\x18\x8c\x01 \x01(\bR\breleased\"\xc0\x01\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12)\n" +
 	"\brestored\x18\x02 \x01(\v2\r.kedge.ChoiceR\brestored\x12\x1f\n" +
@@ -861,12 +887,13 @@ const file_session_proto_rawDesc = "" +
 	"\x06answer\x18\x03 \x01(\v2\r.kedge.AnswerR\x06answer\"T\n" +
 	"\aRenewal\x12%\n" +
 	"\x06stored\x18\x01 \x01(\v2\r.kedge.LedgerR\x06stored\x12\"\n" +
-	"\x05lease\x18\x02 \x01(\v2\f.kedge.LeaseR\x05lease\"N\n" +
+	"\x05lease\x18\x02 \x01(\v2\f.kedge.LeaseR\x05lease\"g\n" +
 	"\bReplaced\x12\"\n" +
 	"\x05epoch\x18\x01 \x01(\v2\f.kedge.EpochR\x05epoch\x12\x1e\n" +
 	"\n" +
 	"allocation\x18\x02 \x01(\tR\n" +
-	"allocation\"n\n" +
+	"allocation\x12\x17\n" +
+	"\x06donors\x18\x8c\x01 \x03(\tR\x06donors\"n\n" +
 	"\fRaftSnapshot\x12$\n" +
 	"\x06voters\x18\x01 \x03(\v2\f.kedge.VoterR\x06voters\x12\"\n" +
 	"\rlast_voter_id\x18\x02 \x01(\x04R\vlastVoterId\x12\x14\n" +

@@ -61,6 +61,9 @@ type Status struct {
 	MemoryNote      string                 `protobuf:"bytes,130,opt,name=memory_note,json=memoryNote,proto3" json:"memory_note,omitempty"`                     // why diskless nodes cannot save every call in two domains, and what that costs
 	MemoryMode      *uint32                `protobuf:"varint,131,opt,name=memory_mode,json=memoryMode,proto3,oneof" json:"memory_mode,omitempty"`              // a need.Mode; unset until this leader has chosen one
 	StoreFreeBytes  *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"` // added by the command that asked; unset if the store cannot tell
+	Allocation      string                 `protobuf:"bytes,140,opt,name=allocation,proto3" json:"allocation,omitempty"`                                       // that has the job
+	Successors      []*Successor           `protobuf:"bytes,141,rep,name=successors,proto3" json:"successors,omitempty"`                                       // by name
+	Handover        *HandoverStatus        `protobuf:"bytes,142,opt,name=handover,proto3" json:"handover,omitempty"`                                           // set until the store log has released the donors
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -347,6 +350,157 @@ func (x *Status) GetStoreFreeBytes() int64 {
 	return 0
 }
 
+func (x *Status) GetAllocation() string {
+	if x != nil {
+		return x.Allocation
+	}
+	return ""
+}
+
+func (x *Status) GetSuccessors() []*Successor {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+func (x *Status) GetHandover() *HandoverStatus {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+// Successor is an allocation whose agents wait to take the job over.
+type Successor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Allocation    string                 `protobuf:"bytes,1,opt,name=allocation,proto3" json:"allocation,omitempty"`
+	Nodes         []*Hello               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`  // that are up, by name
+	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"` // its launcher says so; only one is at a time
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Successor) Reset() {
+	*x = Successor{}
+	mi := &file_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Successor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Successor) ProtoMessage() {}
+
+func (x *Successor) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Successor.ProtoReflect.Descriptor instead.
+func (*Successor) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Successor) GetAllocation() string {
+	if x != nil {
+		return x.Allocation
+	}
+	return ""
+}
+
+func (x *Successor) GetNodes() []*Hello {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Successor) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+// HandoverStatus is how far the job has come from other allocations' nodes.
+type HandoverStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Donors        []string               `protobuf:"bytes,1,rep,name=donors,proto3" json:"donors,omitempty"`    // those allocations
+	Nodes         uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`     // theirs that are up
+	Secured       bool                   `protobuf:"varint,3,opt,name=secured,proto3" json:"secured,omitempty"` // no kept checkpoint depends on them any more
+	Waiting       string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`  // why they are not released yet
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoverStatus) Reset() {
+	*x = HandoverStatus{}
+	mi := &file_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoverStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoverStatus) ProtoMessage() {}
+
+func (x *HandoverStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoverStatus.ProtoReflect.Descriptor instead.
+func (*HandoverStatus) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HandoverStatus) GetDonors() []string {
+	if x != nil {
+		return x.Donors
+	}
+	return nil
+}
+
+func (x *HandoverStatus) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *HandoverStatus) GetSecured() bool {
+	if x != nil {
+		return x.Secured
+	}
+	return false
+}
+
+func (x *HandoverStatus) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
 // Notice is what `kedge run` last said of the job. It is kept in the store, so it outlasts the agents.
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -364,7 +518,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +530,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +543,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1}
+	return file_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Notice) GetState() string {
@@ -473,7 +627,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +639,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +652,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{2}
+	return file_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeStatus) GetHello() *Hello {
@@ -644,7 +798,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +810,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +823,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{3}
+	return file_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunStatus) GetId() string {
@@ -801,7 +955,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +967,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +980,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrainStatus) GetId() uint64 {
@@ -911,7 +1065,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1077,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1090,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Totals) GetSinceUnixMs() int64 {
@@ -1033,7 +1187,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1199,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1212,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{6}
+	return file_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Event) GetSerial() uint64 {
@@ -1164,8 +1318,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\x93\n" +
-	"\n" +
+	"node.proto\x1a\rlisting.proto\"\x9b\v\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1212,9 +1365,27 @@ const file_status_proto_rawDesc = "" +
 	"memoryNote\x12%\n" +
 	"\vmemory_mode\x18\x83\x01 \x01(\rH\x00R\n" +
 	"memoryMode\x88\x01\x01\x12-\n" +
-	"\x10store_free_bytes\x18\x1e \x01(\x03H\x01R\x0estoreFreeBytes\x88\x01\x01B\x0e\n" +
+	"\x10store_free_bytes\x18\x1e \x01(\x03H\x01R\x0estoreFreeBytes\x88\x01\x01\x12\x1f\n" +
+	"\n" +
+	"allocation\x18\x8c\x01 \x01(\tR\n" +
+	"allocation\x121\n" +
+	"\n" +
+	"successors\x18\x8d\x01 \x03(\v2\x10.kedge.SuccessorR\n" +
+	"successors\x122\n" +
+	"\bhandover\x18\x8e\x01 \x01(\v2\x15.kedge.HandoverStatusR\bhandoverB\x0e\n" +
 	"\f_memory_modeB\x13\n" +
-	"\x11_store_free_bytesJ\x04\bP\x10Q\"\xce\x01\n" +
+	"\x11_store_free_bytesJ\x04\bP\x10Q\"e\n" +
+	"\tSuccessor\x12\x1e\n" +
+	"\n" +
+	"allocation\x18\x01 \x01(\tR\n" +
+	"allocation\x12\"\n" +
+	"\x05nodes\x18\x02 \x03(\v2\f.kedge.HelloR\x05nodes\x12\x14\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\"r\n" +
+	"\x0eHandoverStatus\x12\x16\n" +
+	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x18\n" +
+	"\asecured\x18\x03 \x01(\bR\asecured\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xce\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1326,52 +1497,57 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_status_proto_goTypes = []any{
 	(*Status)(nil),         // 0: kedge.Status
-	(*Notice)(nil),         // 1: kedge.Notice
-	(*NodeStatus)(nil),     // 2: kedge.NodeStatus
-	(*RunStatus)(nil),      // 3: kedge.RunStatus
-	(*DrainStatus)(nil),    // 4: kedge.DrainStatus
-	(*Totals)(nil),         // 5: kedge.Totals
-	(*Event)(nil),          // 6: kedge.Event
-	nil,                    // 7: kedge.Totals.SkipsEntry
-	(*CheckpointInfo)(nil), // 8: kedge.CheckpointInfo
-	(*Settings)(nil),       // 9: kedge.Settings
-	(*MissedPin)(nil),      // 10: kedge.MissedPin
-	(*Hello)(nil),          // 11: kedge.Hello
-	(*Usage)(nil),          // 12: kedge.Usage
-	(*Span)(nil),           // 13: kedge.Span
-	(*ModeCount)(nil),      // 14: kedge.ModeCount
-	(*Misfit)(nil),         // 15: kedge.Misfit
-	(*LastCall)(nil),       // 16: kedge.LastCall
-	(*Signals)(nil),        // 17: kedge.Signals
-	(*TierBytes)(nil),      // 18: kedge.TierBytes
+	(*Successor)(nil),      // 1: kedge.Successor
+	(*HandoverStatus)(nil), // 2: kedge.HandoverStatus
+	(*Notice)(nil),         // 3: kedge.Notice
+	(*NodeStatus)(nil),     // 4: kedge.NodeStatus
+	(*RunStatus)(nil),      // 5: kedge.RunStatus
+	(*DrainStatus)(nil),    // 6: kedge.DrainStatus
+	(*Totals)(nil),         // 7: kedge.Totals
+	(*Event)(nil),          // 8: kedge.Event
+	nil,                    // 9: kedge.Totals.SkipsEntry
+	(*CheckpointInfo)(nil), // 10: kedge.CheckpointInfo
+	(*Settings)(nil),       // 11: kedge.Settings
+	(*MissedPin)(nil),      // 12: kedge.MissedPin
+	(*Hello)(nil),          // 13: kedge.Hello
+	(*Usage)(nil),          // 14: kedge.Usage
+	(*Span)(nil),           // 15: kedge.Span
+	(*ModeCount)(nil),      // 16: kedge.ModeCount
+	(*Misfit)(nil),         // 17: kedge.Misfit
+	(*LastCall)(nil),       // 18: kedge.LastCall
+	(*Signals)(nil),        // 19: kedge.Signals
+	(*TierBytes)(nil),      // 20: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
-	2,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
-	8,  // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
-	3,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
-	4,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
-	5,  // 4: kedge.Status.totals:type_name -> kedge.Totals
-	6,  // 5: kedge.Status.events:type_name -> kedge.Event
-	9,  // 6: kedge.Status.settings:type_name -> kedge.Settings
-	1,  // 7: kedge.Status.notice:type_name -> kedge.Notice
-	10, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	11, // 9: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	12, // 10: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	13, // 11: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	14, // 12: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	15, // 13: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	16, // 14: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	17, // 15: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	7,  // 16: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	18, // 17: kedge.Event.tiers:type_name -> kedge.TierBytes
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
+	10, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
+	5,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
+	6,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
+	7,  // 4: kedge.Status.totals:type_name -> kedge.Totals
+	8,  // 5: kedge.Status.events:type_name -> kedge.Event
+	11, // 6: kedge.Status.settings:type_name -> kedge.Settings
+	3,  // 7: kedge.Status.notice:type_name -> kedge.Notice
+	12, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
+	1,  // 9: kedge.Status.successors:type_name -> kedge.Successor
+	2,  // 10: kedge.Status.handover:type_name -> kedge.HandoverStatus
+	13, // 11: kedge.Successor.nodes:type_name -> kedge.Hello
+	13, // 12: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	14, // 13: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	15, // 14: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	16, // 15: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	17, // 16: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	18, // 17: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	19, // 18: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	9,  // 19: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	20, // 20: kedge.Event.tiers:type_name -> kedge.TierBytes
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1389,7 +1565,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,7 @@ type Config struct {
 	Allocation                   string
 	Memory, Disk, DrainRate      int64
 	Diskless, IgnoreNaNs         bool
+	TakeOver                     bool
 	KeepRule                     retention.Rule
 	Wire                         transfer.Wire
 	Keep, Copies                 int
@@ -70,6 +71,7 @@ func (c *Config) complete() error {
 		{!utf8.ValidString(c.Name + c.Host + c.Socket + c.Allocation + c.Advertise), "--name, --host, --socket, --allocation and --advertise must be valid UTF-8"},
 		{strings.Count(c.Advertise, ":") == 1, "--advertise takes a host with no port: the ports are those of --listen"},
 		{isInterface(c.Advertise), "--advertise takes a host: to send copies over an interface, give --network"},
+		{c.TakeOver && c.Allocation == "", "--take-over needs an --allocation"},
 		{c.Diskless && c.Disk != 0, "--disk has no meaning with --diskless: leave one out"},
 	} {
 		if rule.broken {
