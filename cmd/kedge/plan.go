@@ -80,6 +80,7 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.DurationVar(&c.Work, "work", c.Work, "the run's length with no checkpoints and no failures")
 	flags.DurationVar(&c.Interval, "interval", c.Interval, "work between checkpoints")
 	flags.DurationVar(&c.Allocation, "allocation-time", 0, "the length of an allocation (default: the run fits in one)")
+	flags.Var(&c.Change, "change", "how the job gets to its next allocation: through the store, or as with kedge run --chain or --same-nodes")
 	flags.DurationVar(&c.Pause, "pause", 0, "the slowest rank's pause (default one copy at --memory-rate)")
 	flags.DurationVar(&c.Slowdown, "slowdown", 0, "what a checkpoint adds to the steps after it (default worked out from the cores and rates)")
 	flags.IntVar(&node.Cores, "cores", node.Cores, "the cores of a node that could have a rank")

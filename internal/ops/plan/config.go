@@ -23,6 +23,7 @@ type Config struct {
 	Work            time.Duration // the run's length with no checkpoints and no failures
 	Interval        time.Duration
 	Allocation      time.Duration // 0: the run fits in one
+	Change          Change
 
 	Pause, Slowdown time.Duration // of one checkpoint
 	Node            *Node         // if set, the slowdown is worked out from it instead
@@ -66,11 +67,15 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--keep and --keep-durable must be positive, --runs 1 to 1000, and --copies 2 or 3")
 	case c.Step < 0 || c.Step == 0 && slices.ContainsFunc(c.KeepTerms, func(t retention.Term) bool { return t.Steps != 0 }):
 		return errcode.New(errcode.Invalid, "--keep-durable counts steps, so give the time that one takes with --step")
+	case c.Change == SameNodes && c.Diskless:
+		return errcode.New(errcode.Invalid, "--change same-nodes needs the nodes' disks, so leave out --diskless")
 	case c.Memory != 0 && !c.Diskless:
 		return errcode.New(errcode.Invalid, "--memory changes the plan only with --diskless")
 	case c.mode() == need.Never:
 		return errcode.New(errcode.Invalid, "--memory cannot hold one snapshot; give %v or more", units.Size(c.job().Least(need.ThroughStore)))
-	case c.Allocation > 0 && c.Allocation.Seconds() < c.drainTime()+c.durableAfter()+c.saveTime()+c.Relaunch.Seconds()+c.Interval.Seconds():
+	case c.Allocation > 0 && c.skipsStore() && c.stopAfter() < c.resumeTime(c.fetchTime())+c.Interval.Seconds():
+		return errcode.New(errcode.Invalid, "an allocation of %v leaves no time to work between a relaunch and its end", c.Allocation)
+	case c.Allocation > 0 && !c.skipsStore() && c.Allocation.Seconds() < c.drainTime()+c.durableAfter()+c.saveTime()+c.Relaunch.Seconds()+c.Interval.Seconds():
 		return errcode.New(errcode.Invalid, "an allocation of %v leaves no time to work between a cold read and a last drain of %.0f s each", c.Allocation, c.drainTime())
 	}
 	return nil

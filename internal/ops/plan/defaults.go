@@ -7,7 +7,7 @@ func Defaults(cores int) Config {
 	all := func(aCore int64) int64 { return aCore * int64(cores) }
 	c := Config{
 		Nodes: 2048, RackSize: 32, State: 40e9, Work: 76 * 24 * time.Hour, Interval: 5 * time.Minute,
-		Relaunch: time.Minute, RestoreWait: 30 * time.Second, AgentCore: CheaperCore,
+		Relaunch: time.Minute, RestoreWait: 30 * time.Second, AgentCore: CheaperCore, Change: Drain,
 		MemoryRate: all(1.5e9), NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9, Compression: 1,
 		NodeFailure: 3 * time.Hour, RackFailure: 30 * 24 * time.Hour, Keep: 2, KeepDurable: 2, Copies: 2, Runs: 8, Seed: 1,
 		Node: &Node{

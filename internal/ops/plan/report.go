@@ -34,6 +34,10 @@ type Report struct {
 	Cost          Cost    `json:"checkpoint_cost_s"`
 	RelaunchS     float64 `json:"relaunch_s"`
 
+	// OverlapNodeHours are spent while the job has two allocations at once, and OverlapPercent compares them with the rest.
+	OverlapNodeHours float64 `json:"overlap_node_hours"`
+	OverlapPercent   float64 `json:"overlap_percent"`
+
 	// These two are left out if the slowdown was given.
 	AgentCore AgentCore `json:"agent_core,omitempty"`
 	Prices    *Prices   `json:"prices_percent,omitempty"`
@@ -141,6 +145,8 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 		Fallbacks:    sum(func(t tally) float64 { return t.fallbacks }),
 		StagingBytes: c.State, TimeToSavedS: c.saveTime(), DrainS: c.drainTime(), DurableLagMeanS: sum(func(t tally) float64 { return t.lagArea }) / length,
 	}
+	overlap := sum(func(t tally) float64 { return t.overlap })
+	r.OverlapNodeHours, r.OverlapPercent = overlap*float64(c.Nodes)/time.Hour.Seconds(), 100*overlap/length
 	var local, stored int
 	for _, t := range tallies {
 		r.DurableLagMaxS, local, stored = max(r.DurableLagMaxS, t.lagMax), max(local, t.localMax), max(stored, t.storeMax)
@@ -185,10 +191,14 @@ func (r *Report) WriteText(w io.Writer) error {
 	} else if k.Copy == 0 {
 		slower = fmt.Sprint(seconds(k.Pack), " compressing")
 	}
+	overlap := ""
+	if r.OverlapNodeHours > 0 {
+		overlap = fmt.Sprintf("Overlap         %.0f node-hours in two allocations at once, which adds %.2f%% to the job's\n", r.OverlapNodeHours, r.OverlapPercent)
+	}
 	_, err := fmt.Fprint(w, fmt.Sprintf("%-22s %8s %10s\n", "", "as given", "best"),
 		row("Runtime lost", a.Total, b.Total), row("  the free core", a.Core, b.Core), row("  pauses", a.Pauses, b.Pauses), row("  slowdown", a.Slowdown, b.Slowdown),
 		row("  work redone", a.Redone, b.Redone), row("  resuming", a.Resuming, b.Resuming), row("  changing allocation", a.Allocations, b.Allocations),
-		"\n", agents, fmt.Sprintf(`Best interval   %v
+		"\n", agents, overlap, fmt.Sprintf(`Best interval   %v
 One checkpoint  %v of pause, %s
 Checkpoints     %.0f saved, %.0f skipped, %.0f durable; each saved in %v and drained in %v
 Failures        %.0f, of which %.1f also cost the newest saved checkpoint; a relaunch takes %v

@@ -64,7 +64,7 @@ func (r *run) absent(k *checkpoint) int {
 type tally struct {
 	real, pause, redone, resume, allocation      float64
 	saved, skipped, durable, failures, fallbacks float64
-	lagArea, lagMax                              float64
+	lagArea, lagMax, overlap                     float64
 	localMax, storeMax                           int
 }
 
@@ -245,11 +245,7 @@ func (r *run) fail(first, count int) {
 		from = r.known[chosen.Record.Id]
 		r.cat.Apply(&pb.Entry{Op: &pb.Entry_Choose{Choose: &pb.Choice{Id: chosen.Record.Id, Restored: true}}})
 	}
-	// A spare fetches from its partner while the job relaunches. The store is read only after.
-	wait := max(r.Relaunch.Seconds(), fetch)
-	if r.absent(from) > 0 {
-		wait = r.Relaunch.Seconds() + r.storeTime(r.absent(from))
-	}
+	wait := r.resumeTime(r.storeTime(r.absent(from)))
 	if len(passed) > 0 {
 		wait += r.RestoreWait.Seconds()
 	}
@@ -259,7 +255,7 @@ func (r *run) fail(first, count int) {
 	r.safe = from
 	r.redone += r.work - from.work
 	r.work, r.sinceCall = from.work, from.work
-	r.block(wait+float64(r.State)/float64(r.MemoryRate), &r.resume)
+	r.block(wait, &r.resume)
 	r.repairedAt = r.blocked + 2*float64(r.Keep)*fetch
 	r.tend()
 }
@@ -285,30 +281,4 @@ func (r *run) repair() {
 	for _, k := range r.known {
 		clear(k.emptied)
 	}
-}
-
-// allocate starts an allocation, whose job stops in time for a last save and drain.
-func (r *run) allocate(start float64) {
-	if r.stopAt = never; r.Allocation > 0 {
-		r.stopAt = start + r.Allocation.Seconds() - r.saveTime() - r.durableAfter()
-	}
-}
-
-// changeAllocation takes a last checkpoint, drains it, and reads it on other
-// nodes. The wait in the queue is not counted, nor are failures meanwhile.
-func (r *run) changeAllocation() {
-	began := r.now
-	r.attempt, r.sinceCall = &checkpoint{work: r.work, taken: r.now}, r.work
-	r.save()
-	r.startDrain(r.cat.Find(r.cat.LastId))
-	r.block(r.saveTime()+r.durableAfter(), &r.allocation)
-	r.advance(r.blocked)
-	r.finishDrain()
-	r.allocate(r.now)
-	for _, k := range r.known {
-		k.freed, k.staged = true, false
-	}
-	r.block(r.Relaunch.Seconds()+r.drainTime(), &r.allocation)
-	r.advance(r.blocked)
-	r.nodeFailsAt, r.rackFailsAt, r.repairedAt = r.nodeFailsAt+r.now-began, r.rackFailsAt+r.now-began, never
 }
