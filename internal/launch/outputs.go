@@ -101,6 +101,9 @@ func (r *runner) putOutputsInPlace(ctx context.Context, run string, finished, sa
 	epoch := r.epochOf(r.last)
 	err := r.awaitOutputs(ctx, len(r.signalsSoFar()), func(ctx context.Context) error { return r.site.outputs.PutInPlace(ctx, run, epoch) })
 	if !finished {
+		if why, refused := errors.AsType[outputs.RefusedError](err); refused { // the rank's own word may have gone into the pipe
+			r.emit(Event{Kind: "output", Text: why.Error()})
+		}
 		return nil
 	} else if err != nil || saved {
 		return err

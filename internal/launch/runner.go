@@ -105,13 +105,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	askedSlurm := due   // whether it has requeued the job
 	var outlived uint32 // signals, by the agents
 	var unused unusedOutputs
-	var relayed relays
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
 		o := supervisor.Observation{Exit: job.Exit(), Suspended: job.Suspended(), RanksMustStay: r.site.ranksMustStay()}
-		if o.Exit == nil && job != nil {
-			o.Exit = relayed.check(r.site, s.History())
-		}
 		select {
 		case o.RolledBack = <-rolledBack:
 		case o.Probed = <-probed:

@@ -20,6 +20,7 @@ import (
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/outputs"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
@@ -141,6 +142,7 @@ func (s *site) startLauncher(j *process.Job, p supervisor.Plan, env []string) er
 	if s.launcher > mpi.Script && s.slurm == nil || s.launcher >= mpi.Mpirun {
 		args = s.launcher.Counted(args, len(p.ByRank()))
 	}
+	env = slices.Concat(env, outputs.LauncherEnv(s.launcher, args, slices.Concat(os.Environ(), env)))
 	var err error
 	if s.local != nil {
 		env, err = s.placeLocally(p, env)

@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/outputs"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/slurm"
 )
@@ -30,6 +31,7 @@ func Step(command []string) error {
 	if err != nil && !errors.Is(err, exec.ErrDot) {
 		return errcode.New(errcode.Invalid, "%w", err)
 	}
+	process.Setenv(outputs.StepEnv(l, args))
 	if hostfile := os.Getenv(hostfileVariable); hostfile != "" {
 		if arg, ok := l.PlacesItself(args); ok {
 			return ownHosts(arg, command[0])

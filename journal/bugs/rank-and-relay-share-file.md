@@ -29,4 +29,6 @@ Neither look saw a loop that opens the file for each line, or a relay that opens
 
 A refusal that comes after a save must be final. Otherwise each launch could save once before its loop wrote, lose that loop's lines, and count as progress. So the rank leaves a link that stops the next launch.
 
-**Open:** `loop-keeps-all-lines.sh`. A loop that has not yet written in this launch is like `| cat`, and to refuse every rank whose standard output is a pipe would refuse all that `srun` starts. Nor does fanotify hear another machine.
+That left `loop-keeps-all-lines.sh`. A loop that has not yet written in this launch is like `| cat`. Nor does fanotify hear another machine: `loop-on-another-node.sh`.
+
+**Closed** by [a rule on where ranks print](../where-ranks-print.md), which replaced both looks. `ways-to-print.sh` tries what it accepts and refuses.

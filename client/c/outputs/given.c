@@ -21,6 +21,14 @@ bool kdg_next_given(const kedge_t *k, int *index, char name[MAX_NAME + 1]) {
   return false;
 }
 
+bool kdg_first_given(char absolute[BERTH_PATH_BYTES]) {
+  char name[MAX_NAME + 1];
+  if (!given_pattern(0)) return false;
+  name_for_rank(given_pattern(0), 0, name);
+  snprintf(absolute, BERTH_PATH_BYTES, "%s%s%s", *name == '/' ? "" : kdg_env("KEDGE_OUTPUT_DIR"), *name == '/' ? "" : "/", name);
+  return true;
+}
+
 /* Rank 0 would measure the file at its own checkpoint call, when this rank may be at another step. */
 static int refuse_other_writer(kedge_t *k, const char *name) {
   return kdg_fail(k, KEDGE_EINVAL, "rank %d writes to \"%s\", but --output takes a plain name for rank 0's file; give each rank a file of its own, "

@@ -47,14 +47,15 @@ void kdg_visit_descriptors(void (*visit)(void *context, const char *real, int fd
   if (fds) closedir(fds);
 }
 
-static pid_t parent_of(const char *process) {
+int64_t kdg_process_status(pid_t pid, const char *field) {
   char path[64], line[256];
-  pid_t parent = 0;
-  snprintf(path, sizeof path, "/proc/%s/status", process);
+  int64_t value = -1;
+  snprintf(path, sizeof path, "/proc/%d/status", pid);
   FILE *status = fopen(path, "re");
-  while (status && fgets(line, sizeof line, status) && sscanf(line, "PPid: %d", &parent) != 1) continue;
+  while (status && value < 0 && fgets(line, sizeof line, status))
+    if (!strncmp(line, field, strlen(field))) value = atoll(line + strlen(field));
   if (status) fclose(status);
-  return parent;
+  return value;
 }
 
 static void list_written(const char *process, struct items *written) {
@@ -70,7 +71,7 @@ static struct items written_by_ancestors;
 
 static void list_ancestors_files(void) {
   char process[16];
-  for (pid_t pid = getppid(); pid > 0; pid = parent_of(process)) {
+  for (pid_t pid = getppid(); pid > 0; pid = (pid_t)kdg_process_status(pid, "PPid:")) {
     snprintf(process, sizeof process, "%d", pid);
     list_written(process, &written_by_ancestors);
   }

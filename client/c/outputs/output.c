@@ -76,7 +76,7 @@ int kdg_admit_given_outputs(kedge_t *k) {
     if (!b->fed && !kdg_is_open_here(b->place, OPEN_TO_WRITE)) b->closes = kdg_listen_for_closes(b->place);
     b->fed = true;
   }
-  return KEDGE_OK;
+  return kdg_check_printing(k);
 }
 
 int kdg_give_output_path(kedge_t *k, const char *name, char *path, size_t size, bool started) {

@@ -49,12 +49,14 @@ bool kdg_has_printer_out_of_reach(void);
 int kdg_listen_for_closes(const char *place);
 int kdg_listen_for_writers(const char *place);
 void kdg_hear(int listener, const char *place, struct heard *heard);
-/* relay.c. It spoils the gate, and can take too long for a pause. */
-void kdg_refuse_relay(struct gate *gate, struct berth *b, bool has_saved);
+/* relay.c. The second spoils the gate if a process that the first cannot rule out, such as one outside the job, was heard to write. */
+int kdg_check_printing(kedge_t *k);
+void kdg_refuse_other_writer(struct gate *gate, struct berth *b);
 /* orphans.c. b is NULL for a mark that will not be saved. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
 /* given.c. The first lists the names that --output gives to this rank, from an index of 0. */
 bool kdg_next_given(const kedge_t *k, int *index, char name[MAX_NAME + 1]);
+bool kdg_first_given(char absolute[BERTH_PATH_BYTES]); /* to rank 0, if the job has any */
 /* Both refuse a file that --output gives to rank 0, on any other rank that names it or has written to it. */
 int kdg_check_not_given(kedge_t *k, const char *name);
 int kdg_check_given_writers(kedge_t *k);

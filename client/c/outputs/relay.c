@@ -1,86 +1,131 @@
-/* Finds a process on this node, such as mpirun or tee, that writes a file of --output beside the rank. Rows can wait in it.
- * `kedge run` looks on its own node: see internal/launch/relays.go. */
+/* Rows can wait in any process that reads what a rank prints, and nothing shows whether it means to put them in a file of --output.
+ * So in a job with --output, a rank prints only to a file, or to where `kedge run` does. See internal/launch/outputs/printing.go. */
 #include "private.h"
 
 #include <dirent.h>
 #include <inttypes.h>
-#include <linux/kcmp.h>
-#include <sys/syscall.h>
 
-/* Many models open a file on every rank, and write it on one. Each rank answers for itself: see kdg_check_given_writers. */
-static bool is_of_other_rank(const char *process) {
-  static const char *const names[] = {"KEDGE_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID"};
-  char path[PATH_MAX], *entry = NULL;
-  size_t capacity = 0;
-  bool other = false;
-  snprintf(path, sizeof path, "/proc/%s/environ", process);
+enum { NAME_FIELD = 2, START_FIELD = 22 }; /* of /proc/PID/stat */
+
+enum presence { CONCEALED, ABSENT, PRESENT };
+
+static enum presence look_for_variable(pid_t pid, const char *name) {
+  char path[64], *entry = NULL;
+  size_t capacity = 0, bytes = strlen(name);
+  bool present = false;
+  snprintf(path, sizeof path, "/proc/%d/environ", pid);
   FILE *environment = fopen(path, "re");
-  while (environment && getdelim(&entry, &capacity, 0, environment) > 0)
-    for (size_t i = 0; i < sizeof names / sizeof *names; i++) {
-      size_t bytes = strlen(names[i]);
-      other |= !strncmp(entry, names[i], bytes) && entry[bytes] == '=' && kdg_env(names[i]) && strcmp(entry + bytes + 1, kdg_env(names[i]));
-    }
-  if (environment) fclose(environment);
+  if (!environment) return CONCEALED;
+  while (!present && getdelim(&entry, &capacity, 0, environment) > 0) present = !strncmp(entry, name, bytes) && entry[bytes] == '=';
+  fclose(environment);
   free(entry);
-  return other;
+  return present ? PRESENT : ABSENT;
 }
 
-static const char *target_of(pid_t pid, int fd, char target[PATH_MAX]) {
-  char path[64];
-  snprintf(path, sizeof path, "/proc/%d/fd/%d", pid, fd);
-  ssize_t bytes = readlink(path, target, PATH_MAX - 1);
-  return target[bytes < 0 ? 0 : bytes] = 0, target;
-}
-
-/* Where kcmp is barred, to have the same file must do. */
-static bool is_shared(pid_t pid, int fd, int own, const char *real) {
-  char target[PATH_MAX];
-  return !strcmp(target_of(getpid(), own, target), real) && syscall(SYS_kcmp, getpid(), pid, KCMP_FILE, (long)own, (long)fd) <= 0;
-}
-
-/* As a wrapper does, which has opened the file for the rank, and waits. */
-static bool only_lends(pid_t pid, int fd, const char *real) {
-  char input[PATH_MAX], errors[PATH_MAX];
-  bool listens = !strncmp(target_of(pid, STDIN_FILENO, input), "pipe:", 5) && !strcmp(input, target_of(getpid(), STDERR_FILENO, errors));
-  return !listens && (is_shared(pid, fd, fd, real) || is_shared(pid, fd, STDOUT_FILENO, real));
-}
+enum ends { READING = 1, WRITING = 2 };
 
 /* A link's own mode tells how its file was opened. */
-static bool writes_by_itself(const char *process, const char *real) {
-  char path[PATH_MAX];
-  struct stat link;
-  bool writes = false;
-  snprintf(path, sizeof path, "/proc/%s/fd", process);
+static int ends_held(pid_t pid, const struct stat *channel) {
+  char path[64];
+  struct stat file, link;
+  int ends = 0;
+  snprintf(path, sizeof path, "/proc/%d/fd", pid);
   DIR *fds = opendir(path);
-  for (const struct dirent *e; fds && !writes && (e = readdir(fds));)
-    writes = readlinkat(dirfd(fds), e->d_name, path, sizeof path) == (ssize_t)strlen(real) && !memcmp(path, real, strlen(real)) &&
-             !fstatat(dirfd(fds), e->d_name, &link, AT_SYMLINK_NOFOLLOW) && link.st_mode & S_IWUSR && !only_lends(atoi(process), atoi(e->d_name), real);
+  for (const struct dirent *e; fds && (e = readdir(fds));)
+    if (!fstatat(dirfd(fds), e->d_name, &file, 0) && file.st_dev == channel->st_dev && file.st_ino == channel->st_ino &&
+        !fstatat(dirfd(fds), e->d_name, &link, AT_SYMLINK_NOFOLLOW))
+      ends |= link.st_mode & S_IWUSR ? WRITING : READING;
   if (fds) closedir(fds);
-  return writes;
+  return ends;
 }
 
-static pid_t find_relay(const char *real) {
+/* A rank and its wrappers have this variable, and the daemon that starts them does not. Slurm's come last, since srun may start mpirun's daemons. */
+static const char *rank_variable(void) {
+  static const char *const names[] = {"OMPI_COMM_WORLD_RANK", "MPI_LOCALRANKID", "PALS_RANKID", "PMI_RANK", "SLURM_PROCID"};
+  for (size_t i = 0; i < sizeof names / sizeof *names; i++)
+    if (kdg_env(names[i])) return names[i];
+  return NULL;
+}
+
+/* Returns the rank's outermost wrapper, or the rank itself; or 0 if a container hides it. */
+static pid_t started_by_launcher(const char *variable) {
+  for (pid_t pid = getpid();;) {
+    pid_t parent = (pid_t)kdg_process_status(pid, "PPid:");
+    enum presence there = look_for_variable(parent, variable);
+    if (parent <= 1 || (there == CONCEALED && kdg_process_status(parent, "Uid:") == getuid())) return 0;
+    if (there != PRESENT) return pid;
+    pid = parent;
+  }
+}
+
+static bool is_read_within_rank(const struct stat *channel, const char *variable) {
   DIR *processes = opendir("/proc");
-  pid_t relay = 0;
-  for (const struct dirent *e; processes && !relay && (e = readdir(processes));) {
+  bool found = false;
+  for (const struct dirent *e; processes && !found && (e = readdir(processes));) {
     pid_t pid = atoi(e->d_name);
-    if (pid && pid != getpid() && writes_by_itself(e->d_name, real) && !is_of_other_rank(e->d_name)) relay = pid;
+    found = pid && look_for_variable(pid, variable) == PRESENT && ends_held(pid, channel) & READING;
   }
   if (processes) closedir(processes);
-  return relay;
+  return found;
 }
 
-/* Each new launch could save once before the relay shows itself, so the link tells `kedge run` to make none. */
-void kdg_refuse_relay(struct gate *gate, struct berth *b, bool has_saved) {
-  char who[32] = "another process", link[BERTH_PATH_BYTES];
+/* A wrapper does not keep the pipes that it makes, unless it redirects itself, as with `exec > >(tee)`. */
+static bool leads_to_launcher(const struct stat *channel) {
+  const char *variable = rank_variable();
+  return variable && ends_held(started_by_launcher(variable), channel) & WRITING && !(S_ISFIFO(channel->st_mode) && is_read_within_rank(channel, variable));
+}
+
+/* Returns the process of Kedge that started this rank or its script, or 0. Its start time tells it from another machine's with that ID. */
+static pid_t find_starter(void) {
+  char path[64], line[1024] = "";
+  const char *starter = kdg_env("KEDGE_STARTER"), *started = starter ? strrchr(starter, '-') : NULL;
+  if (!started) return 0;
+  pid_t pid = atoi(starter);
+  snprintf(path, sizeof path, "/proc/%d/stat", pid);
+  FILE *status = fopen(path, "re");
+  const char *field = status && fgets(line, sizeof line, status) ? strrchr(line, ')') : NULL;
+  if (status) fclose(status);
+  for (int number = NAME_FIELD; field && number < START_FIELD; number++) field = strchr(field + 1, ' ');
+  return field && atoll(field) == atoll(started + 1) ? pid : 0;
+}
+
+static bool prints_plainly(int fd) {
+  struct stat channel;
+  if (fstat(fd, &channel) || !(S_ISFIFO(channel.st_mode) || S_ISSOCK(channel.st_mode) || isatty(fd))) return true;
+  return ends_held(find_starter(), &channel) || (kdg_env("KEDGE_PLAIN_LAUNCHER") && leads_to_launcher(&channel));
+}
+
+/* The link tells `kedge run` to make no further launch. */
+static void leave_refusal(const char *name, const char *why) {
+  char link[BERTH_PATH_BYTES];
+  snprintf(link, sizeof link, "%.*s/.kedge-refused-%016" PRIx64, (int)(strrchr(name, '/') - name), name, kdg_hash(0, name));
+  if (!symlink(why, link)) kdg_sync_directory(link);
+}
+
+int kdg_check_printing(kedge_t *k) {
+  char first[BERTH_PATH_BYTES];
+  if (!kdg_first_given(first) || (prints_plainly(STDOUT_FILENO) && prints_plainly(STDERR_FILENO))) return KEDGE_OK;
+  int code = kdg_fail(k, KEDGE_EINVAL, "what rank %d prints passes through another process, in which rows for --output could be lost; have the rank write the file itself. "
+                      "Give what it prints a file of its own, or leave that to kedge run, with no pipe, and with `kedge launch --` before a script's srun or mpirun", k->rank);
+  leave_refusal(first, k->error);
+  return code;
+}
+
+static bool is_printed_to(const char *place) {
+  struct stat file, printed;
+  bool same = false;
+  for (int fd = STDOUT_FILENO; fd <= STDERR_FILENO; fd++)
+    same |= !fstat(fd, &printed) && !stat(place, &file) && file.st_dev == printed.st_dev && file.st_ino == printed.st_ino;
+  return same;
+}
+
+/* A command that the rank runs prints through the rank's own descriptor, and so does not close the file. */
+void kdg_refuse_other_writer(struct gate *gate, struct berth *b) {
   struct heard heard = b->heard;
   b->heard = (struct heard){0};
-  pid_t relay = !has_saved || heard.other_write ? find_relay(b->place) : 0;
-  if (gate->spoilt || (!relay && !heard.other_row)) return;
-  if (relay) snprintf(who, sizeof who, "process %d", relay);
-  snprintf(gate->why, sizeof gate->why, "%s writes --output \"%.200s\" beside rank %d, and rows that wait in it would be lost; "
-           "give srun, mpirun, tee or the script a file of its own, and have the rank write the file itself", who, b->name, b->rank);
-  snprintf(link, sizeof link, "%.*s/.kedge-refused-%016" PRIx64, (int)(strrchr(b->name, '/') - b->name), b->name, kdg_hash(0, b->name));
-  if (!symlink(gate->why, link)) kdg_sync_directory(link);
+  if (gate->spoilt || !heard.other_write || (!heard.other_row && is_printed_to(b->place))) return;
+  snprintf(gate->why, sizeof gate->why, "another process writes --output \"%.200s\" beside rank %d, and rows that wait in it would be lost; "
+           "give it a file of its own, and have the rank write the file itself", b->name, b->rank);
+  leave_refusal(b->name, gate->why);
   gate->spoilt = true;
 }

@@ -4,6 +4,7 @@
 
 #include <stdbool.h>
 #include <sys/stat.h>
+#include <sys/types.h>
 
 #include "../kedge.h"
 
@@ -68,6 +69,8 @@ bool kdg_is_open_here(const char *real, enum opened how);
 /* Whether it is open for writing in this process, in one that started it, or in the script around `kedge run`. */
 bool kdg_is_open_in_job(const char *real);
 void kdg_visit_descriptors(void (*visit)(void *context, const char *real, int fd), void *context);
+/* The first number of a line of /proc/PID/status, or -1. */
+int64_t kdg_process_status(pid_t pid, const char *field);
 #pragma GCC visibility pop
 
 #endif

@@ -118,7 +118,7 @@ static void take_survey(void *survey) {
   kdg_report(s->clerk);
   for (const struct item *i = first; i < end; i++) {
     struct followed *f = followed(i);
-    if (f->listed && f->berth->fed) kdg_refuse_relay(&s->gate, f->berth, s->saved_seq);
+    if (f->listed && f->berth->fed) kdg_refuse_other_writer(&s->gate, f->berth);
     if (!(kdg_feed_rest(f->berth) && sync_file(i->name, f) && (!f->spared || kdg_update_spare(f->berth, f->mark.bytes))) && !s->gate.spoilt) {
       snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%s), so what was written since the last checkpoint may be lost; "
                "mend its file system, and restore or run again", followed(i)->berth->name, kdg_strerror(errno));

@@ -91,11 +91,6 @@ func find(match func(Process) bool) (found []Process) {
 	return found
 }
 
-// Descendants returns those of this process.
-func Descendants() []Process {
-	return find(func(p Process) bool { return p.Parent == os.Getpid() })
-}
-
 // End ends the processes that match, and their descendants, and returns the PIDs of those that it had to kill.
 // With a grace, they get SIGTERM that long before. A killed process runs no more code, so End does not wait for
 // it to go: one that is frozen, or held by a disk, may stay for long.

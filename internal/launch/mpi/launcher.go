@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -28,11 +27,6 @@ var beforeVersion5 = regexp.MustCompile(`\) [1-4]\.`)
 func nameOf(command string) string {
 	name, _, _ := strings.Cut(filepath.Base(command), ".")
 	return name
-}
-
-// IsLauncher is whether LauncherOf would find one. It runs nothing.
-func IsLauncher(command string) bool {
-	return slices.Contains([]string{"srun", "mpirun", "mpiexec"}, nameOf(command))
 }
 
 // LauncherOf tells a launcher by its name and version. Any other command is None.

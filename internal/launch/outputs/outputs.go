@@ -16,6 +16,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/process"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	atOnce = 32
 	// retryEvery spaces the tries while a file system fails.
 	retryEvery = time.Second
+	// realPrefix begins the variables that have rank 0's files, as a descriptor shows them.
+	realPrefix = "KEDGE_OUTPUT_REAL_"
 )
 
 // Keeper has the outputs of one `kedge run`. A nil Keeper has none.
@@ -68,20 +71,9 @@ func (k *Keeper) Env() []string {
 	}
 	env := []string{"KEDGE_OUTPUT_ROLL=" + k.register.own.dir}
 	for i, p := range k.given {
-		env = append(env, fmt.Sprintf("KEDGE_OUTPUT_%d=%s", i, p), fmt.Sprintf("KEDGE_OUTPUT_REAL_%d=%s", i, p.resolved(k.dir)))
+		env = append(env, fmt.Sprintf("KEDGE_OUTPUT_%d=%s", i, p), fmt.Sprintf("%s%d=%s", realPrefix, i, p.resolved(k.dir)))
 	}
-	return append(env, "KEDGE_OUTPUT_DIR="+k.dir)
-}
-
-// OfFirstRank returns the files that --output gives to rank 0, as a descriptor shows them.
-func (k *Keeper) OfFirstRank() (paths []string) {
-	if k == nil {
-		return nil
-	}
-	for _, p := range k.given {
-		paths = append(paths, p.resolved(k.dir))
-	}
-	return paths
+	return append(env, "KEDGE_OUTPUT_DIR="+k.dir, process.StarterEnv())
 }
 
 // SetAside frees the outputs' names for a launch of so many ranks.
@@ -142,7 +134,7 @@ func (k *Keeper) ReturnUnused(ctx context.Context) error {
 }
 
 // PutInPlace leaves each output at its name, as a plain file if the job's last run had it.
-// It is an error for any of that run's rows to stay hidden.
+// It is an error for any of that run's rows to stay hidden, or for a rank to have left a refusal, whatever its script made of that.
 func (k *Keeper) PutInPlace(ctx context.Context, run string, epoch Epoch) error {
 	return k.move(ctx, func() error {
 		if err := k.readRoll(ctx); err != nil {
@@ -154,8 +146,7 @@ func (k *Keeper) PutInPlace(ctx context.Context, run string, epoch Epoch) error 
 		if err := k.checkEpoch(ctx, epoch); err != nil {
 			return err
 		}
-		_ = k.takeRefusal(ctx) // no launch follows
-		return k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) })
+		return errors.Join(k.takeRefusal(ctx), k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) }))
 	})
 }
 

@@ -64,6 +64,7 @@ func Tether(ctx context.Context, argv []string, rope *os.File) (status int, err 
 	}
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Env = append(os.Environ(), StarterEnv())
 	input, err := cmd.StdinPipe()
 	if err == nil {
 		err = cmd.Start()

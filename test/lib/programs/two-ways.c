@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 int main(int argc, char **argv) {
-  const char *rank = getenv("KEDGE_RANK");
+  const char *rank = getenv("KEDGE_RANK") ?: getenv("OMPI_COMM_WORLD_RANK") ?: getenv("SLURM_PROCID");
   FILE *own = fopen("own", "a");
   kedge_t *k;
   int step = 0;
