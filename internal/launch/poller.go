@@ -16,6 +16,11 @@ type poller struct {
 	store  string
 	client *operator.Client // the last to get an answer
 	last   *pb.Status       // and that answer
+
+	// These are for the job's timesheet, as in pb.Launcher.
+	started   time.Time
+	failedRun string
+	watches   bool
 }
 
 func (p *poller) status(ctx context.Context) (*pb.Status, error) {
@@ -27,10 +32,11 @@ func (p *poller) status(ctx context.Context) (*pb.Status, error) {
 		err    error
 	}
 	replies, open := make(chan reply), 0
+	launcher := &pb.Launcher{AgeMs: time.Since(p.started).Milliseconds(), FailedRun: p.failedRun, Watches: p.watches}
 	ask := func(client *operator.Client) {
 		open++
 		go func() {
-			answer, err := client.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true, Supervising: true})
+			answer, err := client.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true, Supervising: true, Launcher: launcher})
 			replies <- reply{client, answer, err}
 		}()
 	}

@@ -50,6 +50,7 @@ type runner struct {
 
 func (r *runner) run(ctx context.Context) (Result, error) {
 	var err error
+	r.started, r.watches = time.Now(), r.watching()
 	if r.site, err = openSite(ctx, &r.Config, r.emit); err != nil {
 		return Result{}, err
 	}
@@ -108,6 +109,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
 		o := supervisor.Observation{Exit: job.Exit(), Suspended: job.Suspended(), RanksMustStay: r.site.ranksMustStay()}
+		if o.Exit != nil && o.Exit.Failure != "" {
+			r.failedRun = s.History().RunID
+		}
 		select {
 		case o.RolledBack = <-rolledBack:
 		case o.Probed = <-probed:

@@ -10,8 +10,8 @@ new_store() {
 }
 # op VERB [ARGUMENT...]: a kedge command on the store.
 op() { timeout --foreground "$op_limit" "${as[@]}" "$K" "$1" --store "$S" "${@:2}"; }
-# ask VERB EXPRESSION: prints a Python expression of j, which is the command's JSON.
-ask() { op "$1" --json --timeout 3s 2>/dev/null | python3 -S -c "import json,sys; j=json.load(sys.stdin); print($2)" 2>/dev/null; }
+# ask VERB EXPRESSION: prints a Python expression of j, which is the command's JSON. A status that no leader gave prints nothing.
+ask() { op "$1" --json --timeout 3s 2>/dev/null | python3 -S -c "import json,sys; j=json.load(sys.stdin); assert 'error' not in j; print($2)" 2>/dev/null; }
 # holds VERB EXPRESSION: whether it is true.
 holds() { [ "$(ask "$1" "bool($2)")" = True ]; }
 # steps STATE [FLAG...]: prints the steps of the checkpoints that are listed in that state.

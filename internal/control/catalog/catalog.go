@@ -200,6 +200,8 @@ func (c editor) apply(entry *pb.Entry) {
 		c.reset(entry.Command)
 	case *pb.Entry_Event:
 		c.note(op.Event)
+	case *pb.Entry_Timesheet:
+		c.Next.Timesheet = op.Timesheet // it goes with the next entry, and is worth none of its own
 	}
 	c.numberNextLedger()
 }
@@ -235,9 +237,7 @@ func (c editor) note(event *pb.Event) {
 	case "run":
 		totals.SinceUnixMs = cmp.Or(totals.SinceUnixMs, event.UnixMs)
 		if event.Cause == "failure" {
-			if totals.Failures++; c.Next.Job == "" { // it starts over
-				c.redo(0, event.UnixMs)
-			}
+			totals.Failures++
 		}
 	case "saved":
 		totals.Saved++
@@ -245,22 +245,12 @@ func (c editor) note(event *pb.Event) {
 		totals.Durable++
 	case "restore":
 		totals.Restores++
-		if k := c.cat().Find(event.Id); k != nil {
-			c.redo(k.Record.TakenUnixMs, event.UnixMs)
-		}
 	case "skipped":
 		if totals.Skips == nil {
 			totals.Skips = map[string]uint64{}
 		}
 		totals.Skips[event.Cause]++
 	}
-}
-
-// redo counts a stretch of time as lost, but no part of it twice.
-func (c editor) redo(fromMs, untilMs int64) {
-	t := c.Totals
-	t.RedoneMs += max(0, untilMs-max(fromMs, t.SinceUnixMs, t.RedoneUntilUnixMs))
-	t.RedoneUntilUnixMs = untilMs
 }
 
 func last[T any](s []T, n int) []T { return s[max(0, len(s)-n):] }

@@ -37,7 +37,7 @@ func newEra(ctx context.Context, m *member, view epoch.View) *era {
 	e := &era{member: m, number: view.Entry.Epoch, nonce: view.Entry.Nonce}
 	e.ctx, e.end = context.WithCancel(ctx)
 	if view.Claimed.State != nil {
-		e.sit(1, &replica{view.Claimed}, quorum.Found)
+		e.sit(1, &replica{cat: view.Claimed}, quorum.Found)
 	}
 	return e
 }
@@ -51,7 +51,7 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 	self := &pb.Voter{Id: id, Name: hello.Name, Incarnation: hello.Incarnation, Address: hello.ControlAddress}
 	post := &post{ctx: ctx, member: e.member, epoch: e.number, from: self, queues: map[uint64]chan []byte{}}
 	lead := func(ctx context.Context, term *quorum.Term) {
-		l := newLeader(ctx, e, term, state.cat.Clone())
+		l := newLeader(ctx, e, term, state.cat.Clone(), state.sheetHeard)
 		e.mu.Lock()
 		e.leader = l
 		e.mu.Unlock()
@@ -112,13 +112,18 @@ func (e *era) roles() (*quorum.Group, *leader) {
 }
 
 // replica is the catalog as Raft sees it.
-type replica struct{ cat catalog.Catalog }
+type replica struct {
+	cat        catalog.Catalog
+	sheetHeard time.Time // as in coordinator.Config
+}
 
 func (r *replica) Apply(data []byte) {
 	batch := &pb.Batch{}
 	must(proto.Unmarshal(data, batch))
 	for _, entry := range batch.Entries {
-		r.cat.Apply(entry)
+		if r.cat.Apply(entry); entry.GetTimesheet() != nil {
+			r.sheetHeard = time.Now()
+		}
 	}
 }
 
@@ -127,7 +132,7 @@ func (r *replica) Snapshot() []byte { return marshal(r.cat.Image()) }
 func (r *replica) Restore(snapshot []byte) {
 	image := &pb.Image{}
 	must(proto.Unmarshal(snapshot, image))
-	r.cat = catalog.FromImage(image)
+	r.cat, r.sheetHeard = catalog.FromImage(image), time.Time{}
 }
 
 func marshal(m proto.Message) []byte {

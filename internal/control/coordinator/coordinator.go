@@ -25,6 +25,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/coordinator/timekeeper"
 	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
@@ -70,6 +71,7 @@ type Coordinator struct {
 	restores  *restores.Restores
 	collector *collect.Collector
 	repairer  *repair.Repairer
+	keeper    *timekeeper.Keeper
 	storeLog  *storelog.Writer
 	sender    *orders.Sender
 	reporter  *status.Reporter
@@ -98,9 +100,10 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.restores = restores.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector, c.attempts)
 	c.collector = collect.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores)
 	c.repairer = repair.New(c.term, c.fleet, c.roles, c.copies, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector)
-	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.witness, c.runs, c.work, c.collector)
+	c.keeper = timekeeper.New(c.term, c.fleet, c.runs, c.restores)
+	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.witness, c.runs, c.work, c.collector, c.keeper)
 	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.tasks, c.attempts, c.restores, c.collector)
-	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores, c.collector)
+	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores, c.collector, c.keeper, c.storeLog)
 	c.desk = commands.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.reporter)
 	return c
 }
@@ -118,6 +121,9 @@ func (c *Coordinator) Step(now time.Time) Output {
 	c.roles.Place()
 	if c.cat.Active {
 		c.serve()
+	}
+	if c.keeper.Step() {
+		c.storeLog.RenewNow()
 	}
 	out := Output{Answers: c.desk.Step(), Fenced: c.fenced}
 	c.witness.StepConfirm()
@@ -161,7 +167,10 @@ func (c *Coordinator) Pace() timing.Pace { return c.fleet.Pace() }
 func (c *Coordinator) Size() int { return c.fleet.Size() }
 
 // Command starts an operator's request. Its answer comes in an Output.
-func (c *Coordinator) Command(id uint64, command *pb.Command) { c.desk.Take(id, command) }
+func (c *Coordinator) Command(id uint64, command *pb.Command) {
+	c.keeper.Hear(command.Launcher)
+	c.desk.Take(id, command)
+}
 
 // Cancel forgets a request that nobody waits for. What it has changed stays changed.
 func (c *Coordinator) Cancel(id uint64) { c.desk.Cancel(id) }

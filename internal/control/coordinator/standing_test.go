@@ -92,17 +92,3 @@ func TestTheFirstSaveAndADrainsEndAreNoTrouble(t *testing.T) {
 	}
 	require.Greater(t, s.c.cat.Totals.Durable, uint64(1))
 }
-
-func TestStartingOverCountsAsRedone(t *testing.T) {
-	s := newStory(t)
-	s.claim("first", "a", "b")
-	for _, id := range []string{"run1", "run2"} {
-		run := s.launch(id)
-		s.pass(20 * time.Second)
-		run.Connected, run.Died = 0, 1
-	}
-	s.launch("run3")
-	s.pass(10 * time.Second)
-	require.InDelta(t, 40.0/50, s.verdict().Redone, 0.05)
-	require.Zero(t, s.verdict().OwnCost)
-}

@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/timesheet"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -75,7 +76,9 @@ func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number, af
 	if err != nil {
 		return nil, err
 	}
+	lease, _ := ledger.ReadLease(ctx, st, entry) // without it, the entry's own timesheet will do
 	claim := proto.CloneOf(entry)
+	claim.Timesheet = timesheet.Newest(entry, lease)
 	catalog.ListOldEpochs(claim)
 	catalog.EndEpoch(claim, number-1)
 	for n := entry.Number + 1; n <= number; n++ {

@@ -1086,6 +1086,7 @@ type Entry struct {
 	//	*Entry_Abandon_
 	//	*Entry_Roll_
 	//	*Entry_Upkeep
+	//	*Entry_Timesheet
 	//	*Entry_Standing
 	//	*Entry_Cede
 	//	*Entry_ReleaseDonors
@@ -1412,6 +1413,15 @@ func (x *Entry) GetUpkeep() *Upkeep {
 	return nil
 }
 
+func (x *Entry) GetTimesheet() *Timesheet {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Timesheet); ok {
+			return x.Timesheet
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetStanding() Run_Standing {
 	if x != nil {
 		if x, ok := x.Op.(*Entry_Standing); ok {
@@ -1581,6 +1591,10 @@ type Entry_Upkeep struct {
 	Upkeep *Upkeep `protobuf:"bytes,50,opt,name=upkeep,proto3,oneof"`
 }
 
+type Entry_Timesheet struct {
+	Timesheet *Timesheet `protobuf:"bytes,150,opt,name=timesheet,proto3,oneof"`
+}
+
 type Entry_Standing struct {
 	Standing Run_Standing `protobuf:"varint,60,opt,name=standing,proto3,enum=kedge.Run_Standing,oneof"` // of the current run
 }
@@ -1654,6 +1668,8 @@ func (*Entry_Abandon_) isEntry_Op() {}
 func (*Entry_Roll_) isEntry_Op() {}
 
 func (*Entry_Upkeep) isEntry_Op() {}
+
+func (*Entry_Timesheet) isEntry_Op() {}
 
 func (*Entry_Standing) isEntry_Op() {}
 
@@ -2155,7 +2171,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\xf9\b\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xf9\b\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -2273,7 +2289,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xcb\x0e\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xfe\x0e\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -2307,6 +2323,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x12'\n" +
 	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x12'\n" +
 	"\x06upkeep\x182 \x01(\v2\r.kedge.UpkeepH\x00R\x06upkeep\x121\n" +
+	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetH\x00R\ttimesheet\x121\n" +
 	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x12%\n" +
 	"\x04cede\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionH\x00R\x04cede\x12(\n" +
 	"\x0erelease_donors\x18\x8d\x01 \x01(\bH\x00R\rreleaseDonors\x12\x12\n" +
@@ -2385,8 +2402,9 @@ var file_catalog_proto_goTypes = []any{
 	(*Outcome)(nil),           // 26: kedge.Outcome
 	(*Choice)(nil),            // 27: kedge.Choice
 	(*Upkeep)(nil),            // 28: kedge.Upkeep
-	(*Lineage)(nil),           // 29: kedge.Lineage
-	(*Skip)(nil),              // 30: kedge.Skip
+	(*Timesheet)(nil),         // 29: kedge.Timesheet
+	(*Lineage)(nil),           // 30: kedge.Lineage
+	(*Skip)(nil),              // 31: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
 	6,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
@@ -2426,19 +2444,20 @@ var file_catalog_proto_depIdxs = []int32{
 	18, // 34: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
 	19, // 35: kedge.Entry.roll:type_name -> kedge.Entry.Roll
 	28, // 36: kedge.Entry.upkeep:type_name -> kedge.Upkeep
-	2,  // 37: kedge.Entry.standing:type_name -> kedge.Run.Standing
-	4,  // 38: kedge.Entry.cede:type_name -> kedge.Cession
-	20, // 39: kedge.Entry.Members.join:type_name -> kedge.Member
-	7,  // 40: kedge.Entry.Begin.run:type_name -> kedge.Run
-	29, // 41: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	25, // 42: kedge.Entry.Commit.record:type_name -> kedge.Record
-	30, // 43: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	5,  // 44: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	29, // 37: kedge.Entry.timesheet:type_name -> kedge.Timesheet
+	2,  // 38: kedge.Entry.standing:type_name -> kedge.Run.Standing
+	4,  // 39: kedge.Entry.cede:type_name -> kedge.Cession
+	20, // 40: kedge.Entry.Members.join:type_name -> kedge.Member
+	7,  // 41: kedge.Entry.Begin.run:type_name -> kedge.Run
+	30, // 42: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	25, // 43: kedge.Entry.Commit.record:type_name -> kedge.Record
+	31, // 44: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	5,  // 45: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2450,6 +2469,7 @@ func file_catalog_proto_init() {
 	file_node_proto_init()
 	file_status_proto_init()
 	file_session_proto_init()
+	file_timesheet_proto_init()
 	file_upkeep_proto_init()
 	file_catalog_proto_msgTypes[8].OneofWrappers = []any{
 		(*Entry_Barrier)(nil),
@@ -2483,6 +2503,7 @@ func file_catalog_proto_init() {
 		(*Entry_Abandon_)(nil),
 		(*Entry_Roll_)(nil),
 		(*Entry_Upkeep)(nil),
+		(*Entry_Timesheet)(nil),
 		(*Entry_Standing)(nil),
 		(*Entry_Cede)(nil),
 		(*Entry_ReleaseDonors)(nil),

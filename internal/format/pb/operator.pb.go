@@ -134,6 +134,7 @@ type Command struct {
 	Nonce         uint64                 `protobuf:"fixed64,60,opt,name=nonce,proto3" json:"nonce,omitempty"`                      // ROLLBACK and RESET: random, and the same in every try, of which only one takes effect
 	RunId         string                 `protobuf:"bytes,61,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`           // ROLLBACK: the run that asks, which must not have been replaced
 	Supervising   bool                   `protobuf:"varint,70,opt,name=supervising,proto3" json:"supervising,omitempty"`           // STATUS: from a `kedge run`, which heeds halt_unix_ms
+	Launcher      *Launcher              `protobuf:"bytes,150,opt,name=launcher,proto3" json:"launcher,omitempty"`                 // with supervising
 	Missed        bool                   `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                     // UNPIN with no id: give up the pins that were skipped
 	From          string                 `protobuf:"bytes,140,opt,name=from,proto3" json:"from,omitempty"`
 	To            string                 `protobuf:"bytes,141,opt,name=to,proto3" json:"to,omitempty"`
@@ -278,6 +279,13 @@ func (x *Command) GetSupervising() bool {
 	return false
 }
 
+func (x *Command) GetLauncher() *Launcher {
+	if x != nil {
+		return x.Launcher
+	}
+	return nil
+}
+
 func (x *Command) GetMissed() bool {
 	if x != nil {
 		return x.Missed
@@ -365,6 +373,67 @@ func (x *Stage) GetRanks() []*Span {
 	return nil
 }
 
+// Launcher is what only `kedge run` knows of where the job's time goes.
+type Launcher struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AgeMs         int64                  `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`            // since it started
+	FailedRun     string                 `protobuf:"bytes,2,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"` // the run of its last launch that failed
+	Watches       bool                   `protobuf:"varint,3,opt,name=watches,proto3" json:"watches,omitempty"`                     // the program does not call Kedge
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Launcher) Reset() {
+	*x = Launcher{}
+	mi := &file_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Launcher) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Launcher) ProtoMessage() {}
+
+func (x *Launcher) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Launcher.ProtoReflect.Descriptor instead.
+func (*Launcher) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Launcher) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Launcher) GetFailedRun() string {
+	if x != nil {
+		return x.FailedRun
+	}
+	return ""
+}
+
+func (x *Launcher) GetWatches() bool {
+	if x != nil {
+		return x.Watches
+	}
+	return false
+}
+
 type Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -379,7 +448,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +460,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +473,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{2}
+	return file_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Answer) GetError() string {
@@ -462,7 +531,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +543,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +556,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Finding) GetId() uint64 {
@@ -539,7 +608,7 @@ type RestorePlan struct {
 
 func (x *RestorePlan) Reset() {
 	*x = RestorePlan{}
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +620,7 @@ func (x *RestorePlan) String() string {
 func (*RestorePlan) ProtoMessage() {}
 
 func (x *RestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +633,7 @@ func (x *RestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePlan.ProtoReflect.Descriptor instead.
 func (*RestorePlan) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{4}
+	return file_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestorePlan) GetId() uint64 {
@@ -614,7 +683,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xf9\x05\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xa7\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -632,7 +701,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x03yes\x18\x15 \x01(\bR\x03yes\x12\x14\n" +
 	"\x05nonce\x18< \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06run_id\x18= \x01(\tR\x05runId\x12 \n" +
-	"\vsupervising\x18F \x01(\bR\vsupervising\x12\x16\n" +
+	"\vsupervising\x18F \x01(\bR\vsupervising\x12,\n" +
+	"\blauncher\x18\x96\x01 \x01(\v2\x0f.kedge.LauncherR\blauncher\x12\x16\n" +
 	"\x06missed\x18( \x01(\bR\x06missed\x12\x13\n" +
 	"\x04from\x18\x8c\x01 \x01(\tR\x04from\x12\x0f\n" +
 	"\x02to\x18\x8d\x01 \x01(\tR\x02to\x12%\n" +
@@ -663,7 +733,12 @@ const file_operator_proto_rawDesc = "" +
 	"\x05_step\">\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
-	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"\xf1\x01\n" +
+	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"Z\n" +
+	"\bLauncher\x12\x15\n" +
+	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x1d\n" +
+	"\n" +
+	"failed_run\x18\x02 \x01(\tR\tfailedRun\x12\x18\n" +
+	"\awatches\x18\x03 \x01(\bR\awatches\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +
@@ -699,34 +774,36 @@ func file_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_operator_proto_goTypes = []any{
 	(Command_Verb)(0),      // 0: kedge.Command.Verb
 	(*Command)(nil),        // 1: kedge.Command
 	(*Stage)(nil),          // 2: kedge.Stage
-	(*Answer)(nil),         // 3: kedge.Answer
-	(*Finding)(nil),        // 4: kedge.Finding
-	(*RestorePlan)(nil),    // 5: kedge.RestorePlan
-	(*Span)(nil),           // 6: kedge.Span
-	(*Status)(nil),         // 7: kedge.Status
-	(*CheckpointInfo)(nil), // 8: kedge.CheckpointInfo
-	(*TierBytes)(nil),      // 9: kedge.TierBytes
+	(*Launcher)(nil),       // 3: kedge.Launcher
+	(*Answer)(nil),         // 4: kedge.Answer
+	(*Finding)(nil),        // 5: kedge.Finding
+	(*RestorePlan)(nil),    // 6: kedge.RestorePlan
+	(*Span)(nil),           // 7: kedge.Span
+	(*Status)(nil),         // 8: kedge.Status
+	(*CheckpointInfo)(nil), // 9: kedge.CheckpointInfo
+	(*TierBytes)(nil),      // 10: kedge.TierBytes
 }
 var file_operator_proto_depIdxs = []int32{
-	0, // 0: kedge.Command.verb:type_name -> kedge.Command.Verb
-	6, // 1: kedge.Command.ranks:type_name -> kedge.Span
-	2, // 2: kedge.Command.stages:type_name -> kedge.Stage
-	6, // 3: kedge.Stage.ranks:type_name -> kedge.Span
-	7, // 4: kedge.Answer.status:type_name -> kedge.Status
-	8, // 5: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
-	4, // 6: kedge.Answer.findings:type_name -> kedge.Finding
-	5, // 7: kedge.Answer.plan:type_name -> kedge.RestorePlan
-	9, // 8: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: kedge.Command.verb:type_name -> kedge.Command.Verb
+	7,  // 1: kedge.Command.ranks:type_name -> kedge.Span
+	3,  // 2: kedge.Command.launcher:type_name -> kedge.Launcher
+	2,  // 3: kedge.Command.stages:type_name -> kedge.Stage
+	7,  // 4: kedge.Stage.ranks:type_name -> kedge.Span
+	8,  // 5: kedge.Answer.status:type_name -> kedge.Status
+	9,  // 6: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
+	5,  // 7: kedge.Answer.findings:type_name -> kedge.Finding
+	6,  // 8: kedge.Answer.plan:type_name -> kedge.RestorePlan
+	10, // 9: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -745,7 +822,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -630,6 +630,7 @@ type Record struct {
 	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`                          // absent up to release 0.4.0, for which a reader takes them from a bundle's index
 	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                                // absent in a checkpoint of 0.1.0
 	ClockMs       int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`            // since the job's first checkpoint; it never falls below the parent's
+	WorkMs        *int64                 `protobuf:"varint,150,opt,name=work_ms,json=workMs,proto3,oneof" json:"work_ms,omitempty"`        // the Timesheet's work at the call; absent up to release 0.4.0
 	Floats        []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                              // by name
 	BlowUps       []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`             // in it or its ancestors, and not dismissed at the commit; oldest first
 	Holds         []*Hold                `protobuf:"bytes,34,rep,name=holds,proto3" json:"holds,omitempty"`                                // its own and its ancestors', unless the store log had them at the commit; oldest first
@@ -824,6 +825,13 @@ func (x *Record) GetAtlas() *Atlas {
 func (x *Record) GetClockMs() int64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Record) GetWorkMs() int64 {
+	if x != nil && x.WorkMs != nil {
+		return *x.WorkMs
 	}
 	return 0
 }
@@ -1655,8 +1663,9 @@ type Ledger struct {
 	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`  // the highest ID that unpinned has had to forget
 	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                     // the last few that this log has had, oldest first
 	Patrol           *Patrol                `protobuf:"bytes,70,opt,name=patrol,proto3" json:"patrol,omitempty"`
-	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"` // set while one is under way
-	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`     // no agent leads this epoch: it was claimed only to fence the last one
+	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"` // the lease of the epoch may have a later one; absent up to release 0.4.0
+	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"`   // set while one is under way
+	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`       // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1978,6 +1987,13 @@ func (x *Ledger) GetPatrol() *Patrol {
 	return nil
 }
 
+func (x *Ledger) GetTimesheet() *Timesheet {
+	if x != nil {
+		return x.Timesheet
+	}
+	return nil
+}
+
 func (x *Ledger) GetHandover() *Handover {
 	if x != nil {
 		return x.Handover
@@ -2054,6 +2070,7 @@ type Lease struct {
 	WriteMs       int64                  `protobuf:"varint,4,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"` // how long a renewal has lately taken
 	Idle          bool                   `protobuf:"varint,5,opt,name=idle,proto3" json:"idle,omitempty"`                      // the leader hears just half of the nodes, and they have no whole run, so an agent with a new run may claim
 	Allocation    string                 `protobuf:"bytes,6,opt,name=allocation,proto3" json:"allocation,omitempty"`           // absent up to release 0.4.0, whose agents take no datagrams
+	Timesheet     *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`           // as of this renewal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2130,11 +2147,18 @@ func (x *Lease) GetAllocation() string {
 	return ""
 }
 
+func (x *Lease) GetTimesheet() *Timesheet {
+	if x != nil {
+		return x.Timesheet
+	}
+	return nil
+}
+
 var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x05kedge\x1a\vatlas.proto\"J\n" +
+	"\frecord.proto\x12\x05kedge\x1a\vatlas.proto\x1a\x0ftimesheet.proto\"J\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +
@@ -2185,7 +2209,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb2\x06\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xdd\x06\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -2213,10 +2237,13 @@ const file_record_proto_rawDesc = "" +
 	"\x05label\x18\x14 \x01(\tR\x05label\x12+\n" +
 	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\x12\"\n" +
 	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x19\n" +
-	"\bclock_ms\x18! \x01(\x03R\aclockMs\x12%\n" +
+	"\bclock_ms\x18! \x01(\x03R\aclockMs\x12\x1d\n" +
+	"\awork_ms\x18\x96\x01 \x01(\x03H\x00R\x06workMs\x88\x01\x01\x12%\n" +
 	"\x06floats\x18\x1f \x03(\v2\r.kedge.FloatsR\x06floats\x12(\n" +
 	"\bblow_ups\x18  \x03(\v2\r.kedge.BlowUpR\ablowUps\x12!\n" +
-	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holdsJ\x04\b?\x10@\"b\n" +
+	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holdsB\n" +
+	"\n" +
+	"\b_work_msJ\x04\b?\x10@\"b\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
@@ -2283,8 +2310,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xd2\n" +
-	"\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x83\v\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2337,12 +2363,13 @@ const file_record_proto_rawDesc = "" +
 	"\x06spared\x18A \x03(\x04R\x06spared\x12$\n" +
 	"\x0eunpinned_up_to\x18> \x01(\x04R\funpinnedUpTo\x12$\n" +
 	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12%\n" +
-	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12,\n" +
+	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12/\n" +
+	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12,\n" +
 	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12\x16\n" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\":\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x16\n" +
-	"\x06newest\x18\x02 \x01(\x04R\x06newest\"\x9c\x01\n" +
+	"\x06newest\x18\x02 \x01(\x04R\x06newest\"\xcd\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +
@@ -2351,7 +2378,8 @@ const file_record_proto_rawDesc = "" +
 	"\x04idle\x18\x05 \x01(\bR\x04idle\x12\x1e\n" +
 	"\n" +
 	"allocation\x18\x06 \x01(\tR\n" +
-	"allocationB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"allocation\x12/\n" +
+	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheetB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -2389,6 +2417,7 @@ var file_record_proto_goTypes = []any{
 	(*Handover)(nil),     // 19: kedge.Handover
 	(*Lease)(nil),        // 20: kedge.Lease
 	(*Atlas)(nil),        // 21: kedge.Atlas
+	(*Timesheet)(nil),    // 22: kedge.Timesheet
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -2420,12 +2449,14 @@ var file_record_proto_depIdxs = []int32{
 	15, // 26: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
 	16, // 27: kedge.Ledger.epochs:type_name -> kedge.Epoch
 	17, // 28: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	19, // 29: kedge.Ledger.handover:type_name -> kedge.Handover
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 29: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
+	19, // 30: kedge.Ledger.handover:type_name -> kedge.Handover
+	22, // 31: kedge.Lease.timesheet:type_name -> kedge.Timesheet
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2434,6 +2465,8 @@ func file_record_proto_init() {
 		return
 	}
 	file_atlas_proto_init()
+	file_timesheet_proto_init()
+	file_record_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -60,6 +60,8 @@ type Status struct {
 	PatrolWaitMs    int64                  `protobuf:"varint,100,opt,name=patrol_wait_ms,json=patrolWaitMs,proto3" json:"patrol_wait_ms,omitempty"`            // for this long, the leader has been looking for the same few kept files
 	MemoryNote      string                 `protobuf:"bytes,130,opt,name=memory_note,json=memoryNote,proto3" json:"memory_note,omitempty"`                     // why diskless nodes cannot save every call in two domains, and what that costs
 	MemoryMode      *uint32                `protobuf:"varint,131,opt,name=memory_mode,json=memoryMode,proto3,oneof" json:"memory_mode,omitempty"`              // a need.Mode; unset until this leader has chosen one
+	Timesheet       *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                                         // unset until a run has begun
+	StoreSilentMs   int64                  `protobuf:"varint,151,opt,name=store_silent_ms,json=storeSilentMs,proto3" json:"store_silent_ms,omitempty"`         // for this long the store has not answered, if that is longer than a busy one takes
 	StoreFreeBytes  *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"` // added by the command that asked; unset if the store cannot tell
 	Allocation      string                 `protobuf:"bytes,140,opt,name=allocation,proto3" json:"allocation,omitempty"`                                       // that has the job
 	Successors      []*Successor           `protobuf:"bytes,141,rep,name=successors,proto3" json:"successors,omitempty"`                                       // by name
@@ -339,6 +341,20 @@ func (x *Status) GetMemoryNote() string {
 func (x *Status) GetMemoryMode() uint32 {
 	if x != nil && x.MemoryMode != nil {
 		return *x.MemoryMode
+	}
+	return 0
+}
+
+func (x *Status) GetTimesheet() *Timesheet {
+	if x != nil {
+		return x.Timesheet
+	}
+	return nil
+}
+
+func (x *Status) GetStoreSilentMs() int64 {
+	if x != nil {
+		return x.StoreSilentMs
 	}
 	return 0
 }
@@ -1048,19 +1064,17 @@ func (x *DrainStatus) GetLastStallMs() int64 {
 
 // Totals count from the start of the epoch.
 type Totals struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	SinceUnixMs       int64                  `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"` // the first run's start
-	Saved             uint64                 `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
-	Durable           uint64                 `protobuf:"varint,3,opt,name=durable,proto3" json:"durable,omitempty"`
-	Restores          uint64                 `protobuf:"varint,4,opt,name=restores,proto3" json:"restores,omitempty"`
-	Skips             map[string]uint64      `protobuf:"bytes,5,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by cause
-	PauseUs           int64                  `protobuf:"varint,6,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`                                                        // the slowest rank's pause and stalls, summed over checkpoints
-	RedoneMs          int64                  `protobuf:"varint,7,opt,name=redone_ms,json=redoneMs,proto3" json:"redone_ms,omitempty"`                                                     // from each restored checkpoint's call to the end of its restore, and all of a run that saved nothing
-	RedoneUntilUnixMs int64                  `protobuf:"varint,50,opt,name=redone_until_unix_ms,json=redoneUntilUnixMs,proto3" json:"redone_until_unix_ms,omitempty"`                     // what came before is counted in redone_ms, or is not lost
-	Failures          uint64                 `protobuf:"varint,8,opt,name=failures,proto3" json:"failures,omitempty"`                                                                     // runs that ended without closing
-	SlowdownUs        int64                  `protobuf:"varint,9,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"`                                               // summed over checkpoints, as pause_us is
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceUnixMs   int64                  `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"` // the first run's start
+	Saved         uint64                 `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	Durable       uint64                 `protobuf:"varint,3,opt,name=durable,proto3" json:"durable,omitempty"`
+	Restores      uint64                 `protobuf:"varint,4,opt,name=restores,proto3" json:"restores,omitempty"`
+	Skips         map[string]uint64      `protobuf:"bytes,5,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by cause
+	PauseUs       int64                  `protobuf:"varint,6,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`                                                        // the slowest rank's pause and stalls, summed over checkpoints
+	Failures      uint64                 `protobuf:"varint,8,opt,name=failures,proto3" json:"failures,omitempty"`                                                                     // runs that ended without closing
+	SlowdownUs    int64                  `protobuf:"varint,9,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"`                                               // summed over checkpoints, as pause_us is
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -1135,20 +1149,6 @@ func (x *Totals) GetPauseUs() int64 {
 	return 0
 }
 
-func (x *Totals) GetRedoneMs() int64 {
-	if x != nil {
-		return x.RedoneMs
-	}
-	return 0
-}
-
-func (x *Totals) GetRedoneUntilUnixMs() int64 {
-	if x != nil {
-		return x.RedoneUntilUnixMs
-	}
-	return 0
-}
-
 func (x *Totals) GetFailures() uint64 {
 	if x != nil {
 		return x.Failures
@@ -1168,7 +1168,7 @@ type Event struct {
 	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	UnixMs int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// One of epoch, run, saved, skipped, drain, durable, lost, found, restore, restore-failed,
-	// node-down, node-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, blow-up, keep.
+	// node-down, node-up, store-down, store-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, blow-up, keep.
 	Kind          string     `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Id            uint64     `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
 	Step          int64      `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
@@ -1178,9 +1178,10 @@ type Event struct {
 	PauseUs       int64      `protobuf:"varint,9,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
 	Bytes         int64      `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Tiers         *TierBytes `protobuf:"bytes,11,opt,name=tiers,proto3" json:"tiers,omitempty"`
-	Cause         string     `protobuf:"bytes,12,opt,name=cause,proto3" json:"cause,omitempty"`                              // of a skip
-	SlowdownUs    int64      `protobuf:"varint,13,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"` // saved: the most that an agent took from its ranks' cores since the call before
-	StallMs       int64      `protobuf:"varint,14,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`          // durable: the part of took_ms that was a stall
+	Cause         string     `protobuf:"bytes,12,opt,name=cause,proto3" json:"cause,omitempty"`                                    // of a skip
+	SlowdownUs    int64      `protobuf:"varint,13,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"`       // saved: the most that an agent took from its ranks' cores since the call before
+	SinceUnixMs   int64      `protobuf:"varint,150,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"` // when it happened, if the leader could be sure of it only later
+	StallMs       int64      `protobuf:"varint,14,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`                // durable: the part of took_ms that was a stall
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,6 +1307,13 @@ func (x *Event) GetSlowdownUs() int64 {
 	return 0
 }
 
+func (x *Event) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
 func (x *Event) GetStallMs() int64 {
 	if x != nil {
 		return x.StallMs
@@ -1318,7 +1326,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\x9b\v\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xf5\v\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1364,7 +1372,9 @@ const file_status_proto_rawDesc = "" +
 	"\vmemory_note\x18\x82\x01 \x01(\tR\n" +
 	"memoryNote\x12%\n" +
 	"\vmemory_mode\x18\x83\x01 \x01(\rH\x00R\n" +
-	"memoryMode\x88\x01\x01\x12-\n" +
+	"memoryMode\x88\x01\x01\x12/\n" +
+	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12'\n" +
+	"\x0fstore_silent_ms\x18\x97\x01 \x01(\x03R\rstoreSilentMs\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x01R\x0estoreFreeBytes\x88\x01\x01\x12\x1f\n" +
 	"\n" +
 	"allocation\x18\x8c\x01 \x01(\tR\n" +
@@ -1450,23 +1460,21 @@ const file_status_proto_rawDesc = "" +
 	"\flast_took_ms\x18\a \x01(\x03R\n" +
 	"lastTookMs\x12\x19\n" +
 	"\bstill_ms\x18\b \x01(\x03R\astillMs\x12\"\n" +
-	"\rlast_stall_ms\x18\t \x01(\x03R\vlastStallMs\"\x88\x03\n" +
+	"\rlast_stall_ms\x18\t \x01(\x03R\vlastStallMs\"\xc6\x02\n" +
 	"\x06Totals\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x18\n" +
 	"\adurable\x18\x03 \x01(\x04R\adurable\x12\x1a\n" +
 	"\brestores\x18\x04 \x01(\x04R\brestores\x12.\n" +
 	"\x05skips\x18\x05 \x03(\v2\x18.kedge.Totals.SkipsEntryR\x05skips\x12\x19\n" +
-	"\bpause_us\x18\x06 \x01(\x03R\apauseUs\x12\x1b\n" +
-	"\tredone_ms\x18\a \x01(\x03R\bredoneMs\x12/\n" +
-	"\x14redone_until_unix_ms\x182 \x01(\x03R\x11redoneUntilUnixMs\x12\x1a\n" +
+	"\bpause_us\x18\x06 \x01(\x03R\apauseUs\x12\x1a\n" +
 	"\bfailures\x18\b \x01(\x04R\bfailures\x12\x1f\n" +
 	"\vslowdown_us\x18\t \x01(\x03R\n" +
 	"slowdownUs\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe0\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b2\x103\"\x85\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x12\n" +
@@ -1482,7 +1490,8 @@ const file_status_proto_rawDesc = "" +
 	"\x05tiers\x18\v \x01(\v2\x10.kedge.TierBytesR\x05tiers\x12\x14\n" +
 	"\x05cause\x18\f \x01(\tR\x05cause\x12\x1f\n" +
 	"\vslowdown_us\x18\r \x01(\x03R\n" +
-	"slowdownUs\x12\x19\n" +
+	"slowdownUs\x12#\n" +
+	"\rsince_unix_ms\x18\x96\x01 \x01(\x03R\vsinceUnixMs\x12\x19\n" +
 	"\bstall_ms\x18\x0e \x01(\x03R\astallMsB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
@@ -1512,14 +1521,15 @@ var file_status_proto_goTypes = []any{
 	(*CheckpointInfo)(nil), // 10: kedge.CheckpointInfo
 	(*Settings)(nil),       // 11: kedge.Settings
 	(*MissedPin)(nil),      // 12: kedge.MissedPin
-	(*Hello)(nil),          // 13: kedge.Hello
-	(*Usage)(nil),          // 14: kedge.Usage
-	(*Span)(nil),           // 15: kedge.Span
-	(*ModeCount)(nil),      // 16: kedge.ModeCount
-	(*Misfit)(nil),         // 17: kedge.Misfit
-	(*LastCall)(nil),       // 18: kedge.LastCall
-	(*Signals)(nil),        // 19: kedge.Signals
-	(*TierBytes)(nil),      // 20: kedge.TierBytes
+	(*Timesheet)(nil),      // 13: kedge.Timesheet
+	(*Hello)(nil),          // 14: kedge.Hello
+	(*Usage)(nil),          // 15: kedge.Usage
+	(*Span)(nil),           // 16: kedge.Span
+	(*ModeCount)(nil),      // 17: kedge.ModeCount
+	(*Misfit)(nil),         // 18: kedge.Misfit
+	(*LastCall)(nil),       // 19: kedge.LastCall
+	(*Signals)(nil),        // 20: kedge.Signals
+	(*TierBytes)(nil),      // 21: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
 	4,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
@@ -1531,23 +1541,24 @@ var file_status_proto_depIdxs = []int32{
 	11, // 6: kedge.Status.settings:type_name -> kedge.Settings
 	3,  // 7: kedge.Status.notice:type_name -> kedge.Notice
 	12, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	1,  // 9: kedge.Status.successors:type_name -> kedge.Successor
-	2,  // 10: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	13, // 11: kedge.Successor.nodes:type_name -> kedge.Hello
-	13, // 12: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	14, // 13: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	15, // 14: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	16, // 15: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	17, // 16: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	18, // 17: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	19, // 18: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	9,  // 19: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	20, // 20: kedge.Event.tiers:type_name -> kedge.TierBytes
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 9: kedge.Status.timesheet:type_name -> kedge.Timesheet
+	1,  // 10: kedge.Status.successors:type_name -> kedge.Successor
+	2,  // 11: kedge.Status.handover:type_name -> kedge.HandoverStatus
+	14, // 12: kedge.Successor.nodes:type_name -> kedge.Hello
+	14, // 13: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	15, // 14: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	16, // 15: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	17, // 16: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	18, // 17: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	19, // 18: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	20, // 19: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	9,  // 20: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	21, // 21: kedge.Event.tiers:type_name -> kedge.TierBytes
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1558,6 +1569,7 @@ func file_status_proto_init() {
 	file_record_proto_init()
 	file_node_proto_init()
 	file_listing_proto_init()
+	file_timesheet_proto_init()
 	file_status_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/timesheet"
 	"halyard.example/kedge/internal/ops/health"
 	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/store"
@@ -97,8 +98,8 @@ func (c *Console) Look(ctx context.Context, events bool) (*pb.Status, error) {
 	return answer.GetStatus(), err
 }
 
-// lookAtJob is Look with the store's room and the notice of `kedge run`. If there is a
-// notice and no leader answers, the error is a health.Silence.
+// lookAtJob is Look with the store's room and the notice of `kedge run`. If no leader
+// answers and the store has word of the job, the error is a health.Silence.
 func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
 	s, err := c.Look(ctx, true)
 	ctx, cancel := context.WithTimeout(ctx, min(noticeTimeout, cmp.Or(c.Timeout, noticeTimeout)))
@@ -113,10 +114,19 @@ func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
 	told, _ := notice.Read(ctx, c.client.Store())
 	if err == nil {
 		s.Notice = notice.Current(told, s)
-	} else if told != nil {
-		err = &health.Silence{Cause: err, Notice: told}
+	} else if sheet := c.storedTimesheet(ctx); told != nil || sheet != nil {
+		err = &health.Silence{Cause: err, Notice: told, Timesheet: sheet}
 	}
 	return s, err
+}
+
+func (c *Console) storedTimesheet(ctx context.Context) *pb.Timesheet {
+	entry, err := ledger.Read(ctx, c.client.Store())
+	if err != nil {
+		return nil
+	}
+	lease, _ := ledger.ReadLease(ctx, c.client.Store(), entry) // without it, the entry's own will do
+	return timesheet.Newest(entry, lease)
 }
 
 func (c *Console) storeFree(ctx context.Context) *int64 {

@@ -39,15 +39,11 @@ func screen(s *pb.Status, m *health.Summary) string {
 	w.section("Saved").add(1, "%s", describePoint(m.Saved)+suffix(m.BundlesShort > 0, "; in all, %s short of copies", health.Count(m.BundlesShort, "bundle")))
 	w.section("Durable").add(1, "%s", describePoint(m.Durable)+suffix(m.Lost > 0, "; %s lost", health.Count(m.Lost, "checkpoint"))+
 		suffix(m.PinsNotDurable > 0, "; %s not yet", health.Count(m.PinsNotDurable, "pin")))
-	w.section("Drain").add(1, "%s", describeDrain(s.Drain))
+	w.section("Drain").add(1, "%s", describeDrain(s.Drain, m.DrainStalledMs))
 	w.section("Run").add(1, "%s", describeRun(s, m))
-	if t := s.Totals; m.ElapsedMs > 0 {
-		w.section("Cost").add(1, "%.2f%% of %s was Kedge's own: %s in pauses, %s slower", 100*m.OwnCost, health.Span(m.ElapsedMs),
-			health.Span(t.PauseUs/1000), health.Span(t.SlowdownUs/1000))
-		w.add(1, "%.2f%% was redone: %s, after %s", 100*m.Redone, health.Span(t.RedoneMs), health.Count(t.Failures, "failure"))
-	}
+	addRuntime(w, m.Runtime, len(m.Problems) == 0)
 	w.section("Modes").addSome(len(m.Modes), mostModes, "kedge status --nodes", func(i int) { w.add(max(1, mostModes/len(m.Modes)), "%s", describeMode(m.Modes[i])) })
-	w.section("Nodes").add(1, "%d of %d up, in %s", m.NodesUp, len(s.Nodes), health.Count(m.Domains, "domain"))
+	w.section("Nodes").add(1, "%d of %d up, in %s", m.NodesUp, m.Nodes, health.Count(m.Domains, "domain"))
 	var places []string
 	for _, p := range m.Workplaces {
 		places = append(places, fmt.Sprintf("on %s (%s)", p.Text, health.Count(p.Nodes, "node")))
@@ -98,9 +94,12 @@ func describePoint(p *health.Point) string {
 	return fmt.Sprintf("%d (step %d), taken %s ago", p.ID, p.Step, health.Span(p.AgeMs))
 }
 
-func describeDrain(d *pb.DrainStatus) string {
+func describeDrain(d *pb.DrainStatus, stalledMs int64) string {
 	if d.GetId() == 0 {
 		return "idle" + suffix(d.GetLastTookMs() > 0, "; the last took %s", health.Span(d.GetLastTookMs()))
+	}
+	if stalledMs > 0 {
+		return fmt.Sprintf("%d: stalled for %s", d.Id, health.Span(stalledMs))
 	}
 	return progress{fmt.Sprint(d.Id), d.BytesDone, d.Bytes, d.BytesPerS}.String() + fmt.Sprintf("; %d of %d store slots busy", d.SlotsBusy, d.Slots)
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -19,12 +20,18 @@ import (
 const clearScreen = "\x1b[H\x1b[2J"
 
 // Status prints the state of the job on one screen, or with nodes a line for each node.
+// With no leader it fails, but first prints the runtime that the store knows of.
 func (c *Console) Status(ctx context.Context, nodes bool) error {
 	s, err := c.lookAtJob(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		return c.printStatus(s, nodes, "")
 	}
-	return c.printStatus(s, nodes, "")
+	if o := health.OutageOf(err); o.Runtime != nil {
+		w := &sheet{indent: labelWidth}
+		addRuntime(w, o.Runtime, true)
+		err = errors.Join(err, c.print(outageObject(o), w.String()))
+	}
+	return err
 }
 
 // Watch repeats Status until ctx ends, and outlasts any outage. An interval of 0
@@ -66,7 +73,12 @@ func (c *Console) printOutage(o health.Outage, before string) error {
 	for _, problem := range o.Problems {
 		w.add(3, "%s", problem)
 	}
-	return c.print(map[string]any{"now_unix_ms": now.UnixMilli(), "error": strings.Join(o.Problems, "; "), "level": o.Level, "state": o.State}, before+w.String())
+	addRuntime(w, o.Runtime, true)
+	return c.print(outageObject(o), before+w.String())
+}
+
+func outageObject(o health.Outage) map[string]any {
+	return map[string]any{"now_unix_ms": time.Now().UnixMilli(), "error": strings.Join(o.Problems, "; "), "level": o.Level, "state": o.State, "runtime": o.Runtime}
 }
 
 func (c *Console) printStatus(s *pb.Status, nodes bool, before string) error {
@@ -74,7 +86,8 @@ func (c *Console) printStatus(s *pb.Status, nodes bool, before string) error {
 	if c.JSON {
 		object := plainjson.Object(s)
 		delete(object, "events")
-		object["summary"] = summary
+		delete(object, "timesheet")
+		object["summary"], object["runtime"] = summary, summary.Runtime
 		return c.print(object, "")
 	}
 	if nodes {

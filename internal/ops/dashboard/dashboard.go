@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 // LookTimeout lets a scrape report a missing leader within Prometheus's default of 10 s.
@@ -67,7 +66,7 @@ func handler(token string, look Look) http.Handler {
 		if err == nil {
 			view = viewOf(s)
 		} else {
-			view = health.OutageOf(err)
+			view = outageViewOf(err)
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_ = json.NewEncoder(w).Encode(view) // fails only if the browser has gone

@@ -1,9 +1,12 @@
 package dashboard
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/timesheet"
 	"halyard.example/kedge/internal/ops/health"
 )
 
@@ -53,16 +56,20 @@ func (m metrics) Collect(to chan<- prometheus.Metric) {
 	if m.err != nil {
 		outage := health.OutageOf(m.err)
 		out.verdict(outage.Level, outage.State)
+		if outage.Timesheet != nil {
+			out.runtime(outage.Timesheet)
+		}
 		return
 	}
 	h := health.Summarize(s)
 	out.verdict(h.Level, h.State)
-	out.gauge("epoch", "The cluster's epoch. Counters restart with it.", float64(s.Epoch))
+	out.gauge("epoch", "The cluster's epoch. Counters of checkpoints restart with it.", float64(s.Epoch))
 	out.gauge("running", "Whether a run has ranks connected.", is(h.Running))
-	out.gauge("store_up", "Whether the store works.", is(s.StoreError == ""))
+	out.gauge("store_up", "Whether the store works.", is(s.StoreError == "" && (s.StoreSilentMs == 0 || h.DrainStalledMs == 0)))
 	out.gauge("interval_seconds", "The advised time between checkpoints.", seconds(s.IntervalMs))
 	out.checkpoints(s, h)
 	out.totals(s.Totals, h)
+	out.runtime(cmp.Or(s.Timesheet, &pb.Timesheet{}))
 	out.nodes(s, h)
 }
 
@@ -110,16 +117,27 @@ func (out sink) checkpoints(s *pb.Status, h *health.Summary) {
 	}
 }
 
+// runtime is of the whole job. The accounts are gauges, since time moves between them, as when work is undone.
+func (out sink) runtime(t *pb.Timesheet) {
+	r, sheet := health.RuntimeOf(t), timesheet.Of(t)
+	out.gauge("runtime_seconds", "The whole job's wall time, without that in the queue.", seconds(r.Ms))
+	out.gauge("runtime_since_timestamp_seconds", "From when that is counted.", seconds(r.SinceUnixMs))
+	out.gauge("queue_seconds", "Time in which nothing tried to run the job.", seconds(r.QueueMs))
+	for _, loss := range r.Losses {
+		out.gauge("runtime_lost_seconds", "The whole job's runtime that has not moved it on.", seconds(loss.Ms), "account", loss.Account)
+	}
+	out.gauge("runtime_lost_ratio", "All of that, as a share of the runtime.", r.Lost)
+	out.gauge("own_cost_ratio", "The share of checkpoints alone.", float64(sheet.Spent(timesheet.Checkpoints))/float64(max(1, r.Ms)))
+	out.counter("redone_seconds", "The whole job's work that was undone.", seconds(sheet.Spent(timesheet.Redone)))
+	out.counter("failures", "Times that the whole job has lost a rank, a node or its cluster.", float64(r.Failures))
+}
+
 func (out sink) totals(t *pb.Totals, h *health.Summary) {
 	out.counter("saved", "Checkpoints saved.", float64(t.GetSaved()))
 	out.counter("durable", "Checkpoints made durable.", float64(t.GetDurable()))
 	out.counter("restores", "Restores that finished.", float64(t.GetRestores()))
-	out.counter("failures", "Runs that ended without closing.", float64(t.GetFailures()))
 	out.counter("pause_seconds", "The slowest rank's pauses and stalls.", float64(t.GetPauseUs())/1e6)
 	out.counter("slowdown_seconds", "What the agents' work took from the ranks' cores, on the busiest node.", float64(t.GetSlowdownUs())/1e6)
-	out.counter("redone_seconds", "Time from each restored checkpoint to the end of its restore, and runs that saved nothing.", seconds(t.GetRedoneMs()))
-	out.gauge("runtime_lost_ratio", "Pauses, slowdown and redone work, as a share of the epoch's runtime.", h.RuntimeLost)
-	out.gauge("own_cost_ratio", "The same without the redone work.", h.OwnCost)
 	skips := map[string]uint64{}
 	for _, cause := range skipCauses {
 		skips[cause] = 0

@@ -32,5 +32,17 @@ func viewOf(s *pb.Status) map[string]any {
 	return map[string]any{
 		"job": s.Job, "epoch": s.Epoch, "leader": s.Leader, "now": s.NowUnixMs, "summary": health.Summarize(s), "domains": domains,
 		"run": plainjson.Object(s.Run), "drain": plainjson.Object(s.Drain), "totals": plainjson.Object(s.Totals), "events": plainjson.Array(s.Events),
+		"runtime": health.RuntimeOf(s.Timesheet), "incidents": plainjson.Array(health.Incidents(s.Events, s.Timesheet)),
 	}
+}
+
+// outageView is what the store alone can tell.
+type outageView struct {
+	health.Outage
+	Incidents []map[string]any `json:"incidents"`
+}
+
+func outageViewOf(err error) outageView {
+	o := health.OutageOf(err)
+	return outageView{o, plainjson.Array(health.Incidents(nil, o.Timesheet))}
 }

@@ -38,14 +38,18 @@ type Summary struct {
 	PinsMissed     int    `json:"pins_missed"`      // KEDGE_PIN calls that were skipped, and not made good
 	BlowUps        int    `json:"blow_ups"`         // gains of NaNs or infinities that the newest checkpoint comes after
 	DrainLeftMs    int64  `json:"drain_left_ms"`    // 0: idle or unknown
+	DrainStalledMs int64  `json:"drain_stalled_ms"` // 0: it moves, or is idle
 
-	// The cost is counted from the first run of this epoch. The rest are shares of ElapsedMs.
+	Runtime *Runtime `json:"-"` // nil until a run has begun
+	// These repeat its total, and three of its shares.
 	ElapsedMs   int64   `json:"elapsed_ms"`
-	OwnCost     float64 `json:"own_cost"`     // Kedge's pauses and slowdown
-	Redone      float64 `json:"redone"`       // work that failures undid, and the time to resume
-	RuntimeLost float64 `json:"runtime_lost"` // both
+	OwnCost     float64 `json:"own_cost"` // checkpoints
+	Redone      float64 `json:"redone"`
+	RuntimeLost float64 `json:"runtime_lost"`
 
 	NodesUp   int    `json:"nodes_up"`
+	Nodes     int    `json:"nodes"`
+	Spares    int    `json:"spares"` // up, and with no rank of the run
 	Domains   int    `json:"domains_up"`
 	SickDisks int    `json:"sick_disks"` // hung, failing or read-only, on nodes that are up
 	Memory    Tier   `json:"memory"`
@@ -89,8 +93,8 @@ func Summarize(s *pb.Status) *Summary {
 			m.BundlesShort += k.BundlesShort
 		}
 	}
-	m.DrainLeftMs = LeftMs(s.Drain.GetBytes()-s.Drain.GetBytesDone(), s.Drain.GetBytesPerS())
-	m.addRuntime(s)
+	m.addDrain(s)
+	m.addRuntime(s.Timesheet)
 	m.addNodes(s)
 	m.addSkips(s)
 	m.Suspects, m.Workplaces = suspects(s), workplaces(s)
@@ -160,23 +164,12 @@ func anyNewerOutOfReach(s *pb.Status, k *pb.CheckpointInfo) bool {
 	return slices.ContainsFunc(s.Checkpoints, func(o *pb.CheckpointInfo) bool { return o.Id > k.Id && o.State == "saved" && !o.PassedOver })
 }
 
-// addRuntime stops the clock at a finished job's last checkpoint, or waiting would shrink the loss.
-func (m *Summary) addRuntime(s *pb.Status) {
-	t, end := s.Totals, s.NowUnixMs
-	if t.GetSinceUnixMs() == 0 {
-		return
-	}
-	if !m.Running {
-		end = s.Run.GetStartedUnixMs()
-		for _, e := range s.Events {
-			if e.Kind == "saved" || e.Kind == "skipped" || e.Kind == "restore" {
-				end = max(end, e.UnixMs)
-			}
-		}
-	}
-	if m.ElapsedMs = max(0, end-t.SinceUnixMs); m.ElapsedMs > 0 {
-		m.OwnCost = min(1, float64(t.PauseUs+t.SlowdownUs)/1000/float64(m.ElapsedMs))
-		m.Redone = min(1-m.OwnCost, float64(t.RedoneMs)/float64(m.ElapsedMs))
-		m.RuntimeLost = m.OwnCost + m.Redone
+// addDrain gives no estimate for a drain that does not move.
+func (m *Summary) addDrain(s *pb.Status) {
+	d := s.Drain
+	if d.GetId() != 0 && (s.StoreError != "" || d.StillMs > stuckDrainMs || s.StoreSilentMs > 0 && d.StillMs > unansweredMs) {
+		m.DrainStalledMs = max(1, d.StillMs)
+	} else {
+		m.DrainLeftMs = LeftMs(d.GetBytes()-d.GetBytesDone(), d.GetBytesPerS())
 	}
 }

@@ -67,6 +67,7 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 		m.note(Warning, true, "%s", floats.Explain(b))
 	}
 	m.note(Warning, s.StoreError != "" && !needsStore, "the store fails, so nothing becomes durable: %s", s.StoreError)
+	m.note(Warning, s.StoreError == "" && s.StoreSilentMs > 0 && m.DrainStalledMs > 0, "the store has not answered for %s, so the drain has stalled", Span(s.StoreSilentMs))
 	still := drainStillMs(s, saved)
 	m.note(Warning, s.StoreError == "" && s.PatrolWaitMs > stuckDrainMs, "a read of a kept file has hung for %s, so a part of the store may be down, and a purge would go unnoticed", Span(s.PatrolWaitMs))
 	m.note(Warning, s.StoreError == "" && still > stuckDrainMs, "the drain has stood still for %s, so nothing becomes durable", Span(still))
@@ -181,12 +182,14 @@ func (m *Summary) judgeRoom(s *pb.Status, saved *pb.CheckpointInfo) {
 		"the store is nearly full: it has %v free, and a checkpoint takes %v", units.Size(s.GetStoreFreeBytes()), units.Size(need))
 }
 
-// judgeNodes notes sick disks, and ranks that no run accounts for, as after a loss of quorum.
+// judgeNodes notes sick disks, the loss of the last spare, and ranks that no run accounts for, as after a loss of quorum.
 func (m *Summary) judgeNodes(s *pb.Status) {
 	sick := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *pb.NodeStatus) bool { return !n.Up || n.DiskTrouble == "" })
 	if m.SickDisks = len(sick); len(sick) > 0 {
 		m.note(Warning, true, "%s out of use, as on %s: %s", Count(len(sick), "disk"), sick[0].Hello.GetName(), sick[0].DiskTrouble)
 	}
+	m.note(Warning, m.State == notice.Running && !s.Gathering && m.Spares == 0 && m.NodesUp < m.Nodes,
+		"no spare is left: %d of %d nodes are up, so the job would have to wait if another failed", m.NodesUp, m.Nodes)
 	m.note(Warning, m.Disk.FullestShare > fullDisk, "the disk of %s is %.0f%% full", m.Disk.Fullest, 100*m.Disk.FullestShare)
 	m.note(Warning, m.State == Idle && s.Run == nil && s.RanksWaiting > 0, "the cluster has not taken up the run of %s that it can see", Count(s.RanksWaiting, "rank"))
 }

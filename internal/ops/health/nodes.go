@@ -74,7 +74,9 @@ func (m *Summary) addNodes(s *pb.Status) {
 		if !n.Up {
 			continue
 		}
-		m.NodesUp++
+		if m.NodesUp++; len(n.Ranks) == 0 {
+			m.Spares++
+		}
 		domains[n.Hello.GetDomain()] = true
 		m.Memory.add(n.Hello.GetName(), n.Usage.GetMemoryUsed(), n.Usage.GetMemoryCap())
 		m.Disk.add(n.Hello.GetName(), n.Usage.GetDiskUsed(), n.Usage.GetDiskCap())
@@ -82,7 +84,7 @@ func (m *Summary) addNodes(s *pb.Status) {
 			modes[Mode{Mode: mode.Mode, Reason: mode.Reason}] += mode.Ranks
 		}
 	}
-	m.Domains, m.Modes = len(domains), []Mode{}
+	m.Nodes, m.Domains, m.Modes = len(s.Nodes), len(domains), []Mode{}
 	for mode, count := range modes {
 		mode.Ranks = count
 		m.Modes = append(m.Modes, mode)

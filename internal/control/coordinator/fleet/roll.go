@@ -39,7 +39,7 @@ func (f *Fleet) callRoll() {
 		f.term.Log(&pb.Entry{Op: &pb.Entry_Roll_{Roll: roll}})
 	}
 	if len(went) > 0 {
-		f.term.Event(&pb.Event{Kind: "node-down", Node: went[0].Name(), Detail: Names(went)})
+		f.term.Event(&pb.Event{Kind: "node-down", Node: went[0].Name(), Detail: Names(went), SinceUnixMs: went[0].changed.UnixMilli()})
 	}
 	if len(came) > 0 {
 		f.term.Event(&pb.Event{Kind: "node-up", Node: came[0].Name(), Detail: Names(came)})

@@ -17,8 +17,10 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/restores"
 	"halyard.example/kedge/internal/control/coordinator/roles"
 	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/control/coordinator/storelog"
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/coordinator/timekeeper"
 	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -37,16 +39,19 @@ type Reporter struct {
 	attempts  *attempts.Attempts
 	restores  *restores.Restores
 	collector *collect.Collector
+	keeper    *timekeeper.Keeper
+	storeLog  *storelog.Writer
 }
 
 // New returns the Reporter of a new leader.
 func New(
 	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *witness.Witness,
 	ru *runs.Runs, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector,
+	tk *timekeeper.Keeper, sl *storelog.Writer,
 ) *Reporter {
 	return &Reporter{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, witness: wi,
-		runs: ru, work: wk, attempts: at, restores: rs, collector: co,
+		runs: ru, work: wk, attempts: at, restores: rs, collector: co, keeper: tk, storeLog: sl,
 	}
 }
 
@@ -92,6 +97,7 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 		StoreError: cmp.Or(rp.term.StoreError(), rp.work.DrainError()), PatrolWaitMs: rp.work.PatrolWait().Milliseconds(), Job: rp.cat.Next.Job, Checkpoints: rp.List(),
 		Run: rp.runStatus(), Drain: rp.work.DrainStatus(), Totals: proto.CloneOf(rp.cat.Totals), Settings: rp.term.Settings(), IntervalMs: rp.attempts.Interval().Milliseconds(),
 	}
+	s.Timesheet, s.StoreSilentMs = rp.keeper.Sheet(), rp.storeLog.Silence().Milliseconds()
 	s.TooFewNodes = rp.fleet.Blocker() != ""
 	if s.Waiting == "" && !rp.cat.Recalled {
 		s.Waiting = "giving " + rp.fleet.AwaitedNames() + " time to return with their checkpoints"

@@ -15,6 +15,7 @@ import (
 type leaseState struct {
 	renewing  bool
 	renewed   time.Time
+	asked     time.Time       // for the last renewal
 	renewals  []time.Duration // how long the last few took
 	beat      uint64
 	published []string // the addresses in the lease
@@ -30,11 +31,12 @@ func (w *Writer) stepLease() {
 	case worthy, !slices.Equal(addresses, w.published), w.term.StoreError() != "":
 		w.beat++
 		lease := &pb.Lease{Term: w.term.Config().Term, Beat: w.beat, Addresses: addresses, Idle: w.fleet.IdleHalf(), Allocation: w.cat.Stored.Allocation}
+		lease.Timesheet = w.keeper.Sheet()
 		if len(w.renewals) > 0 {
 			// The quickest, since one that spanned an outage or a freeze says nothing of the store's speed.
 			lease.WriteMs = slices.Min(w.renewals).Milliseconds()
 		}
-		w.renewing, w.renewed = true, w.term.Now()
+		w.renewing, w.renewed, w.asked = true, w.term.Now(), w.term.Now()
 		w.term.AskStore(&storejob.Renew{Stored: w.cat.Stored, Lease: lease, Began: w.term.Now()})
 	case w.witness.CheckStore(0) != nil:
 		w.renewed = w.term.Now()
@@ -84,5 +86,5 @@ func (w *Writer) FinishRenewal(job *storejob.Renew, err error) {
 	}
 }
 
-// RenewNow is for a change of voters, whose addresses are in the lease.
+// RenewNow is for news that the lease carries: the voters' addresses, or the timesheet.
 func (w *Writer) RenewNow() { w.renewed = time.Time{} }

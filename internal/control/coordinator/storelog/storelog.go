@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/coordinator/timekeeper"
 	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
@@ -29,23 +30,27 @@ type Writer struct {
 	runs      *runs.Runs
 	work      *storework.Work
 	collector *collect.Collector
+	keeper    *timekeeper.Keeper
 
 	appending   bool
 	appendError string // stands until an append succeeds, whatever else does
 	reserving   bool
 	reserved    time.Time
+	troubled    time.Time // when the store last failed, until an event has said that it works
 	leaseState
 }
 
 // New returns the Writer of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, wi *witness.Witness, ru *runs.Runs, wk *storework.Work, co *collect.Collector) *Writer {
+func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, wi *witness.Witness, ru *runs.Runs, wk *storework.Work, co *collect.Collector, tk *timekeeper.Keeper) *Writer {
 	return &Writer{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro,
-		witness: wi, runs: ru, work: wk, collector: co,
+		witness: wi, runs: ru, work: wk, collector: co, keeper: tk,
+		troubled: inheritedTrouble(tm.Catalog().Events, tm.Now()),
 	}
 }
 
 func (w *Writer) Step() {
+	w.announceTrouble()
 	if !w.term.StoreUsable() {
 		return
 	}

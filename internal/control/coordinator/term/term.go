@@ -20,6 +20,8 @@ type Config struct {
 	TaskStall time.Duration
 	// Heir says that the last leader handed over in good health, so every node is on its way.
 	Heir bool
+	// SheetHeard is when this node applied the catalog's timesheet, or zero if that came with the catalog.
+	SheetHeard time.Time
 }
 
 // Term is the catalog, the clock, and what the step in hand has decided so far.

@@ -1,0 +1,107 @@
+package timekeeper
+
+import (
+	"maps"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/timesheet"
+)
+
+// see takes in an entry that is about to be applied.
+func (k *Keeper) see(entry *pb.Entry) {
+	if begin := entry.GetBegin(); begin != nil {
+		k.begin(begin)
+	}
+	commit, skip, choice := entry.GetCommit(), entry.GetSkip(), entry.GetChoose()
+	broken := entry.GetStanding() == pb.Run_BROKEN
+	if !k.begun() || commit.GetRecord().GetRun() == 0 && skip == nil && !choice.GetRestored() && !broken {
+		return
+	}
+	k.catchUp()
+	k.news = true
+	switch {
+	case broken:
+		k.fail("a rank died")
+	case commit != nil:
+		k.stamp(commit.Record)
+	case choice != nil:
+		k.sheet.Resume(k.cat.Find(choice.Id).GetRecord())
+	case skip.Seq > k.skipped:
+		pause, slowdown := k.costOf(skip.Seq)
+		k.sheet.Move(timesheet.Work, timesheet.Checkpoints, k.wholeMs(pause+slowdown))
+		k.skipped = skip.Seq
+	}
+}
+
+func (k *Keeper) begin(op *pb.Entry_Begin) {
+	next, now := k.cat.Next, k.term.Now()
+	if !k.begun() {
+		first := &pb.Timesheet{SinceUnixMs: now.UnixMilli(), Partial: next.Job != "", ResetAt: next.ResetAt, Epoch: k.cat.Epoch(), Allocation: next.Allocation}
+		k.sheet, k.at = timesheet.Of(first), now
+	}
+	k.catchUp()
+	k.news, k.skipped, k.calls = true, 0, map[uint64]int64{}
+	s := k.sheet
+	if op.Resumes != nil && s.Run == op.Run.Id {
+		return
+	}
+	k.noteEnd()
+	if next.Job == "" { // it starts over
+		s.Resume(nil)
+	}
+	s.Run, s.WaitedMs, s.Watched = op.Run.Id, 0, k.launcher.GetWatches()
+}
+
+// stamp books what a checkpoint has cost, and writes in its record how much work it holds.
+func (k *Keeper) stamp(record *pb.Record) {
+	s := k.sheet
+	k.noteCalls()
+	pause, slowdown := k.costOf(record.Seq)
+	s.Move(timesheet.Work, timesheet.Checkpoints, k.wholeMs(pause+slowdown))
+	// The slowdown came before the call, and the pause after it.
+	held := min(max(k.calls[record.Seq]-slowdown.Milliseconds(), s.HeadWorkMs), s.Spent(timesheet.Work))
+	record.WorkMs = &held
+	s.Commit(k.cat.LastId+1, held)
+	s.Parted = k.cat.Run.Stop
+}
+
+// costOf returns the most that a call has cost any node's ranks.
+func (k *Keeper) costOf(seq uint64) (pause, slowdown time.Duration) {
+	for _, p := range k.runs.Parts() {
+		for _, a := range p.Attempts {
+			if a.Seq == seq {
+				pause, slowdown = max(pause, time.Duration(a.PauseUs+a.StallUs)*time.Microsecond), max(slowdown, time.Duration(a.SlowdownUs)*time.Microsecond)
+			}
+		}
+	}
+	if k.sheet.Watched {
+		return 0, slowdown
+	}
+	return pause, slowdown
+}
+
+// wholeMs carries the rest over, since a pause is often shorter than a millisecond.
+func (k *Keeper) wholeMs(cost time.Duration) int64 {
+	cost += k.rest
+	k.rest = cost % time.Millisecond
+	return cost.Milliseconds()
+}
+
+// noteCalls notes the work at each new call, since the run may wait, end or fail before that is committed.
+func (k *Keeper) noteCalls() {
+	settled := k.cat.Run.GetSettledSeq()
+	maps.DeleteFunc(k.calls, func(seq uint64, _ int64) bool { return seq <= settled })
+	for _, p := range k.runs.Parts() {
+		for _, a := range p.Attempts {
+			if _, noted := k.calls[a.Seq]; noted || a.Seq <= settled {
+				continue
+			}
+			since := a.AgeMs + k.term.Since(p.Node.Reported()).Milliseconds()
+			if k.sheet.Open != timesheet.Work {
+				since = max(0, since-k.sheet.OpenMs)
+			}
+			k.calls[a.Seq] = k.sheet.Spent(timesheet.Work) - since
+		}
+	}
+}

@@ -1,0 +1,230 @@
+// Package timekeeper keeps the job's timesheet: it tells from what the leader sees which account is open.
+// No decision of the leader depends on it.
+package timekeeper
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/restores"
+	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/timesheet"
+)
+
+// launcherGone is how long a `kedge run` whose job does not work may be silent. One that speaks again loses nothing by it.
+const launcherGone = 3 * time.Second
+
+// Keeper has the sheet as of the last step. The catalog gets a copy when more has happened than that time has passed.
+type Keeper struct {
+	cat      catalog.Catalog
+	term     *term.Term
+	fleet    *fleet.Fleet
+	runs     *runs.Runs
+	restores *restores.Restores
+
+	sheet timesheet.Sheet
+	at    time.Time // the sheet covers the time up to here
+	news  bool      // for the catalog
+
+	launcher      *pb.Launcher
+	launcherHeard time.Time        // zero until the step after its word
+	busy          time.Time        // when anything last tried to run the job, or to drain it
+	skipped       uint64           // the current run's last skipped call whose cost is booked
+	calls         map[uint64]int64 // the work at each of its open calls
+	rest          time.Duration    // of the checkpoints' cost, too little to book
+	blamed        blame
+}
+
+// New returns the Keeper of a new leader.
+func New(tm *term.Term, fl *fleet.Fleet, ru *runs.Runs, rs *restores.Restores) *Keeper {
+	k := &Keeper{cat: tm.Catalog(), term: tm, fleet: fl, runs: ru, restores: rs, calls: map[uint64]int64{}}
+	k.sheet = timesheet.Of(timesheet.Newest(k.cat.Next, nil))
+	// Two machines' clocks are compared only if this one did not see the sheet arrive.
+	if k.at = tm.Config().SheetHeard; k.at.IsZero() {
+		k.at = tm.Now().Add(-max(0, tm.Since(time.UnixMilli(k.sheet.UntilUnixMs))))
+	}
+	tm.Watch(k.see)
+	return k
+}
+
+// Sheet returns the timesheet, or nil if no run has begun.
+func (k *Keeper) Sheet() *pb.Timesheet {
+	if !k.begun() {
+		return nil
+	}
+	return k.sheet.Message()
+}
+
+func (k *Keeper) begun() bool {
+	return k.sheet.SinceUnixMs != 0 && k.sheet.ResetAt == k.cat.Next.ResetAt
+}
+
+// Hear takes in what `kedge run` says of itself, if a command is from that.
+func (k *Keeper) Hear(launcher *pb.Launcher) {
+	if launcher != nil {
+		k.launcher, k.launcherHeard = launcher, time.Time{}
+	}
+}
+
+// Repeat logs the sheet again, so that a new voter can tell its age.
+func (k *Keeper) Repeat() { k.news = true }
+
+// Step books the time since the last. It reports whether the job has just stopped working, which the store should
+// hear of at once: its agents may be about to end, and the next would take that for a failure.
+func (k *Keeper) Step() (stopped bool) {
+	if k.launcher != nil && k.launcherHeard.IsZero() {
+		k.launcherHeard, k.busy = k.term.Now(), k.term.Now()
+	}
+	if !k.begun() || k.sheet.Epoch != k.cat.Epoch() && !k.fleet.Gathered() && !k.outlived() {
+		return false
+	}
+	k.catchUp()
+	k.noteCalls()
+	if k.givenUp() {
+		k.failLaunch()
+	}
+	k.explain()
+	k.turn()
+	s, logged := k.sheet, k.cat.Next.Timesheet
+	if k.news || s.Open != logged.GetOpen() || s.Failures != logged.GetFailures() {
+		s.Version, k.news = s.Version+1, false
+		k.term.Log(&pb.Entry{Op: &pb.Entry_Timesheet{Timesheet: s.Message()}})
+	}
+	return logged.GetOpen() == timesheet.Work && s.Open != timesheet.Work
+}
+
+// catchUp brings the sheet up to now.
+func (k *Keeper) catchUp() {
+	passed := k.term.Since(k.at).Truncate(time.Millisecond)
+	if k.at = k.at.Add(passed); k.sheet.Epoch == k.cat.Epoch() {
+		k.sheet.Pass(passed.Milliseconds())
+	} else {
+		k.bridge(passed)
+	}
+	k.sheet.UntilUnixMs = k.term.Now().UnixMilli()
+}
+
+// bridge books the time between the last word of an earlier epoch and this one.
+func (k *Keeper) bridge(gap time.Duration) {
+	s, moved := k.sheet, k.sheet.Allocation != k.cat.Next.Allocation
+	switch working := s.Open == timesheet.Work; {
+	case working && k.outlived():
+	case moved:
+		if working {
+			s.Fail(s.UntilUnixMs, "the allocation ended while the job ran")
+		}
+		s.Turn(timesheet.Queue, 0)
+	case working && !s.Parted || k.recovering():
+		s.Fail(s.UntilUnixMs, "the cluster went down while the job ran")
+		s.Turn(timesheet.NodeWaits, 0)
+	default:
+		s.Turn(timesheet.Queue, 0)
+	}
+	s.PassUnwatched(gap.Milliseconds())
+	s.Epoch, s.Allocation, k.news = k.cat.Epoch(), k.cat.Next.Allocation, true
+}
+
+// outlived reports whether the run of an earlier epoch still has all its ranks.
+func (k *Keeper) outlived() bool {
+	var connected, size uint32
+	for _, n := range k.fleet.Live() {
+		r := n.Run(k.sheet.Run)
+		connected, size = connected+r.GetConnected(), max(size, r.GetSize())
+	}
+	return size > 0 && connected >= size && !k.cat.Ended(k.sheet.Run)
+}
+
+// turn opens the account that fits how the job stands.
+func (k *Keeper) turn() {
+	s := k.sheet
+	ranksUp := k.runs.Newcomers() || k.runs.ConnectedRanks() > 0 && !k.runs.Failed()
+	if ranksUp || k.cat.Drain.Id != 0 || s.Open == timesheet.Work {
+		k.busy = k.term.Now()
+	}
+	if k.working() {
+		s.Turn(timesheet.Work, 0)
+		s.Nodes = max(s.Nodes, uint32(len(k.runs.Parts())))
+		return
+	}
+	if k.runs.ConnectedRanks() == 0 {
+		k.noteEnd()
+	}
+	switch {
+	case k.recovering() && (k.fleet.Blocker() != "" || !k.cat.Recalled || !ranksUp && k.fleet.Gathered() && len(k.fleet.Live()) < int(s.Nodes)):
+		s.Turn(timesheet.NodeWaits, 0)
+	case k.recovering():
+		s.Turn(timesheet.Relaunches, 0)
+	case s.Open != timesheet.Work && k.launcher != nil && k.term.Since(k.launcherHeard) < launcherGone:
+		s.Turn(timesheet.AllocationChanges, k.launcher.AgeMs+k.term.Since(k.launcherHeard).Milliseconds())
+	case k.busy.Equal(k.term.Now()):
+		s.Turn(timesheet.AllocationChanges, 0)
+	default:
+		s.Turn(timesheet.Queue, min(k.term.Since(k.busy), k.term.Since(k.term.Started())).Milliseconds())
+	}
+}
+
+// working reports whether the ranks compute.
+func (k *Keeper) working() bool {
+	run := k.cat.Running()
+	if k.givenUp() || run == nil {
+		return !k.givenUp() && k.cat.Run == nil && k.outlived()
+	}
+	hasState := run.Continues || run.Restored != 0 || run.SettledSeq > 0
+	return hasState && !k.restores.UnderWay() && (run.Standing == pb.Run_WHOLE || run.Standing == pb.Run_PARTIAL && k.runs.ConnectedRanks() > 0)
+}
+
+// givenUp reports whether `kedge run` says that the newest run has failed. A watched program's failure shows in no other way.
+func (k *Keeper) givenUp() bool { return k.launcher.GetFailedRun() == k.sheet.Run }
+
+// recovering reports whether the job has yet to get over a failure in this allocation.
+func (k *Keeper) recovering() bool {
+	return k.sheet.Open == timesheet.Relaunches || k.sheet.Open == timesheet.NodeWaits
+}
+
+// noteEnd is for a run that has ended. If it closed as soon after its last checkpoint as reports can tell, it left no work behind.
+func (k *Keeper) noteEnd() {
+	if s := k.sheet; s.FailedRun == "" && k.cat.Run.GetSettledSeq() > 0 && !s.Watched {
+		s.Parted = s.Parted || s.Spent(timesheet.Work)-s.HeadWorkMs <= 2*k.fleet.Pace().Report().Milliseconds()
+	}
+}
+
+func (k *Keeper) fail(detail string) { k.sheet.Fail(k.term.Now().UnixMilli(), detail) }
+
+// failLaunch takes back what was booked as a clean end, if the ranks closed before their launch failed.
+func (k *Keeper) failLaunch() {
+	s := k.sheet
+	if s.FailedRun == s.Run || s.Parted && k.cat.Run.GetStop() {
+		return
+	}
+	if s.Parted = false; s.Open == timesheet.AllocationChanges {
+		s.Turn(timesheet.Relaunches, s.OpenMs)
+	}
+	k.fail("the job's launch failed")
+}
+
+// explain blames a failure on the run's nodes that are down. Other ranks often die of that before the leader knows of it.
+func (k *Keeper) explain() {
+	if !k.recovering() || !k.fleet.AnyAbsent() {
+		return
+	}
+	var down []*fleet.Node
+	if k.runs.Failed() {
+		down = k.runs.MissingNodes()
+	} else if k.cat.Run == nil {
+		down = slices.DeleteFunc(k.fleet.Absent(), (*fleet.Node).Earlier)
+	}
+	if blame := (blame{k.sheet.Failures, len(down)}); blame.nodes > 0 && (blame.failure != k.blamed.failure || blame.nodes > k.blamed.nodes) {
+		k.sheet.Explain(fleet.Names(down) + " went down")
+		k.blamed, k.news = blame, true
+	}
+}
+
+// blame is how many nodes a failure is put down to. They stay named as they return.
+type blame struct {
+	failure uint64
+	nodes   int
+}

@@ -1,0 +1,29 @@
+package console
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/ops/health"
+)
+
+// addRuntime tells what the whole job has lost. What that leaves out is said if there is room.
+func addRuntime(w *sheet, r *health.Runtime, room bool) {
+	if r == nil {
+		return
+	}
+	w.section("Lost").add(1, "%.2f%% of %s%s: %s, with %s%s", 100*r.Lost, health.Span(r.Ms),
+		suffix(r.Partial, " counted since %s", time.UnixMilli(r.SinceUnixMs).Format("Jan 2 15:04")), health.Span(r.LostMs), health.Count(r.Failures, "failure"),
+		suffix(r.QueueMs > 0, "; queued or stopped %s", health.Span(r.QueueMs)))
+	var parts []string
+	for _, loss := range r.Losses {
+		if loss.Ms > 0 {
+			parts = append(parts, fmt.Sprint(loss.Text, " ", health.Span(loss.Ms)))
+		}
+	}
+	w.add(2, "%s", strings.Join(parts, ", "))
+	if room {
+		w.add(1, "not seen: %s", r.Unseen)
+	}
+}
