@@ -12,6 +12,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -25,20 +26,21 @@ func main() {
 	jobs := flag.Int("j", 8, "how many scripts run at once")
 	verbose := flag.Bool("v", false, "print the output of scripts that pass, too")
 	release := flag.String("release", "", "test this `version`, such as 0.4, and not the working tree")
+	stall := flag.Duration("stall", 0, "freeze parts of each script for this long, at random, to find what depends on the machine's speed (needs root)")
 	flag.Parse()
-	if err := runAll(flag.Args(), *release, *jobs, *verbose); err != nil {
+	if err := runAll(flag.Args(), *release, *jobs, *stall, *verbose); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func runAll(paths []string, release string, jobs int, verbose bool) error {
+func runAll(paths []string, release string, jobs int, stall time.Duration, verbose bool) error {
 	scripts, err := find(paths...)
 	if err != nil {
 		return err
 	}
 	if len(scripts) == 0 || jobs < 1 {
-		return errors.New("usage: go run ./test/run [-j JOBS] [-v] [-release VERSION] SCRIPT_OR_DIRECTORY")
+		return errors.New("usage: go run ./test/run [-j JOBS] [-v] [-stall TIME] [-release VERSION] SCRIPT_OR_DIRECTORY")
 	}
 	installs, err := newInstalls()
 	if err != nil {
@@ -59,21 +61,20 @@ func runAll(paths []string, release string, jobs int, verbose bool) error {
 	began := time.Now()
 	for _, s := range scripts {
 		group.Go(func() error {
-			began := time.Now()
-			status, output, err := s.run(installs.env(release, s))
+			got, err := s.run(installs.env(release, s), stall)
 			if err != nil {
 				return err
 			}
-			verdict, passed := judge(status, s.open && os.Getenv("CONTROL") == "")
-			line := fmt.Sprintf("%s %.0fs: %s", s.path, time.Since(began).Seconds(), verdict)
+			verdict, passed := judge(got.status, s.open && os.Getenv("CONTROL") == "")
+			line := fmt.Sprintf("%s %s: %s", s.path, got.cost(), verdict)
 			report.Lock()
 			defer report.Unlock()
 			fmt.Println(line)
 			if verbose || !passed {
-				fmt.Println("    " + strings.ReplaceAll(strings.TrimSpace(output), "\n", "\n    "))
+				fmt.Print(indented(got.output, math.MaxInt))
 			}
 			if !passed {
-				failed = append(failed, line)
+				failed = append(failed, "--- FAIL: "+line+"\n"+indented(got.output, repeatedLines))
 			}
 			return nil
 		})
@@ -84,7 +85,15 @@ func runAll(paths []string, release string, jobs int, verbose bool) error {
 	fmt.Printf("%d scripts in %.0f s, of which %d failed\n", len(scripts), time.Since(began).Seconds(), len(failed))
 	if len(failed) > 0 {
 		slices.Sort(failed)
-		return errors.New(strings.Join(failed, "\n"))
+		return errors.New(strings.Join(failed, ""))
 	}
 	return nil
+}
+
+// repeatedLines of each failure's output are printed again at the end, since a CI system may keep only the tail of its log.
+const repeatedLines = 20
+
+func indented(text string, lastLines int) string {
+	lines := strings.Split(strings.TrimSpace(text), "\n")
+	return "    " + strings.Join(lines[max(0, len(lines)-lastLines):], "\n    ") + "\n"
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,10 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
+	"time"
+
+	"halyard.example/kedge/test/testenv"
 )
 
 // A script's header may ask for an earlier release, and may say how long it takes, so that the long ones start first.
@@ -52,32 +57,57 @@ func find(paths ...string) (scripts []script, err error) {
 	return scripts, err
 }
 
-func (s script) run(env []string) (status int, output string, err error) {
+// limit is how long a script may take. It outlasts several of the library's waits, so that the one which fails can say so.
+const limit = 8 * time.Minute
+
+type outcome struct {
+	status  int
+	output  string
+	took    time.Duration
+	cpu     time.Duration
+	written int64
+}
+
+func (o outcome) cost() string {
+	return fmt.Sprintf("%.0fs (%.0f s of CPU, %d MB written)", o.took.Seconds(), o.cpu.Seconds(), o.written/1e6)
+}
+
+// run runs the script in a sandbox. If stall is not zero, parts of it are frozen for that long, at random.
+func (s script) run(env []string, stall time.Duration) (outcome, error) {
 	// Processes that a script leaves behind would hold a pipe open.
 	log, err := os.CreateTemp("", "kedge-script.")
 	if err != nil {
-		return 0, "", err
+		return outcome{}, err
 	}
 	defer os.Remove(log.Name())
 	defer log.Close()
 	path, err := filepath.Abs(s.path)
 	if err != nil {
-		return 0, "", err
+		return outcome{}, err
 	}
-	cmd := exec.Command("timeout", "-k", "10", "300", "bash", path)
+	argv := []string{"timeout", "-k", "10", fmt.Sprint(limit.Seconds()), "bash", path}
+	if stall > 0 {
+		argv = append([]string{testenv.Path("test", "run", "stall"), fmt.Sprint(stall.Seconds())}, argv...)
+	}
+	// A process that hangs in the kernel would keep its sandbox for ever.
+	ctx, cancel := context.WithTimeout(context.Background(), limit+time.Minute)
+	defer cancel()
+	began := time.Now()
+	cmd := exec.CommandContext(ctx, testenv.Path("test", "run", "sandbox"), argv...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), log, log
 	if err := cmd.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
-		return 0, "", err
+		return outcome{}, err
 	}
 	text, err := os.ReadFile(log.Name())
-	return cmd.ProcessState.ExitCode(), string(text), err
+	ended := cmd.ProcessState
+	return outcome{ended.ExitCode(), string(text), time.Since(began), ended.UserTime() + ended.SystemTime(), ended.SysUsage().(*syscall.Rusage).Oublock * 512}, err
 }
 
 const (
 	right = 0
 	wrong = 1
-	// hung is the status of timeout(1), and killed that of a script which it had to kill.
-	hung, killed = 124, -1
+	// hung is the status of timeout(1), killed that of a script which it had to kill, and stuck that of a killed sandbox.
+	hung, killed, stuck = 124, 137, -1
 )
 
 func judge(status int, open bool) (verdict string, passed bool) {
@@ -90,7 +120,7 @@ func judge(status int, open bool) (verdict string, passed bool) {
 		return "ok, the open bug shows", true
 	case status == wrong:
 		return "FAILED, since Kedge did wrong", false
-	case status == hung || status == killed:
+	case status == hung || status == killed || status == stuck:
 		return "FAILED, since it hung", false
 	default:
 		return fmt.Sprintf("FAILED in its set-up, with status %d", status), false

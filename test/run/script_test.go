@@ -21,12 +21,12 @@ func TestOnlyTheExpectedVerdictPasses(t *testing.T) {
 	} {
 		s := script{path: filepath.Join(t.TempDir(), "case.sh")}
 		require.NoError(t, os.WriteFile(s.path, []byte("echo $WORD; "+c.ending), 0o600))
-		status, output, err := s.run([]string{"WORD=hello"})
+		got, err := s.run([]string{"WORD=hello"}, 0)
 		require.NoError(t, err)
-		require.Contains(t, output, "hello")
-		_, passed := judge(status, false)
+		require.Contains(t, got.output, "hello")
+		_, passed := judge(got.status, false)
 		require.Equal(t, c.fixed, passed, c.ending)
-		_, passed = judge(status, true)
+		_, passed = judge(got.status, true)
 		require.Equal(t, c.open, passed, c.ending)
 	}
 }

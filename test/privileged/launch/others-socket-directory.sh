@@ -3,7 +3,7 @@
 # Right: a job starts with no --socket or --dir, its ranks find the agent, and it keeps to its directories once the others have gone. CONTROL=1 has no such directories.
 . "$(dirname "$0")/../../lib/lib.sh"
 build rank.c rank
-user=$((200000 + $$))
+user=$((200000 + SRANDOM % 1000000))
 at_exit "rm -rf /tmp/kedge-$user /tmp/kedge-$user-1 /var/tmp/kedge-$user /var/tmp/kedge-$user-1"
 theirs=("/tmp/kedge-$user" "/var/tmp/kedge-$user")
 control || install -d -m 700 -o $((user + 1)) "${theirs[@]}"

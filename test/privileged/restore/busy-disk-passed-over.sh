@@ -6,7 +6,7 @@
 # without reading the store): restored in about the disk's time. CONTROL=1 leaves the disks unthrottled. Needs root, for loop mounts and a blkio cgroup.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts local
 export KEDGE_SOCKET=$T/none.sock KEDGE_SNAPSHOT=copy
-G=/sys/fs/cgroup/blkio$(awk -F: '$2 == "blkio" {print $3}' /proc/self/cgroup)/case-$$; RATE=${RATE:-25000000}; RANKS=${RANKS:-64}
+G=/sys/fs/cgroup/blkio$(awk -F: '$2 == "blkio" {print $3}' /proc/self/cgroup)/${T##*/}; RATE=${RATE:-25000000}; RANKS=${RANKS:-64}
 throttle() { for n in 0 1; do echo "$(mountpoint -d "$T/k/node$n") $1" > "$G/blkio.throttle.read_bps_device" || return; done; }
 first_at_exit 'throttle 0'; at_exit 'sleep 1; umount -l "$T"/k/node[01]; rmdir "$G"'
 build state.c state

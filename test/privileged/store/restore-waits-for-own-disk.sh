@@ -7,7 +7,7 @@
 # Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts local
 export KEDGE_SOCKET=$T/none.sock KEDGE_SNAPSHOT=copy
-G=/sys/fs/cgroup/blkio$(awk -F: '$2 == "blkio" {print $3}' /proc/self/cgroup)/case-$$
+G=/sys/fs/cgroup/blkio$(awk -F: '$2 == "blkio" {print $3}' /proc/self/cgroup)/${T##*/}
 throttle() { for n in 0 1; do echo "$(mountpoint -d "$T/k/node$n") $1" > "$G/blkio.throttle.write_bps_device" || return; done; }
 first_at_exit 'throttle 0'; at_exit 'sleep 1; umount -l "$T"/k/node[01]; rmdir "$G"'
 build state.c state
