@@ -189,6 +189,7 @@ type Catalog struct {
 	Collected     []uint64               `protobuf:"varint,7,rep,packed,name=collected,proto3" json:"collected,omitempty"`                        // IDs of earlier epochs that must not be adopted again
 	Members       []*Member              `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`                                    // by name
 	Absences      []*Absence             `protobuf:"bytes,40,rep,name=absences,proto3" json:"absences,omitempty"`                                 // of nodes that are down, whether or not they are still members
+	Ailments      []*Ailment             `protobuf:"bytes,145,rep,name=ailments,proto3" json:"ailments,omitempty"`                                // the record of health
 	Run           *Run                   `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
 	EndedRuns     []string               `protobuf:"bytes,10,rep,name=ended_runs,json=endedRuns,proto3" json:"ended_runs,omitempty"`
 	Drain         *Drain                 `protobuf:"bytes,11,opt,name=drain,proto3" json:"drain,omitempty"`
@@ -319,6 +320,13 @@ func (x *Catalog) GetMembers() []*Member {
 func (x *Catalog) GetAbsences() []*Absence {
 	if x != nil {
 		return x.Absences
+	}
+	return nil
+}
+
+func (x *Catalog) GetAilments() []*Ailment {
+	if x != nil {
+		return x.Ailments
 	}
 	return nil
 }
@@ -1085,6 +1093,7 @@ type Entry struct {
 	//	*Entry_ViaStore_
 	//	*Entry_Abandon_
 	//	*Entry_Roll_
+	//	*Entry_Ailment
 	//	*Entry_Upkeep
 	//	*Entry_Timesheet
 	//	*Entry_Standing
@@ -1404,6 +1413,15 @@ func (x *Entry) GetRoll() *Entry_Roll {
 	return nil
 }
 
+func (x *Entry) GetAilment() *Ailment {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Ailment); ok {
+			return x.Ailment
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetUpkeep() *Upkeep {
 	if x != nil {
 		if x, ok := x.Op.(*Entry_Upkeep); ok {
@@ -1587,6 +1605,10 @@ type Entry_Roll_ struct {
 	Roll *Entry_Roll `protobuf:"bytes,29,opt,name=roll,proto3,oneof"`
 }
 
+type Entry_Ailment struct {
+	Ailment *Ailment `protobuf:"bytes,145,opt,name=ailment,proto3,oneof"`
+}
+
 type Entry_Upkeep struct {
 	Upkeep *Upkeep `protobuf:"bytes,50,opt,name=upkeep,proto3,oneof"`
 }
@@ -1666,6 +1688,8 @@ func (*Entry_ViaStore_) isEntry_Op() {}
 func (*Entry_Abandon_) isEntry_Op() {}
 
 func (*Entry_Roll_) isEntry_Op() {}
+
+func (*Entry_Ailment) isEntry_Op() {}
 
 func (*Entry_Upkeep) isEntry_Op() {}
 
@@ -2170,8 +2194,8 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xf9\b\n" +
+	"\rcatalog.proto\x12\x05kedge\x1a\rfitness.proto\x1a\frecord.proto\x1a\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xa6\t\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -2183,7 +2207,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x06 \x03(\v2\x11.kedge.CheckpointR\vcheckpoints\x12\x1c\n" +
 	"\tcollected\x18\a \x03(\x04R\tcollected\x12'\n" +
 	"\amembers\x18\b \x03(\v2\r.kedge.MemberR\amembers\x12*\n" +
-	"\babsences\x18( \x03(\v2\x0e.kedge.AbsenceR\babsences\x12\x1c\n" +
+	"\babsences\x18( \x03(\v2\x0e.kedge.AbsenceR\babsences\x12+\n" +
+	"\bailments\x18\x91\x01 \x03(\v2\x0e.kedge.AilmentR\bailments\x12\x1c\n" +
 	"\x03run\x18\t \x01(\v2\n" +
 	".kedge.RunR\x03run\x12\x1d\n" +
 	"\n" +
@@ -2289,7 +2314,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xfe\x0e\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xab\x0f\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -2321,7 +2346,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\arelease\x18\x1a \x01(\x04H\x00R\arelease\x124\n" +
 	"\tvia_store\x18\x1b \x01(\v2\x15.kedge.Entry.ViaStoreH\x00R\bviaStore\x120\n" +
 	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x12'\n" +
-	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x12'\n" +
+	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x12+\n" +
+	"\aailment\x18\x91\x01 \x01(\v2\x0e.kedge.AilmentH\x00R\aailment\x12'\n" +
 	"\x06upkeep\x182 \x01(\v2\r.kedge.UpkeepH\x00R\x06upkeep\x121\n" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetH\x00R\ttimesheet\x121\n" +
 	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x12%\n" +
@@ -2394,70 +2420,73 @@ var file_catalog_proto_goTypes = []any{
 	(*Entry_Abandon)(nil),     // 18: kedge.Entry.Abandon
 	(*Entry_Roll)(nil),        // 19: kedge.Entry.Roll
 	(*Member)(nil),            // 20: kedge.Member
-	(*Ledger)(nil),            // 21: kedge.Ledger
-	(*Notices)(nil),           // 22: kedge.Notices
-	(*Totals)(nil),            // 23: kedge.Totals
-	(*Event)(nil),             // 24: kedge.Event
-	(*Record)(nil),            // 25: kedge.Record
-	(*Outcome)(nil),           // 26: kedge.Outcome
-	(*Choice)(nil),            // 27: kedge.Choice
-	(*Upkeep)(nil),            // 28: kedge.Upkeep
-	(*Timesheet)(nil),         // 29: kedge.Timesheet
-	(*Lineage)(nil),           // 30: kedge.Lineage
-	(*Skip)(nil),              // 31: kedge.Skip
+	(*Ailment)(nil),           // 21: kedge.Ailment
+	(*Ledger)(nil),            // 22: kedge.Ledger
+	(*Notices)(nil),           // 23: kedge.Notices
+	(*Totals)(nil),            // 24: kedge.Totals
+	(*Event)(nil),             // 25: kedge.Event
+	(*Record)(nil),            // 26: kedge.Record
+	(*Outcome)(nil),           // 27: kedge.Outcome
+	(*Choice)(nil),            // 28: kedge.Choice
+	(*Upkeep)(nil),            // 29: kedge.Upkeep
+	(*Timesheet)(nil),         // 30: kedge.Timesheet
+	(*Lineage)(nil),           // 31: kedge.Lineage
+	(*Skip)(nil),              // 32: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
 	6,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
 	20, // 1: kedge.Catalog.members:type_name -> kedge.Member
 	5,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
-	7,  // 3: kedge.Catalog.run:type_name -> kedge.Run
-	9,  // 4: kedge.Catalog.drain:type_name -> kedge.Drain
-	21, // 5: kedge.Catalog.next:type_name -> kedge.Ledger
-	21, // 6: kedge.Catalog.pending:type_name -> kedge.Ledger
-	21, // 7: kedge.Catalog.stored:type_name -> kedge.Ledger
-	22, // 8: kedge.Catalog.unstored:type_name -> kedge.Notices
-	23, // 9: kedge.Catalog.totals:type_name -> kedge.Totals
-	24, // 10: kedge.Catalog.events:type_name -> kedge.Event
-	20, // 11: kedge.Catalog.electorate:type_name -> kedge.Member
-	4,  // 12: kedge.Catalog.cession:type_name -> kedge.Cession
-	25, // 13: kedge.Checkpoint.record:type_name -> kedge.Record
-	0,  // 14: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
-	1,  // 15: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
-	12, // 16: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
-	26, // 17: kedge.Run.outcomes:type_name -> kedge.Outcome
-	8,  // 18: kedge.Run.rounds:type_name -> kedge.Round
-	27, // 19: kedge.Run.verdict:type_name -> kedge.Choice
-	2,  // 20: kedge.Run.standing:type_name -> kedge.Run.Standing
-	27, // 21: kedge.Round.choice:type_name -> kedge.Choice
-	11, // 22: kedge.Batch.entries:type_name -> kedge.Entry
-	13, // 23: kedge.Entry.members:type_name -> kedge.Entry.Members
-	25, // 24: kedge.Entry.adopt:type_name -> kedge.Record
-	14, // 25: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	26, // 26: kedge.Entry.skip:type_name -> kedge.Outcome
-	15, // 27: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	27, // 28: kedge.Entry.choose:type_name -> kedge.Choice
-	9,  // 29: kedge.Entry.drain:type_name -> kedge.Drain
-	16, // 30: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	24, // 31: kedge.Entry.event:type_name -> kedge.Event
-	22, // 32: kedge.Entry.notices:type_name -> kedge.Notices
-	17, // 33: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
-	18, // 34: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
-	19, // 35: kedge.Entry.roll:type_name -> kedge.Entry.Roll
-	28, // 36: kedge.Entry.upkeep:type_name -> kedge.Upkeep
-	29, // 37: kedge.Entry.timesheet:type_name -> kedge.Timesheet
-	2,  // 38: kedge.Entry.standing:type_name -> kedge.Run.Standing
-	4,  // 39: kedge.Entry.cede:type_name -> kedge.Cession
-	20, // 40: kedge.Entry.Members.join:type_name -> kedge.Member
-	7,  // 41: kedge.Entry.Begin.run:type_name -> kedge.Run
-	30, // 42: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	25, // 43: kedge.Entry.Commit.record:type_name -> kedge.Record
-	31, // 44: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	5,  // 45: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	21, // 3: kedge.Catalog.ailments:type_name -> kedge.Ailment
+	7,  // 4: kedge.Catalog.run:type_name -> kedge.Run
+	9,  // 5: kedge.Catalog.drain:type_name -> kedge.Drain
+	22, // 6: kedge.Catalog.next:type_name -> kedge.Ledger
+	22, // 7: kedge.Catalog.pending:type_name -> kedge.Ledger
+	22, // 8: kedge.Catalog.stored:type_name -> kedge.Ledger
+	23, // 9: kedge.Catalog.unstored:type_name -> kedge.Notices
+	24, // 10: kedge.Catalog.totals:type_name -> kedge.Totals
+	25, // 11: kedge.Catalog.events:type_name -> kedge.Event
+	20, // 12: kedge.Catalog.electorate:type_name -> kedge.Member
+	4,  // 13: kedge.Catalog.cession:type_name -> kedge.Cession
+	26, // 14: kedge.Checkpoint.record:type_name -> kedge.Record
+	0,  // 15: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
+	1,  // 16: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
+	12, // 17: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
+	27, // 18: kedge.Run.outcomes:type_name -> kedge.Outcome
+	8,  // 19: kedge.Run.rounds:type_name -> kedge.Round
+	28, // 20: kedge.Run.verdict:type_name -> kedge.Choice
+	2,  // 21: kedge.Run.standing:type_name -> kedge.Run.Standing
+	28, // 22: kedge.Round.choice:type_name -> kedge.Choice
+	11, // 23: kedge.Batch.entries:type_name -> kedge.Entry
+	13, // 24: kedge.Entry.members:type_name -> kedge.Entry.Members
+	26, // 25: kedge.Entry.adopt:type_name -> kedge.Record
+	14, // 26: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	27, // 27: kedge.Entry.skip:type_name -> kedge.Outcome
+	15, // 28: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	28, // 29: kedge.Entry.choose:type_name -> kedge.Choice
+	9,  // 30: kedge.Entry.drain:type_name -> kedge.Drain
+	16, // 31: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	25, // 32: kedge.Entry.event:type_name -> kedge.Event
+	23, // 33: kedge.Entry.notices:type_name -> kedge.Notices
+	17, // 34: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	18, // 35: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	19, // 36: kedge.Entry.roll:type_name -> kedge.Entry.Roll
+	21, // 37: kedge.Entry.ailment:type_name -> kedge.Ailment
+	29, // 38: kedge.Entry.upkeep:type_name -> kedge.Upkeep
+	30, // 39: kedge.Entry.timesheet:type_name -> kedge.Timesheet
+	2,  // 40: kedge.Entry.standing:type_name -> kedge.Run.Standing
+	4,  // 41: kedge.Entry.cede:type_name -> kedge.Cession
+	20, // 42: kedge.Entry.Members.join:type_name -> kedge.Member
+	7,  // 43: kedge.Entry.Begin.run:type_name -> kedge.Run
+	31, // 44: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	26, // 45: kedge.Entry.Commit.record:type_name -> kedge.Record
+	32, // 46: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	5,  // 47: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2465,6 +2494,7 @@ func file_catalog_proto_init() {
 	if File_catalog_proto != nil {
 		return
 	}
+	file_fitness_proto_init()
 	file_record_proto_init()
 	file_node_proto_init()
 	file_status_proto_init()
@@ -2502,6 +2532,7 @@ func file_catalog_proto_init() {
 		(*Entry_ViaStore_)(nil),
 		(*Entry_Abandon_)(nil),
 		(*Entry_Roll_)(nil),
+		(*Entry_Ailment)(nil),
 		(*Entry_Upkeep)(nil),
 		(*Entry_Timesheet)(nil),
 		(*Entry_Standing)(nil),

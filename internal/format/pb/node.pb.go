@@ -524,6 +524,7 @@ type Report struct {
 	LastCall      *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"` // why the node does without its disk; empty while that is healthy
 	Signals       *Signals               `protobuf:"bytes,60,opt,name=signals,proto3" json:"signals,omitempty"`
+	Paths         []*Path                `protobuf:"bytes,140,rep,name=paths,proto3" json:"paths,omitempty"` // from those of Orders.sounded with which something is amiss
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +625,13 @@ func (x *Report) GetDiskTrouble() string {
 func (x *Report) GetSignals() *Signals {
 	if x != nil {
 		return x.Signals
+	}
+	return nil
+}
+
+func (x *Report) GetPaths() []*Path {
+	if x != nil {
+		return x.Paths
 	}
 	return nil
 }
@@ -1319,6 +1327,7 @@ type RoundReport struct {
 	// Hashes of arrays' names, sorted. An even one says that a rank here has restored a block
 	// of the array, and the same one plus 1 that a rank here lacks a block that it saved.
 	Arrays        []uint64 `protobuf:"fixed64,31,rep,packed,name=arrays,proto3" json:"arrays,omitempty"`
+	NoRoom        string   `protobuf:"bytes,70,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // why a rank here waits for memory; the leader frees some, or ends the round
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1407,6 +1416,13 @@ func (x *RoundReport) GetArrays() []uint64 {
 		return x.Arrays
 	}
 	return nil
+}
+
+func (x *RoundReport) GetNoRoom() string {
+	if x != nil {
+		return x.NoRoom
+	}
+	return ""
 }
 
 type TierBytes struct {
@@ -1849,6 +1865,7 @@ type Orders struct {
 	// no checkpoint that would, with these, leave it no room for a restore.
 	Lasting       []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
 	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"` // holdings that stay only for their drain, and so give way to ranks that need their memory
+	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`         // with which to exchange soundings; only names, and addresses where the leader knows them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2005,6 +2022,13 @@ func (x *Orders) GetLasting() []uint64 {
 func (x *Orders) GetThinned() []uint64 {
 	if x != nil {
 		return x.Thinned
+	}
+	return nil
+}
+
+func (x *Orders) GetSounded() []*Peer {
+	if x != nil {
+		return x.Sounded
 	}
 	return nil
 }
@@ -2760,7 +2784,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\vatlas.proto\x1a\frecord.proto\"\x97\x03\n" +
+	"node.proto\x12\x05kedge\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\x97\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -2796,7 +2820,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
-	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\x91\x03\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xb5\x03\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -2808,7 +2832,8 @@ const file_node_proto_rawDesc = "" +
 	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\x12,\n" +
 	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +
 	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\x12(\n" +
-	"\asignals\x18< \x01(\v2\x0e.kedge.SignalsR\asignals\"1\n" +
+	"\asignals\x18< \x01(\v2\x0e.kedge.SignalsR\asignals\x12\"\n" +
+	"\x05paths\x18\x8c\x01 \x03(\v2\v.kedge.PathR\x05paths\"1\n" +
 	"\aSignals\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\rR\x03all\x12\x14\n" +
 	"\x05fatal\x18\x02 \x01(\rR\x05fatal\"X\n" +
@@ -2879,7 +2904,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEMORY\x10\x01\x12\b\n" +
-	"\x04DISK\x10\x02\"\xfc\x01\n" +
+	"\x04DISK\x10\x02\"\x95\x02\n" +
 	"\vRoundReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\rR\brestored\x12\x14\n" +
@@ -2889,7 +2914,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x06 \x01(\x05R\terrorCode\x12\x1f\n" +
 	"\x04wish\x18\x1e \x01(\v2\v.kedge.WishR\x04wish\x12\x16\n" +
-	"\x06arrays\x18\x1f \x03(\x06R\x06arrays\"a\n" +
+	"\x06arrays\x18\x1f \x03(\x06R\x06arrays\x12\x17\n" +
+	"\ano_room\x18F \x01(\tR\x06noRoom\"a\n" +
 	"\tTierBytes\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
@@ -2927,7 +2953,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xab\x04\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xd3\x04\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2950,7 +2976,8 @@ const file_node_proto_rawDesc = "" +
 	"\vdispensable\x18\r \x03(\x06R\vdispensable\x12)\n" +
 	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighbors\x12\x18\n" +
 	"\alasting\x18Z \x03(\x06R\alasting\x12\x18\n" +
-	"\athinned\x18[ \x03(\x06R\athinnedJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
+	"\athinned\x18[ \x03(\x06R\athinned\x12&\n" +
+	"\asounded\x18\x8c\x01 \x03(\v2\v.kedge.PeerR\asoundedJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +
@@ -3079,11 +3106,12 @@ var file_node_proto_goTypes = []any{
 	(*Source)(nil),        // 26: kedge.Source
 	(*Task)(nil),          // 27: kedge.Task
 	(*TaskReport)(nil),    // 28: kedge.TaskReport
-	(*Span)(nil),          // 29: kedge.Span
-	(*Bundle)(nil),        // 30: kedge.Bundle
-	(*Atlas)(nil),         // 31: kedge.Atlas
-	(*Wish)(nil),          // 32: kedge.Wish
-	(*Versions)(nil),      // 33: kedge.Versions
+	(*Path)(nil),          // 29: kedge.Path
+	(*Span)(nil),          // 30: kedge.Span
+	(*Bundle)(nil),        // 31: kedge.Bundle
+	(*Atlas)(nil),         // 32: kedge.Atlas
+	(*Wish)(nil),          // 33: kedge.Wish
+	(*Versions)(nil),      // 34: kedge.Versions
 }
 var file_node_proto_depIdxs = []int32{
 	5,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
@@ -3096,44 +3124,46 @@ var file_node_proto_depIdxs = []int32{
 	9,  // 7: kedge.Report.misfit:type_name -> kedge.Misfit
 	8,  // 8: kedge.Report.last_call:type_name -> kedge.LastCall
 	7,  // 9: kedge.Report.signals:type_name -> kedge.Signals
-	23, // 10: kedge.LastCall.outcome:type_name -> kedge.Outcome
-	29, // 11: kedge.RunReport.ranks:type_name -> kedge.Span
-	12, // 12: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	14, // 13: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	11, // 14: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	29, // 15: kedge.RunReport.dead:type_name -> kedge.Span
-	23, // 16: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
-	13, // 17: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	30, // 18: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	31, // 19: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
-	1,  // 20: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	15, // 21: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	32, // 22: kedge.RoundReport.wish:type_name -> kedge.Wish
-	33, // 23: kedge.Holding.versions:type_name -> kedge.Versions
-	19, // 24: kedge.Usage.workplace:type_name -> kedge.Workplace
-	0,  // 25: kedge.Workplace.seating:type_name -> kedge.Seating
-	22, // 26: kedge.Orders.runs:type_name -> kedge.RunOrders
-	21, // 27: kedge.Orders.partners:type_name -> kedge.Peer
-	27, // 28: kedge.Orders.tasks:type_name -> kedge.Task
-	21, // 29: kedge.Orders.neighbors:type_name -> kedge.Peer
-	4,  // 30: kedge.Peer.disk_site:type_name -> kedge.DiskSite
-	23, // 31: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	24, // 32: kedge.RunOrders.choices:type_name -> kedge.Choice
-	13, // 33: kedge.Outcome.skip:type_name -> kedge.Skip
-	26, // 34: kedge.Choice.sources:type_name -> kedge.Source
-	25, // 35: kedge.Choice.route:type_name -> kedge.Route
-	31, // 36: kedge.Route.atlas:type_name -> kedge.Atlas
-	26, // 37: kedge.Route.sources:type_name -> kedge.Source
-	30, // 38: kedge.Source.bundle:type_name -> kedge.Bundle
-	21, // 39: kedge.Source.holders:type_name -> kedge.Peer
-	2,  // 40: kedge.Task.kind:type_name -> kedge.Task.Kind
-	26, // 41: kedge.Task.source:type_name -> kedge.Source
-	29, // 42: kedge.Task.ranks:type_name -> kedge.Span
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	29, // 10: kedge.Report.paths:type_name -> kedge.Path
+	23, // 11: kedge.LastCall.outcome:type_name -> kedge.Outcome
+	30, // 12: kedge.RunReport.ranks:type_name -> kedge.Span
+	12, // 13: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	14, // 14: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	11, // 15: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	30, // 16: kedge.RunReport.dead:type_name -> kedge.Span
+	23, // 17: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
+	13, // 18: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	31, // 19: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	32, // 20: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	1,  // 21: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	15, // 22: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	33, // 23: kedge.RoundReport.wish:type_name -> kedge.Wish
+	34, // 24: kedge.Holding.versions:type_name -> kedge.Versions
+	19, // 25: kedge.Usage.workplace:type_name -> kedge.Workplace
+	0,  // 26: kedge.Workplace.seating:type_name -> kedge.Seating
+	22, // 27: kedge.Orders.runs:type_name -> kedge.RunOrders
+	21, // 28: kedge.Orders.partners:type_name -> kedge.Peer
+	27, // 29: kedge.Orders.tasks:type_name -> kedge.Task
+	21, // 30: kedge.Orders.neighbors:type_name -> kedge.Peer
+	21, // 31: kedge.Orders.sounded:type_name -> kedge.Peer
+	4,  // 32: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	23, // 33: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	24, // 34: kedge.RunOrders.choices:type_name -> kedge.Choice
+	13, // 35: kedge.Outcome.skip:type_name -> kedge.Skip
+	26, // 36: kedge.Choice.sources:type_name -> kedge.Source
+	25, // 37: kedge.Choice.route:type_name -> kedge.Route
+	32, // 38: kedge.Route.atlas:type_name -> kedge.Atlas
+	26, // 39: kedge.Route.sources:type_name -> kedge.Source
+	31, // 40: kedge.Source.bundle:type_name -> kedge.Bundle
+	21, // 41: kedge.Source.holders:type_name -> kedge.Peer
+	2,  // 42: kedge.Task.kind:type_name -> kedge.Task.Kind
+	26, // 43: kedge.Task.source:type_name -> kedge.Source
+	30, // 44: kedge.Task.ranks:type_name -> kedge.Span
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3142,6 +3172,7 @@ func file_node_proto_init() {
 		return
 	}
 	file_atlas_proto_init()
+	file_fitness_proto_init()
 	file_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

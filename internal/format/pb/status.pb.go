@@ -637,6 +637,10 @@ type NodeStatus struct {
 	LastCall      *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"`
 	Signals       *Signals               `protobuf:"bytes,60,opt,name=signals,proto3" json:"signals,omitempty"`
+	Sick          string                 `protobuf:"bytes,140,opt,name=sick,proto3" json:"sick,omitempty"`                                // what is wrong with it or its domain; empty if nothing is
+	SickDomain    bool                   `protobuf:"varint,141,opt,name=sick_domain,json=sickDomain,proto3" json:"sick_domain,omitempty"` // with sick: the whole domain is
+	Troubles      uint32                 `protobuf:"varint,142,opt,name=troubles,proto3" json:"troubles,omitempty"`                       // the times that it or its domain has lately been away or sick
+	Heard         bool                   `protobuf:"varint,143,opt,name=heard,proto3" json:"heard,omitempty"`                             // it is down only for a bad network, and other nodes still hear it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +792,34 @@ func (x *NodeStatus) GetSignals() *Signals {
 		return x.Signals
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetSick() string {
+	if x != nil {
+		return x.Sick
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetSickDomain() bool {
+	if x != nil {
+		return x.SickDomain
+	}
+	return false
+}
+
+func (x *NodeStatus) GetTroubles() uint32 {
+	if x != nil {
+		return x.Troubles
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetHeard() bool {
+	if x != nil {
+		return x.Heard
+	}
+	return false
 }
 
 type RunStatus struct {
@@ -1168,7 +1200,7 @@ type Event struct {
 	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	UnixMs int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// One of epoch, run, saved, skipped, drain, durable, lost, found, restore, restore-failed,
-	// node-down, node-up, store-down, store-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, blow-up, keep.
+	// node-down, node-up, sick, well, store-down, store-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, blow-up, keep.
 	Kind          string     `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Id            uint64     `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
 	Step          int64      `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
@@ -1405,7 +1437,7 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"ranks_stay\x18\x06 \x01(\x06R\tranksStay\x12\x16\n" +
 	"\x06strays\x18\a \x01(\bR\x06strays\x12\x1e\n" +
-	"\vstart_up_ms\x18\x14 \x01(\x03R\tstartUpMsJ\x04\b<\x10A\"\xa3\x04\n" +
+	"\vstart_up_ms\x18\x14 \x01(\x03R\tstartUpMsJ\x04\b<\x10A\"\x8e\x05\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -1426,7 +1458,12 @@ const file_status_proto_rawDesc = "" +
 	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\x12,\n" +
 	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +
 	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\x12(\n" +
-	"\asignals\x18< \x01(\v2\x0e.kedge.SignalsR\asignals\"\xc0\x03\n" +
+	"\asignals\x18< \x01(\v2\x0e.kedge.SignalsR\asignals\x12\x13\n" +
+	"\x04sick\x18\x8c\x01 \x01(\tR\x04sick\x12 \n" +
+	"\vsick_domain\x18\x8d\x01 \x01(\bR\n" +
+	"sickDomain\x12\x1b\n" +
+	"\btroubles\x18\x8e\x01 \x01(\rR\btroubles\x12\x15\n" +
+	"\x05heard\x18\x8f\x01 \x01(\bR\x05heard\"\xc0\x03\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

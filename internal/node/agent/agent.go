@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/runs"
 	"halyard.example/kedge/internal/node/save"
+	"halyard.example/kedge/internal/node/sounding"
 	"halyard.example/kedge/internal/node/tasks"
 	"halyard.example/kedge/internal/store"
 )
@@ -27,6 +28,7 @@ type Agent struct {
 	runs    *runs.Host
 	tasks   *tasks.Set
 	disk    distinctDisk
+	sounder sounding.Sounder
 	serving sync.WaitGroup // the peers
 	signals *pb.Signals    // replaced at each, since reports share it
 }
@@ -50,7 +52,7 @@ func newAgent(life context.Context, c Config, shared store.Store) (*Agent, error
 func (a *Agent) Report() *pb.Report {
 	a.Lock()
 	defer a.Unlock()
-	report := &pb.Report{Usage: &pb.Usage{Workplace: a.Sched.Workplace()}, Signals: a.signals}
+	report := &pb.Report{Usage: &pb.Usage{Workplace: a.Sched.Workplace()}, Signals: a.signals, Paths: a.sounder.Paths()}
 	a.runs.Report(report)
 	a.held.Report(report)
 	a.sources.Report(report)
@@ -65,6 +67,7 @@ func (a *Agent) Obey(orders *pb.Orders) {
 	defer a.Unlock()
 	a.Orders = orders
 	a.disk.check(a.Board)
+	a.sounder.Follow(orders.Sounded)
 	a.runs.Obey()
 	a.tasks.Obey()
 	a.held.Obey()

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/ed25519"
 
 	"golang.org/x/sync/errgroup"
 
@@ -81,6 +82,11 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	a.serving.Go(func() {
 		c.Wire.Serve(a.Life, data, transfer.Named(credentials, hello.DataAddress), a.held, a.Sched, c.AttemptDeadline)
 	})
+	go func() {
+		if err := a.sounder.Run(membership, c.Name, data.Addr(), credentials.Certificates[0].PrivateKey.(ed25519.PrivateKey).Seed(), a.Notify); err != nil {
+			a.Log.Info("this agent cannot tell whether its links lose packets", "error", err)
+		}
+	}()
 	a.Log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory,
 		"wire", c.Wire.String(), "cipher", mtls.Cipher())
 	err = join(membership, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Identity: known.Identity, Compare: a.saver.Habits.Compare, Dir: records, Log: a.Log}, a)

@@ -15,11 +15,14 @@ const separator = ","
 // Join makes one address of several, the best first.
 func Join(addresses []string) string { return strings.Join(addresses, separator) }
 
+// NameOf returns the last of an agent's addresses, at which every node must reach it.
+func NameOf(address string) string { return address[strings.LastIndex(address, separator)+1:] }
+
 // Named returns config for the two ends of a connection to the agent at address.
 func Named(config *tls.Config, address string) *tls.Config {
-	if i := strings.LastIndex(address, separator); i >= 0 {
+	if name := NameOf(address); name != address {
 		config = config.Clone()
-		config.NextProtos = []string{address[i+1:]}
+		config.NextProtos = []string{name}
 	}
 	return config
 }
