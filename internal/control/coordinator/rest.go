@@ -49,6 +49,22 @@ func (c *Coordinator) VotersHeard() bool {
 	return !slices.ContainsFunc(c.roles.Voters(), func(v *pb.Voter) bool { return !c.roles.Seated(v) })
 }
 
+// refuge returns a voter that may lead, if this leader must not. One that has lately been away will do for want of a better.
+func (c *Coordinator) refuge() (best *pb.Voter) {
+	if self := c.fleet.Self(); self == nil || !c.fleet.Standing(self).MustYield() || c.term.Since(c.yielded) < c.fleet.Pace().Heartbeat {
+		return nil
+	}
+	for _, v := range c.roles.Voters() {
+		if !c.roles.Seated(v) {
+			continue
+		}
+		if standing := c.fleet.Standing(c.fleet.Named(v.Name)); standing.MayLead() || best == nil && !standing.MustYield() {
+			best, c.yielded = v, c.term.Now()
+		}
+	}
+	return best
+}
+
 // heir returns a voter with no ranks, if this leader has some and this is a good moment for a change.
 func (c *Coordinator) heir() *pb.Voter {
 	run := c.cat.Running()
@@ -69,7 +85,7 @@ func (c *Coordinator) heir() *pb.Voter {
 		return nil
 	}
 	for _, v := range c.roles.Voters() {
-		if !hasRanks(v.Name) {
+		if !hasRanks(v.Name) && c.fleet.Standing(c.fleet.Named(v.Name)).MayLead() {
 			c.yielded = c.term.Now()
 			return v
 		}

@@ -48,7 +48,9 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi 
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro,
 		copies: cp, witness: wi, runs: ru, work: wk,
 	}
-	at.term.ForEachRun(func() { at.calls = calls{timelines: map[uint64]*timeline{}, missed: map[uint64]bool{}} })
+	at.term.ForEachRun(func() {
+		at.calls = calls{timelines: map[uint64]*timeline{}, missed: map[uint64]bool{}, crawls: map[*fleet.Node]crawl{}}
+	})
 	at.term.Watch(func(entry *pb.Entry) {
 		if k := at.cat.Find(entry.GetManifest()); k != nil && !k.Saved() {
 			at.unannounced = append(at.unannounced, k)
@@ -64,6 +66,9 @@ type calls struct {
 	timelines map[uint64]*timeline // by seq
 	missed    map[uint64]bool      // the seqs of skipped pins
 	saves     term.Motion
+
+	crawls     map[*fleet.Node]crawl
+	lastOldest uint64 // the seq of the last attempt to be the oldest
 }
 
 // Open returns the attempts that are neither committed nor skipped, oldest first.
@@ -143,6 +148,8 @@ type timeline struct {
 	stranded   bool      // it was committed without copies that may yet come
 	costly     bool      // a later call was skipped while it was open
 	blamed     time.Time // when its laggards were last counted for that
+	oldest     time.Time // when it became the oldest that is open
+	searched   time.Time // for nodes that crawl
 	ready      map[*fleet.Node]time.Duration
 	progress   map[*fleet.Node]int64     // the most that each has reported
 	moved      map[*fleet.Node]time.Time // when that, or an earlier attempt's, last rose

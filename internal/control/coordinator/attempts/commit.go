@@ -171,6 +171,7 @@ func (at *Attempts) tryCommit(run *pb.Run, a *Attempt, room Room) bool {
 			}
 		}
 	}
+	at.noteCrawls(a)
 	switch {
 	case ready >= int(run.Size) && !t.storeOnly:
 		committed := at.commit(run, a, t, at.copies.Safe)

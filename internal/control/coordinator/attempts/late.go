@@ -12,15 +12,13 @@ import (
 )
 
 // A node is late if its bundle takes lateFactor times the median, and lateMargin more.
-// A launcher replaces one that is late lateLimit times in a row, if it can.
 const (
-	lateLimit  = 3
 	lateFactor = 3
 	lateMargin = 5 * time.Second
 )
 
-// lateAfter returns how long each node may take over an attempt, or nil while most are not ready.
-func (at *Attempts) lateAfter(t *timeline, margin time.Duration) func(*fleet.Node) time.Duration {
+// lateAfter returns how long each node may take over an attempt, or nil while most are not ready. It leaves out the first part of their time.
+func (at *Attempts) lateAfter(t *timeline, first, margin time.Duration) func(*fleet.Node) time.Duration {
 	middle := (max(len(at.runs.Parts()), len(t.ready)) - 1) / 2
 	if len(t.ready) <= middle {
 		return nil
@@ -30,7 +28,7 @@ func (at *Attempts) lateAfter(t *timeline, margin time.Duration) func(*fleet.Nod
 		sizes = append(sizes, n.StateBytes())
 	}
 	slices.Sort(sizes)
-	median := slices.Sorted(maps.Values(t.ready))[middle]
+	median := slices.Sorted(maps.Values(t.ready))[middle] - first
 	return func(n *fleet.Node) time.Duration {
 		// A spare would be no quicker with ranks that have more bytes.
 		usual := time.Duration(float64(median) * max(1, float64(n.StateBytes())/float64(max(1, sizes[len(sizes)/2]))))
@@ -44,7 +42,7 @@ func (at *Attempts) noteLate(t *timeline) {
 	if t.costly {
 		margin = 4 * at.fleet.Pace().Lag
 	}
-	limit := at.lateAfter(t, margin)
+	limit := at.lateAfter(t, 0, margin)
 	for n, took := range t.ready {
 		if n.CountLate(); limit == nil || took <= limit(n) {
 			n.Forgive()
@@ -64,7 +62,7 @@ func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip) {
 	}
 	t := at.timelines[at.attempts[0].seq]
 	t.costly = true
-	limit := at.lateAfter(t, lateMargin)
+	limit := at.lateAfter(t, 0, lateMargin)
 	if limit == nil || at.term.Since(t.blamed) < lateMargin {
 		return
 	}

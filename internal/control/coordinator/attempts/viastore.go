@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/fitness"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -27,7 +28,7 @@ func (at *Attempts) walledIn(a *Attempt) bool {
 		return false
 	}
 	short := slices.DeleteFunc(slices.Clone(a.pieces), func(p Piece) bool { return p.Bundle == nil || at.copies.RedundantWith(p.Bundle, p.Node, true) })
-	blameless := func(p Piece) bool { return p.Node.Lateness() < lateLimit }
+	blameless := func(p Piece) bool { return p.Node.Lateness() < fitness.LateLimit }
 	return 2*len(short) > len(a.pieces) || len(short) > 0 && !slices.ContainsFunc(short, blameless)
 }
 

@@ -2,9 +2,20 @@ package fleet
 
 import (
 	"time"
+
+	"halyard.example/kedge/internal/control/fitness"
 )
 
-// conduct is how well a node has worked of late.
+// Record returns the record of health, which only package triage changes.
+func (f *Fleet) Record() *fitness.Record { return f.record }
+
+// Standing returns what that says of a node.
+func (f *Fleet) Standing(n *Node) fitness.Standing { return f.record.Of(n.Name(), n.Domain()) }
+
+// Sick reports whether the node or its domain is.
+func (f *Fleet) Sick(n *Node) bool { return f.Standing(n).Sick != nil }
+
+// conduct is how well a node has worked of late. It is evidence, and no verdict.
 type conduct struct {
 	late   uint32
 	failed time.Time

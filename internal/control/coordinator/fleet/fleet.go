@@ -6,6 +6,7 @@ import (
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/fitness"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
@@ -30,6 +31,7 @@ type Fleet struct {
 	askedRule  retention.Rule // by all the agents together
 	behind     bool           // nodes have records from this epoch's future
 	vacating   bool
+	record     *fitness.Record
 
 	leeway           time.Duration
 	heartbeatOverdue bool
@@ -40,6 +42,7 @@ type Fleet struct {
 func New(tm *term.Term) *Fleet {
 	f := &Fleet{cat: tm.Catalog(), term: tm}
 	f.nodes, f.sessions = map[string]*Node{}, map[uint64]*Node{}
+	f.record = fitness.Recall(f.cat.Ailments, tm.Now())
 	f.countLive() // sets what to keep, even if the roster is empty
 	for _, m := range f.cat.Members {
 		n := f.node(m.Name)

@@ -87,6 +87,9 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders) *pb.Down {
 			orders.Partners = append(orders.Partners, fleet.Receiver(p))
 		}
 	}
+	for _, p := range se.roles.Sounded(n) {
+		orders.Sounded = append(orders.Sounded, &pb.Peer{Name: p.Name(), DataAddress: p.Hello().DataAddress})
+	}
 	if !se.cat.Active {
 		return down
 	}

@@ -2,6 +2,7 @@ package roles
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ func (ro *Roles) Place() {
 	}
 	ro.misplaced, ro.placed = false, ro.term.Now()
 	ro.pair()
+	ro.mesh()
 
 	pool := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), func(n *fleet.Node) bool { return !n.SyncsRecords() })
 	var current []string
@@ -31,6 +33,9 @@ func (ro *Roles) Place() {
 		}
 		pool = ro.fleet.Live()
 	}
+	if well := ro.well(pool); fleet.CountDomains(well) >= 2 && (len(current) == 0 || !ro.fleet.Sick(ro.fleet.Named(current[0]))) {
+		pool = well
+	}
 	for _, n := range ro.fleet.All() {
 		if roleOf(n).keeper && n.Live() && !slices.Contains(current, n.Name()) {
 			current = append(current, n.Name())
@@ -39,6 +44,21 @@ func (ro *Roles) Place() {
 	}
 	for _, n := range ro.lookup(placement.Spread(ro.describe(pool), current, min(len(pool), cmp.Or(ro.term.Config().Keepers, MaxKeepers)))) {
 		roleOf(n).keeper = true
+	}
+}
+
+func (ro *Roles) well(nodes []*fleet.Node) []*fleet.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), ro.fleet.Sick)
+}
+
+// mesh keeps the nodes that are down, so that it is the same under each leader, and shows who can still reach them.
+func (ro *Roles) mesh() {
+	members := slices.DeleteFunc(slices.Clone(ro.fleet.All()), func(n *fleet.Node) bool {
+		return n.Earlier() && n.Hello().Allocation != ro.term.Config().Hello.Allocation
+	})
+	mesh := placement.Mesh(ro.describe(members))
+	for _, n := range members {
+		roleOf(n).sounded = ro.lookup(mesh[n.Name()])
 	}
 }
 
@@ -58,10 +78,18 @@ func (ro *Roles) pair() {
 		}
 	}
 	partners := placement.Partners(nodes, int(ro.term.Settings().Copies))
+	// The sick keep the partners that they would have had, and the others pair off without them.
+	if well := ro.well(ro.fleet.Live()); len(well) < len(nodes) && fleet.CountDomains(well) >= ro.fleet.CopiesWanted() {
+		nodes = slices.DeleteFunc(nodes, func(n placement.Node) bool { return ro.fleet.Sick(ro.fleet.Named(n.Name)) })
+		maps.Copy(partners, placement.Partners(nodes, int(ro.term.Settings().Copies)))
+	}
 	for _, n := range ro.fleet.Live() {
+		apart := ro.fleet.Standing(n).Sick.GetApart()
 		former := roleOf(n).partners[:min(len(roleOf(n).partners), ro.fleet.CopiesWanted()-1)]
 		roleOf(n).partners = ro.lookup(partners[n.Name()])
-		preferHealthy(roleOf(n).partners, ro.fleet.CopiesWanted()-1)
+		preferHealthy(roleOf(n).partners, ro.fleet.CopiesWanted()-1, func(p *fleet.Node) bool {
+			return p.DiskTrouble() || ro.fleet.Sick(p) || slices.Contains(apart, p.Domain())
+		})
 		for _, p := range former {
 			if p.Live() && p.Domain() != n.Domain() && !slices.Contains(roleOf(n).partners, p) {
 				roleOf(n).partners = append(roleOf(n).partners, p)
@@ -70,13 +98,13 @@ func (ro *Roles) pair() {
 	}
 }
 
-// preferHealthy trades those of the first partners whose disks are in trouble for hedges, and keeps them in distinct domains.
-func preferHealthy(partners []*fleet.Node, first int) {
+// preferHealthy trades those of the first partners that are in trouble for hedges, and keeps them in distinct domains.
+func preferHealthy(partners []*fleet.Node, first int, troubled func(*fleet.Node) bool) {
 	for i := 0; i < first && first < len(partners); i++ {
 		j := slices.IndexFunc(partners[first:], func(hedge *fleet.Node) bool {
-			return !hedge.DiskTrouble() && !slices.ContainsFunc(partners[:first], func(p *fleet.Node) bool { return p != partners[i] && p.Domain() == hedge.Domain() })
+			return !troubled(hedge) && !slices.ContainsFunc(partners[:first], func(p *fleet.Node) bool { return p != partners[i] && p.Domain() == hedge.Domain() })
 		})
-		if j >= 0 && partners[i].DiskTrouble() {
+		if j >= 0 && troubled(partners[i]) {
 			partners[i], partners[first+j] = partners[first+j], partners[i]
 		}
 	}

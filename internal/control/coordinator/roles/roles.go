@@ -54,6 +54,7 @@ func (ro *Roles) Cramped() bool { return ro.cramped }
 // role is one node's.
 type role struct {
 	partners []*fleet.Node
+	sounded  []*fleet.Node
 	keeper   bool
 }
 
@@ -62,13 +63,16 @@ func roleOf(n *fleet.Node) *role { return fleet.Notes[role](n) }
 // Partners returns the nodes to which n sends its copies, those for hedges last.
 func (ro *Roles) Partners(n *fleet.Node) []*fleet.Node { return roleOf(n).partners }
 
+// Sounded returns the nodes with which n exchanges soundings. Some may be down.
+func (ro *Roles) Sounded(n *fleet.Node) []*fleet.Node { return roleOf(n).sounded }
+
 // IsKeeper reports whether n keeps every commit record.
 func (ro *Roles) IsKeeper(n *fleet.Node) bool { return roleOf(n).keeper }
 
 // PlaceAgain asks for a new placement.
 func (ro *Roles) PlaceAgain() { ro.misplaced = true }
 
-// NoteFleetMoved takes in that a node came or went.
+// NoteFleetMoved takes in that a node came, went, fell sick or got well.
 func (ro *Roles) NoteFleetMoved() { ro.misplaced, ro.wantedVoters = true, nil }
 
 // Cramp takes the partners away for want of room, or gives them back.

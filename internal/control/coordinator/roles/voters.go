@@ -50,7 +50,8 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 			current = append(current, v.Name)
 		}
 	}
-	chosen := ro.lookup(placement.Voters(ro.describeWork(), current, VoterCount(len(ro.fleet.Live()), ro.fleet.Domains())))
+	count := VoterCount(len(ro.fleet.Live()), ro.fleet.Domains())
+	chosen := ro.lookup(placement.Voters(ro.describeWork(ro.electable(count)), current, count))
 	if !slices.Contains(chosen, self) {
 		chosen[max(0, slices.IndexFunc(chosen, func(n *fleet.Node) bool { return n.Domain() == self.Domain() }))] = self
 	}
@@ -58,6 +59,22 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 		ro.wantedVoters = append(ro.wantedVoters, &pb.Voter{Name: n.Name(), Incarnation: n.Hello().Incarnation, Address: n.Hello().ControlAddress})
 	}
 	return ro.wantedVoters
+}
+
+// electable returns the nodes that are well. It adds as few sick ones as give count voters, in enough domains to outlive any one.
+func (ro *Roles) electable(count int) []*fleet.Node {
+	nodes := ro.well(ro.fleet.Live())
+	sick := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), func(n *fleet.Node) bool { return !ro.fleet.Sick(n) })
+	for domains := fleet.CountDomains(nodes); domains < min(3, ro.fleet.Domains()); domains++ {
+		i := slices.IndexFunc(sick, func(n *fleet.Node) bool {
+			return !slices.ContainsFunc(nodes, func(m *fleet.Node) bool { return m.Domain() == n.Domain() })
+		})
+		if i >= 0 {
+			nodes = append(nodes, sick[i])
+			sick = slices.Delete(sick, i, i+1)
+		}
+	}
+	return append(nodes, sick[:max(0, count-len(nodes))]...)
 }
 
 // Seated reports whether a voter's process is connected.
@@ -76,10 +93,10 @@ func (ro *Roles) VoterAddresses() []string {
 
 // describeWork is describe for the choice of voters. It shows where the ranks are only
 // once they are steady, or the voters would flee from each node as its ranks start.
-func (ro *Roles) describeWork() []placement.Node {
-	nodes := ro.describe(ro.fleet.Live())
+func (ro *Roles) describeWork(electable []*fleet.Node) []placement.Node {
+	nodes := ro.describe(electable)
 	run := ro.cat.Running()
-	for i, n := range ro.fleet.Live() {
+	for i, n := range electable {
 		if nodes[i].Bytes = 0; run != nil && run.Number == ro.placedFor {
 			nodes[i].Bytes = int64(n.Run(run.Id).GetConnected())
 		}

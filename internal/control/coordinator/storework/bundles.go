@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
@@ -101,7 +102,7 @@ func (w *Work) drainer(k *pb.Checkpoint, b *pb.Bundle, rivals []*tasks.Task) *fl
 		} else if n.Name() == w.copies.Drainer(k, b) && !w.failedLately(n) {
 			return n
 		}
-		if best == nil || n.LastFailure().Before(best.LastFailure()) || n.LastFailure().Equal(best.LastFailure()) && len(w.tasks.Of(n)) < len(w.tasks.Of(best)) {
+		if best == nil || cmp.Or(w.lastTrouble(n).Compare(w.lastTrouble(best)), len(w.tasks.Of(n))-len(w.tasks.Of(best))) < 0 {
 			best = n
 		}
 	}
@@ -114,7 +115,7 @@ func (w *Work) relay(b *pb.Bundle, best *fleet.Node, rivals []*tasks.Task) *flee
 	live := w.fleet.Live()
 	for i := range uint64(min(tries, len(live))) {
 		n := live[(b.Id+i)%uint64(len(live))] // IDs are random
-		if w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) && (len(rivals) == 0 || rivals[0].Node != n) && (best == nil || n.LastFailure().Before(best.LastFailure())) {
+		if w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) && (len(rivals) == 0 || rivals[0].Node != n) && (best == nil || w.lastTrouble(n).Before(w.lastTrouble(best))) {
 			best = n
 		}
 	}
@@ -123,5 +124,13 @@ func (w *Work) relay(b *pb.Bundle, best *fleet.Node, rivals []*tasks.Task) *flee
 
 // failedLately reports whether a task of n failed or was overtaken within the last few drains.
 func (w *Work) failedLately(n *fleet.Node) bool {
-	return w.term.Since(n.LastFailure()) < max(3*w.lastDrain, w.term.AttemptDeadline())
+	return w.term.Since(w.lastTrouble(n)) < max(3*w.lastDrain, w.term.AttemptDeadline())
+}
+
+// lastTrouble is now for a sick node.
+func (w *Work) lastTrouble(n *fleet.Node) time.Time {
+	if w.fleet.Sick(n) {
+		return w.term.Now()
+	}
+	return n.LastFailure()
 }

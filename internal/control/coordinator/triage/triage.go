@@ -1,0 +1,194 @@
+// Package triage gathers the evidence for the record of health, and is all that changes it.
+package triage
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/roles"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/fitness"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// roundEvery is a little under a heartbeat, so that the step after each has a round.
+const roundEvery = 3 * timing.Glance
+
+// Triage looks at every node about once a beat.
+type Triage struct {
+	term     *term.Term
+	fleet    *fleet.Fleet
+	roles    *roles.Roles
+	attempts *attempts.Attempts
+	record   *fitness.Record
+
+	looked    time.Time
+	suspected map[fitness.Subject]bool // for their paths, in the last round
+}
+
+// New returns the Triage of a new leader.
+func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, at *attempts.Attempts) *Triage {
+	return &Triage{term: tm, fleet: fl, roles: ro, attempts: at, record: fl.Record()}
+}
+
+// chart is what is kept of one node.
+type chart struct {
+	counted time.Time // the start of its last absence that was looked at
+	heard   bool
+}
+
+func chartOf(n *fleet.Node) *chart { return fleet.Notes[chart](n) }
+
+// Heard reports whether n is down only for a bad network: other nodes get its soundings, though not all of them.
+func Heard(n *fleet.Node) bool { return !n.Live() && chartOf(n).heard }
+
+// Step makes a round if one is due, and logs what has changed.
+func (tr *Triage) Step() {
+	if tr.term.Since(tr.looked) < roundEvery {
+		return
+	}
+	tr.looked = tr.term.Now()
+	tr.judgePaths()
+	tr.judgeOutages()
+	tr.judgeLateness()
+	tr.record.Mend(tr.term.Now())
+	for _, change := range tr.record.Changes() {
+		tr.log(change)
+	}
+}
+
+func (tr *Triage) log(change fitness.Change) {
+	a := change.After
+	tr.term.Log(&pb.Entry{Op: &pb.Entry_Ailment{Ailment: a}})
+	sick := a.State == pb.Ailment_SICK
+	if sick == (change.Before.GetState() == pb.Ailment_SICK) {
+		return
+	}
+	tr.roles.NoteFleetMoved()
+	event := &pb.Event{Kind: "well", Detail: a.Name + " is well again"}
+	if sick {
+		event = &pb.Event{Kind: "sick", Detail: fitness.Explain(a)}
+	}
+	if !a.Domain {
+		event.Node = a.Name
+	}
+	tr.term.Event(event)
+}
+
+// judgePaths takes in the findings of two rounds in a row. One round may have only some of a beat's reports.
+func (tr *Triage) judgePaths() {
+	before := tr.suspected
+	tr.suspected = map[fitness.Subject]bool{}
+	survey := tr.survey()
+	heard, bad := survey.Heard(), make([]int, len(tr.fleet.All()))
+	for _, p := range survey.Paths {
+		if isBad(p.State) {
+			bad[p.From]++
+		}
+	}
+	for i, n := range tr.fleet.All() {
+		chartOf(n).heard = bad[i] > 1 && heard[i] // a chance loss must not put off the news of a death
+	}
+	for _, f := range tr.record.Diagnose(survey) {
+		if tr.suspected[f.Subject] = true; before[f.Subject] || tr.record.IsSick(f.Subject) {
+			tr.record.Note(f, tr.term.Now())
+		}
+	}
+}
+
+func isBad(p *pb.Path) bool { return p.GetLossy() > 0 || p.GetCut() }
+
+// survey is empty while no path is bad.
+func (tr *Triage) survey() (s fitness.Survey) {
+	if !slices.ContainsFunc(tr.fleet.Live(), func(n *fleet.Node) bool { return slices.ContainsFunc(n.Up().GetReport().GetPaths(), isBad) }) {
+		return s
+	}
+	positions := make(map[*fleet.Node]int, len(tr.fleet.All()))
+	for i, n := range tr.fleet.All() {
+		positions[n] = i
+		s.Nodes = append(s.Nodes, fitness.Node{Name: n.Name(), Domain: n.Domain(), Live: n.Live(), Works: n.StateBytes() > 0})
+	}
+	for _, n := range tr.fleet.Live() {
+		for _, peer := range tr.roles.Sounded(n) {
+			from, member := positions[peer]
+			path := fitness.Path{From: from, To: positions[n]}
+			for _, state := range n.Up().GetReport().GetPaths() {
+				if state.From == peer.Name() {
+					path.State = state
+				}
+			}
+			if member {
+				s.Paths = append(s.Paths, path)
+			}
+		}
+	}
+	return s
+}
+
+// judgeOutages counts each absence once it has lasted. If half of the nodes are away, it is more likely the leader that is.
+func (tr *Triage) judgeOutages() {
+	if !tr.fleet.AnyAbsent() {
+		return
+	}
+	var again []*fleet.Node
+	for _, n := range tr.fleet.Absent() {
+		tr.record.Prolong(fitness.Subject{Name: n.Name()}, tr.term.Now())
+		c, since := chartOf(n), n.Changed()
+		// An absence that an earlier leader logged has another start.
+		if !n.DownSince().Equal(since) || c.counted.Equal(since) || tr.term.Since(since) < 2*tr.fleet.Pace().Lag {
+			continue
+		}
+		c.counted = since
+		if domain := (fitness.Subject{Name: n.Domain(), Domain: true}); tr.record.IsSick(domain) {
+			tr.record.Prolong(domain, tr.term.Now())
+		} else if 2*len(tr.fleet.Live()) > len(tr.fleet.All()) && tr.record.NoteOutage(n.Name(), tr.term.Now()) {
+			again = append(again, n)
+		}
+	}
+	for _, domain := range mostly(tr.fleet.All(), func(n *fleet.Node) bool { return !n.Live() }) {
+		tr.record.Prolong(domain, tr.term.Now())
+	}
+	tr.blame(again, pb.Ailment_OUTAGES, mostly(tr.fleet.All(), func(n *fleet.Node) bool { return tr.fleet.Standing(n).Doubted }))
+}
+
+// judgeLateness goes by how the nodes compare with each other in the checkpoints.
+func (tr *Triage) judgeLateness() {
+	if !slices.ContainsFunc(tr.fleet.Live(), func(n *fleet.Node) bool { return n.Lateness() >= fitness.LateLimit || tr.attempts.Crawls(n) }) {
+		return
+	}
+	working := slices.DeleteFunc(slices.Clone(tr.fleet.Live()), func(n *fleet.Node) bool { return n.StateBytes() == 0 })
+	for _, domain := range mostly(working, tr.attempts.Crawls) {
+		tr.record.Note(fitness.Finding{Subject: domain, Cause: pb.Ailment_LATE}, tr.term.Now())
+	}
+	late := slices.DeleteFunc(slices.Clone(tr.fleet.Live()), func(n *fleet.Node) bool { return n.Lateness() < fitness.LateLimit })
+	if 2*len(late) <= max(len(working), 2) {
+		tr.blame(late, pb.Ailment_LATE, mostly(working, func(n *fleet.Node) bool { return n.Lateness() > 0 }))
+	}
+}
+
+// blame makes nodes sick, or in their place those of their domains that share the trouble.
+func (tr *Triage) blame(nodes []*fleet.Node, cause pb.Ailment_Cause, shared []fitness.Subject) {
+	for _, n := range nodes {
+		subject := fitness.Subject{Name: n.Domain(), Domain: true}
+		if !slices.Contains(shared, subject) && !tr.record.IsSick(subject) {
+			subject = fitness.Subject{Name: n.Name()}
+		}
+		tr.record.Note(fitness.Finding{Subject: subject, Cause: cause}, tr.term.Now())
+	}
+}
+
+// mostly returns the domains in which several of these nodes pass the test, and more than fail it.
+func mostly(nodes []*fleet.Node, test func(*fleet.Node) bool) (domains []fitness.Subject) {
+	all, passed := map[string]int{}, map[string]int{}
+	for _, n := range nodes {
+		if all[n.Domain()]++; test(n) {
+			if passed[n.Domain()]++; passed[n.Domain()] == 2 {
+				domains = append(domains, fitness.Subject{Name: n.Domain(), Domain: true})
+			}
+		}
+	}
+	return slices.DeleteFunc(domains, func(d fitness.Subject) bool { return 2*passed[d.Name] <= all[d.Name] })
+}
