@@ -528,6 +528,7 @@ type Notice struct {
 	RanksStay     uint64                 `protobuf:"fixed64,6,opt,name=ranks_stay,json=ranksStay,proto3" json:"ranks_stay,omitempty"`   // a hash of the Slurm job and the command, if a spare must move no other node's ranks
 	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`                           // ranks may have outlived their launch, and no later one has taken their outputs over
 	StartUpMs     int64                  `protobuf:"varint,20,opt,name=start_up_ms,json=startUpMs,proto3" json:"start_up_ms,omitempty"` // from a launch until the ranks asked for their state, when they last restored one
+	Left          *Left                  `protobuf:"bytes,150,opt,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +619,74 @@ func (x *Notice) GetStartUpMs() int64 {
 	return 0
 }
 
+func (x *Notice) GetLeft() *Left {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+// Left is a checkpoint that `kedge run --same-nodes` has left on the disks of some nodes, and not in the store.
+type Left struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Nodes         []string               `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Left) Reset() {
+	*x = Left{}
+	mi := &file_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Left) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Left) ProtoMessage() {}
+
+func (x *Left) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Left.ProtoReflect.Descriptor instead.
+func (*Left) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Left) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Left) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Left) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"` // only name and domain for a node that this leader has not met
@@ -647,7 +716,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +728,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +741,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetHello() *Hello {
@@ -846,7 +915,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +927,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +940,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunStatus) GetId() string {
@@ -1003,7 +1072,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1084,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1097,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{6}
+	return file_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrainStatus) GetId() uint64 {
@@ -1111,7 +1180,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1192,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1205,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{7}
+	return file_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Totals) GetSinceUnixMs() int64 {
@@ -1220,7 +1289,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1301,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1314,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{8}
+	return file_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Event) GetSerial() uint64 {
@@ -1427,7 +1496,7 @@ const file_status_proto_rawDesc = "" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x18\n" +
 	"\asecured\x18\x03 \x01(\bR\asecured\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xce\x01\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xf0\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1437,7 +1506,12 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"ranks_stay\x18\x06 \x01(\x06R\tranksStay\x12\x16\n" +
 	"\x06strays\x18\a \x01(\bR\x06strays\x12\x1e\n" +
-	"\vstart_up_ms\x18\x14 \x01(\x03R\tstartUpMsJ\x04\b<\x10A\"\x8e\x05\n" +
+	"\vstart_up_ms\x18\x14 \x01(\x03R\tstartUpMs\x12 \n" +
+	"\x04left\x18\x96\x01 \x01(\v2\v.kedge.LeftR\x04leftJ\x04\b<\x10A\"@\n" +
+	"\x04Left\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\x8e\x05\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -1543,59 +1617,61 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_status_proto_goTypes = []any{
 	(*Status)(nil),         // 0: kedge.Status
 	(*Successor)(nil),      // 1: kedge.Successor
 	(*HandoverStatus)(nil), // 2: kedge.HandoverStatus
 	(*Notice)(nil),         // 3: kedge.Notice
-	(*NodeStatus)(nil),     // 4: kedge.NodeStatus
-	(*RunStatus)(nil),      // 5: kedge.RunStatus
-	(*DrainStatus)(nil),    // 6: kedge.DrainStatus
-	(*Totals)(nil),         // 7: kedge.Totals
-	(*Event)(nil),          // 8: kedge.Event
-	nil,                    // 9: kedge.Totals.SkipsEntry
-	(*CheckpointInfo)(nil), // 10: kedge.CheckpointInfo
-	(*Settings)(nil),       // 11: kedge.Settings
-	(*MissedPin)(nil),      // 12: kedge.MissedPin
-	(*Timesheet)(nil),      // 13: kedge.Timesheet
-	(*Hello)(nil),          // 14: kedge.Hello
-	(*Usage)(nil),          // 15: kedge.Usage
-	(*Span)(nil),           // 16: kedge.Span
-	(*ModeCount)(nil),      // 17: kedge.ModeCount
-	(*Misfit)(nil),         // 18: kedge.Misfit
-	(*LastCall)(nil),       // 19: kedge.LastCall
-	(*Signals)(nil),        // 20: kedge.Signals
-	(*TierBytes)(nil),      // 21: kedge.TierBytes
+	(*Left)(nil),           // 4: kedge.Left
+	(*NodeStatus)(nil),     // 5: kedge.NodeStatus
+	(*RunStatus)(nil),      // 6: kedge.RunStatus
+	(*DrainStatus)(nil),    // 7: kedge.DrainStatus
+	(*Totals)(nil),         // 8: kedge.Totals
+	(*Event)(nil),          // 9: kedge.Event
+	nil,                    // 10: kedge.Totals.SkipsEntry
+	(*CheckpointInfo)(nil), // 11: kedge.CheckpointInfo
+	(*Settings)(nil),       // 12: kedge.Settings
+	(*MissedPin)(nil),      // 13: kedge.MissedPin
+	(*Timesheet)(nil),      // 14: kedge.Timesheet
+	(*Hello)(nil),          // 15: kedge.Hello
+	(*Usage)(nil),          // 16: kedge.Usage
+	(*Span)(nil),           // 17: kedge.Span
+	(*ModeCount)(nil),      // 18: kedge.ModeCount
+	(*Misfit)(nil),         // 19: kedge.Misfit
+	(*LastCall)(nil),       // 20: kedge.LastCall
+	(*Signals)(nil),        // 21: kedge.Signals
+	(*TierBytes)(nil),      // 22: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
-	4,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
-	10, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
-	5,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
-	6,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
-	7,  // 4: kedge.Status.totals:type_name -> kedge.Totals
-	8,  // 5: kedge.Status.events:type_name -> kedge.Event
-	11, // 6: kedge.Status.settings:type_name -> kedge.Settings
+	5,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
+	11, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
+	6,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
+	7,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
+	8,  // 4: kedge.Status.totals:type_name -> kedge.Totals
+	9,  // 5: kedge.Status.events:type_name -> kedge.Event
+	12, // 6: kedge.Status.settings:type_name -> kedge.Settings
 	3,  // 7: kedge.Status.notice:type_name -> kedge.Notice
-	12, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	13, // 9: kedge.Status.timesheet:type_name -> kedge.Timesheet
+	13, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
+	14, // 9: kedge.Status.timesheet:type_name -> kedge.Timesheet
 	1,  // 10: kedge.Status.successors:type_name -> kedge.Successor
 	2,  // 11: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	14, // 12: kedge.Successor.nodes:type_name -> kedge.Hello
-	14, // 13: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	15, // 14: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	16, // 15: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	17, // 16: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	18, // 17: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	19, // 18: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	20, // 19: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	9,  // 20: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	21, // 21: kedge.Event.tiers:type_name -> kedge.TierBytes
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 12: kedge.Successor.nodes:type_name -> kedge.Hello
+	4,  // 13: kedge.Notice.left:type_name -> kedge.Left
+	15, // 14: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	16, // 15: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	17, // 16: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	18, // 17: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	19, // 18: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	20, // 19: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	21, // 20: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	10, // 21: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	22, // 22: kedge.Event.tiers:type_name -> kedge.TierBytes
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1614,7 +1690,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
