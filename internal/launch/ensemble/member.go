@@ -1,0 +1,140 @@
+package ensemble
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/store"
+)
+
+// Member is one `kedge run` of an ensemble. Only one goroutine may use it at a time. Each call that fails can be repeated.
+type Member struct {
+	log   log
+	store string
+	self  runner
+}
+
+// Survey asks every node for its domain, and leaves out those that do not answer.
+type Survey func(context.Context) map[string]string
+
+// New returns the member that has the store ownStore, in an allocation whose name no other has. It writes nothing.
+func New(place store.Store, allocation, ownStore string) (*Member, error) {
+	self, err := newRunner()
+	return &Member{log{place, allocation, newState()}, ownStore, self}, err
+}
+
+// Ticket differs each time that a member joins in one allocation. It is 0 until this one has.
+func (m *Member) Ticket() int {
+	if own := m.log.seats[m.store]; own.by == m.self {
+		return own.joined
+	}
+	return 0
+}
+
+// Join returns size nodes, which are now the member's alone.
+func (m *Member) Join(ctx context.Context, terms Terms, size int, survey Survey) ([]string, error) {
+	err := m.log.amend(ctx, m.store, func() (e *entry, err error) {
+		if m.Ticket() == 0 {
+			e, err = m.log.admit(m.store, m.self, terms, size)
+		}
+		return e, err
+	})
+	if err == nil {
+		err = m.learnDomains(ctx, survey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := m.Claim(ctx, Need{Total: size})
+	if err == nil && len(nodes) < size {
+		err = errcode.New(errcode.Invalid, "this member needs %d nodes, but the others have claimed all but %d; run it once one of them has ended", size, len(m.log.nodesOf("")))
+	}
+	return nodes[:min(size, len(nodes))], err
+}
+
+// learnDomains leaves the survey to the first member, unless that takes too long.
+func (m *Member) learnDomains(ctx context.Context, survey Survey) error {
+	for began := time.Now(); m.log.domains == nil && slices.Index(m.log.working(), m.store) > 0 && time.Since(began) < 2*waits.JoinWait; {
+		rpc.Sleep(ctx, waits.PollEvery)
+		if err := m.log.catchUp(ctx); err != nil {
+			return err
+		}
+	}
+	if m.log.domains != nil {
+		return nil
+	}
+	cards, err := readCards(ctx, m.log.place)
+	if err == nil {
+		err = write(ctx, m.log.place, latestKey, m.log.allocation)
+	}
+	if err != nil {
+		return err
+	}
+	found := entry{Kind: surveys, Domains: survey(ctx), Homes: map[string]string{}}
+	for _, c := range cards {
+		for _, node := range c.Nodes {
+			found.Homes[node] = c.Store
+		}
+	}
+	return m.addIf(ctx, &found, func() bool { return m.log.domains == nil })
+}
+
+// addIf adds e to the log, unless due is false at its end. The entry must make that so.
+func (m *Member) addIf(ctx context.Context, e *entry, due func() bool) error {
+	return m.log.amend(ctx, m.store, func() (next *entry, _ error) {
+		if due() {
+			next = e
+		}
+		return next, nil
+	})
+}
+
+// Claim takes all the nodes that the member lacks, or none. It returns all that it has, in the allocation's order.
+func (m *Member) Claim(ctx context.Context, need Need) ([]string, error) {
+	e := entry{Kind: claims}
+	err := m.addIf(ctx, &e, func() bool {
+		e.Nodes = m.log.pick(m.store, need)
+		return e.Nodes != nil
+	})
+	held := m.log.nodesOf(m.store)
+	if err == nil && len(held) >= need.Total {
+		err = write(ctx, m.log.place, cardKey(m.store), card{Store: m.store, Nodes: Without(held, need.Unfit)})
+	}
+	return held, err
+}
+
+// Without returns the nodes that are not among the others.
+func Without(nodes, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(others, node) })
+}
+
+// Finish records for later allocations that the member has done the work that mark names.
+func (m *Member) Finish(ctx context.Context, mark string) error {
+	return write(ctx, m.log.place, cardKey(m.store), card{Store: m.store, Finished: mark})
+}
+
+// HasFinished reports whether that was the member's last word.
+func (m *Member) HasFinished(ctx context.Context, mark string) (bool, error) {
+	var own card
+	_, err := read(ctx, m.log.place, cardKey(m.store), &own)
+	return own.Finished == mark, err
+}
+
+// Leave gives the member's nodes back. Its agents must have ended. Those that are down will be claimed last.
+func (m *Member) Leave(ctx context.Context, down []string) error {
+	return m.addIf(ctx, &entry{Kind: leaves, Nodes: down}, func() bool { return m.Ticket() != 0 && !m.log.seats[m.store].left })
+}
+
+// AskToRequeue is for a member that has left. It returns how many others still work.
+// Once none does, it is granted to one member, and to another only if that one's process has ended.
+func (m *Member) AskToRequeue(ctx context.Context) (granted bool, working int, err error) {
+	err = m.addIf(ctx, &entry{Kind: requeues}, func() bool {
+		working = len(m.log.working())
+		return working == 0 && m.log.requeuer() == ""
+	})
+	return m.log.requeuer() == m.store, working, err
+}

@@ -1,0 +1,72 @@
+package ensemble
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Need is a member's call for nodes.
+type Need struct {
+	Total int      // how many it must have claimed in all
+	Unfit []string // those that it has, and cannot use
+}
+
+// How much a member wants a free node, most first.
+const (
+	ownHome = iota // the disk may have copies that the store lacks
+	nobodysHome
+	othersHome
+	doubtful
+)
+
+// pick chooses the nodes that a member lacks, or none if too few are free: two members that each took a part would both stand still.
+//
+// No domain gets more than half of a member's nodes while another has any. It draws on the domains with the most
+// free nodes, which leaves later members a choice, and exposes each member to few.
+func (s *state) pick(store string, need Need) []string {
+	held, free := s.nodesOf(store), s.nodesOf("")
+	lacking := need.Total - len(held)
+	if lacking <= 0 || lacking > len(free) {
+		return nil
+	}
+	has, lost, stock := s.countByDomain(held), s.countByDomain(need.Unfit), s.countByDomain(free)
+	rank := func(node string) int {
+		switch {
+		case s.suspect[node] || lost[s.domains[node]] > 1: // two losses may be the whole domain's
+			return doubtful
+		case s.homes[node] == store:
+			return ownHome
+		case s.homes[node] == "" || s.seats[s.homes[node]].placed:
+			return nobodysHome
+		}
+		return othersHome
+	}
+	slices.SortStableFunc(free, func(a, b string) int {
+		da, db := s.domains[a], s.domains[b]
+		return cmp.Or(rank(a)-rank(b), lost[da]-lost[db], stock[db]-stock[da], cmp.Compare(da, db))
+	})
+	var picked []string
+	half := max(1, (need.Total-len(need.Unfit))/2)
+	for worst := ownHome; len(picked) < lacking; worst++ {
+		for most := half; len(picked) < lacking && rank(free[0]) <= worst; most++ {
+			free = slices.DeleteFunc(free, func(node string) bool {
+				domain := s.domains[node]
+				if len(picked) == lacking || rank(node) > worst || has[domain]-lost[domain] >= most {
+					return false
+				}
+				has[domain]++
+				picked = append(picked, node)
+				return true
+			})
+		}
+	}
+	return picked
+}
+
+func (s *state) countByDomain(nodes []string) map[string]int {
+	counts := map[string]int{}
+	for _, node := range nodes {
+		counts[s.domains[node]]++
+	}
+	return counts
+}
