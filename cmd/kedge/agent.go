@@ -41,7 +41,7 @@ func (f *intervalFlag) Set(text string) error {
 }
 
 func init() {
-	c, tethered := agent.Defaults(), false
+	c, tethered, surveyed := agent.Defaults(), false, false
 	cmd := &cobra.Command{
 		Use:   "agent --store PATH_OR_URL",
 		Short: "Run this node's agent",
@@ -55,6 +55,9 @@ from --topology, or from Slurm's topology.`,
   kedge agent --store /lustre/me/run42 --topology racks.txt --diskless`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if surveyed {
+				return sayDomain(cmd, c)
+			}
 			// Saving goes on if whatever reads the log stalls, or ends.
 			signal.Ignore(syscall.SIGPIPE)
 			log := spool.New(cmd.ErrOrStderr(), func(lines int) { c.Log.Warn("the log's reader fell behind", "lines_lost", lines) })
@@ -110,5 +113,7 @@ from --topology, or from Slurm's topology.`,
 	f.IntVar(&c.Nodes, "nodes", 0, "how many nodes the allocation has, if known")
 	f.BoolVar(&tethered, "tethered", false, "end when standard input does, as kedge run's agents do")
 	_ = f.MarkHidden("tethered")
+	f.BoolVar(&surveyed, "say-domain", false, "print the domain of --name, and exit")
+	_ = f.MarkHidden("say-domain")
 	root.AddCommand(cmd)
 }

@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/rehearse"
 	"halyard.example/kedge/internal/ops/console"
 	"halyard.example/kedge/internal/store"
 )
@@ -39,7 +40,7 @@ func runCommand() *cobra.Command {
 
 COMMAND is mpirun, mpiexec or srun with its arguments, or a program to start once
 for each rank, or a script that starts its ranks with "kedge launch". Unless agents
-already serve the store, it starts them: in the Slurm job, on --hosts, or else on this machine.
+already serve the store, it starts them: on --hosts, in the Slurm or PBS job, or else on this machine.
 
 On "kedge halt", SIGTERM, SIGINT, SIGHUP or SIGUSR1, or as the deadline nears, the job is
 advised to take a last checkpoint and exit. A second signal ends the job at once,
@@ -69,12 +70,13 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.IntVar(&o.Spares, "spares", 0, "nodes to keep free, to replace dead ones")
 	f.IntVar(&o.Ranks, "ranks", 0, "number of ranks (default: from the launcher's -n, Slurm or the checkpoints, or one a node)")
 	f.BoolVar(&o.Launcher, "launcher", false, "COMMAND starts the ranks itself, as a script around mpirun does")
+	addEnsembleFlags(f, &o.Ensemble)
 	addWatchFlags(f, &o.Watch)
 	f.Bool("watch-regular", false, "")
 	_ = f.MarkDeprecated("watch-regular", "it has no effect, since a set is saved only once it is proven whole")
 	f.StringArrayVar(&o.Watch.Output, "output", nil, "files that COMMAND appends to, which a restore cuts back; with --watch, add how a record begins, as in 'log={step} '")
 	f.BoolVar(&o.Watch.Flushed, "output-flushed", false, "with --watch: COMMAND flushes every --output before each set; needed for one that is rarely written")
-	f.StringVar(&o.hosts, "hosts", "", "start agents on these hosts, separated by commas")
+	f.StringVar(&o.hosts, "hosts", "", "run on these hosts, separated by commas; in Slurm, some of the job's")
 	f.StringVar(&o.hostfile, "hostfile", "", "start agents on the hosts in this file, one a line")
 	f.StringVar(&o.shell, "shell", "", "the command that reaches a host, such as ssh")
 	f.StringArrayVar(&o.agentFlags, "agent", nil, "flags for the agents that it starts, quoted as one word")
@@ -135,6 +137,7 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 }
 
 func (o *runOptions) parse() (err error) {
+	o.Rehearsal = os.Getenv(rehearse.StoreEnv) != ""
 	var file []byte
 	if o.hostfile != "" {
 		if file, err = os.ReadFile(o.hostfile); err != nil {

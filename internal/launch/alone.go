@@ -16,11 +16,11 @@ func (s *site) openAlone(ctx context.Context, emit func(Event)) error {
 	if s.launcher == mpi.Srun || len(s.Shell) > 0 {
 		return nil // the ranks are meant for other machines
 	}
-	if theirs, err := startedByHand(ctx, s.Store); theirs || err != nil || peek(ctx, s.Store) != nil {
-		return err
-	}
 	host, err := os.Hostname()
 	if err != nil {
+		return err
+	}
+	if theirs, err := startedByHand(ctx, s.Store, host); theirs || err != nil || peek(ctx, s.Store) != nil {
 		return err
 	}
 	s.alone = true
@@ -29,8 +29,9 @@ func (s *site) openAlone(ctx context.Context, emit func(Event)) error {
 }
 
 // startedByHand reports whether the store's last agents belonged to no allocation. They
-// may be about to return, with checkpoints that an agent here would pass over.
-func startedByHand(ctx context.Context, location string) (bool, error) {
+// may be about to return, with checkpoints that an agent here would pass over. A sole agent on this
+// host has left none if the job has never saved.
+func startedByHand(ctx context.Context, location, host string) (bool, error) {
 	st, err := store.Open(location)
 	if err != nil {
 		return false, err
@@ -39,6 +40,9 @@ func startedByHand(ctx context.Context, location string) (bool, error) {
 	entry, err := ledger.Read(ctx, st)
 	if err != nil || entry.Number == 0 {
 		return false, err
+	}
+	if len(entry.Roster) == 1 && entry.Roster[0].Name == host && entry.Job == "" {
+		return false, nil
 	}
 	here, err := st.Location(ctx)
 	return entry.Location == here && entry.Allocation == "", err

@@ -28,7 +28,7 @@ func (r *runner) giveUp(ctx context.Context, statuses <-chan *pb.Status) {
 		case status = <-statuses:
 		}
 		nodes := facts.ByName(status)
-		down := slices.DeleteFunc(slices.Clone(r.site.shape.Names), func(name string) bool { return nodes[name].GetUp() })
+		down := slices.DeleteFunc(slices.Clone(r.site.hosts()), func(name string) bool { return nodes[name].GetUp() })
 		asking := slices.ContainsFunc(down, func(name string) bool { return !slices.Contains(gone, name) })
 		if asking {
 			// No answer, as from a controller that is away, gives up nobody.

@@ -36,14 +36,16 @@ const (
 )
 
 // Config describes a job. It runs on the local cluster in LocalDir, or else on
-// Hosts, or else in the Slurm allocation that this process is in, or else on
+// Hosts, or else in the Slurm or PBS job that this process is in, or else on
 // the cluster that already serves Store, or else on this machine.
 type Config struct {
-	Command  []string
-	Launcher bool // Command starts the ranks itself; implied for mpirun, mpiexec and srun
-	Ranks    int  // 0: from the launcher's arguments, Slurm or the checkpoints, or one a node
-	Spares   int
-	Watch    watched.Patterns // the files of a program that does not call Kedge
+	Command   []string
+	Launcher  bool // Command starts the ranks itself; implied for mpirun, mpiexec and srun
+	Ranks     int  // 0: from the launcher's arguments, Slurm or the checkpoints, or one a node
+	Spares    int
+	Ensemble  Ensemble
+	Rehearsal bool             // which must not leave this machine by a remote shell
+	Watch     watched.Patterns // the files of a program that does not call Kedge
 
 	Store      string // not needed with LocalDir
 	LocalDir   string
@@ -75,6 +77,9 @@ type Config struct {
 	Stdout, Stderr io.Writer
 	Log            io.Writer   // for the agents' errors; it must not block
 	OnEvent        func(Event) // called by one goroutine at a time
+
+	ranksPerHost int         // as asked of PBS
+	member       *membership // nil outside an ensemble
 }
 
 // Result, Outcome and Event are what Run reports.
@@ -103,13 +108,20 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	defer abort(nil)
 	r := &runner{Config: c, wake: make(chan struct{}, 1), abort: abort}
 	go r.countSignals(ctx)
+	if err := r.takeFromPBS(ctx, r.emit); err != nil {
+		return Result{}, err
+	} else if err := r.checkEnsemble(); err != nil {
+		return Result{}, err
+	}
+	defer r.closePlace()
 	result, err := r.runOnceStoreAnswers(ctx)
+	result, err = r.leave(ctx, result, err)
 	if errors.Is(context.Cause(ctx), errReplaced) {
 		return Result{Outcome: GaveUp, Reason: errReplaced.Error(), Launches: result.Launches}, nil
 	} else if ctx.Err() != nil {
 		return result, context.Cause(ctx)
 	}
-	if c.Requeue && result.Requeue {
+	if c.Requeue && result.Requeue && r.mayRequeue(ctx, result.Reason) {
 		err = errors.Join(err, r.requeue(ctx, result.Reason))
 	}
 	return result, err
@@ -127,7 +139,7 @@ func (c *Config) complete() (err error) {
 		return errcode.New(errcode.Invalid, "--no-retry takes exit statuses from 1 to 255")
 	case c.LocalDir != "" && len(c.Hosts) > 0:
 		return errcode.New(errcode.Invalid, "a local cluster has its own nodes; give either --dir or --hosts")
-	case len(c.Hosts) > 0 && len(c.Shell) == 0:
+	case len(c.Hosts) > 0 && len(c.Shell) == 0 && !c.inSlurm():
 		return errcode.New(errcode.Invalid, "--hosts needs the command that reaches them, as in --shell ssh")
 	case c.Store == "" && c.LocalDir == "":
 		return errcode.New(errcode.Invalid, "no store; give --store or set KEDGE_STORE, or give --dir for a local cluster")
@@ -161,6 +173,6 @@ func (c *Config) complete() (err error) {
 }
 
 func (c *Config) supervision() supervisor.Config {
-	return supervisor.Config{Program: c.Command[0], Watched: c.watching(), Spares: c.Spares, MaxFailures: c.MaxFailures, FallBack: c.FallBack,
+	return supervisor.Config{Program: c.Command[0], Watched: c.watching(), Spares: c.ownSpares(), MaxFailures: c.MaxFailures, FallBack: c.FallBack,
 		NoRetry: c.NoRetry, NodeWait: c.NodeWait, HangAfter: c.HangAfter, StopWait: c.StopWait, Deadline: c.Deadline}
 }

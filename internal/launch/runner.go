@@ -164,7 +164,11 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			}
 		}
 
+		if err := r.site.reserve.deliver(ctx, &o); err != nil {
+			return Result{}, err
+		}
 		d := s.Decide(o)
+		r.site.reserve.order(ctx, o, d.Shortage, &background)
 		r.site.heard.Store(s.History().Last)
 		r.poster.timeStartUp(s.History().StartUp)
 		for _, e := range d.Events {

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"os"
@@ -32,6 +33,7 @@ type site struct {
 	local      *local.Cluster    // nil on real machines
 	agents     *agents           // nil if others started them
 	slurm      *slurm.Allocation // nil outside Slurm
+	reserve    *reserve          // nil outside an ensemble
 	step       *slurm.Step       // of the last launch
 	allocation string            // of the agents that it started, or would have
 	alone      bool              // the job and its one agent are on this machine
@@ -69,10 +71,13 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	switch {
 	case c.LocalDir != "":
 		err = s.openLocal()
-	case len(c.Hosts) > 0:
-		err = s.openHosts(ctx, c.Hosts, newAllocation(), s.shellAgents, emit)
 	case c.inSlurm():
 		err = s.openSlurm(ctx)
+	case c.Ensemble.Place != "":
+		err = s.memberOfHosts(ctx)
+	case len(c.Hosts) > 0:
+		s.shape.Ranks = cmp.Or(s.shape.Ranks, c.ranksPerHost*(len(c.Hosts)-c.Spares))
+		err = s.openHosts(ctx, c.Hosts, newAllocation(), s.shellAgents, emit)
 	default:
 		err = s.openAlone(ctx, emit)
 	}
@@ -136,7 +141,7 @@ func (s *site) openHosts(ctx context.Context, hosts []string, allocation string,
 }
 
 func (s *site) startAgents(ctx context.Context, hosts []string, allocation string, start agentStarter, emit func(Event)) error {
-	if s.Spares >= len(hosts) {
+	if s.ownSpares() >= len(hosts) {
 		return supervisor.TooManySpares(s.Spares, len(hosts))
 	}
 	if err := probeStore(ctx, s.Store); err != nil {

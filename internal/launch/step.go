@@ -94,7 +94,7 @@ func prepareMpirun(l mpi.Launcher, args, launched []string, scratch string, inSl
 
 // mustUseStep reports whether a Slurm script's plain srun would start other ranks than the job's. With --launcher, the user vouches for them.
 func (s *site) mustUseStep() bool {
-	return s.launcher == mpi.Script && !s.Launcher && (s.Spares > 0 || s.Ranks > 1) // a program of one rank needs no srun
+	return s.launcher == mpi.Script && !s.Launcher && (s.Spares > 0 || s.Ranks > 1 || s.reserve != nil || len(s.Hosts) > 0) // a program of one rank needs no srun
 }
 
 func isUnplaced(variable string) bool {

@@ -64,3 +64,6 @@ func srunShortOptions(letters string) (options []string, values int) {
 	}
 	return options, 0
 }
+
+// IsSrun is whether LauncherOf would say so. It runs nothing.
+func IsSrun(command string) bool { return nameOf(command) == "srun" }

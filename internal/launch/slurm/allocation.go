@@ -20,6 +20,9 @@ type Request struct {
 	Launcher      mpi.Launcher
 	Args          []string // the launcher's
 	Ranks, Spares int
+	Hosts         []string // those of the job's that it may use; nil: all
+	Member        bool     // of an ensemble, which says later which of those it gets
+	Nodes         int      // the most that its ranks may have; 0: all but the spares
 	Watched       bool
 	Kedge         string // the command
 	Emit          func(supervisor.Event)
@@ -30,12 +33,14 @@ type Request struct {
 type Allocation struct {
 	job     Job
 	parts   []part // of the command
+	step    *Step  // of the last launch
 	turn    firststart.Turn
 	limit   *timeLimit
 	orphans *orphans
 	witness *witness // of the last launch, if it has one
 	removed []string
 	unguard func()
+	vacate  func() // for its neighbours
 }
 
 // Open divides the job's nodes, and starts to follow its time limit and guard its first node.
@@ -47,7 +52,11 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 	if a.job, err = ThisJob(); err != nil {
 		return nil, s, err
 	}
-	if a.parts, err = divideJob(a.job, r); err != nil {
+	usable, err := a.job.narrow(r.Hosts, r.Member)
+	if err != nil {
+		return nil, s, err
+	}
+	if a.parts, err = divideJob(usable, r); err != nil {
 		return nil, s, err
 	}
 	if err := identifyJob(ctx); err != nil {
@@ -62,9 +71,14 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 	a.orphans = newOrphans(a.job, func(err error) {
 		r.Emit(supervisor.Event{Kind: "wait", Text: "waiting for Slurm to end an earlier launch: " + err.Error()})
 	})
-	s = shapeOf(a.job, a.parts)
+	if s, a.vacate = shapeOf(usable, a.parts), func() {}; len(a.job) == 1 && r.Hosts == nil && !r.Member {
+		s.First, a.vacate = makeRoom(len(s.Counts), len(s.Names))
+	}
+	if s.First > 0 {
+		r.Emit(supervisor.Event{Kind: "agents", Text: "another `kedge run` has the job's first nodes; with --ensemble, they would not take the same spare either"})
+	}
 	a.NoteRemoved()
-	a.unguard = a.guard(r.Kedge, s.Names)
+	a.unguard = a.guard(r.Kedge, shapeOf(a.job, nil).Names)
 	return a, s, nil
 }
 
@@ -72,6 +86,7 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 func (a *Allocation) Close(stopSteps func()) {
 	if a != nil {
 		a.unguard()
+		a.vacate()
 		a.witness.dismiss()
 		defer a.orphans.close()
 	}
@@ -129,7 +144,7 @@ func (a *Allocation) ByComponent(hosts []string) [][]string {
 
 // Place returns the arguments and variables with which the job's srun starts its ranks on hosts. It writes their lists in dir.
 func (a *Allocation) Place(hosts []string, dir string) (args, env []string, err error) {
-	if len(a.parts) == 1 {
+	if a.step.host = hosts[0]; len(a.parts) == 1 {
 		env = stepNodesEnv(a.job, hosts)
 	}
 	args, err = placeSrun(a.parts, hosts, len(a.job), dir)

@@ -41,6 +41,24 @@ func ThisJob() (Job, error) {
 	return job, nil
 }
 
+// narrow returns the job as if it had only some of its hosts, or for nil all. They stay in Slurm's order.
+func (job Job) narrow(hosts []string, member bool) (Job, error) {
+	if len(job) > 1 && (hosts != nil || member) {
+		return nil, errcode.New(errcode.Invalid, "--hosts and --ensemble do not work in a heterogeneous Slurm job; ask for one component")
+	} else if hosts == nil {
+		return job, nil
+	}
+	own, has, wanted := job[0], componentOf(job), topology.Positions(hosts)
+	for _, host := range hosts {
+		if _, ok := has[host]; !ok {
+			return nil, errcode.New(errcode.Invalid, "%s is not a node of this Slurm job; give --hosts some of %s", host, topology.Fold(own.hosts))
+		}
+	}
+	own.hosts = slices.DeleteFunc(slices.Clone(own.hosts), func(host string) bool { _, ok := wanted[host]; return !ok })
+	own.tasks = own.tasks * len(own.hosts) / len(has)
+	return Job{own}, nil
+}
+
 // divideJob decides which nodes are spares, and how many ranks the others have.
 func divideJob(job Job, r Request) (parts []part, err error) {
 	for i := range job {
@@ -50,6 +68,10 @@ func divideJob(job Job, r Request) (parts []part, err error) {
 	}
 	if nodes := len(job[0].hosts); job[0].spares >= nodes {
 		return nil, supervisor.TooManySpares(r.Spares, nodes)
+	} else if r.Nodes > nodes-job[0].spares {
+		return nil, errcode.New(errcode.Invalid, "--member-nodes is %d, but the job has %d besides its spares; ask sbatch for more nodes", r.Nodes, nodes-r.Spares)
+	} else if r.Nodes > 0 {
+		job[0].spares = nodes - r.Nodes
 	}
 	var args []string // none: one program, on the first component
 	if r.Launcher == mpi.Srun {
@@ -62,7 +84,7 @@ func divideJob(job Job, r Request) (parts []part, err error) {
 		return nil, err
 	}
 	// Files go back to their slots, so a job that may keep some there needs the same counts in every allocation.
-	if p := &parts[0]; len(parts) == 1 && len(job) == 1 && r.Launcher > mpi.Script && !r.Watched && !inSlurmsOrder(*p) {
+	if p := &parts[0]; len(parts) == 1 && len(job) == 1 && r.Hosts == nil && !r.Member && r.Launcher > mpi.Script && !r.Watched && !inSlurmsOrder(*p) {
 		p.counts = fit(p.counts, taskRoom(os.Getenv("SLURM_JOB_CPUS_PER_NODE"), envInt("SLURM_CPUS_PER_TASK")))
 	}
 	return parts, nil
@@ -112,18 +134,19 @@ func (job Job) Groups(nodes []*pb.Hello) [][]*pb.Hello {
 var taskDefaults = regexp.MustCompile(`^(SLURM|SRUN)_(EXACT|EXCLUSIVE|NTASKS_PER_|CPUS_PER_|TRES_|GPU|GRES|MEM_PER_GPU|MEM_BIND|HINT|THREADS_PER_CORE|` +
 	`DISTRIBUTION|HOSTFILE|LABELIO|STD(IN|OUT|ERR)MODE|INPUT|OUTPUT|ERROR|SRUN_MULTI|BCAST|TIMELIMIT)`)
 
-// OwnSrun prepares a step of Kedge's, with a task on one host, or on all of a component. It
+// OwnSrun prepares a step of Kedge's, with a task on each of some hosts of one component. It
 // shares its resources with the job's steps, and outlives them and any node. On
 // Slingshot it takes no virtual network: a node has few, and TCP needs none.
 func (job Job) OwnSrun(ctx context.Context, name string, hosts []string, args ...string) *exec.Cmd {
 	n := strconv.Itoa(len(hosts))
 	options := []string{"--job-name=" + name, "--overlap", "--whole", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--network=no_vni",
 		"--cpu-bind=none", "--export=ALL", "--input=all", "--quiet", "--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"}
-	if len(hosts) == 1 {
-		options = append(options, "--nodelist="+hosts[0])
+	component := componentOf(job)[hosts[0]]
+	if len(hosts) == 1 || len(hosts) < len(job[component].hosts) {
+		options = append(options, "--nodelist="+topology.Fold(hosts))
 	}
 	if len(job) > 1 {
-		options = append(options, fmt.Sprint("--het-group=", componentOf(job)[hosts[0]]))
+		options = append(options, fmt.Sprint("--het-group=", component))
 	}
 	cmd := exec.CommandContext(ctx, "srun", append(options, args...)...)
 	cmd.Env = slices.DeleteFunc(os.Environ(), taskDefaults.MatchString)

@@ -16,6 +16,7 @@ import (
 // Step follows one launch's srun, whose own exit may mislead or never come. It reads srun's standard error.
 type Step struct {
 	parts []part
+	host  string // of its first rank
 	firstTaskExit
 
 	number int // in the job
@@ -29,7 +30,8 @@ func (a *Allocation) NewStep() *Step {
 	if a == nil {
 		return &Step{}
 	}
-	return &Step{parts: a.parts}
+	a.step = &Step{parts: a.parts}
+	return a.step
 }
 
 // HasParts reports whether the srun has several.
@@ -65,7 +67,8 @@ func (step *Step) Unstick(ctx context.Context, j *process.Job, run *pb.RunStatus
 	}
 	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 	defer cancel()
-	out, err := command(ctx, "squeue", "--steps", "--noheader", "--format=%i %j", "--jobs="+jobID())
+	// Other runs in the job may have steps of the same name.
+	out, err := command(ctx, "squeue", "--steps", "--noheader", "--format=%i %j", "--jobs="+jobID(), "--nodelist="+step.host)
 	if step.asked = time.Now(); err != nil {
 		return
 	}

@@ -66,6 +66,8 @@ type Observation struct {
 	RanksMustStay bool
 	// Removed are the nodes that the scheduler has taken out of the job.
 	Removed []string
+	// Nodes replaces Shape.Names for a job that can claim more, and is nil for any other.
+	Nodes []string
 	// RolledBack is set once, when a rollback has ended. status is newer than that.
 	RolledBack *Exit
 	// Probed is set once, when a probe has ended.
@@ -91,6 +93,7 @@ type Decision struct {
 	Err      error
 	Result   *Result
 	Launch   *Plan
+	Shortage Shortage
 }
 
 // Plan is one launch.
@@ -123,6 +126,7 @@ type IdleNode struct {
 // Shape is what a site knows about the job before any node has answered.
 type Shape struct {
 	Names   []string // the nodes in rank order; nil: all that the leader lists
+	First   int      // the index of the first that gets ranks
 	Joining bool     // their agents have only just been started
 	Ranks   int      // 0: as many as the checkpoints have, or one a node
 	Counts  []int    // of each slot's ranks; nil: they are spread over every node but the spares

@@ -105,7 +105,7 @@ func (l *layout) choose(status *pb.Status) error {
 		l.Ranks = cmp.Or(l.Ranks, int(facts.Newest(status).GetSize()), working)
 		l.Counts = topology.Spread(l.Ranks, min(working, l.Ranks))
 	}
-	l.slots = slices.Clone(pool[:len(l.Counts)])
+	l.slots = slices.Clone(pool[l.First:][:len(l.Counts)])
 	if l.Ordered { // a part for each node keeps them all in order
 		l.Parts = make([]int, len(l.slots))
 		for slot := range l.Parts {

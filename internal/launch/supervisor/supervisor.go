@@ -75,6 +75,9 @@ func newSupervisor(c Config, shape Shape, name string, now time.Time) *superviso
 func (s *supervisor) Decide(o Observation) Decision {
 	o.Status = without(o.Status, o.Removed)
 	s.Observation, s.out, s.layout.removed = o, Decision{}, o.Removed
+	if o.Nodes != nil {
+		s.layout.Names = o.Nodes
+	}
 	s.last = cmp.Or(o.Status, s.last)
 	s.excuseSleep()
 	s.layout.observe(o.Now, o.Status)
@@ -104,6 +107,7 @@ func (s *supervisor) Decide(o Observation) Decision {
 	if s.phase == settling {
 		s.settle()
 	}
+	s.out.Shortage = s.shortage()
 	return s.out
 }
 
@@ -263,7 +267,9 @@ func (s *supervisor) fill() string {
 			s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_STAGE, Node: m.to, Ranks: m.ranks})
 		}
 	}
-	if down := s.layout.down(s.Status); len(down) > 0 {
+	if down := s.layout.down(s.Status); len(down) > 0 && s.Nodes != nil {
+		return facts.List(down) + " to return, or a spare of the ensemble"
+	} else if len(down) > 0 {
 		return facts.List(down) + " to return, as no spare is left"
 	}
 	if s.probe.failure != "" {

@@ -1,0 +1,40 @@
+package launch
+
+import (
+	"context"
+	"os"
+	"strings"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/pbs"
+	"halyard.example/kedge/internal/launch/slurm"
+)
+
+// takeFromPBS fills in what the user has left to a PBS job. Slurm may set PBS's variables too, for old scripts.
+func (c *Config) takeFromPBS(ctx context.Context, emit func(Event)) (err error) {
+	if pbs.NodeFile() == "" || slurm.Inside() || c.LocalDir != "" || c.Rehearsal {
+		return nil
+	}
+	if c.Deadline.IsZero() {
+		if c.Deadline, err = pbs.End(ctx); err != nil {
+			emit(Event{Kind: "halt", Text: "the PBS job's end is not known, and --deadline can give it: " + err.Error()})
+		}
+	}
+	if len(c.Hosts) > 0 {
+		return nil
+	}
+	var hosts []string
+	file, err := os.ReadFile(pbs.NodeFile())
+	if err == nil {
+		hosts, err = ParseHosts(string(file), "")
+	}
+	if err != nil {
+		return errcode.New(errcode.Invalid, "PBS_NODEFILE: %w; run this in the job's script, or give --hosts", err)
+	} else if len(hosts) == 1 && c.Ensemble.Place == "" { // this machine, which needs no shell or domain
+		return nil
+	}
+	if c.Hosts, c.ranksPerHost = hosts, len(strings.Fields(string(file)))/len(hosts); len(c.Shell) == 0 {
+		c.Shell = []string{"ssh"} // pbs_tmrsh and pbsdsh pass on no input, by whose end an agent knows to stop
+	}
+	return nil
+}

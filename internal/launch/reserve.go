@@ -1,0 +1,179 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halyard.example/kedge/internal/launch/ensemble"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// reserve gets a member of an ensemble the nodes that its supervisor lacks. A job that is no member has a nil one.
+type reserve struct {
+	site         *site
+	allocation   string       // begins the names of its agents' allocations
+	start, probe agentStarter // probe is for one host, from any goroutine
+	size         int
+
+	nodes     atomic.Pointer[[]string] // those with agents, in the allocation's order
+	spent     []string                 // claimed, and given up for dead
+	awaited   map[string]time.Time     // agents that have yet to join, and when they were started
+	foundings int
+
+	leaderless time.Time     // since when
+	rested     time.Time     // when the next errand may begin
+	errand     chan delivery // nil unless one is under way
+	trouble    string        // as last reported
+}
+
+// delivery is what an errand to the ensemble's place has brought.
+type delivery struct {
+	nodes  []string // that should have agents; nil if nothing changes
+	anew   bool     // too few of the old ones are left to form a cluster
+	silent []string // spares that turned out to be dead
+	err    error
+}
+
+// hosts returns the nodes on which the job has agents.
+func (s *site) hosts() []string {
+	if s.reserve != nil {
+		return *s.reserve.nodes.Load()
+	}
+	return s.shape.Names
+}
+
+// found starts agents under a new allocation's name, so that they wait for no node that the member had before.
+func (r *reserve) found(ctx context.Context, nodes []string) error {
+	r.foundings++
+	r.awaited, r.leaderless = map[string]time.Time{}, time.Time{}
+	r.expect(nodes, nodes)
+	return r.site.startAgents(ctx, nodes, fmt.Sprintf("%s.%d.%d", r.allocation, r.site.member.Ticket(), r.foundings), r.start, r.site.emit)
+}
+
+func (r *reserve) expect(nodes, fresh []string) {
+	r.nodes.Store(&nodes)
+	for _, node := range fresh {
+		r.awaited[node] = time.Now()
+	}
+}
+
+// deliver starts agents on what an errand has brought, and completes the observation.
+func (r *reserve) deliver(ctx context.Context, o *supervisor.Observation) (err error) {
+	if r == nil {
+		return nil
+	}
+	select {
+	case d := <-r.errand:
+		r.errand, r.rested, r.spent = nil, o.Now.Add(waits.RetryEvery), append(r.spent, d.silent...)
+		err = r.use(ctx, d, o)
+	default:
+	}
+	o.Nodes = r.site.hosts()
+	return err
+}
+
+func (r *reserve) use(ctx context.Context, d delivery, o *supervisor.Observation) error {
+	had := r.site.hosts()
+	fresh, lost := ensemble.Without(d.nodes, had), ensemble.Without(had, d.nodes)
+	if d.err != nil && d.err.Error() != r.trouble {
+		r.trouble = d.err.Error()
+		r.site.emit(Event{Kind: "spare", Text: "could not claim a spare: " + r.trouble})
+	}
+	if d.nodes == nil || d.anew && (r.leaderless.IsZero() || o.Status != nil && !o.Status.TooFewNodes) {
+		r.leaderless = time.Time{} // which spaces the probes
+		return nil
+	}
+	if len(fresh) > 0 {
+		r.site.emit(Event{Kind: "spare", Text: "claimed " + facts.List(fresh) + " of the ensemble's spares"})
+	}
+	if !d.anew {
+		r.expect(d.nodes, fresh)
+		return r.site.agents.add(fresh)
+	}
+	r.site.agents.stop()
+	if o.Status, r.spent = nil, append(r.spent, lost...); o.Exit == nil {
+		o.Exit = &supervisor.Exit{Failure: "lost " + facts.List(lost), Code: -1}
+	}
+	return r.found(ctx, d.nodes)
+}
+
+// order begins an errand if the supervisor lacks something that is not on its way. The place may be slow, and the loop must not be.
+func (r *reserve) order(ctx context.Context, o supervisor.Observation, short supervisor.Shortage, background *sync.WaitGroup) {
+	if r == nil {
+		return
+	}
+	status := facts.ByName(o.Status)
+	maps.DeleteFunc(r.awaited, func(node string, began time.Time) bool {
+		return status[node].GetUp() || slices.Contains(o.Removed, node) || o.Now.Sub(began) > waits.JoinWait
+	})
+	if !short.Leaderless {
+		r.leaderless = time.Time{}
+	} else if r.leaderless.IsZero() {
+		r.leaderless = o.Now
+	}
+	lacking, stranded := short.Spares-len(r.awaited), short.Leaderless && o.Now.Sub(r.leaderless) > 2*waits.AskTimeout
+	if r.errand != nil || o.Now.Before(r.rested) || lacking <= 0 && !stranded {
+		return
+	}
+	errand, spent := make(chan delivery, 1), slices.Clone(r.spent)
+	unfit := ensemble.Without(short.Unfit, slices.Collect(maps.Keys(r.awaited)))
+	r.errand = errand
+	background.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, placeLimit)
+		defer cancel()
+		if stranded {
+			errand <- r.rebuild(ctx, o.Nodes, spent)
+		} else {
+			errand <- r.claim(ctx, len(o.Nodes)+lacking, spent, unfit)
+		}
+	})
+}
+
+// claim delivers at least n nodes besides the spent ones, or none.
+func (r *reserve) claim(ctx context.Context, n int, spent, unfit []string) delivery {
+	held, err := r.site.member.Claim(ctx, ensemble.Need{Total: n + len(spent), Unfit: slices.Concat(spent, unfit)})
+	if held = ensemble.Without(held, spent); err != nil || len(held) < n {
+		return delivery{err: err}
+	}
+	return delivery{nodes: held}
+}
+
+// rebuild delivers a whole set of nodes, if most of the member's run no command. All
+// of the new set must, which tells dead nodes from a scheduler or a network that is away.
+func (r *reserve) rebuild(ctx context.Context, nodes, spent []string) delivery {
+	dead := r.silentOf(ctx, nodes)
+	if 2*len(dead) <= len(nodes) {
+		return delivery{}
+	}
+	d := r.claim(ctx, r.size, slices.Concat(spent, dead), nil)
+	if silent := r.silentOf(ctx, d.nodes); len(silent) > 0 {
+		return delivery{silent: ensemble.Without(silent, nodes)}
+	}
+	d.anew = true
+	return d
+}
+
+func (r *reserve) silentOf(ctx context.Context, nodes []string) []string {
+	domains := r.site.survey(ctx, r.probe, slices.Collect(slices.Chunk(nodes, 1))...)
+	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return domains[node] != "" })
+}
+
+// add starts agents on more hosts. Each gets a command of its own, since any may be dead.
+func (a *agents) add(hosts []string) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, host := range hosts {
+		a.revivals[host] = revival{time.Now().Add(waits.JoinWait), waits.FirstRevival}
+		if err := a.start([]string{host}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
