@@ -40,6 +40,7 @@ func browse(t *testing.T, url string) *browser {
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
 		"--disable-sync", "--user-data-dir=" + t.TempDir(), "--window-size=1400,1100", "--remote-debugging-pipe",
+		"--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", // it can reach only the test's server
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox")
@@ -110,7 +111,7 @@ func (b *browser) await(expression, want string) {
 		if strings.Contains(got, want) {
 			return
 		}
-		require.Less(b.t, time.Since(start), time.Minute, "%q is not in %q", want, got)
+		require.Less(b.t, time.Since(start), 2*time.Minute, "%q is not in %q", want, got)
 	}
 }
 

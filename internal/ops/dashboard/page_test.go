@@ -23,6 +23,7 @@ const (
 	level    = `document.getElementById("level")?.textContent`
 	problems = `document.getElementById("problems")?.textContent`
 	named    = `document.getElementById("named")?.textContent`
+	suspects = `document.getElementById("suspects")?.textContent`
 	found    = `[...document.querySelectorAll(".found")].map((n) => n.dataset.key)`
 )
 
@@ -39,7 +40,7 @@ func TestThePageDrawsALargeClusterAndKeepsNamesAsText(t *testing.T) {
 
 	require.Contains(t, page, `class="badge warning"`)
 	require.Contains(t, page, "<strong>37 min lost</strong>")
-	require.Regexp(t, `own cost</span><strong>0.10%</strong>.*?of 10 h of runtime.*Work redone</span><strong>0.00%`, page)
+	require.Regexp(t, `(?s)>0.10%</strong>.*?36 s of 10 h, .*work redone</span><strong>none`, page)
 	require.Contains(t, page, "step 11900 in 9 s, 5 GB from peer")
 	require.Equal(t, 2048, strings.Count(page, `<div class="node `))
 	require.Equal(t, 32, strings.Count(page, `<div class="node down"`))
@@ -96,7 +97,7 @@ func TestAHungConnectionIsNotGreen(t *testing.T) {
 func TestANodeIsFoundByName(t *testing.T) {
 	t.Parallel()
 	b := browse(t, serve(t, healthtest.Troubled(2048, 64))+"/#"+token)
-	b.await(named, "rack1 all 32 nodes down")
+	b.await(suspects, "rack1 all 32 nodes down")
 	b.screenshot("large")
 	search := func(text string) {
 		b.eval(`document.getElementById("find").focus(), document.getElementById("find").select()`)
@@ -141,7 +142,7 @@ func TestEveryFaultIsListedAndARefreshKeepsTheSelection(t *testing.T) {
 		shown.Store(proto.CloneOf(s))
 		b.await(`document.querySelector("#events tr").textContent`, news)
 		require.Equal(t, text, b.eval("getSelection()"))
-		require.Equal(t, health.Summarize(s).Suspects[0].Name, b.eval(`document.querySelector("#named b").textContent`))
+		require.Equal(t, health.Summarize(s).Suspects[0].Name, b.eval(`document.querySelector("#suspects b").textContent`))
 	}
 }
 

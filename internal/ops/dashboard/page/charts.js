@@ -1,7 +1,7 @@
 import { clock, html, patch, span, svg } from "./dom.js";
 
 const LEFT = 76, RIGHT = 12, BOTTOM = 20;
-export const isFault = (kind) => /down|died|lost|failed|missed|blow-up/.test(kind);
+export const isFault = (kind) => /down|died|lost|fail|missed|blow-up/.test(kind);
 
 const tip = (text) => svg("title", {}, text);
 const label = (x, y, anchor, text, tone = "") => svg("text", { x, y, "text-anchor": anchor, class: tone }, text);
@@ -45,7 +45,7 @@ export function timeline(into, rows, view) {
     svg("rect", { x: x(start), y, width: Math.max(tone === "saved" || tone === "skipped" ? thick : 3, x(end) - x(start)), height, rx: 1.5, class: tone }, tip(text));
 
   let labelled = -Infinity;
-  for (const e of view.events.filter((e) => e.unix_ms >= from)) {
+  for (const e of view.incidents.filter((e) => e.unix_ms >= from && e.kind !== "failure")) {
     const at = x(e.unix_ms), fault = isFault(e.kind);
     if (!fault && e.kind !== "restore") continue;
     const text = fault ? e.kind.replace("-", " ") : `restore of step ${e.step}, ${span(e.took_ms)}`;

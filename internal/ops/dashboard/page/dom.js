@@ -50,6 +50,7 @@ function retype(node, text) {
 export const write = (id, text) => patch(byId(id), text ? [new Text(text)] : []);
 
 export const clock = (ms) => new Date(ms).toLocaleTimeString([], { hourCycle: "h23" });
+export const count = (n, noun) => `${n} ${noun}${n === 1 ? "" : "s"}`;
 const rounded = (n) => Number(n.toPrecision(3));
 
 export function span(ms) {

@@ -1,13 +1,13 @@
 import { attempts, bars, isFault, timeline } from "./charts.js";
-import { byId, clock, html, patch, size, span, write } from "./dom.js";
+import { byId, clock, count, html, patch, size, span, write } from "./dom.js";
 import { onSearch, showMap } from "./map.js";
+import { showRuntime } from "./runtime.js";
 
 // The server answers within 8 s even if it finds no leader.
 const REFRESH_MS = 2000, STALE_MS = 6000, GIVE_UP_MS = 12000;
-const ROUTINE = ["saved", "drain", "durable"];
 const TONES = {
   damage: "fault", skipped: "skipped", restore: "restore", rollback: "restore", reset: "restore", halt: "restore",
-  "node-up": "saved", found: "saved", run: "durable", epoch: "durable",
+  "node-up": "saved", "store-up": "saved", found: "saved", run: "durable", epoch: "durable",
 };
 const main = document.querySelector("main");
 // view is the last status, received when it came, and outage why the last look brought none.
@@ -28,34 +28,33 @@ function showVerdict() {
   document.title = `${word}: Kedge ${view?.job ?? ""}`;
 }
 
-function showCards({ summary: s, drain, totals }) {
+function showCards({ summary: s, drain }) {
   const risk = (r) => (r.back_to && !r.text.startsWith("unknown") ? [`${span(r.work_ms)} lost`, `back to step ${r.back_to.step}`] : r.text.split(": "));
   const point = (p) => (p ? [`step ${p.step}`, `taken ${span(p.age_ms)} ago`] : ["none", ""]);
-  const draining = drain?.id
-    ? [`${Math.floor((100 * drain.bytes_done) / (drain.bytes || 1))}%`, `of ${size(drain.bytes)}` + (s.drain_left_ms ? `, ${span(s.drain_left_ms)} left` : drain.bytes_done ? ", finishing" : "")]
+  const draining = s.drain_stalled_ms ? ["stalled", `no byte has moved for ${span(s.drain_stalled_ms)}`, "warning"]
+    : drain?.id ? [`${Math.floor((100 * drain.bytes_done) / (drain.bytes || 1))}%`, `of ${size(drain.bytes)}` + (s.drain_left_ms ? `, ${span(s.drain_left_ms)} left` : drain.bytes_done ? ", finishing" : "")]
     : ["idle", ""];
-  const percent = (share) => `${(100 * share).toFixed(2)}%`, failures = totals?.failures ?? 0;
   patch(byId("cards"), [
     ["If a rack dies now", ...risk(s.if_a_domain_dies)],
     ["If every node dies", ...risk(s.if_all_nodes_die)],
     ["Newest saved", ...point(s.newest_saved)],
     ["Newest durable", ...point(s.newest_durable)],
     ["Drain", ...draining],
-    ["Kedge's own cost", percent(s.own_cost), `of ${span(s.elapsed_ms)} of runtime`],
-    ["Work redone", percent(s.redone), `of the same; ${failures} ${failures === 1 ? "failure" : "failures"}`],
-  ].map(([title, value, note]) =>
-    html("div", { class: "panel" }, html("span", { class: "quiet" }, title), html("strong", {}, value), html("span", { class: "quiet" }, note))));
+  ].map(([title, value, note, tone]) =>
+    html("div", { class: "panel" }, html("span", { class: "quiet" }, title), html("strong", tone ? { class: tone } : {}, value), html("span", { class: "quiet" }, note))));
 }
 
 function describe(e) {
+  if (e.kind === "failure") return `${e.detail}; ${span(e.took_ms)} lost`;
   if (e.kind !== "restore") return [e.kind === "skipped" ? `step ${e.step}` : e.id && `checkpoint ${e.id}`, !e.detail.includes(e.node) && e.node, e.detail].filter(Boolean).join(": ");
   const sources = Object.entries(e.tiers ?? {}).filter(([, bytes]) => bytes).map(([tier, bytes]) => `${size(bytes)} from ${tier}`);
   return [`step ${e.step} in ${span(e.took_ms)}`, ...sources, e.detail].filter(Boolean).join(", ");
 }
 
-function showEvents({ epoch, events }) {
-  patch(byId("events"), events.filter((e) => !ROUTINE.includes(e.kind)).reverse().map((e) => html("tr", { "data-key": `${epoch}:${e.serial}` },
-    html("td", { class: "quiet" }, clock(e.unix_ms)),
+function showEvents({ epoch, incidents, now = Date.now() }) {
+  const day = (ms) => new Date(ms).toLocaleDateString([], { month: "short", day: "numeric" });
+  patch(byId("events"), incidents.toReversed().map((e) => html("tr", { "data-key": `${epoch}:${e.kind}:${e.serial}` },
+    html("td", { class: "quiet" }, (day(e.unix_ms) === day(now) ? "" : `${day(e.unix_ms)}, `) + clock(e.unix_ms)),
     html("td", { class: `kind ${isFault(e.kind) ? "fault" : TONES[e.kind] ?? "pause"}` }, e.kind),
     html("td", {}, describe(e)))));
 }
@@ -72,12 +71,23 @@ function showCharts() {
 
 function show() {
   main.hidden = false;
+  main.classList.remove("stored");
+  showRuntime(view.runtime);
   write("job", view.job);
-  const { running, state, nodes_up, skips } = view.summary;
+  const { running, state, nodes, nodes_up, spares, skips } = view.summary;
   const counts = `${view.totals?.saved ?? 0} saved, ${skips.reduce((sum, skip) => sum + skip.count, 0)} skipped`;
   const ranks = running ? `${view.run.connected} of ${view.run.size} ranks` : `no run (${state})`;
-  write("where", `${ranks} · ${nodes_up} nodes up · ${counts} · epoch ${view.epoch} · leader ${view.leader} · ${clock(view.now)}`);
+  write("where", `${ranks} · ${nodes_up} of ${nodes} nodes up${running ? ` · ${count(spares, "spare")}` : ""} · ${counts} · epoch ${view.epoch} · leader ${view.leader} · ${clock(view.now)}`);
   for (const part of [showCards, showMap, showEvents, showCharts]) part(view);
+}
+
+// showStored shows what the store alone can tell, while no leader answers.
+function showStored() {
+  showRuntime(outage.runtime);
+  if (view) return;
+  main.hidden = !outage.incidents.length;
+  main.classList.add("stored");
+  showEvents(outage);
 }
 
 async function refresh() {
@@ -88,6 +98,7 @@ async function refresh() {
       show();
     } else if (reply.status === 503) {
       outage = await reply.json();
+      if (outage.runtime) showStored();
     } else {
       outage = { level: "unknown", problems: [await reply.text()] };
     }

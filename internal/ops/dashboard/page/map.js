@@ -12,7 +12,7 @@ function search(nodes) {
   return new Set(exact.length ? exact : by((name) => name.includes(text)));
 }
 
-// showMap draws the nodes, and lists those that were searched for, or else the suspects.
+// showMap draws the nodes, and lists those that were searched for, and the suspects.
 export function showMap({ domains, leader, summary: { suspects } }) {
   const why = new Map(suspects.map((s) => [s.name, s.why]));
   const racks = domains.map((d) => ({ name: d.name, nodes: d.nodes.map((n) => ({ ...n, domain: d.name })) }));
@@ -20,15 +20,15 @@ export function showMap({ domains, leader, summary: { suspects } }) {
   const describe = (n) => [`in ${n.domain}`, n.up ? "up" : "down", n.name === leader && "leader", n.ranks && `ranks ${n.ranks}`, why.get(n.name)].filter(Boolean).join(", ");
   const cell = (n) => {
     const state = !n.up ? "down" : why.has(n.name) ? "suspect" : n.ranks ? "busy" : "idle";
-    const classes = ["node", state, n.voter && n.up && "voter", found && (found.has(n) ? "found" : "other")];
+    const classes = ["node", state, n.voter && n.up && "voter", found && (found.has(n) ? "found" : n.up && "other")];
     return html("div", { class: classes.filter(Boolean).join(" "), "data-key": n.name, title: `${n.name}, ${describe(n)}` });
   };
   byId("map").className = nodes.length > LARGE_MAP ? "large" : nodes.length > SMALL_MAP ? "medium" : "";
   patch(byId("map"), racks.map((rack) => html("div", { class: "rack", "data-key": rack.name }, rack.name, html("div", { class: "nodes" }, ...rack.nodes.map(cell)))));
 
-  const listed = found ? [...found].map((n) => ({ name: n.name, why: describe(n) })) : suspects;
-  const items = listed.map((s) => html("li", { "data-key": s.name }, html("b", {}, s.name), " ", s.why));
-  patch(byId("named"), found?.size === 0 ? [html("li", { class: "quiet" }, "No node or rack has that name.")] : items);
+  const item = (name, text) => html("li", { "data-key": name }, html("b", {}, name), " ", text);
+  patch(byId("named"), found?.size === 0 ? [html("li", { class: "quiet" }, "No node or rack has that name.")] : [...(found ?? [])].map((n) => item(n.name, describe(n))));
+  patch(byId("suspects"), suspects.map((s) => item(s.name, s.why)));
 }
 
 // onSearch calls redraw when the user types a name, or clicks a node to learn its name.
