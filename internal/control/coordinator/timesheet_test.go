@@ -211,3 +211,10 @@ func TestAStoreThatHangsInADrainIsAWarningAndAnEvent(t *testing.T) {
 	require.Len(t, s.events("store-down"), 1)
 	require.Len(t, s.events("store-up"), 1)
 }
+
+func TestASuspensionStandsApart(t *testing.T) {
+	s, _ := working(t)
+	s.now = s.now.Add(time.Hour)
+	s.pass(time.Second)
+	requireSheet(s, 0, 2, seconds{timesheet.Work: 97, timesheet.Checkpoints: 3, timesheet.Queue: 3600})
+}

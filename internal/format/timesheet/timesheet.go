@@ -119,14 +119,14 @@ func (s Sheet) Turn(to Account, agoMs int64) {
 	}
 }
 
-// Fail counts a failure of the newest run, unless that has done no work since its last, or had none left to do.
-func (s Sheet) Fail(unixMs int64, detail string) {
+// Fail counts a failure of the newest run, some time ago, unless that has done no work since its last, or had none left to do.
+func (s Sheet) Fail(agoMs int64, detail string) {
 	if s.FailedRun == s.Run || s.Parted {
 		return
 	}
-	s.Turn(Relaunches, 0)
 	s.Failures, s.FailedRun = s.Failures+1, s.Run
-	s.LastFailures = append(s.LastFailures[max(0, len(s.LastFailures)+1-keptFailures):], &pb.Failure{UnixMs: unixMs})
+	s.LastFailures = append(s.LastFailures[max(0, len(s.LastFailures)+1-keptFailures):], &pb.Failure{UnixMs: s.UntilUnixMs})
+	s.Turn(Relaunches, agoMs)
 	s.Explain(detail)
 }
 

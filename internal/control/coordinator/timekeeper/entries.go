@@ -22,7 +22,7 @@ func (k *Keeper) see(entry *pb.Entry) {
 	k.news = true
 	switch {
 	case broken:
-		k.fail("a rank died")
+		k.noteBreak()
 	case commit != nil:
 		k.stamp(commit.Record)
 	case choice != nil:
@@ -51,6 +51,20 @@ func (k *Keeper) begin(op *pb.Entry_Begin) {
 		s.Resume(nil)
 	}
 	s.Run, s.WaitedMs, s.Watched = op.Run.Id, 0, k.launcher.GetWatches()
+}
+
+// noteBreak dates a failure from the last word of a node that has gone silent, since the other ranks have waited for it since.
+func (k *Keeper) noteBreak() {
+	var silent time.Duration
+	for _, p := range k.runs.Absent() {
+		silent = max(silent, k.term.Since(p.Node.Reported()))
+	}
+	if pace := k.fleet.Pace(); len(k.runs.Absent()) == 0 && len(k.runs.MissingNodes()) > 0 { // it went with the last leader
+		silent = k.term.Since(k.term.Started()) + pace.Election()
+	} else {
+		silent = min(silent, pace.Heartbeat+pace.Patience())
+	}
+	k.sheet.Fail(min(silent.Milliseconds(), k.sheet.Spent(timesheet.Work)-k.sheet.HeadWorkMs), "a rank died")
 }
 
 // stamp books what a checkpoint has cost, and writes in its record how much work it holds.

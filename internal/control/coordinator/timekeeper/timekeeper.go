@@ -18,6 +18,9 @@ import (
 // launcherGone is how long a `kedge run` whose job does not work may be silent. One that speaks again loses nothing by it.
 const launcherGone = 3 * time.Second
 
+// A leader that takes no step for so many heartbeats, and is not replaced, was suspended with the whole job.
+const suspended = 10
+
 // Keeper has the sheet as of the last step. The catalog gets a copy when more has happened than that time has passed.
 type Keeper struct {
 	cat      catalog.Catalog
@@ -28,6 +31,7 @@ type Keeper struct {
 
 	sheet timesheet.Sheet
 	at    time.Time // the sheet covers the time up to here
+	awake bool      // and this leader has brought it there
 	news  bool      // for the catalog
 
 	launcher      *pb.Launcher
@@ -100,12 +104,13 @@ func (k *Keeper) Step() (stopped bool) {
 // catchUp brings the sheet up to now.
 func (k *Keeper) catchUp() {
 	passed := k.term.Since(k.at).Truncate(time.Millisecond)
-	if k.at = k.at.Add(passed); k.sheet.Epoch == k.cat.Epoch() {
-		k.sheet.Pass(passed.Milliseconds())
-	} else {
+	if k.sheet.Epoch != k.cat.Epoch() {
 		k.bridge(passed)
+	} else if k.sheet.Pass(passed.Milliseconds()); passed > suspended*k.fleet.Pace().Heartbeat && k.awake {
+		k.sheet.Move(k.sheet.Open, timesheet.Queue, passed.Milliseconds())
+		k.sheet.OpenMs, k.news = 0, true
 	}
-	k.sheet.UntilUnixMs = k.term.Now().UnixMilli()
+	k.at, k.awake, k.sheet.UntilUnixMs = k.at.Add(passed), true, k.term.Now().UnixMilli()
 }
 
 // bridge books the time between the last word of an earlier epoch and this one.
@@ -115,11 +120,11 @@ func (k *Keeper) bridge(gap time.Duration) {
 	case working && k.outlived():
 	case moved:
 		if working {
-			s.Fail(s.UntilUnixMs, "the allocation ended while the job ran")
+			s.Fail(0, "the allocation ended while the job ran")
 		}
 		s.Turn(timesheet.Queue, 0)
 	case working && !s.Parted || k.recovering():
-		s.Fail(s.UntilUnixMs, "the cluster went down while the job ran")
+		s.Fail(0, "the cluster went down while the job ran")
 		s.Turn(timesheet.NodeWaits, 0)
 	default:
 		s.Turn(timesheet.Queue, 0)
@@ -192,18 +197,17 @@ func (k *Keeper) noteEnd() {
 	}
 }
 
-func (k *Keeper) fail(detail string) { k.sheet.Fail(k.term.Now().UnixMilli(), detail) }
-
 // failLaunch takes back what was booked as a clean end, if the ranks closed before their launch failed.
 func (k *Keeper) failLaunch() {
 	s := k.sheet
 	if s.FailedRun == s.Run || s.Parted && k.cat.Run.GetStop() {
 		return
 	}
+	var closed int64
 	if s.Parted = false; s.Open == timesheet.AllocationChanges {
-		s.Turn(timesheet.Relaunches, s.OpenMs)
+		closed = s.OpenMs
 	}
-	k.fail("the job's launch failed")
+	s.Fail(closed, "the job's launch failed")
 }
 
 // explain blames a failure on the run's nodes that are down. Other ranks often die of that before the leader knows of it.

@@ -1,0 +1,54 @@
+#!/bin/bash
+# Holds the runtime lost that `kedge status` gives against an outside clock: the job's own record of its steps, and this script's of the queue.
+# The job loses a node, its leader, most of its racks, a frozen node and its whole allocation, and is stopped and rolled back. The last figure comes from the store alone.
+#
+#   SETUP      the seconds of the model's set-up: 2, or 0 if it is watched, since Kedge cannot see a watched program's
+#   WAIT=1     the model waits for each save
+#   WATCHED=1  it does not call Kedge
+# Needs: openmpi-bin
+# shellcheck disable=SC1091,SC2154 # like the script tests, it has their library and a directory of its own
+. "$(dirname "$0")/../lib/lib.sh" local
+build runtime-lost.c
+watch=(); [ -z "$WATCHED" ] || { watch=(--watch 'restart.{step}' --prune); SETUP=${SETUP:-0}; }
+export SETUP=${SETUP:-2}
+
+allocate() { cluster up --nodes 5 --racks 5 --store-rate 2MB/s -- --interval 4s; }
+launch() { date +%s.%N >>held; "$K" run --dir "$T/k" --spares 1 --max-failures 10 "${watch[@]}" -- mpirun -n 4 ./model >>job.out 2>&1 & job=$!; }
+ended() { wait "$job"; date +%s.%N >>held; }
+taken() { [ "$(wc -l <steps)" -ge "$1" ]; }
+work() { within 120 taken $(($(wc -l <steps) + 330)) || no_setup "the job stands still: $(tail -5 job.out)"; }
+worker() { ask status "[n['hello']['name'] for n in j['nodes'] if n['connected'] and n['hello']['name'] != j['leader']][0]"; }
+# compare WHAT
+compare() {
+  op status --json >status.json 2>/dev/null
+  python3 - "$1" <<'PY'
+import json, sys
+status = json.load(open("status.json"))
+inside, held = status["runtime"], [float(line) for line in open("held")]
+now = status["now_unix_ms"] / 1000 if len(held) % 2 else held[-1]
+steps = [(int(n), float(a), float(b)) for n, a, b in map(str.split, open("steps")) if float(b) <= now]
+# A step that follows its predecessor at once includes the barrier between them, which the job would have without Kedge.
+took = {n: b - (end if n == before + 1 and a - end < 0.005 else a) for (before, _, end), (n, a, b) in zip([steps[0]] + steps, steps)}
+useful = sum(min(seconds, 0.5) for n, seconds in took.items() if n <= steps[-1][0])  # a longer one was frozen
+queue = sum(back - left for left, back in zip(held[1::2], held[2::2]))
+lost = now - steps[0][1] - queue - useful
+error = inside["lost_ms"] / 1000 / lost - 1
+print(f"{sys.argv[1]:22} lost {lost:5.1f} s, said {inside['lost_ms'] / 1000:5.1f} ({error:+.1%}); queue {queue:4.1f}, said {inside['queue_ms'] / 1000:4.1f};",
+      f"{inside['failures']} failures;", *(f"{loss['account']} {loss['ms'] / 1000:.1f}" for loss in inside["losses"]))
+sys.exit(abs(error) > 0.1)
+PY
+}
+
+touch steps; allocate; launch; work
+node=$(worker); cluster kill "$node"; work; cluster start "$node"; compare "a node dies"
+node=$(ask status "j['leader']"); cluster kill "$node"; work; cluster start "$node"; compare "the leader dies"
+cluster kill rack0 rack1 rack2; sleep 15; cluster start rack0 rack1 rack2; work; compare "three racks die"
+node=$(worker); cluster freeze "$node"; work; cluster thaw "$node"; compare "a node freezes"
+op halt >/dev/null; ended; sleep 10; launch; work; compare "a clean stop"
+op halt >/dev/null; ended; cluster down; sleep 10; allocate; launch; work; compare "a new allocation"
+kill -9 "$job"; cluster kill all; ended 2>/dev/null; cluster down; sleep 5; allocate; launch; work; compare "a power cut"
+pin=$(ask list "j[-1]['id']"); op pin "$pin" >/dev/null; work
+op halt >/dev/null; ended; op rollback "$pin" >/dev/null || no_setup "no rollback"; launch; work; compare "a rollback"
+op halt >/dev/null; ended; cluster down
+compare "after the end" || wrong "the two differ by more than a tenth"
+right "$(op status 2>&1)"
