@@ -164,6 +164,20 @@ func TestANewLeaderWhoseClockDiffersKeepsTheTime(t *testing.T) {
 	}
 }
 
+func TestWaitsCostAProgramButNotOneThatIsWatched(t *testing.T) {
+	for watches, want := range map[bool]seconds{false: {timesheet.Work: 37, timesheet.Checkpoints: 23}, true: {timesheet.Work: 60}} {
+		s := newStory(t)
+		s.claim("first", "a", "b")
+		run := s.launch("run1")
+		supervise(s, &pb.Launcher{Watches: watches}, 30*time.Second)
+		s.capture(run, func(a *pb.AttemptReport) { a.PauseUs = 3e6 })()
+		s.pass(25 * time.Second)
+		run.WaitedMs = 20_000
+		s.pass(5 * time.Second)
+		requireSheet(s, 0, 2, want)
+	}
+}
+
 func TestAWatchedProgramFailsThoughItsWatchersClose(t *testing.T) {
 	s, run := working(t)
 	run.Connected = 0

@@ -826,6 +826,7 @@ type RunReport struct {
 	IdleMs        int64          `protobuf:"varint,16,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`            // since any rank here last called the library, as of this report
 	Dead          []*Span        `protobuf:"bytes,17,rep,name=dead,proto3" json:"dead,omitempty"`                               // the ranks that died counts
 	Waiting       bool           `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                        // a rank here is inside a call that waits for a checkpoint, or for room
+	WaitedMs      int64          `protobuf:"varint,150,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`     // the most that a rank here has spent in kedge_wait, as of this report
 	MissedPins    []*Outcome     `protobuf:"bytes,41,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"` // the latest calls with KEDGE_PIN that were skipped
 	Question      uint64         `protobuf:"varint,50,opt,name=question,proto3" json:"question,omitempty"`                      // changes when a rank here asks whether the run is still the current one
 	unknownFields protoimpl.UnknownFields
@@ -986,6 +987,13 @@ func (x *RunReport) GetWaiting() bool {
 		return x.Waiting
 	}
 	return false
+}
+
+func (x *RunReport) GetWaitedMs() int64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
 }
 
 func (x *RunReport) GetMissedPins() []*Outcome {
@@ -2843,7 +2851,7 @@ const file_node_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\v2\x0e.kedge.OutcomeR\aoutcome\"2\n" +
 	"\x06Misfit\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xec\x04\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x8a\x05\n" +
 	"\tRunReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x12\n" +
@@ -2865,7 +2873,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04died\x18\x0f \x01(\rR\x04died\x12\x17\n" +
 	"\aidle_ms\x18\x10 \x01(\x03R\x06idleMs\x12\x1f\n" +
 	"\x04dead\x18\x11 \x03(\v2\v.kedge.SpanR\x04dead\x12\x18\n" +
-	"\awaiting\x18( \x01(\bR\awaiting\x12/\n" +
+	"\awaiting\x18( \x01(\bR\awaiting\x12\x1c\n" +
+	"\twaited_ms\x18\x96\x01 \x01(\x03R\bwaitedMs\x12/\n" +
 	"\vmissed_pins\x18) \x03(\v2\x0e.kedge.OutcomeR\n" +
 	"missedPins\x12\x1a\n" +
 	"\bquestion\x182 \x01(\x04R\bquestion\"M\n" +

@@ -40,11 +40,12 @@ type rank struct {
 	bytes           int64
 	regions, text   int64 // see need.Job
 	mode            mode
-	calls           uint64 // its highest seq
-	restores        uint64 // and failed probes, since that call
-	behind          uint64 // how many more of those it made while it was not connected here
-	waiting         uint64 // the seq for which it is waiting for room
-	awaiting        bool   // it is in kedge_wait
+	calls           uint64        // its highest seq
+	restores        uint64        // and failed probes, since that call
+	behind          uint64        // how many more of those it made while it was not connected here
+	waiting         uint64        // the seq for which it is waiting for room
+	awaiting        time.Time     // since when it is in kedge_wait
+	awaited         time.Duration // in its earlier calls of that
 	durableSeq      uint64
 	replaces        map[uint64]uint64 // by seq, for its open calls with KEDGE_REPLACE
 	last            *attempt          // of that call
@@ -357,8 +358,9 @@ func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Inf
 		k.durableSeq = seq
 		host.Notify()
 	}
-	k.awaiting = true
-	defer func() { k.awaiting = false }()
+	began := time.Now()
+	k.awaiting = began
+	defer func() { k.awaiting, k.awaited = time.Time{}, k.awaited+time.Since(began) }()
 	var o *pb.Outcome
 	err := host.Await(ctx, func() bool {
 		o = k.result(seq)

@@ -320,7 +320,7 @@ func (r *run) report() *pb.RunReport {
 	if report.Active {
 		report.ActiveForMs = time.Since(r.activeAt).Milliseconds()
 	}
-	modes := map[mode]uint32{}
+	modes, now := map[mode]uint32{}, time.Now()
 	var dead []uint32
 	for _, k := range r.ranks {
 		if k.connected {
@@ -333,7 +333,8 @@ func (r *run) report() *pb.RunReport {
 			modes[k.mode]++
 		}
 		report.DurableSeq = max(report.DurableSeq, k.durableSeq)
-		report.Waiting = report.Waiting || k.awaiting || k.waiting != 0
+		report.Waiting = report.Waiting || !k.awaiting.IsZero() || k.waiting != 0
+		report.WaitedMs = max(report.WaitedMs, (k.awaited + now.Sub(cmp.Or(k.awaiting, now))).Milliseconds())
 	}
 	report.Died, report.Dead = uint32(len(dead)), ranks.Spans(dead)
 	for m, n := range modes {

@@ -71,6 +71,7 @@ func (k *Keeper) noteBreak() {
 func (k *Keeper) stamp(record *pb.Record) {
 	s := k.sheet
 	k.noteCalls()
+	k.bookWaits()
 	pause, slowdown := k.costOf(record.Seq)
 	s.Move(timesheet.Work, timesheet.Checkpoints, k.wholeMs(pause+slowdown))
 	// The slowdown came before the call, and the pause after it.
@@ -118,4 +119,23 @@ func (k *Keeper) noteCalls() {
 			k.calls[a.Seq] = k.sheet.Spent(timesheet.Work) - since
 		}
 	}
+}
+
+// bookWaits books the time that ranks have spent in kedge_wait.
+func (k *Keeper) bookWaits() {
+	s, waited := k.sheet, int64(0)
+	for _, p := range k.runs.Parts() {
+		waited = max(waited, p.WaitedMs)
+	}
+	if s.Watched || waited <= s.WaitedMs {
+		return
+	}
+	account := timesheet.Checkpoints
+	if k.cat.Run.Stop {
+		account = timesheet.AllocationChanges
+	}
+	if s.Open == timesheet.Work { // or else that time is lost already
+		s.Move(timesheet.Work, account, min(waited-s.WaitedMs, s.OpenMs))
+	}
+	s.WaitedMs = waited
 }

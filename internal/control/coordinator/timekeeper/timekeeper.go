@@ -88,6 +88,7 @@ func (k *Keeper) Step() (stopped bool) {
 	}
 	k.catchUp()
 	k.noteCalls()
+	k.bookWaits()
 	if k.givenUp() {
 		k.failLaunch()
 	}
