@@ -32,6 +32,10 @@ func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 	if result.Outcome == Stopped {
 		r.awaitFirstSave(ctx, r.Requeue && result.Requeue)
 	}
+	if r.SameNodes && result.Outcome == Stopped && !result.Starved && r.leaveOnDisks(ctx, result) {
+		result.CreditLastSave()
+		return nil
+	}
 	if result.Outcome != Finished {
 		if result.Durable, err = r.drain(ctx, false); result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable {
 			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it failed

@@ -65,6 +65,11 @@ type Config struct {
 	Requeue     bool          // requeue the Slurm job if it stops for want of time or nodes
 	Clean       bool          // once the job has finished, free the nodes' disks
 
+	SameNodes  bool          // the next allocation has these nodes and their disks, so a stop need not drain
+	TakeOver   bool          // from the allocation that has the job, if any
+	Chain      bool          // submit a Slurm job that takes over from this one; implies Requeue
+	ChainAhead time.Duration // of the time at which the job would stop to drain; 0: a tenth of the allocation
+
 	// The first signal has the job take a last checkpoint, and the second ends it
 	// at once. The third gives up the drain.
 	Signals <-chan os.Signal
@@ -114,6 +119,11 @@ func Run(ctx context.Context, c Config) (Result, error) {
 		return Result{}, err
 	}
 	defer r.closePlace()
+	if c.Chain {
+		if unwanted, err := r.joinChain(ctx); unwanted != nil || err != nil {
+			return *cmp.Or(unwanted, &Result{}), err
+		}
+	}
 	result, err := r.runOnceStoreAnswers(ctx)
 	result, err = r.leave(ctx, result, err)
 	if errors.Is(context.Cause(ctx), errReplaced) {
@@ -146,7 +156,7 @@ func (c *Config) complete() (err error) {
 	case c.Requeue && !c.inSlurm():
 		return errcode.New(errcode.Invalid, "--requeue works only in a Slurm batch job")
 	}
-	if err := cmp.Or(c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
+	if err := cmp.Or(c.checkChange(), c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
 		return err
 	}
 	if !c.watching() {
@@ -160,6 +170,7 @@ func (c *Config) complete() (err error) {
 			return err
 		}
 	}
+	c.Requeue = c.Requeue || c.Chain
 	c.MaxFailures = cmp.Or(c.MaxFailures, DefaultMaxFailures)
 	c.NodeWait = cmp.Or(c.NodeWait, DefaultNodeWait)
 	c.StopWait = cmp.Or(c.StopWait, DefaultStopWait)
@@ -174,5 +185,6 @@ func (c *Config) complete() (err error) {
 
 func (c *Config) supervision() supervisor.Config {
 	return supervisor.Config{Program: c.Command[0], Watched: c.watching(), Spares: c.ownSpares(), MaxFailures: c.MaxFailures, FallBack: c.FallBack,
-		NoRetry: c.NoRetry, NodeWait: c.NodeWait, HangAfter: c.HangAfter, StopWait: c.StopWait, Deadline: c.Deadline}
+		NoRetry: c.NoRetry, NodeWait: c.NodeWait, HangAfter: c.HangAfter, StopWait: c.StopWait, Deadline: c.Deadline,
+		SameNodes: c.SameNodes, Chain: c.Chain, ChainAhead: c.ChainAhead}
 }

@@ -16,6 +16,7 @@ type poller struct {
 	store  string
 	client *operator.Client // the last to get an answer
 	last   *pb.Status       // and that answer
+	guest  bool             // the job may be with another allocation, so this process does not supervise it
 
 	// These are for the job's timesheet, as in pb.Launcher.
 	started   time.Time
@@ -33,10 +34,14 @@ func (p *poller) status(ctx context.Context) (*pb.Status, error) {
 	}
 	replies, open := make(chan reply), 0
 	launcher := &pb.Launcher{AgeMs: time.Since(p.started).Milliseconds(), FailedRun: p.failedRun, Watches: p.watches}
+	question := &pb.Command{Verb: pb.Command_STATUS, Brief: true}
+	if !p.guest {
+		question.Supervising, question.Launcher = true, launcher
+	}
 	ask := func(client *operator.Client) {
 		open++
 		go func() {
-			answer, err := client.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true, Supervising: true, Launcher: launcher})
+			answer, err := client.Do(ctx, question)
 			replies <- reply{client, answer, err}
 		}()
 	}

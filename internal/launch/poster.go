@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/notice"
@@ -18,6 +19,8 @@ type post struct {
 	state, reason string
 	last          *pb.Status
 	strays        bool
+	left          *pb.Left
+	written       chan struct{} // if set, is closed once the store has it
 }
 
 // poster writes posts to the store in order, and never holds up a relaunch: a newer one replaces one that waits.
@@ -49,9 +52,11 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 				}
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waits.PostTimeout)
-			n := &pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays, StartUpMs: p.startUp.Load()}
+			n := &pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays, StartUpMs: p.startUp.Load(), Left: due.left}
 			if retry = nil; notice.PostWith(ctx, st, due.last, n) != nil {
 				retry = time.After(waits.PostRetry)
+			} else if due.written != nil {
+				close(due.written)
 			}
 			cancel()
 		}
@@ -86,13 +91,17 @@ func (p *poster) close() {
 
 // lastRun returns the notice of the job's last `kedge run`, if any, and whether that may have left ranks
 // behind, as when its own node died. A store that does not answer cannot deny that.
-func lastRun(ctx context.Context, location string) (n *pb.Notice, leftRunning bool) {
-	st, err := store.Open(location)
+func (c *Config) lastRun(ctx context.Context) (n *pb.Notice, leftRunning bool) {
+	st, err := store.Open(c.Store)
 	if err != nil {
 		return nil, true
 	}
 	defer st.Close()
-	ctx, cancel := context.WithTimeout(ctx, waits.PeekTimeout)
+	limit := waits.PeekTimeout
+	if c.SameNodes || c.TakeOver { // only the notice says what was left on the disks, or that the job has finished
+		limit = timing.StoreWork
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	n, err = notice.Last(ctx, st)
 	cutShort := slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState())
@@ -101,11 +110,14 @@ func lastRun(ctx context.Context, location string) (n *pb.Notice, leftRunning bo
 
 // lastPost describes the end of a job.
 func lastPost(r Result, err error, last *pb.Status, strays bool) post {
+	p := post{reason: r.Reason, last: last, strays: strays, left: r.Left}
 	switch {
 	case err != nil && errcode.CodeOf(err) != errcode.Unsafe: // status tells of missed pins for as long as they stand
-		return post{notice.GaveUp, err.Error(), last, strays}
+		p.state, p.reason = notice.GaveUp, err.Error()
 	case r.Starved:
-		return post{notice.OutOfNodes, r.Reason, last, strays}
+		p.state = notice.OutOfNodes
+	default:
+		p.state = map[Outcome]string{Finished: notice.Finished, Stopped: notice.Stopped, GaveUp: notice.GaveUp}[r.Outcome]
 	}
-	return post{map[Outcome]string{Finished: notice.Finished, Stopped: notice.Stopped, GaveUp: notice.GaveUp}[r.Outcome], r.Reason, last, strays}
+	return p
 }

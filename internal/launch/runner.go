@@ -42,6 +42,9 @@ type runner struct {
 	abort  context.CancelCauseFunc // ends the job with no drain
 	tenure tenure
 
+	chain       *chain
+	predecessor string // the allocation to take over from, if that is known beforehand
+
 	emitting sync.Mutex
 
 	mu      sync.Mutex
@@ -51,6 +54,11 @@ type runner struct {
 func (r *runner) run(ctx context.Context) (Result, error) {
 	var err error
 	r.started, r.watches = time.Now(), r.watching()
+	if r.TakeOver {
+		if err := r.findPredecessor(ctx); err != nil {
+			return Result{}, err
+		}
+	}
 	if r.site, err = openSite(ctx, &r.Config, r.emit); err != nil {
 		return Result{}, err
 	}
@@ -60,21 +68,31 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer func() { r.client.Close() }()
-	before, strays := lastRun(ctx, r.Store)
+	if r.TakeOver && r.site.agents != nil {
+		if result, err := r.awaitJob(ctx); result != nil || err != nil {
+			return *cmp.Or(result, &Result{}), err
+		}
+	}
+	before, strays := r.lastRun(ctx)
 	r.site.afterFinish, r.site.stayed = before.GetState() == notice.Finished, before.GetRanksStay()
 	if r.poster, err = startPoster(ctx, r.Store, before, r.site.stayingScript); err != nil {
 		return Result{}, err
 	}
 	defer r.poster.close()
-	s := supervisor.New(r.supervision(), r.site.shape, strings.ToLower(rand.Text()[:10]), strays, time.Now())
+	config := r.supervision()
+	config.Left = before.GetLeft()
+	s := supervisor.New(config, r.site.shape, strings.ToLower(rand.Text()[:10]), strays, time.Now())
 	result, err := r.supervise(ctx, s)
+	r.chain.end(ctx, result.Heir)
+	defer r.chain.wait()
 	h := s.History()
 	// Even with no launch, the nodes may hold what an earlier one could not drain.
-	if err == nil && (h.Launches > 0 || h.Serving) {
+	if err == nil && (h.Launches > 0 || h.Serving) && !result.Elsewhere {
 		if err = r.finish(ctx, &result); errors.Is(err, errDeadline) {
 			result.LeaveUndrained(err, r.last)
 			err = nil
 		}
+		r.awaitRelease(ctx)
 	}
 	if !result.Ousted && h.Launches > 0 { // or else the outputs are another `kedge run`'s to move
 		err = cmp.Or(err, r.putOutputsInPlace(ctx, h.RunID, err == nil && result.Outcome == Finished, result.Durable != nil))
@@ -89,7 +107,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	// A child gets its parent-death signal when the thread that started it ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var job *process.Job
+	var job, ended *process.Job
 	defer func() { job.End() }()
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -102,9 +120,10 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		background.Go(func() { r.giveUp(ctx, statuses) })
 	}
 	rolledBack, probed := make(chan *supervisor.Exit, 1), make(chan *supervisor.Exit, 1)
-	due := time.Now()   // when the next look should begin
-	askedSlurm := due   // whether it has requeued the job
-	var outlived uint32 // signals, by the agents
+	var handedOver chan *supervisor.Exit // of the last offer
+	due := time.Now()                    // when the next look should begin
+	askedSlurm := due                    // whether it has requeued the job
+	var outlived uint32                  // signals, by the agents
 	var unused unusedOutputs
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
@@ -115,10 +134,12 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		select {
 		case o.RolledBack = <-rolledBack:
 		case o.Probed = <-probed:
+		case o.HandedOver = <-handedOver:
 		default:
 		}
 		var err error
-		if o.Status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
+		away := s.History().Away
+		if o.Status, err = r.custody(ctx, away); err != nil && !answered && !r.site.agents.starting() {
 			if o.Status, err = r.statusOnceStoreAnswers(ctx); errors.Is(err, errStoreSilent) {
 				return Result{}, err
 			} else if err != nil {
@@ -153,11 +174,14 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			}
 		}
 		o.Now, o.Signals, o.AllocationEnd = time.Now(), r.signalsSoFar(), r.site.slurm.Limit().End()
-		if len(o.Signals) > 0 && r.site.agents.gone() {
+		away = away || facts.Donates(o.Status, r.site.shape.Allocation)
+		if len(o.Signals) > 0 && r.site.agents.gone() && !away {
 			return Result{}, errAgentsEnded
 		}
-		r.site.agents.revive(o.Status, o.Now)
-		if o.Status != nil && s.History().Launches > 0 {
+		if !away {
+			r.site.agents.revive(o.Status, o.Now)
+		}
+		if o.Status != nil && s.History().Launches > 0 && !away {
 			select {
 			case statuses <- o.Status:
 			default:
@@ -196,10 +220,17 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 				_, _ = client.Do(ctx, c)
 			})
 		}
+		r.chain.heed(ctx, d)
 		if d.Kill || o.Exit != nil {
 			r.site.slurm.Limit().Refresh() // Slurm begins a preemption by signalling the steps
 			r.end(ctx, job, o.Status, &background)
-			job = nil
+			job, ended = nil, job
+		}
+		if d.HandOver != nil {
+			last, posted, outcome := ended, make(chan struct{}), make(chan *supervisor.Exit, 1)
+			r.poster.post(post{state: notice.Stopped, reason: "handed over to " + d.HandOver.To, last: r.last, strays: s.LeavesStrays(), written: posted})
+			background.Go(func() { outcome <- r.handOver(ctx, last, posted, d.HandOver) })
+			handedOver = outcome
 		}
 		if d.Err != nil || d.Result != nil {
 			return *cmp.Or(d.Result, &Result{}), d.Err

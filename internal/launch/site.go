@@ -147,9 +147,12 @@ func (s *site) startAgents(ctx context.Context, hosts []string, allocation strin
 	if err := probeStore(ctx, s.Store); err != nil {
 		return err
 	}
-	s.shape.Names, s.shape.Joining, s.allocation = hosts, true, allocation
+	s.shape.Names, s.shape.Joining, s.shape.Allocation, s.allocation = hosts, true, allocation, allocation
 	emit(Event{Kind: "agents", Text: "starting agents on " + facts.List(hosts)})
 	argv := slices.Concat([]string{s.Kedge, "agent", "--store", s.Store, "--allocation", allocation, "--nodes", strconv.Itoa(len(hosts)), "--tethered"}, s.AgentFlags)
+	if s.TakeOver {
+		argv = append(argv, "--take-over")
+	}
 	var err error
 	s.agents, err = startAgents(s.Config, hosts, argv, start)
 	return err
@@ -166,7 +169,7 @@ func (s *site) checkFree(status *pb.Status) error {
 	allocation := facts.LeaderOf(status).GetAllocation()
 	launched := strings.HasPrefix(status.GetRun().GetId(), rankenv.LaunchPrefix) && status.Run.Connected > 0
 	if strings.HasPrefix(allocation, rankenv.LaunchPrefix) && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
-		return errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own")
+		return errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own, or other nodes and --take-over")
 	} else if s.agents != nil && facts.LeaderOf(status) != nil && allocation != s.allocation && (s.alone || serving(status, s.shape.Names) != nil) {
 		return errServed
 	}

@@ -31,7 +31,7 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 		}
 		if err == nil {
 			var result Result
-			if result, err = r.run(ctx); errors.Is(err, errServed) && time.Now().Before(until) {
+			if result, err = r.run(ctx); errors.Is(err, errAfresh) || errors.Is(err, errServed) && time.Now().Before(until) {
 				r.emit(Event{Kind: "agents", Text: err.Error()})
 				continue
 			} else if err == nil || r.launched || !r.storeIsToBlame(ctx, err) {

@@ -3,8 +3,6 @@ package slurm
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -94,9 +92,7 @@ func (a *Allocation) Close(stopSteps func()) {
 }
 
 // Name differs for each run of a job that is requeued.
-func (a *Allocation) Name() string {
-	return fmt.Sprintf("slurm-%s.%d", os.Getenv("SLURM_JOB_ID"), envInt("SLURM_RESTART_COUNT"))
-}
+func (a *Allocation) Name() string { return allocationName() }
 
 // Job returns the nodes that the allocation began with.
 func (a *Allocation) Job() Job { return a.job }

@@ -29,6 +29,9 @@ type Config struct {
 	NoRetry                       []int
 	NodeWait, HangAfter, StopWait time.Duration
 	Deadline                      time.Time
+	SameNodes, Chain              bool
+	ChainAhead                    time.Duration
+	Left                          *pb.Left // by the last `kedge run`
 }
 
 // New returns a job's supervisor, which must have an ID of its own. With strays, an earlier `kedge run` may have left ranks behind.
@@ -47,6 +50,7 @@ type History struct {
 	Last     *pb.Status    // the last that was heard
 	StartUp  time.Duration // from a launch until the ranks asked for their state, when they last restored one; 0 for a watched job
 	Serving  bool          // the cluster was, at the last observation
+	Away     bool          // the job has been offered to another allocation, or is with one
 }
 
 // Observation is all that the supervisor learns at one moment.
@@ -72,6 +76,8 @@ type Observation struct {
 	RolledBack *Exit
 	// Probed is set once, when a probe has ended.
 	Probed *Exit
+	// HandedOver is set once, when the leader has answered an offer of the job.
+	HandedOver *Exit
 	// WitnessSignalled says that a signal has ended the last launch's witness.
 	WitnessSignalled bool
 }
@@ -85,15 +91,17 @@ type Exit struct {
 
 // Decision is carried out in the order of its fields.
 type Decision struct {
-	Events   []Event
-	Commands []*pb.Command // sent once each, with no regard to the answer
-	Rollback *pb.Command   // its outcome comes in an observation
-	Probe    []*pb.Hello   // nodes for an empty step, whose outcome does too
-	Kill     bool
-	Err      error
-	Result   *Result
-	Launch   *Plan
-	Shortage Shortage
+	Events          []Event
+	Commands        []*pb.Command // sent once each, with no regard to the answer
+	Rollback        *pb.Command   // its outcome comes in an observation
+	Probe           []*pb.Hello   // nodes for an empty step, whose outcome does too
+	Summon, Dismiss bool          // the chain's next allocation
+	Kill            bool
+	HandOver        *pb.Command // sent once the job has no process left; its outcome comes in an observation
+	Err             error
+	Result          *Result
+	Launch          *Plan
+	Shortage        Shortage
 }
 
 // Plan is one launch.
@@ -130,6 +138,8 @@ type Shape struct {
 	Joining bool     // their agents have only just been started
 	Ranks   int      // 0: as many as the checkpoints have, or one a node
 	Counts  []int    // of each slot's ranks; nil: they are spread over every node but the spares
+	// Allocation names the agents, if they end with this `kedge run`. Only then can their job be handed over.
+	Allocation string
 	// Components are those of a heterogeneous Slurm job, by node. A spare serves only its own.
 	Components map[string]int
 	Direct     bool  // the command is a launcher, so it has no work of its own after the ranks'

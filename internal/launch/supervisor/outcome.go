@@ -39,7 +39,11 @@ func (s *supervisor) settle() {
 	default:
 		s.doubtFinish()
 	}
+	if s.passOn() {
+		return
+	}
 	s.result.Launches, s.result.began = s.launches, facts.Newest(s.first).GetId()
+	s.giveBack()
 	// An allocation too short to get anywhere would be requeued for ever.
 	if s.result.Requeue && !s.result.Starved && !s.stop.cutShort && s.Status != nil && (s.launches == 0 || facts.Newest(s.Status).GetId() <= s.result.began) {
 		s.result.Requeue = false
@@ -66,7 +70,7 @@ func (s *supervisor) unsettled(run *pb.RunStatus) bool {
 		return false
 	case !s.clean: // an attempt that a rank left before its call stays open for a long time
 		return lost == 0 && brief && (s.Status == nil || run.GetConnected() > 0)
-	case s.layout.Scheduled && s.Now.Sub(s.since) < waits.BlameWait: // a signal may have reached the ranks before the agents
+	case s.layout.Scheduled && (s.Watched || !s.stop.advised) && s.Now.Sub(s.since) < waits.BlameWait: // a signal may have reached the ranks before the agents
 		return true
 	case brief && len(s.layout.down(s.Status)) > lost: // it may yet count as lost
 		return true

@@ -22,23 +22,33 @@ const (
 
 // Result is the end of a job.
 type Result struct {
-	Outcome  Outcome
-	Reason   string
-	Launches int
-	Durable  *pb.CheckpointInfo // the newest checkpoint; nil if the job has none
-	Requeue  bool               // another allocation would help, and nobody asked for a stop
-	Starved  bool               // it ran out of nodes
-	Ousted   bool               // another supervisor has the job now
-	last     *pb.Outcome        // of the job's last checkpoint call, if that was saved
-	lastKept bool               // that checkpoint is durable, though the job was taken back from it
-	missed   []int64            // the steps of pins that were skipped
-	barren   string             // the part of Reason that says why it is not requeued
-	began    uint64             // the newest checkpoint at the first launch
+	Outcome   Outcome
+	Reason    string
+	Launches  int
+	Durable   *pb.CheckpointInfo // the newest checkpoint; nil if the job has none
+	Requeue   bool               // another allocation would help, and nobody asked for a stop
+	Starved   bool               // it ran out of nodes
+	Ousted    bool               // another supervisor has the job now
+	Elsewhere bool               // another allocation's nodes have its checkpoints, so this one has nothing to drain
+	Heir      string             // the allocation that has taken it over
+	Left      *pb.Left           // a checkpoint newer than Durable, which stays on the nodes' disks
+	forHeir   bool               // it stopped only for a hand-over
+	last      *pb.Outcome        // of the job's last checkpoint call, if that was saved
+	lastKept  bool               // that checkpoint is durable, though the job was taken back from it
+	missed    []int64            // the steps of pins that were skipped
+	barren    string             // the part of Reason that says why it is not requeued
+	began     uint64             // the newest checkpoint at the first launch
 }
 
 // String is a line for the job's log.
 func (r Result) String() string {
 	text := map[Outcome]string{Stopped: "stopped, to be resumed by the same command: ", GaveUp: "gave up: "}[r.Outcome] + r.Reason
+	if r.Heir != "" {
+		text = "handed over: " + r.Reason
+	}
+	if r.Left != nil {
+		text += fmt.Sprintf(". Checkpoint %d (step %d) is only on the nodes' disks, so use the same nodes", r.Left.Id, r.Left.Step)
+	}
 	if r.Durable != nil {
 		text += fmt.Sprintf(". Checkpoint %d (step %d) is durable", r.Durable.Id, r.Durable.Step)
 	}
@@ -48,7 +58,7 @@ func (r Result) String() string {
 // Event is a step that Run took.
 type Event struct {
 	Time time.Time
-	// One of agents, launch, resume, saving, failure, rollback, spare, wait, watch, halt, drain and requeue.
+	// One of agents, launch, resume, saving, failure, rollback, spare, wait, watch, halt, hand-over, drain and requeue.
 	Kind  string
 	Text  string
 	Run   string   // of a launch
@@ -57,7 +67,7 @@ type Event struct {
 
 // CreditLastSave takes back that an allocation saved nothing, if its save ended during the last drain.
 func (r *Result) CreditLastSave() {
-	if r.barren != "" && r.Launches > 0 && r.Durable.GetId() > r.began {
+	if r.barren != "" && r.Launches > 0 && max(r.Durable.GetId(), r.Left.GetId()) > r.began {
 		r.Reason, r.barren, r.Requeue = strings.Replace(r.Reason, r.barren, "", 1), "", true
 	}
 }

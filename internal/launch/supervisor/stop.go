@@ -17,12 +17,15 @@ import (
 // Any more that were under way do not count.
 const ignoredSaves = 3
 
+const haltReason = "asked by `kedge halt`"
+
 // stopper decides when a job is advised to stop, and when it is made to.
 type stopper struct {
 	started, given time.Time
 	deadline       time.Time // the earlier of the one given and the allocation's end
 	wait           time.Duration
 	watched        bool // the job hears no advice, and is ended after its next set
+	sameNodes      bool // its last checkpoint may stay on the nodes' disks
 
 	earlierHalt   *int64     // in the first status, and so meant for another supervisor
 	allocationEnd *time.Time // as last seen
@@ -34,9 +37,13 @@ type stopper struct {
 	storeError string        // in the last status
 	pins       int           // that have yet to drain
 	owed       int           // other checkpoints that the last drain waits for
+	onDisks    bool          // a save does not wait for the store
+
+	heir string // the allocation that waits for the job to stop, if any
 
 	reason  string // empty until a stop is due
 	requeue bool
+	forHeir bool // it has no other reason
 	advised bool // the job may have seen the advice
 	since   time.Time
 	runID   string // at that time
@@ -49,17 +56,14 @@ type stopper struct {
 // update returns the reason for a stop at the moment that one falls due. step is
 // the longest that the job has gone without calling the library.
 func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) string {
-	if s.deadline = s.given; s.given.IsZero() || !o.AllocationEnd.IsZero() && o.AllocationEnd.Before(s.given) {
-		s.deadline = o.AllocationEnd
-	}
-	if last, end := s.allocationEnd, o.AllocationEnd; last != nil && !end.IsZero() && (last.IsZero() || end.Before(*last)) {
-		s.cutShort = true
-	}
-	s.allocationEnd = new(o.AllocationEnd)
+	s.follow(o)
 	s.noteStoreError(o.Status.GetStoreError())
 	s.measure(o.Status.GetDrain())
 	if o.Status != nil {
 		s.pins, s.owed = len(facts.UndrainedPins(o.Status)), facts.CountOwed(o.Status)
+		if s.sameNodes && !o.Status.Gathering && o.Status.Waiting == "" {
+			s.onDisks = facts.SavesOnDisks(o.Status)
+		}
 	}
 	halt := o.Status.GetHaltUnixMs()
 	if o.Status != nil && s.earlierHalt == nil {
@@ -69,21 +73,20 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 	if s.watched {
 		s.wait = max(s.wait, 2*step)
 	}
-	if s.reason != "" {
-		if run.GetLastId() > s.lastID {
-			s.lastID, s.saves, s.script = run.LastId, s.saves+1, s.watched || s.runID != "" && run.Id != s.runID
-		}
-		return ""
+	if s.reason != "" && run.GetLastId() > s.lastID {
+		s.lastID, s.saves, s.script = run.LastId, s.saves+1, s.watched || s.runID != "" && run.Id != s.runID
 	}
 	switch {
+	case s.reason != "" && !s.forHeir:
+		return ""
 	case len(o.Signals) > 0:
 		// Schedulers warn of a time limit with SIGUSR1.
 		s.reason, s.requeue = fmt.Sprintf("got a signal (%v)", o.Signals[0]), o.Signals[0] == syscall.SIGUSR1
-	case run.GetStop() || halt != 0 && halt != *s.earlierHalt:
-		s.reason = "asked by `kedge halt`"
+	case run.GetStop() && !s.forHeir || halt != 0 && halt != *s.earlierHalt:
+		s.reason, s.requeue = haltReason, false
 	case s.due(o.Now, step):
 		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.Now).Round(time.Second))
-		if s.drainTakes > 0 {
+		if s.drainTakes > 0 && !s.skipsDrain() {
 			s.reason += fmt.Sprintf(", and a drain takes %v", s.drainTakes.Round(time.Millisecond))
 		}
 		if s.pins > 0 {
@@ -93,13 +96,46 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 			s.reason += fmt.Sprintf(", with %s owed to the store", health.Count(s.owed, "checkpoint"))
 		}
 		s.requeue = true
+	case s.heir != "" && !s.forHeir:
+		s.begin(o.Now, run)
+		s.reason, s.requeue, s.forHeir = s.heir+" is ready to take over", true, true
+		return s.reason
 	default:
 		return ""
 	}
-	s.since, s.runID, s.lastID = o.Now, run.GetId(), run.GetLastId()
-	s.backlog = max(0, int(run.GetOpenAttempts())-1)
+	if !s.forHeir { // or else the stop goes on, for its new reason
+		s.begin(o.Now, run)
+	}
+	s.forHeir = false
 	return s.reason
 }
+
+func (s *stopper) begin(now time.Time, run *pb.RunStatus) {
+	s.since, s.runID, s.lastID = now, run.GetId(), run.GetLastId()
+	s.saves, s.script, s.backlog = 0, false, max(0, int(run.GetOpenAttempts())-1)
+}
+
+// callOff ends a stop that was only for a hand-over.
+func (s *stopper) callOff() {
+	if s.forHeir {
+		s.reason, s.requeue, s.forHeir, s.advised = "", false, false, false
+	}
+}
+
+// follow keeps up with the end of the allocation.
+func (s *stopper) follow(o Observation) {
+	if s.deadline = s.given; s.given.IsZero() || !o.AllocationEnd.IsZero() && o.AllocationEnd.Before(s.given) {
+		s.deadline = o.AllocationEnd
+	}
+	if last, end := s.allocationEnd, o.AllocationEnd; last != nil && !end.IsZero() && (last.IsZero() || end.Before(*last)) {
+		s.cutShort = true
+	}
+	s.allocationEnd = new(o.AllocationEnd)
+}
+
+// skipsDrain reports whether the job may compute to the end. One pin drains no sooner if the job stops,
+// but a second would have to take turns with the job's new checkpoints.
+func (s *stopper) skipsDrain() bool { return s.onDisks && s.pins+s.owed < 2 }
 
 // due reports whether the deadline calls for a stop by then.
 func (s *stopper) due(at time.Time, step time.Duration) bool {
@@ -134,6 +170,9 @@ func (s *stopper) margin() time.Duration { return min(waits.MaxMargin, s.deadlin
 // drainLead is how long before the deadline the drains of the pins, of what the store is owed, and of the last checkpoint
 // have to start. Other jobs share the store, so it allows half as much again as was measured.
 func (s *stopper) drainLead() time.Duration {
+	if s.skipsDrain() {
+		return s.margin() / 4 // for the last copies to reach the disks
+	}
 	unmeasured := s.deadline.Sub(s.started) / 10
 	allow := func(measured time.Duration) time.Duration { return cmp.Or(measured*3/2, unmeasured) }
 	// A stall makes one drain long and leaves many waiting, so it counts once.
@@ -168,5 +207,5 @@ func (s *stopper) overdue(o Observation, run *pb.RunStatus) string {
 }
 
 func (s *stopper) result() Result {
-	return Result{Outcome: Stopped, Reason: s.reason, Requeue: s.requeue}
+	return Result{Outcome: Stopped, Reason: s.reason, Requeue: s.requeue, forHeir: s.forHeir}
 }

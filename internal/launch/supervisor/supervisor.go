@@ -24,6 +24,7 @@ const (
 	blaming                 // it failed by itself; looking for the cause
 	retreating              // it keeps failing; rolling back
 	settling                // it is over; waiting for its last checkpoint to be saved
+	away                    // it has been offered to another allocation, or is with one
 )
 
 type supervisor struct {
@@ -37,6 +38,7 @@ type supervisor struct {
 	stop     stopper
 	narrator narrator
 	retreat  retreat
+	custody  custody
 	launches int
 	forming  time.Duration // for how long its own agents did not serve, before the first launch
 
@@ -68,7 +70,7 @@ func newSupervisor(c Config, shape Shape, name string, now time.Time) *superviso
 		layout:   layout{Shape: shape, spares: c.Spares, watched: c.Watched, joined: now, shunned: map[string]bool{}, used: map[string]bool{}},
 		narrator: narrator{missed: map[string]bool{}, disks: map[string]bool{}},
 		pulse:    pulse{hangAfter: c.HangAfter, toTheEnd: shape.Direct && c.HangAfter > 0},
-		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched},
+		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched, sameNodes: c.SameNodes},
 	}
 }
 
@@ -77,6 +79,9 @@ func (s *supervisor) Decide(o Observation) Decision {
 	s.Observation, s.out, s.layout.removed = o, Decision{}, o.Removed
 	if o.Nodes != nil {
 		s.layout.Names = o.Nodes
+	}
+	if s.followCustody() {
+		return s.out
 	}
 	s.last = cmp.Or(o.Status, s.last)
 	s.excuseSleep()
@@ -88,9 +93,11 @@ func (s *supervisor) Decide(o Observation) Decision {
 	s.hearProbe()
 	s.narrate()
 	s.forgo()
+	s.stop.heir = s.stopFor()
 	if reason := s.stop.update(o, s.run(), s.pulse.longest); reason != "" {
 		s.say("halt", "stopping: %s", reason)
 	}
+	s.summon()
 	// One observation can take the job from a failure to its relaunch.
 	if s.phase == running {
 		s.supervise()
@@ -132,7 +139,7 @@ func (s *supervisor) run() *pb.RunStatus {
 
 func (s *supervisor) History() History {
 	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took,
-		Serving: s.Status != nil && s.Status.Waiting == ""}
+		Serving: s.Status != nil && s.Status.Waiting == "", Away: s.phase == away}
 }
 
 func (s *supervisor) Calm(while time.Duration) bool {
@@ -179,7 +186,7 @@ func (s *supervisor) halt(run *pb.RunStatus) {
 		s.out.Kill = true
 		s.end(s.stop.result())
 	} else if run.GetConnected() > 0 && !run.Stop {
-		s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_HALT})
+		s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_HALT, Supervising: true})
 		s.stop.advised = true
 	}
 }
@@ -256,7 +263,7 @@ func (s *supervisor) fill() string {
 		if !s.layout.complete(s.Now, s.Status) {
 			return "every agent to join"
 		}
-		if s.out.Err = s.layout.choose(s.Status); s.out.Err != nil {
+		if s.out.Err = cmp.Or(s.checkDisks(), s.layout.choose(s.Status)); s.out.Err != nil {
 			return ""
 		}
 	}
@@ -306,6 +313,8 @@ func (s *supervisor) launch() {
 	} else if s.Status.Job == "" {
 		s.say("resume", "the job has no checkpoint yet, so it starts from the beginning")
 	}
+	s.missLeft()
+	s.readAhead()
 }
 
 // runID names the last launch.

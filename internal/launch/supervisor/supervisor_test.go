@@ -41,6 +41,10 @@ type world struct {
 
 	noSteps string // why Slurm can start none
 	probed  *Exit
+
+	offers     int
+	handedOver *Exit
+	summons    []time.Time
 }
 
 const maxFailures, nodeWait, stopWait = 3, 10 * time.Minute, 10 * time.Minute
@@ -68,8 +72,8 @@ func (w *world) step(e *Exit) {
 	if e != nil {
 		w.leave()
 	}
-	o := Observation{Now: w.clock, Exit: e, Signals: w.sent, RolledBack: w.rolledBack, Probed: w.probed}
-	w.rolledBack, w.probed = nil, nil
+	o := Observation{Now: w.clock, Exit: e, Signals: w.sent, RolledBack: w.rolledBack, Probed: w.probed, HandedOver: w.handedOver}
+	w.rolledBack, w.probed, w.handedOver = nil, nil, nil
 	if !w.silent {
 		o.Status = proto.CloneOf(w.state)
 	}
@@ -102,6 +106,13 @@ func (w *world) step(e *Exit) {
 	if d.Kill {
 		w.kills++
 		w.leave()
+	}
+	if d.Summon {
+		w.summons = append(w.summons, w.clock)
+	}
+	if d.HandOver != nil {
+		require.Nil(w.t, w.plan, "handed a running job over")
+		w.offers++
 	}
 	if w.outcome = d.Result; d.Launch != nil {
 		require.Nil(w.t, w.plan, "launched over a running job")

@@ -71,6 +71,8 @@ const (
 	SettleWait = 5 * time.Second
 	// MaxMargin covers the last save, and a scheduler whose clock runs ahead.
 	MaxMargin = 2 * time.Minute
+	// OustWait lets a `kedge run` that has lost its agents see that another has the job, and end its own.
+	OustWait = CalmEvery + AskTimeout + 2*TermGrace
 )
 
 // Asking Slurm, whose controller all jobs share.

@@ -1,0 +1,65 @@
+package facts
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// HeldBy reports whether the job is with an allocation.
+func HeldBy(status *pb.Status, allocation string) bool {
+	return allocation != "" && status.GetAllocation() == allocation
+}
+
+// Donates reports whether the job has left an allocation, whose nodes are still needed.
+func Donates(status *pb.Status, allocation string) bool {
+	return !HeldBy(status, allocation) && slices.Contains(status.GetHandover().GetDonors(), allocation)
+}
+
+// ReadySuccessor returns the allocation that has asked for the job, if any.
+func ReadySuccessor(status *pb.Status) string {
+	for _, s := range status.GetSuccessors() {
+		if s.Ready {
+			return s.Allocation
+		}
+	}
+	return ""
+}
+
+// Waiting returns the nodes of an allocation that wait to take the job over.
+func Waiting(status *pb.Status, allocation string) []*pb.Hello {
+	for _, s := range status.GetSuccessors() {
+		if s.Allocation == allocation {
+			return s.Nodes
+		}
+	}
+	return nil
+}
+
+// SavesOnDisks reports whether live nodes with disks span two domains. If not, a save waits for the store.
+func SavesOnDisks(status *pb.Status) bool {
+	domains := map[string]bool{}
+	for _, n := range status.GetNodes() {
+		if n.Hello.GetDiskless() {
+			return false
+		} else if n.Up && n.DiskTrouble == "" {
+			domains[n.Hello.GetDomain()] = true
+		}
+	}
+	return len(domains) > 1
+}
+
+// HasLostPin reports whether a pin can be read from nowhere.
+func HasLostPin(status *pb.Status) bool {
+	return slices.ContainsFunc(status.GetCheckpoints(), func(c *pb.CheckpointInfo) bool { return c.Pinned && c.State == "lost" })
+}
+
+// NamesUp returns the names of the live nodes.
+func NamesUp(status *pb.Status) (names []string) {
+	for _, n := range status.GetNodes() {
+		if n.Up {
+			names = append(names, n.Hello.GetName())
+		}
+	}
+	return names
+}

@@ -1,0 +1,164 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/ops/notice"
+	"halyard.example/kedge/internal/store"
+)
+
+// errAfresh has Run begin again, as a plain start.
+var errAfresh = errors.New("starting the agents again, with nobody to take over from")
+
+// findPredecessor makes a plain start of a take-over, if the store's last allocation is known to have ended.
+func (r *runner) findPredecessor(ctx context.Context) error {
+	if r.chain.follows() || peek(ctx, r.Store) != nil {
+		return nil
+	}
+	entry, err := r.ownLedger(ctx)
+	if err != nil || entry.GetAllocation() == "" {
+		r.TakeOver = err != nil
+		return err
+	}
+	fate, word := r.enquire(ctx, entry.Allocation)
+	r.predecessor, r.TakeOver = entry.Allocation, fate <= supervisor.Alive && word == supervisor.NoWord
+	return nil
+}
+
+// ownLedger returns the last entry of the store log, or nil if it was made before the store was copied here.
+func (r *runner) ownLedger(ctx context.Context) (entry *pb.Ledger, err error) {
+	err = withStore(ctx, r.Store, timing.StoreRead, func(ctx context.Context, st store.Store) error {
+		here, err := st.Location(ctx)
+		if err != nil {
+			return err
+		}
+		if entry, err = ledger.Read(ctx, st); entry.GetLocation() != here {
+			entry = nil
+		}
+		return err
+	})
+	return entry, err
+}
+
+// custody is status for a supervisor, which may have to wait while the job is with another allocation.
+func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
+	r.guest = away
+	status, err := r.poller.status(ctx)
+	if away && status == nil { // the heir may have finished, and gone
+		entry, _ := r.ownLedger(ctx)
+		if heir := entry.GetAllocation(); heir != "" && heir != r.site.allocation && !slices.Contains(entry.Handover.GetDonors(), r.site.allocation) {
+			return &pb.Status{Epoch: entry.Epoch, Allocation: heir}, nil
+		}
+	}
+	if r.tenure.endedBy(status, r.site.allocation) && !away && !facts.Donates(status, r.site.shape.Allocation) {
+		r.withdraw()
+		return nil, errReplaced
+	}
+	return status, err
+}
+
+// awaitRelease keeps the agents until they have let the last allocation go, which would otherwise take the job back.
+func (r *runner) awaitRelease(ctx context.Context) {
+	for began := time.Now(); r.last.GetHandover() != nil && time.Since(began) < waits.JoinWait && rpc.Sleep(ctx, waits.PollEvery); {
+		_, _ = r.status(ctx) // an answer replaces r.last
+	}
+}
+
+// awaitJob returns once this allocation has the job and may launch it, or with a result if it never will.
+func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	background.Go(func() { operator.Watch(ctx, r.Store, r.wake) })
+	r.guest = true
+	defer func() { r.guest, r.last = false, nil }()
+	lobby := supervisor.NewLobby(r.supervision(), r.site.shape, r.predecessor, r.chain.follows(), time.Now())
+	var g supervisor.Glimpse
+	for enquired := (time.Time{}); ; {
+		var err error
+		if g.Status, err = r.poller.status(ctx); r.site.agents.gone() && len(r.signalsSoFar()) == 0 {
+			return nil, r.site.agents.explain(err)
+		}
+		if other := lobby.Doubts(g.Status); other == "" {
+			enquired = time.Time{}
+		} else if time.Since(enquired) > waits.RetryEvery {
+			g.Fate, g.Word = r.enquire(ctx, other)
+			enquired = time.Now()
+		}
+		g.Now, g.Signals, g.AllocationEnd = time.Now(), r.signalsSoFar(), r.site.slurm.Limit().End()
+		e := lobby.Decide(g)
+		for _, event := range e.Events {
+			r.emit(event)
+		}
+		if e.Afresh {
+			r.TakeOver = false
+			return nil, errAfresh
+		} else if e.Enter || e.Result != nil || e.Err != nil {
+			return e.Result, e.Err
+		} else if e.Ask != nil {
+			ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
+			_, _ = r.client.Do(ctx, e.Ask) // it is repeated, and the status shows who has the job
+			cancel()
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-r.wake:
+		case <-time.After(waits.PollEvery + time.Duration(len(g.Status.GetNodes()))*waits.PollPerNode):
+		}
+	}
+}
+
+// enquire asks the scheduler what has become of another allocation, and then the store what its `kedge run` said last.
+func (r *runner) enquire(ctx context.Context, allocation string) (fate supervisor.Fate, word supervisor.Word) {
+	if r.inSlurm() {
+		ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+		defer cancel()
+		fate = slurm.FateOf(ctx, allocation)
+	}
+	switch last, _ := r.lastRun(ctx); last.GetState() {
+	case notice.Finished:
+		word = supervisor.SaidFinished
+	case notice.Stopped, notice.OutOfNodes, notice.GaveUp:
+		word = supervisor.SaidStopped
+	}
+	return fate, word
+}
+
+// handOver gives the job away, once the last launch has no process left. Only the leader's own word counts as a
+// failure, since the job is then relaunched here.
+func (r *runner) handOver(ctx context.Context, last *process.Job, posted <-chan struct{}, command *pb.Command) *supervisor.Exit {
+	if last.End(); !r.site.slurm.AwaitOrphans(ctx, r.NodeWait) {
+		return &supervisor.Exit{Failure: "Slurm could not be told to end the last launch"}
+	}
+	select {
+	case <-posted:
+	case <-time.After(waits.PeekTimeout): // the heir then allows for stray ranks
+	}
+	for ; ctx.Err() == nil; rpc.Sleep(ctx, waits.PostRetry) {
+		leader, err := operator.Dial(ctx, r.Store)
+		if err != nil {
+			continue
+		}
+		answer, _ := leader.Do(ctx, command)
+		if leader.Close(); answer != nil {
+			return &supervisor.Exit{Failure: answer.Error}
+		}
+	}
+	return &supervisor.Exit{}
+}

@@ -1,0 +1,44 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/ops/health"
+)
+
+// leaveOnDisks waits until the store has the pins and all that its rule names, and every copy of the
+// newest checkpoint is on a disk. It reports false if anything is amiss, for the usual drain to deal with.
+func (r *runner) leaveOnDisks(ctx context.Context, result *Result) bool {
+	var headway facts.Headway
+	for began, told := time.Now(), false; ctx.Err() == nil && !r.site.agents.gone(); {
+		status, _ := r.status(ctx)
+		now, pause := time.Now(), waits.LookEvery
+		r.site.agents.revive(status, now)
+		if headway.Update(now, status); headway.Still(now, began) > min(r.NodeWait, waits.StillLimit) || headway.StuckAfter(r.Deadline, now, began, status) {
+			return false
+		}
+		newest, owed := facts.Newest(status), len(facts.UndrainedPins(status))+facts.CountOwed(status)
+		switch {
+		case status == nil || status.Waiting != "" || status.Gathering:
+		case newest.GetState() != "saved" || newest.BundlesUnreachable > 0 || !facts.SavesOnDisks(status) || facts.HasLostPin(status):
+			return false
+		case owed > 0 && !told:
+			told = true
+			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("draining %s that the store must keep", health.Count(owed, "checkpoint"))})
+		case owed > 0:
+		case newest.BundlesShort+newest.BundlesUnsynced > 0:
+			pause = waits.PollEvery
+		default:
+			result.Durable, result.Left = facts.NewestDurable(status), &pb.Left{Id: newest.Id, Step: newest.Step, Nodes: facts.NamesUp(status)}
+			return true
+		}
+		rpc.Sleep(ctx, pause)
+	}
+	return false
+}

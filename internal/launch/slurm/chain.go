@@ -1,0 +1,159 @@
+package slurm
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// linkMark starts the last line of a successor's script. A variable would also reach the jobs that the script submits.
+const linkMark = "\n# kedge run --chain: "
+
+// link is what one job of a chain tells the next.
+type link struct {
+	Follows string   // the allocation
+	Words   []string // its store and command
+	Request request
+}
+
+// Chain is this batch job's part in a chain, of which each job submits the next.
+type Chain struct {
+	own, inherited link
+	script         string
+	next           string // the successor's ID, while it may be in the queue
+}
+
+// OpenChain learns how this job was submitted. The words are those that its successor must have too.
+func OpenChain(ctx context.Context, words []string) (*Chain, error) {
+	if envInt("SLURM_HET_SIZE") > 1 {
+		return nil, errcode.New(errcode.Invalid, "--chain cannot submit a heterogeneous job; use --requeue, or submit the next job yourself, with --take-over")
+	}
+	if err := identifyJob(ctx); err != nil {
+		return nil, err
+	}
+	script, err := command(ctx, "scontrol", "write", "batch_script", os.Getenv("SLURM_JOB_ID"), "-")
+	if !strings.HasPrefix(script, "#!") {
+		return nil, errcode.New(errcode.Invalid, "--chain works only in a Slurm batch job, and Slurm gives no script for this one (%v)", err)
+	}
+	c := &Chain{own: link{Follows: allocationName(), Words: words}, script: script}
+	if at := strings.LastIndex(script, linkMark); at < 0 {
+		c.own.Request, err = askRequest(ctx)
+	} else {
+		err = json.Unmarshal([]byte(script[at+len(linkMark):]), &c.inherited)
+		c.script, c.own.Request = script[:at], c.inherited.Request
+	}
+	if err == nil && c.Predecessor() != "" && !sameWords(c.inherited, c.own) {
+		err = errcode.New(errcode.Invalid, "this job was to go on with %q, and has %q instead. Slurm does not pass on all arguments of a script, "+
+			"so put them in the script or the environment", c.inherited.Words, words)
+	}
+	return c, err
+}
+
+// sameWords allows for words that have the job's ID in them.
+func sameWords(before, now link) bool {
+	was, _ := splitName(before.Follows)
+	is, _ := splitName(now.Follows)
+	plain := strings.NewReplacer(is, was) // the later ID is no shorter
+	return slices.EqualFunc(before.Words, now.Words, func(a, b string) bool { return plain.Replace(a) == plain.Replace(b) })
+}
+
+// Predecessor returns the allocation that has submitted this one. A job that was requeued has none.
+func (c *Chain) Predecessor() string {
+	if envInt("SLURM_RESTART_COUNT") > 0 {
+		return ""
+	}
+	return c.inherited.Follows
+}
+
+// Submit puts the successor in the queue, and returns its ID. It is tried only once: a try that
+// seems to fail may have worked, and a successor that nobody cancels leaves by itself.
+func (c *Chain) Submit(ctx context.Context) (string, error) {
+	script, err := os.CreateTemp("", "kedge-chain-")
+	if err != nil {
+		return "", err
+	}
+	defer os.Remove(script.Name())
+	defer script.Close()
+	if _, err := script.WriteString(c.script + linkMark); err != nil {
+		return "", err
+	} else if err := json.NewEncoder(script).Encode(c.own); err != nil {
+		return "", err
+	}
+	out, err := commandIn(ctx, successorEnv(os.Environ()), "sbatch", c.own.Request.sbatch(jobID(), os.Getenv("SLURM_JOB_NODELIST"), script.Name())...)
+	if err != nil {
+		return "", err
+	}
+	c.next, _, _ = strings.Cut(strings.TrimSpace(out), ";") // a cluster's name may follow
+	return c.next, nil
+}
+
+// Leads reports whether an allocation is the successor's.
+func (c *Chain) Leads(allocation string) bool {
+	id, _ := splitName(allocation)
+	return id != "" && id == c.next
+}
+
+// Cancel ends the successor, and returns its ID if there was one. It waits up to limit for a controller that is away.
+func (c *Chain) Cancel(ctx context.Context, limit time.Duration) (id string, err error) {
+	id, c.next = c.next, ""
+	for began := time.Now(); id != ""; rpc.Sleep(ctx, waits.RetryEvery) {
+		if _, err = command(ctx, "scancel", "--quiet", id); err == nil || time.Since(began) > limit || ctx.Err() != nil {
+			break
+		}
+	}
+	return id, err
+}
+
+func allocationName() string {
+	return fmt.Sprintf("slurm-%s.%d", os.Getenv("SLURM_JOB_ID"), envInt("SLURM_RESTART_COUNT"))
+}
+
+// splitName undoes allocationName. The ID is empty for an allocation that is not Slurm's.
+func splitName(allocation string) (id string, restarts int) {
+	var number uint64
+	if _, err := fmt.Sscanf(allocation, "slurm-%d.%d", &number, &restarts); err != nil {
+		return "", 0
+	}
+	return strconv.FormatUint(number, 10), restarts
+}
+
+// FateOf asks what has become of another allocation. With no answer, it is taken to be alive.
+func FateOf(ctx context.Context, allocation string) supervisor.Fate {
+	id, restarts := splitName(allocation)
+	if id == "" {
+		return supervisor.Unscheduled
+	}
+	// squeue fails if it has forgotten the only job that it is asked for.
+	out, err := command(ctx, "squeue", "--noheader", "--states=all", "--Format=JobID: ,RestartCnt: ,State:", "--jobs="+id+","+os.Getenv("SLURM_JOB_ID"))
+	if err != nil {
+		return supervisor.Alive
+	}
+	return fateIn(out, id, restarts)
+}
+
+func fateIn(listing, id string, restarts int) supervisor.Fate {
+	for line := range strings.Lines(listing) {
+		switch job := strings.Fields(line); {
+		case len(job) != 3 || job[0] != id:
+		case job[2] == "COMPLETING":
+			return supervisor.Alive
+		case job[1] != strconv.Itoa(restarts) || job[2] == "COMPLETED" || job[2] == "CANCELLED":
+			return supervisor.Retired
+		case slices.Contains([]string{"FAILED", "NODE_FAIL", "TIMEOUT", "OUT_OF_MEMORY", "PREEMPTED"}, job[2]):
+			return supervisor.Died
+		default:
+			return supervisor.Alive
+		}
+	}
+	return supervisor.Retired
+}

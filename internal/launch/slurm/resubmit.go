@@ -1,0 +1,119 @@
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// request is how a chain's first job was submitted. Slurm cannot copy a job, and keeps no exact command line, so
+// this is what it shows of the job. The script's own #SBATCH lines give the rest.
+type request struct {
+	Options []string
+	Exclude string
+	Args    []string // of the script
+}
+
+// shownOptions pairs fields of squeue with options of sbatch.
+var shownOptions = [][2]string{
+	{"Name", "job-name"}, {"Account", "account"}, {"Partition", "partition"}, {"QOS", "qos"}, {"Reservation", "reservation"}, {"WCKey", "wckey"},
+	{"TimeLimit", "time"}, {"Feature", "constraint"}, {"Licenses", "licenses"}, {"Network", "network"}, {"Comment", "comment"}, {"Nice", "nice"},
+	{"WorkDir", "chdir"}, {"STDIN", "input"}, {"STDOUT", "output"}, {"STDERR", "error"},
+}
+
+// exportedOptions does the same for the variables that Slurm gives a job.
+var exportedOptions = [][2]string{
+	{"JOB_NUM_NODES", "nodes"}, {"NTASKS", "ntasks"}, {"NTASKS_PER_NODE", "ntasks-per-node"}, {"NTASKS_PER_SOCKET", "ntasks-per-socket"},
+	{"NTASKS_PER_CORE", "ntasks-per-core"}, {"CPUS_PER_TASK", "cpus-per-task"}, {"THREADS_PER_CORE", "threads-per-core"},
+	{"MEM_PER_NODE", "mem"}, {"MEM_PER_CPU", "mem-per-cpu"}, {"GPUS", "gpus"}, {"GPUS_PER_NODE", "gpus-per-node"}, {"GPUS_PER_TASK", "gpus-per-task"},
+	{"ARRAY_TASK_ID", "array"},
+}
+
+var otherFields = []string{"ExcNodes", "OverSubscribe", "Contiguous", "CoreSpec", "tres-per-node", "Command"}
+
+func askRequest(ctx context.Context) (request, error) {
+	names := slices.Clone(otherFields)
+	for _, o := range shownOptions {
+		names = append(names, o[0])
+	}
+	const separator = "\x1f"
+	out, err := command(ctx, "squeue", "--noheader", "--Format="+strings.Join(names, ":"+separator+",")+":"+separator, "--jobs="+jobID())
+	values := strings.Split(out, separator)
+	if err != nil {
+		return request{}, err
+	} else if len(values) != len(names)+1 {
+		return request{}, fmt.Errorf("--chain cannot tell this job's options from squeue's answer, %q", out)
+	}
+	shown := map[string]string{}
+	for i, name := range names {
+		if value := values[i]; value != "(null)" && value != "N/A" {
+			shown[name] = value
+		}
+	}
+	return requestFrom(shown, os.Getenv), nil
+}
+
+var gresPrefix = regexp.MustCompile(`(^|,)gres[:/]`)
+
+func requestFrom(shown map[string]string, getenv func(string) string) request {
+	r := request{Exclude: shown["ExcNodes"], Args: scriptArgs(shown["Command"])}
+	add := func(option, value string) {
+		if value != "" {
+			r.Options = append(r.Options, "--"+option+"="+value)
+		}
+	}
+	// Slurm shows the default log with this job's ID filled in.
+	for _, log := range []string{"STDOUT", "STDERR"} {
+		if shown[log] == shown["WorkDir"]+"/slurm-"+getenv("SLURM_JOB_ID")+".out" {
+			delete(shown, log)
+		}
+	}
+	for _, o := range shownOptions {
+		add(o[1], shown[o[0]])
+	}
+	for _, o := range exportedOptions {
+		add(o[1], getenv("SLURM_"+o[0]))
+	}
+	if getenv("SLURM_GPUS_PER_NODE") == "" {
+		add("gres", gresPrefix.ReplaceAllString(shown["tres-per-node"], "$1"))
+	}
+	if threads, are := strings.CutSuffix(shown["CoreSpec"], " Threads"); are {
+		add("thread-spec", threads)
+	} else {
+		add("core-spec", shown["CoreSpec"])
+	}
+	if flag := map[string]string{"NO": "--exclusive", "USER": "--exclusive=user", "MCS": "--exclusive=mcs", "YES": "--oversubscribe"}[shown["OverSubscribe"]]; flag != "" {
+		r.Options = append(r.Options, flag)
+	}
+	if shown["Contiguous"] == "1" {
+		r.Options = append(r.Options, "--contiguous")
+	}
+	return r
+}
+
+// scriptArgs takes the words after the script's path. Slurm joins them with spaces, or leaves them out, so the successor checks what they led to.
+func scriptArgs(line string) []string {
+	words := strings.Split(line, " ")
+	for i := range words {
+		if info, err := os.Stat(strings.Join(words[:i+1], " ")); err == nil && !info.IsDir() {
+			return words[i+1:]
+		}
+	}
+	return words[1:]
+}
+
+// sbatch returns the arguments that submit a script as the successor of a job that runs on nodes. The dependency is met
+// at once, and replaces any of the script's own. The two jobs may share a log, but a node can have only one agent.
+func (r request) sbatch(job, nodes, script string) []string {
+	own := []string{"--parsable", "--dependency=after:" + job, "--exclude=" + strings.Trim(r.Exclude+","+nodes, ","),
+		"--open-mode=append", "--no-kill", "--requeue", script}
+	return slices.Concat(r.Options, own, r.Args)
+}
+
+// ownVariables matches those that describe this job, and that Slurm would not replace in the next.
+var ownVariables = regexp.MustCompile(`^(` + jobVariable + `|SLURM_RESTART_COUNT|SLURM_ARRAY_\w+)=`)
+
+func successorEnv(env []string) []string { return slices.DeleteFunc(env, ownVariables.MatchString) }

@@ -1,0 +1,165 @@
+package supervisor
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+)
+
+// custody follows a job that this allocation has offered to another, or has lost to it.
+type custody struct {
+	to       string    // the other allocation
+	epoch    uint64    // the last in which this one is known to have had the job
+	heard    time.Time // the last status
+	moved    bool      // the other has been seen to have it
+	halted   bool      // and the user has halted it there
+	resumed  bool      // a launch here has restored or saved
+	failed   bool      // an earlier hand-over did
+	summoned bool      // the chain's next allocation has been asked for
+}
+
+// heir returns the allocation that is ready for the job, if the job can go to it.
+func (s *supervisor) heir() string {
+	st := s.Status
+	if s.launches == 0 || !facts.HeldBy(st, s.layout.Allocation) || st.Waiting+st.StoreError != "" || len(st.Handover.GetDonors()) > 0 {
+		return ""
+	}
+	return facts.ReadySuccessor(st)
+}
+
+// stopFor is heir, except that a job gets on between two tries, since each costs it a relaunch.
+func (s *supervisor) stopFor() string {
+	if s.custody.failed && (s.phase != running || !facts.Progressed(s.before, s.Status)) {
+		return ""
+	}
+	return s.heir()
+}
+
+// summon asks for the chain's next allocation. Until half of this one is over, the job must first
+// have got further, or a chain of short allocations would do nothing but hand over.
+func (s *supervisor) summon() {
+	if !s.Chain || s.custody.summoned || s.phase != running || s.stop.reason != "" || s.stop.deadline.IsZero() {
+		return
+	}
+	length, ahead := s.stop.deadline.Sub(s.stop.started), s.ChainAhead
+	if ahead == 0 {
+		ahead = length / 10
+	}
+	worthwhile := facts.Progressed(s.first, s.Status) || s.Now.Sub(s.stop.started) > length/2
+	s.out.Summon = worthwhile && s.stop.due(s.Now.Add(ahead), s.pulse.longest)
+	s.custody.summoned = s.out.Summon
+}
+
+// passOn reports whether a job that has ended is to go on, in another allocation or in this one.
+func (s *supervisor) passOn() bool {
+	if s.result.forHeir { // the stop may have gained another reason since
+		s.result = s.stop.result()
+	}
+	if s.result.Outcome != Stopped || !s.result.Requeue || s.custody.failed && !s.stop.forHeir {
+		return false
+	}
+	switch heir := s.heir(); {
+	case heir != "" && s.unclosed(s.run()) && s.Now.Sub(s.since) < s.NodeWait && !s.stop.late(s.Observation):
+		// The two allocations share a directory, so no rank may be left.
+	case heir != "" && !s.unclosed(s.run()):
+		s.custody.to, s.custody.moved = heir, false
+		s.say("hand-over", "handing the job over to %s", heir)
+		s.out.HandOver = &pb.Command{Verb: pb.Command_HAND_OVER, From: s.layout.Allocation, To: heir, Id: s.Status.Epoch}
+		s.enter(away)
+	case s.stop.forHeir:
+		s.takeBack("the other allocation is no longer ready for the job")
+	default:
+		return false
+	}
+	return true
+}
+
+// giveBack leaves a job that could not begin here to the allocation that it came from, if that still waits.
+func (s *supervisor) giveBack() {
+	if h := s.Status.GetHandover(); s.result.Outcome == GaveUp && h.GetNodes() > 0 && !s.custody.resumed {
+		s.result.Elsewhere = true
+		s.result.Reason += ". The job goes back to " + facts.List(h.Donors)
+	}
+}
+
+// followCustody reports whether the job is in other hands. Nothing else may then heed the status, which is of other nodes.
+func (s *supervisor) followCustody() bool {
+	c, own := &s.custody, s.layout.Allocation
+	if s.Status != nil || s.Asleep > 0 {
+		c.heard = s.Now
+	}
+	if s.phase != away && facts.Donates(s.Status, own) {
+		s.out.Kill, s.strays, c.moved = true, true, false
+		s.enter(away)
+	}
+	if s.phase == away {
+		s.lend()
+	}
+	if s.phase != away && facts.HeldBy(s.Status, own) {
+		c.epoch, c.resumed = s.Status.Epoch, c.resumed || s.run().GetRestoredId()+s.run().GetLastId() > 0
+	}
+	return s.phase == away
+}
+
+// lend keeps the nodes for as long as the other allocation needs their copies, or may fail to start.
+func (s *supervisor) lend() {
+	c, own := &s.custody, s.layout.Allocation
+	leave := func(r Result) {
+		r.Outcome, r.Launches, r.Ousted, r.Elsewhere = Stopped, s.launches, true, true
+		s.out.Result = &r
+	}
+	theirs := s.Status != nil && !facts.HeldBy(s.Status, own)
+	if theirs && !c.moved {
+		c.to, c.moved = s.Status.Allocation, true
+		s.say("hand-over", "%s has the job; these nodes stay until it has resumed", c.to)
+	}
+	c.halted = c.halted || theirs && s.Status.HaltUnixMs != 0
+	s.stop.follow(s.Observation)
+	pressed := len(s.Signals) > 0 || !s.stop.deadline.IsZero() && s.Now.After(s.stop.deadline.Add(-s.stop.margin()/2))
+	switch {
+	case theirs && (!facts.Donates(s.Status, own) || pressed && s.Status.Handover.Secured):
+		leave(Result{Heir: c.to, Reason: "the job goes on in " + c.to})
+	case len(s.Signals) > 1:
+		leave(Result{Heir: c.to, Reason: fmt.Sprintf("got a second signal before %s had every checkpoint, so it may resume from an older one", c.to)})
+	case s.Status == nil && s.Now.Sub(c.heard) > s.NodeWait:
+		leave(Result{Requeue: len(s.Signals) == 0 || s.Signals[0] == syscall.SIGUSR1,
+			Reason: fmt.Sprintf("no leader has answered for %v since the job was offered to %s", s.NodeWait, c.to)})
+	case s.Status == nil || theirs:
+	case s.Status.Epoch > c.epoch:
+		s.strays = true // the other's, if it has launched
+		s.takeBack(c.to + " has not resumed the job")
+	case s.HandedOver != nil && s.HandedOver.Failure != "":
+		s.takeBack(s.HandedOver.Failure)
+	}
+}
+
+// takeBack relaunches the job, unless it has another reason to stop.
+func (s *supervisor) takeBack(why string) {
+	s.say("hand-over", "the hand-over has failed, so the job stays here: %s", why)
+	s.strays = s.strays || s.LeavesStrays()
+	s.custody.failed, s.out.Dismiss = true, s.custody.moved
+	s.stop.callOff()
+	if s.custody.halted {
+		s.stop.reason, s.stop.requeue = haltReason, false
+	}
+	s.before, s.clean = s.last, false // so that the last run, which was told to stop, no longer counts
+	s.enter(placing)
+}
+
+// readAhead has the nodes of a new allocation fetch their ranks' state while the model starts.
+func (s *supervisor) readAhead() {
+	if s.launches > 1 || s.layout.Allocation == "" || facts.Newest(s.Status) == nil {
+		return
+	}
+	stage := &pb.Command{Verb: pb.Command_STAGE, Size: uint32(s.layout.Ranks)}
+	if s.Watched {
+		stage.Size = uint32(len(s.layout.slots))
+	}
+	for slot, name := range s.layout.slots {
+		stage.Stages = append(stage.Stages, &pb.Stage{Node: name, Ranks: s.layout.ranksOf(slot)})
+	}
+	s.out.Commands = append(s.out.Commands, stage)
+}

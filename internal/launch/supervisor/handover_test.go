@@ -1,0 +1,248 @@
+package supervisor
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// newHolder is a world whose job is with the allocation "a", and has saved once.
+func newHolder(t *testing.T, c Config) *world {
+	c.HangAfter = 100 * time.Hour
+	w := newWorld(t, 4, c)
+	w.layout.Allocation, w.state.Allocation, w.state.Epoch, w.state.Job = "a", "a", 1, "model"
+	w.save(1)
+	return w
+}
+
+func (w *world) knock() {
+	w.state.Successors = []*pb.Successor{{Allocation: "b", Ready: true}}
+	w.step(nil)
+}
+
+// obey has the job save and exit.
+func (w *world) obey() {
+	w.save(int64(len(w.state.Checkpoints) + 1))
+	w.step(&Exit{})
+	w.pass(time.Second)
+}
+
+// cede gives the job to "b", and returns what gives it back.
+func (w *world) cede() (undo func()) {
+	own := w.state
+	w.state = &pb.Status{Allocation: "b", Epoch: 2, Handover: &pb.HandoverStatus{Donors: []string{"a"}}, Run: &pb.RunStatus{Id: runPrefix + "b-1"}}
+	w.step(nil)
+	return func() {
+		own.Epoch, own.Successors, own.Run = 3, nil, w.state.Run
+		w.state = own
+		w.pass(time.Second)
+	}
+}
+
+func (w *world) signal(signals ...os.Signal) {
+	w.sent = signals
+	w.pass(time.Second)
+}
+
+func TestWhatFollowsAnOffer(t *testing.T) {
+	for name, c := range map[string]struct {
+		then     func(w *world)
+		launches int
+		end      string // empty if it goes on
+		drains   bool
+	}{
+		"the heir resumes": {func(w *world) { w.cede(); w.state.Handover = nil }, 1, "handed over: the job goes on in b", false},
+		"the heir is slow": {func(w *world) { w.cede(); w.state.Handover.Secured = true; w.pass(time.Hour) }, 1, "", false},
+		"no answer":        {func(w *world) { w.state.Successors = nil; w.pass(nodeWait / 2) }, 1, "", false},
+		"a refusal":        {func(w *world) { w.handedOver = &Exit{Failure: "no store"} }, 2, "", false},
+		"the heir dies":    {func(w *world) { w.cede()() }, 2, "", false},
+		"all is silent":    {func(w *world) { w.silent = true; w.pass(2 * nodeWait) }, 1, "no leader has answered", false},
+		"the deadline":     {func(w *world) { w.cede(); w.state.Handover.Secured = true; w.pass(12 * time.Hour) }, 1, "handed over", false},
+		"one signal":       {func(w *world) { w.cede(); w.signal(syscall.SIGTERM) }, 1, "", false},
+		"two signals":      {func(w *world) { w.cede(); w.signal(syscall.SIGTERM, syscall.SIGTERM) }, 1, "may resume from an older one", false},
+		"a signal, and a refusal": {func(w *world) {
+			w.signal(syscall.SIGTERM)
+			w.handedOver = &Exit{Failure: "no store"}
+		}, 1, "got a signal", true},
+		"the heir is halted": {func(w *world) {
+			undo := w.cede()
+			w.state.HaltUnixMs = 1
+			w.step(nil)
+			undo()
+		}, 1, "kedge halt", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newHolder(t, Config{Deadline: start.Add(12 * time.Hour)})
+			w.knock()
+			w.pass(time.Minute)
+			require.Equal(t, []int{1, 0}, []int{w.halts, w.offers}, "it waits for its model")
+			w.obey()
+			c.then(w)
+			w.pass(time.Minute)
+			require.Equal(t, []int{1, 1, c.launches}, []int{w.halts, w.offers, w.launches}, w.log)
+			if c.end == "" {
+				require.Nil(t, w.outcome, w.log)
+				return
+			}
+			w.wantEnd(Stopped, "")
+			require.Contains(t, w.outcome.String(), c.end)
+			require.Equal(t, c.drains, !w.outcome.Elsewhere)
+			require.Equal(t, name == "all is silent", w.outcome.Requeue)
+		})
+	}
+}
+
+func TestWhatKeepsAJobFromBeingOffered(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(w *world)
+		end       string // empty if it is relaunched
+	}{
+		"the heir has gone": {func(w *world) { w.state.Successors = nil }, ""},
+		"the store is down": {func(w *world) { w.state.StoreError = "down" }, ""},
+		"a signal":          {func(w *world) { w.signal(syscall.SIGTERM) }, "got a signal"},
+		"a halt":            {func(w *world) { w.state.HaltUnixMs = 1 }, "kedge halt"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newHolder(t, Config{})
+			w.knock()
+			c.meanwhile(w)
+			w.obey()
+			require.Zero(t, w.offers, w.log)
+			if c.end == "" {
+				w.wantOn("n0 n1 n2 n3")
+				w.obey()
+				w.wantEnd(Finished, "")
+			} else {
+				w.wantEnd(Stopped, c.end)
+				require.False(t, w.outcome.Requeue)
+			}
+		})
+	}
+}
+
+func TestNoJobIsOfferedWhileARankIsLeft(t *testing.T) {
+	w := newHolder(t, Config{})
+	w.knock()
+	w.step(&Exit{Failure: "srun was killed", Code: -1})
+	w.state.Run.Connected = 1
+	w.pass(time.Minute)
+	require.Zero(t, w.offers, w.log)
+	w.state.Run.Connected = 0
+	w.step(nil)
+	require.Equal(t, 1, w.offers, w.log)
+}
+
+func TestAJobGetsOnBetweenTwoOffers(t *testing.T) {
+	w := newHolder(t, Config{})
+	w.knock()
+	w.obey()
+	w.handedOver = &Exit{Failure: "no"}
+	w.pass(time.Hour)
+	require.Equal(t, 1, w.halts)
+	w.save(9)
+	w.obey()
+	require.Equal(t, 2, w.offers, w.log)
+}
+
+func TestAJobWithTooFewNodesIsHandedOver(t *testing.T) {
+	w := newHolder(t, Config{})
+	w.down(1)
+	w.pass(time.Minute)
+	w.knock()
+	require.Equal(t, 1, w.offers, w.log)
+}
+
+func TestAWatchedJobIsOfferedAfterItsNextSet(t *testing.T) {
+	w := newHolder(t, Config{Watched: true})
+	w.knock()
+	w.pass(time.Minute)
+	require.Zero(t, w.kills+w.offers)
+	w.save(2)
+	w.step(nil)
+	require.Equal(t, []int{1, 1}, []int{w.kills, w.offers}, w.log)
+}
+
+func TestAModelIsEndedWhenItsJobIsTakenBack(t *testing.T) {
+	w := newHolder(t, Config{})
+	w.cede()
+	require.Nil(t, w.plan)
+	require.Nil(t, w.outcome)
+}
+
+func TestAnHeirThatCannotBeginGivesTheJobBack(t *testing.T) {
+	w := newWorld(t, 4, Config{MaxFailures: 1})
+	w.state.Handover = &pb.HandoverStatus{Donors: []string{"a"}, Nodes: 4}
+	w.crash()
+	w.wantEnd(GaveUp, "goes back to a")
+	require.True(t, w.outcome.Elsewhere)
+}
+
+func TestAChainAsksOnceAndStillDrainsInTime(t *testing.T) {
+	stopsAt := map[bool]time.Time{}
+	for _, chain := range []bool{false, true} {
+		w := newHolder(t, Config{Deadline: start.Add(10 * time.Hour), Chain: chain})
+		w.state.Drain = &pb.DrainStatus{LastTookMs: (20 * time.Minute).Milliseconds()}
+		for w.halts == 0 {
+			w.pass(time.Minute)
+		}
+		if stopsAt[chain] = w.clock; chain {
+			require.Len(t, w.summons, 1)
+			require.WithinDuration(t, w.clock.Add(-time.Hour), w.summons[0], time.Minute)
+		}
+		w.obey()
+		require.True(t, w.outcome.Requeue && !w.outcome.Elsewhere)
+	}
+	require.Equal(t, stopsAt[false], stopsAt[true])
+}
+
+func TestOnTheSameNodesAJobComputesToTheEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(w *world)
+		early  bool
+	}{
+		"plain":      {func(*world) {}, false},
+		"one pin":    {func(w *world) { w.state.Checkpoints[0].Pinned = true }, false},
+		"a backlog":  {func(w *world) { w.state.Checkpoints[0].Pinned, w.state.Checkpoints[1].Owed = true, true }, true},
+		"one domain": {func(w *world) { w.state.Nodes[2].Hello.Domain, w.state.Nodes[3].Hello.Domain = "r0", "r0" }, true},
+	} {
+		w := newHolder(t, Config{Deadline: start.Add(10 * time.Hour), SameNodes: true})
+		w.save(2)
+		w.state.Drain = &pb.DrainStatus{LastTookMs: (20 * time.Minute).Milliseconds()}
+		c.change(w)
+		w.pass(10*time.Hour - 3*time.Minute)
+		require.Equal(t, c.early, w.halts > 0, name)
+		w.pass(time.Minute)
+		require.Equal(t, 1, w.halts, name)
+	}
+}
+
+func TestACheckpointThatWasLeftOnOtherNodesIsMissed(t *testing.T) {
+	durable := &pb.CheckpointInfo{Id: 1, Step: 100, State: "durable"}
+	for want, checkpoints := range map[string][]*pb.CheckpointInfo{
+		"": {durable, {Id: 2, State: "saved", BundlesShort: 1}},
+		"gone: n1. The work since checkpoint 1 (step 100) is lost": {durable, {Id: 2, State: "saved", BundlesUnreachable: 1}},
+		"No other checkpoint can be reached":                       nil,
+	} {
+		s := New(Config{Left: &pb.Left{Id: 2, Step: 200, Nodes: []string{"n0", "n1"}}}, Shape{}, "a", false, start)
+		status := &pb.Status{Job: "model", Checkpoints: checkpoints, Nodes: []*pb.NodeStatus{{Hello: &pb.Hello{Name: "n0"}, Up: true}}}
+		said := ""
+		for _, e := range s.Decide(Observation{Now: start, Status: status}).Events {
+			said += e.Text
+		}
+		require.Contains(t, said, want)
+		require.Equal(t, want != "", strings.Contains(said, "checkpoint 2 (step 200) was left"))
+	}
+}
+
+func TestDisklessNodesCannotKeepACheckpoint(t *testing.T) {
+	status := &pb.Status{Nodes: []*pb.NodeStatus{{Hello: &pb.Hello{Name: "n0", Diskless: true}, Up: true}}}
+	d := New(Config{SameNodes: true}, Shape{}, "a", false, start).Decide(Observation{Now: start, Status: status})
+	require.ErrorContains(t, d.Err, "n0 is --diskless")
+	require.Nil(t, d.Launch)
+}

@@ -1,0 +1,155 @@
+package supervisor
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// Fate is what a scheduler says of the allocation that had the job.
+type Fate int
+
+const (
+	Unscheduled Fate = iota // no scheduler knows of it
+	Alive                   // it may still have processes
+	Died                    // it has failed, or run out of time
+	Retired                 // it has completed, or was cancelled or requeued
+)
+
+// Word is how the `kedge run` that had the job said that it ended.
+type Word int
+
+const (
+	NoWord Word = iota
+	SaidFinished
+	SaidStopped // or that it gave up
+)
+
+// Glimpse is all that a Lobby learns at one moment.
+type Glimpse struct {
+	Now           time.Time
+	Status        *pb.Status // nil if no leader answered
+	Signals       []os.Signal
+	AllocationEnd time.Time
+	// These two are needed only while Doubts, and are newer than Status.
+	Fate Fate
+	Word Word
+}
+
+// Entry is a Lobby's decision. The wait is over if any field but the first two is set.
+type Entry struct {
+	Events []Event
+	Ask    *pb.Command // sent with no regard to the answer
+	Err    error
+	Result *Result
+	Enter  bool // this allocation has the job, and no other runs the model
+	Afresh bool // the other has gone in silence, so start again with agents that do not wait for it
+}
+
+// Lobby decides for an allocation that waits to take a job over. It reads no clock and does no I/O.
+type Lobby struct {
+	config  Config
+	shape   Shape
+	chained bool   // the allocation that has the job has submitted this one
+	from    string // that allocation, once it is known
+	halt    *int64 // in its first status
+
+	mostUp                  int
+	joined, asked, orphaned time.Time
+	hopeful                 time.Time // the last sign that the job is on its way
+}
+
+// NewLobby takes the allocation that has the job, if that is known, and whether it has submitted this one.
+func NewLobby(c Config, site Shape, from string, chained bool, now time.Time) *Lobby {
+	return &Lobby{config: c, shape: site, chained: chained, from: from, joined: now, hopeful: now}
+}
+
+// Doubts returns the allocation that had the job, if it has neither answered with this status nor handed the job over.
+func (l *Lobby) Doubts(status *pb.Status) string {
+	if status == nil || facts.HeldBy(status, l.shape.Allocation) && !facts.Donates(status, l.from) {
+		return l.from
+	}
+	return ""
+}
+
+// Decide takes in one moment, and says what to do.
+func (l *Lobby) Decide(g Glimpse) (e Entry) {
+	over := func(end time.Time) bool { return !end.IsZero() && g.Now.After(end) }
+	ours := facts.HeldBy(g.Status, l.shape.Allocation)
+	switch {
+	case ours && l.Doubts(g.Status) == "":
+		return Entry{Enter: true} // even after a signal, since there may be checkpoints to drain
+	case len(g.Signals) > 0:
+		return stopped("got a signal (%v) before the job was handed over", g.Signals[0])
+	case over(l.config.Deadline) || over(g.AllocationEnd):
+		return stopped("the deadline passed before the job was handed over")
+	case l.Doubts(g.Status) != "":
+		e = l.mourn(g, ours)
+	case g.Status != nil:
+		e = l.ask(g)
+	}
+	if limit := max(l.config.NodeWait, 2*waits.JoinWait); !e.Enter && !e.Afresh && e.Result == nil && e.Err == nil && g.Now.Sub(l.hopeful) > limit {
+		return stopped("waited %v for %s to hand the job over. Its model may still run; once you know that it has ended, run again", limit, cmp.Or(l.from, "another allocation"))
+	}
+	return e
+}
+
+func stopped(format string, args ...any) Entry {
+	return Entry{Result: &Result{Outcome: Stopped, Reason: fmt.Sprintf(format, args...)}}
+}
+
+// ask claims the job from the allocation that has it, once enough nodes wait to run it.
+func (l *Lobby) ask(g Glimpse) (e Entry) {
+	st := g.Status
+	switch {
+	case st.Allocation == "":
+		return Entry{Err: errcode.New(errcode.Denied, "the store's agents were not started by `kedge run`, so nobody can hand their job over; stop them first")}
+	case l.from != "" && l.from != st.Allocation:
+		return Entry{Err: errcode.New(errcode.Denied, "%s has taken the job over from %s first", st.Allocation, l.from)}
+	case l.halt == nil:
+		l.from, l.halt = st.Allocation, new(st.HaltUnixMs)
+	case st.HaltUnixMs != 0 && st.HaltUnixMs != *l.halt:
+		return stopped(haltReason)
+	}
+	// It waits for its job's last checkpoint, or is in its last drain.
+	if connected := st.Run.GetConnected() > 0; connected && st.Run.Stop || !connected && st.Drain.GetId() != 0 && st.Drain.StillMs < waits.StillLimit.Milliseconds() {
+		l.hopeful = g.Now
+	}
+	up := len(facts.Waiting(st, l.shape.Allocation))
+	if up > l.mostUp {
+		l.mostUp, l.joined, l.hopeful = up, g.Now, g.Now
+	}
+	all := len(l.shape.Names)
+	if enough := up >= all || up >= all-l.config.Spares && g.Now.Sub(l.joined) > waits.JoinWait; !enough || g.Now.Sub(l.asked) < waits.LookEvery {
+		return e
+	}
+	if l.asked.IsZero() {
+		e.Events = []Event{{Kind: "hand-over", Text: "asking " + l.from + " to hand the job over"}}
+	}
+	l.asked, e.Ask = g.Now, &pb.Command{Verb: pb.Command_TAKE_OVER, From: l.from, To: l.shape.Allocation}
+	return e
+}
+
+// mourn decides whether the job may go on here, although the other allocation has not handed it over. Silence proves
+// nothing. This one's agents claim the store only once the other's have ended, as they do with their `kedge run`.
+func (l *Lobby) mourn(g Glimpse, ours bool) Entry {
+	if ours && l.orphaned.IsZero() {
+		l.orphaned, l.hopeful = g.Now, g.Now
+	}
+	ended := g.Fate > Alive || ours && (g.Word != NoWord || g.Fate == Unscheduled && g.Now.Sub(l.orphaned) > waits.OustWait)
+	switch {
+	case !ended:
+		return Entry{}
+	case g.Word == SaidFinished:
+		return stopped("the job finished in %s, so there was nothing to take over", l.from)
+	case l.chained && (g.Fate != Died || g.Word != NoWord):
+		return stopped("%s has ended without handing the job over, and its chain does not go on here", l.from)
+	}
+	return Entry{Enter: ours, Afresh: !ours, Events: []Event{{Kind: "hand-over", Text: l.from + " has ended without handing the job over"}}}
+}
