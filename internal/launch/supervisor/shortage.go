@@ -20,7 +20,7 @@ func (s *supervisor) shortage() (short Shortage) {
 		return short
 	case s.Status == nil || s.Status.TooFewNodes:
 		return Shortage{Leaderless: true}
-	case s.Status.Waiting != "":
+	case s.Status.Waiting != "" && s.launches == 0: // later, it may wait for the very node that a spare would let it forgo
 		return short
 	}
 	nodes := facts.ByName(s.Status)
