@@ -135,7 +135,13 @@ func (c editor) apply(entry *pb.Entry) {
 	case *pb.Entry_Activate:
 		if c.Active, c.NextChanged = true, true; op.Activate {
 			c.Next.RosterAllocation = c.Next.Allocation
+		} else {
+			c.disownRoster()
 		}
+	case *pb.Entry_Cede:
+		c.Cession = op.Cede
+	case *pb.Entry_ReleaseDonors:
+		c.Next.Handover, c.NextChanged = nil, true
 	case *pb.Entry_Recalled:
 		c.Recalled = true
 	case *pb.Entry_DoubtRoster:

@@ -23,6 +23,7 @@ type era struct {
 	end    context.CancelFunc
 	term   uint64 // the highest whose leader the session has obeyed
 
+	waiting  bool // the member is a successor, and the epoch another allocation's
 	outvoted atomic.Bool
 
 	mu      sync.Mutex
@@ -34,7 +35,7 @@ type era struct {
 }
 
 func newEra(ctx context.Context, m *member, view epoch.View) *era {
-	e := &era{member: m, number: view.Entry.Epoch, nonce: view.Entry.Nonce}
+	e := &era{member: m, number: view.Entry.Epoch, nonce: view.Entry.Nonce, waiting: view.Successor}
 	e.ctx, e.end = context.WithCancel(ctx)
 	if view.Claimed.State != nil {
 		e.sit(1, &replica{cat: view.Claimed}, quorum.Found)

@@ -50,7 +50,7 @@ const (
 	outvoted            // this member leads, and does not hear most voters
 )
 
-// Run keeps node in the cluster until ctx ends, or until it may not join: the
+// Run keeps node in the cluster until ctx ends, a hand-over releases it, or it may not join: the
 // store belongs to another live allocation or release, or its name is taken.
 func Run(ctx context.Context, config Config, node Node) error {
 	config.Hello.Incarnation = rand.Uint64() | 1
@@ -82,7 +82,9 @@ func Run(ctx context.Context, config Config, node Node) error {
 	if link := m.successor.Load(); link != nil {
 		link.Close()
 	}
-	if cause := context.Cause(running); !errors.Is(cause, context.Cause(ctx)) {
+	if cause := context.Cause(running); errors.Is(cause, epoch.ErrReleased) {
+		m.Log.Info("released", "reason", cause)
+	} else if !errors.Is(cause, context.Cause(ctx)) {
 		return cause
 	}
 	return nil
@@ -124,6 +126,7 @@ func (m *member) pace() timing.Pace {
 // watchStore looks for an epoch to join or claim, for as long as there is no leader.
 func (m *member) watchStore(ctx context.Context) error {
 	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Identity: m.Identity, Machine: machine(), Led: m.leaderAnswers, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	watcher.TakeOver = m.TakeOver
 	watcher.Claiming = func() { m.claimant.Store(true) }
 	watcher.Admitted = func(ctx context.Context) error { return creds.CheckCurrent(ctx, m.Store, m.TLS) }
 	watcher.Needed = func() bool { return m.node.Report().HasNewRun() }
@@ -144,7 +147,7 @@ func (m *member) watchStore(ctx context.Context) error {
 				return nil
 			case <-m.lonely:
 			}
-			watcher.Forget()
+			watcher.LostLeader()
 			// The voters usually name the next leader before the store is needed.
 			if voters = unknown; !rpc.Sleep(ctx, m.pace().Answer()-timing.Glance) {
 				return nil
@@ -164,13 +167,19 @@ func (m *member) watchStore(ctx context.Context) error {
 			m.join(ctx, view)
 		}
 		m.claimant.Store(false)
+		if errors.Is(err, epoch.ErrReleased) {
+			return err
+		}
 		// A store that refuses an agent at its start is misconfigured. Later it is down, and the node's copies are still needed.
 		if code := errcode.CodeOf(err); errors.Is(err, epoch.ErrNotOurs) || errors.Is(err, creds.ErrOtherKey) || seen == nil && (code == errcode.Denied || code == errcode.Unsafe) {
 			return err
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != complaint {
-			complaint = err.Error()
-			m.Log.Error("cannot read the cluster's state from the store", "error", err)
+			if complaint = err.Error(); errors.Is(err, epoch.ErrSilent) {
+				m.Log.Warn("waiting to take the job over", "reason", err)
+			} else {
+				m.Log.Error("cannot read the cluster's state from the store", "error", err)
+			}
 		}
 		if view.Entry != nil {
 			// Its leader lives, and lists the nodes anew as they join. Thousands must not read every list.
@@ -253,6 +262,8 @@ func (m *member) followLeader(ctx context.Context) error {
 			served, err := m.session(e, address, failed)
 			var turned *turnedAway
 			switch {
+			case errors.Is(err, epoch.ErrReleased):
+				return err
 			case served:
 				m.Log.Info("lost the leader", "address", address, "error", err)
 				failed, refusedSince, tries, joined = address, time.Time{}, 0, true

@@ -32,6 +32,7 @@ type Config struct {
 	Store    store.Store
 	TLS      *tls.Config // for both ends of a connection
 	Identity []byte      // of the store, as creds.Identity gave it at the start
+	TakeOver bool        // as in epoch.Watcher
 	Dir      string      // where commit records are kept; empty on a diskless node
 	Clock    *tick.Clock // which it keeps with the leader's, and which the others follow while it leads; nil for tick.Job
 	// Compare, if set, is called at each heartbeat with the median of what it has returned on all nodes: the

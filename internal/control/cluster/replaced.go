@@ -25,7 +25,7 @@ func (m *member) tellReplaced(ctx context.Context, entry *pb.Ledger) {
 		if e.Nonce == 0 || e.Number >= entry.Epoch {
 			continue
 		}
-		word := &pb.Replaced{Epoch: e, Allocation: entry.Allocation}
+		word := &pb.Replaced{Epoch: e, Allocation: entry.Allocation, Donors: entry.Handover.GetDonors()}
 		go m.insist(ctx, func(try context.Context) bool {
 			lease, err := ledger.ReadLease(try, m.Store, &pb.Ledger{Epoch: e.Number})
 			for _, address := range slices.DeleteFunc(lease.GetAddresses(), func(a string) bool { return a == "" }) {
@@ -103,7 +103,11 @@ func (s *service) hearReplaced(word *pb.Replaced) {
 	if word.Allocation == own {
 		return
 	}
-	if e, _ := s.member.state(); e != nil && e.number == word.Epoch.GetNumber() && e.nonce == word.Epoch.GetNonce() {
+	switch e, _ := s.member.state(); {
+	case e == nil || e.number != word.Epoch.GetNumber() || e.nonce != word.Epoch.GetNonce():
+	case e.waiting || slices.Contains(word.Donors, own):
+		e.end() // it has a part in the next
+	default:
 		s.stop(errcode.New(errcode.Denied, "%w by allocation %q, which has taken the job over from %q: nothing that is saved here could be restored",
 			epoch.ErrNotOurs, word.Allocation, own))
 	}

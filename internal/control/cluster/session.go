@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -96,6 +97,7 @@ func (s *session) send(ctx context.Context, failed string) {
 	inherited := s.records.inherited(s.era.number, s.era.nonce)
 	up := s.report()
 	up.Hello, up.Epoch, up.Inherited, up.Failed, up.Lineage = s.Hello, s.era.number, inherited, failed, s.lineage.Load()
+	up.Successor = s.era.waiting
 	for {
 		err := s.link.Send(up)
 		if s.sending.Unlock(); err != nil {
@@ -134,6 +136,8 @@ func (s *session) receive() (served bool, err error) {
 		switch err = s.link.Receive(down); {
 		case err != nil:
 			return served, err
+		case down.Released:
+			return served, epoch.ErrReleased
 		case down.Term == 0:
 			return served, &turnedAway{down.Redirect, down.Refused, down.Claiming}
 		case down.Term < s.era.term:

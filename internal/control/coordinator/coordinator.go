@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/commands"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/handover"
 	"halyard.example/kedge/internal/control/coordinator/inspect"
 	"halyard.example/kedge/internal/control/coordinator/orders"
 	"halyard.example/kedge/internal/control/coordinator/repair"
@@ -72,6 +73,7 @@ type Coordinator struct {
 	collector *collect.Collector
 	repairer  *repair.Repairer
 	keeper    *timekeeper.Keeper
+	handover  *handover.Handover
 	storeLog  *storelog.Writer
 	sender    *orders.Sender
 	reporter  *status.Reporter
@@ -101,10 +103,11 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.collector = collect.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores)
 	c.repairer = repair.New(c.term, c.fleet, c.roles, c.copies, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector)
 	c.keeper = timekeeper.New(c.term, c.fleet, c.runs, c.restores)
+	c.handover = handover.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.attempts)
 	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.witness, c.runs, c.work, c.collector, c.keeper)
 	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.tasks, c.attempts, c.restores, c.collector)
 	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores, c.collector, c.keeper, c.storeLog)
-	c.desk = commands.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.reporter)
+	c.desk = commands.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.handover, c.reporter)
 	return c
 }
 
@@ -130,6 +133,9 @@ func (c *Coordinator) Step(now time.Time) Output {
 	c.witness.StepUnlogged()
 	c.storeLog.Step()
 	out.Downs = c.sender.Send()
+	for _, session := range c.handover.Released() {
+		out.Downs = append(out.Downs, orders.Down{Session: session, Message: &pb.Down{Term: c.term.Config().Term, Released: true}})
+	}
 	out.Entries, out.Jobs, out.Again = c.term.Flush()
 	out.Awaited = c.witness.Unconfirmed() || c.witness.AwaitsRecords() || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && !k.ViaStore() })
 	out.Soon, out.News, out.Heir = out.Awaited || c.restless(), c.news(), c.heir()
@@ -158,6 +164,7 @@ func (c *Coordinator) serve() {
 	c.work.StepFlaws()
 	c.work.StepDrain(c.desk.DrainWishes(), c.collector.SweepsBehind())
 	c.repairer.Step()
+	c.handover.Step()
 }
 
 // Pace returns that of this cluster.

@@ -32,6 +32,8 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 		c.storeLog.FinishReserve()
 	case *storejob.Vacate:
 		c.fleet.FinishVacate()
+	case *storejob.Cede:
+		c.handover.FinishCession()
 	case *storejob.Resume:
 		c.work.FinishResume(job, err)
 	case *storejob.WriteManifest:

@@ -10,6 +10,9 @@ import (
 // Connect starts a node's session, and ends any earlier one. Sessions are
 // numbered from 1. The node's copies count only from its new report on.
 func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
+	if c.handover.Receive(session, first) {
+		return
+	}
 	n, restarted := c.fleet.Greet(first.Hello)
 	c.Disconnect(n.Session(), now)
 	if restarted {
@@ -46,6 +49,7 @@ func (c *Coordinator) takeReport(n *fleet.Node, up *pb.Up, now time.Time) {
 
 // Disconnect ends a session.
 func (c *Coordinator) Disconnect(session uint64, now time.Time) {
+	c.handover.Leave(session)
 	if n := c.fleet.InSession(session); n != nil {
 		c.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
 		c.fleet.Disconnect(n, now)

@@ -119,7 +119,7 @@ func TestASecondDomainDoesNotWaitForTheStore(t *testing.T) {
 	s, run := alone(t)
 	s.capture(run)()
 	s.pass(2 * time.Second)
-	s.ups = append(s.ups, &pb.Up{Hello: &pb.Hello{Name: "b", Domain: "b", Incarnation: 1}, Report: &pb.Report{}})
+	s.ups = append(s.ups, &pb.Up{Hello: &pb.Hello{Name: "b", Domain: "b", Incarnation: 1, Allocation: s.hello.Allocation}, Report: &pb.Report{}})
 	s.c.Connect(2, s.ups[1], s.now)
 	require.NotZero(t, s.call(run, 2, 0).GetId())
 	require.Equal(t, "store", s.outcomes()[0].Skip.GetCause())

@@ -24,10 +24,13 @@ func (w *Watcher) claim(ctx context.Context) (View, error) {
 		if claim, err = nextClaim(ctx, w.Store, w.entry, w.Rand); err != nil {
 			return err
 		}
+		if claim.Handover != nil || w.role == heir && w.wasLed {
+			passTo(claim, w.Hello.Allocation)
+		}
 		claim.Claimant, claim.Allocation, claim.Vacant = w.Hello.ControlAddress, w.Hello.Allocation, false
 		claim.Identity, claim.Machine = w.Identity, w.Machine
 		if claim.Location != w.location {
-			claim.Location, claim.Roster = w.location, nil
+			claim.Location, claim.Roster, claim.Handover = w.location, nil, nil
 		}
 		if err := ledger.ReserveForEpoch(ctx, w.Store, claim); err != nil {
 			return err
@@ -121,6 +124,10 @@ func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
 
 // Vacate ends the epoch own, so that the next is later than the epoch after. It fails with ledger.ErrFenced once that is done.
 func Vacate(ctx context.Context, st store.Store, own, after uint64) error {
+	return vacate(ctx, st, own, after, func(*pb.Ledger) {})
+}
+
+func vacate(ctx context.Context, st store.Store, own, after uint64, amend func(claim *pb.Ledger)) error {
 	entry, err := ledger.Read(ctx, st)
 	if err != nil {
 		return err
@@ -131,8 +138,9 @@ func Vacate(ctx context.Context, st store.Store, own, after uint64) error {
 	if err != nil {
 		return err
 	}
+	amend(claim)
 	if err := appendClaim(ctx, st, claim); errors.Is(err, ledger.ErrFenced) {
-		return Vacate(ctx, st, own, after) // the number may have gone to the epoch's own next entry
+		return vacate(ctx, st, own, after, amend) // the number may have gone to the epoch's own next entry
 	} else if err != nil {
 		return err
 	}

@@ -44,9 +44,13 @@ type Watcher struct {
 	Needed func() bool
 	// Claiming, if set, is called before a claim is written.
 	Claiming func()
+	// TakeOver has the agent wait beside another allocation that has the job, until that hands it over.
+	TakeOver bool
 	// Leeway is added to the lease's time while the network is slow.
 	Leeway time.Duration
 
+	role       role
+	wasLed     bool
 	location   string
 	entry      *pb.Ledger
 	lease      *pb.Lease
@@ -58,6 +62,7 @@ type View struct {
 	Entry     *pb.Ledger      // of the epoch to join; nil if there is none for this agent yet
 	Addresses []string        // where its leader may be
 	Claimed   catalog.Catalog // set if this agent has just started that epoch
+	Successor bool            // the epoch is another allocation's, which has yet to hand the job over
 }
 
 func (w *Watcher) pace() timing.Pace {
@@ -88,16 +93,19 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 		w.Forget()
 		return View{}, err
 	}
+	if err := w.takeRole(); err != nil {
+		return View{}, err
+	}
 	// Only its lease tells a copy of a store from the store itself at another mount point.
 	here, alive := w.entry.Location == w.location, before != nil && before.Beat != w.lease.Beat
-	ours := here && w.entry.Allocation == w.Hello.Allocation
+	ours := w.role == owner
 	// Either of two halves can start an epoch, so an idle one gives way.
 	yielded := ours && before.GetIdle() && w.lease.Idle && w.Needed != nil && w.Needed()
 	if moved && !yielded || w.stillSince.IsZero() {
 		// The jitter lets one claim become visible before the others are tried.
 		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(w.pace().Lease() / 16))))
 	}
-	if w.lapsed(ctx, now.Sub(w.stillSince), ours) {
+	if w.mayClaim(ctx, now.Sub(w.stillSince)) {
 		// The lease of a cluster that is well stands still too, on a store that is full or stalled.
 		if alive = here && !ours && !w.entry.Vacant && w.Led != nil && w.Led(ctx, w.entry.Epoch, w.lease.Addresses); !alive {
 			if w.Claiming != nil {
@@ -108,8 +116,11 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	}
 	switch {
 	case w.entry.Vacant:
-	case ours:
-		return View{Entry: w.entry, Addresses: w.lease.Addresses}, nil
+	case w.role != stranger:
+		if w.role == heir && !alive && now.Sub(w.stillSince) > w.lasts()+w.Leeway {
+			err = ErrSilent
+		}
+		return View{Entry: w.entry, Addresses: w.lease.Addresses, Successor: w.role == heir}, err
 	case alive && !here:
 		return View{}, errcode.New(errcode.Denied, "%w as %s, and this agent sees it as %s: mount it at the same path on every node", ErrNotOurs, w.entry.Location, w.location)
 	case alive:

@@ -39,7 +39,7 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand, led func() 
 	if err != nil {
 		return false, err
 	}
-	claim.LastDrain = max(claim.LastDrain, s.lastDrain)
+	claim.LastDrain, claim.Handover = max(claim.LastDrain, s.lastDrain), nil
 	// The roster went with the lost part of the log, and so may the word that the job has saved.
 	if (s.astray || s.damaged) && (claim.Job != "" || s.marked) {
 		claim.Unheard, claim.Rebuilt, claim.RosterDoubted = true, claim.Rebuilt || !claim.Unheard, claim.Epoch

@@ -38,7 +38,7 @@ func (v *Visitor) Look(ctx context.Context) (vacant bool, err error) {
 	if moved || w.stillSince.IsZero() {
 		w.stillSince = time.Now()
 	}
-	return w.entry.Vacant, nil
+	return w.entry.Vacant && w.entry.Handover == nil, nil // or a successor is about to claim
 }
 
 // SkipLease saves the wait for the lease that Look last read, for a caller who knows that its agents have ended.

@@ -115,6 +115,17 @@ func (j *Vacate) Run(ctx context.Context, st store.Store) error {
 	return epoch.Vacate(ctx, st, j.Own, j.After)
 }
 
+// Cede ends the epoch Own, and leaves the next to another allocation.
+type Cede struct {
+	Own     uint64
+	Cession *pb.Cession
+}
+
+// Run implements Job.
+func (j *Cede) Run(ctx context.Context, st store.Store) error {
+	return epoch.Cede(ctx, st, j.Own, j.Cession)
+}
+
 // Resume finds the bundles that an earlier epoch has already drained.
 type Resume struct {
 	Dir       string

@@ -179,6 +179,7 @@ func checkNotReplaced(w *world, f *fact) {
 func checkResumed(w *world, p *part, choice *pb.Choice) {
 	r := p.run
 	w.logf("%s rank %d resumes from %d", r.id, p.rank, choice.Id)
+	checkCalmResume(w, r, choice.Id)
 	for _, other := range w.runs {
 		// A run is surely earlier if it had its own answer before this one was launched.
 		if answered, ok := w.answeredAt[other]; ok && answered.Before(r.launched) && other.fenced.IsZero() {
@@ -223,7 +224,7 @@ func (w *world) waitedFor(f *fact, r *run) bool {
 
 // survey notes which checkpoints the faults have destroyed, or put out of reach.
 func (w *world) survey() {
-	calm := !slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.up || n.frozen || n.side != 0 || n.cutFromStore })
+	calm := !slices.ContainsFunc(w.nodes, func(n *node) bool { return !w.idle(n) && (!n.up || n.frozen || n.side != 0 || n.cutFromStore) })
 	if calm {
 		w.lastCalm = w.now
 	}
@@ -245,7 +246,7 @@ func (w *world) keyOf(dir string, bundle uint64) string {
 }
 
 func (w *world) heldGood(bundle uint64) bool {
-	return slices.ContainsFunc(w.nodes, func(n *node) bool { c, has := n.copies[bundle]; return has && !c.corrupt })
+	return slices.ContainsFunc(w.nodes, func(n *node) bool { c, has := n.copies[bundle]; return has && !c.corrupt && !w.idle(n) })
 }
 
 // excuse is called after a fault has destroyed data.
@@ -253,7 +254,7 @@ func (w *world) excuse() {
 	stored := w.ledger()
 	for _, f := range w.facts {
 		entry := slices.IndexFunc(stored.Durable, func(d *pb.DurableEntry) bool { return d.Id == f.id })
-		recorded := entry >= 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.records[f.id] != nil })
+		recorded := entry >= 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.records[f.id] != nil && !w.idle(n) })
 		f.excused = f.excused || !recorded && f.logged
 		for _, b := range f.call.bundles {
 			f.excused = f.excused || !w.heldGood(b) && (entry < 0 || !w.goodInStore(w.keyOf(stored.Durable[entry].Dir, b)))

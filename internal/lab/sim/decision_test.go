@@ -69,6 +69,12 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 			f.passed = f.passed || f.id < id
 		}
 	}
+	if entry.GetReleaseDonors() {
+		checkRelease(w, l)
+	}
+	if entry.GetBegin() != nil && cat.Cession != nil {
+		w.violate("a run began in epoch %d, which has handed the job over", cat.Epoch())
+	}
 	if entry.GetWitnessed() {
 		checkWitnesses(w, l)
 	}

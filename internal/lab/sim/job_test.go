@@ -14,14 +14,15 @@ import (
 // run is one launch of the job, with one rank a node. Nothing stops a run that
 // has been replaced but a refusal from its leader.
 type run struct {
-	id       string
-	launched time.Time
-	parts    []*part
-	broken   bool
-	stuck    bool // a probe failed for good
-	asked    bool // one asked the operator to choose
-	calls    []*call
-	nextCall time.Time
+	id         string
+	allocation *allocation // in a chain
+	launched   time.Time
+	parts      []*part
+	broken     bool
+	stuck      bool // a probe failed for good
+	asked      bool // one asked the operator to choose
+	calls      []*call
+	nextCall   time.Time
 	// fenced is when a later run first had an answer.
 	fenced   time.Time
 	restored map[uint64]uint64 // by round
@@ -60,8 +61,8 @@ func (w *world) launch() {
 	var free []*node
 	side := w.nodes[w.rand.IntN(len(w.nodes))].side
 	for _, i := range w.rand.Perm(len(w.nodes)) {
-		if n := w.nodes[i]; n.up && !n.frozen && n.side == side {
-			free = append(free, n)
+		if n := w.nodes[i]; n.up && !n.frozen && n.side == side && (w.chain == nil || n.allocation.stage == running && n.allocation.name == w.allocation) {
+			free, r.allocation = append(free, n), n.allocation
 		}
 	}
 	if len(free) < w.size {

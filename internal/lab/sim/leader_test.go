@@ -27,18 +27,19 @@ type group struct {
 }
 
 type leader struct {
-	node     *node
-	group    *group
-	term     uint64
-	c        *coordinator.Coordinator
-	voters   []*pb.Voter
-	held     *coordinator.Output // waiting for its commit
-	sessions []*session
-	jobs     []*routine
-	inbox    []func()
-	lonely   int // its own ticks without a quorum
-	commits  int
-	heard    map[*node]*pb.Up // what its coordinator has been told by the nodes that it thinks are up
+	node        *node
+	group       *group
+	term        uint64
+	c           *coordinator.Coordinator
+	voters      []*pb.Voter
+	held        *coordinator.Output // waiting for its commit
+	sessions    []*session
+	jobs        []*routine
+	inbox       []func()
+	lonely      int // its own ticks without a quorum
+	commits     int
+	heard       map[*node]*pb.Up // what its coordinator has been told by the nodes that it thinks are up
+	allocations map[*node]string // as each last said
 }
 
 // session is a connection. What was sent can still be read after the other end has gone.
@@ -78,7 +79,7 @@ func (w *world) lead(g *group, n *node) {
 	w.resign(n)
 	g.term++
 	config := coordinator.Config{Hello: n.hello, Term: g.term, Nonce: w.rand.Uint64()>>1 + 1, Keepers: w.keepers}
-	g.leader = &leader{node: n, group: g, term: g.term, c: coordinator.New(config, g.cat.Clone(), w.now), heard: map[*node]*pb.Up{}}
+	g.leader = &leader{node: n, group: g, term: g.term, c: coordinator.New(config, g.cat.Clone(), w.now), heard: map[*node]*pb.Up{}, allocations: map[*node]string{}}
 	n.leader = g.leader
 	g.leader.seat(g.voters)
 	w.logf("%s leads epoch %d, term %d", n.name, g.cat.Epoch(), g.term)
@@ -187,7 +188,10 @@ func (w *world) hear(l *leader, s *session) bool {
 		for _, up := range s.ups {
 			now := w.now
 			if up.Hello != nil {
-				l.inbox = append(l.inbox, func() { l.c.Connect(s.id, up, now); l.heard[s.node], s.joinedAt = up, l.commits })
+				l.inbox = append(l.inbox, func() {
+					l.c.Connect(s.id, up, now)
+					l.heard[s.node], l.allocations[s.node], s.joinedAt = up, up.Hello.Allocation, l.commits
+				})
 			} else {
 				l.inbox = append(l.inbox, func() { l.c.Report(s.id, up, now); l.heard[s.node] = up })
 			}
@@ -207,7 +211,10 @@ func (w *world) hear(l *leader, s *session) bool {
 func (w *world) release(l *leader, out *coordinator.Output) {
 	for _, down := range out.Downs {
 		for _, s := range l.sessions {
-			if s.id == down.Session {
+			if s.id == down.Session && down.Message.Released {
+				s.downs = append(s.downs, down.Message)
+			} else if s.id == down.Session {
+				checkOwnRoles(w, l, s.node, down.Message)
 				if s.joinedAt == l.commits {
 					w.violate("%s gave orders to %s without showing that it still leads", l.node.name, s.node.name)
 				}
@@ -225,6 +232,9 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 			err := storejob.Run(context.Background(), st, stored, job)
 			l.inbox = append(l.inbox, func() { l.c.Finish(job, err, w.now) })
 		}))
+	}
+	if w.chain != nil {
+		w.chain.hearAnswers(out.Answers)
 	}
 	if answer := out.Answers[w.request.id]; answer != nil {
 		if since := l.group.superseded; !since.IsZero() && w.request.sent.After(since) && answer.Status == nil && l.group.cat.Active {

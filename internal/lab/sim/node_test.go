@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,6 +47,7 @@ type node struct {
 	name, domain string
 	disk
 	backup       *disk
+	allocation   *allocation // in a chain
 	diskless     bool
 	slow, deaf   bool // its disk takes no copies, or no notices
 	up, frozen   bool
@@ -57,30 +59,34 @@ type node struct {
 
 // process is what a kill loses.
 type process struct {
-	hello          *pb.Hello
-	watcher        *epoch.Watcher
-	look           *routine
-	epoch, term    uint64
-	left           bool // it saw that its epoch is fenced
-	leader         *leader
-	session        *session
-	sent           *pb.Up
-	down           *pb.Down
-	fence, confirm uint64
-	lineage        *pb.Lineage
-	parts          []*part
-	tasks          map[uint64]*pb.TaskReport
-	damage         []*pb.Damage
+	hello             *pb.Hello
+	watcher           *epoch.Watcher
+	look              *routine
+	epoch, term       uint64
+	waiting, released bool
+	left              bool // it saw that its epoch is fenced
+	leader            *leader
+	session           *session
+	sent              *pb.Up
+	down              *pb.Down
+	fence, confirm    uint64
+	lineage           *pb.Lineage
+	parts             []*part
+	tasks             map[uint64]*pb.TaskReport
+	damage            []*pb.Damage
 }
 
 func (w *world) start(n *node) {
-	if n.up {
+	if n.up || w.idle(n) {
 		return
 	}
 	w.logf("start %s", n.name)
 	hello := &pb.Hello{Name: n.name, Domain: n.domain, Incarnation: w.rand.Uint64() | 1, ControlAddress: n.name, Allocation: w.allocation, Diskless: n.diskless, Disk: n.id, Settings: w.settings}
 	n.up = true
 	n.process = process{hello: hello, watcher: &epoch.Watcher{Hello: hello, Rand: w.rand}, down: &pb.Down{}, tasks: map[uint64]*pb.TaskReport{}}
+	if a := n.allocation; a != nil {
+		hello.Allocation, hello.Settings, n.watcher.TakeOver, n.watcher.Dead = a.name, a.settings, true, w.dead(n)
+	}
 }
 
 func (w *world) kill(n *node) {
@@ -105,7 +111,7 @@ func (w *world) kill(n *node) {
 func (w *world) hangUp(n *node) {
 	if n.session != nil {
 		n.session.nodeGone, n.session = true, nil
-		n.watcher.Forget()
+		n.watcher.LostLeader()
 	}
 }
 
@@ -121,6 +127,10 @@ func (w *world) stepNode(n *node) {
 	} else {
 		w.listen(n)
 	}
+	if n.released {
+		w.leave(n)
+		return
+	}
 	w.work(n)
 	if s := n.session; s != nil {
 		if up := w.report(n); !proto.Equal(up, n.sent) {
@@ -134,13 +144,13 @@ func (w *world) seekLeader(n *node) {
 	if n.look == nil && w.rand.IntN(4) == 0 {
 		n.look = w.spawn(n, func(st store.Store) {
 			n.watcher.Store = st
-			view, _ := n.watcher.Look(context.Background(), w.now)
-			if view.Entry == nil || view.Entry.Epoch <= n.epoch {
+			view, err := n.watcher.Look(context.Background(), w.now)
+			if n.released = n.released || errors.Is(err, epoch.ErrReleased); view.Entry == nil || view.Entry.Epoch <= n.epoch {
 				return
 			}
 			w.hangUp(n)
 			w.resign(n)
-			n.epoch, n.term, n.left = view.Entry.Epoch, 0, false
+			n.epoch, n.term, n.left, n.waiting = view.Entry.Epoch, 0, false, view.Successor
 			if view.Claimed.State != nil {
 				g := &group{cat: view.Claimed, voters: []*pb.Voter{{Name: n.name, Incarnation: n.hello.Incarnation, Address: n.name}}, orphaned: w.now, founded: w.now}
 				checkClaim(w, g)
@@ -160,7 +170,7 @@ func (w *world) seekLeader(n *node) {
 	l.sessions = append(l.sessions, n.session)
 	n.sent = w.report(n)
 	first := w.withAges(n, n.sent)
-	first.Hello, first.Epoch, first.Lineage = n.hello, n.epoch, n.lineage
+	first.Hello, first.Epoch, first.Lineage, first.Successor = n.hello, n.epoch, n.lineage, n.waiting
 	for _, id := range first.Records {
 		if of := catalog.EpochOf(id); of < n.epoch || of == n.epoch && n.records[id].EpochNonce != l.group.cat.Stored.Nonce {
 			first.Inherited = append(first.Inherited, n.records[id])
@@ -187,6 +197,9 @@ func (w *world) listen(n *node) {
 }
 
 func (w *world) obey(n *node, down *pb.Down) {
+	if n.released = down.Released; n.released {
+		return
+	}
 	if n.down, n.confirm = down, down.Confirm; down.Fence >= n.fence {
 		n.fence, n.lineage = down.Fence, down.Lineage
 	}
@@ -259,7 +272,11 @@ func (w *world) work(n *node) {
 		}
 	}
 	for _, t := range n.down.Orders.GetTasks() {
-		if n.tasks[t.Id] == nil && w.rand.IntN(w.taskTicks) == 0 {
+		ticks := w.taskTicks
+		if t.Kind == pb.Task_DRAIN {
+			ticks *= max(1, w.drainOdds)
+		}
+		if n.tasks[t.Id] == nil && w.rand.IntN(ticks) == 0 {
 			n.tasks[t.Id] = w.runTask(n, t)
 		}
 	}
@@ -290,6 +307,9 @@ func (w *world) read(n *node, source *pb.Source) (found *bundleCopy, answered bo
 	} else if !w.reachesStore(n) {
 		return nil, false
 	} else if w.goodInStore(source.StoreKey) {
+		if w.chain != nil && w.chain.calm && len(source.Holders) == 0 {
+			w.violate("%s read the store, with no faults", n.name)
+		}
 		return new(w.made[source.Bundle.Id]), true
 	}
 	bad("")

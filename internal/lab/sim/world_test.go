@@ -49,6 +49,9 @@ type world struct {
 	ambushed              bool
 	swapped               bool // an allocation has left nodes behind
 
+	chain     *chain // nil unless the job is handed over
+	drainOdds int    // how many times longer than other tasks a drain takes
+
 	nodes      []*node
 	groups     []*group
 	runs       []*run

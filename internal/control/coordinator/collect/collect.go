@@ -192,7 +192,7 @@ func callOf(k *pb.Checkpoint) call { return call{k.Record.RunId, k.Record.Seq} }
 // ForgetAbsent drops members that stay away once nothing waits for their copies.
 // Until the store log knows that this epoch has saved, they may hold a newer checkpoint than it knows of.
 func (co *Collector) ForgetAbsent() {
-	if !co.cat.HasSaved || !co.fleet.AnyAbsent() || !co.copies.Retaining() || co.witness.LeavesUnstored() || co.fleet.IdleHalf() {
+	if !co.cat.HasSaved || co.cat.HasDonors() || !co.fleet.AnyAbsent() || !co.copies.Retaining() || co.witness.LeavesUnstored() || co.fleet.IdleHalf() {
 		return
 	}
 	newest, _ := co.cat.Choose(co.copies.Whole)

@@ -10,6 +10,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/collect"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/handover"
 	"halyard.example/kedge/internal/control/coordinator/inspect"
 	"halyard.example/kedge/internal/control/coordinator/restores"
 	"halyard.example/kedge/internal/control/coordinator/runs"
@@ -49,6 +50,7 @@ type Desk struct {
 	attempts  *attempts.Attempts
 	restores  *restores.Restores
 	collector *collect.Collector
+	handover  *handover.Handover
 	reporter  *status.Reporter
 
 	requests   []*request
@@ -59,11 +61,11 @@ type Desk struct {
 // New returns the Desk of a new leader.
 func New(
 	tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks,
-	in *inspect.Inspector, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector, rp *status.Reporter,
+	in *inspect.Inspector, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector, ha *handover.Handover, rp *status.Reporter,
 ) *Desk {
 	return &Desk{
 		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi, runs: ru, tasks: ts,
-		inspector: in, work: wk, attempts: at, restores: rs, collector: co, reporter: rp,
+		inspector: in, work: wk, attempts: at, restores: rs, collector: co, handover: ha, reporter: rp,
 	}
 }
 
@@ -117,6 +119,7 @@ func (d *Desk) DrainWishes() (wishes []storework.Wish) {
 func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s := d.reporter.Status(brief)
 	s.HaltUnixMs = d.haltUnixMs
+	d.handover.Describe(s)
 	for _, r := range d.requests {
 		if v := r.verification; v != nil {
 			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.Bytes(), s.VerifyBytesDone+v.BytesDone()
@@ -138,6 +141,10 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 	case verb == pb.Command_GIVE_UP:
 		d.fleet.GiveUpNodes(r.command)
 		return &pb.Answer{}
+	case verb == pb.Command_TAKE_OVER:
+		return verdict(d.handover.Offer(r.command.From, r.command.To))
+	case d.cat.Cession != nil && r.poll == nil && verb != pb.Command_HAND_OVER:
+		return nil // it is for the next epoch
 	case verb == pb.Command_RECOVER && !d.cat.Recalled:
 		d.fleet.StartRecovery()
 		d.term.StepAgain()
@@ -170,6 +177,13 @@ func failure(err error) *pb.Answer {
 	return &pb.Answer{Error: err.Error(), ErrorCode: int32(errcode.CodeOf(err))}
 }
 
+func verdict(err error) *pb.Answer {
+	if err != nil {
+		return failure(err)
+	}
+	return &pb.Answer{}
+}
+
 func answer(a *pb.Answer) poll { return func() *pb.Answer { return a } }
 
 func (d *Desk) start(r *request) (poll, error) {
@@ -193,7 +207,15 @@ func (d *Desk) start(r *request) (poll, error) {
 	case pb.Command_HALT:
 		return d.halt()
 	case pb.Command_STAGE:
-		return d.prefetch(command.Node, command.Ranks)
+		return d.prefetch(command)
+	case pb.Command_HAND_OVER:
+		step := d.handover.Cede(command)
+		return func() *pb.Answer {
+			if done, err := step(); done {
+				return verdict(err)
+			}
+			return nil
+		}, nil
 	}
 	return nil, errcode.New(errcode.Invalid, "the leader does not know command %v; use the same release of kedge everywhere", command.Verb)
 }
@@ -266,19 +288,29 @@ func (d *Desk) halt() (poll, error) {
 	return answer(&pb.Answer{}), nil
 }
 
-// prefetch has a spare fetch the shards that it is about to be given.
-func (d *Desk) prefetch(name string, spans []*pb.Span) (poll, error) {
-	n := d.fleet.Named(name)
-	if n == nil || !n.Live() {
-		return nil, errcode.New(errcode.Invalid, "node %q is not up", name)
+// prefetch has nodes fetch the shards that they are about to be given.
+func (d *Desk) prefetch(command *pb.Command) (poll, error) {
+	stages := command.Stages
+	if len(stages) == 0 {
+		stages = []*pb.Stage{{Node: command.Node, Ranks: command.Ranks}}
 	}
-	if k, _ := d.cat.Choose(d.copies.Whole); k != nil {
-		owners, _ := ranks.Owners(k.Record.Bundles, k.Record.Size) // checked at the commit
-		for _, position := range restores.PositionsOf(owners, spans) {
-			d.tasks.Start(&tasks.Task{Kind: pb.Task_STAGE, Node: n, Checkpoint: k, Position: position, Ranks: spans})
+	var owners []int32
+	k, _ := d.cat.Choose(d.copies.Whole)
+	if k != nil && (command.Size == 0 || command.Size == k.Record.Size) {
+		owners, _ = ranks.Owners(k.Record.Bundles, k.Record.Size) // checked at the commit
+	}
+	var err error
+	for _, stage := range stages {
+		n := d.fleet.Named(stage.Node)
+		if n == nil || !n.Live() {
+			err = errcode.New(errcode.Invalid, "node %q is not up", stage.Node)
+			continue
+		}
+		for _, position := range restores.PositionsOf(owners, stage.Ranks) {
+			d.tasks.Start(&tasks.Task{Kind: pb.Task_STAGE, Node: n, Checkpoint: k, Position: position, Ranks: stage.Ranks})
 		}
 	}
-	return answer(&pb.Answer{}), nil
+	return answer(&pb.Answer{}), err
 }
 
 // listOnceLookedAt answers with the checkpoints, when the files of those that are durable so far have been looked for.

@@ -123,6 +123,14 @@ func (c *Copies) Holders(b *pb.Bundle) []Held {
 	return all
 }
 
+// OwnHolders is Holders without the donors, whose copies are about to go.
+func (c *Copies) OwnHolders(b *pb.Bundle) []Held {
+	if !c.cat.HasDonors() {
+		return c.Holders(b)
+	}
+	return slices.DeleteFunc(slices.Clone(c.Holders(b)), func(h Held) bool { return h.Node.Donor() })
+}
+
 // redundant reports whether b has good copies in enough domains, one of them
 // synced unless every holder is diskless by its own setting.
 func (c *Copies) redundant(b *pb.Bundle) bool { return c.RedundantWith(b, nil, false) }
@@ -136,7 +144,7 @@ func (c *Copies) Safe(owner *fleet.Node, b *pb.Bundle) bool {
 func (c *Copies) RedundantWith(b *pb.Bundle, owner *fleet.Node, lent bool) bool {
 	domains := make([]string, 0, 4)
 	synced, disk := false, owner != nil && !owner.Hello().Diskless
-	for _, h := range c.Holders(b) {
+	for _, h := range c.OwnHolders(b) {
 		if h.Lent && !lent || c.IsDamaged(b.Id, h.Node.Name()) {
 			continue
 		}

@@ -24,7 +24,7 @@ func (c *Copies) NoteRestarted(n *fleet.Node) { fleet.Notes[damageLog](n).seen =
 
 // TakeDamage takes in what the nodes have found.
 func (c *Copies) TakeDamage() {
-	for _, n := range c.fleet.Live() {
+	for _, n := range c.fleet.Heard() {
 		for _, d := range n.Up().Report.GetDamage() {
 			log := fleet.Notes[damageLog](n)
 			// A node lists the damage of its own copy until that is mended, so it may be older than the session or the commit.

@@ -36,7 +36,7 @@ func (c *Copies) surplus(n *fleet.Node, b *pb.Bundle) bool {
 	}
 	var staying []*fleet.Node
 	synced := false
-	for _, h := range c.Holders(b) {
+	for _, h := range c.OwnHolders(b) {
 		settled := h.Synced || h.Node.Hello().Diskless
 		if settled && slices.Contains(b.Holders[:copies], h.Node.Name()) && !c.IsDamaged(b.Id, h.Node.Name()) {
 			staying, synced = append(staying, h.Node), synced || h.Synced
@@ -64,7 +64,7 @@ func (c *Copies) Drainer(k *pb.Checkpoint, b *pb.Bundle) string {
 func (c *Copies) secondCopy(n *fleet.Node, k *pb.Checkpoint, b *pb.Bundle) bool {
 	order := append([]string{c.Drainer(k, b)}, b.Holders...)
 	place := func(n *fleet.Node) uint { return uint(slices.Index(order, n.Name())) } // strangers last
-	return n.Hello().Diskless && slices.ContainsFunc(c.Holders(b), func(h Held) bool {
+	return n.Hello().Diskless && slices.ContainsFunc(c.OwnHolders(b), func(h Held) bool {
 		return cmp.Or(cmp.Compare(place(h.Node), place(n)), cmp.Compare(h.Node.Name(), n.Name())) < 0 && !h.Lent && !c.IsDamaged(b.Id, h.Node.Name())
 	})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // AnyAbsent reports whether a member is down.
-func (f *Fleet) AnyAbsent() bool { return len(f.live) < len(f.all) }
+func (f *Fleet) AnyAbsent() bool { return len(f.heard) < len(f.all) }
 
 // Absent returns the members that are down.
 func (f *Fleet) Absent() []*Node {
@@ -18,7 +18,7 @@ func (f *Fleet) Absent() []*Node {
 
 // Gathered reports whether the nodes that are running have had time to connect.
 func (f *Fleet) Gathered() bool {
-	return f.term.Since(f.term.Started()) > f.ReconnectTime() || len(f.all) >= int(f.term.Settings().Nodes) && !f.AwaitsNodes()
+	return f.term.Since(f.term.Started()) > f.ReconnectTime() || f.withoutDonors() >= int(f.term.Settings().Nodes) && !f.AwaitsNodes()
 }
 
 // WaitedSince reports whether absent nodes have had the restore wait. The time that
@@ -60,7 +60,7 @@ func (f *Fleet) AwaitsNodes() bool { return f.anyAbsentWith(expected) || f.await
 // awaitsNewcomers reports whether nodes may yet come that the roster has forgotten or never got, with their copies.
 func (f *Fleet) awaitsNewcomers() bool {
 	unlogged := f.cat.BeganShort && f.cat.Next.Job != "" && !f.cat.HasSaved
-	announced := (f.cat.Next.Unheard || unlogged) && len(f.all) < int(f.term.Settings().Nodes)
+	announced := (f.cat.Next.Unheard || unlogged) && f.withoutDonors() < int(f.term.Settings().Nodes)
 	return (announced || f.cat.Next.RosterDoubted != 0) && !f.WaitedSince(f.term.Started())
 }
 

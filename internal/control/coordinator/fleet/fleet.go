@@ -21,6 +21,7 @@ type Fleet struct {
 	sessions   map[uint64]*Node
 	all        []*Node // by name
 	live       []*Node // by name
+	heard      []*Node // likewise
 	departed   []*Node // down for so long that they are no longer members
 	rollCalled bool    // since the living have had time to connect
 	domains    int     // with a live node
@@ -55,7 +56,7 @@ func New(tm *term.Term) *Fleet {
 // All returns the members, by name.
 func (f *Fleet) All() []*Node { return f.all }
 
-// Live returns those that had a session as the step began.
+// Live returns those of this allocation that had a session as the step began.
 func (f *Fleet) Live() []*Node { return f.live }
 
 // Departed returns the nodes that have been down for so long that they are no longer members.
@@ -119,9 +120,12 @@ func (f *Fleet) Size() int { return max(len(f.all), int(f.term.Settings().Nodes)
 func (f *Fleet) ReconnectTime() time.Duration { return f.Pace().Reconnect() }
 
 func (f *Fleet) countLive() {
-	f.live, f.keep = nil, int(f.term.Settings().Keep)
+	f.live, f.heard, f.keep = nil, nil, int(f.term.Settings().Keep)
 	for _, n := range f.all {
 		if n.Live() {
+			f.heard = append(f.heard, n)
+		}
+		if n.Live() && !n.donor {
 			f.live = append(f.live, n)
 		}
 		f.keep = max(f.keep, int(n.hello.Settings.GetKeep()))

@@ -20,6 +20,7 @@ type Node struct {
 	lost      bool      // it went down since the last Step
 	unbroken  bool      // the same process reconnected before it was missed
 	earlier   bool      // it was a member of an earlier allocation
+	donor     bool
 	downSince time.Time // as the catalog has it; zero unless it is listed as absent
 	prospect  prospect
 	inherited []*pb.Record

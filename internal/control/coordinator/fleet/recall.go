@@ -29,7 +29,7 @@ func (f *Fleet) Recall() {
 
 // adoptInherited takes in those of the live nodes' records that pass the test.
 func (f *Fleet) adoptInherited(test func(*pb.Record) bool) {
-	for _, n := range f.live {
+	for _, n := range f.heard {
 		var later []*pb.Record
 		for _, record := range n.inherited {
 			switch k := f.cat.Find(record.Id); {
@@ -51,7 +51,7 @@ func (f *Fleet) adoptInherited(test func(*pb.Record) bool) {
 
 // awaitRoster logs that the records have been gathered, unless nodes are still worth waiting for.
 func (f *Fleet) awaitRoster() {
-	if f.cat.NewAllocation && f.AllAnnouncedCame() {
+	if f.cat.NewAllocation && !f.cat.HasDonors() && f.AllAnnouncedCame() {
 		f.Forget(func(n *Node) bool { return n.hello.Incarnation == 0 })
 	}
 	if !f.cat.JobHasSaved() || !f.AwaitsNodes() || f.recover || f.term.Since(f.term.Started()) > f.term.RestoreWait() {
@@ -63,7 +63,7 @@ func (f *Fleet) awaitRoster() {
 // the store was put back from a backup. The epoch then makes way for a later one, which adopts the record.
 func (f *Fleet) BehindNodes() bool {
 	newest := f.cat.LastId
-	for _, n := range f.live {
+	for _, n := range f.heard {
 		for _, id := range n.up.Records {
 			newest = max(newest, id)
 		}

@@ -120,7 +120,7 @@ func (se *Sender) Send() (downs []Down) {
 	se.copies.Survey() // marks the nodes that have a surplus copy
 	shared, grounds := se.shareOrders(), se.findGrounds()
 	all := !shared.equal(se.shared) || !reflect.DeepEqual(grounds, se.grounds)
-	for _, n := range se.fleet.Live() {
+	for _, n := range se.fleet.Heard() {
 		if !all && !n.Touched(se.term.Now()) && !se.copies.SourceMoved(mailOf(n).sent) {
 			continue
 		}
@@ -141,7 +141,7 @@ func (se *Sender) Untold() (name string, sent, due *pb.Down) {
 	if se.shared == nil || se.attempts.StoreBusy() {
 		return "", nil, nil
 	}
-	for _, n := range se.fleet.Live() {
+	for _, n := range se.fleet.Heard() {
 		if down := se.down(n, se.shared); !n.PutOff() && !proto.Equal(down, mailOf(n).sent) {
 			return n.Name(), mailOf(n).sent, down
 		}

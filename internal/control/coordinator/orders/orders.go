@@ -120,7 +120,9 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders) *pb.Down {
 func (se *Sender) runOrders(n *fleet.Node, r *pb.RunReport, shared *sharedOrders) *pb.RunOrders {
 	run := se.cat.Running()
 	var refusal error
-	if run.GetId() != r.Id {
+	if n.Donor() {
+		refusal = errcode.New(errcode.Replaced, "the job has gone on in allocation %q; exit", se.cat.Stored.Allocation)
+	} else if run.GetId() != r.Id {
 		refusal = se.runs.Refusal(r.Id, r.Job, r.Size)
 	} else if se.runs.ReusesID(r) {
 		refusal = errcode.New(errcode.Invalid, "run ID %q has saved in an earlier launch: give each launch its own", r.Id)

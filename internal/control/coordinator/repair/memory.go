@@ -39,8 +39,8 @@ func roomOf(n *fleet.Node) diskless.Room {
 
 // holderInMemory returns a rested node with room for b, in a domain that lacks it. A kept checkpoint's second copy goes before a thinned one's only copy.
 func (re *Repairer) holderInMemory(b *pb.Bundle, vacancies diskless.Vacancies[*fleet.Node]) *fleet.Node {
-	holders := re.copies.Holders(b)
-	n, full := vacancies.Take(cmp.Or(copies.PackedBytes(holders), b.Bytes),
+	holders := re.copies.OwnHolders(b)
+	n, full := vacancies.Take(cmp.Or(copies.PackedBytes(re.copies.Holders(b)), b.Bytes),
 		func(n *fleet.Node) bool { return !re.domainHas(n, b, holders) }, func(n *fleet.Node) bool { return re.tasks.Rested(n, pb.Task_FETCH, 1) })
 	if full && re.fleet.Domains() > 1 {
 		re.work.GiveUpThinned()

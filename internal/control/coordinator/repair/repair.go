@@ -21,7 +21,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// Repairer has no state of its own.
+// Repairer orders the fetches.
 type Repairer struct {
 	cat       catalog.Catalog
 	term      *term.Term
@@ -34,6 +34,8 @@ type Repairer struct {
 	attempts  *attempts.Attempts
 	restores  *restores.Restores
 	collector *collect.Collector
+
+	staged map[uint64]*fleet.Node // by bundle, during a hand-over
 }
 
 // New returns the Repairer of a new leader.
@@ -44,6 +46,7 @@ func New(
 	return &Repairer{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, tasks: ts,
 		inspector: in, work: wk, attempts: at, restores: rs, collector: co,
+		staged: map[uint64]*fleet.Node{},
 	}
 }
 
@@ -63,9 +66,10 @@ func (re *Repairer) Step() {
 	re.mend(busy)
 	re.syncStranded(busy)
 	re.inspector.StepSearches()
-	if re.restores.UnderWay() || re.term.Since(re.term.Started()) < re.fleet.ReconnectTime() || re.term.Since(re.fleet.LastLoss()) < re.fleet.ReconnectTime() {
+	if re.followStaging() || re.restores.UnderWay() || re.term.Since(re.term.Started()) < re.fleet.ReconnectTime() || re.term.Since(re.fleet.LastLoss()) < re.fleet.ReconnectTime() {
 		return
 	}
+	sized := sync.OnceValue(re.roles.AllSized)
 	for _, k := range slices.Backward(re.cat.Checkpoints) {
 		if !k.Saved() || !re.copies.IsLocal(k.Record.Id) || re.copies.Lost(k) || re.collector.BeyondRepair(k) || re.attempts.SaveGoesBefore(k) {
 			continue
@@ -76,7 +80,7 @@ func (re *Repairer) Step() {
 			if busy[b.Id] {
 				continue
 			}
-			if n := re.newHolder(b, vacancies); n != nil {
+			if n := re.newHolder(b, position, sized, vacancies); n != nil {
 				busy[b.Id] = true
 				re.inspector.Fetch(n, k, position).Repairs = true
 			}
@@ -103,9 +107,12 @@ func (re *Repairer) syncStranded(busy map[uint64]bool) {
 
 // newHolder returns a rested partner of a holder, in a domain that lacks b. Going
 // by partners spreads the repair as evenly as the saves. A diskless partner seldom has the room, so there any node may take it.
-func (re *Repairer) newHolder(b *pb.Bundle, vacancies func() diskless.Vacancies[*fleet.Node]) *fleet.Node {
-	holders := re.copies.Holders(b)
+func (re *Repairer) newHolder(b *pb.Bundle, position int, sized func() bool, vacancies func() diskless.Vacancies[*fleet.Node]) *fleet.Node {
+	holders := re.copies.OwnHolders(b)
 	var best *fleet.Node
+	if len(holders) == 0 {
+		best = re.firstHolder(b, position, sized)
+	}
 	for _, h := range holders {
 		for _, n := range re.roles.Partners(h.Node) {
 			if !re.domainHas(n, b, holders) && n.Live() && re.term.Since(n.LastFailure()) > timing.TaskRetry && (best == nil || !fleet.Roomy(best, b) && fleet.Roomy(n, b)) {

@@ -90,6 +90,9 @@ func (ru *Runs) sightRuns() []*Sighting {
 	var others []*Sighting
 	byID := map[string]*Sighting{}
 	for _, n := range slices.Concat(ru.fleet.All(), ru.fleet.Departed()) {
+		if n.Donor() {
+			continue
+		}
 		for _, r := range n.Up().GetReport().GetRuns() {
 			if r.Id == current && !n.Live() {
 				ru.absent = append(ru.absent, Part{n, r})

@@ -44,6 +44,9 @@ func (ru *Runs) WaitingSince(s *Sighting) time.Time { return ru.waiting[s.id] }
 
 // Successor returns the one of them that may begin, or nil. It ends those that never may.
 func (ru *Runs) Successor(newcomers []*Sighting) (newest *Sighting) {
+	if ru.cat.Cession != nil {
+		return nil
+	}
 	for _, s := range newcomers {
 		if ru.judge(s) && (newest == nil || s.after(newest)) {
 			newest = s

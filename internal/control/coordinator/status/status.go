@@ -127,7 +127,9 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 		s.Events = slices.Clone(rp.cat.Events)
 	}
 	for _, n := range slices.Concat(rp.fleet.All(), rp.fleet.Departed()) {
-		s.Nodes = append(s.Nodes, rp.nodeStatus(n))
+		if !rp.cat.HasDonors() || !n.Outsider() {
+			s.Nodes = append(s.Nodes, rp.nodeStatus(n))
+		}
 	}
 	return s
 }

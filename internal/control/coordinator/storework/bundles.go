@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
@@ -95,9 +96,11 @@ func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task)
 // drainer prefers the bundle's own, which is mostly its owner, so that every node has one to drain, and then the least busy holder.
 func (w *Work) drainer(k *pb.Checkpoint, b *pb.Bundle, rivals []*tasks.Task) *fleet.Node {
 	var best *fleet.Node
+	// A donor's stream ends with its release.
+	arrived := slices.ContainsFunc(w.copies.OwnHolders(b), func(h copies.Held) bool { return !w.failedLately(h.Node) })
 	for _, h := range w.copies.Holders(b) {
 		n := h.Node
-		if !w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].Node == n {
+		if arrived && n.Donor() || !w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].Node == n {
 			continue
 		} else if n.Name() == w.copies.Drainer(k, b) && !w.failedLately(n) {
 			return n

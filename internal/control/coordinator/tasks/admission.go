@@ -35,7 +35,7 @@ func (ts *Tasks) GrantStore(beaten bool, restoring func() bool) {
 	turns, reads := ts.turns, ts.readsEach()
 	turns.step(ts.term.Now(), window)
 	var waiting, granted []*fleet.Node
-	for _, n := range ts.fleet.Live() {
+	for _, n := range ts.fleet.Heard() {
 		switch wants, l := n.Up().Report.GetWantsStore(), loadOf(n); {
 		case wants && l.granted:
 			granted = append(granted, n)

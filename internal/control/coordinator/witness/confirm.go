@@ -90,7 +90,7 @@ func (w *Witness) StepConfirm() {
 
 // nodesStandIn reports whether the nodes are asked, or soon will be, to confirm in the store's place.
 func (w *Witness) nodesStandIn() bool {
-	return w.cat.Stored.RosterAllocation == w.cat.Stored.Allocation && (w.polled > w.confirmed || w.term.StoreError() != "")
+	return w.cat.NodesMayConfirm() && (w.polled > w.confirmed || w.term.StoreError() != "")
 }
 
 // mostOfRoster reports whether any later epoch must wait for a node that passes the test.
@@ -99,9 +99,7 @@ func (w *Witness) mostOfRoster(test func(*fleet.Node) bool) bool {
 		roster := catalog.Present(entry.Roster)
 		return 2*w.fleet.CountOf(roster, test) > len(roster)
 	}
-	// A later epoch does not wait for another allocation's roster.
-	stored, pending := w.cat.Stored, w.cat.Pending
-	return stored.RosterAllocation == stored.Allocation && most(stored) && (pending == nil || most(pending))
+	return w.cat.NodesMayConfirm() && most(w.cat.Stored) && (w.cat.Pending == nil || most(w.cat.Pending))
 }
 
 func (w *Witness) confirm(version uint64) {

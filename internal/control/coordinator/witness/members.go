@@ -56,5 +56,5 @@ func (u *unloggedMembers) among(kept *pb.Notices) (found []*pb.Member) {
 
 // StepUnlogged has the nodes keep the names that the store log lacks, if they are to confirm in its place.
 func (w *Witness) StepUnlogged() {
-	w.unlogged.update(w.cat.UnloggedMembers(), w.nodesStandIn(), w.fleet.Live())
+	w.unlogged.update(w.cat.UnloggedMembers(), w.nodesStandIn(), w.fleet.Heard())
 }

@@ -32,7 +32,7 @@ func (n *noticeState) NodesKnow() bool { return n.nodesKnow }
 // LearnNotices takes in what earlier epochs passed over or pinned.
 func (w *Witness) LearnNotices() {
 	var all []*pb.Notices
-	for _, n := range w.fleet.Live() {
+	for _, n := range w.fleet.Heard() {
 		if kept := w.cat.History().Believed(n.Up().Notices); kept.Len() > 0 {
 			all = append(all, kept)
 		}

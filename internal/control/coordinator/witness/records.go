@@ -15,7 +15,7 @@ import (
 func (w *Witness) ShouldKeep(n *fleet.Node, k *pb.Checkpoint) bool {
 	stays := w.copies.IsLocal(k.Record.Id) || !w.copies.Retaining() && catalog.EpochOf(k.Record.Id) == w.cat.Epoch() // retention has not begun
 	wanted := k.Saved() && stays || !k.Saved() && k.Version <= w.confirmed
-	return wanted && !w.Unkept(k) && (w.roles.IsKeeper(n) || w.copies.Vouches(n, k))
+	return wanted && !n.Donor() && !w.Unkept(k) && (w.roles.IsKeeper(n) || w.copies.Vouches(n, k))
 }
 
 // Unkept reports whether no node is given k's record until it is durable, since a later leader that found the record would take

@@ -1,0 +1,27 @@
+package fleet
+
+import "slices"
+
+// Donor reports whether the node is of an allocation that has handed the job over. Its copies and records can be read, and count for nothing else.
+func (n *Node) Donor() bool { return n.donor }
+
+// Outsider reports whether the node is a donor, or may be one that has yet to connect.
+func (n *Node) Outsider() bool { return n.donor || n.earlier && n.hello.Incarnation == 0 }
+
+// Heard is Live with the donors.
+func (f *Fleet) Heard() []*Node { return f.heard }
+
+// withoutDonors counts the members that --nodes may stand for.
+func (f *Fleet) withoutDonors() int { return len(f.all) - len(f.heard) + len(f.live) }
+
+// DismissOutsiders ends the donors' sessions, and drops all outsiders from the roster. That is no loss, so no work pauses for it.
+func (f *Fleet) DismissOutsiders() {
+	for _, n := range f.heard {
+		if n.donor {
+			delete(f.sessions, n.session)
+			n.session = 0
+		}
+	}
+	f.heard, f.moved = slices.Clone(f.live), true
+	f.Forget((*Node).Outsider)
+}

@@ -1,0 +1,85 @@
+package handover
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// A donor that may have the only copy of something is waited for this many times --restore-wait. The job runs meanwhile, but cannot save without the store.
+const lastHope = 20
+
+// stepDonors releases the donors once the job runs here and owes them nothing. Until it has resumed, they can take it back.
+func (h *Handover) stepDonors() {
+	if h.fleet.AnyAbsent() {
+		patience := h.patience()
+		h.fleet.Forget(func(n *fleet.Node) bool {
+			return n.Outsider() && min(h.term.Since(n.Changed()), h.term.Since(h.term.Started())) > patience
+		})
+	}
+	if !h.resumed() || h.cat.Cession != nil || h.dependence() != "" {
+		return
+	}
+	h.tell("the job no longer needs allocation " + strings.Join(h.cat.Next.Handover.Donors, ", "))
+	for _, n := range h.fleet.Heard() {
+		if n.Donor() {
+			h.dismissed = append(h.dismissed, n.Session())
+			h.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
+			h.tasks.Orphan(n)
+		}
+	}
+	for _, t := range h.tasks.All() {
+		if t.Repairs && len(h.copies.Holders(t.Bundle())) == 0 {
+			h.tasks.End(t, nil) // it would go on from the store
+		}
+	}
+	h.fleet.DismissOutsiders()
+	h.term.Log(&pb.Entry{Op: &pb.Entry_ReleaseDonors{ReleaseDonors: true}})
+	h.term.StepAgain()
+}
+
+// resumed reports whether the job runs here, and a relaunch would not have to read the store.
+func (h *Handover) resumed() bool {
+	restored := h.cat.Find(h.cat.Run.GetRestored())
+	return h.cat.HasSaved || h.cat.Run.GetContinues() || restored != nil && len(h.copies.HealthOf(restored).Short()) == 0
+}
+
+// patience returns how long a donor that is away stays in the roster, by what it might bring.
+func (h *Handover) patience() time.Duration {
+	stranded := func(k *pb.Checkpoint) bool { return h.atStake(k) && !h.copies.Whole(k) }
+	onlyInStore := func(b *pb.Bundle) bool { return len(h.copies.Holders(b)) == 0 }
+	switch newest, _ := h.cat.Choose(h.copies.Whole); {
+	case h.fleet.Recovering():
+	case h.cat.LacksHanded() || len(h.cat.MissingPins()) > 0 || slices.ContainsFunc(h.cat.Checkpoints, stranded):
+		return lastHope * h.term.RestoreWait()
+	case slices.ContainsFunc(newest.GetRecord().GetBundles(), onlyInStore):
+		return h.term.RestoreWait()
+	}
+	return h.fleet.ReconnectTime()
+}
+
+// atStake reports whether k is kept, and would be lost with the nodes' copies.
+func (h *Handover) atStake(k *pb.Checkpoint) bool {
+	return k.Saved() && !catalog.Secure(k) && !k.Lost() && !k.Thinned() && !h.cat.Relic(k) && (!k.PassedOver || h.cat.Pinned(k.Record.Id) || k == h.cat.RollbackSource())
+}
+
+// dependence says why the donors may still be needed, or is empty.
+func (h *Handover) dependence() string {
+	if !h.cat.Recalled || !h.fleet.Gathered() || h.cat.Next.RosterAllocation != h.cat.Next.Allocation {
+		return "the nodes are still joining"
+	}
+	if away := slices.DeleteFunc(h.fleet.Absent(), func(n *fleet.Node) bool { return !n.Outsider() }); len(away) > 0 {
+		return fleet.Names(away) + " may have copies that the job needs"
+	}
+	for _, k := range slices.Backward(h.cat.Checkpoints) {
+		if h.atStake(k) && (len(h.copies.HealthOf(k).Short()) > 0 || h.copies.Whole(k) && !h.witness.Recorded(k)) {
+			return fmt.Sprintf("checkpoint %d (step %d) is neither durable nor in enough of the new domains", k.Record.Id, k.Record.Step)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,67 @@
+// Package handover passes the job from one allocation to the next. Each has epochs of its own. The successor's agents wait in the
+// old leader's lobby, and the old agents then serve the new leader as donors, until nothing that is kept depends on them.
+// See journal/hand-over.md.
+package handover
+
+import (
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/coordinator/witness"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Handover is a leader's dealings with other allocations.
+type Handover struct {
+	cat      catalog.Catalog
+	term     *term.Term
+	fleet    *fleet.Fleet
+	copies   *copies.Copies
+	witness  *witness.Witness
+	runs     *runs.Runs
+	tasks    *tasks.Tasks
+	attempts *attempts.Attempts
+
+	lobby
+	ceding bool // the store is being told
+}
+
+// New returns the Handover of a new leader.
+func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks, at *attempts.Attempts) *Handover {
+	return &Handover{
+		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi, runs: ru, tasks: ts, attempts: at,
+		lobby: lobby{waiting: map[uint64]*pb.Hello{}},
+	}
+}
+
+// Step follows retention and repair.
+func (h *Handover) Step() {
+	h.stepCession()
+	if h.cat.HasDonors() {
+		h.stepDonors()
+	}
+}
+
+// Describe adds the hand-over to a status.
+func (h *Handover) Describe(s *pb.Status) {
+	s.Allocation, s.Successors = h.cat.Stored.Allocation, h.successors()
+	stored := h.cat.Stored.Handover
+	if stored == nil {
+		return
+	}
+	s.Handover = &pb.HandoverStatus{Donors: stored.Donors, Nodes: uint32(len(h.fleet.Heard()) - len(h.fleet.Live()))}
+	switch dependence := h.dependence(); {
+	case !h.cat.HasDonors():
+		s.Handover.Secured, s.Handover.Waiting = true, "the store log has yet to say so"
+	case dependence != "":
+		s.Handover.Waiting = dependence
+	default:
+		s.Handover.Secured, s.Handover.Waiting = true, "the job has yet to settle on its new nodes"
+	}
+}
+
+func (h *Handover) tell(detail string) { h.term.Event(&pb.Event{Kind: "hand-over", Detail: detail}) }

@@ -1,0 +1,100 @@
+package handover
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// offerLasts is how long a successor counts as ready after its launcher last said so.
+const offerLasts = 15 * time.Second
+
+// lobby has the sessions of agents that are no members: successors, and donors that have been dismissed.
+// No other part of the leader knows of them, so nothing can come to depend on one.
+type lobby struct {
+	waiting   map[uint64]*pb.Hello // by session
+	dismissed []uint64             // they have yet to be told
+	offer     offer
+}
+
+// offer is a launcher's word that it can run the job on the nodes that it has.
+type offer struct {
+	allocation string
+	nodes      int
+	at         time.Time
+}
+
+// Receive takes a new session into the lobby, and reports false if it is a member's instead.
+func (h *Handover) Receive(session uint64, first *pb.Up) bool {
+	switch allocation := first.Hello.Allocation; {
+	case allocation == h.cat.Stored.Allocation, slices.Contains(h.cat.Next.Handover.GetDonors(), allocation):
+		return false
+	case first.Successor:
+		maps.DeleteFunc(h.waiting, func(_ uint64, other *pb.Hello) bool { return other.Name == first.Hello.Name })
+		h.waiting[session] = first.Hello
+	default:
+		h.dismissed = append(h.dismissed, session)
+	}
+	return true
+}
+
+// Leave takes in the end of any session.
+func (l *lobby) Leave(session uint64) { delete(l.waiting, session) }
+
+// Released returns the sessions that are now to hear that they may end. Until the store log says so, a later epoch would count on them.
+func (h *Handover) Released() (sessions []uint64) {
+	if h.cat.Stored.Handover == nil {
+		sessions, h.dismissed = h.dismissed, nil
+	}
+	return sessions
+}
+
+func (l *lobby) nodesOf(allocation string) (count int) {
+	for _, hello := range l.waiting {
+		if hello.Allocation == allocation {
+			count++
+		}
+	}
+	return count
+}
+
+// ready reports whether an allocation's offer stands, and it has lost no node since.
+func (h *Handover) ready(allocation string) bool {
+	return h.offer.allocation == allocation && h.term.Since(h.offer.at) < offerLasts && h.nodesOf(allocation) >= max(1, h.offer.nodes)
+}
+
+// Offer takes in a TAKE_OVER. The first successor keeps its place for as long as it is ready.
+func (h *Handover) Offer(from, to string) error {
+	switch holder := cmp.Or(h.cat.Cession.GetTo(), h.cat.Stored.Allocation); {
+	case holder == to:
+		return nil
+	case holder != from:
+		return errcode.New(errcode.Denied, "allocation %q has taken the job over first", holder)
+	case h.offer.allocation != to && h.ready(h.offer.allocation):
+		return errcode.New(errcode.Denied, "allocation %q is taking the job over already", h.offer.allocation)
+	}
+	known := h.ready(to)
+	if h.offer = (offer{to, h.nodesOf(to), h.term.Now()}); !known && h.ready(to) {
+		h.tell(fmt.Sprintf("allocation %s is ready to take the job over, with %d nodes", to, h.offer.nodes))
+	}
+	return nil
+}
+
+func (h *Handover) successors() (all []*pb.Successor) {
+	inOrder := func(a, b *pb.Hello) int {
+		return cmp.Or(cmp.Compare(a.Allocation, b.Allocation), cmp.Compare(a.Name, b.Name))
+	}
+	for _, hello := range slices.SortedFunc(maps.Values(h.waiting), inOrder) {
+		if len(all) == 0 || all[len(all)-1].Allocation != hello.Allocation {
+			all = append(all, &pb.Successor{Allocation: hello.Allocation, Ready: h.ready(hello.Allocation)})
+		}
+		last := all[len(all)-1]
+		last.Nodes = append(last.Nodes, hello)
+	}
+	return all
+}

@@ -1,0 +1,40 @@
+package repair
+
+import (
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// followStaging notes which nodes are about to restore which of the donors' bundles, and reports whether any is still fetching. The job waits for those bytes.
+func (re *Repairer) followStaging() (fetching bool) {
+	if !re.cat.HasDonors() {
+		clear(re.staged)
+		return false
+	}
+	for _, t := range re.tasks.All() {
+		if t.Kind == pb.Task_STAGE && !t.Ended() {
+			re.staged[t.Bundle().Id] = t.Node
+			fetching = fetching || re.term.Since(t.Moved()) < timing.TaskStall
+		}
+	}
+	return fetching
+}
+
+// firstHolder returns the node for a bundle that only donors have, or nil. What a diskless node can spare is known only once the ranks have their memory.
+func (re *Repairer) firstHolder(b *pb.Bundle, position int, sized func() bool) *fleet.Node {
+	suits := func(n *fleet.Node) bool {
+		return n != nil && n.Live() && fleet.Roomy(n, b) && re.term.Since(n.LastFailure()) > timing.TaskRetry && (n.MemoryRoom() == 0 || sized())
+	}
+	if n := re.staged[b.Id]; suits(n) {
+		return n
+	}
+	const tries = 8
+	live := re.fleet.Live()
+	for i := range min(tries, len(live)) {
+		if n := live[(position+i)%len(live)]; suits(n) {
+			return n
+		}
+	}
+	return nil
+}

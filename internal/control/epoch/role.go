@@ -1,0 +1,86 @@
+package epoch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// role is what an agent is to the store's newest epoch.
+type role int
+
+const (
+	stranger role = iota
+	owner         // the epoch is its allocation's
+	heir          // it waits for the job to be handed over
+	donor         // its allocation has had the job, and may have copies that are still needed
+)
+
+var (
+	// ErrReleased is the error of a Look by a donor that is no longer needed.
+	ErrReleased = errors.New("the job has gone on in another allocation, which no longer needs this one")
+	// ErrSilent is that of a successor, for as long as it cannot tell whether the job is running.
+	ErrSilent = errors.New("the allocation that has the job does not answer, and may still be running it; if it has ended, start without --take-over")
+)
+
+// takeRole judges the entry that was last read. An allocation takes the job over only once.
+func (w *Watcher) takeRole() error {
+	switch here := w.entry.Location == w.location; {
+	case here && w.entry.Allocation == w.Hello.Allocation:
+		w.role, w.TakeOver = owner, false
+	case here && slices.Contains(w.entry.Handover.GetDonors(), w.Hello.Allocation):
+		w.role, w.TakeOver = donor, false
+	case w.role == donor:
+		return ErrReleased
+	case here && w.TakeOver:
+		w.role = heir
+	default:
+		w.role = stranger
+	}
+	return nil
+}
+
+// LostLeader is Forget for an agent that has had a leader in the meantime.
+func (w *Watcher) LostLeader() {
+	w.Forget()
+	w.wasLed = true
+}
+
+// mayClaim is lapsed, with the turns of a hand-over: the epoch's own allocation goes first, then its donors, and then anyone.
+// An epoch with donors commits only with the store's word, so a claim stops it. Any other can save without the store,
+// and so a successor leaves it alone until its voters are known to be dead.
+func (w *Watcher) mayClaim(ctx context.Context, still time.Duration) bool {
+	dead := func() bool { return !w.entry.Vacant && w.Dead != nil && w.Dead(ctx, w.entry.Epoch, w.lease.Addresses) }
+	lease := w.pace().StrangersLease() + w.writeSlack() + w.Leeway
+	switch {
+	case w.role == owner:
+		return w.lapsed(ctx, still, true)
+	case w.entry.Handover != nil:
+		if w.role != donor {
+			lease *= 2
+		}
+		return still > lease+time.Duration(w.Hello.GetSettings().GetRestoreWaitMs())*time.Millisecond || still > lease && dead()
+	case w.role == heir:
+		return (!w.wasLed || still > lease) && w.lapsed(ctx, still, false) && (w.entry.Vacant || dead())
+	}
+	return w.lapsed(ctx, still, false)
+}
+
+// passTo makes claim an allocation's, and the one that had the job a donor.
+func passTo(claim *pb.Ledger, allocation string) {
+	donors := append(slices.Clone(claim.Handover.GetDonors()), claim.Allocation)
+	claim.Handover = &pb.Handover{Donors: slices.DeleteFunc(donors, func(a string) bool { return a == allocation }), Newest: claim.Handover.GetNewest()}
+	claim.Allocation = allocation
+}
+
+// Cede ends the epoch own, and leaves the next to another allocation. It fails with ledger.ErrFenced once that epoch is over, by this call or not.
+func Cede(ctx context.Context, st store.Store, own uint64, cession *pb.Cession) error {
+	return vacate(ctx, st, own, 0, func(claim *pb.Ledger) {
+		passTo(claim, cession.To)
+		claim.Handover.Newest = max(claim.Handover.Newest, cession.Newest)
+	})
+}

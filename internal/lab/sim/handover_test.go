@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// checkRelease holds the release of the donors to what their leader knew of its own nodes.
+func checkRelease(w *world, l *leader) {
+	w.chain.releases++
+	cat := l.group.cat
+	own := func(test func(*pb.Up) bool) int {
+		domains := map[string]bool{}
+		for n, up := range l.heard {
+			if l.allocations[n] == cat.Stored.Allocation && test(up) {
+				domains[n.domain] = true
+			}
+		}
+		return len(domains)
+	}
+	for _, f := range w.facts {
+		k := cat.Find(f.id)
+		if !slices.Contains(w.needing(f.call.bundles[0]), f) || f.expired || catalog.Secure(k) || cat.Epoch() != w.ledger().Epoch {
+			continue
+		}
+		if own(keeps(f.id)) < 2 || slices.ContainsFunc(f.record.Bundles, func(b *pb.Bundle) bool { return own(owns(b)) < 2 }) {
+			w.violate("the donors were released, though checkpoint %d (pinned: %v) is neither durable nor in two new domains", f.id, f.pinned)
+		}
+	}
+	if !slices.ContainsFunc(w.runs, func(r *run) bool { return r.allocation.name == cat.Stored.Allocation && r.id == cat.Run.GetId() }) {
+		w.violate("the donors were released before the job ran on its new nodes")
+	}
+}
+
+// leave ends an agent that has heard that it is released.
+func (w *world) leave(n *node) {
+	if stored := w.ledger(); stored.Allocation == n.hello.Allocation || slices.Contains(stored.Handover.GetDonors(), n.hello.Allocation) {
+		w.violate("%s was released, though the store log counts on it", n.name)
+	}
+	cutPower(w, n)
+}
+
+// checkOwnRoles requires that no node of another allocation gets a copy, a record, a vote or a run.
+func checkOwnRoles(w *world, l *leader, to *node, down *pb.Down) {
+	foreign := func(n *node) bool { a, met := l.allocations[n]; return met && a != l.group.cat.Stored.Allocation }
+	if slices.ContainsFunc(slices.Concat(down.Orders.Partners, down.Orders.Neighbors), func(p *pb.Peer) bool { return foreign(w.node(p.Name)) }) ||
+		slices.ContainsFunc(l.c.WantedVoters(), func(v *pb.Voter) bool { return foreign(w.node(v.Name)) }) {
+		w.violate("%s was told to rely on a node of another allocation", to.name)
+	}
+	if foreign(to) && (len(down.Keep) > 0 || slices.ContainsFunc(down.Orders.Runs, func(o *pb.RunOrders) bool { return o.Refused == "" })) {
+		w.violate("%s was given a record or a run, though it is of another allocation", to.name)
+	}
+}
+
+// checkOwnNodes requires that a launcher is offered no spare of another allocation.
+func checkOwnNodes(w *world, status *pb.Status) {
+	for _, n := range status.Nodes {
+		if n.Up && n.Hello.Allocation != status.Allocation {
+			w.violate("%s is listed among the nodes of %s", n.Hello.Name, status.Allocation)
+		}
+	}
+}
+
+// checkCalmResume requires that, with no faults, a run goes on from the last call that all ranks of the one before had made, and soon.
+func checkCalmResume(w *world, r *run, id uint64) {
+	if w.chain == nil || !w.chain.calm {
+		return
+	}
+	for _, f := range w.facts {
+		if f.id > id && f.call.run != r && int(f.call.seq) == len(f.call.run.calls) {
+			w.violate("%s resumed from %d, though the run before had ended with %d", r.id, id, f.id)
+		}
+	}
+	if took := w.now.Sub(r.launched); took > time.Duration(w.settings.RestoreWaitMs)*time.Millisecond && w.storeSpeed > 10 {
+		w.violate("%s took %v to resume, with no faults", r.id, took)
+	}
+}
