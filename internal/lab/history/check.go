@@ -127,6 +127,7 @@ func Check(events []Event, options Options) Verdict {
 	c.checkLists()
 	c.checkRules()
 	c.checkCopies()
+	c.checkHandOvers()
 	c.checkSets()
 	c.checkSetsLeftBehind()
 	c.checkOutputs()
