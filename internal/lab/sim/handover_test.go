@@ -78,3 +78,10 @@ func checkCalmResume(w *world, r *run, id uint64) {
 		w.violate("%s took %v to resume, with no faults", r.id, took)
 	}
 }
+
+// checkStoreRead requires that, with no faults, what the last allocation saved comes from its nodes.
+func checkStoreRead(w *world, n *node, source *pb.Source) {
+	if w.chain != nil && w.chain.calm && len(source.Holders) == 0 && w.callOf[source.Bundle.Id].run.allocation.name == n.allocation.from {
+		w.violate("%s read the store, with no faults", n.name)
+	}
+}

@@ -307,9 +307,7 @@ func (w *world) read(n *node, source *pb.Source) (found *bundleCopy, answered bo
 	} else if !w.reachesStore(n) {
 		return nil, false
 	} else if w.goodInStore(source.StoreKey) {
-		if w.chain != nil && w.chain.calm && len(source.Holders) == 0 {
-			w.violate("%s read the store, with no faults", n.name)
-		}
+		checkStoreRead(w, n, source)
 		return new(w.made[source.Bundle.Id]), true
 	}
 	bad("")

@@ -8,6 +8,7 @@ import (
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/repair"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -33,11 +34,7 @@ func (h *Handover) stepDonors() {
 			h.tasks.Orphan(n)
 		}
 	}
-	for _, t := range h.tasks.All() {
-		if t.Repairs && len(h.copies.Holders(t.Bundle())) == 0 {
-			h.tasks.End(t, nil) // it would go on from the store
-		}
-	}
+	repair.EndNeedless(h.tasks, h.copies)
 	h.fleet.DismissOutsiders()
 	h.term.Log(&pb.Entry{Op: &pb.Entry_ReleaseDonors{ReleaseDonors: true}})
 	h.term.StepAgain()

@@ -54,6 +54,7 @@ func New(
 // first, back to enough domains. It leaves the network to a restore or a save,
 // and gives nodes that have just dropped out a moment to return.
 func (re *Repairer) Step() {
+	EndNeedless(re.tasks, re.copies)
 	busy := map[uint64]bool{}
 	for _, t := range re.tasks.All() {
 		if t.Repairs && t.Done() < t.Bundle().Bytes/5 && re.attempts.SaveGoesBefore(t.Checkpoint) {
@@ -84,6 +85,15 @@ func (re *Repairer) Step() {
 				busy[b.Id] = true
 				re.inspector.Fetch(n, k, position).Repairs = true
 			}
+		}
+	}
+}
+
+// EndNeedless ends the repairs whose last source has left the nodes. They would go on from the store.
+func EndNeedless(ts *tasks.Tasks, cp *copies.Copies) {
+	for _, t := range ts.All() {
+		if t.Repairs && len(cp.Holders(t.Bundle())) == 0 {
+			ts.End(t, nil)
 		}
 	}
 }
