@@ -82,9 +82,7 @@ func Run(ctx context.Context, config Config, node Node) error {
 	if link := m.successor.Load(); link != nil {
 		link.Close()
 	}
-	if cause := context.Cause(running); errors.Is(cause, epoch.ErrReleased) {
-		m.Log.Info("released", "reason", cause)
-	} else if !errors.Is(cause, context.Cause(ctx)) {
+	if cause := context.Cause(running); !errors.Is(cause, context.Cause(ctx)) {
 		return cause
 	}
 	return nil

@@ -145,7 +145,10 @@ func (m *machine) handOver(next share, flags ...string) {
 	m.moveTo(next)
 	m.relaunch(flags...)
 	m.stage()
-	m.until("a restore on the new nodes", moved.Call, func(_ *job, h heard) bool { return h.started == m.ranks })
+	m.owed("a restore on the new nodes", moved.Call, func(ctx context.Context) error {
+		_, err := m.job.await(ctx, func(h heard) bool { return h.started == m.ranks })
+		return err
+	})
 	m.owed("the end of the old agents", moved.Call, func(ctx context.Context) error {
 		for slices.ContainsFunc(old.nodes, func(node int) bool { return m.cluster.Pid(node) != 0 }) && ctx.Err() == nil {
 			m.sleep(20 * time.Millisecond)

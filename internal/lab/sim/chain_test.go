@@ -60,6 +60,9 @@ func newChain(seed uint64, log func(string)) *chain {
 			w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", len(w.nodes)), domain: like.domain, diskless: like.diskless, disk: w.newDisk()})
 		}
 		w.drainOdds = 1 + w.rand.IntN(8)
+		if c.calm {
+			w.settings.AttemptDeadlineMs = 120_000 // the model's drains show no progress
+		}
 		c.allocate("")
 	})
 	return c

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -78,7 +79,11 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 	if entry.GetWitnessed() {
 		checkWitnesses(w, l)
 	}
-	if entry.GetRecalled() && cat.Next.Job != "" && len(l.heard) < len(cat.Members) && w.now.Sub(l.group.founded).Milliseconds() < w.settings.RestoreWaitMs {
+	awaited := cat.Members
+	if id := cat.Next.Handover.GetNewest(); id != 0 && !cat.LacksHanded() { // the old nodes have nothing newer
+		awaited = catalog.Present(awaited)
+	}
+	if entry.GetRecalled() && cat.Next.Job != "" && len(l.heard) < len(awaited) && w.now.Sub(l.group.founded).Milliseconds() < w.settings.RestoreWaitMs {
 		w.violate("epoch %d did not wait for the records of absent nodes", cat.Epoch())
 	}
 	if id := entry.GetCollect(); id != 0 {

@@ -3,12 +3,14 @@ package agent
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/control/cluster"
+	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/transfer"
 	"halyard.example/kedge/internal/store"
@@ -37,7 +39,9 @@ func Run(ctx context.Context, config Config) error {
 		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Allocation: config.Allocation, Store: config.Store, Log: config.Log}, a.runs)
 	})
 	group.Go(func() error { return a.serve(cluster.Run) })
-	if err := group.Wait(); ctx.Err() == nil {
+	if err := group.Wait(); errors.Is(err, epoch.ErrReleased) {
+		a.Log.Info("released", "reason", err)
+	} else if ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -14,6 +14,16 @@ func (f *Fleet) Heard() []*Node { return f.heard }
 // withoutDonors counts the members that --nodes may stand for.
 func (f *Fleet) withoutDonors() int { return len(f.all) - len(f.heard) + len(f.live) }
 
+// ExpectNoOutsiders keeps restores from waiting for those that are down.
+func (f *Fleet) ExpectNoOutsiders() {
+	for _, n := range f.all {
+		if n.Outsider() && !n.Live() && n.prospect != removed {
+			n.prospect = removed
+			f.term.StepAgain()
+		}
+	}
+}
+
 // DismissOutsiders ends the donors' sessions, and drops all outsiders from the roster. That is no loss, so no work pauses for it.
 func (f *Fleet) DismissOutsiders() {
 	for _, n := range f.heard {

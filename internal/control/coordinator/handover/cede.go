@@ -53,15 +53,17 @@ func notHandedOver(why string) error {
 
 // awaitsQuiet reports whether the old run has yet to finish its last save, or the successor to find this leader.
 func (h *Handover) awaitsQuiet(to string, asked time.Time) (wait bool, err error) {
-	switch running := h.runs.ConnectedRanks() > 0; {
+	switch running, saving := h.runs.ConnectedRanks() > 0, h.attempts.Finishing(h.term.Now()); {
 	case !h.ready(to) && h.term.Since(h.term.Started()) > offerLasts:
 		return false, notHandedOver("allocation " + to + " is no longer ready")
 	case running && h.term.Since(asked) > h.term.RestoreWait():
 		return false, notHandedOver("its ranks are still running")
 	case h.cat.RollingBack():
 		return false, notHandedOver("a rollback is under way")
+	case saving && h.term.Still(h.attempts.Progress(), asked) > h.term.AttemptDeadline():
+		return false, notHandedOver("its last checkpoint is not being saved")
 	default:
-		return running || !h.ready(to) || h.attempts.Finishing(h.term.Now()) && h.term.Still(h.attempts.Progress(), asked) < h.term.AttemptDeadline(), nil
+		return running || saving || !h.ready(to), nil
 	}
 }
 

@@ -18,7 +18,10 @@ const lastHope = 20
 // stepDonors releases the donors once the job runs here and owes them nothing. Until it has resumed, they can take it back.
 func (h *Handover) stepDonors() {
 	if h.fleet.AnyAbsent() {
-		patience := h.patience()
+		patience, needed := h.patience()
+		if !needed && h.cat.Next.Handover.Newest != 0 {
+			h.fleet.ExpectNoOutsiders()
+		}
 		h.fleet.Forget(func(n *fleet.Node) bool {
 			return n.Outsider() && min(h.term.Since(n.Changed()), h.term.Since(h.term.Started())) > patience
 		})
@@ -46,18 +49,18 @@ func (h *Handover) resumed() bool {
 	return h.cat.HasSaved || h.cat.Run.GetContinues() || restored != nil && len(h.copies.HealthOf(restored).Short()) == 0
 }
 
-// patience returns how long a donor that is away stays in the roster, by what it might bring.
-func (h *Handover) patience() time.Duration {
+// patience returns how long a donor that is away stays in the roster, and whether anything is known to be missing.
+func (h *Handover) patience() (wait time.Duration, needed bool) {
 	stranded := func(k *pb.Checkpoint) bool { return h.atStake(k) && !h.copies.Whole(k) }
 	onlyInStore := func(b *pb.Bundle) bool { return len(h.copies.Holders(b)) == 0 }
 	switch newest, _ := h.cat.Choose(h.copies.Whole); {
 	case h.fleet.Recovering():
 	case h.cat.LacksHanded() || len(h.cat.MissingPins()) > 0 || slices.ContainsFunc(h.cat.Checkpoints, stranded):
-		return lastHope * h.term.RestoreWait()
+		return lastHope * h.term.RestoreWait(), true
 	case slices.ContainsFunc(newest.GetRecord().GetBundles(), onlyInStore):
-		return h.term.RestoreWait()
+		return h.term.RestoreWait(), true
 	}
-	return h.fleet.ReconnectTime()
+	return h.fleet.ReconnectTime(), false
 }
 
 // atStake reports whether k is kept, and would be lost with the nodes' copies.

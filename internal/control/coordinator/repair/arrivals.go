@@ -22,9 +22,10 @@ func (re *Repairer) followStaging() (fetching bool) {
 }
 
 // firstHolder returns the node for a bundle that only donors have, or nil. What a diskless node can spare is known only once the ranks have their memory.
-func (re *Repairer) firstHolder(b *pb.Bundle, position int, sized func() bool) *fleet.Node {
+func (re *Repairer) firstHolder(b *pb.Bundle, position int) *fleet.Node {
+	sized := re.cat.HasSaved || re.cat.Run.GetRestored() != 0
 	suits := func(n *fleet.Node) bool {
-		return n != nil && n.Live() && fleet.Roomy(n, b) && re.term.Since(n.LastFailure()) > timing.TaskRetry && (n.MemoryRoom() == 0 || sized())
+		return n != nil && n.Live() && fleet.Roomy(n, b) && re.term.Since(n.LastFailure()) > timing.TaskRetry && (n.MemoryRoom() == 0 || sized)
 	}
 	if n := re.staged[b.Id]; suits(n) {
 		return n

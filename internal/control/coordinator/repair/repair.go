@@ -70,7 +70,6 @@ func (re *Repairer) Step() {
 	if re.followStaging() || re.restores.UnderWay() || re.term.Since(re.term.Started()) < re.fleet.ReconnectTime() || re.term.Since(re.fleet.LastLoss()) < re.fleet.ReconnectTime() {
 		return
 	}
-	sized := sync.OnceValue(re.roles.AllSized)
 	for _, k := range slices.Backward(re.cat.Checkpoints) {
 		if !k.Saved() || !re.copies.IsLocal(k.Record.Id) || re.copies.Lost(k) || re.collector.BeyondRepair(k) || re.attempts.SaveGoesBefore(k) {
 			continue
@@ -81,7 +80,7 @@ func (re *Repairer) Step() {
 			if busy[b.Id] {
 				continue
 			}
-			if n := re.newHolder(b, position, sized, vacancies); n != nil {
+			if n := re.newHolder(b, position, vacancies); n != nil {
 				busy[b.Id] = true
 				re.inspector.Fetch(n, k, position).Repairs = true
 			}
@@ -117,11 +116,11 @@ func (re *Repairer) syncStranded(busy map[uint64]bool) {
 
 // newHolder returns a rested partner of a holder, in a domain that lacks b. Going
 // by partners spreads the repair as evenly as the saves. A diskless partner seldom has the room, so there any node may take it.
-func (re *Repairer) newHolder(b *pb.Bundle, position int, sized func() bool, vacancies func() diskless.Vacancies[*fleet.Node]) *fleet.Node {
+func (re *Repairer) newHolder(b *pb.Bundle, position int, vacancies func() diskless.Vacancies[*fleet.Node]) *fleet.Node {
 	holders := re.copies.OwnHolders(b)
 	var best *fleet.Node
 	if len(holders) == 0 {
-		best = re.firstHolder(b, position, sized)
+		best = re.firstHolder(b, position)
 	}
 	for _, h := range holders {
 		for _, n := range re.roles.Partners(h.Node) {
