@@ -36,44 +36,44 @@ func handOverScenarios() []scenario {
 func plainChain(r *runner) {
 	m := newMachine(r)
 	for range 3 {
-		m.relaunch()
+		r.relaunch()
 		m.handOver(m.allot("--take-over"))
 	}
-	m.conclude()
+	r.conclude()
 }
 
 // chainWithLosses loses a new rack as soon as the old nodes have gone, while the store has neither the handed checkpoint nor a pin.
 func chainWithLosses(r *runner) {
 	m := newMachine(r)
-	pin := m.steps(1).saved.ID
-	m.command(history.Pin, pb.Command_PIN, pin)
-	for _, rack := range m.racks {
+	pin := r.steps(1).saved.ID
+	r.command(history.Pin, pb.Command_PIN, pin)
+	for _, rack := range r.racks {
 		m.handOver(m.allot("--take-over"), "--steps", "0")
 		lost := slices.DeleteFunc(slices.Clone(rack), func(node int) bool { return !slices.Contains(m.holder.nodes, node) })
-		m.wipe(lost...)
-		m.revive(lost)
-		m.endFaults()
+		r.wipe(lost...)
+		r.revive(lost)
+		r.endFaults()
 		m.moveTo(m.holder)
-		m.steps(1)
-		m.settle()
-		m.awaitStatus("the pin", func(s *pb.Status) string {
+		r.steps(1)
+		r.settle()
+		r.awaitStatus("the pin", func(s *pb.Status) string {
 			if !slices.ContainsFunc(s.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == pin && k.BundlesUnreachable == 0 }) {
 				return "it is not whole"
 			}
 			return ""
 		})
 	}
-	m.conclude()
+	r.conclude()
 }
 
 // rivalSuccessors starts an allocation that does not ask to take over, and then two that do.
 func rivalSuccessors(r *runner) {
 	m := newMachine(r)
-	m.relaunch()
+	r.relaunch()
 	old, stranger := m.holder, m.allot()
-	m.owed("the refusal of a second allocation", 0, func(ctx context.Context) error {
-		for !strings.Contains(m.cluster.LogTail(local.NodeName(stranger.nodes[0]), 3), "the store is in use") && ctx.Err() == nil {
-			m.sleep(50 * time.Millisecond)
+	r.owed("the refusal of a second allocation", 0, func(ctx context.Context) error {
+		for !strings.Contains(r.cluster.LogTail(local.NodeName(stranger.nodes[0]), 3), "the store is in use") && ctx.Err() == nil {
+			r.sleep(50 * time.Millisecond)
 		}
 		return ctx.Err()
 	})
@@ -81,15 +81,15 @@ func rivalSuccessors(r *runner) {
 	first, second := m.allot("--take-over"), m.allot("--take-over")
 	refused := func() {
 		err := m.offer(old, second)
-		m.expect(errcode.CodeOf(err) == errcode.Denied, "the refusal of the second successor", err)
+		r.expect(errcode.CodeOf(err) == errcode.Denied, "the refusal of the second successor", err)
 	}
-	m.must(m.offer(old, first))
+	r.must(m.offer(old, first))
 	refused()
 	m.handOver(first)
 	refused()
 	m.end(second)
-	m.saving()
-	m.conclude()
+	r.saving()
+	r.conclude()
 }
 
 // The stages of a hand-over at which a fault can come.
@@ -108,22 +108,22 @@ func troubledChain(harm history.Harm, shifts ...int) func(*runner) {
 		for _, shift := range shifts {
 			for victim := range 4 {
 				m.troubledHandOver((victim+shift+int(r.Seed%handOverStages))%handOverStages, func(old, next share) {
-					m.strike(harm, [...]func() []int{func() []int { return old.nodes }, func() []int { return next.nodes }, m.leader, func() []int { return nil }}[victim]())
+					m.strike(harm, [...]func() []int{func() []int { return old.nodes }, func() []int { return next.nodes }, m.r.leader, func() []int { return nil }}[victim]())
 				})
 			}
 		}
-		m.conclude()
+		m.r.conclude()
 	}
 }
 
 // troubledHandOver goes on in whichever allocation has the job after the fault.
 func (m *machine) troubledHandOver(stage int, strike func(old, next share)) {
-	m.relaunch()
-	m.saving()
+	m.r.relaunch()
+	m.r.saving()
 	old, next := m.holder, m.allot("--take-over")
-	m.must(m.offer(old, next))
+	m.r.must(m.offer(old, next))
 	if stage >= onceCeded {
-		m.steps(2)
+		m.r.steps(2)
 		m.cede(next)
 	}
 	if stage >= onceClaimed {
@@ -131,10 +131,10 @@ func (m *machine) troubledHandOver(stage int, strike func(old, next share)) {
 	}
 	if stage >= whileRestoring {
 		m.moveTo(next)
-		m.relaunch()
-		m.sleep(m.upTo(300 * time.Millisecond))
+		m.r.relaunch()
+		m.r.sleep(m.r.upTo(300 * time.Millisecond))
 	}
-	m.mayEnd(m.nodes, true)
+	m.mayEnd(m.r.nodes, true)
 	strike(old, next)
 	holder, status := m.awaitHolder(old, next)
 	if holder.name == old.name && status.Handover == nil {
@@ -143,8 +143,8 @@ func (m *machine) troubledHandOver(stage int, strike func(old, next share)) {
 		return
 	}
 	m.moveTo(holder)
-	m.relaunch()
-	m.saving()
+	m.r.relaunch()
+	m.r.saving()
 	m.awaitRelease()
 	if holder.name == old.name {
 		old = next
@@ -156,25 +156,25 @@ func (m *machine) troubledHandOver(stage int, strike func(old, next share)) {
 func (m *machine) strike(harm history.Harm, nodes []int) {
 	switch {
 	case nodes == nil && harm == history.Cut:
-		cutFromStore(m.runner, m.busy...)
+		cutFromStore(m.r, m.busy...)
 	case nodes == nil:
-		m.stopStore(harm)
+		m.r.stopStore(harm)
 	case harm == history.Kill:
-		m.note(harm, "power cut", nodes...)
-		m.must(m.cluster.Kill(names(nodes)...))
+		m.r.note(harm, "power cut", nodes...)
+		m.r.must(m.r.cluster.Kill(names(nodes)...))
 		for _, node := range nodes {
-			m.losePower(m.disk(node))
+			m.r.losePower(m.r.disk(node))
 		}
-		m.undo = append(m.undo, func() { m.must(m.cluster.Start(m.ctx, names(nodes)...)) })
+		m.r.undo = append(m.r.undo, func() { m.r.must(m.r.cluster.Start(m.r.ctx, names(nodes)...)) })
 	case harm == history.Freeze:
-		m.freeze(nodes...)
+		m.r.freeze(nodes...)
 	default:
-		isolate(m.runner, nodes...)
+		isolate(m.r, nodes...)
 	}
-	m.sleep(pick(m.runner, []time.Duration{2 * time.Second, m.longOutage}))
-	for _, undo := range slices.Backward(m.undo) {
+	m.r.sleep(pick(m.r, []time.Duration{2 * time.Second, m.r.longOutage}))
+	for _, undo := range slices.Backward(m.r.undo) {
 		undo()
 	}
-	m.undo = nil
-	m.endFaults()
+	m.r.undo = nil
+	m.r.endFaults()
 }

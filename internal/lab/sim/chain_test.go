@@ -42,7 +42,7 @@ type allocation struct {
 
 // chain hands the job from allocation to allocation, on a machine so small that nodes come back with their old disks.
 type chain struct {
-	*world
+	w           *world
 	calm, quiet bool // there are no faults at all, or no more
 	allocations []*allocation
 	made        int
@@ -54,7 +54,7 @@ type chain struct {
 func newChain(seed uint64, log func(string)) *chain {
 	c := &chain{calm: seed%calmEvery == 0}
 	newWorld(seed, log, func(w *world) {
-		c.world, w.chain, w.twist = w, c, plain
+		c.w, w.chain, w.twist = w, c, plain
 		for i := range 2 * len(w.nodes) {
 			like := w.nodes[i]
 			w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", len(w.nodes)), domain: like.domain, diskless: like.diskless, disk: w.newDisk()})
@@ -72,32 +72,32 @@ func newChain(seed uint64, log func(string)) *chain {
 func (w *world) idle(n *node) bool { return w.chain != nil && n.allocation == nil }
 
 func (c *chain) nodesOf(a *allocation) []*node {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.allocation != a })
+	return slices.DeleteFunc(slices.Clone(c.w.nodes), func(n *node) bool { return n.allocation != a })
 }
 
 func (c *chain) allocate(from string) {
-	free, count := c.nodesOf(nil), max(c.size, len(c.nodes)/3-1+c.rand.IntN(3))
+	free, count := c.nodesOf(nil), max(c.w.size, len(c.w.nodes)/3-1+c.w.rand.IntN(3))
 	if len(free) < count {
 		return
 	}
 	c.made++
-	a := &allocation{name: fmt.Sprint("job", c.made), from: from, settings: proto.CloneOf(c.settings)}
+	a := &allocation{name: fmt.Sprint("job", c.made), from: from, settings: proto.CloneOf(c.w.settings)}
 	a.settings.Nodes, c.allocations = uint32(count), append(c.allocations, a)
-	c.logf("%s begins with %d nodes, to follow %q", a.name, count, from)
-	for _, i := range c.rand.Perm(len(free))[:count] {
+	c.w.logf("%s begins with %d nodes, to follow %q", a.name, count, from)
+	for _, i := range c.w.rand.Perm(len(free))[:count] {
 		free[i].allocation = a
-		c.start(free[i])
+		c.w.start(free[i])
 	}
 }
 
 func (c *chain) end(a *allocation) {
-	c.logf("%s ends", a.name)
+	c.w.logf("%s ends", a.name)
 	for _, n := range c.nodesOf(a) {
-		cutPower(c.world, n)
+		cutPower(c.w, n)
 		n.allocation = nil
 	}
-	c.allocations, c.amnesia, c.swapped = slices.DeleteFunc(c.allocations, func(other *allocation) bool { return other == a }), c.now, true
-	c.excuse()
+	c.allocations, c.w.amnesia, c.w.swapped = slices.DeleteFunc(c.allocations, func(other *allocation) bool { return other == a }), c.w.now, true
+	c.w.excuse()
 }
 
 // dead is what an agent can tell from refused connections.
@@ -115,52 +115,52 @@ func (w *world) dead(from *node) func(context.Context, uint64, []string) bool {
 
 func (c *chain) play() {
 	defer func() {
-		for _, n := range c.nodes {
-			c.kill(n)
+		for _, n := range c.w.nodes {
+			c.w.kill(n)
 		}
 	}()
-	for c.now.Sub(epochStart) < faultTime && c.violation == "" {
-		if holder := c.ledger().Allocation; holder != "" && c.rand.IntN(40*len(c.allocations)*len(c.allocations)+1) == 0 {
+	for c.w.now.Sub(epochStart) < faultTime && c.w.violation == "" {
+		if holder := c.w.ledger().Allocation; holder != "" && c.w.rand.IntN(40*len(c.allocations)*len(c.allocations)+1) == 0 {
 			c.allocate(holder)
 		}
-		if !c.calm && c.rand.IntN(200) == 0 {
-			c.operate()
+		if !c.calm && c.w.rand.IntN(200) == 0 {
+			c.w.operate()
 		}
 		c.stepAll()
 	}
-	for _, u := range c.undo {
+	for _, u := range c.w.undo {
 		u.do()
 	}
-	c.undo, c.quiet = nil, true
-	c.logf("healed")
-	for healed := c.now; c.violation == "" && !c.atRest(healed); {
-		if c.stepAll(); c.now.Sub(healed) > 4*healTime {
-			c.violate("the hand-over has not ended, with a save and a drain, since the faults stopped")
+	c.w.undo, c.quiet = nil, true
+	c.w.logf("healed")
+	for healed := c.w.now; c.w.violation == "" && !c.atRest(healed); {
+		if c.stepAll(); c.w.now.Sub(healed) > 4*healTime {
+			c.w.violate("the hand-over has not ended, with a save and a drain, since the faults stopped")
 		}
 	}
 }
 
 // atRest reports whether one allocation has the job, and the store log has forgotten the others.
 func (c *chain) atRest(healed time.Time) bool {
-	stored := c.ledger()
+	stored := c.w.ledger()
 	return len(c.allocations) == 1 && stored.Handover == nil && !slices.ContainsFunc(stored.Roster, (*pb.Member).GetEarlier) &&
-		slices.ContainsFunc(c.facts, func(f *fact) bool { return !f.durable.IsZero() && f.call.at.After(healed) })
+		slices.ContainsFunc(c.w.facts, func(f *fact) bool { return !f.durable.IsZero() && f.call.at.After(healed) })
 }
 
 func (c *chain) stepAll() {
-	stored := c.ledger()
-	c.allocation = stored.Allocation
+	stored := c.w.ledger()
+	c.w.allocation = stored.Allocation
 	if len(c.allocations) == 0 {
 		c.allocate(stored.Allocation)
 	}
 	for _, a := range slices.Clone(c.allocations) {
 		c.supervise(a, stored)
 	}
-	if !c.strikeAt.IsZero() && c.now.After(c.strikeAt) {
+	if !c.strikeAt.IsZero() && c.w.now.After(c.strikeAt) {
 		c.strikeAt = time.Time{}
 		c.strike()
 	}
-	c.step()
+	c.w.step()
 }
 
 func (c *chain) supervise(a *allocation, stored *pb.Ledger) {
@@ -175,13 +175,13 @@ func (c *chain) supervise(a *allocation, stored *pb.Ledger) {
 		}
 	case listed && a.stage != donating:
 		c.enter(a, donating)
-	case !holds && !listed && a.stage != offering && c.rand.IntN(20) == 0:
+	case !holds && !listed && a.stage != offering && c.w.rand.IntN(20) == 0:
 		c.end(a)
-	case a.stage == running && len(c.runs) > 0 && c.runs[len(c.runs)-1].allocation != a:
-		c.launch()
+	case a.stage == running && len(c.w.runs) > 0 && c.w.runs[len(c.w.runs)-1].allocation != a:
+		c.w.launch()
 	case a.stage == stopping && !slices.ContainsFunc(c.nodesOf(a), hasRanks):
 		c.enter(a, ceding)
-	case a.asked.command != nil && a.asked.leader.node.leader == a.asked.leader, c.rand.IntN(4) > 0:
+	case a.asked.command != nil && a.asked.leader.node.leader == a.asked.leader, c.w.rand.IntN(4) > 0:
 	case a.stage == offering:
 		c.ask(a, &pb.Command{Verb: pb.Command_TAKE_OVER, From: a.from, To: a.name})
 	case a.stage == running:
@@ -196,10 +196,10 @@ func hasRanks(n *node) bool {
 }
 
 func (c *chain) ask(a *allocation, command *pb.Command) {
-	for _, i := range c.rand.Perm(len(c.nodes)) {
-		if l := c.nodes[i].leader; l != nil {
-			c.serial++
-			r := request{c.serial, command, l, c.now}
+	for _, i := range c.w.rand.Perm(len(c.w.nodes)) {
+		if l := c.w.nodes[i].leader; l != nil {
+			c.w.serial++
+			r := request{c.w.serial, command, l, c.w.now}
 			a.asked, l.inbox = r, append(l.inbox, func() { l.c.Command(r.id, command) })
 			return
 		}
@@ -218,13 +218,13 @@ func (c *chain) hearAnswers(answers map[uint64]*pb.Answer) {
 		case verb == pb.Command_TAKE_OVER && answer.Error != "" && a.stage == offering:
 			a.stage = donating // with nothing to give, so it ends
 		case verb == pb.Command_HAND_OVER && answer.Error != "" && a.stage == ceding:
-			c.logf("%s: %s", a.name, answer.Error)
+			c.w.logf("%s: %s", a.name, answer.Error)
 			c.enter(a, running)
 		case i >= 0 && a.stage == running && answer.Status.Allocation == a.name:
-			checkOwnNodes(c.world, answer.Status)
+			checkOwnNodes(c.w, answer.Status)
 			a.to = answer.Status.Successors[i].Allocation
 			c.enter(a, stopping)
-			for _, r := range c.runs {
+			for _, r := range c.w.runs {
 				r.broken = r.broken || r.allocation == a
 			}
 		}
@@ -233,9 +233,9 @@ func (c *chain) hearAnswers(answers map[uint64]*pb.Answer) {
 
 // enter often has a fault follow closely, so that each stage meets each.
 func (c *chain) enter(a *allocation, s stage) {
-	c.logf("%s is %s", a.name, []string{"offering", "running", "stopping", "ceding", "donating"}[s])
-	if a.stage = s; !c.calm && !c.quiet && c.rand.IntN(3) == 0 {
-		c.strikeAt = c.now.Add(time.Duration(c.rand.ExpFloat64() * float64(time.Second)))
+	c.w.logf("%s is %s", a.name, []string{"offering", "running", "stopping", "ceding", "donating"}[s])
+	if a.stage = s; !c.calm && !c.quiet && c.w.rand.IntN(3) == 0 {
+		c.strikeAt = c.w.now.Add(time.Duration(c.w.rand.ExpFloat64() * float64(time.Second)))
 	}
 }
 
@@ -244,56 +244,57 @@ func (c *chain) strike() {
 	if c.quiet || len(c.allocations) == 0 {
 		return
 	}
-	side := c.allocations[c.rand.IntN(len(c.allocations))]
-	victims, lasts := c.nodesOf(side), time.Duration(c.rand.ExpFloat64()*float64(10*time.Second))
-	if c.rand.IntN(2) == 0 {
-		victims = c.victims()
+	side := c.allocations[c.w.rand.IntN(len(c.allocations))]
+	victims, lasts := c.nodesOf(side), time.Duration(c.w.rand.ExpFloat64()*float64(10*time.Second))
+	if c.w.rand.IntN(2) == 0 {
+		victims = c.w.victims()
 	}
-	kind, loseStore := c.rand.IntN(5), c.rand.IntN(2) == 0
+	kind, loseStore := c.w.rand.IntN(5), c.w.rand.IntN(2) == 0
 	for _, n := range victims {
 		switch kind {
 		case 0:
-			cutPower(c.world, n)
+			cutPower(c.w, n)
 		case 1:
-			c.logf("freeze %s", n.name)
+			c.w.logf("freeze %s", n.name)
 			n.frozen = n.up
 		case 2:
-			c.logf("cut off %s; from the store too: %v", n.name, loseStore)
+			c.w.logf("cut off %s; from the store too: %v", n.name, loseStore)
 			n.side, n.cutFromStore = 1, loseStore
 		}
 	}
 	if kind == 3 {
-		c.logf("the store goes down")
-		c.storeDown = true
+		c.w.logf("the store goes down")
+		c.w.storeDown = true
 	} else if kind == 4 {
 		c.end(side)
 	}
-	c.excuse()
-	c.undo = append(c.undo, timed{c.now.Add(lasts), func() {
-		c.logf("a fault ends")
-		c.storeDown = false
+	c.w.excuse()
+	c.w.undo = append(c.w.undo, timed{c.w.now.Add(lasts), func() {
+		c.w.logf("a fault ends")
+		c.w.storeDown = false
 		for _, n := range victims {
 			n.frozen, n.side, n.cutFromStore = false, 0, false
-			c.start(n)
+			c.w.start(n)
 		}
 	}})
 }
 
+// A chain has twice the nodes at work, so this takes half as many seeds.
 func TestHandOversKeepThePromises(t *testing.T) {
 	if *seed != 0 {
 		c := newChain(*seed, func(line string) { t.Log(line) })
 		c.play()
-		require.Empty(t, c.violation)
+		require.Empty(t, c.w.violation)
 		return
 	}
 	var releases, takenBack atomic.Int64
 	var all errgroup.Group
 	all.SetLimit(runtime.GOMAXPROCS(0))
-	for s := *from; s < *from+*seeds; s++ {
+	for s := *from; s < *from+*seeds/2; s++ {
 		all.Go(func() error {
 			c := newChain(s, nil)
-			if c.play(); c.violation != "" {
-				t.Errorf("seed %d %s", s, c.violation)
+			if c.play(); c.w.violation != "" {
+				t.Errorf("seed %d %s", s, c.w.violation)
 			}
 			releases.Add(int64(c.releases))
 			takenBack.Add(int64(c.takenBack))
@@ -301,6 +302,6 @@ func TestHandOversKeepThePromises(t *testing.T) {
 		})
 	}
 	require.NoError(t, all.Wait())
-	t.Logf("%d seeds: %d hand-overs ended, and %d times the job was taken back", *seeds, releases.Load(), takenBack.Load())
-	require.Greater(t, releases.Load(), int64(*seeds))
+	t.Logf("%d hand-overs ended, and %d times the job was taken back", releases.Load(), takenBack.Load())
+	require.Greater(t, releases.Load(), int64(*seeds/2))
 }

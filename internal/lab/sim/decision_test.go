@@ -80,7 +80,7 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 		checkWitnesses(w, l)
 	}
 	awaited := cat.Members
-	if id := cat.Next.Handover.GetNewest(); id != 0 && !cat.LacksHanded() { // the old nodes have nothing newer
+	if id := cat.Next.Handover.GetNewest(); id != 0 && !cat.History().LacksHanded() { // the old nodes have nothing newer
 		awaited = catalog.Present(awaited)
 	}
 	if entry.GetRecalled() && cat.Next.Job != "" && len(l.heard) < len(awaited) && w.now.Sub(l.group.founded).Milliseconds() < w.settings.RestoreWaitMs {

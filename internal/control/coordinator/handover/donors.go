@@ -55,7 +55,7 @@ func (h *Handover) patience() (wait time.Duration, needed bool) {
 	onlyInStore := func(b *pb.Bundle) bool { return len(h.copies.Holders(b)) == 0 }
 	switch newest, _ := h.cat.Choose(h.copies.Whole); {
 	case h.fleet.Recovering():
-	case h.cat.LacksHanded() || len(h.cat.MissingPins()) > 0 || slices.ContainsFunc(h.cat.Checkpoints, stranded):
+	case h.cat.History().LacksHanded() || len(h.cat.MissingPins()) > 0 || slices.ContainsFunc(h.cat.Checkpoints, stranded):
 		return lastHope * h.term.RestoreWait(), true
 	case slices.ContainsFunc(newest.GetRecord().GetBundles(), onlyInStore):
 		return h.term.RestoreWait(), true

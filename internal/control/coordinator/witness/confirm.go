@@ -90,7 +90,7 @@ func (w *Witness) StepConfirm() {
 
 // nodesStandIn reports whether the nodes are asked, or soon will be, to confirm in the store's place.
 func (w *Witness) nodesStandIn() bool {
-	return w.cat.NodesMayConfirm() && (w.polled > w.confirmed || w.term.StoreError() != "")
+	return catalog.NodesMayConfirm(w.cat.Stored) && (w.polled > w.confirmed || w.term.StoreError() != "")
 }
 
 // mostOfRoster reports whether any later epoch must wait for a node that passes the test.
@@ -99,7 +99,7 @@ func (w *Witness) mostOfRoster(test func(*fleet.Node) bool) bool {
 		roster := catalog.Present(entry.Roster)
 		return 2*w.fleet.CountOf(roster, test) > len(roster)
 	}
-	return w.cat.NodesMayConfirm() && most(w.cat.Stored) && (w.cat.Pending == nil || most(w.cat.Pending))
+	return catalog.NodesMayConfirm(w.cat.Stored) && most(w.cat.Stored) && (w.cat.Pending == nil || most(w.cat.Pending))
 }
 
 func (w *Witness) confirm(version uint64) {
