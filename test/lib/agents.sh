@@ -20,7 +20,7 @@ stop() {
 } 2>/dev/null
 are_up() { holds status "sum(bool(n.get('up')) for n in j['nodes']) == $1"; }
 # up COUNT: waits until just so many nodes are up.
-up() { within 60 are_up "$1" || no_setup "the $1 agents did not form a cluster"; }
+up() { within 120 are_up "$1" || no_setup "the $1 agents did not form a cluster"; }
 
 # launch OUT "NODE..." WORD...: one scripted rank on each node, in the background. They print to $T/OUT.
 launch() {
@@ -46,5 +46,5 @@ said() { grep -qs "^rank 0 $2" "$T/$1"; }
 restored() { sed -n 's/^rank 0 restored step \([0-9]*\).*/\1/p' "$T/$1"; }
 saved_id() { sed -n "s/^rank 0 saved step $2 id //p" "$T/$1"; }
 # await_record ID NODE...: until one of them has that commit record. A save needs it on any two nodes, which may be others.
-await_record() { within 60 has_record "$@" || no_setup "none of ${*:2} has the record of $1"; }
+await_record() { within 120 has_record "$@" || no_setup "none of ${*:2} has the record of $1"; }
 has_record() { (cd "$T" && find "${@:2}" -name "$1.record") | grep -q .; }

@@ -3,7 +3,7 @@ need run
 unset KEDGE_SOCKET
 G=/sys/fs/cgroup/freezer$(sed -n 's/.*:freezer://p' /proc/self/cgroup)/${T##*/}
 export G
-run_limit=120 run_flags=(--store "$S" --hosts "h1,h2,h3,h4" --spares 2 --shell "bash $T/shell" --agent "--listen 127.0.0.1:0")
+run_limit=240 run_flags=(--store "$S" --hosts "h1,h2,h3,h4" --spares 2 --shell "bash $T/shell" --agent "--listen 127.0.0.1:0")
 
 end_hosts() {
   local host
@@ -23,5 +23,5 @@ faulty_view() {
   mkdir "$T/view"
   (cd "$T" && exec ./faultyfs job view 2>/dev/null) &
   first_at_exit 'rm -f "$T"/{hangs,slow,fails}; umount -l "$T/view"'
-  within 20 mountpoint -q "$T/view" || no_setup "no FUSE"
+  within 120 mountpoint -q "$T/view" || no_setup "no FUSE"
 }

@@ -9,7 +9,7 @@
 #   end_soon         gives the job an end that is later than all its restart files
 #   unbroken         runs the model without Kedge, in a copy of the job's directory from before the first launch
 #   $inputs          the files that end_soon changes
-RANDOM=${SEED:=1} KILLS=${KILLS:-3} S=$T/job/checkpoints op_limit=60
+RANDOM=${SEED:=1} KILLS=${KILLS:-3} S=$T/job/checkpoints op_limit=110
 export USER=root KEDGE_AGENT_MEMORY=128MiB OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 RACK=1 MORE_CONF=KillWait=1 start_slurm 3
 # A bridge takes the address of one of its ports, so a node that comes and goes could cut the others off.

@@ -9,7 +9,7 @@ has_passed() { local step; step=$(newest "$1") && ((step > $2)); }
 # goes_on STATE WHEN: waits until a checkpoint that is yet to be taken is in that state.
 goes_on() {
   local from
-  from=$(within 60 newest saved) || wrong "no answer $2: $(tail -n 20 "$T/first")"
+  from=$(within 120 newest saved) || wrong "no answer $2: $(tail -n 20 "$T/first")"
   within 120 has_passed "$1" $((from + 20)) || wrong "nothing after step $from is $1 $2: $(op status; tail -n 20 "$T/first")"
   echo "at $SECONDS s, step $(newest "$1") is $1 $2"
 }

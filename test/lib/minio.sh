@@ -10,7 +10,7 @@ S=s3://bucket/job
 
 # s3_request METHOD PATH [CURL FLAG...]: prints the answer, and fails if it is an error. PATH begins with the bucket.
 s3_request() {
-  curl -sSf -m 30 -X "$1" --aws-sigv4 "aws:amz:$AWS_REGION:s3" -H "x-amz-content-sha256: UNSIGNED-PAYLOAD" \
+  curl -sSf -m 120 -X "$1" --aws-sigv4 "aws:amz:$AWS_REGION:s3" -H "x-amz-content-sha256: UNSIGNED-PAYLOAD" \
     -K <(echo "user = $AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY") "${@:3}" "$AWS_ENDPOINT_URL/$2"
 }
 has_bucket() { s3_request GET "bucket?location=" || s3_request PUT bucket; }
@@ -20,6 +20,6 @@ start_minio() {
   MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY GOMAXPROCS=4 \
     minio server --address "$minio_address" --certs-dir "$T/minio-certs" "$T/minio" >>"$T/minio.log" 2>&1 &
   minio_pid=$!
-  within 90 has_bucket >/dev/null 2>&1 || no_setup "MinIO does not answer: $(tail -n 5 "$T/minio.log")"
+  within 120 has_bucket >/dev/null 2>&1 || no_setup "MinIO does not answer: $(tail -n 5 "$T/minio.log")"
 }
 kill_minio() { kill -9 "$minio_pid"; wait "$minio_pid"; } 2>/dev/null

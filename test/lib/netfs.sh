@@ -15,7 +15,7 @@ mount_nodes() {
     client "$dir" >>"$T/clients.log" 2>&1 &
     first_at_exit "umount --force --lazy --no-canonicalize $dir"
   done
-  for dir in "${dirs[@]}"; do within 90 takes_writes "$dir" || no_setup "no mount: $(tail "$T/clients.log")"; done
+  for dir in "${dirs[@]}"; do within 120 takes_writes "$dir" || no_setup "no mount: $(tail "$T/clients.log")"; done
   cat >"$T/on-own-mount" <<END
 #!/bin/bash
 [[ \$* =~ --name\ (node[0-9]+) ]] || exit

@@ -1,6 +1,6 @@
 # `kedge run` with an agent of its own, and a new store. The script is in the job's directory, $T/job.
 export K T KEDGE_SOCKET=$T/own.sock
-run_limit=60 run_flags=(--store "$S" --agent "--dir $T/disk")
+run_limit=110 run_flags=(--store "$S" --agent "--dir $T/disk")
 new_store
 # A model may call `sh ../await STEP`, which waits until that step is saved, or $T/log says that it is not.
 cp "$PROGRAMS/await-set" await

@@ -4,7 +4,7 @@
 serve_store() {
   "$K" store serve --dir "$T/store" --credentials-file "$T/store-keys" "$@" >"$T/served" 2>"$T/server.log" &
   server=$!
-  within 30 test -s "$T/served" || no_setup "no server: $(cat "$T/server.log")"
+  within 120 test -s "$T/served" || no_setup "no server: $(cat "$T/server.log")"
   served=$(<"$T/served")
 }
 

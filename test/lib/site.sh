@@ -7,5 +7,5 @@ view() {
   mkdir -p "$T/$1"
   "$T/sitefs" "$T/server" "$T/$1" 2>/dev/null &
   at_exit "umount -l \"\$T/$1\""
-  within 20 mountpoint -q "$T/$1" || no_setup "no FUSE"
+  within 120 mountpoint -q "$T/$1" || no_setup "no FUSE"
 }

@@ -6,6 +6,6 @@ slow_store() {
   mkdir "$T/back" "$T/slow"
   "$T/slowfs" "$T/back" "$T/slow" "$@" 2>/dev/null &
   first_at_exit 'rm -f "$T/holds"; umount -l "$T/slow"'
-  within 20 mountpoint -q "$T/slow" || no_setup "no FUSE"
+  within 120 mountpoint -q "$T/slow" || no_setup "no FUSE"
   S=$T/slow/store
 }

@@ -14,7 +14,7 @@ ClusterName=test
 SlurmctldHost=head
 SlurmUser=root
 SlurmdUser=root
-AuthInfo=socket=$T/local/munge.socket,cred_expire=5
+AuthInfo=socket=$T/local/munge.socket,cred_expire=20
 StateSaveLocation=$T/state
 SlurmctldPidFile=$T/slurmctld.pid
 SlurmdSpoolDir=$T/local/spool
@@ -58,7 +58,7 @@ E
   chmod 1777 $T/local; sh $T/munge.sh
   slurmctld -D >$T/slurmctld.log 2>&1 &
   for ((i=0;i<N;i++)); do node_on $i; done
-  within 60 are_idle "$N" || no_setup "Slurm did not start"
+  within 120 are_idle "$N" || no_setup "Slurm did not start"
 }
 are_idle() { [ "$(sinfo -h -p all -o '%D %t' 2>/dev/null)" = "$1 idle" ]; }
 # node_on N and node_off N switch a node's power.

@@ -12,7 +12,7 @@ cat >slurm.conf <<END
 ClusterName=private
 SlurmctldHost=n0
 SlurmUser=root
-AuthInfo=socket=$T/own/munge.socket,cred_expire=5
+AuthInfo=socket=$T/own/munge.socket,cred_expire=20
 StateSaveLocation=$T/state
 SlurmdSpoolDir=$T/own/spool
 SlurmctldPidFile=$T/ctld.pid
@@ -40,7 +40,7 @@ slurmd -D -N ${NODE:-n0} >slurmd.log 2>&1 &
     mount --bind own1 own; mount -t tmpfs shm /dev/shm
     $munge; exec slurmd -D -N n1" >n1.log 2>&1 &
 idle() { [ "$(sinfo -h -o %t 2>/dev/null | sort -u)" = idle ]; }
-within 30 idle || no_setup "Slurm did not start"
+within 120 idle || no_setup "Slurm did not start"
 state() { scontrol -o show job $1 | grep -o 'JobState=[A-Z_]*' | cut -d= -f2; }
 over() { ! [[ $(state $1) =~ PENDING|RUNNING|SIGNALING|COMPLETING|SUSPENDED ]]; }
 run="$K run --store $S --agent '--domain rack0 --dir $T/own/disk --socket $T/own/agent.sock --memory 256MiB'"

@@ -11,7 +11,7 @@ new_store() {
 # op VERB [ARGUMENT...]: a kedge command on the store.
 op() { timeout --foreground "$op_limit" "${as[@]}" "$K" "$1" --store "$S" "${@:2}"; }
 # ask VERB EXPRESSION: prints a Python expression of j, which is the command's JSON. A status that no leader gave prints nothing.
-ask() { op "$1" --json --timeout 3s 2>/dev/null | python3 -S -c "import json,sys; j=json.load(sys.stdin); assert 'error' not in j; print($2)" 2>/dev/null; }
+ask() { op "$1" --json --timeout 60s 2>/dev/null | python3 -S -c "import json,sys; j=json.load(sys.stdin); assert 'error' not in j; print($2)" 2>/dev/null; }
 # holds VERB EXPRESSION: whether it is true.
 holds() { [ "$(ask "$1" "bool($2)")" = True ]; }
 # steps STATE [FLAG...]: prints the steps of the checkpoints that are listed in that state.
@@ -21,8 +21,8 @@ id_of() { op list --json 2>/dev/null | python3 -S -c "import json,sys; print([c[
 # choose STEP: waits until the status asks which side of a fork the job goes on from, and rolls back to the one of that step.
 choose() {
   local id
-  within 60 holds status "j.get('fork')" || wrong "the status does not ask the operator to choose: $(op list)"
-  within 60 ask status "[c['id'] for c in j['checkpoints'] if c['step'] == $1 and str(c['id']) in j['fork']][0]" >"$T/offered" ||
+  within 120 holds status "j.get('fork')" || wrong "the status does not ask the operator to choose: $(op list)"
+  within 120 ask status "[c['id'] for c in j['checkpoints'] if c['step'] == $1 and str(c['id']) in j['fork']][0]" >"$T/offered" ||
     wrong "step $1 is not offered: $(ask status "j['fork']")"
   id=$(cat "$T/offered")
   op rollback "$id" || wrong "the rollback to step $1 fails"

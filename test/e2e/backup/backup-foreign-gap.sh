@@ -14,7 +14,7 @@ start B "a0 a1" --nodes 2 --drain-rate 1KB/s; up 2
 play lost "a0 a1" 20 || no_setup "the second run: $(cat "$T/lost")"
 stop a0 a1; start B2 "a0 a1" --nodes 2 --drain-rate 1KB/s; up 2
 launch lost2 "a0 a1" "await$T/go" 21
-within 60 said lost2 "restored step 20" || no_setup "the third run: $(cat "$T/lost2")"
+within 120 said lost2 "restored step 20" || no_setup "the third run: $(cat "$T/lost2")"
 [ -n "$CONTROL" ] || mv "$S" "$T/dead"
 touch "$T/go"; ended || no_setup "the third run: $(cat "$T/lost2")"
 stop a0 a1; rm -rf "$S"; mv "$T/backup" "$S"

@@ -10,14 +10,14 @@ start() { local n; for n in a b; do agent $n r$n "$1" --nodes 2 "${@:2}"; done; 
 settled() { rm -rf "$2"; cp -a "$1" "$2" 2>/dev/null && sleep 0.5 && diff -r -x lease "$1" "$2" >/dev/null; }
 start A
 launch first "a b" 10 durable "await$T/go" 20 durable sleep1 30 durable
-within 30 said first "durable step 10" && within 30 settled "$S" "$T/backup" || no_setup "no backup"
+within 120 said first "durable step 10" && within 120 settled "$S" "$T/backup" || no_setup "no backup"
 touch "$T/go"; ended || no_setup "the first run: $(cat "$T/first")"
 stop a b; rm -rf "$S"; cp -a "$T/backup" "$S"
 op recover || no_setup "recover"
 start B --drain-rate 400KB/s
-within 30 holds list "[c for c in j if c['step'] == 30 and c['pinned'] and c.get('passed_over')]" || no_setup "step 30 is not passed over: $(op list)"
+within 120 holds list "[c for c in j if c['step'] == 30 and c['pinned'] and c.get('passed_over')]" || no_setup "step 30 is not passed over: $(op list)"
 op unpin "$(saved_id first 30)" || no_setup "unpin"
-within 60 holds list "[c for c in j if c['step'] == 20 and c['state'] == 'durable']" || no_setup "step 20 did not drain"
+within 120 holds list "[c for c in j if c['step'] == 20 and c['state'] == 'durable']" || no_setup "step 20 did not drain"
 choose 20
 play second "a b"; op list
 [ "$(restored second)" = 20 ] || no_setup "the second run: $(cat "$T/second")"

@@ -10,10 +10,10 @@ start() { local n; for n in $2; do agent "$n" "r$n" "$1" --nodes 3 --restore-wai
 kept() { holds list "[c for c in j if c['step'] == 50 and c['pinned']]"; }
 start A "a b c"
 play first "a b" 10 durable || no_setup "the first run: $(cat "$T/first")"
-within 30 settled "$S" "$T/backup" || no_setup "no backup"
+within 120 settled "$S" "$T/backup" || no_setup "no backup"
 play second "a b" 20 durable 50 durable || no_setup "the second run: $(cat "$T/second")"
 stop a b c; rm -rf "$S"; cp -a "$T/backup" "$S"
 op recover || no_setup "recover"
 start B "a b $([ -n "$CONTROL" ] && echo c || echo e)"
-within 15 kept; op drain --wait --timeout 30s; op list
+within 60 kept; op drain --wait --timeout 110s; op list
 kept || wrong "step 50 is whole on the nodes, and is not listed"

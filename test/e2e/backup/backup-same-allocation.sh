@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up && TAG=1 pair_job 8000 durable 9000 durable >log || no_setup "$(cat log)"
 settled() { rm -rf backup; cp -a "$S" backup 2>/dev/null && diff -r -x lease "$S" backup >/dev/null; }
-within 60 settled || no_setup "no backup"
+within 120 settled || no_setup "no backup"
 [ -z "$CONTROL" ] || { pair_down; pair_up; } || no_setup "no agents"
 op reset --yes && TAG=2 pair_job 10 durable 20 durable >log || no_setup "$(cat log)"
 pair_down

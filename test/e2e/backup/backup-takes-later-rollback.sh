@@ -10,11 +10,11 @@ start A --drain-rate 300KB/s
 play first "a b" 7000 8000 9000 durable || no_setup "the first run: $(cat "$T/first")"
 holds list "[c for c in j if c['step'] == 8000 and c['state'] == 'saved']" || no_setup "step 8000 is not on the nodes alone"
 settled() { rm -rf "$T/backup"; cp -a "$S" "$T/backup" 2>/dev/null && sleep 1 && diff -r -x lease "$S" "$T/backup" >/dev/null; }
-within 30 settled || no_setup "no backup"
+within 120 settled || no_setup "no backup"
 [ -z "$CONTROL" ] || { stop a b; start B; }
 op rollback --step 8000 || no_setup "rollback"
 # The command needs only the store. Without its record, the nodes have nothing later than the backup to ask about.
-within 30 ask list "j[-1]['id']" >rollback || no_setup "no list"
+within 120 ask list "j[-1]['id']" >rollback || no_setup "no list"
 recorded() { [ -n "$(find a b -name "$(cat rollback).record")" ]; }
 await recorded
 stop a b

@@ -14,7 +14,7 @@ port=7400; [ -z "$CONTROL" ] || port=7500
 cp -r real copy
 (TAG=1 run copy $port 210 durable) || no_setup "$(cat log)"
 run real 7400 300 durable touchready awaitend &
-within 60 test -e ready || no_setup "$(cat log)"
+within 120 test -e ready || no_setup "$(cat log)"
 S=$T/real; before=$(steps durable --store-only)
 [ "$before" = "100 200 300" ] || no_setup "the real store has $before"
 S=$T/copy; op reset --yes; echo "the copy now has steps: $(steps durable --store-only)"

@@ -5,13 +5,12 @@
 # Right (operate.md, "After a backup is put back"): nothing whole is deleted, and after `kedge recover` the job can go on from step 20.
 # With CONTROL=1 the operator runs `kedge recover` before the agents start.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 for i in 0 1; do agent n$i r$i A --nodes 2; done; up 2
 play first "n0 n1" 20 durable 30 durable || no_setup "the first run"
 mkdir $T/backup; cp -a $S/checkpoints $T/backup
 play second "n0 n1" 40 durable || no_setup "the second run"
 lacks() { ! compgen -G "$S/checkpoints/$1-*" >/dev/null; }
-within 30 lacks 1000000001 || no_setup "step 20 was not collected"
+within 120 lacks 1000000001 || no_setup "step 20 was not collected"
 stop n0 n1
 cp -a $S/. $T/backup; rm $T/backup/checkpoints/100000000[23]-*/01/*.bundle || no_setup "the backup"
 rm -r $S; mv $T/backup $S

@@ -10,7 +10,7 @@ play first "n0 n1" 20 durable 30 durable || no_setup "the first run"
 mkdir "$T/backup"; cp -a "$S"/checkpoints/1000000001-* "$T/backup"
 play second "n0 n1" 40 durable || no_setup "the second run"
 lacks() { ! compgen -G "$S/checkpoints/$1-*" >/dev/null; }
-within 30 lacks 1000000001 || no_setup "step 20 was not collected"
+within 120 lacks 1000000001 || no_setup "step 20 was not collected"
 stop n0 n1
 mv "$T/backup"/* "$S/checkpoints"
 rm "$S"/checkpoints/1000000002-*/01/*.bundle || no_setup "the backup"

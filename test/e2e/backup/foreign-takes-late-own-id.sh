@@ -17,7 +17,7 @@ start C "c e" --nodes 2 --drain-rate 10KB/s; up 2
 play third "c e" 30 || no_setup "the third run: $(cat "$T/third")"
 [ "$(saved_id third 30)" = "$(saved_id second 20)" ] || no_setup "the IDs differ"
 stop c e; [ -z "$CONTROL" ] || rm -rf "$T/a" "$T/b"
-start D "a b" --nodes 4; up 2; within 30 op list
+start D "a b" --nodes 4; up 2; within 120 op list
 start D "c e" --nodes 4; up 4
 play fourth "c e" || no_setup "the fourth run: $(cat "$T/fourth")"
 op list

@@ -9,9 +9,9 @@ start() { local n; for n in a b; do agent $n r$n "$1" --nodes 2; done; up 2; }
 settled() { rm -rf "$2"; cp -a "$1" "$2" 2>/dev/null && sleep 0.5 && diff -r -x lease "$1" "$2" >/dev/null; }
 start A
 launch first "a b" 7000 durable "await$T/go" 8000 durable 9000 durable
-within 30 said first "durable step 7000" && within 30 settled "$S/log" "$T/log" || no_setup "the first run: $(cat "$T/first")"
+within 120 said first "durable step 7000" && within 120 settled "$S/log" "$T/log" || no_setup "the first run: $(cat "$T/first")"
 touch "$T/go"; ended || no_setup "the first run: $(cat "$T/first")"
-within 30 settled "$S" "$T/backup" || no_setup "no backup"
+within 120 settled "$S" "$T/backup" || no_setup "no backup"
 [ -n "$CONTROL" ] || { rm -r "$T/backup/log"; mv "$T/log" "$T/backup/log"; }
 op reset --yes && play second "a b" 10 durable 20 durable || no_setup "the second run: $(cat "$T/second")"
 stop a b

@@ -20,7 +20,7 @@ stop a b c e
 control || rm -r "$S/log"
 op recover || no_setup "recover"
 start E "a b c e" --nodes 4; up 4
-within 60 holds status "not j.get('waiting') and not j.get('gathering')" || no_setup "the cluster does not serve"
+within 120 holds status "not j.get('waiting') and not j.get('gathering')" || no_setup "the cluster does not serve"
 ! holds status "j.get('fork')" || choose 115 # the log no longer tells when the histories parted
 play fourth "c e" 210 durable 220 durable || wrong "$(cat "$T/fourth")"
 op list

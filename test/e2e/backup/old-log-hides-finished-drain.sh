@@ -12,8 +12,8 @@ start A "a b"; play zeroth "a b" 10 durable || no_setup "the first run: $(cat "$
 stop a b
 start B "a b" --drain-rate 300KB/s
 launch first "a b" 20 durable 30 40 50
-within 30 said first "saved step 20" || no_setup "no save"
-within 30 named "$(saved_id first 20)-" || no_setup "the log does not name the drain"
+within 120 said first "saved step 20" || no_setup "no save"
+within 120 named "$(saved_id first 20)-" || no_setup "the log does not name the drain"
 [ -z "$(manifest)" ] || no_setup "step 20 drained too soon"
 ended || no_setup "the second run: $(cat "$T/first")"
 stop a b

@@ -11,7 +11,7 @@ manifest=$(echo "$S/checkpoints/$(saved_id first 20)"-*)
 mkdir -p "$manifest/manifest-$(($(saved_id first 30) + 1)).copy/busy"
 op rollback "$(saved_id first 20)" >"$T/rollback" 2>&1 & rollback=$!
 written() { [ "$(find "$manifest" -type f -name 'manifest-*' ! -name '*.copy' | wc -l)" -ge 2 ]; }
-within 15 written || no_setup "the rollback has no manifest"
+within 120 written || no_setup "the rollback has no manifest"
 cp -a "$S/log" "$T/log"
 find "$manifest" -name busy -printf '%h\0' | xargs -0 rm -r
 wait "$rollback" || no_setup "the rollback: $(cat "$T/rollback")"

@@ -10,7 +10,7 @@ start A; play zeroth "a b" 1 durable || no_setup "the first run: $(cat "$T/zerot
 stop a b; [ -z "$CONTROL" ] || cp -a "$S/log" "$T/log"
 start B --drain-rate 300KB/s
 launch first "a b" 10 durable 20 30 40 50
-within 30 said first "saved step 10" || no_setup "no save"
+within 120 said first "saved step 10" || no_setup "no save"
 [ -n "$CONTROL" ] || { cp -a "$S/log" "$T/log"; ! said first durable || no_setup "step 10 drained too soon"; }
 ended || no_setup "the second run: $(cat "$T/first")"
 stop a b

@@ -12,8 +12,8 @@ start A; play zeroth "a b" 10 durable || no_setup "the first run: $(cat "$T/zero
 stop a b
 start B --drain-rate 10KB/s
 play first "a b" 20 || no_setup "the second run: $(cat "$T/first")"
-within 30 begun "$(saved_id first 20)" || no_setup "step 20 does not drain"
-within 30 settled "$S/log" "$T/log" || no_setup "no copy of the log"
+within 120 begun "$(saved_id first 20)" || no_setup "step 20 does not drain"
+within 120 settled "$S/log" "$T/log" || no_setup "no copy of the log"
 play second "a b" 30 40 || no_setup "the third run: $(cat "$T/second")"
 stop a b
 ! begun "$(saved_id second 30)" && ! begun "$(saved_id second 40)" || no_setup "the later run has begun a drain"

@@ -11,8 +11,8 @@ start A "a b"; play zeroth "a b" 20 durable || no_setup "the first run: $(cat "$
 stop a b
 start B "a b" --drain-rate 300KB/s
 launch first "a b" 30 durable
-within 30 said first "saved step 30" || no_setup "no save"
-within 30 named "$(saved_id first 30)-" || no_setup "the log does not name the drain"
+within 120 said first "saved step 30" || no_setup "no save"
+within 120 named "$(saved_id first 30)-" || no_setup "the log does not name the drain"
 [ -z "$(find "$S" -name "manifest-$(saved_id first 30)")" ] || no_setup "step 30 drained too soon"
 ended || no_setup "the second run: $(cat "$T/first")"
 op rollback --step 20 || no_setup "no rollback"

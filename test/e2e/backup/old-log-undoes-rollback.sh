@@ -11,11 +11,11 @@ id=$(($(saved_id first 30) + 1))
 manifest=$(echo "$S/checkpoints/$(saved_id first 20)"-*)/manifest-$id
 mkdir -p "$manifest.copy/busy"
 op rollback "$(saved_id first 20)" >"$T/rollback" 2>&1 & rollback=$!
-within 30 test -f "$manifest" || no_setup "the rollback has no manifest"
+within 120 test -f "$manifest" || no_setup "the rollback has no manifest"
 cp -a "$S/log" "$T/log" || no_setup "the copy"
 rm -r "$manifest.copy"
 wait "$rollback" || no_setup "the rollback: $(cat "$T/rollback")"
-for n in a b; do within 30 kept $n || no_setup "no record"; done
+for n in a b; do within 120 kept $n || no_setup "no record"; done
 stop a b
 [ -n "$CONTROL" ] || { rm -r "$S/log"; mv "$T/log" "$S/log"; }
 start; play second "a b" || no_setup "the second run: $(cat "$T/second")"

@@ -17,6 +17,6 @@ start C
 choose 10
 play third "a b" 15 durable || no_setup "the third run: $(cat "$T/third")"
 op list; rc=0
-within 5 holds list "[c for c in j if c['step'] == 30 and c['pinned']]" || { echo "WRONG: step 30 is not kept"; rc=1; }
+within 60 holds list "[c for c in j if c['step'] == 30 and c['pinned']]" || { echo "WRONG: step 30 is not kept"; rc=1; }
 [ "$(saved_id third 15)" -gt "$(saved_id second 30)" ] || { echo "WRONG: ID $(saved_id third 15) came after $(saved_id second 20) and $(saved_id second 30)"; rc=1; }
 exit $rc

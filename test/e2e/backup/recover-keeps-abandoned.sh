@@ -10,7 +10,7 @@ start A; play first "a b" 10 durable 20 durable 30 durable || no_setup "the firs
 manifest=$(echo "$S/checkpoints/$(saved_id first 20)"-*)/manifest-$(($(saved_id first 30) + 1))
 mkdir -p "$manifest.copy/busy"
 "$K" rollback "$(saved_id first 20)" --store "$S" >/dev/null 2>&1 & pid[rollback]=$!
-within 30 test -f "$manifest" || no_setup "the rollback has no manifest"
+within 120 test -f "$manifest" || no_setup "the rollback has no manifest"
 stop rollback a b; rm -r "$manifest.copy"
 [ -n "$CONTROL" ] || op recover || no_setup "recover"
 start B; play second "a b" 40 durable || no_setup "the second run: $(cat "$T/second")"

@@ -9,10 +9,10 @@ begun() { drain=$(find "$S/checkpoints" -name "$(saved_id first 20)-*"); [ -n "$
 start A; play zeroth "a b" 10 durable || no_setup "the first run: $(cat "$T/zeroth")"
 stop a b
 start B --drain-rate 200KB/s; play first "a b" 20 || no_setup "the second run: $(cat "$T/first")"
-within 30 begun || no_setup "step 20 does not drain"
+within 120 begun || no_setup "step 20 does not drain"
 manifest=$drain/manifest-$(saved_id first 20)
 mkdir -p "$manifest.copy/busy" || no_setup "step 20 drained too soon"
-within 30 test -f "$manifest" || no_setup "step 20 has no manifest"
+within 120 test -f "$manifest" || no_setup "step 20 has no manifest"
 stop a b; rm -r "$manifest.copy"
 [ -n "$CONTROL" ] || op recover || no_setup "recover"
 start C; op drain --wait || no_setup "the drain"

@@ -10,7 +10,7 @@ mkdir copy; cp -a "$S/checkpoints" copy/
 [ -n "$CONTROL" ] || rm copy/checkpoints/*/01/*.bundle || no_setup "no file"
 pair_job 200 durable 300 durable 400 durable >log || no_setup "$(cat log)"
 gone() { ! compgen -G "$S/checkpoints/1000000001-*" >/dev/null; }
-within 60 gone || no_setup "step 100 was not deleted"
+within 120 gone || no_setup "step 100 was not deleted"
 pair_down; cp -a "$S/." copy
 rm -rf "$S" k/node?/store-*; mv copy "$S"
 op recover || no_setup "recover"

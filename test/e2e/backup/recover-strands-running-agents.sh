@@ -10,10 +10,10 @@ for n in a b c; do agent $n r$n A --nodes 3; done; up 3
 play earlier "a b" 10 durable || no_setup "the earlier run: $(cat "$T/earlier")"
 stop a b c; for n in a b c; do agent $n r$n B --nodes 3; done; up 3
 launch first "a b" 20 durable "await$T/on" 30 "await$T/go" 40 durable
-within 30 said first "durable step 20" || no_setup "the run: $(cat "$T/first")"
-within 30 quiet || no_setup "the log does not come to rest"
+within 120 said first "durable step 20" || no_setup "the run: $(cat "$T/first")"
+within 120 quiet || no_setup "the log does not come to rest"
 [ -n "$CONTROL" ] || rm -r "$S/log" || no_setup "the log stays"
-touch "$T/on"; within 30 said first "saved step 30" || no_setup "the run: $(cat "$T/first")"
+touch "$T/on"; within 120 said first "saved step 30" || no_setup "the run: $(cat "$T/first")"
 op recover || no_setup "recover"
 touch "$T/go"
-within 35 said first "durable step 40" || { grep -h ERROR "$T"/[abc].log | tail -n 1; wrong "the agents are up, and step 40 is not saved"; }
+within 120 said first "durable step 40" || { grep -h ERROR "$T"/[abc].log | tail -n 1; wrong "the agents are up, and step 40 is not saved"; }

@@ -5,17 +5,16 @@
 # Right (operate.md, "After a backup is put back"): the copy is refused with nothing deleted, and after `kedge recover` the job resumes from step 20.
 # With CONTROL=1 the job saves nothing during the second pass.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 command -v rsync >/dev/null || no_setup "no rsync"
 export KB=1024; copy=$T/copy
 for i in 0 1 2; do agent n$i r$i A --nodes 3; done; up 3
 launch said "n0 n1 n2" 10 durable 20 durable touch$T/at20 await$T/go30 30 durable 40 durable touch$T/at40 await$T/go50 50 durable await$T/go60 60 durable
-within 30 test -e $T/at20 || no_setup "the job"; sleep 1
+within 120 test -e $T/at20 || no_setup "the job"; sleep 1
 rsync -a $S/ $copy/; touch $T/go30
-within 30 test -e $T/at40 || no_setup "the job"; sleep 1
+within 120 test -e $T/at40 || no_setup "the job"; sleep 1
 rsync -a --bwlimit=700 $S/ $copy/ 2>/dev/null & pass=$!
 copying() { ls -A $copy/checkpoints/100000000$1-*/00 2>/dev/null | grep -q bundle; }
-[ -n "$CONTROL" ] || { within 20 copying 3 && touch $T/go50 && within 20 copying 4 && touch $T/go60; } || no_setup "rsync"
+[ -n "$CONTROL" ] || { within 120 copying 3 && touch $T/go50 && within 120 copying 4 && touch $T/go60; } || no_setup "rsync"
 wait $pass; echo "rsync exited with $?"; touch $T/go50 $T/go60; ended; stop n0 n1 n2
 S=$copy; bundles() { find $copy/checkpoints/1000000002-* -name '*.bundle' 2>/dev/null | wc -l; }
 op list --timeout 15s; op recover --timeout 15s; before=$(bundles)

@@ -10,8 +10,8 @@ play first "n0 n1" p10 durable 20 durable 30 durable || no_setup "the first run"
 cp -a "$T/store" "$T/backup"
 lacks() { ! compgen -G "$T/store/checkpoints/$1-*" >/dev/null; }
 "$K" reset --yes --store "$S" >"$T/reset" 2>&1 &
-end=$((SECONDS + 30)); until lacks 1000000001 || [ $SECONDS -gt $end ]; do :; done
-[ -z "$CONTROL" ] || { within 30 lacks 1000000003; sleep 4; }
+end=$((SECONDS + 120)); until lacks 1000000001 || [ $SECONDS -gt $end ]; do :; done
+[ -z "$CONTROL" ] || { within 120 lacks 1000000003; sleep 4; }
 stop n0 n1; cat "$T/reset"
 lacks 1000000001 || no_setup "the reset deleted nothing"
 [ -n "$CONTROL" ] || ! lacks 1000000003 || no_setup "the reset was too quick"

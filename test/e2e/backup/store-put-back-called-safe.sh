@@ -5,7 +5,6 @@
 # Right (promises 2 and 13): drain them again, or fail, and say in the status that the store is not sound.
 # CONTROL=1 leaves the store alone.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 for i in 0 1 2; do agent n$i r$i A --nodes 3; done; up 3
 play first n0 10 durable || no_setup "the first run"
 sleep 1; cp -a $S $T/backup 2>/dev/null
@@ -18,7 +17,7 @@ python3 - "$(grep -om1 'http://[0-9.:]*' $T/dashboard)" "$(cat $T/token)" <<'END
 import sys, urllib.request as r
 print(r.build_opener(r.ProxyHandler({})).open(r.Request(sys.argv[1] + "/metrics", headers={"Authorization": "Bearer " + sys.argv[2]})).read().decode())
 END
-timeout 60 $K drain --wait --timeout 20s --store $S >$T/drain 2>&1; rc=$?; cat $T/drain
+timeout 110 $K drain --wait --timeout 110s --store $S >$T/drain 2>&1; rc=$?; cat $T/drain
 if [ $rc != 0 ]; then
     op status --timeout 5s >$T/status 2>&1; head -3 $T/status
     echo "drain --wait exited with $rc, and status begins with '$(awk 'NR == 1 { print $1 }' $T/status)'"

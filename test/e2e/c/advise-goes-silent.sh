@@ -10,7 +10,7 @@ cluster up --nodes 3 --racks 3 -- --interval 2s
 agent=$(pgrep -f -- "agent .*--socket $T/k/run/sockets/node0 ") || no_setup
 "$K" local exec --dir "$T/k" -- ./prog >log 2>&1 & job=$!
 calls() { grep -c 'gave 0' log; }
-wait_for() { for _ in $(seq 100); do [ "$(calls)" -ge "$1" ] && return; sleep 0.1; done; no_setup "$(cat log)"; }
+wait_for() { for _ in $(seq 1200); do [ "$(calls)" -ge "$1" ] && return; sleep 0.1; done; no_setup "$(cat log)"; }
 wait_for 2; sleep 1
 [ "$CONTROL" = 1 ] || { kill -STOP "$agent"; wait_for 3; }
 kill -KILL "$agent"; sleep 1

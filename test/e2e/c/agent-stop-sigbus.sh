@@ -12,7 +12,7 @@ agent() { [ "$CONTROL" = 1 ] && echo 0 || pgrep -f -- "agent .*--socket $T/k/run
 seen=
 for call in checkpoint restore checkpoint restore checkpoint restore checkpoint; do
   pid=$(agent); [ -n "$pid" ] || no_setup
-  { KEDGE_SNAPSHOT=copy timeout -s KILL 70 "$K" local exec --dir "$T/k" -- ./prog $call "$pid" >log 2>&1; rc=$?; } 2>/dev/null
+  { KEDGE_SNAPSHOT=copy timeout -s KILL 110 "$K" local exec --dir "$T/k" -- ./prog $call "$pid" >log 2>&1; rc=$?; } 2>/dev/null
   grep -q calling log || no_setup "$(cat log)"
   grep -q survived log || seen="$seen kedge_$call (status $rc, SIG$(kill -l $((rc - 128)) 2>/dev/null))"
   tail -1 log

@@ -15,7 +15,7 @@ for step in [1] if os.environ.get("CONTROL") else [1, 2]:
         k.wait()
 print("decided", flush=True)
 signal.signal(signal.SIGALRM, signal.SIG_DFL)
-signal.alarm(20)
+signal.alarm(100)
 k.close()
 print("closed", flush=True)
 os._exit(0)
@@ -27,7 +27,7 @@ int fdatasync(int fd) { for (;;) pause(); }' | cc -shared -fPIC -o hang.so -x c 
 new_store "$KEDGE_STORE"
 "$K" agent --dir "$T/disk" --domain r0 --nodes 1 --listen 127.0.0.1:0 --attempt-deadline 3s 2>agent.log &
 agent=$!
-LD_PRELOAD=$T/hang.so timeout -s KILL 90 /usr/bin/python3 model.py >log 2>&1
+LD_PRELOAD=$T/hang.so timeout -s KILL 110 /usr/bin/python3 model.py >log 2>&1
 kill $agent
 grep -q ^decided log || no_setup "$(tail -1 log)"
 grep -q ^closed log && right "the handle closed"

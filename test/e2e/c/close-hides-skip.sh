@@ -10,7 +10,7 @@ for fault in file agent; do
   "$K" local up --dir "$T/k" --nodes 3 --racks 3 >/dev/null || no_setup
   pid=$(pgrep -f -- "agent .*--socket $T/k/run/sockets/node0 ") || no_setup
   [ "$CONTROL" = 1 ] && fault=none
-  said=$(timeout -s KILL 30 "$K" local exec --dir "$T/k" -- ./prog $fault "$pid") || no_setup "$said"
+  said=$(timeout -s KILL 110 "$K" local exec --dir "$T/k" -- ./prog $fault "$pid") || no_setup "$said"
   [ $fault = agent ] && { "$K" local start --dir "$T/k" node0 >/dev/null || no_setup; }
   sleep 3; "$K" local exec --dir "$T/k" -- "$K" list >list 2>&1
   grep -Eq '^ *[0-9]+ +7 ' list || case $said in *"checkpoint=0 close=0"|"status=0 checkpoint=0"*) seen="$seen [$fault: $said]";; esac

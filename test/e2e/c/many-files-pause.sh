@@ -16,7 +16,7 @@ call() (
   new_store "$KEDGE_STORE"
   "$K" agent --dir "$T/$1.disk" --domain r0 --nodes 1 --listen 127.0.0.1:0 2>agent.log &
   await "$K" status
-  KEDGE_RUN=a KEDGE_RANK=0 KEDGE_SIZE=1 timeout -s KILL 90 ./model $files $most "kill -$2 $!"
+  KEDGE_RUN=a KEDGE_RANK=0 KEDGE_SIZE=1 timeout -s KILL 110 ./model $files $most "kill -$2 $!"
 )
 timed() {
   call "$@" >log 2>&1

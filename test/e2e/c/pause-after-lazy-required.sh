@@ -11,8 +11,8 @@ measure() {
   export KEDGE_SOCKET=$T/$1.sock KEDGE_STORE=$T/store-$1
   new_store "$KEDGE_STORE"
   /usr/bin/python3 -c "$no_huge_pages" "$K" agent --dir "$T/disk-$1" --domain r0 --nodes 1 --socket "$KEDGE_SOCKET" --listen 127.0.0.1:0 2> agent.log & own+=($!)
-  within 60 eval '"$K" status >/dev/null 2>&1' || no_setup "$(tail -1 agent.log)"
-  out=$(KEDGE_RUN=a KEDGE_RANK=0 KEDGE_SIZE=1 timeout -s KILL 120 ./lazy-required "$1" "${own[-1]}" $([ -n "$CONTROL" ] && echo plain || echo required) "${@:2}") || no_setup "$out"
+  within 120 eval '"$K" status >/dev/null 2>&1' || no_setup "$(tail -1 agent.log)"
+  out=$(KEDGE_RUN=a KEDGE_RANK=0 KEDGE_SIZE=1 timeout -s KILL 240 ./lazy-required "$1" "${own[-1]}" $([ -n "$CONTROL" ] && echo plain || echo required) "${@:2}") || no_setup "$out"
 }
 measure 1024 count
 ((touched = out)) || [ -n "$CONTROL" ] || no_setup "the kernel counted no page"

@@ -8,7 +8,7 @@ build retry-saves-no-files.c
 cluster up --nodes 2 --racks 2
 # The rank is not started by `kedge local exec`, so that it does not freeze with its agent.
 socket=$(on printenv KEDGE_SOCKET) && store=$(on printenv KEDGE_STORE) || no_setup "no socket"
-model() { KEDGE_SOCKET=$socket KEDGE_STORE=$store KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 KEDGE_REQUIRED_TIMEOUT=2 timeout -s KILL 90 ./model "${@:2}"; }
+model() { KEDGE_SOCKET=$socket KEDGE_STORE=$store KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 KEDGE_REQUIRED_TIMEOUT=2 timeout -s KILL 110 ./model "${@:2}"; }
 model first >log 2>&1 &
 await test -e ready
 control || cluster freeze node0

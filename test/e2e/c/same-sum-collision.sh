@@ -18,7 +18,7 @@ with kedge.Client("model") as k:
     except kedge.Error as error:
         print("refused:", error)
 END
-timeout -s KILL 60 "$K" run --dir "$T/k" --max-failures 1 --ranks 2 -- /usr/bin/python3 prog.py >log 2>&1
+timeout -s KILL 110 "$K" run --dir "$T/k" --max-failures 1 --ranks 2 -- /usr/bin/python3 prog.py >log 2>&1
 grep -q 'saved Info' log && wrong "the ranks differ, and the checkpoint was saved"
 grep -Eq 'refused: .*(counts|same|differ)' log || no_setup "$(cat log)"
 echo "RIGHT: $(grep -m1 'refused: ' log)"

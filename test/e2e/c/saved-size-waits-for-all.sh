@@ -7,7 +7,7 @@ build saved-size-waits-for-all.c
 early=(); control && early=(early)
 cluster up --nodes 2 --racks 2
 ranks 2 ./model >log 2>&1 || no_setup "$(cat log)"
-timeout -k 5 30 mpirun -n 2 "$K" local exec --dir "$T/k" -- ./model "${early[@]}" >log 2>&1 </dev/null
+timeout -k 5 110 mpirun -n 2 "$K" local exec --dir "$T/k" -- ./model "${early[@]}" >log 2>&1 </dev/null
 status=$?
 grep -q '^restored other sizes' log && wrong "a restore took another checkpoint than kedge_saved_size spoke of"
 [ $status = 0 ] && right "the run ended"

@@ -21,7 +21,7 @@ for end in [8] if len(sys.argv) > 1 else [2, 4, 6, 8]:
 E
 one=; control && one=yes
 cluster up --nodes 2 --racks 2
-timeout -k 5 90 "$K" run --dir "$T/k" --no-retry 1 -- mpirun -n 2 /usr/bin/python3 model.py $one >log 2>&1 </dev/null
+timeout -k 5 110 "$K" run --dir "$T/k" --no-retry 1 -- mpirun -n 2 /usr/bin/python3 model.py $one >log 2>&1 </dev/null
 status=$?
 grep -a 'kedge run\|Error:' log
 [ $status = 0 ] && right "the job finished"

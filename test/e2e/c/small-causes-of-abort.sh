@@ -26,7 +26,7 @@ build ./prog.c prog
 ulimit -c 0; seen=
 for how in guard-page file-limit; do
   [ "$CONTROL" = 1 ] && how=none
-  { timeout -s KILL 60 "$K" local exec --dir "$T/k" -- ./prog $how >log 2>&1; rc=$?; } 2>/dev/null
+  { timeout -s KILL 110 "$K" local exec --dir "$T/k" -- ./prog $how >log 2>&1; rc=$?; } 2>/dev/null
   [ $rc = 2 ] && no_setup
   grep -q 'the call gave' log || seen="$seen $how (SIG$(kill -l $((rc - 128))))"
 done

@@ -7,18 +7,18 @@
 . "$(dirname "$0")/../../lib/lib.sh" agents
 build counter.c counter
 agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2; second=$!
-within 30 are_up 2 || no_setup "no cluster"
+within 120 are_up 2 || no_setup "no cluster"
 as_rank 0 2 one ./counter 5 >>out & a=$!
 as_rank 1 2 one ./counter 5 >>out & wait $a $!
 $K drain --wait --store $S >/dev/null 2>&1 || no_setup "no checkpoint"
 sleep 1; { kill -9 $first $second; wait $first $second; } 2>/dev/null # so that the copies are only on the disks
 agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2
-within 40 are_up 2 || no_setup "no second cluster"
+within 120 are_up 2 || no_setup "no second cluster"
 file=$(ls $T/disk0/store-*/bundles/*.bundle | head -1); error=ENODATA; [ -z "$CONTROL" ] || error=EIO
 copies() { ls $T/disk0/store-*/bundles/*.bundle 2>/dev/null | wc -l; }; had=$(copies)
 strace -f -qq -o trace -p $first -P $file -e trace=pread64 -e inject=pread64:error=$error &
-sleep 1.5
-for try in 1 2; do timeout 40 $K verify --store $S 2>&1 | cut -c1-250; done
+await is_traced $first
+for try in 1 2; do timeout 110 $K verify --store $S 2>&1 | cut -c1-250; done
 grep -q INJECTED trace || no_setup "the file was not read"
 sleep 3; $K status --store $S | head -5 | cut -c1-200
 if [ -e $file ]; then wrong "after two verifies, the copy that gives $error is still n0's copy, and damage was logged $(grep -c 'damaged copy' n0.log) times"; fi

@@ -7,13 +7,13 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/own.sock
 build_rank; export KB=2048 NOWAIT=1 OPTIONAL=1
-rank() { KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 KB=16384 timeout 80 "$K" local exec --dir "$T/k" --rotate "${AT:-0}" -- ./rank "${@:2}"; }
+rank() { KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 KB=16384 timeout 110 "$K" local exec --dir "$T/k" --rotate "${AT:-0}" -- ./rank "${@:2}"; }
 up() { cluster up --nodes 5 --racks 5 --restore-wait 3s -- --drain-rate 10kB/s; }; up
 rank a 1 saved || no_setup "the first run failed"; sleep 1
 bad=$(ls k/node[1-4]/*/bundles/*.bundle | head -1); holder=$(cut -d/ -f2 <<< "$bad"); [ -n "$holder" ] || no_setup "no partner's copy"
 printf 'rot!' | dd of="$bad" bs=1 seek=8000000 conv=notrunc status=none
 cluster freeze node0; sleep 4
-on kedge verify --timeout 20s 2>&1 | tee verify.log
+on kedge verify --timeout 110s 2>&1 | tee verify.log
 grep -q 'damaged copy' k/logs/$holder.log || on kedge events | grep -q '"kind":"damage"' || no_setup "verify found no damage"
 [ -n "$CONTROL" ] && { cluster thaw node0; sleep 15; }
 cluster kill all; cluster down; up; sleep 20

@@ -14,4 +14,4 @@ op verify
 play second "a b"; cat "$T/second"; op list
 echo "copies on the nodes: $(find "$T/a" "$T/b" -name '*.bundle' | wc -l)"
 [ "$(restored second)" = 20 ] || wrong "step 20 was not restored"
-op drain --wait --timeout 30s && op verify --store-only || wrong "the store was not mended"
+op drain --wait --timeout 110s && op verify --store-only || wrong "the store was not mended"

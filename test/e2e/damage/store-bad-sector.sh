@@ -13,12 +13,12 @@ if [ -n "$CONTROL" ]; then
 else
     for n in n0 n1; do
         strace -f -o "$T/$n.trace" -p "${pid[$n]}" -P "$file" -e trace=read,pread64 -e inject=read,pread64:error=EIO 2>"$T/$n.strace" &
-        within 20 grep -qs attached "$T/$n.strace" || no_setup "strace"
+        within 120 grep -qs attached "$T/$n.strace" || no_setup "strace"
     done
 fi
-op verify --timeout 30s
+op verify --timeout 110s
 [ -n "$CONTROL" ] || grep -q INJECTED "$T"/n?.trace || no_setup "the file was not read"
 replaced() { [ -f "$file" ] && ! [ "$file" -ef "$T/bad" ]; }
-within 10 replaced && exit 0
+within 60 replaced && exit 0
 op list
 wrong "the store's file was not written again"

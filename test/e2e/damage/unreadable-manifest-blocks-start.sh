@@ -6,7 +6,6 @@
 # and the pin is still durable.
 # With CONTROL=1 the same file holds wrong bytes instead.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 start() { for i in 0 1 2; do agent $2$i r$i $1 --nodes 3; done; }
 start A n; up 3
 play first n0 p10 durable 20 durable 30 durable sleep1 || no_setup "the first run"
@@ -14,7 +13,7 @@ stop n0 n1 n2
 file=$(ls $S/checkpoints/*/manifest-1000000001) || no_setup "no manifest"
 if [ -n "$CONTROL" ]; then echo junk >$file; else ln -sf /proc/self/mem $file; fi
 start B m
-if within 30 are_up 3; then play second m0; else tail -1 $T/m0.log | cut -c1-300; fi
+if within 120 are_up 3; then play second m0; else tail -1 $T/m0.log | cut -c1-300; fi
 echo "after $(ls $S/log | grep -vc copy) log entries, the next allocation restored step '$(restored second 2>/dev/null)'"
 [ "$(restored second 2>/dev/null)" = 30 ] || exit 1
 [ "$(ask list "[c['state'] for c in j if c['step'] == 10]")" = "['durable']" ] || wrong "the pin is not durable, though its .copy is good"

@@ -7,7 +7,7 @@ export KB=204800
 pair_up --nodes 3 --racks 3 -- --drain-rate 100KB/s || no_setup "no cluster"
 KEDGE_RANK=0 KEDGE_SIZE=1 KEDGE_RUN=r "$K" local exec --dir k -- ./rank 100 saved >log 2>&1 || no_setup "$(cat log)"
 copies() { [ "$(find k/node? -name '*.bundle' | wc -l)" = 2 ]; }
-within 60 copies || no_setup "no copies"
+within 120 copies || no_setup "no copies"
 leader=$(op status --json | python3 -c "import json,sys; print(json.load(sys.stdin)['leader'])")
 file=$(find k/node? -name '*.bundle' | grep -v "^k/$leader/" | sort | tail -1); node=${file:2:5}
 flip "$file" 3000000; bad=$(cksum <"$file")
@@ -15,7 +15,7 @@ op verify >said 2>&1 &
 verify=$!
 if [ -z "$CONTROL" ]; then
   found() { grep -qs 'a task failed.*CHECK' k/logs/"$node"*; }
-  within 60 found || no_setup "verify found nothing: $(cat said)"
+  within 120 found || no_setup "verify found nothing: $(cat said)"
   "$K" local kill --dir k "$node"
 fi
 wait $verify; status=$?; cat said

@@ -8,7 +8,7 @@
 export KB=4
 for n in a b; do agent $n r$n A --nodes 2; done; up 2
 if [ -n "$CONTROL" ]; then play job "a b" 1 durable; else launch job "a b" 1 durable $(seq 2 50000); fi
-within 30 said job "durable step 1" || no_setup "the run"
+within 120 said job "durable step 1" || no_setup "the run"
 for ((end = SECONDS + 40, n = 1; SECONDS < end; n++)); do
     op verify --store-only >"$T/said" 2>&1
     if grep "missing or damaged" "$T/said"; then wrong "at try $n"; fi

@@ -29,8 +29,8 @@ while not os.path.exists("go") and time.time() < end: time.sleep(0.1)
 p.send_signal(signal.SIGCONT)
 print(p.communicate()[0], "status", p.returncode)
 P
-within 60 test -e held || no_setup "the verify was not held"
-[ -n "$CONTROL" ] || { pair_job 3 durable >log && within 60 test ! -e "${dirs[0]}"; } || { touch go; wait; no_setup "nothing was retired"; }
+within 120 test -e held || no_setup "the verify was not held"
+[ -n "$CONTROL" ] || { pair_job 3 durable >log && within 120 test ! -e "${dirs[0]}"; } || { touch go; wait; no_setup "nothing was retired"; }
 touch go; wait; cat verdict
 grep -q 'status 0' verdict && right "no damage is reported"
 wrong "a healthy store is called damaged"

@@ -30,7 +30,7 @@ M
 build ./model.c
 cluster up --nodes 3 --racks 3 --store-rate 100kB/s
 SECONDS=0
-timeout -k 10 150 "$K" run --dir "$T/k" --ranks 1 --deadline 76s -- ./model >log 2>&1; rc=$?
+timeout -k 10 240 "$K" run --dir "$T/k" --ranks 1 --deadline 76s -- ./model >log 2>&1; rc=$?
 took=$SECONDS; cat log
 [ $rc = 75 ] || no_setup
 durable=$("$K" local exec --dir "$T/k" -- "$K" list --json | python3 -c "import json,sys; print(max([0] + [c['step'] for c in json.load(sys.stdin) if c['state'] == 'durable']))") || no_setup

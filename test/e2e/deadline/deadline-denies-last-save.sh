@@ -27,7 +27,7 @@ C
 build "$T/model.c"
 S=$T/store; new_store
 rate=1MB/s; [ -z "$CONTROL" ] || rate=1GB/s
-run() { timeout -k 5 $((SECONDS < 139 ? 140 - SECONDS : 1)) "$K" run --store "$S" --agent "--dir $T/node --drain-rate $rate" --ranks 1 "$@" >log 2>&1; }
+run() { timeout -k 5 240 "$K" run --store "$S" --agent "--dir $T/node --drain-rate $rate" --ranks 1 "$@" >log 2>&1; }
 run -- "$T/model" zeros || no_setup "$(cat log)"
 run --deadline 80s -- "$T/model"; status=$?
 cat log

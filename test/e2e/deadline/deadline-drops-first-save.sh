@@ -29,8 +29,8 @@ build "$T/model.c"
 S=$T/store; new_store
 deadline=80s; [ -z "$CONTROL" ] || deadline=1h
 SECONDS=0
-timeout -k 5 120 "$K" run --store "$S" --agent "--dir $T/node --drain-rate 1MB/s" --ranks 1 --deadline $deadline -- "$T/model" >log 2>&1 & run=$!
-[ -z "$CONTROL" ] || { within 60 test -e running && within 60 op halt; } || no_setup "$(cat log)"
+timeout -k 5 240 "$K" run --store "$S" --agent "--dir $T/node --drain-rate 1MB/s" --ranks 1 --deadline $deadline -- "$T/model" >log 2>&1 & run=$!
+[ -z "$CONTROL" ] || { within 120 test -e running && within 120 op halt; } || no_setup "$(cat log)"
 wait $run; status=$? took=$SECONDS
 cat log
 [ $status = 75 ] && grep -q 'took step 1000' log || no_setup "status $status"
@@ -38,5 +38,5 @@ cat log
 [ "$(steps durable --store-only)" != 1000 ] || right "step 1000 is durable"
 op list --store-only || ! grep -q 'is durable' log || no_setup "no list"
 [ $took -lt 80 ] || no_setup "the time ran out"
-timeout -k 5 20 "$K" run --store "$S" --agent "--dir $T/node" --ranks 1 --max-failures 1 -- "$T/rank" 2>&1 | grep '^rank 0 '
+timeout -k 5 110 "$K" run --store "$S" --agent "--dir $T/node" --ranks 1 --max-failures 1 -- "$T/rank" 2>&1 | grep '^rank 0 '
 wrong "kedge run ended after $took s of 80, without the checkpoint that it had asked for"

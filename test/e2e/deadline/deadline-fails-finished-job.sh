@@ -23,7 +23,7 @@ C
 build "$T/model.c"
 S=$T/store; new_store
 deadline=50s; [ -z "$CONTROL" ] || deadline=1h
-run() { timeout -k 5 $((SECONDS < 139 ? 140 - SECONDS : 1)) "$K" run --store "$S" --agent "--dir $T/node --drain-rate 500KB/s" --ranks 1 "$@" >log 2>&1; }
+run() { timeout -k 5 240 "$K" run --store "$S" --agent "--dir $T/node --drain-rate 500KB/s" --ranks 1 "$@" >log 2>&1; }
 run -- "$T/model" zeros || no_setup "$(cat log)"
 began=$SECONDS
 run --deadline $deadline -- "$T/model"; status=$? took=$((SECONDS - began))

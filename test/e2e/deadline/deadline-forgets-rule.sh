@@ -7,9 +7,9 @@
 . "$(dirname "$0")/../../lib/lib.sh" pair
 build obeys.c obeys
 rule=2,3steps:30; [ -z "$CONTROL" ] || rule=2
-timeout 60 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 2MB/s --keep-durable $rule >/dev/null || no_setup "no cluster"
+timeout 110 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 2MB/s --keep-durable $rule >/dev/null || no_setup "no cluster"
 SECONDS=0
-timeout -k 5 120 "$K" run --dir "$T/k" --ranks 1 --deadline 30s -- "$T/obeys"; status=$?
+timeout -k 5 240 "$K" run --dir "$T/k" --ranks 1 --deadline 30s -- "$T/obeys"; status=$?
 [ $status = 75 ] || no_setup "status $status"
 [ $SECONDS -le 31 ] || wrong "kedge run ended after $SECONDS s, with a deadline of 30 s"
 right "it ended after $SECONDS s"

@@ -28,12 +28,12 @@ int main(void) {
 }
 C
 build "$T/model.c"
-timeout 60 "$K" local up --dir "$T/k" --nodes 6 --racks 3 --store-rate 600KB/s -- --store-slots 1 >/dev/null || no_setup "no cluster"
-within 60 holds status "sum(n['voter'] for n in j['nodes']) >= 3" || no_setup "too few voters"
+timeout 110 "$K" local up --dir "$T/k" --nodes 6 --racks 3 --store-rate 600KB/s -- --store-slots 1 >/dev/null || no_setup "no cluster"
+within 120 holds status "sum(n['voter'] for n in j['nodes']) >= 3" || no_setup "too few voters"
 SECONDS=0
 timeout -k 5 360 "$K" run --dir "$T/k" --ranks 6 --deadline 240s -- "$T/model" >log 2>&1 & run=$!
 begun() { [ "$(find "$S/checkpoints" -name '*.bundle' 2>/dev/null | wc -l)" -ge 8 ]; } # six are of step 1
-within 60 begun || no_setup "$(cat log)"
+within 120 begun || no_setup "$(cat log)"
 read -r leader epoch <<<"$(ask status "j['leader'], j['epoch']")"
 [ -n "$CONTROL" ] || { "$K" local kill --dir "$T/k" "$leader" && "$K" local start --dir "$T/k" "$leader"; } >/dev/null || no_setup "no fault"
 drained() { holds status "j['checkpoints'][-1]['state'] == 'durable' and j['epoch'] == $epoch"; }

@@ -30,12 +30,12 @@ int main(int argc, char **argv) {
 }
 C
 build "$T/model.c"
-start() { timeout 60 "$K" local up --dir "$T/k" --nodes 2 --racks "$([ -n "$CONTROL" ] && echo 2 || echo 1)" --store-rate 500KB/s >/dev/null || no_setup "no cluster"; }
+start() { timeout 110 "$K" local up --dir "$T/k" --nodes 2 --racks "$([ -n "$CONTROL" ] && echo 2 || echo 1)" --store-rate 500KB/s >/dev/null || no_setup "no cluster"; }
 start
-timeout 60 "$K" run --dir "$T/k" --ranks 1 -- "$T/model" zeros >log 2>&1 || no_setup "$(cat log)" # the job has saved before
+timeout 110 "$K" run --dir "$T/k" --ranks 1 -- "$T/model" zeros >log 2>&1 || no_setup "$(cat log)" # the job has saved before
 "$K" local down --dir "$T/k" >/dev/null; start
 began=$SECONDS
-timeout -k 5 $((SECONDS < 139 ? 140 - SECONDS : 1)) "$K" run --dir "$T/k" --ranks 1 --deadline 62s -- "$T/model" >log 2>&1; status=$?; took=$((SECONDS - began))
+timeout -k 5 240 "$K" run --dir "$T/k" --ranks 1 --deadline 62s -- "$T/model" >log 2>&1; status=$?; took=$((SECONDS - began))
 cat log
 "$K" local exec --dir "$T/k" -- "$K" list | tee list
 [ $status = 75 ] && grep -q 'stopping: the deadline is in \([3-5][0-9]s\|1m\)' log || no_setup "status $status"

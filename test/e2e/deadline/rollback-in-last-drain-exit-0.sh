@@ -8,7 +8,7 @@
 pair_up && pair_job 100 durable >log && pair_down && pair_up -- --drain-rate 300KB/s || no_setup "$(cat log)"
 pair_job 200 saved touchsaved awaitgo >log &
 run=$!
-within 60 test -e saved || no_setup "$(cat log)"
+within 120 test -e saved || no_setup "$(cat log)"
 [ -n "$CONTROL" ] || op rollback --step 100 || no_setup "no rollback"
 touch go; wait $run; status=$?; cat log; op list
 [ $status != 0 ] && right "exit status $status"

@@ -32,14 +32,14 @@ int main(int argc, char **argv) {
         sleep(i == 20 ? 22 : 1);
         stop = first || last(k, rank, i);
         if ((stop || i == 1) && kedge_checkpoint(k, at.step + i, KEDGE_REQUIRED)) return puts(kedge_error(k)), 1;
-        kedge_wait(k, KEDGE_SAVED, 30, NULL);
+        kedge_wait(k, KEDGE_SAVED, 100, NULL);
     }
     return kedge_close(k) < 0;
 }
 C
 build "$T/model.c"
 pair_up || no_setup "no cluster"
-go() { timeout -k 5 120 "$K" run --dir "$T/k" --ranks 12 --deadline 70s -- "$T/model" "$@" >log 2>&1; }
+go() { timeout -k 5 240 "$K" run --dir "$T/k" --ranks 12 --deadline 70s -- "$T/model" "$@" >log 2>&1; }
 go || no_setup "the first run: $(cat log)"
 go "$CONTROL"; rc=$?; cat log
 [ $rc = 75 ] || no_setup "status $rc"

@@ -5,16 +5,16 @@
 # Takes about 80 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 build obeys.c obeys
-timeout 60 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 8MB/s --keep-durable 2,20steps:30 >/dev/null || no_setup "no cluster"
+timeout 110 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 8MB/s --keep-durable 2,20steps:30 >/dev/null || no_setup "no cluster"
 SECONDS=0
 timeout -k 30 330 "$K" run --dir "$T/k" --ranks 12 --deadline 300s -- "$T/obeys" >log 2>&1 &
 has() { [ -n "$(steps "$1")" ]; }
 owed() { grep -q stopping log || [ "$(steps saved | wc -w)" -ge 6 ]; }
-within 60 has saved || no_setup "nothing was saved"
-[ -z "$CONTROL" ] || { within 60 has durable && sleep 6; } || no_setup "nothing drained"
+within 120 has saved || no_setup "nothing was saved"
+[ -z "$CONTROL" ] || { within 120 has durable && sleep 6; } || no_setup "nothing drained"
 "$K" local freeze --dir "$T/k" store || no_setup "no stall"
 [ -n "$CONTROL" ] || ! has durable || no_setup "the first drain had ended"
-sleep 40; within 60 owed || no_setup "too few are owed"
+sleep 40; within 120 owed || no_setup "too few are owed"
 "$K" local thaw --dir "$T/k" store || no_setup "no thaw"
 [ $SECONDS -lt 100 ] || no_setup "the stall ended too near the deadline"
 until grep -q stopping log || [ -z "$(jobs -pr)" ] || [ $SECONDS -ge 120 ]; do sleep 0.2; done

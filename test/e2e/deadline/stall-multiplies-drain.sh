@@ -5,7 +5,7 @@
 # Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 build obeys.c obeys
-timeout 60 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 8MB/s --keep-durable 2 >/dev/null || no_setup "no cluster"
+timeout 110 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 8MB/s --keep-durable 2 >/dev/null || no_setup "no cluster"
 SECONDS=0
 timeout -k 30 250 "$K" run --dir "$T/k" --ranks 12 --deadline 200s -- "$T/obeys" >log 2>&1 &
 drained() { [ "$(steps durable)" != "$before" ]; }
@@ -18,7 +18,7 @@ stall_early() {
 }
 before=; within 60 drained || no_setup "nothing drained"
 if [ -z "$CONTROL" ]; then
-  within 60 stall_early || no_setup "no stall came early in a drain"
+  within 120 stall_early || no_setup "no stall came early in a drain"
   [ $SECONDS -lt 50 ] || no_setup "the stall came too near the deadline"
   sleep 30
   before=$(steps durable)

@@ -6,7 +6,7 @@ build_rank
 cluster up --nodes 2 --racks 2 --diskless --keep 1 --memory 40MiB
 KB=32768 "$K" run --dir "$T/k" --max-failures 1 -- ./rank "await$T/told" 1 2 3 </dev/null >log 2>&1 &
 run=$!
-within 60 grep "saves through the store: each save takes a whole drain (about 32 MiB)" log || wrong "the job is not told: $(cat log)"
+within 120 grep "saves through the store: each save takes a whole drain (about 32 MiB)" log || wrong "the job is not told: $(cat log)"
 op status | grep -q "saves through the store" || wrong "the operator is not told: $(op status)"
 touch told
 wait $run || wrong "the job failed: $(cat log)"

@@ -5,8 +5,8 @@
 # Right (operate.md: WARNING while "gaining NaNs"; only `kedge rollback` or `unpin` ends that): the warning stands. CONTROL=1 exports it once it is durable.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 build nan.c nan
-timeout 60 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 500KB/s >/dev/null || no_setup "no cluster"
-timeout 60 "$K" local exec --dir "$T/k" -- ./nan || no_setup "the job failed"
+timeout 110 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 500KB/s >/dev/null || no_setup "no cluster"
+timeout 110 "$K" local exec --dir "$T/k" -- ./nan || no_setup "the job failed"
 warnings() { op status --json | python3 -c "import json,sys; print(json.load(sys.stdin)['summary']['blow_ups'])"; }
 [ -z "$CONTROL" ] || op drain --wait
 [ "$(warnings)" = 1 ] || no_setup "no warning"

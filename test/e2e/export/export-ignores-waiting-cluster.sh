@@ -10,16 +10,16 @@ play first "a1 b1" 10 durable || no_setup "$(cat "$T/first")"
 stop a1 a2 b1 b2; start 1KB/s a1 a2 b1 b2; up 4
 play second "a1 b1" 20 || no_setup "$(cat "$T/second")"
 stop a1 a2 b1 b2; start 100MB/s a1
-within 60 holds status "j['waiting']" || no_setup "no leader"
+within 120 holds status "j['waiting']" || no_setup "no leader"
 op export "$(saved_id first 10)" "$T/named" || wrong "a durable checkpoint cannot be exported by its ID"
-[ -z "$CONTROL" ] || { start 100MB/s a2 b1 b2; up 4; within 60 holds list "j[-1]['step'] == 20" || no_setup "no step 20"; }
-timeout 120 "$K" export --store "$S" "$T/out" 2>"$T/said" & export=$!
+[ -z "$CONTROL" ] || { start 100MB/s a2 b1 b2; up 4; within 120 holds list "j[-1]['step'] == 20" || no_setup "no step 20"; }
+timeout 240 "$K" export --store "$S" "$T/out" 2>"$T/said" & export=$!
 # One that waits for the cluster gets it.
 within 10 test -e "$T/out/checkpoint.json"
 [ -n "$CONTROL" ] || start 100MB/s a2 b1 b2
 wait $export; status=$?
 cat "$T/said"
-within 60 holds list "j[-1]['step'] == 20" || no_setup "step 20 is gone"
+within 120 holds list "j[-1]['step'] == 20" || no_setup "step 20 is gone"
 if [ $status = 0 ] && ! grep -q "may be saved on the nodes" "$T/said" && ! grep -q '"step": 20,' "$T/out/checkpoint.json"; then
     wrong "export gave step 10 as the newest, with status 0 and no warning, though step 20 was saved"
 fi

@@ -6,12 +6,12 @@
 # CONTROL=1 keeps the disks.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up && pair_job 10 durable >log && pair_down && pair_up -- --drain-rate 10KB/s || no_setup "$(cat log)"
-KEDGE_RUN=second KEDGE_RANK=1 KEDGE_SIZE=2 KEDGE_SOCKET=$T/k/run/sockets/node1 timeout 60 ./rank 20 saved >log1 &
-KEDGE_RUN=second KEDGE_RANK=0 KEDGE_SIZE=2 KEDGE_SOCKET=$T/k/run/sockets/node0 timeout 60 ./rank 20 saved >log && wait $! && pair_down || no_setup "$(cat log log1)"
+KEDGE_RUN=second KEDGE_RANK=1 KEDGE_SIZE=2 KEDGE_SOCKET=$T/k/run/sockets/node1 timeout 110 ./rank 20 saved >log1 &
+KEDGE_RUN=second KEDGE_RANK=0 KEDGE_SIZE=2 KEDGE_SOCKET=$T/k/run/sockets/node0 timeout 110 ./rank 20 saved >log && wait $! && pair_down || no_setup "$(cat log log1)"
 [ -n "$CONTROL" ] || find k/node0 k/node1 -name '*.bundle' -delete
 pair_up || no_setup "no agents"
 is_lost() { [ "$(steps lost)" = 20 ]; }
-[ -n "$CONTROL" ] || within 60 is_lost || no_setup "step 20 is not lost: $(op list)"
+[ -n "$CONTROL" ] || within 120 is_lost || no_setup "step 20 is not lost: $(op list)"
 op list
 op export out || right "the export fails"
 grep -q '"step": 20' out/checkpoint.json && right "it exported step 20"

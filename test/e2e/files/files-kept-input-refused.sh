@@ -3,7 +3,7 @@
 # Wrong: `kedge files restore` calls the input a leftover of the first job, and the second fails. Right: it runs, as with release 0.3.0.
 # With CONTROL=1 the input is copied in again.
 . "$(dirname "$0")/../../lib/lib.sh" local
-job() { [ -d "$T/$1" ] || new_store "$T/$1"; timeout -k 5 90 kedge run --store "$T/$1" -- sh -ec 'kedge files restore --delete d; echo day 30 >d/restart; kedge files save d' </dev/null >log 2>&1; }
+job() { [ -d "$T/$1" ] || new_store "$T/$1"; timeout -k 5 110 kedge run --store "$T/$1" -- sh -ec 'kedge files restore --delete d; echo day 30 >d/restart; kedge files save d' </dev/null >log 2>&1; }
 mkdir d; echo 'dt = 60' >d/namelist
 job first || no_setup "$(cat log)"
 rm d/restart

@@ -6,13 +6,13 @@
 unset SLURM_JOB_ID
 cluster up --nodes 2 --racks 2
 cat >spin-up.sh <<'M'
-at=$(timeout 60 kedge files restore d) || exit
+at=$(timeout 110 kedge files restore d) || exit
 mkdir -p d; echo "day 0" >d/restart
-at=$(timeout 60 kedge files save --after "$at" --durable d) || exit
+at=$(timeout 110 kedge files save --after "$at" --durable d) || exit
 echo "$at"
 M
 call="sh"; control && call=.
-on sh -c 'at=$('"$call"' ./spin-up.sh); for day; do echo "day $day" >d/restart; at=$(timeout 60 kedge files save --after "$at" --durable d) || exit; done' - 30 60 90 120 || no_setup "the script failed"
+on sh -c 'at=$('"$call"' ./spin-up.sh); for day; do echo "day $day" >d/restart; at=$(timeout 110 kedge files save --after "$at" --durable d) || exit; done' - 30 60 90 120 || no_setup "the script failed"
 on kedge list >list || no_setup "cannot list"
 pins=$(grep -c '^[0-9].*pinned' list)
 [ "$pins" -le 1 ] && right "$pins pins"

@@ -7,7 +7,7 @@
 export KEDGE_SOCKET=$T/own.sock
 cluster up --nodes 3 --racks 3
 export K
-launch() { timeout -k 10 60 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 -- sh -c "$1"; }
+launch() { timeout -k 10 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 -- sh -c "$1"; }
 mkdir job
 launch '"$K" files restore job/d; for day in 8970 9000; do rm -rf job/d; mkdir job/d; echo "day $day" > job/d/restart.$day; "$K" files save --step $day --durable job/d || exit; done' ||
   wrong "a launch that makes its directory anew for each save was refused"

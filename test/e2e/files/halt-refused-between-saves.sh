@@ -17,7 +17,7 @@ chmod +x loop.sh; S=$T/store
 new_store
 "$K" run --store "$S" --agent "--dir $T/disk" -- ./loop.sh >log 2>&1 &
 run=$!
-within 60 test -e computing || no_setup "$(cat log)"
+within 120 test -e computing || no_setup "$(cat log)"
 sleep 1
 if [ -n "$CONTROL" ]; then kill -TERM $run; else op halt; fi
 sleep 1; touch go; wait $run; status=$?; cat log

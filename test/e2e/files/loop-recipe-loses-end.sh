@@ -20,6 +20,6 @@ new_store
 timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" -- ./loop.sh >log 2>&1; rc=$?
 cat log
 [ $rc = 0 ] || exit 2
-timeout -k 10 60 "$K" run --store "$T/store" --agent "--dir $T/disk" -- "$K" files restore saved/%d >log2 2>&1 || { cat log2; exit 2; }
+timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" -- "$K" files restore saved/%d >log2 2>&1 || { cat log2; exit 2; }
 [ "$(cat restart/0/day saved/0/day | xargs)" = "120 120" ] && { echo "RIGHT: day 120 is there, and in the store"; exit 0; }
 echo "WRONG: exit 0, with day $(cat restart/0/day) of 120, and day $(cat saved/0/day) in the store; copies of day 120: $(grep -rlx 120 --include=day . | wc -l)"; exit 1

@@ -5,7 +5,7 @@
 library=$P/lib/libkedge_fortran.a; control && library=-lkedge_fortran
 build fortran-same-shape-moves.f90 model -cpp "$library" -Wl,--as-needed
 cluster up --nodes 2 --racks 2
-model() { timeout -k 5 60 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 -- ./model "$1" </dev/null >log 2>&1 && grep '^state' log; }
+model() { timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 -- ./model "$1" </dev/null >log 2>&1 && grep '^state' log; }
 for at in 10 20 30; do
   saved=$(model $at) || wrong "step $at was not saved: $(cat log)"
   restored=$(model $at) || wrong "step $at was not loaded: $(cat log)"

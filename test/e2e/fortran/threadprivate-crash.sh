@@ -9,7 +9,7 @@ mpif90 -O2 -cpp -DWORK=$work -fopenmp -o prog "$HERE/threadprivate-crash.f90" -I
 seen=
 for output in "" output; do
   "$K" local up --dir "$T/k" --nodes 2 --racks 2 >/dev/null || exit 2
-  { (ulimit -c 0; ulimit -s unlimited; OMP_NUM_THREADS=2 OMP_STACKSIZE=64M timeout -s KILL 60 "$K" local exec --dir "$T/k" -- ./prog $output) >log 2>&1; rc=$?; } 2>/dev/null
+  { (ulimit -c 0; ulimit -s unlimited; OMP_NUM_THREADS=2 OMP_STACKSIZE=64M timeout -s KILL 110 "$K" local exec --dir "$T/k" -- ./prog $output) >log 2>&1; rc=$?; } 2>/dev/null
   grep -q 'the model itself runs' log || { cat log; exit 2; }
   [ $rc = 0 ] && grep -q '^finished' log || seen="$seen status $rc, with an array and ${output:-no output};"
   "$K" local down --dir "$T/k" >/dev/null; rm -rf k energy.txt

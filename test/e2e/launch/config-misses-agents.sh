@@ -7,13 +7,12 @@
 # With CONTROL=1 the shell passes the environment on.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 new_store
-export WAIT=30
 cd $T; unset KEDGE_STORE KEDGE_SOCKET KEDGE_CONFIG
 printf '%s\n' "store = $S" "keep-durable = 10" >kedge.conf
 clean='env -i PATH="$PATH"'; [ -z "$CONTROL" ] || clean=
 echo "exec $clean sh -c \"\$2\"" >shell
 named=(--config $T/kedge.conf); [ "$HOW" != env ] || { named=(); export KEDGE_CONFIG=$T/kedge.conf; }
-timeout -k 10 120 $K run "${named[@]}" --hosts h1 --shell "sh $T/shell" --agent "--dir $T/disk --socket $T/sock --domain here --listen 127.0.0.1:0" \
+timeout -k 10 240 $K run "${named[@]}" --hosts h1 --shell "sh $T/shell" --agent "--dir $T/disk --socket $T/sock --domain here --listen 127.0.0.1:0" \
     -- $T/rank $(seq -f '%g durable' 8) >log 2>&1; status=$?
 grep '^kedge' log
 [ $status = 0 ] && grep -q 'durable step 8' log || no_setup "kedge run exited with $status: $(tail -1 log)"

@@ -16,7 +16,7 @@ pair_up || no_setup "no cluster"
 "$K" run --dir "$T/k" --ranks 2 --stop-wait 1s -- sh "$T/model.sh" >log 2>&1 & run=$!
 deaths() { [ "$(op status --json | python3 -c "import json,sys; print(sum(n.get('died', 0) for n in json.load(sys.stdin)['nodes']))")" = "$1" ]; }
 relaunched() { grep -q 'launch 2' log; }
-within 60 deaths 1 || no_setup "no death: $(cat log)"
+within 120 deaths 1 || no_setup "no death: $(cat log)"
 SECONDS=0; within 60 deaths 0; echo "the death was counted for $SECONDS s"
 within 60 relaunched; cat log
 relaunched && right "the job was relaunched"

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 C=$T S=$T/store
 build steps.c steps
-wait_for() { for _ in $(seq 3000); do [ -e $1 ] && return; sleep 0.01; done; no_setup "$(cat $T/said)"; }
+wait_for() { for _ in $(seq 12000); do [ -e $1 ] && return; sleep 0.01; done; no_setup "$(cat $T/said)"; }
 cluster up --nodes 8 --racks 8
 KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 100 $K local exec --dir $T -- $T/steps 100 durable sleep6 touch$T/ready await$T/go advise 200 saved advise >$T/said & job=$!
 wait_for $T/ready

@@ -9,10 +9,10 @@ build "$T/stepper.c" stepper
 pair_up || no_setup "no cluster"
 "$K" run --dir k --ranks 2 -- ./stepper 1 9 >log 2>&1 &
 run=$!
-within 60 grep -q 'saved step 1' log && op drain --wait || no_setup "$(cat log)"
+within 120 grep -q 'saved step 1' log && op drain --wait || no_setup "$(cat log)"
 sleep 1; kill -STOP $run
 closed() { [ "$(op status --json | python3 -c 'import json,sys; print(json.load(sys.stdin)["run"]["connected"])')" = 0 ]; }
-op halt && within 60 closed || { kill -CONT $run; no_setup "$(cat log)"; }
+op halt && within 120 closed || { kill -CONT $run; no_setup "$(cat log)"; }
 sleep 1
 [ -n "$CONTROL" ] || "$K" local freeze --dir k node0 node1
 kill -CONT $run

@@ -18,8 +18,8 @@ for try in 1 2 3 4 5; do
   "$K" local down --dir "$T/k" >/dev/null 2>&1; rm -rf k at-33 finished
   "$K" local up --dir "$T/k" --nodes 5 --racks 5 >/dev/null || no_setup
   victim=2; "$K" local exec --dir "$T/k" -- "$K" status | grep -q 'leader node2' && victim=1
-  timeout -k 5 60 "$K" run --dir "$T/k" --ranks 4 --spares 1 --launcher -- ./job.sh >log 2>&1 & run=$!
-  for _ in $(seq 1000); do [ -e at-33 ] && break; sleep 0.02; done
+  timeout -k 5 110 "$K" run --dir "$T/k" --ranks 4 --spares 1 --launcher -- ./job.sh >log 2>&1 & run=$!
+  for _ in $(seq 6000); do [ -e at-33 ] && break; sleep 0.02; done
   [ -e at-33 ] || { kill $run; no_setup "$(cat log)"; }
   kill -STOP $(cat supervisor)
   if [ -n "$CONTROL" ]; then kill -9 $(cat pid.$victim); else "$K" local kill --dir "$T/k" node$victim >/dev/null; fi

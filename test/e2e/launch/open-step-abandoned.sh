@@ -6,7 +6,6 @@
 # Right (format.md: "Leave out those marked lost or passed_over"): of several with a step, give the one that the job went on from.
 # CONTROL=1: the second run does not save step 10 again.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 export PYTHONPATH=$P/share/kedge/python PATH=$P/bin:$PATH
 for i in 0 1 2; do agent n$i r$i A --nodes 3; done; up 3
 play first n0 p10 durable || no_setup "the first run"

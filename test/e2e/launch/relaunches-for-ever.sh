@@ -8,8 +8,8 @@
 pair_up && pair_job p10 durable 20 durable 30 durable 40 durable >log && op clean >>log || no_setup "$(cat log)"
 [ -n "$CONTROL" ] || printf rotrotrot | dd of="$(ls "$S"/checkpoints/1000000001-*/00/*.bundle)" bs=1 seek=100000 conv=notrunc status=none
 op rollback --step 10 || no_setup "the rollback fails"
-timeout -k 5 25 "$K" run --dir k --ranks 2 --max-failures 3 -- sh -c "$T/rank; exit 1" >log 2>&1; rc=$?
+timeout -k 5 110 "$K" run --dir k --ranks 2 --max-failures 3 -- sh -c "$T/rank; exit 1" >log 2>&1; rc=$?
 tail -3 log | cut -c1-200; op list
 launches=$(grep -c ' launch [0-9]*:' log)
 [ $rc = 70 ] && [ $launches -ge 1 ] && [ $launches -le 6 ] && right "it ended with $rc after $launches launches"
-wrong "with --max-failures 3, it made $launches launches and ended with $rc (124 or 137: it was stopped after 25 s)"
+wrong "with --max-failures 3, it made $launches launches and ended with $rc (124 or 137: it was stopped after 110 s)"

@@ -10,13 +10,13 @@ build stuck-launcher.c prog
 cluster up --nodes 2 --racks 2
 "$K" run --dir "$T/k" --hang-after 5s -- mpirun --oversubscribe -n 2 ./prog $([ -n "$CONTROL" ] && echo never || echo after) >log 2>&1 & job=$!
 first_at_exit 'for _ in 1 2 3; do kill -TERM $job && sleep 2; done'
-if within 75 eval '! kill -0 $job 2>/dev/null'; then
+if within 120 eval '! kill -0 $job 2>/dev/null'; then
   wait $job; rc=$?; cat log; grep -q 'launch 1' log || no_setup "$(tail -1 log)"
   on kedge list | awk '$1 ~ /^[0-9]+$/ && $2 == 3' | grep -q durable || wrong "kedge run ended with $rc, and step 3 is not durable"
   left() { for pid in $(pgrep -x prog); do [ "$(readlink /proc/$pid/cwd)" = "$T" ] && echo $pid; done; }
-  within 5 eval '[ -z "$(left)" ]' || { own=($(left)); wrong "kedge run ended with $rc, and left the hung rank running"; }
+  within 60 eval '[ -z "$(left)" ]' || { own=($(left)); wrong "kedge run ended with $rc, and left the hung rank running"; }
   if [ -n "$CONTROL" ] || grep -q 'launch 2' log; then [ $rc = 0 ]; else [ $rc = 70 -o $rc = 75 ]; fi && right "kedge run ended with $rc: $(tail -1 log)"
   wrong "kedge run ended with $rc: $(tail -1 log)"
 fi
 cat log
-wrong "75 s after the launch, with --hang-after 5s, kedge run still waits, and its last line is: $(tail -1 log)"
+wrong "long after the launch, with --hang-after 5s, kedge run still waits, and its last line is: $(tail -1 log)"

@@ -8,7 +8,7 @@ export KEDGE_SOCKET=$T/own.sock
 printf '%s\n' 'exec sh -c "$2"' > shell
 echo 42 > input
 remote=(--hosts h1 --shell "sh $T/shell"); [ -n "$CONTROL" ] && remote=()
-timeout -k 10 60 "$K" run --store "$T/store" "${remote[@]}" --agent "--dir $T/disk --domain here --listen 127.0.0.1:0" -- sh -c 'read x; echo ${x:-default} > result' <input >log 2>&1; rc=$?
+timeout -k 10 110 "$K" run --store "$T/store" "${remote[@]}" --agent "--dir $T/disk --domain here --listen 127.0.0.1:0" -- sh -c 'read x; echo ${x:-default} > result' <input >log 2>&1; rc=$?
 cat log
 [ $rc = 2 ] && grep -qi input log && wrong "the input was refused"
 [ -e result ] || no_setup

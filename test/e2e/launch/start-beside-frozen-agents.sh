@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2 --plain-store
 control || cluster freeze all
-timeout -k 5 120 "$K" run --store "$S" --agent "--dir $T/disk --socket $T/own.sock" --node-wait 30s -- true >log 2>&1 & run=$!
+timeout -k 5 240 "$K" run --store "$S" --agent "--dir $T/disk --socket $T/own.sock" --node-wait 30s -- true >log 2>&1 & run=$!
 control || { await grep -q 'starting agents' log; cluster thaw all; }
 wait $run; status=$?
 cat log

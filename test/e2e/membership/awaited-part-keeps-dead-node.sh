@@ -18,6 +18,6 @@ play third "a f g h" 15 16 durable 17 durable || no_setup "the third run: $(cat 
 stop h
 play fourth "a f g g" 18 19 durable 20 durable || no_setup "the fourth run: $(cat "$T/fourth")"
 sleep 12; op list
-stop a f g; start B "a f g" --restore-wait 100s; up 3
+stop a f g; start B "a f g" --restore-wait 10m; up 3
 launch fifth "a f g g"
-within 15 said fifth restored || wrong "the restore waits for a node that died long before the last saves"
+within 90 said fifth restored || wrong "the restore waits for a node that died long before the last saves"

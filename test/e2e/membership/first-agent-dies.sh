@@ -11,7 +11,7 @@ export KEDGE_STORE=$T/store
 start() { for n in "${@:2}"; do
     $K agent --allocation $1 --nodes 6 --name $1$n --domain rack$n --dir $T/$1$n --socket $T/$1$n.sock --listen 127.0.0.1:0 --restore-wait 5s 2>>$T/log & pid[$1$n]=$!
 done; }
-job() { KEDGE_SOCKET=$T/$1.sock KEDGE_RUN=run-$1 KEDGE_RANK=0 KEDGE_SIZE=1 timeout 60 $T/steps "${@:2}"; }
+job() { KEDGE_SOCKET=$T/$1.sock KEDGE_RUN=run-$1 KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 $T/steps "${@:2}"; }
 start a 0 1 2 3 4 5; sleep 2; job a1 100 durable || no_setup
 kill -9 ${pid[@]}; pid=(); sleep 0.5
 start b 0

@@ -9,13 +9,13 @@
 export KB=256
 flags=(--drain-rate 250KB/s)
 for n in s0 s1 s2; do agent $n r0 A "${flags[@]}"; done; up 3
-within 30 holds status "sum(n['voter'] for n in j['nodes']) == 3" || no_setup "no voters"
+within 120 holds status "sum(n['voter'] for n in j['nodes']) == 3" || no_setup "no voters"
 ranks="n0 n1 n2 n3 n4 n5"
 for n in $ranks; do agent "$n" r0 A "${flags[@]}"; done; up 9
 play first "$ranks" 10 c20 || no_setup "the first run: $(cat "$T/first")"
-within 30 holds status "j['drain']['id']" || no_setup "step 20 is not on its way"
+within 120 holds status "j['drain']['id']" || no_setup "step 20 is not on its way"
 launch second "$ranks"
-within 30 holds status "j['ranks_waiting'] == 6" || no_setup "the second run does not wait"
+within 120 holds status "j['ranks_waiting'] == 6" || no_setup "the second run does not wait"
 leader=$(ask status "j['leader']"); [[ $leader = s? ]] || no_setup "the leader is no spare"
 kill -STOP "${pid[n5]}"; [ -n "$CONTROL" ] || stop "$leader"
 sleep 0.9; kill -CONT "${pid[n5]}"

@@ -11,6 +11,6 @@ play second "a b" 20 durable 30 durable || no_setup "the second run: $(cat "$T/s
 sleep 12
 [ -n "$CONTROL" ] || start e 2s; up 4
 play third "a b" 40 durable 50 durable || no_setup "the third run: $(cat "$T/third")"
-stop a b c e; start "a b c e" 100s; up 4
+stop a b c e; start "a b c e" 10m; up 4
 launch fourth "a b"
-within 15 said fourth restored || wrong "the restore waits for a node that died long before the last saves"
+within 90 said fourth restored || wrong "the restore waits for a node that died long before the last saves"

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/own.sock
 build busy.c busy; cluster up --nodes 2 --racks 2 --plain-store --memory 200MiB
-timeout -k 10 120 "$K" run --dir "$T/k" --ranks 16 --max-failures 1 -- ./busy 8 15 2000 noise $([ -n "$CONTROL" ] && echo 64 || echo 65536) >log 2>&1; rc=$?; uniq -c log | cut -c1-200 | tail -5
+timeout -k 10 240 "$K" run --dir "$T/k" --ranks 16 --max-failures 1 -- ./busy 8 15 2000 noise $([ -n "$CONTROL" ] && echo 64 || echo 65536) >log 2>&1; rc=$?; uniq -c log | cut -c1-200 | tail -5
 grep -q 'calls\|error' log || no_setup "$(tail -1 log)"
 awk '/ calls, / && $3 < $1 { n++ } END { exit n < 16 }' log && on kedge list | grep -qE '^ *[0-9]+ .*(saved|durable)' || wrong "the ranks were refused, or saved nothing; exit $rc"
 peak=$(for pid in $(ls k/run/pids/node*/server/ | grep -o '^[0-9]*'); do awk '/VmHWM/ { print int($2 / 1024) }' /proc/$pid/status; done | sort -n | tail -1)

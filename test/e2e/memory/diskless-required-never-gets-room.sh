@@ -11,7 +11,7 @@ for n in a0 a1 a2 a3 a4 a5 b0 b1; do agent $n "${n:0:1}" A --diskless --memory 9
 kind=r; [ -z "$CONTROL" ] || kind=t
 words=(); for step in {3..9}; do words+=("$kind$step" sleep0.5); done
 launch out "a0 a1 a2 a3 a4 a5 b0 b1" 1 durable 2 durable "${words[@]}"
-within 60 said out "durable step 2" || no_setup "the first steps: $(cat "$T/out")"
+within 120 said out "durable step 2" || no_setup "the first steps: $(cat "$T/out")"
 over() { said out "saved step [3-9]" || said out "missed ${kind}9"; }
 within 120 over || no_setup "the job stands still: $(cat "$T/out")"
 grep '^rank 0' "$T/out" | cut -c1-220; op list

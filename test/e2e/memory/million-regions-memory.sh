@@ -9,7 +9,7 @@ build busy.c rank
 agent n0 r0 A --memory 160MiB; agent n1 r1 A --memory 160MiB; up 2
 regions=65536; [ -z "$CONTROL" ] || regions=64
 play job "$(printf 'n0 n1 %.0s' {1..32})" 1 8 2000 noise $regions
-if control; then within 60 holds list "j" || no_setup "nothing was saved: $(tail -n 1 "$T/job")"; fi
+if control; then within 120 holds list "j" || no_setup "nothing was saved: $(tail -n 1 "$T/job")"; fi
 peak=$(awk '/VmHWM/ { print int($2 / 1024) }' "/proc/${pid[n0]}/status" "/proc/${pid[n1]}/status" | sort -n | tail -n 1)
 echo "an agent's peak was $peak MiB, where promise 7 allows 552"
 ((peak <= 552)) || wrong "an agent is past its bound"

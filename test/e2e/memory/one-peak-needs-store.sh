@@ -8,7 +8,7 @@ build swells.c rank
 export PEAK=40 GOMAXPROCS=2; [ -z "$CONTROL" ] || PEAK=1
 for n in a0 a1 b0 b1; do agent "$n" "${n:0:1}" A --disk 32MiB --nodes 4; done; up 4
 launch out "a0 a1 b0 b1" "$T"
-within 60 test -e "$T/ready" && within 10 said out "saved step 8" || no_setup "the saves after the peak: $(cat "$T/out")"
+within 120 test -e "$T/ready" && within 120 said out "saved step 8" || no_setup "the saves after the peak: $(cat "$T/out")"
 sleep 1; mv "$S" "$S.away"; touch "$T/go"
 over() { said out "saved step \(9\|10\)" || said out "missed step 10"; }
 within 60 over; grep '^rank 0' "$T/out" | cut -c1-200; grep -h -o 'the other domains have no room[^;]*' "$T"/*.log

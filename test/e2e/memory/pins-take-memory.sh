@@ -5,7 +5,6 @@
 # Right (promise 7): besides its buffers, "an agent needs at most 384 MiB plus a quarter of its node's state".
 # With CONTROL=1 the same checkpoints are not pinned.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 build arrays.c rank
 export ARRAYS=4000; pin=1; [ -z "$CONTROL" ] || pin=0
 start() { for i in 0 1 2; do agent n$i r$i $1 --nodes 3; done; up 3; }

@@ -14,7 +14,7 @@ k.drop("out")
 k.save(2, {"u": 0}, required=True)
 print("saved step", k.wait().step, flush=True)
 signal.signal(signal.SIGALRM, signal.SIG_DFL)
-signal.alarm(20)
+signal.alarm(100)
 k.close()
 print("closed", flush=True)
 os._exit(0)
@@ -27,7 +27,7 @@ agent=$!
 echo '#include <unistd.h>
 int fdatasync(int fd) { for (;;) pause(); }' | cc -shared -fPIC -o hang.so -x c - || { kill $agent; no_setup "cannot build"; }
 hang=$T/hang.so; control && hang=
-LD_PRELOAD=$hang timeout -s KILL 90 /usr/bin/python3 model.py >log 2>&1
+LD_PRELOAD=$hang timeout -s KILL 110 /usr/bin/python3 model.py >log 2>&1
 kill $agent
 grep -q '^saved step 2' log || no_setup "$(tail -1 log)"
 grep -q ^closed log && right "the handle closed"

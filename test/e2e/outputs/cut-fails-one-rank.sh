@@ -8,7 +8,7 @@ cluster up --nodes 1
 ranks 2 ./model >log 2>&1 || no_setup "$(cat log)"
 echo "step 2" >>energy.txt
 sick=(strace -f -o /dev/null -P "$PWD/energy.txt.cut-1" -e inject=fsync:error=EIO); ! control || sick=()
-KEDGE_REQUIRED_TIMEOUT=2 timeout -k 5 40 mpirun -n 2 "$K" local exec --dir "$T/k" -- "${sick[@]}" ./model >log 2>&1
+KEDGE_REQUIRED_TIMEOUT=2 timeout -k 5 110 mpirun -n 2 "$K" local exec --dir "$T/k" -- "${sick[@]}" ./model >log 2>&1
 grep -e ^rank -e ^gave log
 control && grep -q ^finished log && right "the job resumed"
 ! control && grep -q '^gave up' log && right "the program got its error"

@@ -8,7 +8,7 @@ build stepwise.c model -rdynamic
 cluster up --nodes 2 --racks 2
 socket=$(on printenv KEDGE_SOCKET)
 export KEDGE_SOCKET=$socket KEDGE_RANK=0 KEDGE_SIZE=1
-soon() { local end=$((SECONDS + 60)); until "$@"; do [ $SECONDS -lt $end ] || no_setup "waited in vain for: $*"; sleep 0.002; done; }
+soon() { local end=$((SECONDS + 120)); until "$@"; do [ $SECONDS -lt $end ] || no_setup "waited in vain for: $*"; sleep 0.002; done; }
 has_steps() { [ "$(xargs <history)" = "$(seq "$1" | xargs)" ] || wrong "after change $change, $fate, step $1's output has: $(tail -5 history | xargs)"; }
 thaw() { touch thawed; wait "$old"; }
 

@@ -5,7 +5,7 @@
 # Right (a checkpoint call changes nothing in the program): the lock is still held.
 # Needs: gcc. CONTROL=1 does not protect the output.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-build appender.c appender; mkdir out; agent n0 r0 a --dir $T/disk0 --memory 256MiB; within 30 are_up 1 || no_setup "no agent"
+build appender.c appender; mkdir out; agent n0 r0 a --dir $T/disk0 --memory 256MiB; within 120 are_up 1 || no_setup "no agent"
 [ -z "$CONTROL" ] || export UNPROTECTED=1
 LOCK=1 as_rank 0 1 one ./appender 1 >said; cat said
 grep -q 'held at the start' said || no_setup "no lock"

@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh"
 export KEDGE_SOCKET=$T/own.sock
 new_store mine.store; new_store other.store
-run() { (mkdir -p "$1"; cd "$1"; timeout -k 10 50 "$K" run --store "$T/$1.store" --agent "--dir $T/disk" --max-failures 1 -- /usr/bin/python3 "$HERE/output-middle.py" "$2" "$3" $([ -n "$CONTROL" ] && echo 0 || echo 10)) >>log 2>&1; }
+run() { (mkdir -p "$1"; cd "$1"; timeout -k 10 110 "$K" run --store "$T/$1.store" --agent "--dir $T/disk" --max-failures 1 -- /usr/bin/python3 "$HERE/output-middle.py" "$2" "$3" $([ -n "$CONTROL" ] && echo 0 || echo 10)) >>log 2>&1; }
 run mine 100 3 && run other 500 6 || no_setup "$(tail -1 log)"
 cp other/sst.bin mine/new; mv mine/new mine/sst.bin; rm mine/sst.bin.kedge-spare
 run mine 100 5; rc=$?; tail -4 log | cut -c1-250

@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
 how=relative; [ "$CONTROL" = 1 ] && how=absolute
-run() { timeout -s KILL 60 "$K" local exec --dir "$T/k" -- /usr/bin/python3 "$HERE/output-new-directory.py" "$1" $how; }
+run() { timeout -s KILL 110 "$K" local exec --dir "$T/k" -- /usr/bin/python3 "$HERE/output-new-directory.py" "$1" $how; }
 run 17 >log 2>&1 || { grep -q 'kedge.*Error' log && { echo "WRONG: refused: $(tail -1 log)"; exit 1; }; cat log; exit 2; }
 run 19 >log 2>&1 || { echo "WRONG: the job cannot resume: $(tail -1 log)"; exit 1; }
 got=$(cut -d' ' -f2 year1/diag.txt | xargs)

@@ -7,11 +7,11 @@ settings_in_environment
 build printer.c
 script='{ ./model | cat; echo end; } >>history'; [ -z "$CONTROL" ] || script='{ ./model; echo end; } >>history'
 "$K" run --output history -- sh -c "$script" >log1 2>&1 </dev/null & job=$!
-within 100 eval 'test -e at-3 || grep -q "write the file itself" log1' || no_setup "$(cat log1)"
+within 120 eval 'test -e at-3 || grep -q "write the file itself" log1' || no_setup "$(cat log1)"
 [ -e at-3 ] || wait $job || right "refused"
 "$K" drain --wait >/dev/null || no_setup "no drain"
 kill -9 $job; wait $job 2>/dev/null
-within 30 test ! -e own.sock || no_setup "the agent stayed"
+within 120 test ! -e own.sock || no_setup "the agent stayed"
 run --output history -- sh -c "$script" >log2 2>&1; rc=$?; cat log2
 [ $rc = 124 ] || ! grep -q "launch 1" log2 && no_setup "status $rc"
 [ "$rc $(xargs <history)" = "0 1 2 3 4 5 6 end" ] && right "each step is there once"

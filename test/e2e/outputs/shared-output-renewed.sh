@@ -7,10 +7,10 @@ settings_in_environment
 build shared-appender.c
 ranks=4; [ -z "$CONTROL" ] || ranks=1
 "$K" run --ranks $ranks -- ./model >log1 2>&1 </dev/null & job=$!
-within 100 test -e at-3 || no_setup "$(cat log1)"
+within 120 test -e at-3 || no_setup "$(cat log1)"
 "$K" drain --wait >/dev/null || no_setup "no drain"
 kill -9 $job; wait $job 2>/dev/null
-within 30 test ! -e own.sock || no_setup "the agent stayed"
+within 120 test ! -e own.sock || no_setup "the agent stayed"
 touch go-on
 run --ranks $ranks --max-failures 1 -- ./model >log2 2>&1; rc=$?; cat log2
 [ $rc = 124 ] || ! grep -q "launch 1" log2 && no_setup "status $rc"

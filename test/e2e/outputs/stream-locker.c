@@ -20,7 +20,7 @@ int main(void) {
   if (kedge_open(&k, NULL) || kedge_output_path(k, "rows", path, sizeof path) || kedge_restore(k, NULL) < 0) return puts(kedge_error(k)), 1;
   pthread_create(&thread, NULL, write_rows, fopen(path, "a"));
   for (int step = 1; step <= 20; step++) {
-    alarm(30);
+    alarm(100);
     if (kedge_checkpoint(k, step, KEDGE_REQUIRED) || kedge_wait(k, KEDGE_SAVED, 60, NULL)) return puts(kedge_error(k)), 1;
   }
   _exit(kedge_close(k) < 0);

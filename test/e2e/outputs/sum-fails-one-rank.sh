@@ -9,7 +9,7 @@ export LONG_OUTPUT=1
 ranks 2 ./model >log 2>&1 || no_setup "$(cat log)"
 rm energy.txt.kedge-spare # or the restore would go on from that
 control || printf changed | dd of=energy.txt bs=1 seek=100000 conv=notrunc status=none
-timeout -k 5 30 mpirun -n 2 "$K" local exec --dir "$T/k" -- ./model >log 2>&1
+timeout -k 5 110 mpirun -n 2 "$K" local exec --dir "$T/k" -- ./model >log 2>&1
 grep -e ^rank -e ^gave log
 control && grep -q ^finished log && right "the job resumed"
 ! control && grep -q '^rank 1 try 1: 0' log && wrong "the restore failed on rank 0 alone"

@@ -12,9 +12,9 @@ stop a b
 disk=1MiB; [ -z "$CONTROL" ] || disk=100MiB
 agent a ra B --nodes 2; agent c rb B --nodes 2 --disk $disk; up 2
 play second a q20 || right "the job was told: $(cat "$T/second")"
-op drain --wait --timeout 30s >"$T/drain" 2>&1; rc=$?
+op drain --wait --timeout 110s >"$T/drain" 2>&1; rc=$?
 echo "drain --wait exited with $rc: $(cat "$T/drain")"
 holds list "[c for c in j if c['step'] == 20 and c['state'] == 'durable']" && exit 0
 [ $rc = 0 ] && ! grep -qi '\bpin' "$T/drain" || exit 0
-op clean --timeout 30s; echo "clean exited with $?"; op status | head -n 3
+op clean --timeout 110s; echo "clean exited with $?"; op status | head -n 3
 exit 1

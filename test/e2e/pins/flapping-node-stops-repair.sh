@@ -11,11 +11,11 @@ for i in 0 1 2 3 4 5; do agent "n$i" "r$((i % 3))" A "${flags[@]}"; done; up 6
 play first "n0 n1" 10 || no_setup "the first run: $(cat "$T/first")"
 flap() {
     agent spare r0 A "${flags[@]}"
-    within 30 holds status "[n for n in j['nodes'] if n['up'] and n['hello']['name'] == 'spare']" || no_setup "the spare did not join"
+    within 120 holds status "[n for n in j['nodes'] if n['up'] and n['hello']['name'] == 'spare']" || no_setup "the spare did not join"
     stop spare "$@"
 }
 own() { [ "$(find "$T"/n? -name '*.bundle' | wc -l)" = 4 ]; }
-within 20 own || no_setup "the copies were not written"
+within 120 own || no_setup "the copies were not written"
 # A holder that does not lead, and the other holder of one of its bundles.
 leader=$(ask status "j['leader']")
 file=$(find "$T"/n? -name '*.bundle' -not -path "$T/$leader/*" | head -1); bundle=$(basename "$file"); bundle=${bundle%-*}
@@ -25,7 +25,7 @@ repaired() { [ "$(find "$T"/n? -name "$bundle-*.bundle" | wc -l)" -ge 3 ]; }
 flap "$victim"
 end=$((SECONDS + 30))
 until repaired || [ "$SECONDS" -ge "$end" ]; do sleep 0.5; [ -n "$CONTROL" ] || flap; done
-! repaired || within 30 holds list "not j[0]['bundles_short']"
+! repaired || within 120 holds list "not j[0]['bundles_short']"
 stop "$other"; up 4; op list
 read -ra rest <<<"${!pid[*]}"
 play second "${rest[0]} ${rest[1]}"

@@ -5,12 +5,12 @@
 # With CONTROL=1 the spare dies once, and stays dead.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 for i in 0 1 2 3; do agent "n$i" r0 A --heartbeat 500ms; done; up 4
-within 30 holds status "sum(n['voter'] for n in j['nodes']) == 3" || no_setup "no voters"
+within 120 holds status "sum(n['voter'] for n in j['nodes']) == 3" || no_setup "no voters"
 launch first "n0 n1 n2 n3" 10 "await$T/go" r20
-within 60 said first "saved step 10" || no_setup "the run: $(cat "$T/first")"
+within 120 said first "saved step 10" || no_setup "the run: $(cat "$T/first")"
 flap() {
     agent spare r0 A --heartbeat 500ms
-    within 30 holds status "sum(n['up'] for n in j['nodes']) == 5" || no_setup "the spare did not join"
+    within 120 holds status "sum(n['up'] for n in j['nodes']) == 5" || no_setup "the spare did not join"
     stop spare
 }
 flap; touch "$T/go"

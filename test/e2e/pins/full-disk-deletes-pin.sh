@@ -6,7 +6,6 @@
 # With CONTROL=1 the disks have room, so nothing is skipped.
 # Takes about 40 s.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 export KB=256 GOMAXPROCS=2
 all=$(seq -f n%02g 0 19 | xargs) second="n16 n17 n18 n19"
 start() { local a=$1 n; shift; for n; do agent $n r$((10#${n:1} % 2)) $a --nodes $# --restore-wait 5s $flags; done; up $#; }
@@ -23,7 +22,7 @@ grep '^rank 0' $T/second | cut -c1-200
 [ -n "$CONTROL" ] || grep -q 'no room in disk' $T/second || no_setup "nothing was skipped for want of disk"
 stop $second
 start C $all
-op drain --wait --timeout 60s; op list
+op drain --wait --timeout 110s; op list
 state=$(ask list "[c['state'] for c in j if c['id'] == 1000000002][0]")
 echo "all of the pin's nodes are back with their disks, and it is $state"
 [ "$state" = durable ] || exit 1

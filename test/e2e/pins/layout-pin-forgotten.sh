@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 C=$T S=$T/store
 build cells.c cells
-job() { KEDGE_RUN=run$((++runs)) KEDGE_RANK=0 KEDGE_SIZE=1 timeout 60 $K local exec --dir $T -- $T/cells "$@" || no_setup; }
+job() { KEDGE_RUN=run$((++runs)) KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 $K local exec --dir $T -- $T/cells "$@" || no_setup; }
 cluster up --nodes 4 --racks 4
 job 1000 d100
 $K local kill --dir $T store >/dev/null

@@ -5,7 +5,6 @@
 # Right (promise 13: "Kedge remembers that across allocations until the step is pinned after all, or you give it up"): a missed pin still stands.
 # With CONTROL=1 the job has 50 steps, so fewer than 64 pins are skipped.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 export KB=64; last=100; [ -z "$CONTROL" ] || last=50
 missed() { ask status "' '.join(str(m['step']) for m in j.get('missed_pins') or [])"; }
 agent n0 r0 A --nodes 2; agent n1 r1 A --nodes 2; up 2

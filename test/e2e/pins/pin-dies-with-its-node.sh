@@ -11,4 +11,4 @@ await test -e "$T/called"
 stop a; crash
 agent b r0 B --nodes 1; up 1
 missed() { [ "$(ask status "[m['step'] for m in j.get('missed_pins') or []]")" = "$want" ]; }
-within 30 missed || wrong "the missed pins are not $want: $(op status)"
+within 120 missed || wrong "the missed pins are not $want: $(op status)"

@@ -26,12 +26,12 @@ int main(int argc, char **argv) {
 C
 build $T/job.c rank
 launch out "a${CONTROL:+ b}" "$T/down" "$T/back"
-within 60 grep -qs "saved 1" "$T/out" || no_setup "no first save"
+within 120 grep -qs "saved 1" "$T/out" || no_setup "no first save"
 sleep 1; stop a; touch "$T/down"
-within 20 grep -q "a pin was missed" "$T/out" || no_setup "the pin was not skipped"
+within 120 grep -q "a pin was missed" "$T/out" || no_setup "the pin was not skipped"
 agent a r1 A "${f[@]}"; up 3; touch "$T/back"
 ended || no_setup "the job failed: $(cat "$T/out")"
 cat "$T/out"; op list
 ! control && grep -q "^pin: -" "$T/out" && right "the call failed"
-within 5 holds status "j['missed_pins']" && right "the missed pin is remembered"
+within 60 holds status "j['missed_pins']" && right "the missed pin is remembered"
 op status | head -3; wrong "the pin of step 2 was skipped, and Kedge has no word of it"

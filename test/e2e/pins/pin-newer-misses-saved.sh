@@ -5,7 +5,7 @@
 # Right (promises 8 and 13): step 200 is pinned and reaches the store, or the command fails. CONTROL=1 gives the command with the agents up.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 { pair_up && pair_job 100 durable >log && pair_down && pair_up -- --drain-rate 10KB/s; } || no_setup "$(cat log)"
-for r in 0 1; do KEDGE_RANK=$r KEDGE_SIZE=2 KEDGE_RUN=second timeout 60 "$K" local exec --dir k -- ./rank 200 saved >>log 2>&1 & done; wait
+for r in 0 1; do KEDGE_RANK=$r KEDGE_SIZE=2 KEDGE_RUN=second timeout 110 "$K" local exec --dir k -- ./rank 200 saved >>log 2>&1 & done; wait
 [ "$(steps saved)" = 200 ] || no_setup "$(cat log)"
 if [ -n "$CONTROL" ]; then op rollback --step 100 --pin-newer --timeout 5s; pair_down; else
   pair_down

@@ -7,7 +7,7 @@ settings_in_environment
 build skipped-pin.c
 run --ranks 2 -- ./model >log 2>&1 & job=$!
 missed() { "$K" status --json 2>/dev/null | grep -Eqi '"missed_?pins": ?\[ ?\{'; }
-within 60 missed || no_setup "$(cat log)"
+within 120 missed || no_setup "$(cat log)"
 [ -n "$CONTROL" ] || "$K" unpin --missed || no_setup "no unpin"
 touch go-on; wait $job; rc=$?; cat log
 [ $rc = "$([ -n "$CONTROL" ] && echo 11 || echo 0)" ] && right "status $rc"

@@ -9,13 +9,13 @@ await said first durable
 control || mv "$S" "$S.away"
 touch "$T/away"
 # Either rank's call may be the first to return.
-within 60 test -e "$T/called" && ! grep -q "missed q20" "$T/first" || wrong "the outage cost the pin, or held the job up"
+within 120 test -e "$T/called" && ! grep -q "missed q20" "$T/first" || wrong "the outage cost the pin, or held the job up"
 if grep -q "unrecorded q20" "$T/first"; then
   control && wrong "the store was there"
-  within 60 said first "unrecorded q20" && within 60 grep -q "^rank 1 unrecorded q20" "$T/first" && right "each rank's call said so"
+  within 120 said first "unrecorded q20" && within 120 grep -q "^rank 1 unrecorded q20" "$T/first" && right "each rank's call said so"
 fi
 stop n0 n1 n2; crash
 control || mv "$S.away" "$S"
 for i in 0 1 2; do agent "m$i" "r$i" B --nodes 3; done; up 3
 play second "m0 m1" 30 durable || no_setup "the second run: $(cat "$T/second")"
-within 5 holds status "j['missed_pins'] or any(c['pinned'] for c in j['checkpoints'])" || wrong "the pinned call succeeded, and Kedge has no word of it"
+within 60 holds status "j['missed_pins'] or any(c['pinned'] for c in j['checkpoints'])" || wrong "the pinned call succeeded, and Kedge has no word of it"

@@ -10,10 +10,10 @@ cluster up --nodes 3 --racks 3 --spares 1
 cat > model.sh <<'M'
 if [ "$KEDGE_LAUNCH" = 1 ]; then exec ./rank 1 saved touchready awaitstalled touchcalling p2 touchcalled sleep6 r3 saved; else exec ./rank r3 saved; fi
 M
-timeout -k 10 90 "$K" run --dir "$T/k" --ranks 1 --spares 1 -- sh model.sh >log 2>&1 & job=$!
-within 60 eval '[ -e ready ]' || no_setup "$(tail -1 log)"
+timeout -k 10 110 "$K" run --dir "$T/k" --ranks 1 --spares 1 -- sh model.sh >log 2>&1 & job=$!
+within 120 eval '[ -e ready ]' || no_setup "$(tail -1 log)"
 node=$(sed -n 's/.*launch 1: 1 ranks* on //p' log); agent=$(ls k/run/pids/$node/server/ | grep -o '^[0-9]*')
-kill -STOP $agent; touch stalled; within 60 test -e calling || no_setup "the pin call was not made"
+kill -STOP $agent; touch stalled; within 120 test -e calling || no_setup "the pin call was not made"
 control || within 3 test -e called
 if [ -n "$CONTROL" ]; then kill -CONT $agent; else kill -9 $agent; fi
 wait $job; rc=$?; cut -c1-250 log

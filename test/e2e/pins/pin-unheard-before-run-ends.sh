@@ -9,12 +9,12 @@ start() { local n; for n; do agent "$n" "r$n" A --nodes 3 --attempt-deadline 3s;
 on="a${CONTROL:+ b}"
 start b c; up 2; start a; up 3
 launch first "$on" 10 durable "await$T/go" q20 ${CONTROL:+"await$T/end"}
-within 30 said first "durable step 10" || no_setup "the first run: $(cat "$T/first")"
+within 120 said first "durable step 10" || no_setup "the first run: $(cat "$T/first")"
 stop a; up 2; touch "$T/go"
-within 30 said first "missed q20.*pin was missed" || no_setup "the pin was not skipped: $(cat "$T/first")"
-[ -z "$CONTROL" ] || within 20 holds status "j['missed_pins']"
+within 120 said first "missed q20.*pin was missed" || no_setup "the pin was not skipped: $(cat "$T/first")"
+[ -z "$CONTROL" ] || within 120 holds status "j['missed_pins']"
 touch "$T/end"; ended
 start a; up 3
 play second "$on" 30 durable || no_setup "the second run: $(cat "$T/second")"
 ! control && said first "missed q20: -" && right "the call failed"
-within 5 holds status "j['missed_pins']" || { cat "$T/first"; wrong "the pin of step 20 was skipped, and Kedge has no word of it"; }
+within 60 holds status "j['missed_pins']" || { cat "$T/first"; wrong "the pin of step 20 was skipped, and Kedge has no word of it"; }

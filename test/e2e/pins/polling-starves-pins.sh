@@ -11,8 +11,8 @@ ask=(poll); [ -z "$CONTROL" ] || ask=()
 words=(1 "${ask[@]}" sleep0.2 p2)
 for step in $(seq 3 600); do words+=("$step" "${ask[@]}" sleep0.1); done
 launch first "n0 n1" "${words[@]}"
-within 60 said first "saved step 3" || no_setup "the run: $(cat "$T/first")"
-within 55 holds status "j['totals']['durable'] >= 8" || no_setup "too few drains"
+within 120 said first "saved step 3" || no_setup "the run: $(cat "$T/first")"
+within 120 holds status "j['totals']['durable'] >= 8" || no_setup "too few drains"
 op list
 holds list "[c for c in j if c['step'] == 2 and c['state'] == 'durable']" && exit 0
 wrong "eight checkpoints have become durable, and the pin of step 2 is not one of them"

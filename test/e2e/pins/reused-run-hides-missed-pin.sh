@@ -5,7 +5,6 @@
 # Right (promise 13): the missed pin is remembered, or the ID is refused.
 # CONTROL=1 gives each run its own ID.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 export PYTHONPATH=$P/share/kedge/python PYTHONDONTWRITEBYTECODE=1
 cat >$T/prog.py <<'END'
 import os, sys, time, kedge, numpy
@@ -25,7 +24,7 @@ with kedge.Client("model") as k:
 END
 allocation() {
     for i in 0 1 2; do agent n$i r$i $1 --nodes 3; done; up 3; job=()
-    for i in 0 1; do KEDGE_STORE=$S KEDGE_RUN=experiment${CONTROL:+$1} KEDGE_RANK=$i KEDGE_SIZE=2 KEDGE_SOCKET=$T/n$i.sock timeout 40 /usr/bin/python3 $T/prog.py $2 & job+=($!); done
+    for i in 0 1; do KEDGE_STORE=$S KEDGE_RUN=experiment${CONTROL:+$1} KEDGE_RANK=$i KEDGE_SIZE=2 KEDGE_SOCKET=$T/n$i.sock timeout 110 /usr/bin/python3 $T/prog.py $2 & job+=($!); done
     ended
 }
 allocation A 100 || no_setup "the first run"

@@ -30,9 +30,9 @@ int main(int argc, char **argv) {
 C
 build $T/job.c rank
 launch out a "$T/1" "$T/2" "$T/3" "$T/0"
-heard() { within 60 grep -qs "$1" "$T/out" || no_setup "$(cat "$T/out")"; }
+heard() { within 120 grep -qs "$1" "$T/out" || no_setup "$(cat "$T/out")"; }
 heard ready; touch "$T/0"; heard pinned; kill -STOP "${pid[b]}" "${pid[c]}"; touch "$T/1"; heard called; kill -CONT "${pid[b]}" "${pid[c]}"
-within 30 holds list "any(c['step'] == 3 for c in j) and any(c['step'] == 1 and c['pinned'] and c['state'] == 'durable' for c in j)" || no_setup "the pin was not saved"
+within 120 holds list "any(c['step'] == 3 for c in j) and any(c['step'] == 1 and c['pinned'] and c['state'] == 'durable' for c in j)" || no_setup "the pin was not saved"
 touch "$T/2"; heard "went on"
 op unpin "$(ask list "[c['id'] for c in j if c['step'] == 1][0]")" || no_setup unpin
 [ -n "$CONTROL" ] || { stop a; agent a r1 A; up 3; }

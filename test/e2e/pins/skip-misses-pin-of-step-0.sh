@@ -24,7 +24,7 @@ with kedge.Client("model") as k:
         k.wait(kedge.Level.DURABLE)
     print("the model has ended")
 END
-timeout -s KILL 120 "$K" run --dir "$T/k" --max-failures 1 --ranks 4 -- /usr/bin/python3 prog.py >log 2>&1; rc=$?
+timeout -s KILL 240 "$K" run --dir "$T/k" --max-failures 1 --ranks 4 -- /usr/bin/python3 prog.py >log 2>&1; rc=$?
 [ "$(grep -o 'the model has ended' log | wc -l)" = 4 ] || no_setup "$(tail log)"
 named=$(sed -n 's/.*pins of steps \[\([^]]*\)\].*/\1/p' log | tail -1 | xargs -n1 | sort -n | xargs)
 want="11: $(seq 3500 100 4000 | xargs)"; [ "$CONTROL" = 1 ] && want="0: "

@@ -11,9 +11,9 @@ cat >job <<'M'
 M
 run -- sh job >log 2>&1 & job=$!
 pinned() { id=$("$K" list 2>/dev/null | awk '$2 == 2 { print $1 }'); [ -n "$id" ]; }
-within 60 pinned || no_setup "$(cat log)"
+within 120 pinned || no_setup "$(cat log)"
 touch crash
-within 60 test -e resumed || no_setup "$(cat log)"
+within 120 test -e resumed || no_setup "$(cat log)"
 [ -n "$CONTROL" ] || "$K" unpin "$id" || no_setup "no unpin"
 sleep 7; touch go; wait $job; rc=$?; cat log
 [ $rc = 0 ] && right "the job finished"

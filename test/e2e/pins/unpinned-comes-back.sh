@@ -7,7 +7,6 @@
 # With CONTROL=1 there are 100 unpins in between.
 # Takes about 80 s.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 export KB=64; more=1030; [ -z "$CONTROL" ] || more=100
 pins() { ask list "' '.join(str(c['id']) for c in j if c['pinned'])"; }
 for n in a b old; do agent $n $n A --nodes 3 --drain-rate 1KB/s; done; up 3
@@ -22,6 +21,6 @@ for ((step = 2; step < more + 2; step += 103)); do
 done
 op drain --wait >/dev/null || no_setup "the second drain"; stop a b new
 for n in a b old; do agent $n $n C --nodes 3; done; up 3; sleep 3
-op list; op drain --wait --timeout 30s; status=$?; back=$(pins)
+op list; op drain --wait --timeout 110s; status=$?; back=$(pins)
 echo "after $more later unpins and the old node's return, the pins were: ${back:-none}; drain --wait exited with $status"
 [ -z "$back" ] && [ $status = 0 ] || exit 1

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
 names=own; [ "$CONTROL" = 1 ] && names=fixed
-run() { timeout -s KILL 70 "$K" run --dir "$T/k" --max-failures 1 --ranks "$1" -- /usr/bin/python3 "$HERE/nan-renamed-blocks.py" "$2" $names >log 2>&1; }
+run() { timeout -s KILL 110 "$K" run --dir "$T/k" --max-failures 1 --ranks "$1" -- /usr/bin/python3 "$HERE/nan-renamed-blocks.py" "$2" $names >log 2>&1; }
 run 2 clean || { cat log; exit 2; }
 run 3 ruined; rc=$?
 sleep 2; "$K" local exec --dir "$T/k" -- "$K" list >list || exit 2

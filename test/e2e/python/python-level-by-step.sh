@@ -3,7 +3,7 @@
 # Right (promise 3): the result of an unbroken run. With CONTROL=1 the run is broken at an even step.
 . "$(dirname "$0")/../../lib/lib.sh" local
 at=7; control && at=8
-model() { timeout -k 5 60 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 -- /usr/bin/python3 "$HERE/python-level-by-step.py" "$1" </dev/null 2>&1 | tee -a log | grep '^result'; }
+model() { timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 -- /usr/bin/python3 "$HERE/python-level-by-step.py" "$1" </dev/null 2>&1 | tee -a log | grep '^result'; }
 cluster up --nodes 2 --racks 2
 unbroken=$(model 12)
 "$K" reset --yes --store "$T/k/store" >/dev/null && [ -n "$unbroken" ] && model $at || no_setup "$(cat log)"

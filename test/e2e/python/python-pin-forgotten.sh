@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 how=masked; control && how=unwritten
 cluster up --nodes 2 --racks 2
-timeout -k 5 90 "$K" run --dir "$T/k" --ranks 1 -- /usr/bin/python3 "$HERE/python-pin-forgotten.py" $how >log 2>&1
+timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 -- /usr/bin/python3 "$HERE/python-pin-forgotten.py" $how >log 2>&1
 status=$?
 cat log
 grep -q ^finished log || no_setup "the program failed"

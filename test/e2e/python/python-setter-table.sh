@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 cases=("table 60" "masked 1"); control && cases=("table 20" "masked 0")
 cluster up --nodes 2 --racks 2
-model() { timeout -k 5 60 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 -- /usr/bin/python3 "$HERE/python-setter-table.py" $1 </dev/null 2>&1 | tee log | grep -E '^(value|refused)'; }
+model() { timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 -- /usr/bin/python3 "$HERE/python-setter-table.py" $1 </dev/null 2>&1 | tee log | grep -E '^(value|refused)'; }
 changed=
 for c in "${cases[@]}"; do
   saved=$(model "$c") && restored=$(model "$c") || no_setup "$(cat log)"

@@ -19,7 +19,7 @@ done
 [ ${#late[@]} -le 3 ] || no_setup "too many nodes have copies"
 cluster kill "${late[@]}"
 cluster start store
-timeout -s KILL 90 "$K" local exec --dir "$T/k" --rotate "$free" -- /usr/bin/python3 "$HERE/restore-steps-mix.py" resume >log 2>&1 &
+timeout -s KILL 110 "$K" local exec --dir "$T/k" --rotate "$free" -- /usr/bin/python3 "$HERE/restore-steps-mix.py" resume >log 2>&1 &
 job=$!
 await test -e meshed
 all_up() { on "$K" status --json | /usr/bin/python3 -c 'import json, sys; sys.exit(sum(n.get("up", 0) for n in json.load(sys.stdin)["nodes"]) < 7)'; }

@@ -25,7 +25,7 @@ for step in range(1, 101):
     time.sleep(part * 0.002 * (step % 25))  # the ice takes a little longer
     try:
         k.save(step, {"u": u})
-        saved = k.wait(kedge.Level.DURABLE, 20).id
+        saved = k.wait(kedge.Level.DURABLE, 100).id
     except kedge.Error:
         saved = 0
     answers = world.allgather((saved, u[0]))

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 how="split"; control && how=whole
 cluster up --nodes 2 --racks 2
-timeout -s KILL 90 "$K" run --dir "$T/k" --no-retry 3 -- mpirun -n 4 /usr/bin/python3 "$HERE/two-communicators.py" "$how" "$T/k/store" >log 2>&1
+timeout -s KILL 110 "$K" run --dir "$T/k" --no-retry 3 -- mpirun -n 4 /usr/bin/python3 "$HERE/two-communicators.py" "$how" "$T/k/store" >log 2>&1
 grep -e ^lost -e ^refused log
 grep -q ^lost log && wrong "ranks were told that a checkpoint without their data is durable"
 grep -q ^refused log && ! control && right "refused"

@@ -20,7 +20,7 @@ while step < 8:
     time.sleep(0.4)
     pathlib.Path(f"restart.{step}").write_text(f"{step}\n")
 M
-PATH=$T/bin:$PATH timeout -k 10 120 "$K" rehearse --watch 'restart.{step}' -- python3 model.py; rc=$?
+PATH=$T/bin:$PATH timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' -- python3 model.py; rc=$?
 [ $rc = 0 ] && right "the restart is exact"
 grep -rqs InterruptedError . || no_setup "rehearse exited with $rc"
 wrong "status $rc for a job that is right"

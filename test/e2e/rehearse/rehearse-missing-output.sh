@@ -27,7 +27,7 @@ int main(void) {
 }
 M
 cc -o model ../model.c -I"$P/include" -L"$P/lib" -lkedge -Wl,-rpath,"$P/lib" || no_setup
-timeout -k 10 150 "$K" rehearse $([ -z "$CONTROL" ] && echo --checkpoints 10) --compare history.txt -- ./model >../log 2>&1; rc=$?
+timeout -k 10 240 "$K" rehearse $([ -z "$CONTROL" ] && echo --checkpoints 10) --compare history.txt -- ./model >../log 2>&1; rc=$?
 cat ../log
 [ $rc = 22 ] && [ -n "$CONTROL" ] && wrong "no verdict on a restart that can be judged"
 case $rc in

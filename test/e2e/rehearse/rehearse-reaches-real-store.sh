@@ -29,8 +29,8 @@ ${CONTROL:+[ -n "\$KEDGE_STORE" ] ||} export KEDGE_STORE=$T/store KEDGE_SOCKET=$
 exec $T/model \$1
 M
 chmod +x job.sh
-for _ in $(seq 100); do "$K" status --store "$T/store" >/dev/null 2>&1 && break; sleep 0.1; done
-(cd real && timeout 60 "$K" run --store "$T/store" -- ../job.sh 3) >log 2>&1 || no_setup "$(cat log agent.log)"
+for _ in $(seq 1200); do "$K" status --store "$T/store" >/dev/null 2>&1 && break; sleep 0.1; done
+(cd real && timeout 110 "$K" run --store "$T/store" -- ../job.sh 3) >log 2>&1 || no_setup "$(cat log agent.log)"
 stored() { "$K" list --store "$T/store" | awk '$1 ~ /^[0-9]+$/ { printf "%s%s ", $2, /pin/ ? "(pinned)" : "" }'; }
 before=$(stored); [ -n "$before" ] || no_setup
 (cd test && timeout -k 10 100 "$K" rehearse -- ../job.sh 12); rc=$?; echo "kedge rehearse exited with $rc"

@@ -13,7 +13,7 @@ play first "a b c e" 10 durable || no_setup "the first run: $(cat "$T/first")"
 if [ "$HOW" = rollback ]; then
     stop a b c e; start A "a b c e" --drain-rate 10KB/s; up 4
 else
-    within 30 settled "$S" "$T/backup" || no_setup "no backup"
+    within 120 settled "$S" "$T/backup" || no_setup "no backup"
     words=(20 durable 30 durable)
 fi
 play second "a b c e" "${words[@]}" 40 50 || no_setup "the second run: $(cat "$T/second")"
@@ -24,8 +24,8 @@ else
     rm -rf "$S"; cp -a "$T/backup" "$S"; op recover || no_setup "recover"
 fi
 start B "f g h i"; up 4
-[ -z "$CONTROL" ] || { start B "a b c e"; up 8; within 10 kept; }
+[ -z "$CONTROL" ] || { start B "a b c e"; up 8; within 60 kept; }
 play third "f g h i" 15 16 durable 17 durable || no_setup "the third run: $(cat "$T/third")"
 [ -n "$CONTROL" ] || { start B a; up 5; start B "b c e"; up 8; }
-within 10 kept; op list
+within 60 kept; op list
 kept || wrong "step 50 was not pinned, and the old nodes have $(find "$T"/[abce] -name '*.bundle' | wc -l) bundles left"

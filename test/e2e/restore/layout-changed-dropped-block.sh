@@ -20,6 +20,6 @@ with kedge.Client("model") as k:
         k.save(1, blocks, required=True)
         k.wait()
 END
-for count in 2 1; do timeout -s KILL 60 "$K" local exec --dir "$T/k" -- /usr/bin/python3 prog.py $count >log 2>&1 || no_setup "$(cat log)"; done
+for count in 2 1; do timeout -s KILL 110 "$K" local exec --dir "$T/k" -- /usr/bin/python3 prog.py $count >log 2>&1 || no_setup "$(cat log)"; done
 grep -q True log && right "$(cat log)"
 wrong "with one of two saved blocks, $(cat log)"

@@ -8,7 +8,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/own.sock
 build_rank; export KB=2048 NOWAIT=1 OPTIONAL=1
-rank() { KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 WAIT=25 timeout 80 "$K" local exec --dir "$T/k" --rotate "$2" -- ./rank "${@:3}"; }
+rank() { KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 WAIT=25 timeout 110 "$K" local exec --dir "$T/k" --rotate "$2" -- ./rank "${@:3}"; }
 up() { cluster up --nodes 7 --racks 7 --restore-wait 3s "$@"; }
 holders() { ls k/node*/*/bundles/*.bundle | sort > "$1"; }
 up; rank a 0 10 durable || no_setup "the first run failed"; sleep 1; holders first

@@ -6,7 +6,7 @@
 # out pins the checkpoint): a refusal, or a pin. CONTROL=1 restarts on the same number of ranks.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
-run() { timeout -s KILL 70 "$K" run --dir "$T/k" --max-failures 1 --ranks "$1" -- /usr/bin/python3 "$HERE/reshard-late-block.py" "$2"; }
+run() { timeout -s KILL 110 "$K" run --dir "$T/k" --max-failures 1 --ranks "$1" -- /usr/bin/python3 "$HERE/reshard-late-block.py" "$2"; }
 run 2 1 >first 2>&1 || no_setup "$(cat first)"
 ranks=1; [ "$CONTROL" = 1 ] && ranks=2
 run $ranks 8 >second 2>&1; rc=$?

@@ -7,8 +7,8 @@
 export KEDGE_SOCKET=$T/own.sock
 build_rank; export KB=2048 NOWAIT=1 OPTIONAL=1; cluster up --nodes 5 --racks 5
 leader=$(on kedge status | sed -n '1s/.*leader //p'); at=$(( (${leader#node} + 1) % 5 ))
-KEDGE_RUN=a KEDGE_RANK=0 KEDGE_SIZE=1 timeout 60 "$K" local exec --dir "$T/k" --rotate $at -- ./rank 1 durable sleep1 touchready awaitgo >log 2>&1 & job=$!
-within 60 eval '[ -e ready ]' || no_setup "$(tail -1 log)"
+KEDGE_RUN=a KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 "$K" local exec --dir "$T/k" --rotate $at -- ./rank 1 durable sleep1 touchready awaitgo >log 2>&1 & job=$!
+within 120 eval '[ -e ready ]' || no_setup "$(tail -1 log)"
 if [ -n "$CONTROL" ]; then touch go; wait $job; rc=$?; sleep 2; cluster kill $leader; else cluster freeze $leader; touch go; wait $job; rc=$?; cluster kill $leader; fi
 [ $rc = 0 ] || no_setup "the job failed"
 sleep 10; cluster start $leader; sleep 10; on kedge status > status; cut -c1-200 status

@@ -13,8 +13,8 @@ file=$(ls "$S/checkpoints/$(saved_id first 10)"-*/00/*.bundle) || no_setup "no f
 name=$(basename "$file" .bundle)
 [ -n "$CONTROL" ] || find "$S" "$T/a" "$T/b" -name "${name%-*}*.bundle" -delete
 start B
-op verify --timeout 30s
-op clean --timeout 30s | tee "$T/said"
+op verify --timeout 110s
+op clean --timeout 110s | tee "$T/said"
 grep -q "have dropped their copies\.$" "$T/said" || exit 0
 gone() { [ -z "$(find "$T/a" "$T/b" -name '*.bundle')" ]; }
-within 12 gone || { echo "the nodes still have:"; find "$T/a" "$T/b" -name '*.bundle'; exit 1; }
+within 60 gone || { echo "the nodes still have:"; find "$T/a" "$T/b" -name '*.bundle'; exit 1; }

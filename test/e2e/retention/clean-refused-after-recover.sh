@@ -9,9 +9,9 @@ rank() { KEDGE_STORE=$S KEDGE_RUN=second KEDGE_RANK=$1 KEDGE_SIZE=2 KEDGE_SOCKET
 start A
 play first "a b" 10 durable || no_setup "the first run: $(cat "$T/first")"
 rank 0 a c20 sleep100; rank 1 b sleep100
-within 30 bundles 3 || no_setup "no copy of step 20"
+within 120 bundles 3 || no_setup "no copy of step 20"
 stop a b; end_all
 [ -n "$CONTROL" ] || rm -r "$S/log"
 op recover || no_setup "recover"
 start B
-op clean --timeout 30s || exit 1
+op clean --timeout 110s || exit 1

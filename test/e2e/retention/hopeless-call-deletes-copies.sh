@@ -9,11 +9,11 @@ start A
 play first "n0 n1" 100 durable || no_setup "the first run: $(cat "$T/first")"
 stop n0 n1; start B --drain-rate 1KB/s
 play second "n0 n1" 200 || no_setup "the second run: $(cat "$T/second")"
-op rollback "$(saved_id first 100)" --timeout 30s || no_setup "the rollback"
+op rollback "$(saved_id first 100)" --timeout 110s || no_setup "the rollback"
 stop n0 n1; start C --keep 500
 words=(); [ -n "$CONTROL" ] || for step in $(seq 101 120); do words+=("t$step" sleep0.3); done
 play third "n0 n1" "${words[@]}"
 [ -n "$CONTROL" ] || grep -q "missed t101: -8" "$T/third" || no_setup "the calls did not fail for want of room: $(cat "$T/third")"
 op list
-op rollback "$(saved_id second 200)" --timeout 30s && play fourth "n0 n1" && [ "$(restored fourth)" = 200 ] && exit 0
+op rollback "$(saved_id second 200)" --timeout 110s && play fourth "n0 n1" && [ "$(restored fourth)" = 200 ] && exit 0
 wrong "step 200 was deleted, and nothing was saved in its place"

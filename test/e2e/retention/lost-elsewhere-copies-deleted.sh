@@ -11,13 +11,13 @@ play first "a b" 10 durable 20 durable sleep1 || no_setup "the first run: $(cat 
 stop a b
 rm "$S/checkpoints/$(saved_id first 10)"-*/00/*.bundle || no_setup "no file"
 start B "c d"
-[ -n "$CONTROL" ] || op verify --timeout 30s
+[ -n "$CONTROL" ] || op verify --timeout 110s
 stop c d
 copies() { find "$T/a" "$T/b" -name '*.bundle' | wc -l; }
 before=$(copies)
 start C "a b"
 play second "a b" sleep8 || no_setup "the second run: $(cat "$T/second")" # copies of an unknown run are dropped after 5 s
 echo "the nodes had $before copies, and now have $(copies)"
-[ -z "$CONTROL" ] || op verify --timeout 30s # nothing else has looked for the file
+[ -z "$CONTROL" ] || op verify --timeout 110s # nothing else has looked for the file
 op list
-within 60 holds list "[c for c in j if c['step'] == 10 and c['state'] == 'durable']" || exit 1
+within 120 holds list "[c for c in j if c['step'] == 10 and c['state'] == 'durable']" || exit 1

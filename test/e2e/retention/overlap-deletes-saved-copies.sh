@@ -5,7 +5,6 @@
 # Right (promises 4 and 11, "Committed checkpoints are never dropped"): they stay until the job has saved, and the third allocation restores step 20.
 # With CONTROL=1 the second allocation has four other nodes.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 export KB=128 GOMAXPROCS=2
 all=$(seq -f n%02g 0 19 | xargs)
 start() { local a=$1 n; shift; for n; do agent $n r$((10#${n:1} % 2)) $a --nodes $# --restore-wait 5s; done; up $#; }

@@ -16,13 +16,13 @@ for n in n0 $(ask status "[n for n in j['nodes'] if n['hello']['name'] == 'n0'][
 stop "${away[@]}"
 rest=("${!pid[@]}"); up 4
 launch second "${rest[*]}" "await$T/go" 11
-within 60 said second restored || no_setup "the second run: $(cat "$T/second")"
+within 120 said second restored || no_setup "the second run: $(cat "$T/second")"
 [ "$(restored second)" = 10 ] || no_setup "step 20 was still in reach"
 back() { for n in "${away[@]}"; do start "$n"; done; up 6; }
 [ -z "$CONTROL" ] || back
 touch "$T/go"; ended || no_setup "the second run: $(cat "$T/second")"
 [ -n "$CONTROL" ] || back
-op verify --timeout 30s; op list
-op rollback "$id" --timeout 30s || wrong "every disk is back, and step 20 cannot be taken"
+op verify --timeout 110s; op list
+op rollback "$id" --timeout 110s || wrong "every disk is back, and step 20 cannot be taken"
 play third "n0 n1 n2 n3"
 [ "$(restored third)" = 20 ] || { cat "$T/third"; exit 1; }

@@ -14,7 +14,7 @@ for step in $(seq 95 5 1295); do
     if [ $((step % 100)) = 0 ]; then words+=("$step"); else words+=("$step" "${ask[@]}" sleep0.08); fi
 done
 play first "n0 n1" "${words[@]}" || no_setup "the run: $(cat "$T/first")"
-op drain --wait --timeout 50s || no_setup "the drain"
+op drain --wait --timeout 110s || no_setup "the drain"
 drained=$(ask status "j['totals']['durable']")
 missing=$(ask list "sorted(set(range(100, 1300, 100)) - {c['step'] for c in j})")
 echo "the store took $drained checkpoints; of the 12 that the rule names, these are deleted: $missing"

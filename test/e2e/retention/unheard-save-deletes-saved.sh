@@ -30,7 +30,7 @@ start B "${small[*]}" --nodes ${#small[@]}; up ${#small[@]}
 ranks=(); for i in {0..21}; do ranks+=("${small[i % ${#small[@]}]}"); done
 steps=(11); [ -z "$CONTROL" ] || steps=(sleep60)
 launch second "${ranks[*]}" "await$T/down" "${steps[@]}"
-within 60 said second "restored step 10" || no_setup "the second run: $(cat "$T/second")"
+within 120 said second "restored step 10" || no_setup "the second run: $(cat "$T/second")"
 mv "$S" "$T/away"; touch "$T/down"
 gone() { [ -z "$(find "$T"/n?? -name "$b-*.bundle")" ]; }
 within 12 gone && echo "the copies of bundle $b were deleted" # those of an unknown run are dropped after 5 s

@@ -10,15 +10,15 @@ start A "a0 a1 b0 b1" --drain-rate 700KB/s --store-slots 1
 play first "a0 a1" 10 durable 20 || no_setup "the first run: $(cat "$T/first")"
 drained() { find "$S/checkpoints/$(saved_id first 20)"-* -name '*.bundle' -printf '%f\n' 2>/dev/null; }
 half() { [ -n "$(drained)" ]; }
-within 60 half; stop "${!pid[@]}"
+within 120 half; stop "${!pid[@]}"
 [ "$(drained | wc -l)" = 1 ] || no_setup "the drain was not caught"
 other=a0; [ -z "$(find "$T/a0" -name "$(drained | cut -c1-16)*")" ] || other=a1
 start B "c0 c1" --drain-rate 1KB/s
 steps=(c11); [ -z "$CONTROL" ] || steps=()
 launch second "c0 c1" "${steps[@]}" "await$T/never"
-within 60 said second "restored step 10" || no_setup "the second run: $(cat "$T/second")"
+within 120 said second "restored step 10" || no_setup "the second run: $(cat "$T/second")"
 begun() { op events --json | grep -Eq '"kind": ?"drain"'; }
-[ -n "$CONTROL" ] || within 60 begun || no_setup "step 11 was not committed"
+[ -n "$CONTROL" ] || within 120 begun || no_setup "step 11 was not committed"
 gone() { ! half; }
 within 2 gone && echo "step 20's directory was deleted"
 crash; stop "${!pid[@]}"

@@ -8,7 +8,7 @@ build_rank model; export KB=2048 NOWAIT=1 OPTIONAL=1
 call=p2; [ -z "$CONTROL" ] || call=2
 run --max-failures 1 --no-retry 3 -- sh -c "./model 1 saved $call touchcalled awaitnever & until [ -e crash ]; do sleep 0.05; done; kill -9 \$!; exit 3" >log1 2>&1 & job=$!
 listed() { "$K" list --json 2>/dev/null | grep -Eq '"step": ?"?2\b'; }
-within 60 listed || no_setup "$(cat log1)"
+within 120 listed || no_setup "$(cat log1)"
 touch crash; wait $job; cat log1
 "$K" reset --yes || no_setup "no reset"
 run -- ./model r7 saved >log2 2>&1; rc=$?; cat log2

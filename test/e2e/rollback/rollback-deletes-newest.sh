@@ -4,7 +4,6 @@
 # Right (the command's help: newer checkpoints "are deleted as the job goes on"): step 30 stays until the job has saved again.
 # CONTROL=1 has the default settings, 2 and 2.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 n=1; [ -z "$CONTROL" ] || n=2
 for i in 0 1 2; do agent n$i r$i A --nodes 3 --keep $n --keep-durable $n; done; up 3
 play first n0 p10 durable 30 durable || no_setup "the run"

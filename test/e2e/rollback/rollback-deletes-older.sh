@@ -5,7 +5,6 @@
 # Right (promise 8, and operate.md: old checkpoints "stay until new ones replace them"): the user can still roll back to step 10.
 # With CONTROL=1 there is no first rollback.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 export KB=2048
 for i in 0 1 2; do agent n$i r$i A --nodes 3 --drain-rate 500KB/s; done; up 3
 play first n0 10 durable 20 durable 30 || no_setup "the run"

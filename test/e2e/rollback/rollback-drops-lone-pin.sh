@@ -8,8 +8,8 @@
 export KB=1024
 for n in a b; do agent $n "rack${CONTROL:+$n}" A --nodes 2 --drain-rate 400KB/s; done; up 2
 play out "a b" 10 durable q20 || no_setup "the run: $(cat "$T/out")"
-within 30 holds status "j['drain']['id'] > $(saved_id out 10)" || no_setup "step 20 does not drain"
-op rollback --step 10 --pin-newer --timeout 60s || exit 0
-op drain --wait --timeout 60s || exit 0
+within 120 holds status "j['drain']['id'] > $(saved_id out 10)" || no_setup "step 20 does not drain"
+op rollback --step 10 --pin-newer --timeout 110s || exit 0
+op drain --wait --timeout 110s || exit 0
 op list; op status | head -n 2
 holds list "[c for c in j if c['step'] == 20 and c['state'] == 'durable']" || holds status "j['missed_pins']" || wrong "the pin of step 20 is gone without a word"

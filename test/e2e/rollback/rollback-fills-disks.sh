@@ -13,7 +13,7 @@ disk=$(sed -n 's/.*set it to \([0-9]*MiB\) or more.*/\1/p' "$T/probe" | head -1)
 stop n0 n1; rm -rf "$S" "$T/n0" "$T/n1"; new_store
 for i in 0 1; do agent "n$i" "r$i" A --keep 4 --disk "$disk"; done; up 2
 play first "n0 n1" p10 durable 20 durable 30 durable 40 durable 50 durable 60 durable || no_setup "the first run: $(cat "$T/first")"
-[ -n "$CONTROL" ] || op rollback "$(saved_id first 10)" --timeout 30s || no_setup "the rollback"
+[ -n "$CONTROL" ] || op rollback "$(saved_id first 10)" --timeout 110s || no_setup "the rollback"
 words=()
 for step in $(seq 61 72); do words+=("t$step" sleep0.5); done
 play second "n0 n1" "${words[@]}" || no_setup "the second run: $(cat "$T/second")"

@@ -8,7 +8,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 C=$T S=$T/store
 build steps.c steps
-job() { STATE_MB=20 KEDGE_RUN=run$((++runs)) KEDGE_RANK=0 KEDGE_SIZE=1 timeout 60 $K local exec --dir $T -- $T/steps "$@"; }
+job() { STATE_MB=20 KEDGE_RUN=run$((++runs)) KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 $K local exec --dir $T -- $T/steps "$@"; }
 cluster up --nodes 4 --racks 4 --store-rate 1MB/s
 job p100 durable 200 durable 300 durable $([ -n "$CONTROL" ] || echo noise) 400 saved || no_setup
 [ -z "$CONTROL" ] || on kedge drain --wait
@@ -19,7 +19,7 @@ grep -q "restored step 100" $T/before || no_setup "the rollback has not taken ef
 $K local kill --dir $T all >/dev/null && $K local start --dir $T all >/dev/null || no_setup
 job >$T/after; cat $T/after
 if ! grep -q "restored step 100" $T/after; then
-    on kedge drain --wait --timeout 40s; sleep 25
+    on kedge drain --wait --timeout 110s; sleep 25
     job >$T/later; cat $T/later
 fi
 on kedge list

@@ -9,7 +9,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 C=$T S=$T/store
 build steps.c steps
-job() { STATE_MB=20 KEDGE_RUN=run$((++runs)) KEDGE_RANK=0 KEDGE_SIZE=1 timeout 60 $K local exec --dir $T -- $T/steps "$@"; }
+job() { STATE_MB=20 KEDGE_RUN=run$((++runs)) KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 $K local exec --dir $T -- $T/steps "$@"; }
 up() { $K local up --dir $T --nodes 4 --racks 4 --store-rate 1MB/s >/dev/null || no_setup; }
 up
 job p100 durable 200 durable 300 durable $([ -n "$CONTROL" ] || echo noise) 400 saved || no_setup

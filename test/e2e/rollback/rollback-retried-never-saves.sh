@@ -12,7 +12,7 @@ pair_down
 cp -a "$S" before; op rollback 1000000001 >/dev/null || no_setup "no rollback"
 last=$S/log/$(ls "$S/log" | grep -x '[0-9]*' | tail -1); rm -r "$S"; mv before "$S"
 if [ -n "$CONTROL" ]; then op rollback 1000000001
-else strace -f -o traced -P "$last" -e trace=linkat -e inject=linkat:error=EIO "$K" rollback --store "$S" --timeout 20s 1000000001; grep -q INJECTED traced || no_setup "no I/O error"; fi
+else strace -f -o traced -P "$last" -e trace=linkat -e inject=linkat:error=EIO "$K" rollback --store "$S" --timeout 110s 1000000001; grep -q INJECTED traced || no_setup "no I/O error"; fi
 op rollback 1000000001 || no_setup "the second rollback fails"
 pair_up --racks "${RACKS:-1}" || no_setup "no agents"
 words="150 saved"; [ "${RACKS:-1}" = 1 ] || words=

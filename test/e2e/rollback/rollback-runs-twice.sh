@@ -6,14 +6,13 @@
 # Right (promise 4, and "Going back"): one command goes back once, so the next restore takes step 15.
 # With CONTROL=1 the leader does not die.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 export KB=1024
 flags="--nodes 6 --drain-rate 400KB/s"
 agent n0 r0 A $flags; up 1
 for i in 1 2 3 4 5; do agent n$i r$((i % 3)) A $flags; done; up 6
 play first "n1 n2" 10 durable 20 || no_setup "the first run"
 op rollback --step 10 --pin-newer >$T/rollback 2>&1 & command=$!
-within 20 eval '[ "$(ask list "sum(c[\"step\"] == 10 for c in j)")" = 2 ]' || no_setup "no rollback"
+within 120 eval '[ "$(ask list "sum(c[\"step\"] == 10 for c in j)")" = 2 ]' || no_setup "no rollback"
 play second "n1 n2" 15 durable || no_setup "the second run"
 [ "$(restored second)" = 10 ] || no_setup "the rollback did not hold"
 grep '^rank 0' $T/second

@@ -6,7 +6,7 @@
 # CONTROL=1 leaves out the two rollbacks.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up --keep-durable 2,100steps:3 && pair_job 100 durable >log && pair_down && pair_up -- --drain-rate 10KB/s || no_setup "$(cat log)"
-rank() { KEDGE_RUN=second KEDGE_RANK=$1 KEDGE_SIZE=2 KEDGE_SOCKET=$T/k/run/sockets/node$1 timeout 60 ./rank 200 saved 240 saved 250 saved; }
+rank() { KEDGE_RUN=second KEDGE_RANK=$1 KEDGE_SIZE=2 KEDGE_SOCKET=$T/k/run/sockets/node$1 timeout 110 ./rank 200 saved 240 saved 250 saved; }
 rank 1 >log1 & rank 0 >log && wait $! || no_setup "$(cat log log1)"
 op list
 [ -n "$CONTROL" ] || { op rollback --step 100 && pair_down && pair_up && op rollback --step 250; } || no_setup "no rollback"

@@ -8,11 +8,11 @@
 export KB=64
 for i in 0 1; do agent "n$i" "r$i" A --keep-durable 2,10steps:4; done; up 2
 play first "n0 n1" 10 durable 20 durable 30 durable 40 durable 44 durable 45 durable || no_setup "the first run: $(cat "$T/first")"
-[ -n "$CONTROL" ] || op rollback "$(saved_id first 10)" --timeout 30s || no_setup "the first rollback"
-op rollback "$(saved_id first 45)" --timeout 30s || no_setup "the second rollback"
+[ -n "$CONTROL" ] || op rollback "$(saved_id first 10)" --timeout 110s || no_setup "the first rollback"
+op rollback "$(saved_id first 45)" --timeout 110s || no_setup "the second rollback"
 play second "n0 n1" 50 durable 60 durable 70 durable 71 durable || no_setup "the second run: $(cat "$T/second")"
 [ "$(restored second)" = 45 ] || no_setup "the job did not resume from step 45"
-op drain --wait --timeout 30s || no_setup "the drain"
+op drain --wait --timeout 110s || no_setup "the drain"
 op list
 holds list "{40, 50, 60, 70} <= {c['step'] for c in j}" && exit 0
 wrong "step 40, which the rule names, was deleted"

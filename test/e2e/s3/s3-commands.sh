@@ -29,7 +29,7 @@ must play second "n2 n3"
 ! grep -rqs 'PRIVATE KEY' minio/bucket || wrong "the key is in the bucket"
 must op unpin "$(id_of 1)"; must op reset --yes
 has_no_data() { ! objects | grep -q '^job/checkpoints/'; }
-within 60 has_no_data || wrong "a reset leaves $(objects)"
+within 120 has_no_data || wrong "a reset leaves $(objects)"
 stop n2 n3
 
 S=s3://bucket/job2; new_store

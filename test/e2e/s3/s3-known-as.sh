@@ -12,7 +12,7 @@ grep -q 'a newer checkpoint may be saved.*known-as=' out || wrong "export does n
 stop n0 n1; rm g.holds n0.log
 
 S="$S?known-as=site" agent n0 a two
-within 60 grep -q 'known-as=\|agent started' n0.log && ! grep -q 'agent started' n0.log && ! wait "${pid[n0]}" || wrong "the agent was not refused: $(tail -n 1 n0.log)"
+within 120 grep -q 'known-as=\|agent started' n0.log && ! grep -q 'agent started' n0.log && ! wait "${pid[n0]}" || wrong "the agent was not refused: $(tail -n 1 n0.log)"
 setting=$(grep -o '?known-as=[^ ]*[0-9]' n0.log); S+=$setting
 agent n0 a two; agent n1 b two; up 2
 play second "n0 n1" && [ "$(restored second)" = 2 ] || wrong "step 2 was saved, but: $(cat second)"

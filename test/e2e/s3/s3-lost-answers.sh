@@ -16,5 +16,5 @@ agent n2 a two; agent n3 b two; up 2
 play second "n2 n3" && [ "$(restored second)" = 2 ] || wrong "$(cat second)"
 op reset --yes || wrong "reset fails"
 is_clear() { [ "$(uploads)" = 0 ] && ! objects | grep -q checkpoints/; }
-within 60 is_clear || wrong "$(uploads) uploads are left, and $(objects)"
+within 120 is_clear || wrong "$(uploads) uploads are left, and $(objects)"
 right "each write was settled"

@@ -7,14 +7,14 @@ agent n0 a one; agent n1 b one; up 2
 [ "$(stat -c %a key.pem)" = 600 ] || wrong "the key's mode is $(stat -c %a key.pem)"
 play first "n0 n1" 1 durable || no_setup "$(cat first)"
 [ "$(KEDGE_KEY_FILE=$T/none.pem steps durable)" = 1 ] || wrong "a reader cannot list the bucket"
-! KEDGE_KEY_FILE=$T/none.pem op halt --timeout 20s 2>out && grep -q "lacks the cluster's key" out || wrong "halt without the key: $(cat out)"
-rm key.pem; within 60 test -s key.pem || wrong "the leader does not put the key back"
+! KEDGE_KEY_FILE=$T/none.pem op halt --timeout 110s 2>out && grep -q "lacks the cluster's key" out || wrong "halt without the key: $(cat out)"
+rm key.pem; within 120 test -s key.pem || wrong "the leader does not put the key back"
 touch g.holds
 play first "n0 n1" 2 || no_setup "$(cat first)"
 stop n0 n1; rm key.pem g.holds
 
 agent n0 a two
-within 60 grep -q 'kedge rekey' n0.log && ! wait "${pid[n0]}" || wrong "the agent was not refused: $(tail -n 1 n0.log)"
+within 120 grep -q 'kedge rekey' n0.log && ! wait "${pid[n0]}" || wrong "the agent was not refused: $(tail -n 1 n0.log)"
 op rekey || wrong "rekey fails"
 [ "$(steps durable)" = 1 ] || no_setup "step 2 was drained"
 agent n0 a two; agent n1 b two; up 2

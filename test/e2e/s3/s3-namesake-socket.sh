@@ -6,7 +6,7 @@ export KEDGE_SOCKET=$sandbox/agent.sock KEDGE_STORE=$S
 # serve NAME: a new server, in that directory.
 serve() { T=$sandbox/$1; mkdir -p "$T/files"; cd "$T"; . "$LIB/minio.sh"; start_minio; new_store; }
 agent() { timeout 300 "$K" agent --dir "$T/disk" --name node --domain rack --listen 127.0.0.1:0; }
-save() { local at; at=$(timeout 120 "$K" files restore files) && echo state >files/state && timeout 120 "$K" files save --after "$at" files; }
+save() { local at; at=$(timeout 240 "$K" files restore files) && echo state >files/state && timeout 240 "$K" files save --after "$at" files; }
 serve first
 agent >log 2>&1 &
 await test -S "$KEDGE_SOCKET"

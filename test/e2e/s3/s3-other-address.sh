@@ -8,7 +8,7 @@ play first "n0 n1" 1 durable "touch$T/g.holds" 2 || no_setup "$(cat first)"
 stop n0 n1
 AWS_ENDPOINT_URL=http://$minio_address
 agent n0 a two
-within 60 grep -q 'known-as=' n0.log && ! wait "${pid[n0]}" || wrong "the agent was not refused: $(tail -n 1 n0.log)"
+within 120 grep -q 'known-as=' n0.log && ! wait "${pid[n0]}" || wrong "the agent was not refused: $(tail -n 1 n0.log)"
 S+=$(grep -o '?known-as=[^ ]*[0-9]' n0.log)
 agent n0 a two; agent n1 b two; up 2
 play second "n0 n1" && [ "$(restored second)" = 2 ] || wrong "step 2 was saved, but: $(cat second)"

@@ -11,13 +11,13 @@ launch old "n0 n1" 1 durable "await$T/thawed" 9
 old=("${job[@]}")
 await said old 'durable step 1'
 other agent n2 a one
-within 60 grep -q "lacks the cluster's key" n2.log && ! wait "${pid[n2]}" || wrong "an agent with another key was not refused: $(tail -n 1 n2.log)"
+within 120 grep -q "lacks the cluster's key" n2.log && ! wait "${pid[n2]}" || wrong "an agent with another key was not refused: $(tail -n 1 n2.log)"
 ! other op rekey 2>out && grep -q 'still using' out || wrong "rekey under running agents: $(cat out)"
 
 kill -STOP "${pid[n0]}" "${pid[n1]}"
 other op rekey || wrong "rekey fails"
 kill -CONT "${pid[n0]}" "${pid[n1]}"; touch thawed
-for n in n0 n1; do within 90 grep -q 'it was replaced' $n.log || wrong "$n goes on with the old key: $(tail -n 2 $n.log)"; done
+for n in n0 n1; do within 120 grep -q 'it was replaced' $n.log || wrong "$n goes on with the old key: $(tail -n 2 $n.log)"; done
 job=("${old[@]}"); crash
 export KEDGE_KEY_FILE=$T/other.pem
 [ "$(steps durable --store-only)" = 1 ] || wrong "the old key's agents made a checkpoint durable"

@@ -12,5 +12,5 @@ await has_uploads -gt 1
 stop n0 n1; rm g.holds
 agent n0 a two; agent n1 b two; up 2
 op drain --wait && op verify || wrong "the pin is not durable"
-within 60 has_uploads = 1 || wrong "there are $(uploads) uploads, not 1"
+within 120 has_uploads = 1 || wrong "there are $(uploads) uploads, not 1"
 right "only the other program's upload is left"

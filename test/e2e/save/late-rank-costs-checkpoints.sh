@@ -8,10 +8,10 @@
 flags=(--nodes 3 --keep 1 --keep-durable "1,10steps:20")
 agent n0 r0 A "${flags[@]}"; agent n1 r1 A "${flags[@]}"; up 2; agent spare r1 A "${flags[@]}" --disk 256KiB; up 3
 launch out "n0 n0" 10 durable "await$T/away" 20 30 40 50 "await$T/go" 60
-within 60 said out "durable step 10" || no_setup "the run: $(cat "$T/out")"
+within 120 said out "durable step 10" || no_setup "the run: $(cat "$T/out")"
 mv "$S" "$T/away"
 both() { [ "$(grep -c "saved step 50" "$T/out")" = 2 ]; }
-within 60 both || no_setup "the run: $(cat "$T/out")"
+within 120 both || no_setup "the run: $(cat "$T/out")"
 [ -n "$CONTROL" ] || kill -STOP "${job[1]}"
 touch "$T/go"
 [ -n "$CONTROL" ] || { sleep 15; kill -CONT "${job[1]}"; }

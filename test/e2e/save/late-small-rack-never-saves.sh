@@ -22,7 +22,7 @@ done
 told() { [ "$(grep -c " \(saved step $1 \|missed t$1:\)" "$T/out")" = 10 ]; }
 for step in {1..15}; do
     sleep 0.5; touch "$T/go$step"
-    within 60 told "$step" || no_setup "step $step has no outcome: $(cat "$T/out")"
+    within 120 told "$step" || no_setup "step $step has no outcome: $(cat "$T/out")"
     said out saved && exit 0
 done
 grep '^rank 0' "$T/out" | cut -c1-200; exit 1

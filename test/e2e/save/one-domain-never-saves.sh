@@ -5,13 +5,12 @@
 # Right (promise 1, "If all nodes are in one domain, a checkpoint is saved once it is durable"): the job saves.
 # With CONTROL=1 the agent is killed a moment later, when the log has the entry.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 agent n0 r0 A --nodes 1; up 1
 launch first n0 10 touch$T/ready await$T/go 20
-within 30 test -e $T/ready || no_setup "no first checkpoint"
+within 120 test -e $T/ready || no_setup "no first checkpoint"
 strace -f -qq -o /dev/null -e trace=fsync -e inject=fsync:delay_enter=150ms -p ${pid[n0]} 2>/dev/null &
-sleep 1; touch $T/go
-within 40 eval 'ls $S/checkpoints/*/manifest-1000000002 >/dev/null 2>&1' || no_setup "no manifest"
+await is_traced ${pid[n0]}; touch $T/go
+within 120 eval 'ls $S/checkpoints/*/manifest-1000000002 >/dev/null 2>&1' || no_setup "no manifest"
 [ -z "$CONTROL" ] || ended
 stop n0; ended
 op rollback --step 10 || no_setup "rollback"

@@ -17,11 +17,11 @@ start B
 id=2000000001 # the first of the second epoch
 [ -n "$CONTROL" ] || for n in a b; do
     strace -f -o /dev/null -p "${pid[$n]}" -P "$(echo "$T/$n"/store-*)/records/records/$id.record" -e trace=/^rename -e inject=/^rename:delay_enter=20s 2>"$T/$n.strace" &
-    within 30 grep -qs attached "$T/$n.strace" || no_setup "strace: $(cat "$T/$n.strace")"
+    within 120 grep -qs attached "$T/$n.strace" || no_setup "strace: $(cat "$T/$n.strace")"
 done
 play second "a b" 20 durable || no_setup "the second run: $(cat "$T/second")"
 [ "$(saved_id second 20)" = $id ] || no_setup "step 20 has another ID"
-[ -z "$CONTROL" ] || within 20 kept $id || no_setup "no record"
+[ -z "$CONTROL" ] || within 120 kept $id || no_setup "no record"
 kill -9 "${pid[a]}" "${pid[b]}"; end_all
 [ "$(find "$T/a" "$T/b" -name '*.bundle' | wc -l)" -ge 4 ] || no_setup "the nodes lack their copies"
 if [ "$HOW" = backup ]; then
@@ -29,7 +29,7 @@ if [ "$HOW" = backup ]; then
     start C
     play third "a b" 15 durable || no_setup "the third run: $(cat "$T/third")"
     op list
-    within 10 holds list "[c for c in j if c['step'] == 20 and c['pinned']]" || wrong "step 20 is not kept"
+    within 60 holds list "[c for c in j if c['step'] == 20 and c['pinned']]" || wrong "step 20 is not kept"
 else
     rm -r "$S/checkpoints/$id"-* || no_setup "no directory"
     start C

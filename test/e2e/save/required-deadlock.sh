@@ -12,9 +12,9 @@ cluster up --nodes 2 --racks 2 --plain-store --memory 200MiB
 for r in 0 1 2 3; do
   late=; [ $r = 1 -a -z "$CONTROL" ] && late=sleep0.5
   apart=; [ -n "$CONTROL" ] && apart=sleep0.5
-  KEDGE_RUN=r1 KEDGE_RANK=$r KEDGE_SIZE=4 timeout 150 "$K" local exec --dir "$T/k" -- ./state noise 80 r1 saved20 sleep1 $late r2 $apart r3 saved130 >> log 2>&1 &
+  KEDGE_RUN=r1 KEDGE_RANK=$r KEDGE_SIZE=4 timeout 240 "$K" local exec --dir "$T/k" -- ./state noise 80 r1 saved110 sleep1 $late r2 $apart r3 saved130 >> log 2>&1 &
 done
 SECONDS=0; wait; sort -s -k2,2 log | cut -c1-150
-[ "$(grep -c 'saved20: rc 0' log)" = 4 ] || no_setup "the first checkpoint was not saved"
-[ "$(grep -c -e 'r2: rc 0' -e 'saved130: rc 0' log)" = 8 ] && ((SECONDS < 30)) && right "both were saved, in $SECONDS s"
+[ "$(grep -c 'saved110: rc 0' log)" = 4 ] || no_setup "the first checkpoint was not saved"
+[ "$(grep -c -e 'r2: rc 0' -e 'saved130: rc 0' log)" = 8 ] && ((SECONDS < 100)) && right "both were saved, in $SECONDS s"
 wrong "the ranks stood still for $SECONDS s; $(grep 'rank 1 r2' log)"

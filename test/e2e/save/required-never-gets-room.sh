@@ -18,10 +18,10 @@ for i in 0 1 2 3 4; do start $i; done; up 5
 # Step 10 drains, 20 and 30 are kept, and one rank is late for step 40.
 ranks="n0 n1 n2 n3"
 launch first "$ranks" 10 20 30 "await$T/go" c40 "await$T/never"
-within 60 holds list "30 in [c['step'] for c in j]" || no_setup "the first run: $(cat "$T/first")"
+within 120 holds list "30 in [c['step'] for c in j]" || no_setup "the first run: $(cat "$T/first")"
 kill -STOP "${job[3]}"; touch "$T/go"
 files() { [ "$(find "$T"/n? -name '*.bundle' | wc -l)" -ge 30 ]; }
-within 30 files || no_setup "step 40 was not written"
+within 120 files || no_setup "step 40 was not written"
 stop n0 n1 n2 n3 n4; end_all
 flags+=(--attempt-deadline 4s) # only so that each skip takes less than two minutes
 for i in 0 1 2 3; do start $i; done

@@ -12,7 +12,7 @@ ranks="n00 n01 n02 n11 n12 n20 n21 n22"
 agent n10 r1 A "${flags[@]}" --disk 512KiB; up 1
 for n in $ranks; do agent "$n" "r${n:1:1}" A "${flags[@]}"; done; up 9
 launch first "$ranks" t10 "touch$T/ten" "await$T/go" t20 t30 t40
-within 60 test -e "$T/ten" || no_setup "the run: $(cat "$T/first")"
+within 120 test -e "$T/ten" || no_setup "the run: $(cat "$T/first")"
 agent n23 r2 A "${flags[@]}"; up 10
 touch "$T/go"; ended || no_setup "the run: $(cat "$T/first")"
 grep '^rank 0' "$T/first"

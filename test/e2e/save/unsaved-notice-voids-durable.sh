@@ -10,14 +10,14 @@ start() { local n; for n in $2; do agent $n r$n $1 --restore-wait 2s "${@:3}"; d
 holders() { echo "$1" "$(ask status "[n['partners'][0] for n in j['nodes'] if n['hello']['name'] == '$1'][0]")"; }
 start A "a b c d e f g h" --drain-rate 300KB/s
 launch first a 10 durable "touch$T/ten" "await$T/go" 20
-within 60 test -e "$T/ten" || no_setup "step 10: $(cat "$T/first")"
+within 120 test -e "$T/ten" || no_setup "step 10: $(cat "$T/first")"
 away=$(holders a); touch "$T/go"; ended || no_setup "step 20: $(cat "$T/first")"
 await_record "$(saved_id first 20)" $away
 stop $away; up 6
 [ -z "$(find "$S" -name "manifest-$(saved_id first 20)")" ] || no_setup "step 20 has drained"
 left=("${!pid[@]}")
 launch second "${left[0]}" "touch$T/restored" "await$T/down" 11
-within 60 test -e "$T/restored" && [ "$(restored second)" = 10 ] || no_setup "no fall back: $(cat "$T/second")"
+within 120 test -e "$T/restored" && [ "$(restored second)" = 10 ] || no_setup "no fall back: $(cat "$T/second")"
 mv "$S" "$T/away"; touch "$T/down"
 witness() { for one in "${left[@]}"; do [ -n "$(find "$T/$one" -name gaps)" ] && ! grep -qsr run "$T/$one"/*/bundles && return; done; false; }
 within 5 witness || one=new # no node need keep a notice

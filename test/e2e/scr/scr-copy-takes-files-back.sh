@@ -15,6 +15,6 @@ cluster down
 before=$(find "$T/run/first" -type f | sort)
 cd "$T/run/copy/work" || exit 2
 "$K" local up --dir "$T/k2" --nodes 2 --racks 2 --plain-store >/dev/null || no_setup "the copy's cluster did not start"
-timeout -k 5 90 mpirun -n 2 "$K" local exec --dir "$T/k2" -- "$T/model" restart $dir//one
+timeout -k 5 110 mpirun -n 2 "$K" local exec --dir "$T/k2" -- "$T/model" restart $dir//one
 diff <(echo "$before") <(find "$T/run/first" -type f | sort) || wrong "the copy moved the first job's files"
 right "the first job has its files"

@@ -13,7 +13,7 @@ must open $state checkpoint step8 $state
 cluster down
 cd "$T/run/copy/work" || exit 2
 "$K" local up --dir "$T/k2" --nodes 2 --racks 2 --plain-store >/dev/null || no_setup "the copy's cluster did not start"
-timeout -k 5 90 mpirun -n 2 "$K" local exec --dir "$T/k2" -- "$T/model" open $state
+timeout -k 5 110 mpirun -n 2 "$K" local exec --dir "$T/k2" -- "$T/model" open $state
 first=$(cat "$T/run/first/work/$state.0")
 [ "$first" = step8 ] || wrong "the first job's file of step8 now holds $first"
 right "the first job has its files"

@@ -12,7 +12,7 @@ cluster up --nodes 2 --racks 2
 job 3 >$T/said || { cat $T/said; exit 2; }
 for rank in 0 1; do echo 100 >restart/state.$rank; done
 for when in $([ -n "$CONTROL" ] && echo 10000 || seq 40); do
-  timeout -k 5 60 mpirun -n 1 $K local exec --dir $C -- \
+  timeout -k 5 110 mpirun -n 1 $K local exec --dir $C -- \
     strace -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:signal=KILL:when=$when $T/model 0 : \
     -n 1 $K local exec --dir $C -- $T/model 0 >$T/killed 2>&1
   grep -Eq 'rank 0 starts at|signal 9' $T/killed || { cat $T/killed; exit 2; }

@@ -10,9 +10,9 @@ cc -shared -fPIC -o $T/slow.so "$PROGRAMS/slow_rename.c" || exit 2
 build scr_model.c
 cluster up --nodes 2 --racks 2 -- --drain-rate 100KB/s
 [ -n "$CONTROL" ] || export SCR_FLUSH=1
-timeout -k 5 60 mpirun -n 2 $K local exec --dir $C -- env LD_PRELOAD=$T/slow.so SLOW_PATH=$(pwd -P)/restart1/state.1 SLOW_AFTER=1 \
+timeout -k 5 110 mpirun -n 2 $K local exec --dir $C -- env LD_PRELOAD=$T/slow.so SLOW_PATH=$(pwd -P)/restart1/state.1 SLOW_AFTER=1 \
   $T/model 3 slots big quit >$T/said 2>&1 &
-for _ in $(seq 2000); do [ "$(head -1 restart1/state.0 2>/dev/null)" = 3 ] || grep -q 'step 3 succ' $T/said && break; sleep 0.01; done
+for _ in $(seq 12000); do [ "$(head -1 restart1/state.0 2>/dev/null)" = 3 ] || grep -q 'step 3 succ' $T/said && break; sleep 0.01; done
 [ "$(kept state)" = "durable saved saved" ] || { on kedge list; cat $T/said; exit 2; }
 $K local kill --dir $C --wipe all >/dev/null; wait
 $K local down --dir $C >/dev/null; cluster up --nodes 2 --racks 2

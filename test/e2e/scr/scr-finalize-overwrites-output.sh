@@ -8,7 +8,7 @@
 build scr_model.c
 cluster up --nodes 2 --racks 2
 [ -z "$CONTROL" ] || export SCR_FLUSH=0
-timeout 80 $K run --dir $C --max-failures 1 -- mpirun -n 2 $T/model 3 result 2>&1 | tee $T/said; rc=${PIPESTATUS[0]}
+timeout 110 $K run --dir $C --max-failures 1 -- mpirun -n 2 $T/model 3 result 2>&1 | tee $T/said; rc=${PIPESTATUS[0]}
 grep -q 'checkpoint of step 3 succeeded' $T/said || exit 2
 echo "kedge run exited with $rc, and the output of step 103 now holds steps: $(cat restart/state.* | xargs)"
 [ "$(cat restart/state.* | xargs)" = "103 103" ] && [ $rc = 0 ]

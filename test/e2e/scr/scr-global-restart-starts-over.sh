@@ -8,7 +8,7 @@
 build scr_model.c
 cluster up --nodes 2 --racks 2
 [ -n "$CONTROL" ] || export SCR_GLOBAL_RESTART=1
-run() { timeout 80 $K run --dir $C --max-failures 1 -- mpirun -n 2 $T/model "$@" 2>&1; }
+run() { timeout 110 $K run --dir $C --max-failures 1 -- mpirun -n 2 $T/model "$@" 2>&1; }
 run 20 >$T/said || { cat $T/said; exit 2; }
 echo "before: $(kept label)"
 run 4 fresh | tee $T/said | grep -v '^$' | tail -12; rc=${PIPESTATUS[0]}

@@ -11,8 +11,8 @@ build scr_model.c
 cluster up --nodes 2 --racks 2
 job 2 direct >$T/said || { cat $T/said; exit 2; }
 $K local freeze --dir $C store >/dev/null # so that step 3 does not drain
-timeout -k 5 60 mpirun -n 2 $K local exec --dir $C -- env LD_PRELOAD=$T/slow.so SLOW_PATH=$(pwd -P)/restart/state.1 $T/model 1 direct >$T/said 2>&1 &
-for _ in $(seq 2000); do [ "$(cat restart/state.0)" = 3 ] && break; sleep 0.01; done
+timeout -k 5 110 mpirun -n 2 $K local exec --dir $C -- env LD_PRELOAD=$T/slow.so SLOW_PATH=$(pwd -P)/restart/state.1 $T/model 1 direct >$T/said 2>&1 &
+for _ in $(seq 12000); do [ "$(cat restart/state.0)" = 3 ] && break; sleep 0.01; done
 $K local kill --dir $C $([ -n "$CONTROL" ] || echo --wipe) all >/dev/null; $K local kill --dir $C store >/dev/null; wait
 [ "$(cat restart/state.* | xargs)" = "3 2" ] || { cat $T/said; exit 2; }
 $K local down --dir $C >/dev/null; cluster up --nodes 2 --racks 2

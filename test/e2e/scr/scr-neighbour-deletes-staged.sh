@@ -12,7 +12,7 @@ b() { NAME=b SCR_PREFIX=$PWD/prefix-b C=$T/cb job "$@"; }
 a 2 >$T/said || no_setup "$(cat $T/said)"
 $K local freeze --dir $C store >/dev/null
 a 1 >$T/first & first=$!
-until [ "$(find . -path '*/.kedge*' -name 'a.?' | wc -l)" = 2 ]; do [ $SECONDS -lt 50 ] || no_setup "nothing is staged: $(cat $T/first)"; sleep 0.1; done
+until [ "$(find . -path '*/.kedge*' -name 'a.?' | wc -l)" = 2 ]; do [ $SECONDS -lt 200 ] || no_setup "nothing is staged: $(cat $T/first)"; sleep 0.1; done
 sleep 1; [ -n "$CONTROL" ] || b 1 | sed 's/^/B: /'
 $K local thaw --dir $C store >/dev/null; wait $first; sed 's/^/A: /' $T/first
 grep -q 'step 3 succeeded' $T/first || { echo "A's checkpoint failed or hung"; exit 1; }

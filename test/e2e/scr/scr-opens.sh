@@ -9,7 +9,7 @@ export KEDGE_SOCKET=$T/own.sock
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo
 build scr-opens.c prog
 cluster up --nodes 2 --racks 2; mkdir job; cd job
-run() { timeout -k 5 50 mpirun --oversubscribe -n 2 "$K" local exec --dir "$T/k" -- ../prog "$@"; }
+run() { timeout -k 5 110 mpirun --oversubscribe -n 2 "$K" local exec --dir "$T/k" -- ../prog "$@"; }
 run 8999 9000; grep -q 9000 restart.1 || no_setup "the first run wrote nothing"
 run 0 4 $([ -n "$CONTROL" ] || echo peek); rc=$?; cd ..; sleep 2
 [ $rc -le 1 ] || wrong "the second run hung or crashed ($rc)"

@@ -8,8 +8,8 @@
 build scr_model.c
 cluster up --nodes 2 --racks 2 --keep 10
 job 3 >$T/said || { cat $T/said; exit 2; }
-timeout 60 mpirun -n 2 $K local exec --dir $C -- $T/model 1 stale >$T/old 2>&1 & old=$!
-for _ in $(seq 2000); do [ -e waiting ] && break; sleep 0.01; done
+timeout 110 mpirun -n 2 $K local exec --dir $C -- $T/model 1 stale >$T/old 2>&1 & old=$!
+for _ in $(seq 12000); do [ -e waiting ] && break; sleep 0.01; done
 [ -e waiting ] || { kill $old; cat $T/old; exit 2; }
 job 3 >$T/said || { cat $T/said; exit 2; }
 if [ -n "$CONTROL" ]; then kill $old; else touch go; fi

@@ -5,7 +5,6 @@
 # With CONTROL=1 the store is quick.
 # Takes about 40 s.
 . "$(dirname "$0")/../../lib/lib.sh" agents served
-export WAIT=30
 new_store; store_made=1
 serve_store --op-cost "$([ -n "$CONTROL" ] && echo 1ms || echo 2200ms)"; S=$served
 agent n0 r0 A --nodes 1

@@ -15,7 +15,7 @@ for n in b c d e f; do away=$(holders $n); [[ $old == *" $n "* || $old == *" ${a
 play second "$n" 20 || no_setup "the second run: $(cat "$T/second")"
 # shellcheck disable=SC2086
 stop $away
-within 30 holds list "[c for c in j if c['step'] == 20 and c['bundles_unreachable']]" || no_setup "step 20 is still in reach: $(op list)"
+within 120 holds list "[c for c in j if c['step'] == 20 and c['bundles_unreachable']]" || no_setup "step 20 is still in reach: $(op list)"
 back() { for n in $away; do start "$n"; done; up 6; }
 [ -z "$CONTROL" ] || back
 op drain --wait --timeout 90s >"$T/drain" 2>&1 & command=$!

@@ -6,7 +6,7 @@
 { pair_up --keep-durable 2 && pair_job 100 durable 200 durable >log; } || no_setup "$(cat log)"
 [ -n "$CONTROL" ] || export KEDGE_LOCAL_DIR=$T/k
 new_store "$T/other"
-TAG=7 timeout -k 5 60 "$K" run --store "$T/other" --ranks 2 --agent "--dir $T/disk" -- ./rank +1 durable +2 durable +3 durable
+TAG=7 timeout -k 5 110 "$K" run --store "$T/other" --ranks 2 --agent "--dir $T/disk" -- ./rank +1 durable +2 durable +3 durable
 echo "exit status $?; the store that was named holds: $(ls other 2>&1)"
 after=$(steps durable)
 [ "$after" = "100 200" ] && right "the first job still has steps $after"

@@ -12,9 +12,9 @@ work="a b c d"; [ -z "$CONTROL" ] || work="a b d"
 n=$(($(wc -w <<<"$work") + 1)); flags=(--diskless --memory 17MiB --restore-wait 3s --nodes "$n")
 agent s r2 A "${flags[@]}"; up 1; for w in $work; do agent "$w" r1 A "${flags[@]}"; done; up "$n"
 launch first "$work" 1 durable "touch$T/durable" "await$T/go" t2 t3 "touch$T/saved" sleep600
-within 60 test -e "$T/durable" || no_setup "the first run: $(cat "$T/first")"
+within 120 test -e "$T/durable" || no_setup "the first run: $(cat "$T/first")"
 [ "$STORE" = up ] || mv "$S" "$T/away"
-touch "$T/go"; within 60 test -e "$T/saved" || no_setup "the first run: $(cat "$T/first")"
+touch "$T/go"; within 120 test -e "$T/saved" || no_setup "the first run: $(cat "$T/first")"
 grep '^rank 0' "$T/first"
 for step in 1 2 3; do
     if said first "saved step $step"; then newest=$step

@@ -5,7 +5,6 @@
 # Right (promises 4 and 13; a restore may mix tiers): the restore takes step 20.
 # With CONTROL=1 the next allocation has all of the old nodes.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 export KB=1024
 for i in 0 1 2 3; do agent n$i r$((i % 2)) A --nodes 4 --drain-rate 400KB/s --store-slots 1; done; up 4
 play first "n0 n1 n2 n3" 10 durable p20 || no_setup "the first run"
@@ -22,7 +21,7 @@ last=$(for f in $all; do drained | grep -q ${f:0:16} || echo ${f:0:16}; done); k
 [ -n "$kept" ] || no_setup "no holder of the last bundle"
 names="$kept m1 m2 m3"; [ -z "$CONTROL" ] || names="n0 n1 n2 n3"
 i=0; for n in $names; do agent $n r$((i++ % 2)) B --nodes 4 --restore-wait 5s; done; up 4
-sleep 3; op list; op drain --wait --timeout 30s
+sleep 3; op list; op drain --wait --timeout 110s
 play second "$names" || no_setup "the second run: $(cat $T/second)"
 echo "3 of step 20's 4 bundles were in the store and the fourth was on $kept, and the restore took step $(restored second)"
 [ "$(restored second)" = 20 ] || exit 1

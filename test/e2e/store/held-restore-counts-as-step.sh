@@ -40,25 +40,25 @@ export T
 lo() { "$K" local "$1" --dir "$T/k" "${@:2}" >/dev/null || no_setup "local $*"; }
 lo up --nodes 8 --racks 8 -- --restore-wait 2s
 "$K" run --dir "$T/k" --ranks 4 --spares 6 --stop-wait 1s -- sh "$T/model.sh" >log 2>&1 & run=$!
-within 60 test -e ten || no_setup "step 10: $(cat log)"
+within 120 test -e ten || no_setup "step 10: $(cat log)"
 partner=$(ask status "[n['partners'][0] for n in j['nodes'] if n['hello']['name'] == 'node0'][0]")
-lo kill store; touch go; within 60 test -e twenty || no_setup "step 20: $(cat log)"
+lo kill store; touch go; within 120 test -e twenty || no_setup "step 20: $(cat log)"
 lo kill node0 "$partner"; lo start store
 all_restored() { [ "$(find . -maxdepth 1 -name 'restored*' | wc -l)" = 4 ]; }
-within 60 all_restored && grep -q 'restored step 10' log || no_setup "no fall back: $(cat log)"
+within 120 all_restored && grep -q 'restored step 10' log || no_setup "no fall back: $(cat log)"
 lo kill store; touch down
 recorded() { [ "$(find k/node*/*/records -newer down -name '[0-9]*' | wc -l)" -ge 2 ]; }
-within 60 recorded || no_setup "step 11 was not committed: $(cat log)"
+within 120 recorded || no_setup "step 11 was not committed: $(cat log)"
 [ -z "$CONTROL" ] || lo start store
 touch crash
-within 60 grep -q 'launch 3' log || no_setup "no third launch: $(cat log)"
+within 120 grep -q 'launch 3' log || no_setup "no third launch: $(cat log)"
 [ -n "$CONTROL" ] || sleep 45
 [ -n "$CONTROL" ] || lo start store
 touch back
 deaths() { [ "$(ask status "sum(n.get('died', 0) for n in j['nodes'])")" = "$1" ]; }
 relaunched() { grep -q 'launch 4' log; }
 noticed() { relaunched || deaths 1; }
-within 60 noticed || no_setup "no death: $(cat log)"
+within 120 noticed || no_setup "no death: $(cat log)"
 SECONDS=0; within 60 relaunched; cat log
 relaunched && right "the dead job was relaunched after $SECONDS s"
 deaths 1 || no_setup "the death is no longer counted"

@@ -18,14 +18,14 @@ export T
 lo() { "$K" local "$1" --dir "$T/k" "${@:2}" >/dev/null || no_setup "local $*"; }
 lo up --nodes 8 --racks 8 -- --restore-wait 2s
 timeout -k 5 300 "$K" run --dir "$T/k" --ranks 1 --hang-after "${HANG:-5s}" $FLAGS -- sh "$T/model.sh" >log 2>&1 & run=$!
-within 60 test -e ten || no_setup "step 10: $(cat log)"
+within 120 test -e ten || no_setup "step 10: $(cat log)"
 partner=$(ask status "[n['partners'][0] for n in j['nodes'] if n['hello']['name'] == 'node0'][0]")
-lo kill store; touch go; within 60 test -e twenty || no_setup "step 20: $(cat log)"
+lo kill store; touch go; within 120 test -e twenty || no_setup "step 20: $(cat log)"
 lo kill node0 "$partner"; lo start store
-within 60 test -e restored && grep -q 'restored step 10' log || no_setup "no fall back: $(cat log)"
+within 120 test -e restored && grep -q 'restored step 10' log || no_setup "no fall back: $(cat log)"
 lo kill store; touch down
 recorded() { [ "$(find k/node*/*/records -newer down -name '[0-9]*' | wc -l)" -ge 2 ]; }
-within 60 recorded || no_setup "step 11 was not committed: $(cat log)"
+within 120 recorded || no_setup "step 11 was not committed: $(cat log)"
 [ -z "$CONTROL" ] || lo start store
 touch crash
 over() { grep -q 'restored step 11' log || [ "$(grep -c 'no rank has called' log)" -ge 2 ] || [ -z "$(jobs -pr)" ]; }

@@ -12,13 +12,13 @@ export KB=4 WAIT=20
 agent n0 r0 A; up 1; agent n1 r1 A; up 2
 play first "n0 n1" 1 durable || no_setup "the run: $(cat "$T/first")"
 launch second "n0 n1" "await$T/go" 2 durable
-within 60 said second "restored step 1" || no_setup "the run: $(cat "$T/second")"
+within 120 said second "restored step 1" || no_setup "the run: $(cat "$T/second")"
 id=$(saved_id first 1)
 for ((try = 1; ; try++)); do
     op unpin "$id" >/dev/null || no_setup "unpin"
     if [ -z "$CONTROL" ]; then
         strace -f -qq -o "$T/trace" -p "${pid[n0]}" -P "$S/log" -e trace=newfstatat -e inject=newfstatat:delay_exit=1s & tracer=$!
-        within 30 grep -qs newfstatat "$T/trace" || no_setup "strace"
+        within 120 grep -qs newfstatat "$T/trace" || no_setup "strace"
         op pin "$id" --timeout 10s >/dev/null 2>&1 &
         sleep "$((RANDOM % 3)).$((RANDOM % 10))"
     fi
@@ -27,7 +27,7 @@ for ((try = 1; ; try++)); do
     sleep 1
     [ ! -d "$S/log" ] && [ -z "$CONTROL" ] && [ $try -lt 15 ] && [ $SECONDS -lt 150 ] || break
     rm -rf "$S" "$T/trace"; mv -T "$S.away" "$S"
-    within 60 holds status "not j['store_error']" || no_setup "the store did not come back"
+    within 120 holds status "not j['store_error']" || no_setup "the store did not come back"
 done
 touch "$T/go"; ended; cat "$T/second"
 said second "durable step 2" || exit 0

@@ -10,7 +10,7 @@ play first a 10 || no_setup "$(cat first)"
 ! control || op clean || no_setup "no drain"
 stop a b; mv "$S" away; new_store
 both B
-within 60 grep -qs 'agent started\|^kedge: ' a.log || no_setup "$(cat a.log)"
+within 120 grep -qs 'agent started\|^kedge: ' a.log || no_setup "$(cat a.log)"
 control && { up 2; right "the new store was taken"; }
 grep "^kedge: .*$T/a/store-" a.log || wrong "the node took a new store in place of one that lacks its checkpoint"
 wait; rm -r "$S"; mv away "$S"

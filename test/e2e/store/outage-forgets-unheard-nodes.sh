@@ -13,7 +13,7 @@ stop a0 a1; start B "a0 a1" --nodes 2 --drain-rate 1KB/s
 play first a0 20 || no_setup "the second run: $(cat "$T/first")"
 stop a0 a1; start C "b0 b1 b2"
 WAIT=10 launch second b0 "await$T/go" t30
-within 60 said second "restored step 10" || no_setup "the third run: $(cat "$T/second")"
+within 120 said second "restored step 10" || no_setup "the third run: $(cat "$T/second")"
 op unpin "$(saved_id first 10)" >/dev/null || no_setup "the store log is behind" # returns once the log has all the rest
 [ -n "$CONTROL" ] || mv "$S" "$T/away"
 touch "$T/go"; ended; stop b0 b1 b2

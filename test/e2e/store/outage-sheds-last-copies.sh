@@ -11,10 +11,10 @@ big="a0 a1 a2 a3 a4 a5 a6 a7 a8"
 for n in $big b0; do agent "$n" "${n:0:1}" A --nodes 10 --disk 17MiB --attempt-deadline 5s --restore-wait 3s; done; up 10
 calls="t21 sleep1 t22 sleep1 t23"; [ -z "$CONTROL" ] || calls=sleep3
 launch first "$big" t1 sleep1 t2 sleep1 t3 sleep1 r4 10 durable "touch$T/1" "await$T/down" $calls "touch$T/2" sleep600
-within 90 test -e "$T/1" || no_setup "the first saves: $(cat "$T/first")"
+within 120 test -e "$T/1" || no_setup "the first saves: $(cat "$T/first")"
 op events | grep -q "saved through the store" || no_setup "the small rack has room"
 mv "$S" "$S.away"; sleep "${NOTICE:-12}"; touch "$T/down"
-within 90 test -e "$T/2" || no_setup "the calls: $(cat "$T/first")"
+within 120 test -e "$T/2" || no_setup "the calls: $(cat "$T/first")"
 sleep 1; crash
 grep '^rank 0' "$T/first" | cut -c1-200
 echo "copies on the nodes: $(find "$T"/[ab]? -name '*.bundle' | wc -l)"

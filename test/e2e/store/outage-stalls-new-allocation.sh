@@ -15,7 +15,7 @@ op unpin "$(saved_id first 10)" >/dev/null || no_setup "the store log is behind"
 victim=$(ask status "j['leader']")
 rest=(); for n in "${all[@]}"; do [ "$n" = "$victim" ] || rest+=("$n"); done
 WAIT=20 launch second "${rest[0]} ${rest[1]}" "await$T/go" 20 p30
-within 60 said second "restored step 10" || no_setup "the second run: $(cat "$T/second")"
+within 120 said second "restored step 10" || no_setup "the second run: $(cat "$T/second")"
 mv "$S" "$T/away"
 [ -n "$CONTROL" ] || stop "$victim"
 touch "$T/go"; ended

@@ -5,7 +5,6 @@
 # Right (promise 4): it takes step 20, which is whole and in reach long before --restore-wait is over.
 # With CONTROL=1 the short allocation is left out.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 start() { local a=$1 i; shift; for i; do agent n$i r$((i % 2)) $a --nodes 4 --restore-wait 30s --drain-rate 200KB/s; done; }
 export KB=256
 start A 0 1 2 3; up 4
@@ -19,7 +18,7 @@ start C 0 1; up 2
 late() { sleep 5; start C 2 3; }
 run=again$RANDOM; job=()
 for i in 0 1 2 3; do
-    [ $i = 2 ] && { late; within 10 test -S $T/n3.sock; up 4; }
+    [ $i = 2 ] && { late; within 60 test -S $T/n3.sock; up 4; }
     KEDGE_STORE=$S KEDGE_RUN=$run KEDGE_RANK=$i KEDGE_SIZE=4 KEDGE_SOCKET=$T/n$i.sock $T/rank 25 >>$T/again 2>&1 & job+=($!)
 done
 ended || no_setup "the last run: $(cat $T/again)"

@@ -9,7 +9,7 @@ cluster up --nodes "${NODES:-1}" -- --attempt-deadline 3s
 ranks 2 ./model >log 2>&1 || no_setup "$(cat log)"
 rm energy.txt.kedge-spare # or the restore would go on from that
 control || echo "another run's output" >energy.txt
-timeout -k 5 40 mpirun -n 2 "$K" local exec --dir "$T/k" -- ./model >log 2>&1
+timeout -k 5 110 mpirun -n 2 "$K" local exec --dir "$T/k" -- ./model >log 2>&1
 grep -e ^rank -e ^gave log
 control && grep -q ^finished log && right "the job resumed"
 ! control && grep -q '^gave up' log && right "the program got its error"

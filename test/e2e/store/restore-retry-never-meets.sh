@@ -6,10 +6,10 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 build restore-retry-never-meets.c prog
 cluster up --nodes 3 --racks 3 --restore-wait 3s -- --attempt-deadline 5s
-mpi=(timeout -k 5 130 mpirun --allow-run-as-root --oversubscribe --bind-to none --mca btl 'self,vader' --mca mpi_yield_when_idle 1 -n 3 "$K" local exec --dir "$T/k" -- ./prog)
+mpi=(timeout -k 5 240 mpirun --allow-run-as-root --oversubscribe --bind-to none --mca btl 'self,vader' --mca mpi_yield_when_idle 1 -n 3 "$K" local exec --dir "$T/k" -- ./prog)
 "${mpi[@]}" save || no_setup
 "${mpi[@]}" load >log 2>&1 & job=$!
-wait_for() { for _ in $(seq 400); do [ "$(grep -c "$1" log)" -ge "$2" ] && return; sleep 0.1; done; no_setup "$(cat log)"; }
+wait_for() { for _ in $(seq 1200); do [ "$(grep -c "$1" log)" -ge "$2" ] && return; sleep 0.1; done; no_setup "$(cat log)"; }
 wait_for opened 1
 kill -KILL "$(pgrep -f -- "agent .*--socket $T/k/run/sockets/node2 ")" || no_setup
 sleep 1

@@ -14,7 +14,7 @@ for n in a0 a1 a2 a3 a4 b0 b1; do agent $n "${n:0:1}" A "${flags[@]}"; done; up 
 first=(10); [ -z "$CONTROL" ] || first=(10 durable)
 later=(); for step in {21..60}; do later+=("t$step" sleep0.5); done
 launch out "a0 a1 a2 a3 a4" "${first[@]}" 20 durable "touch$T/ready" "await$T/go" "${later[@]}"
-within 60 test -e "$T/ready" || no_setup "the first steps: $(cat "$T/out")"
+within 120 test -e "$T/ready" || no_setup "the first steps: $(cat "$T/out")"
 [ -n "$CONTROL" ] || holds list "j[0]['state'] == 'saved'" || no_setup "step 10 has drained"
 stop b1; up 6; sleep 3
 touch "$T/go"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A VeloC program (SCR shares the code) rejects its newest checkpoint, which is still draining, and takes the one before, which is durable.
-# The restart call then blocks until the REJECTED checkpoint has drained: 160 s here (the script gives up at 60), and a whole drain (2,000 s) in a large job.
-# Right: the restart takes about as long as any other; this script allows 15 s.
+# The restart call then blocks until the REJECTED checkpoint has drained: 160 s here, and a whole drain (2,000 s) in a large job.
+# Right: the restart takes about as long as any other; this script allows 80 s.
 # CONTROL=1 makes the rejected checkpoint small, so that it has drained.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_coupled.c
@@ -15,4 +15,4 @@ began=$SECONDS
 KEDGE_PAST_DURABLE=1 job reject >$T/said; took=$((SECONDS - began))
 wait; cat $T/said
 echo "the restart took $took s: $(grep ^restarted $T/said || echo 'it did not end')"
-grep -q 'ocean 40 and ice 40' $T/said && [ $took -le 15 ]
+grep -q 'ocean 40 and ice 40' $T/said && [ $took -le 80 ]

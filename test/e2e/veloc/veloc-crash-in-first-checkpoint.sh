@@ -8,7 +8,7 @@
 build veloc_model.c
 echo "persistent = $T/run/persistent" >cfg
 cluster up --nodes 2 --racks 2
-timeout 120 $K run --dir $C -- mpirun -n 2 $T/model cfg 3 die=$([ -n "$CONTROL" ] && echo 2 || echo 1) >$T/said 2>&1; rc=$?
+timeout 240 $K run --dir $C -- mpirun -n 2 $T/model cfg 3 die=$([ -n "$CONTROL" ] && echo 2 || echo 1) >$T/said 2>&1; rc=$?
 grep -E '^(kedge|rank 0)' $T/said | cut -c1-250
 echo "after one crash, kedge run exited with $rc; the kept steps are: $(kept step)"
 [ $rc = 0 ]

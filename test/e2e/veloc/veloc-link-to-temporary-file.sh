@@ -11,8 +11,8 @@ build veloc_model.c
 echo "persistent = $T/run/persistent" >cfg
 cluster up --nodes 2 --racks 2
 if [ -n "$CONTROL" ]; then job cfg 3 >$T/said; else
-  timeout -k 5 60 mpirun -n 2 $K local exec --dir $C -- env LD_PRELOAD=$T/slow.so SLOW_PATH=$(pwd -P)/state.0 SLOW_AFTER=2 $T/model cfg 3 >$T/said 2>&1 &
-  for _ in $(seq 2000); do [ "$(cat state.1 2>/dev/null)" = 3 ] && break; sleep 0.01; done; sleep 0.5
+  timeout -k 5 110 mpirun -n 2 $K local exec --dir $C -- env LD_PRELOAD=$T/slow.so SLOW_PATH=$(pwd -P)/state.0 SLOW_AFTER=2 $T/model cfg 3 >$T/said 2>&1 &
+  for _ in $(seq 12000); do [ "$(cat state.1 2>/dev/null)" = 3 ] && break; sleep 0.01; done; sleep 0.5
   $K local kill --dir $C all >/dev/null; wait; $K local start --dir $C all >/dev/null || exit 2
 fi
 KEDGE_LAUNCH=1 job cfg 1 die=4 >$T/said; grep -q 'rank 0 has step 3 from version 3' $T/said || { cat $T/said; exit 2; }

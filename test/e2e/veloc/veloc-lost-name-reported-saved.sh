@@ -9,7 +9,7 @@ build veloc_last_pair.c
 cluster up --nodes 5 --racks 5 -- --attempt-deadline 2s
 node=node2; on kedge status | grep -q 'leader node2' && node=node0 # the ranks are on these two
 job >$T/said & run=$!
-for _ in $(seq 20000); do [ -e called ] && break; sleep 0.002; done
+for _ in $(seq 60000); do [ -e called ] && break; sleep 0.002; done
 [ -e called ] || { cat $T/said; exit 2; }
 if [ -z "$CONTROL" ]; then $K local freeze --dir $C $node >/dev/null; sleep 12; $K local thaw --dir $C $node >/dev/null; sleep 2; fi
 touch go; wait $run; rc=$?; cut -c1-250 $T/said

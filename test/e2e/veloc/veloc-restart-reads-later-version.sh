@@ -8,7 +8,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_model.c
 echo "persistent = $T/run/persistent" >cfg
-wait_for() { for _ in $(seq 2000); do [ -e $1.0 -a -e $1.1 ] && return; sleep 0.01; done; cat $T/said; exit 2; }
+wait_for() { for _ in $(seq 12000); do [ -e $1.0 -a -e $1.1 ] && return; sleep 0.01; done; cat $T/said; exit 2; }
 cluster up --nodes 5 --racks 5
 job cfg 5 >$T/said || { cat $T/said; exit 2; }
 job cfg 1 from=4 gate=$T/gate hold=$T/held >$T/said &

@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 build veloc-rollback-later-name.c
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
-run() { timeout -k 5 60 "$K" run --dir "$T/k" -- mpirun -n 2 ./model "$1" >log 2>&1 </dev/null; }
+run() { timeout -k 5 110 "$K" run --dir "$T/k" -- mpirun -n 2 ./model "$1" >log 2>&1 </dev/null; }
 cluster up --nodes 2 --racks 2 --keep-durable 4
 run 20 && run 30 || no_setup "$(cat log)"
 id=$("$K" list --store "$T/k/store" | awk '$2 == 20 { print $1 }')

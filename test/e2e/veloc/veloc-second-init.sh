@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_phases.c; cluster up --nodes 2 --racks 2
 printf 'scratch = %s\npersistent = %s\nmode = sync\n' $T/scratch $T/persistent >veloc.cfg
-if [ -n "$CONTROL" ]; then job veloc.cfg 2; else timeout -k 5 90 $K run --dir $C --max-failures 1 -- mpirun -n 2 $T/model veloc.cfg 2 2>&1; fi >$T/said; rc=$?
+if [ -n "$CONTROL" ]; then job veloc.cfg 2; else timeout -k 5 110 $K run --dir $C --max-failures 1 -- mpirun -n 2 $T/model veloc.cfg 2 2>&1; fi >$T/said; rc=$?
 grep -v 'not initialized' $T/said; on kedge list
 [ $rc = 124 ] && no_setup "timed out"
 echo "exit $rc, with $(grep -c 'checkpoint of step . failed' $T/said) of 6 checkpoints failed"

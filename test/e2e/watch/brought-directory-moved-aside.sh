@@ -8,7 +8,7 @@
 new_store
 export KEDGE_SOCKET=$T/own.sock
 mkdir -p job spin-up/restart.100; echo 7000 >spin-up/restart.100/u; cd job || exit 2
-run() { timeout -k 10 60 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 --watch 'restart.{step}' -- sh -c "$1"; }
+run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 --watch 'restart.{step}' -- sh -c "$1"; }
 run false; [ $? = 70 ] || exit 2
 sleep 0.1
 if [ -n "$CONTROL" ]; then cp -a ../spin-up/restart.100 .; else mv ../spin-up/restart.100 .; fi

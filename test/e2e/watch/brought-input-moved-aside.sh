@@ -8,7 +8,7 @@
 new_store
 export KEDGE_SOCKET=$T/own.sock
 mkdir job; cd job || exit 2
-run() { timeout -k 10 60 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 --watch 'restart.{step}' -- sh -c "$1"; }
+run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 --watch 'restart.{step}' -- sh -c "$1"; }
 spin_up='echo 7000 >../restart.100'
 [ -z "$CONTROL" ] || { sh -c "$spin_up"; spin_up=true; }
 run "sleep 0.1; $spin_up; sleep 0.1; false"; [ $? = 70 ] || exit 2

@@ -14,7 +14,7 @@ step=0 x=0
 if [ -e rpointer ]; then name=$(cat rpointer); step=${name#restart.}; x=$(cat "$name"); fi
 echo $((x + 1)) >restart.$((step + 10)); echo restart.$((step + 10)) >rpointer; echo $((x + 1)) >result
 M
-run() { timeout -k 10 60 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 "$@"; }
+run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 "$@"; }
 right=(--watch 'restart.{step}') first=(--watch 'restart_{step}')
 [ -z "$CONTROL" ] || first=("${right[@]}")
 run "${first[@]}" -- false; [ $? = 70 ] || exit 2

@@ -16,10 +16,10 @@ done
 M
 cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --stop-wait 1s --watch 'restart.{step}' --output 'out.txt={step}' -- sh model.sh)
 LONG_STEP=$([ -n "$CONTROL" ] && echo 35 || echo 15) "${cmd[@]}" >log 2>&1 & first=$!
-for _ in $(seq 300); do [ -e busy ] && break; sleep 0.1; done
+for _ in $(seq 1200); do [ -e busy ] && break; sleep 0.1; done
 kill -TERM $first; wait $first; rc=$?
 [ $rc = 75 ] || { cat log; exit 2; }
-timeout -k 10 60 "${cmd[@]}" >>log 2>&1; rc=$?
+timeout -k 10 110 "${cmd[@]}" >>log 2>&1; rc=$?
 cat log
 [ $rc = 0 ] && [ "$(xargs < out.txt)" = "$(seq 40 | xargs)" ] && { echo "RIGHT: it resumed, and has each step once"; exit 0; }
 echo "WRONG: 75, and then $rc: $(tail -1 log)"; exit 1

@@ -23,5 +23,5 @@ run --watch state.cpt -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../l
 [ $rc = 70 ] && grep -q "not saved.*state.cpt" ../log && [ -z "$CONTROL" ] && right "the job ends with 70, and names the short set"
 "$K" export --store "$T/store" ../out || no_setup "no export"
 saved=$(find ../out -name state.cpt)
-timeout 30 gmx mdrun -nt 1 -pin off -cpi "$saved" -noappend -nsteps 10 >../read 2>&1 && right "status $rc, and GROMACS goes on from the newest checkpoint"
+timeout 110 gmx mdrun -nt 1 -pin off -cpi "$saved" -noappend -nsteps 10 >../read 2>&1 && right "status $rc, and GROMACS goes on from the newest checkpoint"
 wrong "status $rc, and the newest checkpoint has $(wc -c <"$saved") of $(wc -c <state_prev.cpt) bytes, from which GROMACS cannot go on"

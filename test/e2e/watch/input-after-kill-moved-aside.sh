@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2 --plain-store
 mkdir job; cd job || exit 2
-run() { timeout -k 10 60 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' -- sh -c "$1"; }
+run() { timeout -k 10 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' -- sh -c "$1"; }
 # The program kills the watcher of this cluster, which lives for as long as the program does.
 cat >../killer.sh <<'M'
 for p in /proc/[0-9]*; do

@@ -14,7 +14,7 @@ blockMesh >../setup.log 2>&1 || no_setup "blockMesh failed"
 cat > ../model.sh <<'M'
 if [ $KEDGE_LAUNCH = 1 ]; then
   icoFoam >../solver.log && touch ../ran
-  for _ in $(seq 100); do "$K" list --store "$T/store" 2>/dev/null | grep -Eq '^ *[0-9]+ +4 ' || grep -q 'set 0.[1-4] is not saved' "$T/log" && break; sleep 0.2; done
+  for _ in $(seq 600); do "$K" list --store "$T/store" 2>/dev/null | grep -Eq '^ *[0-9]+ +4 ' || grep -q 'set 0.[1-4] is not saved' "$T/log" && break; sleep 0.2; done
   exit 1
 fi
 echo "$KEDGE_RESTORED_SET" > ../resumed

@@ -27,7 +27,7 @@ if ! kill -0 $running 2>/dev/null; then
 fi
 for p in $(pgrep -x icoFoam); do [ "$(readlink /proc/$p/cwd)" = "$T" ] && kill -STOP $p && victim=$p && break; done
 [ -n "${victim:-}" ] || no_setup "the job ended before the crash"
-S=$T/checkpoints within 60 holds list j # however slow the watcher is
+S=$T/checkpoints within 120 holds list j # however slow the watcher is
 kill -9 $victim
 wait $running; status=$?; running=
 grep '^kedge' out | cut -c1-200

@@ -28,7 +28,7 @@ while step < 80:
         with open(f"restart.{step}.{rank}", "w") as f: f.write("%09d" % step)
 M
 printf '#!/bin/bash -e\n%s python3 model.py\necho "the model has ended"\n' "$([ -n "$CONTROL" ] && echo exec)" > model.sh; chmod +x model.sh
-timeout -k 10 120 "$K" run --store "$T/store" --hosts h1,h2 --shell "bash $T/shell" --agent "--listen 127.0.0.1:0" \
+timeout -k 10 240 "$K" run --store "$T/store" --hosts h1,h2 --shell "bash $T/shell" --agent "--listen 127.0.0.1:0" \
   --watch 'restart.{step}.{rank}' --output 'out.*={step}' -- ./model.sh >log 2>&1; rc=$?
 cat log
 [ $rc = 124 ] || [ ! -e pids.0 ] && exit 2

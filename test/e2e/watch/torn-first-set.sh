@@ -31,10 +31,10 @@ M
 cd job
 cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --stop-wait 1s --watch 'set.{step}' -- python3 ../model.py)
 SLOW_AT=$([ -n "$CONTROL" ] && echo 30 || echo 10) "${cmd[@]}" >../log1 2>&1 & first=$!
-for _ in $(seq 300); do [ -e ../writing ] && break; sleep 0.1; done
+for _ in $(seq 1200); do [ -e ../writing ] && break; sleep 0.1; done
 sleep 1; kill -TERM $first; wait $first; rc=$?
 cat ../log1; [ $rc = 75 ] || exit 2
-timeout -k 10 60 "${cmd[@]}" >../log2 2>&1; rc=$?
+timeout -k 10 110 "${cmd[@]}" >../log2 2>&1; rc=$?
 cat ../log2
 [ $rc = 124 ] && exit 2
 grep -q "^starts from" ../log2 || { echo "WRONG: 75, but the same command does not start the program, and gives $rc"; exit 1; }

@@ -12,8 +12,8 @@ if [ "$KEDGE_LAUNCH" = 1 ]; then
 fi
 head -c 1000 /dev/urandom > r.4
 M
-timeout -k 10 90 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' -- sh model.sh >log 2>&1; rc=$?; cat log
-last=$(timeout 60 "$K" list --store store 2>/dev/null | awk '$1 ~ /^[0-9]+$/ { step = $2 } END { print step }')
+timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' -- sh model.sh >log 2>&1; rc=$?; cat log
+last=$(timeout 110 "$K" list --store store 2>/dev/null | awk '$1 ~ /^[0-9]+$/ { step = $2 } END { print step }')
 [ -n "$last" ] || no_setup "nothing was saved"
 [ "$last" = 3 -a $rc != 70 ] && wrong "the last set was not saved, and kedge run exited with $rc in place of 70"
 [ "$last" = 3 ] && right "the newest checkpoint is the whole set 3, and kedge run exited with $rc"

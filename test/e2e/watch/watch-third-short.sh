@@ -14,9 +14,9 @@ for s in $(seq $LAST); do
 done
 sleep 2; exit 1
 M
-LAST=$([ -n "$CONTROL" ] && echo 6 || echo 8) timeout -k 10 90 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' -- sh model.sh >log 2>&1; rc=$?
+LAST=$([ -n "$CONTROL" ] && echo 6 || echo 8) timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' -- sh model.sh >log 2>&1; rc=$?
 cat log; [ -e got ] && read -r step bytes < got || [ $rc = 70 -o $rc = 75 ] || no_setup "the job was not relaunched; exit $rc"
-kept=$(timeout 60 "$K" list --store store | awk '$1 ~ /^[0-9]+$/ { print $2 }' | xargs)
+kept=$(timeout 110 "$K" list --store store | awk '$1 ~ /^[0-9]+$/ { print $2 }' | xargs)
 if [[ " $kept " = *" 3 "* ]]; then
   [ "$step $bytes" = "3 1000000" ] && right "the relaunch got the last whole set, 3"
   [ -z "$CONTROL" -a ! -e got ] && right "the job was stopped with $rc, and the last whole set, 3, is kept (steps: $kept)"

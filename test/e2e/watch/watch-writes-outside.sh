@@ -22,7 +22,7 @@ put("given/rank0/regions/kedge-watch.json", json.dumps(dict(version=2, patterns=
 put("given/checkpoint.json", json.dumps(dict(version=1, id=1, step=1, job="job", ranks=1)))
 END
 pair_up || no_setup "no agents"
-{ op import given && (cd work && timeout -k 5 60 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'r.{step}' -- true); } >said 2>&1; rc=$?
+{ op import given && (cd work && timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'r.{step}' -- true); } >said 2>&1; rc=$?
 cat said; ls -lR work home
 [ "$(cat home/profile)" = mine ] || wrong "the restore replaced a file outside the watched directory; it now holds: $(cat home/profile)"
 [ $rc -lt 124 ] && ! grep -q '^panic' said || wrong "the import or the restore hung or crashed (status $rc)"

@@ -18,9 +18,9 @@ chmod +x model.sh; S=$T/store; new_store
 "$K" run --store "$S" --agent "--dir $T/disk" --watch state.cpt -- ./model.sh >log 2>&1 &
 run=$!
 has() { [[ " $(steps durable --store-only 2>/dev/null) " = *" $1 "* ]]; }
-within 60 has 3 || no_setup "$(cat log)"
+within 120 has 3 || no_setup "$(cat log)"
 sleep 1; kill -TERM $run
-within 60 grep -q stopping log || no_setup "$(cat log)"
+within 120 grep -q stopping log || no_setup "$(cat log)"
 if [ -n "$CONTROL" ]; then touch go; else kill -TERM "$(cat pid)"; fi
 wait $run; status=$?; cat log
 [ ! -e finished ] || no_setup "the model finished"

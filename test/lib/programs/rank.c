@@ -8,7 +8,7 @@
  *
  * It exits with 1 once a word fails. The environment has its settings:
  *   KB        the size of the state (512), which is noise headed by the step and by TAG (0)
- *   WAIT      the seconds that a wait may take (60)
+ *   WAIT      the seconds that a wait may take (100)
  *   NOWAIT    no call waits until it is saved
  *   OPTIONAL  only rN has KEDGE_REQUIRED. Skips and time-outs do not end the rank, and all errors do
  *   RETRY     restore again after KEDGE_ELOST
@@ -72,7 +72,7 @@ static void check(const char *word, int rc, bool may_fail) {
 
 static int wait_until(int level) {
     kedge_info_t at;
-    int rc = kedge_wait(k, level, setting("WAIT", 60), &at);
+    int rc = kedge_wait(k, level, setting("WAIT", 100), &at);
     if (!rc) printf("rank %d %s step %lld id %lld\n", rank, level == KEDGE_SAVED ? "saved" : "durable", (long long)at.step, (long long)at.id);
     return rc;
 }

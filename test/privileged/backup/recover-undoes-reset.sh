@@ -4,14 +4,13 @@
 # Right (promises.md, 4): after a reset the job starts from the beginning.
 # With CONTROL=1 nothing is write-protected.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 chown nobody $T; as=(setpriv --reuid nobody --regid nogroup --clear-groups)
 for i in 0 1; do agent n$i r$i A --nodes 2; done; up 2
 play first n0 p10 durable 20 durable || no_setup "the first run"
 [ -n "$CONTROL" ] || chmod -R a-w $S/checkpoints/1000000001-*
 op reset --yes || no_setup "reset"
 swept() { ! compgen -G "$S/checkpoints/1000000002-*" >/dev/null; }
-within 30 swept || no_setup "nothing was deleted"
+within 120 swept || no_setup "nothing was deleted"
 stop n0 n1
 op recover || no_setup "recover"
 for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 1s; done; up 2

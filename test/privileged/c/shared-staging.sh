@@ -12,7 +12,7 @@ build tiles.c tiles; build localfs.c localfs
 mkdir server0 server1 view0 view1
 ./localfs server0 view0 2>/dev/null &
 ./localfs server${CONTROL:-0} view1 2>/dev/null &
-within 5 mountpoint -q view0 && within 5 mountpoint -q view1 || no_setup "FUSE"
+within 120 mountpoint -q view0 && within 120 mountpoint -q view1 || no_setup "FUSE"
 cat >on <<'END'
 #!/bin/sh
 exec unshare --uts --mount sh -ec 'hostname n$0; mount --bind boot$0 /proc/sys/kernel/random/boot_id; exec "$@"' "$@"
@@ -23,7 +23,7 @@ for n in 0 1; do
     mkdir disk$n && truncate -s 2G image$n && mkfs.ext4 -q image$n && mount -o loop image$n disk$n || no_setup "no ext4 image"
 done
 for n in 0 1; do as=(./on $n); KEDGE_STAGING=$T/view$n agent n$n r$n a --dir $T/disk$n --memory 256MiB --nodes 2; done; as=()
-within 30 are_up 2 || { [ -z "$CONTROL" ] && tail -qn1 n?.log | grep KEDGE_STAGING && right "refused"; no_setup "no cluster: $(tail -n 3 n?.log)"; }
+within 120 are_up 2 || { [ -z "$CONTROL" ] && tail -qn1 n?.log | grep KEDGE_STAGING && right "refused"; no_setup "no cluster: $(tail -n 3 n?.log)"; }
 launch_both() {
     KEDGE_STAGING=$T/view0 as_rank 0 2 $1 ./on 0 ./tiles $2 $3 >>out & a=$!
     KEDGE_STAGING=$T/view1 as_rank 1 2 $1 ./on 1 ./tiles $2 $3 >>out & wait $a $!

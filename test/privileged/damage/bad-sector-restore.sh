@@ -7,8 +7,8 @@
 . "$(dirname "$0")/../../lib/lib.sh" agents
 at_exit 'chattr -i $S/checkpoints'
 build counter.c counter
-both() { as_rank 0 2 $1 timeout 45 ./counter $2 >>out & a=$!; as_rank 1 2 $1 timeout 45 ./counter $2 >>out & wait $a $!; }
-start() { agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2 --restore-wait 3s; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait 3s; second=$!; within 40 are_up 2 || no_setup "no cluster"; }
+both() { as_rank 0 2 $1 timeout 110 ./counter $2 >>out & a=$!; as_rank 1 2 $1 timeout 110 ./counter $2 >>out & wait $a $!; }
+start() { agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2 --restore-wait 3s; first=$!; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait 3s; second=$!; within 120 are_up 2 || no_setup "no cluster"; }
 start; both one 5
 $K drain --wait --store $S >/dev/null 2>&1 || no_setup "no checkpoint"
 ls $T/disk0/store-*/bundles/*.bundle >older
@@ -18,9 +18,9 @@ $K list --store $S | grep -qE ' 10 +saved' || no_setup "step 10 is not merely sa
 { kill -9 $first $second; wait $first $second; } 2>/dev/null; rm -r disk1
 files=$(ls $T/disk0/store-*/bundles/*.bundle | grep -vFf older | sed 's/^/-P /'); error=ENODATA; [ -z "$CONTROL" ] || error=EIO
 agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2 --restore-wait 3s; first=$!
-within 20 grep -q 'joining epoch.*"epoch":2' n0.log || no_setup "n0 did not return"
+within 120 grep -q 'joining epoch.*"epoch":2' n0.log || no_setup "n0 did not return"
 strace -f -qq -o trace -p $first $files -e trace=pread64 -e inject=pread64:error=$error &
-sleep 1.5; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait 3s; within 40 are_up 2 || no_setup "no second cluster"
+await is_traced $first; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait 3s; within 120 are_up 2 || no_setup "no second cluster"
 : >out
 for try in 1 2 3; do grep -q 'counter starts' out || both try$try 0; done
 cut -c1-300 out; $K list --store $S | cut -c1-150

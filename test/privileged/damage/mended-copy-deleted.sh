@@ -10,11 +10,11 @@ at_exit 'umount -l "$T/k/node1"'
 build state.c state
 node() { local verb=$1; shift; "$K" local "$verb" --dir "$T/k" "$@"; }
 up() { node up --nodes 2 --racks 2 --store-rate 200kB/s >/dev/null || no_setup; }
-job() { KEDGE_RUN=r$RANDOM$RANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout 40 "$K" local exec --dir "$T/k" -- ./state noise 32 "$@"; }
-unmount() { for _ in $(seq 100); do umount k/node1 2>/dev/null && return; sleep 0.1; done; no_setup; }
+job() { KEDGE_RUN=r$RANDOM$RANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 "$K" local exec --dir "$T/k" -- ./state noise 32 "$@"; }
+unmount() { for _ in $(seq 1200); do umount k/node1 2>/dev/null && return; sleep 0.1; done; no_setup; }
 for try in $(seq 9); do
   rm -rf k img; mkdir -p k/node1; truncate -s 600M img; mkfs.ext4 -q -m0 -J size=8 img && mount -o loop,noinit_itable img k/node1 && rmdir k/node1/lost+found || no_setup
-  up; job r1 saved20 | grep -q 'saved20: rc 0' || no_setup "step 1 was not saved"
+  up; job r1 saved110 | grep -q 'saved110: rc 0' || no_setup "step 1 was not saved"
   bad=$(ls k/node1/*/bundles/*.bundle)
   printf 'rot' | dd of="$bad" bs=1 seek=20000000 conv=notrunc,fsync status=none
   node exec -- "$K" verify > verify.log 2>&1; grep -qi mended verify.log || { cat verify.log; no_setup "verify did not mend the copy"; }

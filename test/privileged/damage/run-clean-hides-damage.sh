@@ -7,7 +7,7 @@ at_exit 'umount -l "$S"'
 { mkdir "$S" && mount -t tmpfs -o size=12M,mode=700 store "$S"; } || no_setup "no tmpfs"
 for n in a b; do agent $n $n one --nodes 2; done; up 2
 KB=8192 timeout -k 5 100 "$K" run --store "$S" --ranks 1 --clean --node-wait 5s -- "$T/rank" 10 durable "touch$T/durable" "await$T/end" >"$T/log" 2>&1 & run=$!
-within 60 test -e "$T/durable" || no_setup "$(cat "$T/log")"
+within 120 test -e "$T/durable" || no_setup "$(cat "$T/log")"
 [ -n "$CONTROL" ] || printf damage | dd of="$(find "$S/checkpoints" -name '*.bundle')" bs=1 seek=100000 conv=notrunc status=none
 touch "$T/end"
 # known says that the damage was found while `kedge run` still waited for the read-back.

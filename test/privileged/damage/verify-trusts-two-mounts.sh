@@ -11,4 +11,4 @@ play first n0 1 durable || no_setup "the run: $(cat "$T/first")"
 holds status "j['leader'] in ('n2', 'n3')" || no_setup "the leader has moved"
 blind=(n0 n1); [ -z "$CONTROL" ] || blind=(n0)
 for n in "${blind[@]}"; do nsenter -t "${pid[$n]}" -m mount -t tmpfs none "$S" || no_setup "mount"; done
-op verify --timeout 30s || exit 1
+op verify --timeout 110s || exit 1

@@ -30,10 +30,10 @@ takes=28; [ -z "$CONTROL" ] || takes=10
 mkdir -p backing mount k; export HOME=$T
 ./cachingfs backing mount $takes 2>/dev/null &
 at_exit 'umount -l "$T/mount"'
-within 60 mountpoint -q mount && mkdir -m 700 mount/store && ln -s "$T/mount/store" "$S" || no_setup "no FUSE"
+within 120 mountpoint -q mount && mkdir -m 700 mount/store && ln -s "$T/mount/store" "$S" || no_setup "no FUSE"
 pair_up || no_setup "no cluster"
 SECONDS=0
-timeout -k 5 180 "$K" run --dir "$T/k" --ranks 1 --deadline 54s -- "$T/model" >log 2>&1; status=$?
+timeout -k 5 240 "$K" run --dir "$T/k" --ranks 1 --deadline 54s -- "$T/model" >log 2>&1; status=$?
 cat log
 left=$(sed -n 's/.*stopping: the deadline is in \([0-9]*\)s.*/\1/p' log)
 [ $status = 75 ] && [ -n "$left" ] || no_setup "status $status"

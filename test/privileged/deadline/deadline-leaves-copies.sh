@@ -19,19 +19,19 @@ int main(void) {
 }
 C
 build "$T/model.c"
-start() { timeout 60 "$K" local up --dir "$T/k" --nodes 2 --racks 2 >/dev/null || no_setup "no cluster"; }
+start() { timeout 110 "$K" local up --dir "$T/k" --nodes 2 --racks 2 >/dev/null || no_setup "no cluster"; }
 start; "$K" local down --dir "$T/k" >/dev/null
 { mv "$S" made && mkdir "$S" && mount -t tmpfs -o size=10M,mode=700 store "$S"; } || no_setup "no tmpfs"
 at_exit 'umount -l "$S"'
 cp -a made/. "$S" || no_setup "no store"
 start
-timeout -s KILL 120 "$K" run --dir "$T/k" --ranks 1 --deadline 20s --clean -- "$T/model" >log 2>&1; status=$?
+timeout -s KILL 240 "$K" run --dir "$T/k" --ranks 1 --deadline 20s --clean -- "$T/model" >log 2>&1; status=$?
 cat log
 grep -q '^saved' log || no_setup "nothing was saved"
 [ $status = 75 ] || wrong "status $status"
 "$K" local down --dir "$T/k" >/dev/null
 mount -o remount,size=100M "$S" || no_setup "no room"
 start
-timeout 120 "$K" run --dir "$T/k" --ranks 1 -- true 2>&1 | tee log
+timeout 240 "$K" run --dir "$T/k" --ranks 1 -- true 2>&1 | tee log
 grep -q '(step 1000) is durable' log || wrong "the checkpoint is gone"
 right "it ended with 75, and the next run drained the checkpoint"

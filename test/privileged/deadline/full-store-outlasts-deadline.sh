@@ -28,10 +28,10 @@ S=$T/store size=10M; [ -z "$CONTROL" ] || size=100M
 at_exit 'umount -l "$S"'
 new_store
 flags=(--store "$S" --agent "--dir $T/node --drain-rate 4MB/s" --ranks 1 --node-wait "${WAIT:-10s}")
-[ "$FORM" != later ] || timeout -k 5 60 "$K" run "${flags[@]}" -- "$T/model" zeros >log 2>&1 || no_setup "$(cat log)"
+[ "$FORM" != later ] || timeout -k 5 110 "$K" run "${flags[@]}" -- "$T/model" zeros >log 2>&1 || no_setup "$(cat log)"
 "$K" run "${flags[@]}" --deadline 15s -- "$T/model" "${FORM:-stop}" >log 2>&1 & run=$!
 abandon() { ! jobs -rp | grep -qx $run || kill -9 $run; }
-within 60 grep -q 'took step 1000' log || { abandon; no_setup "$(cat log)"; }
+within 120 grep -q 'took step 1000' log || { abandon; no_setup "$(cat log)"; }
 # It counts the tries by the names of their unfinished files.
 SECONDS=0
 while jobs -rp | grep -qx $run; do

@@ -16,25 +16,25 @@ leader() { op status --json | python3 -c "import json,sys; print(json.load(sys.s
 led() { [ -n "$(leader)" ]; }
 all_up() { [ "$(op status --json | python3 -c "import json,sys; print(sum(bool(n.get('up')) for n in json.load(sys.stdin)['nodes']))")" = 5 ]; }
 for _ in 1 2 3 4 5 6; do
-    within 60 led; l=$(leader)
+    within 120 led; l=$(leader)
     [[ $l = node[01] ]] || break
     "$K" local kill --dir "$T/k" node0 node1 >/dev/null
     moved() { [[ $(leader) = node[234] ]]; }
-    within 60 moved; "$K" local start --dir "$T/k" node0 node1 >/dev/null; within 60 all_up
+    within 120 moved; "$K" local start --dir "$T/k" node0 node1 >/dev/null; within 120 all_up
 done
 [ "$CONTROL" = 1 ] || mount -o remount,size=500K "$S"
 timeout -k 5 240 "$K" run --dir "$T/k" --ranks 1 --node-wait ${WAIT}s -- "$T/rank" p7 saved >log 2>&1 & run=$!
 running() { jobs -rp | grep -qx $run; }
 unfinished() { find "$S/checkpoints" -name '.kedge-unfinished-*' "$@" 2>/dev/null; }
 tried() { unfinished -size +0 >>tries; [ "$(sort -u tries | wc -l)" -ge 4 ]; }
-within 60 grep -q 'draining' log || no_setup "$(cat log)"
+within 120 grep -q 'draining' log || no_setup "$(cat log)"
 SECONDS=0
-[ "$CONTROL" = 1 ] || within 60 tried || no_setup "$(cat log)"
+[ "$CONTROL" = 1 ] || within 120 tried || no_setup "$(cat log)"
 mount -o remount,size=200M "$S" || no_setup "no room"
 echo "the store has room after $SECONDS s"
 [ $SECONDS -lt $((WAIT - 2)) ] || no_setup "the tries took too long"
 far() { ! running || [ -n "$(unfinished -printf '%k\n' | awk '$1 > 3300')" ]; }
-within 60 far && running || no_setup "$(cat log)"
+within 120 far && running || no_setup "$(cat log)"
 # The writer is the agent that has the unfinished file open.
 for n in 0 1 2 3 4; do
     for p in $(pgrep -f "$T/k/node$n"); do ! ls -l /proc/"$p"/fd 2>/dev/null | grep -q "$S/checkpoints/.*unfinished" || writer=node$n; done

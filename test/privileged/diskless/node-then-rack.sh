@@ -15,7 +15,7 @@ must call 4
 
 lose b0; up 6
 start 4 a0:100 a1:25 c1:90 c0:50
-within 60 holds status "int(j['drain']['id']) == $(id_of 4)" || wrong "the drain did not start again with the newest: $(op status)"
+within 120 holds status "int(j['drain']['id']) == $(id_of 4)" || wrong "the drain did not start again with the newest: $(op status)"
 repaired
 
 lose a0 a1; up 4

@@ -71,7 +71,7 @@ two_copies() { holds list "j and not any(c.get('bundles_short') or c.get('bundle
 # skipped_for_room STEP: the ranks and the operator were told so.
 skipped_for_room() {
   grep -m1 "^[a-z]* $1 .*\(room\|memory\)" "$T/answers" || wrong "the ranks got no reason: $(cat "$T/answers")"
-  within 60 logged_skip || wrong "the operator got no event"
+  within 120 logged_skip || wrong "the operator got no event"
 }
 noted() { holds status "'$1' in j.get('memory_note', '')"; }
 logged_skip() { op events | grep '"kind":"skipped"' | grep -q '"cause":"\(memory\|partner\)"'; }

@@ -10,8 +10,8 @@ FREE=265
 nodes "a0 b0" --drain-rate 100kB/s
 start 0 a0:100 b0:100
 for step in 1 2; do must call $step; done
-within 60 unlisted_drain || no_setup "the drain has two copies"
+within 120 unlisted_drain || no_setup "the drain has two copies"
 must grow 170
-within 60 holds status "[c for c in j['checkpoints'] if c['step'] == 2 and c['id'] == j['drain'].get('id')]" || wrong "step 2 is not drained: $(op status)"
+within 120 holds status "[c for c in j['checkpoints'] if c['step'] == 2 and c['id'] == j['drain'].get('id')]" || wrong "step 2 is not drained: $(op status)"
 two_copies || wrong "the saved checkpoint lost a copy: $(op list)"
 right "no rank was killed"

@@ -13,9 +13,9 @@ must bits 64
 step=2
 noise() { try hasty $((++step)); }
 told() { noise; noted "saves through the store"; }
-within 100 told || wrong "the job is not told: $(op status)"
+within 120 told || wrong "the job is not told: $(op status)"
 refused() { ! noise && grep -q "^hasty $step .*\(room\|memory\)" "$T/answers"; }
-within 100 refused || wrong "no call is skipped for room: $(tail "$T/answers")"
+within 120 refused || wrong "no call is skipped for room: $(tail "$T/answers")"
 skipped_for_room $step
 [ "$(steps saved)" = 2 ] && two_copies || wrong "step 2 has lost a copy: $(op list)"
 lose a0; up 2

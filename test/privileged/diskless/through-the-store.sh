@@ -8,7 +8,7 @@ MIB=${MIB:-512}
 FREE=125
 nodes "a0 b0 c0"
 start 0 a0:100 b0:60
-within 60 noted "saves through the store: each save takes a whole drain" || wrong "the job is not told: $(op status)"
+within 120 noted "saves through the store: each save takes a whole drain" || wrong "the job is not told: $(op status)"
 ask status "j['memory_note']"
 for step in 1 2 3; do
   must call $step

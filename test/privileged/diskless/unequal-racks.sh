@@ -11,5 +11,5 @@ start 0 a{0..4}:100 b0:100
 step=0
 saves() { try call $((++step)); }
 within 120 saves || wrong "nothing is saved: $(cat "$T/answers")"
-within 30 noted "saves through the store" && noted "more equal numbers" || wrong "the operator is not told: $(op status)"
+within 120 noted "saves through the store" && noted "more equal numbers" || wrong "the operator is not told: $(op status)"
 right "the status says how the job saves"

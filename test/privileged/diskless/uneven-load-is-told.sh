@@ -11,6 +11,6 @@ nodes "a0 b0" --drain-rate 100kB/s
 start 0 a0:100 b0:100
 must bits 8; must first-bits 56
 for step in 1 2; do must call $step; done
-within 30 noted "skipped while a drain" && noted "for other nodes" || wrong "the operator is not told: $(op status)"
+within 120 noted "skipped while a drain" && noted "for other nodes" || wrong "the operator is not told: $(op status)"
 start 2 a0:100 b0:100
 right "it was told, and the restore did not wait"

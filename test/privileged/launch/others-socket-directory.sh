@@ -10,7 +10,7 @@ control || install -d -m 700 -o $((user + 1)) "${theirs[@]}"
 chmod 755 "$T"; chown "$user" "$T"
 as=(setpriv --reuid "$user" --regid "$user" --clear-groups env HOME="$T")
 new_store
-job() { "${as[@]}" timeout 120 "$K" run --store "$S" --max-failures 1 -- env -u KEDGE_SOCKET ./rank "$1" >log 2>&1 || wrong "the job failed: $(cat log)"; }
+job() { "${as[@]}" timeout 240 "$K" run --store "$S" --max-failures 1 -- env -u KEDGE_SOCKET ./rank "$1" >log 2>&1 || wrong "the job failed: $(cat log)"; }
 job 1
 control || rmdir "${theirs[@]}" || wrong "the other user's directories were used"
 job 2

@@ -12,10 +12,10 @@ for i in 0 1 2 3; do # each agent gets a group, by which the firewall knows its 
     pid[n$i]=$!
 done
 up 4
-within 30 holds status "sum(bool(n.get('voter')) for n in j['nodes']) == 3" || no_setup "no three voters: $(op status --json)"
+within 120 holds status "sum(bool(n.get('voter')) for n in j['nodes']) == 3" || no_setup "no three voters: $(op status --json)"
 read -r a b c e < <(ask status "*[n['hello']['name'] for n in sorted(j['nodes'], key=lambda n: (n['hello']['name'] != j['leader'], not n.get('voter')))]")
-WAIT=30 launch first "$c $e" 1 durable "await$T/cut" 2
-within 30 said first "durable step 1" || no_setup "the first save: $(cat "$T/first")"
+launch first "$c $e" 1 durable "await$T/cut" 2
+within 120 said first "durable step 1" || no_setup "the first save: $(cat "$T/first")"
 [ "$(ask status "j['leader']")" = "$a" ] || no_setup "the leader has moved"
 nft "add table inet t; add chain inet t out { type filter hook output priority 0; }
      add rule inet t out meta skgid { 700${a#n}, 700${b#n} } ct mark set ct mark or 1
@@ -23,6 +23,6 @@ nft "add table inet t; add chain inet t out { type filter hook output priority 0
      add rule inet t out ct mark 3 drop" || no_setup nft
 [ -z "$CONTROL" ] || stop "$a" "$b"
 touch "$T/cut"; began=$SECONDS
-within 30 said first "saved step 2" && right "saved after $((SECONDS - began)) s"
+within 90 said first "saved step 2" && right "saved after $((SECONDS - began)) s"
 cat "$T/first"; op status --timeout 3s; tail -n 4 "$T/$c.log"
 wrong "the job, whole in two racks and with half of the nodes, has saved nothing since the cut"

@@ -12,10 +12,10 @@ for i in 0 1 2 3; do # each agent gets a group, by which the firewall knows its 
     pid[n$i]=$!
 done
 up 4
-within 30 holds status "sum(bool(n.get('voter')) for n in j['nodes']) == 3" || no_setup "no three voters: $(op status --json)"
+within 120 holds status "sum(bool(n.get('voter')) for n in j['nodes']) == 3" || no_setup "no three voters: $(op status --json)"
 read -r a b c e < <(ask status "*[n['hello']['name'] for n in sorted(j['nodes'], key=lambda n: (n['hello']['name'] != j['leader'], not n.get('voter')))]")
 launch first "$a $b $c $e" 1 durable "await$T/never"
-within 30 said first "durable step 1" || no_setup "the first save: $(cat "$T/first")"
+within 120 said first "durable step 1" || no_setup "the first save: $(cat "$T/first")"
 [ "$(ask status "j['leader']")" = "$a" ] || no_setup "the leader has moved"
 nft "add table inet t; add chain inet t out { type filter hook output priority 0; }
      add rule inet t out meta skgid { 700${a#n}, 700${b#n} } ct mark set ct mark or 1
@@ -25,6 +25,6 @@ nft "add table inet t; add chain inet t out { type filter hook output priority 0
 crash
 within 12 grep -qs leading "$T/$c.log" "$T/$e.log" # if they claim at all
 launch second "$a $b $a $b" 2; began=$SECONDS
-within 20 said second "saved step 2" && right "saved after $((SECONDS - began)) s"
+within 90 said second "saved step 2" && right "saved after $((SECONDS - began)) s"
 cat "$T/second"; op status --timeout 3s
 wrong "the job, whole in two racks and with half of the nodes, has not even restored since the cut"

@@ -12,7 +12,7 @@ cat >$T/kedge <<W; chmod +x $T/kedge # each agent gets a group, by which the fir
 [[ " \$* " =~ " --name node"([0-9]) ]] && exec setpriv --regid 700\${BASH_REMATCH[1]} --clear-groups $K "\$@"
 exec $K "\$@"
 W
-job() { KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 timeout 75 $K local exec --dir $T -- $T/steps "${@:2}"; }
+job() { KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 $K local exec --dir $T -- $T/steps "${@:2}"; }
 cluster up --nodes 8 --racks 4 --plain-store --binary $T/kedge
 job first 100 durable || no_setup
 $K local kill --dir $T all >/dev/null
@@ -25,6 +25,6 @@ if [ -z "$CONTROL" ]; then order=(node7 "$rest"); else order=("$rest" node7); fi
 for nodes in "${order[@]}"; do $K local start --dir $T $nodes >/dev/null || no_setup; sleep 2; done
 job second 200 saved >$T/after; cat $T/after
 on kedge status --timeout 5s | head -3
-grep -q "restored step 100" $T/after || on kedge recover --timeout 20s
+grep -q "restored step 100" $T/after || on kedge recover --timeout 110s
 echo "with node7 cut off from the other seven: $(grep restored $T/after || echo 'no restore in 75 s')"
 grep -q "restored step 100" $T/after

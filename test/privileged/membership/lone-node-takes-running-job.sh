@@ -14,9 +14,9 @@ cat >$T/kedge <<W; chmod +x $T/kedge # each agent gets a group, by which the fir
 [[ " \$* " =~ " --name node"([0-9]) ]] && exec setpriv --regid 700\${BASH_REMATCH[1]} --clear-groups $K "\$@"
 exec $K "\$@"
 W
-wait_for() { for _ in $(seq 3000); do [ -e $1 ] && return; sleep 0.01; done; no_setup "$(cat $T/said)"; }
+wait_for() { for _ in $(seq 12000); do [ -e $1 ] && return; sleep 0.01; done; no_setup "$(cat $T/said)"; }
 cluster up --nodes 8 --racks 4 --plain-store --binary $T/kedge
-WAIT_S=90 KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 140 $K local exec --dir $T -- $T/steps 100 durable sleep6 touch$T/ready \
+WAIT_S=90 KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 240 $K local exec --dir $T -- $T/steps 100 durable sleep6 touch$T/ready \
     await$T/go 200 durable touch$T/cut await$T/on 300 saved >$T/said & job=$!
 wait_for $T/ready
 read -r cut ports < <(on kedge status --json | python3 -c "

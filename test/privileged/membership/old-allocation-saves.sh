@@ -14,12 +14,12 @@ agents() {
     "$K" agent --store "$2" --dir "$T/$1$n" --name $1$n --domain r$n --nodes 3 --socket "$T/$1$n.sock" --listen "$3:0" --allocation $1 --restore-wait 3s 2> $1$n.log &
     started+=($!); own+=($!)
   done
-  within 60 eval "[ -S $T/${1}0.sock ]" || no_setup "$(tail -1 ${1}0.log)"
+  within 120 eval "[ -S $T/${1}0.sock ]" || no_setup "$(tail -1 ${1}0.log)"
 }
-rank() { KEDGE_SOCKET=$T/${1}0.sock KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 WAIT=${WAIT:-60} timeout -s KILL 120 ./rank "${@:2}"; }
+rank() { KEDGE_SOCKET=$T/${1}0.sock KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 WAIT=${WAIT:-60} timeout -s KILL 240 ./rank "${@:2}"; }
 agents old "$served" 127.0.0.2; old=("${started[@]}")
 GO_ON=1 WAIT=10 rank old 1 durable touchready awaitwoken 2 saved sleep5 3 saved sleep5 4 saved >old.out 2>&1 & job=$!
-within 60 eval '[ -e ready ]' || no_setup "$(cat old.out)"
+within 120 eval '[ -e ready ]' || no_setup "$(cat old.out)"
 kill -STOP "${old[@]}"; [ -n "$CONTROL" ] || kill -9 $server
 [ -z "$FIREWALL" ] || nft 'add table ip f; add chain ip f in { type filter hook input priority 0; }; add rule ip f in ip daddr 127.0.0.2 tcp flags syn reject with tcp reset' || no_setup "nft"
 agents new "$T/store" 127.0.0.1

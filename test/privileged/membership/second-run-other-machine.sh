@@ -7,10 +7,9 @@
 # With CONTROL=1 both are on the same machine.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 new_store
-export WAIT=30
-go() { local n=$1; shift; exec "$@" timeout -k 5 70 $K run --store $S --agent "--dir $T/$n --socket $T/$n.sock" --agent-log $T/$n.log -- $T/rank upto60 >$T/$n.out 2>&1; }
+go() { local n=$1; shift; exec "$@" timeout -k 5 110 $K run --store $S --agent "--dir $T/$n --socket $T/$n.sock" --agent-log $T/$n.log -- $T/rank upto60 >$T/$n.out 2>&1; }
 go one & one=$!
-within 30 grep -q 'saved step 3 ' $T/one.out || no_setup "the first run does not save: $(cat $T/one.out)"
+within 120 grep -q 'saved step 3 ' $T/one.out || no_setup "the first run does not save: $(cat $T/one.out)"
 if [ -n "$CONTROL" ]; then go two & else go two unshare --net --uts bash -c 'ip link set lo up; hostname two; exec "$@"' - & fi
 two=$!
 wait $two; second=$?; wait $one; first=$?

@@ -18,7 +18,7 @@ for r in 0 1; do KEDGE_RUN=a KEDGE_RANK=$r KEDGE_SIZE=2 timeout 100 "$K" local e
 wait "${ranks[@]}"; cat log; grep -q calls log || no_setup "$(tail -1 log)"
 echo "$device 0" > "$blkio/blkio.throttle.write_bps_device" # the save has waited for this disk or the store
 any_saved() { on kedge list | grep -qE '^ *[0-9]+ .*(saved|durable)'; }
-[ "$(grep -c calls log)" = 2 ] && within 60 any_saved || wrong "a rank failed, or nothing was saved"
+[ "$(grep -c calls log)" = 2 ] && within 120 any_saved || wrong "a rank failed, or nothing was saved"
 peak=$(awk '/VmHWM/ { print int($2 / 1024) }' /proc/$(ls k/run/pids/node0/server/ | grep -o '^[0-9]*')/status) || no_setup "the agent is gone"
 ((peak <= 800)) && right "the agent's peak was $peak MiB"
 wrong "the agent's peak was $peak MiB, for 128 MiB of state; the manual allows 800"

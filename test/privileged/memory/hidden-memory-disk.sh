@@ -18,7 +18,7 @@ boot() {
   done
   sleep 4
 }
-rank() { KEDGE_SOCKET=$T/n0.sock KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 KB=8192 timeout -s KILL 50 ./rank "${@:2}" 2>&1 | tail -1; }
+rank() { KEDGE_SOCKET=$T/n0.sock KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 KB=8192 timeout -s KILL 110 ./rank "${@:2}" 2>&1 | tail -1; }
 boot first
 kill -0 "${own[0]}" 2>/dev/null || { ! grep -q '^panic' n0.log && tail -1 n0.log | grep -q -- '--diskless\|memory\|loop' && right "refused: $(tail -1 n0.log)"; no_setup "$(tail -1 n0.log)"; }
 out=$(rank a 1 saved); [[ $out = *"saved step 1"* ]] || no_setup "$out"

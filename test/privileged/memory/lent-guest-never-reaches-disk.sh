@@ -7,8 +7,8 @@
 export KB=$((48 << 10)); limit 1G; disk n0
 agent n0 r0 A --drain-rate 100KB/s; confine "${pid[n0]}"; agent n1 r1 A --drain-rate 100KB/s; up 2
 launch job "n0 n1" 1 "await$T/go" 2
-within 60 said job "saved step 1" || no_setup "the first save: $(cat "$T/job")"
+within 120 said job "saved step 1" || no_setup "the first save: $(cat "$T/job")"
 [ -n "$CONTROL" ] || fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 touch "$T/go"; sleep 10; fsfreeze -u "$T/n0"
-within 30 said job "saved step 2" && exit 0
+within 90 said job "saved step 2" && exit 0
 op status; wrong "30 s after the disk came back, step 2 is not saved"

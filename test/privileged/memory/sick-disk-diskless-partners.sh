@@ -11,7 +11,7 @@ first_at_exit 'fsfreeze -u "$T/n0"'; at_exit 'umount -l "$T/n0"'
 others=(--diskless); [ -z "$CONTROL" ] || others=()
 agent n0 r0 A --nodes 3 --attempt-deadline 12s; for n in 1 2; do agent n$n r$n A --nodes 3 --attempt-deadline 12s "${others[@]}"; done; up 3
 launch job "n0 n1 n2" 1 durable "touch$T/1" "await$T/sick" t{10..19} "touch$T/2" sleep100
-within 60 test -e "$T/1" || no_setup "the first save: $(cat "$T/job")"
+within 120 test -e "$T/1" || no_setup "the first save: $(cat "$T/job")"
 fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 touch "$T/sick"; within 90 test -e "$T/2"; grep '^rank 0' "$T/job"
 said job "saved step 18" && said job "saved step 19" || wrong "saving has stopped"

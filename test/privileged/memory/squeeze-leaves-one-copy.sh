@@ -26,7 +26,7 @@ END
 KEDGE_STORE=$S KEDGE_RUN=first KEDGE_RANK=0 KEDGE_SIZE=1 KEDGE_SOCKET=$T/n0.sock \
     bash "$T/job" "$memory" "$T/rank" 1 "await$T/never" >"$T/first" 2>&1 &
 job=($!); began=$SECONDS
-within 60 said first "saved step 1" || no_setup "the first run: $(cat "$T/first")"
+within 120 said first "saved step 1" || no_setup "the first run: $(cat "$T/first")"
 if [ -z "$CONTROL" ]; then
     bash "$T/job" "$memory" python3 - "$memory/memory.stat" "$T/full" <<'END' &
 import sys, time
@@ -43,13 +43,13 @@ time.sleep(600)
 END
     job+=($!)
     grown() { [ -e "$T/full" ] || grep -q '^oom_kill [1-9]' "$memory/memory.oom_control"; }
-    within 60 grown || no_setup "the job did not grow"
+    within 120 grown || no_setup "the job did not grow"
 fi
 lacks() { holds list "j[0]['bundles_short']"; }
 freed() { awk '$1 == "total_shmem" { exit $2 > 100e6 }' "$memory/memory.stat"; }
 if [ -n "$NEIGHBOR" ] && [ -z "$CONTROL" ]; then
     ((SECONDS - began < (KB << 10) / rate - 1)) || no_setup "the disk may have had the copy before the job grew"
-    within 60 freed || wrong "the agent keeps its buffer"
+    within 120 freed || wrong "the agent keeps its buffer"
     (($(written_kb) - at_start < KB)) || wrong "the agent waited for its disk, and handed nothing over"
 else
     within 2 lacks

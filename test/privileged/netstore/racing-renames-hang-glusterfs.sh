@@ -11,7 +11,7 @@ mount_nodes $nodes
 for try in {1..30}; do
   C=$T/k$try
   "$K" local up --dir "$C" --store-at "$T/shared/job$try" --binary "$T/on-own-mount" --nodes $nodes >"up$try" 2>&1 &
-  within 90 test -s "up$try" || wrong "cluster $try hangs: $(tail -qn 1 "$C"/logs/*)"
+  within 120 test -s "up$try" || wrong "cluster $try hangs: $(tail -qn 1 "$C"/logs/*)"
   wait $! || wrong "cluster $try fails: $(cat "up$try")"
   cluster down
 done

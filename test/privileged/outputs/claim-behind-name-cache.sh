@@ -14,11 +14,11 @@ for view in "$T"/view{0,1,2}; do
 done
 ls ../view2/{history,.history.kedge,.history.kedge-aside} 2>/dev/null
 (cd ../view0 && run -- env GATES="$T" sh -c 'cd "$GATES/view$KEDGE_LAUNCH" && exec ../model') >../log 2>&1 </dev/null & job=$!
-within 60 test -s ../tries-1 || no_setup "$(cat ../log)"
+within 120 test -s ../tries-1 || no_setup "$(cat ../log)"
 mkdir "$G/h5"
 for pid in $(<"$G/h2/cgroup.procs"); do [ "$(readlink "/proc/$pid/exe")" != "$T/model" ] || echo "$pid" >"$G/h5/cgroup.procs"; done
 echo FROZEN >"$G/h2/freezer.state" # nothing reaches the rank, but it runs
-within 90 test -s ../tries-2 || no_setup "$(cat ../log)"
+within 120 test -s ../tries-2 || no_setup "$(cat ../log)"
 tries=$(wc -l <../tries-1)
 has_tried_again() { [ "$(wc -l <../tries-1)" -gt $((tries + 10)) ]; }
 await has_tried_again

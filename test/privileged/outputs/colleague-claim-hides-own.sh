@@ -12,14 +12,14 @@ job() {
   install -d -o "$1" "$own"; cp "$T/shell" "$own"; chown "$1" "$G"/h?/cgroup.procs
   "${as[@]}" mkdir -p "$2/out" && cd "$2" || no_setup "mkdir"
   new_store "$2/store"
-  HOME=$own "${as[@]}" timeout -k 10 120 "$K" run --store "$2/store" --hosts h1,h2,h3,h4 --spares 2 --shell "bash $own/shell" --agent "--listen 127.0.0.1:0" -- "$T/model" 2>&1 </dev/null | cat >"$T/log" & job=$!
-  within 60 test -e spinning-up || no_setup "$(cat "$T/log")"
+  HOME=$own "${as[@]}" timeout -k 10 240 "$K" run --store "$2/store" --hosts h1,h2,h3,h4 --spares 2 --shell "bash $own/shell" --agent "--listen 127.0.0.1:0" -- "$T/model" 2>&1 </dev/null | cat >"$T/log" & job=$!
+  within 120 test -e spinning-up || no_setup "$(cat "$T/log")"
   echo FROZEN >"$G/h2/freezer.state"
   for pid in $(<"$G/h2/cgroup.procs"); do [ "$(readlink "/proc/$pid/exe")" != "$T/model" ] || rank=$pid; done
-  within 60 test -e at-3 || no_setup "$(cat "$T/log")"
+  within 120 test -e at-3 || no_setup "$(cat "$T/log")"
   touch old-goes-on
   mkdir -p "$G/h5"; echo "$rank" >"$G/h5/cgroup.procs" # the rank thaws first
-  within 60 test -e written || no_setup "the old rank did not run"
+  within 120 test -e written || no_setup "the old rank did not run"
   touch new-goes-on; echo THAWED >"$G/h2/freezer.state"
   wait $job; cat "$T/log"
   steps=$(xargs <out/history); cd "$T" || exit 2

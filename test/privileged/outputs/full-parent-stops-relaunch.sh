@@ -10,10 +10,10 @@ build quotafs.c quotafs
 mkdir "$T/project" run
 (cd "$T" && exec ./quotafs job project 2>/dev/null) & fs=$!
 at_exit 'umount -l "$T/project"'
-within 20 mountpoint -q "$T/project" && cd "$T/project/run" || no_setup "FUSE"
+within 120 mountpoint -q "$T/project" && cd "$T/project/run" || no_setup "FUSE"
 run -- "$T/model" 12 "$T/go-on" >"$T/log" 2>&1 </dev/null & job=$!
-within 60 grep -qsx 12 history || no_setup "$(cat "$T/log")"
-[ -n "$CONTROL" ] || { echo FROZEN >"$G/h2/freezer.state"; within 60 grep -q 'launch 2' "$T/log"; } || no_setup "$(cat "$T/log")"
+within 120 grep -qsx 12 history || no_setup "$(cat "$T/log")"
+[ -n "$CONTROL" ] || { echo FROZEN >"$G/h2/freezer.state"; within 120 grep -q 'launch 2' "$T/log"; } || no_setup "$(cat "$T/log")"
 touch "$T/go-on"
 wait $job; rc=$?; cat "$T/log"
 [ $rc = 124 ] && no_setup "timed out"

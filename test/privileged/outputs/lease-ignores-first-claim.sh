@@ -6,12 +6,12 @@
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build late-protector.c
 run -- env CONTROL="${CONTROL:-}" "$T/model" >../log 2>&1 </dev/null & job=$!
-within 60 test -e at-3 || no_setup "$(cat ../log)"
+within 120 test -e at-3 || no_setup "$(cat ../log)"
 echo FROZEN > $G/h2/freezer.state
-within 60 test -e at-5 || no_setup "$(cat ../log)"
+within 120 test -e at-5 || no_setup "$(cat ../log)"
 touch old-goes-on
 for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || echo $pid > $G/h1/cgroup.procs; done
-within 60 test -e appended || no_setup "the old rank did not run"
+within 120 test -e appended || no_setup "the old rank did not run"
 touch new-goes-on; echo THAWED > $G/h2/freezer.state
 wait $job; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"

@@ -7,12 +7,12 @@
 build daily-outputs.c
 saved=3; [ -z "$CONTROL" ] || saved=5
 run -- env SAVED=$saved "$T/model" >../log 2>&1 </dev/null & job=$!
-within 60 test -e old-at-9 || no_setup "$(cat ../log)"
+within 120 test -e old-at-9 || no_setup "$(cat ../log)"
 for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || rank=$pid; done
 mkdir $G/h5; echo "$rank" > $G/h5/cgroup.procs; echo FROZEN > $G/h2/freezer.state # nothing reaches the rank, but it runs
-within 60 test -e new-at-9 || no_setup "$(cat ../log)"
+within 120 test -e new-at-9 || no_setup "$(cat ../log)"
 touch old-goes-on
-within 60 test -e appended || no_setup "the old rank did not run"
+within 120 test -e appended || no_setup "the old rank did not run"
 touch new-goes-on; echo THAWED > $G/h2/freezer.state
 wait $job; rc=$?; cat ../log; ls day*/.kedge-launch-*
 [ $rc = 124 ] && no_setup "timed out"

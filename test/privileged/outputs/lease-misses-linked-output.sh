@@ -8,13 +8,13 @@ build gated-appender.c
 enter='d=$KEDGE_SOCKET.scratch; mkdir -p "$d"; ln -sf "$PWD/history" "$d"; cd "$d";'
 [ -z "$CONTROL" ] || enter=
 run -- env GATES="$T" sh -c "$enter"' exec "$GATES/model"' >../log 2>&1 </dev/null & job=$!
-within 60 test -e ../at-3 || no_setup "$(cat ../log)"
+within 120 test -e ../at-3 || no_setup "$(cat ../log)"
 echo FROZEN > $G/h2/freezer.state
-within 60 test -e ../restored || no_setup "$(cat ../log)"
+within 120 test -e ../restored || no_setup "$(cat ../log)"
 touch ../old-goes-on
 # The rank alone thaws first, as it may on a node with many cores.
 for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || echo $pid > $G/h1/cgroup.procs; done
-within 60 test -e ../appended || no_setup "the old rank did not run"
+within 120 test -e ../appended || no_setup "the old rank did not run"
 touch ../new-goes-on; echo THAWED > $G/h2/freezer.state
 wait $job; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"

@@ -8,9 +8,9 @@ faulty_view
 build gated-appender.c
 mkdir $G/h5
 new_store "$T/view/store"
-job=(timeout -k 10 120 "$K" run --store "$T/view/store" --shell "bash $T/shell" --agent "--listen 127.0.0.1:0")
+job=(timeout -k 10 240 "$K" run --store "$T/view/store" --shell "bash $T/shell" --agent "--listen 127.0.0.1:0")
 { echo $BASHPID > $G/h5/cgroup.procs; exec "${job[@]}" --hosts h1,h2 -- env GATES="$T" "$T/model"; } >../old 2>&1 </dev/null &
-within 60 test -e ../at-3 && "$K" drain --wait --store "$T/view/store" >/dev/null || no_setup "$(cat ../old)"
+within 120 test -e ../at-3 && "$K" drain --wait --store "$T/view/store" >/dev/null || no_setup "$(cat ../old)"
 for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || rank=$pid; done
 old_is() { for h in 5 1 2; do echo $1 > $G/h$h/freezer.state; done; }
 old_is FROZEN

@@ -8,14 +8,14 @@ faulty_view
 build gated-appender.c
 echo 'mount --bind "$GATES/view" "$PWD" && cd "$PWD" && exec "$GATES/model"' >../in-view # only that node has the fault
 run -- env GATES="$T" sh -c '[ "$KEDGE_LAUNCH.$KEDGE_RANK" != 1.1 ] || exec unshare --mount sh "$GATES/in-view"; exec "$GATES/model"' >../log 2>&1 </dev/null & job=$!
-within 60 test -e ../at-3 || no_setup "$(cat ../log)"
+within 120 test -e ../at-3 || no_setup "$(cat ../log)"
 for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || rank=$pid; done
 mkdir $G/h5; echo "$rank" > $G/h5/cgroup.procs; echo FROZEN > $G/h2/freezer.state # nothing reaches the rank, but it runs
 if [ -n "$CONTROL" ]; then touch ../hangs; else touch ../fails; fi
 sleep 15
-within 60 test -e ../restored || no_setup "$(cat ../log)"
+within 120 test -e ../restored || no_setup "$(cat ../log)"
 rm -f ../hangs ../fails; touch ../old-goes-on
-within 60 test -e ../appended || no_setup "the old rank did not run"
+within 120 test -e ../appended || no_setup "the old rank did not run"
 touch ../new-goes-on; echo THAWED > $G/h2/freezer.state
 wait $job; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"

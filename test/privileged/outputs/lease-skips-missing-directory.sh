@@ -7,12 +7,12 @@
 build late-directory.c
 [ -z "$CONTROL" ] || mkdir out
 run -- "$T/model" >../log 2>&1 </dev/null & job=$!
-within 60 test -e spinning-up || no_setup "$(cat ../log)"
+within 120 test -e spinning-up || no_setup "$(cat ../log)"
 for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || rank=$pid; done
 mkdir $G/h5; echo "$rank" > $G/h5/cgroup.procs; echo FROZEN > $G/h2/freezer.state # nothing reaches the rank, but it runs
-within 60 test -e at-3 || no_setup "$(cat ../log)"
+within 120 test -e at-3 || no_setup "$(cat ../log)"
 touch old-goes-on
-within 60 test -e written || no_setup "the old rank did not run"
+within 120 test -e written || no_setup "the old rank did not run"
 touch new-goes-on; echo THAWED > $G/h2/freezer.state
 wait $job; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"

@@ -7,7 +7,7 @@ faulty_view
 build monthly-outputs.c
 months=16; [ -z "$CONTROL" ] || months=1
 run -- env OUT="$T/view" MONTHS=$months "$T/model" >../log 2>&1 </dev/null & job=$!
-within 60 test -s steps || no_setup "$(cat ../log)"
+within 120 test -s steps || no_setup "$(cat ../log)"
 touch ../slow; sleep 9
 before=$(stat -c %s steps)
 moved() { [ "$(stat -c %s steps)" -gt "$before" ]; }

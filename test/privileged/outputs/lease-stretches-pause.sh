@@ -5,10 +5,10 @@
 faulty_view
 build monthly-outputs.c
 run --spares 3 -- env OUT="$T/view" MONTHS=1 CALLS=1 "$T/model" >../log 2>&1 </dev/null & job=$!
-within 60 test -s steps || no_setup "$(cat ../log)"
+within 120 test -s steps || no_setup "$(cat ../log)"
 [ -n "$CONTROL" ] || touch ../hangs
 sleep 15; rm -f ../hangs; touch enough
-within 60 grep -q 'longest call' ../log || no_setup "$(tail ../log)"
+within 120 grep -q 'longest call' ../log || no_setup "$(tail ../log)"
 wait $job
 ms=$(sed -n 's/.*longest call \([0-9]*\) ms.*/\1/p' ../log | head -1)
 [ "$ms" -lt 6000 ] && right "the longest call took $ms ms"

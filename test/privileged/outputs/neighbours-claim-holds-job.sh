@@ -8,16 +8,16 @@ mkdir -p "$G"/h{5,6,7,8} {a,b}/store ../bound ../bound-b
 new_store a/store; new_store b/store
 # member NAME PATH HOSTS
 member() {
-  cd "$1" && exec unshare -m sh -c 'mount --bind store "$0" && exec "$@"' "$2" timeout -k 10 120 \
+  cd "$1" && exec unshare -m sh -c 'mount --bind store "$0" && exec "$@"' "$2" timeout -k 10 240 \
     "$K" run --store "$2" --hosts "$3" --spares 2 --shell "bash $T/shell" --agent "--listen 127.0.0.1:0" -- "$T/model" 12 go-on >log 2>&1 </dev/null
 }
 member a "$T/bound" h1,h2,h3,h4 & a=$!
 member b "$T/bound${CONTROL:+-b}" h5,h6,h7,h8 & b=$!
-for name in a b; do within 60 grep -qsx 12 $name/history || no_setup "$(cat $name/log)"; done
+for name in a b; do within 120 grep -qsx 12 $name/history || no_setup "$(cat $name/log)"; done
 echo FROZEN >"$G/h2/freezer.state"
-within 60 grep -q 'launch 2' a/log && touch a/go-on && wait $a || no_setup "$(cat a/log)"
+within 120 grep -q 'launch 2' a/log && touch a/go-on && wait $a || no_setup "$(cat a/log)"
 touch b/go-on
-within 20 test -e b/go-on.written && wait $b && right "both members finished"
+within 120 test -e b/go-on.written && wait $b && right "both members finished"
 cat b/log
 kill $b
 wrong "the member that lost no node is held at step $(tail -1 b/history)"

@@ -10,7 +10,7 @@ at_exit 'umount "$T/out"; [ -n "$dev" ] && losetup -d "$dev"; rmdir "$G"'
 truncate -s 200M disk && mkfs.ext4 -q disk && dev=$(losetup -f --show disk) && mkdir out && mount "$dev" out || exit 2
 mkdir "$G" && echo "$(lsblk -dno MAJ:MIN "$dev" | xargs) 10000000" >"$G/blkio.throttle.write_bps_device" || exit 2
 cluster up --nodes 2 --racks 2
-run() { timeout -s KILL 60 "$K" local exec --dir "$T/k" -- /usr/bin/python3 "$HERE/output-power-cut.py" "$@" >log 2>&1; }
+run() { timeout -s KILL 110 "$K" local exec --dir "$T/k" -- /usr/bin/python3 "$HERE/output-power-cut.py" "$@" >log 2>&1; }
 sync=; [ "$CONTROL" = 1 ] && sync=sync
 (echo $BASHPID >"$G/cgroup.procs" && run save "$T/out/traj.bin" $sync)
 grep -q 'step 2 is durable' log || { cat log; exit 2; }

@@ -16,7 +16,7 @@ cat >before <<END
 [ \$1 != 2 -o -n "$CONTROL" ] || cat /dev/zero >pool/ballast 2>/dev/null
 [ \$1 != 3 ] || rm -f pool/ballast
 END
-chmod +x before; agent n0 r0 a --dir $T/disk0 --memory 256MiB; within 30 are_up 1 || no_setup "no agent"
+chmod +x before; agent n0 r0 a --dir $T/disk0 --memory 256MiB; within 120 are_up 1 || no_setup "no agent"
 job() { as_rank 0 1 $1 ./appender 4; }
 job first 2>&1 | tee first | cut -c1-220
 rm -f pool/ballast; echo '#!/bin/sh' >before

@@ -4,19 +4,19 @@
 # Right: each step once. With CONTROL=1 the second run is left out.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build spun-up-writer.c
-on() { exec timeout -k 10 120 "$K" run --store "$T/store" --hosts "$1" --ranks 2 --spares "$2" --shell "bash $T/shell" --agent "--listen 127.0.0.1:0" -- "$T/model" "${@:3}" </dev/null; }
+on() { exec timeout -k 10 240 "$K" run --store "$T/store" --hosts "$1" --ranks 2 --spares "$2" --shell "bash $T/shell" --agent "--listen 127.0.0.1:0" -- "$T/model" "${@:3}" </dev/null; }
 on h1,h2,h3,h4 2 5 20 12 first >../log 2>&1 & job=$!
-within 60 grep -qsx 12 history || no_setup "$(cat ../log)"
-"$K" halt --store "$T/store" >/dev/null && within 20 grep -q stopping: ../log || no_setup "no halt: $(cat ../log)"
+within 120 grep -qsx 12 history || no_setup "$(cat ../log)"
+"$K" halt --store "$T/store" >/dev/null && within 120 grep -q stopping: ../log || no_setup "no halt: $(cat ../log)"
 echo FROZEN > "$G/h1/freezer.state"
 wait $job; rc=$?; cat ../log
 [ $rc = 75 ] && grep -q 'lost h1' ../log || no_setup "the first run ended with $rc"
 [ -n "$CONTROL" ] || (on h2,h3,h4 1 0 8 20 never) || no_setup "the second run failed"
 on h2,h3,h4 1 0 20 17 second >../log 2>&1 & job=$!
-within 60 grep -qsx 17 history || no_setup "$(cat ../log)"
+within 120 grep -qsx 17 history || no_setup "$(cat ../log)"
 touch first
 for pid in $(<"$G/h1/cgroup.procs"); do [ "$(readlink "/proc/$pid/exe")" != "$T/model" ] || echo "$pid" > "$G/h4/cgroup.procs"; done
-within 60 test -e first.written || no_setup "the old rank did not go on"
+within 120 test -e first.written || no_setup "the old rank did not go on"
 echo THAWED > "$G/h1/freezer.state"
 touch second
 wait $job; rc=$?; cat ../log

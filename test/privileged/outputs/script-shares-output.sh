@@ -8,7 +8,7 @@ touch appended
 [ -n "$CONTROL" ] || exec 5>>history
 # As on another machine, the ranks cannot see the script's processes.
 run -- unshare --pid --fork --mount-proc "$T/model" >../log 2>&1 </dev/null 5>&- & job=$!
-within 60 eval 'test -e at-3 || grep -q "anew for each line" ../log' || no_setup "$(cat ../log)"
+within 120 eval 'test -e at-3 || grep -q "anew for each line" ../log' || no_setup "$(cat ../log)"
 [ -e at-3 ] || wait $job || right "refused"
 echo FROZEN > $G/h2/freezer.state
 wait $job; rc=$?; cat ../log

@@ -5,7 +5,7 @@
 build paused-appender.c
 mkdir $G/h5
 { echo $BASHPID > $G/h5/cgroup.procs; run -- "$T/model" 12 go-on; } >../log 2>&1 </dev/null & job=$!
-within 60 grep -qsx 12 history || no_setup "$(cat ../log)"
+within 120 grep -qsx 12 history || no_setup "$(cat ../log)"
 [ -n "$CONTROL" ] || { echo FROZEN > $G/freezer.state; sleep 8; echo THAWED > $G/freezer.state; }
 touch go-on
 wait $job; rc=$?; cat ../log

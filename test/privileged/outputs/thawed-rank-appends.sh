@@ -7,9 +7,9 @@
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build step-appender.c
 run -- "$T/model" >../log 2>&1 & job=$!
-within 40 grep -qsx 12 history || no_setup "$(cat ../log)"
+within 120 grep -qsx 12 history || no_setup "$(cat ../log)"
 echo FROZEN > $G/h1/freezer.state
-within 60 grep -qsx 27 history || no_setup "$(cat ../log)"
+within 120 grep -qsx 27 history || no_setup "$(cat ../log)"
 [ -n "$CONTROL" ] || echo THAWED > $G/h1/freezer.state
 wait $job; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"; [ $rc = 0 ] || wrong "the job was ended with status $rc"

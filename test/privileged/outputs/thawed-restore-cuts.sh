@@ -6,9 +6,9 @@
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build slow-restorer.c model -rdynamic
 run -- "$T/model" >../log 2>&1 </dev/null & job=$!
-within 60 test -e cutting || no_setup "$(cat ../log)"
+within 120 test -e cutting || no_setup "$(cat ../log)"
 echo FROZEN > $G/h2/freezer.state
-within 60 test -e at-4 || no_setup "$(cat ../log)"
+within 120 test -e at-4 || no_setup "$(cat ../log)"
 if [ -z "$CONTROL" ]; then
   # The rank alone thaws first, as it may on a node with many cores.
   for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || echo $pid > $G/h1/cgroup.procs; done

@@ -10,7 +10,7 @@ mkdir "$T/fs"; mount -t tmpfs -o size=16m,mode=700 store "$T/fs" || no_setup "no
 S=$T/fs/store; export KB=4096
 for n in a b; do agent $n "rack${CONTROL:+$n}" A --nodes 2 --attempt-deadline 4s; done; up 2
 launch out "a b" 10 durable "touch$T/ready" "await$T/full" q20
-within 60 test -e "$T/ready" || no_setup "step 10: $(cat "$T/out")"
+within 120 test -e "$T/ready" || no_setup "step 10: $(cat "$T/out")"
 head -c 5M /dev/zero >"$T/fs/output"; touch "$T/full"
 ended || right "the job was told: $(cat "$T/out")"
 op drain --wait --timeout 15s >"$T/drain" 2>&1; rc=$?

@@ -11,9 +11,9 @@ agent n0 r0 A --drain-rate 20MB/s; agent n1 r1 A --drain-rate 20MB/s; up 2
 fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 for r in 0 1; do
     lag=0; [ -n "$CONTROL" ] || lag=$((4 - 4 * r))
-    KEDGE_STORE=$S KEDGE_RUN=first KEDGE_RANK=$r KEDGE_SIZE=2 KEDGE_SOCKET=$T/n$r.sock timeout 180 "$T/rank" t1 c2 sleep2 "sleep$lag" w3 >>"$T/job" 2>&1 &
+    KEDGE_STORE=$S KEDGE_RUN=first KEDGE_RANK=$r KEDGE_SIZE=2 KEDGE_SOCKET=$T/n$r.sock timeout 240 "$T/rank" t1 c2 sleep2 "sleep$lag" w3 >>"$T/job" 2>&1 &
     job+=($!)
 done
-within 60 said job "saved step 1" || no_setup "the first saves: $(cat "$T/job")"
+within 120 said job "saved step 1" || no_setup "the first saves: $(cat "$T/job")"
 both_saved() { [ "$(grep -c 'saved step 3' "$T/job")" = 2 ]; }
 ended && both_saved && holds list "any(c['step'] == 3 and c.get('pinned') for c in j)" || wrong "the pin was not saved: $(cat "$T/job")"

@@ -10,7 +10,7 @@ mkdir "$T/backing" "$T/mount"; : >"$T/synced"
 takes=${SYNC:-20}; [ -z "$CONTROL" ] || takes=5
 "$T/cachingfs" "$T/backing" "$T/mount" "$takes" 2>/dev/null &
 at_exit 'umount -l "$T/mount"'
-within 20 mountpoint -q "$T/mount" || no_setup "FUSE"
+within 120 mountpoint -q "$T/mount" || no_setup "FUSE"
 export KB=2048 HOME=$T; S=$T/mount/store
 for i in 0 1; do agent "n$i" "r$i" A --attempt-deadline "${DEADLINE:-10s}"; done; up 2
 last=p3; [ -z "$PLAIN" ] || last=3

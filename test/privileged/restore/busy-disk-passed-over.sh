@@ -15,11 +15,11 @@ mkdir "$G" || no_setup
 up() { (echo $BASHPID > "$G/cgroup.procs" && "$K" local up --dir "$T/k" --nodes 2 --racks 2 --restore-wait 30s "$@" >/dev/null); }
 job() { local run=$1 pids=; shift
   for r in $(seq 0 $((RANKS - 1))); do
-    KEDGE_RUN=$run KEDGE_RANK=$r KEDGE_SIZE=$RANKS timeout 90 "$K" local exec --dir "$T/k" -- ./state noise $((1280 / RANKS)) "$@" >> "$run.log" 2>&1 & pids+=" $!"
+    KEDGE_RUN=$run KEDGE_RANK=$r KEDGE_SIZE=$RANKS timeout 110 "$K" local exec --dir "$T/k" -- ./state noise $((1280 / RANKS)) "$@" >> "$run.log" 2>&1 & pids+=" $!"
   done; wait $pids; }
-up || no_setup; job a r1 durable60
-[ "$(grep -c 'durable60: rc 0' a.log)" = $RANKS ] || { cat a.log; no_setup "step 1 did not become durable"; }
-for _ in $(seq 30); do [ "$(ls k/node[01]/*/bundles/*.bundle | wc -l)" = 4 ] && break; sleep 1; done
+up || no_setup; job a r1 durable110
+[ "$(grep -c 'durable110: rc 0' a.log)" = $RANKS ] || { cat a.log; no_setup "step 1 did not become durable"; }
+for _ in $(seq 120); do [ "$(ls k/node[01]/*/bundles/*.bundle | wc -l)" = 4 ] && break; sleep 1; done
 "$K" local down --dir "$T/k" >/dev/null; up --store-rate 2MB/s || no_setup
 [ -n "$CONTROL" ] || throttle $RATE || no_setup
 SECONDS=0; job b; took=$SECONDS

@@ -9,7 +9,7 @@ C=$T S=$T/store
 build steps.c steps
 export STATE_MB=20
 cluster up --nodes 6 --racks 6 --store-rate 400KB/s --restore-wait 4s
-KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 60 $K local exec --dir $T -- $T/steps 100 durable noise 200 saved sleep1 || no_setup
+KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 $K local exec --dir $T -- $T/steps 100 durable noise 200 saved sleep1 || no_setup
 partner=$(cd $T; find node[1-5] -name '*.bundle' -size +19M | cut -d/ -f1 | sort -u); [ $(wc -w <<<$partner) = 1 ] || no_setup
 port=$(on kedge status --json | python3 -c "
 import json,sys; print(*[n['hello']['data_address'].split(':')[-1] for n in json.load(sys.stdin)['nodes'] if n['hello']['name'] == '$partner'])") || no_setup
@@ -17,7 +17,7 @@ nft "add table inet t; add chain inet t in { type filter hook input priority 0; 
 $K local kill --dir $T node0 $([ -z "$CONTROL" ] || echo $partner) >/dev/null || no_setup
 elsewhere=$((${partner#node} % 5 + 1))
 for try in 1 2 3; do
-    KEDGE_RUN=again$try KEDGE_RANK=0 KEDGE_SIZE=1 timeout 30 $K local exec --dir $T --rotate $elsewhere -- $T/steps >$T/after; cat $T/after
+    KEDGE_RUN=again$try KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 $K local exec --dir $T --rotate $elsewhere -- $T/steps >$T/after; cat $T/after
     grep -q "restored step" $T/after && break
 done
 echo "on node$elsewhere, at try $try: $(cut -c1-160 $T/after)"

@@ -11,11 +11,11 @@ start A "a0 b0" --drain-rate 1500KB/s --store-slots 1
 play first "a0 b0" 10 durable 20 || no_setup "the first run: $(cat "$T/first")"
 drained() { find "$S/checkpoints/$(saved_id first 20)"-* -name '*.bundle' 2>/dev/null; }
 half() { [ -n "$(drained)" ]; }
-within 60 half; stop a0 b0
+within 120 half; stop a0 b0
 [ "$(drained | wc -l)" = 1 ] || no_setup "the drain was not caught"
 start B "c0 c1"
 launch second "c0 c1" "await$T/go" 11
-within 60 said second "restored step 10" || no_setup "the second run: $(cat "$T/second")"
+within 120 said second "restored step 10" || no_setup "the second run: $(cat "$T/second")"
 [ -n "$CONTROL" ] || mount -o "remount,size=$(($(df -k --output=used "$S" | tail -n 1) + 3072))k" "$S" || no_setup "the store cannot be shrunk"
 touch "$T/go"; ended; cat "$T/second"
 said second "saved step 11" && { [ -n "$CONTROL" ] || op events | grep 'no room in the store'; }

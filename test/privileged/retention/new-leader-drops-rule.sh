@@ -9,12 +9,12 @@ start() { agent "$1" "${1:0:1}" A --nodes 3 --keep 1 --keep-durable 1steps:100 -
 start a0; up 1; start a1; start b0; up 3
 calls=(); for step in {6..400}; do calls+=("t$step" sleep0.2); done
 launch out a1 1 2 3 4 5 "await$T/go" "${calls[@]}"
-within 60 said out "saved step 5" || no_setup "the saves: $(cat "$T/out")"
+within 120 said out "saved step 5" || no_setup "the saves: $(cat "$T/out")"
 for n in a0 a1 b0; do fallocate -l 5G "$T/$n/filler" 2>/dev/null; done
 touch "$T/go"
 skips() { [ "$(grep -c missed "$T/out")" -ge "$1" ]; }
 all() { holds list "{1, 2, 3, 4, 5} <= {int(k['step']) for k in j}"; }
-within 60 skips 3 && all && holds status "j['leader'] == 'a0'" || no_setup "before the leader's death: $(tail -n 3 "$T/out"; op list)"
+within 120 skips 3 && all && holds status "j['leader'] == 'a0'" || no_setup "before the leader's death: $(tail -n 3 "$T/out"; op list)"
 [ -n "$CONTROL" ] || { stop a0; up 2; }
 over() { skips 12 || ! all; }
 within 60 over; op list; op events | grep 'the rule names'

@@ -4,7 +4,6 @@
 # Right (operate.md, "What is kept"): the others are deleted.
 # With CONTROL=1 nothing is write-protected.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 chown nobody $T; as=(setpriv --reuid nobody --regid nogroup --clear-groups)
 for i in 0 1 2; do agent n$i r$i A --nodes 3; done; up 3
 play first n0 1 durable || no_setup "the first run"

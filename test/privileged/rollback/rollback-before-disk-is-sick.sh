@@ -9,10 +9,10 @@ start() { local n; for n in 0 1 2 3; do agent "n$n" "r$((n % 2))" "$@" --memory 
 start A; play zeroth "n0 n1" 1 durable || no_setup "the first save: $(cat "$T/zeroth")"
 stop n0 n1 n2 n3; start B --drain-rate 100KB/s
 launch first "n0 n1" "await$T/go" 2 "await$T/never"
-within 60 said first "restored step 1" || no_setup "the first restore: $(cat "$T/first")"
+within 120 said first "restored step 1" || no_setup "the first restore: $(cat "$T/first")"
 sleep 2
 [ -n "$CONTROL" ] || fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
-touch "$T/go"; within 60 said first "saved step 2" || no_setup "the second save: $(cat "$T/first")"
+touch "$T/go"; within 120 said first "saved step 2" || no_setup "the second save: $(cat "$T/first")"
 crash; op rollback --step 1 || no_setup "the rollback"
 play second "n0 n1"; cat "$T/second"
 [ "$(restored second)" = 1 ]

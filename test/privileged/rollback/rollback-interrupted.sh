@@ -7,11 +7,11 @@
 . "$(dirname "$0")/../../lib/lib.sh" pair
 at_exit 'umount -l "$S"'
 pair_up && pair_job p10 durable 20 durable 30 durable 40 durable >log && op clean >>log || no_setup "$(cat log)"
-[ -n "$CONTROL" ] || { mount --bind "$S" "$S" && for _ in 1 2 3 4 5; do mount -o remount,ro,bind "$S" && break; sleep 0.1; done; } || no_setup "no mount"
+[ -n "$CONTROL" ] || { mount --bind "$S" "$S" && await mount -o remount,ro,bind "$S"; } || no_setup "no mount"
 op rollback --timeout 4s --step 10 && want=10 || want='[14]0'
 pair_down; umount "$S" 2>/dev/null
 pair_up || no_setup "no agents"
-timeout 60 "$K" local exec --dir k -- sh -c 'KEDGE_SIZE=2; KEDGE_RUN=next; export KEDGE_SIZE KEDGE_RUN; KEDGE_RANK=0 ./rank & KEDGE_RANK=1 ./rank; wait' | tee log; op list
+timeout 110 "$K" local exec --dir k -- sh -c 'KEDGE_SIZE=2; KEDGE_RUN=next; export KEDGE_SIZE KEDGE_RUN; KEDGE_RANK=0 ./rank & KEDGE_RANK=1 ./rank; wait' | tee log; op list
 op verify --store-only >/dev/null || no_setup "the store is damaged"
 grep -q "restored step $want " log && ! grep -q "WRONG BYTES" log && right "$(grep -m1 -o 'restored step [0-9]*' log)"
 wrong "the store verifies, but the job did not resume from step $want"

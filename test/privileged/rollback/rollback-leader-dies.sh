@@ -8,7 +8,7 @@
 at_exit 'umount -l "$S"'
 pair_up --nodes 4 --racks 4 && pair_job 100 durable 200 durable >log || no_setup "$(cat log)"
 sleep 3; leader=$(op status | head -1 | grep -o 'node[0-9]$') && mount --bind "$S" "$S" || no_setup "no leader, or no mount"
-for _ in 1 2 3 4 5; do mount -o remount,ro,bind "$S" && break; sleep 0.1; done
+await mount -o remount,ro,bind "$S"
 op rollback --step 100 & rolling=$!; sleep 1
 [ -n "$CONTROL" ] || "$K" local kill --dir k "$leader"
 sleep 4; mount -o remount,rw,bind "$S"; wait $rolling; rc=$?; sleep 3; op list

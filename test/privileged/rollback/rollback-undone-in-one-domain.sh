@@ -11,14 +11,14 @@ C=$T S=$T/store
 first_at_exit 'mountpoint -q $T/store && fsfreeze -u $T/store'; at_exit 'umount -l $T/store'
 mkdir $T/store && mkfs.ext4 -q $T/store.img 64M >/dev/null && mount -o loop $T/store.img $T/store && chmod 700 $T/store || no_setup
 build steps.c steps
-wait_for() { for _ in $(seq 3000); do [ -e $1 ] && return; sleep 0.01; done; no_setup "$(cat $T/said)"; }
+wait_for() { for _ in $(seq 12000); do [ -e $1 ] && return; sleep 0.01; done; no_setup "$(cat $T/said)"; }
 cat >$T/model <<W; chmod +x $T/model
 #!/bin/bash
 [ \$KEDGE_LAUNCH = 1 ] && exec $T/steps p100 durable 200 durable 300 durable touch$T/ready await$T/asked 301 saved
 exec $T/steps await$T/go 310 durable
 W
 cluster up --nodes 3 --racks 1 --plain-store
-timeout 150 $K run --dir $T --ranks 1 -- $T/model >$T/said 2>&1 & running=$!
+timeout 240 $K run --dir $T --ranks 1 -- $T/model >$T/said 2>&1 & running=$!
 wait_for $T/ready
 [ -n "$CONTROL" ] || fsfreeze -f $T/store || no_setup
 $K local exec --dir $T -- $K rollback --step 100 --timeout 100s & rolling=$!

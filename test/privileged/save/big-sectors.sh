@@ -10,8 +10,8 @@ build counter.c counter; size=16384; [ -z "$CONTROL" ] || size=4096
 truncate -s 600M image; loop=$(losetup --find --show --sector-size $size image) || no_setup "no loop device with such sectors"
 mkdir mnt; mkfs.xfs -q -s size=$size -b size=$size $loop >/dev/null 2>&1 && mount $loop mnt || no_setup "no XFS with such sectors"
 for n in 0 1; do agent n$n r$n a --dir $T/disk$n --memory 256MiB --nodes 2 --dir $T/mnt/$n; done
-within 30 are_up 2 || { grep -h -e --dir n?.log && wrong "the disk was refused"; no_setup "no cluster"; }
-export KEDGE_REQUIRED_TIMEOUT=10
+within 120 are_up 2 || { grep -h -e --dir n?.log && wrong "the disk was refused"; no_setup "no cluster"; }
+export KEDGE_REQUIRED_TIMEOUT=40
 as_rank 0 2 one ./counter 60 >>out & a=$!
 as_rank 1 2 one ./counter 60 >>out & wait $a $!
 sleep 2; $K status --store $S | cut -c1-220

@@ -13,15 +13,15 @@ for i in 0 1 2; do agent "n$i" "r$i" A "${flags[@]}"; done; up 3
 for i in 3 4 5; do agent "n$i" "r$((i % 3))" A "${flags[@]}"; done; up 6
 # Step 1 keeps the store busy, and by step 30 the pin has left the ranks' buffers.
 launch first n3 1 p10 20 30 "await$T/go" 40 50
-within 60 said first "saved step 30" || no_setup "the first run: $(cat "$T/first")"
+within 120 said first "saved step 30" || no_setup "the first run: $(cat "$T/first")"
 pin=$(saved_id first 10)
-within 20 holds status "[n for n in j['nodes'] if n['hello']['name'] == 'n3' and n['usage']['disk_used'] > 4 << 20]" || no_setup "n3 wrote no copies"
+within 120 holds status "[n for n in j['nodes'] if n['hello']['name'] == 'n3' and n['usage']['disk_used'] > 4 << 20]" || no_setup "n3 wrote no copies"
 # shellcheck disable=SC2012
 others=$(ls "$T"/n[01245]/*/bundles/*.bundle | sed "s|$T/||; s|/.*||" | sort -u)
 [ "$(wc -w <<<"$others")" = 1 ] || no_setup "the copies are spread over $others"
 python3 -c 'import fcntl, os, struct, sys; fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587D, struct.pack("I", 2))' "$T/n3" || no_setup "the shutdown"
 touch "$T/go"; ended || no_setup "the first run: $(cat "$T/first")"
-within 20 holds status "[n for n in j['nodes'] if n['disk_trouble']]" || no_setup "the disk is not called sick"
+within 120 holds status "[n for n in j['nodes'] if n['disk_trouble']]" || no_setup "the disk is not called sick"
 bundles() { find "$T"/n[01245] -name '*.bundle' | sed 's|.*/||; s|-.*||' | sort | uniq -c | awk '$1 < 2' | wc -l; }
 repaired() { [ "$(bundles)" = 0 ]; }
 [ -z "$CONTROL" ] || stop n3

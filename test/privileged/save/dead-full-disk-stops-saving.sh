@@ -14,9 +14,9 @@ agent a r1 A "${flags[@]}"; agent b r2 A "${flags[@]}"; agent c r3 A "${flags[@]
 pins=(p1 p2 p3 p4); [ -z "$CONTROL" ] || pins=(p1 p2)
 later=(); for i in $(seq 10 24); do later+=("t$i" sleep1); done
 launch out "a b c" "${pins[@]}" "touch$T/pinned" "await$T/go" "${later[@]}"
-within 30 test -e "$T/pinned" || no_setup "the pins: $(cat "$T/out")"
+within 120 test -e "$T/pinned" || no_setup "the pins: $(cat "$T/out")"
 files() { [ "$(find "$T/a" -name '*.bundle' | wc -l)" -ge $((2 * ${#pins[@]})) ]; }
-within 2 files || no_setup "a's disk does not have all of its copies"
+within 120 files || no_setup "a's disk does not have all of its copies"
 if [ -n "$HANG" ]; then fsfreeze -f "$T/a" || no_setup "the freeze"; else
     python3 -c 'import fcntl, os, struct, sys; fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587D, struct.pack("I", 2))' "$T/a" || no_setup "the shutdown"
 fi

@@ -15,7 +15,7 @@ words() { for s in $(seq "$1" "$2"); do echo "$s saved20 sleep4"; done; }
 for r in 0 1 2 3; do
   KEDGE_RUN=r1 KEDGE_RANK=$r KEDGE_SIZE=4 "$K" local exec --dir "$T/k" -- ./state noise 64 r1 saved20 sleep2 touchready awaitgo r2 saved20 awaitwell $(words 3 12) > log$r 2>&1 &
 done
-for _ in $(seq 300); do [ -e ready ] && break; sleep 0.1; done
+for _ in $(seq 1200); do [ -e ready ] && break; sleep 0.1; done
 [ -n "$CONTROL" ] || fsfreeze -f k/node1 || { touch go well; no_setup; }
 touch go; sleep 9; fsfreeze -u k/node1 2>/dev/null; sleep 2; touch well; wait
 saved=$(grep saved20 log0 | awk '{printf "%s", $5 == 0 ? "s" : "-"}'); echo "each checkpoint, saved or not: ${saved:0:2} | with the disk back: ${saved:2}"

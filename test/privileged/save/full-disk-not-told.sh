@@ -12,10 +12,10 @@ build state.c state
 mkdir -p k/node1; truncate -s 400M img; mkfs.ext4 -q -m0 img && mount -o loop img k/node1 && rmdir k/node1/lost+found || no_setup
 cluster up --nodes 2 --racks 2 --plain-store --disk 200MiB
 for r in 0 1; do
-  KEDGE_RUN=r1 KEDGE_RANK=$r KEDGE_SIZE=2 "$K" local exec --dir "$T/k" -- ./state noise 16 1 saved20 touchready$r awaitgo 2 saved135 > log$r 2>&1 &
+  KEDGE_RUN=r1 KEDGE_RANK=$r KEDGE_SIZE=2 "$K" local exec --dir "$T/k" -- ./state noise 16 1 saved110 touchready$r awaitgo 2 saved135 > log$r 2>&1 &
 done
-for _ in $(seq 300); do [ -e ready0 -a -e ready1 ] && break; sleep 0.1; done
-grep -q 'saved20: rc 0' log0 || { touch go; no_setup "step 1 was not saved"; }
+for _ in $(seq 1200); do [ -e ready0 -a -e ready1 ] && break; sleep 0.1; done
+grep -q 'saved110: rc 0' log0 || { touch go; no_setup "step 1 was not saved"; }
 sleep 1; [ -n "$CONTROL" ] || fallocate -l $(($(df -B1 --output=avail k/node1 | tail -1) - 4000000)) k/node1/other-program || { touch go; no_setup; }
 touch go; SECONDS=0; wait; took=$SECONDS; result=$(grep saved135 log0)
 "$K" local exec --dir "$T/k" -- "$K" status

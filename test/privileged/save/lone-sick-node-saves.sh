@@ -14,6 +14,6 @@ flags=(--drain-rate 10KB/s --memory 30MiB)
 agent n0 r0 A "${flags[@]}"; agent n1 r1 A "${flags[@]}"; up 2
 [ -n "$CONTROL" ] || { echo "${pid[n0]}" >"$blkio/cgroup.procs" && speed 2000000; } || no_setup "the disk cannot be slowed"
 launch job n0 1 2
-within 60 said job "saved step 1" || no_setup "the first save: $(cat "$T/job")"
+within 120 said job "saved step 1" || no_setup "the first save: $(cat "$T/job")"
 within 90 said job "saved step 2" && exit 0
 wrong "90 s after the first save, there is no second: $(tail -n 1 "$T/job")"

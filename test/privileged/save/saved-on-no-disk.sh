@@ -9,7 +9,7 @@ flags=(--drain-rate 100KB/s --restore-wait 3s --nodes 3); spare=(--diskless); [ 
 start() { agent n0 r0 "$1" "${flags[@]}"; confine "${pid[n0]}"; for n in 1 2; do agent "n$n" "r$n" "$1" "${flags[@]}" "${spare[@]}"; done; up 3; }
 limit 2G; disk n0; start A; slow n0 20000000
 launch first n0 1 "await$T/never"
-within 60 said first "saved step 1" || no_setup "the save: $(cat "$T/first")"
+within 120 said first "saved step 1" || no_setup "the save: $(cat "$T/first")"
 stop n0 n1 n2; crash; speed n0 0
 start B; play second n0; cat "$T/first" "$T/second"
 [ "$(restored second)" = 1 ]

@@ -9,7 +9,7 @@ at_exit 'umount "$T/sick"'
 flags=(--keep 6)
 agent n0 r0 A "${flags[@]}"; agent n1 r1 A "${flags[@]}" --disk 2400KiB
 if [ -z "$CONTROL" ]; then agent sick r1 A "${flags[@]}" --memory 1200KiB; up 3; else up 2; fi
-within 10 mount -o remount,bind,ro "$T/sick" || no_setup "remount"
+within 120 mount -o remount,bind,ro "$T/sick" || no_setup "remount"
 WAIT=20 launch out n0 10 durable 20 durable 30 durable 40 durable 50 durable 60 durable 70
 ended; cat "$T/out"
 said out "durable step 10" || no_setup "the run"

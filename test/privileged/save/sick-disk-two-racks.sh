@@ -13,7 +13,7 @@ mkdir -p k/node1; truncate -s 1500M img; mkfs.ext4 -q -m0 img; mount -o loop img
 cluster up --nodes 4 --racks 2 --plain-store --memory 72MiB -- --drain-rate 1MB/s
 KB=32768 GO_ON=1 "$K" run --dir "$T/k" --ranks 4 -- ./rank $(for s in $(seq 60); do echo $s sleep2; done) >log 2>&1 & own+=($!)
 saved() { on kedge status | sed -n 's/^Saved .*(step \([0-9]*\)).*/\1/p'; }
-within 60 eval '(( $(saved) + 0 >= 3 ))' 2>/dev/null || no_setup "$(tail -1 log)"
+within 120 eval '(( $(saved) + 0 >= 3 ))' 2>/dev/null || no_setup "$(tail -1 log)"
 [ -n "$CONTROL" ] || fsfreeze -f k/node1 || no_setup "cannot freeze"
 sleep 20; before=$(saved); sleep 45; after=$(saved); on kedge status | cut -c1-250
 ((after > before + 3)) && right "saving went on, from step $before to $after"

@@ -14,7 +14,7 @@ done
 for n in a1 a2 b1; do agent "$n" "${n:0:1}" A --nodes 3; done; up 3
 later=(); for i in $(seq 10 19); do later+=("t$i" sleep1); done
 launch out "a1 a2 b1" 1 2 durable "touch$T/well" "await$T/go" "${later[@]}"
-within 60 test -e "$T/well" || no_setup "the start: $(cat "$T/out")"
+within 120 test -e "$T/well" || no_setup "the start: $(cat "$T/out")"
 for n in "${sick[@]}"; do
     python3 -c 'import fcntl, os, struct, sys; fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587D, struct.pack("I", 2))' "$T/$n" || no_setup "the shutdown"
 done

@@ -15,8 +15,8 @@ echo prepared >>prepared
 M
 array=--array=1; [ -z "$CONTROL" ] || array=--comment=plain
 submit --nodes=1 "$array" prepare.sh
-within 60 test -s next.id && within 60 job_ended && J=$(cat next.id) && within 60 job_said 'saved step 3' || no_setup "$(show_job)"
-scancel --batch --signal=USR1 "$J" && within 60 job_ended || no_setup "$(show_job)"
+within 120 test -s next.id && within 120 job_ended && J=$(cat next.id) && within 120 job_said 'saved step 3' || no_setup "$(show_job)"
+scancel --batch --signal=USR1 "$J" && within 120 job_ended || no_setup "$(show_job)"
 show_job; squeue -t all -o '%i %j %T'
 [ "$(squeue -h -t all -j "$J" -O RestartCnt | xargs)" = 1 ] && right "the job was requeued"
 twice() { [ "$(wc -l <prepared)" -gt 1 ]; }

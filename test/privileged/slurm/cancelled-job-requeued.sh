@@ -10,11 +10,11 @@ stepper_job
 start_slurm 4
 export KEDGE_AGENT_DRAIN_RATE=1000KB/s
 submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue -- srun ./stepper 3 4'
-within 60 job_said 'saved step 3' || no_setup "$(show_job)"
+within 120 job_said 'saved step 3' || no_setup "$(show_job)"
 scancel --batch --signal=USR1 "$J" || no_setup
-within 60 job_said 'draining checkpoint' || no_setup "$(show_job)"
+within 120 job_said 'draining checkpoint' || no_setup "$(show_job)"
 if [ -n "$CONTROL" ]; then want=PENDING; else want=CANCELLED; scancel "$J" || no_setup; fi
-within 90 job_ended || no_setup "$(show_job)"
+within 120 job_ended || no_setup "$(show_job)"
 show_job
 [ "$(job_state)" = $want ] || wrong "the job is $(job_state), and not $want"
 echo "right: the job is $want"

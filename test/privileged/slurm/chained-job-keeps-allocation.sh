@@ -20,14 +20,14 @@ exec kedge run --requeue --node-wait 10s -- srun ./stepper 3 6
 M
 pending() { [ "$(job_state)" = PENDING ]; }
 submit --nodes=1 first.sh
-within 60 test -s next.id || no_setup "$(show_job)"
+within 120 test -s next.id || no_setup "$(show_job)"
 J=$(cat next.id)
-within 60 job_said 'saved step 3' || no_setup "$(show_job)"
+within 120 job_said 'saved step 3' || no_setup "$(show_job)"
 scontrol update nodename="$(squeue -h -j "$J" -o %N)" state=drain reason=busy || no_setup
 scancel --batch --signal=USR1 "$J" || no_setup
-within 60 job_said requeueing && within 60 pending || no_setup "$(show_job)"
+within 120 job_said requeueing && within 120 pending || no_setup "$(show_job)"
 touch go
-within 60 sh -c '[ "$(grep -c "^allocation" job.out)" = 2 ]' && within 200 job_ended || no_setup "$(show_job)"
+within 120 sh -c '[ "$(grep -c "^allocation" job.out)" = 2 ]' && within 200 job_ended || no_setup "$(show_job)"
 show_job
 job_said 'saved step 6' || wrong "the requeued job is $(job_state), and never resumed"
 echo "right: the requeued job resumed"

@@ -13,14 +13,14 @@ touch between; until [ -e go ]; do sleep 0.2; done
 kedge launch -- srun touch finished
 M
 submit_on_five "kedge run --store store --spares 1 --max-failures 1 -- sh script"
-within 60 test -e between || no_setup "$(cat job.out)"
-[ -n "$CONTROL" ] || { scontrol shutdown slurmctld && within 20 test ! -e "/proc/$(cat slurmctld.pid 2>/dev/null || echo gone)"; } || no_setup "the controller stays"
+within 120 test -e between || no_setup "$(cat job.out)"
+[ -n "$CONTROL" ] || { scontrol shutdown slurmctld && within 120 test ! -e "/proc/$(cat slurmctld.pid 2>/dev/null || echo gone)"; } || no_setup "the controller stays"
 touch go
 if [ -z "$CONTROL" ]; then
-  within 90 grep -qE 'gave up|waiting for Slurm' job.out || no_setup "$(cat job.out)"
+  within 120 grep -qE 'gave up|waiting for Slurm' job.out || no_setup "$(cat job.out)"
   slurmctld -D >slurmctld2.log 2>&1 &
 fi
-within 90 test -s status || no_setup "$(cat job.out)"
+within 120 test -s status || no_setup "$(cat job.out)"
 cat job.out
 [ "$(cat status)" = 0 ] && [ -e finished ] || wrong "status $(cat status)"
 right "the job finished"

@@ -27,9 +27,9 @@ kedge run --store $T/store --spares 1 --watch 'local/run/restart.{step}' -- $([ 
 echo \$? > status
 M
 sbatch job.sbatch >/dev/null || no_setup
-within 90 test -e at-5 || no_setup "$(cat job.out)"
+within 120 test -e at-5 || no_setup "$(cat job.out)"
 node_off 1
-within 90 test -s status || no_setup "$(cat job.out)"
+within 120 test -s status || no_setup "$(cat job.out)"
 grep -E '^kedge|resumes' job.out
 grep -q 'resumed from' job.out || no_setup
 [ "$(cat status)" = 0 ] && awk -F= '$1 != $2 { bad = 1 } END { exit bad || NR != 4 }' result.* && right "each rank resumed from its own file"

@@ -13,15 +13,15 @@ build ./polite.c job/polite
 start_slurm 4 "${GRACE:-1800}"
 [ -n "$CONTROL" ] || export KEDGE_AGENT_DISKLESS=true
 submit --nodes=4 --time=30 --wrap 'kedge run --spares 1 --requeue -- srun ./polite 3 9; echo "status $?"'
-within 60 job_said 'saved step 3' || no_setup "$(show_job)"
+within 120 job_said 'saved step 3' || no_setup "$(show_job)"
 if [ "$HOW" = signal ]; then
   scancel --signal=TERM "$J" || no_setup
 else
   sbatch -Q --partition=urgent -o /dev/null --nodes=4 --exclusive --wrap 'sleep 100' || no_setup
 fi
-within 90 job_said '^status|requeueing|launch 2' || no_setup "$(show_job)"
+within 120 job_said '^status|requeueing|launch 2' || no_setup "$(show_job)"
 touch go
-within 90 job_said '^status|requeueing' || no_setup "$(show_job)"
+within 120 job_said '^status|requeueing' || no_setup "$(show_job)"
 show_job
 job_said '^status 0' && ! job_said 'saved step 9' && wrong "status 0 and no requeue, at step 3 of 9"
 echo "right: the job was not called finished early"

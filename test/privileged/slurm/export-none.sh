@@ -17,7 +17,7 @@ chmod +x model
 option=--export=NONE; [ -z "$CONTROL" ] || option=--export=ALL
 allocation() {
     printf '#!/bin/bash\nexport SLURM_CONF=%s\n%s\n' $SLURM_CONF "$run --watch 'pickup.{step}' -- srun -n 1 $T/model $1" >job
-    id=$(sbatch --parsable $option -o out$2 job) && within 70 over $id || no_setup "the job did not end: $(cat out$2)"
+    id=$(sbatch --parsable $option -o out$2 job) && within 120 over $id || no_setup "the job did not end: $(cat out$2)"
 }
 allocation 10 1
 [ "$(state $id)" = COMPLETED ] || { cat out1; grep -qi export out1 && wrong "the job was refused"; no_setup "the first job failed"; }

@@ -6,7 +6,7 @@ export KEDGE_STORE=$S KEDGE_SOCKET=$T/own/agent.sock OMPI_ALLOW_RUN_AS_ROOT=1 OM
 "$K" agent --dir "$T/own/disk" --domain r0 --nodes 1 --listen 127.0.0.1:0 2>agent.log &
 await "$K" status
 for launch in "srun --label -n 2" "mpirun --oversubscribe --tag-output -n 2"; do
-  files() { timeout 60 $launch "$K" files "$@" "$T/restart/%d"; }
+  files() { timeout 110 $launch "$K" files "$@" "$T/restart/%d"; }
   at=$(files restore --delete) || no_setup "no restore under $launch"
   for round in 1 2; do
     mkdir -p restart/{0,1}; echo "$round $launch" | tee restart/0/state >restart/1/state

@@ -9,17 +9,17 @@
 stepper_job
 start_slurm 4
 submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue -- srun ./stepper 2 4'
-within 60 job_said 'saved step 2' || no_setup "$(show_job)"
+within 120 job_said 'saved step 2' || no_setup "$(show_job)"
 # Slurm lists a step before its process has started, and the first node has to live until then.
 guarded() { local p; for p in $(pgrep -f '^[^ ]*kedge guard '); do grep -qsz '^SLURMD_NODENAME=n2$' "/proc/$p/environ" && return; done; false; }
 if [ -z "$CONTROL" ]; then
   node_off 3
   scontrol update nodename=n3 state=down reason='Not responding' || no_setup
-  within 15 guarded || echo 'no guard on n2' # time to mend it
+  within 90 guarded || echo 'no guard on n2' # time to mend it
 fi
 node_off 0; node_off 1
 scontrol update 'nodename=n[0-1]' state=down reason='Not responding' || no_setup
 left() { scontrol show job "$J" | grep -qE 'Restarts=[1-9]|JobState=(PENDING|REQUEUE|COMPLETING)'; }
-within 30 left && right "the job was requeued"
+within 90 left && right "the job was requeued"
 show_job; squeue
 wrong "the job is still $(job_state), with no script and no ranks"

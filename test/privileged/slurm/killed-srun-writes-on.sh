@@ -9,7 +9,7 @@ build late-appender.c
 mkdir bin
 printf '#!/bin/sh\nfor _ in $(seq 200); do [ -e appended ] || sleep 0.1; done\nexec %s "$@"\n' "$(command -v scancel)" >bin/scancel; chmod +x bin/scancel
 submit_on_five "PATH=$T/bin:\$PATH kedge run --store store -- srun ./model"
-within 100 test -e at-3 || no_setup "$(cat job.out)"
+within 120 test -e at-3 || no_setup "$(cat job.out)"
 victim=$(pgrep -f "$([ -n "$CONTROL" ] && echo "^$T/./model" || echo '^srun .*\./model')") || no_setup "no process to kill" # in this namespace
 kill -STOP $victim; kill -9 $victim
 within 150 test -s status || no_setup "$(cat job.out)"

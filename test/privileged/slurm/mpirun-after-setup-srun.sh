@@ -22,9 +22,9 @@ kedge launch -- mpirun --allow-run-as-root --bind-to none -n 4 --map-by node ./m
 M
 k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --output local/run/log={step} -- sh segment"
 submit_on_five "END=3 $k && END=6 $k"
-within 100 test -e preparing || no_setup "$(cat job.out)"
+within 120 test -e preparing || no_setup "$(cat job.out)"
 if [ -z "$CONTROL" ]; then
-  node_off 1; within 30 grep -q "lost n1" job.out; scontrol update nodename=n1 state=down reason=dead
+  node_off 1; within 120 grep -q "lost n1" job.out; scontrol update nodename=n1 state=down reason=dead
 else touch go; fi
 within 150 test -s status || no_setup "$(cat job.out)"
 cat job.out

@@ -26,10 +26,10 @@ kedge run --store $T/store --spares 1 --watch 'local/run/restart.{step}' -- mpir
 echo \$? > status
 M
 sbatch job.sbatch >/dev/null || no_setup
-within 90 test -e at-5 -o -s status || no_setup "$(cat job.out)"
+within 120 test -e at-5 -o -s status || no_setup "$(cat job.out)"
 [ "$(cat status 2>/dev/null)" = 2 ] && { cat job.out; wrong "the launcher's option was refused"; }
 node_off 1
-within 90 test -s status || no_setup "$(cat job.out)"
+within 120 test -s status || no_setup "$(cat job.out)"
 grep -E '^kedge|resumes' job.out
 grep -q 'resumed from' job.out || no_setup
 [ "$(cat status)" = 0 ] && awk -F= '$1 != $2 { bad = 1 } END { exit bad || NR != 4 }' result.* && right "each rank resumed from its own file"

@@ -21,7 +21,7 @@ command="sh -c 'kedge launch -- srun ./model'"; [ -z "$CONTROL" ] || command="sr
 k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --output local/run/log={step} -- $command"
 submit_on_five "END=8 $k && END=12 $k"
 saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?4\b'; }
-within 100 saved || no_setup "$(cat job.out)"
+within 120 saved || no_setup "$(cat job.out)"
 node_off 1
 within 150 test -s status || no_setup "$(cat job.out)"
 grep '^kedge' job.out

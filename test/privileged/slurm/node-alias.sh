@@ -8,7 +8,7 @@
 echo 'hosts: files' >nsswitch; grep -v '^hosts' /etc/nsswitch.conf >>nsswitch; mount --bind nsswitch /etc/nsswitch.conf
 build counter.c counter
 printf '#!/bin/bash\nsrun echo srun works\nexec %s\n' "$run --node-wait 20s -- srun -n 1 $T/counter 20" >job
-id=$(sbatch --parsable -o out job) && within 100 over $id || no_setup "the job did not end: $(cat out)"
+id=$(sbatch --parsable -o out job) && within 120 over $id || no_setup "the job did not end: $(cat out)"
 cut -c1-250 out; grep -q 'srun works' out || no_setup "srun"
 echo "on the node ${NODE:-n0}, whose host is n0, the job ended as $(state $id)"
 [ $(state $id) = COMPLETED ] || exit 1

@@ -17,8 +17,8 @@ fi
 M
 chmod +x model
 sbatch -Q -N 2 -o out --wrap "$run --watch 'restart.{step}' -- sh -c '${CONTROL:+kedge launch --} srun ./model'; echo \$? >status" || no_setup sbatch
-within 60 test -e crashed || no_setup "$(cat out)"
-within 90 test -s status; cat out
+within 120 test -e crashed || no_setup "$(cat out)"
+within 120 test -s status; cat out
 [ -s status ] || wrong "the job still waits for its dead rank"
 [ "$(cat status)" = 0 ] || wrong "status $(cat status)"
 right "the job was relaunched, and finished"

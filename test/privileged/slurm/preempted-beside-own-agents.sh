@@ -14,9 +14,9 @@ start_slurm 2 120
 own='kedge agent --domain r0 2>agent.log & until kedge status >/dev/null 2>&1; do sleep 0.2; done;'
 [ -z "$CONTROL" ] || own=
 submit --nodes=1 --wrap "$own"' kedge run --requeue -- srun ./polite 3 9; echo "status $?"'
-within 60 job_said 'saved step 3' || no_setup "$(show_job)"
-sbatch -Q --partition=urgent -o /dev/null --nodes=2 --exclusive --wrap 'sleep 100' || no_setup
-within 90 job_said '^status|requeueing|launch 2' || no_setup "$(show_job)"
+within 120 job_said 'saved step 3' || no_setup "$(show_job)"
+sbatch -Q --partition=urgent -o /dev/null --nodes=2 --exclusive --wrap 'sleep 600' || no_setup
+within 120 job_said '^status|requeueing|launch 2' || no_setup "$(show_job)"
 show_job
 job_said '^status 0' && ! job_said 'saved step 9' && { within 20 job_ended; wrong "status 0, and the job is $(job_state), at step 3 of 9"; }
 echo "right: the job was not called finished early"

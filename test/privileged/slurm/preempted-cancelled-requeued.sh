@@ -11,10 +11,10 @@ build ./polite.c job/polite
 start_slurm 4 300
 export KEDGE_AGENT_DRAIN_RATE=500KB/s
 submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue --agent=--diskless -- srun ./polite 3 9'
-within 60 job_said 'saved step 3' || no_setup "$(show_job)"
+within 120 job_said 'saved step 3' || no_setup "$(show_job)"
 if [ -n "$CONTROL" ]; then scancel --batch --signal=USR1 "$J"
 else sbatch -Q --partition=urgent -o /dev/null --nodes=4 --exclusive --wrap 'sleep 100'; fi || no_setup
-within 90 job_said 'draining checkpoint' && [ "$(job_state)" = RUNNING ] && scancel "$J" && within 90 job_ended || no_setup "$(show_job)"
+within 120 job_said 'draining checkpoint' && [ "$(job_state)" = RUNNING ] && scancel "$J" && within 120 job_ended || no_setup "$(show_job)"
 show_job
 [ "$(job_state)" = CANCELLED ] || wrong "the cancelled job is $(job_state)"
 echo "right: the job is CANCELLED"

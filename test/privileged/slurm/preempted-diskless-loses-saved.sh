@@ -12,14 +12,14 @@ start_slurm 4 40
 export KEDGE_AGENT_DRAIN_RATE=1500KB/s
 [ -n "$CONTROL" ] || export KEDGE_AGENT_DISKLESS=true
 submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue -- srun ./stepper 3 4'
-within 60 job_said 'saved step 3' || no_setup "$(show_job)"
+within 120 job_said 'saved step 3' || no_setup "$(show_job)"
 id=$(kedge list | awk '$2 == 3 && $3 == "saved" { print $1 }')
 [ -n "$id" ] || no_setup "step 3 is not waiting for the store"
 sbatch -Q --partition=urgent -o /dev/null --nodes=4 --exclusive --wrap 'sleep 100' || no_setup
 preempted() { scontrol show job "$J" | grep -q 'PreemptTime=[0-9]'; }
 durable() { kedge list 2>/dev/null | grep -qE "^$id +3 +durable"; }
 over() { durable || [ "$(grep -c 'from step [0-2]$' job.out)" -gt 1 ] || job_said 'cannot be restored|gave up|requeueing'; }
-within 30 preempted || no_setup "the job was not preempted"
+within 120 preempted || no_setup "the job was not preempted"
 durable && no_setup "step 3 was durable before the preemption"
 within 60 over
 show_job; kedge list

@@ -34,9 +34,9 @@ eval "$(declare -f start_slurm | sed 's/PreemptMode=REQUEUE/PreemptMode=CANCEL/'
 start_slurm 2 10
 [ -n "$CONTROL" ] || export KEDGE_AGENT_DRAIN_RATE=40KB/s
 submit --nodes=2 --wrap "exec kedge run --agent='${AGENT---diskless}' --requeue -- srun ./model"
-within 30 job_said '^running' || no_setup "$(show_job)"
+within 120 job_said '^running' || no_setup "$(show_job)"
 sbatch -Q --partition=urgent -o /dev/null --nodes=2 --exclusive --wrap 'sleep 200' || no_setup
-within 100 job_ended || no_setup "$(show_job)"
+within 120 job_ended || no_setup "$(show_job)"
 show_job
 job_said 'took step 1000' && job_said 'kedge run: .*(stopping|drained|requeueing)' || no_setup
 [ "$(squeue -h -t all -j "$J" -O RestartCnt | xargs)" = 1 ] || wrong "the job is $(job_state), and was not requeued"

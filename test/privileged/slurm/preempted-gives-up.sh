@@ -12,9 +12,9 @@ build counter.c counter
 printf '#!/bin/bash\nexec %s\n' "$run --requeue -- srun -n 1 $T/counter 100000" >job
 [ -n "$CONTROL" ] || export ON_TERM=1
 id=$(sbatch --parsable --exclusive --time=60 --requeue --open-mode=append -o out job) || no_setup sbatch
-within 30 grep -qs 'counter starts' out || no_setup "the job did not start"
+within 120 grep -qs 'counter starts' out || no_setup "the job did not start"
 sleep 5
-sbatch -Q --partition=debug --exclusive -o /dev/null --wrap 'sleep 100' || no_setup "no preemption"
+sbatch -Q --partition=debug --exclusive -o /dev/null --wrap 'sleep 600' || no_setup "no preemption"
 # A requeued job may be COMPLETING for over a minute, if a busy slurmd has missed the order to end it.
 requeued() { [ "$(squeue -h -t all -j $id -O RestartCnt | xargs)" = 1 ]; }
 ended() { over $id || requeued; }

@@ -19,7 +19,7 @@ E
 new_store checkpoints
 J=$(sbatch --parsable -o job.out --open-mode=append --nodes=3 --ntasks-per-node=2 --time=12:00:00 --no-kill --requeue \
   --wrap 'exec kedge run --store checkpoints --spares 1 --requeue --watch state.cpt -- srun -n 1 sh model.sh') || no_setup
-for i in $(seq 120); do grep -qs 'model runs' job.out && break; sleep 0.25; done
+for i in $(seq 480); do grep -qs 'model runs' job.out && break; sleep 0.25; done
 sleep 3
 sbatch -Q --partition=urgent -o /dev/null --nodes=3 --exclusive --wrap 'sleep 60' || no_setup
 for i in $(seq 120); do

@@ -14,7 +14,7 @@ eval "$(declare -f start_slurm | sed 's/PreemptMode=REQUEUE/PreemptMode=CANCEL\n
 start_slurm 4 10
 [ -n "$CONTROL" ] || export KEDGE_AGENT_DRAIN_RATE=${RATE:-100KB/s}
 submit --nodes=4 --wrap "exec kedge run --spares 1 --requeue $FLAGS -- srun ./polite 3 9"
-within 60 job_said 'saved step 3' || no_setup "$(show_job)"
+within 120 job_said 'saved step 3' || no_setup "$(show_job)"
 sbatch -Q --partition=urgent -o /dev/null --nodes=4 --exclusive --wrap 'sleep 200' || no_setup
 within 180 job_ended || no_setup "$(show_job)"
 show_job

@@ -9,7 +9,7 @@
 stepper_job
 start_slurm 4
 submit --nodes=4 --wrap 'kedge run --spares 1 --node-wait 20s -- srun ./stepper 2 4; echo "status $?"'
-within 60 job_said 'saved step 2' || no_setup "$(show_job)"
+within 120 job_said 'saved step 2' || no_setup "$(show_job)"
 down() { scontrol update nodename=n1 state=down reason='Not responding' || no_setup; }
 slurmd=$(pgrep -of '^slurmd -D -N n1') && kill -STOP "$slurmd" || no_setup # only this script's processes are in sight
 [ -z "$CONTROL" ] || down

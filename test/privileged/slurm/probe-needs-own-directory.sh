@@ -17,7 +17,7 @@ kedge launch -- srun ../stepper -1 $((2 * KEDGE_LAUNCH))
 M
 mkdir run
 submit --nodes=3 --wrap 'cd run; kedge run --node-wait 5s -- bash "$SLURM_SUBMIT_DIR/script"; echo "status $?"'
-within 90 job_said '^status' || no_setup "$(show_job)"
+within 120 job_said '^status' || no_setup "$(show_job)"
 show_job
 job_said '^status 0' || wrong "$(grep '^status' job.out) after one crash"
 echo "right: the job was relaunched, and finished"

@@ -12,7 +12,7 @@ stepper_job
 start_slurm 4
 # The wait is longer than the 30 s for which Kedge lets agents join.
 submit --nodes=4 --wrap 'echo staging; until [ -e go ]; do sleep 0.2; done; exec kedge run --spares 1 --requeue --node-wait 40s -- srun ./stepper 2 4'
-within 60 job_said staging || no_setup
+within 120 job_said staging || no_setup
 if [ -z "$CONTROL" ]; then
   node_off 3
   scontrol update nodename=n3 state=down reason='Not responding' || no_setup

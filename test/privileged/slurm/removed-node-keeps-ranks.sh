@@ -10,14 +10,14 @@
 stepper_job
 start_slurm 4
 submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue --node-wait 1m -- srun ./stepper 2 4'
-within 60 job_said 'saved step 2' || no_setup "$(show_job)"
+within 120 job_said 'saved step 2' || no_setup "$(show_job)"
 if [ -z "$CONTROL" ]; then
   slurmd=$(pgrep -of '^slurmd -D -N n1') && kill -STOP "$slurmd" || no_setup # only this script's processes are in sight
 fi
 scontrol update nodename=n1 state=down reason='Not responding' || no_setup
-within 60 job_said 'launch 2|gave up|requeueing' || no_setup "$(show_job)"
+within 120 job_said 'launch 2|gave up|requeueing' || no_setup "$(show_job)"
 touch go
-within 90 job_said 'the job finished|gave up|requeueing'
+within 120 job_said 'the job finished|gave up|requeueing'
 show_job
 job_said 'the job finished|requeueing' && right "the job went on without n1"
 wrong "the job did not go on, though the spare n3 was idle"

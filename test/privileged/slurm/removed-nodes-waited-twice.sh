@@ -8,7 +8,7 @@
 stepper_job
 RACK=1 start_slurm 3
 submit --nodes=3 --wrap "kedge run --node-wait 15s --agent '--restore-wait $(control && echo 5s || echo 10m)' -- srun ./stepper 2 4; echo status \$?"
-within 100 job_said 'saved step 2' || no_setup "$(show_job)"
+within 120 job_said 'saved step 2' || no_setup "$(show_job)"
 node_off 1; node_off 2
 scontrol update 'nodename=n[1-2]' state=down reason='Not responding' || no_setup
 within 200 job_said '^status' && job_said 'waited 15s for the cluster' || no_setup "$(show_job)"

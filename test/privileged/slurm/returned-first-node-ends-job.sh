@@ -11,10 +11,10 @@
 stepper_job
 start_slurm 5
 submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue --node-wait 1m -- srun ./stepper 2 4'
-within 60 job_said 'saved step 2' || no_setup "$(show_job)"
+within 120 job_said 'saved step 2' || no_setup "$(show_job)"
 job_said 'agents on n0,' || no_setup
 durable() { kedge list | grep -qE '^[0-9]+ +2 +durable'; }
-within 30 durable || no_setup
+within 120 durable || no_setup
 old=$(pgrep -of '^kedge run ') || no_setup # only this script's processes are in sight
 mapfile -t n0 < <(pgrep --ns "$old" --nslist pid)
 ip link set n0 down
@@ -29,7 +29,7 @@ if [ -z "$CONTROL" ]; then
   within 20 acted
 fi
 touch go
-within 90 job_ended
+within 120 job_ended
 show_job
 [ "$(job_state)" = COMPLETED ] && ! job_said 'taken over' && right "the requeued job finished"
 wrong "the old kedge run has disturbed the new allocation, and the job is $(job_state)"

@@ -14,7 +14,7 @@ count='-n $SLURM_NTASKS'; [ -z "$CONTROL" ] || count=
 printf '#!/bin/bash -e\nkedge launch -- srun %s hostname >hosts\n' "$count" >model.sh; chmod +x model.sh
 new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap 'kedge run --store checkpoints --spares 1 -- ./model.sh; echo status $?' || no_setup
-within 100 grep -qs '^status' job.out
+within 120 grep -qs '^status' job.out
 cat job.out
 grep -q '^status' job.out || no_setup "the job did not end"
 grep -q '^status 0' job.out && [ "$(wc -l <hosts)" = 4 ] && right "4 ranks ran"

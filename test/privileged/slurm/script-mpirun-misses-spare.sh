@@ -15,7 +15,7 @@ printf '#!/bin/bash -e\nkedge launch -- %s ./model\n' "$launcher" >model.sh; chm
 new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --no-kill --exclusive --wrap \
   'kedge run --store checkpoints --spares 1 --max-failures 2 -- ./model.sh; echo status $?' || no_setup
-for _ in $(seq 240); do grep -qs n1 hosts.1 && break; grep -qs '^status' job.out && break; sleep 0.25; done
+for _ in $(seq 480); do grep -qs n1 hosts.1 && break; grep -qs '^status' job.out && break; sleep 0.25; done
 grep -qs n1 hosts.1 || no_setup "$(cat job.out)"
 node_off 1
 for _ in $(seq 600); do grep -qs '^status' job.out && break; sleep 0.25; done

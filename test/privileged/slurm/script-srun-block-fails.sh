@@ -8,7 +8,7 @@ five_nodes
 option=--distribution=block; [ -z "$CONTROL" ] || option=
 echo "kedge launch -- srun $option hostname >hosts.seen" >script
 submit_on_five "kedge run --store store --spares 1 -- sh script"
-within 90 test -s status || no_setup "$(cat job.out)"
+within 120 test -s status || no_setup "$(cat job.out)"
 cat job.out
 [ "$(cat status)" = 0 ] && [ "$(wc -l <hosts.seen)" = 4 ] || wrong "status $(cat status), and ranks ran on: $(xargs <hosts.seen)"
 right "four ranks ran"

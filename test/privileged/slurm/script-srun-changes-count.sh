@@ -7,7 +7,7 @@
 mkdir "$T/job"
 start_slurm 3
 cd "$T/job" || no_setup
-finish() { within 100 grep -qs '^status' job.out; cat job.out; }
+finish() { within 120 grep -qs '^status' job.out; cat job.out; }
 option=--ntasks-per-node=${PER:-2}; [ -z "$CONTROL" ] || option=
 printf '#!/bin/bash -e\nkedge launch -- srun %s printenv SLURM_PROCID >$1\n' "$option" >model.sh; chmod +x model.sh
 new_store checkpoints

@@ -7,7 +7,7 @@
 mkdir "$T/job"
 start_slurm 3
 cd "$T/job" || no_setup
-finish() { within 100 grep -qs '^status' job.out; cat job.out; }
+finish() { within 120 grep -qs '^status' job.out; cat job.out; }
 steps=("-n 2 -c 2" "-n 1 -r 1"); [ -z "$CONTROL" ] || steps=("-N 3 -n 3")
 { echo '#!/bin/bash'; printf 'srun %s printenv SLURMD_NODENAME | sort >>$1\n' "${steps[@]}"; } >model.sh; chmod +x model.sh
 new_store checkpoints

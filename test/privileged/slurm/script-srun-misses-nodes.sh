@@ -19,7 +19,7 @@ chmod +x model.sh
 new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=2 --exclusive --wrap \
   'echo old >input; ./model.sh plain; echo new >input; kedge run --store checkpoints -- ./model.sh kedged; echo status $?' || no_setup
-within 100 grep -qs '^status' job.out
+within 120 grep -qs '^status' job.out
 cat job.out; sort kedged | xargs
 grep -q '^status' job.out && [ "$(grep -c old plain)" = 6 ] || no_setup
 grep -q '^status 0' job.out && [ "$(grep -c new kedged)" = 6 ] && right "every rank read the new input"

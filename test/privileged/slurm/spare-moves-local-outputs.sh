@@ -18,7 +18,7 @@ chmod +x model
 command="sh -c 'kedge launch -- srun ./model'"; [ -z "$CONTROL" ] || command="srun ./model"
 submit_on_five "kedge run --store store --spares 1 --watch 'local/run/restart.{step}' --output local/run/log={step} -- $command"
 saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?4\b'; }
-within 100 saved || no_setup "$(cat job.out)"
+within 120 saved || no_setup "$(cat job.out)"
 node_off 1
 within 150 test -s status || no_setup "$(cat job.out)"
 grep '^kedge' job.out

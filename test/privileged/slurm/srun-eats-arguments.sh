@@ -17,7 +17,7 @@ args="-m implicit -N 2 --days 30"
 new_store one; new_store two
 sbatch -Q -o job.out --nodes=2 --exclusive --wrap "$one $args >plain; $two $args >>plain
   kedge run --store one -- $one $args >kedged; a=\$?; kedge run --store two -- $two $args >>kedged; echo status \$a \$?" || no_setup
-within 100 grep -qs '^status' job.out
+within 120 grep -qs '^status' job.out
 cat job.out; tail plain kedged
 grep -q '^status' job.out && [ "$(grep -c "got: $args" plain)" = 2 ] || no_setup
 grep -v "got: $args" kedged | grep -q got || right "no model ran with other arguments"

@@ -17,7 +17,7 @@ echo "went on past the failure" >>task.out
 M
 run="kedge run --store store --spares 1 --max-failures 1 --"; [ -z "$CONTROL" ] || run=
 submit_on_five "$run bash script"
-within 90 test -s status || no_setup "$(cat job.out)"
+within 120 test -s status || no_setup "$(cat job.out)"
 cat job.out task.out
 grep -q SHELLOPTS= task.out || no_setup "the task did not run"
 ! grep -q "went on" task.out || wrong "the task lost errexit, and the job's status is $(cat status)"

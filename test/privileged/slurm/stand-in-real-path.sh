@@ -8,7 +8,7 @@
 mkdir "$T/job"
 start_slurm 3
 cd "$T/job" || no_setup
-finish() { within 100 grep -qs '^status' job.out; cat job.out; }
+finish() { within 120 grep -qs '^status' job.out; cat job.out; }
 resolve="readlink -f"; [ -z "$CONTROL" ] || resolve="echo"
 printf '#!/bin/bash -e\nSRUN=$(%s "$(command -v srun)")\n$SRUN hostname >$1\nln -sf "$SRUN" go\n./go true\n' "$resolve" >model.sh; chmod +x model.sh
 new_store checkpoints

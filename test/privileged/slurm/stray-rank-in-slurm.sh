@@ -15,7 +15,7 @@ unset KEDGE_AGENT_SOCKET # the default, as a user has it
 cd "$T/job"
 new_store checkpoints
 sbatch -Q -o a.out -w n0 -n 1 --wrap 'kedge run --store checkpoints -- srun ./member 1 100; echo status $?' || no_setup
-for i in $(seq 120); do grep -qs 'starts at' a.out && break; sleep 0.25; done
+for i in $(seq 480); do grep -qs 'starts at' a.out && break; sleep 0.25; done
 sleep 2
 [ -n "$CONTROL" ] || sbatch -Q -o b.out -w n0 -n 1 --wrap 'srun ./member 1000 100' || no_setup
 for i in $(seq 400); do grep -qs '^status' a.out && break; sleep 0.25; done

@@ -12,7 +12,7 @@ PATH=/usr/local/bin:$PATH:$PATH sbatch --nodes=2 --ntasks=2 --output=next.out --
 M
 run="kedge run --store store --spares 1 --"; [ -z "$CONTROL" ] || run=
 submit_on_five "$run sh script"
-within 90 test -s status.next || no_setup "$(cat job.out)"
+within 120 test -s status.next || no_setup "$(cat job.out)"
 cat job.out next.out
 [ "$(cat status.next)" = 0 ] && [ "$(sort -u hosts.next | wc -l)" = 2 ] || wrong "the submitted job's srun ended with $(cat status.next), and ran on: $(xargs <hosts.next)"
 ! grep -q kedge-run- path || wrong "the submitted job still has Kedge's srun on its PATH"

@@ -18,7 +18,7 @@ echo "list=$list bin=$bin module=$(module)" >seen.new; mv seen.new seen
 M
 run="kedge run --store store --spares 1 --"; [ -z "$CONTROL" ] || run=
 submit_on_five "$run bash script"
-within 90 test -s seen || no_setup "$(cat job.out)"
+within 120 test -s seen || no_setup "$(cat job.out)"
 cat job.out next.out
 [ "$(cat seen)" = "list=members.txt bin=/opt/model/bin module=loaded" ] || wrong "the submitted job has $(cat seen)"
 right "the submitted job has what the script exported"

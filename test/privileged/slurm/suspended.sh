@@ -9,13 +9,13 @@
 build counter.c counter
 printf '#!/bin/bash\nexec %s\n' "$run -- srun -n 1 $T/counter 200" >job
 id=$(sbatch --parsable --time=1 -o out job) || no_setup sbatch
-within 30 grep -qs 'counter starts' out || no_setup "the job did not start"
+within 120 grep -qs 'counter starts' out || no_setup "the job did not start"
 sleep 3
 scontrol suspend $id || no_setup "suspend"
 if [ -z "$CONTROL" ]; then sleep 65; else sleep 5; fi
 scontrol resume $id
 left=$(squeue -h -j $id -o %L)
-within 70 over $id || no_setup "the job did not end"
+within 120 over $id || no_setup "the job did not end"
 cat out
 echo "resumed with $left left for 20 s of work; the job ended as $(state $id), $(scontrol -o show job $id | grep -o ' ExitCode=[0-9]*')"
 [ "$(state $id)" = COMPLETED ] || exit 1

@@ -23,9 +23,9 @@ echo "kedge launch -- srun -n 6 $option ./model" >job.sh
 sbatch -Q -o job.out --nodes=5 --ntasks-per-node=2 --exclusive --no-kill --wrap \
   "kedge run --store store --spares 1 --watch 'local/run/restart.{step}.*' --output local/run/log={step} -- sh job.sh; echo \$? >status" || no_setup "no job"
 saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?[34]\b'; }
-within 100 saved || no_setup "$(cat job.out)"
+within 120 saved || no_setup "$(cat job.out)"
 node_off 2
-within 100 grep -q "launch 2" job.out && scontrol update nodename=n2 state=down reason=dead # spares the wait for n2
+within 120 grep -q "launch 2" job.out && scontrol update nodename=n2 state=down reason=dead # spares the wait for n2
 within 150 test -s status || no_setup "$(cat job.out)"
 grep -E '^(kedge|launch|rank)' job.out
 [ "$(cat status)" = 0 ] && [ "$(grep -c 'the sum 36' job.out)" = 6 ] && right "every rank went on"

@@ -9,7 +9,7 @@
 mkdir "$T/job"
 start_slurm 3
 cd "$T/job" || no_setup
-finish() { within 100 grep -qs '^status' job.out; cat job.out; }
+finish() { within 120 grep -qs '^status' job.out; cat job.out; }
 cat >rank.sh <<R
 #!/bin/bash
 mkdir -p $T/local/run; cd $T/local/run; sum=0; [ ! -e restart.\$KEDGE_RESTORED_STEP.\$SLURM_PROCID ] || read -r sum <restart.\$KEDGE_RESTORED_STEP.\$SLURM_PROCID

@@ -12,9 +12,9 @@ sed -e 's|^int main.*|#include <signal.h>\nstatic volatile sig_atomic_t warned;\
 build ./polite.c job/polite
 start_slurm 4
 submit --nodes=4 --wrap 'kedge run --spares 1 -- srun ./polite 3 9; echo "status $?"'
-within 60 job_said 'saved step 3' || no_setup "$(show_job)"
+within 120 job_said 'saved step 3' || no_setup "$(show_job)"
 if [ -n "$CONTROL" ]; then touch go; want=0; else scancel --signal=USR1 "$J" || no_setup; want=75; fi
-within 90 job_said '^status' || no_setup "$(show_job)"
+within 120 job_said '^status' || no_setup "$(show_job)"
 show_job
 job_said "^status $want$" || wrong "$(grep '^status' job.out), after it $(grep '^saved step' job.out | tail -n 1) of 9"
 echo "right: status $want"

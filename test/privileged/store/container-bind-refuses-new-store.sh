@@ -15,6 +15,6 @@ play first n0 10 durable || no_setup "the first run: $(cat "$T/first")"
 stop n0
 S=$T/home/second
 agent n0 r0 B --nodes 1
-within 30 grep -qs 'agent started\|not mounted' "$T/n0.log" || no_setup "$(cat "$T/n0.log")"
+within 120 grep -qs 'agent started\|not mounted' "$T/n0.log" || no_setup "$(cat "$T/n0.log")"
 cat "$T/n0.log"
 grep -q 'agent started' "$T/n0.log" || exit 1

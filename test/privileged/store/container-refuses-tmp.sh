@@ -4,7 +4,6 @@
 # Right (0.3.0 ran so): the agent starts.
 # With CONTROL=1 the user namespace keeps the host's root directory.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 mkdir -m 1777 $T/scratch; mkdir $T/root; chown 61803 $T/root
 cat >$T/enter <<END
 set -e
@@ -18,6 +17,6 @@ as=(setpriv --reuid 61803 --regid 61803 --clear-groups unshare --user --map-root
 "${as[@]}" true || no_setup "no user namespace"
 as+=(bash $T/enter); S=$T/scratch/store
 agent n0 r0 A --nodes 1 --dir $T/scratch --socket $T/scratch/n0.sock
-within 30 grep -q 'agent started\|^kedge' $T/n0.log || no_setup "$(cat $T/n0.log)"
+within 120 grep -q 'agent started\|^kedge' $T/n0.log || no_setup "$(cat $T/n0.log)"
 cat $T/n0.log
 grep -q 'agent started' $T/n0.log || exit 1

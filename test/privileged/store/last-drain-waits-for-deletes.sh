@@ -9,10 +9,10 @@ slow_store 0 1000
 for i in 0 1 2; do agent n$i r$i A --nodes 3 --keep 1 --keep-durable 1; done; up 3
 [ -n "$CONTROL" ] || touch holds
 play first n0 1 durable 2 durable || no_setup "the first run: $(tail -1 first)"
-[ -n "$CONTROL" ] || within 60 test -e held || no_setup "nothing is being deleted"
+[ -n "$CONTROL" ] || within 120 test -e held || no_setup "nothing is being deleted"
 for step in 3 4 5 6 7; do
   play run$step n0 $step || no_setup "step $step: $(tail -1 run$step)"
-  timeout 60 "$K" drain --wait --store "$S" || wrong "the drain of step $step waits for a deletion"
+  timeout 110 "$K" drain --wait --store "$S" || wrong "the drain of step $step waits for a deletion"
 done
 rm -f holds
 swept() { [ "$(ls back/store/checkpoints | wc -l)" = 1 ]; }

@@ -5,14 +5,13 @@
 # Right (promises.md: a fault of one node "may cost time"; the store is not down): another node takes over, and `kedge drain --wait` succeeds.
 # With CONTROL=1 the node that loses its mount is not the leader.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 mkdir $T/fs; S=$T/fs/store
 as=(unshare --mount --propagation private)
 agent n0 r0 A --nodes 6; up 1
 for i in 1 2 3 4 5; do agent n$i r$((i % 3)) A --nodes 6; done; up 6
 as=()
 launch out "n1 n2" 10 durable sleep4 touch$T/ready await$T/go 20 30
-within 30 test -e $T/ready || no_setup "no first checkpoint"
+within 120 test -e $T/ready || no_setup "no first checkpoint"
 victim=$(ask status "j['leader']")
 [ -z "$CONTROL" ] || victim=$([ $victim = n5 ] && echo n4 || echo n5)
 nsenter --mount -t ${pid[$victim]} mount -t tmpfs none $T/fs || no_setup "mount"

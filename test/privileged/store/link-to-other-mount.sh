@@ -12,7 +12,7 @@ agent n0 r0 A --nodes 1; up 1
 play first n0 10 durable || no_setup "the first run: $(cat "$T/first")"
 stop n0; umount "$T/project" "$T/scratch" || no_setup "umount"
 rm "$T/n0.log"; agent n0 r0 B --nodes 1
-within 30 grep -qs 'agent started\|not mounted' "$T/n0.log" || no_setup "$(cat "$T/n0.log")"
+within 120 grep -qs 'agent started\|not mounted' "$T/n0.log" || no_setup "$(cat "$T/n0.log")"
 grep 'not mounted' "$T/n0.log" && exit 0
 play second n0; cat "$T/second"
 [ "$(restored second)" = 0 ] || no_setup "the second run"

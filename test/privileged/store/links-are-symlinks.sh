@@ -6,7 +6,7 @@
 # CONTROL=1: the file system lacks nothing.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts site
 view mount; S=$T/mount/store
-need run; build_rank; run_limit=30
+need run; build_rank; run_limit=110
 control && { run -- ../rank 1; exit; }
 names() { ! "${@:2}" >log 2>&1 && grep -E "able to .*$1" log && ! grep -q 'as its owner' log || wrong "with $habit, ${*:2} said: $(cat log)"; }
 for lack in 'SYMLINKS=1 symbolic link' 'NO_LINK=1 hard link' 'NO_LINK=95 hard link' 'NO_CHMOD=1 chmod'; do

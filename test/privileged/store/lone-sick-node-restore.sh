@@ -12,8 +12,8 @@ first_at_exit 'fsfreeze -u "$T/n0"'; at_exit 'umount -l "$T/n0"'
 flags=(--memory 200MiB --restore-wait 10s)
 agent n0 r0 A "${flags[@]}"; agent n1 r1 A "${flags[@]}"; up 2
 [ -n "$CONTROL" ] || fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
-play first n0 field 160 r1 saved60 die
-grep -q 'saved60: rc 0' "$T/first" || no_setup "the first run: $(cat "$T/first")"
+play first n0 field 160 r1 saved110 die
+grep -q 'saved110: rc 0' "$T/first" || no_setup "the first run: $(cat "$T/first")"
 control || [ "$(steps durable)" = 1 ] || wrong "the save counts on a copy in memory: $(op list)"
 resumes() {
     play "$1" "$2" field 160 die

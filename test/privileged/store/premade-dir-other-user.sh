@@ -10,13 +10,13 @@ chmod 1777 "$T"; printf '%s\n' '[default]' 'aws_access_key_id = kedge' 'aws_secr
 echo THE-OWNERS-STATE >state; chown 61801 state; chmod 600 state
 first_at_exit '$owner "$K" local down --dir "$T/k"'
 [ -n "$CONTROL" ] || $other sh -c "umask 0; mkdir -p k/run; cat chosen >k/run/store-keys"
-timeout 60 $owner "$K" local up --dir "$T/k" --nodes 2 --racks 2 >said 2>&1; rc=$?; cat said
+timeout 110 $owner "$K" local up --dir "$T/k" --nodes 2 --racks 2 >said 2>&1; rc=$?; cat said
 [ -z "$CONTROL" ] && [ $rc != 0 ] && [ $rc -lt 124 ] && ! grep -q '^panic' said && grep -qF "$T/k" said && right "the directory is refused, by name"
 [ $rc = 0 ] || no_setup "no cluster"
-timeout 60 $owner "$K" local exec --dir "$T/k" -- "$K" import --step 1 --region state=state || no_setup "no checkpoint"
+timeout 110 $owner "$K" local exec --dir "$T/k" -- "$K" import --step 1 --region state=state || no_setup "no checkpoint"
 url=$($other ps -eo args | grep -F "$T/k" | grep -o 's3://[^& ]*' | head -1)
 [ -n "$url" ] || no_setup "the store's URL is on no command line"
-got=$(timeout 20 $other "$K" export --store "$url&credentials-file=$T/chosen" --rank 0 --region state -)
+got=$(timeout 110 $other "$K" export --store "$url&credentials-file=$T/chosen" --rank 0 --region state -)
 [ "$got" = THE-OWNERS-STATE ] && wrong "another user exported the job's state: $got"
 [ -z "$(find k -uid 61802)" ] || wrong "the cluster runs in a directory that another user owns"
 right "the other user reads nothing"

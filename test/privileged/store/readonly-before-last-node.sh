@@ -9,7 +9,7 @@
 export KB=64
 mkdir "$S"; mount --bind "$S" "$S" || no_setup "mount"
 at_exit 'umount "$S"'
-mode() { within 20 mount -o "remount,bind,$1" "$S" 2>/dev/null || no_setup "remount"; }
+mode() { within 120 mount -o "remount,bind,$1" "$S" 2>/dev/null || no_setup "remount"; }
 start() { local n; for n in $2; do agent "$n" "r$n" "$1" --restore-wait 60s "${@:3}"; done; }
 start A "a0 a1" --nodes 2; up 2
 play first a0 10 durable || no_setup "the first run: $(cat "$T/first")"
@@ -19,7 +19,7 @@ stop a0 a1; start C "b0 b1" --nodes 3; up 2
 [ -n "$CONTROL" ] || mode ro
 start C b2 --nodes 3; up 3
 WAIT=10 launch second b0 "await$T/go" t30
-within 30 said second "restored step 10" || no_setup "the third run: $(cat "$T/second")"
+within 120 said second "restored step 10" || no_setup "the third run: $(cat "$T/second")"
 [ -z "$CONTROL" ] || { op unpin "$(saved_id first 10)" >/dev/null; mode ro; } # returns once the log has all the rest
 touch "$T/go"; ended; stop b0 b1 b2
 cat "$T/second"

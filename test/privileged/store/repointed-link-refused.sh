@@ -7,7 +7,7 @@
 at_exit 'umount "$T/old"'
 mkdir -p "$T/old" "$T/server/campaign" "$T/new"; mount --bind "$T/server" "$T/old" || no_setup "mount"
 ln -s old/campaign "$S"
-start() { rm -f "$T/n0.log"; agent n0 r0 "$1" --nodes 1; within 30 grep -qs 'agent started\|not mounted' "$T/n0.log"; cat "$T/n0.log"; }
+start() { rm -f "$T/n0.log"; agent n0 r0 "$1" --nodes 1; within 120 grep -qs 'agent started\|not mounted' "$T/n0.log"; cat "$T/n0.log"; }
 start A; up 1
 play first n0 10 durable || no_setup "the first run: $(cat "$T/first")"
 stop n0

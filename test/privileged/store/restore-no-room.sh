@@ -14,11 +14,11 @@ mkdir -p k/node1; truncate -s 2G img; mkfs.ext4 -q -m0 img && mount -o loop img 
 cluster up --nodes 4 --racks 2 --store-rate 1MB/s --memory 200MiB
 job() { local run=$1 pids=; shift
   for r in 0 1 2 3; do KEDGE_RUN=$run KEDGE_RANK=$r KEDGE_SIZE=4 "$K" local exec --dir "$T/k" -- ./state field 160 "$@" >> "$run.log" 2>&1 & pids+=" $!"; done; wait $pids; }
-job a sleep2 touchready awaitgo r2 saved30 die &
-for _ in $(seq 300); do [ -e ready ] && break; sleep 0.1; done
+job a sleep2 touchready awaitgo r2 saved110 die &
+for _ in $(seq 1200); do [ -e ready ] && break; sleep 0.1; done
 [ -n "$CONTROL" ] || fsfreeze -f k/node1 || no_setup
 touch go; wait; cat a.log
-grep -q 'saved30: rc 0' a.log || no_setup "step 2 was not saved"
+grep -q 'saved110: rc 0' a.log || no_setup "step 2 was not saved"
 job b; cat b.log
 short=$("$K" local exec --dir "$T/k" -- "$K" list --json | python3 -c "import json,sys; print(sum(c.get('bundles_short', 0) for c in json.load(sys.stdin) if c['step'] == 2))")
 [ "$short" = 0 ] || wrong "after the restore, '$short' bundles of step 2 are not in two racks"

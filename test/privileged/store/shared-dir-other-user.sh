@@ -17,7 +17,7 @@ start() {
             --listen 127.0.0.1:0 --allocation $allocation --nodes 2 --restore-wait 2s 2>>log & agents+=" $!"
     done
 }
-save() { KEDGE_STAGING=$T/home KEDGE_SOCKET=$T/home/a.sock timeout 60 $owner "$K" import --store "$T/home/store" --force --step $1 --region state=home/state; }
+save() { KEDGE_STAGING=$T/home KEDGE_SOCKET=$T/home/a.sock timeout 110 $owner "$K" import --store "$T/home/store" --force --step $1 --region state=home/state; }
 { head -c 100000 /dev/urandom; printf THE-OWNERS-SECRET; head -c 100000 /dev/urandom; } >home/state
 start one a b; sleep 2; save 1 || no_setup "$(cat log)"
 kill $agents; wait

@@ -16,10 +16,10 @@ mkdir "$G" || no_setup
 (echo $BASHPID > "$G/cgroup.procs" && "$K" local up --dir "$T/k" --nodes 3 --racks 3 --store-rate 200kB/s --restore-wait 30s >/dev/null) || no_setup
 job() { local run=$1 pids=; shift
   for r in $(seq 0 $((RANKS - 1))); do
-    KEDGE_NODES=node0 KEDGE_RUN=$run KEDGE_RANK=$r KEDGE_SIZE=$RANKS timeout 75 "$K" local exec --dir "$T/k" -- ./state noise $((${MIB:-640} / RANKS)) "$@" >> "$run.log" 2>&1 & pids+=" $!"
+    KEDGE_NODES=node0 KEDGE_RUN=$run KEDGE_RANK=$r KEDGE_SIZE=$RANKS timeout 110 "$K" local exec --dir "$T/k" -- ./state noise $((${MIB:-640} / RANKS)) "$@" >> "$run.log" 2>&1 & pids+=" $!"
   done; wait $pids; }
-job a r1 saved30
-[ "$(grep -c 'saved30: rc 0' a.log)" = $RANKS ] || { cat a.log; no_setup "step 1 was not saved"; }
+job a r1 saved110
+[ "$(grep -c 'saved110: rc 0' a.log)" = $RANKS ] || { cat a.log; no_setup "step 1 was not saved"; }
 [ -n "$CONTROL" ] || throttle $RATE || no_setup
 "$K" local kill --dir "$T/k" --wipe node0 >/dev/null && "$K" local start --dir "$T/k" node0 >/dev/null || no_setup
 SECONDS=0; job b; result=$(grep 'rank 0 restore' b.log)

@@ -10,7 +10,7 @@ mkdir "$T/backing" "$T/mount"; : >"$T/synced"
 takes=40; [ -z "$CONTROL" ] || takes=20
 "$T/cachingfs" "$T/backing" "$T/mount" $takes 2>/dev/null &
 at_exit 'umount -l "$T/mount"'
-within 20 mountpoint -q "$T/mount" || no_setup "FUSE"
+within 120 mountpoint -q "$T/mount" || no_setup "FUSE"
 export KB=2048 HOME=$T; S=$T/mount/store
 for i in 0 1; do agent "n$i" "r$i" A; done; up 2
 play first "n0 n1" 1 || no_setup "the run: $(cat "$T/first")"

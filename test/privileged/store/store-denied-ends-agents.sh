@@ -5,16 +5,15 @@
 # Right (promises.md, "The store is down": with two domains and most nodes, saves and restores go on): they elect a leader, and the job saves.
 # With CONTROL=1 the store is just as unusable, but with another error (its directory is missing).
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 chown nobody $T; as=(setpriv --reuid nobody --regid nogroup --clear-groups)
 mkdir $T/fs; chown nobody $T/fs; S=$T/fs/store
 agent n0 r0 A --nodes 6; up 1
 for i in 1 2 3 4 5; do agent n$i r$((i % 3)) A --nodes 6; done; up 6
 launch out "n1 n2 n3" 1 durable sleep4 touch$T/ready await$T/down 2 touch$T/saved await$T/go 3
-within 30 test -e $T/ready || no_setup "no first checkpoint"
+within 120 test -e $T/ready || no_setup "no first checkpoint"
 leader=$(ask status "j['leader']"); case $leader in n0|n4|n5) ;; *) no_setup "the leader has a rank";; esac
 if [ -z "$CONTROL" ]; then chmod 000 $T/fs; else mv $T/fs $T/away; fi
-touch $T/down; within 20 test -e $T/saved || no_setup "no save while the store is down"
+touch $T/down; within 120 test -e $T/saved || no_setup "no save while the store is down"
 stop $leader; sleep 5
 if [ -z "$CONTROL" ]; then chmod 755 $T/fs; else mv $T/away $T/fs; fi
 sleep 1; gone=0

@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts
 export KEDGE_SOCKET=$T/own.sock
 build_rank; export KB=2048 NOWAIT=1 OPTIONAL=1; mkdir -p shared store; at_exit 'umount -l "$T/store"'
-run() { timeout -k 10 60 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 --node-wait 20s -- ./rank "$@"; }
+run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 --node-wait 20s -- ./rank "$@"; }
 mount --bind shared store && new_store && run 9000 durable || no_setup "the first allocation failed"
 [ -n "$CONTROL" ] || umount store
 run >log 2>&1; rc=$?; cat log

@@ -12,7 +12,7 @@ agent n0 r0 A --drain-rate 20MB/s; agent n1 r1 A --drain-rate 20MB/s; up 2
 later=(); for step in $(seq 4 30); do later+=("t$step" sleep0.5); done
 launch job "n0 n1" t1 "await$T/go" t2 p3 durable "${later[@]}"
 synced() { [ "$(find "$T/n0" -name '*.bundle' | wc -l)" = 2 ]; }
-{ within 60 said job "saved step 1" && within 60 synced; } || no_setup "the first save: $(cat "$T/job")"
+{ within 120 said job "saved step 1" && within 120 synced; } || no_setup "the first save: $(cat "$T/job")"
 [ -n "$CONTROL" ] || fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 touch "$T/go"
 within 120 said job "durable step 3" || no_setup "the pin: $(cat "$T/job")"

@@ -5,7 +5,6 @@
 # Right (promise 2): what is called durable is whole in the store. The bundle's other holder drains it, so step 30 is durable and is restored.
 # With CONTROL=1 the node keeps its mount.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export WAIT=30
 mkdir $S; mount -t tmpfs -o mode=700 none $S || no_setup "mount"
 at_exit 'umount -l $S'
 as=(unshare --mount --propagation private)
@@ -13,7 +12,7 @@ agent n0 r0 A --nodes 4; up 1
 for i in 1 2 3; do agent n$i r$((i % 2)) A --nodes 4; done; up 4
 as=()
 WAIT=60 launch first "n1 n2" 10 durable sleep3 touch$T/ready await$T/go 20 durable 30 durable sleep1
-within 30 test -e $T/ready || no_setup "no first checkpoint"
+within 120 test -e $T/ready || no_setup "no first checkpoint"
 victim=$([ "$(ask status "j['leader']")" = n1 ] && echo n2 || echo n1)
 [ -n "$CONTROL" ] || nsenter --mount -t ${pid[$victim]} umount -l $S || no_setup "umount"
 touch $T/go; ended; op list

@@ -4,7 +4,6 @@
 # Right (promises.md): a node whose disk has served that store refuses to start.
 # With CONTROL=1 --store names the directory itself.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
-export WAIT=30
 mkdir $T/fs $T/server; mount --bind $T/server $T/fs || no_setup "mount"
 at_exit 'umount $T/fs'
 mkdir $T/fs/campaign; ln -s campaign $T/fs/current
@@ -13,6 +12,6 @@ agent n0 r0 A --nodes 1; up 1
 play first n0 10 durable || no_setup "the first run"
 stop n0; umount $T/fs || no_setup "umount"
 rm $T/n0.log; agent n0 r0 B --nodes 1
-within 30 grep -qs 'agent started\|not mounted' $T/n0.log || no_setup "$(cat $T/n0.log)"
+within 120 grep -qs 'agent started\|not mounted' $T/n0.log || no_setup "$(cat $T/n0.log)"
 cat $T/n0.log
 grep -q 'not mounted' $T/n0.log || exit 1

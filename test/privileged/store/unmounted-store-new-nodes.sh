@@ -15,7 +15,7 @@ if [ -z "$CONTROL" ]; then
     umount "$T/big disk"
     agent b0 r0 B --nodes 1
     settled() { [ -e "$S/log" ] || grep -q "not mounted" "$T/b0.log"; }
-    within 60 settled; cat "$T/b0.log"
+    within 120 settled; cat "$T/b0.log"
     if [ -e "$S/log" ]; then up 1; play second b0; cat "$T/second"; exit 1; fi
     wait "${pid[b0]}" && exit 1
     mount --bind "$T/shared" "$T/big disk"

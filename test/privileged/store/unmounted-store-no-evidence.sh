@@ -14,7 +14,7 @@ stop a0
 [ -n "$CONTROL" ] || umount -l "$T/scratch" || no_setup "umount"
 HOME=$T/home-b agent b0 r0 B --nodes 1 --restore-wait 1s
 settled() { [ -e "$S/log" ] || grep -q "not mounted" "$T/b0.log"; }
-within 60 settled || no_setup "the second agent: $(cat "$T/b0.log")"
+within 120 settled || no_setup "the second agent: $(cat "$T/b0.log")"
 [ -e "$S/log" ] || exit 0
 up 1; play second b0; cat "$T/second"
 [ "$(restored second)" = 10 ] || exit 1

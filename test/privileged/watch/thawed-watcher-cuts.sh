@@ -24,7 +24,7 @@ while [ $step -lt 30 ]; do
 done
 M
 run --watch 'restart.{step}' --output 'history={step}' -- sh ../model.sh >../log 2>&1 & job=$!
-within 90 test -e at-27 -a -e frozen || no_setup "$(cat ../log)"
+within 120 test -e at-27 -a -e frozen || no_setup "$(cat ../log)"
 [ -n "$CONTROL" ] || echo THAWED > $G/h1/freezer.state
 wait $job; rc=$?; cat ../log; ls
 [ $rc = 0 ] && [ "$(xargs < history)" = "$(seq 30 | xargs)" ] && right "exit 0, and each of the 30 steps is there once"

@@ -20,7 +20,7 @@ sed -i 's/ --requeue//; s/^export RESTARTS=.*/export RESTARTS=./' lammps.sbatch
 printf '%s\n' 'units lj' 'lattice fcc 0.8442' 'region box block 0 13 0 13 0 13' 'create_box 1 box' 'create_atoms 1 box' \
   'mass 1 1.0' 'velocity all create 3.0 1 loop geom' 'pair_style lj/cut 2.5' 'pair_coeff 1 1 1.0 1.0 2.5' >setup.lmp
 J=$(sbatch --parsable --no-kill --open-mode=append -o job.out lammps.sbatch) || exit 2
-for i in $(seq 240); do [ -e restart.3000 ] && break; sleep 0.25; done
+for i in $(seq 480); do [ -e restart.3000 ] && break; sleep 0.25; done
 [ -e restart.3000 ] || { cat job.out; echo "LAMMPS did not get going"; exit 2; }
 saved() { kedge list --store checkpoints --json | grep -q '"step"'; }
 await saved

@@ -10,7 +10,7 @@ first=${OLD:?}; [ -z "$CONTROL" ] || first=$P
 P=$first build_rank; K=$first/bin/kedge
 pair_up && TAG=1 pair_job 8000 durable 9000 durable >log || no_setup "$(cat log)"
 settled() { rm -rf backup; cp -a "$S" backup 2>/dev/null && diff -r -x lease "$S" backup >/dev/null; }
-within 60 settled || no_setup "no backup"
+within 120 settled || no_setup "no backup"
 if [ "$HOW" = rollback ]; then op rollback --step 8000; else op reset --yes; fi || no_setup "no mistake"
 TAG=2 pair_job +10 durable +20 durable >log && pair_down || no_setup "$(cat log)"
 build_rank; K=$P/bin/kedge

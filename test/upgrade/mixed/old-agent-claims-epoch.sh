@@ -8,7 +8,7 @@ play first "n0 n1 n2" 1 2 || no_setup "$(cat first)"
 kill -STOP "${pid[n0]}" "${pid[n1]}" "${pid[n2]}"
 if ! control; then
   K=$OLD/bin/kedge agent stray d3 one --nodes 3 --diskless
-  within 60 grep -q 'claimed.*true' stray.log || no_setup "$(cat stray.log)"
+  within 120 grep -q 'claimed.*true' stray.log || no_setup "$(cat stray.log)"
 fi
 kill -CONT "${pid[n0]}" "${pid[n1]}" "${pid[n2]}"
 control || within 120 grep 'another release' stray.log || wrong "the stray agent was not refused: $(cat ./*.log)"

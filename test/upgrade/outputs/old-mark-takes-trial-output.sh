@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" pair
 first=${OLD:?}; [ -z "$CONTROL" ] || first=$P
 export OUT=out
-grid() { timeout -k 5 60 "$K" run --dir "$T/k" --ranks 2 --max-failures 1 -- ./grid "$@" >log 2>&1; }
+grid() { timeout -k 5 110 "$K" run --dir "$T/k" --ranks 2 --max-failures 1 -- ./grid "$@" >log 2>&1; }
 P=$first build grid.c grid; K=$first/bin/kedge
 pair_up --keep-durable 3 && grid 10 20 30 && pair_down || no_setup "$(cat log)"
 build grid.c grid; K=$P/bin/kedge

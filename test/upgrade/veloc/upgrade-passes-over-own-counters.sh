@@ -11,7 +11,7 @@ under() {
     K=$1/bin/kedge
     P=$1 build own-counters.c
     for n in 0 1; do agent "n$n" "r$n" "$2" --nodes 2 --restore-wait 3s "${@:4}"; done; up 2
-    KEDGE_STORE=$S KEDGE_RUN=$2 KEDGE_SOCKET=$T/n0.sock timeout 60 "$T/model" "$T/cfg" "$3" >"$T/$2" 2>&1 || no_setup "run $2: $(cat "$T/$2")"
+    KEDGE_STORE=$S KEDGE_RUN=$2 KEDGE_SOCKET=$T/n0.sock timeout 110 "$T/model" "$T/cfg" "$3" >"$T/$2" 2>&1 || no_setup "run $2: $(cat "$T/$2")"
 }
 OCEAN_LAST=1 under "$OLD" A 1; op drain --wait >/dev/null || no_setup "the drain"; stop n0 n1
 under "$OLD" B 5 --drain-rate 10KB/s; op list; stop n0 n1

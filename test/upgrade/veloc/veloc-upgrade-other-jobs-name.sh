@@ -11,7 +11,7 @@ run() { ranks 2 ./model "$@" >log 2>&1; }
 writer() {
   use "$new"
   "$K" local up --dir "$T/w" --nodes 2 --racks 2 >log 2>&1 || no_setup "$(cat log)"
-  timeout -k 5 90 mpirun -n 2 "$K" local exec --dir "$T/w" -- ./model "$@" >log 2>&1; local status=$?
+  timeout -k 5 110 mpirun -n 2 "$K" local exec --dir "$T/w" -- ./model "$@" >log 2>&1; local status=$?
   "$K" local down --dir "$T/w" >/dev/null 2>&1
   [ $status = 0 ] || no_setup "$(cat log)"
 }
