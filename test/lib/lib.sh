@@ -14,6 +14,8 @@ unset KEDGE_STORE KEDGE_SOCKET KEDGE_CONFIG KEDGE_LOCAL_DIR KEDGE_RUN KEDGE_REPL
 # The tests need the system's python3, with its packages. A script that runs another may put its own directory before these.
 [[ :$PATH == *":$P/bin:/usr/bin:"* ]] || PATH=$P/bin:/usr/bin:$PATH:/usr/sbin
 export HERE PYTHONPATH=$P/share/kedge/python PYTHONDONTWRITEBYTECODE=1
+# MPI_Finalize waits only briefly for mpirun, which after a stall believes that it was never called.
+export OMPI_MCA_orte_allowed_exit_without_sync=1
 
 # need PART...: loads the parts that are not loaded yet.
 need() {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,7 +39,7 @@ func TestTheWaitForARankThatIsSlowToDie(t *testing.T) {
 			require.NoError(t, err)
 
 			synctest.Test(t, func(t *testing.T) {
-				end := func() { _, _ = rank.Process.Kill(), rank.Wait() } // the second time, it has gone
+				end := sync.OnceFunc(func() { _, _ = rank.Process.Kill(), rank.Wait() })
 				defer end()
 				defer time.AfterFunc(c.stays, end).Stop()
 				began := time.Now()

@@ -17,7 +17,7 @@ python3 - "$(grep -om1 'http://[0-9.:]*' $T/dashboard)" "$(cat $T/token)" <<'END
 import sys, urllib.request as r
 print(r.build_opener(r.ProxyHandler({})).open(r.Request(sys.argv[1] + "/metrics", headers={"Authorization": "Bearer " + sys.argv[2]})).read().decode())
 END
-timeout 110 $K drain --wait --timeout 110s --store $S >$T/drain 2>&1; rc=$?; cat $T/drain
+timeout 110 $K drain --wait --timeout 20s --store $S >$T/drain 2>&1; rc=$?; cat $T/drain
 if [ $rc != 0 ]; then
     op status --timeout 5s >$T/status 2>&1; head -3 $T/status
     echo "drain --wait exited with $rc, and status begins with '$(awk 'NR == 1 { print $1 }' $T/status)'"

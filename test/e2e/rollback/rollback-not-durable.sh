@@ -15,7 +15,7 @@ up
 job p100 durable 200 durable 300 durable $([ -n "$CONTROL" ] || echo noise) 400 saved || no_setup
 [ -z "$CONTROL" ] || on kedge drain --wait
 $K local exec --dir $T -- $K rollback --step 100 --pin-newer --timeout 90s >$T/rolled & rolling=$!
-sleep 2
+await holds list "sum(c['step'] == 100 for c in j) == 2"
 job noise 110 saved 120 saved || no_setup
 wait $rolling; rc=$?; rolling=
 echo "kedge rollback exited with $rc: $(cat $T/rolled)"; on kedge list

@@ -16,7 +16,7 @@ while step < 8:
     step += 1
     fields = ((fields[0] * 31 + fields[1]) % 1000003, (fields[1] * 17 + step) % 1000003)
     time.sleep(pause)
-    if (rank, step, launch) == (1, 6, 1): os._exit(1)
+    if (rank, step, launch) == (1, 6, 1): os.system('"$HERE/await_step.py" 1'); os._exit(1)
     with open(f"restart.{step}.{rank}", "wb") as f: f.write(bytes(16))
     for i, value in enumerate(fields):
         time.sleep(pause)  # gathers the field

@@ -11,6 +11,7 @@ int main(int argc, char **argv) {
   kedge_t *k;
   int step = 0;
   if (argc < 2 || !own) return 2;
+  rewind(own); /* If rank 0 has already written, fopen leaves another rank at an offset, which passes for a write. */
   if (kedge_open(&k, NULL) || kedge_protect(k, "step", &step, sizeof step) || kedge_restore(k, NULL) < 0) return fputs(kedge_error(k), stderr), 1;
   sleep((unsigned)atoi(argv[1]));
   while (step < 3) {

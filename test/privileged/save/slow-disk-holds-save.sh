@@ -13,9 +13,8 @@ mkdir "$blkio" || no_setup "no cgroup v1"
 agent n0 r0 A; agent n1 r1 A; up 2
 [ -n "$CONTROL" ] || { echo "${pid[n0]}" >"$blkio/cgroup.procs" && speed 10000000; } || no_setup "the disk cannot be slowed"
 launch job n0 1
-synced() { [ -n "$(find "$T/n1" -name '*.bundle')" ]; }
-within 120 synced || no_setup "the partner has no copy: $(cat "$T/job")"
+synced() { [ -n "$(find "$T/$1" -name '*.bundle')" ]; }
+within 120 synced n1 || no_setup "the partner has no copy: $(cat "$T/job")"
 within 120 said job "saved step 1" || wrong "the checkpoint is not saved: $(op status | head -n 2)"
-written_kb=$(awk '{ printf "%.0f", $7 / 2 }' "/sys/dev/block/$(mountpoint -d "$T/n0")/stat") || no_setup "no count of the disk's writes"
-control || ((written_kb < KB)) || wrong "the save waited until the slow disk had the whole file"
+control || ! synced n0 || wrong "the save waited until the slow disk had the whole file"
 control || [ "$(steps durable)" = 1 ] || wrong "the save counts on a copy in memory: $(op list)"
