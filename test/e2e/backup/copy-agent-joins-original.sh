@@ -13,7 +13,7 @@ agent() { # STORE NODE ADDRESS
 }
 listens() { [ -S "$T/$1.s" ]; }
 rank() { # STORE NODE WORD...
-  within 120 listens "$1-$2" && KEDGE_STORE=$T/$1 KEDGE_SOCKET=$T/$1-$2.s KEDGE_RUN=r$RANDOM$RANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 ./rank "${@:3}"
+  within 120 listens "$1-$2" && KEDGE_STORE=$T/$1 KEDGE_SOCKET=$T/$1-$2.s KEDGE_RUN=r$RANDOM$RANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout "${limit:-110}" ./rank "${@:3}"
 }
 agent real a "$net.1:7400"; rank real a 100 durable || no_setup "the first run"; terminate_all; rm -f ./*.s
 cp -r real copy
@@ -22,7 +22,7 @@ port=7400; [ -z "$CONTROL" ] || port=7500
 agent real a "$net.1:$port"; rank real a 200 durable 300 durable || no_setup "the second run"
 agent copy c "$net.3:7400"
 [ -z "$CONTROL" ] || { within 120 listens copy-c; S=$T/copy; op recover >/dev/null 2>&1; }
-TAG=1 rank copy c +1 saved +2 saved +3 saved sleep2 >said; cat said
+limit=30 TAG=1 rank copy c +1 saved +2 saved +3 saved sleep2 >said; cat said # it may wait for ever for its own nodes
 S=$T/real; op list; op verify --store-only; whole=$?
 after=$(steps durable --store-only)
 [ "$after" = "200 300" ] && [ $whole = 0 ] && ! grep -q 'step 300' said && right "the real store still has steps $after"
