@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"runtime/debug"
@@ -125,7 +126,7 @@ func (l *leader) run() {
 		if out.Heir != nil {
 			go l.offer(out.Heir)
 		}
-		if heir := l.approved.Swap(nil); heir != nil {
+		if heir := cmp.Or(out.Refuge, l.approved.Swap(nil)); heir != nil {
 			log.Info("handing over", "to", heir.Name)
 			if l.heir.Store(heir); l.term.Yield(heir) != nil {
 				return

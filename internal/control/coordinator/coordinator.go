@@ -27,7 +27,9 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/coordinator/timekeeper"
+	"halyard.example/kedge/internal/control/coordinator/triage"
 	"halyard.example/kedge/internal/control/coordinator/witness"
+	"halyard.example/kedge/internal/control/fitness"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -47,6 +49,7 @@ type Output struct {
 	Soon    bool                  // something waits for a time shorter than a heartbeat
 	News    bool                  // the status has changed in a way that a launcher acts on
 	Heir    *pb.Voter             // hand the leadership over to it
+	Refuge  *pb.Voter             // likewise, but at once, since this leader is sick
 	Fenced  bool                  // a newer epoch exists: leave this one
 }
 
@@ -69,6 +72,7 @@ type Coordinator struct {
 	inspector *inspect.Inspector
 	work      *storework.Work
 	attempts  *attempts.Attempts
+	triage    *triage.Triage
 	restores  *restores.Restores
 	collector *collect.Collector
 	repairer  *repair.Repairer
@@ -99,6 +103,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.inspector = inspect.New(c.term, c.fleet, c.copies, c.tasks)
 	c.work = storework.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector)
 	c.attempts = attempts.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work)
+	c.triage = triage.New(c.term, c.fleet, c.roles, c.attempts)
 	c.restores = restores.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector, c.attempts)
 	c.collector = collect.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores)
 	c.repairer = repair.New(c.term, c.fleet, c.roles, c.copies, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector)
@@ -121,6 +126,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 		c.copies.Invalidate()
 	}
 	c.collector.ForgetAbsent()
+	c.triage.Step()
 	c.roles.Place()
 	if c.cat.Active {
 		c.serve()
@@ -139,6 +145,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 	out.Entries, out.Jobs, out.Again = c.term.Flush()
 	out.Awaited = c.witness.Unconfirmed() || c.witness.AwaitsRecords() || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && !k.ViaStore() })
 	out.Soon, out.News, out.Heir = out.Awaited || c.restless(), c.news(), c.heir()
+	out.Refuge = c.refuge()
 	c.fenced, c.beaten = false, false
 	return out
 }
@@ -169,6 +176,11 @@ func (c *Coordinator) serve() {
 
 // Pace returns that of this cluster.
 func (c *Coordinator) Pace() timing.Pace { return c.fleet.Pace() }
+
+// Standing returns what the record of health says of a member.
+func (c *Coordinator) Standing(name string) fitness.Standing {
+	return c.fleet.Standing(c.fleet.Named(name))
+}
 
 // Size returns the number of nodes that the cluster has or expects.
 func (c *Coordinator) Size() int { return c.fleet.Size() }

@@ -21,7 +21,9 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/coordinator/timekeeper"
+	"halyard.example/kedge/internal/control/coordinator/triage"
 	"halyard.example/kedge/internal/control/coordinator/witness"
+	"halyard.example/kedge/internal/control/fitness"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -167,6 +169,8 @@ func (rp *Reporter) nodeStatus(n *fleet.Node) *pb.NodeStatus {
 		LastCall: n.Up().GetReport().GetLastCall(), DiskTrouble: n.Up().GetReport().GetDiskTrouble(), Signals: n.Up().GetReport().GetSignals(),
 		Voter: slices.ContainsFunc(rp.roles.Voters(), func(v *pb.Voter) bool { return v.Name == n.Name() && v.Incarnation == n.Hello().Incarnation }),
 	}
+	standing := rp.fleet.Standing(n)
+	s.Sick, s.SickDomain, s.Troubles, s.Heard = fitness.Explain(standing.Sick), standing.Sick.GetDomain(), standing.Troubles, triage.Heard(n)
 	if !n.Live() {
 		s.DownForMs = rp.term.Since(cmp.Or(n.DownSince(), n.Changed())).Milliseconds()
 	}

@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// away ends some nodes' sessions for 4 s.
+func (s *story) away(nodes ...int) {
+	for _, i := range nodes {
+		s.c.Disconnect(uint64(i+1), s.now)
+	}
+	s.pass(4 * time.Second)
+	for _, i := range nodes {
+		s.c.Connect(uint64(i+1), proto.CloneOf(s.ups[i]), s.now)
+	}
+}
+
+func (s *story) sick() map[string]string {
+	sick := map[string]string{}
+	for _, n := range s.c.reporter.Status(true).Nodes {
+		if n.Sick != "" {
+			sick[n.Hello.Name] = n.Sick
+		}
+	}
+	return sick
+}
+
+func TestANodeThatComesAndGoesIsNotGivenTheLead(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	s.hello.Name = "a"
+	voters := []*pb.Voter{{Name: "a", Incarnation: 1}, {Name: "b", Incarnation: 1}}
+	s.c.SetVoters(voters)
+	s.pass(5 * time.Second)
+	s.launch("run1")
+	for range 7 {
+		s.away(1)
+		s.pass(6 * time.Second)
+		s.lead(s.c.cat)
+		s.c.SetVoters(voters)
+		s.pass(6 * time.Second)
+	}
+	require.Nil(t, s.heir)
+	require.Equal(t, map[string]string{"b": "b comes and goes"}, s.sick())
+	s.pass(time.Minute)
+	require.Empty(t, s.sick())
+	require.Same(t, voters[1], s.heir, "it has earned its way back")
+}
+
+// inRacks has a rank on each of six nodes, in the racks a, b and c.
+func inRacks(t *testing.T) *story {
+	s := newStory(t)
+	s.claim("first", "a1", "a2", "b1", "b2", "c1", "c2")
+	for i, up := range s.ups {
+		up.Hello.Domain = up.Hello.Name[:1]
+		up.Report.Runs = []*pb.RunReport{{Id: "run", Job: "job", Size: 6, Ranks: []*pb.Span{{First: uint32(i), Count: 1, Stride: 1}}, Connected: 1, Active: true, StateBytes: 1}}
+	}
+	s.lead(s.c.cat)
+	s.pass(5 * time.Second)
+	return s
+}
+
+func TestOutagesCountOnlyWhileMostNodesAreHeard(t *testing.T) {
+	for _, c := range []struct {
+		nodes []int
+		want  map[string]string
+	}{
+		{[]int{2, 3}, map[string]string{"b1": "b comes and goes", "b2": "b comes and goes"}},
+		{[]int{2, 3, 4, 5}, map[string]string{}},
+	} {
+		s := inRacks(t)
+		for range 3 {
+			s.away(c.nodes...)
+			s.pass(4 * time.Second)
+		}
+		require.Equal(t, c.want, s.sick())
+	}
+}
+
+func TestARackThatCrawlsIsSickWithinOneSaveAndOneThatStallsIsNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		from  int // the first of the slow nodes
+		moves bool
+		want  int
+	}{"a rack crawls": {4, true, 2}, "it stands still": {4, false, 0}, "one node crawls": {5, true, 0}, "all crawl": {0, true, 0}} {
+		s := inRacks(t)
+		for i, up := range s.ups {
+			run := up.Report.Runs[0]
+			run.Attempts = []*pb.AttemptReport{{Seq: 1, Bundle: &pb.Bundle{Id: rand.Uint64(), Ranks: run.Ranks}}}
+			for _, holder := range []*pb.Up{s.ups[0], s.ups[2]} {
+				if i < c.from {
+					holder.Report.Holdings = append(holder.Report.Holdings, &pb.Holding{Bundle: run.Attempts[0].Bundle.Id, Run: "run", Seq: 1, Synced: true})
+				}
+			}
+		}
+		for second := range 10 {
+			for _, up := range s.ups[c.from:] {
+				if c.moves || second == 8 {
+					up.Report.Runs[0].Attempts[0].Progress++
+				}
+			}
+			s.pass(time.Second)
+		}
+		require.Len(t, s.sick(), c.want, name)
+	}
+}
