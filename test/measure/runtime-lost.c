@@ -38,12 +38,14 @@ int main(int argc, char **argv) {
     double began = now();
     usleep(20000);
     field[++step % 1000] = began;
+    if (watched) {
+      MPI_Barrier(MPI_COMM_WORLD);
+    } else {
+      kedge_advise_mpi(k, &advice, MPI_COMM_WORLD); /* which is the step's barrier */
+    }
     fprintf(log, "%ld %.4f %.4f\n", step, began, now());
     fflush(log);
-    MPI_Barrier(MPI_COMM_WORLD);
-    if (!watched) {
-      kedge_advise_mpi(k, &advice, MPI_COMM_WORLD);
-    } else if (rank == 0 && step % 150 == 0) {
+    if (watched && rank == 0 && step % 150 == 0) {
       char name[40];
       snprintf(name, sizeof name, "restart.%ld", step);
       FILE *restart = fopen(name, "w");

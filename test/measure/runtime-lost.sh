@@ -27,8 +27,7 @@ status = json.load(open("status.json"))
 inside, held = status["runtime"], [float(line) for line in open("held")]
 now = status["now_unix_ms"] / 1000 if len(held) % 2 else held[-1]
 steps = [(int(n), float(a), float(b)) for n, a, b in map(str.split, open("steps")) if float(b) <= now]
-# A step that follows its predecessor at once includes the barrier between them, which the job would have without Kedge.
-took = {n: b - (end if n == before + 1 and a - end < 0.005 else a) for (before, _, end), (n, a, b) in zip([steps[0]] + steps, steps)}
+took = {n: b - a for n, a, b in steps}  # the last time that each was taken
 useful = sum(min(seconds, 0.5) for n, seconds in took.items() if n <= steps[-1][0])  # a longer one was frozen
 queue = sum(back - left for left, back in zip(held[1::2], held[2::2]))
 lost = now - steps[0][1] - queue - useful
@@ -46,7 +45,7 @@ cluster kill rack0 rack1 rack2; sleep 15; cluster start rack0 rack1 rack2; work;
 node=$(worker); cluster freeze "$node"; work; cluster thaw "$node"; compare "a node freezes"
 op halt >/dev/null; ended; sleep 10; launch; work; compare "a clean stop"
 op halt >/dev/null; ended; cluster down; sleep 10; allocate; launch; work; compare "a new allocation"
-kill -9 "$job"; cluster kill all; ended 2>/dev/null; cluster down; sleep 5; allocate; launch; work; compare "a power cut"
+{ kill -9 "$job"; cluster kill all; ended; } 2>/dev/null; cluster down; sleep 5; allocate; launch; work; compare "a power cut"
 pin=$(ask list "j[-1]['id']"); op pin "$pin" >/dev/null; work
 op halt >/dev/null; ended; op rollback "$pin" >/dev/null || no_setup "no rollback"; launch; work; compare "a rollback"
 op halt >/dev/null; ended; cluster down

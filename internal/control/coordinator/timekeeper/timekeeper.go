@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/restores"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/timesheet"
 )
@@ -117,18 +118,19 @@ func (k *Keeper) catchUp() {
 // bridge books the time between the last word of an earlier epoch and this one.
 func (k *Keeper) bridge(gap time.Duration) {
 	s, moved := k.sheet, k.sheet.Allocation != k.cat.Next.Allocation
-	switch working := s.Open == timesheet.Work; {
-	case working && k.outlived():
-	case moved:
-		if working {
-			s.Fail(0, "the allocation ended while the job ran")
+	if working := s.Open == timesheet.Work; !working || !k.outlived() {
+		if working && !s.Parted {
+			// It ended at some time between that word and the next renewal of the lease.
+			lasted := min(gap, timing.CalmRenewal/2)
+			s.Pass(lasted.Milliseconds())
+			s.Fail(0, map[bool]string{true: "the allocation ended", false: "the cluster went down"}[moved]+" while the job ran")
+			gap -= lasted
 		}
-		s.Turn(timesheet.Queue, 0)
-	case working && !s.Parted || k.recovering():
-		s.Fail(0, "the cluster went down while the job ran")
-		s.Turn(timesheet.NodeWaits, 0)
-	default:
-		s.Turn(timesheet.Queue, 0)
+		if k.recovering() && !moved {
+			s.Turn(timesheet.NodeWaits, 0)
+		} else {
+			s.Turn(timesheet.Queue, 0)
+		}
 	}
 	s.PassUnwatched(gap.Milliseconds())
 	s.Epoch, s.Allocation, k.news = k.cat.Epoch(), k.cat.Next.Allocation, true
