@@ -22,6 +22,7 @@ type poller struct {
 	started   time.Time
 	failedRun string
 	watches   bool
+	lastSet   func() *watchedSet
 }
 
 func (p *poller) status(ctx context.Context) (*pb.Status, error) {
@@ -37,6 +38,10 @@ func (p *poller) status(ctx context.Context) (*pb.Status, error) {
 	question := &pb.Command{Verb: pb.Command_STATUS, Brief: true}
 	if !p.guest {
 		question.Supervising, question.Launcher = true, launcher
+	}
+	if p.lastSet != nil && p.lastSet() != nil {
+		set := p.lastSet()
+		launcher.SetStep, launcher.SetAgeMs = set.step, time.Since(set.written).Milliseconds()
 	}
 	ask := func(client *operator.Client) {
 		open++

@@ -63,7 +63,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer r.site.close()
-	r.store = r.Store
+	r.store, r.lastSet = r.Store, r.site.lastSet.Load
 	if r.client, err = operator.Dial(ctx, r.Store); err != nil {
 		return Result{}, err
 	}

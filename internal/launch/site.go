@@ -44,8 +44,9 @@ type site struct {
 
 	heard atomic.Pointer[pb.Status] // the last
 
-	afterFinish  bool        // the store's last `kedge run` finished
-	stayed       uint64      // what its stayingScript gave
+	afterFinish  bool   // the store's last `kedge run` finished
+	stayed       uint64 // what its stayingScript gave
+	lastSet      atomic.Pointer[watchedSet]
 	localOutputs atomic.Bool // a watched job appends to files on its nodes
 }
 

@@ -30,6 +30,12 @@ type watchers struct {
 	reading         bool // they have put the checkpoint back
 }
 
+// watchedSet is a set of restart files whose save has begun.
+type watchedSet struct {
+	step    int64
+	written time.Time
+}
+
 // launchWatched returns a job that puts the checkpoint back, runs the program, and saves its sets.
 func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
 	return process.Go(func(ctx context.Context, done func(supervisor.Exit)) {
@@ -62,7 +68,8 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	lookouts := s.postLookouts(ctx, p, env)
 	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.Run, Store: s.Store, Ranks: len(p.ByRank()),
 		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.slurm.Turn(),
-		Say: func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
+		Saving: func(step int64, written time.Time) { s.lastSet.Store(&watchedSet{step, written}) },
+		Say:    func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
 	if err != nil {
 		return failed(err)
 	}

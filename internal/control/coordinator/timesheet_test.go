@@ -232,3 +232,17 @@ func TestASuspensionStandsApart(t *testing.T) {
 	s.pass(time.Second)
 	requireSheet(s, 0, 2, seconds{timesheet.Work: 97, timesheet.Checkpoints: 3, timesheet.Queue: 3600})
 }
+
+func TestAWatchedSetHoldsOnlyTheWorkUntilItWasWritten(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	supervise(s, &pb.Launcher{Watches: true}, 100*time.Second)
+	s.capture(run)()
+	supervise(s, &pb.Launcher{Watches: true, SetStep: 1, SetAgeMs: 51_000}, time.Second)
+	s.pass(8 * time.Second)
+	run.Connected, run.Died = 0, 1
+	s.pass(time.Second)
+	resume(s, "run2")
+	requireSheet(s, 1, 2, seconds{timesheet.Work: 50, timesheet.Redone: 60, timesheet.Relaunches: 6})
+}

@@ -379,6 +379,8 @@ type Launcher struct {
 	AgeMs         int64                  `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`            // since it started
 	FailedRun     string                 `protobuf:"bytes,2,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"` // the run of its last launch that failed
 	Watches       bool                   `protobuf:"varint,3,opt,name=watches,proto3" json:"watches,omitempty"`                     // the program does not call Kedge
+	SetStep       int64                  `protobuf:"varint,4,opt,name=set_step,json=setStep,proto3" json:"set_step,omitempty"`      // of the last of its sets whose save has begun
+	SetAgeMs      int64                  `protobuf:"varint,5,opt,name=set_age_ms,json=setAgeMs,proto3" json:"set_age_ms,omitempty"` // since the program wrote that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +434,20 @@ func (x *Launcher) GetWatches() bool {
 		return x.Watches
 	}
 	return false
+}
+
+func (x *Launcher) GetSetStep() int64 {
+	if x != nil {
+		return x.SetStep
+	}
+	return 0
+}
+
+func (x *Launcher) GetSetAgeMs() int64 {
+	if x != nil {
+		return x.SetAgeMs
+	}
+	return 0
 }
 
 type Answer struct {
@@ -733,12 +749,15 @@ const file_operator_proto_rawDesc = "" +
 	"\x05_step\">\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
-	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"Z\n" +
+	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"\x93\x01\n" +
 	"\bLauncher\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x1d\n" +
 	"\n" +
 	"failed_run\x18\x02 \x01(\tR\tfailedRun\x12\x18\n" +
-	"\awatches\x18\x03 \x01(\bR\awatches\"\xf1\x01\n" +
+	"\awatches\x18\x03 \x01(\bR\awatches\x12\x19\n" +
+	"\bset_step\x18\x04 \x01(\x03R\asetStep\x12\x1c\n" +
+	"\n" +
+	"set_age_ms\x18\x05 \x01(\x03R\bsetAgeMs\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +

@@ -97,11 +97,12 @@ type Timesheet struct {
 	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // rises with each one that a leader logs
 	Epoch         uint64                 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Allocation    string                 `protobuf:"bytes,10,opt,name=allocation,proto3" json:"allocation,omitempty"`
-	Run           string                 `protobuf:"bytes,11,opt,name=run,proto3" json:"run,omitempty"`                            // the newest run's ID
-	Nodes         uint32                 `protobuf:"varint,12,opt,name=nodes,proto3" json:"nodes,omitempty"`                       // that had ranks when a run last worked
-	Watched       bool                   `protobuf:"varint,13,opt,name=watched,proto3" json:"watched,omitempty"`                   // its ranks are watchers, whose waits do not hold the program up
-	WaitedMs      int64                  `protobuf:"varint,14,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // as in its RunReports, as far as that is booked
-	Head          uint64                 `protobuf:"varint,15,opt,name=head,proto3" json:"head,omitempty"`                         // the checkpoint that was last committed or restored
+	Run           string                 `protobuf:"bytes,11,opt,name=run,proto3" json:"run,omitempty"`                              // the newest run's ID
+	Nodes         uint32                 `protobuf:"varint,12,opt,name=nodes,proto3" json:"nodes,omitempty"`                         // that had ranks when a run last worked
+	Watched       bool                   `protobuf:"varint,13,opt,name=watched,proto3" json:"watched,omitempty"`                     // its ranks are watchers, whose waits do not hold the program up
+	WaitedMs      int64                  `protobuf:"varint,14,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`   // as in its RunReports, as far as that is booked
+	SetLagMs      int64                  `protobuf:"varint,23,opt,name=set_lag_ms,json=setLagMs,proto3" json:"set_lag_ms,omitempty"` // how long before its call the last of a watched program's sets was written
+	Head          uint64                 `protobuf:"varint,15,opt,name=head,proto3" json:"head,omitempty"`                           // the checkpoint that was last committed or restored
 	HeadWorkMs    int64                  `protobuf:"varint,16,opt,name=head_work_ms,json=headWorkMs,proto3" json:"head_work_ms,omitempty"`
 	Parted        bool                   `protobuf:"varint,17,opt,name=parted,proto3" json:"parted,omitempty"`                                    // the run was done with its work when it took head
 	UnwatchedMs   int64                  `protobuf:"varint,18,opt,name=unwatched_ms,json=unwatchedMs,proto3" json:"unwatched_ms,omitempty"`       // since head, time for which no leader has left word
@@ -241,6 +242,13 @@ func (x *Timesheet) GetWaitedMs() int64 {
 	return 0
 }
 
+func (x *Timesheet) GetSetLagMs() int64 {
+	if x != nil {
+		return x.SetLagMs
+	}
+	return 0
+}
+
 func (x *Timesheet) GetHead() uint64 {
 	if x != nil {
 		return x.Head
@@ -361,7 +369,7 @@ var File_timesheet_proto protoreflect.FileDescriptor
 
 const file_timesheet_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftimesheet.proto\x12\x05kedge\"\xa7\x06\n" +
+	"\x0ftimesheet.proto\x12\x05kedge\"\xc5\x06\n" +
 	"\tTimesheet\x12\x19\n" +
 	"\bspent_ms\x18\x01 \x03(\x03R\aspentMs\x12,\n" +
 	"\x04open\x18\x02 \x01(\x0e2\x18.kedge.Timesheet.AccountR\x04open\x12\x17\n" +
@@ -379,7 +387,9 @@ const file_timesheet_proto_rawDesc = "" +
 	"\x03run\x18\v \x01(\tR\x03run\x12\x14\n" +
 	"\x05nodes\x18\f \x01(\rR\x05nodes\x12\x18\n" +
 	"\awatched\x18\r \x01(\bR\awatched\x12\x1b\n" +
-	"\twaited_ms\x18\x0e \x01(\x03R\bwaitedMs\x12\x12\n" +
+	"\twaited_ms\x18\x0e \x01(\x03R\bwaitedMs\x12\x1c\n" +
+	"\n" +
+	"set_lag_ms\x18\x17 \x01(\x03R\bsetLagMs\x12\x12\n" +
 	"\x04head\x18\x0f \x01(\x04R\x04head\x12 \n" +
 	"\fhead_work_ms\x18\x10 \x01(\x03R\n" +
 	"headWorkMs\x12\x16\n" +

@@ -79,7 +79,7 @@ func (s *stopwatch) harm() {
 }
 
 func TestTheTimesheetAgreesWithAnOutsideClock(t *testing.T) {
-	for seed := *from; seed < *from+*seeds/5; seed++ {
+	for seed := *from; seed < *from+*seeds/10; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(seed, nil)

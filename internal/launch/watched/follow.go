@@ -189,6 +189,9 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 			o.Superseded = append(o.Superseded, s.ledger.entries[key].label)
 		}
 	}
+	if e := s.ledger.entries[c.key]; s.Saving != nil && e != nil && e.isSet {
+		s.Saving(c.step, e.written)
+	}
 	committed, err := s.ask(ctx, func(int) order { return o })
 	if against := s.objections(committed); err != nil || against.why != "" {
 		return against, err

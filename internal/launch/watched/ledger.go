@@ -48,7 +48,8 @@ type ledger struct {
 
 type entry struct {
 	label   string
-	isSet   bool // it has had every pattern and rank
+	isSet   bool      // it has had every pattern and rank
+	written time.Time // since when
 	shape   shape
 	against objection
 }
@@ -60,7 +61,7 @@ func (l *ledger) meet(c set, isSet bool) {
 		l.entries[c.key] = &entry{label: c.label}
 	}
 	if e := l.entries[c.key]; isSet && !e.isSet {
-		e.isSet, e.against = true, objection{}
+		e.isSet, e.written, e.against = true, time.Now(), objection{}
 	}
 }
 

@@ -24,6 +24,8 @@ type Config struct {
 	NodeWait time.Duration // for an earlier launch to close the program's files
 	Nodes    []Node
 	Say      func(text string)
+	// Saving, if set, is told when the program wrote the set that is about to be saved, which may be an interval ago.
+	Saving func(step int64, written time.Time)
 	// Admit, if set, may refuse each save. It is told whether some of the files are on the nodes' own storage.
 	Admit func(onNodes bool) error
 	// Elsewhere, if set, fails if the program has written its files on other nodes than these. It is told the directories that these share.

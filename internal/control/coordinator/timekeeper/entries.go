@@ -41,7 +41,7 @@ func (k *Keeper) begin(op *pb.Entry_Begin) {
 		k.sheet, k.at = timesheet.Of(first), now
 	}
 	k.catchUp()
-	k.news, k.skipped, k.calls = true, 0, map[uint64]int64{}
+	k.news, k.skipped, k.undated, k.calls = true, 0, nil, map[uint64]int64{}
 	s := k.sheet
 	if op.Resumes != nil && s.Run == op.Run.Id {
 		return
@@ -51,6 +51,9 @@ func (k *Keeper) begin(op *pb.Entry_Begin) {
 		s.Resume(nil)
 	}
 	s.Run, s.WaitedMs, s.Watched = op.Run.Id, 0, k.launcher.GetWatches()
+	if !s.Watched {
+		s.SetLagMs = 0
+	}
 }
 
 // noteBreak dates a failure from the last word of a node that has gone silent, since the other ranks have waited for it since.
@@ -75,10 +78,32 @@ func (k *Keeper) stamp(record *pb.Record) {
 	pause, slowdown := k.costOf(record.Seq)
 	s.Move(timesheet.Work, timesheet.Checkpoints, k.wholeMs(pause+slowdown))
 	// The slowdown came before the call, and the pause after it.
-	held := min(max(k.calls[record.Seq]-slowdown.Milliseconds(), s.HeadWorkMs), s.Spent(timesheet.Work))
+	held := min(max(k.calls[record.Seq]-slowdown.Milliseconds()-s.SetLagMs, s.HeadWorkMs), s.Spent(timesheet.Work))
 	record.WorkMs = &held
 	s.Commit(k.cat.LastId+1, held)
-	s.Parted = k.cat.Run.Stop
+	if s.Parted = k.cat.Run.Stop; s.Watched {
+		k.undated = &undatedSet{record.Step, k.calls[record.Seq]}
+	}
+}
+
+// undatedSet is a watched program's newest checkpoint, while it is taken to be as much older than its call as the one before.
+type undatedSet struct{ step, workAtCall int64 }
+
+// dateSet takes in when that was really written. A set is often known to be finished only once the next begins.
+func (k *Keeper) dateSet() {
+	s, set := k.sheet, k.undated
+	if set != nil && k.launcher.GetSetAgeMs() > 0 && k.launcher.SetStep == set.step {
+		s.HeadWorkMs = min(k.workAt(k.launcher.SetAgeMs+k.term.Since(k.launcherHeard).Milliseconds()), set.workAtCall)
+		s.SetLagMs, k.undated, k.news = set.workAtCall-s.HeadWorkMs, nil, true
+	}
+}
+
+// workAt returns the work as it stood a short time ago.
+func (k *Keeper) workAt(agoMs int64) int64 {
+	if k.sheet.Open != timesheet.Work {
+		agoMs = max(0, agoMs-k.sheet.OpenMs)
+	}
+	return max(0, k.sheet.Spent(timesheet.Work)-agoMs)
 }
 
 // costOf returns the most that a call has cost any node's ranks.
@@ -112,11 +137,7 @@ func (k *Keeper) noteCalls() {
 			if _, noted := k.calls[a.Seq]; noted || a.Seq <= settled {
 				continue
 			}
-			since := a.AgeMs + k.term.Since(p.Node.Reported()).Milliseconds()
-			if k.sheet.Open != timesheet.Work {
-				since = max(0, since-k.sheet.OpenMs)
-			}
-			k.calls[a.Seq] = k.sheet.Spent(timesheet.Work) - since
+			k.calls[a.Seq] = k.workAt(a.AgeMs + k.term.Since(p.Node.Reported()).Milliseconds())
 		}
 	}
 }

@@ -41,6 +41,7 @@ type Keeper struct {
 	skipped       uint64           // the current run's last skipped call whose cost is booked
 	calls         map[uint64]int64 // the work at each of its open calls
 	rest          time.Duration    // of the checkpoints' cost, too little to book
+	undated       *undatedSet
 	blamed        blame
 }
 
@@ -90,13 +91,16 @@ func (k *Keeper) Step() (stopped bool) {
 	k.catchUp()
 	k.noteCalls()
 	k.bookWaits()
+	k.dateSet()
 	if k.givenUp() {
 		k.failLaunch()
 	}
 	k.explain()
 	k.turn()
 	s, logged := k.sheet, k.cat.Next.Timesheet
-	if k.news || s.Open != logged.GetOpen() || s.Failures != logged.GetFailures() {
+	// The log entry that ends the last drain may be the agents' last write.
+	ending := s.Open == timesheet.AllocationChanges && k.cat.Drain.Id != 0 && s.Wall()-timesheet.Of(logged).Wall() >= timing.Glance.Milliseconds()
+	if k.news || ending || s.Open != logged.GetOpen() || s.Failures != logged.GetFailures() {
 		s.Version, k.news = s.Version+1, false
 		k.term.Log(&pb.Entry{Op: &pb.Entry_Timesheet{Timesheet: s.Message()}})
 	}
