@@ -42,6 +42,7 @@ func advance(k *pb.Checkpoint, to pb.Checkpoint_Stage) { k.Stage = max(k.Stage, 
 
 func (c editor) save(k *pb.Checkpoint) {
 	advance(k, pb.Checkpoint_SAVED)
+	c.NextChanged = c.NextChanged || c.cat().HasDonors() // one that takes the job back must know what to wait for
 	record := k.Record
 	// A rollback may go to another job's checkpoint, from before a reset.
 	if c.Next.Job != record.Job || c.Next.Size != record.Size {

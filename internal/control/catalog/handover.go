@@ -15,12 +15,34 @@ func NodesMayConfirm(stored *pb.Ledger) bool {
 // HasDonors reports whether other allocations' agents are to be heard.
 func (c Catalog) HasDonors() bool { return c.Next.Handover != nil }
 
-// LacksHanded reports whether no node has brought the record of the checkpoint with which the job was handed over, or of a later one.
+// LacksHanded reports whether no node has brought the record of a checkpoint that was handed over, and that the job has not left.
 func (c History) LacksHanded() bool {
 	id := c.Next.Handover.GetNewest()
 	i, _ := c.cat().position(id)
-	return !slices.ContainsFunc(c.Checkpoints[i:], (*pb.Checkpoint).Saved) && id > c.Next.ResetAt && !InGap(c.Next.Gaps, id)
+	return !slices.ContainsFunc(c.Checkpoints[i:], (*pb.Checkpoint).Saved) && c.stands(id) || len(c.unbrought()) > 0
 }
+
+func (c History) stands(id uint64) bool { return id > c.Next.ResetAt && !InGap(c.Next.Gaps, id) }
+
+func (c History) unbrought() []uint64 {
+	return slices.DeleteFunc(slices.Clone(c.Next.Handover.GetKept()), func(id uint64) bool {
+		return c.cat().Find(id) != nil || slices.Contains(c.Collected, id) || !c.stands(id)
+	})
+}
+
+// OnNodesOnly returns the saved checkpoints that the store lacks, with those of which only the last hand-over has told.
+func (c History) OnNodesOnly() []uint64 {
+	ids := c.unbrought()
+	for _, k := range c.Checkpoints {
+		if alive(k) && !k.InStore() && !k.Thinned() && !c.cat().Relic(k) {
+			ids = append(ids, k.Record.Id)
+		}
+	}
+	return ids
+}
+
+// LastIDBefore returns the highest ID that an earlier epoch can have given.
+func LastIDBefore(epoch uint64) uint64 { return epoch*epochSpan - 1 }
 
 // disownRoster keeps a donor that takes the job back from waiting for the first few nodes of this epoch, as if they were its own.
 func (c editor) disownRoster() {

@@ -19,6 +19,9 @@ func (c editor) numberNextLedger() {
 	c.pruneNotices()
 	entry := proto.CloneOf(c.Next)
 	entry.Number, entry.Roster, entry.LastDrain = c.Stored.Number+1, c.Members, c.Serial
+	if entry.Handover != nil {
+		entry.Handover.Kept = c.cat().History().OnNodesOnly()
+	}
 	for _, k := range c.Checkpoints {
 		if k.InStore() {
 			entry.Durable = append(entry.Durable, &pb.DurableEntry{

@@ -24,9 +24,7 @@ func (w *Watcher) claim(ctx context.Context) (View, error) {
 		if claim, err = nextClaim(ctx, w.Store, w.entry, w.Rand); err != nil {
 			return err
 		}
-		if claim.Handover != nil || w.role == heir && w.wasLed {
-			passTo(claim, w.Hello.Allocation)
-		}
+		w.keepDonors(claim)
 		claim.Claimant, claim.Allocation, claim.Vacant = w.Hello.ControlAddress, w.Hello.Allocation, false
 		claim.Identity, claim.Machine = w.Identity, w.Machine
 		if claim.Location != w.location {

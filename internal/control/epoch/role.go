@@ -1,11 +1,13 @@
 package epoch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -73,14 +75,26 @@ func (w *Watcher) mayClaim(ctx context.Context, still time.Duration) bool {
 // passTo makes claim an allocation's, and the one that had the job a donor.
 func passTo(claim *pb.Ledger, allocation string) {
 	donors := append(slices.Clone(claim.Handover.GetDonors()), claim.Allocation)
-	claim.Handover = &pb.Handover{Donors: slices.DeleteFunc(donors, func(a string) bool { return a == allocation }), Newest: claim.Handover.GetNewest()}
-	claim.Allocation = allocation
+	claim.Handover = cmp.Or(claim.Handover, &pb.Handover{})
+	claim.Handover.Donors, claim.Allocation = slices.DeleteFunc(donors, func(a string) bool { return a == allocation }), allocation
+}
+
+// keepDonors is for a claim of this agent's own. An allocation that has died beside its successor may yet come back, and if it
+// died in a drain, with anything that it could have saved.
+func (w *Watcher) keepDonors(claim *pb.Ledger) {
+	died := claim.Handover == nil && w.role == heir && w.wasLed
+	if died || claim.Handover != nil {
+		passTo(claim, w.Hello.Allocation)
+	}
+	if died && (len(claim.Unfinished) > 0 || claim.Job != "" && claim.Floor == 0) {
+		claim.Handover.Newest = catalog.LastIDBefore(claim.Epoch)
+	}
 }
 
 // Cede ends the epoch own, and leaves the next to another allocation. It fails with ledger.ErrFenced once that epoch is over, by this call or not.
 func Cede(ctx context.Context, st store.Store, own uint64, cession *pb.Cession) error {
 	return vacate(ctx, st, own, 0, func(claim *pb.Ledger) {
 		passTo(claim, cession.To)
-		claim.Handover.Newest = max(claim.Handover.Newest, cession.Newest)
+		claim.Handover.Newest, claim.Handover.Kept = max(claim.Handover.Newest, cession.Newest), cession.Kept
 	})
 }

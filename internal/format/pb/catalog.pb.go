@@ -482,7 +482,8 @@ func (x *Catalog) GetCession() *Cession {
 type Cession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Newest        uint64                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // as in Handover
+	Newest        uint64                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // these two as in Handover
+	Kept          []uint64               `protobuf:"varint,3,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +530,13 @@ func (x *Cession) GetNewest() uint64 {
 		return x.Newest
 	}
 	return 0
+}
+
+func (x *Cession) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
 }
 
 type Absence struct {
@@ -2235,10 +2243,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\x12\x1f\n" +
 	"\vbegan_short\x183 \x01(\bR\n" +
 	"beganShort\x12)\n" +
-	"\acession\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionR\acession\"1\n" +
+	"\acession\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionR\acession\"E\n" +
 	"\aCession\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
-	"\x06newest\x18\x02 \x01(\x04R\x06newest\"Y\n" +
+	"\x06newest\x18\x02 \x01(\x04R\x06newest\x12\x12\n" +
+	"\x04kept\x18\x03 \x03(\x04R\x04kept\"Y\n" +
 	"\aAbsence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\"\n" +

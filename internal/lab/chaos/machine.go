@@ -17,6 +17,7 @@ type machine struct {
 	holder share
 	busy   []int
 	made   int
+	ceded  uint64 // the last epoch that has
 }
 
 // share is one allocation.
@@ -80,7 +81,7 @@ func (m *machine) awaitHolder(shares ...share) (holder share, status *pb.Status)
 	status = m.r.awaitStatus("an allocation that has the job", func(s *pb.Status) string {
 		up := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *pb.NodeStatus) bool { return !n.Up })
 		for _, holder = range shares {
-			if holder.name == s.Allocation && len(up) == len(holder.nodes) {
+			if holder.name == s.Allocation && s.Epoch > m.ceded && len(up) == len(holder.nodes) {
 				return ""
 			}
 		}
@@ -115,6 +116,7 @@ func (m *machine) cede(next share) {
 			_, status := m.awaitHolder(m.holder)
 			m.r.must(m.offer(m.holder, next))
 			if err = m.send(&pb.Command{Verb: pb.Command_HAND_OVER, From: m.holder.name, To: next.name, Id: status.Epoch}); err == nil {
+				m.ceded = status.Epoch
 				break
 			}
 		}
