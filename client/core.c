@@ -57,6 +57,7 @@
 #include "c/outputs/stamp.c"
 #include "c/outputs/survey.c"
 #include "c/outputs/takeover.c"
+#include "c/calls/audit.c"
 #include "c/calls/checkpoint.c"
 #include "c/calls/fields.c"
 #include "c/calls/handle.c"

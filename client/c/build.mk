@@ -15,10 +15,11 @@ $(CORE_OBJECTS): $(BUILD)/obj/%.o: %.c $(wildcard client/c/*.h client/c/*/*.h)
 	$(CC) -std=gnu11 -fPIC -pthread $(WARN) $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
 
 # One object whose only global names are the API, so that not even the static
-# library can clash with a name in the application.
+# library can clash with a name in the application. Its variables have sections of
+# their own, by which a rehearsal tells them from the application's.
 $(BUILD)/obj/kedge.o: $(CORE_OBJECTS)
 	$(CC) -r -nostdlib -o $@ $^
-	$(OBJCOPY) --wildcard --keep-global-symbol='kedge_*' $@
+	$(OBJCOPY) --wildcard --keep-global-symbol='kedge_*' --rename-section .bss=.kedge.bss --rename-section .data=.kedge.data $@
 
 $(BUILD)/lib/libkedge.a: $(BUILD)/obj/kedge.o
 	@mkdir -p $(@D)

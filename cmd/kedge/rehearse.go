@@ -8,6 +8,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/rehearse"
+	"halyard.example/kedge/internal/launch/rehearse/audit"
 	"halyard.example/kedge/internal/ops/console"
 )
 
@@ -21,9 +22,10 @@ func rehearseCommand() *cobra.Command {
 		Long: `Prove that a job resumes exactly after a node is killed.
 
 It runs COMMAND unbroken, then again with a killed node, and compares the later
-checkpoints and the outputs. If they differ, another unbroken run tells a bad restart
-from a job that is not reproducible. COMMAND is as for "kedge run". It runs on the
-nodes of the Slurm job, or else on this machine.
+checkpoints and every file that it wrote. If they differ, another unbroken run tells a
+bad restart from a job that is not reproducible. After a bad restart, short trials name
+the variables that were not saved. COMMAND is as for "kedge run". It runs on the nodes
+of the Slurm job, or else on this machine.
 
 Each run has its own store and a copy of the working directory, and cannot write
 elsewhere. Kedge's settings for the real job are not used.
@@ -50,7 +52,7 @@ reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`
 	f := cmd.Flags()
 	f.SetInterspersed(false)
 	f.SortFlags = false
-	f.StringArrayVar(&c.Compare, "compare", nil, "outputs that must be the same: a file, a directory, or a pattern such as 'history/*.nc'")
+	f.StringArrayVar(&c.Compare, "compare", nil, "outputs that the resumed job must be seen to write: a file, a directory, or a pattern such as 'history/*.nc'")
 	f.StringArrayVar(&c.Ignore, "ignore", nil, "regions or files that may differ, such as a timer: a name or a pattern")
 	f.IntVar(&c.Checkpoints, "checkpoints", 0, "stop each run after this many checkpoints (default: run the job to its end)")
 	f.IntVar(&c.ResumeRanks, "resume-ranks", 0, "resume on this number of ranks")
@@ -94,6 +96,7 @@ func rehearsalCommand() *cobra.Command {
 		return err
 	})
 	add("srun GUARD SRUN...", 2, func(a []string) error { return rehearse.Srun(a[0], a[1:]) })
+	add("audit MOMENT RANK RANKS", 3, func(a []string) error { return audit.Visit(a[0], a[1], a[2], os.Stdin, os.NewFile(3, "regions")) })
 	add("kill SOCKET", 1, func(a []string) error { return rehearse.KillAgent(a[0]) })
 	return cmd
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // rehearse runs the command in dir, and checks its exit status and that it says something.
-func rehearse(t *testing.T, dir string, env []string, status int, says string, args ...string) {
+func rehearse(t *testing.T, dir string, env []string, status int, says string, args ...string) string {
 	t.Helper()
 	if rehearsal.CanConfine() != nil {
 		args = append([]string{"--unconfined"}, args...)
@@ -25,6 +25,8 @@ func rehearse(t *testing.T, dir string, env []string, status int, says string, a
 	out, _ := cmd.CombinedOutput()
 	require.Equal(t, status, cmd.ProcessState.ExitCode(), "%s", out)
 	require.Contains(t, string(out), says)
+	t.Logf("%s", out)
+	return string(out)
 }
 
 func compile(t *testing.T) string {
@@ -44,11 +46,14 @@ func TestVerdicts(t *testing.T) {
 		{"a long job that takes Kedge's advice", "advised", "--checkpoints 3", forever, 0, "1 later checkpoint, up to step 3, and 1 output"},
 		{"an unprotected counter", "counter", "--checkpoints 4", forever, 20, `from step 20, array "u" differs at step 30`},
 		{"a counter that only an output shows", "tally", "--compare *.txt", "30", 20, `output "result.txt" differs at byte`},
-		{"an output that nobody named", "tally", "", "20", 0, `"20 steps" unbroken, and "10 steps" resumed` + "\nkedge rehearse: these files differ, but are not judged unless --compare names them: result.txt"},
+		{"an output that nobody named", "tally", "", "20", 20, `output "result.txt" differs at byte`},
+		{"an output that may differ", "tally", "--ignore result.txt", "20", 0, `"20 steps" unbroken, and "10 steps" resumed`},
 		{"an appended file that is not protected", "uncut", "--compare track.txt --checkpoints 3", forever, 20, `output "track.txt" differs at byte`},
 		{"a resumed run that goes further", "bound", "--ignore track.txt", "20", 20, "the last checkpoint is at step 30, not step 20"},
 		{"an output of the resumed run alone", "stray", "--compare *", "20", 20, `output "stray.txt" is extra. `},
 		{"a crash on resuming", "crash", "", "20", 20, "fails when it resumes from step 10"},
+		{"a log with a date", "dated", "", "20", 21, `output "log.txt" differs`},
+		{"a counter, and a log with a date", "counter dated", "", "20", 20, `leave them out with --ignore: output "log.txt"`},
 		{"a random seed", "seed", "", "20", 21, `region "seed" of rank 0 differs at step 10`},
 		{"a seed that may differ", "seed", "--ignore seed", "20", 0, "EXACT"},
 		{"results that depend on the ranks", "ranks", "--resume-ranks 3", "20", 21, "on the two numbers of ranks differ"},

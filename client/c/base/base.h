@@ -46,6 +46,7 @@ struct item {
   bool placed;     /* offset is set; for a name that was asked for, the listing has it */
   int64_t uncovered; /* cells that the latest restore had nothing for */
   uint64_t filled;   /* a hash of the description with which a restore last filled it */
+  uint64_t audited;  /* a field's sum: see audit.c */
   int collapses;   /* times that it was queued for huge pages */
   uint64_t pass;   /* 0 unless it is a field: see fields.c. Its address is then only where it last lay, or 0. */
 };

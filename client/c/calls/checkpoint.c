@@ -92,6 +92,7 @@ static int open_call(kedge_t *k, struct attempt *a, int failure, const void *fra
     kdg_wait_for_call(k, KEDGE_DURABLE, -1, NULL);
     a->started += kdg_now() - waiting;
   }
+  kdg_audit_call(k, a->step);
   a->flags |= kdg_rehearse(k);
   if (a->flags & KEDGE_PIN) a->flags |= KEDGE_REQUIRED;
   kdg_begin_pause(k);

@@ -51,6 +51,11 @@ int kdg_load_files(kedge_t *k, struct fetched *s);
 int kdg_load_field(kedge_t *k, struct fetched *s, struct item *field, const struct strided *memory);
 int kdg_end_load(kedge_t *k, struct fetched *s, kedge_info_t *info, int failure);
 
+/* audit.c. These do nothing outside a rehearsal. */
+void kdg_audit_field(const kedge_t *k, struct item *field, const struct strided *memory);
+void kdg_audit_call(kedge_t *k, int64_t step);
+void kdg_audit_restore(kedge_t *k, kedge_info_t *info);
+
 /* reshard.c */
 int kdg_reshard(kedge_t *k, bool *ended);
 int kdg_reshard_field(kedge_t *k, struct item *field, const struct strided *memory, bool *ended);

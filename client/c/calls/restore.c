@@ -234,21 +234,22 @@ static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, int fa
   return KEDGE_OK;
 }
 
-static int note_restore(kedge_t *k, int code) {
+static int note_restore(kedge_t *k, kedge_info_t *info, int code) {
   if (code >= 0) kdg_trust_outputs(k);
+  if (code == KEDGE_OK) kdg_audit_restore(k, info);
   if (code == KEDGE_ELOST) kdg_unmap_saved(k); /* so that kedge_saved_size speaks of the next choice */
   return note_start(k, code, code >= 0);
 }
 
 int kdg_begin_load(kedge_t *k, struct fetched *s) {
   int code = begin_restore(k, s);
-  return code ? note_restore(k, code) : KEDGE_OK;
+  return code ? note_restore(k, NULL, code) : KEDGE_OK;
 }
 
 int kdg_end_load(kedge_t *k, struct fetched *s, kedge_info_t *info, int failure) {
   if (!failure) failure = kdg_check_heap(k, false);
   if (!failure) failure = kdg_check_frames(k, __builtin_frame_address(0));
-  return note_restore(k, end_restore(k, s, info, failure));
+  return note_restore(k, info, end_restore(k, s, info, failure));
 }
 
 static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
@@ -274,5 +275,5 @@ __attribute__((noinline)) int kedge_restore(kedge_t *k, kedge_info_t *info) {
   if (info) *info = (kedge_info_t){0};
   int code = kdg_usable(k);
   if (!code) code = kdg_check_no_loop(k, "kedge_restore");
-  return code ? code : note_restore(k, restore(k, info, __builtin_frame_address(0)));
+  return code ? code : note_restore(k, info, restore(k, info, __builtin_frame_address(0)));
 }

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -20,7 +19,7 @@ import (
 type comparison struct {
 	checkpoints, outputs []string // that were compared
 	differences          []difference
-	unnamed              []string // files that differ, and are not outputs
+	others               int      // equal files that nobody has named
 	due                  []string // outputs that the take must have got to
 	short, unreached     []string // outputs of which a stopped take has less, or nothing
 }
@@ -31,6 +30,8 @@ type difference struct {
 	how  string
 }
 
+func output(path string) string { return fmt.Sprintf("output %q", path) }
+
 // differing lists all that differs, each once.
 func (c comparison) differing() (names []string) {
 	seen := map[string]bool{}
@@ -40,6 +41,12 @@ func (c comparison) differing() (names []string) {
 		}
 	}
 	return names
+}
+
+// settles reports whether two runs had the same state at all their checkpoints, which include that of d.
+func (c comparison) settles(d difference) bool {
+	return len(c.checkpoints) > 0 && (d.at == "" || slices.Contains(c.checkpoints, d.at)) &&
+		!slices.ContainsFunc(c.differences, func(own difference) bool { return own.at != "" })
 }
 
 // String names the first difference, and what else differs.
@@ -71,7 +78,7 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 		// Runs that were stopped may have got unequally far, so their files' own lengths say nothing.
 		for _, path := range slices.Sorted(maps.Keys(k.lengths)) {
 			if length, marked := twin.lengths[path]; stopped && marked && length != k.lengths[path] && !matches(r.Ignore, path) {
-				lengths = append(lengths, difference{fmt.Sprintf("output %q", path), k.at, fmt.Sprintf("has %d bytes at %s, not %d", max(length, 0), k.at, max(k.lengths[path], 0))})
+				lengths = append(lengths, difference{output(path), k.at, fmt.Sprintf("has %d bytes at %s, not %d", max(length, 0), k.at, max(k.lengths[path], 0))})
 			}
 		}
 	}
@@ -92,8 +99,9 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 		switch {
 		case err != nil:
 			return c, err
-		case isOutput && how != "":
-			c.differences = append(c.differences, difference{what: fmt.Sprintf("output %q", path), how: how})
+		// A restart file is compared as a checkpoint, since a slot may hold another step in each run.
+		case how != "" && (isOutput || !r.names.InSet(path)):
+			c.differences = append(c.differences, difference{what: output(path), how: how})
 		case isOutput && extent <= empty:
 			c.unreached = append(c.unreached, path)
 		case isOutput:
@@ -103,25 +111,25 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 			if extent == part {
 				c.short = append(c.short, path)
 			}
-		case how != "" && !strings.HasPrefix(filepath.Base(path), "."):
-			c.unnamed = append(c.unnamed, path)
+		case extent == entire && !r.names.InSet(path):
+			c.others++
 		}
 	}
 	for _, path := range other.written {
-		if !stopped && matches(named, path) && !r.leftOut(path) && !slices.Contains(unbroken.written, path) {
-			c.differences = append(c.differences, difference{what: fmt.Sprintf("output %q", path), how: "is extra"})
+		if !stopped && (matches(named, path) || !r.names.InSet(path)) && !r.leftOut(path) && !slices.Contains(unbroken.written, path) {
+			c.differences = append(c.differences, difference{what: output(path), how: "is extra"})
 		}
 	}
 	c.differences = append(c.differences, lengths...)
 	return c, nil
 }
 
-// leftOut reports whether a file is not compared by its path. A slot is compared as a checkpoint, whatever its name.
+// leftOut reports whether a file is not compared by its path.
 func (r *rehearsal) leftOut(path string) bool {
 	return matches(r.Ignore, path) || kedgesOwn.MatchString(path)
 }
 
-var kedgesOwn = regexp.MustCompile(`\.cut-\d+$|\.kedge[-/]|kedge-aside-`)
+var kedgesOwn = regexp.MustCompile(`\.cut-\d+$|\.kedge[-/]|kedge-aside-|(^|/)\.nfs[0-9a-f]+$`)
 
 func (k checkpoint) against(twin checkpoint) (differences []difference) {
 	theirs := map[string]item{}

@@ -93,7 +93,8 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take) er
 	if err != nil {
 		return err
 	}
-	t.resumed, t.resume = true, resume{from: last.Step, taken: c.taken, cutTo: c.lengths, notFirst: len(all) > 1}
+	t.resumed, t.resume = true, resume{from: last.Step, taken: c.taken, cutTo: c.lengths, notFirst: len(all) > 1, logged: len(lines(t.log))}
+	r.killed = t
 	if t.atKill, err = r.written(r.work); err != nil {
 		return err
 	}
@@ -196,7 +197,7 @@ func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take, l
 				if err != nil {
 					return nil, err
 				}
-				path := filepath.Clean(strings.TrimPrefix(region.Name, r.work+"/"))
+				path := r.outputPath(region.Name)
 				var length int64 // a mark begins with it
 				if _, err := binary.Decode(mark, binary.NativeEndian, &length); err != nil {
 					return nil, err
@@ -218,6 +219,11 @@ func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take, l
 		}
 	}
 	return items, err
+}
+
+// outputPath returns the file that an output's region stands for.
+func (r *rehearsal) outputPath(region string) string {
+	return filepath.Clean(strings.TrimPrefix(region, r.work+"/"))
 }
 
 // copyArray writes a global array in slabs of its slowest dimension.

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch"
@@ -78,6 +79,8 @@ type rehearsal struct {
 	kedge    string
 	slurm    bool
 	confined []string // the words of the guard
+	killed   *take    // once its node has been
+	noisy    []string // the outputs that differ even between unbroken runs
 }
 
 // Run rehearses a job. Unless the restart is exact, it leaves the runs' files and logs for the user.
@@ -97,6 +100,7 @@ func Run(ctx context.Context, c Config) (Verdict, error) {
 		r.confined = r.guard(ctx)
 	}
 	var f *finding
+	began := time.Now()
 	if err = r.judge(ctx); ctx.Err() != nil {
 		return 0, errors.Join(ctx.Err(), os.RemoveAll(r.dir))
 	} else if !errors.As(err, &f) {
@@ -105,6 +109,10 @@ func Run(ctx context.Context, c Config) (Verdict, error) {
 	r.Say(f.Error())
 	if f.verdict == Exact {
 		return Exact, os.RemoveAll(r.dir)
+	}
+	// A watched program restores itself, at a moment that Kedge does not know.
+	if f.verdict == BadRestart && len(r.Watch.Restart) == 0 {
+		r.nameForgotten(ctx, r.killed, time.Since(began))
 	}
 	r.Say("each run's files and log are in " + r.dir)
 	return f.verdict, r.tidy()
@@ -170,7 +178,7 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	}
 
 	r.Say(c.String() + "; another unbroken run will tell whether the restart is the cause")
-	if err := r.control(ctx, "again", whole, unbroken, c, "two unbroken runs differ, so no restart can be judged",
+	if err := r.control(ctx, "again", whole, unbroken, &c, "two unbroken runs differ, so no restart can be judged",
 		"Make the job reproducible, or leave out what may differ, such as a timer or a file with a date in it, with --ignore"); err != nil {
 		return err
 	}
@@ -182,7 +190,7 @@ func (r *rehearsal) judge(ctx context.Context) error {
 		}
 	}
 	if whole.ranks = r.ResumeRanks; whole.ranks != 0 {
-		if err := r.control(ctx, "other-ranks", whole, unbroken, c, "unbroken runs on the two numbers of ranks differ",
+		if err := r.control(ctx, "other-ranks", whole, unbroken, &c, "unbroken runs on the two numbers of ranks differ",
 			"A sum over the ranks is the usual cause. Rehearse without --resume-ranks"); err != nil {
 			return err
 		}
@@ -209,7 +217,8 @@ func (r *rehearsal) usable(t *take) error {
 }
 
 // control runs the job unbroken once more, and returns nil if it agrees with unbroken where the resumed run did not.
-func (r *rehearsal) control(ctx context.Context, name string, l leg, unbroken *take, suspect comparison, cause, advice string) error {
+// It takes files that never agree out of suspect, so that a log with times in it does not hide a bad restart.
+func (r *rehearsal) control(ctx context.Context, name string, l leg, unbroken *take, suspect *comparison, cause, advice string) error {
 	again, err := r.take(ctx, name, l)
 	if err != nil {
 		return err
@@ -221,8 +230,13 @@ func (r *rehearsal) control(ctx context.Context, name string, l leg, unbroken *t
 		return err
 	case len(c.differences) > 0:
 		noisy := c.differing()
-		if rest := slices.DeleteFunc(suspect.differing(), func(what string) bool { return slices.Contains(noisy, what) }); len(rest) > 0 {
-			r.Say("these differ only in the resumed run, so look at them too: " + some(rest))
+		rest := comparison{differences: slices.DeleteFunc(slices.Clone(suspect.differences), func(d difference) bool { return slices.Contains(noisy, d.what) })}
+		if len(rest.differences) > 0 && c.settles(rest.differences[0]) {
+			r.Say("these differ even between unbroken runs; if they may, leave them out with --ignore: " + some(noisy))
+			suspect.differences, r.noisy = rest.differences, append(r.noisy, noisy...)
+			return nil
+		} else if len(rest.differences) > 0 {
+			r.Say("these differ only in the resumed run, so look at them too: " + some(rest.differing()))
 		}
 		return found(NotReproducible, "%s: %s. %s", cause, c, advice)
 	case first.at != "" && !slices.Contains(c.checkpoints, first.at):
@@ -235,9 +249,6 @@ func (r *rehearsal) approve(c comparison, unbroken, resumed *take) error {
 	if was, is := lastWords(unbroken.log), lastWords(resumed.log); was != is && !resumed.stopped {
 		r.Say(fmt.Sprintf("what the job prints is not judged, but its last line is %.200q unbroken, and %.200q resumed", was, is))
 	}
-	if len(c.unnamed) > 0 {
-		r.Say("these files differ, but are not judged unless --compare names them: " + some(c.unnamed))
-	}
 	if why := r.lacking(c, resumed); why != "" {
 		return found(Unproven, "%s", why)
 	}
@@ -245,7 +256,10 @@ func (r *rehearsal) approve(c comparison, unbroken, resumed *take) error {
 	if len(c.checkpoints) > 0 {
 		text += ", up to " + c.checkpoints[len(c.checkpoints)-1] + ","
 	}
-	return found(Exact, "after a resume from step %d, the job equals the unbroken run in %s and %s", resumed.from, text, health.Count(len(c.outputs), "output"))
+	if text += " and " + health.Count(len(c.outputs), "output"); c.others > 0 {
+		text += ", and in " + health.Count(c.others, "other file")
+	}
+	return found(Exact, "after a resume from step %d, the job equals the unbroken run in %s", resumed.from, text)
 }
 
 // some lists the first few names.

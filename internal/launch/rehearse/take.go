@@ -23,10 +23,7 @@ import (
 	"halyard.example/kedge/internal/ops/health"
 )
 
-const (
-	cueEvery  = 20 * time.Millisecond
-	tailLines = 12
-)
+const cueEvery = 20 * time.Millisecond
 
 // StoreEnv tells the commands in a rehearsal which store is theirs.
 const StoreEnv = "KEDGE_REHEARSAL_STORE"
@@ -45,6 +42,10 @@ type take struct {
 	changed     map[string]time.Time // when each of those last was
 	protected   []string             // outputs that the program has named to Kedge
 	resume
+}
+
+func (r *rehearsal) newTake(name string) *take {
+	return &take{dir: filepath.Join(r.dir, name), log: filepath.Join(r.dir, name+".log")}
 }
 
 // end says when the take's last checkpoint was.
@@ -78,7 +79,7 @@ type venue struct {
 
 // take runs the job in a new copy of the working directory. A node is killed between its legs.
 func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, error) {
-	t := &take{dir: filepath.Join(r.dir, name), log: filepath.Join(r.dir, name+".log")}
+	t := r.newTake(name)
 	err := r.fresh(ctx)
 	if err != nil {
 		return nil, err
@@ -91,25 +92,29 @@ func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, 
 		extent = fmt.Sprintf("with a node killed just before checkpoint %d", legs[0].kept+1)
 	}
 	r.Say(fmt.Sprintf("running the job %s; its log is %s", extent, t.log))
-	work := func(v venue) error {
+	err = r.atVenue(ctx, name, func(v venue) error {
 		for i, l := range legs {
 			if err := r.runLeg(ctx, v, t, l, i+1 < len(legs)); err != nil {
 				return err
 			}
 		}
 		return r.read(ctx, v.store, t)
-	}
-	err = r.withBucket(ctx, name, func(bucket string) error {
-		if r.slurm {
-			return r.inSlurm(name, bucket, work)
-		}
-		return r.onThisMachine(ctx, bucket, work)
 	})
 	if err = errors.Join(err, os.Rename(r.work, t.dir)); err == nil {
 		t.changed, err = r.written(t.dir)
 		t.written = slices.Sorted(maps.Keys(t.changed))
 	}
 	return t, err
+}
+
+// atVenue gives work nodes and a store of its own.
+func (r *rehearsal) atVenue(ctx context.Context, name string, work func(venue) error) error {
+	return r.withBucket(ctx, name, func(bucket string) error {
+		if r.slurm {
+			return r.inSlurm(name, bucket, work)
+		}
+		return r.onThisMachine(ctx, bucket, work)
+	})
 }
 
 // onThisMachine runs work on a local cluster: one node for the ranks, and two that outlive it.
@@ -134,20 +139,18 @@ func (r *rehearsal) onThisMachine(ctx context.Context, bucket string, work func(
 	return errors.Join(err, c.Down())
 }
 
-func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bool) error {
-	log, err := os.OpenFile(t.log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+// launch runs a `kedge run` to its end, or stops it once cued is true. It then calls kill, unless that is nil.
+func (r *rehearsal) launch(ctx context.Context, cmd *exec.Cmd, logPath string, cued func() bool, kill func(context.Context) error) (stopped bool, err error) {
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer log.Close()
-	cue := fmt.Sprint(t.dir, ".cue-", t.resumed)
-	defer os.Remove(cue)
-	cmd := r.command(v, l, cue)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	stdin, started, err := r.input.Open(fail)
 	if err != nil {
-		return err
+		return false, err
 	}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, log, log
 	// A child gets its parent-death signal when the thread that started it ends.
@@ -155,25 +158,38 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	defer runtime.UnlockOSThread()
 	err = cmd.Start()
 	if started(); err != nil {
-		return err
+		return false, err
 	}
 	exited := make(chan struct{})
 	go func() {
 		defer close(exited)
 		_ = cmd.Wait() // ProcessState says how
 	}()
-	if t.stopped = awaitCue(ctx, cue, exited); t.stopped || ctx.Err() != nil {
+	if stopped = awaitCue(ctx, cued, exited); stopped || ctx.Err() != nil {
 		// The first signal keeps it from relaunching the job, and the others end it at once. Two of a kind could merge.
 		_ = cmd.Process.Signal(syscall.SIGTERM)
-		if kill && t.stopped {
-			err = v.kill(ctx)
+		if kill != nil && stopped {
+			if err = kill(ctx); err != nil {
+				err = fmt.Errorf("kill a node: %w", err)
+			}
 		}
 		_, _ = cmd.Process.Signal(syscall.SIGINT), cmd.Process.Signal(syscall.SIGUSR1)
 	}
 	<-exited
+	return stopped, cmp.Or(context.Cause(ctx), err)
+}
+
+func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bool) (err error) {
+	cue := fmt.Sprint(t.dir, ".cue-", t.resumed)
+	defer os.Remove(cue)
+	cmd := r.command(v, l, cue)
+	if !kill {
+		v.kill = nil
+	}
+	if t.stopped, err = r.launch(ctx, cmd, t.log, func() bool { return exists(cue) }, v.kill); err != nil {
+		return err
+	}
 	switch status := cmd.ProcessState.ExitCode(); {
-	case err != nil || ctx.Err() != nil:
-		return cmp.Or(context.Cause(ctx), fmt.Errorf("kill a node: %w", err))
 	case t.stopped && kill:
 		if err := v.wipe(ctx); err != nil {
 			return fmt.Errorf("empty the killed node's TMPDIR: %w", err)
@@ -183,29 +199,29 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 		return nil
 	case status == 0:
 		return found(Unproven, "the job ended before its checkpoint %d, where it was to be killed. Have one program checkpoint at fixed steps, and link it with this release of Kedge", l.kept+1)
-	case status == int(launch.GaveUp) && strings.Contains(tail(t.log, 1)[0], "With KEDGE_REQUIRED"):
+	case status == int(launch.GaveUp) && strings.Contains(lastLine(t.log), "With KEDGE_REQUIRED"):
 		return found(Unproven, "the job's last checkpoint was skipped for want of room, which says nothing of its restart. Give that call KEDGE_REQUIRED")
 	case status == int(launch.GaveUp) && t.resumed:
-		r.showTail(t.log)
+		r.showTail(t.log, t.logged)
 		return found(BadRestart, "the job runs unbroken, but fails when it resumes from step %d", t.from)
 	case status == int(launch.GaveUp):
-		if line := denial.FindString(r.showTail(t.log)); line != "" && !r.Unconfined {
+		if line := denial.FindString(r.showTail(t.log, t.logged)); line != "" && !r.Unconfined {
 			return found(JobFails, "it said %q. In a rehearsal it can write only inside its working directory and TMPDIR", line)
 		}
 		return found(JobFails, "it fails before any node is killed")
 	case status == int(launch.Stopped):
-		r.showTail(t.log)
+		r.showTail(t.log, t.logged)
 		return found(Unproven, "the job ran out of time or nodes. With --checkpoints, a rehearsal stops sooner")
 	case status == 2:
-		return errcode.New(errcode.Invalid, "%s", strings.TrimPrefix(tail(t.log, 1)[0], "kedge: "))
+		return errcode.New(errcode.Invalid, "%s", strings.TrimPrefix(lastLine(t.log), "kedge: "))
 	}
-	r.showTail(t.log)
+	r.showTail(t.log, t.logged)
 	return fmt.Errorf("kedge run ended with %v; its log is %s", cmd.ProcessState, t.log)
 }
 
 // awaitCue reports whether a rank came to wait for its end.
-func awaitCue(ctx context.Context, cue string, exited <-chan struct{}) bool {
-	for !exists(cue) {
+func awaitCue(ctx context.Context, cued func() bool, exited <-chan struct{}) bool {
+	for !cued() {
 		select {
 		case <-ctx.Done():
 			return false
@@ -252,30 +268,4 @@ func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 	}
 	cmd.Dir, cmd.SysProcAttr = r.work, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd
-}
-
-// showTail shows the end of a log, and returns more of it.
-func (r *rehearsal) showTail(log string) string {
-	for _, line := range tail(log, tailLines) {
-		r.Say("| " + line)
-	}
-	return strings.Join(tail(log, 1000), "\n")
-}
-
-// lastWords returns the job's own last line in a log.
-func lastWords(log string) string {
-	for _, line := range slices.Backward(tail(log, 1000)) {
-		if !launchersLine.MatchString(line) {
-			return line
-		}
-	}
-	return ""
-}
-
-var launchersLine = regexp.MustCompile(`^(kedge|kedge run|agents|srun|slurmstepd\S*): |^$`)
-
-func tail(log string, lines int) []string {
-	text, _ := os.ReadFile(log) // it was written a moment ago
-	all := strings.Split(strings.TrimSpace(string(text)), "\n")
-	return all[max(0, len(all)-lines):]
 }

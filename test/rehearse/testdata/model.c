@@ -4,6 +4,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 static char path[4096] = "track.txt";
@@ -12,7 +13,7 @@ static char path[4096] = "track.txt";
 
 enum { CELLS = 600, EVERY = 10 };
 
-static int has(const char *flaw) { return getenv("FLAW") && !strcmp(getenv("FLAW"), flaw); }
+static int has(const char *flaw) { return getenv("FLAW") && strstr(getenv("FLAW"), flaw); }
 
 int main(int argc, char **argv) {
   int rank, size;
@@ -30,6 +31,8 @@ int main(int argc, char **argv) {
   MUST(kedge_restore(k, &from) >= 0);
   MUST(!(has("crash") && from.step));
   FILE *track = rank == 0 ? fopen(path, from.step ? "a" : "w") : NULL;
+  struct timespec now;
+  if (has("dated") && rank == 0 && timespec_get(&now, TIME_UTC)) fprintf(fopen("log.txt", "w"), "%ld.%ld\n", now.tv_sec, now.tv_nsec);
   if (has("bound")) steps += from.step;
   if (has("stray") && from.step) fclose(fopen("stray.txt", "w"));
   for (int64_t step = from.step + 1; step <= steps; step++) {
