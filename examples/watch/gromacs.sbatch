@@ -6,6 +6,6 @@
 # Before the first submission: kedge init checkpoints
 exec kedge run --store checkpoints --spares 1 --requeue --watch state.cpt -- srun gmx_mpi mdrun -cpi state.cpt -cpt 5
 
-# To rehearse it, ignore state.cpt, which has a date in it:
-#   kedge rehearse --watch state.cpt --ignore state.cpt --compare confout.gro -- \
+# To rehearse it, ignore the files that have dates in them:
+#   kedge rehearse --watch state.cpt --ignore '*.cpt' --ignore md.log --compare confout.gro -- \
 #     mpirun -n 2 gmx_mpi mdrun -cpi state.cpt -cpt 0.1 -reprod

@@ -11,8 +11,8 @@ void kdg_audit_field(const kedge_t *k, struct item *field, const struct strided 
   if (auditor(k)) field->audited = kdg_sum_runs(memory, NULL);
 }
 
-/* The auditor gets the rank's memory as its input, and a sum of each region as descriptor 3. The rehearsal notices if it fails. */
-static void visit(kedge_t *k, char *moment, bool with_sums) {
+/* The auditor gets the rank's memory as its input, and a sum of each region as descriptor 3. */
+static bool visit(kedge_t *k, char *moment, bool with_sums) {
   char rank[16], size[16], *argv[] = {(char *)auditor(k), "rehearsal", "audit", moment, rank, size, NULL};
   snprintf(rank, sizeof rank, "%d", k->rank);
   snprintf(size, sizeof size, "%d", k->size);
@@ -23,23 +23,25 @@ static void visit(kedge_t *k, char *moment, bool with_sums) {
       dprintf(sums, "%llx %s\n", (unsigned long long)sum, r->name);
     }
   }
-  pid_t child;
+  pid_t child = 0;
   posix_spawn_file_actions_t files;
-  if (!posix_spawn_file_actions_init(&files)) {
-    if (!posix_spawn_file_actions_adddup2(&files, memory, 0) && !posix_spawn_file_actions_adddup2(&files, sums, 3) &&
-        !posix_spawn(&child, argv[0], &files, NULL, argv, environ))
-      while (waitpid(child, NULL, 0) < 0 && errno == EINTR) {}
+  int failure = posix_spawn_file_actions_init(&files);
+  if (!failure) {
+    failure = posix_spawn_file_actions_adddup2(&files, memory, 0) || posix_spawn_file_actions_adddup2(&files, sums, 3) ||
+              posix_spawn(&child, argv[0], &files, NULL, argv, environ);
     posix_spawn_file_actions_destroy(&files);
   }
+  while (!failure && waitpid(child, &failure, 0) < 0 && errno == EINTR) {}
   kdg_close(&memory);
   kdg_close(&sums);
+  return !failure;
 }
 
 void kdg_audit_call(kedge_t *k, int64_t step) {
   const char *audited = auditor(k) ? kdg_env("KEDGE_AUDIT_STEP") : NULL;
   if (!audited || step < atoll(audited)) return;
   bool next = step > atoll(audited);
-  visit(k, next ? "next" : "saved", next);
+  if (!visit(k, next ? "next" : "saved", next)) return;
   while (next) pause(); /* the rehearsal ends the job once it has heard from every rank */
 }
 

@@ -73,7 +73,7 @@ func durable(ctx context.Context, location string) (all []*pb.CheckpointInfo, er
 }
 
 // noteResume records where a killed job will go on.
-func (r *rehearsal) noteResume(ctx context.Context, location string, t *take) error {
+func (r *rehearsal) noteResume(ctx context.Context, location string, t *take, kept int) error {
 	all, err := durable(ctx, location)
 	if err != nil {
 		return err
@@ -93,7 +93,7 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take) er
 	if err != nil {
 		return err
 	}
-	t.resumed, t.resume = true, resume{from: last.Step, taken: c.taken, cutTo: c.lengths, notFirst: len(all) > 1, logged: len(lines(t.log))}
+	t.resumed, t.resume = true, resume{from: last.Step, taken: c.taken, cutTo: c.lengths, notFirst: len(all) > 1, kept: kept, logged: len(lines(t.log))}
 	r.killed = t
 	if t.atKill, err = r.written(r.work); err != nil {
 		return err

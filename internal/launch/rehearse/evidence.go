@@ -15,6 +15,7 @@ import (
 type resume struct {
 	from     int64                // the step that it resumed from
 	taken    time.Time            // when that checkpoint was
+	kept     int                  // the first leg's checkpoints
 	logged   int                  // lines before the second leg
 	notFirst bool                 // there was one before it
 	readSet  bool                 // a watcher saw the program read a restored file

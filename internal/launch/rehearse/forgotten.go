@@ -69,7 +69,7 @@ func (q *inquiry) pursue(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if !first.Arrived {
-		return fmt.Errorf("the job did not stop at its checkpoint after step %d", q.resumed.from)
+		return fmt.Errorf("not every rank answered at its checkpoint after step %d; they must checkpoint at fixed steps, and be able to run %s", q.resumed.from, q.kedge)
 	}
 	patience := hangSlack + 2*time.Since(began)
 	trial := func(putBack []audit.Suspect) (audit.Outcome, error) {
@@ -107,8 +107,10 @@ func (q *inquiry) run(ctx context.Context, putBack []audit.Suspect) (o audit.Out
 	if err := q.talk.Plan(run, putBack); err != nil {
 		return o, err
 	}
-	cmd := q.command(q.venue, leg{kept: maxKept}, "")
-	if _, err := q.launch(ctx, cmd, q.own.log, func() bool { return q.talk.Arrived(run) }, nil); err != nil && !errors.Is(err, errHangs) {
+	// Only a rank that could not be audited gets as far as the cue.
+	cue := filepath.Join(q.own.dir, fmt.Sprint("cue-", run))
+	cmd := q.command(q.venue, leg{kept: q.resumed.kept, held: true}, cue)
+	if _, err := q.launch(ctx, cmd, q.own.log, func() bool { return q.talk.Arrived(run) || exists(cue) }, nil); err != nil && !errors.Is(err, errHangs) {
 		return o, err
 	}
 	if o, err = q.talk.Outcome(run); err != nil {

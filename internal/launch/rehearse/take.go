@@ -194,7 +194,7 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 		if err := v.wipe(ctx); err != nil {
 			return fmt.Errorf("empty the killed node's TMPDIR: %w", err)
 		}
-		return r.noteResume(ctx, v.store, t)
+		return r.noteResume(ctx, v.store, t, l.kept)
 	case t.stopped || status == 0 && !kill:
 		return nil
 	case status == 0:

@@ -2,6 +2,8 @@
 # A resumed MPI job prints an error and exits. mpirun then prints more lines than a rehearsal showed.
 # Right: the rehearsal shows the program's own error, and names no flag that the user did not give. CONTROL=1 resumes well.
 . "$(dirname "$0")/../../lib/lib.sh" local
+unset OMPI_MCA_orte_tmpdir_base OMPI_MCA_btl_vader_backing_directory # a rehearsed job cannot write there
+export OMPI_MCA_orte_allowed_exit_without_sync=1 # MPI_Finalize waits only briefly for mpirun
 cat >p.c <<'F'
 #include <kedge_mpi.h>
 #include <stdio.h>
