@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/supervisor"
@@ -54,7 +55,8 @@ func (r *reserve) found(ctx context.Context, nodes []string) error {
 	r.foundings++
 	r.awaited, r.leaderless = map[string]time.Time{}, time.Time{}
 	r.expect(nodes, nodes)
-	return r.site.startAgents(ctx, nodes, fmt.Sprintf("%s.%d.%d", r.allocation, r.site.member.Ticket(), r.foundings), r.start, r.site.emit)
+	name := fmt.Sprintf("%s.%d.%d%s", r.allocation, r.site.member.Ticket(), r.foundings, rankenv.MemberSuffix)
+	return r.site.startAgents(ctx, nodes, name, r.start, r.site.emit)
 }
 
 func (r *reserve) expect(nodes, fresh []string) {

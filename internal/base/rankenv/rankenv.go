@@ -56,3 +56,6 @@ func Launch() string {
 
 // LaunchPrefix starts the ID of every run that `kedge run` launches, and the allocation of agents that it starts outside Slurm.
 const LaunchPrefix = "launch-"
+
+// MemberSuffix ends the allocation of the agents of an ensemble's member, whose spares have no agents.
+const MemberSuffix = ".member"

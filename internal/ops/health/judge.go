@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
@@ -188,7 +190,8 @@ func (m *Summary) judgeNodes(s *pb.Status) {
 	if m.SickDisks = len(sick); len(sick) > 0 {
 		m.note(Warning, true, "%s out of use, as on %s: %s", Count(len(sick), "disk"), sick[0].Hello.GetName(), sick[0].DiskTrouble)
 	}
-	m.note(Warning, m.State == notice.Running && !s.Gathering && m.Spares == 0 && m.NodesUp < m.Nodes,
+	pooled := slices.ContainsFunc(s.Nodes, func(n *pb.NodeStatus) bool { return strings.HasSuffix(n.Hello.GetAllocation(), rankenv.MemberSuffix) })
+	m.note(Warning, m.State == notice.Running && !s.Gathering && m.Spares == 0 && !pooled && m.NodesUp < m.Nodes,
 		"no spare is left: %d of %d nodes are up, so the job would have to wait if another failed", m.NodesUp, m.Nodes)
 	m.note(Warning, m.Disk.FullestShare > fullDisk, "the disk of %s is %.0f%% full", m.Disk.Fullest, 100*m.Disk.FullestShare)
 	m.note(Warning, m.State == Idle && s.Run == nil && s.RanksWaiting > 0, "the cluster has not taken up the run of %s that it can see", Count(s.RanksWaiting, "rank"))
