@@ -18,9 +18,6 @@ import (
 	"halyard.example/kedge/internal/launch/waits"
 )
 
-// lateLimit is how many checkpoints in a row a node may hold up.
-const lateLimit = 3
-
 // layout assigns nodes to slots. A slot's ranks never change.
 type layout struct {
 	Shape
@@ -31,7 +28,7 @@ type layout struct {
 	incarnations map[string]uint64 // of the slots' agents, at the last launch
 	removed      []string          // by the scheduler
 	used         map[string]bool   // by any launch
-	shunned      map[string]bool   // replaced for being late; used again only as a last resort
+	occupied     bool              // the slots have a job that runs
 
 	leader, formerLeader string
 	epoch                uint64
@@ -62,7 +59,7 @@ func without(status *pb.Status, nodes []string) *pb.Status {
 
 func (l *layout) dead(n *pb.NodeStatus) bool {
 	return n == nil || slices.Contains(l.removed, n.Hello.GetName()) ||
-		!n.Up && n.DownForMs >= waits.DownGrace.Milliseconds() && (!l.regrouping || n.Hello.GetName() == l.formerLeader)
+		!n.Up && n.DownForMs >= l.grace(n).Milliseconds() && (!l.regrouping || n.Hello.GetName() == l.formerLeader)
 }
 
 // pool returns every node that may hold ranks.
@@ -161,35 +158,24 @@ func (l *layout) filter(keep func(string) bool) []string {
 	return slices.DeleteFunc(slices.Clone(l.slots), func(name string) bool { return !keep(name) })
 }
 
-// sparesFor returns the live nodes that could take one's slot, and that are shunned, or that are not.
-func (l *layout) sparesFor(node string, nodes map[string]*pb.NodeStatus, shunned bool) []string {
+// sparesFor returns the live nodes that could take one's slot, and that are sick, or that are not.
+func (l *layout) sparesFor(node string, nodes map[string]*pb.NodeStatus, sick bool) []string {
 	taken := make(map[string]bool, len(l.slots))
 	for _, name := range l.slots {
 		taken[name] = true
 	}
 	return slices.DeleteFunc(slices.Clone(l.pool(nodes)), func(name string) bool {
-		return taken[name] || !nodes[name].GetUp() || l.shunned[name] != shunned || l.Components[name] != l.Components[node]
+		return taken[name] || !nodes[name].GetUp() || (nodes[name].Sick != "") != sick || l.Components[name] != l.Components[node]
 	})
 }
 
-// shunLate picks a node that keeps holding up the run, if a spare can replace it.
-func (l *layout) shunLate(status *pb.Status, run *pb.RunStatus) *pb.NodeStatus {
-	nodes := facts.ByName(status)
-	late := l.filter(func(name string) bool { return nodes[name].GetLate() >= lateLimit && !l.shunned[name] })
-	if run == nil || len(late) == 0 || len(late) > len(l.sparesFor(late[0], nodes, false)) {
-		return nil
-	}
-	l.shunned[late[0]] = true
-	return nodes[late[0]]
-}
-
-// replace gives the slots of dead and shunned nodes to spares, as far as they last.
+// replace gives the slots of dead and sick nodes to spares, as far as they last.
 func (l *layout) replace(status *pb.Status, ranksMustStay bool) []move {
 	nodes := facts.ByName(status)
-	before := slices.Clone(l.slots)
+	before, curable := slices.Clone(l.slots), l.curable(nodes)
 	for slot, name := range l.slots {
 		gone := l.dead(nodes[name])
-		if !gone && !l.shunned[name] {
+		if !gone && !slices.Contains(curable, name) {
 			continue
 		}
 		spares := l.sparesFor(name, nodes, false)
@@ -197,7 +183,7 @@ func (l *layout) replace(status *pb.Status, ranksMustStay bool) []move {
 			spares = l.sparesFor(name, nodes, true)
 		}
 		if len(spares) > 0 {
-			l.slots[slot] = pickSpare(nodes, name, spares)
+			l.slots[slot] = pickSpare(nodes, name, fittest(nodes, spares))
 		}
 	}
 	if !ranksMustStay {

@@ -21,6 +21,7 @@ type narrator struct {
 	refusal  string          // as last reported
 	missed   map[string]bool // the pins that were reported, by run and call
 	disks    map[string]bool // the nodes whose disks were reported
+	sick     []string        // what was last reported of sick nodes
 	memory   uint32          // the mode that was last reported
 	saving   trouble
 	draining trouble

@@ -27,7 +27,7 @@ func (s *supervisor) shortage() (short Shortage) {
 	unwanted := s.unwanted()
 	short.Spares = len(unwanted)
 	for _, name := range s.Nodes {
-		if !nodes[name].GetUp() || s.layout.shunned[name] || slices.Contains(unwanted, name) {
+		if !nodes[name].GetUp() || nodes[name].Sick != "" || slices.Contains(unwanted, name) {
 			short.Unfit = append(short.Unfit, name)
 		} else if len(unwanted) > 0 && !slices.Contains(s.layout.slots, name) {
 			short.Spares--
@@ -43,7 +43,5 @@ func (s *supervisor) unwanted() []string {
 	if s.phase == placing {
 		return s.layout.filter(func(name string) bool { return s.layout.dead(nodes[name]) })
 	}
-	return s.layout.filter(func(name string) bool {
-		return s.run() != nil && nodes[name].GetLate() >= lateLimit && !s.layout.shunned[name]
-	})
+	return s.layout.filter(func(name string) bool { return nodes[name].GetSick() != "" })
 }

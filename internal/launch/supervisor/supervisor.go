@@ -67,7 +67,7 @@ type supervisor struct {
 func newSupervisor(c Config, shape Shape, name string, now time.Time) *supervisor {
 	return &supervisor{
 		Config: c, name: name, since: now,
-		layout:   layout{Shape: shape, spares: c.Spares, watched: c.Watched, joined: now, shunned: map[string]bool{}, used: map[string]bool{}},
+		layout:   layout{Shape: shape, spares: c.Spares, watched: c.Watched, joined: now, used: map[string]bool{}},
 		narrator: narrator{missed: map[string]bool{}, disks: map[string]bool{}},
 		pulse:    pulse{hangAfter: c.HangAfter, toTheEnd: shape.Direct && c.HangAfter > 0},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched, sameNodes: c.SameNodes},
@@ -214,9 +214,11 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if hang != "" {
 		s.out.Kill = true
 		s.fail(hang, true)
-	} else if late := s.layout.shunLate(s.Status, run); late != nil {
+	} else if sickness := s.layout.sickness(s.Status); sickness != "" && !s.pulse.left {
 		s.out.Kill = true
-		s.fail(fmt.Sprintf("%s held up %d checkpoints in a row", late.Hello.Name, late.Late), false)
+		s.fail(sickness, false)
+	} else if sickness == "" && s.Nodes == nil { // a member of an ensemble may yet get spares
+		s.narrateSickness()
 	}
 }
 
@@ -320,7 +322,7 @@ func (s *supervisor) launch() {
 // runID names the last launch.
 func (s *supervisor) runID() string { return fmt.Sprint(s.name, "-", s.launches) }
 
-func (s *supervisor) enter(p phase) { s.phase, s.since = p, s.Now }
+func (s *supervisor) enter(p phase) { s.phase, s.since, s.layout.occupied = p, s.Now, p == running }
 
 func (s *supervisor) say(kind, format string, args ...any) {
 	s.out.Events = append(s.out.Events, Event{Kind: kind, Text: fmt.Sprintf(format, args...)})

@@ -269,14 +269,14 @@ func TestARestartBetweenTwoLooksIsALoss(t *testing.T) {
 
 func TestALateNodeIsReplacedAndKeptAsALastResort(t *testing.T) {
 	w := newWorld(t, 3, Config{Spares: 1})
-	w.state.Nodes[0].Late = lateLimit - 1
+	w.state.Nodes[0].Late = 2
 	w.pass(time.Second)
 	w.wantOn("n0 n1")
-	w.state.Nodes[0].Late++
+	w.state.Nodes[0].Sick = "n0 held up 3 checkpoints in a row"
 	w.pass(time.Second)
 	w.wantOn("n2 n1")
 
-	w.state.Nodes[1].Late = lateLimit
+	w.state.Nodes[1].Sick = "n1 held up 3 checkpoints in a row"
 	w.pass(time.Second)
 	require.Equal(t, 1, w.kills, "the only spare is no better")
 	w.down(1)

@@ -29,6 +29,8 @@ const (
 const (
 	// DownGrace lets an agent dial again before its node counts as dead.
 	DownGrace = 300 * time.Millisecond
+	// SickGrace takes its place on a network that is known to be bad.
+	SickGrace = 30 * time.Second
 	// BlameWait is how long a failed job waits for the leader to name a dead node,
 	// before the failure counts as the program's own.
 	BlameWait = DownGrace + 4*PollEvery
