@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -17,6 +18,8 @@ import (
 type note struct {
 	// Releases up to 0.3.0 set no Store. The Inputs are what the directory held before the job had a checkpoint.
 	firststart.Note
+	// Where a store in a bucket lay, once it has a checkpoint. Its name may leave the server to the environment.
+	Bucket string `json:"bucket,omitempty"`
 	// The checkpoint that the directory was last restored from or saved as, and in which launch.
 	ID     uint64 `json:"id,omitempty"`
 	Step   int64  `json:"step,omitempty"`
@@ -39,6 +42,7 @@ func thisLaunch() launch { return launch{rankenv.Launched()} }
 // next returns the note that follows n, once the directory holds t and has been restored from a checkpoint or saved as one.
 func (n note) next(k *client.Client, info client.Info, t tree) note {
 	next := note{Note: firststart.Note{Store: k.Store(), Inputs: n.Inputs}, ID: info.ID, Step: info.Step, Launch: thisLaunch()}
+	next.Bucket = store.BucketLocation(k.Store())
 	for _, e := range t.Entries {
 		next.ChangedNs = max(next.ChangedNs, e.changedNs)
 	}
@@ -46,13 +50,18 @@ func (n note) next(k *client.Client, info client.Info, t tree) note {
 }
 
 // isOf reports whether the note may be of this store. Every store counts its IDs and steps from the same start.
-func (n note) isOf(location string) bool { return n.Store == "" || store.SameName(n.Store, location) }
+func (n note) isOf(location string) bool {
+	if here := store.BucketLocation(location); n.Bucket != "" && here != "" {
+		return n.Bucket == here
+	}
+	return n.Store == "" || store.SameName(n.Store, location)
+}
 
 // against says why a directory with this note, saved as step, does not continue the checkpoint last. It is "" if it does.
 func (n note) against(location string, last client.Info, step int64, after *uint64) string {
 	switch {
 	case !n.isOf(location):
-		return fmt.Sprintf("it belongs to the store %s; check --store, or run `kedge files restore` before the program", n.Store)
+		return fmt.Sprintf("it belongs to the store %s; check --store, or run `kedge files restore` before the program", cmp.Or(n.Bucket, n.Store))
 	case n.ID != last.ID || n.Step != last.Step:
 		return "run `kedge files restore` before the program"
 	case after != nil && *after != last.ID:
