@@ -69,5 +69,5 @@ Each was weighed for deletion, and each alone stands between some mistake and a 
 
 - A false declaration can give a wrong answer: a mark in other units than the label, a lax `--check`, a pointer that the script does not rewrite, or ranks a whole set apart with no `{rank}`.
 - Without `--check`, Kedge cannot see damage that keeps every size, two equally short first sets, or a short only set.
-- A program that opens a set again to fill it, after it has begun the next, breaks the contract and needs `--done`. One that [keeps it open](bugs/death-closes-torn-set.md) is covered.
+- A program that opens a set again to fill it, after it has begun the next, breaks the contract and needs `--done`. It is [now noticed](bugs/saved-set-reopened.md). One that [keeps it open](bugs/death-closes-torn-set.md) is covered.
 - NFS and Lustre were only reasoned about.

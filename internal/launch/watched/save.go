@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -40,6 +42,7 @@ type record struct {
 type staging struct {
 	slices []slice
 	copies []string
+	sums   []uint64 // of the slices
 }
 
 // stage copies slices to where the agent takes them from. The program may be
@@ -58,16 +61,19 @@ func (w *watcher) stage(wanted []slice) (report, error) {
 	if err != nil {
 		return report{Against: err.Error()}, nil //nolint:nilerr // there may be room for a later set
 	}
-	w.staged.slices = wanted
+	w.staged.slices, w.staged.sums = wanted, make([]uint64, len(wanted))
 	var copies errgroup.Group
 	copies.SetLimit(parallel)
-	for _, s := range wanted {
+	for i, s := range wanted {
 		var to string
 		if to, err = w.k.WritePath(s.savedName()); err != nil {
 			break
 		}
 		w.staged.copies = append(w.staged.copies, to)
-		copies.Go(func() error { return w.copySlice(to, s) })
+		copies.Go(func() (err error) {
+			w.staged.sums[i], err = w.copySlice(to, s)
+			return err
+		})
 	}
 	if err = cmp.Or(copies.Wait(), err); err != nil {
 		return unread(err), nil
@@ -75,20 +81,21 @@ func (w *watcher) stage(wanted []slice) (report, error) {
 	return report{}, nil
 }
 
-func (w *watcher) copySlice(to string, s slice) error {
+func (w *watcher) copySlice(to string, s slice) (sum uint64, err error) {
 	f, err := os.Create(to)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	hash := xxh3.New()
 	if s.Text != "" {
 		_, err = f.WriteString(s.Text[s.Offset:][:s.Length])
 	} else {
-		err = w.copyUnchanged(f, s)
+		err = w.copyUnchanged(io.MultiWriter(f, hash), s)
 	}
 	if errors.Is(err, unix.ENOSPC) {
 		err = fmt.Errorf("%w; set KEDGE_STAGING to a directory with more room", err)
 	}
-	return errors.Join(err, f.Close())
+	return hash.Sum64(), errors.Join(err, f.Close())
 }
 
 // copyUnchanged fails if this node finds another version of the file than the one that was examined.
@@ -129,6 +136,9 @@ func (w *watcher) commit(o order) (report, error) {
 	}
 	if err == nil {
 		_, err = w.k.Wait(client.Saved, client.Forever)
+	}
+	if err == nil {
+		w.last = savedSet{slices.Clone(w.staged.slices), w.staged.sums}
 	}
 	// The program goes on, as one that called Kedge would.
 	if errors.Is(err, client.ErrSkipped) || errors.Is(err, client.ErrTimeout) {

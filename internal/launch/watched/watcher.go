@@ -41,6 +41,7 @@ type watcher struct {
 	verdicts  map[string]verdict  // by key
 	searches  map[string]searches // by output
 	staged    staging
+	last      savedSet
 	marks     map[string]mark // of the outputs in this node's care, at the last set
 	marked    map[string]stamp
 	recounts  map[string]recount
@@ -235,7 +236,7 @@ func (w *watcher) list() (r report, err error) {
 		r.Version, err = w.version()
 		return r, err
 	}
-	err = w.lister.list()
+	err = cmp.Or(w.lister.list(), w.last.check())
 	return report{Sets: w.lister.sets, Behind: w.lister.sequence.behind, Touched: w.lister.sequence.touched}, err
 }
 
