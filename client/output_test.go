@@ -210,3 +210,17 @@ func TestAnOutputComesBackAfterAnyRestores(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutputComesBackFromBehindAnyNumberOfCuts(t *testing.T) {
+	o := newOutput(t)
+	o.write("1\n")
+	early := o.mark()
+	o.write("1\n2\n")
+	late := o.mark()
+	for range 100 {
+		require.NoError(t, o.rewind(early))
+		o.write("1\nagain\n")
+	}
+	require.NoError(t, o.rewind(late))
+	require.Equal(t, "1\n2\n", o.text())
+}

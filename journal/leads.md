@@ -22,7 +22,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 ### The launcher and the libraries
 
-- Rolling forward over more than 64 cuts of an output fails. A try with 66 ended in an error that does not name this limit, and every cut was kept. With 10 it gave the right rows.
 - If a user deletes the empty `NAME.cut-N` of a failed move, a later cut of a watched job may be misread. By the code, the mark's checksum then fails the restore.
 - With a spare, a script's `srun -n $SLURM_NNODES --ntasks-per-node=1` ran twice on the first node.
 - In a job of four nodes with one spare and two tasks a node, a script's `srun -n 4` places its ranks 2, 1, 1. 0.3.0 gave 2, 2, as a plain `srun kedge files` does.
@@ -36,11 +35,12 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 ### Buckets, GlusterFS and diskless nodes
 
-Models saw these by reading, and none was tried.
+A model tried the first two. The others were seen only by reading.
 
-- The notes of `kedge files` have a bucket's name without its server. Two jobs with one URL on two servers, in one directory, would look alike.
-- One drain's directory that cannot be read blocks new allocations.
-- The outputs' `link` was not raced across mounts of GlusterFS, where [it need not be exclusive](../internal/store/directory_write.go).
+- A directory in the store that cannot be read holds up a new allocation, whose agents name the file. Once it was moved away, the job resumed from its newest checkpoint.
+  That stays so: the directory may have the newest work, or a rollback, and to pass it over would be a guess.
+- Four mounts of GlusterFS 10.3 that keep cuts of one output at the same moment hang in a lookup, within six rounds. They do so with `link`, and also with `O_EXCL` in its place, so that change was taken back.
+  The hang came before two links could be seen to succeed, which would lose a cut. A restore checks its mark's sums, and so would fail and not be wrong. In a job it takes a thawed rank within the very call of its successor. Turns by `fcntl`, as the store takes, should cure both.
 - A hedge or a partner's copy that goes to a diskless node which has never had ranks leaves no room for them. A rank that dies just as its node's last rank calls could raise the room.
 - On a large full node where only one rank waits for the agent, paced work shrinks to that rank's core.
 
@@ -65,6 +65,8 @@ Each test failed before its fix.
 | A check that waited 30 s behind others on its node counted as failed. | Their progress counts for it until it begins. | `TestACheckThatWaitsBehindOthersOnItsNodeHasNotStalled` |
 | `kedge events --follow` missed events after a backup was put back. | It tells epochs apart by their nonces. | `TestAFollowerMissesNoEventsAfterABackupIsPutBack` |
 | Without `kedge run`, a pin just before a power cut was forgotten. | [It is recorded before its call succeeds](owed-pins.md). | `test/e2e/pins/pin-dies-with-its-node.sh` |
+| An output could not be rolled forward over more than 64 cuts. | There is no limit. A cut is open only while it is read. | `TestAnOutputComesBackFromBehindAnyNumberOfCuts` |
+| `kedge files save` took another job's directory for its own, if their buckets differed only in the server. | [The note has the server too](bugs/s3-namesake-directory.md). | `s3-namesake-directory.sh` |
 
 Those about backups, lost logs and rollbacks are in [a file of their own](bugs/rollback-and-record-leads.md).
 

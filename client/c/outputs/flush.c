@@ -102,6 +102,20 @@ static bool flush_free_streams(const struct flushing *f) {
   return all;
 }
 
+/* An offset misses the rows in a stream's buffer, and counts a stream that has only been opened at the file's end. */
+bool kdg_has_written(const char *real) {
+  bool used = false, idle = false;
+  lock_streams();
+  for (struct stream_cursor *at = first_stream(); at != end_of_streams(); at = next_stream(at)) {
+    char name[DESCRIPTOR_BYTES], its[PATH_MAX] = "";
+    FILE *stream = stream_at(at);
+    if (!__fwritable(stream) || readlink(name_descriptor(fileno_unlocked(stream), name), its, sizeof its - 1) < 0 || strcmp(its, real)) continue;
+    used |= fwide(stream, 0) && __fwriting(stream), idle |= !fwide(stream, 0) && is_only_buffer(stream);
+  }
+  unlock_streams();
+  return used || (!idle && kdg_is_open_here(real, OPEN_AND_WRITTEN));
+}
+
 /* Standard error shows nothing, since `2>&1` leads it to the file that a pipe fills. */
 static void judge_descriptor(void *flushing, const char *real, int fd) {
   struct flushing *f = flushing;

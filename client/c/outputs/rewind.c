@@ -15,7 +15,7 @@
 #include <stdarg.h>
 
 /* A format that is no plain stream keeps a count in its header, or an index at its end. */
-enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, NO_CUT = -1, NO_VERSION = -1, UNREADABLE = -2, CUT_PATH_BYTES = PATH_MAX + 32 };
+enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, OUT_OF_REACH = INT_MAX / 2, NO_CUT = -1, NO_VERSION = -1, UNREADABLE = -2, CUT_PATH_BYTES = PATH_MAX + 32 };
 
 #define COPY_PATIENCE (600 * SECOND)
 
@@ -25,12 +25,15 @@ enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, NO_CUT = -1, 
 
 /* Version 0 is the file as it is. Version i is what it was before its i-th latest cut. */
 struct past {
+  int fd; /* of version 0 */
   int versions;
-  struct version {
-    int fd; /* has the bytes from `from` on; earlier ones are those of the next newer version */
-    int64_t from;
-    bool moved; /* that cut took the whole file away, after it was marked */
-  } at[1 + UNDONE_CUTS];
+  const char *name; /* by which the cuts go */
+  struct undone_cut {
+    int64_t number, from; /* its file has the version's bytes from there on; earlier ones are those of the next newer version */
+    ino_t inode;
+    bool moved; /* it took the whole file away, after that was marked */
+  } *cuts;      /* oldest first */
+  int listed;   /* how many those are */
   int uncut;        /* the newest version whose marked bytes nothing has cut yet; it may be out of reach */
   bool begun_anew;  /* by a run that found the marked file gone */
   const char *file; /* of version 0 */
@@ -48,13 +51,29 @@ int kdg_output_error(char *text, const char *action, const char *path) {
   return kdg_say(text, KEDGE_ESYSTEM, "cannot %s the output \"%s\": %s", action, path, kdg_strerror(errno));
 }
 
+static struct undone_cut *cut_of(const struct past *p, int version) { return &p->cuts[p->listed - version]; }
+
+/* Where some of a version's bytes lie. Cuts may outnumber the descriptors, so each is open only while it is read. */
+struct piece_of_past {
+  int fd, opened;
+  int64_t from, until;
+};
+
+static struct piece_of_past open_piece(const struct past *p, int version, int64_t at, int64_t until) {
+  char kept[CUT_PATH_BYTES];
+  for (; version && at < cut_of(p, version)->from; version--) until = (int64_t)kdg_min((uint64_t)until, (uint64_t)cut_of(p, version)->from);
+  if (!version) return (struct piece_of_past){p->fd, -1, 0, until};
+  snprintf(kept, sizeof kept, "%s.cut-%" PRId64, p->name, cut_of(p, version)->number);
+  int fd = open(kept, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  return (struct piece_of_past){fd < 0 ? UNREADABLE : fd, fd, cut_of(p, version)->from, until};
+}
+
 /* Returns 1, or 0 if the version ends too soon, or -1. */
 static int read_version(const struct past *p, int version, char *to, int64_t bytes, int64_t at) {
   while (bytes) {
-    const struct version *v = &p->at[version];
-    int64_t wanted = bytes;
-    for (; at < v->from; v--) wanted = (int64_t)kdg_min((uint64_t)wanted, (uint64_t)(v->from - at));
-    ssize_t got = v->fd < 0 ? 0 : pread(v->fd, to, (size_t)wanted, at - v->from);
+    struct piece_of_past piece = open_piece(p, version, at, at + bytes);
+    ssize_t got = piece.fd == UNREADABLE ? -1 : piece.fd < 0 ? 0 : pread(piece.fd, to, (size_t)(piece.until - at), at - piece.from);
+    kdg_close(&piece.opened);
     if (got <= 0) return (int)got;
     to += got, at += got, bytes -= got;
   }
@@ -91,7 +110,7 @@ static int sum_blocks(const struct past *p, int version, struct mark *mark, int6
 
 int64_t kdg_sum_further(int fd, struct mark *mark, int64_t most) {
   int64_t before = mark->summed;
-  sum_blocks(&(struct past){.at[0].fd = fd}, 0, mark, mark->bytes - before < most ? mark->bytes : before + most);
+  sum_blocks(&(struct past){.fd = fd}, 0, mark, mark->bytes - before < most ? mark->bytes : before + most);
   return mark->summed - before;
 }
 
@@ -144,7 +163,7 @@ int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, ch
   name_events(events, path);
   if (!stat(events, &info)) mark->events = info.st_size;
   else if (errno != ENOENT && errno != ENAMETOOLONG) return kdg_output_error(text, "find the cuts of", path);
-  int got = sample(&(struct past){.at[0].fd = fd}, 0, mark->bytes, &mark->sum, &stream);
+  int got = sample(&(struct past){.fd = fd}, 0, mark->bytes, &mark->sum, &stream);
   if (got < 0) return kdg_output_error(text, "read", path);
   if (!got) return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has become shorter than %" PRId64 " bytes; only append to it", path, mark->bytes);
   return stream ? KEDGE_OK : kdg_say(text, KEDGE_EINVAL, "the output \"%s\" " NOT_A_STREAM, path);
@@ -196,31 +215,38 @@ static bool has_bytes(const char *path, int64_t cut) {
   return !stat(kept, &info) && info.st_size;
 }
 
+static bool list_cut(struct past *p, struct undone_cut cut) {
+  bool full = !(p->listed & (p->listed - 1));
+  struct undone_cut *cuts = full ? realloc(p->cuts, (2 * (size_t)p->listed + 1) * sizeof cut) : p->cuts;
+  if (cuts) p->cuts = cuts, cuts[p->listed++] = cut;
+  return cuts;
+}
+
 /* Adds the versions back to where the file was last begun anew, as far as their cuts are still there. */
-static void read_past(const char *path, struct mark mark, struct past *p) {
-  int64_t numbers[UNDONE_CUTS], offsets[UNDONE_CUTS], first, just_moved = NO_CUT;
-  uint64_t second, cuts = 0;
-  bool moved[UNDONE_CUTS];
+static int read_past(const char *path, struct mark mark, struct past *p, char *text) {
+  int64_t first, just_moved = NO_CUT;
+  uint64_t second;
   char line[128], kept[CUT_PATH_BYTES];
-  FILE *events = open_events(path, "re");
-  while (events && fgets(line, sizeof line, events)) {
+  int code = KEDGE_OK;
+  FILE *events = open_events(p->name = path, "re");
+  while (!code && events && fgets(line, sizeof line, events)) {
     if (sscanf(line, "away %" SCNd64 " %" SCNu64, &first, &second) == 2)
-      cuts = 0, p->uncut = mark.bytes > 0 ? 1 + UNDONE_CUTS : 0, p->begun_anew = first == mark.bytes && second == mark.sum;
+      p->listed = 0, p->uncut = mark.bytes > 0 ? OUT_OF_REACH : 0, p->begun_anew = first == mark.bytes && second == mark.sum;
     bool moving = sscanf(line, "moved %" SCNd64, &first) == 1 && has_bytes(path, first);
     bool cutting = sscanf(line, "cut %" SCNd64 " %" SCNu64, &first, &second) == 2 && second <= INT64_MAX;
     if (moving || (cutting && first != just_moved)) {
-      int64_t offset = moving ? 0 : (int64_t)second;
-      numbers[cuts % UNDONE_CUTS] = first, moved[cuts % UNDONE_CUTS] = moving && ftell(events) > mark.events, offsets[cuts++ % UNDONE_CUTS] = offset;
-      p->uncut += p->uncut || offset < mark.bytes;
+      struct undone_cut cut = {.number = first, .from = moving ? 0 : (int64_t)second, .moved = moving && ftell(events) > mark.events};
+      if (!list_cut(p, cut)) code = kdg_output_error(text, "list the cuts of", path);
+      p->uncut += p->uncut || cut.from < mark.bytes;
     }
     just_moved = moving ? first : NO_CUT;
   }
   if (events) fclose(events);
-  for (; cuts-- && p->versions <= UNDONE_CUTS; p->versions++) {
-    snprintf(kept, sizeof kept, "%s.cut-%" PRId64, path, numbers[cuts % UNDONE_CUTS]);
-    p->at[p->versions] = (struct version){open(kept, O_RDONLY | O_CLOEXEC | O_NONBLOCK), offsets[cuts % UNDONE_CUTS], moved[cuts % UNDONE_CUTS]};
-    if (p->at[p->versions].fd < 0) break;
+  for (struct stat info; p->versions <= p->listed; cut_of(p, p->versions++)->inode = info.st_ino) {
+    snprintf(kept, sizeof kept, "%s.cut-%" PRId64, path, cut_of(p, p->versions)->number);
+    if (stat(kept, &info)) break;
   }
+  return code;
 }
 
 bool kdg_copy_bytes(int from, int64_t at, int64_t end, int to, int64_t to_at) {
@@ -237,10 +263,12 @@ bool kdg_copy_bytes(int from, int64_t at, int64_t end, int to, int64_t to_at) {
 
 /* Writes a version's bytes from `at` up to `end` at the end of a file, and syncs it. */
 static bool append_version(const struct past *p, int version, int64_t at, int64_t end, int fd) {
-  for (int64_t to_at = lseek(fd, 0, SEEK_END), until; at < end; to_at += until - at, at = until) {
-    const struct version *v = &p->at[version];
-    for (until = end; at < v->from; v--) until = (int64_t)kdg_min((uint64_t)until, (uint64_t)v->from);
-    if (!kdg_copy_bytes(v->fd, at - v->from, until - v->from, fd, to_at)) return false;
+  for (int64_t to_at = lseek(fd, 0, SEEK_END); at < end;) {
+    struct piece_of_past piece = open_piece(p, version, at, end);
+    bool copied = piece.fd != UNREADABLE && kdg_copy_bytes(piece.fd, at - piece.from, piece.until - piece.from, fd, to_at);
+    kdg_close(&piece.opened);
+    if (!copied) return false;
+    to_at += piece.until - at, at = piece.until;
   }
   return !fsync(fd);
 }
@@ -249,8 +277,8 @@ static bool append_version(const struct past *p, int version, int64_t at, int64_
  * frozen from then on cannot change the copy that a later launch puts in the file's place. */
 static int open_examined(const char *path, const struct past *p, const struct stat *info) {
   struct stat own;
-  int fd = open(path, O_WRONLY | O_APPEND | O_CLOEXEC | O_NONBLOCK | (p->at[0].fd < 0 ? O_CREAT : 0), 0666);
-  if (fd < 0 || (!fstat(fd, &own) && (p->at[0].fd < 0 ? !own.st_size : own.st_ino == info->st_ino))) return fd;
+  int fd = open(path, O_WRONLY | O_APPEND | O_CLOEXEC | O_NONBLOCK | (p->fd < 0 ? O_CREAT : 0), 0666);
+  if (fd < 0 || (!fstat(fd, &own) && (p->fd < 0 ? !own.st_size : own.st_ino == info->st_ino))) return fd;
   close(fd);
   return errno = ESTALE, -1;
 }
@@ -282,7 +310,7 @@ static int cut(const char *path, const struct past *p, const struct stat *info, 
 /* Makes the file the first bytes of a version. */
 static int bring_back(const char *path, const struct past *p, const struct stat *info, int version, int64_t bytes, char *text) {
   int64_t common = bytes;
-  for (int i = 1; i <= version; i++) common = (int64_t)kdg_min((uint64_t)common, (uint64_t)p->at[i].from);
+  for (int i = 1; i <= version; i++) common = (int64_t)kdg_min((uint64_t)common, (uint64_t)cut_of(p, i)->from);
   if (info->st_size < common) return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has been shortened; put it back, or move it away to begin a new one", path);
   if (info->st_size == bytes && common == bytes) return KEDGE_OK;
   if (p->file != path) show_events(path, true);
@@ -307,13 +335,12 @@ static int move_aside(const char *path, const struct past *p, const struct stat 
 
 /* Returns the newest version that can be cut at the mark, or NO_VERSION, or UNREADABLE with errno set. */
 static int find_version(const struct past *p, struct mark mark) {
-  bool found = p->at[0].fd >= 0;
+  bool found = p->fd >= 0;
   /* A length alone cannot tell one version from another. But only release 0.2.0 saved no sum, so such a mark is older than every event. */
   for (int version = mark.sum ? 0 : p->uncut; version < p->versions && (mark.sum || version == p->uncut); version++) {
-    struct stat kept;
     /* A missing file comes back only if it was Kedge that moved it. What was cut from it before is its own too.
      * Only its inode shows a move that has no line. */
-    found = found || (version && (p->at[version].moved || (!fstat(p->at[version].fd, &kept) && kept.st_ino == mark.inode)));
+    found = found || (version && (cut_of(p, version)->moved || cut_of(p, version)->inode == mark.inode));
     if (!found) continue;
     bool stream;
     int got = has_mark(p, version, mark, &stream);
@@ -325,7 +352,7 @@ static int find_version(const struct past *p, struct mark mark) {
 
 static int refuse_unmarked(const char *path, struct mark mark, const struct past *p, char *text) {
   struct mark now;
-  if (kdg_mark_file(path, p->at[0].fd, WHOLE_OUTPUT, &now, text) == KEDGE_EINVAL) return KEDGE_EMISMATCH;
+  if (kdg_mark_file(path, p->fd, WHOLE_OUTPUT, &now, text) == KEDGE_EINVAL) return KEDGE_EMISMATCH;
   if (!mark.sum && p->uncut >= p->versions)
     return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has been cut or begun anew since the checkpoint, which knows only its length; move it away to begin a new one, "
                    "or put the old one back and delete the .kedge-cuts file beside it", path);
@@ -344,47 +371,44 @@ static int rewind_to(const char *path, struct mark mark, const struct past *p, c
   int version = find_version(p, mark);
   if (version == UNREADABLE) return kdg_output_error(text, "read", path);
   if (version != NO_VERSION) return bring_back(path, p, info, version, mark.bytes, text);
-  if (p->at[0].fd < 0) return note_away(path, mark, p, text);
+  if (p->fd < 0) return note_away(path, mark, p, text);
   return p->begun_anew ? move_aside(path, p, info, text) : refuse_unmarked(path, mark, p, text);
-}
-
-static void close_cuts(struct past *p) {
-  for (int i = 1; i < p->versions; i++) kdg_close(&p->at[i].fd);
 }
 
 int kdg_rewind_file(const char *name, const char *file, struct mark mark, char text[KEDGE_ERROR_BYTES]) {
   struct past p = {.versions = 1, .file = file};
   struct stat info;
-  int code = kdg_open_output(file, &p.at[0].fd, &info, text);
-  if (!code) read_past(name, mark, &p);
+  int code = kdg_open_output(file, &p.fd, &info, text);
+  if (!code) code = read_past(name, mark, &p, text);
   if (!code) code = rewind_to(name, mark, &p, &info, text);
-  close_cuts(&p);
-  kdg_close(&p.at[0].fd);
+  free(p.cuts);
+  kdg_close(&p.fd);
   return code;
 }
 
 int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return kdg_rewind_file(path, path, mark, text); }
 
 int kdg_copy_marked(const char *name, int from, struct mark mark, int to, int64_t *common, char text[KEDGE_ERROR_BYTES]) {
-  struct past p = {.versions = 1, .at[0].fd = from};
-  read_past(name, mark, &p);
-  int version = find_version(&p, mark), code = KEDGE_OK;
+  struct past p = {.versions = 1, .fd = from};
+  int code = read_past(name, mark, &p, text);
+  if (code) return free(p.cuts), code;
+  int version = find_version(&p, mark);
   if (version == UNREADABLE) code = kdg_output_error(text, "read", name);
   else if (version == NO_VERSION) code = from < 0 || p.begun_anew ? KEDGE_NONE : refuse_unmarked(name, mark, &p, text);
   else if (!append_version(&p, version, 0, mark.bytes, to))
     code = kdg_say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\" for this run: %s; make room for its %" PRId64 " bytes, or mend its file system", name,
                    kdg_strerror(errno), mark.bytes);
   *common = code ? 0 : mark.bytes;
-  for (int i = 1; i <= version; i++) *common = (int64_t)kdg_min((uint64_t)*common, (uint64_t)p.at[i].from);
-  close_cuts(&p);
+  for (int i = 1; i <= version; i++) *common = (int64_t)kdg_min((uint64_t)*common, (uint64_t)cut_of(&p, i)->from);
+  free(p.cuts);
   return code;
 }
 
 int kdg_note_away(const char *name, struct mark mark, char text[KEDGE_ERROR_BYTES]) {
   struct past p = {.versions = 1};
-  read_past(name, mark, &p);
-  close_cuts(&p);
-  return note_away(name, mark, &p, text);
+  int code = read_past(name, mark, &p, text);
+  free(p.cuts);
+  return code ? code : note_away(name, mark, &p, text);
 }
 
 void kdg_show_cuts(const char *name) { show_events(name, false); }
@@ -499,10 +523,10 @@ int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYT
   if (kdg_is_open_here(real, OPEN_AT_ALL) || is_scripts(real)) return KEDGE_OK;
   struct past p = {.versions = 1};
   struct stat info;
-  int code = kdg_open_output(path, &p.at[0].fd, &info, text);
-  if (!code && p.at[0].fd >= 0 && !copy_once(real, &p, &info, launch))
+  int code = kdg_open_output(path, &p.fd, &info, text);
+  if (!code && p.fd >= 0 && !copy_once(real, &p, &info, launch))
     code = kdg_say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
                "make room for a copy, or run again once those ranks have ended", path, kdg_strerror(errno));
-  kdg_close(&p.at[0].fd);
+  kdg_close(&p.fd);
   return code;
 }
