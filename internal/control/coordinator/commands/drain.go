@@ -24,9 +24,8 @@ func (d *Desk) drain(r *request) poll {
 		if pins == nil || d.runs.ConnectedRanks() == 0 {
 			pins, owed, lastID = append([]uint64{}, d.cat.Next.Pins...), append(d.cat.Policy().Owed(d.copies.Whole), d.unlisted()...), d.cat.LastId
 		}
-		// A commit that waits for the store is neither saved nor skipped, however long the store takes.
 		if d.cat.RollingBack() || slices.ContainsFunc(d.cat.Checkpoints, func(k *pb.Checkpoint) bool {
-			return k.Record.Id <= lastID && k.ViaStore() && !d.witness.Visible(k) && d.cat.Drainable(k) && d.copies.Whole(k) && (k.Record.Id <= askedID || d.runs.ConnectedRanks() == 0)
+			return k.Record.Id <= lastID && d.undecided(k) && (k.Record.Id <= askedID || d.runs.ConnectedRanks() == 0)
 		}) {
 			return nil
 		}
@@ -58,6 +57,12 @@ func (d *Desk) drain(r *request) poll {
 		refusal.Checkpoints = answer.Checkpoints
 		return refusal
 	}
+}
+
+// undecided reports whether k is a commit that waits for the store, and so is neither saved nor skipped, however long that takes.
+// A lone one that is out of reach soon comes back or is skipped, and only then is its pin known to be missed.
+func (d *Desk) undecided(k *pb.Checkpoint) bool {
+	return k.ViaStore() && !d.witness.Visible(k) && d.cat.Drainable(k) && (d.copies.Whole(k) || k.Lone() && !k.Saved())
 }
 
 // newestUpTo returns the last checkpoint up to id that the job has not left, whether or not it is whole.
