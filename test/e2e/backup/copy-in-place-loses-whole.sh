@@ -15,7 +15,7 @@ stop n0 n1
 cp -a $S/. $T/backup; rm $T/backup/checkpoints/100000000[23]-*/01/*.bundle || no_setup "the backup"
 rm -r $S; mv $T/backup $S
 [ -z "$CONTROL" ] || op recover
-for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 1s; done; up 2
+for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 3s; done; up 2
 play third "m0 m1"; cat $T/third
 within 3 lacks 1000000001 && wrong "the agents deleted step 20"
 op recover; op list

@@ -16,7 +16,7 @@ mv "$T/backup"/* "$S/checkpoints"
 rm "$S"/checkpoints/1000000002-*/01/*.bundle || no_setup "the backup"
 last=("$S"/checkpoints/1000000003-*/01/*.bundle)
 if [ -n "$CONTROL" ]; then rm "${last[0]}"; else truncate -c -s 128K "${last[0]}"; fi
-for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 1s; done; up 2
+for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 3s; done; up 2
 play third "m0 m1"; cat "$T/third"
 within 3 lacks 1000000001 && { op list; wrong "the agents deleted step 20"; }
 op recover; op rollback 1000000001 || exit 1

@@ -13,7 +13,7 @@ lose() { [ -n "$CONTROL" ] || rm "$S/checkpoints/$(saved_id first "$1")"-*/00/*.
 lose 30
 got="$(states recover), $(states list --store-only)"
 lose 10
-agent b0 r0 B --nodes 1 --restore-wait 1s; up 1
+agent b0 r0 B --nodes 1 --restore-wait 3s; up 1
 got+=", $(states recover)"
 echo "durable: $got"
 [ -n "$CONTROL" ] && want="10 20 30, 10 20 30, 10 20 30" || want="10 20, 10 20, 20"

@@ -17,7 +17,7 @@ lacks 1000000001 || no_setup "the reset deleted nothing"
 [ -n "$CONTROL" ] || ! lacks 1000000003 || no_setup "the reset was too quick"
 cp -a "$T/backup/." "$T/store"
 op recover
-for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 1s; done; up 2
+for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 3s; done; up 2
 play second "m0 m1"; cat "$T/second"
 [ "$(restored second)" = 30 ] && exit 0
 within 5 lacks 1000000003 && echo "the agents deleted what was put back"

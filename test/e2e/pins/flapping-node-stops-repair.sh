@@ -6,7 +6,7 @@
 # With CONTROL=1 the spare dies once, and stays dead.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=1024
-flags=(--heartbeat 1s --drain-rate 10KB/s --restore-wait 1s)
+flags=(--heartbeat 1s --drain-rate 10KB/s --restore-wait 3s)
 for i in 0 1 2 3 4 5; do agent "n$i" "r$((i % 3))" A "${flags[@]}"; done; up 6
 play first "n0 n1" 10 || no_setup "the first run: $(cat "$T/first")"
 flap() {

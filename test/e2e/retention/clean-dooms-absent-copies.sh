@@ -6,7 +6,7 @@
 # With CONTROL=1 there is no `kedge clean`.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=64
-start() { local n; for n; do agent $n r$n A --restore-wait 1s --keep-durable 4; done; up ${#pid[@]}; }
+start() { local n; for n; do agent $n r$n A --restore-wait 3s --keep-durable 4; done; up ${#pid[@]}; }
 start a b c d e f
 within 120 holds status "sum(bool(n.get('voter')) for n in j['nodes']) == 5" || no_setup "no five voters"
 play first a 10 durable || no_setup "the first run: $(cat "$T/first")"

@@ -6,7 +6,7 @@
 # With CONTROL=1 the nodes return just before step 11 is saved. Step 20 is passed over all the same.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=256
-flags=(--keep 5 --restore-wait 1s --drain-rate 200KB/s)
+flags=(--keep 5 --restore-wait 3s --drain-rate 200KB/s)
 start() { agent "$1" "r${1#n}" A "${flags[@]}"; }
 for i in 0 1 2 3 4 5; do start "n$i"; done; up 6
 play first "n0 n1 n2 n3" 10 durable 20 || no_setup "the first run: $(cat "$T/first")"

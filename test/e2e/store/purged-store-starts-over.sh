@@ -20,7 +20,7 @@ if ! control; then
   rm -r "$S"; refused "no directory left"
   [ ! -e "$S" ] || wrong "kedge run made the store's directory"
   op recover --from "$T"/disk/store-* || wrong "recover --from failed"
-  run --max-failures 1 --agent "--dir $T/other-disk --restore-wait 1s" -- ../rank >log 2>&1; cat log
+  run --max-failures 1 --agent "--dir $T/other-disk --restore-wait 3s" -- ../rank >log 2>&1; cat log
   ! grep -q 'restored step' log || wrong "a node with no copies began the job again"
 fi
-run --agent "--restore-wait 1s" -- ../rank 4 >log 2>&1 && grep -q 'restored step 3' log || wrong "the job did not resume: $(cat log)"
+run --agent "--restore-wait 3s" -- ../rank 4 >log 2>&1 && grep -q 'restored step 3' log || wrong "the job did not resume: $(cat log)"

@@ -10,7 +10,7 @@ export KEDGE_STORE_SETTLE=3s
 power_cut() { control || find "$S/checkpoints" -name '*.bundle' -newerct '3 seconds ago' -print -delete; }
 resumes() {
   rm -r "$T/disk"
-  run --max-failures 1 --agent "--restore-wait 1s" -- ../rank >log 2>&1
+  run --max-failures 1 --agent "--restore-wait 3s" -- ../rank >log 2>&1
   grep -q "restored step $1" log || wrong "step $1 was called durable, and is gone after a cut $2: $(cat log)"
 }
 

@@ -13,6 +13,6 @@ swept() { ! compgen -G "$S/checkpoints/1000000002-*" >/dev/null; }
 within 120 swept || no_setup "nothing was deleted"
 stop n0 n1
 op recover || no_setup "recover"
-for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 1s; done; up 2
+for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 3s; done; up 2
 play second m0 1 durable; cat $T/second; op list
 [ "$(restored second)" = 0 ] && grep -q 'durable step 1 ' $T/second || exit 1

@@ -8,7 +8,7 @@
 export KB=1024
 at_exit 'umount "$T/n3"'
 { mkdir "$T/n3" && truncate -s 200M "$T/image" && mkfs.ext4 -q "$T/image" && mount -o loop "$T/image" "$T/n3"; } || no_setup "no ext4 image"
-flags=(--drain-rate 10KB/s --restore-wait 1s)
+flags=(--drain-rate 10KB/s --restore-wait 3s)
 for i in 0 1 2; do agent "n$i" "r$i" A "${flags[@]}"; done; up 3
 for i in 3 4 5; do agent "n$i" "r$((i % 3))" A "${flags[@]}"; done; up 6
 # Step 1 keeps the store busy, and by step 30 the pin has left the ranks' buffers.

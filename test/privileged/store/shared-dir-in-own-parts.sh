@@ -9,7 +9,7 @@ for n in 0 1; do
   view view$n; mkdir view$n/n$n part$n; dir=$T/view$n/n$n
   control || { mount --bind "$dir" part$n && dir=$T/part$n; } || no_setup "no mount"
   at_exit "umount -l $T/part$n"
-  agent n$n r$n A --nodes 2 --restore-wait 1s --dir "$dir/kedge"
+  agent n$n r$n A --nodes 2 --restore-wait 3s --dir "$dir/kedge"
 done
 refused() { grep -hs -- '^kedge: .*--dir.*--diskless' n0.log n1.log; }
 settled() { refused || "$@"; }

@@ -13,7 +13,7 @@ refused() { grep -hsE -- "is using this agent's --dir|--dir is on a file system 
 ranks_ended() { ! jobs -rp | grep -qx "${job[0]}"; }
 settled() { refused || "$@"; }
 for dirs in "kedge kedge" "n0/kedge n1/kedge"; do
-  n=0; for dir in $dirs; do agent n$n r$n "$dirs" --nodes 2 --restore-wait 1s --dir "$T/view$n/$dir"; n=1; done
+  n=0; for dir in $dirs; do agent n$n r$n "$dirs" --nodes 2 --restore-wait 3s --dir "$T/view$n/$dir"; n=1; done
   await settled are_up 2
   refused || { launch out "n0 n1" 1; await settled ranks_ended; }
   if control; then ! refused && said out "saved step 1"; else refused; fi || wrong "with --dir $dirs: $(cat out)"

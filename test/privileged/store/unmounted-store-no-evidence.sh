@@ -12,7 +12,7 @@ HOME=$T/home-a agent a0 r0 A --nodes 1; up 1
 play first a0 10 durable || no_setup "the first run: $(cat "$T/first")"
 stop a0
 [ -n "$CONTROL" ] || umount -l "$T/scratch" || no_setup "umount"
-HOME=$T/home-b agent b0 r0 B --nodes 1 --restore-wait 1s
+HOME=$T/home-b agent b0 r0 B --nodes 1 --restore-wait 3s
 settled() { [ -e "$S/log" ] || grep -q "not mounted" "$T/b0.log"; }
 within 120 settled || no_setup "the second agent: $(cat "$T/b0.log")"
 [ -e "$S/log" ] || exit 0

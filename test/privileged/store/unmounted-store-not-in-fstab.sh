@@ -21,7 +21,7 @@ if [ -z "$CONTROL" ]; then
     wait "${pid[b0]}" && exit 1
     share "$T/shared" "$T/scratch"
 fi
-agent c0 r0 C --nodes 1 --restore-wait 1s; up 1
+agent c0 r0 C --nodes 1 --restore-wait 3s; up 1
 play third c0; cat "$T/third"
 [ "$(restored third)" = 10 ] || exit 1
 # A container sees only a part of the file system.

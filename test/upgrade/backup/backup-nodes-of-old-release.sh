@@ -6,7 +6,7 @@
 # With CONTROL=1 the backup is never put back: the job goes on from step 25 on nodes A, as after any upgrade.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=64
-start() { local n; for n in $2; do agent "$n" "r$n" "$1" --nodes 2 --restore-wait 1s "${@:3}"; done; up 2; }
+start() { local n; for n in $2; do agent "$n" "r$n" "$1" --nodes 2 --restore-wait 3s "${@:3}"; done; up 2; }
 mv "$T/rank" "$T/new"; K=${OLD:?}/bin/kedge
 P=$OLD build_rank
 start one "a0 a1"

@@ -13,4 +13,4 @@ if ! control; then
   find "$S" -type f ! -name '*.pem' -delete
   op recover --from "$(dirname "$(grep -la "^$S" "$T"/disk/store-*/store)")" || wrong "recover --from failed"
 fi
-run --agent "--restore-wait 1s" -- ../rank 4 | grep 'restored step 3' || wrong "the job did not resume"
+run --agent "--restore-wait 3s" -- ../rank 4 | grep 'restored step 3' || wrong "the job did not resume"
