@@ -22,11 +22,11 @@ FFLAGS ?= -O2 -g
 WERROR ?= -Werror
 WARN   := -Wall -Wextra $(WERROR)
 RACE   ?=
-# Packages tested at once. Most start several clusters, which all share one disk.
+# Packages tested at once. Most start several clusters.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : n < 16 ? 4 : n / 4)))
 # The scripts that `make test` runs, and how many at once. They mostly wait. Some Go tests measure pauses, so the scripts start after those.
 SCRIPTS ?= test/e2e
-SCRIPT_JOBS ?= $(shell echo $$(($$(nproc) * 5 / 4)))
+SCRIPT_JOBS ?= $(shell echo $$(($$(nproc) * 3 / 2)))
 PLANT_JOBS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 
 HAVE_MPICC := $(shell $(MPICC) --version >/dev/null 2>&1 && echo yes)
@@ -71,9 +71,10 @@ test:
 	$(MAKE) test-go
 	$(MAKE) test-scripts
 
-# A program with the race detector sleeps for a second as it exits, and the tests start hundreds.
+# A program with the race detector sleeps for a second as it exits, and the tests start hundreds. The longest packages start first.
 test-go: needs all
-	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m ./...
+	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test -exec $(CURDIR)/test/run/sandbox $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m \
+	  ./internal/launch/watched ./test/... ./...
 
 test-scripts:
 	$(GO) run ./test/run -j $(SCRIPT_JOBS) $(SCRIPTS)
@@ -83,7 +84,7 @@ test-privileged test-upgrade: test-%:
 
 # Each planted bug must be caught. Needs root.
 test-planted:
-	awk '$$1 == "plant" { print FILENAME, $$2 }' internal/lab/*/plant.sh | xargs -P $(PLANT_JOBS) -L 1 bash
+	awk '$$1 == "plant" { print FILENAME, $$2 }' internal/lab/*/plant.sh | xargs -P $(PLANT_JOBS) -L 1 test/run/sandbox bash
 
 lint: $(LINTS)
 
@@ -92,7 +93,7 @@ lint-go:
 
 SCRIPT_DIRS := test/e2e test/privileged test/upgrade test/lib
 lint-shell:
-	shellcheck --norc .ci/run .ci/missing test/run/install-commit $$(git ls-files '*.sh' '*.sbatch' $(SCRIPT_DIRS:%=':!%'))
+	shellcheck --norc .ci/run .ci/missing test/run/install-commit test/run/sandbox test/run/stall $$(git ls-files '*.sh' '*.sbatch' $(SCRIPT_DIRS:%=':!%'))
 	find $(SCRIPT_DIRS) -name '*.sh' | xargs -P $(TEST_JOBS) -n 50 shellcheck --severity warning
 
 clean:

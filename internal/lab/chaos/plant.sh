@@ -5,7 +5,7 @@
 #   internal/lab/chaos/plant.sh [BUG...]
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
-scratch=$(mktemp -d /var/tmp/kedge-planted-XXXXXX)
+scratch=$(mktemp -d "${SCRATCH:-/var/tmp}/kedge-planted-XXXXXX")
 trap 'rm -rf "$scratch"' EXIT
 wanted=" $* " missed=0
 
