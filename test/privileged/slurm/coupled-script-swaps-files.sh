@@ -15,6 +15,7 @@ me=$1$SLURM_PROCID step=$KEDGE_RESTORED_STEP; owner=$me
 while [ $step -lt 12 ]; do
   step=$((step + 1)); sleep 1; echo $owner > local/run/restart.$step
   [ $step != 5 ] || touch at-5
+  while [ $step = 5 ] && [ $KEDGE_LAUNCH = 1 ]; do sleep 1; done
 done
 echo $me=$owner > result.$me
 M
@@ -28,6 +29,7 @@ echo \$? > status
 M
 sbatch job.sbatch >/dev/null || no_setup
 within 120 test -e at-5 || no_setup "$(cat job.out)"
+await holds list j
 node_off 1
 within 120 test -s status || no_setup "$(cat job.out)"
 grep -E '^kedge|resumes' job.out
