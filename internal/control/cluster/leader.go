@@ -119,7 +119,7 @@ func (l *leader) run() {
 			l.era.end()
 			return
 		}
-		if len(out.Entries) > 0 && l.term.Commit(marshal(&pb.Batch{Entries: out.Entries})) != nil {
+		if len(out.Entries) > 0 && l.commit(out.Entries) != nil {
 			return
 		}
 		l.release(out)
@@ -131,7 +131,10 @@ func (l *leader) run() {
 			if l.heir.Store(heir); l.term.Yield(heir) != nil {
 				return
 			}
-			l.heir.Store(nil)
+			if l.heir.Store(nil); out.Refuge != nil {
+				l.resign()
+				return
+			}
 		}
 		if !out.Again {
 			var timer <-chan time.Time

@@ -23,6 +23,17 @@ const (
 	sureScore = 5
 )
 
+// Afflicted reports whether several of one node's own paths are bad. It cannot tell whether the others' are any better.
+func Afflicted(paths []*pb.Path) bool {
+	bad := 0
+	for _, p := range paths {
+		if float64(p.Lossy) >= domainScore {
+			bad++
+		}
+	}
+	return bad >= 2
+}
+
 // Survey is the state of the paths at one moment.
 type Survey struct {
 	Nodes []Node

@@ -69,6 +69,7 @@ type Group struct {
 	vouched     atomic.Uint64
 	nudge       chan struct{} // what is vouched for or wanted has changed
 	yieldedTerm uint64        // whose leader told this seat to take over
+	mutedUntil  time.Time     // see Resign
 	strayed     bool          // since this leader's last tick, a seat has stood for election
 
 	mu      sync.Mutex
@@ -279,7 +280,7 @@ func (g *Group) handle(ctx context.Context, ready raft.Ready) {
 	}
 	var snapshotsTo []uint64
 	for _, m := range ready.Messages {
-		if to := g.address(m.GetTo()); to != nil {
+		if to := g.address(m.GetTo()); to != nil && !g.muted() {
 			data, err := proto.Marshal(m)
 			must(err)
 			g.config.Send(to, data)

@@ -25,7 +25,7 @@ func (g *Group) resting() bool {
 	status := g.node.BasicStatus()
 	if status.RaftState != raft.StateLeader {
 		return status.Lead != raft.None && status.GetTerm() == g.vouched.Load()
-	} else if g.term == nil || !g.term.allHeard.Load() {
+	} else if g.term == nil || g.term.ctx.Err() != nil || !g.term.allHeard.Load() {
 		return false
 	}
 	// Only heartbeats make Raft send again what was lost.
