@@ -86,14 +86,25 @@ func TestOutagesCountOnlyWhileMostNodesAreHeard(t *testing.T) {
 
 func TestARackThatCrawlsIsSickWithinOneSaveAndOneThatStallsIsNot(t *testing.T) {
 	for name, c := range map[string]struct {
-		from  int // the first of the slow nodes
-		moves bool
-		want  int
-	}{"a rack crawls": {4, true, 2}, "it stands still": {4, false, 0}, "one node crawls": {5, true, 0}, "all crawl": {0, true, 0}} {
+		from        int // the first of the slow nodes
+		stalls      bool
+		state, step int64 // theirs, where the others have 1, and move 100 in all
+		want        int
+	}{
+		"a rack crawls":               {from: 4, state: 1, step: 1, want: 2},
+		"it stands still":             {from: 4, state: 1, step: 1, stalls: true},
+		"it has five times the state": {from: 4, state: 5, step: 1},
+		"its state packs less well":   {from: 4, state: 1, step: 100},
+		"one node crawls":             {from: 5, state: 1, step: 1},
+		"all crawl":                   {state: 1, step: 1},
+	} {
 		s := inRacks(t)
 		for i, up := range s.ups {
 			run := up.Report.Runs[0]
-			run.Attempts = []*pb.AttemptReport{{Seq: 1, Bundle: &pb.Bundle{Id: rand.Uint64(), Ranks: run.Ranks}}}
+			run.Attempts = []*pb.AttemptReport{{Seq: 1, AgeMs: 1000, Progress: 100, Bundle: &pb.Bundle{Id: rand.Uint64(), Ranks: run.Ranks}}}
+			if i >= c.from {
+				run.StateBytes, run.Attempts[0].Progress = c.state, 0
+			}
 			for _, holder := range []*pb.Up{s.ups[0], s.ups[2]} {
 				if i < c.from {
 					holder.Report.Holdings = append(holder.Report.Holdings, &pb.Holding{Bundle: run.Attempts[0].Bundle.Id, Run: "run", Seq: 1, Synced: true})
@@ -102,8 +113,8 @@ func TestARackThatCrawlsIsSickWithinOneSaveAndOneThatStallsIsNot(t *testing.T) {
 		}
 		for second := range 10 {
 			for _, up := range s.ups[c.from:] {
-				if c.moves || second == 8 {
-					up.Report.Runs[0].Attempts[0].Progress++
+				if !c.stalls || second == 8 {
+					up.Report.Runs[0].Attempts[0].Progress += c.step
 				}
 			}
 			s.pass(time.Second)

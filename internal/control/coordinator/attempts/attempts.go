@@ -151,9 +151,10 @@ type timeline struct {
 	oldest     time.Time // when it became the oldest that is open
 	searched   time.Time // for nodes that crawl
 	ready      map[*fleet.Node]time.Duration
-	progress   map[*fleet.Node]int64     // the most that each has reported
-	moved      map[*fleet.Node]time.Time // when that, or an earlier attempt's, last rose
-	stirred    time.Time                 // the latest of those, or when the first report came
+	done       map[*fleet.Node]time.Duration // like ready, but also while an earlier attempt is open
+	progress   map[*fleet.Node]int64         // the most that each has reported
+	moved      map[*fleet.Node]time.Time     // when that, or an earlier attempt's, last rose
+	stirred    time.Time                     // the latest of those, or when the first report came
 }
 
 // Called returns when the first rank made the call.

@@ -34,6 +34,7 @@ func (at *Attempts) stepAttempts(room Room) {
 	oldest := true
 	attempts := at.gatherAttempts(run)
 	for i, a := range attempts {
+		at.timePieces(a)
 		if a.skip == nil && at.cat.Outcome(a.seq) == nil {
 			a.skip = at.abandoned(a)
 		}
@@ -114,7 +115,8 @@ func (at *Attempts) gatherAttempts(run *pb.Run) []*Attempt {
 			a.add(Piece{p.Node, r})
 			t := at.timelines[r.Seq]
 			if t == nil {
-				t = &timeline{stirred: at.term.Now(), ready: map[*fleet.Node]time.Duration{}, progress: map[*fleet.Node]int64{}, moved: map[*fleet.Node]time.Time{}}
+				t = &timeline{stirred: at.term.Now(), ready: map[*fleet.Node]time.Duration{}, done: map[*fleet.Node]time.Duration{},
+					progress: map[*fleet.Node]int64{}, moved: map[*fleet.Node]time.Time{}}
 				at.timelines[r.Seq] = t
 			}
 			a.times = t

@@ -1,13 +1,14 @@
 package attempts
 
 import (
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 )
 
 // A node crawls once it has been seen on crawlBeats different beats to move its bytes, long after most others were done.
-// A process that stands still and then catches up is seen so on one beat only.
+// A process that stands still and then catches up is seen so on one or two.
 const crawlBeats = 4
 
 // crawl is one node's, in one run.
@@ -19,34 +20,71 @@ type crawl struct {
 	harmful  bool // the job feels it
 }
 
-// noteCrawls looks at the nodes for which the oldest attempt waits. Its time counts from when it became the oldest.
+// timePieces notes which nodes are done with a, even while it waits for an earlier attempt.
+func (at *Attempts) timePieces(a *Attempt) {
+	for _, p := range a.pieces {
+		if _, known := a.times.done[p.Node]; !known && at.copies.Safe(p.Node, p.Bundle) {
+			a.times.done[p.Node] = at.term.Since(a.times.called)
+		}
+	}
+}
+
+// noteCrawls looks at the nodes for which the oldest attempt waits. Their time counts from when it became the oldest.
 func (at *Attempts) noteCrawls(a *Attempt) {
 	t, pace := a.times, at.fleet.Pace()
 	if t.oldest.IsZero() {
 		t.oldest = at.term.Now()
-		for n, c := range at.crawls {
-			if c.seq != at.lastOldest {
-				delete(at.crawls, n) // it has kept up once
-			}
-		}
-		at.lastOldest = a.seq
+		at.forgiveCrawls(a.seq)
 	}
-	if at.term.Since(t.oldest) < 4*pace.Lag || at.term.Since(t.searched) < pace.Lag {
+	margin := 2 * pace.Lag
+	if at.term.Since(t.oldest) < margin || at.term.Since(t.searched) < pace.Lag && len(t.done) < len(at.runs.Parts()) {
 		return
 	}
 	t.searched = at.term.Now()
-	limit := at.lateAfter(t, t.oldest.Sub(t.called), 4*pace.Lag)
+	limit := at.lateAfter(t.done, margin)
+	if limit == nil {
+		return
+	}
+	usualWork := t.usualWork()
 	for _, p := range a.pieces {
-		if _, ready := t.ready[p.Node]; ready || limit == nil || at.term.Since(t.oldest) <= limit(p.Node) {
+		took, done := t.done[p.Node]
+		if !done {
+			took = at.term.Since(t.called)
+		}
+		// One that has already moved far more than the others has a state that packs less well.
+		if took-t.oldest.Sub(t.called) <= limit(p.Node) || p.Progress > usualWork*3/2 {
 			continue
 		}
 		c := at.crawls[p.Node]
-		if c.seq == a.seq && p.Progress > c.progress && at.term.Since(c.seen) > pace.Heartbeat*3/4 {
-			c.beats, c.seen = c.beats+1, at.term.Now()
+		if (c.seq != a.seq || !done && p.Progress > c.progress) && at.term.Since(c.seen) > pace.Heartbeat*3/4 {
+			c.beats, c.seen = min(c.beats+1, 2*crawlBeats), at.term.Now()
 		}
-		c.seq, c.progress, c.harmful = a.seq, p.Progress, at.NewestSeq() > a.seq || at.term.Since(t.called) > lateMargin
+		c.seq, c.progress, c.harmful = a.seq, p.Progress, at.NewestSeq() > a.seq || took > lateMargin
 		at.crawls[p.Node] = c
 	}
+}
+
+// usualWork is the median of the bytes that the nodes which are done have hashed, written and sent.
+func (t *timeline) usualWork() int64 {
+	var work []int64
+	for n := range t.done {
+		work = append(work, t.progress[n])
+	}
+	slices.Sort(work)
+	return work[len(work)/2]
+}
+
+// forgiveCrawls takes in that another attempt is the oldest. It counts for the nodes that kept up with the last.
+func (at *Attempts) forgiveCrawls(oldest uint64) {
+	for n, c := range at.crawls {
+		if c.seq != at.lastOldest {
+			c.beats -= crawlBeats / 2
+		}
+		if at.crawls[n] = c; c.beats <= 0 {
+			delete(at.crawls, n)
+		}
+	}
+	at.lastOldest = oldest
 }
 
 // Crawls reports whether n's bytes keep moving far more slowly than the other nodes', so that checkpoints queue or take long.

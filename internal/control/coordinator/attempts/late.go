@@ -17,18 +17,18 @@ const (
 	lateMargin = 5 * time.Second
 )
 
-// lateAfter returns how long each node may take over an attempt, or nil while most are not ready. It leaves out the first part of their time.
-func (at *Attempts) lateAfter(t *timeline, first, margin time.Duration) func(*fleet.Node) time.Duration {
-	middle := (max(len(at.runs.Parts()), len(t.ready)) - 1) / 2
-	if len(t.ready) <= middle {
+// lateAfter returns how long each node may take over an attempt, or nil while most are not ready.
+func (at *Attempts) lateAfter(ready map[*fleet.Node]time.Duration, margin time.Duration) func(*fleet.Node) time.Duration {
+	middle := (max(len(at.runs.Parts()), len(ready)) - 1) / 2
+	if len(ready) <= middle {
 		return nil
 	}
 	var sizes []int64
-	for n := range t.ready {
+	for n := range ready {
 		sizes = append(sizes, n.StateBytes())
 	}
 	slices.Sort(sizes)
-	median := slices.Sorted(maps.Values(t.ready))[middle] - first
+	median := slices.Sorted(maps.Values(ready))[middle]
 	return func(n *fleet.Node) time.Duration {
 		// A spare would be no quicker with ranks that have more bytes.
 		usual := time.Duration(float64(median) * max(1, float64(n.StateBytes())/float64(max(1, sizes[len(sizes)/2]))))
@@ -42,7 +42,7 @@ func (at *Attempts) noteLate(t *timeline) {
 	if t.costly {
 		margin = 4 * at.fleet.Pace().Lag
 	}
-	limit := at.lateAfter(t, 0, margin)
+	limit := at.lateAfter(t.ready, margin)
 	for n, took := range t.ready {
 		if n.CountLate(); limit == nil || took <= limit(n) {
 			n.Forgive()
@@ -62,7 +62,7 @@ func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip) {
 	}
 	t := at.timelines[at.attempts[0].seq]
 	t.costly = true
-	limit := at.lateAfter(t, 0, lateMargin)
+	limit := at.lateAfter(t.ready, lateMargin)
 	if limit == nil || at.term.Since(t.blamed) < lateMargin {
 		return
 	}

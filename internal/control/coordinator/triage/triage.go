@@ -26,7 +26,7 @@ type Triage struct {
 	record   *fitness.Record
 
 	looked    time.Time
-	suspected map[fitness.Subject]bool // for their paths, in the last round
+	suspected map[fitness.Subject]int // for their paths, in so many rounds in a row
 }
 
 // New returns the Triage of a new leader.
@@ -78,10 +78,10 @@ func (tr *Triage) log(change fitness.Change) {
 	tr.term.Event(event)
 }
 
-// judgePaths takes in the findings of two rounds in a row. One round may have only some of a beat's reports.
+// judgePaths takes in the findings that last. One round may have only some of a beat's reports, and a cut takes two beats to be seen healed.
 func (tr *Triage) judgePaths() {
 	before := tr.suspected
-	tr.suspected = map[fitness.Subject]bool{}
+	tr.suspected = map[fitness.Subject]int{}
 	survey := tr.survey()
 	heard, bad := survey.Heard(), make([]int, len(tr.fleet.All()))
 	for _, p := range survey.Paths {
@@ -93,7 +93,8 @@ func (tr *Triage) judgePaths() {
 		chartOf(n).heard = bad[i] > 1 && heard[i] // a chance loss must not put off the news of a death
 	}
 	for _, f := range tr.record.Diagnose(survey) {
-		if tr.suspected[f.Subject] = true; before[f.Subject] || tr.record.IsSick(f.Subject) {
+		tr.suspected[f.Subject] = before[f.Subject] + 1
+		if tr.record.Prolong(f.Subject, tr.term.Now()); before[f.Subject] > 1 || before[f.Subject] > 0 && f.Cause != pb.Ailment_CUT {
 			tr.record.Note(f, tr.term.Now())
 		}
 	}
@@ -120,12 +121,17 @@ func (tr *Triage) survey() (s fitness.Survey) {
 					path.State = state
 				}
 			}
-			if member {
+			if member && (!path.State.GetCut() || !tr.justBack(n) && !tr.justBack(peer)) {
 				s.Paths = append(s.Paths, path)
 			}
 		}
 	}
 	return s
+}
+
+// justBack reports whether soundings may still tell of a cut that is over.
+func (tr *Triage) justBack(n *fleet.Node) bool {
+	return n.Live() && tr.term.Since(n.Changed()) < 3*tr.fleet.Pace().Heartbeat
 }
 
 // judgeOutages counts each absence once it has lasted. If half of the nodes are away, it is more likely the leader that is.
