@@ -50,3 +50,9 @@ Making every Slurm job a member would take the copies and votes from a lone job'
 ## Tests
 
 `kedge chaos` has one cluster whose agents it starts itself, and a member must start its own. So the faults are scripts, whose program checks every restored word: `eight-members.sh`, `requeue-waits-for-members.sh` and `lone-nodes-replaced.sh`.
+
+They ran on one shared machine, so these times are only a guide. A member relaunched 0.3 to 1.3 s after it had reported a node lost, with the claim and the spare's agent included.
+One whose only node was switched off under Slurm took about 40 s: the probe of a silent node, the end of the old step, and the old lease.
+
+Two wrong guesses showed there. A member at first claimed nothing while its new epoch waited for the dead leader's node. But the supervisor forgoes a node only once a spare is up, so each waited for the other for 30 s.
+And the scripts at first set a heartbeat of 4 s, so that no stall would pass for a death. That made every lease 48 s or more, so they now allow for such losses instead.
