@@ -30,7 +30,7 @@ type Ensemble struct {
 // placeLimit bounds each piece of work in the ensemble's place. It is well above a survey's time.
 const placeLimit = 10 * waits.JoinWait
 
-var errFinished = errors.New("this member has already finished; to run it further, give --ensemble a new directory")
+var errFinished = errors.New("NOTHING WAS RUN: this member has already finished with this command. If you have changed its input to run it further, give --ensemble a new directory")
 
 func (c *Config) checkEnsemble() error {
 	switch e := c.Ensemble; {
