@@ -24,7 +24,7 @@ plant() {
   done
   go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
   "$scratch/kedge" chaos run --dir "$scratch/runs" --checkpoints 2000 "$2" >"$scratch/out" 2>&1 || true
-  if found=$(grep -m1 -oE "(promise $3: |progress: await $3[^:]*: got ).{,150}" "$scratch/out"); then
+  if found=$(grep -m1 -oE "(promise $3: |progress: $3 |progress: await $3[^:]*: got ).{,150}" "$scratch/out"); then
     echo "caught $1 in $2: $found"
   else
     echo "MISSED $1 in $2:" && cat "$scratch/out"
@@ -75,4 +75,6 @@ plant output-not-cut outputs 15 client/c/outputs/rewind.c 's/append_version(&p, 
 plant output-begun-anew outputs 15 client/c/outputs/takeover.c 's/b->t.mark.bytes > 0 ? kdg_copy_marked/b->t.earlier.count == 0 ? kdg_copy_marked/'
 plant one-copy-listed diskless-tight 8 internal/control/coordinator/witness/reportable.go 's/ && !k.Thinned()//'
 plant kept-has-one-copy diskless-tight 1 internal/control/coordinator/copies/health.go 's/k.Thinned() && c.secondCopy/k.Saved() \&\& c.secondCopy/'
+plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/if len(groups) == 0 {/if true {/'
+plant sick-rack-replaced-one-by-one grey-loss-in-save "relaunches for the sickness" internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
 exit $missed

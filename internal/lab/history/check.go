@@ -138,6 +138,7 @@ func Check(events []Event, options Options) Verdict {
 	c.checkUsage()
 	c.checkObservations()
 	c.checkProgress()
+	c.checkGrey()
 	c.checkStatus()
 	c.count()
 	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })

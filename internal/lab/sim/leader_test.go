@@ -167,7 +167,9 @@ func (w *world) stepLeader(l *leader) {
 		}
 		l.held = nil
 		w.commit(l, out.Entries)
-		w.release(l, out)
+		if w.release(l, out); w.takeRefuge(l, out.Refuge) {
+			return
+		}
 		if wanted := l.c.WantedVoters(); current && wanted != nil && w.rand.IntN(8) == 0 && !sameVoters(wanted, l.voters) &&
 			!slices.ContainsFunc(wanted, func(v *pb.Voter) bool { return w.voter(l.group, v) == nil }) {
 			l.seat(wanted)

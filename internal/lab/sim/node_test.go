@@ -227,7 +227,7 @@ func (w *world) obey(n *node, down *pb.Down) {
 }
 
 func (w *world) report(n *node) *pb.Up {
-	report := &pb.Report{Damage: slices.Clone(n.damage)}
+	report := &pb.Report{Damage: slices.Clone(n.damage), Paths: w.paths(n)}
 	for _, id := range slices.Sorted(maps.Keys(n.copies)) {
 		c := n.copies[id]
 		if c.synced || n.diskless {

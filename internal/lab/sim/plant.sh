@@ -87,4 +87,9 @@ plant waits-starve-pins control/coordinator/storework/drain.go 's/ && !w.keepsIt
 plant copies-of-damaged-released control/catalog/retain.go 's/why.restoring || !Secure(k)/why.restoring || !k.Durable()/' TestStories/store-damage-released
 plant damage-dies-with-leader control/coordinator/coordinator.go 's/^\tc.term = /\tfor _, k := range cat.Checkpoints { k.Health.Bad = nil }\n&/' TestStories/store-damage-forgotten
 plant kept-is-thinned control/catalog/thinned.go 's/!slices.Contains(r.reasons, reasons{id: k.Record.Id, draining: true})/false/'
+plant sickness-forgotten control/coordinator/fleet/fleet.go 's/Recall(f.cat.Ailments,/Recall(nil,/'
+plant slow-network-blamed control/fitness/survey.go 's/standsOut = 4/standsOut = 0/'
+plant sick-leader-stays control/coordinator/rest.go 's/!c.fleet.Standing(self).MustYield()/true/'
+plant sick-voters-stay control/coordinator/roles/voters.go 's/ro.electable(count)/ro.fleet.Live()/'
+plant sick-partners-stay control/coordinator/roles/partners.go 's/len(well) < len(nodes)/false/; s/ || ro.fleet.Sick(p)//'
 exit $missed

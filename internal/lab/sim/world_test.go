@@ -66,6 +66,7 @@ type world struct {
 	answeredAt map[*run]time.Time
 	unpinned   map[uint64]bool
 
+	grey
 	commands
 	truth
 	violation string
