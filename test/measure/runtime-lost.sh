@@ -5,6 +5,7 @@
 #   SETUP      the seconds of the model's set-up: 2, or 0 if it is watched, since Kedge cannot see a watched program's
 #   WAIT=1     the model waits for each save
 #   WATCHED=1  it does not call Kedge
+#   CHANGES=1  in place of those faults, `kedge run` starts its own agents, and the job is handed over and resumed on the same nodes
 # Needs: openmpi-bin
 # shellcheck disable=SC1091,SC2154 # like the script tests, it has their library and a directory of its own
 . "$(dirname "$0")/../lib/lib.sh" local
@@ -37,8 +38,28 @@ print(f"{sys.argv[1]:22} lost {lost:5.1f} s, said {inside['lost_ms'] / 1000:5.1f
 sys.exit(abs(error) > 0.1)
 PY
 }
+conclude() {
+  compare "after the end" || wrong "the two differ by more than a tenth"
+  right "$(op status 2>/dev/null)"
+}
 
-touch steps; allocate; launch; work
+# allocation HOSTS FLAG...: all hosts are this machine.
+allocation() { "$K" run --store "$S" --hosts "$1" --shell "sh $T/shell" --agent "--listen 127.0.0.1:0 --interval 4s" --ranks 1 "${watch[@]}" "${@:2}" -- ./model >>job.out 2>&1 & job=$!; }
+
+touch steps
+if [ -n "$CHANGES" ]; then
+  S=$T/store; new_store
+  echo "export KEDGE_AGENT_DIR=$T/\$1 KEDGE_AGENT_SOCKET=$T/\$1.sock KEDGE_AGENT_DOMAIN=\$1; exec sh -c \"\$2\"" >shell
+  date +%s.%N >>held; allocation a1,a2; work
+  for hosts in b1,b2 c1,c2 d1,d2; do
+    old=$job; allocation $hosts --take-over; wait "$old"; work; compare "a hand-over"
+  done
+  for _ in 1 2; do
+    op halt >/dev/null; ended; sleep 10; date +%s.%N >>held; allocation d1,d2 --same-nodes; work; compare "the same nodes"
+  done
+  op halt >/dev/null; ended; conclude
+fi
+allocate; launch; work
 node=$(worker); cluster kill "$node"; work; cluster start "$node"; compare "a node dies"
 node=$(ask status "j['leader']"); cluster kill "$node"; work; cluster start "$node"; compare "the leader dies"
 cluster kill rack0 rack1 rack2; sleep 15; cluster start rack0 rack1 rack2; work; compare "three racks die"
@@ -49,5 +70,4 @@ op halt >/dev/null; ended; cluster down; sleep 10; allocate; launch; work; compa
 pin=$(ask list "j[-1]['id']"); op pin "$pin" >/dev/null; work
 op halt >/dev/null; ended; op rollback "$pin" >/dev/null || no_setup "no rollback"; launch; work; compare "a rollback"
 op halt >/dev/null; ended; cluster down
-compare "after the end" || wrong "the two differ by more than a tenth"
-right "$(op status 2>&1)"
+conclude

@@ -62,11 +62,7 @@ func (k *Keeper) noteBreak() {
 	for _, p := range k.runs.Absent() {
 		silent = max(silent, k.term.Since(p.Node.Reported()))
 	}
-	if pace := k.fleet.Pace(); len(k.runs.Absent()) == 0 && len(k.runs.MissingNodes()) > 0 { // it went with the last leader
-		silent = k.term.Since(k.term.Started()) + pace.Election()
-	} else {
-		silent = min(silent, pace.Heartbeat+pace.Patience())
-	}
+	silent = min(silent, k.fleet.Pace().Heartbeat+k.fleet.Pace().Patience())
 	k.sheet.Fail(min(silent.Milliseconds(), k.sheet.Spent(timesheet.Work)-k.sheet.HeadWorkMs), "a rank died")
 }
 
