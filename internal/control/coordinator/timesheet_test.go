@@ -40,9 +40,9 @@ func working(t *testing.T) (*story, *pb.RunReport) {
 }
 
 // resume launches a run in place of the last, and has it restore in 5 s.
-func resume(s *story, id string) {
+func resume(s *story) {
 	s.ups[0].Report.Runs = nil
-	run := s.launch(id)
+	run := s.launch("run2")
 	run.Rounds = []*pb.RoundReport{{}}
 	s.pass(5 * time.Second)
 	run.Rounds[0].Restored = 1
@@ -76,7 +76,7 @@ func TestAFailureCostsTheWorkSinceTheCallAndTheRelaunch(t *testing.T) {
 	s, run := working(t)
 	run.Connected, run.Died = 0, 1
 	s.pass(15 * time.Second)
-	resume(s, "run2")
+	resume(s)
 	requireSheet(s, 1, 2, seconds{timesheet.Work: 60, timesheet.Checkpoints: 3, timesheet.Redone: 38, timesheet.Relaunches: 20})
 	require.InDelta(t, 58_000, s.c.keeper.Sheet().LastFailures[0].LostMs, 2000)
 }
@@ -102,7 +102,7 @@ func TestTheTimesheetOutlivesAPowerCut(t *testing.T) {
 	} {
 		s, _ := working(t)
 		powerCut(s, 10*time.Minute, allocation)
-		resume(s, "run2")
+		resume(s)
 		want[timesheet.Work], want[timesheet.Checkpoints], want[timesheet.Redone] = 60, 3, 38
 		requireSheet(s, 1, 5, want) // a lease is that old at most
 	}
@@ -116,7 +116,7 @@ func TestACheckpointProvesWorkOfWhichTheStoreNeverHeard(t *testing.T) {
 	s.pass(5 * time.Second)
 	s.holds, s.held = nil, nil
 	powerCut(s, 10*time.Minute, "first")
-	resume(s, "run2")
+	resume(s)
 	requireSheet(s, 1, 3, seconds{timesheet.Work: 297, timesheet.Checkpoints: 3, timesheet.NodeWaits: 606, timesheet.Relaunches: 5})
 }
 
@@ -130,7 +130,7 @@ func TestACleanStopRedoesNothingAndTheQueueStandsApart(t *testing.T) {
 	supervise(s, &pb.Launcher{AgeMs: 120_000}, 30*time.Second)
 	powerCut(s, time.Hour, "second")
 	supervise(s, &pb.Launcher{AgeMs: 20_000}, 300*time.Second)
-	resume(s, "run2")
+	resume(s)
 	requireSheet(s, 0, 5, seconds{timesheet.Work: worked, timesheet.Checkpoints: 3, timesheet.Queue: 3580, timesheet.AllocationChanges: 10 + 30 + 20 + 300 + 5})
 }
 
@@ -183,7 +183,7 @@ func TestAWatchedProgramFailsThoughItsWatchersClose(t *testing.T) {
 	run.Connected = 0
 	s.pass(time.Second)
 	supervise(s, &pb.Launcher{Watches: true, AgeMs: 100_000, FailedRun: "run1"}, 10*time.Second)
-	resume(s, "run2")
+	resume(s)
 	requireSheet(s, 1, 2, seconds{timesheet.Work: 60, timesheet.Checkpoints: 3, timesheet.Redone: 38, timesheet.Relaunches: 16})
 }
 
@@ -207,7 +207,7 @@ func TestAJobOfAnEarlierReleaseSaysFromWhenItIsCounted(t *testing.T) {
 	s.c.cat.Next.Timesheet = nil
 	s.lead(s.c.cat)
 	began := s.now
-	resume(s, "run2")
+	resume(s)
 	s.pass(20 * time.Second)
 	requireSheet(s, 0, 2, seconds{timesheet.Work: 20, timesheet.AllocationChanges: 5})
 	require.True(t, s.verdict().Runtime.Partial)
@@ -243,6 +243,22 @@ func TestAWatchedSetHoldsOnlyTheWorkUntilItWasWritten(t *testing.T) {
 	s.pass(8 * time.Second)
 	run.Connected, run.Died = 0, 1
 	s.pass(time.Second)
-	resume(s, "run2")
+	resume(s)
 	requireSheet(s, 1, 2, seconds{timesheet.Work: 50, timesheet.Redone: 60, timesheet.Relaunches: 6})
+}
+
+func TestARunThatOutlivesItsEpochWithHalfOfItsRanksDoesNoWork(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	run.Size, run.Connected = 2, 2
+	s.pass(time.Minute)
+	run.Number, run.Connected = s.c.cat.Run.Number, 1
+	survivor, now := s.ups[0], s.now
+	s.claim("first", "a")
+	s.ups[0], s.now = survivor, now
+	s.lead(s.c.cat)
+	s.pass(2 * time.Minute)
+	require.NotNil(t, s.c.cat.Running())
+	require.InDelta(t, 60_000, s.verdict().Runtime.WorkMs, 5000)
 }

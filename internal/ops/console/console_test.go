@@ -28,7 +28,9 @@ func requireOneScreen(t *testing.T, text string) {
 func TestOneScreenAnswersTheThreeQuestions(t *testing.T) {
 	for nodes, racks := range map[int]int{8: 4, 2048: 64, 10000: 313} {
 		s := healthtest.Troubled(nodes, racks)
+		s.Timesheet.SpentMs, s.Handover = []int64{1e8, 1e8, 1e8, 1e8, 1e8, 1e8, 1e8}, &pb.HandoverStatus{Donors: []string{"last"}}
 		text := screen(s, health.Summarize(s))
+		require.Contains(t, text, "83.33% of 6d22h: 5d18h, with 0 failures; queued or stopped 27h46m")
 		requireOneScreen(t, text)
 		require.Contains(t, text, "if a rack dies now:  37m00s of work, back to step 11200")
 		require.Contains(t, text, "no space left on device")

@@ -41,6 +41,7 @@ func screen(s *pb.Status, m *health.Summary) string {
 		suffix(m.PinsNotDurable > 0, "; %s not yet", health.Count(m.PinsNotDurable, "pin")))
 	w.section("Drain").add(1, "%s", describeDrain(s.Drain, m.DrainStalledMs))
 	w.section("Run").add(1, "%s", describeRun(s, m))
+	w.section("Moving").add(1, "%s", m.Handover)
 	addRuntime(w, m.Runtime, len(m.Problems) == 0)
 	w.section("Modes").addSome(len(m.Modes), mostModes, "kedge status --nodes", func(i int) { w.add(max(1, mostModes/len(m.Modes)), "%s", describeMode(m.Modes[i])) })
 	w.section("Nodes").add(1, "%d of %d up, in %s", m.NodesUp, m.Nodes, health.Count(m.Domains, "domain"))

@@ -34,6 +34,7 @@ func TestThePageDrawsALargeClusterAndKeepsNamesAsText(t *testing.T) {
 	s.Job, s.Leader, s.StoreError = markup, markup, markup
 	s.Nodes[0].Hello.Name, s.Nodes[0].Hello.Domain, s.Nodes[0].Died = markup, markup, 1
 	healthtest.Log(s, &pb.Event{Kind: "restore", Step: 11900, UnixMs: healthtest.Now, TookMs: 9000, Detail: markup, Tiers: &pb.TierBytes{Peer: 5e9}})
+	s.Successors = []*pb.Successor{{Allocation: "next", Ready: true, Nodes: []*pb.Hello{{}, {}}}}
 	b := browse(t, serve(t, s)+"/#"+token)
 	b.await(level, "warning")
 	page := b.eval("document.documentElement.outerHTML")
@@ -48,6 +49,7 @@ func TestThePageDrawsALargeClusterAndKeepsNamesAsText(t *testing.T) {
 	require.Equal(t, 3, strings.Count(page, "step 12000 skipped: "))
 	require.Contains(t, page, "step 11200: durable 30.5 min after its call")
 	require.Contains(t, page, "<title>step 11900: 300 ms</title>")
+	require.Contains(t, page, "The job is moving to next, which is ready with 2 nodes.")
 	require.NotContains(t, page, "NaN")
 	require.NotContains(t, page, "undefined")
 	require.Contains(t, page, `<span id="job">&lt;b id="bold"&gt;x&lt;/b&gt;</span>`)

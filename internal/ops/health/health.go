@@ -23,7 +23,8 @@ type Summary struct {
 	Level    string   `json:"level"`
 	Problems []string `json:"problems"` // worst first
 	Running  bool     `json:"running"`
-	State    string   `json:"state"` // one of States
+	State    string   `json:"state"`    // one of States
+	Handover string   `json:"handover"` // empty unless one is under way
 
 	Saved   *Point `json:"newest_saved"` // what a restore would take now
 	Durable *Point `json:"newest_durable"`
@@ -95,6 +96,7 @@ func Summarize(s *pb.Status) *Summary {
 	}
 	m.addDrain(s)
 	m.addRuntime(s.Timesheet)
+	m.Handover = handover(s)
 	m.addNodes(s)
 	m.addSkips(s)
 	m.Suspects, m.Workplaces = suspects(s), workplaces(s)

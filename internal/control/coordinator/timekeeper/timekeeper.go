@@ -186,7 +186,9 @@ func (k *Keeper) working() bool {
 		return !k.givenUp() && k.cat.Run == nil && k.outlived()
 	}
 	hasState := run.Continues || run.Restored != 0 || run.SettledSeq > 0
-	return hasState && !k.restores.UnderWay() && (run.Standing == pb.Run_WHOLE || run.Standing == pb.Run_PARTIAL && k.runs.ConnectedRanks() > 0)
+	// Ranks need not open or close together, but only all of them end a failure.
+	enough := run.Standing == pb.Run_WHOLE || run.Standing == pb.Run_PARTIAL && k.runs.ConnectedRanks() > 0 && !k.recovering()
+	return hasState && enough && !k.restores.UnderWay()
 }
 
 // givenUp reports whether `kedge run` says that the newest run has failed. A watched program's failure shows in no other way.

@@ -74,6 +74,7 @@ function show() {
   main.classList.remove("stored");
   showRuntime(view.runtime);
   write("job", view.job);
+  write("handover", view.summary.handover && `The job is moving ${view.summary.handover}.`);
   const { running, state, nodes, nodes_up, spares, skips } = view.summary;
   const counts = `${view.totals?.saved ?? 0} saved, ${skips.reduce((sum, skip) => sum + skip.count, 0)} skipped`;
   const ranks = running ? `${view.run.connected} of ${view.run.size} ranks` : `no run (${state})`;

@@ -20,9 +20,9 @@ func Healthy(nodes, racks int) *pb.Status {
 	bytes := int64(nodes) * state
 	s := &pb.Status{
 		Epoch: 1, Leader: "node0", NowUnixMs: Now, Job: "ocean", IntervalMs: 5 * minute, Floor: 112,
-		Run:    &pb.RunStatus{Id: "a", Size: uint32(nodes), Connected: uint32(nodes), StartedUnixMs: Now - 600*minute},
-		Drain:  &pb.DrainStatus{Id: 118, Bytes: bytes, BytesDone: bytes / 4, BytesPerS: bytes / 2000, Slots: 64, SlotsBusy: 64},
-		Totals: &pb.Totals{SinceUnixMs: Now - 600*minute, Saved: 119, PauseUs: 36e6},
+		Run:       &pb.RunStatus{Id: "a", Size: uint32(nodes), Connected: uint32(nodes), StartedUnixMs: Now - 600*minute},
+		Drain:     &pb.DrainStatus{Id: 118, Bytes: bytes, BytesDone: bytes / 4, BytesPerS: bytes / 2000, Slots: 64, SlotsBusy: 64},
+		Totals:    &pb.Totals{SinceUnixMs: Now - 600*minute, Saved: 119, PauseUs: 36e6},
 		Timesheet: &pb.Timesheet{SinceUnixMs: Now - 600*minute, SpentMs: []int64{pb.Timesheet_WORK: 600*minute - 36_000, pb.Timesheet_CHECKPOINTS: 36_000}},
 	}
 	for i := range nodes {
