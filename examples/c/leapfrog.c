@@ -81,7 +81,7 @@ int main(int argc, char **argv) {
   }
   protect_levels();
   MUST(kedge_checkpoint(k, step, KEDGE_REQUIRED) == KEDGE_OK);
-  MUST(kedge_wait(k, KEDGE_DURABLE, -1, NULL) == KEDGE_OK);
+  MUST(kedge_wait(k, KEDGE_SAVED, -1, NULL) == KEDGE_OK);
   kedge_close(k);
 
   uint64_t hash = digest();

@@ -68,7 +68,7 @@ int main(int argc, char **argv) {
     if (++step % 1000 == 0 && step < steps) checkpoint(step, 0);
   }
   checkpoint(step, KEDGE_REQUIRED);
-  if (kedge_wait(k, KEDGE_DURABLE, -1, NULL) != KEDGE_OK) fail(kedge_error(k));
+  if (kedge_wait(k, KEDGE_SAVED, -1, NULL) != KEDGE_OK) fail(kedge_error(k));
   kedge_close(k);
 
   uint64_t hash = generator;

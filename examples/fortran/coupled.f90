@@ -65,7 +65,7 @@ program coupled
   end do
   do while (kedge_saving(k, step, ierr, KEDGE_REQUIRED)); call state(); end do
   call check()
-  call kedge_wait(k, KEDGE_DURABLE, ierr)
+  call kedge_wait(k, KEDGE_SAVED, ierr)
   if (ierr /= KEDGE_OK) call fail()
   call kedge_close(k, ierr)
 

@@ -30,7 +30,7 @@ def main(steps: int) -> None:
             if step % 100 == 0 and step < steps:
                 k.save(step, {"u": u})
         k.save(step, {"u": u}, required=True)
-        k.wait(kedge.Level.DURABLE)
+        k.wait(kedge.Level.SAVED)
 
     digests = comm.gather(hashlib.sha256(u.data).digest())
     if digests:
