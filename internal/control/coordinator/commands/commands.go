@@ -205,7 +205,7 @@ func (d *Desk) start(r *request) (poll, error) {
 	case pb.Command_VERIFY:
 		return d.verify(r)
 	case pb.Command_HALT:
-		return d.halt()
+		return d.halt(command.Supervising)
 	case pb.Command_STAGE:
 		return d.prefetch(command)
 	case pb.Command_HAND_OVER:
@@ -275,14 +275,17 @@ func (d *Desk) change(command *pb.Command) (poll, error) {
 // supervisedFor is how long after its last question a `kedge run` counts as there.
 const supervisedFor = 10 * time.Second
 
-func (d *Desk) halt() (poll, error) {
+// halt notes the time, so that a `kedge run` can tell a user's command from its own.
+func (d *Desk) halt(supervising bool) (poll, error) {
 	switch {
 	case d.cat.Running() != nil && d.runs.ConnectedRanks() > 0:
 		d.term.Log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
 	case d.term.Since(d.supervised) < supervisedFor: // as between the runs of its script
-		d.haltUnixMs = d.term.Now().UnixMilli()
 	default:
 		return nil, errcode.New(errcode.Invalid, "no run is going on; `kedge drain --wait` makes the newest checkpoint durable")
+	}
+	if !supervising {
+		d.haltUnixMs = d.term.Now().UnixMilli()
 	}
 	d.term.Event(&pb.Event{Kind: "halt"})
 	return answer(&pb.Answer{}), nil

@@ -1,6 +1,8 @@
 package copies
 
 import (
+	"slices"
+
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -9,6 +11,7 @@ import (
 type Health struct {
 	short       []int // positions of those with a live copy, but too few good ones
 	unreachable int   // with no source that could serve them
+	unsynced    int   // with a copy that has yet to reach its node's disk
 	bytes       int64
 }
 
@@ -17,6 +20,11 @@ func (h *Health) Short() []int { return h.short }
 
 // Unreachable counts the bundles that no source could serve.
 func (h *Health) Unreachable() int { return h.unreachable }
+
+// Unsynced counts the bundles with a copy that has yet to reach its node's disk.
+func (h *Health) Unsynced() int { return h.unsynced }
+
+func awaitsDisk(h Held) bool { return !h.Synced && !h.Lent && !h.Node.Hello().Diskless }
 
 // Bytes returns the size of all the bundles.
 func (h *Health) Bytes() int64 { return h.bytes }
@@ -57,6 +65,9 @@ func (c *Copies) Survey() {
 					c.surplusAt[Place{Bundle: b.Id, Node: copy.Node.Name()}] = true
 					copy.Node.Touch()
 				}
+			}
+			if slices.ContainsFunc(c.copies[b.Id], awaitsDisk) {
+				h.unsynced++
 			}
 			live := len(c.Holders(b)) > 0
 			if !live && (!Written(k, i) || catalog.IsBad(k, i)) || c.IsRotten(k, i) {

@@ -87,7 +87,7 @@ func (rp *Reporter) Info(k *pb.Checkpoint) *pb.CheckpointInfo {
 		Bundles: uint32(len(r.Bundles)), BundlesUnreachable: uint32(h.Unreachable()), ClockMs: r.ClockMs, Versions: r.Versions,
 	}
 	if rp.copies.IsLocal(r.Id) {
-		info.BundlesShort = uint32(len(h.Short()))
+		info.BundlesShort, info.BundlesUnsynced = uint32(len(h.Short())), uint32(h.Unsynced())
 	}
 	rp.collector.Explain(k, info)
 	return info
