@@ -31,6 +31,13 @@ disk is DIR/node3/, the store is DIR/store/ and the logs are in DIR/logs/.`,
 		Example: "  kedge local down --dir /var/tmp/k",
 		Args:    cobra.NoArgs,
 		RunE:    func(*cobra.Command, []string) error { return local.Down(dir) },
+	}, &cobra.Command{
+		Use:   "shell HOST COMMAND",
+		Short: "Stand in for ssh, so that kedge run can have any hosts on this machine",
+		Example: `  kedge run --shell "kedge local shell --dir /var/tmp/k" --hosts a1,a2 -- ./model &
+  kedge run --shell "kedge local shell --dir /var/tmp/k" --hosts b1,b2 --take-over -- ./model`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error { return local.Shell(dir, args[0], args[1]) },
 	})
 	cmd.AddCommand(localFaultCommands(&dir)...)
 	root.AddCommand(cmd)
