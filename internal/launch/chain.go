@@ -2,7 +2,6 @@ package launch
 
 import (
 	"context"
-	"sync"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/slurm"
@@ -13,7 +12,7 @@ import (
 type chain struct {
 	*slurm.Chain
 	runner *runner
-	busy   sync.WaitGroup
+	told   chan struct{} // closed once Slurm has been told all so far
 }
 
 // checkChange refuses ways to change allocation that do not go together.
@@ -57,8 +56,13 @@ func (c *chain) heed(ctx context.Context, d supervisor.Decision) {
 		return
 	}
 	ctx = context.WithoutCancel(ctx) // an sbatch that was cut short might leave a job of which nobody knows
-	c.busy.Wait()
-	c.busy.Go(func() {
+	earlier, done := c.told, make(chan struct{})
+	c.told = done
+	go func() {
+		defer close(done)
+		if earlier != nil {
+			<-earlier
+		}
 		if d.Dismiss {
 			c.cancel(ctx)
 		} else if id, err := c.Submit(ctx); err != nil {
@@ -66,7 +70,7 @@ func (c *chain) heed(ctx context.Context, d supervisor.Decision) {
 		} else {
 			c.say("submitted Slurm job " + id + " to take over")
 		}
-	})
+	}()
 }
 
 // end cancels the successor, unless that is the heir which has the job.
@@ -74,14 +78,14 @@ func (c *chain) end(ctx context.Context, heir string) {
 	if c == nil {
 		return
 	}
-	c.busy.Wait()
+	c.wait()
 	c.heed(ctx, supervisor.Decision{Dismiss: !c.Leads(heir)})
 }
 
 // wait returns once Slurm has been told all.
 func (c *chain) wait() {
-	if c != nil {
-		c.busy.Wait()
+	if c != nil && c.told != nil {
+		<-c.told
 	}
 }
 

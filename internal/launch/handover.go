@@ -71,6 +71,16 @@ func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
 	return status, err
 }
 
+// heirRuns reports whether a job has come back from a Slurm job that may still run its model.
+func (r *runner) heirRuns(ctx context.Context, h supervisor.History, status *pb.Status) bool {
+	if h.Heir == "" || !facts.HeldBy(status, r.site.allocation) || status.Epoch == h.Last.GetEpoch() {
+		return false
+	}
+	fate, _ := r.enquire(ctx, h.Heir)
+	last, _ := r.lastRun(ctx) // that it has stopped may be this one's own word
+	return fate == supervisor.Alive && last.GetState() != notice.GaveUp
+}
+
 // awaitRelease keeps the agents until they have let the last allocation go, which would otherwise take the job back.
 func (r *runner) awaitRelease(ctx context.Context) {
 	for began := time.Now(); r.last.GetHandover() != nil && time.Since(began) < waits.JoinWait && rpc.Sleep(ctx, waits.PollEvery); {

@@ -138,7 +138,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		default:
 		}
 		var err error
-		away := s.History().Away
+		away := s.History().Heir != ""
 		if o.Status, err = r.custody(ctx, away); err != nil && !answered && !r.site.agents.starting() {
 			if o.Status, err = r.statusOnceStoreAnswers(ctx); errors.Is(err, errStoreSilent) {
 				return Result{}, err
@@ -173,6 +173,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 				return Result{}, err
 			}
 		}
+		o.HeirRuns = r.heirRuns(ctx, s.History(), o.Status)
 		o.Now, o.Signals, o.AllocationEnd = time.Now(), r.signalsSoFar(), r.site.slurm.Limit().End()
 		away = away || facts.Donates(o.Status, r.site.shape.Allocation)
 		if len(o.Signals) > 0 && r.site.agents.gone() && !away {
@@ -254,7 +255,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			}
 		}
 		pause := waits.PollEvery + time.Duration(len(o.Status.GetNodes()))*waits.PollPerNode
-		if s.Calm(waits.CalmEvery) {
+		if o.HeirRuns {
+			pause = waits.RetryEvery
+		} else if s.Calm(waits.CalmEvery) {
 			pause = tick.Until(waits.CalmEvery)
 		}
 		due = time.Now().Add(pause)

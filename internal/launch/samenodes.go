@@ -13,7 +13,7 @@ import (
 )
 
 // leaveOnDisks waits until the store has the pins and all that its rule names, and every copy of the
-// newest checkpoint is on a disk. It reports false if anything is amiss, for the usual drain to deal with.
+// newest checkpoint is on a disk. It reports false if that one is durable first, or nothing moves, for the usual drain to finish.
 func (r *runner) leaveOnDisks(ctx context.Context, result *Result) bool {
 	var headway facts.Headway
 	for began, told := time.Now(), false; ctx.Err() == nil && !r.site.agents.gone(); {
@@ -26,13 +26,13 @@ func (r *runner) leaveOnDisks(ctx context.Context, result *Result) bool {
 		newest, owed := facts.Newest(status), len(facts.UndrainedPins(status))+facts.CountOwed(status)
 		switch {
 		case status == nil || status.Waiting != "" || status.Gathering:
-		case newest.GetState() != "saved" || newest.BundlesUnreachable > 0 || !facts.SavesOnDisks(status) || facts.HasLostPin(status):
+		case newest.GetState() != "saved" || facts.HasLostPin(status):
 			return false
 		case owed > 0 && !told:
 			told = true
 			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("draining %s that the store must keep", health.Count(owed, "checkpoint"))})
 		case owed > 0:
-		case newest.BundlesShort+newest.BundlesUnsynced > 0:
+		case newest.BundlesShort+newest.BundlesUnsynced+newest.BundlesUnreachable > 0 || !facts.SavesOnDisks(status):
 			pause = waits.PollEvery
 		default:
 			result.Durable, result.Left = facts.NewestDurable(status), &pb.Left{Id: newest.Id, Step: newest.Step, Nodes: facts.NamesUp(status)}

@@ -52,7 +52,10 @@ func OpenChain(ctx context.Context, words []string) (*Chain, error) {
 		err = json.Unmarshal([]byte(script[at+len(linkMark):]), &c.inherited)
 		c.script, c.own.Request = script[:at], c.inherited.Request
 	}
-	if err == nil && c.Predecessor() != "" && !sameWords(c.inherited, c.own) {
+	given := " " + strings.Join(c.own.Request.Args, " ") + " "
+	if i := slices.IndexFunc(words, func(w string) bool { return strings.Contains(w, " ") && strings.Contains(given, " "+w+" ") }); err == nil && i >= 0 {
+		err = errcode.New(errcode.Invalid, "--chain cannot pass on the script's argument %q, since Slurm shows it as several; put it in the script or the environment", words[i])
+	} else if err == nil && c.Predecessor() != "" && !sameWords(c.inherited, c.own) {
 		err = errcode.New(errcode.Invalid, "this job was to go on with %q, and has %q instead. Slurm does not pass on all arguments of a script, "+
 			"so put them in the script or the environment", c.inherited.Words, words)
 	}

@@ -50,7 +50,7 @@ type History struct {
 	Last     *pb.Status    // the last that was heard
 	StartUp  time.Duration // from a launch until the ranks asked for their state, when they last restored one; 0 for a watched job
 	Serving  bool          // the cluster was, at the last observation
-	Away     bool          // the job has been offered to another allocation, or is with one
+	Heir     string        // the allocation that has been offered the job, or has it
 }
 
 // Observation is all that the supervisor learns at one moment.
@@ -78,6 +78,8 @@ type Observation struct {
 	Probed *Exit
 	// HandedOver is set once, when the leader has answered an offer of the job.
 	HandedOver *Exit
+	// HeirRuns says that the job has come back from an allocation which the scheduler has yet to end.
+	HeirRuns bool
 	// WitnessSignalled says that a signal has ended the last launch's witness.
 	WitnessSignalled bool
 }

@@ -11,7 +11,7 @@ import (
 
 // custody follows a job that this allocation has offered to another, or has lost to it.
 type custody struct {
-	to       string    // the other allocation
+	to       string    // the other allocation; empty while the job is here
 	epoch    uint64    // the last in which this one is known to have had the job
 	heard    time.Time // the last status
 	moved    bool      // the other has been seen to have it
@@ -128,9 +128,12 @@ func (s *supervisor) lend() {
 		leave(Result{Requeue: len(s.Signals) == 0 || s.Signals[0] == syscall.SIGUSR1,
 			Reason: fmt.Sprintf("no leader has answered for %v since the job was offered to %s", s.NodeWait, c.to)})
 	case s.Status == nil || theirs:
+		s.since = s.Now
 	case s.Status.Epoch > c.epoch:
-		s.strays = true // the other's, if it has launched
-		s.takeBack(c.to + " has not resumed the job")
+		s.strays, s.out.Dismiss = true, true                                                              // the other may have launched
+		if !s.HeirRuns || s.Now.Sub(s.since) > s.NodeWait || len(s.Signals) > 0 || s.stop.due(s.Now, 0) { // the last two launch nothing
+			s.takeBack(c.to + " has not resumed the job")
+		}
 	case s.HandedOver != nil && s.HandedOver.Failure != "":
 		s.takeBack(s.HandedOver.Failure)
 	}
@@ -140,7 +143,7 @@ func (s *supervisor) lend() {
 func (s *supervisor) takeBack(why string) {
 	s.say("hand-over", "the hand-over has failed, so the job stays here: %s", why)
 	s.strays = s.strays || s.LeavesStrays()
-	s.custody.failed, s.out.Dismiss = true, s.custody.moved
+	s.custody.failed, s.custody.to = true, ""
 	s.stop.callOff()
 	if s.custody.halted {
 		s.stop.reason, s.stop.requeue = haltReason, false
@@ -150,16 +153,16 @@ func (s *supervisor) takeBack(why string) {
 }
 
 // readAhead has the nodes of a new allocation fetch their ranks' state while the model starts.
-func (s *supervisor) readAhead() {
-	if s.launches > 1 || s.layout.Allocation == "" || facts.Newest(s.Status) == nil {
-		return
+func (l *layout) readAhead(status *pb.Status) []*pb.Command {
+	if l.Allocation == "" || facts.Newest(status) == nil {
+		return nil
 	}
-	stage := &pb.Command{Verb: pb.Command_STAGE, Size: uint32(s.layout.Ranks)}
-	if s.Watched {
-		stage.Size = uint32(len(s.layout.slots))
+	stage := &pb.Command{Verb: pb.Command_STAGE, Size: uint32(l.Ranks)}
+	if l.watched {
+		stage.Size = uint32(len(l.slots))
 	}
-	for slot, name := range s.layout.slots {
-		stage.Stages = append(stage.Stages, &pb.Stage{Node: name, Ranks: s.layout.ranksOf(slot)})
+	for slot, name := range l.slots {
+		stage.Stages = append(stage.Stages, &pb.Stage{Node: name, Ranks: l.ranksOf(slot)})
 	}
-	s.out.Commands = append(s.out.Commands, stage)
+	return []*pb.Command{stage}
 }

@@ -21,20 +21,20 @@ func newHolder(t *testing.T, c Config) *world {
 	return w
 }
 
-func (w *world) knock() {
+func knock(w *world) {
 	w.state.Successors = []*pb.Successor{{Allocation: "b", Ready: true}}
 	w.step(nil)
 }
 
 // obey has the job save and exit.
-func (w *world) obey() {
+func obey(w *world) {
 	w.save(int64(len(w.state.Checkpoints) + 1))
 	w.step(&Exit{})
 	w.pass(time.Second)
 }
 
 // cede gives the job to "b", and returns what gives it back.
-func (w *world) cede() (undo func()) {
+func cede(w *world) (undo func()) {
 	own := w.state
 	w.state = &pb.Status{Allocation: "b", Epoch: 2, Handover: &pb.HandoverStatus{Donors: []string{"a"}}, Run: &pb.RunStatus{Id: runPrefix + "b-1"}}
 	w.step(nil)
@@ -45,7 +45,7 @@ func (w *world) cede() (undo func()) {
 	}
 }
 
-func (w *world) signal(signals ...os.Signal) {
+func signal(w *world, signals ...os.Signal) {
 	w.sent = signals
 	w.pass(time.Second)
 }
@@ -57,21 +57,21 @@ func TestWhatFollowsAnOffer(t *testing.T) {
 		end      string // empty if it goes on
 		drains   bool
 	}{
-		"the heir resumes": {func(w *world) { w.cede(); w.state.Handover = nil }, 1, "handed over: the job goes on in b", false},
-		"the heir is slow": {func(w *world) { w.cede(); w.state.Handover.Secured = true; w.pass(time.Hour) }, 1, "", false},
+		"the heir resumes": {func(w *world) { cede(w); w.state.Handover = nil }, 1, "handed over: the job goes on in b", false},
+		"the heir is slow": {func(w *world) { cede(w); w.state.Handover.Secured = true; w.pass(time.Hour) }, 1, "", false},
 		"no answer":        {func(w *world) { w.state.Successors = nil; w.pass(nodeWait / 2) }, 1, "", false},
 		"a refusal":        {func(w *world) { w.handedOver = &Exit{Failure: "no store"} }, 2, "", false},
-		"the heir dies":    {func(w *world) { w.cede()() }, 2, "", false},
+		"the heir dies":    {func(w *world) { cede(w)() }, 2, "", false},
 		"all is silent":    {func(w *world) { w.silent = true; w.pass(2 * nodeWait) }, 1, "no leader has answered", false},
-		"the deadline":     {func(w *world) { w.cede(); w.state.Handover.Secured = true; w.pass(12 * time.Hour) }, 1, "handed over", false},
-		"one signal":       {func(w *world) { w.cede(); w.signal(syscall.SIGTERM) }, 1, "", false},
-		"two signals":      {func(w *world) { w.cede(); w.signal(syscall.SIGTERM, syscall.SIGTERM) }, 1, "may resume from an older one", false},
+		"the deadline":     {func(w *world) { cede(w); w.state.Handover.Secured = true; w.pass(12 * time.Hour) }, 1, "handed over", false},
+		"one signal":       {func(w *world) { cede(w); signal(w, syscall.SIGTERM) }, 1, "", false},
+		"two signals":      {func(w *world) { cede(w); signal(w, syscall.SIGTERM, syscall.SIGTERM) }, 1, "may resume from an older one", false},
 		"a signal, and a refusal": {func(w *world) {
-			w.signal(syscall.SIGTERM)
+			signal(w, syscall.SIGTERM)
 			w.handedOver = &Exit{Failure: "no store"}
 		}, 1, "got a signal", true},
 		"the heir is halted": {func(w *world) {
-			undo := w.cede()
+			undo := cede(w)
 			w.state.HaltUnixMs = 1
 			w.step(nil)
 			undo()
@@ -79,10 +79,10 @@ func TestWhatFollowsAnOffer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newHolder(t, Config{Deadline: start.Add(12 * time.Hour)})
-			w.knock()
+			knock(w)
 			w.pass(time.Minute)
 			require.Equal(t, []int{1, 0}, []int{w.halts, w.offers}, "it waits for its model")
-			w.obey()
+			obey(w)
 			c.then(w)
 			w.pass(time.Minute)
 			require.Equal(t, []int{1, 1, c.launches}, []int{w.halts, w.offers, w.launches}, w.log)
@@ -105,18 +105,18 @@ func TestWhatKeepsAJobFromBeingOffered(t *testing.T) {
 	}{
 		"the heir has gone": {func(w *world) { w.state.Successors = nil }, ""},
 		"the store is down": {func(w *world) { w.state.StoreError = "down" }, ""},
-		"a signal":          {func(w *world) { w.signal(syscall.SIGTERM) }, "got a signal"},
+		"a signal":          {func(w *world) { signal(w, syscall.SIGTERM) }, "got a signal"},
 		"a halt":            {func(w *world) { w.state.HaltUnixMs = 1 }, "kedge halt"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newHolder(t, Config{})
-			w.knock()
+			knock(w)
 			c.meanwhile(w)
-			w.obey()
+			obey(w)
 			require.Zero(t, w.offers, w.log)
 			if c.end == "" {
 				w.wantOn("n0 n1 n2 n3")
-				w.obey()
+				obey(w)
 				w.wantEnd(Finished, "")
 			} else {
 				w.wantEnd(Stopped, c.end)
@@ -128,7 +128,7 @@ func TestWhatKeepsAJobFromBeingOffered(t *testing.T) {
 
 func TestNoJobIsOfferedWhileARankIsLeft(t *testing.T) {
 	w := newHolder(t, Config{})
-	w.knock()
+	knock(w)
 	w.step(&Exit{Failure: "srun was killed", Code: -1})
 	w.state.Run.Connected = 1
 	w.pass(time.Minute)
@@ -140,27 +140,43 @@ func TestNoJobIsOfferedWhileARankIsLeft(t *testing.T) {
 
 func TestAJobGetsOnBetweenTwoOffers(t *testing.T) {
 	w := newHolder(t, Config{})
-	w.knock()
-	w.obey()
+	knock(w)
+	obey(w)
 	w.handedOver = &Exit{Failure: "no"}
 	w.pass(time.Hour)
 	require.Equal(t, 1, w.halts)
 	w.save(9)
-	w.obey()
+	obey(w)
 	require.Equal(t, 2, w.offers, w.log)
+}
+
+func TestAJobIsTakenBackOnlyOnceSlurmHasEndedTheHeir(t *testing.T) {
+	w := newHolder(t, Config{})
+	knock(w)
+	obey(w)
+	back := w.state
+	cede(w)
+	back.Epoch, back.Successors = 3, nil
+	for _, runs := range []bool{true, true, false} {
+		w.clock = w.clock.Add(time.Minute)
+		d := w.Decide(Observation{Now: w.clock, Status: back, HeirRuns: runs})
+		require.True(t, d.Dismiss)
+		require.Equal(t, runs, d.Launch == nil)
+		require.True(t, runs || d.Launch.Renew, "a watched job's outputs are fenced too")
+	}
 }
 
 func TestAJobWithTooFewNodesIsHandedOver(t *testing.T) {
 	w := newHolder(t, Config{})
 	w.down(1)
 	w.pass(time.Minute)
-	w.knock()
+	knock(w)
 	require.Equal(t, 1, w.offers, w.log)
 }
 
 func TestAWatchedJobIsOfferedAfterItsNextSet(t *testing.T) {
 	w := newHolder(t, Config{Watched: true})
-	w.knock()
+	knock(w)
 	w.pass(time.Minute)
 	require.Zero(t, w.kills+w.offers)
 	w.save(2)
@@ -170,7 +186,7 @@ func TestAWatchedJobIsOfferedAfterItsNextSet(t *testing.T) {
 
 func TestAModelIsEndedWhenItsJobIsTakenBack(t *testing.T) {
 	w := newHolder(t, Config{})
-	w.cede()
+	cede(w)
 	require.Nil(t, w.plan)
 	require.Nil(t, w.outcome)
 }
@@ -195,7 +211,7 @@ func TestAChainAsksOnceAndStillDrainsInTime(t *testing.T) {
 			require.Len(t, w.summons, 1)
 			require.WithinDuration(t, w.clock.Add(-time.Hour), w.summons[0], time.Minute)
 		}
-		w.obey()
+		obey(w)
 		require.True(t, w.outcome.Requeue && !w.outcome.Elsewhere)
 	}
 	require.Equal(t, stopsAt[false], stopsAt[true])

@@ -139,7 +139,7 @@ func (s *supervisor) run() *pb.RunStatus {
 
 func (s *supervisor) History() History {
 	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took,
-		Serving: s.Status != nil && s.Status.Waiting == "", Away: s.phase == away}
+		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to}
 }
 
 func (s *supervisor) Calm(while time.Duration) bool {
@@ -265,7 +265,7 @@ func (s *supervisor) fill() string {
 		if !s.layout.complete(s.Now, s.Status) {
 			return "every agent to join"
 		}
-		if s.out.Err = cmp.Or(s.checkDisks(), s.layout.choose(s.Status)); s.out.Err != nil {
+		if s.out.Err = cmp.Or(checkDisks(s.Config, s.Status), s.layout.choose(s.Status)); s.out.Err != nil {
 			return ""
 		}
 	}
@@ -315,8 +315,10 @@ func (s *supervisor) launch() {
 	} else if s.Status.Job == "" {
 		s.say("resume", "the job has no checkpoint yet, so it starts from the beginning")
 	}
-	s.missLeft()
-	s.readAhead()
+	if s.launches == 1 {
+		s.out.Events = append(s.out.Events, missLeft(s.Left, s.Status)...)
+		s.out.Commands = append(s.out.Commands, s.layout.readAhead(s.Status)...)
+	}
 }
 
 // runID names the last launch.
