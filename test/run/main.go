@@ -51,7 +51,7 @@ func runAll(paths []string, release string, jobs int, stall time.Duration, verbo
 		return err
 	}
 
-	slices.SortStableFunc(scripts, func(a, b script) int { return cmp.Compare(b.seconds, a.seconds) })
+	slices.SortStableFunc(scripts, func(a, b script) int { return cmp.Compare(b.urgency(), a.urgency()) })
 	var (
 		group  errgroup.Group
 		report sync.Mutex
@@ -78,6 +78,9 @@ func runAll(paths []string, release string, jobs int, stall time.Duration, verbo
 			}
 			return nil
 		})
+		if s.alone && group.Wait() != nil {
+			break
+		}
 	}
 	if err := group.Wait(); err != nil {
 		return err

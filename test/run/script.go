@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,16 +19,26 @@ import (
 )
 
 // A script's header may ask for an earlier release, and may say how long it takes, so that the long ones start first.
+// One that measures time may ask to run alone.
 var (
 	oldRelease = regexp.MustCompile(`OLD is release (\d\.\d)`)
+	runsAlone  = regexp.MustCompile(`(?m)^# Runs alone`)
 	takes      = regexp.MustCompile(`(?m)^# Takes about (\d+) s`)
 )
 
 type script struct {
 	path    string
 	open    bool
+	alone   bool
 	old     string
 	seconds int
+}
+
+func (s script) urgency() int {
+	if s.alone {
+		return math.MaxInt
+	}
+	return s.seconds
 }
 
 // find returns the scripts at or under the paths. Other shell files have no "#!" line.
@@ -43,7 +54,7 @@ func find(paths ...string) (scripts []script, err error) {
 				return err
 			}
 			_, err = os.Stat(name + ".open")
-			s := script{path: path, open: err == nil}
+			s := script{path: path, open: err == nil, alone: runsAlone.Match(text)}
 			if match := oldRelease.FindSubmatch(text); match != nil {
 				s.old = string(match[1])
 			}

@@ -15,7 +15,7 @@ wait_for 2; sleep 1
 [ "$CONTROL" = 1 ] || { kill -STOP "$agent"; wait_for 3; }
 kill -KILL "$agent"; sleep 1
 cluster start node0
-before=$(calls); sleep 12; after=$(calls)
+before=$(calls); within 60 eval '(($(calls) >= before + 2))'; after=$(calls)
 "$K" local exec --dir "$T/k" -- "$K" status | head -12
 "$K" local exec --dir "$T/k" -- "$K" halt >/dev/null 2>&1
 wait $job; job=

@@ -3,6 +3,7 @@
 # before it returns, which takes over a second. One that is skipped also deletes them. No bound here depends on the machine's speed.
 # Right (promise 6): the calling thread makes fewer than 65,536 system calls. Whether its agent answers or not, it computes for less
 # time than 65,536 lstat calls take, and sleeps for at most 0.6 s. It may be refused, if a call with KEDGE_REQUIRED then saves the files, and 4,096 need no flag. CONTROL=1 saves 100 files.
+# Runs alone, since it times a call.
 . "$(dirname "$0")/../../lib/lib.sh" local
 most=65536 files=65536; control && files=100
 build many-files-pause.c

@@ -3,6 +3,7 @@
 # flags, but finishes the first snapshot with the first call's unlimited patience, and must first map every page of the buffer. It needs 10 GiB.
 # Right (promise 6): the plain call takes at most one copy plus 0.5 s. So it goes once over the state and once over the buffer, and sleeps for at most 0.6 s.
 # CONTROL=1: the first call is only KEDGE_DEFERRED.
+# Runs alone, since it times a call.
 . "$(dirname "$0")/../../lib/lib.sh"
 build lazy-required.c lazy-required
 no_huge_pages='import ctypes, os, sys; ctypes.CDLL(None).prctl(41, 1, 0, 0, 0); os.execv(sys.argv[1], sys.argv[1:])'

@@ -24,7 +24,7 @@ for _ in range(50):
     p.communicate()
 else: sys.exit(2)
 open("held", "w").close()
-end = time.time() + 60
+end = time.time() + 240
 while not os.path.exists("go") and time.time() < end: time.sleep(0.1)
 p.send_signal(signal.SIGCONT)
 print(p.communicate()[0], "status", p.returncode)

@@ -6,7 +6,7 @@
 # Right (promise 7: the nodes give up "copies that the job has no use for: those of durable checkpoints"): a later step is saved.
 # With CONTROL=1 the calls lack KEDGE_REQUIRED, and get through after a skip.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export KB=1024 WAIT=6 KEDGE_REQUIRED_TIMEOUT=6 GOMAXPROCS=2
+export KB=1024 TRY=6 KEDGE_REQUIRED_TIMEOUT=6 GOMAXPROCS=2
 for n in a0 a1 a2 a3 a4 a5 b0 b1; do agent $n "${n:0:1}" A --diskless --memory 9MiB --nodes 8 --attempt-deadline 5s; done; up 8
 kind=r; [ -z "$CONTROL" ] || kind=t
 words=(); for step in {3..9}; do words+=("$kind$step" sleep0.5); done

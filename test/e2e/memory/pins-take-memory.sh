@@ -4,6 +4,7 @@
 # snapshot. So the agents' memory grows with each pin, past the bound, on nodes with next to no state.
 # Right (promise 7): besides its buffers, "an agent needs at most 384 MiB plus a quarter of its node's state".
 # With CONTROL=1 the same checkpoints are not pinned.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 build arrays.c rank
 export ARRAYS=4000; pin=1; [ -z "$CONTROL" ] || pin=0

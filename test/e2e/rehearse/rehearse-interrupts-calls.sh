@@ -19,6 +19,8 @@ while step < 8:
         os.utime("alive")
     time.sleep(0.4)
     pathlib.Path(f"restart.{step}").write_text(f"{step}\n")
+    if step > 2:
+        os.system(f'"$HERE/../watch/await_step.py" {step - 1}')
 M
 PATH=$T/bin:$PATH timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' -- python3 model.py; rc=$?
 [ $rc = 0 ] && right "the restart is exact"

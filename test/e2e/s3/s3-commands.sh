@@ -1,6 +1,7 @@
 #!/bin/bash
 # A job's store is in a bucket. It is made, saved to, pinned, rolled back, read, exported, imported into a second store, recovered and reset.
 # Right: each command does what it does on a directory, and the bucket never holds the cluster's key.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" gateway agents
 must() { "$@" >out 2>&1 || wrong "$* fails: $(tail -n 5 out)"; }
 start_minio

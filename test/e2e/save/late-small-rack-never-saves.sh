@@ -7,7 +7,7 @@
 #   nodes are in one rack, the run saves through the store"): one of 15 checkpoints is saved.
 # With CONTROL=1 it is the nine that are late.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export KB=1024 WAIT=20 GOMAXPROCS=2
+export KB=1024 TRY=20 GOMAXPROCS=2
 nodes=(a0 a1 a2 a3 a4 a5 a6 a7 a8 b0)
 for n in "${nodes[@]}"; do agent "$n" "${n:0:1}" A --disk 9MiB --nodes 10; done; up 10
 late=b; [ -z "$CONTROL" ] || late=a

@@ -6,7 +6,7 @@
 # Right (promise 7: the nodes give up "copies that the job has no use for: those of durable checkpoints"): a later step is saved.
 # With CONTROL=1 the calls pass KEDGE_REQUIRED, for which the leader does make room.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export KB=1024 WAIT=6 GOMAXPROCS=2
+export KB=1024 TRY=6 GOMAXPROCS=2
 for n in a0 a1 a2 b0 b1 b2 c0; do agent $n "${n:0:1}" A --copies 3 --disk 13MiB --nodes 7 --attempt-deadline 5s; done; up 7
 kind=t; [ -z "$CONTROL" ] || kind=r
 words=(); for step in {3..9}; do words+=("$kind$step" sleep0.5); done

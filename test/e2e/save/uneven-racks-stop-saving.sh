@@ -7,7 +7,7 @@
 # Right (memory.md's table and promise 7): the job goes on saving.
 # With CONTROL=1 the racks are 4 + 4.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export KB=4096 WAIT=8
+export KB=4096 TRY=8
 racks=${RACKS:-6 2}; [ -z "$CONTROL" ] || racks="4 4"
 n=0; r=0; names=; total=$((${racks// /+}))
 for size in $racks; do

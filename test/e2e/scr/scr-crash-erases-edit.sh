@@ -5,6 +5,7 @@
 # Right (promise 8, "Kedge never deletes a file that it did not write"): the relaunch reads the edit.
 # The script kills rank 0 at its first sync of any file, then at its second, and so on, until a launch gets through its restart.
 # CONTROL=1 kills no launch.
+# Takes about 50 s.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 command -v strace >/dev/null || exit 2
 build scr_model.c

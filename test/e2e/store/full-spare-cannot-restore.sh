@@ -7,7 +7,7 @@
 # Step 2 and a restore take 18 MiB beside step 1, whose copies must stay once the leader knows that the store is down.
 # With CONTROL=1 there are three working nodes, so the spare has room left.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export KB=2048 WAIT=20
+export KB=2048 TRY=20
 work="a b c d"; [ -z "$CONTROL" ] || work="a b d"
 n=$(($(wc -w <<<"$work") + 1)); flags=(--diskless --memory 17MiB --restore-wait 3s --nodes "$n")
 agent s r2 A "${flags[@]}"; up 1; for w in $work; do agent "$w" r1 A "${flags[@]}"; done; up "$n"

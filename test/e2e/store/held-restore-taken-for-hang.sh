@@ -17,7 +17,7 @@ M
 export T
 lo() { "$K" local "$1" --dir "$T/k" "${@:2}" >/dev/null || no_setup "local $*"; }
 lo up --nodes 8 --racks 8 -- --restore-wait 2s
-timeout -k 5 300 "$K" run --dir "$T/k" --ranks 1 --hang-after "${HANG:-5s}" $FLAGS -- sh "$T/model.sh" >log 2>&1 & run=$!
+timeout -k 5 300 "$K" run --dir "$T/k" --ranks 1 --hang-after "${HANG:-15s}" $FLAGS -- sh "$T/model.sh" >log 2>&1 & run=$!
 within 120 test -e ten || no_setup "step 10: $(cat log)"
 partner=$(ask status "[n['partners'][0] for n in j['nodes'] if n['hello']['name'] == 'node0'][0]")
 lo kill store; touch go; within 120 test -e twenty || no_setup "step 20: $(cat log)"

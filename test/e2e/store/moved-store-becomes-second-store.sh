@@ -17,7 +17,7 @@ id=$(saved_id first 1)
 for ((try = 1; ; try++)); do
     op unpin "$id" >/dev/null || no_setup "unpin"
     if [ -z "$CONTROL" ]; then
-        strace -f -qq -o "$T/trace" -p "${pid[n0]}" -P "$S/log" -e trace=newfstatat -e inject=newfstatat:delay_exit=1s & tracer=$!
+        strace -f -qq -o "$T/trace" -p "${pid[n0]}" -p "${pid[n1]}" -P "$S/log" -e trace=newfstatat -e inject=newfstatat:delay_exit=1s & tracer=$!
         within 120 grep -qs newfstatat "$T/trace" || no_setup "strace"
         op pin "$id" --timeout 10s >/dev/null 2>&1 &
         sleep "$((RANDOM % 3)).$((RANDOM % 10))"

@@ -6,7 +6,7 @@
 # Right (promises.md, "The store is down": restores go on): the job resumes from the nodes' copies of its last checkpoint.
 # CONTROL=1 makes no call during the outage.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export KB=2048 GOMAXPROCS=2 WAIT=20
+export KB=2048 GOMAXPROCS=2 TRY=20
 big="a0 a1 a2 a3 a4 a5 a6 a7 a8"
 for n in $big b0; do agent "$n" "${n:0:1}" A --nodes 10 --disk 17MiB --attempt-deadline 5s --restore-wait 3s; done; up 10
 calls="t21 sleep1 t22 sleep1 t23"; [ -z "$CONTROL" ] || calls=sleep3

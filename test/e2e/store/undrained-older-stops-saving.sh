@@ -8,7 +8,7 @@
 #   a later step is saved.
 # With CONTROL=1 step 10 is durable too.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-export KB=1024 WAIT=20 GOMAXPROCS=2
+export KB=1024 TRY=20 GOMAXPROCS=2
 flags=(--disk 9MiB --drain-rate 2MB/s --nodes 7)
 for n in a0 a1 a2 a3 a4 b0 b1; do agent $n "${n:0:1}" A "${flags[@]}"; done; up 7
 first=(10); [ -z "$CONTROL" ] || first=(10 durable)

@@ -9,6 +9,7 @@
  * It exits with 1 once a word fails. The environment has its settings:
  *   KB        the size of the state (512), which is noise headed by the step and by TAG (0)
  *   WAIT      the seconds that a wait may take (100)
+ *   TRY       the same, but only for the calls that may fail
  *   NOWAIT    no call waits until it is saved
  *   OPTIONAL  only rN has KEDGE_REQUIRED. Skips and time-outs do not end the rank, and all errors do
  *   RETRY     restore again after KEDGE_ELOST
@@ -70,9 +71,10 @@ static void check(const char *word, int rc, bool may_fail) {
     if (!may_fail && !setting("GO_ON", 0)) kedge_close(k), exit(1);
 }
 
-static int wait_until(int level) {
+static int wait_until(int level, bool may_fail) {
     kedge_info_t at;
-    int rc = kedge_wait(k, level, setting("WAIT", 100), &at);
+    double limit = setting("WAIT", 100);
+    int rc = kedge_wait(k, level, may_fail ? setting("TRY", limit) : limit, &at);
     if (!rc) printf("rank %d %s step %lld id %lld\n", rank, level == KEDGE_SAVED ? "saved" : "durable", (long long)at.step, (long long)at.id);
     return rc;
 }
@@ -84,7 +86,7 @@ static void checkpoint(const char *word, char letter, int64_t step) {
     for (size_t i = 0; i < length; i++) state[i] = noise(step, tag, i);
     int rc = kedge_checkpoint(k, step, setting("OPTIONAL", 0) && letter != 'r' ? call->flags & KEDGE_PIN : call->flags);
     if (rc == 3) printf("rank %d unrecorded %s\n", rank, word), rc = 0; /* KEDGE_UNRECORDED, which releases lack */
-    if (!rc && call->waits && !setting("NOWAIT", 0)) rc = wait_until(KEDGE_SAVED);
+    if (!rc && call->waits && !setting("NOWAIT", 0)) rc = wait_until(KEDGE_SAVED, call->may_fail);
     check(word, rc, call->may_fail);
 }
 
@@ -92,8 +94,8 @@ static const char *after(const char *prefix, const char *word) { return strncmp(
 
 static void follow(const char *word) {
     const char *rest;
-    if (!strcmp(word, "saved")) check(word, wait_until(KEDGE_SAVED), false);
-    else if (!strcmp(word, "durable")) check(word, wait_until(KEDGE_DURABLE), false);
+    if (!strcmp(word, "saved")) check(word, wait_until(KEDGE_SAVED, false), false);
+    else if (!strcmp(word, "durable")) check(word, wait_until(KEDGE_DURABLE, false), false);
     else if (!strcmp(word, "poll")) kedge_wait(k, KEDGE_DURABLE, 0, NULL);
     else if ((rest = after("sleep", word))) usleep(atof(rest) * 1e6);
     else if ((rest = after("touch", word))) fclose(fopen(rest, "w"));

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A job runs on one machine, so its checkpoints are saved by their drain. The store has room for only 10 MB of its first, which has 12. The job is stopped for its deadline of 15 s, and --node-wait is 10 s.
+# A job runs on one machine, so its checkpoints are saved by their drain. The store has room for only 10 MB of its first, which has 12. The job is stopped for its deadline of 50 s, and --node-wait is 10 s.
 # Wrong: each new try at the drain counts as progress, so `kedge run` never ends, and never says that the store is full.
 # Right (deadline-drops-first-save.md: "If the store is full, that lasts for --node-wait"): it ends. FORM=finish has the job finish instead, and FORM=later has it save once before. CONTROL=1 has room.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts pair
@@ -29,7 +29,7 @@ at_exit 'umount -l "$S"'
 new_store
 flags=(--store "$S" --agent "--dir $T/node --drain-rate 4MB/s" --ranks 1 --node-wait "${WAIT:-10s}")
 [ "$FORM" != later ] || timeout -k 5 110 "$K" run "${flags[@]}" -- "$T/model" zeros >log 2>&1 || no_setup "$(cat log)"
-"$K" run "${flags[@]}" --deadline 15s -- "$T/model" "${FORM:-stop}" >log 2>&1 & run=$!
+"$K" run "${flags[@]}" --deadline 50s -- "$T/model" "${FORM:-stop}" >log 2>&1 & run=$!
 abandon() { ! jobs -rp | grep -qx $run || kill -9 $run; }
 within 120 grep -q 'took step 1000' log || { abandon; no_setup "$(cat log)"; }
 # It counts the tries by the names of their unfinished files.

@@ -12,7 +12,7 @@ there() { nsenter --net -t $far "$@"; }
 there sh -c 'ip link set lo up; ip addr add 10.9.0.2/24 dev v1; ip link set v1 up' || no_setup "ip"
 for i in 0 1 2 3 4; do agent n$i r$((i % 3)) A --nodes 6 --listen 10.9.0.1:0; done; up 5
 as=(nsenter --net -t $far); agent n5 r2 A --nodes 6 --listen 10.9.0.2:0; as=(); up 6
-WAIT=20 launch out "n0 n1" 1 durable sleep2 touch$T/ready await$T/go sleep3 $(for s in $(seq 2 11); do echo t$s sleep1; done)
+TRY=20 launch out "n0 n1" 1 durable sleep2 touch$T/ready await$T/go sleep3 $(for s in $(seq 2 11); do echo t$s sleep1; done)
 within 120 test -e $T/ready || no_setup "no first checkpoint"
 verdict=$([ -n "$CONTROL" ] && echo drop || echo reject with tcp reset)
 for wall in "" there; do

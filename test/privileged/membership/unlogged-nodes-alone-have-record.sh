@@ -3,6 +3,7 @@
 # lose power, and a0 and a1 their disks. The first three return first, and the two well within --restore-wait.
 # Wrong: neither the store log nor a record tells of the two, so the restore does not wait for them, and takes step 10.
 # Right (promise 4): step 20 is restored. With CONTROL=1 the store stays writable.
+# Takes about 100 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
 at_exit 'umount -l "$S/log"'
 export KB=64 GOMAXPROCS=2

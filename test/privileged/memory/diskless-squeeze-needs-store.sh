@@ -4,7 +4,7 @@
 # Right (promise 1, and "The store is down"): with two domains that have room, saves go on. Needs cgroup v1.
 # CONTROL=1: the job takes no more memory.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts confined
-export KB=$((48 << 10)) WAIT=10 GOMAXPROCS=2
+export KB=$((48 << 10)) TRY=10 GOMAXPROCS=2
 limit 1G
 for n in a0 a1 b0 b1; do agent "$n" "${n:0:1}" A --diskless --nodes 4; [ "$n" != a0 ] || confine "${pid[a0]}"; done; up 4
 launch out "a0 a1 b0 b1" "touch$T/1" "await$T/full" t2 sleep1 t3 sleep1 t4 sleep1 t5 sleep1 t6 "touch$T/2" "await$T/free" t10 sleep1 12 durable "touch$T/3" "await$T/down" t20 t21

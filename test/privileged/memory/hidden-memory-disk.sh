@@ -9,14 +9,16 @@ export KEDGE_SOCKET=$T/own.sock
 export KEDGE_STORE=$T/store; build_rank; export KB=2048 NOWAIT=1 OPTIONAL=1
 off() { kill -9 "${own[@]}"; wait "${own[@]}"; own=(); umount -l "$T/root" "$T/ram"; } 2>/dev/null
 at_exit 'off'
+decided() { ! kill -0 "${own[0]}" || grep -q 'agent started' n0.log; }
 boot() {
   mkdir -p ram root && mount -t tmpfs -o size=600m ram ram && truncate -s 512M ram/img && mkfs.ext4 -q ram/img && mount -o loop ram/img root || no_setup "no loop device"
   [ -n "$CONTROL" ] || umount -l ram
+  rm -f n?.log
   for n in 0 1; do
     "$K" agent --dir "$T/root/n$n" --name n$n --domain r$n --nodes 2 --socket "$T/n$n.sock" --listen 127.0.0.1:0 --allocation "$1" --restore-wait 3s --drain-rate 1kB/s 2> n$n.log &
     own+=($!)
   done
-  sleep 4
+  await decided
 }
 rank() { KEDGE_SOCKET=$T/n0.sock KEDGE_RUN=$1 KEDGE_RANK=0 KEDGE_SIZE=1 KB=8192 timeout -s KILL 110 ./rank "${@:2}" 2>&1 | tail -1; }
 boot first

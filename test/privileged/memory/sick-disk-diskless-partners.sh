@@ -5,7 +5,7 @@
 #   after at most three skips in a row: one for each of the two checkpoints that the nodes keep, and one more. Needs a loop device.
 # CONTROL=1: the other nodes have disks.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
-export KEDGE_SNAPSHOT=copy WAIT=20
+export KEDGE_SNAPSHOT=copy TRY=20
 first_at_exit 'fsfreeze -u "$T/n0"'; at_exit 'umount -l "$T/n0"'
 { mkdir "$T/n0" && truncate -s 256M "$T/image" && mkfs.ext4 -q "$T/image" && mount -o loop "$T/image" "$T/n0"; } || no_setup "no ext4 image"
 others=(--diskless); [ -z "$CONTROL" ] || others=()

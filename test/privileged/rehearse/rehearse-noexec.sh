@@ -4,6 +4,7 @@
 # real srun then starts the tasks with no guard, and they write over the real job's files. The verdict does not mention it.
 # Right: the real file is unchanged, because the write is denied or the rehearsal refuses to start and says why.
 # Needs: slurm-wlm munge iproute2 gcc, Landlock. CONTROL=1 mounts the working directory without noexec.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm
 build counter.c counter
 mkdir scratch results; echo "a month of results" >results/history

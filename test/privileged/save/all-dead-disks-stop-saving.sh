@@ -5,7 +5,7 @@
 # only as often as that disk or the store takes a checkpoint"): the job saves on, through the store.
 # With CONTROL=1 only a1's disk dies. Needs root, for ext4 images in a mount namespace of its own.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
-export WAIT=20; sick=(a1 b1); [ -z "$CONTROL" ] || sick=(a1)
+export TRY=20; sick=(a1 b1); [ -z "$CONTROL" ] || sick=(a1)
 at_exit 'for n in "${sick[@]}"; do umount "$T/$n"; done'
 for n in "${sick[@]}"; do
     { mkdir "$T/$n" && truncate -s 50M "$T/$n.image" && mkfs.ext4 -q "$T/$n.image" && mount -o loop "$T/$n.image" "$T/$n"; } || no_setup "no ext4 image"

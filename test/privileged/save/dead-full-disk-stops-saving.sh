@@ -6,7 +6,7 @@
 # With CONTROL=1 the disk dies as well, but with two pins on it. With HANG=1 it hangs instead.
 # Needs root, for an ext4 image in a mount namespace of its own.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
-export KB=512 WAIT=5
+export KB=512 TRY=5
 first_at_exit '[ -z "$HANG" ] || fsfreeze -u "$T/a"'; at_exit 'umount "$T/a"'
 { mkdir "$T/a" && truncate -s 100M "$T/image" && mkfs.ext4 -q "$T/image" && mount -o loop "$T/image" "$T/a"; } || no_setup "no ext4 image"
 flags=(--disk 4400KiB --drain-rate 500KB/s --nodes 3)

@@ -3,6 +3,7 @@
 # Wrong: every save fails, and the job is never launched again.
 # Right (run.md, "Scripts"): the next launch does without the spare, and saves. CONTROL=1 leaves the spare alone.
 # Needs: slurm-wlm munge iproute2 util-linux gcc.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job
 RACK=1 start_slurm 3

@@ -2,6 +2,7 @@
 # A job on a bucket is submitted with its secret in sbatch's --export, which Slurm hands on to each srun. It rehearses, and then runs.
 # Right: both reach the bucket, and the secret is on no srun's command line.
 # Needs: slurm-wlm munge iproute2 gcc minio-server.
+# Takes about 50 s.
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm minio
 start_minio; new_store; build_rank
 mkdir bin work

@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" agents
 mkdir $T/fs; truncate -s 24M $T/img; mkfs.ext4 -q -m0 -b 4096 $T/img && mount -o loop $T/img $T/fs || no_setup "no loop device"
 at_exit 'umount -l $T/fs'
-S=$T/fs/store; export KEDGE_SOCKET=$T/own.sock WAIT=5
+S=$T/fs/store; export KEDGE_SOCKET=$T/own.sock
 new_store
 allocation() { timeout -k 3 110 $K run --store $S --max-failures 1 --agent "--dir $T/disk" -- $T/rank "$@" >$T/said 2>&1; }
 allocation p10 durable 20 durable 30 durable sleep1 || no_setup "$(cat $T/said)"

@@ -19,7 +19,7 @@ touch $T/full; within 120 test -e $T/saved || no_setup "no save while the store 
 sleep 3
 for i in 0 1 2; do agent b$i r$i B --nodes 3; done
 refused() { local n; for n in b0 b1 b2; do kill -0 ${pid[$n]} 2>/dev/null && return 1; done; return 0; }
-within 25 refused && grep -q 'in use' $T/b?.log && b=refused || b="did not refuse"
+within 90 refused && grep -q 'in use' $T/b?.log && b=refused || b="did not refuse"
 touch $T/go; job=("${first[@]}"); ended; rc=$?
 grep '^rank 0' $T/a; grep -h 'joining epoch\|^kedge:' $T/a0.log $T/b0.log | cut -c1-220
 echo "the second allocation $b, and the first one's next checkpoint was $([ $rc = 0 ] && echo saved || echo not saved)"

@@ -7,7 +7,7 @@
 # CONTROL=1: the store refuses nothing.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 at_exit 'chattr -i "$S/log"'
-export KB=2048 GOMAXPROCS=2 WAIT=20
+export KB=2048 GOMAXPROCS=2 TRY=20
 big="a0 a1 a2 a3 a4 a5 a6 a7 a8"
 for n in $big b0; do agent "$n" "${n:0:1}" A --nodes 10 --disk 17MiB; done; up 10
 words=; for s in 21 22 23 24; do words="$words await$T/go$s t$s touch$T/done$s"; done

@@ -4,6 +4,7 @@
 # Wrong: with those copies the node has no room for another checkpoint, and only another checkpoint would free them. Nothing is saved again.
 # Right (memory.md: it "saves only as often as the store takes a checkpoint"): a later checkpoint is saved. Needs a loop device.
 # CONTROL=1: the disk does not hang.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
 export KEDGE_SNAPSHOT=copy KB=$((128 << 10))
 first_at_exit 'fsfreeze -u "$T/n0"'; at_exit 'umount -l "$T/n0"'
