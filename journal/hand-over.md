@@ -24,7 +24,7 @@ The first two were weighed on paper, against the code. Only the third was built.
 
 1. The successor's launcher repeats `TAKE_OVER`. That is not logged: it lapses after 15 s, with a change of leader, or when the successor loses a node. Of two successors, the first keeps its place.
 2. The old launcher stops its model and sends `HAND_OVER`. The leader waits for the last save, ends the run, and has the store log say so. Whatever fails up to here leaves the job where it is.
-3. One Raft entry, the *cession*, decides. No run begins in that epoch again. Its leader then writes a vacant claim for the successor, which names the old allocation as a donor, and the newest checkpoint.
+3. One Raft entry, the *cession*, decides. No run begins in that epoch again. Its leader then writes a vacant claim for the successor, which names the old allocation as a donor, and the checkpoints that only its nodes have.
 4. A new agent claims the next epoch. The donors join it. `fleet.Live` leaves them out, so every rule that chooses nodes is right without knowing of them; the few that read reports use `fleet.Heard`.
 5. The new nodes fetch their shards while the model starts. A donor's copy counts for no domain, so ordinary repair brings every kept checkpoint into two new ones. A drain goes on in its directory, as after any restart.
 6. Once the new run has restored, and every kept checkpoint is durable or has its copies and its record in two new domains, the log drops the donors. Only then are they told to end.
@@ -40,16 +40,31 @@ The donors take the job back once the lease has stood still for 8 s and the succ
 
 The donors stay until the new run has restored, and not only until the copies are safe. The likeliest failure is a successor whose model cannot start. The status says when the copies are safe, so a launcher may leave sooner.
 
+## What it costs
+
+`go test ./internal/lab/hours -long -run Hours/HandOver -v` has real agents on a simulated clock, with 40 GB a node and links of 5 GB/s. The link's time is 8 s, and a drain and a read would take 4,000 s. The time runs from `HAND_OVER`, with the last checkpoint saved, to the first step.
+
+| The model starts in | The job stands still for |
+|---|---|
+| no time | 8.35 s |
+| 60 s | 60.2 s |
+
+On real clocks, with nine agents and an S3 server on one loaded machine, the new epoch served 0.15 to 0.25 s after the cession. So the gathering that design (a) would have saved is cheap. It grows with the number of durable checkpoints, whose manifests the claim reads. It has not been measured on thousands of nodes.
+
 ## What the tests found
 
 - A repair that was under way at the release went on from the store. A repair now ends when its last source leaves the nodes.
 - With all donors cut off, the new run fell back, and its first commit, not yet saved, passed for proof that the handed checkpoint was known. The donors were released with the only copies.
 - With one domain, a last save that stood still was given up, and the job was handed over without it. Now the hand-over fails.
 - A node that had died before the hand-over cost every restore 2 s, on real agents. The log names the newest checkpoint, so once that is whole, no restore waits for anyone.
+- At first the log named only the newest checkpoint. A donor that was away with the only record of an older one was released (2 of 700 seeds).
+- A successor whose predecessor had died waited only 2 s for it, and then found "nothing to restore", though the old agents were restarting. It now waits `--restore-wait`, if the log shows a drain under way.
+- With shards of one chunk, every reader took all from the same holder, and the transfer took twice the link's time: 16.3 s, against 8.4 s now.
 - Reading found one more. A successor of which too few nodes have come puts them in the roster, under the old allocation's name. The old one would then have waited for those nodes in order to take the job back.
 
 ## What it does not do
 
 - A diskless job's checkpoint that stays only for its drain has no record on the nodes. Its drain starts again with the newest.
-- Released nodes keep their files. They are dropped if the node comes back to the job.
+- Released nodes keep their files, as a last resort. Another job may delete them for room.
+- A launcher that is frozen cannot end its model. If the job is taken back meanwhile, that model's ranks live until their next call is refused.
 - A donor that is away with the only copy of something is waited for 20 times `--restore-wait`. After that, the checkpoint is lost like any whose nodes are gone.

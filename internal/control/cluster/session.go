@@ -137,6 +137,9 @@ func (s *session) receive() (served bool, err error) {
 		case err != nil:
 			return served, err
 		case down.Released:
+			if down.Orders != nil {
+				s.node.Obey(down.Orders)
+			}
 			return served, epoch.ErrReleased
 		case down.Term == 0:
 			return served, &turnedAway{down.Redirect, down.Refused, down.Claiming}

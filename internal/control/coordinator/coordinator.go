@@ -108,7 +108,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.collector = collect.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores)
 	c.repairer = repair.New(c.term, c.fleet, c.roles, c.copies, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector)
 	c.keeper = timekeeper.New(c.term, c.fleet, c.runs, c.restores)
-	c.handover = handover.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.attempts)
+	c.handover = handover.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.attempts, c.collector)
 	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.witness, c.runs, c.work, c.collector, c.keeper)
 	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.tasks, c.attempts, c.restores, c.collector)
 	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores, c.collector, c.keeper, c.storeLog)
@@ -139,8 +139,8 @@ func (c *Coordinator) Step(now time.Time) Output {
 	c.witness.StepUnlogged()
 	c.storeLog.Step()
 	out.Downs = c.sender.Send()
-	for _, session := range c.handover.Released() {
-		out.Downs = append(out.Downs, orders.Down{Session: session, Message: &pb.Down{Term: c.term.Config().Term, Released: true}})
+	for _, farewell := range c.handover.Released() {
+		out.Downs = append(out.Downs, orders.Down(farewell))
 	}
 	out.Entries, out.Jobs, out.Again = c.term.Flush()
 	out.Awaited = c.witness.Unconfirmed() || c.witness.AwaitsRecords() || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && !k.ViaStore() })

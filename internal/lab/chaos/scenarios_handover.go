@@ -136,20 +136,36 @@ func (m *machine) troubledHandOver(stage int, strike func(old, next share)) {
 	}
 	m.mayEnd(m.r.nodes, true)
 	strike(old, next)
+	m.r.must(m.send(&pb.Command{Verb: pb.Command_LIST})) // a leader that has been replaced would still give its status
 	holder, status := m.awaitHolder(old, next)
 	if holder.name == old.name && status.Handover == nil {
 		m.moveTo(old)
 		m.handOver(next)
 		return
 	}
-	m.moveTo(holder)
-	m.r.relaunch()
-	m.r.saving()
-	m.awaitRelease()
-	if holder.name == old.name {
+	if m.settleIn(old, next); m.holder.name == old.name {
 		old = next
 	}
 	m.end(old)
+}
+
+// settleIn runs the job in whichever share has it, until that has released the other. Until then, it can still be taken back.
+func (m *machine) settleIn(shares ...share) {
+	m.r.owed("the end of the hand-over", 0, func(ctx context.Context) error {
+		for launched := false; ctx.Err() == nil; m.r.sleep(100 * time.Millisecond) {
+			holder, status := m.awaitHolder(shares...)
+			if !launched || holder.name != m.holder.name || m.r.job.now().exited > 0 {
+				m.mayEnd(m.r.nodes, true)
+				m.moveTo(holder)
+				m.r.relaunch()
+			}
+			if launched = true; status.Handover == nil {
+				return nil
+			}
+		}
+		return ctx.Err()
+	})
+	m.r.saving()
 }
 
 // strike harms some nodes, or with none the store, for a moment or for longer than the other side waits.

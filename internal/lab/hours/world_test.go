@@ -95,6 +95,10 @@ func newWorld(t *testing.T, racks int) *world {
 // allocate starts agents on new nodes, with the disks that `kedge plan` asks for.
 func (w *world) allocate(allocation string) {
 	w.release()
+	w.start(allocation, false)
+}
+
+func (w *world) start(allocation string, takeOver bool) {
 	for i := range working + spares {
 		n := &node{name: fmt.Sprint(allocation, i)}
 		n.in.rate.Store(linkRate)
@@ -103,6 +107,7 @@ func (w *world) allocate(allocation string) {
 		c := agent.Defaults()
 		c.Store, c.Dir, c.Name, c.Domain = filepath.Join(w.dir, "store"), filepath.Join(w.dir, n.name), n.name, fmt.Sprint("rack", i%w.racks)
 		c.Listen, c.Advertise, c.Allocation, c.Nodes = "127.0.0.1:0", fmt.Sprint("127.0.1.", i+1), allocation, working+spares
+		c.TakeOver = takeOver
 		c.Disk = need.Of(need.Job{State: ranksPerNode * rankBytes, Ranks: ranksPerNode, Keep: c.Keep, Copies: c.Copies}).Disk
 		c.Log = slog.New(slog.NewTextHandler(w.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", n.name)
 		shared, err := store.Open(c.Store)

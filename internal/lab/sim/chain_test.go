@@ -280,7 +280,7 @@ func (c *chain) strike() {
 }
 
 // A chain has twice the nodes at work, so this takes half as many seeds.
-func TestHandOversKeepThePromises(t *testing.T) {
+func TestHandOversLoseNothing(t *testing.T) {
 	if *seed != 0 {
 		c := newChain(*seed, func(line string) { t.Log(line) })
 		c.play()

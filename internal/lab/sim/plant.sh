@@ -7,7 +7,7 @@ set -euo pipefail
 cd "$(dirname "$0")/../../.."
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-wanted=" $* " missed=0
+wanted=" $* " missed=0 simulation=TestPromises
 go test -c -vet=off -o "$scratch/sound" ./internal/lab/sim
 
 # plant BUG FILE SED-SCRIPT [TEST]. A bug that the simulation does not reach must fail that test of the coordinator.
@@ -26,10 +26,10 @@ plant() {
   fi
   go test -c -vet=off -overlay "$scratch/overlay.json" -o "$scratch/sim" ./internal/lab/sim
   for from in $(seq 1 20 300); do
-    "$scratch/sim" -test.run Promises -from "$from" -seeds 20 >"$scratch/out" 2>&1 || true
+    "$scratch/sim" -test.run "$simulation" -from "$from" -seeds 20 >"$scratch/out" 2>&1 || true
     if found=$(grep -m1 -oE 'seed [0-9]+ at .*' "$scratch/out"); then
       read -r _ seed _ <<<"$found"
-      if "$scratch/sound" -test.run Promises -seed "$seed" >/dev/null; then
+      if "$scratch/sound" -test.run "$simulation" -seed "$seed" >/dev/null; then
         echo "caught $1: $found"
       else
         echo "seed $seed fails without $1 too" && missed=1
@@ -92,4 +92,17 @@ plant slow-network-blamed control/fitness/survey.go 's/standsOut = 4/standsOut =
 plant sick-leader-stays control/coordinator/rest.go 's/!c.fleet.Standing(self).MustYield()/true/'
 plant sick-voters-stay control/coordinator/roles/voters.go 's/ro.electable(count)/ro.fleet.Live()/'
 plant sick-partners-stay control/coordinator/roles/partners.go 's/len(well) < len(nodes)/false/; s/ || ro.fleet.Sick(p)//'
+
+simulation=TestHandOvers
+plant donors-count control/coordinator/copies/copies.go 's/if !c.cat.HasDonors() {/if true {/'
+plant donors-take-copies control/coordinator/fleet/fleet.go 's/n.Live() && !n.donor/n.Live()/'
+plant successors-are-members control/coordinator/handover/lobby.go 's/case allocation == h.cat.Stored.Allocation,/& first.Successor,/'
+plant released-unrecorded control/coordinator/handover/donors.go 's/if h.atStake(k) && (len/if false \&\& (len/'
+plant released-before-resuming control/coordinator/handover/donors.go 's/if !h.resumed() || /if /'
+plant released-while-away control/coordinator/handover/donors.go 's/return lastHope \* h.term.RestoreWait(), true/return h.term.RestoreWait(), true/'
+plant released-ahead-of-log control/coordinator/handover/lobby.go 's/if h.cat.Stored.Handover == nil {/if true {/'
+plant ceded-mid-save control/coordinator/handover/cede.go 's/return running || saving || /return running || /'
+plant run-after-cession control/coordinator/runs/succession.go 's/if ru.cat.Cession != nil {/if false {/'
+plant nodes-confirm-beside-donors control/catalog/handover.go 's/ && stored.Handover == nil//'
+plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//'
 exit $missed

@@ -41,6 +41,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return a.serve(cluster.Run) })
 	if err := group.Wait(); errors.Is(err, epoch.ErrReleased) {
 		a.Log.Info("released", "reason", err)
+		a.leaveDisk()
 	} else if ctx.Err() == nil {
 		return err
 	}
@@ -98,6 +99,19 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 		return context.Cause(membership)
 	}
 	return err
+}
+
+// leaveDisk notes what the last orders have left for other jobs to delete.
+func (a *Agent) leaveDisk() {
+	a.Lock()
+	ids := a.Orders.Dispensable
+	a.Unlock()
+	if a.held.Disk == nil || len(ids) == 0 {
+		return
+	}
+	if err := a.held.Disk.MarkDispensable(ids); err != nil {
+		a.Log.Warn("cannot note that this node's copies are no longer needed", "error", err)
+	}
 }
 
 // close is called once the agent's context has ended.

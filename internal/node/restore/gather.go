@@ -69,6 +69,11 @@ func (r *Reader) Read(ctx context.Context, o *Order) error {
 		for _, peer := range r.holders(t) {
 			holders = append(holders, r.peer(peer, t.source.StoreKey != "" && !r.storeFailed))
 		}
+		// The holder that starts first gets all of a small shard, so they take turns at that.
+		if len(holders) > 1 && len(o.Refs) > 0 {
+			first := int(o.Refs[0].Rank) % len(holders)
+			holders = slices.Concat(holders[first:], holders[:first])
+		}
 		h := r.src.held.Get(r.Bundle.Id)
 		if h != nil && t.source.StoreKey != "" {
 			pass(hedged(r.held(h, transfer.CrawlRate, storeHedges*r.src.HedgeDelay), holders)...)

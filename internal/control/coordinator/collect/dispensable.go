@@ -25,6 +25,9 @@ type Cached struct{ Holding *pb.Holding }
 // Thinned is a copy that stays only for its drain. Its node may drop it, should the ranks need the memory.
 type Thinned struct{ Holding *pb.Holding }
 
+// Donated is a donor's copy, which another job may delete once the donor is released.
+type Donated struct{ Holding *pb.Holding }
+
 // Record is a node's copy of a commit record.
 type Record struct {
 	Node *fleet.Node
@@ -40,6 +43,7 @@ type directories struct{}
 func (Copy) item()        {}
 func (Cached) item()      {}
 func (Thinned) item()     {}
+func (Donated) item()     {}
 func (Record) item()      {}
 func (checkpoint) item()  {}
 func (directories) item() {}
@@ -59,6 +63,9 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 		ok = co.secure[call{it.Holding.Run, it.Holding.Seq}]
 	case Thinned:
 		ok = co.thinned != call{} && co.thinned == call{it.Holding.Run, it.Holding.Seq}
+	case Donated:
+		b := co.copies.CommittedBundle(it.Holding.Bundle)
+		ok = co.garbage(it.Holding) || co.secure[call{it.Holding.Run, it.Holding.Seq}] || b != nil && co.copies.RedundantWith(b, nil, false)
 	case Record:
 		k := co.cat.Find(it.ID)
 		ok = co.copies.Retaining() && (k == nil && !it.Node.HasUnjudged(it.ID) || k.Saved() && !co.copies.IsLocal(it.ID) || k.Thinned() || it.Node.HasAnother(k))
@@ -77,12 +84,14 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 
 const noLeave = "something was deleted without leave"
 
-// Order adds the deletion of a Copy, a Cached, a Thinned or a Record to its node's orders.
+// Order adds the deletion of a Copy, a Cached, a Donated, a Thinned or a Record to its node's orders.
 func (d Dispensable) Order(down *pb.Down) {
 	switch it := d.item.(type) {
 	case Copy:
 		down.Orders.Drop = append(down.Orders.Drop, it.Holding.Bundle)
 	case Cached:
+		down.Orders.Dispensable = append(down.Orders.Dispensable, it.Holding.Bundle)
+	case Donated:
 		down.Orders.Dispensable = append(down.Orders.Dispensable, it.Holding.Bundle)
 	case Thinned:
 		down.Orders.Thinned = append(down.Orders.Thinned, it.Holding.Bundle)

@@ -6,6 +6,7 @@ package handover
 import (
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/collect"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/runs"
@@ -17,23 +18,24 @@ import (
 
 // Handover is a leader's dealings with other allocations.
 type Handover struct {
-	cat      catalog.Catalog
-	term     *term.Term
-	fleet    *fleet.Fleet
-	copies   *copies.Copies
-	witness  *witness.Witness
-	runs     *runs.Runs
-	tasks    *tasks.Tasks
-	attempts *attempts.Attempts
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	copies    *copies.Copies
+	witness   *witness.Witness
+	runs      *runs.Runs
+	tasks     *tasks.Tasks
+	attempts  *attempts.Attempts
+	collector *collect.Collector
 
 	lobby
 	ceding bool // the store is being told
 }
 
 // New returns the Handover of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks, at *attempts.Attempts) *Handover {
+func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks, at *attempts.Attempts, co *collect.Collector) *Handover {
 	return &Handover{
-		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi, runs: ru, tasks: ts, attempts: at,
+		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi, runs: ru, tasks: ts, attempts: at, collector: co,
 		lobby: lobby{waiting: map[uint64]*pb.Hello{}},
 	}
 }

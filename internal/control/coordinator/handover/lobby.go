@@ -18,8 +18,20 @@ const offerLasts = 15 * time.Second
 // No other part of the leader knows of them, so nothing can come to depend on one.
 type lobby struct {
 	waiting   map[uint64]*pb.Hello // by session
-	dismissed []uint64             // they have yet to be told
+	dismissed []Farewell           // they have yet to be told
 	offer     offer
+}
+
+// Farewell is the last message for a donor's session.
+type Farewell struct {
+	Session uint64
+	Message *pb.Down
+}
+
+func (h *Handover) dismiss(session uint64) *pb.Down {
+	down := &pb.Down{Term: h.term.Config().Term, Released: true}
+	h.dismissed = append(h.dismissed, Farewell{session, down})
+	return down
 }
 
 // offer is a launcher's word that it can run the job on the nodes that it has.
@@ -38,7 +50,7 @@ func (h *Handover) Receive(session uint64, first *pb.Up) bool {
 		maps.DeleteFunc(h.waiting, func(_ uint64, other *pb.Hello) bool { return other.Name == first.Hello.Name })
 		h.waiting[session] = first.Hello
 	default:
-		h.dismissed = append(h.dismissed, session)
+		h.dismiss(session)
 	}
 	return true
 }
@@ -46,12 +58,12 @@ func (h *Handover) Receive(session uint64, first *pb.Up) bool {
 // Leave takes in the end of any session.
 func (l *lobby) Leave(session uint64) { delete(l.waiting, session) }
 
-// Released returns the sessions that are now to hear that they may end. Until the store log says so, a later epoch would count on them.
-func (h *Handover) Released() (sessions []uint64) {
+// Released returns the farewells that may go out. Until the store log has dropped the donors, a later epoch would count on them.
+func (h *Handover) Released() (farewells []Farewell) {
 	if h.cat.Stored.Handover == nil {
-		sessions, h.dismissed = h.dismissed, nil
+		farewells, h.dismissed = h.dismissed, nil
 	}
-	return sessions
+	return farewells
 }
 
 func (l *lobby) nodesOf(allocation string) (count int) {

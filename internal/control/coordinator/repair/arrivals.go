@@ -25,7 +25,7 @@ func (re *Repairer) followStaging() (fetching bool) {
 func (re *Repairer) firstHolder(b *pb.Bundle, position int) *fleet.Node {
 	sized := re.cat.HasSaved || re.cat.Run.GetRestored() != 0
 	suits := func(n *fleet.Node) bool {
-		return n != nil && n.Live() && fleet.Roomy(n, b) && re.term.Since(n.LastFailure()) > timing.TaskRetry && (n.MemoryRoom() == 0 || sized)
+		return n != nil && n.Live() && !n.DiskTrouble() && re.term.Since(n.LastFailure()) > timing.TaskRetry && (n.MemoryRoom() == 0 || sized)
 	}
 	if n := re.staged[b.Id]; suits(n) {
 		return n

@@ -1,0 +1,45 @@
+package epoch
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func TestASuccessorClaimsOnlyOnceTheOldVotersAreDead(t *testing.T) {
+	dir := t.TempDir()
+	old, next := watcher(t, dir, "a"), watcher(t, dir, "b")
+	next.TakeOver = true
+	look(t, old, 0)
+	require.True(t, look(t, next, 0).Successor)
+	_, err := next.Look(t.Context(), start.Add(time.Hour))
+	require.ErrorIs(t, err, ErrSilent)
+	next.Dead = func(context.Context, uint64, []string) bool { return true }
+	view := look(t, next, time.Hour)
+	require.Equal(t, "b", view.Claimed.Stored.Allocation)
+	require.Nil(t, view.Entry.Handover, "one that comes late starts as any allocation does")
+}
+
+func TestADonorTakesBackAJobThatNobodyClaims(t *testing.T) {
+	dir := t.TempDir()
+	old, next, other := watcher(t, dir, "a"), watcher(t, dir, "b"), watcher(t, dir, "c")
+	require.ErrorIs(t, Cede(t.Context(), old.Store, look(t, old, 0).Entry.Epoch, &pb.Cession{To: "b"}), ledger.ErrFenced)
+	for _, after := range []time.Duration{0, 5 * time.Second} {
+		require.Nil(t, look(t, old, after).Entry)
+		require.Nil(t, look(t, other, 2*after).Entry)
+	}
+	back := look(t, old, 10*time.Second).Claimed.Stored
+	require.Equal(t, "a", back.Allocation)
+	require.Equal(t, []string{"b"}, back.Handover.Donors)
+	require.Equal(t, back.Epoch, look(t, next, 0).Entry.Epoch)
+
+	back.Number, back.Handover = back.Number+1, nil
+	require.NoError(t, ledger.Append(t.Context(), old.Store, back))
+	_, err := next.Look(t.Context(), start.Add(time.Hour))
+	require.ErrorIs(t, err, ErrReleased)
+}
