@@ -41,7 +41,7 @@ A model tried the first two. The others were seen only by reading.
   That stays so: the directory may have the newest work, or a rollback, and to pass it over would be a guess.
 - Four mounts of GlusterFS 10.3 that keep cuts of one output at the same moment hang in a lookup, within six rounds. They do so with `link`, and also with `O_EXCL` in its place, so that change was taken back.
   The hang came before two links could be seen to succeed, which would lose a cut. A restore checks its mark's sums, and so would fail and not be wrong. In a job it takes a thawed rank within the very call of its successor. Turns by `fcntl`, as the store takes, should cure both.
-- A hedge or a partner's copy that goes to a diskless node which has never had ranks leaves no room for them. A rank that dies just as its node's last rank calls could raise the room.
+- A diskless node that has never had ranks may fill their memory with copies that the store lacks. Their restore waits for the drain, but ranks that need far more than their state could be killed first. A rank that dies just as its node's last rank calls could raise the room.
 - On a large full node where only one rank waits for the agent, paced work shrinks to that rank's core.
 
 These were seen once.
@@ -67,6 +67,7 @@ Each test failed before its fix.
 | Without `kedge run`, a pin just before a power cut was forgotten. | [It is recorded before its call succeeds](owed-pins.md). | `test/e2e/pins/pin-dies-with-its-node.sh` |
 | An output could not be rolled forward over more than 64 cuts. | There is no limit. A cut is open only while it is read. | `TestAnOutputComesBackFromBehindAnyNumberOfCuts` |
 | `kedge files save` took another job's directory for its own, if their buckets differed only in the server. | [The note has the server too](bugs/s3-namesake-directory.md). | `s3-namesake-directory.sh` |
+| A diskless node that had never had ranks took so many copies that its first restore failed. | [The leader makes room](bugs/rollback-behind-pins.md). | `TestARestoreThatLacksRoomCostsItsOwnCopiesLast` |
 
 Those about backups, lost logs and rollbacks are in [a file of their own](bugs/rollback-and-record-leads.md).
 

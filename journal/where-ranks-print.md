@@ -24,3 +24,5 @@ There are two links, and each is checked on its own machine.
 **Kept:** rank 0 still listens to fanotify. A process outside the job, or one that the program starts with `popen`, breaks the manual's rule that only the rank writes the file. No rule on printing covers those, and the listener is cheap. It hears only its own node, and only after a write.
 
 **Cost.** A harmless `srun ./model | tee log` in a script is refused, and so is a rank whose container hides its parents. 0.4.0 had `--output` only with `--watch`, which cuts by labels and is not touched. A path from `kedge_output_path` needs no rule, since no script knows it.
+
+It was also tried with MPICH, and as an ordinary user under Slurm, who cannot read `slurmstepd`. PBS and real containers were not tried.

@@ -165,7 +165,7 @@ func (c *Coordinator) serve() {
 	c.witness.WitnessNotices()
 	c.witness.StepAnnouncements()
 	c.attempts.OwePins()
-	c.restores.Step(c.collector.NoteFailedRestore)
+	c.restores.Step(c.collector)
 	c.runs.StepVouch()
 	c.collector.Step()
 	c.work.StepFlaws()

@@ -14,8 +14,12 @@ import (
 )
 
 // TakeBuffer pins an empty buffer for a rank's blocks, waiting for room if it must. The caller holds the board's lock.
-func (src *Sources) TakeBuffer(ctx context.Context, rank uint32, bytes int64) (*tier.Buffer, error) {
-	buffer, err := src.bufferFor(ctx, tier.Key{Bundle: rand.Uint64(), Rank: rank}, bytes)
+func (src *Sources) TakeBuffer(ctx context.Context, rank uint32, bytes int64, noRoom NoRoom) (*tier.Buffer, error) {
+	key := tier.Key{Bundle: rand.Uint64(), Rank: rank}
+	buffer, err := src.bufferFor(ctx, key, bytes)
+	if src.mayFitLater(err, bytes) {
+		buffer, err = src.awaitBuffer(ctx, key, bytes, noRoom)
+	}
 	if err == nil {
 		buffer.Unlabel()
 	}

@@ -10,8 +10,13 @@ import (
 	"halyard.example/kedge/internal/node/tier"
 )
 
-// Prefetching says what else to do while a shard is brought into memory. Either field may be nil.
+// NoRoom is told again and again why a rank waits for a buffer, and then nil. The wait lasts until it returns an error.
+// It is called with the board's lock held.
+type NoRoom func(why error) (verdict error)
+
+// Prefetching says what else to do while a shard is brought into memory. Any field may be nil.
 type Prefetching struct {
+	NoRoom NoRoom
 	// Placed sees the buffer before any chunk. It must pin it to keep it.
 	Placed func(*tier.Buffer) error
 	// Verified sees each chunk in its place, from several goroutines. It is not written again.
@@ -36,6 +41,12 @@ func (r *Reader) Prefetch(ctx context.Context, s *bundle.Shard, how Prefetching)
 	}()
 	known := src.held.Pool.Knows(key)
 	buffer, err := src.bufferFor(ctx, key, s.Bytes)
+	if how.NoRoom != nil && src.mayFitLater(err, s.Bytes) {
+		src.Unlock()
+		r.YieldStore() // no drain starts while a node has a turn
+		src.Lock()
+		buffer, err = src.awaitBuffer(ctx, key, s.Bytes, how.NoRoom)
+	}
 	src.Unlock()
 	if err != nil {
 		return err
@@ -60,16 +71,40 @@ func (r *Reader) Prefetch(ctx context.Context, s *bundle.Shard, how Prefetching)
 	return err
 }
 
-// bufferFor is Pool.Stage, but waits for room. The caller holds the board's lock.
+// bufferFor is stage, but waits for the room that the node can make by itself. The caller holds the board's lock.
 func (src *Sources) bufferFor(ctx context.Context, key tier.Key, bytes int64) (buffer *tier.Buffer, err error) {
-	waitErr := src.held.AwaitRoom(ctx, src.Patience, func() bool {
-		buffer, err = src.held.Pool.Stage(key, bytes)
-		return !errors.Is(err, tier.ErrFull) || tier.Round(bytes) > src.held.Caps.Memory
-	})
-	switch {
-	case waitErr != nil:
-		return nil, waitErr
-	case err != nil:
+	if err := src.held.AwaitRoom(ctx, src.Patience, func() bool {
+		buffer, err = src.stage(key, bytes)
+		return !src.mayFitLater(err, bytes)
+	}); err != nil {
+		return nil, err
+	}
+	return buffer, err
+}
+
+// awaitBuffer goes on from bufferFor. Only the leader can free any more, so it says when to give up.
+func (src *Sources) awaitBuffer(ctx context.Context, key tier.Key, bytes int64, noRoom NoRoom) (*tier.Buffer, error) {
+	defer src.Sched.Restoring.Prop()()
+	defer noRoom(nil) //nolint:errcheck // the wait is over
+	for {
+		buffer, err := src.stage(key, bytes)
+		if !src.mayFitLater(err, bytes) {
+			return buffer, err
+		} else if err := noRoom(err); err != nil {
+			return nil, err
+		} else if err := src.AwaitFor(ctx, retryDelay, func() bool { return false }); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (src *Sources) mayFitLater(err error, bytes int64) bool {
+	return errors.Is(err, tier.ErrFull) && tier.Round(bytes) <= src.held.Caps.Memory
+}
+
+func (src *Sources) stage(key tier.Key, bytes int64) (*tier.Buffer, error) {
+	buffer, err := src.held.Pool.Stage(key, bytes)
+	if err != nil {
 		return nil, errcode.New(errcode.NoRoom, "node %s cannot restore rank %d: %w; %s",
 			src.Name, key.Rank, holdings.ExplainFull(err, "memory", bytes, src.held.Pool.Usage), holdings.MemoryAdvice(err))
 	}

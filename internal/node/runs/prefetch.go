@@ -102,6 +102,7 @@ func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader, id
 		}
 	}
 	return r.Prefetch(ctx, shard, restore.Prefetching{
+		NoRoom: rs.round.noRoomFor(k.id),
 		Placed: func(buffer *tier.Buffer) error {
 			host.Lock()
 			defer host.Unlock()

@@ -146,7 +146,7 @@ func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int
 		}
 		w.blocks, w.targets = append(w.blocks, b), append(w.targets, b.Target(&w.memory))
 	}
-	buffer, err := k.host.sources.TakeBuffer(ctx, k.id, bytes)
+	buffer, err := k.host.sources.TakeBuffer(ctx, k.id, bytes, k.restore.round.noRoomFor(k.id))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,8 +29,9 @@ type round struct {
 	choice   *pb.Choice
 	chosen   func() // lets second copies and drains go on
 	restored uint32
-	arrays   []uint64 // see pb.RoundReport; replaced, never changed
-	err      error    // the first failure here
+	arrays   []uint64         // see pb.RoundReport; replaced, never changed
+	err      error            // the first failure here
+	noRoom   map[uint32]error // why each of those ranks waits for a buffer
 	tiers    restore.Tally
 	known    map[uint64]*restore.Known
 
@@ -102,7 +104,7 @@ func (k *rank) joinRound() *recovery {
 		id := k.calls<<roundShift + k.restores
 		rd := r.rounds[id]
 		if rd == nil {
-			rd = &round{run: r, id: id, known: map[uint64]*restore.Known{}}
+			rd = &round{run: r, id: id, known: map[uint64]*restore.Known{}, noRoom: map[uint32]error{}}
 			r.rounds[id] = rd
 			rd.chosen = k.host.Sched.Restoring.Hold()
 			time.AfterFunc(choiceGrace, rd.chosen)
@@ -172,6 +174,18 @@ func (rd *round) fail(err error) {
 	}
 }
 
+func (rd *round) noRoomFor(rank uint32) restore.NoRoom {
+	return func(why error) error {
+		if (rd.noRoom[rank] == nil) != (why == nil) {
+			if rd.noRoom[rank] = why; why == nil {
+				delete(rd.noRoom, rank)
+			}
+			rd.run.host.Notify()
+		}
+		return rd.verdict()
+	}
+}
+
 func (rd *round) source(rank uint32) *pb.Source {
 	for _, s := range rd.choice.GetSources() {
 		if ranks.Contains(s.Bundle.GetRanks(), rank) {
@@ -183,6 +197,9 @@ func (rd *round) source(rank uint32) *pb.Source {
 
 func (rd *round) report() *pb.RoundReport {
 	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent, Arrays: rd.arrays}
+	if len(rd.noRoom) > 0 {
+		report.NoRoom = board.Text(rd.noRoom[slices.Min(slices.Collect(maps.Keys(rd.noRoom)))])
+	}
 	if rd.err != nil {
 		report.Error, report.ErrorCode = board.Text(rd.err), int32(errcode.CodeOf(rd.err))
 		if lost, ok := errors.AsType[*restore.LostError](rd.err); ok {

@@ -10,6 +10,7 @@ import (
 type Gate struct {
 	mu     sync.Mutex
 	holds  int
+	props  int
 	opened Signal
 }
 
@@ -27,11 +28,24 @@ func (g *Gate) Hold() (end func()) {
 	})
 }
 
-// Wait returns when nobody holds the gate, or ctx ends.
+// Prop keeps the gate open until end, for a holder that waits for the work which would give way.
+func (g *Gate) Prop() (end func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.props++
+	g.opened.Fire()
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.props--
+	}
+}
+
+// Wait returns when the gate is open, or ctx ends.
 func (g *Gate) Wait(ctx context.Context) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	_ = g.opened.Await(ctx, &g.mu, func() bool { return g.holds == 0 })
+	_ = g.opened.Await(ctx, &g.mu, func() bool { return g.holds == 0 || g.props > 0 })
 }
 
 // wayPatience keeps what gives way moving. To stop it would leave the store idle on all nodes at once.

@@ -91,12 +91,9 @@ func (co *Collector) freesRoom(skip *pb.Skip) bool {
 	return skip.GetShortage() == pb.Skip_DISK
 }
 
-// NoteFailedRestore takes in that n had no memory for a restore. That is a shortage only if older copies are in the way.
-func (co *Collector) NoteFailedRestore(n *fleet.Node) {
-	co.work.GiveUpThinned()
-	co.unrestored = co.cat.Run.GetChosen()
-	fits := n.StateBytes() <= n.Up().GetReport().GetUsage().GetMemoryCap()
-	co.short = co.short || fits && co.freesRoom(&pb.Skip{Node: n.Name(), Shortage: pb.Skip_MEMORY})
+// storeMoves reports whether a drain has lately made progress.
+func (co *Collector) storeMoves() bool {
+	return co.term.StoreError() == "" && co.term.Since(co.work.DrainMoved()) < co.term.AttemptDeadline()
 }
 
 // noteStuck finds a shortage that causes no skip, because a call with KEDGE_REQUIRED waits for room, or only some of a node's partners are full.
@@ -253,7 +250,7 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 		return
 	case co.inDoubt && slices.ContainsFunc(co.fleet.Live(), co.HoldsUnknown):
 		co.giveUpUnknown()
-	case co.cat.Drain.Id != 0 && co.term.StoreError() == "" && co.term.Since(co.work.DrainMoved()) < co.term.AttemptDeadline():
+	case co.cat.Drain.Id != 0 && co.storeMoves():
 		return
 	case giveUp(co.expendable):
 		co.term.Event(&pb.Event{Kind: "lost", Detail: "the job has no room to save, so the nodes drop a checkpoint that was lost or passed over, and is not pinned"})

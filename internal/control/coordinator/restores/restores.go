@@ -64,6 +64,7 @@ type round struct {
 	chosen  time.Time
 	broken  time.Time // since when the chosen checkpoint has not been whole
 	waiting time.Time // since when a restored rank has waited for ranks that have not joined
+	cramped bool      // an event has said that a node lacks room
 	owners  []int32   // rank to bundle, in the chosen checkpoint
 	read    term.Motion
 	trials  trials
@@ -77,12 +78,13 @@ type tally struct {
 	tiers    *pb.TierBytes
 	failure  *pb.RoundReport
 	failedOn *fleet.Node
+	cramped  []cramped
 	entered  int  // ranks on the nodes that are in it
 	stale    bool // a node entered it under an earlier epoch's choice
 }
 
-// Step picks a checkpoint for each new round, and gives each restore its verdict. It tells noRoom of a node that lacked the memory for one.
-func (rs *Restores) Step(noRoom func(*fleet.Node)) {
+// Step picks a checkpoint for each new round, and gives each restore its verdict.
+func (rs *Restores) Step(room Room) {
 	run := rs.cat.Running()
 	if run == nil {
 		return
@@ -106,7 +108,7 @@ func (rs *Restores) Step(noRoom func(*fleet.Node)) {
 		case choice.Id != 0:
 			rs.stepReshard(run, choice, &r.resharding)
 			rs.followRestore(r, t)
-			rs.watchRestore(run, choice, r, t, noRoom)
+			rs.watchRestore(run, choice, r, t, room)
 		}
 	}
 }
@@ -135,6 +137,9 @@ func (rs *Restores) tallyRounds(run *pb.Run) map[uint64]*tally {
 			t.tiers.Disk += r.Tiers.GetDisk()
 			t.tiers.Peer += r.Tiers.GetPeer()
 			t.tiers.Store += r.Tiers.GetStore()
+			if r.NoRoom != "" {
+				t.cramped = append(t.cramped, cramped{p.Node, r.NoRoom})
+			}
 			if r.Error != "" && (t.failure == nil || r.CorruptBundle != 0) {
 				t.failure, t.failedOn = r, p.Node
 			}
@@ -261,14 +266,14 @@ func (rs *Restores) NothingToRestore(passed []*pb.Checkpoint) error {
 	return errcode.New(errcode.Unreachable, "job %q has saved, but cannot be restored: %s. You can %s", rs.cat.Next.Job, why, next)
 }
 
-func (rs *Restores) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *tally, noRoom func(*fleet.Node)) {
+func (rs *Restores) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *tally, room Room) {
 	k := rs.cat.Find(choice.Id)
 	switch {
 	case t.failure != nil:
 		code := errcode.Code(t.failure.ErrorCode)
 		rs.doubtsReach = rs.doubtsReach || code == errcode.Unreachable
 		if code == errcode.NoRoom {
-			noRoom(t.failedOn)
+			room.NoteFailedRestore(t.failedOn)
 		}
 		if t.failure.CorruptBundle != 0 {
 			// A reader that blames no file in the store has had old orders, which named none.
@@ -297,7 +302,9 @@ func (rs *Restores) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *ta
 		rs.fail(choice, errcode.New(errcode.Unreachable, "%s any more; probe again", rs.explainPassed([]*pb.Checkpoint{k})[0]))
 		return
 	}
-	if t.restored > 0 {
+	if err := rs.awaitRoom(choice, r, t.cramped, room); err != nil {
+		rs.fail(choice, err)
+	} else if t.restored > 0 {
 		if err := rs.missingRanks(run, r, t); err != nil {
 			rs.fail(choice, err)
 		}
