@@ -40,7 +40,7 @@ type supervisor struct {
 	retreat  retreat
 	custody  custody
 	launches int
-	forming  time.Duration // for how long its own agents did not serve, before the first launch
+	forming  time.Duration // for how long its own agents did not serve or had not all joined, before the first launch
 
 	first             *pb.Status // at the first launch
 	before            *pb.Status // at the last launch
@@ -235,8 +235,10 @@ func (s *supervisor) place() {
 	limit, waited := s.NodeWait, s.Now.Sub(s.since)
 	if s.launches == 0 && s.layout.Joining && (s.Status == nil || s.Status.Waiting != "") {
 		limit, s.forming = max(limit, waits.JoinWait), waited
+	} else if s.layout.Joining && s.layout.slots == nil { // the layout ends this wait by itself
+		waited, s.forming = 0, waited
 	} else if s.launches == 0 {
-		waited -= min(s.forming, waits.JoinWait)
+		waited -= min(s.forming, 2*waits.JoinWait)
 	}
 	switch {
 	case s.out.Err != nil:

@@ -165,12 +165,14 @@ func TestSavingOneStepAgainAndAgainIsNoProgressForEver(t *testing.T) {
 	w.wantEnd(GaveUp, "without getting past step 6")
 }
 
-func TestTheWaitForNodesBeginsOnceTheirClusterServes(t *testing.T) {
+func TestAShortNodeWaitDoesNotHurryTheLastAgentToJoin(t *testing.T) {
 	s := newSupervisor(Config{NodeWait: 10 * time.Second}, Shape{Names: []string{"n0", "n1"}, Joining: true}, runPrefix+"a", start)
 	one := &pb.Status{Nodes: []*pb.NodeStatus{{Hello: &pb.Hello{Name: "n0"}, Up: true}}}
 	require.Nil(t, s.Decide(Observation{Now: start.Add(11 * time.Second)}).Result)
 	require.Nil(t, s.Decide(Observation{Now: start.Add(12 * time.Second), Status: one}).Result)
-	require.Equal(t, Stopped, s.Decide(Observation{Now: start.Add(22 * time.Second), Status: one}).Result.Outcome)
+	require.Nil(t, s.Decide(Observation{Now: start.Add(40 * time.Second), Status: one}).Result)
+	require.Nil(t, s.Decide(Observation{Now: start.Add(43 * time.Second), Status: one}).Result, "only now is n1 a node that is missing")
+	require.Equal(t, Stopped, s.Decide(Observation{Now: start.Add(51 * time.Second), Status: one}).Result.Outcome)
 }
 
 func TestAHaltThatIsHeardOfAfterTheExitIsAStop(t *testing.T) {
