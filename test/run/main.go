@@ -59,7 +59,7 @@ func runAll(paths []string, release string, jobs int, stall time.Duration, verbo
 	)
 	group.SetLimit(jobs)
 	began := time.Now()
-	for _, s := range scripts {
+	for i, s := range scripts {
 		group.Go(func() error {
 			got, err := s.run(installs.env(release, s), stall)
 			if err != nil {
@@ -78,7 +78,7 @@ func runAll(paths []string, release string, jobs int, stall time.Duration, verbo
 			}
 			return nil
 		})
-		if s.alone && group.Wait() != nil {
+		if s.alone && i+1 < len(scripts) && !scripts[i+1].alone && group.Wait() != nil {
 			break
 		}
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 // A script's header may ask for an earlier release, and may say how long it takes, so that the long ones start first.
-// One that measures time may ask to run alone.
+// The few that measure time may ask to run alone, before all others.
 var (
 	oldRelease = regexp.MustCompile(`OLD is release (\d\.\d)`)
 	runsAlone  = regexp.MustCompile(`(?m)^# Runs alone`)

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Every rank has saved and closed, but mpirun never ends, since a rank hangs on its way to MPI_Finalize. kedge run waits until the
-# allocation ends, even with --hang-after 5s, and says nothing. run.md admits it.
+# allocation ends, even with --hang-after 20s, and says nothing. run.md admits it.
 # Right (--hang-after: "when no rank calls Kedge for this long"): it ends the launcher, and exits with 70 or 75, or with 0 after a relaunch that finishes.
 # CONTROL=1: no rank hangs.
 . "$(dirname "$0")/../../lib/lib.sh" local
@@ -8,7 +8,7 @@ export KEDGE_SOCKET=$T/own.sock
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo OMPI_MCA_mpi_yield_when_idle=1
 build stuck-launcher.c prog
 cluster up --nodes 2 --racks 2
-"$K" run --dir "$T/k" --hang-after 5s -- mpirun --oversubscribe -n 2 ./prog $([ -n "$CONTROL" ] && echo never || echo after) >log 2>&1 & job=$!
+"$K" run --dir "$T/k" --hang-after 20s -- mpirun --oversubscribe -n 2 ./prog $([ -n "$CONTROL" ] && echo never || echo after) >log 2>&1 & job=$!
 first_at_exit 'for _ in 1 2 3; do kill -TERM $job && sleep 2; done'
 if within 120 eval '! kill -0 $job 2>/dev/null'; then
   wait $job; rc=$?; cat log; grep -q 'launch 1' log || no_setup "$(tail -1 log)"
@@ -19,4 +19,4 @@ if within 120 eval '! kill -0 $job 2>/dev/null'; then
   wrong "kedge run ended with $rc: $(tail -1 log)"
 fi
 cat log
-wrong "long after the launch, with --hang-after 5s, kedge run still waits, and its last line is: $(tail -1 log)"
+wrong "long after the launch, with --hang-after 20s, kedge run still waits, and its last line is: $(tail -1 log)"

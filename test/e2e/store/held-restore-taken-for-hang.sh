@@ -1,5 +1,5 @@
 #!/bin/bash
-# Under `kedge run --hang-after 5s`, step 20's two holders die, and the job resumes from step 10. The store goes down. The job takes step 11, and crashes once.
+# Under `kedge run --hang-after 15s`, step 20's two holders die, and the job resumes from step 10. The store goes down. The job takes step 11, and crashes once.
 # The relaunch's restore of step 11 waits for the store, which returns later.
 # Wrong: `kedge run` takes each wait for a hang, and gives the job up with 70.
 # Right ("may cost time"; the fix's own cost: it "resumes only once the store is back"): the job finishes. With CONTROL=1 the store is back before the crash. FLAGS="--fall-back 1" shows a rollback.

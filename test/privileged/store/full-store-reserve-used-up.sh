@@ -9,12 +9,13 @@ mkdir $T/fs; truncate -s 24M $T/img; mkfs.ext4 -q -m0 -b 4096 $T/img && mount -o
 at_exit 'umount -l $T/fs'
 S=$T/fs/store; export KEDGE_SOCKET=$T/own.sock
 new_store
-allocation() { timeout -k 3 110 $K run --store $S --max-failures 1 --agent "--dir $T/disk" -- $T/rank "$@" >$T/said 2>&1; }
+allocation() { timeout -k 3 "${limit:-110}" $K run --store $S --max-failures 1 --agent "--dir $T/disk" -- $T/rank "$@" >$T/said 2>&1; }
 allocation p10 durable 20 durable 30 durable sleep1 || no_setup "$(cat $T/said)"
 fill() { head -c 64M /dev/zero >>$T/fs/output; for _ in $(seq 300); do head -c 4k /dev/zero >>$T/fs/output || break; done; sync -f $T/fs; } 2>/dev/null
 fill; fill; n=0
 while [ -z "$CONTROL" ] && [ $n -lt 30 -a $SECONDS -lt 110 ]; do
-    allocation; n=$((n + 1)); echo "allocation $n restored '$(restored said)'; $(ls $S/reserve | wc -l) reserve files are left"
+    limit=20 allocation # the last one waits for room
+    n=$((n + 1)); echo "allocation $n restored '$(restored said)'; $(ls $S/reserve | wc -l) reserve files are left"
     [ "$(restored said)" = 30 ] || { tail -2 $T/said | cut -c1-250; break; }
 done
 op unpin 1000000001 --timeout 110s; rc=$?
