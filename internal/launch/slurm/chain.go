@@ -3,6 +3,7 @@ package slurm
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -43,7 +44,7 @@ func OpenChain(ctx context.Context, words []string) (*Chain, error) {
 	}
 	script, err := command(ctx, "scontrol", "write", "batch_script", os.Getenv("SLURM_JOB_ID"), "-")
 	if !strings.HasPrefix(script, "#!") {
-		return nil, errcode.New(errcode.Invalid, "--chain works only in a Slurm batch job, and Slurm gives no script for this one (%v)", err)
+		return nil, errors.Join(errcode.New(errcode.Invalid, "--chain works only in a Slurm batch job, and Slurm gives no script for this one"), err)
 	}
 	c := &Chain{own: link{Follows: allocationName(), Words: words}, script: script}
 	if at := strings.LastIndex(script, linkMark); at < 0 {
