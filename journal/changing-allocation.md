@@ -21,6 +21,8 @@ The new launcher waits in a `Lobby`, a pure type of its own. Inside the supervis
 
 The 10 s are no proof. Agents and ranks hang on the same tether, so a killed launcher's ranks end within a second, and a live one sees within 8 s that it was replaced. What remains is a frozen launcher whose agents were all killed too. Likewise, a job that comes back from a silent heir waits for Slurm to end that heir, and with no Slurm it is relaunched at once. In both cases the other model counts as stray ranks, as after the loss of a node: it can commit nothing, and cannot reach an output. To wait for ever would have made every failed hand-over the end of the job.
 
+An heir that has lost its store or its leader for `--restore-wait`, while the old nodes still wait, ends its own model. They take the job back 8 s after that.
+
 ## Smaller choices
 
 | Choice | Why |

@@ -14,11 +14,25 @@ type custody struct {
 	to       string    // the other allocation; empty while the job is here
 	epoch    uint64    // the last in which this one is known to have had the job
 	heard    time.Time // the last status
+	sure     time.Time // the last time that no other allocation could have been taking the job back
 	moved    bool      // the other has been seen to have it
 	halted   bool      // and the user has halted it there
 	resumed  bool      // a launch here has restored or saved
 	failed   bool      // an earlier hand-over did
 	summoned bool      // the chain's next allocation has been asked for
+}
+
+// shaky reports whether the allocation that the job came from may be taking it back unseen, as it does when the lease stands still.
+func shaky(now, last *pb.Status) bool {
+	return last.GetHandover() != nil && (now == nil || now.StoreError != "")
+}
+
+// lapsed reports whether that has lasted for nearly as long as the other waits.
+func (c *custody) lapsed(at time.Time, now, last *pb.Status) bool {
+	if !shaky(now, last) {
+		c.sure = at
+	}
+	return at.Sub(c.sure).Milliseconds() > last.GetSettings().GetRestoreWaitMs()
 }
 
 // heir returns the allocation that is ready for the job, if the job can go to it.

@@ -191,6 +191,20 @@ func TestAModelIsEndedWhenItsJobIsTakenBack(t *testing.T) {
 	require.Nil(t, w.outcome)
 }
 
+func TestAnHeirWithoutTheStoreRunsNoModel(t *testing.T) {
+	w := newHolder(t, Config{})
+	w.state.Settings, w.state.StoreError = &pb.Settings{RestoreWaitMs: 30_000}, "down"
+	w.pass(time.Minute)
+	w.state.Handover = &pb.HandoverStatus{Donors: []string{"z"}}
+	w.pass(25 * time.Second)
+	require.Zero(t, w.kills)
+	w.pass(time.Minute)
+	require.Nil(t, w.plan)
+	w.state.StoreError = ""
+	w.step(nil)
+	w.wantOn("n0 n1 n2 n3")
+}
+
 func TestAnHeirThatCannotBeginGivesTheJobBack(t *testing.T) {
 	w := newWorld(t, 4, Config{MaxFailures: 1})
 	w.state.Handover = &pb.HandoverStatus{Donors: []string{"a"}, Nodes: 4}

@@ -165,6 +165,9 @@ func (s *supervisor) supervise() {
 		s.end(Result{Outcome: Finished, Reason: "the job finished"})
 	case s.Exit != nil:
 		s.seekBlame(*s.Exit)
+	case s.custody.lapsed(s.Now, s.Status, s.last):
+		s.out.Kill = true
+		s.fail("the store or the leader is away, so the last allocation may take the job back", false)
 	case s.stop.reason != "":
 		s.halt(run)
 	case s.Status != nil:
@@ -263,6 +266,9 @@ func (s *supervisor) fill() string {
 	if s.Status.Waiting != "" {
 		return "the cluster: " + s.Status.Waiting
 	}
+	if shaky(s.Status, s.last) {
+		return "the store, to show that the job is still here: " + s.Status.StoreError
+	}
 	if s.layout.slots == nil {
 		if !s.layout.complete(s.Now, s.Status) {
 			return "every agent to join"
@@ -307,6 +313,7 @@ func (s *supervisor) launch() {
 	p.RollCall = s.needsRollCall(p.Idle)
 	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, slices.Clone(p.Idle), "", p.Run
 	s.narrator.resumed, s.signalled = 0, stepSignals{}
+	s.custody.sure = s.Now
 	s.pulse.start(s.Now)
 	s.startUp.launch(s.Now)
 	s.enter(running)
