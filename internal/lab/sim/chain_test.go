@@ -19,6 +19,9 @@ import (
 // One seed in calmEvery has no faults, so that its hand-overs are held to more.
 const calmEvery = 5
 
+// One in tightEvery has diskless nodes with little memory.
+const tightEvery = 7
+
 // stage is where an allocation's launcher stands.
 type stage int
 
@@ -60,6 +63,9 @@ func newChain(seed uint64, log func(string)) *chain {
 			w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", len(w.nodes)), domain: like.domain, diskless: like.diskless, disk: w.newDisk()})
 		}
 		w.drainOdds = 1 + w.rand.IntN(8)
+		if seed%tightEvery == 0 {
+			tighten(w, seed)
+		}
 		if c.calm {
 			w.settings.AttemptDeadlineMs = 120_000 // the model's drains show no progress
 		}
@@ -262,10 +268,11 @@ func (c *chain) strike() {
 			n.side, n.cutFromStore = 1, loseStore
 		}
 	}
-	if kind == 3 {
+	switch kind {
+	case 3:
 		c.w.logf("the store goes down")
 		c.w.storeDown = true
-	} else if kind == 4 {
+	case 4:
 		c.end(side)
 	}
 	c.w.excuse()

@@ -130,14 +130,16 @@ func gaveUpForRoom(w *world, gap *pb.Gap) bool {
 	return true
 }
 
-// newTightWorld gives every node no disk, and the memory for one of the three ways to save.
+// tighten gives every node no disk, and the memory for one of the three ways to save.
+func tighten(w *world, seed uint64) {
+	w.twist, w.settings.Keep, w.settings.Copies = plain, 1, 2
+	for _, n := range w.nodes {
+		n.diskless, n.room = true, stateBytes*[]int64{265, 215, 125}[seed%3]/100
+	}
+}
+
 func newTightWorld(seed uint64, log func(string)) *world {
-	w := newWorld(seed, log, func(w *world) {
-		w.twist, w.settings.Keep, w.settings.Copies = plain, 1, 2
-		for _, n := range w.nodes {
-			n.diskless, n.room = true, stateBytes*[]int64{265, 215, 125}[seed%3]/100
-		}
-	})
+	w := newWorld(seed, log, func(w *world) { tighten(w, seed) })
 	w.play()
 	return w
 }
