@@ -79,9 +79,9 @@ func checkCalmResume(w *world, r *run, id uint64) {
 	}
 }
 
-// checkStoreRead requires that, with no faults, what the last allocation saved comes from its nodes.
+// checkStoreRead requires that, with no faults, what the last allocation saved comes from its nodes. Those with little memory may have left it to the store.
 func checkStoreRead(w *world, n *node, source *pb.Source) {
-	if w.chain != nil && w.chain.calm && len(source.Holders) == 0 && w.callOf[source.Bundle.Id].run.allocation.name == n.allocation.from {
+	if w.chain != nil && w.chain.calm && n.room == 0 && len(source.Holders) == 0 && w.callOf[source.Bundle.Id].run.allocation.name == n.allocation.from {
 		w.violate("%s read the store, with no faults", n.name)
 	}
 }

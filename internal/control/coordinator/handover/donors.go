@@ -89,7 +89,7 @@ func (h *Handover) dependence() string {
 		return fleet.Names(away) + " may have copies that the job needs"
 	}
 	for _, k := range slices.Backward(h.cat.Checkpoints) {
-		if h.atStake(k) && (len(h.copies.HealthOf(k).Short()) > 0 || h.copies.Whole(k) && !h.witness.Recorded(k)) {
+		if h.atStake(k) && (len(h.copies.HealthOf(k).Short()) > 0 || h.copies.Whole(k) && !h.witness.Recorded(k)) && !h.copies.Lost(k) {
 			return fmt.Sprintf("checkpoint %d (step %d) is neither durable nor in enough of the new domains", k.Record.Id, k.Record.Step)
 		}
 	}
