@@ -26,6 +26,13 @@ func TestForgottenStateInC(t *testing.T) {
 	}
 }
 
+func TestForgottenStateThatShowsOnlyAtTheEnd(t *testing.T) {
+	t.Parallel()
+	out := rehearse(t, t.TempDir(), nil, 20, "tell 11 variables apart", "--", testenv.Compile(t, "cc", "-g", "testdata/counters.c"))
+	require.Regexp(t, `1\. needed +steps in counters\.c`, out)
+	require.NotContains(t, out, "2. needed")
+}
+
 func TestForgottenStateInCxx(t *testing.T) {
 	t.Parallel()
 	model := testenv.Compile(t, "c++", "-g", "-no-pie", "testdata/forgets.cc")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,11 +37,13 @@ var (
 // inquiry is the search for what a take's checkpoint lacked.
 type inquiry struct {
 	*rehearsal
-	resumed *take
-	own     *take
-	talk    audit.Dir
-	venue   venue
-	runs    int
+	resumed  *take
+	own      *take
+	talk     audit.Dir
+	venue    venue
+	unseen   []string
+	findings audit.Findings
+	runs     int
 }
 
 // nameForgotten follows a bad restart. The verdict stands whatever becomes of it.
@@ -58,9 +61,19 @@ func (r *rehearsal) nameForgotten(ctx context.Context, resumed *take, spent time
 			return q.pursue(ctx)
 		})
 	}
+	if err == nil {
+		err = q.pursueToEnd(ctx)
+	}
+	if len(q.findings.Suspects) > 0 {
+		err = errors.Join(err, q.report(q.findings))
+	}
 	if err = errors.Join(err, os.RemoveAll(q.own.dir)); err != nil {
 		r.Say("the search did not finish: " + err.Error())
 	}
+	for _, why := range q.unseen {
+		r.Say(why)
+	}
+	r.Say("the search cannot see the stack, the heap beyond Fortran's allocatable arrays, thread-local variables, files, or the state of system libraries, such as rand's")
 }
 
 func (q *inquiry) pursue(ctx context.Context) error {
@@ -77,13 +90,7 @@ func (q *inquiry) pursue(ctx context.Context) error {
 		defer cancel()
 		return q.run(ctx, putBack)
 	}
-	defer func() {
-		for _, why := range first.Unseen {
-			q.Say(why)
-		}
-		q.Say("the search cannot see the stack, the heap beyond Fortran's allocatable arrays, thread-local variables, files, or the state of system libraries, such as rand's")
-	}()
-	if len(first.Variables) == 0 {
+	if q.unseen = first.Unseen; len(first.Variables) == 0 {
 		return nil
 	}
 	plain, err := trial(nil)
@@ -96,8 +103,58 @@ func (q *inquiry) pursue(ctx context.Context) error {
 		q.Say("no static variable differs between the checkpoint and its restore")
 		return nil
 	}
-	findings, err := audit.Search(first, plain, trial)
-	return errors.Join(err, q.report(findings))
+	q.findings, err = audit.Search(first, plain, trial)
+	return err
+}
+
+// pursueToEnd settles a long list, when the fault shows only after the next checkpoint. Its trials are dear, and a short list is cheap to save.
+func (q *inquiry) pursueToEnd(ctx context.Context) error {
+	suspects := q.findings.Suspects
+	open := slices.DeleteFunc(slices.Clone(suspects), func(s audit.Suspect) bool { return s.Standing != audit.Open })
+	if len(open) <= shownSuspects || suspects[0].Standing == audit.Needed || !q.findings.Arrives || len(q.findings.Wrong) > 0 || q.ResumeRanks != 0 {
+		return nil
+	}
+	q.Say(fmt.Sprintf("the fault shows late, so trials of the whole job must tell %d variables apart", len(open)))
+	whole := func(differences int) audit.Outcome {
+		return audit.Outcome{Arrived: true, Suspects: open, Results: map[audit.Result]uint64{{Name: "its last results"}: uint64(differences)}}
+	}
+	findings, err := audit.Search(whole(0), whole(1), func(putBack []audit.Suspect) (audit.Outcome, error) {
+		c, err := q.retake(ctx, putBack)
+		if f := (*finding)(nil); errors.As(err, &f) {
+			return audit.Outcome{}, nil
+		}
+		return whole(len(slices.DeleteFunc(c.differing(), func(what string) bool { return slices.Contains(q.noisy, what) }))), err
+	})
+	// The open ones came first. These trials look at no variable, so they clear none.
+	for i, s := range findings.Suspects {
+		s.Standing = min(s.Standing, audit.Open)
+		suspects[i] = s
+	}
+	return err
+}
+
+// retake is the rehearsal's killed run once more, with some suspects put back after its restore.
+func (q *inquiry) retake(ctx context.Context, putBack []audit.Suspect) (c comparison, err error) {
+	quiet, rest := *q.rehearsal, q.rest
+	quiet.Say, rest.env = func(string) {}, q.talk.Env(q.kedge, math.MaxInt64)
+	q.runs++
+	if err := errors.Join(q.talk.Plan(q.runs-1, putBack), os.RemoveAll(q.work)); err != nil {
+		return c, err
+	}
+	defer os.RemoveAll(q.newTake("trial").dir)
+	t, err := quiet.take(ctx, "trial", leg{kept: q.resumed.kept, held: true}, rest)
+	if err != nil {
+		return c, err
+	}
+	return q.compare(q.unbroken, t)
+}
+
+func entry(i int, s audit.Suspect) string {
+	line := fmt.Sprintf("%3d. %-11s %s (%s)", i+1, s.Standing, s.Name, units.Size(s.Bytes))
+	if s.Resized {
+		line += ", which is not allocated alike after the restore"
+	}
+	return line
 }
 
 // run takes the job to the checkpoint after the audited one, which it does not save. So every run but the first resumes at the same place.
@@ -147,10 +204,7 @@ func (q *inquiry) report(f audit.Findings) error {
 	var all strings.Builder
 	shown, list := 0, filepath.Join(q.dir, "unsaved.txt")
 	for i, s := range suspects {
-		line := fmt.Sprintf("%3d. %-11s %s (%s)", i+1, s.Standing, s.Name, units.Size(s.Bytes))
-		if s.Resized {
-			line += ", which is not allocated alike after the restore"
-		}
+		line := entry(i, s)
 		if fmt.Fprintln(&all, line); i < shownSuspects || s.Standing == audit.Needed {
 			q.Say(line)
 			shown++

@@ -19,7 +19,7 @@ var (
 	rule     = strings.Repeat("-", 74)
 	boxStart = regexp.MustCompile(`^(Primary job |MPI_ABORT was |(mpirun|mpiexec|orterun|prterun)\S* )`)
 	// chatter matches Open MPI's other lines, MPICH's box, and the frames of a backtrace.
-	chatter = regexp.MustCompile(`^\s*$|^\[[\w.-]+:\d+\] |^={83}$|^=   [A-Z]|^#\d+ +0x[0-9a-f]+ in |^\tat \S+:\d+$`)
+	chatter = regexp.MustCompile(`^\s*$|^\[[\w.-]+(:\d+\] |\]\[\[)|^={83}$|^=   [A-Z]|^#\d+ +0x[0-9a-f]+ in |^\tat \S+:\d+$`)
 )
 
 // showTail shows why a run ended, and returns more of its log.

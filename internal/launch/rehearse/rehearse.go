@@ -80,6 +80,8 @@ type rehearsal struct {
 	slurm    bool
 	confined []string // the words of the guard
 	killed   *take    // once its node has been
+	unbroken *take
+	rest     leg      // of the job, after the kill
 	noisy    []string // the outputs that differ even between unbroken runs
 }
 
@@ -165,7 +167,8 @@ func (r *rehearsal) judge(ctx context.Context) error {
 		return err
 	}
 	killed := leg{kept: min((len(unbroken.checkpoints)+1)/2, lateKill), held: true}
-	resumed, err := r.take(ctx, "resumed", killed, leg{kept: whole.kept - killed.kept, held: whole.held, ranks: r.ResumeRanks})
+	r.unbroken, r.rest = unbroken, leg{kept: whole.kept - killed.kept, held: whole.held, ranks: r.ResumeRanks}
+	resumed, err := r.take(ctx, "resumed", killed, r.rest)
 	if err != nil {
 		return err
 	}

@@ -67,6 +67,7 @@ type leg struct {
 	kept  int  // of its first checkpoints
 	held  bool // it is ended at its next checkpoint call
 	ranks int  // 0: the job's own number
+	env   []string
 }
 
 // venue is the nodes and the store of one take.
@@ -262,7 +263,7 @@ func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 			cmd.Env = append(cmd.Env, r.moved(variable))
 		}
 	}
-	cmd.Env = slices.Concat(cmd.Env, v.env, []string{"PWD=" + r.work, StoreEnv + "=" + v.store, fmt.Sprint("KEDGE_REHEARSAL_CALLS=", l.kept)})
+	cmd.Env = slices.Concat(cmd.Env, v.env, l.env, []string{"PWD=" + r.work, StoreEnv + "=" + v.store, fmt.Sprint("KEDGE_REHEARSAL_CALLS=", l.kept)})
 	if l.held {
 		cmd.Env = append(cmd.Env, "KEDGE_REHEARSAL_CUE="+cue)
 	}
