@@ -3,6 +3,8 @@ package slurm
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -91,8 +93,14 @@ func (a *Allocation) Close(stopSteps func()) {
 	stopSteps()
 }
 
-// Name differs for each run of a job that is requeued.
-func (a *Allocation) Name() string { return allocationName() }
+// Name differs for each run of a job that is requeued. So it does for each `kedge run` of a
+// rehearsal, whose agents would otherwise wait for the diskless ones before them to return.
+func (a *Allocation) Name() string {
+	if os.Getenv("KEDGE_REHEARSAL_STORE") != "" {
+		return fmt.Sprint(allocationName(), ".", os.Getpid())
+	}
+	return allocationName()
+}
 
 // Job returns the nodes that the allocation began with.
 func (a *Allocation) Job() Job { return a.job }
