@@ -165,6 +165,9 @@ func suspects(s *pb.Status) []Suspect {
 		domain := nodes[0].Hello.GetDomain()
 		whole := Suspect{Name: domain, Domain: domain, Why: fmt.Sprintf("all %d nodes down for %s", len(nodes), Span(nodes[0].DownForMs))}
 		dead := len(nodes) > 1 && !slices.ContainsFunc(nodes, (*pb.NodeStatus).GetUp)
+		if !dead && nodes[0].SickDomain {
+			all = append(all, Suspect{Name: domain, Domain: domain, Why: "sick: " + nodes[0].Sick, weight: weightDisk * len(nodes)})
+		}
 		for _, n := range nodes {
 			name := n.Hello.GetName()
 			one := suspect(n, skips[name], attempts, slices.Contains(waitingFor, name), bereaved <= few || few > 0 && name == firstBereaved)
@@ -192,6 +195,7 @@ func suspect(n *pb.NodeStatus, skips []string, attempts int, awaited, diedFirst 
 	note(!n.Up && len(n.Ranks) == 0, weightOther, "down for %s", Span(n.DownForMs))
 	note(n.Died > 0 && diedFirst, weightDied, "%s died", Count(n.Died, "rank"))
 	note(n.Up && n.DiskTrouble != "", weightDisk, "%s", n.DiskTrouble)
+	note(n.Sick != "" && !n.SickDomain, weightDisk, "sick: %s", n.Sick)
 	note(len(skips) > 0, weightSkip*len(skips), "skipped %d of the last %d (%s)",
 		len(skips), attempts, strings.Join(slices.Compact(slices.Sorted(slices.Values(skips))), ", "))
 	note(n.Late > 0, weightLate*int(min(n.Late, recentAttempts)), "late for %s in a row", Count(n.Late, "checkpoint"))
