@@ -15,7 +15,7 @@ func benchControlCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "control",
 		Short:   "The real leader and Raft group under thousands of emulated agents",
-		Example: "  kedge bench control --nodes 10000",
+		Example: "  kedge bench control --nodes 8192 --rack-size 128 --interval 1m",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			result, err := swarm.Measure(cmd.Context(), config)
@@ -29,10 +29,13 @@ func benchControlCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Dir, "dir", "", "work in a new directory under this one (default: the temporary directory)")
-	flags.IntVar(&config.Nodes, "nodes", 2048, "emulated agents, in racks of 32; each takes a file descriptor")
+	flags.IntVar(&config.Nodes, "nodes", 2048, "emulated agents; each takes a file descriptor")
+	flags.IntVar(&config.RackSize, "rack-size", 32, "nodes in each rack")
 	flags.IntVar(&config.RanksPerNode, "ranks-per-node", 128, "ranks that each stands for")
-	flags.IntVar(&config.Repeats, "repeats", 5, "checkpoints, and restores")
-	flags.DurationVar(&config.Pause, "pause", time.Second, "time between a checkpoint's reports")
+	flags.IntVar(&config.Repeats, "repeats", 5, "checkpoints to time")
+	flags.DurationVar(&config.Pause, "pause", time.Second, "time that each of a checkpoint's four stages takes")
+	flags.DurationVar(&config.Interval, "interval", 0, "also measure the leader's average load, with one checkpoint in this time")
+	flags.IntVar(&config.Cores, "cores", 0, "cores that the leader may use (default: all)")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

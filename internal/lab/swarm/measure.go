@@ -1,10 +1,12 @@
 package swarm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/launch/local"
@@ -23,7 +26,10 @@ const (
 	// settleTime gives a false death time to show after a change of leader.
 	settleTime = 5 * time.Second
 	// Idle time is measured over idlePauses of the pauses between reports.
-	idlePauses = 10
+	idlePauses   = 10
+	mostRestores = 3
+	// In a whole interval, a checkpoint's stage takes one part in stagesInInterval.
+	stagesInInterval = 16
 )
 
 // Config describes one measurement.
@@ -31,9 +37,12 @@ type Config struct {
 	Dir          string
 	Binary       string
 	Nodes        int
+	RackSize     int
 	RanksPerNode int
 	Repeats      int
-	Pause        time.Duration // between a checkpoint's reports
+	Pause        time.Duration // that each stage of a checkpoint takes
+	Interval     time.Duration // over which the leader's average load is taken; 0 leaves that out
+	Cores        int           // that each voter may use; 0 for all
 }
 
 // Result holds the figures, in seconds unless named otherwise.
@@ -42,10 +51,12 @@ type Result struct {
 	Shards       int       `json:"shards"`
 	Connect      float64   `json:"connect_s"`
 	Saved        []float64 `json:"last_report_to_saved_s"`
+	Committed    []float64 `json:"last_report_to_first_told_s"`
 	Plan         []float64 `json:"restore_plan_s"`
 	Failover     float64   `json:"leader_death_to_saved_s"`
 	Silence      float64   `json:"leader_silence_to_saved_s"`
 	LeaderCPU    float64   `json:"leader_cpu_s_per_checkpoint"`
+	BusyLeader   float64   `json:"leader_percent_of_a_core,omitempty"`
 	IdleLeader   float64   `json:"idle_leader_percent_of_a_core"`
 	IdleVoter    float64   `json:"idle_voter_percent_of_a_core"`
 	LeaderPeakMB float64   `json:"leader_peak_mb"`
@@ -56,30 +67,39 @@ type Result struct {
 
 // WriteText prints the result for people.
 func (r *Result) WriteText(w io.Writer) error {
-	spread := func(s []float64) string { return fmt.Sprintf("%.2f-%.2f s", slices.Min(s), slices.Max(s)) }
+	spread := func(s []float64) string {
+		return fmt.Sprintf("%.2f-%.2f s, median %.2f", slices.Min(s), slices.Max(s), slices.Sorted(slices.Values(s))[len(s)/2])
+	}
 	_, err := fmt.Fprintf(w, `%d emulated agents, %d shards
 all connected            %.2f s
 last report to saved     %s
+  until all have heard   %s
 restore plan             %s
 leader's death to saved  %.2f s
 its silence to saved     %.2f s
 leader                   %.0f MB at its peak, %.2f CPU seconds a checkpoint
 idle, of a core          %.2f%% for the leader, %.3f%% for a voter
 false deaths             %d
-`, r.Nodes, r.Shards, r.Connect, spread(r.Saved), spread(r.Plan), r.Failover, r.Silence, r.LeaderPeakMB, r.LeaderCPU, r.IdleLeader, r.IdleVoter, r.FalseDeaths)
+`, r.Nodes, r.Shards, r.Connect, spread(r.Committed), spread(r.Saved), spread(r.Plan), r.Failover, r.Silence, r.LeaderPeakMB, r.LeaderCPU, r.IdleLeader, r.IdleVoter, r.FalseDeaths)
+	if err == nil && r.BusyLeader > 0 {
+		_, err = fmt.Fprintf(w, "over a whole interval    %.1f%% of a core for the leader\n", r.BusyLeader)
+	}
 	return err
 }
 
 // Measure starts a swarm, has it save and restore, kills its leader, and freezes the next.
 func Measure(ctx context.Context, config Config) (*Result, error) {
-	if config.Nodes < 2*rackSize || config.RanksPerNode < 1 || config.Repeats < 1 || config.Nodes > ranks.Max/config.RanksPerNode {
-		return nil, errcode.New(errcode.Invalid, "a swarm needs at least %d nodes, one repeat, and 1 to %d ranks in all", 2*rackSize, ranks.Max)
+	if config.RackSize < 1 || config.Nodes/2 < config.RackSize || config.Cores < 0 || config.Pause <= 0 || config.RanksPerNode < 1 || config.Repeats < 1 || config.Nodes > ranks.Max/config.RanksPerNode {
+		return nil, errcode.New(errcode.Invalid, "a swarm needs two full racks, one repeat, a pause, no negative --cores, and 1 to %d ranks in all", ranks.Max)
 	}
 	result := &Result{Nodes: config.Nodes, Shards: config.Nodes * config.RanksPerNode}
 	return result, local.InTempDir(ctx, config.Dir, func(dir string) error {
 		voters, err := local.Up(ctx, local.Config{
 			Dir: dir, Binary: config.Binary, Nodes: voterCount, Racks: voterCount, PlainStore: true, Attached: true,
 			AgentArgs: []string{"--nodes", fmt.Sprint(config.Nodes + voterCount)},
+			Customize: func(n *local.Node) {
+				n.Env = []string{fmt.Sprint("GOMAXPROCS=", cmp.Or(config.Cores, runtime.GOMAXPROCS(0)))}
+			},
 		})
 		if err != nil {
 			return err
@@ -108,11 +128,11 @@ func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Res
 		return err
 	}
 	for range s.config.Repeats {
-		saved, err := s.save(ctx, s.config.Pause)
+		committed, saved, err := s.save(ctx, s.config.Pause)
 		if err != nil {
 			return err
 		}
-		result.Saved = append(result.Saved, saved.Seconds())
+		result.Committed, result.Saved = append(result.Committed, committed.Seconds()), append(result.Saved, saved.Seconds())
 		time.Sleep(s.config.Pause)
 	}
 	after, err := leaderStat(ctx, voters, result)
@@ -120,7 +140,12 @@ func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Res
 		return err
 	}
 	result.LeaderCPU = (after.cpu - before.cpu) / float64(s.config.Repeats)
-	for range s.config.Repeats {
+	if s.config.Interval > 0 {
+		if err := s.interval(ctx, voters, result); err != nil {
+			return err
+		}
+	}
+	for range min(s.config.Repeats, mostRestores) {
 		plan, err := s.restore(ctx)
 		if err != nil {
 			return err
@@ -143,6 +168,25 @@ func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Res
 	return err
 }
 
+// interval measures the leader over one slow checkpoint and the time until the next, while the drain goes on.
+func (s *swarm) interval(ctx context.Context, voters *local.Cluster, result *Result) error {
+	before, err := leaderStat(ctx, voters, result)
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	if _, _, err := s.save(ctx, s.config.Interval/stagesInInterval); err != nil {
+		return err
+	}
+	rpc.Sleep(ctx, s.config.Interval-time.Since(start))
+	after, err := leaderStat(ctx, voters, result)
+	if err == nil && after.name != before.name {
+		return fmt.Errorf("the lead went from %s to %s with no fault", before.name, after.name)
+	}
+	result.BusyLeader = 100 * (after.cpu - before.cpu) / time.Since(start).Seconds()
+	return err
+}
+
 // idle measures the agents between checkpoints, while a drain of real length goes on.
 func (s *swarm) idle(ctx context.Context, voters *local.Cluster, result *Result) error {
 	leader, err := leaderStat(ctx, voters, result)
@@ -150,8 +194,8 @@ func (s *swarm) idle(ctx context.Context, voters *local.Cluster, result *Result)
 		return err
 	}
 	span := idlePauses * s.config.Pause
-	s.longTasks.Lock()
-	defer s.longTasks.Unlock()
+	s.store.Lock()
+	defer s.store.Unlock()
 	for sign, wait := -1.0, 2*s.config.Pause; sign <= 1; sign, wait = sign+2, span {
 		time.Sleep(wait)
 		for i, n := range voters.Nodes() {
@@ -188,7 +232,7 @@ func (s *swarm) failOver(ctx context.Context, voters *local.Cluster, strike func
 	if err := strike(old.name); err != nil {
 		return 0, err
 	}
-	_, err = s.save(ctx, 0)
+	_, _, err = s.save(ctx, 0)
 	return time.Since(start).Seconds(), errors.Join(err, voters.Kill(old.name))
 }
 

@@ -14,8 +14,8 @@ import (
 
 const (
 	bundleBytes = 40e9
-	// taskTime is how long a node takes over a drain, so that the leader always has one to schedule.
-	taskTime = 200 * time.Millisecond
+	// taskTime is how long a store of 500 GB/s takes over a bundle that packs to half.
+	taskTime = 40 * time.Millisecond
 )
 
 // node stands for an agent and its ranks. It says all that a real one would, and moves no data.
@@ -34,6 +34,7 @@ type node struct {
 	number   uint64
 	seq      uint64
 	step     int64
+	written  int64 // to the store
 	attempt  *pb.AttemptReport
 	round    *pb.RoundReport
 	received bool                  // a copy, since the last report
@@ -62,7 +63,7 @@ func (n *node) Report() *pb.Report {
 	}
 	report := &pb.Report{
 		Holdings: slices.Collect(maps.Values(n.holdings)), Tasks: slices.Collect(maps.Values(n.tasks)),
-		Usage: &pb.Usage{MemoryUsed: bundleBytes, MemoryCap: 2 * bundleBytes},
+		Usage: &pb.Usage{MemoryUsed: bundleBytes, MemoryCap: 2 * bundleBytes, StoreWritten: n.written},
 	}
 	if n.run == "" {
 		return report
@@ -96,11 +97,7 @@ func (n *node) Obey(orders *pb.Orders) {
 	for _, t := range orders.Tasks {
 		if n.tasks[t.Id] == nil {
 			n.tasks[t.Id] = &pb.TaskReport{Id: t.Id}
-			time.AfterFunc(taskTime, func() {
-				n.swarm.longTasks.RLock()
-				defer n.swarm.longTasks.RUnlock()
-				n.change(func() { n.tasks[t.Id] = &pb.TaskReport{Id: t.Id, Done: true, BytesDone: bundleBytes} })
-			})
+			go n.work(t.Id)
 		}
 	}
 	if o := n.runOrders(orders); o != nil {
@@ -114,6 +111,18 @@ func (n *node) Obey(orders *pb.Orders) {
 	if news {
 		n.change(func() {})
 	}
+}
+
+// work ends a task when its turn at the store is over, unless it has been cancelled.
+func (n *node) work(id uint64) {
+	n.swarm.store.Lock()
+	defer n.swarm.store.Unlock()
+	time.Sleep(taskTime)
+	n.change(func() {
+		if n.tasks[id] != nil {
+			n.tasks[id], n.written = &pb.TaskReport{Id: id, Done: true, BytesDone: bundleBytes}, n.written+bundleBytes/2
+		}
+	})
 }
 
 func (n *node) check() {
@@ -154,7 +163,14 @@ func (n *node) seal() {
 		root := sha256.Sum256(binary.LittleEndian.AppendUint64(nil, id))
 		bundle := &pb.Bundle{Id: id, Root: root[:], Ranks: n.ranks, Bytes: bundleBytes}
 		n.attempt = &pb.AttemptReport{Seq: n.seq, Step: n.step, Bundle: bundle}
-		n.holdings[id] = &pb.Holding{Bundle: id, Root: root[:], Run: n.run, Seq: n.seq, Synced: true, InMemory: true}
+		n.holdings[id] = &pb.Holding{Bundle: id, Root: root[:], Run: n.run, Seq: n.seq, InMemory: true, Lent: true}
+	})
+}
+
+func (n *node) sync() {
+	n.change(func() {
+		h := n.holdings[n.attempt.Bundle.Id]
+		n.holdings[h.Bundle] = &pb.Holding{Bundle: h.Bundle, Root: h.Root, Run: h.Run, Seq: h.Seq, Synced: true, InMemory: true}
 	})
 }
 

@@ -24,7 +24,6 @@ import (
 )
 
 const (
-	rackSize = 32
 	// stepTimeout bounds each wait for all nodes.
 	stepTimeout = 2 * time.Minute
 )
@@ -35,8 +34,8 @@ type swarm struct {
 	byName  map[string]*node
 	arrived chan struct{}
 	runs    int
-	// No task ends while longTasks is locked.
-	longTasks sync.RWMutex
+	// store takes one bundle at a time.
+	store sync.Mutex
 	// lastReport is when a node last began to report a partner's copy.
 	lastReport atomic.Pointer[time.Time]
 }
@@ -60,7 +59,7 @@ func (s *swarm) join(ctx context.Context, members *errgroup.Group, voters *local
 	for i := range s.config.Nodes {
 		// Only the first node of a rack is ever asked to vote, which halves the descriptors needed.
 		var listener net.Listener = newDeaf()
-		if i%rackSize == 0 {
+		if i%s.config.RackSize == 0 {
 			if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
 				return err
 			}
@@ -69,7 +68,7 @@ func (s *swarm) join(ctx context.Context, members *errgroup.Group, voters *local
 			swarm: s, changed: make(chan struct{}, 1), holdings: map[uint64]*pb.Holding{}, tasks: map[uint64]*pb.TaskReport{},
 			ranks: []*pb.Span{{First: uint32(i * s.config.RanksPerNode), Count: uint32(s.config.RanksPerNode), Stride: 1}},
 			hello: &pb.Hello{
-				Name: fmt.Sprintf("swarm%05d", i), Domain: fmt.Sprintf("swarm-rack%03d", i/rackSize), ControlAddress: listener.Addr().String(),
+				Name: fmt.Sprintf("swarm%05d", i), Domain: fmt.Sprintf("swarm-rack%03d", i/s.config.RackSize), ControlAddress: listener.Addr().String(),
 				DataAddress: "127.0.0.1:1", Allocation: status.Nodes[0].Hello.Allocation, Settings: status.Settings,
 			},
 		}
@@ -131,18 +130,32 @@ func (s *swarm) restore(ctx context.Context) (time.Duration, error) {
 	return plan, err
 }
 
-// save takes a checkpoint, whose three reports from each node come pause apart.
-// It returns the time from the last report until every node has heard "saved".
-func (s *swarm) save(ctx context.Context, pause time.Duration) (time.Duration, error) {
-	for _, phase := range []func(*node){(*node).call, (*node).seal} {
+// spread has the nodes do something one after another, within a span.
+func (s *swarm) spread(span time.Duration, do func(*node)) func(*node) {
+	start, done := time.Now(), 0
+	return func(n *node) {
+		done++
+		time.Sleep(time.Until(start.Add(span * time.Duration(done) / time.Duration(len(s.nodes)))))
+		do(n)
+	}
+}
+
+// save takes a checkpoint, each of whose four stages lasts for span. It returns the
+// times from the report of the last copy until the first node has heard "saved", and until all have.
+func (s *swarm) save(ctx context.Context, span time.Duration) (first, all time.Duration, err error) {
+	for _, stage := range []func(*node){(*node).call, (*node).seal, (*node).sync} {
+		do := s.spread(span, stage)
 		for _, n := range s.nodes {
-			phase(n)
+			do(n)
 		}
-		time.Sleep(pause)
 	}
-	_, err := s.timed(ctx, (*node).send, func(n *node, orders *pb.Orders) bool { return outcome(n.runOrders(orders), n.seq).GetId() != 0 })
+	heard := sync.OnceValue(time.Now)
+	_, err = s.timed(ctx, s.spread(span, (*node).send), func(n *node, orders *pb.Orders) bool {
+		return outcome(n.runOrders(orders), n.seq).GetId() != 0 && !heard().IsZero()
+	})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	return time.Since(*s.lastReport.Load()), nil
+	last := *s.lastReport.Load()
+	return heard().Sub(last), time.Since(last), nil
 }
