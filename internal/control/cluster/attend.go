@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/control/changes"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -29,6 +30,10 @@ type attendant struct {
 func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 	ctx, stop := context.WithCancelCause(l.ctx)
 	defer stop(nil)
+	keepOpen := context.AfterFunc(ctx, link.Close)
+	if err := l.inheritance.gather(first, func(up *pb.Up) error { return link.Receive(up) }); !keepOpen() || err != nil {
+		return
+	}
 	id, a := l.serial.Add(1), &attendant{hello: first.Hello, stop: stop, work: make(chan struct{}, 1)}
 	a.pulse = pulse{pace: l.pace, overdue: l.noteOverdue, stop: stop}
 	link.Tell(l.era.member.Clock)
@@ -44,10 +49,11 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 		l.dismiss(id, a)
 		time.AfterFunc(timing.Glance, link.Close)
 	})
+	var orders changes.Orders
 	for ctx.Err() == nil {
 		for _, next := range []*atomic.Pointer[pb.Down]{&a.heartbeat, &a.orders} {
 			if down := next.Swap(nil); down != nil {
-				_ = link.Send(down) // listen fails too
+				_ = link.Send(orders.Shorten(down)) // listen fails too
 			}
 		}
 		select {

@@ -38,6 +38,7 @@ type leader struct {
 	serial      atomic.Uint64               // of sessions and requests
 	wake        chan struct{}
 	congestion  congestion
+	inheritance inheritance
 	overdue     atomic.Int32  // sessions whose answer is
 	unanswered  atomic.Int32  // sessions that have yet to answer the heartbeat in hand
 	answered    chan struct{} // none is left

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/control/changes"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
@@ -35,8 +36,9 @@ type session struct {
 	doubting   atomic.Bool   // the next is so late that there may be a new leader
 	suspicious chan struct{} // doubting has been set
 
-	sending sync.Mutex
-	last    *pb.Report
+	sending  sync.Mutex
+	last     *pb.Report
+	reporter changes.Reporter
 }
 
 // session follows the leader at address until it is lost, and reports whether it ever served.
@@ -85,21 +87,22 @@ func (s *session) overdue(by time.Duration) {
 	}
 }
 
-// report needs the sending lock, so that reports go out in the order in which they were made.
+// report needs the sending lock, so that reports go out in the order in which they were made. Each must go, or the session end.
 func (s *session) report() *pb.Up {
 	s.last = s.node.Report()
 	ids, unsynced := s.records.list()
-	return &pb.Up{Report: s.last, Records: ids, Unsynced: unsynced, Fence: s.fence.Load(), Confirm: s.confirm.Load(), Notices: s.records.keptNotices()}
+	up := &pb.Up{Report: s.last, Records: ids, Unsynced: unsynced, Fence: s.fence.Load(), Confirm: s.confirm.Load(), Notices: s.records.keptNotices()}
+	s.reporter.Shorten(up)
+	return up
 }
 
 // send tells the leader all news. It ends when the link does, and leaves the reason to receive.
 func (s *session) send(ctx context.Context, failed string) {
 	inherited := s.records.inherited(s.era.number, s.era.nonce)
 	up := s.report()
-	up.Hello, up.Epoch, up.Inherited, up.Failed, up.Lineage = s.Hello, s.era.number, inherited, failed, s.lineage.Load()
+	up.Hello, up.Epoch, up.Failed, up.Lineage = s.Hello, s.era.number, failed, s.lineage.Load()
 	up.Successor = s.era.waiting
-	for {
-		err := s.link.Send(up)
+	for err := greet(s.link, up, inherited); ; err = s.link.Send(up) {
 		if s.sending.Unlock(); err != nil {
 			return
 		}
@@ -131,11 +134,13 @@ func (s *session) answer(heartbeat *pb.Down) error {
 }
 
 func (s *session) receive() (served bool, err error) {
+	var orders changes.Orders
 	for err == nil {
 		down := &pb.Down{}
-		switch err = s.link.Receive(down); {
-		case err != nil:
+		if err = s.link.Receive(down); err != nil {
 			return served, err
+		}
+		switch orders.Complete(down); {
 		case down.Released:
 			if down.Orders != nil {
 				s.node.Obey(down.Orders)

@@ -20,27 +20,25 @@ func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 	}
 	c.fleet.Connect(n, session, first, now)
 	c.sender.StartAfresh(n)
-	c.copies.AddCopies(n, first.Report.GetHoldings())
 	c.takeReport(n, first, now)
 }
 
-// Report replaces what is known of a session's node.
+// Report takes in a session's next report. None may be left out.
 func (c *Coordinator) Report(session uint64, up *pb.Up, now time.Time) {
 	if n := c.fleet.InSession(session); n != nil {
-		c.copies.ReplaceCopies(n, n.Up().Report.GetHoldings(), up.Report.GetHoldings())
 		c.takeReport(n, up, now)
 	}
 }
 
 func (c *Coordinator) takeReport(n *fleet.Node, up *pb.Up, now time.Time) {
-	if last := n.Up(); last != nil {
+	last, before, troubled := n.Up(), n.StateBytes(), n.DiskTrouble()
+	c.copies.TakeChanges(n, c.fleet.Hear(n, up, now))
+	if last != nil {
 		c.tasks.CountStoreUse(n, last.Report.GetUsage(), up.Report.GetUsage())
 		if up.Report.GetUsage().GetRefusals() > last.Report.GetUsage().GetRefusals() {
-			c.collector.NoteRefusal(n, up.Report, now)
+			c.collector.NoteRefusal(n, last.Report.GetUsage(), before, now)
 		}
 	}
-	before, troubled := n.StateBytes(), n.DiskTrouble()
-	n.Hear(up, now)
 	c.sender.NoteReport(n, now)
 	if after := n.StateBytes(); after > 2*before || before > 2*after || troubled != n.DiskTrouble() {
 		c.roles.PlaceAgain()
@@ -67,3 +65,12 @@ func (c *Coordinator) SetVoters(voters []*pb.Voter) {
 
 // WantedVoters returns who should vote, or nil while that is not yet clear.
 func (c *Coordinator) WantedVoters() []*pb.Voter { return c.roles.WantedVoters() }
+
+// Audit returns what is known of each node that has a session, and any fault in what has been made of that. It is for tests.
+func (c *Coordinator) Audit() (map[string]*pb.Up, error) {
+	known := map[string]*pb.Up{}
+	for _, n := range c.fleet.Heard() {
+		known[n.Name()] = n.Up()
+	}
+	return known, c.copies.Audit()
+}

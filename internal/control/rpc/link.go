@@ -112,10 +112,11 @@ func Frame(buffer []byte, m proto.Message) ([]byte, error) {
 	return frame, err
 }
 
-// Send returns once the kernel has the message.
+// Send returns once the kernel has the message. After one failure all fail, so the other end never sees a gap.
 func (l *Link) Send(m proto.Message) error {
 	frame, err := Frame(l.out, m)
 	if err != nil {
+		l.Close()
 		return err
 	}
 	if cap(frame) <= keptBuffer {

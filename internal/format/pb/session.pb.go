@@ -40,6 +40,8 @@ type Up struct {
 	Answer        bool                   `protobuf:"varint,11,opt,name=answer,proto3" json:"answer,omitempty"`                      // to a heartbeat, so its report has no news
 	CopyPace      float32                `protobuf:"fixed32,13,opt,name=copy_pace,json=copyPace,proto3" json:"copy_pace,omitempty"` // in an answer: the seconds a byte of its latest copy to a partner, so far
 	Successor     bool                   `protobuf:"varint,140,opt,name=successor,proto3" json:"successor,omitempty"`               // with hello: its allocation has yet to get the job
+	Changes       *UpChanges             `protobuf:"bytes,160,opt,name=changes,proto3" json:"changes,omitempty"`                    // if set, it stands for records and the report's holdings
+	Bringing      uint32                 `protobuf:"varint,161,opt,name=bringing,proto3" json:"bringing,omitempty"`                 // with hello: so many messages follow that have only a part of inherited
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,186 @@ func (x *Up) GetSuccessor() bool {
 	return false
 }
 
+func (x *Up) GetChanges() *UpChanges {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Up) GetBringing() uint32 {
+	if x != nil {
+		return x.Bringing
+	}
+	return 0
+}
+
+// UpChanges and DownChanges are since the session's last message of their kind. A session starts with empty lists.
+type UpChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Held          []*Holding             `protobuf:"bytes,1,rep,name=held,proto3" json:"held,omitempty"` // new, or not as they were
+	Dropped       []uint64               `protobuf:"fixed64,2,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
+	Records       *IDChanges             `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpChanges) Reset() {
+	*x = UpChanges{}
+	mi := &file_session_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpChanges) ProtoMessage() {}
+
+func (x *UpChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpChanges.ProtoReflect.Descriptor instead.
+func (*UpChanges) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UpChanges) GetHeld() []*Holding {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *UpChanges) GetDropped() []uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *UpChanges) GetRecords() *IDChanges {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+type DownChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dispensable   *IDChanges             `protobuf:"bytes,1,opt,name=dispensable,proto3" json:"dispensable,omitempty"`
+	Lasting       *IDChanges             `protobuf:"bytes,2,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DownChanges) Reset() {
+	*x = DownChanges{}
+	mi := &file_session_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DownChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DownChanges) ProtoMessage() {}
+
+func (x *DownChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DownChanges.ProtoReflect.Descriptor instead.
+func (*DownChanges) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DownChanges) GetDispensable() *IDChanges {
+	if x != nil {
+		return x.Dispensable
+	}
+	return nil
+}
+
+func (x *DownChanges) GetLasting() *IDChanges {
+	if x != nil {
+		return x.Lasting
+	}
+	return nil
+}
+
+// IDChanges turns one list into another. All of them rise.
+type IDChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Added         []uint64               `protobuf:"fixed64,1,rep,packed,name=added,proto3" json:"added,omitempty"`
+	Removed       []uint64               `protobuf:"fixed64,2,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IDChanges) Reset() {
+	*x = IDChanges{}
+	mi := &file_session_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IDChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IDChanges) ProtoMessage() {}
+
+func (x *IDChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IDChanges.ProtoReflect.Descriptor instead.
+func (*IDChanges) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IDChanges) GetAdded() []uint64 {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *IDChanges) GetRemoved() []uint64 {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
 // Down without orders is a heartbeat, a redirect or a refusal.
 type Down struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -194,13 +376,14 @@ type Down struct {
 	Notices       *Notices               `protobuf:"bytes,11,opt,name=notices,proto3" json:"notices,omitempty"`     // to keep in place of those before; if unset, those stay
 	Lineage       *Lineage               `protobuf:"bytes,12,opt,name=lineage,proto3" json:"lineage,omitempty"`     // of the run that fence names
 	Released      bool                   `protobuf:"varint,140,opt,name=released,proto3" json:"released,omitempty"` // the job has no more use for this node's allocation
+	Changes       *DownChanges           `protobuf:"bytes,160,opt,name=changes,proto3" json:"changes,omitempty"`    // if set, it stands for those lists of the orders
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Down) Reset() {
 	*x = Down{}
-	mi := &file_session_proto_msgTypes[1]
+	mi := &file_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +395,7 @@ func (x *Down) String() string {
 func (*Down) ProtoMessage() {}
 
 func (x *Down) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[1]
+	mi := &file_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +408,7 @@ func (x *Down) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Down.ProtoReflect.Descriptor instead.
 func (*Down) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{1}
+	return file_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Down) GetTerm() uint64 {
@@ -361,6 +544,13 @@ func (x *Down) GetReleased() bool {
 	return false
 }
 
+func (x *Down) GetChanges() *DownChanges {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // Lineage is what a later epoch must know of a run in order to resume it.
 type Lineage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -376,7 +566,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_session_proto_msgTypes[2]
+	mi := &file_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +578,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[2]
+	mi := &file_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +591,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{2}
+	return file_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lineage) GetOrigin() uint64 {
@@ -459,7 +649,7 @@ type Voter struct {
 
 func (x *Voter) Reset() {
 	*x = Voter{}
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +661,7 @@ func (x *Voter) String() string {
 func (*Voter) ProtoMessage() {}
 
 func (x *Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +674,7 @@ func (x *Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voter.ProtoReflect.Descriptor instead.
 func (*Voter) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{3}
+	return file_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Voter) GetId() uint64 {
@@ -527,7 +717,7 @@ type RaftPacket struct {
 
 func (x *RaftPacket) Reset() {
 	*x = RaftPacket{}
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +729,7 @@ func (x *RaftPacket) String() string {
 func (*RaftPacket) ProtoMessage() {}
 
 func (x *RaftPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +742,7 @@ func (x *RaftPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftPacket.ProtoReflect.Descriptor instead.
 func (*RaftPacket) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{4}
+	return file_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftPacket) GetEpoch() uint64 {
@@ -595,7 +785,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +797,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +810,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{5}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *News) GetChanged() bool {
@@ -655,7 +845,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +857,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +870,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Renewal) GetStored() *Ledger {
@@ -709,7 +899,7 @@ type Replaced struct {
 
 func (x *Replaced) Reset() {
 	*x = Replaced{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +911,7 @@ func (x *Replaced) String() string {
 func (*Replaced) ProtoMessage() {}
 
 func (x *Replaced) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +924,7 @@ func (x *Replaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replaced.ProtoReflect.Descriptor instead.
 func (*Replaced) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Replaced) GetEpoch() *Epoch {
@@ -769,7 +959,7 @@ type RaftSnapshot struct {
 
 func (x *RaftSnapshot) Reset() {
 	*x = RaftSnapshot{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +971,7 @@ func (x *RaftSnapshot) String() string {
 func (*RaftSnapshot) ProtoMessage() {}
 
 func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +984,7 @@ func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshot.ProtoReflect.Descriptor instead.
 func (*RaftSnapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftSnapshot) GetVoters() []*Voter {
@@ -823,7 +1013,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\xb8\x03\n" +
+	"node.proto\x1a\x0eoperator.proto\"\x82\x04\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -839,7 +1029,19 @@ const file_session_proto_rawDesc = "" +
 	" \x01(\v2\x0e.kedge.LineageR\alineage\x12\x16\n" +
 	"\x06answer\x18\v \x01(\bR\x06answer\x12\x1b\n" +
 	"\tcopy_pace\x18\r \x01(\x02R\bcopyPace\x12\x1d\n" +
-	"\tsuccessor\x18\x8c\x01 \x01(\bR\tsuccessor\"\xba\x04\n" +
+	"\tsuccessor\x18\x8c\x01 \x01(\bR\tsuccessor\x12+\n" +
+	"\achanges\x18\xa0\x01 \x01(\v2\x10.kedge.UpChangesR\achanges\x12\x1b\n" +
+	"\bbringing\x18\xa1\x01 \x01(\rR\bbringing\"u\n" +
+	"\tUpChanges\x12\"\n" +
+	"\x04held\x18\x01 \x03(\v2\x0e.kedge.HoldingR\x04held\x12\x18\n" +
+	"\adropped\x18\x02 \x03(\x06R\adropped\x12*\n" +
+	"\arecords\x18\x03 \x01(\v2\x10.kedge.IDChangesR\arecords\"m\n" +
+	"\vDownChanges\x122\n" +
+	"\vdispensable\x18\x01 \x01(\v2\x10.kedge.IDChangesR\vdispensable\x12*\n" +
+	"\alasting\x18\x02 \x01(\v2\x10.kedge.IDChangesR\alasting\";\n" +
+	"\tIDChanges\x12\x14\n" +
+	"\x05added\x18\x01 \x03(\x06R\x05added\x12\x18\n" +
+	"\aremoved\x18\x02 \x03(\x06R\aremoved\"\xe9\x04\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x15\n" +
@@ -860,7 +1062,8 @@ const file_session_proto_rawDesc = "" +
 	" \x01(\x06R\aconfirm\x12(\n" +
 	"\anotices\x18\v \x01(\v2\x0e.kedge.NoticesR\anotices\x12(\n" +
 	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\x12\x1b\n" +
-	"\breleased\x18\x8c\x01 \x01(\bR\breleased\"\xc0\x01\n" +
+	"\breleased\x18\x8c\x01 \x01(\bR\breleased\x12-\n" +
+	"\achanges\x18\xa0\x01 \x01(\v2\x12.kedge.DownChangesR\achanges\"\xc0\x01\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12)\n" +
 	"\brestored\x18\x02 \x01(\v2\r.kedge.ChoiceR\brestored\x12\x1f\n" +
@@ -911,51 +1114,61 @@ func file_session_proto_rawDescGZIP() []byte {
 	return file_session_proto_rawDescData
 }
 
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_session_proto_goTypes = []any{
 	(*Up)(nil),           // 0: kedge.Up
-	(*Down)(nil),         // 1: kedge.Down
-	(*Lineage)(nil),      // 2: kedge.Lineage
-	(*Voter)(nil),        // 3: kedge.Voter
-	(*RaftPacket)(nil),   // 4: kedge.RaftPacket
-	(*News)(nil),         // 5: kedge.News
-	(*Renewal)(nil),      // 6: kedge.Renewal
-	(*Replaced)(nil),     // 7: kedge.Replaced
-	(*RaftSnapshot)(nil), // 8: kedge.RaftSnapshot
-	(*Hello)(nil),        // 9: kedge.Hello
-	(*Record)(nil),       // 10: kedge.Record
-	(*Report)(nil),       // 11: kedge.Report
-	(*Notices)(nil),      // 12: kedge.Notices
-	(*Orders)(nil),       // 13: kedge.Orders
-	(*Choice)(nil),       // 14: kedge.Choice
-	(*Answer)(nil),       // 15: kedge.Answer
-	(*Ledger)(nil),       // 16: kedge.Ledger
-	(*Lease)(nil),        // 17: kedge.Lease
-	(*Epoch)(nil),        // 18: kedge.Epoch
+	(*UpChanges)(nil),    // 1: kedge.UpChanges
+	(*DownChanges)(nil),  // 2: kedge.DownChanges
+	(*IDChanges)(nil),    // 3: kedge.IDChanges
+	(*Down)(nil),         // 4: kedge.Down
+	(*Lineage)(nil),      // 5: kedge.Lineage
+	(*Voter)(nil),        // 6: kedge.Voter
+	(*RaftPacket)(nil),   // 7: kedge.RaftPacket
+	(*News)(nil),         // 8: kedge.News
+	(*Renewal)(nil),      // 9: kedge.Renewal
+	(*Replaced)(nil),     // 10: kedge.Replaced
+	(*RaftSnapshot)(nil), // 11: kedge.RaftSnapshot
+	(*Hello)(nil),        // 12: kedge.Hello
+	(*Record)(nil),       // 13: kedge.Record
+	(*Report)(nil),       // 14: kedge.Report
+	(*Notices)(nil),      // 15: kedge.Notices
+	(*Holding)(nil),      // 16: kedge.Holding
+	(*Orders)(nil),       // 17: kedge.Orders
+	(*Choice)(nil),       // 18: kedge.Choice
+	(*Answer)(nil),       // 19: kedge.Answer
+	(*Ledger)(nil),       // 20: kedge.Ledger
+	(*Lease)(nil),        // 21: kedge.Lease
+	(*Epoch)(nil),        // 22: kedge.Epoch
 }
 var file_session_proto_depIdxs = []int32{
-	9,  // 0: kedge.Up.hello:type_name -> kedge.Hello
-	10, // 1: kedge.Up.inherited:type_name -> kedge.Record
-	11, // 2: kedge.Up.report:type_name -> kedge.Report
-	12, // 3: kedge.Up.notices:type_name -> kedge.Notices
-	2,  // 4: kedge.Up.lineage:type_name -> kedge.Lineage
-	13, // 5: kedge.Down.orders:type_name -> kedge.Orders
-	10, // 6: kedge.Down.keep:type_name -> kedge.Record
-	12, // 7: kedge.Down.notices:type_name -> kedge.Notices
-	2,  // 8: kedge.Down.lineage:type_name -> kedge.Lineage
-	14, // 9: kedge.Lineage.restored:type_name -> kedge.Choice
-	3,  // 10: kedge.RaftPacket.from:type_name -> kedge.Voter
-	3,  // 11: kedge.RaftPacket.to:type_name -> kedge.Voter
-	15, // 12: kedge.News.answer:type_name -> kedge.Answer
-	16, // 13: kedge.Renewal.stored:type_name -> kedge.Ledger
-	17, // 14: kedge.Renewal.lease:type_name -> kedge.Lease
-	18, // 15: kedge.Replaced.epoch:type_name -> kedge.Epoch
-	3,  // 16: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 0: kedge.Up.hello:type_name -> kedge.Hello
+	13, // 1: kedge.Up.inherited:type_name -> kedge.Record
+	14, // 2: kedge.Up.report:type_name -> kedge.Report
+	15, // 3: kedge.Up.notices:type_name -> kedge.Notices
+	5,  // 4: kedge.Up.lineage:type_name -> kedge.Lineage
+	1,  // 5: kedge.Up.changes:type_name -> kedge.UpChanges
+	16, // 6: kedge.UpChanges.held:type_name -> kedge.Holding
+	3,  // 7: kedge.UpChanges.records:type_name -> kedge.IDChanges
+	3,  // 8: kedge.DownChanges.dispensable:type_name -> kedge.IDChanges
+	3,  // 9: kedge.DownChanges.lasting:type_name -> kedge.IDChanges
+	17, // 10: kedge.Down.orders:type_name -> kedge.Orders
+	13, // 11: kedge.Down.keep:type_name -> kedge.Record
+	15, // 12: kedge.Down.notices:type_name -> kedge.Notices
+	5,  // 13: kedge.Down.lineage:type_name -> kedge.Lineage
+	2,  // 14: kedge.Down.changes:type_name -> kedge.DownChanges
+	18, // 15: kedge.Lineage.restored:type_name -> kedge.Choice
+	6,  // 16: kedge.RaftPacket.from:type_name -> kedge.Voter
+	6,  // 17: kedge.RaftPacket.to:type_name -> kedge.Voter
+	19, // 18: kedge.News.answer:type_name -> kedge.Answer
+	20, // 19: kedge.Renewal.stored:type_name -> kedge.Ledger
+	21, // 20: kedge.Renewal.lease:type_name -> kedge.Lease
+	22, // 21: kedge.Replaced.epoch:type_name -> kedge.Epoch
+	6,  // 22: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -972,7 +1185,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

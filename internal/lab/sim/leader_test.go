@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/changes"
 	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
@@ -39,6 +40,7 @@ type leader struct {
 	lonely      int // its own ticks without a quorum
 	commits     int
 	heard       map[*node]*pb.Up // what its coordinator has been told by the nodes that it thinks are up
+	checked     map[*node]*pb.Up // what it had made of that, when last checked
 	allocations map[*node]string // as each last said
 }
 
@@ -47,7 +49,8 @@ type session struct {
 	id                     uint64
 	node                   *node
 	leader                 *leader
-	ups                    []*pb.Up
+	ups                    []message
+	reporter               changes.Reporter
 	downs                  []*pb.Down
 	nodeGone, leaderGone   bool
 	nodeWaits, leaderWaits int
@@ -79,7 +82,7 @@ func (w *world) lead(g *group, n *node) {
 	w.resign(n)
 	g.term++
 	config := coordinator.Config{Hello: n.hello, Term: g.term, Nonce: w.rand.Uint64()>>1 + 1, Keepers: w.keepers}
-	g.leader = &leader{node: n, group: g, term: g.term, c: coordinator.New(config, g.cat.Clone(), w.now), heard: map[*node]*pb.Up{}, allocations: map[*node]string{}}
+	g.leader = &leader{node: n, group: g, term: g.term, c: coordinator.New(config, g.cat.Clone(), w.now), heard: map[*node]*pb.Up{}, checked: map[*node]*pb.Up{}, allocations: map[*node]string{}}
 	n.leader = g.leader
 	g.leader.seat(g.voters)
 	w.logf("%s leads epoch %d, term %d", n.name, g.cat.Epoch(), g.term)
@@ -150,6 +153,7 @@ func (w *world) stepLeader(l *leader) {
 			l.c.Overdue = slices.ContainsFunc(l.sessions, func(s *session) bool { return s.leaderWaits > patience/5 })
 			l.c.Beat()
 			l.held = new(l.c.Step(w.now))
+			checkPictures(w, l)
 			if name, sent, due := l.c.Untold(); name != "" && !l.held.Again {
 				w.violate("%s was left with the orders %v, and not given %v", name, sent, due)
 			}
@@ -187,15 +191,15 @@ func sameVoters(a, b []*pb.Voter) bool {
 func (w *world) hear(l *leader, s *session) bool {
 	linked := w.linked(l.node, s.node)
 	if s.leaderWaits++; linked || s.node.frozen {
-		for _, up := range s.ups {
-			now := w.now
+		for _, m := range s.ups {
+			up, now := m.whole, w.now
 			if up.Hello != nil {
 				l.inbox = append(l.inbox, func() {
-					l.c.Connect(s.id, up, now)
+					l.c.Connect(s.id, m.short, now)
 					l.heard[s.node], l.allocations[s.node], s.joinedAt = up, up.Hello.Allocation, l.commits
 				})
 			} else {
-				l.inbox = append(l.inbox, func() { l.c.Report(s.id, up, now); l.heard[s.node] = up })
+				l.inbox = append(l.inbox, func() { l.c.Report(s.id, m.short, now); l.heard[s.node] = up })
 			}
 		}
 		s.ups = nil

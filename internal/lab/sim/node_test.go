@@ -135,7 +135,7 @@ func (w *world) stepNode(n *node) {
 	if s := n.session; s != nil {
 		if up := w.report(n); !proto.Equal(up, n.sent) {
 			n.sent = up
-			s.ups = append(s.ups, w.withAges(n, up))
+			s.send(w.withAges(n, up))
 		}
 	}
 }
@@ -176,7 +176,7 @@ func (w *world) seekLeader(n *node) {
 			first.Inherited = append(first.Inherited, n.records[id])
 		}
 	}
-	n.session.ups = []*pb.Up{first}
+	n.session.send(first)
 }
 
 func (w *world) listen(n *node) {

@@ -53,7 +53,12 @@ plant pins-ignored control/catalog/retain.go 's/pinned: *c.cat().Pinned(id)/pinn
 plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
 plant gaps-ignored control/catalog/policy.go 's/k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id/k.Saved() \&\& !k.Lost() \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
 plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(k)/return alive(k)/'
-plant record-in-one-domain control/coordinator/witness/records.go 's/CountDomains(keepers) >= 2/CountDomains(keepers) >= 1/'
+plant record-in-one-domain control/coordinator/witness/records.go 's/len(domains) >= 2/len(domains) >= 1/'
+plant drop-untold control/changes/reports.go 's/if listed < len(r.told) {/if listed+1 < len(r.told) {/'
+plant change-untold control/changes/reports.go 's/if t.holding != h && /if t.holding == nil \&\& /'
+plant picture-outlives-session control/coordinator/fleet/sessions.go 's/n.picture, n.touchedCopies = /_, n.touchedCopies = /'
+plant finding-outlives-copy control/coordinator/copies/survey.go '/^\tc.lookAgainAt(bundle)$/d'
+plant verdict-outlives-standing control/coordinator/collect/grounds.go 's/secure\[c\] != co.secure\[c\] || //'
 plant unsynced-commit control/coordinator/copies/copies.go 's/(synced || !disk)/(synced || !disk || true)/' TestDisklessPartnersDoNotSaveTheBundleOfANodeWithADisk
 plant surplus-dropped-blindly control/coordinator/copies/surplus.go 's/len(c.copies\[b.GetId()\]) <= copies/b == nil/; s/return fleet.CountDomains(staying) == copies/return true || fleet.CountDomains(staying) == copies/'
 plant first-save-unstored control/catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /' TestAJobsFirstSaveWaitsForTheStoreLog

@@ -143,12 +143,21 @@ func (set *Set) Report(report *pb.Report) {
 			report.DiskTrouble = board.Text(errSilentDisk)
 		}
 	}
+	report.Holdings = make([]*pb.Holding, 0, len(set.all))
 	for _, h := range set.all {
-		report.Holdings = append(report.Holdings, &pb.Holding{
-			Bundle: h.Index.ID, Root: h.root, Run: h.Index.Run, Seq: h.Index.Seq,
-			Synced: h.File != nil, InMemory: h.File == nil || set.InBuffers(h.Index), Lent: set.lent(h), Versions: h.versions, PackedBytes: h.packed,
-		})
+		report.Holdings = append(report.Holdings, set.list(h))
 	}
+}
+
+// list returns the same message for as long as it is true, which a session need not look into.
+func (set *Set) list(h *Holding) *pb.Holding {
+	if inMemory := h.File == nil || set.InBuffers(h.Index); h.listed == nil || h.listed.InMemory != inMemory {
+		h.listed = &pb.Holding{
+			Bundle: h.Index.ID, Root: h.root, Run: h.Index.Run, Seq: h.Index.Seq,
+			Synced: h.File != nil, InMemory: inMemory, Lent: set.lent(h), Versions: h.versions, PackedBytes: h.packed,
+		}
+	}
+	return h.listed
 }
 
 // Obey follows the board's orders. The caller holds its lock.

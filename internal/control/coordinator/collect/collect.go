@@ -38,7 +38,7 @@ type Collector struct {
 	inDoubt     bool             // no copy is dropped that is not accounted for
 	collected   map[call]bool    // by this leader, before the epoch had saved
 	secure      map[call]bool    // as of the last Review
-	lasting     []call           // likewise
+	lasting     map[call]bool    // likewise
 	missingPins []*pb.PinnedCall // whose copies stay, though they are of no checkpoint here
 	strays      map[string]time.Time
 

@@ -68,7 +68,7 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 		ok = co.garbage(it.Holding) || co.secure[call{it.Holding.Run, it.Holding.Seq}] || b != nil && co.copies.RedundantWith(b, nil, false)
 	case Record:
 		k := co.cat.Find(it.ID)
-		ok = co.copies.Retaining() && (k == nil && !it.Node.HasUnjudged(it.ID) || k.Saved() && !co.copies.IsLocal(it.ID) || k.Thinned() || it.Node.HasAnother(k))
+		ok = co.copies.Retaining() && (k == nil && !it.Node.HasUnjudged(it.ID) || !co.RecordStays(k) || it.Node.HasAnother(k))
 	case checkpoint:
 		// A node that has yet to connect may ask to keep more.
 		k, id := it.Checkpoint, it.Record.Id
@@ -80,6 +80,11 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 		return Dispensable{}, false
 	}
 	return Dispensable{item, co.cat}, true
+}
+
+// RecordStays reports whether the nodes that have k's record go on keeping it. It is true for nil.
+func (co *Collector) RecordStays(k *pb.Checkpoint) bool {
+	return (!k.Saved() || co.copies.IsLocal(k.Record.Id)) && !k.Thinned()
 }
 
 const noLeave = "something was deleted without leave"

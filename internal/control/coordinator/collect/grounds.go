@@ -1,8 +1,6 @@
 package collect
 
 import (
-	"slices"
-
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -11,7 +9,7 @@ type Grounds struct {
 	local   map[uint64]bool // of saved checkpoints; nil while nothing is dropped
 	bundles int             // of those
 	secure  map[call]bool
-	lasting []call
+	lasting map[call]bool
 	thinned call
 
 	behind, inDoubt, anyRun, runConfirmed bool
@@ -23,10 +21,7 @@ type Grounds struct {
 // Review comes before a round of orders.
 func (co *Collector) Review() Grounds {
 	if co.cat.Active {
-		co.secure, co.lasting, co.thinned = co.secureCalls(), nil, co.thinnedCall()
-		for _, k := range co.cat.Policy().Lasting(co.kept) {
-			co.lasting = append(co.lasting, callOf(k))
-		}
+		co.reviewCalls()
 	}
 	g := Grounds{
 		local: co.copies.LocalSet(), secure: co.secure, lasting: co.lasting, thinned: co.thinned,
@@ -48,7 +43,21 @@ func (co *Collector) Review() Grounds {
 	return g
 }
 
+// reviewCalls touches the copies of each checkpoint whose standing has changed.
+func (co *Collector) reviewCalls() {
+	secure, lasting, thinned := co.secureCalls(), map[call]bool{}, co.thinnedCall()
+	for _, k := range co.cat.Policy().Lasting(co.kept) {
+		lasting[callOf(k)] = true
+	}
+	for _, k := range co.cat.Checkpoints {
+		if c := callOf(k); secure[c] != co.secure[c] || lasting[c] != co.lasting[c] || (c == thinned) != (c == co.thinned) {
+			co.copies.TouchCopies(k.Record)
+		}
+	}
+	co.secure, co.lasting, co.thinned = secure, lasting, thinned
+}
+
 // Lasts reports whether a copy is of one of catalog.Lasting's checkpoints, as of the last Review.
 func (co *Collector) Lasts(h *pb.Holding) bool {
-	return slices.Contains(co.lasting, call{h.Run, h.Seq})
+	return co.lasting[call{h.Run, h.Seq}]
 }

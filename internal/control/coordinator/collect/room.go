@@ -48,15 +48,17 @@ type refusals struct {
 func refusalsOf(n *fleet.Node) *refusals { return fleet.Notes[refusals](n) }
 
 // NoteRefusal takes in that n had no room for a bundle, unless it has copies that are about to go anyway.
-func (co *Collector) NoteRefusal(n *fleet.Node, report *pb.Report, now time.Time) {
+// Its usage and the size of its state are those of the report before.
+func (co *Collector) NoteRefusal(n *fleet.Node, usage *pb.Usage, state int64, now time.Time) {
+	report := n.Up().Report
 	leaving := func(h *pb.Holding) bool {
 		_, stray := co.strays[h.Run]
 		return co.garbage(h) || stray && !co.stays(h)
 	}
 	if !slices.ContainsFunc(report.Holdings, leaving) {
 		refusalsOf(n).refused, co.firstRefusal = now, term.Earliest(co.firstRefusal, now)
-		if report.Usage.OwnRefusals > n.Up().Report.GetUsage().GetOwnRefusals() {
-			refusalsOf(n).starved, refusalsOf(n).crowded = now, report.Usage.MemoryUsed+report.Usage.DiskUsed >= n.StateBytes()
+		if report.Usage.OwnRefusals > usage.GetOwnRefusals() {
+			refusalsOf(n).starved, refusalsOf(n).crowded = now, report.Usage.MemoryUsed+report.Usage.DiskUsed >= state
 		}
 	}
 }

@@ -42,23 +42,21 @@ type Copies struct {
 	flawed  time.Time           // when a bad file was last found in the store
 	rotten  map[uint64][]string // bundles of which no live node has a good copy, with the store's directories that have none
 
-	health       map[uint64]*Health    // by checkpoint
-	unreachable  int                   // saved checkpoints that are neither whole nor lost
-	surplusAt    map[Place]bool        // copies that are one too many
-	stale        bool                  // health is out of date
-	committed    map[uint64]*pb.Bundle // the bundles of all checkpoints; nil if they have changed
-	movedBundles map[uint64]bool       // since orders were last sent
+	survey
+	movedBundles map[uint64]bool // since orders were last sent
 
-	local     map[uint64]bool // checkpoints whose copies stay on the nodes
-	needed    map[uint64]bool // their bundles
-	lacking   map[uint64]bool // bundles of lost checkpoints that stay even so, to mend the store from
-	neededFor int             // how many bundles those checkpoints had then
+	local   map[uint64]bool // checkpoints whose copies stay on the nodes
+	staying listing         // their records
+	needed  map[uint64]int  // how many of them have each bundle
+	lacking map[uint64]bool // bundles of lost checkpoints that stay even so, to mend the store from
 }
 
 // New returns the Copies of a new leader.
 func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles) *Copies {
 	c := &Copies{cat: tm.Catalog(), term: tm, fleet: fl, roles: ro}
 	c.copies, c.damaged, c.rotten, c.movedBundles = map[uint64][]Held{}, map[Place]string{}, map[uint64][]string{}, map[uint64]bool{}
+	c.survey = survey{listed: listing{}, findings: map[uint64]*finding{}, committed: map[uint64][]use{}, surplusAt: map[Place]int{}, due: map[uint64]bool{}, relist: true}
+	c.staying, c.needed = listing{}, map[uint64]int{}
 	c.term.Watch(c.follow)
 	return c
 }
@@ -66,9 +64,12 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles) *Copies {
 // Flawed returns when a bad file was last found in the store.
 func (c *Copies) Flawed() time.Time { return c.flawed }
 
-// AddCopies takes in copies that n has.
-func (c *Copies) AddCopies(n *fleet.Node, holdings []*pb.Holding) {
-	for _, h := range holdings {
+// TakeChanges takes in how n's copies have changed.
+func (c *Copies) TakeChanges(n *fleet.Node, changed *pb.UpChanges) {
+	for _, bundle := range changed.Dropped {
+		c.remove(n, bundle)
+	}
+	for _, h := range changed.Held {
 		list := c.copies[h.Bundle]
 		i, found := slices.BinarySearchFunc(list, n.Name(), func(h Held, name string) int { return strings.Compare(h.Node.Name(), name) })
 		if !found {
@@ -84,33 +85,21 @@ func (c *Copies) AddCopies(n *fleet.Node, holdings []*pb.Holding) {
 	}
 }
 
-func (c *Copies) noteMoved(bundle uint64) {
-	if c.committed == nil || c.committed[bundle] != nil {
-		c.stale, c.movedBundles[bundle] = true, true
-	}
-}
-
-// RemoveCopies takes in that n has them no more, or is down.
+// RemoveCopies takes in that n is down.
 func (c *Copies) RemoveCopies(n *fleet.Node, holdings []*pb.Holding) {
 	for _, h := range holdings {
-		if rest := slices.DeleteFunc(c.copies[h.Bundle], func(h Held) bool { return h.Node == n }); len(rest) > 0 {
-			c.copies[h.Bundle] = rest
-		} else {
-			delete(c.copies, h.Bundle)
-		}
-		delete(c.damaged, Place{Bundle: h.Bundle, Node: n.Name()})
-		c.noteMoved(h.Bundle)
+		c.remove(n, h.Bundle)
 	}
 }
 
-// ReplaceCopies takes in n's new list of copies.
-func (c *Copies) ReplaceCopies(n *fleet.Node, before, after []*pb.Holding) {
-	still := make(map[uint64]bool, len(after))
-	for _, h := range after {
-		still[h.Bundle] = true
+func (c *Copies) remove(n *fleet.Node, bundle uint64) {
+	if rest := slices.DeleteFunc(c.copies[bundle], func(h Held) bool { return h.Node == n }); len(rest) > 0 {
+		c.copies[bundle] = rest
+	} else {
+		delete(c.copies, bundle)
 	}
-	c.RemoveCopies(n, slices.DeleteFunc(slices.Clone(before), func(h *pb.Holding) bool { return still[h.Bundle] }))
-	c.AddCopies(n, after)
+	delete(c.damaged, Place{Bundle: bundle, Node: n.Name()})
+	c.noteMoved(bundle)
 }
 
 // Holders returns the live copies of b, damaged or not.
@@ -189,25 +178,6 @@ func (c *Copies) FindBundle(bundle uint64) (*pb.Checkpoint, int) {
 	return nil, 0
 }
 
-// follow takes in an entry that is about to be applied.
-func (c *Copies) follow(entry *pb.Entry) {
-	switch op := entry.Op.(type) {
-	case *pb.Entry_ResetJob:
-		c.KeepAll()
-		c.committed = nil
-	case *pb.Entry_Commit_, *pb.Entry_Adopt, *pb.Entry_Collect, *pb.Entry_Begin_, *pb.Entry_EndRun, *pb.Entry_Abandon_:
-		c.committed = nil
-	case *pb.Entry_Save, *pb.Entry_Manifest, *pb.Entry_Upkeep:
-		c.stale = true
-	case *pb.Entry_Drained_:
-		c.movedBundles[c.cat.Find(op.Drained.Id).Record.Bundles[op.Drained.Position].Id] = true
-		c.stale = c.stale || c.unreachable > 0
-	}
-}
-
-// Invalidate takes in a change to what counts as enough copies.
-func (c *Copies) Invalidate() { c.stale = true }
-
 // Of returns the live copies that have a bundle's ID.
 func (c *Copies) Of(bundle uint64) []Held { return c.copies[bundle] }
 
@@ -218,6 +188,19 @@ func (c *Copies) ForgetMoves() { clear(c.movedBundles) }
 // that has all of a checkpoint's data so has its record too, whichever nodes it lacks.
 func (c *Copies) Vouches(n *fleet.Node, k *pb.Checkpoint) bool {
 	return len(k.Record.Bundles) > 0 && slices.ContainsFunc(c.copies[k.Record.Bundles[0].Id], func(h Held) bool { return h.Node == n })
+}
+
+// Vouchers returns the nodes that vouch for any checkpoint.
+func (c *Copies) Vouchers() map[*fleet.Node]bool {
+	nodes := map[*fleet.Node]bool{}
+	for _, k := range c.cat.Checkpoints {
+		if len(k.Record.Bundles) > 0 {
+			for _, h := range c.copies[k.Record.Bundles[0].Id] {
+				nodes[h.Node] = true
+			}
+		}
+	}
+	return nodes
 }
 
 // AnyCopy reports whether a live node has any part of k.

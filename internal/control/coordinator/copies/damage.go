@@ -151,7 +151,6 @@ func (c *Copies) loseBy(k *pb.Checkpoint, bundle uint64, why string) {
 func (c *Copies) NoteFound(record *pb.Record) {
 	c.term.Log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Regained{Regained: record}}))
 	c.term.Event(&pb.Event{Kind: "found", Id: record.Id, Step: record.Step})
-	c.committed = nil
 	c.term.StepAgain()
 }
 

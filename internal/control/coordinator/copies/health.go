@@ -29,58 +29,37 @@ func awaitsDisk(h Held) bool { return !h.Synced && !h.Lent && !h.Node.Hello().Di
 // Bytes returns the size of all the bundles.
 func (h *Health) Bytes() int64 { return h.bytes }
 
-// CommittedBundle returns the bundle with this ID, if a checkpoint has it.
-func (c *Copies) CommittedBundle(id uint64) *pb.Bundle {
-	c.Survey()
-	return c.committed[id]
-}
-
 // HealthOf returns nil for a checkpoint that the catalog lacks.
 func (c *Copies) HealthOf(k *pb.Checkpoint) *Health {
 	c.Survey()
-	return c.health[k.Record.Id]
+	if f := c.findings[k.Record.Id]; f != nil {
+		return &f.Health
+	}
+	return nil
 }
 
-// Survey brings health, surplusAt and committed up to date, if a change has made them stale.
-func (c *Copies) Survey() {
-	if c.committed == nil {
-		c.committed, c.stale = make(map[uint64]*pb.Bundle, len(c.copies)), true
-		for _, k := range c.cat.Checkpoints {
-			for _, b := range k.Record.Bundles {
-				c.committed[b.Id] = b
+// examine looks at every copy of k.
+func (c *Copies) examine(k *pb.Checkpoint) *finding {
+	f := &finding{}
+	c.examined += len(k.Record.Bundles)
+	for i, b := range k.Record.Bundles {
+		f.bytes += b.Bytes
+		for _, copy := range c.copies[b.Id] {
+			if k.Thinned() && c.secondCopy(copy.Node, k, b) || !k.Thinned() && c.surplus(copy.Node, c.newestUse(b.Id)) {
+				f.surplus = append(f.surplus, Place{Bundle: b.Id, Node: copy.Node.Name()})
 			}
 		}
-	}
-	if !c.stale {
-		return
-	}
-	c.stale = false
-	c.health, c.surplusAt, c.unreachable = map[uint64]*Health{}, map[Place]bool{}, 0
-	for _, k := range c.cat.Checkpoints {
-		h := &Health{}
-		for i, b := range k.Record.Bundles {
-			h.bytes += b.Bytes
-			for _, copy := range c.copies[b.Id] {
-				if k.Thinned() && c.secondCopy(copy.Node, k, b) || !k.Thinned() && c.surplus(copy.Node, c.committed[b.Id]) {
-					c.surplusAt[Place{Bundle: b.Id, Node: copy.Node.Name()}] = true
-					copy.Node.Touch()
-				}
-			}
-			if slices.ContainsFunc(c.copies[b.Id], awaitsDisk) {
-				h.unsynced++
-			}
-			live := len(c.Holders(b)) > 0
-			if !live && (!Written(k, i) || catalog.IsBad(k, i)) || c.IsRotten(k, i) {
-				h.unreachable++
-			} else if live && !k.Lost() && !k.Thinned() && !c.redundant(b) && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
-				h.short = append(h.short, i)
-			}
+		if slices.ContainsFunc(c.copies[b.Id], awaitsDisk) {
+			f.unsynced++
 		}
-		c.health[k.Record.Id] = h
-		if k.Saved() && !k.Lost() && h.unreachable > 0 {
-			c.unreachable++
+		live := len(c.Holders(b)) > 0
+		if !live && (!Written(k, i) || catalog.IsBad(k, i)) || c.IsRotten(k, i) {
+			f.unreachable++
+		} else if live && !k.Lost() && !k.Thinned() && !c.redundant(b) && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
+			f.short = append(f.short, i)
 		}
 	}
+	return f
 }
 
 // Whole reports whether every bundle of k can be read now.

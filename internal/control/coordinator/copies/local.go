@@ -2,30 +2,35 @@ package copies
 
 import (
 	"maps"
+
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // KeepOnly takes in which checkpoints stay on the nodes, and which bundles of lost ones stay to mend the store from.
 func (c *Copies) KeepOnly(local, lacking map[uint64]bool) {
-	c.lacking = lacking
-	bundles := 0 // a checkpoint gains them when its manifest is found
-	for _, k := range c.cat.Checkpoints {
-		bundles += len(k.Record.Bundles)
-	}
-	if !c.Retaining() || !maps.Equal(c.local, local) || bundles != c.neededFor {
-		c.local, c.needed, c.neededFor = local, map[uint64]bool{}, bundles
-		for _, k := range c.cat.Checkpoints {
-			for _, b := range k.Record.Bundles {
-				if c.IsLocal(k.Record.Id) {
-					c.needed[b.Id] = true
-				}
-			}
-		}
-		maps.DeleteFunc(c.rotten, func(bundle uint64, _ []string) bool { return c.CommittedBundle(bundle) == nil })
-	}
+	c.local, c.lacking = local, lacking
+	c.countNeeded()
+	maps.DeleteFunc(c.rotten, func(bundle uint64, _ []string) bool { return c.CommittedBundle(bundle) == nil })
 }
 
 // KeepAll suspends retention, so that no record or copy is dropped.
-func (c *Copies) KeepAll() { c.local, c.needed = nil, nil }
+func (c *Copies) KeepAll() {
+	c.local = nil
+	c.countNeeded()
+}
+
+func (c *Copies) countNeeded() {
+	c.staying.update(c.cat, c.IsLocal, func(goes *pb.Record) {
+		for _, b := range goes.Bundles {
+			countDown(c.needed, b.Id)
+		}
+		c.TouchCopies(goes)
+	}, func(comes *pb.Record) {
+		for _, b := range comes.Bundles {
+			c.needed[b.Id]++
+		}
+	})
+}
 
 // Retaining reports whether KeepOnly is in force.
 func (c *Copies) Retaining() bool { return c.local != nil }
@@ -34,7 +39,7 @@ func (c *Copies) Retaining() bool { return c.local != nil }
 func (c *Copies) IsLocal(id uint64) bool { return c.local[id] }
 
 // IsNeeded reports whether a bundle is of such a checkpoint.
-func (c *Copies) IsNeeded(bundle uint64) bool { return c.needed[bundle] }
+func (c *Copies) IsNeeded(bundle uint64) bool { return c.needed[bundle] > 0 }
 
 // IsLacking reports whether a bundle stays to mend the store from.
 func (c *Copies) IsLacking(bundle uint64) bool { return c.lacking[bundle] }

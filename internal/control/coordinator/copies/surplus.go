@@ -47,7 +47,7 @@ func (c *Copies) surplus(n *fleet.Node, b *pb.Bundle) bool {
 
 // IsSurplus reports whether n's copy was one too many at the last Survey.
 func (c *Copies) IsSurplus(n *fleet.Node, bundle uint64) bool {
-	return c.surplusAt[Place{Bundle: bundle, Node: n.Name()}]
+	return c.surplusAt[Place{Bundle: bundle, Node: n.Name()}] > 0
 }
 
 // Drainer names the holder that should drain b. If k is thinned, that one keeps its copy.

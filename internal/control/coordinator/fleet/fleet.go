@@ -2,6 +2,7 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
@@ -19,13 +20,15 @@ type Fleet struct {
 
 	nodes      map[string]*Node
 	sessions   map[uint64]*Node
-	all        []*Node // by name
-	live       []*Node // by name
-	heard      []*Node // likewise
-	departed   []*Node // down for so long that they are no longer members
-	rollCalled bool    // since the living have had time to connect
-	domains    int     // with a live node
-	moved      bool    // a node came or went
+	keepers    map[uint64][]*Node // by record
+	anyDisk    bool               // among the live
+	all        []*Node            // by name
+	live       []*Node            // by name
+	heard      []*Node            // likewise
+	departed   []*Node            // down for so long that they are no longer members
+	rollCalled bool               // since the living have had time to connect
+	domains    int                // with a live node
+	moved      bool               // a node came or went
 	lastLoss   time.Time
 	keep       int
 	recover    bool           // the operator vouches that no earlier epoch is running
@@ -42,7 +45,7 @@ type Fleet struct {
 // New returns the Fleet of a new leader.
 func New(tm *term.Term) *Fleet {
 	f := &Fleet{cat: tm.Catalog(), term: tm}
-	f.nodes, f.sessions = map[string]*Node{}, map[uint64]*Node{}
+	f.nodes, f.sessions, f.keepers = map[string]*Node{}, map[uint64]*Node{}, map[uint64][]*Node{}
 	f.record = fitness.Recall(f.cat.Ailments, tm.Now())
 	f.countLive() // sets what to keep, even if the roster is empty
 	for _, m := range f.cat.Members {
@@ -64,6 +67,9 @@ func (f *Fleet) Departed() []*Node { return f.departed }
 
 // Domains counts those with a live node.
 func (f *Fleet) Domains() int { return f.domains }
+
+// AnyDisk reports whether a live node has one.
+func (f *Fleet) AnyDisk() bool { return f.anyDisk }
 
 // LastLoss returns when work last paused for a node that went down.
 func (f *Fleet) LastLoss() time.Time { return f.lastLoss }
@@ -131,6 +137,7 @@ func (f *Fleet) countLive() {
 		f.keep = max(f.keep, int(n.hello.Settings.GetKeep()))
 	}
 	f.domains, f.moved = CountDomains(f.live), false
+	f.anyDisk = slices.ContainsFunc(f.live, func(n *Node) bool { return !n.hello.Diskless })
 	f.mergeRules()
 }
 

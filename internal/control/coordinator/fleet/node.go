@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/control/changes"
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -28,9 +29,12 @@ type Node struct {
 	lineage   *pb.Lineage // as of its first report
 
 	up       *pb.Up // its latest, kept while it is down
+	picture  changes.Picture
 	reported time.Time
 	dirty    bool      // its orders may have changed
 	review   time.Time // when to look at them anyway, if ever
+
+	touchedCopies []uint64
 
 	conduct conduct
 	notes   []any // one of each type
@@ -54,7 +58,7 @@ func (n *Node) DownSince() time.Time { return n.downSince }
 // Lineage returns what it knew of its run when it connected.
 func (n *Node) Lineage() *pb.Lineage { return n.lineage }
 
-// Up returns its latest message, which is kept while it is down.
+// Up returns its latest message, made whole, which is kept while it is down.
 func (n *Node) Up() *pb.Up { return n.up }
 
 // Reported returns when that came.

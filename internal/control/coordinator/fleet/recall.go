@@ -64,8 +64,8 @@ func (f *Fleet) awaitRoster() {
 func (f *Fleet) BehindNodes() bool {
 	newest := f.cat.LastId
 	for _, n := range f.heard {
-		for _, id := range n.up.Records {
-			newest = max(newest, id)
+		if ids := n.up.Records; len(ids) > 0 {
+			newest = max(newest, ids[len(ids)-1])
 		}
 	}
 	if newest == f.cat.LastId {

@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/changes"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -13,7 +15,7 @@ import (
 type broughtRecords map[uint64]uint64
 
 func (b broughtRecords) keepOnly(ids []uint64) {
-	maps.DeleteFunc(b, func(id, _ uint64) bool { return !slices.Contains(ids, id) })
+	maps.DeleteFunc(b, func(id, _ uint64) bool { return !changes.Has(ids, id) })
 }
 
 // mistakes reports whether the node's record of k's ID is not k's. k may be nil.
@@ -32,7 +34,34 @@ func bring(records []*pb.Record) broughtRecords {
 
 // KeepsRecord reports whether n lists k's record.
 func (n *Node) KeepsRecord(k *pb.Checkpoint) bool {
-	return slices.Contains(n.up.Records, k.Record.Id) && !n.brought.mistakes(k)
+	return changes.Has(n.up.Records, k.Record.Id) && !n.brought.mistakes(k)
+}
+
+// Keeping returns the nodes of this allocation that are up, and list k's record.
+func (f *Fleet) Keeping(k *pb.Checkpoint) iter.Seq[*Node] {
+	return func(yield func(*Node) bool) {
+		for _, n := range f.keepers[k.Record.Id] {
+			if !n.brought.mistakes(k) && !yield(n) {
+				return
+			}
+		}
+	}
+}
+
+func (f *Fleet) listKeeper(n *Node, ids []uint64) {
+	for _, id := range ids {
+		if !n.donor {
+			f.keepers[id] = append(f.keepers[id], n)
+		}
+	}
+}
+
+func (f *Fleet) unlistKeeper(n *Node, ids []uint64) {
+	for _, id := range ids {
+		if f.keepers[id] = slices.DeleteFunc(f.keepers[id], func(m *Node) bool { return m == n }); len(f.keepers[id]) == 0 {
+			delete(f.keepers, id)
+		}
+	}
 }
 
 // SyncsRecords reports whether the records that n lists are on its disk.

@@ -1,8 +1,10 @@
 package fleet
 
 import (
+	"cmp"
 	"time"
 
+	"halyard.example/kedge/internal/control/changes"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -25,21 +27,32 @@ func (f *Fleet) Connect(n *Node, session uint64, first *pb.Up, now time.Time) {
 	}
 	n.hello, n.session, n.changed, n.joining, n.inherited = first.Hello, session, now, true, first.Inherited
 	f.sessions[session], f.moved, n.lineage, n.prospect = n, true, first.Lineage, expected
+	n.picture, n.touchedCopies = changes.Picture{}, nil
 	n.brought, n.donor = bring(first.Inherited), first.Hello.Allocation != f.cat.Stored.Allocation
 }
 
 // InSession returns a session's node, or nil if it has ended.
 func (f *Fleet) InSession(session uint64) *Node { return f.sessions[session] }
 
-// Hear replaces the node's report.
-func (n *Node) Hear(up *pb.Up, now time.Time) {
-	n.brought.keepOnly(up.Records)
-	n.up, n.reported = &pb.Up{Report: up.Report, Records: up.Records, Unsynced: up.Unsynced, Fence: up.Fence, Confirm: up.Confirm, Notices: up.Notices}, now
+// Hear takes in the next report of n's session, and returns how its lists have changed.
+func (f *Fleet) Hear(n *Node, up *pb.Up, now time.Time) *pb.UpChanges {
+	changed, report := n.picture.Take(up), cmp.Or(up.Report, &pb.Report{})
+	report.Holdings = n.picture.Holdings()
+	n.up, n.reported = &pb.Up{Report: report, Records: n.picture.Records(), Unsynced: up.Unsynced, Fence: up.Fence, Confirm: up.Confirm, Notices: up.Notices}, now
+	f.unlistKeeper(n, changed.Records.GetRemoved())
+	f.listKeeper(n, changed.Records.GetAdded())
+	n.brought.keepOnly(n.up.Records)
+	n.touchedCopies = append(n.touchedCopies, changed.Dropped...)
+	for _, h := range changed.Held {
+		n.TouchCopy(h.Bundle)
+	}
+	return changed
 }
 
 // Disconnect ends a node's session.
 func (f *Fleet) Disconnect(n *Node, now time.Time) {
 	delete(f.sessions, n.session)
+	f.unlistKeeper(n, n.up.Records)
 	n.session, n.changed, n.lost, n.joining, f.moved = 0, now, true, false, true
 	if now.Sub(n.awaited) > lossesApart*f.ReconnectTime() {
 		f.lastLoss, n.awaited = now, now

@@ -44,6 +44,7 @@ type Sender struct {
 
 	shared  *sharedOrders
 	grounds grounds
+	judged  int
 }
 
 // New returns the Sender of a new leader.
@@ -125,7 +126,7 @@ func (se *Sender) Send() (downs []Down) {
 			continue
 		}
 		n.Untouch()
-		if down := se.down(n, shared); !proto.Equal(down, mailOf(n).sent) {
+		if down := se.down(n, shared, se.judgeTouched); !proto.Equal(down, mailOf(n).sent) {
 			mailOf(n).sent = down
 			downs = append(downs, Down{n.Session(), down})
 		}
@@ -142,7 +143,7 @@ func (se *Sender) Untold() (name string, sent, due *pb.Down) {
 		return "", nil, nil
 	}
 	for _, n := range se.fleet.Heard() {
-		if down := se.down(n, se.shared); !n.PutOff() && !proto.Equal(down, mailOf(n).sent) {
+		if down := se.down(n, se.shared, se.judgeAll); !n.PutOff() && !proto.Equal(down, mailOf(n).sent) {
 			return n.Name(), mailOf(n).sent, down
 		}
 	}

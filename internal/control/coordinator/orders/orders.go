@@ -1,14 +1,13 @@
 package orders
 
 import (
-	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/attempts"
-	"halyard.example/kedge/internal/control/coordinator/collect"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -17,6 +16,8 @@ import (
 type sharedOrders struct {
 	down *pb.Down
 	run  *pb.RunOrders // of the current run, if ranks may hear of it; its choices have no sources
+
+	shelf func() shelf
 }
 
 func (s *sharedOrders) equal(other *sharedOrders) bool {
@@ -29,6 +30,7 @@ func (se *Sender) shareOrders() *sharedOrders {
 	if !se.cat.Active {
 		return s
 	}
+	s.shelf = sync.OnceValue(se.readShelf)
 	saved := se.runs.SavedJob()
 	orders.Job, orders.Size, orders.Undescribed = saved.Job, saved.Size, saved.Undescribed
 	if se.fleet.Domains() > 1 || se.roles.OneDomain() {
@@ -75,7 +77,7 @@ func (se *Sender) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 	return orders, lineage
 }
 
-func (se *Sender) down(n *fleet.Node, shared *sharedOrders) *pb.Down {
+func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fleet.Node, *pb.Down)) *pb.Down {
 	all, each := shared.down, shared.down.Orders
 	orders := &pb.Orders{
 		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains,
@@ -99,21 +101,11 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders) *pb.Down {
 			orders.Runs = append(orders.Runs, o)
 		}
 	}
-	for _, h := range n.Up().Report.GetHoldings() {
-		if leave, ok := se.collector.Dispensable(collect.Copy{Node: n, Holding: h}); ok {
-			leave.Order(down)
-		} else if leave, ok := se.collector.Dispensable(collect.Cached{Holding: h}); ok {
-			leave.Order(down)
-		} else if leave, ok := se.collector.Dispensable(collect.Thinned{Holding: h}); ok {
-			leave.Order(down)
-		} else if n.Hello().Diskless && se.collector.Lasts(h) {
-			orders.Lasting = append(orders.Lasting, h.Bundle)
-		}
-	}
+	judgeCopies(n, down)
 	for _, t := range se.tasks.Of(n) {
 		orders.Tasks = append(orders.Tasks, se.tasks.Order(t))
 	}
-	se.recordOrders(n, down)
+	se.recordOrders(n, shared.shelf(), down)
 	return down
 }
 
@@ -144,21 +136,4 @@ func (se *Sender) runOrders(n *fleet.Node, r *pb.RunReport, shared *sharedOrders
 		}
 	}
 	return o
-}
-
-// recordOrders has keepers hold the records of the checkpoints that are on the nodes.
-func (se *Sender) recordOrders(n *fleet.Node, down *pb.Down) {
-	if se.fleet.Behind() {
-		return
-	}
-	for _, id := range n.Up().Records {
-		if leave, ok := se.collector.Dispensable(collect.Record{Node: n, ID: id}); ok {
-			leave.Order(down)
-		}
-	}
-	for _, k := range se.cat.Checkpoints {
-		if se.witness.ShouldKeep(n, k) && !slices.Contains(n.Up().Records, k.Record.Id) {
-			down.Keep = append(down.Keep, k.Record)
-		}
-	}
 }

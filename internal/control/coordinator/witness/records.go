@@ -61,13 +61,11 @@ func (w *Witness) AwaitsRecords() bool { return len(w.unrecorded) > 0 }
 // Recorded reports whether a commit record would outlive any one domain, and a
 // power cut unless no node has a disk.
 func (w *Witness) Recorded(k *pb.Checkpoint) bool {
-	var keepers []*fleet.Node
-	synced, disk := false, false
-	for _, n := range w.fleet.Live() {
-		disk = disk || !n.Hello().Diskless
-		if n.KeepsRecord(k) {
-			keepers, synced = append(keepers, n), synced || n.SyncsRecords()
+	domains, synced := make([]string, 0, 8), false
+	for n := range w.fleet.Keeping(k) {
+		if synced = synced || n.SyncsRecords(); !slices.Contains(domains, n.Domain()) {
+			domains = append(domains, n.Domain())
 		}
 	}
-	return fleet.CountDomains(keepers) >= 2 && (synced || !disk)
+	return len(domains) >= 2 && (synced || !w.fleet.AnyDisk())
 }
