@@ -10,7 +10,7 @@ trap 'rm -rf "$scratch"' EXIT
 wanted=" $* " missed=0 simulation=TestPromises
 go test -c -vet=off -o "$scratch/sound" ./internal/lab/sim
 
-# plant BUG FILE SED-SCRIPT [TEST]. A bug that the simulation does not reach must fail that test of the coordinator.
+# plant BUG FILE SED-SCRIPT [TEST]. A bug that the simulation does not reach must fail that test of the coordinator or of package epoch.
 plant() {
   [[ $wanted == "  " || $wanted == *" $1 "* ]] || return 0
   sed "$3" "internal/$2" >"$scratch/planted.go"
@@ -20,7 +20,7 @@ plant() {
   fi
   echo "{\"Replace\": {\"internal/$2\": \"$scratch/planted.go\"}}" >"$scratch/overlay.json"
   if (($# > 3)); then
-    go test -vet=off -overlay "$scratch/overlay.json" -run "^$4$" ./internal/control/coordinator >"$scratch/out" 2>&1 || true
+    go test -vet=off -overlay "$scratch/overlay.json" -run "^$4$" ./internal/control/{coordinator,epoch} >"$scratch/out" 2>&1 || true
     if grep -q -- "--- FAIL: $4" "$scratch/out"; then echo "caught $1: $4"; else echo "MISSED $1" && missed=1; fi
     return
   fi
@@ -107,7 +107,7 @@ plant released-before-resuming control/coordinator/handover/donors.go 's/if !h.r
 plant released-while-away control/coordinator/handover/donors.go 's/return lastHope \* h.term.RestoreWait(), true/return h.term.RestoreWait(), true/'
 plant released-ahead-of-log control/coordinator/handover/lobby.go 's/if h.cat.Stored.Handover == nil {/if true {/'
 plant ceded-mid-save control/coordinator/handover/cede.go 's/return running || saving || /return running || /'
-plant run-after-cession control/coordinator/runs/succession.go 's/if ru.cat.Cession != nil {/if false {/'
-plant nodes-confirm-beside-donors control/catalog/handover.go 's/ && stored.Handover == nil//'
-plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//'
+plant run-after-cession control/coordinator/runs/succession.go 's/if ru.cat.Cession != nil {/if false {/' TestNoRunBeginsInAnEpochThatHasHandedOver
+plant nodes-confirm-beside-donors control/catalog/handover.go 's/ && stored.Handover == nil//' TestEchoesConfirmNothingWhileDonorsMayTakeTheJobBack
+plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//' TestASuccessorClaimsOnlyOnceTheOldVotersAreDead
 exit $missed
