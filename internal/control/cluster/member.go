@@ -125,6 +125,7 @@ func (m *member) pace() timing.Pace {
 func (m *member) watchStore(ctx context.Context) error {
 	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Identity: m.Identity, Machine: machine(), Led: m.leaderAnswers, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	watcher.TakeOver = m.TakeOver
+	watcher.Now = time.Now
 	watcher.Claiming = func() { m.claimant.Store(true) }
 	watcher.Admitted = func(ctx context.Context) error { return creds.CheckCurrent(ctx, m.Store, m.TLS) }
 	watcher.Needed = func() bool { return m.node.Report().HasNewRun() }

@@ -46,6 +46,8 @@ type Watcher struct {
 	Claiming func()
 	// TakeOver has the agent wait beside another allocation that has the job, until that hands it over.
 	TakeOver bool
+	// Now, if set, is asked after each read. One that hung while the node was cut off may have found a lease that has only just moved.
+	Now func() time.Time
 	// Leeway is added to the lease's time while the network is slow.
 	Leeway time.Duration
 
@@ -102,8 +104,12 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	// Either of two halves can start an epoch, so an idle one gives way.
 	yielded := ours && before.GetIdle() && w.lease.Idle && w.Needed != nil && w.Needed()
 	if moved && !yielded || w.stillSince.IsZero() {
+		seen := now
+		if w.Now != nil {
+			seen = w.Now()
+		}
 		// The jitter lets one claim become visible before the others are tried.
-		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(w.pace().Lease() / 16))))
+		w.stillSince = seen.Add(time.Duration(w.Rand.Int64N(int64(w.pace().Lease() / 16))))
 	}
 	if w.mayClaim(ctx, now.Sub(w.stillSince)) {
 		// The lease of a cluster that is well stands still too, on a store that is full or stalled.

@@ -50,3 +50,13 @@ func TestAnotherAllocationRefusesAStillLeaseWhoseLeaderAnswers(t *testing.T) {
 	second.location = "/a/copy"
 	require.NotNil(t, look(t, second, time.Hour).Claimed.State, "a copy's lease names the original's leader")
 }
+
+func TestALookThatHungIsNoPartOfTheTimeThatTheLeaseStoodStill(t *testing.T) {
+	dir := t.TempDir()
+	leader, back := watcher(t, dir, "a"), watcher(t, dir, "a")
+	look(t, leader, 0)
+	back.Now = func() time.Time { return start.Add(time.Hour) }
+	look(t, back, 0)
+	require.Nil(t, look(t, back, time.Hour+time.Second).Claimed.State)
+	require.NotNil(t, look(t, back, 2*time.Hour).Claimed.State)
+}
