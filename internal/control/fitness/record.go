@@ -42,12 +42,16 @@ type Finding struct {
 type Standing struct {
 	Sick     *pb.Ailment // nil unless it is
 	Doubted  bool        // it has lately been away
+	Tried    bool        // its domain or its partners' is slow, and it gets no copies so that it shows which
 	Parted   bool        // a sick domain cannot reach it
 	Troubles uint32      // that are not yet forgotten
 }
 
 // MayLead reports whether the node may be given the lead.
 func (s Standing) MayLead() bool { return !s.MustYield() && !s.Doubted }
+
+// TakesCopies reports whether the node should be a partner.
+func (s Standing) TakesCopies() bool { return s.Sick == nil && !s.Tried }
 
 // MustYield reports whether the node should give the lead away.
 func (s Standing) MustYield() bool { return s.Sick != nil || s.Parted }
@@ -80,7 +84,8 @@ func Recall(ailments []*pb.Ailment, now time.Time) *Record {
 // Of returns a node's standing.
 func (r *Record) Of(node, domain string) Standing {
 	own, shared := r.ailments[Subject{Name: node}], r.ailments[Subject{domain, true}]
-	s := Standing{Doubted: own.GetState() == pb.Ailment_DOUBTED, Parted: r.parted[domain], Troubles: own.GetTimes() + shared.GetTimes()}
+	s := Standing{Doubted: own.GetState() == pb.Ailment_DOUBTED, Tried: shared.GetState() == pb.Ailment_DOUBTED, Parted: r.parted[domain]}
+	s.Troubles = own.GetTimes() + shared.GetTimes()
 	for _, a := range []*pb.Ailment{own, shared} {
 		if a.GetState() == pb.Ailment_SICK {
 			s.Sick = a
@@ -105,12 +110,11 @@ func (r *Record) Note(f Finding, now time.Time) {
 	}
 }
 
-// NoteOutage takes in that a node has gone away by itself. It reports whether the node had yet to get over the last time, and so comes and goes.
-func (r *Record) NoteOutage(node string, now time.Time) (again bool) {
-	s := Subject{Name: node}
-	old := r.ailments[s]
-	if r.troubled[s] = now; old.GetState() == pb.Ailment_WELL {
-		r.set(&pb.Ailment{Name: node, State: pb.Ailment_DOUBTED, Times: old.GetTimes() + 1})
+// Doubt takes in evidence that is not enough by itself. It reports whether the subject had yet to get over its last trouble.
+func (r *Record) Doubt(f Finding, now time.Time) (again bool) {
+	old := r.ailments[f.Subject]
+	if r.troubled[f.Subject] = now; old.GetState() == pb.Ailment_WELL {
+		r.set(&pb.Ailment{Name: f.Name, Domain: f.Domain, State: pb.Ailment_DOUBTED, Cause: f.Cause, Times: old.GetTimes() + 1})
 	}
 	return old.GetState() != pb.Ailment_WELL
 }

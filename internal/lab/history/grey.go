@@ -28,7 +28,7 @@ func (c *checker) checkGrey() {
 		}
 		sick, first, last := strings.Fields(g.Note), runs[0], runs[len(runs)-1]
 		left := func(domain string) bool { return c.nodesIn(last, domain) == 0 }
-		replaceable := func(domain string) bool { return c.nodesIn(first, domain) <= g.Size }
+		replaceable := func(domain string) bool { return c.nodesIn(first, domain) > 0 && c.nodesIn(first, domain) <= g.Size }
 		switch relaunches := len(runs) - 1; {
 		case len(sick) == 0 && relaunches > 0:
 			c.fail(Liveness, g.Call, "relaunches for a network that was slow for all: %d", relaunches)

@@ -68,6 +68,7 @@ type calls struct {
 	saves     term.Motion
 
 	crawls     map[*fleet.Node]crawl
+	crawlsFrom uint64 // the first seq that counts for those
 	lastOldest uint64 // the seq of the last attempt to be the oldest
 }
 

@@ -7,7 +7,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 )
 
-// A node crawls once it has been seen on crawlBeats different beats to move its bytes, long after most others were done.
+// A node crawls once it has been seen on crawlBeats different beats to move its bytes, long after others were done.
 // A process that stands still and then catches up is seen so on one or two.
 const crawlBeats = 4
 
@@ -37,11 +37,11 @@ func (at *Attempts) noteCrawls(a *Attempt) {
 		at.forgiveCrawls(a.seq)
 	}
 	margin := 2 * pace.Lag
-	if at.term.Since(t.oldest) < margin || at.term.Since(t.searched) < pace.Lag && len(t.done) < len(at.runs.Parts()) {
+	if a.seq < at.crawlsFrom || at.term.Since(t.oldest) < margin || at.term.Since(t.searched) < pace.Lag && len(t.done) < len(at.runs.Parts()) {
 		return
 	}
 	t.searched = at.term.Now()
-	limit := at.lateAfter(t.done, margin)
+	limit := at.lateAfter(t.done, 3, margin) // of three domains, a thin one may slow down a second
 	if limit == nil {
 		return
 	}
@@ -86,6 +86,15 @@ func (at *Attempts) forgiveCrawls(oldest uint64) {
 	}
 	at.lastOldest = oldest
 }
+
+// ForgetCrawls is for a change of partners. The copies that are on their way still go to the old ones, and so do not count.
+func (at *Attempts) ForgetCrawls() {
+	clear(at.crawls)
+	at.crawlsFrom = at.lastOldest + 1
+}
+
+// Lags reports whether n has been behind of late, though it may not crawl yet.
+func (at *Attempts) Lags(n *fleet.Node) bool { return at.crawls[n].beats >= crawlBeats/2 }
 
 // Crawls reports whether n's bytes keep moving far more slowly than the other nodes', so that checkpoints queue or take long.
 func (at *Attempts) Crawls(n *fleet.Node) bool {

@@ -17,9 +17,9 @@ const (
 	lateMargin = 5 * time.Second
 )
 
-// lateAfter returns how long each node may take over an attempt, or nil while most are not ready.
-func (at *Attempts) lateAfter(ready map[*fleet.Node]time.Duration, margin time.Duration) func(*fleet.Node) time.Duration {
-	middle := (max(len(at.runs.Parts()), len(ready)) - 1) / 2
+// lateAfter returns how long each node may take over an attempt, going by the quickest of so many parts of the nodes. It is nil while those are not ready.
+func (at *Attempts) lateAfter(ready map[*fleet.Node]time.Duration, parts int, margin time.Duration) func(*fleet.Node) time.Duration {
+	middle := (max(len(at.runs.Parts()), len(ready)) - 1) / parts
 	if len(ready) <= middle {
 		return nil
 	}
@@ -42,7 +42,7 @@ func (at *Attempts) noteLate(t *timeline) {
 	if t.costly {
 		margin = 4 * at.fleet.Pace().Lag
 	}
-	limit := at.lateAfter(t.ready, margin)
+	limit := at.lateAfter(t.ready, 2, margin)
 	for n, took := range t.ready {
 		if n.CountLate(); limit == nil || took <= limit(n) {
 			n.Forgive()
@@ -62,7 +62,7 @@ func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip) {
 	}
 	t := at.timelines[at.attempts[0].seq]
 	t.costly = true
-	limit := at.lateAfter(t.ready, lateMargin)
+	limit := at.lateAfter(t.ready, 2, lateMargin)
 	if limit == nil || at.term.Since(t.blamed) < lateMargin {
 		return
 	}

@@ -28,10 +28,11 @@ func (at *Attempts) handedOver(s *runs.Sighting) bool {
 	if !at.runs.Failed() || last == nil || slices.ContainsFunc(at.attempts, func(a *Attempt) bool { return a.pin || a.required }) {
 		return at.term.Still(at.saves, since) > timing.Handover+2*took
 	}
-	if len(at.attempts) > 0 && slices.ContainsFunc(at.WaitingFor(at.attempts[0]), at.fleet.Sick) {
-		took = 0 // or each save that they were late for would lengthen the wait for the next
-	}
 	atStake := s.Active().Sub(time.UnixMilli(max(last.UnixMs-last.TookMs, at.cat.Run.GetStartedUnixMs())))
+	// A save that waits for sick nodes may never end, and each that they were late for would lengthen the wait for the next.
+	if len(at.attempts) > 0 && slices.ContainsFunc(at.WaitingFor(at.attempts[0]), at.fleet.Sick) {
+		took, atStake = 0, atStake/10
+	}
 	return at.term.Since(since) > min(max(atStake, 4*at.fleet.Pace().Lag), timing.Handover)+2*took
 }
 

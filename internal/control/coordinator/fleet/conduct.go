@@ -15,6 +15,11 @@ func (f *Fleet) Standing(n *Node) fitness.Standing { return f.record.Of(n.Name()
 // Sick reports whether the node or its domain is.
 func (f *Fleet) Sick(n *Node) bool { return f.Standing(n).Sick != nil }
 
+// Ours reports whether n belongs to this allocation.
+func (f *Fleet) Ours(n *Node) bool {
+	return !n.earlier || n.hello.Allocation == f.term.Config().Hello.Allocation
+}
+
 // conduct is how well a node has worked of late. It is evidence, and no verdict.
 type conduct struct {
 	late   uint32

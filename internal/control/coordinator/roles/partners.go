@@ -54,7 +54,7 @@ func (ro *Roles) well(nodes []*fleet.Node) []*fleet.Node {
 // mesh keeps the nodes that are down, so that it is the same under each leader, and shows who can still reach them.
 func (ro *Roles) mesh() {
 	members := slices.DeleteFunc(slices.Clone(ro.fleet.All()), func(n *fleet.Node) bool {
-		return n.Earlier() && n.Hello().Allocation != ro.term.Config().Hello.Allocation
+		return !ro.fleet.Ours(n)
 	})
 	mesh := placement.Mesh(ro.describe(members))
 	for _, n := range members {
@@ -79,8 +79,9 @@ func (ro *Roles) pair() {
 	}
 	partners := placement.Partners(nodes, int(ro.term.Settings().Copies))
 	// The sick keep the partners that they would have had, and the others pair off without them.
-	if well := ro.well(ro.fleet.Live()); len(well) < len(nodes) && fleet.CountDomains(well) >= ro.fleet.CopiesWanted() {
-		nodes = slices.DeleteFunc(nodes, func(n placement.Node) bool { return ro.fleet.Sick(ro.fleet.Named(n.Name)) })
+	unfit := func(n *fleet.Node) bool { return !ro.fleet.Standing(n).TakesCopies() }
+	if well := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), unfit); len(well) < len(nodes) && fleet.CountDomains(well) >= ro.fleet.CopiesWanted() {
+		nodes = slices.DeleteFunc(nodes, func(n placement.Node) bool { return unfit(ro.fleet.Named(n.Name)) })
 		maps.Copy(partners, placement.Partners(nodes, int(ro.term.Settings().Copies)))
 	}
 	for _, n := range ro.fleet.Live() {
@@ -88,7 +89,7 @@ func (ro *Roles) pair() {
 		former := roleOf(n).partners[:min(len(roleOf(n).partners), ro.fleet.CopiesWanted()-1)]
 		roleOf(n).partners = ro.lookup(partners[n.Name()])
 		preferHealthy(roleOf(n).partners, ro.fleet.CopiesWanted()-1, func(p *fleet.Node) bool {
-			return p.DiskTrouble() || ro.fleet.Sick(p) || slices.Contains(apart, p.Domain())
+			return p.DiskTrouble() || unfit(p) || slices.Contains(apart, p.Domain())
 		})
 		for _, p := range former {
 			if p.Live() && p.Domain() != n.Domain() && !slices.Contains(roleOf(n).partners, p) {

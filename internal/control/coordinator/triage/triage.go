@@ -26,6 +26,7 @@ type Triage struct {
 	record   *fitness.Record
 
 	looked    time.Time
+	mostHeard time.Time               // since when most nodes are up, or zero
 	suspected map[fitness.Subject]int // for their paths, in so many rounds in a row
 }
 
@@ -47,6 +48,9 @@ func Heard(n *fleet.Node) bool { return !n.Live() && chartOf(n).heard }
 
 // Step makes a round if one is due, and logs what has changed.
 func (tr *Triage) Step() {
+	if tr.mostHeard = term.Earliest(tr.mostHeard, tr.term.Now()); 2*len(tr.fleet.Live()) <= len(tr.fleet.All()) {
+		tr.mostHeard = time.Time{}
+	}
 	if tr.term.Since(tr.looked) < roundEvery {
 		return
 	}
@@ -64,6 +68,9 @@ func (tr *Triage) log(change fitness.Change) {
 	a := change.After
 	tr.term.Log(&pb.Entry{Op: &pb.Entry_Ailment{Ailment: a}})
 	sick := a.State == pb.Ailment_SICK
+	if a.Domain {
+		tr.startAfresh()
+	}
 	if sick == (change.Before.GetState() == pb.Ailment_SICK) {
 		return
 	}
@@ -76,6 +83,17 @@ func (tr *Triage) log(change fitness.Change) {
 		event.Node = a.Name
 	}
 	tr.term.Event(event)
+}
+
+// startAfresh has the partners given out again, and forgets the lateness for which the last ones may be to blame.
+func (tr *Triage) startAfresh() {
+	tr.roles.PlaceAgain()
+	tr.attempts.ForgetCrawls()
+	for _, n := range tr.fleet.Live() {
+		if !tr.fleet.Sick(n) {
+			n.Forgive()
+		}
+	}
 }
 
 // judgePaths takes in the findings that last. One round may have only some of a beat's reports, and a cut takes two beats to be seen healed.
@@ -134,7 +152,7 @@ func (tr *Triage) justBack(n *fleet.Node) bool {
 	return n.Live() && tr.term.Since(n.Changed()) < 3*tr.fleet.Pace().Heartbeat
 }
 
-// judgeOutages counts each absence once it has lasted. If half of the nodes are away, it is more likely the leader that is.
+// judgeOutages counts each absence once.
 func (tr *Triage) judgeOutages() {
 	if !tr.fleet.AnyAbsent() {
 		return
@@ -143,14 +161,14 @@ func (tr *Triage) judgeOutages() {
 	for _, n := range tr.fleet.Absent() {
 		tr.record.Prolong(fitness.Subject{Name: n.Name()}, tr.term.Now())
 		c, since := chartOf(n), n.Changed()
-		// An absence that an earlier leader logged has another start.
-		if !n.DownSince().Equal(since) || c.counted.Equal(since) || tr.term.Since(since) < 2*tr.fleet.Pace().Lag {
+		if c.counted.Equal(since) || !tr.awayByItself(n) {
 			continue
 		}
 		c.counted = since
+		outage := fitness.Finding{Subject: fitness.Subject{Name: n.Name()}, Cause: pb.Ailment_OUTAGES}
 		if domain := (fitness.Subject{Name: n.Domain(), Domain: true}); tr.record.IsSick(domain) {
 			tr.record.Prolong(domain, tr.term.Now())
-		} else if 2*len(tr.fleet.Live()) > len(tr.fleet.All()) && tr.record.NoteOutage(n.Name(), tr.term.Now()) {
+		} else if tr.record.Doubt(outage, tr.term.Now()) {
 			again = append(again, n)
 		}
 	}
@@ -160,18 +178,44 @@ func (tr *Triage) judgeOutages() {
 	tr.blame(again, pb.Ailment_OUTAGES, mostly(tr.fleet.All(), func(n *fleet.Node) bool { return tr.fleet.Standing(n).Doubted }))
 }
 
+// awayByItself reports whether n has stayed away while most nodes were heard. If they are not, it is more likely the leader that is away.
+func (tr *Triage) awayByItself(n *fleet.Node) bool {
+	lag := tr.fleet.Pace().Lag
+	old := !n.DownSince().IsZero() && !n.DownSince().Equal(n.Changed()) // an earlier leader has seen it
+	return !old && tr.fleet.Ours(n) && tr.term.Since(n.Changed()) >= 2*lag && !tr.mostHeard.IsZero() && tr.term.Since(tr.mostHeard) >= 4*lag
+}
+
 // judgeLateness goes by how the nodes compare with each other in the checkpoints.
 func (tr *Triage) judgeLateness() {
 	if !slices.ContainsFunc(tr.fleet.Live(), func(n *fleet.Node) bool { return n.Lateness() >= fitness.LateLimit || tr.attempts.Crawls(n) }) {
 		return
 	}
 	working := slices.DeleteFunc(slices.Clone(tr.fleet.Live()), func(n *fleet.Node) bool { return n.StateBytes() == 0 })
-	for _, domain := range mostly(working, tr.attempts.Crawls) {
-		tr.record.Note(fitness.Finding{Subject: domain, Cause: pb.Ailment_LATE}, tr.term.Now())
-	}
+	tr.judgeCrawls(working)
 	late := slices.DeleteFunc(slices.Clone(tr.fleet.Live()), func(n *fleet.Node) bool { return n.Lateness() < fitness.LateLimit })
 	if 2*len(late) <= max(len(working), 2) {
 		tr.blame(late, pb.Ailment_LATE, mostly(working, func(n *fleet.Node) bool { return n.Lateness() > 0 }))
+	}
+}
+
+// judgeCrawls blames a domain only if its partners keep up. Two that crawl with each other's copies first get other partners.
+func (tr *Triage) judgeCrawls(working []*fleet.Node) {
+	alone := func(n *fleet.Node) bool {
+		partners := tr.roles.Partners(n)
+		return tr.attempts.Crawls(n) && !slices.ContainsFunc(partners[:min(len(partners), tr.fleet.CopiesWanted()-1)], func(p *fleet.Node) bool {
+			return tr.attempts.Lags(p) || tr.fleet.Sick(p) || fitness.Afflicted(p.Up().GetReport().GetPaths())
+		})
+	}
+	crawling, guilty, half := mostly(working, tr.attempts.Crawls), mostly(working, alone), fleet.CountDomains(working)/2
+	if len(guilty) > half || len(crawling) > max(2, half) {
+		return
+	}
+	for _, domain := range crawling {
+		if f := (fitness.Finding{Subject: domain, Cause: pb.Ailment_LATE}); slices.Contains(guilty, domain) {
+			tr.record.Note(f, tr.term.Now())
+		} else if len(guilty) == 0 {
+			tr.record.Doubt(f, tr.term.Now())
+		}
 	}
 }
 
