@@ -61,6 +61,7 @@ On real clocks, with nine agents and an S3 server on one loaded machine, the new
 - A successor whose predecessor had died waited only 2 s for it, and then found "nothing to restore", though the old agents were restarting. It now waits `--restore-wait`, if the log shows a drain under way.
 - With shards of one chunk, every reader took all from the same holder, and the transfer took twice the link's time: 16.3 s, against 8.4 s now.
 - The remains of a lost pin, which nothing repairs, kept the donors for ever.
+- If all of the old nodes die in the middle of a restore, that restore fails, and the next one chooses again. The history checker had no rule for that, since until now the holders could not all go while the ranks' nodes stayed.
 - Reading found one more. A successor of which too few nodes have come puts them in the roster, under the old allocation's name. The old one would then have waited for those nodes in order to take the job back.
 
 ## What it does not do

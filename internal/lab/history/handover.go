@@ -39,3 +39,19 @@ func (c *checker) checkHandOvers() {
 func (c *checker) faultBetween(from, to Time) bool {
 	return slices.ContainsFunc(c.events[Fault], func(f *Event) bool { return !c.before(f.end(), from) && !c.before(to, f.Call) })
 }
+
+// donorsWent reports whether every node that took k fell silent in the middle of the round e, which had chosen it and cannot change to an older one.
+func (c *checker) donorsWent(k *commit, e *Event) bool {
+	chosen := slices.ContainsFunc(c.events[Probe], func(p *Event) bool { return p.Run == e.Run && p.succeeded() && p.ID == k.id })
+	if !chosen || k.attempt == nil || !c.mayMiss(k, e) {
+		return false
+	}
+	for _, node := range k.attempt.run.nodes {
+		if !slices.ContainsFunc(c.events[Fault], func(f *Event) bool {
+			return f.Node == node && f.silences() && !c.before(f.Call, e.Call) && !c.before(e.Return, f.Call)
+		}) {
+			return false
+		}
+	}
+	return true
+}

@@ -19,3 +19,13 @@ func TestHandOversAreHeldToTheirPromise(t *testing.T) {
 	require.Equal(t, broken, handOver(saved().call(2), 0, whole))
 	require.Equal(t, broken, handOver(saved(), 0, Entry{ID: 1, Step: 1, State: "saved", Short: 1}))
 }
+
+func TestARestoreMayFailOnlyIfAllOfTheOldNodesGoDuringIt(t *testing.T) {
+	after := func(killed ...string) []int {
+		s := newStory().fresh("r1").save(1).drain(1).save(2).as("r2").both(Event{Op: Open, Size: 2, Node: "d"})
+		s.both(Event{Op: Probe, ID: 2, Step: 2}).harm(Kill, killed...)
+		return s.both(Event{Op: Restore, Code: Unreachable, Error: "no node that holds it is up"}).broken(Defaults)
+	}
+	require.Empty(t, after("a", "b"))
+	require.Equal(t, []int{1}, after("a", "c"))
+}

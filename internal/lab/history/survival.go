@@ -239,7 +239,7 @@ func (c *checker) judgeFailure(e *Event) {
 	if lost && h.tooMuch() && !c.knownWhole(k, e) || c.mayMiss(k, e) && (lost || c.mayMissFloor(e)) {
 		return
 	}
-	if !lost && (c.interrupted(e) || c.deserted(e)) {
+	if !lost && (c.interrupted(e) || c.deserted(e) || c.donorsWent(k, e)) {
 		return
 	}
 	c.fail(c.survivalPromise(k, e), e.Return, "run %s could not restore, though %d was saved and no fault since explains it: %s", e.Run, k.id, e.Error)
