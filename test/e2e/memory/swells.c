@@ -16,7 +16,7 @@ int main(int argc, char **argv) {
     for (size_t i = 0; i < bytes / 8; i++) x ^= x << 13, x ^= x >> 7, state[i] = x ^= x << 17;
     if (step == 9)
       for (fclose(fopen("ready", "w")); access("go", F_OK);) usleep(5000);
-    if (kedge_protect(k, "state", state, bytes) || kedge_checkpoint(k, step, 0) || kedge_wait(k, step < 9 ? KEDGE_DURABLE : KEDGE_SAVED, step < 9 ? 100 : 25, NULL))
+    if (kedge_protect(k, "state", state, bytes) || kedge_checkpoint(k, step, 0) || kedge_wait(k, step < 9 ? KEDGE_DURABLE : KEDGE_SAVED, step == 8 ? 100 : 25, NULL))
       printf("rank %d missed step %d: %s\n", rank, step, kedge_error(k));
     else
       printf("rank %d saved step %d\n", rank, step);
