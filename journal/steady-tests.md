@@ -1,0 +1,67 @@
+# Making the scripts steady
+
+## The problem
+
+Seven whole runs of CI in a row failed, each on one or two different tests of about 900. [Mending them one by one](test-layout.md#the-first-whole-run) did not end that.
+For nine runs in ten to pass, a script may fail only once in about 8,500 tries, which no repeating can show. So we removed what the scripts share, and then provoked what was left.
+
+## What they shared
+
+The runner now prints each script's processor time and the bytes that it wrote. The 890 scripts took 11,760 s one after another, used 4,680 s of processor time, and wrote 138 GB.
+That is 300 to 400 MB/s of mostly synced writes to one virtual disk, and five scripts made 56 GB of it. The first guess was that all waited for ext4's journal, but that disk has none. They shared its queue and its flushes.
+They also shared 32,768 process IDs, the ports, and `/dev/shm`.
+
+| Option | Outcome |
+|---|---|
+| Directories on tmpfs, or loop images there | Not built. Kedge rightly [refuses memory as a node's disk](disks-that-are-memory.md), and so do the earlier releases that the scripts run. |
+| A library that makes `fsync` do nothing | Not built. Go makes its own system calls. |
+| Weights, by which the runner admits heavy scripts | Not built. Each script would need a figure, and one heavy script still delays the others' syncs. |
+| Smaller states | Not done. Each needs its own proof that the bug still shows, and the next row made it needless. |
+| A sparse ext4 image for each script, mounted `nobarrier,discard` | Chosen. No flush reaches the loop device, so a sync ends in the page cache of the image. A deleted file's pages are dropped unwritten. A small machine just writes some of them back. |
+
+[`sandbox`](../test/run/sandbox) sets that up in 70 ms, with namespaces for processes and the network. It also starts a session, which Linux's autogroup gives an equal share of the cores,
+so a script with 30 busy processes cannot starve one with three. Go packages and planted bugs run in it too, but keep the network, since they may fetch modules. Scripts that cut the power have images of their own inside it.
+
+With no other change, all 890 passed in 348 s, 36 at once, on a machine whose load average reached 97. Dirty pages, as sampled, stayed under 9 GB, and the time in which all tasks waited for I/O
+stayed under 1% until the scripts that throttle their own disks began. It had been 10% over five minutes just before. We did not measure the sandbox's parts one by one.
+
+## Limits
+
+A limit only ends a test that has failed, so those of about 450 scripts were raised, by a program: waits to 120 s, and commands to 110 or 240 s.
+The first version gave every command 240 s. That was wrong, since many bugs are a wait for the attempt deadline of 2 minutes, and those would have passed. A limit that was under that stays under it.
+Three limits turned out to be meant to run out. Comparing each script's time before and after found them.
+
+We ran 36 scripts whose verdict or trigger had changed on releases 0.1 to 0.3, and 24 said that some release does wrong. The other 12 passed there, or could not be set up. Their bugs were not planted again.
+
+Some short limits bounded a set-up as well as a trigger:
+
+- `--node-wait` also limited the wait for the last agent to join, which has a limit of its own. That was a fault of the product, and is fixed.
+- The scripted rank's `WAIT` bounded every wait. `TRY` now bounds only the calls that may fail.
+- `--restore-wait` also bounds each read of a healthy store, as documented. Scripts now give it 2 s at least.
+
+Two scripts allow a call 100 ms beyond its half second. They now run before all others, which costs about 20 s.
+
+## Provoking flakes
+
+`go run ./test/run -stall 2s` freezes one of a script's processes, or all of them, or its file system, again and again. It uses cgroups, since many scripts send `SIGSTOP` themselves.
+
+| Stalls | Load average | Result |
+|---|---|---|
+| 2 s, of any kind, in all scripts | 300 | 24 of 892 failed. Two of those were the injector's own fault, and two came from the new limits and checks. |
+| 5 s, of the disk only, for most of the first minute | 250 to 420 | DISKRESULT |
+| 3 s, of `kedge run` and its watchers only | 300 | WATCHRESULT |
+
+| What it showed | Change |
+|---|---|
+| `kedge drain --wait` [overlooked a pin](bugs/drain-wait-forgets-stranded-pin.md) | The product is fixed. |
+| A rank that only opened rank 0's output was refused if it started late | `fopen` had moved its offset, which passed for a write. |
+| `mpirun` believed that `MPI_Finalize` was never called | The library sets the option that the Go tests already had. |
+| An earlier release's `kedge local down` returned before its store had freed the port | The library waits for that. |
+| Models crashed, or jobs began, a fixed time after an event | They wait for the event. |
+
+## What a stall can still break
+
+- An agent that stands still for over 1.25 s is taken for dead, and a store that does so for about 5 s costs the leader its lease. Kedge then rightly relaunches the job or changes the leader, which some set-ups do not expect. A longer heartbeat would slow every script that kills a node.
+- The scripts on deadlines and on slow disks judge real time, with 10 s or more to spare in most.
+- If an agent stands still just as its ranks close, `kedge run` may end a finished job with status 70, saying that ranks left without `kedge_close`. Nothing is lost. It was seen once, and is not fixed.
+- A watcher has a second to end its start note. If the disk is slower, the next run asks the user about the files.
