@@ -32,7 +32,12 @@ kill_tree() {
   kill -KILL "$1"
 }
 # end_all: kills the script's background jobs, with their children.
-end_all() { local each; for each in $(jobs -rp) $(jobs -sp); do kill_tree "$each"; done; wait; } 2>/dev/null
+# It does not use `wait`, which now and then hangs in a script that is process 1 and has adopted a daemon.
+end_all() {
+  local each all=($(jobs -rp) $(jobs -sp))
+  for each in "${all[@]}"; do kill_tree "$each"; done
+  for each in "${all[@]}"; do within 120 test ! -e "/proc/$each"; done
+} 2>/dev/null
 
 clear_up() {
   local each

@@ -23,7 +23,6 @@ soon "the quick one did not wait" said member-quick 'waiting for the other membe
 rm member-slow/linger
 requeued() { [ "$(restarts) $(job_state)" = "1 PENDING" ] || said member-quick 'from step 1'; }
 soon "the job was not requeued" requeued
-scontrol update jobid="$J" starttime=now
 soon "the two did not resume" all_said 'from step 1' member-{quick,slow}
 [ "$(nodes_of member-quick; nodes_of member-slow)" = "$before" ] || grep claimed ./*/log || fails "they have left the disks with their copies"
 rm ./*/hold1
