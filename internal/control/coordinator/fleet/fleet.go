@@ -36,6 +36,7 @@ type Fleet struct {
 	behind     bool           // nodes have records from this epoch's future
 	vacating   bool
 	record     *fitness.Record
+	attendance attendance
 
 	leeway           time.Duration
 	heartbeatOverdue bool
@@ -136,7 +137,7 @@ func (f *Fleet) countLive() {
 		}
 		f.keep = max(f.keep, int(n.hello.Settings.GetKeep()))
 	}
-	f.domains, f.moved = CountDomains(f.live), false
+	f.domains, f.moved, f.attendance = CountDomains(f.live), false, attendance{}
 	f.anyDisk = slices.ContainsFunc(f.live, func(n *Node) bool { return !n.hello.Diskless })
 	f.mergeRules()
 }
@@ -150,6 +151,21 @@ func (f *Fleet) CountOf(roster []*pb.Member, test func(*Node) bool) int {
 		}
 	}
 	return count
+}
+
+// attendance holds until a session begins or ends.
+type attendance struct {
+	of           *pb.Ledger
+	live, listed int
+}
+
+// Attendance counts the nodes that the store log lists in its allocation, and those of them that are up.
+func (f *Fleet) Attendance() (live, listed int) {
+	if f.attendance.of != f.cat.Stored || f.moved {
+		roster := catalog.Present(f.cat.Stored.Roster)
+		f.attendance = attendance{f.cat.Stored, f.CountOf(roster, (*Node).Live), len(roster)}
+	}
+	return f.attendance.live, f.attendance.listed
 }
 
 func CountDomains(nodes []*Node) int {

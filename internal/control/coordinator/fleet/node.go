@@ -14,6 +14,7 @@ import (
 // Node is a member of the cluster, or one that is joining.
 type Node struct {
 	hello     *pb.Hello
+	receiver  *pb.Peer  // follows from hello
 	session   uint64    // 0 while it is down
 	changed   time.Time // when it last came up or went down
 	awaited   time.Time // when its loss last set lastLoss
@@ -121,11 +122,13 @@ func Peer(n *Node) *pb.Peer {
 	return &pb.Peer{Name: n.Name(), Domain: n.Domain(), DataAddress: n.hello.DataAddress, Diskless: n.hello.Diskless}
 }
 
-// Receiver is peer for a node that is to be sent copies.
+// Receiver is Peer for a node that is to be sent copies. All orders share it.
 func Receiver(n *Node) *pb.Peer {
-	p := Peer(n)
-	p.Disk, p.DiskSite = n.hello.Disk, n.hello.DiskSite
-	return p
+	if n.receiver == nil {
+		n.receiver = Peer(n)
+		n.receiver.Disk, n.receiver.DiskSite = n.hello.Disk, n.hello.DiskSite
+	}
+	return n.receiver
 }
 
 // Names lists nodes for people.

@@ -28,6 +28,7 @@ func (f *Fleet) Connect(n *Node, session uint64, first *pb.Up, now time.Time) {
 	n.hello, n.session, n.changed, n.joining, n.inherited = first.Hello, session, now, true, first.Inherited
 	f.sessions[session], f.moved, n.lineage, n.prospect = n, true, first.Lineage, expected
 	n.picture, n.touchedCopies = changes.Picture{}, nil
+	n.receiver = nil
 	n.brought, n.donor = bring(first.Inherited), first.Hello.Allocation != f.cat.Stored.Allocation
 }
 

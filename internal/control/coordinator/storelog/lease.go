@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
@@ -46,8 +44,7 @@ func (w *Writer) stepLease() {
 // deservesLease is false once the leader has long heard too few nodes to start an epoch, and has no run to
 // serve. The others may be alive beyond a cut in the network, and they wait for as long as the lease moves.
 func (w *Writer) deservesLease() bool {
-	roster := catalog.Present(w.cat.Stored.Roster)
-	heard, expected := w.fleet.CountOf(roster, (*fleet.Node).Live), len(roster)
+	heard, expected := w.fleet.Attendance()
 	if stored := w.cat.Stored; stored.RosterAllocation != stored.Allocation {
 		heard, expected = len(w.fleet.Live()), int(w.term.Settings().Nodes)
 	}
@@ -73,8 +70,8 @@ func (w *Writer) renewalDue() bool {
 	if age < timing.Renewal {
 		return false
 	}
-	roster := catalog.Present(w.cat.Stored.Roster)
-	calm := w.cat.Active && w.term.StoreError() == "" && !w.fleet.Overdue() && w.fleet.CountOf(roster, (*fleet.Node).Live) == len(roster)
+	heard, listed := w.fleet.Attendance()
+	calm := w.cat.Active && w.term.StoreError() == "" && !w.fleet.Overdue() && heard == listed
 	return !calm || age >= timing.CalmRenewal-timing.Renewal
 }
 

@@ -32,6 +32,7 @@ type Witness struct {
 	checking  bool
 
 	unlogged   unloggedMembers
+	rosters    rosters
 	unrecorded map[uint64]time.Time // the checkpoints that wait for a disk to take their records, and since when
 
 	announcements []announcement
@@ -66,7 +67,7 @@ func (w *Witness) StepConfirm() {
 	// Whoever confirms a commit must also know of every member, since any of them may hold it.
 	var needed unloggedMembers
 	if slices.ContainsFunc(w.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && k.Version > w.confirmed }) {
-		needed.members = w.cat.UnloggedMembers()
+		needed.members = w.rosters.unlogged(w.cat)
 	}
 	if w.polled > w.confirmed && w.mostOfRoster(func(n *fleet.Node) bool {
 		return n.Up().GetConfirm() == w.Token(w.polled) && needed.allIn(n.Up().Notices)

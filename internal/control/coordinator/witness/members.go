@@ -3,6 +3,7 @@ package witness
 import (
 	"slices"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -54,7 +55,20 @@ func (u *unloggedMembers) among(kept *pb.Notices) (found []*pb.Member) {
 	return found
 }
 
+// rosters remembers the last answer of Catalog.UnloggedMembers, and what that went by.
+type rosters struct {
+	stored, pending *pb.Ledger
+	members, answer []*pb.Member
+}
+
+func (r *rosters) unlogged(cat catalog.Catalog) []*pb.Member {
+	if r.stored != cat.Stored || r.pending != cat.Pending || !slices.Equal(r.members, cat.Members) {
+		*r = rosters{cat.Stored, cat.Pending, slices.Clone(cat.Members), cat.UnloggedMembers()}
+	}
+	return r.answer
+}
+
 // StepUnlogged has the nodes keep the names that the store log lacks, if they are to confirm in its place.
 func (w *Witness) StepUnlogged() {
-	w.unlogged.update(w.cat.UnloggedMembers(), w.nodesStandIn(), w.fleet.Heard())
+	w.unlogged.update(w.rosters.unlogged(w.cat), w.nodesStandIn(), w.fleet.Heard())
 }
