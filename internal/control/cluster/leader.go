@@ -149,7 +149,7 @@ func (l *leader) run() {
 			}
 			// A step reads every node, so letting reports gather cuts its share of a core.
 			if busy > time.Millisecond && !out.Awaited {
-				time.Sleep(time.Until(start.Add(busy + min(3*busy, timing.Soon))))
+				time.Sleep(time.Until(start.Add(busy + l.pace().Rest(busy, out.Calm))))
 			}
 		}
 	}

@@ -47,6 +47,7 @@ type Output struct {
 	Again   bool                  // step again at once
 	Awaited bool                  // ranks wait for the next events, so step as soon as they come
 	Soon    bool                  // something waits for a time shorter than a heartbeat
+	Calm    bool                  // no rank waits for the leader
 	News    bool                  // the status has changed in a way that a launcher acts on
 	Heir    *pb.Voter             // hand the leadership over to it
 	Refuge  *pb.Voter             // likewise, but at once, since this leader is sick
@@ -146,6 +147,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 	out.Awaited = c.witness.Unconfirmed() || c.witness.AwaitsRecords() || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && !k.ViaStore() })
 	out.Soon, out.News, out.Heir = out.Awaited || c.restless(), c.news(), c.heir()
 	out.Refuge = c.refuge()
+	out.Calm = !out.Soon && len(c.attempts.Open()) == 0 && !c.restores.UnderWay()
 	c.fenced, c.beaten = false, false
 	return out
 }

@@ -90,6 +90,14 @@ const Stray = 5 * heartbeat
 // Soon is the time between two steps of a leader that waits for more than events. It bounds what that adds to a restore.
 const Soon = Glance / 5
 
+// Rest is how long a leader lets events gather after a step that took so long. While it is calm, only a drain or a repair waits.
+func (p Pace) Rest(busy time.Duration, calm bool) time.Duration {
+	if calm {
+		return min(15*busy, max(Soon, min(p.Lag, mostLag)/10))
+	}
+	return min(3*busy, Soon)
+}
+
 // Keeping the lease, which tells an agent with no leader that there is one.
 
 const (
