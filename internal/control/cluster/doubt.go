@@ -61,7 +61,7 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, addre
 // ask waits until a voter names a leader that is at neither address. It signals refused if the voter cannot tell.
 func (s *session) ask(ctx context.Context, voter, address, failed string, refused chan struct{}) string {
 	for {
-		if link, err := rpc.Open(ctx, voter, s.TLS, rpc.Session); err == nil {
+		if link, err := s.open(ctx, voter); err == nil {
 			stop := context.AfterFunc(ctx, link.Close)
 			next := s.question(ctx, link, address, failed)
 			if !stop() || next != voter || !s.successor.CompareAndSwap(nil, link) {
@@ -88,15 +88,4 @@ func (s *session) question(ctx context.Context, link *rpc.Link, address, failed 
 		}
 	}
 	return ""
-}
-
-// open connects to an agent, unless that was done to ask it. Handshakes are most of a large cluster's failover.
-func (m *member) open(ctx context.Context, address string) (*rpc.Link, error) {
-	if link := m.successor.Swap(nil); link != nil {
-		if link.Address == address {
-			return link, nil
-		}
-		link.Close()
-	}
-	return rpc.Open(ctx, address, m.TLS, rpc.Session)
 }

@@ -25,7 +25,7 @@ type member struct {
 	node      Node
 	records   *records
 	told      atomic.Pointer[timing.Pace] // by the last leader, without its leeway
-	successor atomic.Pointer[rpc.Link]    // to a voter that has named itself the leader
+	successor atomic.Pointer[rpc.Link]    // to a voter that is next in line, or has named itself the leader
 	leeway    leeway                      // the cluster's, as its leaders have measured it
 	// claimant is set while it claims an epoch. On a slow store that outlasts a lease, and rivals that went by the lease would fence it for ever.
 	claimant atomic.Bool
@@ -79,9 +79,7 @@ func Run(ctx context.Context, config Config, node Node) error {
 	parts.Go(func() { service.awaitKnocks(running) })
 	<-running.Done()
 	parts.Wait()
-	if link := m.successor.Load(); link != nil {
-		link.Close()
-	}
+	m.keepLink(nil)
 	if cause := context.Cause(running); !errors.Is(cause, context.Cause(ctx)) {
 		return cause
 	}
@@ -247,9 +245,9 @@ func (m *member) nextAddress() (address string, known int) {
 // followLeader holds a session with the leader, and finds the next when it ends.
 func (m *member) followLeader(ctx context.Context) error {
 	var failed, redirect string
-	var refusedSince time.Time
-	var foreign *era // the last in which it met another release
-	var joined bool  // from then on, the node's memory may have copies that the job needs
+	var refusedSince, turn time.Time // it shakes no hands before its turn
+	var foreign *era                 // the last in which it met another release
+	var joined bool                  // from then on, the node's memory may have copies that the job needs
 	for tries := 1; ctx.Err() == nil; tries++ {
 		e, _ := m.state()
 		address, known := redirect, 1
@@ -258,6 +256,9 @@ func (m *member) followLeader(ctx context.Context) error {
 		}
 		redirected := redirect != ""
 		if redirect = ""; e != nil && address != "" {
+			if !m.hasLinkTo(address) {
+				rpc.Sleep(ctx, time.Until(turn))
+			}
 			served, err := m.session(e, address, failed)
 			var turned *turnedAway
 			switch {
@@ -277,7 +278,8 @@ func (m *member) followLeader(ctx context.Context) error {
 						}
 					}()
 				}
-				rpc.Sleep(ctx, m.pace().Stagger())
+				turn = time.Now().Add(m.pace().Stagger())
+				rpc.Sleep(ctx, m.pace().Hush())
 				continue
 			case errors.Is(err, rpc.ErrOtherRelease) && !joined:
 				return err

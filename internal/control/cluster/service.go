@@ -66,6 +66,9 @@ func (s *service) session(link *rpc.Link) {
 		received := time.Now() // the ages in its report are as of now
 		if up.Hello != nil && (up.Hello.Name == "" || up.Hello.Domain == "") {
 			return
+		} else if up.Standby {
+			link.Doze()
+			continue
 		} else if up.Hello == nil && len(up.Inherited) > 0 {
 			continue // the rest of a greeting that has had its answer
 		}

@@ -31,10 +31,12 @@ type session struct {
 	confirm    atomic.Uint64
 	fence      atomic.Uint64
 	news       chan struct{}
-	working    atomic.Bool   // it has a task, or may read the store
-	words      atomic.Uint64 // heard from the leader
-	doubting   atomic.Bool   // the next is so late that there may be a new leader
-	suspicious chan struct{} // doubting has been set
+	working    atomic.Bool            // it has a task, or may read the store
+	words      atomic.Uint64          // heard from the leader
+	doubting   atomic.Bool            // the next is so late that there may be a new leader
+	suspicious chan struct{}          // doubting has been set
+	deputy     atomic.Pointer[string] // the address of the voter by which it stands
+	reseated   chan struct{}          // that has changed
 
 	sending  sync.Mutex
 	last     *pb.Report
@@ -45,11 +47,14 @@ type session struct {
 // Nothing of the session outlives the call, so no old order follows a report to the next leader.
 func (m *member) session(e *era, address, failed string) (served bool, err error) {
 	ctx, stop := context.WithCancelCause(e.ctx)
-	s := &session{member: m, era: e, news: make(chan struct{}, 1), suspicious: make(chan struct{}, 1)}
+	s := &session{member: m, era: e, news: make(chan struct{}, 1), suspicious: make(chan struct{}, 1), reseated: make(chan struct{}, 1)}
 	s.fence.Store(m.fence)
 	s.pulse = pulse{pace: m.pace, overdue: s.overdue, stop: stop}
 	s.pulse.expect(0)
 	var parts sync.WaitGroup
+	if !m.hasLinkTo(address) {
+		m.keepLink(nil)
+	}
 	parts.Go(func() { s.doubt(ctx, stop, address, failed) })
 	if s.link, err = m.open(ctx, address); err == nil {
 		defer s.link.CloseWith(ctx)()
@@ -58,6 +63,7 @@ func (m *member) session(e *era, address, failed string) (served bool, err error
 		}
 		s.sending.Lock() // until the hello has gone
 		parts.Go(func() { s.send(ctx, failed) })
+		parts.Go(func() { s.standBy(ctx) })
 		served, err = s.receive()
 	}
 	stop(err)
@@ -182,6 +188,7 @@ func (s *session) obey(down *pb.Down) {
 		s.addresses = merge(down.Voters[1:], down.Voters[:1])
 	}
 	s.mu.Unlock()
+	s.noteVoters(down.Voters)
 	s.records.want(down.Keep, down.Forget)
 	s.records.wantNotices(down.Notices)
 	s.node.Obey(down.Orders)

@@ -47,3 +47,11 @@ func (l *Link) Bound(limit time.Duration) error {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds())) // as in expedite
 	})
 }
+
+// Doze is for a link that will long be silent. The kernel's usual probes, every 15 s, would interrupt each node off the beat.
+func (l *Link) Doze() {
+	_ = l.raw.raw.Control(func(fd uintptr) {
+		const seconds = 600
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, seconds) // as in expedite
+	})
+}

@@ -58,12 +58,17 @@ const NameWait = 30 * time.Second
 // Hold is how long a voter keeps a node's question while it knows no better leader: a usual election.
 const Hold = 4 * Glance
 
-// Stagger is how long a node holds back after its leader's death. Thousands of handshakes
-// at once would overflow the successor's queue, and delay the very election that they wait for.
-func (p Pace) Stagger() time.Duration {
-	spread := (p.Lag - Glance) / 2
-	return spread/4 + rand.N(spread+1)
-}
+// Hush is how long a node holds back after its leader's death, or thousands would delay the very election that they wait for.
+func (p Pace) Hush() time.Duration { return (p.Lag - Glance) / 8 }
+
+// Stagger is how long it holds back a handshake then. Thousands at once would overflow the successor's queue.
+func (p Pace) Stagger() time.Duration { return p.Hush() + rand.N(4*p.Hush()+1) }
+
+// StandsBy reports whether there are so many nodes that they shake hands with the successor beforehand.
+func (p Pace) StandsBy() bool { return p.Lag > Glance }
+
+// BeforeStandby spreads those handshakes, and keeps them clear of the last failover.
+func (p Pace) BeforeStandby() time.Duration { return p.Lag + rand.N(3*p.Lag) }
 
 // Doubt is how long a heartbeat may be overdue before a node thinks of asking the voters for a successor.
 const Doubt = 2 * Glance

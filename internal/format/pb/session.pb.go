@@ -42,6 +42,7 @@ type Up struct {
 	Successor     bool                   `protobuf:"varint,140,opt,name=successor,proto3" json:"successor,omitempty"`               // with hello: its allocation has yet to get the job
 	Changes       *UpChanges             `protobuf:"bytes,160,opt,name=changes,proto3" json:"changes,omitempty"`                    // if set, it stands for records and the report's holdings
 	Bringing      uint32                 `protobuf:"varint,161,opt,name=bringing,proto3" json:"bringing,omitempty"`                 // with hello: so many messages follow that have only a part of inherited
+	Standby       bool                   `protobuf:"varint,162,opt,name=standby,proto3" json:"standby,omitempty"`                   // alone: the link will be silent until the node needs a new leader
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +187,13 @@ func (x *Up) GetBringing() uint32 {
 		return x.Bringing
 	}
 	return 0
+}
+
+func (x *Up) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
 }
 
 // UpChanges and DownChanges are since the session's last message of their kind. A session starts with empty lists.
@@ -1013,7 +1021,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\x82\x04\n" +
+	"node.proto\x1a\x0eoperator.proto\"\x9d\x04\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -1031,7 +1039,8 @@ const file_session_proto_rawDesc = "" +
 	"\tcopy_pace\x18\r \x01(\x02R\bcopyPace\x12\x1d\n" +
 	"\tsuccessor\x18\x8c\x01 \x01(\bR\tsuccessor\x12+\n" +
 	"\achanges\x18\xa0\x01 \x01(\v2\x10.kedge.UpChangesR\achanges\x12\x1b\n" +
-	"\bbringing\x18\xa1\x01 \x01(\rR\bbringing\"u\n" +
+	"\bbringing\x18\xa1\x01 \x01(\rR\bbringing\x12\x19\n" +
+	"\astandby\x18\xa2\x01 \x01(\bR\astandby\"u\n" +
 	"\tUpChanges\x12\"\n" +
 	"\x04held\x18\x01 \x03(\v2\x0e.kedge.HoldingR\x04held\x12\x18\n" +
 	"\adropped\x18\x02 \x03(\x06R\adropped\x12*\n" +

@@ -23,8 +23,8 @@ import (
 
 const (
 	voterCount = 5
-	// settleTime gives a false death time to show after a change of leader.
-	settleTime = 5 * time.Second
+	// settleTime gives a false death time to show after a change of leader, and the nodes time to stand by the next.
+	settleTime = 9 * time.Second
 	// Idle time is measured over idlePauses of the pauses between reports.
 	idlePauses   = 10
 	mostRestores = 3
