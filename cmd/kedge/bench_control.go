@@ -15,7 +15,7 @@ func benchControlCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "control",
 		Short:   "The real leader and Raft group under thousands of emulated agents",
-		Example: "  kedge bench control --nodes 8192 --rack-size 128 --interval 1m",
+		Example: "  kedge bench control --nodes 8192 --rack-size 128 --cores 1",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			result, err := swarm.Measure(cmd.Context(), config)
@@ -34,7 +34,7 @@ func benchControlCommand() *cobra.Command {
 	flags.IntVar(&config.RanksPerNode, "ranks-per-node", 128, "ranks that each stands for")
 	flags.IntVar(&config.Repeats, "repeats", 5, "checkpoints to time")
 	flags.DurationVar(&config.Pause, "pause", time.Second, "time that each of a checkpoint's four stages takes")
-	flags.DurationVar(&config.Interval, "interval", 0, "also measure the leader's average load, with one checkpoint in this time")
+	flags.DurationVar(&config.Interval, "interval", 0, "measure only the leader's average load, with one checkpoint in this time")
 	flags.IntVar(&config.Cores, "cores", 0, "cores that the leader may use (default: all)")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd

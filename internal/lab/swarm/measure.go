@@ -41,7 +41,7 @@ type Config struct {
 	RanksPerNode int
 	Repeats      int
 	Pause        time.Duration // that each stage of a checkpoint takes
-	Interval     time.Duration // over which the leader's average load is taken; 0 leaves that out
+	Interval     time.Duration // if set, only the leader's average load is measured, over this time
 	Cores        int           // that each voter may use; 0 for all
 }
 
@@ -67,6 +67,10 @@ type Result struct {
 
 // WriteText prints the result for people.
 func (r *Result) WriteText(w io.Writer) error {
+	if len(r.Plan) == 0 {
+		_, err := fmt.Fprintf(w, "%d emulated agents: the leader averaged %.1f%% of a core, and took %.0f MB at its peak\n", r.Nodes, r.BusyLeader, r.LeaderPeakMB)
+		return err
+	}
 	spread := func(s []float64) string {
 		return fmt.Sprintf("%.2f-%.2f s, median %.2f", slices.Min(s), slices.Max(s), slices.Sorted(slices.Values(s))[len(s)/2])
 	}
@@ -81,9 +85,6 @@ leader                   %.0f MB at its peak, %.2f CPU seconds a checkpoint
 idle, of a core          %.2f%% for the leader, %.3f%% for a voter
 false deaths             %d
 `, r.Nodes, r.Shards, r.Connect, spread(r.Committed), spread(r.Saved), spread(r.Plan), r.Failover, r.Silence, r.LeaderPeakMB, r.LeaderCPU, r.IdleLeader, r.IdleVoter, r.FalseDeaths)
-	if err == nil && r.BusyLeader > 0 {
-		_, err = fmt.Fprintf(w, "over a whole interval    %.1f%% of a core for the leader\n", r.BusyLeader)
-	}
 	return err
 }
 
@@ -141,9 +142,7 @@ func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Res
 	}
 	result.LeaderCPU = (after.cpu - before.cpu) / float64(s.config.Repeats)
 	if s.config.Interval > 0 {
-		if err := s.interval(ctx, voters, result); err != nil {
-			return err
-		}
+		return s.interval(ctx, voters, result)
 	}
 	for range min(s.config.Repeats, mostRestores) {
 		plan, err := s.restore(ctx)
