@@ -144,6 +144,9 @@ func (c *Copies) dropFinding(id uint64) {
 	if f := c.findings[id]; f != nil {
 		for _, at := range f.surplus {
 			countDown(c.surplusAt, at)
+			if n := c.fleet.Named(at.Node); n != nil {
+				n.Touch()
+			}
 		}
 		delete(c.findings, id)
 	}
