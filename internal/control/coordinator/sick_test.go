@@ -54,13 +54,13 @@ func TestANodeThatComesAndGoesIsNotGivenTheLead(t *testing.T) {
 	require.Same(t, voters[1], s.heir, "it has earned its way back")
 }
 
-// inRacks has a rank on each of six nodes, in the racks a, b and c.
-func inRacks(t *testing.T) *story {
+// inRacks has a rank on each of six nodes, in the racks a, b and c, and on any more.
+func inRacks(t *testing.T, more ...string) *story {
 	s := newStory(t)
-	s.claim("first", "a1", "a2", "b1", "b2", "c1", "c2")
+	s.claim("first", append([]string{"a1", "a2", "b1", "b2", "c1", "c2"}, more...)...)
 	for i, up := range s.ups {
 		up.Hello.Domain = up.Hello.Name[:1]
-		up.Report.Runs = []*pb.RunReport{{Id: "run", Job: "job", Size: 6, Ranks: []*pb.Span{{First: uint32(i), Count: 1, Stride: 1}}, Connected: 1, Active: true, StateBytes: 1}}
+		up.Report.Runs = []*pb.RunReport{{Id: "run", Job: "job", Size: uint32(len(s.ups)), Ranks: []*pb.Span{{First: uint32(i), Count: 1, Stride: 1}}, Connected: 1, Active: true, StateBytes: 1}}
 	}
 	s.lead(s.c.cat)
 	s.pass(5 * time.Second)
@@ -121,4 +121,45 @@ func TestARackThatCrawlsIsSickWithinOneSaveAndOneThatStallsIsNot(t *testing.T) {
 		}
 		require.Len(t, s.sick(), c.want, name)
 	}
+}
+
+func TestTwoRacksThatCrawlWithEachOthersCopiesFirstGetOtherPartners(t *testing.T) {
+	s := inRacks(t, "d1", "d2")
+	partner := func() string { return s.sent["a1"].Orders.Partners[0].Domain }
+	first := partner()
+	var slow, quick []*pb.Up
+	for _, up := range s.ups {
+		run := up.Report.Runs[0]
+		run.Attempts = []*pb.AttemptReport{{Seq: 1, Progress: 100, Bundle: &pb.Bundle{Id: rand.Uint64(), Ranks: run.Ranks}}}
+		if up.Hello.Domain == "a" || up.Hello.Domain == first {
+			slow = append(slow, up)
+		} else {
+			quick = append(quick, up)
+		}
+	}
+	for _, holder := range quick {
+		for _, up := range quick {
+			holder.Report.Holdings = append(holder.Report.Holdings, &pb.Holding{Bundle: up.Report.Runs[0].Attempts[0].Bundle.Id, Run: "run", Seq: 1, Synced: true})
+		}
+	}
+	for range 20 {
+		for _, up := range slow {
+			up.Report.Runs[0].Attempts[0].Progress++
+		}
+		s.pass(time.Second)
+	}
+	require.Empty(t, s.sick())
+	require.NotEqual(t, first, partner())
+}
+
+func TestASiteThatDropsAllDatagramsHasNobodySick(t *testing.T) {
+	s := inRacks(t)
+	for _, up := range s.ups {
+		require.NotEmpty(t, s.sent[up.Hello.Name].Orders.Sounded)
+		for _, peer := range s.sent[up.Hello.Name].Orders.Sounded {
+			up.Report.Paths = append(up.Report.Paths, &pb.Path{From: peer.Name, Quiet: true})
+		}
+	}
+	s.pass(time.Minute)
+	require.Empty(t, s.sick())
 }

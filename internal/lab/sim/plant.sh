@@ -96,7 +96,7 @@ plant sickness-forgotten control/coordinator/fleet/fleet.go 's/Recall(f.cat.Ailm
 plant slow-network-blamed control/fitness/survey.go 's/standsOut = 4/standsOut = 0/'
 plant sick-leader-stays control/coordinator/rest.go 's/!c.fleet.Standing(self).MustYield()/true/'
 plant sick-voters-stay control/coordinator/roles/voters.go 's/ro.electable(count)/ro.fleet.Live()/'
-plant sick-partners-stay control/coordinator/roles/partners.go 's/len(well) < len(nodes)/false/; s/ || ro.fleet.Sick(p)//'
+plant sick-partners-stay control/coordinator/roles/partners.go 's/len(well) < len(nodes)/false/; s/ || unfit(p)//'
 
 simulation=TestHandOvers
 plant donors-count control/coordinator/copies/copies.go 's/if !c.cat.HasDonors() {/if true {/'

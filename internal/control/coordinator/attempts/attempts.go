@@ -153,6 +153,7 @@ type timeline struct {
 	searched   time.Time // for nodes that crawl
 	ready      map[*fleet.Node]time.Duration
 	done       map[*fleet.Node]time.Duration // like ready, but also while an earlier attempt is open
+	served     map[*fleet.Node]time.Duration // the part of that after the node was done with the attempt before
 	progress   map[*fleet.Node]int64         // the most that each has reported
 	moved      map[*fleet.Node]time.Time     // when that, or an earlier attempt's, last rose
 	stirred    time.Time                     // the latest of those, or when the first report came

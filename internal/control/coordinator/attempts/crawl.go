@@ -24,12 +24,21 @@ type crawl struct {
 func (at *Attempts) timePieces(a *Attempt) {
 	for _, p := range a.pieces {
 		if _, known := a.times.done[p.Node]; !known && at.copies.Safe(p.Node, p.Bundle) {
-			a.times.done[p.Node] = at.term.Since(a.times.called)
+			a.times.done[p.Node], a.times.served[p.Node] = at.term.Since(a.times.called), at.serving(a, p.Node)
+			fleet.Notes[lastDone](p.Node).at = at.term.Now()
 		}
 	}
 }
 
-// noteCrawls looks at the nodes for which the oldest attempt waits. Their time counts from when it became the oldest.
+// lastDone is when a node was last done with an attempt.
+type lastDone struct{ at time.Time }
+
+// serving returns for how long n has been at work on a. It sends its bundles one after another.
+func (at *Attempts) serving(a *Attempt, n *fleet.Node) time.Duration {
+	return min(at.term.Since(a.times.called), at.term.Since(fleet.Notes[lastDone](n).at))
+}
+
+// noteCrawls looks at the nodes that take long over the oldest attempt.
 func (at *Attempts) noteCrawls(a *Attempt) {
 	t, pace := a.times, at.fleet.Pace()
 	if t.oldest.IsZero() {
@@ -47,12 +56,12 @@ func (at *Attempts) noteCrawls(a *Attempt) {
 	}
 	usualWork := t.usualWork()
 	for _, p := range a.pieces {
-		took, done := t.done[p.Node]
+		took, done := t.served[p.Node]
 		if !done {
-			took = at.term.Since(t.called)
+			took = at.serving(a, p.Node)
 		}
 		// One that has already moved far more than the others has a state that packs less well.
-		if took-t.oldest.Sub(t.called) <= limit(p.Node) || p.Progress > usualWork*3/2 {
+		if took <= limit(p.Node) || p.Progress > usualWork*3/2 {
 			continue
 		}
 		c := at.crawls[p.Node]

@@ -166,7 +166,7 @@ func (tr *Triage) judgeOutages() {
 		}
 		c.counted = since
 		outage := fitness.Finding{Subject: fitness.Subject{Name: n.Name()}, Cause: pb.Ailment_OUTAGES}
-		if domain := (fitness.Subject{Name: n.Domain(), Domain: true}); tr.record.IsSick(domain) {
+		if domain := domainOf(n); tr.record.IsSick(domain) {
 			tr.record.Prolong(domain, tr.term.Now())
 		} else if tr.record.Doubt(outage, tr.term.Now()) {
 			again = append(again, n)
@@ -198,31 +198,10 @@ func (tr *Triage) judgeLateness() {
 	}
 }
 
-// judgeCrawls blames a domain only if its partners keep up. Two that crawl with each other's copies first get other partners.
-func (tr *Triage) judgeCrawls(working []*fleet.Node) {
-	alone := func(n *fleet.Node) bool {
-		partners := tr.roles.Partners(n)
-		return tr.attempts.Crawls(n) && !slices.ContainsFunc(partners[:min(len(partners), tr.fleet.CopiesWanted()-1)], func(p *fleet.Node) bool {
-			return tr.attempts.Lags(p) || tr.fleet.Sick(p) || fitness.Afflicted(p.Up().GetReport().GetPaths())
-		})
-	}
-	crawling, guilty, half := mostly(working, tr.attempts.Crawls), mostly(working, alone), fleet.CountDomains(working)/2
-	if len(guilty) > half || len(crawling) > max(2, half) {
-		return
-	}
-	for _, domain := range crawling {
-		if f := (fitness.Finding{Subject: domain, Cause: pb.Ailment_LATE}); slices.Contains(guilty, domain) {
-			tr.record.Note(f, tr.term.Now())
-		} else if len(guilty) == 0 {
-			tr.record.Doubt(f, tr.term.Now())
-		}
-	}
-}
-
 // blame makes nodes sick, or in their place those of their domains that share the trouble.
 func (tr *Triage) blame(nodes []*fleet.Node, cause pb.Ailment_Cause, shared []fitness.Subject) {
 	for _, n := range nodes {
-		subject := fitness.Subject{Name: n.Domain(), Domain: true}
+		subject := domainOf(n)
 		if !slices.Contains(shared, subject) && !tr.record.IsSick(subject) {
 			subject = fitness.Subject{Name: n.Name()}
 		}
@@ -236,7 +215,7 @@ func mostly(nodes []*fleet.Node, test func(*fleet.Node) bool) (domains []fitness
 	for _, n := range nodes {
 		if all[n.Domain()]++; test(n) {
 			if passed[n.Domain()]++; passed[n.Domain()] == 2 {
-				domains = append(domains, fitness.Subject{Name: n.Domain(), Domain: true})
+				domains = append(domains, domainOf(n))
 			}
 		}
 	}

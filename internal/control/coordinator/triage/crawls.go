@@ -1,0 +1,64 @@
+package triage
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/fitness"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// judgeCrawls blames a domain whose copies crawl only if other domains' copies show that its partners' links are good.
+// Otherwise either end may be thin, so it doubts the partners. They then get no copies, and the next save tells.
+func (tr *Triage) judgeCrawls(working []*fleet.Node) {
+	unproven := tr.unprovenPartners(working)
+	crawling := mostly(working, tr.attempts.Crawls)
+	guilty := mostly(working, func(n *fleet.Node) bool { return tr.attempts.Crawls(n) && len(unproven(n)) == 0 })
+	if half := fleet.CountDomains(working) / 2; len(guilty) > half || len(crawling) > max(2, half) {
+		return
+	}
+	for _, domain := range guilty {
+		tr.record.Note(fitness.Finding{Subject: domain, Cause: pb.Ailment_LATE}, tr.term.Now())
+	}
+	for _, n := range working {
+		if len(guilty) > 0 || !slices.Contains(crawling, domainOf(n)) || tr.fleet.Sick(n) {
+			continue
+		}
+		for _, p := range unproven(n) {
+			if !afflicted(n) && !afflicted(p) { // or else the soundings will soon tell
+				tr.record.Doubt(fitness.Finding{Subject: domainOf(p), Cause: pb.Ailment_LATE}, tr.term.Now())
+			}
+		}
+	}
+}
+
+// unprovenPartners returns what lists those of a node's partners for whose domain no other speaks. A working node
+// that keeps up speaks for its own domain and its partners', and one that lags speaks against them.
+func (tr *Triage) unprovenPartners(working []*fleet.Node) func(*fleet.Node) []*fleet.Node {
+	all, from := map[string]int{}, map[[2]string]int{}
+	for _, n := range working {
+		word := 1
+		if tr.attempts.Lags(n) {
+			word = -1
+		}
+		for _, end := range append(tr.partners(n), n) {
+			all[end.Domain()] += word
+			from[[2]string{n.Domain(), end.Domain()}] += word
+		}
+	}
+	return func(n *fleet.Node) []*fleet.Node {
+		return slices.DeleteFunc(tr.partners(n), func(p *fleet.Node) bool {
+			return all[p.Domain()] > from[[2]string{n.Domain(), p.Domain()}] && !tr.fleet.Sick(p) && !afflicted(p)
+		})
+	}
+}
+
+// partners leaves out those for hedges.
+func (tr *Triage) partners(n *fleet.Node) []*fleet.Node {
+	partners := tr.roles.Partners(n)
+	return slices.Clone(partners[:min(len(partners), tr.fleet.CopiesWanted()-1)])
+}
+
+func afflicted(n *fleet.Node) bool { return fitness.Afflicted(n.Up().GetReport().GetPaths()) }
+
+func domainOf(n *fleet.Node) fitness.Subject { return fitness.Subject{Name: n.Domain(), Domain: true} }
