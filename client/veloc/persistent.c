@@ -163,7 +163,8 @@ bool persistent_flush(const char *name, int version, uint64_t token, const char 
   if (flush.started) return true;
   dropin_fail("start to copy %s: %m", original);
   close(flush.source);
-  return flush.busy = false;
+  flush.busy = false;
+  return false;
 }
 
 bool persistent_is_busy(void) { return flush.busy; }

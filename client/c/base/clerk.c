@@ -131,7 +131,7 @@ bool kdg_await_report(struct clerk *c, int64_t deadline) { return await_clerk(c,
 /* The clerk must be idle. */
 void kdg_assign(struct clerk *c, void (*task)(void *), void *argument) {
   pthread_mutex_lock(&c->lock);
-  c->task = task, c->argument = argument, c->reported = c->wanted = false;
+  c->task = task, c->argument = argument, c->reported = false, c->wanted = false;
   pthread_cond_broadcast(&c->changed);
   pthread_mutex_unlock(&c->lock);
 }

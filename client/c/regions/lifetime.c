@@ -40,7 +40,8 @@ static uint64_t heap_start(void) {
   const char *at = read(fd, text, sizeof text - 1) > 0 ? strrchr(text, ')') : NULL;
   kdg_close(&fd);
   for (int field = 2; at && field < 47; field++) at = strchr(at + 1, ' ');
-  return start = at ? strtoull(at, NULL, 10) : UINT64_MAX;
+  start = at ? strtoull(at, NULL, 10) : UINT64_MAX;
+  return start;
 }
 
 /* What the allocator gave for a size. To ask can make it grow the heap and shrink it again, so regions of one size share the answer. */

@@ -4,7 +4,7 @@
 struct copier *kdg_new_copier(void) {
   struct copier *c = calloc(1, sizeof *c);
   if (!c) return NULL;
-  c->side = c->uffd = c->wake = c->collapse[0] = c->collapse[1] = c->notice.fds[0] = c->notice.fds[1] = -1;
+  c->uffd = c->side = c->wake = c->collapse[0] = c->collapse[1] = c->notice.fds[0] = c->notice.fds[1] = -1;
   c->prepare_at = NEVER;
   pthread_mutex_init(&c->lock, NULL);
   return c;
