@@ -9,18 +9,12 @@ ABI     := 0
 PREFIX ?= /usr/local
 BUILD  ?= build
 KEDGE  ?= bin/kedge
+OBJ    := $(BUILD)/obj
 
-GO      ?= go
-MPICC   ?= mpicc
-MPIFC   ?= mpifort
-OBJCOPY ?= objcopy
-PYTHON  ?= /usr/bin/python3
+GO     ?= go
+PYTHON ?= /usr/bin/python3
+include client/compilers.mk
 
-CFLAGS ?= -O2 -g
-FFLAGS ?= -O2 -g
-# `make WERROR=` builds with a compiler that warns about more than ours do.
-WERROR ?= -Werror
-WARN   := -Wall -Wextra $(WERROR)
 RACE   ?=
 # Packages tested at once. Most start several clusters.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : n < 16 ? 4 : n / 4)))
@@ -29,21 +23,20 @@ SCRIPTS ?= test/e2e
 SCRIPT_JOBS ?= $(shell echo $$(($$(nproc) * 3 / 2)))
 PLANT_JOBS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 
-HAVE_MPICC := $(shell $(MPICC) --version >/dev/null 2>&1 && echo yes)
-
 .DEFAULT_GOAL := all
 .DELETE_ON_ERROR:
 .PHONY: all demo install test test-go test-scripts test-privileged test-upgrade test-planted lint lint-go lint-shell needs clean FORCE
 
 PARTS :=
 LINTS := lint-go lint-shell
-include $(sort $(wildcard client/*/build.mk packaging/build.mk))
+include $(sort $(wildcard client/*/build.mk packaging/*.mk test/packaging/*.mk))
 
 all: $(KEDGE) $(PARTS)
+	$(if $(LEFT_OUT),@echo "$(LEFT_OUT)")
 
 # Go knows best whether the binary is stale, and leaves it alone if not.
 $(KEDGE): FORCE
-	$(GO) build -o $@ ./cmd/kedge
+	CGO_ENABLED=1 $(GO) build -o $@ ./cmd/kedge
 
 demo: $(KEDGE)
 	$(KEDGE) demo
@@ -91,7 +84,7 @@ lint: $(LINTS)
 lint-go:
 	golangci-lint run --allow-parallel-runners ./...
 
-SCRIPT_DIRS := test/e2e test/privileged test/upgrade test/lib
+SCRIPT_DIRS := test/e2e test/privileged test/upgrade test/lib test/packaging/sites
 lint-shell:
 	shellcheck --norc .ci/run .ci/missing test/run/install-commit test/run/sandbox test/run/stall $$(git ls-files '*.sh' '*.sbatch' $(SCRIPT_DIRS:%=':!%'))
 	find $(SCRIPT_DIRS) -name '*.sh' | xargs -P $(TEST_JOBS) -n 50 shellcheck --severity warning

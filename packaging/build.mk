@@ -1,7 +1,7 @@
-# What build systems, shells and administrators need, and the release archive.
+# What build systems, shells and administrators need.
 
-PKGCONFIG := $(BUILD)/lib/pkgconfig/kedge.pc \
-	$(if $(filter %/kedge.mod,$(PARTS)),$(BUILD)/lib/pkgconfig/kedge-fortran.pc)
+PKGCONFIG   := $(BUILD)/lib/pkgconfig/kedge.pc
+MODULEFILE  := $(BUILD)/share/modulefiles/kedge/$(VERSION)
 CMAKE_FILES := $(addprefix $(BUILD)/lib/cmake/Kedge/,KedgeConfig.cmake KedgeConfigVersion.cmake)
 SITE_FILES  := $(addprefix $(BUILD)/share/kedge/,kedge.conf kedge-agent@.service 70-kedge-userfaultfd.rules)
 SOURCE_COPIES := $(addprefix $(BUILD)/share/kedge/,LICENSE $(wildcard docs/*.* docs/reference/*.* examples/CMakeLists.txt examples/*/*.*))
@@ -10,12 +10,22 @@ ZSH_COMPLETION  := $(BUILD)/share/zsh/site-functions/_kedge
 FISH_COMPLETION := $(BUILD)/share/fish/vendor_completions.d/kedge.fish
 COMPLETIONS     := $(BASH_COMPLETION) $(ZSH_COMPLETION) $(FISH_COMPLETION)
 
-PARTS += $(PKGCONFIG) $(CMAKE_FILES) $(SITE_FILES) $(SOURCE_COPIES) $(COMPLETIONS)
+PARTS += $(PKGCONFIG) $(MODULEFILE) $(CMAKE_FILES) $(SITE_FILES) $(SOURCE_COPIES) $(COMPLETIONS)
 
-define fill_version
-	@mkdir -p $(@D)
-	sed 's/@VERSION@/$(VERSION)/' $< >$@
-endef
+# With these, an install builds the libraries that depend on a site's MPI and Fortran compiler.
+SRC         := $(BUILD)/share/kedge/src
+MPI_SOURCES := $(addprefix $(SRC)/,client/compilers.mk \
+	$(wildcard client/c/*.h client/c/base/*.h $(patsubst %,client/%/*.*,dropin fortran scr veloc)))
+PARTS += $(MPI_SOURCES) $(SRC)/Makefile
+
+$(MPI_SOURCES): $(SRC)/%: %
+	@install -D -m 644 $< $@
+
+$(SRC)/Makefile: packaging/Makefile.in Makefile
+	$(fill_version)
+
+$(MODULEFILE): packaging/modulefile.in Makefile
+	$(fill_version)
 
 $(PKGCONFIG): $(BUILD)/lib/pkgconfig/%: packaging/%.in Makefile
 	$(fill_version)
@@ -32,17 +42,6 @@ $(SOURCE_COPIES): $(BUILD)/share/kedge/%: %
 $(BASH_COMPLETION): dialect := bash
 $(ZSH_COMPLETION):  dialect := zsh
 $(FISH_COMPLETION): dialect := fish
-$(COMPLETIONS): go.mod | $(KEDGE)
+$(COMPLETIONS): go.mod packaging/completion/main.go
 	@mkdir -p $(@D)
-	$(KEDGE) completion $(dialect) >$@
-
-# The archive is a prefix: unpack it anywhere.
-DIST    ?= dist
-RELEASE  = kedge-$(VERSION)-linux-$(shell $(GO) env GOARCH)
-
-.PHONY: dist
-dist: all
-	rm -rf "$(DIST)/$(RELEASE)"
-	$(call stage,$(DIST)/$(RELEASE))
-	cd "$(DIST)" && tar --owner=0 --group=0 --sort=name --remove-files -czf $(RELEASE).tar.gz $(RELEASE) \
-	  && sha256sum $(RELEASE).tar.gz >$(RELEASE).tar.gz.sha256
+	GOOS= GOARCH= CGO_ENABLED=0 $(GO) run ./packaging/completion completion $(dialect) >$@

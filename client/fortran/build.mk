@@ -4,28 +4,34 @@ ifeq ($(origin FC),default)
 FC := $(MPIFC)
 endif
 
-FORTRAN     := $(BUILD)/obj/client/fortran
+FORTRAN     := $(OBJ)/client/fortran
 LIBFORTRAN  := $(BUILD)/lib/libkedge_fortran
 FORTRAN_OBJ := $(addprefix $(FORTRAN)/,kedge_c.o kedge.o forward.o descriptor.o communicator.o)
 # flang reads the modules that a module uses.
 FORTRAN_MOD := $(BUILD)/include/kedge.mod $(BUILD)/include/kedge_c.mod
 
-# gfortran passes descriptors to C correctly from version 12, and flang from 19.
-FC_FAMILY := $(filter gfortran flang,$(shell $(FC) -E -P client/fortran/family.F90 2>/dev/null))
-ifeq ($(FC_FAMILY),flang)
-CFI_HEADER ?= $(abspath $(shell $(FC) -print-resource-dir)/../../../include/flang/ISO_Fortran_binding.h)
-FC_WARN    :=
-else
-CFI_HEADER ?= $(shell $(FC) -print-file-name=include/ISO_Fortran_binding.h)
+# $(call fc_takes,FLAGS) is those flags, if the compiler accepts the probe with them.
+fc_takes = $(shell env -- $(FC) $(1) -fsyntax-only client/fortran/probe.f90 >/dev/null 2>&1 && echo $(1))
 # kedge_field takes every kind of logical and number, not only those that C has.
-FC_WARN    := $(WARN) -Wno-c-binding-type
+FC_WARN := $(call fc_takes,$(WARN) -Wno-c-binding-type)
+# Where flang keeps it, and where gfortran does.
+CFI_HEADER := $(firstword $(wildcard \
+  $(abspath $(addsuffix /../../../include/flang/ISO_Fortran_binding.h,$(shell env -- $(FC) -print-resource-dir 2>/dev/null))) \
+  $(shell env -- $(FC) -print-file-name=include/ISO_Fortran_binding.h 2>/dev/null)))
+
+ifeq ($(HAVE_MPICC),)
+LEFT_OUT := The Fortran, VeloC and SCR libraries are not built, since MPICC=$(MPICC) cannot compile with mpi.h
+else ifeq ($(and $(CFI_HEADER),$(call fc_takes,-fPIC -J.)),)
+LEFT_OUT := The Fortran module is not built, since $(FC) cannot pass descriptors to C. Set FC to gfortran 12 or flang 19, or later
+else
+PARTS += $(FORTRAN_MOD) $(LIBFORTRAN).a $(LIBFORTRAN).so.$(ABI) $(LIBFORTRAN).so $(BUILD)/lib/pkgconfig/kedge-fortran.pc
+endif
+ifeq ($(and $(LEFT_OUT),$(FC),$(origin FC)),command line)
+$(error $(LEFT_OUT))
 endif
 
-ifneq ($(and $(HAVE_MPICC),$(FC_FAMILY)),)
-PARTS += $(FORTRAN_MOD) $(LIBFORTRAN).a $(LIBFORTRAN).so.$(ABI) $(LIBFORTRAN).so
-else ifeq ($(origin FC),command line)
-$(error the Fortran module needs FC to be gfortran 12 or flang 19 or later, and an MPICC that works)
-endif
+$(BUILD)/lib/pkgconfig/kedge-fortran.pc: client/fortran/kedge-fortran.pc.in Makefile
+	$(fill_version)
 
 # Each compiler has its own, so a change of compiler changes this copy, and all is built again.
 $(FORTRAN)/ISO_Fortran_binding.h: FORCE
@@ -39,7 +45,7 @@ $(FORTRAN)/%.o: client/fortran/%.F90 $(wildcard client/fortran/*.inc) $(FORTRAN)
 	$(FC) -fPIC -J$(@D) $(FC_WARN) $(FFLAGS) -c -o $@ $<
 
 $(FORTRAN)/%.o: client/fortran/%.c $(CORE_HEADERS) $(FORTRAN)/ISO_Fortran_binding.h
-	$(MPICC) -std=gnu11 -fPIC -I$(BUILD)/include -I$(@D) $(WARN) $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
+	$(MPICC) -std=gnu11 -fPIC -I$(BUILD)/include -I$(@D) $(C_WARN) $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
 
 $(FORTRAN_MOD): $(FORTRAN)/kedge.o
 	install -D -m 644 $(FORTRAN)/$(@F) $@

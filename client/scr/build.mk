@@ -12,7 +12,7 @@ $(SCR_HEADERS): $(BUILD)/include/%: client/scr/%
 $(BUILD)/lib/cmake/scr/scrConfig.cmake: client/scr/scrConfig.cmake
 	install -D -m 644 $< $@
 
-$(BUILD)/lib/libscr.so: $(patsubst %.c,$(BUILD)/obj/%.o,$(wildcard client/scr/*.c)) $(DROPIN_OBJECTS) $(LIBKEDGE)
+$(BUILD)/lib/libscr.so: $(patsubst %.c,$(OBJ)/%.o,$(wildcard client/scr/*.c)) $(DROPIN_OBJECTS) $(LIBKEDGE)
 	$(LINK_DROPIN)
 
 $(BUILD)/lib/libscrf.so: $(BUILD)/lib/libscr.so

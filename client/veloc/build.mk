@@ -10,5 +10,5 @@ $(BUILD)/include/veloc.h: client/veloc/veloc.h
 $(BUILD)/lib/cmake/veloc/velocConfig.cmake: client/veloc/velocConfig.cmake
 	install -D -m 644 $< $@
 
-$(BUILD)/lib/libveloc-client.so: $(patsubst %.c,$(BUILD)/obj/%.o,$(wildcard client/veloc/*.c)) $(DROPIN_OBJECTS) $(LIBKEDGE)
+$(BUILD)/lib/libveloc-client.so: $(patsubst %.c,$(OBJ)/%.o,$(wildcard client/veloc/*.c)) $(DROPIN_OBJECTS) $(LIBKEDGE)
 	$(LINK_DROPIN)

@@ -24,7 +24,7 @@ func shell(t *testing.T, dir, prefix, script string) string {
 
 func TestFromTheArchive(t *testing.T) {
 	dir := localtest.Dir(t)
-	require.NoError(t, testenv.Make("dist", "DIST="+dir))
+	require.NoError(t, testenv.Make("archive", "DIST="+dir))
 	prefix := filepath.Join(dir, "anywhere")
 	shell(t, dir, prefix, `sha256sum -c *.sha256; mkdir "$P"; tar -xzf *.tar.gz -C "$P" --strip-components=1`)
 	use(t, prefix)
@@ -57,6 +57,10 @@ func TestFromTheArchive(t *testing.T) {
 	})
 	t.Run("completion", func(t *testing.T) {
 		require.Contains(t, shell(t, prefix, prefix, ". share/bash-completion/completions/kedge; complete -p kedge"), "__start_kedge")
+		shell(t, prefix, prefix, `
+			bin/kedge completion bash | cmp - share/bash-completion/completions/kedge
+			bin/kedge completion zsh | cmp - share/zsh/site-functions/_kedge
+			bin/kedge completion fish | cmp - share/fish/vendor_completions.d/kedge.fish`)
 	})
 	t.Run("the sample config file", func(t *testing.T) {
 		// Any command checks every key in the file.

@@ -1,0 +1,3 @@
+repo:
+  namespace: kedge
+  api: v2.0
