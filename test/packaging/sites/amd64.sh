@@ -1,5 +1,5 @@
 #!/bin/bash
-# The archive for x86-64 loads as a module, gains the Fortran library for this site's MPI, and runs on glibc 2.28.
+# The archive for x86-64 loads as a module, gains the Fortran library for this site's MPI, and runs on glibc 2.28 with RHEL 8's system calls.
 . "$(dirname "$0")/site.sh"
 unpack -linux-amd64 "$P"
 needs_only_glibc_2_28
@@ -21,6 +21,7 @@ survive heat drift
 
 glibc=$TOOLCHAINS/amd64/x86_64-conda-linux-gnu/sysroot/lib64
 compile "$TOOLCHAINS/amd64/bin/x86_64-conda-linux-gnu-gcc" "$HERE/walk.c" kedge
-through "$glibc/ld-2.28.so" --library-path "$glibc" --inhibit-cache
+cc -o el8 "$ROOT/test/e2e/launch/el8.c" || no_setup "no el8"
+through "$T/el8" "$glibc/ld-2.28.so" --library-path "$glibc" --inhibit-cache
 survive walk
 right "the archive for x86-64"
