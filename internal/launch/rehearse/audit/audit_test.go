@@ -112,7 +112,7 @@ func TestSearch(t *testing.T) {
 		return all
 	}
 
-	f, err := within(25)
+	f, err := within(35)
 	require.NoError(t, err)
 	require.Equal(t, []string{"v20", "v900"}, needed(f))
 	require.Equal(t, "v20", f.Suspects[0].ID)

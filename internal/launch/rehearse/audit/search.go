@@ -137,7 +137,17 @@ func (s *search) bestPool(suspects []Suspect, plain Outcome) (pool []Suspect, be
 // narrow finds the members of pool that do its good, each by bisection, and the outcome with only those.
 func (s *search) narrow(pool []Suspect, best, plain Outcome) (needed []Suspect, least Outcome) {
 	for least = plain; len(pool) > 0 && !s.asGood(least, best); {
-		last := sort.Search(len(pool)-1, func(i int) bool { return s.asGood(s.try(slices.Concat(needed, pool[:i+1])), best) })
+		suffices := func(last int) bool { return s.asGood(s.try(slices.Concat(needed, pool[:last+1])), best) }
+		// Where several are missing, the next is often close to the last, so look back from there in growing strides.
+		low, high := 0, len(pool)-1
+		for stride := 1; len(needed) > 0 && low == 0 && stride <= high; stride *= 2 {
+			if suffices(high - stride) {
+				high -= stride
+			} else {
+				low = high - stride + 1
+			}
+		}
+		last := low + sort.Search(high-low, func(i int) bool { return suffices(low + i) })
 		if s.err != nil {
 			break
 		}
