@@ -10,6 +10,7 @@ import (
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/part"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -30,7 +31,15 @@ func (src *Sources) TakeBuffer(ctx context.Context, rank uint32, bytes int64, no
 func (r *Reader) ReadCells(ctx context.Context, reads atlas.Reads) error {
 	refs := reads.Refs()
 	if r.src.held.Get(r.Bundle.Id) == nil {
-		refs = r.readParts(ctx, reads, refs)
+		var here, elsewhere []bundle.Ref
+		for _, ref := range refs {
+			if r.src.held.Pool.Knows(holdings.KeyOf(r.Index, ref.Rank)) { // it was read ahead
+				here = append(here, ref)
+			} else {
+				elsewhere = append(elsewhere, ref)
+			}
+		}
+		refs = slices.Concat(here, r.readParts(ctx, reads, elsewhere))
 	}
 	return r.Read(ctx, &Order{Refs: refs, Deliver: func(ref bundle.Ref, chunk []byte) error {
 		reads[ref].Take(chunk)

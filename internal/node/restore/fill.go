@@ -27,18 +27,12 @@ type Prefetching struct {
 func (r *Reader) Prefetch(ctx context.Context, s *bundle.Shard, how Prefetching) error {
 	src := r.src
 	key := holdings.KeyOf(r.Index, s.Rank)
-	src.Lock()
-	if err := src.Await(ctx, func() bool { return !src.filling[key] }); err != nil {
-		src.Unlock()
+	done, err := src.fillAlone(ctx, key)
+	if err != nil {
 		return err
 	}
-	src.filling[key] = true
-	defer func() {
-		src.Lock()
-		defer src.Unlock()
-		delete(src.filling, key)
-		src.Wake.Fire()
-	}()
+	defer done()
+	src.Lock()
 	known := src.held.Pool.Knows(key)
 	buffer, err := src.bufferFor(ctx, key, s.Bytes)
 	if how.NoRoom != nil && src.mayFitLater(err, s.Bytes) {
@@ -57,12 +51,33 @@ func (r *Reader) Prefetch(ctx context.Context, s *bundle.Shard, how Prefetching)
 			return err
 		}
 	}
-	if err := src.prefetching.Acquire(ctx, 1); err != nil {
+	return r.fill(ctx, s, buffer, known, how.Verified)
+}
+
+// fillAlone waits until nobody else is bringing a shard into memory, and keeps it so until done.
+func (src *Sources) fillAlone(ctx context.Context, key tier.Key) (done func(), err error) {
+	src.Lock()
+	defer src.Unlock()
+	if err := src.Await(ctx, func() bool { return !src.filling[key] }); err != nil {
+		return nil, err
+	}
+	src.filling[key] = true
+	return func() {
+		src.Lock()
+		defer src.Unlock()
+		delete(src.filling, key)
+		src.Wake.Fire()
+	}, nil
+}
+
+// fill verifies every chunk of a shard into its buffer, which has some of them if it was begun.
+func (r *Reader) fill(ctx context.Context, s *bundle.Shard, buffer *tier.Buffer, begun bool, verified func(bundle.Ref, []byte) error) error {
+	if err := r.src.prefetching.Acquire(ctx, 1); err != nil {
 		return context.Cause(ctx)
 	}
-	defer src.prefetching.Release(1)
-	err = r.Read(ctx, &Order{
-		Refs: s.Refs(), skipBuffers: !known, Deliver: how.Verified,
+	defer r.src.prefetching.Release(1)
+	err := r.Read(ctx, &Order{
+		Refs: s.Refs(), skipBuffers: !begun, Deliver: verified,
 		Place: func(ref bundle.Ref) []byte { return buffer.Chunk(s.Bytes, ref.Chunk) },
 	})
 	if err == nil {

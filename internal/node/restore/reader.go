@@ -171,6 +171,12 @@ func (k *Known) alone(ctx context.Context, have func() bool, load func()) error 
 	return nil
 }
 
+func (k *Known) forgetLayout() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.layout = nil
+}
+
 // checkRoot fails unless x is the index that the commit record names.
 func (r *Reader) checkRoot(x *bundle.Index) error {
 	if !bytes.Equal(x.Root(), r.Bundle.Root) {

@@ -42,6 +42,7 @@ type Sources struct {
 	// The board's lock guards what follows.
 	storeWants int
 	filling    map[tier.Key]bool // shards on their way into memory
+	ahead      map[string]*Known // of the bundles that were read ahead, by root
 }
 
 // New returns the sources of the node that has held.
@@ -49,7 +50,7 @@ func New(held *holdings.Set, shared store.Store, patience time.Duration) *Source
 	return &Sources{
 		Board: held.Board, Store: shared, Patience: patience, HedgeDelay: hedgeDelay, held: held,
 		prefetching: semaphore.NewWeighted(int64(PrefetchShards)), streaming: semaphore.NewWeighted(allStreams),
-		filling: map[tier.Key]bool{},
+		filling: map[tier.Key]bool{}, ahead: map[string]*Known{},
 	}
 }
 

@@ -210,9 +210,7 @@ func (r *Reader) storePass(ctx context.Context, t *try, o *Order) error {
 		if failure != nil {
 			r.noteStore(t, failure)
 			// The file may have been written anew, with its chunks in other places.
-			k.mu.Lock()
-			defer k.mu.Unlock()
-			k.layout = nil
+			k.forgetLayout()
 			return nil
 		}
 		granted := r.src.storeGranted()

@@ -51,7 +51,7 @@ func (k *rank) startPrefetch(source *pb.Source) {
 	rd := rs.round
 	id := source.Bundle.Id
 	if rd.known[id] == nil {
-		rd.known[id] = &restore.Known{}
+		rd.known[id] = host.sources.Known(source.Bundle)
 	}
 	reader := host.sources.NewReader(rd.known[id], &rd.tiers, func() *pb.Source {
 		if newer := rd.source(k.id); newer.GetBundle().GetId() == id {

@@ -125,6 +125,7 @@ func (k *rank) call(seq uint64) *attempt {
 	r.noteCall(seq)
 	if r.allCalled(seq) {
 		k.host.held.Pool.AllCalled()
+		k.host.sources.EndReadAhead()
 	}
 	k.last = r.attempt(seq)
 	k.host.Notify()

@@ -333,7 +333,7 @@ func (rd *round) awaitSource(ctx context.Context, source *pb.Source) (*restore.R
 	if err := host.Await(ctx, func() bool { return !slices.Contains(rd.choice.GetRoute().GetFetching(), id) }); err != nil {
 		return nil, err
 	}
-	return host.sources.NewReader(&restore.Known{}, &rd.tiers, func() *pb.Source {
+	return host.sources.NewReader(host.sources.Known(source.Bundle), &rd.tiers, func() *pb.Source {
 		for _, newer := range rd.choice.GetRoute().GetSources() {
 			if newer.Bundle.Id == id {
 				source = newer

@@ -10,7 +10,6 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
@@ -84,7 +83,10 @@ func (t *task) perform(ctx context.Context, order *pb.Task) error {
 	var work func(context.Context) error
 	switch order.Kind {
 	case pb.Task_STAGE:
-		return t.prefetch(ctx, order.Ranks)
+		if len(order.Ranks) == 0 {
+			return t.sample(ctx)
+		}
+		return t.reader.ReadAhead(ctx, order.Ranks)
 	case pb.Task_DRAIN:
 		slots = t.set.draining
 		work = func(ctx context.Context) error { return t.drain(ctx, order.StoreKey) }
@@ -118,28 +120,16 @@ func (t *task) report() *pb.TaskReport {
 	return report
 }
 
-// prefetch brings shards into memory as a restore would, so that it keeps the link as busy.
-func (t *task) prefetch(ctx context.Context, wanted []*pb.Span) error {
+// sample shows that the bundle can be read.
+func (t *task) sample(ctx context.Context) error {
 	r := t.reader
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
-	if len(wanted) == 0 {
-		const samples = 4 // some may be all zeros, or be here already
-		refs, order := r.Index.Refs(), &restore.Order{}
-		for i := 0; i < len(refs); i += len(refs)/samples + 1 {
-			order.Refs = append(order.Refs, refs[i])
-		}
-		return r.Read(ctx, order)
+	const samples = 4 // some may be all zeros, or be here already
+	refs, order := r.Index.Refs(), &restore.Order{}
+	for i := 0; i < len(refs); i += len(refs)/samples + 1 {
+		order.Refs = append(order.Refs, refs[i])
 	}
-	defer t.set.Sched.Restoring.Hold()()
-	r.Workers = restore.PrefetchShards
-	for i := range r.Index.Shards {
-		if s := &r.Index.Shards[i]; ranks.Contains(wanted, s.Rank) {
-			if err := r.Prefetch(ctx, s, restore.Prefetching{}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return r.Read(ctx, order)
 }

@@ -169,7 +169,7 @@ func (p *Pool) inUse(rank uint32) (n int) {
 func (p *Pool) noteTaken(s *slab, staged bool) {
 	b := &p.budget
 	p.lastTaken++
-	s.taken, s.staged = p.lastTaken, staged
+	s.taken, s.staged, s.guessed = p.lastTaken, staged, false
 	b.left = b.reach - p.used()
 	if b.takenAt = time.Now(); p.inUse(s.rank) > 1 {
 		b.calm = 0

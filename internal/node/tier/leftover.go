@@ -23,6 +23,7 @@ func (p *Pool) noteLeftover() {
 func (p *Pool) AllCalled() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.dropGuesses()
 	if p.job.Diskless {
 		p.measure()
 		p.budget.leftover = math.MaxInt64

@@ -198,7 +198,7 @@ func (p *Pool) Stage(key Key, bytes int64) (*Buffer, error) {
 	// Compressed chunks stay as they are while they are being sent or written.
 	if s := p.byKey[key]; s != nil && p.withdraw(s) && (s.forms == nil || !s.whole || s.pins == 0) {
 		s.label(contents{key, s.whole && s.forms == nil, s.forms})
-		s.staged = true
+		s.staged, s.guessed = true, false
 		return p.pin(s), nil
 	}
 	b, err := p.take(key.Rank, bytes, true)

@@ -45,10 +45,11 @@ type slab struct {
 	touched *touching
 	offer   atomic.Pointer[Ticket] // through which a rank may take it without asking
 
-	rank   uint32 // the last to use it
-	domain int    // in which its pages were asked for
-	staged bool   // it was last taken for a restore
-	taken  uint64 // when, by the pool's count
+	rank    uint32 // the last to use it
+	domain  int    // in which its pages were asked for
+	staged  bool   // it was last taken for a restore
+	guessed bool   // by StageAhead, and no rank has restored from it in place
+	taken   uint64 // when, by the pool's count
 	contents
 	pins  int // while pinned it keeps its contents and address
 	holds int // while held it is neither shrunk nor closed

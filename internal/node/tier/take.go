@@ -22,12 +22,15 @@ func byWorth(a, b *slab) int {
 const (
 	ownReady = iota
 	ownUnready
-	stray  // of a rank that has gone
-	others // of a rank that is here, or that it was staged for
+	stray    // of a rank that has gone
+	ownGuess // it has a shard that was read ahead, of which any rank may want cells
+	others   // of a rank that is here, or that it was staged for
 )
 
 func (p *Pool) whose(s *slab, rank uint32) int {
 	switch {
+	case s.rank == rank && s.guessed:
+		return ownGuess
 	case s.rank == rank && s.ready():
 		return ownReady
 	case s.rank == rank:
@@ -64,6 +67,7 @@ func (p *Pool) Obtainable() int64 {
 func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.dropGuesses()
 	return p.take(rank, bytes, false)
 }
 
@@ -109,7 +113,7 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 func (p *Pool) choose(rank uint32, size, limit int64) (chosen *slab, found bool) {
 	idle := p.idleFor(rank)
 	room := limit - p.buffered() - p.committed()
-	if len(idle) > 0 && (p.whose(idle[0], rank) < others || room < size) {
+	if len(idle) > 0 && (p.whose(idle[0], rank) < ownGuess || room < size) {
 		chosen, idle = idle[0], idle[1:]
 		size -= chosen.size()
 	}
