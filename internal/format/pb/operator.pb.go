@@ -38,7 +38,7 @@ const (
 	Command_RESET            Command_Verb = 9
 	Command_RECOVER          Command_Verb = 10
 	Command_PLAN_RESTORE     Command_Verb = 11 // answers plan
-	Command_STAGE            Command_Verb = 12 // node fetches the newest checkpoint's shards of ranks
+	Command_STAGE            Command_Verb = 12 // nodes fetch what a run that is starting is likely to restore
 	Command_CLEAN            Command_Verb = 13 // DRAIN with wait; then the nodes drop their copies
 	Command_KEEP             Command_Verb = 20 // rule replaces the store's
 	Command_GIVE_UP          Command_Verb = 21 // the scheduler has taken the nodes in assume_dead away for good, so nothing waits for them
@@ -123,23 +123,22 @@ type Command struct {
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Wait          bool                   `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	AssumeDead    []string               `protobuf:"bytes,4,rep,name=assume_dead,json=assumeDead,proto3" json:"assume_dead,omitempty"` // nodes or domains, for PLAN_RESTORE
-	Node          string                 `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
-	Ranks         []*Span                `protobuf:"bytes,6,rep,name=ranks,proto3" json:"ranks,omitempty"`
-	Brief         bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                        // STATUS without events
-	Step          *int64                 `protobuf:"varint,8,opt,name=step,proto3,oneof" json:"step,omitempty"`                    // ROLLBACK with no id: to the newest checkpoint of this step
-	Note          string                 `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`                           // PIN: why it is kept
-	PinNewer      bool                   `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"` // ROLLBACK: pin what it leaves
-	Rule          string                 `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`                          // KEEP
-	Yes           bool                   `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                           // KEEP: even if that deletes checkpoints
-	Nonce         uint64                 `protobuf:"fixed64,60,opt,name=nonce,proto3" json:"nonce,omitempty"`                      // ROLLBACK and RESET: random, and the same in every try, of which only one takes effect
-	RunId         string                 `protobuf:"bytes,61,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`           // ROLLBACK: the run that asks, which must not have been replaced
-	Supervising   bool                   `protobuf:"varint,70,opt,name=supervising,proto3" json:"supervising,omitempty"`           // STATUS: from a `kedge run`, which heeds halt_unix_ms
-	Launcher      *Launcher              `protobuf:"bytes,150,opt,name=launcher,proto3" json:"launcher,omitempty"`                 // with supervising
-	Missed        bool                   `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                     // UNPIN with no id: give up the pins that were skipped
+	Brief         bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                            // STATUS without events
+	Step          *int64                 `protobuf:"varint,8,opt,name=step,proto3,oneof" json:"step,omitempty"`                        // ROLLBACK with no id: to the newest checkpoint of this step
+	Note          string                 `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`                               // PIN: why it is kept
+	PinNewer      bool                   `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"`     // ROLLBACK: pin what it leaves
+	Rule          string                 `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`                              // KEEP
+	Yes           bool                   `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                               // KEEP: even if that deletes checkpoints
+	Nonce         uint64                 `protobuf:"fixed64,60,opt,name=nonce,proto3" json:"nonce,omitempty"`                          // ROLLBACK and RESET: random, and the same in every try, of which only one takes effect
+	RunId         string                 `protobuf:"bytes,61,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`               // ROLLBACK: the run that asks, which must not have been replaced
+	Supervising   bool                   `protobuf:"varint,70,opt,name=supervising,proto3" json:"supervising,omitempty"`               // STATUS: from a `kedge run`, which heeds halt_unix_ms
+	Launcher      *Launcher              `protobuf:"bytes,150,opt,name=launcher,proto3" json:"launcher,omitempty"`                     // with supervising
+	Missed        bool                   `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                         // UNPIN with no id: give up the pins that were skipped
 	From          string                 `protobuf:"bytes,140,opt,name=from,proto3" json:"from,omitempty"`
 	To            string                 `protobuf:"bytes,141,opt,name=to,proto3" json:"to,omitempty"`
-	Stages        []*Stage               `protobuf:"bytes,142,rep,name=stages,proto3" json:"stages,omitempty"` // STAGE: in place of node and ranks
-	Size          uint32                 `protobuf:"varint,143,opt,name=size,proto3" json:"size,omitempty"`    // with stages: the ranks of the coming run; nothing is fetched if the checkpoint has another number
+	Stages        []*Stage               `protobuf:"bytes,142,rep,name=stages,proto3" json:"stages,omitempty"`                     // STAGE: the nodes that should read ahead
+	AfterRun      string                 `protobuf:"bytes,144,opt,name=after_run,json=afterRun,proto3" json:"after_run,omitempty"` // STAGE: the leader's run before the launch
+	Size          uint32                 `protobuf:"varint,143,opt,name=size,proto3" json:"size,omitempty"`                        // STAGE: the ranks of the coming run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,20 +197,6 @@ func (x *Command) GetWait() bool {
 func (x *Command) GetAssumeDead() []string {
 	if x != nil {
 		return x.AssumeDead
-	}
-	return nil
-}
-
-func (x *Command) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-func (x *Command) GetRanks() []*Span {
-	if x != nil {
-		return x.Ranks
 	}
 	return nil
 }
@@ -312,6 +297,13 @@ func (x *Command) GetStages() []*Stage {
 		return x.Stages
 	}
 	return nil
+}
+
+func (x *Command) GetAfterRun() string {
+	if x != nil {
+		return x.AfterRun
+	}
+	return ""
 }
 
 func (x *Command) GetSize() uint32 {
@@ -699,15 +691,13 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xa7\x06\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\x9a\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x1f\n" +
 	"\vassume_dead\x18\x04 \x03(\tR\n" +
-	"assumeDead\x12\x12\n" +
-	"\x04node\x18\x05 \x01(\tR\x04node\x12!\n" +
-	"\x05ranks\x18\x06 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x14\n" +
+	"assumeDead\x12\x14\n" +
 	"\x05brief\x18\a \x01(\bR\x05brief\x12\x17\n" +
 	"\x04step\x18\b \x01(\x03H\x00R\x04step\x88\x01\x01\x12\x12\n" +
 	"\x04note\x18\t \x01(\tR\x04note\x12\x1b\n" +
@@ -722,7 +712,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x06missed\x18( \x01(\bR\x06missed\x12\x13\n" +
 	"\x04from\x18\x8c\x01 \x01(\tR\x04from\x12\x0f\n" +
 	"\x02to\x18\x8d\x01 \x01(\tR\x02to\x12%\n" +
-	"\x06stages\x18\x8e\x01 \x03(\v2\f.kedge.StageR\x06stages\x12\x13\n" +
+	"\x06stages\x18\x8e\x01 \x03(\v2\f.kedge.StageR\x06stages\x12\x1c\n" +
+	"\tafter_run\x18\x90\x01 \x01(\tR\bafterRun\x12\x13\n" +
 	"\x04size\x18\x8f\x01 \x01(\rR\x04size\"\xf0\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
@@ -746,7 +737,7 @@ const file_operator_proto_rawDesc = "" +
 	"\aGIVE_UP\x10\x15\x12\r\n" +
 	"\tTAKE_OVER\x10(\x12\r\n" +
 	"\tHAND_OVER\x10)\"\x04\b\x16\x10\x16B\a\n" +
-	"\x05_step\">\n" +
+	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\">\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"\x93\x01\n" +
@@ -809,20 +800,19 @@ var file_operator_proto_goTypes = []any{
 }
 var file_operator_proto_depIdxs = []int32{
 	0,  // 0: kedge.Command.verb:type_name -> kedge.Command.Verb
-	7,  // 1: kedge.Command.ranks:type_name -> kedge.Span
-	3,  // 2: kedge.Command.launcher:type_name -> kedge.Launcher
-	2,  // 3: kedge.Command.stages:type_name -> kedge.Stage
-	7,  // 4: kedge.Stage.ranks:type_name -> kedge.Span
-	8,  // 5: kedge.Answer.status:type_name -> kedge.Status
-	9,  // 6: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
-	5,  // 7: kedge.Answer.findings:type_name -> kedge.Finding
-	6,  // 8: kedge.Answer.plan:type_name -> kedge.RestorePlan
-	10, // 9: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 1: kedge.Command.launcher:type_name -> kedge.Launcher
+	2,  // 2: kedge.Command.stages:type_name -> kedge.Stage
+	7,  // 3: kedge.Stage.ranks:type_name -> kedge.Span
+	8,  // 4: kedge.Answer.status:type_name -> kedge.Status
+	9,  // 5: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
+	5,  // 6: kedge.Answer.findings:type_name -> kedge.Finding
+	6,  // 7: kedge.Answer.plan:type_name -> kedge.RestorePlan
+	10, // 8: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }

@@ -63,7 +63,7 @@ func handOver(t *testing.T, startUp time.Duration) (stood time.Duration) {
 	do(&pb.Command{Verb: pb.Command_TAKE_OVER, From: "first", To: "second"})
 	do(&pb.Command{Verb: pb.Command_HAND_OVER, From: "first", To: "second", Id: do(&pb.Command{Verb: pb.Command_STATUS}).Epoch})
 	hosts, stages := place("second")
-	do(&pb.Command{Verb: pb.Command_STAGE, Stages: stages, Size: uint32(len(hosts))})
+	do(&pb.Command{Verb: pb.Command_STAGE, Stages: stages, Size: uint32(len(hosts)), AfterRun: "old"})
 	time.Sleep(startUp)
 	w.beforeStep = func(context.Context, int, int64) { stood = time.Since(began) }
 	require.NoError(t, w.launch(t.Context(), "new", hosts, 3))

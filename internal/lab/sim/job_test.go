@@ -72,6 +72,9 @@ func (w *world) launch() {
 		p := &part{run: r, rank: uint32(rank), round: &pb.RoundReport{}, probed: w.now}
 		r.parts, n.parts = append(r.parts, p), append(n.parts, p)
 	}
+	if w.readsAhead {
+		w.readAhead(r, free[:w.size])
+	}
 	w.runs = append(w.runs, r)
 	w.logf("launch %s", r.id)
 }

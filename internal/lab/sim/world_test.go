@@ -35,6 +35,8 @@ const (
 var epochStart = time.Unix(1_800_000_000, 0)
 
 type world struct {
+	readsAhead bool // its launcher has the nodes do so
+
 	rand *rand.Rand
 	now  time.Time
 	log  func(string)
@@ -89,7 +91,8 @@ func newWorld(seed uint64, log func(string), changes ...func(*world)) *world {
 	w := &world{
 		rand: random, now: epochStart, log: log, files: map[string][]byte{"checkpoints/1-1/theirs": {1}, "log/theirs": {1}},
 		storeSpeed: 3 + random.IntN(30), taskTicks: 2 + random.IntN(30), allocation: "first", location: "store",
-		twist: twist((seed + seed/oneDomainEvery) % uint64(twists)), nextTwist: epochStart.Add(time.Duration(seed%10) * time.Second),
+		readsAhead: seed%3 == 2,
+		twist:      twist((seed + seed/oneDomainEvery) % uint64(twists)), nextTwist: epochStart.Add(time.Duration(seed%10) * time.Second),
 		commands:   commands{finished: map[uint64]bool{}, purged: map[string]time.Time{}, taken: map[string][]byte{}},
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{

@@ -165,18 +165,3 @@ func (s *supervisor) takeBack(why string) {
 	s.before, s.clean = s.last, false // so that the last run, which was told to stop, no longer counts
 	s.enter(placing)
 }
-
-// readAhead has the nodes of a new allocation fetch their ranks' state while the model starts.
-func (l *layout) readAhead(status *pb.Status) []*pb.Command {
-	if l.Allocation == "" || facts.Newest(status) == nil {
-		return nil
-	}
-	stage := &pb.Command{Verb: pb.Command_STAGE, Size: uint32(l.Ranks)}
-	if l.watched {
-		stage.Size = uint32(len(l.slots))
-	}
-	for slot, name := range l.slots {
-		stage.Stages = append(stage.Stages, &pb.Stage{Node: name, Ranks: l.ranksOf(slot)})
-	}
-	return []*pb.Command{stage}
-}

@@ -39,6 +39,7 @@ type supervisor struct {
 	narrator narrator
 	retreat  retreat
 	custody  custody
+	ahead    readAhead
 	launches int
 	forming  time.Duration // for how long its own agents did not serve or had not all joined, before the first launch
 
@@ -110,6 +111,9 @@ func (s *supervisor) Decide(o Observation) Decision {
 	}
 	if s.phase == placing {
 		s.place()
+	}
+	if s.phase == running {
+		s.readAhead()
 	}
 	if s.phase == settling {
 		s.settle()
@@ -280,9 +284,7 @@ func (s *supervisor) fill() string {
 	s.mourn()
 	for _, m := range s.layout.replace(s.Status, s.RanksMustStay) {
 		s.say("spare", "%s takes the place of %s", m.to, m.from)
-		if facts.Newest(s.Status) != nil {
-			s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_STAGE, Node: m.to, Ranks: m.ranks})
-		}
+		s.ahead.welcome(m.to)
 	}
 	if down := s.layout.down(s.Status); len(down) > 0 && s.Nodes != nil {
 		return facts.List(down) + " to return, or a spare of the ensemble"
@@ -326,7 +328,9 @@ func (s *supervisor) launch() {
 	}
 	if s.launches == 1 {
 		s.out.Events = append(s.out.Events, missLeft(s.Left, s.Status)...)
-		s.out.Commands = append(s.out.Commands, s.layout.readAhead(s.Status)...)
+		if s.layout.Allocation != "" || s.Status.Run == nil { // these agents have had no ranks
+			s.ahead.welcome(s.layout.slots...)
+		}
 	}
 }
 

@@ -90,7 +90,9 @@ func (w *world) step(e *Exit) {
 		case pb.Command_GIVE_UP:
 			w.forgone = c.AssumeDead
 		default:
-			w.staged = append(w.staged, c.Node+":"+ranks.String(c.Ranks))
+			for _, stage := range c.Stages {
+				w.staged = append(w.staged, stage.Node+":"+ranks.String(stage.Ranks))
+			}
 		}
 	}
 	if d.Rollback != nil {

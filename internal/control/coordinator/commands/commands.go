@@ -20,7 +20,6 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/format/ranks"
 )
 
 // poll returns a command's answer, or nil while it is not finished.
@@ -207,7 +206,7 @@ func (d *Desk) start(r *request) (poll, error) {
 	case pb.Command_HALT:
 		return d.halt(command.Supervising)
 	case pb.Command_STAGE:
-		return d.prefetch(command)
+		return answer(&pb.Answer{}), d.restores.ReadAhead(command)
 	case pb.Command_HAND_OVER:
 		step := d.handover.Cede(command)
 		return func() *pb.Answer {
@@ -289,31 +288,6 @@ func (d *Desk) halt(supervising bool) (poll, error) {
 	}
 	d.term.Event(&pb.Event{Kind: "halt"})
 	return answer(&pb.Answer{}), nil
-}
-
-// prefetch has nodes fetch the shards that they are about to be given.
-func (d *Desk) prefetch(command *pb.Command) (poll, error) {
-	stages := command.Stages
-	if len(stages) == 0 {
-		stages = []*pb.Stage{{Node: command.Node, Ranks: command.Ranks}}
-	}
-	var owners []int32
-	k, _ := d.cat.Choose(d.copies.Whole)
-	if k != nil && (command.Size == 0 || command.Size == k.Record.Size) {
-		owners, _ = ranks.Owners(k.Record.Bundles, k.Record.Size) // checked at the commit
-	}
-	var err error
-	for _, stage := range stages {
-		n := d.fleet.Named(stage.Node)
-		if n == nil || !n.Live() {
-			err = errcode.New(errcode.Invalid, "node %q is not up", stage.Node)
-			continue
-		}
-		for _, position := range restores.PositionsOf(owners, stage.Ranks) {
-			d.tasks.Start(&tasks.Task{Kind: pb.Task_STAGE, Node: n, Checkpoint: k, Position: position, Ranks: stage.Ranks})
-		}
-	}
-	return answer(&pb.Answer{}), err
 }
 
 // listOnceLookedAt answers with the checkpoints, when the files of those that are durable so far have been looked for.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
@@ -46,6 +45,7 @@ func (rs *Restores) stepReshard(run *pb.Run, choice *pb.Choice, r *resharding) {
 			}
 			if r.router == nil {
 				*r = resharding{atlas.NewRouter(k.Record.Atlas), map[*fleet.Node]route{}, map[int]*fetch{}, map[*fleet.Node]int{}}
+				rs.adoptReadAhead(k, r)
 			}
 			positions := r.router.Route(report.Wish.Atlas, p.Node.Hello().Incarnation)
 			r.routes[p.Node] = route{report.Wish.Serial, positions}
@@ -70,7 +70,7 @@ func (rs *Restores) stepReshard(run *pb.Run, choice *pb.Choice, r *resharding) {
 // fetchFor has a bundle that only the store has brought to the reader, or to a node with fewer to fetch.
 func (rs *Restores) fetchFor(reader *fleet.Node, k *pb.Checkpoint, position int, r *resharding) {
 	b := k.Record.Bundles[position]
-	if r.fetches[position] == nil && len(rs.copies.Holders(b)) == 0 && copies.Written(k, position) && rs.copies.IsLocal(k.Record.Id) {
+	if r.fetches[position] == nil && rs.onlyInStore(k, position) {
 		holder := reader
 		for _, n := range rs.fleet.Live() {
 			if fleet.Roomy(n, b) && (r.loads[n] < r.loads[holder] || !fleet.Roomy(holder, b)) {

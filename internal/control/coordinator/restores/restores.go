@@ -39,6 +39,7 @@ type Restores struct {
 
 	rounds   map[uint64]*round
 	restores term.Motion
+	ahead    readAhead
 	reachState
 }
 
@@ -85,6 +86,7 @@ type tally struct {
 
 // Step picks a checkpoint for each new round, and gives each restore its verdict.
 func (rs *Restores) Step(room Room) {
+	defer rs.stepReadAhead()
 	run := rs.cat.Running()
 	if run == nil {
 		return
@@ -182,8 +184,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 	if len(passed) > 0 && rs.fleet.WorthWaiting(passed[0], chosen, probed) {
 		return
 	}
-	// A new leader has yet to hear from living holders, and would send their bundles' readers to the store.
-	if !rs.fleet.Gathered() && slices.ContainsFunc(chosen.GetRecord().GetBundles(), func(b *pb.Bundle) bool { return len(rs.copies.Holders(b)) == 0 }) {
+	if rs.awaitsHolders(chosen) {
 		return
 	}
 	// Absent nodes may keep the only records of an earlier epoch's last checkpoints.
