@@ -28,7 +28,7 @@ type Array struct {
 	Same      bool    `json:"same"`      // on every rank that has it
 	Uncovered bool    `json:"uncovered"` // some cells are in no block
 	// Value says what the bytes stand for, if the program saved something other than an array.
-	// docs/reference/bundle-format.md lists the words.
+	// internal/format/bundle-format.md lists the words.
 	Value string `json:"value"`
 }
 

@@ -210,7 +210,7 @@ int kedge_abandon(kedge_t *k, int code, const char *message);
 int kedge_refuse(kedge_t *k, const char *name, const char *problem);
 /* The whole loop of kedge_saving over one list, for a language in which an exception could come between two calls. */
 int kedge_save_fields(kedge_t *k, int64_t step, unsigned flags, const kedge_field_t *list, size_t count);
-/* Gives a protected region a description as docs/reference/bundle-format.md defines it, until
+/* Gives a protected region a description as internal/format/bundle-format.md defines it, until
  * it is protected again. For tools that copy checkpoints. */
 int kedge_describe(kedge_t *k, const char *name, const char *description);
 

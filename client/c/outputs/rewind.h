@@ -10,7 +10,7 @@
 
 enum { NO_OUTPUT = -1, WHOLE_OUTPUT = -2, SUMMED_BLOCK = 16 << 10 };
 
-/* What a file held at a checkpoint. It is stored: see docs/reference/bundle-format.md. */
+/* What a file held at a checkpoint. It is stored: see internal/format/bundle-format.md. */
 struct mark {
   int64_t bytes;  /* NO_OUTPUT if there was no file */
   uint64_t sum;   /* of the first and last of them; 0 if only the length is known */

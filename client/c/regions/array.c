@@ -1,5 +1,5 @@
 /* What a region's bytes mean. A description is lines of key=value, which
- * docs/reference/bundle-format.md defines. Each meaning has one spelling, so that two
+ * internal/format/bundle-format.md defines. Each meaning has one spelling, so that two
  * descriptions are compared as text. */
 #include "private.h"
 

@@ -1,4 +1,4 @@
-"""Element types, as descriptions spell them. docs/reference/bundle-format.md defines those."""
+"""Element types, as descriptions spell them. internal/format/bundle-format.md defines those."""
 
 from __future__ import annotations
 

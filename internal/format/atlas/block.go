@@ -1,6 +1,6 @@
 // Package atlas knows where regions lie in global arrays. It checks that a checkpoint's
 // descriptions agree, finds the bundles that hold given cells, and plans the copies
-// from one layout to another. It is pure. docs/reference/bundle-format.md defines the descriptions.
+// from one layout to another. It is pure. internal/format/bundle-format.md defines the descriptions.
 package atlas
 
 import (

@@ -1,5 +1,5 @@
 // Package bundle is the stored form of one node's shards of one checkpoint.
-// docs/reference/bundle-format.md gives the byte layout.
+// internal/format/bundle-format.md gives the byte layout.
 package bundle
 
 import (

@@ -1,5 +1,5 @@
 // Package codec compresses chunks without loss. Its functions are safe for
-// concurrent use. codec-format.md gives the bytes.
+// concurrent use. internal/format/codec-format.md gives the bytes.
 package codec
 
 import (
