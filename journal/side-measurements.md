@@ -32,3 +32,7 @@ These are shares of a throttled store's rate, at 50 ms an operation, on an overl
 ## Beside SCR, with release 0.3.0
 
 SCR pauses while its link carries the state. **In memory and on unlimited links the two were level**, at 0.75 to 0.97%. On the 32-core VM, Kedge now loses 0.40 to 0.46% in that job, but SCR has not been timed there.
+
+## Outputs
+
+Unless the file system can clone, the two copies that a restore makes of an output take about 3 s for each GiB. Each output also costs about 10 syncs at each launch.
