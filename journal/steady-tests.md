@@ -48,8 +48,8 @@ Two scripts allow a call 100 ms beyond its half second. They now run before all 
 | Stalls | Load average | Result |
 |---|---|---|
 | 2 s, of any kind, in all scripts | 300 | 24 of 892 failed. Two of those were the injector's own fault, and two came from the new limits and checks. |
-| 5 s, of the disk only, for most of the first minute | 250 to 420 | DISKRESULT |
-| 3 s, of `kedge run` and its watchers only | 300 | WATCHRESULT |
+| 5 s, of the disk only, for most of the first minute | 250 to 420 | 30 of 888 failed, mostly for the reasons in the last section. |
+| 3 s, of `kedge run` and its watchers only | 300 | None of 143 failed. |
 
 | What it showed | Change |
 |---|---|
@@ -57,6 +57,8 @@ Two scripts allow a call 100 ms beyond its half second. They now run before all 
 | A rank that only opened rank 0's output was refused if it started late | `fopen` had moved its offset, which passed for a write. |
 | `mpirun` believed that `MPI_Finalize` was never called | The library sets the option that the Go tests already had. |
 | An earlier release's `kedge local down` returned before its store had freed the port | The library waits for that. |
+| A script that had passed hung as it cleared up, once in about 60 runs of those with Slurm and MinIO | It is process 1 and has adopted `munged`, and bash's `wait` never returned. It now polls for the processes that it killed. |
+| A Go test wiped every disk when its last checkpoint was only saved | It drains first. `go test -exec "test/run/sandbox test/run/stall 2"`, with whole paths, stalls those. |
 | Models crashed, or jobs began, a fixed time after an event | They wait for the event. |
 
 ## What a stall can still break

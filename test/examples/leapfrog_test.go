@@ -25,6 +25,7 @@ func TestRotatingTimeLevelsSurviveALostRackAndAWipedCluster(t *testing.T) {
 
 	// A restart begins with the pointers unrotated. Neither stretch is a multiple of three steps.
 	require.Equal(t, resumed, startedAt(t, run(resumed+250)))
+	testenv.Output(t, testenv.Command(t, testenv.Kedge(t), "drain", "--wait", "--store", cluster.Store())) // the program waits only for the save
 	racks := []string{"rack0", "rack1", "rack2"}
 	require.NoError(t, cluster.Wipe(racks...))
 	require.NoError(t, cluster.Start(t.Context(), racks...))
