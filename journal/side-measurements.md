@@ -36,3 +36,17 @@ SCR pauses while its link carries the state. **In memory and on unlimited links 
 ## Outputs
 
 Unless the file system can clone, the two copies that a restore makes of an output take about 3 s for each GiB. Each output also costs about 10 syncs at each launch.
+
+## The other libraries
+
+These were last measured with release 0.3.0, on VMs with 8 AMD EPYC Zen 5 cores. SCR 3.1.0 keeps a partner's copy and flushes to the store, as Kedge does. Ranges are over two to nine trials.
+
+    sudo kedge bench job kedge scr:/opt/scr --nodes 3 --ranks-per-node 2 --size 312MB --link 39MB/s --drain 4MB/s \
+      --data global_ocean.f64be --without-avx512 --checkpoints 1 --lose-node
+
+| | Lost at 1 ms, % | Pause, s | Restore after a lost node, s |
+|---|---|---|---|
+| Kedge, with a disk | 0.60-0.98 | 0.04-0.14 | 4.3-4.4 |
+| SCR, with a disk | 5.3-6.6 | 11-12 | 33 |
+| VeloC 1.8, in memory, with no store | 4.5-4.8 | 2.1 | 12 |
+| FTI 1.6, likewise | 8.1 | 24 | 16 |
