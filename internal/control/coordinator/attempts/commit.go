@@ -116,7 +116,7 @@ func (at *Attempts) gatherAttempts(run *pb.Run) []*Attempt {
 			t := at.timelines[r.Seq]
 			if t == nil {
 				t = &timeline{stirred: at.term.Now(), ready: map[*fleet.Node]time.Duration{}, done: map[*fleet.Node]time.Duration{},
-					progress: map[*fleet.Node]int64{}, moved: map[*fleet.Node]time.Time{}}
+					served: map[*fleet.Node]time.Duration{}, progress: map[*fleet.Node]int64{}, moved: map[*fleet.Node]time.Time{}}
 				at.timelines[r.Seq] = t
 			}
 			a.times = t
