@@ -22,11 +22,11 @@ cat >job.sbatch <<END
 #!/bin/bash
 #SBATCH --nodes=3 --ntasks-per-node=1 --time=$minutes --no-kill --requeue --open-mode=append --output=job.out
 export PLACE=\$SLURM_JOB_ID.\${SLURM_RESTART_COUNT:-0}
-began=\$(date +%s.%N)
+began=\$EPOCHREALTIME
 kedge run $flags --agent "--dir $T/local/$disk" -- srun ./marcher 1000000000 $mib $step_ms $(($(scaled_ms 300) / step_ms)) $(scaled_ms 60) &
 trap : TERM # from the requeue
 wait
-echo "\$PLACE \$began \$(date +%s.%N)" >>allocations
+echo "\$PLACE \$began \$EPOCHREALTIME" >>allocations
 wait
 END
 sbatch job.sbatch >/dev/null || no_setup "sbatch"
