@@ -32,3 +32,9 @@ A model that tried 0.4.0 as a new user found that `make` stopped offline, with g
 ## Spack
 
 Neither Debian 12 nor conda-forge has Spack, so CI only lints the recipe. The project has no address to download from, so `make dist` puts the recipe beside the source archive, with its checksum.
+
+It was tried once with Spack 1.2.3's source, in a namespace with no network. It passed `spack audit packages`, and concretized. It could not be installed as it stands, since Spack downloads its compiler wrapper, and its Go package failed with an external Go. A copy without the dependencies on C, Fortran and Go installed from the archive, with and without `+fortran`. So a build through Spack's compiler wrapper is untried.
+
+## Cost
+
+`make test-sites` took 48 to 80 s, and 230 to 460 s of CPU, on 32 busy cores with a partly warm Go cache. `make dist` alone took 370 s of CPU from a cold one. Each script also passed under test/run/stall, with stalls of 12 s.
