@@ -134,12 +134,12 @@ These are silent, but cost no data:
 The text of docs/ had 18,600 words, and the limit is 16,000. A model read it beside `--help` and `kedge.h`. As before, removing repetition saved only about 700 words.
 The choice was then to drop limits, to pack the sentences, or to give some text another home. The first two had both been tried, and undone.
 
-So about 2,700 words that a user does not need to run a job moved, unchanged, and the manual links to each:
+So about 2,200 words that a user does not need to run a job moved, unchanged, and the manual links to each:
 
-- the byte layouts of bundles, codecs, exports and a node's disk, to `internal/format`, whose pages are still installed;
-- the leader's rules, to its package;
-- the notes for contributors, to `CONTRIBUTING.md`;
-- [side measurements](side-measurements.md), of which Performance keeps the ranges and the misses.
+- the byte layouts of bundles, codecs and a node's disk, to `internal/format`, whose pages are still installed;
+- the leader's rules, to its package.
+
+Some figures and the notes for contributors moved too, by a count that wrongly included the README. They went back.
 
 `wc -w` also took the dashboard's picture for 2,200 words. Only the README shows it, and it now lies beside the dashboard.
 The numbered promises were not touched. The known issues gained the mistakes that [Kedge cannot notice](bugs/saved-set-reopened.md), which only this journal had.
