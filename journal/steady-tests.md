@@ -57,13 +57,14 @@ Two scripts allow a call 100 ms beyond its half second. They now run before all 
 | A rank that only opened rank 0's output was refused if it started late | `fopen` had moved its offset, which passed for a write. |
 | `mpirun` believed that `MPI_Finalize` was never called | The library sets the option that the Go tests already had. |
 | An earlier release's `kedge local down` returned before its store had freed the port | The library waits for that. |
-| A script that had passed hung as it cleared up, once in about 60 runs of those with Slurm and MinIO | It is process 1 and has adopted `munged`, and bash's `wait` never returned. It now polls for the processes that it killed. |
+| A script that had passed hung as it cleared up, once in about 60 runs of those with Slurm and MinIO | It is process 1 and has adopted `munged`, and bash's `wait` never returned. It now polls for the processes that it killed, and 200 runs of 200 passed. |
 | A Go test wiped every disk when its last checkpoint was only saved | It drains first. `go test -exec "test/run/sandbox test/run/stall 2"`, with whole paths, stalls those. |
 | Models crashed, or jobs began, a fixed time after an event | They wait for the event. |
 
 ## What a stall can still break
 
 - An agent that stands still for over 1.25 s is taken for dead, and a store that does so for about 5 s costs the leader its lease. Kedge then rightly relaunches the job or changes the leader, which some set-ups do not expect. A longer heartbeat would slow every script that kills a node.
+- Two Go tests of `transfer` judge real time, and fail under stalls of 2 s.
 - The scripts on deadlines and on slow disks judge real time, with 10 s or more to spare in most.
 - If an agent stands still just as its ranks close, `kedge run` may end a finished job with status 70, saying that ranks left without `kedge_close`. Nothing is lost. It was seen once, and is not fixed.
 - A watcher has a second to end its start note. If the disk is slower, the next run asks the user about the files.

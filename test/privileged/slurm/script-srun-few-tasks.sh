@@ -9,7 +9,8 @@ start_slurm 3
 cd "$T/job" || no_setup
 finish() { within 120 grep -qs '^status' job.out; cat job.out; }
 steps=("-n 2 -c 2" "-n 1 -r 1"); [ -z "$CONTROL" ] || steps=("-N 3 -n 3")
-{ echo '#!/bin/bash'; printf 'srun %s printenv SLURMD_NODENAME | sort >>$1\n' "${steps[@]}"; } >model.sh; chmod +x model.sh
+# Slurm may free a step's cores after its srun has returned, and would then place the next elsewhere.
+{ echo '#!/bin/bash'; printf 'srun %s printenv SLURMD_NODENAME | sort >>$1\nwhile squeue -h -s -o %%j | grep -qx printenv; do sleep 0.1; done\n' "${steps[@]}"; } >model.sh; chmod +x model.sh
 new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks=6 --exclusive --wrap './model.sh plain; kedge run --store checkpoints --max-failures 1 -- ./model.sh kedged; echo status $?' || no_setup
 finish
