@@ -1,6 +1,6 @@
 #!/bin/bash
 # The slowest rank's time in kedge_restore, after a start-up of $SETUP_MS, for $MIB of state on 4 nodes with 2 ranks each.
-# All nodes share a link of $MBIT, and the store takes $MB_PER_S. $CASE says where the job resumes:
+# All nodes share a link of $MBIT, and the store takes $MB_PER_S, and $MILLISECONDS for each operation. $CASE says where the job resumes:
 #   own, spare, rack              in the same allocation: on the same nodes, on one spare, or on two in place of a rack
 #   directory, s3                 in a new allocation, from the store
 #   hand-over, same-nodes         in a new allocation, from the old nodes or from its own cold disks
@@ -33,7 +33,7 @@ case ${CASE:?} in
     esac >/dev/null
     ;;
   *)
-    if [ "$CASE" = s3 ]; then need minio; start_minio; else slow_store 20 "${MB_PER_S:-50}"; fi
+    if [ "$CASE" = s3 ]; then need minio; start_minio; else slow_store "${MILLISECONDS:-20}" "${MB_PER_S:-50}"; fi
     new_store
     next=b flags=()
     [ "$CASE" != same-nodes ] || next=a flags=(--same-nodes)
