@@ -4,7 +4,7 @@
 #   own, spare, rack              in the same allocation: on the same nodes, on one spare, or on two in place of a rack
 #   directory, s3                 in a new allocation, from the store
 #   hand-over, same-nodes         in a new allocation, from the old nodes or from its own cold disks
-# $RANKS is the number of ranks after a change of allocation, and $AGENT may be --diskless.
+# $RANKS is the number of ranks that resume, except on spares, and $AGENT may be --diskless.
 # Needs: root, iproute2 libfuse3-dev fuse3 pkg-config, and for s3 conda-forge's minio-server
 # shellcheck disable=SC1091,SC2015,SC2086,SC2164 # like the script tests, it has their library; AGENT may be no word
 . "$(dirname "$0")/../lib/lib.sh" own-mounts own-network slowfs
@@ -27,7 +27,7 @@ case ${CASE:?} in
     within 120 has_saved 8 || no_setup "$(cat a.log)"
     sleep 8 # for the drain
     case $CASE in
-      own) touch crash ;;
+      own) op halt; wait $!; "$K" run --dir "$T/k" --spares 2 --ranks "$ranks" -- ./model "$mib" "$setup_ms" >b.log 2>&1 & ;;
       spare) "$K" local kill --dir "$T/k" --wipe node3 ;;
       rack) "$K" local kill --dir "$T/k" --wipe rack0 ;;
     esac >/dev/null

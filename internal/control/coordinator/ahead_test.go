@@ -86,3 +86,22 @@ func TestThousandsOfNodesReadAheadWithinTheStoresSlots(t *testing.T) {
 		require.Equal(t, slots, granted)
 	}
 }
+
+func TestForAnotherNumberOfRanksOneNodeReadsABundleFromTheStore(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.save(s.launch("run1"), 0, 1)
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.claim("second", "c", "d")
+	s.pass(time.Minute)
+	s.c.cat.Checkpoints[0].Record.Atlas = &pb.Atlas{Arrays: []*pb.Array{{Name: "u"}}}
+	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_STAGE, Size: 2, Stages: []*pb.Stage{
+		{Node: "c", Ranks: []*pb.Span{{Count: 1, Stride: 1}}}, {Node: "d", Ranks: []*pb.Span{{First: 1, Count: 1, Stride: 1}}},
+	}}).Error)
+	require.Empty(t, s.guesses())
+	require.Len(t, s.c.tasks.All(), 1)
+	fetch := s.c.tasks.All()[0]
+	require.Equal(t, pb.Task_FETCH, fetch.Kind)
+	s.ups[0].Report.Holdings = []*pb.Holding{{Bundle: fetch.Bundle().Id, Synced: true}}
+	require.Equal(t, []int64{1, 1}, s.guesses())
+}
