@@ -24,6 +24,8 @@ import (
 )
 
 const (
+	// Each member that starts takes a thread while it syncs its directory.
+	wave = 1024
 	// stepTimeout bounds each wait for all nodes.
 	stepTimeout = 2 * time.Minute
 )
@@ -42,7 +44,7 @@ type swarm struct {
 
 func (s *swarm) size() uint32 { return uint32(s.config.Nodes * s.config.RanksPerNode) }
 
-// join starts every member at once. They run until ctx ends.
+// join starts the members, a wave at a time. They run until ctx ends.
 func (s *swarm) join(ctx context.Context, members *errgroup.Group, voters *local.Cluster) error {
 	status, err := voters.Status(ctx)
 	if err != nil {
@@ -78,6 +80,11 @@ func (s *swarm) join(ctx context.Context, members *errgroup.Group, voters *local
 			Dir: filepath.Join(voters.Dir(), "swarm", n.hello.Name),
 		}
 		members.Go(func() error { return cluster.Run(ctx, config, n) })
+		if len(s.nodes)%wave == 0 {
+			if _, err := s.timed(ctx, func(*node) {}, func(*node, *pb.Orders) bool { return true }); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
