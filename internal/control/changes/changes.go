@@ -48,6 +48,19 @@ func Apply(list []uint64, c *pb.IDChanges) []uint64 {
 	return append(next, added...)
 }
 
+// Revise returns list, with only the chosen ones among those that were judged. All three rise.
+func Revise(list, judged, chosen []uint64) []uint64 {
+	var c pb.IDChanges
+	for _, id := range judged {
+		if was, is := Has(list, id), Has(chosen, id); is && !was {
+			c.Added = append(c.Added, id)
+		} else if was && !is {
+			c.Removed = append(c.Removed, id)
+		}
+	}
+	return Apply(list, &c)
+}
+
 // Has reports whether a rising list has id.
 func Has(list []uint64, id uint64) bool {
 	_, found := slices.BinarySearch(list, id)

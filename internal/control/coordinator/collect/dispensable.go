@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/changes"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
@@ -105,6 +106,12 @@ func (d Dispensable) Order(down *pb.Down) {
 	default:
 		panic(noLeave)
 	}
+}
+
+// Uphold repeats the leave that a node's last orders gave for Cached copies, apart from those that have been judged anew.
+// Review touches a copy whenever that leave may have lapsed.
+func Uphold(down *pb.Down, last *pb.Orders, judged []uint64) {
+	down.Orders.Dispensable = changes.Revise(last.GetDispensable(), judged, down.Orders.Dispensable)
 }
 
 func (d Dispensable) entry() *pb.Entry {

@@ -44,19 +44,6 @@ func (se *Sender) judgeTouched(n *fleet.Node, down *pb.Down) {
 		}
 	}
 	last := mailOf(n).sent.GetOrders()
-	orders.Dispensable = revise(last.GetDispensable(), touched, orders.Dispensable)
-	orders.Lasting = revise(last.GetLasting(), touched, orders.Lasting)
-}
-
-// revise returns list, with only the chosen ones among those that were judged. All three rise.
-func revise(list, judged, chosen []uint64) []uint64 {
-	var c pb.IDChanges
-	for _, bundle := range judged {
-		if was, is := changes.Has(list, bundle), changes.Has(chosen, bundle); is && !was {
-			c.Added = append(c.Added, bundle)
-		} else if was && !is {
-			c.Removed = append(c.Removed, bundle)
-		}
-	}
-	return changes.Apply(list, &c)
+	collect.Uphold(down, last, touched)
+	orders.Lasting = changes.Revise(last.GetLasting(), touched, orders.Lasting)
 }
