@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/fitness"
@@ -14,9 +15,13 @@ import (
 func (l *leader) commit(entries []*pb.Entry) error {
 	waiting, done := context.WithCancel(l.ctx)
 	defer done()
-	pace := l.pace()
+	pace, sick := l.pace(), l.coordinator.SickPeers()
+	afflicted := func() bool {
+		paths := slices.Clone(l.era.member.node.Report().Paths)
+		return fitness.Afflicted(slices.DeleteFunc(paths, func(p *pb.Path) bool { return slices.Contains(sick, p.From) }))
+	}
 	defer tick.AfterFunc(2*pace.Heartbeat, func() {
-		for waiting.Err() == nil && !fitness.Afflicted(l.era.member.node.Report().Paths) {
+		for waiting.Err() == nil && !afflicted() {
 			rpc.Sleep(waiting, pace.Heartbeat/2)
 		}
 		if waiting.Err() == nil {

@@ -49,6 +49,18 @@ func (c *Coordinator) VotersHeard() bool {
 	return !slices.ContainsFunc(c.roles.Voters(), func(v *pb.Voter) bool { return !c.roles.Seated(v) })
 }
 
+// SickPeers names the nodes that sound the leader's own, and are known to be to blame for what those paths lose.
+func (c *Coordinator) SickPeers() (names []string) {
+	if self := c.fleet.Self(); self != nil && !c.fleet.Sick(self) {
+		for _, peer := range c.roles.Sounded(self) {
+			if c.fleet.Sick(peer) {
+				names = append(names, peer.Name())
+			}
+		}
+	}
+	return names
+}
+
 // refuge returns a voter that may lead, if this leader must not. One that has lately been away will do for want of a better.
 func (c *Coordinator) refuge() (best *pb.Voter) {
 	if self := c.fleet.Self(); self == nil || !c.fleet.Standing(self).MustYield() || c.term.Since(c.yielded) < c.fleet.Pace().Heartbeat {

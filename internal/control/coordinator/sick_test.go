@@ -163,3 +163,29 @@ func TestASiteThatDropsAllDatagramsHasNobodySick(t *testing.T) {
 	s.pass(time.Minute)
 	require.Empty(t, s.sick())
 }
+
+func TestALossyRackWithMostOfTheNodesLosesItsMajorityOfVoters(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a1", "b1", "c1", "c2", "c3")
+	for _, up := range s.ups {
+		up.Hello.Domain = up.Hello.Name[:1]
+	}
+	s.hello.Name = "a1"
+	s.lead(s.c.cat)
+	s.pass(5 * time.Second)
+	require.Len(t, s.c.WantedVoters(), 5)
+	for _, up := range s.ups {
+		for _, peer := range s.sent[up.Hello.Name].Orders.Sounded {
+			if up.Hello.Domain == "c" || peer.Name[0] == 'c' {
+				up.Report.Paths = append(up.Report.Paths, &pb.Path{From: peer.Name, Lossy: 8})
+			}
+		}
+	}
+	s.pass(5 * time.Second)
+	var voters []string
+	for _, v := range s.c.WantedVoters() {
+		voters = append(voters, v.Name)
+	}
+	require.ElementsMatch(t, []string{"a1", "b1", "c1"}, voters)
+	require.NotEmpty(t, s.c.SickPeers())
+}

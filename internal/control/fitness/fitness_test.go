@@ -91,7 +91,7 @@ func TestWhoIsBlamedForBadPaths(t *testing.T) {
 		"cut from two":          {5, 4, parted("r1", "r0", "r2"), nil, []string{"r1 is cut off from r0, r2"}},
 		"cut from the leader's": {4, 4, parted("r1", "r3"), []string{"r1"}, []string{"r1 is cut off from r3"}},
 		"cut from the spares":   {4, 4, parted("r1", "r3"), nil, []string{"r3 is cut off from r1"}},
-		"cut from one of many":  {64, 32, parted("r1", "r40"), []string{"r1"}, []string{"r1 is cut off from r40"}},
+		"cut from one of many":  {64, 32, parted("r7", "r40"), []string{"r7"}, []string{"r7 is cut off from r40"}},
 	} {
 		for seed := range uint64(10) {
 			require.ElementsMatch(t, c.want, verdicts(sounded(seed, c.racks, c.size, c.loss, c.down...)), "%s, seed %d", name, seed)

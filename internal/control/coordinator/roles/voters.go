@@ -50,7 +50,7 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 			current = append(current, v.Name)
 		}
 	}
-	count := VoterCount(len(ro.fleet.Live()), ro.fleet.Domains())
+	count := ro.seats()
 	chosen := ro.lookup(placement.Voters(ro.describeWork(ro.electable(count)), current, count))
 	if !slices.Contains(chosen, self) {
 		chosen[max(0, slices.IndexFunc(chosen, func(n *fleet.Node) bool { return n.Domain() == self.Domain() }))] = self
@@ -59,6 +59,17 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 		ro.wantedVoters = append(ro.wantedVoters, &pb.Voter{Name: n.Name(), Incarnation: n.Hello().Incarnation, Address: n.Hello().ControlAddress})
 	}
 	return ro.wantedVoters
+}
+
+// seats is VoterCount, or fewer if that many would give the majority to nodes that lose packets. Each commit would wait for those.
+func (ro *Roles) seats() int {
+	sound := 0
+	for _, n := range ro.fleet.Live() {
+		if ro.fleet.Standing(n).Sick.GetCause() != pb.Ailment_LOSS {
+			sound++
+		}
+	}
+	return min(VoterCount(len(ro.fleet.Live()), ro.fleet.Domains()), max(3, 2*sound-1))
 }
 
 // electable returns the nodes that are well. It adds as few sick ones as give count voters, in enough domains to outlive any one.

@@ -178,8 +178,11 @@ func (tr *Triage) judgeOutages() {
 	tr.blame(again, pb.Ailment_OUTAGES, mostly(tr.fleet.All(), func(n *fleet.Node) bool { return tr.fleet.Standing(n).Doubted }))
 }
 
-// awayByItself reports whether n has stayed away while most nodes were heard. If they are not, it is more likely the leader that is away.
+// awayByItself reports whether n has stayed away while most nodes were heard. If they are not, or the leader is sick, it is more likely the leader that is away.
 func (tr *Triage) awayByItself(n *fleet.Node) bool {
+	if self := tr.fleet.Self(); self != nil && tr.fleet.Sick(self) {
+		return false
+	}
 	lag := tr.fleet.Pace().Lag
 	old := !n.DownSince().IsZero() && !n.DownSince().Equal(n.Changed()) // an earlier leader has seen it
 	return !old && tr.fleet.Ours(n) && tr.term.Since(n.Changed()) >= 2*lag && !tr.mostHeard.IsZero() && tr.term.Since(tr.mostHeard) >= 4*lag
