@@ -8,8 +8,7 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 ### The leader and the nodes
 
-- When the leader's rack lost a third of its packets, saves stood still for 30 to 40 s in two runs, until a leader outside it had taken over. Why that takes so long was not diagnosed.
-  With ranks in that rack, nothing was saved in the 90 s that the loss lasted, and saving resumed after it.
+- A lossy rack that has most of the nodes can keep the lead for up to a minute, and `grey-lossy-voters` then fails now and then. [sick-racks.md](sick-racks.md) has that and the other gaps.
 - When two racks lose each other and the leader has its majority in the smaller one, the larger stays down for as long as that lasts. Whether `kedge run` copes was not tried.
   A job under `kedge run` once stood still for 75 s, when one rack had just thawed and the leader's was then cut off. The leader kept its lease with 3 of 9 nodes up.
 - With `--keep 1000`, saves slow to 100 ms each and worse.
