@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,10 +20,10 @@ func benchControlCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			result, err := swarm.Measure(cmd.Context(), config)
-			if err != nil {
+			if asJSON && result != nil { // what was measured before a failure is worth having
+				return errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(result))
+			} else if err != nil {
 				return err
-			} else if asJSON {
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
 			}
 			return result.WriteText(cmd.OutOrStdout())
 		},
