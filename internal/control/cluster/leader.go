@@ -37,6 +37,7 @@ type leader struct {
 	heir        atomic.Pointer[pb.Voter]    // to which it is handing over
 	serial      atomic.Uint64               // of sessions and requests
 	wake        chan struct{}
+	returning   int // nodes that the last leader had, until the first step
 	congestion  congestion
 	inheritance inheritance
 	overdue     atomic.Int32  // sessions whose answer is
@@ -59,6 +60,9 @@ func newLeader(ctx context.Context, e *era, term *quorum.Term, cat catalog.Catal
 		ctx: ctx, era: e, term: term, wake: make(chan struct{}, 1), answered: make(chan struct{}, 1),
 		coordinator: coordinator.New(coordinator.Config{Hello: e.member.Hello, Term: term.Number, Heir: term.Yielded, SheetHeard: sheetHeard, Nonce: rand.Uint64()>>1 + 1}, cat, time.Now()),
 		sessions:    map[uint64]*attendant{}, names: map[string]*attendant{}, disks: map[uint64]*attendant{}, watchers: map[*watcher]bool{}, requests: map[uint64]chan *pb.Answer{},
+	}
+	if cat.Active {
+		l.returning = len(catalog.Present(cat.Members))
 	}
 	l.usual.Store(new(l.coordinator.Pace()))
 	return l
@@ -109,6 +113,7 @@ func (l *leader) run() {
 			roomy = true
 			defer debug.SetGCPercent(debug.SetGCPercent(100))
 		}
+		l.regroup()
 		l.takeEvents()
 		start := time.Now()
 		l.coordinator.SetVoters(l.term.Voters())
@@ -151,6 +156,18 @@ func (l *leader) run() {
 			if busy > time.Millisecond && !out.Awaited {
 				time.Sleep(time.Until(start.Add(busy + l.pace().Rest(busy, out.Calm))))
 			}
+		}
+	}
+}
+
+// regroup holds a successor's first step until most nodes are back. Partners that it chose among the first few would all have to change.
+func (l *leader) regroup() {
+	for deadline := time.Now().Add(l.pace().Regroup()); l.returning > 0; {
+		l.mu.Lock()
+		back := len(l.sessions)
+		l.mu.Unlock()
+		if 8*back >= 7*l.returning || !time.Now().Before(deadline) || !rpc.Sleep(l.ctx, timing.Soon/5) {
+			l.returning = 0
 		}
 	}
 }

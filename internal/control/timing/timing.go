@@ -64,6 +64,9 @@ func (p Pace) Hush() time.Duration { return (p.Lag - Glance) / 8 }
 // Stagger is how long it holds back a handshake then. Thousands at once would overflow the successor's queue.
 func (p Pace) Stagger() time.Duration { return p.Hush() + rand.N(4*p.Hush()+1) }
 
+// Regroup is the most that a successor waits for the nodes before its first step. A small cluster's does not wait.
+func (p Pace) Regroup() time.Duration { return min(p.Lag, mostLag) - Glance }
+
 // StandsBy reports whether there are so many nodes that they shake hands with the successor beforehand.
 func (p Pace) StandsBy() bool { return p.Lag > Glance }
 
