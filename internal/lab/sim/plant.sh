@@ -79,7 +79,7 @@ plant fork-guessed control/catalog/fork.go 's/if theirs == nil {/if true {/'
 plant fork-never-decided control/catalog/fork.go 's/return EpochOf(latest) > /return false \&\& EpochOf(latest) > /'
 plant backup-believes-nodes control/catalog/foreign.go 's/return record.Foreign || unlisted(c.Next, record) ||/return/'
 plant restart-taken-for-backup control/epoch/claim.go 's/EndEpoch(claim, number-1)/EndEpoch(claim, number-2)/'
-plant members-unwitnessed control/coordinator/witness/confirm.go 's/needed.members = w.cat.UnloggedMembers()/needed.members = nil/'
+plant members-unwitnessed control/coordinator/witness/confirm.go 's/needed.members = w.rosters.unlogged(w.cat)/needed.members = nil/'
 plant members-unheard-of control/coordinator/fleet/roster.go 's/if !witness.joining {/if true {/' TestANodeThatOnlyANoticeNamesJoinsTheRoster
 plant empty-disks-vouch control/coordinator/fleet/roster.go 's/m.Disk == 0 ||/true ||/'
 plant lent-copy-counts control/coordinator/copies/copies.go 's/h.Lent && !lent ||/false \&\& !lent ||/'
