@@ -27,3 +27,6 @@ The leader gives up one checkpoint at a time: those that the store has, and then
 A lead was of the same kind. In a trial on real agents, a node with no ranks took the copies of six others, and then had no room to restore a dead node's ranks, though the store had it all. With five it had. There the copies of the very checkpoint that is restored must go. That trial now passes, but it is too near the edge of memory to be a steady test, so it became a story.
 
 **A misleading message.** In the same record, a node refused a copy of 256 MiB with "only 837 MiB of its 1.3 GiB left". It also keeps 512 MiB to restore that copy, and its margin. The message names neither.
+
+**The fix left out a step.** `diskless-restore-no-room` then hung, since its restore waited nine minutes for a drain. What filled its nodes was a torn checkpoint that no record accounted for.
+A failed restore used to give such copies up. A waiting one now does so too, in the order that a save uses, and waits for a drain only when nothing else can go.

@@ -30,19 +30,34 @@ func (co *Collector) FreeForRestore(n *fleet.Node) bool {
 		return false
 	}
 	co.unrestored = co.cat.Run.GetChosen() // its own copies may go too, if the store has it
-	for _, cheap := range []func(*pb.Checkpoint) bool{catalog.Secure, co.expendable} {
-		for _, k := range held {
-			if !cheap(k) || co.shed[k.Record.Id] || !co.maySpare(k) {
-				continue
-			} else if !catalog.Secure(k) {
-				co.term.Event(&pb.Event{Kind: "lost", Id: k.Record.Id, Step: k.Record.Step,
-					Detail: "the job has no room to restore, so the nodes drop a checkpoint that was lost or passed over, and is not pinned"})
-			}
-			co.shedCopies(k, map[uint64]bool{})
-			note.leaving = co.term.Now()
-			return true
-		}
+	switch {
+	case co.shedOne(held, catalog.Secure):
+	case co.inDoubt && co.HoldsUnknown(n) && !catalog.PassedOverUnknown(co.cat.Next):
+		co.giveUpUnknown()
+	case co.shedOne(held, co.expendable):
+	default:
+		return co.drainGoesOn()
 	}
+	note.leaving = co.term.Now()
+	return true
+}
+
+// shedOne gives up the copies of the oldest cheap checkpoint, if there is one.
+func (co *Collector) shedOne(held []*pb.Checkpoint, cheap func(*pb.Checkpoint) bool) bool {
+	for _, k := range held {
+		if !cheap(k) || co.shed[k.Record.Id] || !co.maySpare(k) {
+			continue
+		} else if !catalog.Secure(k) {
+			co.term.Event(&pb.Event{Kind: "lost", Id: k.Record.Id, Step: k.Record.Step,
+				Detail: "the job has no room to restore, so the nodes drop a checkpoint that was lost or passed over, and is not pinned"})
+		}
+		co.shedCopies(k, map[uint64]bool{})
+		return true
+	}
+	return false
+}
+
+func (co *Collector) drainGoesOn() bool {
 	// Between two drains there is none in hand.
 	draining := co.cat.Drain.Id != 0 || co.cat.Policy().NextDrain(co.copies.Whole) != nil || co.term.Since(co.work.DrainMoved()) < co.term.RestoreWait()
 	return draining && co.storeMoves()

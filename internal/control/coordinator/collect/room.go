@@ -302,7 +302,7 @@ func (co *Collector) expendable(k *pb.Checkpoint) bool {
 func (co *Collector) giveUpUnknown() {
 	if !catalog.PassedOverUnknown(co.cat.Next) {
 		co.term.Log(co.cat.PassOverUnknown())
-		co.term.Event(&pb.Event{Kind: "lost", Detail: "the job has no room to save, so the nodes drop copies from an earlier allocation that nothing here accounts for; " +
+		co.term.Event(&pb.Event{Kind: "lost", Detail: "the job has no room, so the nodes drop copies from an earlier allocation that nothing here accounts for; " +
 			"if they are of a newer checkpoint that is not pinned, it is passed over"})
 	}
 }
