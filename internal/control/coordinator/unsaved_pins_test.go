@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -96,4 +97,45 @@ func TestASavedPinIsOwedNoMoreThoughItIsUnpinnedBeforeTheStoreKnows(t *testing.T
 	s.pass(10 * time.Second)
 	require.Empty(t, s.c.cat.Next.Pins)
 	require.Empty(t, s.c.reporter.Status(true).MissedPins)
+}
+
+// Whenever the command comes, its success means that the pin is in the store, or else is listed as missed.
+func TestADrainThatWaitsOverlooksNoPinWhoseNodesDie(t *testing.T) {
+	for _, nodes := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+		for _, dead := range [][]uint64{{1}, {2}, {1, 2}} {
+			for copied := range 5 {
+				for _, later := range []time.Duration{0, time.Second, 30 * time.Second} {
+					s := newStory(t)
+					s.claim("first", nodes...)
+					run := s.launch("run1")
+					s.saveOne(run)
+					s.finishTasks(s.writeBundle)
+					replicate := s.capture(run, func(a *pb.AttemptReport) { a.Pin = true })
+					s.pass(3 * time.Second)
+					run.Connected = 0
+					if s.pass(time.Second); copied > 0 {
+						replicate()
+						s.pass(time.Duration(copied) * time.Second)
+					}
+					for _, session := range dead {
+						s.c.Disconnect(session, s.now)
+					}
+					s.pass(later)
+					s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+					for asked := s.now; s.answers[1] == nil && s.now.Sub(asked) < 10*time.Minute; s.pass(time.Second) {
+						for _, task := range s.c.tasks.All() {
+							if task.Node.Live() {
+								report := s.ups[task.Node.Session()-1].Report
+								report.Tasks = append(report.Tasks, &pb.TaskReport{Id: task.ID(), Done: true})
+							}
+						}
+					}
+					answer := s.answers[1]
+					told := answer.GetError() != "" || len(s.c.reporter.Status(true).MissedPins) > 0
+					assert.True(t, answer != nil && (told || answer.Checkpoints[0].Step == 2),
+						"%v of %v die %d s after the copy, and the command comes %v later: %v", dead, nodes, copied, later, answer)
+				}
+			}
+		}
+	}
 }

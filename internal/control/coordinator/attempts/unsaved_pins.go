@@ -74,13 +74,22 @@ func (at *Attempts) SavingPin(asked time.Time) bool {
 		slices.ContainsFunc(at.unsavedPins(int(at.cat.Run.GetSize())), func(seq uint64) bool { return !at.timelines[seq].after(asked) })
 }
 
+// openPins returns the seqs of the pinned calls that may yet be saved.
+func (at *Attempts) openPins() []uint64 {
+	if at.runs.Failed() {
+		return at.unsavedPins(int(at.cat.Run.Size))
+	}
+	return at.unsavedPins(0)
+}
+
+// PinOpen reports whether a pin that was taken before the time asked is neither saved nor listed as missed.
+func (at *Attempts) PinOpen(asked time.Time) bool {
+	return slices.ContainsFunc(at.openPins(), func(seq uint64) bool { return !at.timelines[seq].after(asked) })
+}
+
 // MissedPins leaves out the owed ones that may yet be saved.
 func (at *Attempts) MissedPins() []*pb.MissedPin {
-	callers := 0
-	if at.runs.Failed() {
-		callers = int(at.cat.Run.Size)
-	}
-	open := at.unsavedPins(callers)
+	open := at.openPins()
 	return slices.DeleteFunc(at.cat.MissedPins(), func(m *pb.MissedPin) bool {
 		return m.Owed && (!at.fleet.Gathered() || m.Run == at.cat.Run.GetOrigin() && slices.Contains(open, m.Seq))
 	})

@@ -20,6 +20,9 @@ func (d *Desk) drain(r *request) poll {
 		if answer == nil || answer.Error != "" || !r.command.Wait {
 			return answer
 		}
+		if d.attempts.PinOpen(asked) {
+			return d.awaitOpenPin(asked, answer)
+		}
 		// A job that goes on pinning must not keep the command waiting for ever.
 		if pins == nil || d.runs.ConnectedRanks() == 0 {
 			pins, owed, lastID = append([]uint64{}, d.cat.Next.Pins...), append(d.cat.Policy().Owed(d.copies.Whole), d.unlisted()...), d.cat.LastId
@@ -57,6 +60,17 @@ func (d *Desk) drain(r *request) poll {
 		refusal.Checkpoints = answer.Checkpoints
 		return refusal
 	}
+}
+
+// awaitOpenPin gives no answer until the pin has stood still for the attempt deadline. A commit whose nodes have all died stays open for ever.
+func (d *Desk) awaitOpenPin(asked time.Time, drained *pb.Answer) *pb.Answer {
+	if slices.ContainsFunc(d.cat.Checkpoints, d.undecided) || d.term.Still(d.attempts.Progress(), asked) <= d.term.AttemptDeadline() {
+		return nil
+	}
+	refusal := failure(errcode.New(errcode.Unreachable, "a call with KEDGE_PIN is not saved, and has made no progress for %v; "+
+		"start the agents that are down (see `kedge status`), and try again", d.term.AttemptDeadline().Round(time.Second)))
+	refusal.Checkpoints = drained.Checkpoints
+	return refusal
 }
 
 // undecided reports whether k is a commit that waits for the store, and so is neither saved nor skipped, however long that takes.
