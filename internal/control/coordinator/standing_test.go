@@ -92,3 +92,24 @@ func TestTheFirstSaveAndADrainsEndAreNoTrouble(t *testing.T) {
 	}
 	require.Greater(t, s.c.cat.Totals.Durable, uint64(1))
 }
+
+func TestARunHasNotFailedIfItsRanksClosedWhileTheirNodeWasSilent(t *testing.T) {
+	for name, c := range map[string]struct {
+		retired *pb.Retired
+		failed  bool
+	}{
+		"closed":         {&pb.Retired{Run: "run", Closed: 1}, false},
+		"died":           {&pb.Retired{Run: "run"}, true},
+		"of another run": {&pb.Retired{Run: "other", Closed: 1}, true},
+		"a new agent":    {nil, true},
+	} {
+		s, _ := saving(t)
+		s.c.Disconnect(3, s.now)
+		s.pass(5 * time.Second)
+		require.True(t, s.c.runs.Failed(), name)
+		s.ups[2].Report.Runs, s.ups[2].Report.Retired = nil, c.retired
+		s.c.Connect(3, s.ups[2], s.now)
+		s.pass(time.Second)
+		require.Equal(t, c.failed, s.c.runs.Failed(), name)
+	}
+}

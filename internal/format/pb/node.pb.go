@@ -127,7 +127,7 @@ func (x Skip_Shortage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Skip_Shortage.Descriptor instead.
 func (Skip_Shortage) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10, 0}
+	return file_node_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Task_Kind int32
@@ -190,7 +190,7 @@ func (x Task_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Task_Kind.Descriptor instead.
 func (Task_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24, 0}
+	return file_node_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Hello is what does not change while an agent's process lives.
@@ -526,6 +526,7 @@ type Report struct {
 	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"` // why the node does without its disk; empty while that is healthy
 	Signals       *Signals               `protobuf:"bytes,60,opt,name=signals,proto3" json:"signals,omitempty"`
 	Paths         []*Path                `protobuf:"bytes,140,rep,name=paths,proto3" json:"paths,omitempty"` // from those of Orders.sounded with which something is amiss
+	Retired       *Retired               `protobuf:"bytes,160,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +638,66 @@ func (x *Report) GetPaths() []*Path {
 	return nil
 }
 
+func (x *Report) GetRetired() *Retired {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+// Retired is the last run that a node has ceased to list. It tells a leader that heard nothing meanwhile how the ranks left.
+type Retired struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Closed        uint32                 `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"` // ranks that called kedge_close
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retired) Reset() {
+	*x = Retired{}
+	mi := &file_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retired) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retired) ProtoMessage() {}
+
+func (x *Retired) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retired.ProtoReflect.Descriptor instead.
+func (*Retired) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Retired) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Retired) GetClosed() uint32 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
 // Signals counts those that an agent's process has outlived. Slurm sends a signal to all of a job's steps, so its ranks have had them too.
 type Signals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -648,7 +709,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +721,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +734,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{4}
+	return file_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Signals) GetAll() uint32 {
@@ -702,7 +763,7 @@ type LastCall struct {
 
 func (x *LastCall) Reset() {
 	*x = LastCall{}
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +775,7 @@ func (x *LastCall) String() string {
 func (*LastCall) ProtoMessage() {}
 
 func (x *LastCall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +788,7 @@ func (x *LastCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastCall.ProtoReflect.Descriptor instead.
 func (*LastCall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{5}
+	return file_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LastCall) GetRun() string {
@@ -762,7 +823,7 @@ type Misfit struct {
 
 func (x *Misfit) Reset() {
 	*x = Misfit{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +835,7 @@ func (x *Misfit) String() string {
 func (*Misfit) ProtoMessage() {}
 
 func (x *Misfit) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +848,7 @@ func (x *Misfit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Misfit.ProtoReflect.Descriptor instead.
 func (*Misfit) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Misfit) GetRun() string {
@@ -836,7 +897,7 @@ type RunReport struct {
 
 func (x *RunReport) Reset() {
 	*x = RunReport{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +909,7 @@ func (x *RunReport) String() string {
 func (*RunReport) ProtoMessage() {}
 
 func (x *RunReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +922,7 @@ func (x *RunReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunReport.ProtoReflect.Descriptor instead.
 func (*RunReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunReport) GetId() string {
@@ -1022,7 +1083,7 @@ type ModeCount struct {
 
 func (x *ModeCount) Reset() {
 	*x = ModeCount{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1095,7 @@ func (x *ModeCount) String() string {
 func (*ModeCount) ProtoMessage() {}
 
 func (x *ModeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1108,7 @@ func (x *ModeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeCount.ProtoReflect.Descriptor instead.
 func (*ModeCount) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ModeCount) GetMode() string {
@@ -1098,7 +1159,7 @@ type AttemptReport struct {
 
 func (x *AttemptReport) Reset() {
 	*x = AttemptReport{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1171,7 @@ func (x *AttemptReport) String() string {
 func (*AttemptReport) ProtoMessage() {}
 
 func (x *AttemptReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1184,7 @@ func (x *AttemptReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
 func (*AttemptReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AttemptReport) GetSeq() uint64 {
@@ -1259,7 +1320,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1332,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1345,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Skip) GetCause() string {
@@ -1343,7 +1404,7 @@ type RoundReport struct {
 
 func (x *RoundReport) Reset() {
 	*x = RoundReport{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1416,7 @@ func (x *RoundReport) String() string {
 func (*RoundReport) ProtoMessage() {}
 
 func (x *RoundReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1429,7 @@ func (x *RoundReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundReport.ProtoReflect.Descriptor instead.
 func (*RoundReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RoundReport) GetRound() uint64 {
@@ -1446,7 +1507,7 @@ type TierBytes struct {
 
 func (x *TierBytes) Reset() {
 	*x = TierBytes{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1519,7 @@ func (x *TierBytes) String() string {
 func (*TierBytes) ProtoMessage() {}
 
 func (x *TierBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1532,7 @@ func (x *TierBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierBytes.ProtoReflect.Descriptor instead.
 func (*TierBytes) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TierBytes) GetMemory() int64 {
@@ -1521,7 +1582,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1594,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1607,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Holding) GetBundle() uint64 {
@@ -1625,7 +1686,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1698,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1711,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Damage) GetSerial() uint64 {
@@ -1699,7 +1760,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1772,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1785,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Usage) GetMemoryUsed() int64 {
@@ -1808,7 +1869,7 @@ type Workplace struct {
 
 func (x *Workplace) Reset() {
 	*x = Workplace{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1881,7 @@ func (x *Workplace) String() string {
 func (*Workplace) ProtoMessage() {}
 
 func (x *Workplace) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1894,7 @@ func (x *Workplace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workplace.ProtoReflect.Descriptor instead.
 func (*Workplace) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Workplace) GetSeating() Seating {
@@ -1881,7 +1942,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1954,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1967,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Orders) GetRuns() []*RunOrders {
@@ -2057,7 +2118,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2130,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2143,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Peer) GetName() string {
@@ -2154,7 +2215,7 @@ type RunOrders struct {
 
 func (x *RunOrders) Reset() {
 	*x = RunOrders{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2227,7 @@ func (x *RunOrders) String() string {
 func (*RunOrders) ProtoMessage() {}
 
 func (x *RunOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2240,7 @@ func (x *RunOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunOrders.ProtoReflect.Descriptor instead.
 func (*RunOrders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RunOrders) GetId() string {
@@ -2280,7 +2341,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2353,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2366,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Outcome) GetSeq() uint64 {
@@ -2369,7 +2430,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2442,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2455,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Choice) GetRound() uint64 {
@@ -2488,7 +2549,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2561,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2574,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Route) GetSize() uint32 {
@@ -2563,7 +2624,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2636,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2649,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Source) GetBundle() *Bundle {
@@ -2626,7 +2687,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2699,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2712,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Task) GetId() uint64 {
@@ -2711,7 +2772,7 @@ type TaskReport struct {
 
 func (x *TaskReport) Reset() {
 	*x = TaskReport{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2784,7 @@ func (x *TaskReport) String() string {
 func (*TaskReport) ProtoMessage() {}
 
 func (x *TaskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2797,7 @@ func (x *TaskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
 func (*TaskReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TaskReport) GetId() uint64 {
@@ -2829,7 +2890,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
-	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xb5\x03\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xe0\x03\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -2842,7 +2903,11 @@ const file_node_proto_rawDesc = "" +
 	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +
 	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\x12(\n" +
 	"\asignals\x18< \x01(\v2\x0e.kedge.SignalsR\asignals\x12\"\n" +
-	"\x05paths\x18\x8c\x01 \x03(\v2\v.kedge.PathR\x05paths\"1\n" +
+	"\x05paths\x18\x8c\x01 \x03(\v2\v.kedge.PathR\x05paths\x12)\n" +
+	"\aretired\x18\xa0\x01 \x01(\v2\x0e.kedge.RetiredR\aretired\"3\n" +
+	"\aRetired\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\rR\x06closed\"1\n" +
 	"\aSignals\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\rR\x03all\x12\x14\n" +
 	"\x05fatal\x18\x02 \x01(\rR\x05fatal\"X\n" +
@@ -3085,7 +3150,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_node_proto_goTypes = []any{
 	(Seating)(0),          // 0: kedge.Seating
 	(Skip_Shortage)(0),    // 1: kedge.Skip.Shortage
@@ -3094,86 +3159,88 @@ var file_node_proto_goTypes = []any{
 	(*DiskSite)(nil),      // 4: kedge.DiskSite
 	(*Settings)(nil),      // 5: kedge.Settings
 	(*Report)(nil),        // 6: kedge.Report
-	(*Signals)(nil),       // 7: kedge.Signals
-	(*LastCall)(nil),      // 8: kedge.LastCall
-	(*Misfit)(nil),        // 9: kedge.Misfit
-	(*RunReport)(nil),     // 10: kedge.RunReport
-	(*ModeCount)(nil),     // 11: kedge.ModeCount
-	(*AttemptReport)(nil), // 12: kedge.AttemptReport
-	(*Skip)(nil),          // 13: kedge.Skip
-	(*RoundReport)(nil),   // 14: kedge.RoundReport
-	(*TierBytes)(nil),     // 15: kedge.TierBytes
-	(*Holding)(nil),       // 16: kedge.Holding
-	(*Damage)(nil),        // 17: kedge.Damage
-	(*Usage)(nil),         // 18: kedge.Usage
-	(*Workplace)(nil),     // 19: kedge.Workplace
-	(*Orders)(nil),        // 20: kedge.Orders
-	(*Peer)(nil),          // 21: kedge.Peer
-	(*RunOrders)(nil),     // 22: kedge.RunOrders
-	(*Outcome)(nil),       // 23: kedge.Outcome
-	(*Choice)(nil),        // 24: kedge.Choice
-	(*Route)(nil),         // 25: kedge.Route
-	(*Source)(nil),        // 26: kedge.Source
-	(*Task)(nil),          // 27: kedge.Task
-	(*TaskReport)(nil),    // 28: kedge.TaskReport
-	(*Path)(nil),          // 29: kedge.Path
-	(*Span)(nil),          // 30: kedge.Span
-	(*Bundle)(nil),        // 31: kedge.Bundle
-	(*Atlas)(nil),         // 32: kedge.Atlas
-	(*Wish)(nil),          // 33: kedge.Wish
-	(*Versions)(nil),      // 34: kedge.Versions
+	(*Retired)(nil),       // 7: kedge.Retired
+	(*Signals)(nil),       // 8: kedge.Signals
+	(*LastCall)(nil),      // 9: kedge.LastCall
+	(*Misfit)(nil),        // 10: kedge.Misfit
+	(*RunReport)(nil),     // 11: kedge.RunReport
+	(*ModeCount)(nil),     // 12: kedge.ModeCount
+	(*AttemptReport)(nil), // 13: kedge.AttemptReport
+	(*Skip)(nil),          // 14: kedge.Skip
+	(*RoundReport)(nil),   // 15: kedge.RoundReport
+	(*TierBytes)(nil),     // 16: kedge.TierBytes
+	(*Holding)(nil),       // 17: kedge.Holding
+	(*Damage)(nil),        // 18: kedge.Damage
+	(*Usage)(nil),         // 19: kedge.Usage
+	(*Workplace)(nil),     // 20: kedge.Workplace
+	(*Orders)(nil),        // 21: kedge.Orders
+	(*Peer)(nil),          // 22: kedge.Peer
+	(*RunOrders)(nil),     // 23: kedge.RunOrders
+	(*Outcome)(nil),       // 24: kedge.Outcome
+	(*Choice)(nil),        // 25: kedge.Choice
+	(*Route)(nil),         // 26: kedge.Route
+	(*Source)(nil),        // 27: kedge.Source
+	(*Task)(nil),          // 28: kedge.Task
+	(*TaskReport)(nil),    // 29: kedge.TaskReport
+	(*Path)(nil),          // 30: kedge.Path
+	(*Span)(nil),          // 31: kedge.Span
+	(*Bundle)(nil),        // 32: kedge.Bundle
+	(*Atlas)(nil),         // 33: kedge.Atlas
+	(*Wish)(nil),          // 34: kedge.Wish
+	(*Versions)(nil),      // 35: kedge.Versions
 }
 var file_node_proto_depIdxs = []int32{
 	5,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
 	4,  // 1: kedge.Hello.disk_site:type_name -> kedge.DiskSite
-	10, // 2: kedge.Report.runs:type_name -> kedge.RunReport
-	16, // 3: kedge.Report.holdings:type_name -> kedge.Holding
-	28, // 4: kedge.Report.tasks:type_name -> kedge.TaskReport
-	17, // 5: kedge.Report.damage:type_name -> kedge.Damage
-	18, // 6: kedge.Report.usage:type_name -> kedge.Usage
-	9,  // 7: kedge.Report.misfit:type_name -> kedge.Misfit
-	8,  // 8: kedge.Report.last_call:type_name -> kedge.LastCall
-	7,  // 9: kedge.Report.signals:type_name -> kedge.Signals
-	29, // 10: kedge.Report.paths:type_name -> kedge.Path
-	23, // 11: kedge.LastCall.outcome:type_name -> kedge.Outcome
-	30, // 12: kedge.RunReport.ranks:type_name -> kedge.Span
-	12, // 13: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	14, // 14: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	11, // 15: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	30, // 16: kedge.RunReport.dead:type_name -> kedge.Span
-	23, // 17: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
-	13, // 18: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	31, // 19: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	32, // 20: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
-	1,  // 21: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	15, // 22: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	33, // 23: kedge.RoundReport.wish:type_name -> kedge.Wish
-	34, // 24: kedge.Holding.versions:type_name -> kedge.Versions
-	19, // 25: kedge.Usage.workplace:type_name -> kedge.Workplace
-	0,  // 26: kedge.Workplace.seating:type_name -> kedge.Seating
-	22, // 27: kedge.Orders.runs:type_name -> kedge.RunOrders
-	21, // 28: kedge.Orders.partners:type_name -> kedge.Peer
-	27, // 29: kedge.Orders.tasks:type_name -> kedge.Task
-	21, // 30: kedge.Orders.neighbors:type_name -> kedge.Peer
-	21, // 31: kedge.Orders.sounded:type_name -> kedge.Peer
-	4,  // 32: kedge.Peer.disk_site:type_name -> kedge.DiskSite
-	23, // 33: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	24, // 34: kedge.RunOrders.choices:type_name -> kedge.Choice
-	13, // 35: kedge.Outcome.skip:type_name -> kedge.Skip
-	26, // 36: kedge.Choice.sources:type_name -> kedge.Source
-	25, // 37: kedge.Choice.route:type_name -> kedge.Route
-	32, // 38: kedge.Route.atlas:type_name -> kedge.Atlas
-	26, // 39: kedge.Route.sources:type_name -> kedge.Source
-	31, // 40: kedge.Source.bundle:type_name -> kedge.Bundle
-	21, // 41: kedge.Source.holders:type_name -> kedge.Peer
-	2,  // 42: kedge.Task.kind:type_name -> kedge.Task.Kind
-	26, // 43: kedge.Task.source:type_name -> kedge.Source
-	30, // 44: kedge.Task.ranks:type_name -> kedge.Span
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	11, // 2: kedge.Report.runs:type_name -> kedge.RunReport
+	17, // 3: kedge.Report.holdings:type_name -> kedge.Holding
+	29, // 4: kedge.Report.tasks:type_name -> kedge.TaskReport
+	18, // 5: kedge.Report.damage:type_name -> kedge.Damage
+	19, // 6: kedge.Report.usage:type_name -> kedge.Usage
+	10, // 7: kedge.Report.misfit:type_name -> kedge.Misfit
+	9,  // 8: kedge.Report.last_call:type_name -> kedge.LastCall
+	8,  // 9: kedge.Report.signals:type_name -> kedge.Signals
+	30, // 10: kedge.Report.paths:type_name -> kedge.Path
+	7,  // 11: kedge.Report.retired:type_name -> kedge.Retired
+	24, // 12: kedge.LastCall.outcome:type_name -> kedge.Outcome
+	31, // 13: kedge.RunReport.ranks:type_name -> kedge.Span
+	13, // 14: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	15, // 15: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	12, // 16: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	31, // 17: kedge.RunReport.dead:type_name -> kedge.Span
+	24, // 18: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
+	14, // 19: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	32, // 20: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	33, // 21: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	1,  // 22: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	16, // 23: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	34, // 24: kedge.RoundReport.wish:type_name -> kedge.Wish
+	35, // 25: kedge.Holding.versions:type_name -> kedge.Versions
+	20, // 26: kedge.Usage.workplace:type_name -> kedge.Workplace
+	0,  // 27: kedge.Workplace.seating:type_name -> kedge.Seating
+	23, // 28: kedge.Orders.runs:type_name -> kedge.RunOrders
+	22, // 29: kedge.Orders.partners:type_name -> kedge.Peer
+	28, // 30: kedge.Orders.tasks:type_name -> kedge.Task
+	22, // 31: kedge.Orders.neighbors:type_name -> kedge.Peer
+	22, // 32: kedge.Orders.sounded:type_name -> kedge.Peer
+	4,  // 33: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	24, // 34: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	25, // 35: kedge.RunOrders.choices:type_name -> kedge.Choice
+	14, // 36: kedge.Outcome.skip:type_name -> kedge.Skip
+	27, // 37: kedge.Choice.sources:type_name -> kedge.Source
+	26, // 38: kedge.Choice.route:type_name -> kedge.Route
+	33, // 39: kedge.Route.atlas:type_name -> kedge.Atlas
+	27, // 40: kedge.Route.sources:type_name -> kedge.Source
+	32, // 41: kedge.Source.bundle:type_name -> kedge.Bundle
+	22, // 42: kedge.Source.holders:type_name -> kedge.Peer
+	2,  // 43: kedge.Task.kind:type_name -> kedge.Task.Kind
+	27, // 44: kedge.Task.source:type_name -> kedge.Source
+	31, // 45: kedge.Task.ranks:type_name -> kedge.Span
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3190,7 +3257,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

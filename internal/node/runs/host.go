@@ -31,6 +31,7 @@ type Host struct {
 	runs     map[string]*run // under the board's lock
 	misfit   *pb.Misfit      // likewise
 	lastCall *pb.LastCall    // likewise
+	retired  *pb.Retired     // likewise
 }
 
 // New returns a host with no runs.
@@ -66,7 +67,7 @@ func (host *Host) Report(report *pb.Report) {
 		r.settleLastCall()
 		report.Runs = append(report.Runs, r.report())
 	}
-	report.LastCall = host.lastCall
+	report.LastCall, report.Retired = host.lastCall, host.retired
 }
 
 // Obey follows the board's orders. The caller holds its lock.

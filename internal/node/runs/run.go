@@ -155,17 +155,19 @@ func (r *run) review() {
 
 // retire forgets a run that has nothing more to say.
 func (r *run) retire() {
-	died := false
+	closed := 0
 	for _, k := range r.ranks {
 		if k.connected {
 			return
+		} else if !k.died {
+			closed++
 		}
-		died = died || k.died
 	}
-	if len(r.attempts) > 0 || r.host.runs[r.id] != r || died && time.Since(r.lastCall) < deathNotice {
+	if len(r.attempts) > 0 || r.host.runs[r.id] != r || closed < len(r.ranks) && time.Since(r.lastCall) < deathNotice {
 		return
 	}
 	r.settleLastCall()
+	r.host.retired = &pb.Retired{Run: r.id, Closed: uint32(closed)}
 	delete(r.host.runs, r.id)
 	r.host.Notify()
 }

@@ -25,6 +25,8 @@ func (ru *Runs) noteStanding() {
 		standing, ru.seenWhole = pb.Run_WHOLE, true
 	case slices.ContainsFunc(ru.parts, func(p Part) bool { return p.Died > 0 }), slices.ContainsFunc(ru.absent, func(p Part) bool { return p.Connected > 0 }):
 		standing = pb.Run_BROKEN
+	case standing == pb.Run_BROKEN && ru.soundRanks() >= run.Size: // some closed while their node was silent
+		standing = pb.Run_PARTIAL
 	case standing != pb.Run_WHOLE, !ru.seenWhole && !ru.fleet.Gathered():
 	case !ru.seenWhole && slices.ContainsFunc(ru.fleet.All(), ru.wentWithLastLeader):
 		standing = pb.Run_BROKEN
@@ -40,6 +42,18 @@ func (ru *Runs) noteStanding() {
 		}
 		ru.term.Log(entry)
 	}
+}
+
+// soundRanks counts those that live nodes know to be connected or to have closed. It needs a run with no report of a death.
+func (ru *Runs) soundRanks() (count uint32) {
+	for _, n := range ru.fleet.Live() {
+		if r, retired := n.Run(ru.cat.Run.Id), n.Up().GetReport().GetRetired(); r != nil {
+			count += uint32(ranks.Count(r.Ranks))
+		} else if retired.GetRun() == ru.cat.Run.Id {
+			count += retired.Closed
+		}
+	}
+	return count
 }
 
 func (ru *Runs) wentWithLastLeader(n *fleet.Node) bool {
