@@ -73,7 +73,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	if err != nil {
 		return failed(err)
 	}
-	defer session.Leave()
+	defer session.Leave(ctx.Done())
 	restored, err := session.Restore(ctx)
 	if err != nil {
 		return failed(err)

@@ -26,7 +26,9 @@ const (
 const (
 	// closeWait bounds a watcher's last call, which may wait for others that have gone.
 	closeWait = time.Second
-	// partWait is how long a launch that has saved nothing waits for each node to say that the program has gone.
+	// noteWait is how long a launch that has saved nothing waits for the nodes to end their start notes. A disk may be slow.
+	noteWait = 20 * time.Second
+	// partWait replaces that for a launch that was told to end, until every node has answered, since one may be dead.
 	partWait = 2 * time.Second
 	// leavingWait is how long a stranger may keep a file open, which may be a dying rank that has lost its environment.
 	leavingWait = 30 * time.Second

@@ -178,24 +178,32 @@ func (s *Session) hear(a arrival) error {
 
 // Leave has the start notes say that the launch has ended, but only if every node says in time that the program has gone.
 // The end of its launcher does not show that: ranks outlive one that is killed, or cut off from them.
-func (s *Session) Leave() {
-	if s.deafen(); s.step >= 0 { // it has no notes
-		return
+func (s *Session) Leave(told <-chan struct{}) {
+	if s.deafen(); s.step < 0 && s.part(census, told) { // a job that has saved has no notes
+		s.part(leave, nil)
 	}
-	for _, v := range []verb{census, leave} {
-		go s.send(slices.Repeat([]order{{Verb: v}}, len(s.Nodes)))
-		late := time.After(partWait)
-		for range s.Nodes {
-			select {
-			case r := <-s.parting:
-				if r.Failed+r.Against != "" {
-					return
-				}
-			case <-late:
-				return
+}
+
+// part reports whether every node has obeyed. Once hurry is closed, they have only until partWait has passed.
+func (s *Session) part(v verb, hurry <-chan struct{}) bool {
+	go s.send(slices.Repeat([]order{{Verb: v}}, len(s.Nodes)))
+	var hurried <-chan struct{}
+	soon, late := time.After(partWait), time.After(noteWait)
+	for waiting := len(s.Nodes); waiting > 0; {
+		select {
+		case r := <-s.parting:
+			if waiting--; r.Failed+r.Against != "" {
+				return false
 			}
+		case <-soon:
+			hurried = hurry
+		case <-hurried:
+			return false
+		case <-late:
+			return false
 		}
 	}
+	return true
 }
 
 // HasLocalOutputs reports whether some output is on the nodes' own storage. It is known once the session has restored.

@@ -36,6 +36,7 @@ type watcher struct {
 	saved     *record              // that was restored
 	given     map[identity]bool    // those of its files that are watched for a reader
 	first     []*firststart.Keeper // of the start notes, until a set is saved
+	signing   chan struct{}        // is full while a watcher that leaves is ending those
 	begunAnew []string             // the outputs that an earlier launch wrote over, while there is no checkpoint
 	inspected inspection
 	verdicts  map[string]verdict  // by key
@@ -64,7 +65,7 @@ type keeper interface {
 }
 
 func newWatcher() *watcher {
-	w := &watcher{news: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}}
+	w := &watcher{news: make(chan struct{}, 1), signing: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}}
 	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
 	w.processes = func() []string { return processesOf(w.Run) }
 	w.vacate = w.awaitLeavers
@@ -90,6 +91,11 @@ func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer
 	select {
 	case <-done:
 	case <-time.After(closeWait):
+		select {
+		case w.signing <- struct{}{}:
+			<-w.signing
+		case <-time.After(noteWait):
+		}
 	}
 }
 
@@ -119,7 +125,9 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 }
 
 func (w *watcher) close() {
+	w.signing <- struct{}{}
 	w.leaveFirst()
+	<-w.signing
 	w.overlaps.close()
 	w.removeSigns()
 	w.readers.Close()
