@@ -60,11 +60,11 @@ Two scripts allow a call 100 ms beyond its half second. They now run before all 
 | A script that had passed hung as it cleared up, once in about 60 runs of those with Slurm and MinIO | It is process 1 and has adopted `munged`, and bash's `wait` never returned. It now polls for the processes that it killed, and 200 runs of 200 passed. |
 | A Go test wiped every disk when its last checkpoint was only saved | It drains first. `go test -exec "test/run/sandbox test/run/stall 2"`, with whole paths, stalls those. |
 | Models crashed, or jobs began, a fixed time after an event | They wait for the event. |
+| An agent stood still as its ranks closed, and the finished job ended with 70 | The leader had last heard that they were connected, and the node had since forgotten the run. A node now reports how many ranks of that run closed, and a run whose ranks are all accounted for has not failed. |
+| A slow disk kept a watcher from ending its start note, so the next run refused | The launch and the watcher wait up to 20 s for that. A launch that is told to end still gives a silent node only 2 s, so that a dead one does not delay the relaunch. |
+| Two Go tests of `transfer` took their own stall for the silence of a peer | A read counts its patience in beats, of which a stall uses up only one. |
 
 ## What a stall can still break
 
 - An agent that stands still for over 1.25 s is taken for dead, and a store that does so for about 5 s costs the leader its lease. Kedge then rightly relaunches the job or changes the leader, which some set-ups do not expect. A longer heartbeat would slow every script that kills a node.
-- Two Go tests of `transfer` judge real time, and fail under stalls of 2 s.
 - The scripts on deadlines and on slow disks judge real time, with 10 s or more to spare in most.
-- If an agent stands still just as its ranks close, `kedge run` may end a finished job with status 70, saying that ranks left without `kedge_close`. Nothing is lost. It was seen once, and is not fixed.
-- A watcher has a second to end its start note. If the disk is slower, the next run asks the user about the files.

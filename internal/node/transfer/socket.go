@@ -96,12 +96,17 @@ func (t *timed) Read(b []byte) (n int, err error) {
 		t.owed = 0
 		t.wakeAt(1)
 	}
-	var deadline time.Time
-	if t.patience > 0 {
-		deadline = time.Now().Add(t.patience)
+	if t.patience == 0 {
+		_ = t.SetReadDeadline(time.Time{})
+		return t.TCPConn.Read(b)
 	}
-	_ = t.SetReadDeadline(deadline)
-	return t.TCPConn.Read(b)
+	// It counts beats, since a time in which this machine stood still says nothing of the peer.
+	for left := t.patience; ; left -= beatInterval {
+		_ = t.SetReadDeadline(time.Now().Add(min(left, beatInterval)))
+		if n, err = t.TCPConn.Read(b); left <= beatInterval || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+	}
 }
 
 func (t *timed) readNow(b []byte) (n int, err error) {
