@@ -16,7 +16,7 @@ and lets the call go on only inside the writable directories. Otherwise the call
 | The supervisor at every site | The mounts need no list of calls, and no process in between. |
 | Refuse to rehearse | That would stop rehearsals that worked with 0.3.0. |
 
-**Tests.** The script, as root and as another user. `TestASupervisedJobChangesOnlyItsOwnFiles` has the ways to name a file, and Slurm's `TestRehearsal` has an MPI job under it.
+**Tests.** The script, as root and as another user. `TestASupervisedJobChangesOnlyItsOwnFiles` has the ways to name a file, and Slurm's `TestRehearsalWithNoNamespace` has an MPI job under it.
 The kernel that ran them has no Yama.
 
 **Cost.** At those sites each Slurm task has one more process, which passes signals on, so a task may get one twice. The filter does not cover 32-bit programs.
