@@ -287,7 +287,9 @@ func (c *Client) look(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if entry.Location != location {
+	if entry.Number == 0 {
+		return errUnused
+	} else if entry.Location != location {
 		if err := setup.CheckServer(ctx, c.store, location); err != nil {
 			return err
 		}
