@@ -15,7 +15,7 @@ The new launcher waits in a `Lobby`, a pure type of its own. Inside the supervis
 | hands over | launches at once |
 | has a frozen launcher, or is silent | never launches, and stops with 75 after `--node-wait` |
 | is silent, and Slurm says that it has ended | starts again as a plain start |
-| has lost its agents, in Slurm | waits for Slurm's word, or for that launcher's last notice |
+| has lost its agents, in Slurm | waits for Slurm's word, for that launcher's last notice, or for it to start its agents again |
 | has lost its agents, elsewhere | waits for that notice, or for 10 s |
 | has finished, or is halted | stops |
 

@@ -27,7 +27,7 @@ The first two were weighed on paper, against the code. Only the third was built.
 3. One Raft entry, the *cession*, decides. No run begins in that epoch again. Its leader then writes a vacant claim for the successor, which names the old allocation as a donor, and the checkpoints that only its nodes have.
 4. A new agent claims the next epoch. The donors join it. `fleet.Live` leaves them out, so every rule that chooses nodes is right without knowing of them; the few that read reports use `fleet.Heard`.
 5. The new nodes fetch their shards while the model starts. A donor's copy counts for no domain, so ordinary repair brings every kept checkpoint into two new ones. A drain goes on in its directory, as after any restart.
-6. Once the new run has restored, and every kept checkpoint is durable or has its copies and its record in two new domains, the log drops the donors. Only then are they told to end.
+6. Once the new run has restored or the job is halted, and every kept checkpoint is durable or has its copies and its record in two new domains, the log drops the donors. Only then are they told to end.
 
 ## Why two runs never commit
 

@@ -139,6 +139,7 @@ func (a *agents) revive(status *pb.Status, now time.Time) {
 		switch {
 		case nodes[host].GetUp():
 			a.revivals[host] = revival{wait: waits.FirstRevival}
+		case status == nil && busy[host]: // it may be up
 		case r.at.IsZero(): // from now, since the last poll may be long past
 			a.revivals[host] = revival{now.Add(waits.FirstRevival), waits.FirstRevival}
 		case now.After(r.at) && !busy[host]:

@@ -26,7 +26,10 @@ var errAfresh = errors.New("starting the agents again, with nobody to take over 
 
 // findPredecessor makes a plain start of a take-over, if the store's last allocation is known to have ended.
 func (r *runner) findPredecessor(ctx context.Context) error {
-	if r.chain.follows() || peek(ctx, r.Store) != nil {
+	if r.chain.follows() {
+		return nil
+	} else if status := peek(ctx, r.Store); status != nil {
+		r.predecessor = status.Allocation // it may end before this one's agents are up
 		return nil
 	}
 	entry, err := r.ownLedger(ctx)
@@ -58,10 +61,16 @@ func (r *runner) ownLedger(ctx context.Context) (entry *pb.Ledger, err error) {
 func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
 	r.guest = away
 	status, err := r.poller.status(ctx)
-	if away && status == nil { // the heir may have finished, and gone
+	if status == nil && (away || r.tenure > 0 && r.site.agents.gone()) { // another allocation may have finished the job, and gone
 		entry, _ := r.ownLedger(ctx)
-		if heir := entry.GetAllocation(); heir != "" && heir != r.site.allocation && !slices.Contains(entry.Handover.GetDonors(), r.site.allocation) {
-			return &pb.Status{Epoch: entry.Epoch, Allocation: heir}, nil
+		switch holder := entry.GetAllocation(); {
+		case holder == "" || holder == r.site.allocation:
+		case slices.Contains(entry.Handover.GetDonors(), r.site.allocation) && !r.hasFinished(ctx):
+		case away:
+			return &pb.Status{Epoch: entry.Epoch, Allocation: holder}, nil
+		case entry.Epoch > uint64(r.tenure): // its agents would be started again, and find the store free
+			r.withdraw()
+			return nil, errReplaced
 		}
 	}
 	if r.tenure.endedBy(status, r.site.allocation) && !away && !facts.Donates(status, r.site.shape.Allocation) {
@@ -69,6 +78,11 @@ func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
 		return nil, errReplaced
 	}
 	return status, err
+}
+
+func (r *runner) hasFinished(ctx context.Context) bool {
+	last, _ := r.lastRun(ctx)
+	return last.GetState() == notice.Finished
 }
 
 // heirRuns reports whether a job has come back from a Slurm job that may still run its model.
@@ -82,8 +96,15 @@ func (r *runner) heirRuns(ctx context.Context, h supervisor.History, status *pb.
 }
 
 // awaitRelease keeps the agents until they have let the last allocation go, which would otherwise take the job back.
-func (r *runner) awaitRelease(ctx context.Context) {
-	for began := time.Now(); r.last.GetHandover() != nil && time.Since(began) < waits.JoinWait && rpc.Sleep(ctx, waits.PollEvery); {
+// They do so only for a job that has resumed or was halted. One can finish without resuming, as when its script finds nothing left to do.
+func (r *runner) awaitRelease(ctx context.Context, finished bool) {
+	ctx, cancel := context.WithTimeout(ctx, waits.JoinWait)
+	defer cancel()
+	stays := finished || r.last.GetHaltUnixMs() != 0 || r.last.GetRun().GetRestoredId()+r.last.GetRun().GetLastId() > 0
+	for stays && r.last.GetHandover() != nil && rpc.Sleep(ctx, waits.PollEvery) {
+		if finished && r.last.HaltUnixMs == 0 {
+			_, _ = r.client.Do(ctx, &pb.Command{Verb: pb.Command_HALT}) // it is repeated until the status shows it
+		}
 		_, _ = r.status(ctx) // an answer replaces r.last
 	}
 }

@@ -92,7 +92,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 			result.LeaveUndrained(err, r.last)
 			err = nil
 		}
-		r.awaitRelease(ctx)
+		r.awaitRelease(ctx, err == nil && result.Outcome == Finished)
 	}
 	if !result.Ousted && h.Launches > 0 { // or else the outputs are another `kedge run`'s to move
 		err = cmp.Or(err, r.putOutputsInPlace(ctx, h.RunID, err == nil && result.Outcome == Finished, result.Durable != nil))
@@ -181,6 +181,8 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		if !away {
 			r.site.agents.revive(o.Status, o.Now)
+		} else if o.Status == nil || facts.HeldBy(o.Status, r.site.allocation) || facts.Donates(o.Status, r.site.allocation) {
+			r.site.agents.revive(nil, o.Now) // their disks may have the only copies, and an heir's status does not list them
 		}
 		if o.Status != nil && s.History().Launches > 0 && !away {
 			select {

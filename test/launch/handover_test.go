@@ -1,6 +1,7 @@
 package launch_test
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -100,12 +101,18 @@ func TestNoModelStartsBesideThatOfAFrozenLauncher(t *testing.T) {
 	require.NoError(t, a.cmd.Process.Signal(syscall.SIGSTOP))
 	b := m.run("--take-over --hosts b[1-2]", model(t))
 	b.awaitMessage("to hand the job over")
-	drain := func() int64 {
-		start(t, words("drain --wait --store", m.store)).wantExit(0)
-		return durableStep(t, m.store)
+	newest := func() (step int64) {
+		var listed []struct{ Step int64 }
+		out, err := testenv.Command(t, localtest.Binary(t), "list", "--json", "--store", m.store).Output()
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(out, &listed))
+		for _, c := range listed {
+			step = max(step, c.Step)
+		}
+		return step
 	}
-	asked := drain()
-	b.await("the old model's next saves", func() bool { return drain() > asked+100 })
+	asked := newest()
+	b.await("the old model's next saves", func() bool { return newest() > asked+100 })
 	require.NotContains(t, b.said(), "launch 1")
 	require.NoError(t, a.cmd.Process.Signal(syscall.SIGCONT))
 	wantHandOver(a, b)
@@ -131,4 +138,14 @@ func TestTheSameNodesResumeFromTheirDisks(t *testing.T) {
 	j := m.run("--same-nodes --hosts h5,h6,h7", model(t, "--steps=40"))
 	j.wantExit(0)
 	require.Regexp(t, `was left .* gone: h.*The work since .*\(step 20\) is lost`, j.said())
+}
+
+func TestAJobThatItsHeirFinishesWithNoRestoreIsNotRunAgain(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	a := m.run("--hosts a[1-2]", model(t))
+	a.awaitSave(1)
+	m.run("--take-over --hosts b[1-2]", []string{"true"}).wantExit(0)
+	a.wantExit(75)
+	require.Contains(t, a.said(), "handed over: ")
 }

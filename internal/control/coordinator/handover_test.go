@@ -8,6 +8,7 @@ import (
 
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/timesheet"
 )
 
 const successorSession = 99
@@ -58,4 +59,46 @@ func TestEchoesConfirmNothingWhileDonorsMayTakeTheJobBack(t *testing.T) {
 	s.capture(s.launch("run2"), replacing)()
 	s.pass(time.Minute)
 	require.Empty(t, s.c.reporter.List())
+}
+
+// arrive starts the successor's epoch, with the old nodes as its donors.
+func arrive(s *story) {
+	donors := s.ups
+	s.claim("second", "c", "d")
+	for _, up := range donors {
+		for _, id := range up.Records {
+			up.Inherited = append(up.Inherited, s.records[id])
+		}
+		up.Report.Runs = nil
+	}
+	s.ups = append(s.ups, donors...)
+	s.lead(s.c.cat)
+	s.pass(5 * time.Second)
+}
+
+func TestAHaltKeepsTheJobWhereItIs(t *testing.T) {
+	s := offered(t)
+	s.c.Command(3, &pb.Command{Verb: pb.Command_STATUS, Supervising: true})
+	s.c.Command(4, &pb.Command{Verb: pb.Command_HALT})
+	s.pass(5 * time.Second)
+	require.Empty(t, s.answers[4].Error)
+	require.Contains(t, handOver(s).Error, "halted")
+}
+
+func TestAJobCanBeHaltedAsItArrives(t *testing.T) {
+	s := offered(t)
+	require.Empty(t, handOver(s).Error)
+	arrive(s)
+	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_HALT}).Error)
+	require.True(t, s.c.cat.HasDonors(), "only they have its checkpoints")
+}
+
+func TestAHandOverThatTheStoreHoldsUpIsNoTimeInTheQueue(t *testing.T) {
+	s := offered(t)
+	require.Empty(t, handOver(s).Error)
+	queued := s.c.keeper.Sheet().SpentMs[timesheet.Queue]
+	arrive(s)
+	require.NotZero(t, s.c.cat.Drain.Id, "the drain goes on before the new launcher is heard")
+	supervise(s, &pb.Launcher{AgeMs: time.Hour.Milliseconds()}, time.Second)
+	require.LessOrEqual(t, s.c.keeper.Sheet().SpentMs[timesheet.Queue], queued)
 }

@@ -84,7 +84,9 @@ func passTo(claim *pb.Ledger, allocation string) {
 func (w *Watcher) keepDonors(claim *pb.Ledger) {
 	died := claim.Handover == nil && w.role == heir && w.wasLed
 	if died || claim.Handover != nil {
+		unasked := claim.Handover.GetUnasked() || w.role != owner
 		passTo(claim, w.Hello.Allocation)
+		claim.Handover.Unasked = unasked
 	}
 	if died && (len(claim.Unfinished) > 0 || claim.Job != "" && claim.Floor == 0) {
 		claim.Handover.Newest = catalog.LastIDBefore(claim.Epoch)
@@ -96,5 +98,6 @@ func Cede(ctx context.Context, st store.Store, own uint64, cession *pb.Cession) 
 	return vacate(ctx, st, own, 0, func(claim *pb.Ledger) {
 		passTo(claim, cession.To)
 		claim.Handover.Newest, claim.Handover.Kept = max(claim.Handover.Newest, cession.Newest), cession.Kept
+		claim.Handover.Unasked = false
 	})
 }

@@ -2014,6 +2014,7 @@ type Handover struct {
 	Donors        []string               `protobuf:"bytes,1,rep,name=donors,proto3" json:"donors,omitempty"`     // those allocations
 	Newest        uint64                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"`    // the last checkpoint that was saved before the job was handed over, or may have been
 	Kept          []uint64               `protobuf:"varint,3,rep,packed,name=kept,proto3" json:"kept,omitempty"` // those that only nodes have
+	Unasked       bool                   `protobuf:"varint,4,opt,name=unasked,proto3" json:"unasked,omitempty"`  // the epoch's allocation was not given the job, but claimed it from one that was silent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2067,6 +2068,13 @@ func (x *Handover) GetKept() []uint64 {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *Handover) GetUnasked() bool {
+	if x != nil {
+		return x.Unasked
+	}
+	return false
 }
 
 // Lease is rewritten by the leader of an epoch for as long as it leads.
@@ -2374,11 +2382,12 @@ const file_record_proto_rawDesc = "" +
 	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12/\n" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12,\n" +
 	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12\x16\n" +
-	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"N\n" +
+	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x04R\x06newest\x12\x12\n" +
-	"\x04kept\x18\x03 \x03(\x04R\x04kept\"\xcd\x01\n" +
+	"\x04kept\x18\x03 \x03(\x04R\x04kept\x12\x18\n" +
+	"\aunasked\x18\x04 \x01(\bR\aunasked\"\xcd\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +

@@ -455,6 +455,7 @@ type HandoverStatus struct {
 	Nodes         uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`     // theirs that are up
 	Secured       bool                   `protobuf:"varint,3,opt,name=secured,proto3" json:"secured,omitempty"` // no kept checkpoint depends on them any more
 	Waiting       string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`  // why they are not released yet
+	Unasked       bool                   `protobuf:"varint,5,opt,name=unasked,proto3" json:"unasked,omitempty"` // as in Handover
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +516,13 @@ func (x *HandoverStatus) GetWaiting() string {
 		return x.Waiting
 	}
 	return ""
+}
+
+func (x *HandoverStatus) GetUnasked() bool {
+	if x != nil {
+		return x.Unasked
+	}
+	return false
 }
 
 // Notice is what `kedge run` last said of the job. It is kept in the store, so it outlasts the agents.
@@ -1491,12 +1499,13 @@ const file_status_proto_rawDesc = "" +
 	"allocation\x18\x01 \x01(\tR\n" +
 	"allocation\x12\"\n" +
 	"\x05nodes\x18\x02 \x03(\v2\f.kedge.HelloR\x05nodes\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\"r\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\"\x8c\x01\n" +
 	"\x0eHandoverStatus\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x18\n" +
 	"\asecured\x18\x03 \x01(\bR\asecured\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xf0\x01\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x18\n" +
+	"\aunasked\x18\x05 \x01(\bR\aunasked\"\xf0\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +

@@ -24,7 +24,7 @@ type custody struct {
 
 // shaky reports whether the allocation that the job came from may be taking it back unseen, as it does when the lease stands still.
 func shaky(now, last *pb.Status) bool {
-	return last.GetHandover() != nil && (now == nil || now.StoreError != "")
+	return last.GetHandover() != nil && (now == nil || now.StoreError != "" || now.StoreSilentMs > 0)
 }
 
 // lapsed reports whether that has lasted for nearly as long as the other waits.
@@ -114,6 +114,7 @@ func (s *supervisor) followCustody() bool {
 	}
 	if s.phase != away && facts.HeldBy(s.Status, own) {
 		c.epoch, c.resumed = s.Status.Epoch, c.resumed || s.run().GetRestoredId()+s.run().GetLastId() > 0
+		s.stop.earlierHalt = new(int64) // its own agents can have had no halt that was meant for another
 	}
 	return s.phase == away
 }
@@ -134,6 +135,8 @@ func (s *supervisor) lend() {
 	s.stop.follow(s.Observation)
 	pressed := len(s.Signals) > 0 || !s.stop.deadline.IsZero() && s.Now.After(s.stop.deadline.Add(-s.stop.margin()/2))
 	switch {
+	case theirs && c.halted && !facts.Donates(s.Status, own):
+		leave(Result{Heir: c.to, Reason: "the job has ended or was halted in " + c.to})
 	case theirs && (!facts.Donates(s.Status, own) || pressed && s.Status.Handover.Secured):
 		leave(Result{Heir: c.to, Reason: "the job goes on in " + c.to})
 	case len(s.Signals) > 1:

@@ -70,6 +70,10 @@ func TestWhatFollowsAnOffer(t *testing.T) {
 			signal(w, syscall.SIGTERM)
 			w.handedOver = &Exit{Failure: "no store"}
 		}, 1, "got a signal", true},
+		"the heir is halted, and needs no donor": {func(w *world) {
+			cede(w)
+			w.state.HaltUnixMs, w.state.Handover = 1, nil
+		}, 1, "was halted in b", false},
 		"the heir is halted": {func(w *world) {
 			undo := cede(w)
 			w.state.HaltUnixMs = 1
@@ -192,15 +196,20 @@ func TestAModelIsEndedWhenItsJobIsTakenBack(t *testing.T) {
 }
 
 func TestAnHeirWithoutTheStoreRunsNoModel(t *testing.T) {
+	t.Run("it fails", func(t *testing.T) { anHeirLosesItsStore(t, "down", 0) })
+	t.Run("it hangs", func(t *testing.T) { anHeirLosesItsStore(t, "", 2000) })
+}
+
+func anHeirLosesItsStore(t *testing.T, failure string, silentMs int64) {
 	w := newHolder(t, Config{})
-	w.state.Settings, w.state.StoreError = &pb.Settings{RestoreWaitMs: 30_000}, "down"
+	w.state.Settings, w.state.StoreError, w.state.StoreSilentMs = &pb.Settings{RestoreWaitMs: 30_000}, failure, silentMs
 	w.pass(time.Minute)
 	w.state.Handover = &pb.HandoverStatus{Donors: []string{"z"}}
 	w.pass(25 * time.Second)
 	require.Zero(t, w.kills)
 	w.pass(time.Minute)
 	require.Nil(t, w.plan)
-	w.state.StoreError = ""
+	w.state.StoreError, w.state.StoreSilentMs = "", 0
 	w.step(nil)
 	w.wantOn("n0 n1 n2 n3")
 }
@@ -275,4 +284,10 @@ func TestDisklessNodesCannotKeepACheckpoint(t *testing.T) {
 	d := New(Config{SameNodes: true}, Shape{}, "a", false, start).Decide(Observation{Now: start, Status: status})
 	require.ErrorContains(t, d.Err, "n0 is --diskless")
 	require.Nil(t, d.Launch)
+}
+
+func TestAHaltCountsFromTheStartOfALaunchersOwnAgents(t *testing.T) {
+	d := New(Config{}, Shape{Allocation: "b"}, "b", false, start).Decide(Observation{Now: start, Status: &pb.Status{Allocation: "b", HaltUnixMs: 1}})
+	require.NotNil(t, d.Result)
+	require.Equal(t, haltReason, d.Result.Reason)
 }

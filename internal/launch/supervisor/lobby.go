@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -72,7 +73,7 @@ func NewLobby(c Config, site Shape, from string, chained bool, now time.Time) *L
 
 // Doubts returns the allocation that had the job, if it has neither answered with this status nor handed the job over.
 func (l *Lobby) Doubts(status *pb.Status) string {
-	if status == nil || facts.HeldBy(status, l.shape.Allocation) && !facts.Donates(status, l.from) {
+	if status == nil || facts.HeldBy(status, l.shape.Allocation) && (!facts.Donates(status, l.from) || status.Handover.Unasked) {
 		return l.from
 	}
 	return ""
@@ -95,9 +96,18 @@ func (l *Lobby) Decide(g Glimpse) (e Entry) {
 		e = l.ask(g)
 	}
 	if limit := max(l.config.NodeWait, 2*waits.JoinWait); !e.Enter && !e.Afresh && e.Result == nil && e.Err == nil && g.Now.Sub(l.hopeful) > limit {
-		return stopped("waited %v for %s to hand the job over. Its model may still run; once you know that it has ended, run again", limit, cmp.Or(l.from, "another allocation"))
+		return l.giveUp(g.Status, limit)
 	}
 	return e
+}
+
+// giveUp says which side the wait was for.
+func (l *Lobby) giveUp(status *pb.Status, waited time.Duration) Entry {
+	if up, all := len(facts.Waiting(status, l.shape.Allocation)), len(l.shape.Names); facts.HeldBy(status, l.from) && up < all-l.config.Spares {
+		return stopped("after %v, only %d of these %d nodes' agents have reached %s, so the job stays there", waited, up, all, l.from)
+	}
+	return stopped("waited %v for %s to hand the job over. Its model may still run; once you know that it has ended, run again without --take-over",
+		waited, cmp.Or(l.from, "another allocation"))
 }
 
 func stopped(format string, args ...any) Entry {
@@ -106,12 +116,14 @@ func stopped(format string, args ...any) Entry {
 
 // ask claims the job from the allocation that has it, once enough nodes wait to run it.
 func (l *Lobby) ask(g Glimpse) (e Entry) {
-	st := g.Status
-	switch {
+	st, theirs := g.Status, facts.ByName(g.Status)
+	switch shared := slices.DeleteFunc(slices.Clone(l.shape.Names), func(name string) bool { return !theirs[name].GetUp() }); {
 	case st.Allocation == "":
 		return Entry{Err: errcode.New(errcode.Denied, "the store's agents were not started by `kedge run`, so nobody can hand their job over; stop them first")}
 	case l.from != "" && l.from != st.Allocation:
 		return Entry{Err: errcode.New(errcode.Denied, "%s has taken the job over from %s first", st.Allocation, l.from)}
+	case len(shared) > 0:
+		return Entry{Err: errcode.New(errcode.Invalid, "--take-over needs other nodes than the job has, and it has %s still; leave those out, or stop it first with `kedge halt`", facts.List(shared))}
 	case l.halt == nil:
 		l.from, l.halt = st.Allocation, new(st.HaltUnixMs)
 	case st.HaltUnixMs != 0 && st.HaltUnixMs != *l.halt:
@@ -142,12 +154,15 @@ func (l *Lobby) mourn(g Glimpse, ours bool) Entry {
 	if ours && l.orphaned.IsZero() {
 		l.orphaned, l.hopeful = g.Now, g.Now
 	}
-	ended := g.Fate > Alive || ours && (g.Word != NoWord || g.Fate == Unscheduled && g.Now.Sub(l.orphaned) > waits.OustWait)
+	ousted := ours && g.Now.Sub(l.orphaned) > waits.OustWait
+	ended := g.Fate > Alive || ours && g.Word != NoWord || ousted && g.Fate == Unscheduled
 	switch {
-	case !ended:
-		return Entry{}
 	case g.Word == SaidFinished:
 		return stopped("the job finished in %s, so there was nothing to take over", l.from)
+	case ousted && g.Status.Handover.GetNodes() > 0: // its `kedge run` has started them again, and has seen that the job is here
+		return Entry{Enter: true}
+	case !ended:
+		return Entry{}
 	case l.chained && (g.Fate != Died || g.Word != NoWord):
 		return stopped("%s has ended without handing the job over, and its chain does not go on here", l.from)
 	}

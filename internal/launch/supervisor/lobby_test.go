@@ -35,8 +35,12 @@ func await(l *Lobby, g Glimpse) (string, time.Duration) {
 }
 
 func TestAnHeirLaunchesOnlyOnceTheOtherModelHasEnded(t *testing.T) {
-	claimed, stopping, halted := &pb.Status{Allocation: "b"}, heldByA(3), heldByA(3)
+	claimed := &pb.Status{Allocation: "b", Handover: &pb.HandoverStatus{Donors: []string{"a"}, Unasked: true}}
+	revived := &pb.Status{Allocation: "b", Handover: &pb.HandoverStatus{Donors: []string{"a"}, Unasked: true, Nodes: 3}}
+	stopping, halted := heldByA(3), heldByA(3)
 	stopping.Run.Stop, halted.HaltUnixMs = true, 1
+	shared := heldByA(2)
+	shared.Nodes = []*pb.NodeStatus{{Hello: &pb.Hello{Name: "n0"}}, {Hello: &pb.Hello{Name: "n1"}, Up: true}}
 	const unproven, unchained = "Its model may still run", "does not go on here"
 	for name, c := range map[string]struct {
 		then           Glimpse
@@ -47,9 +51,14 @@ func TestAnHeirLaunchesOnlyOnceTheOtherModelHasEnded(t *testing.T) {
 		"a long last step":    {Glimpse{Status: stopping}, "waits", "waits"},
 		"halted":              {Glimpse{Status: halted}, "kedge halt", "kedge halt"},
 		"a rival":             {Glimpse{Status: &pb.Status{Allocation: "c"}}, "c has taken", "c has taken"},
-		"cut off":             {Glimpse{}, unproven, unproven},
+		"cut off":             {Glimpse{}, "run again without --take-over", unproven},
+		"a shared host":       {Glimpse{Status: shared}, "n1 still", "n1 still"},
+		"agents are missing":  {Glimpse{Status: heldByA(1)}, "only 1 of", "only 1 of"},
 		"cut off in Slurm":    {Glimpse{Fate: Alive}, unproven, unproven},
 		"no agents in Slurm":  {Glimpse{Status: claimed, Fate: Alive}, unproven, unproven},
+		"its agents are back": {Glimpse{Status: revived, Fate: Alive}, "enters", "enters"},
+		"its script goes on":  {Glimpse{Fate: Alive, Word: SaidFinished}, "finished in a", "finished in a"},
+		"killed early":        {Glimpse{Status: &pb.Status{Allocation: "b"}}, "enters", unchained},
 		"killed":              {Glimpse{Status: claimed}, "enters", unchained},
 		"killed in Slurm":     {Glimpse{Status: claimed, Fate: Died}, "enters", "enters"},
 		"a power cut":         {Glimpse{Fate: Died}, "starts afresh", "starts afresh"},

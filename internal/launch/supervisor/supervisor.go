@@ -271,7 +271,7 @@ func (s *supervisor) fill() string {
 		return "the cluster: " + s.Status.Waiting
 	}
 	if shaky(s.Status, s.last) {
-		return "the store, to show that the job is still here: " + s.Status.StoreError
+		return "the store, to show that the job is still here: " + cmp.Or(s.Status.StoreError, "it does not answer")
 	}
 	if s.layout.slots == nil {
 		if !s.layout.complete(s.Now, s.Status) {

@@ -280,11 +280,13 @@ func (d *Desk) halt(supervising bool) (poll, error) {
 	case d.cat.Running() != nil && d.runs.ConnectedRanks() > 0:
 		d.term.Log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
 	case d.term.Since(d.supervised) < supervisedFor: // as between the runs of its script
+	case d.cat.HasDonors(): // the `kedge run` that has just got the job has yet to ask
 	default:
 		return nil, errcode.New(errcode.Invalid, "no run is going on; `kedge drain --wait` makes the newest checkpoint durable")
 	}
 	if !supervising {
 		d.haltUnixMs = d.term.Now().UnixMilli()
+		d.handover.NoteHalt()
 	}
 	d.term.Event(&pb.Event{Kind: "halt"})
 	return answer(&pb.Answer{}), nil

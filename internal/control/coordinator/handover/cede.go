@@ -23,6 +23,8 @@ func (h *Handover) Cede(command *pb.Command) func() (done bool, err error) {
 			return true, errcode.New(errcode.Replaced, "allocation %q has the job", holder)
 		case command.Id != h.cat.Epoch():
 			return true, notHandedOver("the cluster has started again")
+		case h.halted:
+			return true, notHandedOver("it was halted")
 		}
 		if wait, err := h.awaitsQuiet(command.To, asked); wait || err != nil {
 			return !wait, err

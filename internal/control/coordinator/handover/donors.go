@@ -27,7 +27,7 @@ func (h *Handover) stepDonors() {
 			return n.Outsider() && min(h.term.Since(n.Changed()), h.term.Since(h.term.Started())) > patience
 		})
 	}
-	if !h.resumed() || h.cat.Cession != nil || h.dependence() != "" {
+	if !h.resumed() && !h.halted || h.cat.Cession != nil || h.dependence() != "" {
 		return
 	}
 	h.tell("the job no longer needs allocation " + strings.Join(h.cat.Next.Handover.Donors, ", "))

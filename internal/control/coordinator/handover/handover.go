@@ -30,6 +30,7 @@ type Handover struct {
 
 	lobby
 	ceding bool // the store is being told
+	halted bool // by its user, so the job goes neither on to a successor nor back to the donors
 }
 
 // New returns the Handover of a new leader.
@@ -48,6 +49,9 @@ func (h *Handover) Step() {
 	}
 }
 
+// NoteHalt takes in that the user has halted the job. No later epoch would know of that.
+func (h *Handover) NoteHalt() { h.halted = true }
+
 // Describe adds the hand-over to a status.
 func (h *Handover) Describe(s *pb.Status) {
 	s.Allocation, s.Successors = h.cat.Stored.Allocation, h.successors()
@@ -55,7 +59,7 @@ func (h *Handover) Describe(s *pb.Status) {
 	if stored == nil {
 		return
 	}
-	s.Handover = &pb.HandoverStatus{Donors: stored.Donors, Nodes: uint32(len(h.fleet.Heard()) - len(h.fleet.Live()))}
+	s.Handover = &pb.HandoverStatus{Donors: stored.Donors, Unasked: stored.Unasked, Nodes: uint32(len(h.fleet.Heard()) - len(h.fleet.Live()))}
 	switch dependence := h.dependence(); {
 	case !h.cat.HasDonors():
 		s.Handover.Secured, s.Handover.Waiting = true, "the store log has yet to say so"

@@ -172,6 +172,7 @@ func (k *Keeper) turn() {
 		s.Turn(timesheet.Relaunches, 0)
 	case s.Open != timesheet.Work && k.launcher != nil && k.term.Since(k.launcherHeard) < launcherGone:
 		s.Turn(timesheet.AllocationChanges, k.launcher.AgeMs+k.term.Since(k.launcherHeard).Milliseconds())
+	case s.Open == timesheet.Queue && k.launcher == nil && k.cat.HasDonors() && !ranksUp: // the launcher will say how long it has waited
 	case k.busy.Equal(k.term.Now()):
 		s.Turn(timesheet.AllocationChanges, 0)
 	default:
