@@ -6,7 +6,7 @@
 # CONTROL=1 kills and restarts the agent without the hang.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build advise-goes-silent.c prog
-cluster up --nodes 3 --racks 3 -- --interval 2s
+cluster up --nodes 3 --racks 3 -- --interval 2s --attempt-deadline 1h
 agent=$(pgrep -f -- "agent .*--socket $T/k/run/sockets/node0 ") || no_setup
 "$K" local exec --dir "$T/k" -- ./prog >log 2>&1 & job=$!
 calls() { grep -c 'gave 0' log; }
@@ -19,5 +19,5 @@ before=$(calls); within 60 eval '(($(calls) >= before + 2))'; after=$(calls)
 "$K" local exec --dir "$T/k" -- "$K" status | head -12
 "$K" local exec --dir "$T/k" -- "$K" halt >/dev/null 2>&1
 wait $job; job=
-[ $((after - before)) -ge 2 ] && grep -q 'told to stop' log && right "$((after - before)) checkpoints in the 12 s after the agent was back"
-wrong "$((after - before)) checkpoints in the 12 s after the agent was back, and $(grep -q 'told to stop' log || echo "no word of the halt; ")$(tail -1 log)"
+[ $((after - before)) -ge 2 ] && grep -q 'told to stop' log && right "$((after - before)) checkpoints after the agent was back"
+wrong "$((after - before)) checkpoints after the agent was back, and $(grep -q 'told to stop' log || echo "no word of the halt; ")$(tail -1 log)"

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 build saved-size-waits-for-all.c
 early=(); control && early=(early)
-cluster up --nodes 2 --racks 2
+cluster up --nodes 2 --racks 2 -- --attempt-deadline 1h
 ranks 2 ./model >log 2>&1 || no_setup "$(cat log)"
 timeout -k 5 110 mpirun -n 2 "$K" local exec --dir "$T/k" -- ./model "${early[@]}" >log 2>&1 </dev/null
 status=$?

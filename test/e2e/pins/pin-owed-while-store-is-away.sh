@@ -3,7 +3,7 @@
 # Wrong: the call succeeded, and the next allocation has no word of the pin, so `kedge run` and `kedge drain --wait` exit with 0.
 # Right (promise 13): the call returns KEDGE_UNRECORDED, or the pin is kept or listed as missed. With CONTROL=1 the store stays.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-for i in 0 1 2; do agent "n$i" "r$i" A --nodes 3; done; up 3
+for i in 0 1 2; do agent "n$i" "r$i" A --nodes 3 --attempt-deadline 1h; done; up 3
 launch first "n0 n1" 10 durable "await$T/away" q20 "touch$T/called" "await$T/never"
 await said first durable
 control || mv "$S" "$S.away"

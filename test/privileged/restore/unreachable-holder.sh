@@ -8,7 +8,7 @@
 C=$T S=$T/store
 build steps.c steps
 export STATE_MB=20
-cluster up --nodes 6 --racks 6 --store-rate 400KB/s --restore-wait 4s
+cluster up --nodes 6 --racks 6 --restore-wait 4s -- --drain-rate 20KB/s # step 200's drain outlasts all of the tries
 KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 $K local exec --dir $T -- $T/steps 100 durable noise 200 saved sleep1 || no_setup
 partner=$(cd $T; find node[1-5] -name '*.bundle' -size +19M | cut -d/ -f1 | sort -u); [ $(wc -w <<<$partner) = 1 ] || no_setup
 port=$(on kedge status --json | python3 -c "
