@@ -103,6 +103,7 @@ func (c *chain) end(a *allocation) {
 		n.allocation = nil
 	}
 	c.allocations, c.w.amnesia, c.w.swapped = slices.DeleteFunc(c.allocations, func(other *allocation) bool { return other == a }), c.w.now, true
+	checkCalmEnd(c.w)
 	c.w.excuse()
 }
 

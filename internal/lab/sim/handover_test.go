@@ -35,6 +35,19 @@ func checkRelease(w *world, l *leader) {
 	}
 }
 
+// checkCalmEnd requires that, with no faults, the nodes that remain really have what must be kept. Their loss would be excused afterwards.
+func checkCalmEnd(w *world) {
+	for _, f := range w.facts {
+		if !w.chain.calm || f.expired || !slices.Contains(w.needing(f.call.bundles[0]), f) {
+			continue
+		}
+		if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.records[f.id] != nil && !w.idle(n) }) ||
+			slices.ContainsFunc(f.call.bundles, func(b uint64) bool { return !w.heldGood(b) }) {
+			w.violate("checkpoint %d (pinned: %v) went with its allocation, with no faults", f.id, f.pinned)
+		}
+	}
+}
+
 // leave ends an agent that has heard that it is released.
 func (w *world) leave(n *node) {
 	if stored := w.ledger(); stored.Allocation == n.hello.Allocation || slices.Contains(stored.Handover.GetDonors(), n.hello.Allocation) {
