@@ -27,7 +27,7 @@ case ${CASE:?} in
     within 120 has_saved 8 || no_setup "$(cat a.log)"
     sleep 8 # for the drain
     case $CASE in
-      own) op halt; wait $!; "$K" run --dir "$T/k" --spares 2 --ranks "$ranks" -- ./model "$mib" "$setup_ms" >b.log 2>&1 & ;;
+      own) kill %%; wait $!; "$K" run --dir "$T/k" --spares 2 --ranks "$ranks" -- ./model "$mib" "$setup_ms" >b.log 2>&1 & ;;
       spare) "$K" local kill --dir "$T/k" --wipe node3 ;;
       rack) "$K" local kill --dir "$T/k" --wipe rack0 ;;
     esac >/dev/null
