@@ -31,7 +31,13 @@ A limit only ends a test that has failed, so those of about 450 scripts were rai
 The first version gave every command 240 s. That was wrong, since many bugs are a wait for the attempt deadline of 2 minutes, and those would have passed. A limit that was under that stays under it.
 Three limits turned out to be meant to run out. Comparing each script's time before and after found them.
 
-We ran 36 scripts whose verdict or trigger had changed on releases 0.1 to 0.3, and 24 said that some release does wrong. The other 12 passed there, or could not be set up. Their bugs were not planted again.
+We ran 36 scripts whose verdict or trigger had changed on releases 0.1 to 0.3, and 24 said that some release does wrong. The other 12 passed there, or could not be set up.
+A model that had written none of the changes then ran those on the commit before each fix, on 0.4, or with the bug planted, and all said so too. It also made ten scripts stricter:
+
+- Seven could be ended by the attempt deadline, which lay close to their raised limits. They now give it an hour, and two others have a drain of 800 s or more. Three verdicts no longer read a clock.
+- `files-save-holds-others` took any failure for the right one, even a wrong flag. `links-are-symlinks` took a `kedge run` that had to be killed for one that refused.
+
+It also found that the simulation excused whatever went with a released allocation, even with no fault. `checkCalmEnd` now looks at the disks that remain. By itself it catches the planted `released-unrecorded` in 6 calm seeds of 10.
 
 Some short limits bounded a set-up as well as a trigger:
 
