@@ -229,6 +229,8 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	}
 }
 
+const lateAgents = "every agent to join"
+
 func (s *supervisor) place() {
 	if s.stop.reason != "" {
 		s.end(s.stop.result())
@@ -242,7 +244,7 @@ func (s *supervisor) place() {
 	limit, waited := s.NodeWait, s.Now.Sub(s.since)
 	if s.launches == 0 && s.layout.Joining && (s.Status == nil || s.Status.Waiting != "") {
 		limit, s.forming = max(limit, waits.JoinWait), waited
-	} else if s.layout.Joining && s.layout.slots == nil { // the layout ends this wait by itself
+	} else if s.layout.Joining && missing == lateAgents { // the layout ends this wait by itself
 		waited, s.forming = 0, waited
 	} else if s.launches == 0 {
 		waited -= min(s.forming, 2*waits.JoinWait)
@@ -275,7 +277,7 @@ func (s *supervisor) fill() string {
 	}
 	if s.layout.slots == nil {
 		if !s.layout.complete(s.Now, s.Status) {
-			return "every agent to join"
+			return lateAgents
 		}
 		if s.out.Err = cmp.Or(checkDisks(s.Config, s.Status), s.layout.choose(s.Status)); s.out.Err != nil {
 			return ""

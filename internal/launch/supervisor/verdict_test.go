@@ -175,6 +175,15 @@ func TestAShortNodeWaitDoesNotHurryTheLastAgentToJoin(t *testing.T) {
 	require.Equal(t, Stopped, s.Decide(Observation{Now: start.Add(51 * time.Second), Status: one}).Result.Outcome)
 }
 
+func TestNodeWaitBoundsAnHeirsFirstWaitForItsStore(t *testing.T) {
+	s := newSupervisor(Config{NodeWait: time.Minute}, Shape{Names: []string{"n0"}, Joining: true}, runPrefix+"a", start)
+	status := &pb.Status{Nodes: []*pb.NodeStatus{{Hello: &pb.Hello{Name: "n0"}, Up: true}}, StoreError: "down", Handover: &pb.HandoverStatus{Donors: []string{"z"}}}
+	require.Nil(t, s.Decide(Observation{Now: start.Add(time.Minute), Status: status}).Result)
+	result := s.Decide(Observation{Now: start.Add(61 * time.Second), Status: status}).Result
+	require.NotNil(t, result)
+	require.Contains(t, result.Reason, "waited 1m0s for the store")
+}
+
 func TestAHaltThatIsHeardOfAfterTheExitIsAStop(t *testing.T) {
 	w := newWorld(t, 2, Config{})
 	w.save(1)
