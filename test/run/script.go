@@ -104,7 +104,7 @@ func (s script) run(env []string, stall time.Duration) (outcome, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit+time.Minute)
 	defer cancel()
 	began := time.Now()
-	cmd := exec.CommandContext(ctx, testenv.Path("test", "run", "sandbox"), argv...)
+	cmd := exec.CommandContext(ctx, testenv.Path("test", "run", "sandbox"), append([]string{"--net"}, argv...)...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), log, log
 	if err := cmd.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
 		return outcome{}, err
