@@ -28,7 +28,8 @@ func (at *Attempts) walledIn(a *Attempt) bool {
 		return false
 	}
 	short := slices.DeleteFunc(slices.Clone(a.pieces), func(p Piece) bool { return p.Bundle == nil || at.copies.RedundantWith(p.Bundle, p.Node, true) })
-	blameless := func(p Piece) bool { return p.Node.Lateness() < fitness.LateLimit }
+	// A verdict outlasts the count, which a sick leader takes along as it yields.
+	blameless := func(p Piece) bool { return p.Node.Lateness() < fitness.LateLimit && !at.fleet.Sick(p.Node) }
 	return 2*len(short) > len(a.pieces) || len(short) > 0 && !slices.ContainsFunc(short, blameless)
 }
 
