@@ -67,7 +67,7 @@ test:
 # A program with the race detector sleeps for a second as it exits, and the tests start hundreds. The longest packages start first.
 test-go: needs all
 	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test -exec $(CURDIR)/test/run/sandbox $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m \
-	  ./internal/launch/watched ./test/... ./...
+	  ./internal/launch/watched ./internal/lab/sim ./test/... ./...
 
 test-scripts:
 	$(GO) run ./test/run -j $(SCRIPT_JOBS) $(SCRIPTS)
