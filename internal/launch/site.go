@@ -56,6 +56,9 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	if s.launcher == mpi.None && (c.Launcher || c.inSlurm()) {
 		s.launcher = mpi.Script
 	}
+	if c.hostsAreMadeUp() && (s.launcher == mpi.Srun || s.launcher == mpi.Mpirun) {
+		return nil, errcode.New(errcode.Invalid, "%s cannot start ranks on the hosts of `kedge local shell`; use Open MPI's mpirun, or name the program itself", c.Command[0])
+	}
 	if s.launcher > mpi.Script {
 		if n := s.launcher.RankOption(c.Command[1:]); n != 0 && c.Ranks != 0 && n != c.Ranks {
 			return nil, errcode.New(errcode.Invalid, "--ranks is %d, but %s is told to start %d; give only one of them", c.Ranks, c.Command[0], n)

@@ -178,17 +178,45 @@ func (s *site) placeLocally(p supervisor.Plan, env []string) ([]string, error) {
 	for i, node := range p.Nodes {
 		names[i] = node.Name
 	}
-	// A script, because Open MPI splits the command at spaces.
+	env = append(env, "KEDGE_NODES="+strings.Join(names, ","), "KEDGE_SOCKET="+p.Nodes[0].Socket)
+	return s.startRanksThrough("exec "+shellquote.Join(s.local.Binary(), "local", "exec", "--dir", s.local.Dir(), "--"), env)
+}
+
+// startRanksThrough has Open MPI put each rank's command at the end of a shell script. It would split a command of its own at spaces.
+func (s *site) startRanksThrough(script string, env []string) ([]string, error) {
 	wrapper := filepath.Join(s.scratch, "exec")
-	text := "#!/bin/sh\nexec " + shellquote.Join(s.local.Binary(), "local", "exec", "--dir", s.local.Dir(), "--") + " \"$@\"\n"
-	env = append(env, "KEDGE_NODES="+strings.Join(names, ","), "KEDGE_SOCKET="+p.Nodes[0].Socket,
-		"OMPI_MCA_orte_fork_agent=/bin/sh "+wrapper, "PRTE_MCA_odls_base_exec_agent=/bin/sh "+wrapper)
-	return env, os.WriteFile(wrapper, []byte(text), 0o600)
+	env = append(env, "OMPI_MCA_orte_fork_agent=/bin/sh "+wrapper, "PRTE_MCA_odls_base_exec_agent=/bin/sh "+wrapper)
+	return env, os.WriteFile(wrapper, []byte("#!/bin/sh\n"+script+" \"$@\"\n"), 0o600)
+}
+
+// hostsAreMadeUp reports whether --shell is `kedge local shell`. A launcher would look for hosts of those names on the network.
+func (c *Config) hostsAreMadeUp() bool {
+	return len(c.Shell) > 2 && c.Shell[1] == "local" && c.Shell[2] == "shell" && c.LocalDir == ""
+}
+
+// keepHere has Open MPI start every rank on this machine, with the socket of its made-up host.
+func (s *site) keepHere(p supervisor.Plan, env []string) (hosts, _ []string, err error) {
+	here, err := os.Hostname() // its map by sequence refuses "localhost"
+	if err != nil {
+		return nil, nil, err
+	}
+	var cases strings.Builder
+	for rank, node := range p.ByRank() {
+		fmt.Fprintf(&cases, "%d) export %s ;;\n", rank, shellquote.Join("KEDGE_SOCKET="+node.Socket))
+		hosts = append(hosts, here)
+	}
+	env, err = s.startRanksThrough("case $OMPI_COMM_WORLD_RANK in\n"+cases.String()+"esac\nexec", env)
+	return hosts, env, err
 }
 
 // placeOnHosts writes a file with each rank's host, and points the launcher at it.
 func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []string, err error) {
 	hosts := facts.HostsOf(p.ByRank())
+	if s.hostsAreMadeUp() {
+		if hosts, env, err = s.keepHere(p, env); err != nil {
+			return nil, nil, err
+		}
+	}
 	hostfile, err := mpi.WriteHosts(s.scratch, mpi.HostfileName, hosts)
 	if err != nil {
 		return nil, nil, err
