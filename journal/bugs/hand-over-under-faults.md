@@ -12,6 +12,7 @@ A model that had written none of it ran `test/measure/hand-over-faults.sh` on re
 | `kedge halt` said "no run is going on", or took 75 s. Just before the cession, it could be lost. | A halt lives in one leader's memory. That leader now refuses to cede. | `TestAHaltKeepsTheJobWhereItIs`, `TestAJobCanBeHaltedAsItArrives` |
 | With one host in both allocations, the successor waited out `--node-wait`, and blamed the other. | Nothing compared the names. | `TestAnHeirLaunchesOnlyOnceTheOtherModelHasEnded` |
 | A hand-over that the store held up counted as time in the queue. | A drain went on before the new launcher had given its age. | `TestAHandOverThatTheStoreHoldsUpIsNoTimeInTheQueue` |
+| With 300 small pins to drain, `kedge run` gave up after `--node-wait` for "no progress". Diskless nodes then lost them. | Each look found another drain at the same count of bytes. | `TestDrainsOfOneSizeThatFollowEachOtherAreHeadway` |
 | With `kedge local shell`, mpirun called the real ssh. Another model met that by following the manual. | It was given the made-up names. With that shell as its remote agent, it would still look them up, so it now gets this machine's, and each rank its host's socket. | `hand-over-with-mpirun.sh` |
 
 The first trials never showed two watched programs at once. On one machine, each watcher found the other allocation's program and ended it. So each allocation now has process IDs of its own.

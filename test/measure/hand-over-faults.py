@@ -377,6 +377,6 @@ for _ in range(choose("changes", 3)):
         hand_over() if change == "take-over" else same_nodes()
 if not Path("last").exists():
     finish()
-expect(within(200, lambda: not living()), "the job does not end")
+expect(within(900, lambda: not living()), "the job does not end")
 judge()
 conclude()

@@ -9,12 +9,13 @@ import (
 
 // Headway tells when the cluster last moved bytes for the job. Every wait for the cluster counts from then.
 type Headway struct {
-	counts [3]int64
+	counts [4]int64
 	moved  time.Time
 }
 
 func (h *Headway) Update(now time.Time, status *pb.Status) {
-	for i, count := range [...]int64{status.GetRun().GetProgress(), status.GetDrain().GetBytesDone(), status.GetVerifyBytesDone()} {
+	drained := int64(status.GetTotals().GetDurable()) // each of many small drains may show the same bytes
+	for i, count := range [...]int64{status.GetRun().GetProgress(), status.GetDrain().GetBytesDone(), drained, status.GetVerifyBytesDone()} {
 		if count > 0 && count != h.counts[i] {
 			h.counts[i], h.moved = count, now
 		}

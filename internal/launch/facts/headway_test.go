@@ -32,3 +32,13 @@ func TestDisklessAgentsMayHaveTheOnlyCopies(t *testing.T) {
 	status.Checkpoints[0].Pinned = true
 	require.True(t, OnlyInMemory(status))
 }
+
+func TestDrainsOfOneSizeThatFollowEachOtherAreHeadway(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	var h Headway
+	for n := range uint64(3) {
+		now := start.Add(time.Duration(n) * time.Hour)
+		h.Update(now, &pb.Status{Drain: &pb.DrainStatus{Id: n + 1, BytesDone: 100}, Totals: &pb.Totals{Durable: n}})
+		require.Zero(t, h.Still(now, start))
+	}
+}
