@@ -52,7 +52,7 @@ reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`
 	f := cmd.Flags()
 	f.SetInterspersed(false)
 	f.SortFlags = false
-	f.StringArrayVar(&c.Compare, "compare", nil, "outputs that the resumed job must be seen to write: a file, a directory, or a pattern such as 'history/*.nc'")
+	f.StringArrayVar(&c.Compare, "compare", nil, "files that the resumed job must be seen to write: a file, a directory, or a pattern such as 'history/*.nc'")
 	f.StringArrayVar(&c.Ignore, "ignore", nil, "regions or files that may differ, such as a timer: a name or a pattern")
 	f.IntVar(&c.Checkpoints, "checkpoints", 0, "stop each run after this many checkpoints (default: run the job to its end)")
 	f.IntVar(&c.ResumeRanks, "resume-ranks", 0, "resume on this number of ranks")

@@ -42,8 +42,8 @@ func TestVerdicts(t *testing.T) {
 		status                   int
 		says                     string
 	}{
-		{"a sound model on other ranks", "", "--compare result.txt --resume-ranks 3", "40", 0, "from step 20, the job equals the unbroken run in 2 later checkpoints, up to step 40, and 2 outputs"},
-		{"a long job that takes Kedge's advice", "advised", "--checkpoints 3", forever, 0, "1 later checkpoint, up to step 3, and 1 output"},
+		{"a sound model on other ranks", "", "--compare result.txt --resume-ranks 3", "40", 0, "from step 20, the job equals the unbroken run in 2 later checkpoints, up to step 40, and 2 named files"},
+		{"a long job that takes Kedge's advice", "advised", "--checkpoints 3", forever, 0, "1 later checkpoint, up to step 3, and 1 named file"},
 		{"an unprotected counter", "counter", "--checkpoints 4", forever, 20, `from step 20, array "u" differs at step 30`},
 		{"a counter that only an output shows", "tally", "--compare *.txt", "30", 20, `output "result.txt" differs at byte`},
 		{"an output that nobody named", "tally", "", "20", 20, `output "result.txt" differs at byte`},
@@ -124,7 +124,7 @@ func TestTheRealJobIsLeftAlone(t *testing.T) {
 		rehearse(t, work, env, status, says, append(flags, "--dir", t.TempDir(), "--", "mpirun", "-n", "2", "../model", "20")...)
 		require.Equal(t, before, inventory())
 	}
-	try(filepath.Join(work, "result.txt"), 0, "2 outputs", "--compare", "result.txt")
+	try(filepath.Join(work, "result.txt"), 0, "2 named files", "--compare", "result.txt")
 	try("", 2, "may be one of your real files", "--watch", elsewhere+"/restart.{step}")
 	try("", 11, "through the link linked", "--watch", "linked/restart.{step}")
 	rehearse(t, work, nil, 70, "may not use the store", "--dir", t.TempDir(), "--", "kedge", "reset", "--yes", "--store", "checkpoints")

@@ -61,7 +61,7 @@ func TestAFinalExitStatus(t *testing.T) {
 		`PATH=$PWD/bin:$PATH kedge run --store checkpoints --no-retry 42 -- srun ./rank; status=$?; flock agents.lock true; exit $status`)
 	s.await("the end of the job, and of the agents' step by itself", func() bool { return s.state(job) == "FAILED" })
 	out := s.read("job.out")
-	require.Contains(t, out, "--no-retry makes final")
+	require.Contains(t, out, "not to be retried")
 	// A rank that fails while the machine stalls is rightly not blamed.
 	excuses := regexp.MustCompile(`(?m) lost n\d|, and the cluster does not answer$`).FindAllString(out, -1)
 	require.NotContains(t, out, fmt.Sprint("launch ", 2+len(excuses)))

@@ -86,8 +86,8 @@ func TestExactNeedsEachFact(t *testing.T) {
 		want   Verdict
 		says   string
 	}{
-		{"all facts", func(*story) {}, Exact, "5 outputs"},
-		{"all facts, in runs that are stopped", (*story).stop, Exact, "5 outputs"},
+		{"all facts", func(*story) {}, Exact, "5 named files"},
+		{"all facts, in runs that are stopped", (*story).stop, Exact, "5 named files"},
 		{"no read, but an earlier step would show", func(s *story) { s.resumed.readSet = false }, Exact, ""},
 		{"no read of the first set", func(s *story) { s.resumed.readSet, s.resumed.notFirst = false, false }, Unproven, "not seen to read"},
 		{"no read of a set with no step", func(s *story) { s.resumed.readSet, s.Watch.Restart = false, []string{"state"} }, Unproven, "not seen to read"},

@@ -19,7 +19,7 @@ var (
 	rule     = strings.Repeat("-", 74)
 	boxStart = regexp.MustCompile(`^(Primary job |MPI_ABORT was |(mpirun|mpiexec|orterun|prterun)\S* )`)
 	// chatter matches Open MPI's other lines, MPICH's box, and the frames of a backtrace.
-	chatter = regexp.MustCompile(`^\s*$|^\[[\w.-]+(:\d+\] |\]\[\[)|^={83}$|^=   [A-Z]|^#\d+ +0x[0-9a-f]+ in |^\tat \S+:\d+$`)
+	chatter = regexp.MustCompile(`^\s*$|^\[[\w.-]+(:\d+\] |\]\[\[)|^\d+ total processes failed to start$|^={83}$|^=   [A-Z]|^#\d+ +0x[0-9a-f]+ in |^\tat \S+:\d+$`)
 )
 
 // showTail shows why a run ended, and returns more of its log.
@@ -40,8 +40,7 @@ func cause(log []string) []string {
 		opens := !boxed && line == rule && i+1 < len(log) && boxStart.MatchString(log[i+1])
 		switch {
 		case line != "" && launchersLine.MatchString(line):
-			// That flag is the rehearsal's own.
-			launcher = append(launcher, strings.Replace(line, ", which --no-retry makes final", "", 1))
+			launcher = append(launcher, line)
 		case opens || boxed && line == rule:
 			boxed = opens
 		case boxed || chatter.MatchString(line):

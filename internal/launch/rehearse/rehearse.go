@@ -108,10 +108,12 @@ func Run(ctx context.Context, c Config) (Verdict, error) {
 	} else if !errors.As(err, &f) {
 		return 0, errors.Join(err, r.tidy())
 	}
-	r.Say(f.Error())
 	if f.verdict == Exact {
+		r.Say("removing the runs' files and logs")
+		r.Say(f.Error())
 		return Exact, os.RemoveAll(r.dir)
 	}
+	r.Say(f.Error())
 	// A watched program restores itself, at a moment that Kedge does not know.
 	if f.verdict == BadRestart && len(r.Watch.Restart) == 0 {
 		r.nameForgotten(ctx, r.killed, time.Since(began))
@@ -182,7 +184,8 @@ func (r *rehearsal) judge(ctx context.Context) error {
 
 	r.Say(c.String() + "; another unbroken run will tell whether the restart is the cause")
 	if err := r.control(ctx, "again", whole, unbroken, &c, "two unbroken runs differ, so no restart can be judged",
-		"Make the job reproducible, or leave out what may differ, such as a timer or a file with a date in it, with --ignore"); err != nil {
+		"Look for a seed, a sum in varying order, or memory that is read before it is set, which MALLOC_PERTURB_=255 may steady. "+
+			"Leave out only what may differ, such as a timer or a file with a date in it, with --ignore"); err != nil {
 		return err
 	}
 	if unbroken.endVaries {
@@ -259,7 +262,7 @@ func (r *rehearsal) approve(c comparison, unbroken, resumed *take) error {
 	if len(c.checkpoints) > 0 {
 		text += ", up to " + c.checkpoints[len(c.checkpoints)-1] + ","
 	}
-	if text += " and " + health.Count(len(c.outputs), "output"); c.others > 0 {
+	if text += " and " + health.Count(len(c.outputs), "named file"); c.others > 0 {
 		text += ", and in " + health.Count(c.others, "other file")
 	}
 	return found(Exact, "after a resume from step %d, the job equals the unbroken run in %s", resumed.from, text)

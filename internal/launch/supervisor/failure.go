@@ -48,8 +48,8 @@ func (s *supervisor) blame() {
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.Failure})
 	case s.misfit() == "" && len(s.sparesDown()) > 0:
 		s.fail(s.failed.Failure+", and the job has "+describeLoss(s.sparesDown()), false)
-	case slices.Contains(s.NoRetry, s.failed.Code):
-		s.end(Result{Outcome: GaveUp, Reason: s.failed.Failure + ", which --no-retry makes final"})
+	case slices.Contains(s.NoRetry, s.failed.Code): // a rehearsal gives the flag too, so the user may not know of it
+		s.end(Result{Outcome: GaveUp, Reason: s.failed.Failure + ", which is not to be retried"})
 	case s.misfit() != "":
 		s.end(Result{Outcome: GaveUp, Reason: "the job may not begin: " + s.misfit()})
 	case s.refused():

@@ -74,7 +74,7 @@ func TestAFinalExitStatusIsNotRetried(t *testing.T) {
 	w.pass(time.Second)
 	w.wantOn("n2 n1")
 	w.crash()
-	w.wantEnd(GaveUp, "--no-retry")
+	w.wantEnd(GaveUp, "not to be retried")
 	require.Equal(t, 2, w.launches)
 }
 

@@ -42,5 +42,5 @@ func TestAWarningLeavesAFinalStatusFinal(t *testing.T) {
 	w.state.Nodes[0].Signals = &pb.Signals{All: 1}
 	w.step(&Exit{Failure: "srun failed", Code: 42})
 	w.pass(time.Second)
-	w.wantEnd(GaveUp, "--no-retry")
+	w.wantEnd(GaveUp, "not to be retried")
 }
