@@ -26,3 +26,11 @@ With the heap zeroed by `MALLOC_PERTURB_=255`, a run through a killed node and a
 - The Fortran page shows no call for outputs or advice, though its rule for arguments was enough to guess them. It does not mention `SAVE` locals.
 - The page on outputs does not cover a file that is opened on a routine's first call, or written whole.
 - A message blamed `--no-retry`, which had not been given.
+
+## What changed
+
+The manual now covers unset memory, the comparison with the original, the Fortran calls, `SAVE` locals, the three kinds of file, and how a rank finds its agent. The verdict NOT REPRODUCIBLE names its causes before it offers `--ignore`.
+
+The rehearsal had hidden the missing program's name, because it took Open MPI's count of failed processes for the model's own words, which replace MPI's in the excerpt. `TestCause` has that log.
+
+A rank still tries the node's only agent when its store's own is absent. That agent may know the same store by another path, and only it can tell.
