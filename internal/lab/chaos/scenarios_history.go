@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -72,6 +73,7 @@ func addedNodes(r *runner) {
 		awaitNewCopies(r, before, 2*len(added))
 		r.kill(added...)
 		lose(logged...)
+		removeNewCopies(r, before, logged)
 		unlock()
 		r.revive(logged)
 		whole(r, id, func() {
@@ -83,6 +85,18 @@ func addedNodes(r *runner) {
 		r.recovered()
 	}
 	r.conclude()
+}
+
+// removeNewCopies takes from dead nodes what they got as partners. Who is whose partner is a matter of timing, and they might have it all.
+func removeNewCopies(r *runner, before []string, nodes []int) {
+	for _, node := range nodes {
+		for _, path := range bundleFiles(r.disk(node)) {
+			if !slices.Contains(before, path) {
+				r.note(history.Corrupt, "a removed copy", node)
+				r.must(os.Remove(path))
+			}
+		}
+	}
 }
 
 // awaitNewCopies waits until the nodes' disks have so many files of bundles that they did not have before, and syncs them.
