@@ -65,9 +65,11 @@ test:
 	$(MAKE) test-scripts
 
 # A program with the race detector sleeps for a second as it exits, and the tests start hundreds. The longest packages start first.
+# The simulation runs on one thread, so it has no races, and the detector would take ten times as long over it.
 test-go: needs all
 	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test -exec $(CURDIR)/test/run/sandbox $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m \
-	  ./internal/launch/watched ./internal/lab/sim ./test/... ./...
+	  $$($(GO) list ./internal/launch/watched ./test/... ./... | grep -v /lab/sim$$)
+	$(GO) test -exec $(CURDIR)/test/run/sandbox -count=1 ./internal/lab/sim
 
 test-scripts:
 	$(GO) run ./test/run -j $(SCRIPT_JOBS) $(SCRIPTS)
