@@ -70,6 +70,20 @@ Two scripts allow a call 100 ms beyond its half second. They now run before all 
 | A slow disk kept a watcher from ending its start note, so the next run refused | The launch and the watcher wait up to 20 s for that. A launch that is told to end still gives a silent node only 2 s, so that a dead one does not delay the relaunch. |
 | Two Go tests of `transfer` took their own stall for the silence of a peer | A read counts its patience in beats, of which a stall uses up only one. |
 
+## Whole stages under load
+
+Then the Go tests with the race detector, the scripts and the planted bugs ran at once, at a load average of 200 to 440. The detector found no race.
+
+| What failed | Cause | Change |
+|---|---|---|
+| `equal-rack-cut-off-stops-saving`, one script of 912 | A sick leader yields, and its heir counted the nodes' lateness from zero, so six calls were skipped and not three. The first guess, that triage had forgiven them, was wrong. | The store also stands in for nodes whose verdict is sick. |
+| The planted `members-unheard-of` was missed in 4 runs of 7 | Partners are a matter of timing, and the nodes that return first can have the whole checkpoint. | The scenario removes their copies. It was then caught in 6 runs of 6, and 3 runs of 3 passed without it. |
+| The planted `hasty-refusal` was missed once | The checker files the refusal under promise 2 if the drain has ended. | Either number counts. |
+| The simulation had not ended after 10 minutes | The detector made 94 s of processor time into more than 1,000 s, and took 9 GB. | It runs without the detector, since each world has one thread. |
+| Slurm's `TestRehearsal`, earlier | Three rehearsals shared a limit of 3 minutes, and had started over 55 steps by then. | The limit bounds the job's silence. |
+
+The runner had also never asked the sandbox for a network of its own. It does now.
+
 ## What a stall can still break
 
 - An agent that stands still for over 1.25 s is taken for dead, and a store that does so for about 5 s costs the leader its lease. Kedge then rightly relaunches the job or changes the leader, which some set-ups do not expect. A longer heartbeat would slow every script that kills a node.
