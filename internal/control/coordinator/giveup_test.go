@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -89,5 +91,60 @@ func TestANewEpochWaitsForAnnouncedNodesOnlyIfTheLogMayHaveMissedThem(t *testing
 		require.Equal(t, announced == 2, s.c.cat.Recalled)
 		s.pass(15 * time.Second)
 		require.True(t, s.c.cat.Recalled)
+	}
+}
+
+// sounds has the first node tell of its paths from the others.
+func (s *story) sounds(quiet bool, names ...string) {
+	s.ups[0].Report.Paths = nil
+	for _, name := range names {
+		s.ups[0].Report.Paths = append(s.ups[0].Report.Paths, &pb.Path{From: name, Quiet: quiet})
+	}
+}
+
+func TestARestoreWaitsForHoldersThatOtherNodesStillHear(t *testing.T) {
+	holders := []string{"c", "d"}
+	for name, test := range map[string]struct {
+		then func(*story)
+		step int64
+	}{
+		"one connects": {func(s *story) { s.c.Connect(3, proto.CloneOf(s.ups[2]), s.now) }, 2},
+		"they die":     {func(s *story) { s.sounds(true, holders...) }, 1},
+		"never":        {func(s *story) { s.pass(5 * time.Minute) }, 1},
+		"removed":      {func(s *story) { s.c.Command(2, &pb.Command{Verb: pb.Command_GIVE_UP, AssumeDead: holders}) }, 1},
+	} {
+		s := newStory(t)
+		s.claim("first", "a", "b", "c", "d")
+		run := s.launch("run1")
+		s.save(run, 0, 1)
+		s.save(run, 2, 3)
+		run.Connected = 0
+		s.c.Disconnect(3, s.now)
+		s.c.Disconnect(4, s.now)
+		s.sounds(false, holders...)
+		s.c.Command(1, &pb.Command{Verb: pb.Command_GIVE_UP, Wait: true, AssumeDead: holders})
+		s.launch("run2").Rounds = []*pb.RoundReport{{}}
+		s.pass(5 * time.Minute)
+		require.Nil(t, s.c.cat.Round(0), name)
+		test.then(s)
+		s.pass(5 * time.Second)
+		require.Equal(t, test.step, s.c.cat.Round(0).GetChoice().GetStep(), name)
+	}
+}
+
+func TestANewEpochWaitsForTheKeepersThatOtherNodesStillHear(t *testing.T) {
+	for _, away := range [][]string{{"c", "d"}, {"d"}} {
+		s, all := newStory(t), []string{"a", "b", "c", "d"}
+		s.claim("first", all...)
+		s.save(s.launch("run1"), 0, 1)
+		s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
+		s.claim("first", all[:len(all)-len(away)]...)
+		s.sounds(false, away...)
+		s.launch("run2").Rounds = []*pb.RoundReport{{}}
+		s.pass(5 * time.Minute)
+		require.Equal(t, len(away) == 2, s.c.cat.Round(0) == nil, "a record is in two domains, and %v are away", away)
+		s.sounds(true, away...)
+		s.pass(5 * time.Second)
+		require.EqualValues(t, 1, s.c.cat.Round(0).GetChoice().GetStep())
 	}
 }

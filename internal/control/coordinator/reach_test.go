@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -43,4 +44,31 @@ func TestARestoreFallsBackOnlyFromHoldersThatAreStillOutOfReach(t *testing.T) {
 		require.Equal(t, c.step, choice.GetStep(), name)
 		require.Equal(t, c.cut > 0, choice.Note != "", name)
 	}
+}
+
+func TestAFailedTrialOverALossyLinkIsMadeAgain(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	s.save(run, 1, 2)
+	for _, up := range s.ups[1:] {
+		up.Report.Paths = []*pb.Path{{From: "a", Lossy: 8}}
+		s.ups[0].Report.Paths = append(s.ups[0].Report.Paths, &pb.Path{From: up.Hello.Name, Lossy: 8})
+	}
+	s.ups[0].Report.Runs = nil
+	run = s.launch("run2")
+	run.Rounds = []*pb.RoundReport{{Error: "nothing comes", ErrorCode: int32(errcode.Unreachable)}}
+	s.pass(5 * time.Second)
+	require.Contains(t, s.sick(), "a")
+	run.Rounds = []*pb.RoundReport{{Round: 1}}
+	s.finishTasks(func(task *tasks.Task) *pb.TaskReport {
+		if task.Checkpoint.Record.Step == 2 {
+			return &pb.TaskReport{Error: "nothing comes"}
+		}
+		return &pb.TaskReport{}
+	})
+	require.Nil(t, s.c.cat.Round(1))
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
+	require.EqualValues(t, 2, s.c.cat.Round(1).GetChoice().GetStep())
 }

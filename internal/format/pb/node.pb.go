@@ -525,7 +525,7 @@ type Report struct {
 	LastCall      *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"` // why the node does without its disk; empty while that is healthy
 	Signals       *Signals               `protobuf:"bytes,60,opt,name=signals,proto3" json:"signals,omitempty"`
-	Paths         []*Path                `protobuf:"bytes,140,rep,name=paths,proto3" json:"paths,omitempty"` // from those of Orders.sounded with which something is amiss
+	Paths         []*Path                `protobuf:"bytes,140,rep,name=paths,proto3" json:"paths,omitempty"` // from those of Orders.sounded that have been heard, or are quiet
 	Retired       *Retired               `protobuf:"bytes,160,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -51,7 +51,7 @@ type peer struct {
 // Follow names the peers. One that has no address keeps the one that it had, since a new leader knows none for a node that it has not met.
 func (s *Sounder) Follow(peers []*pb.Peer) { s.wanted.Store(&peers) }
 
-// Paths returns those on which something is amiss. The caller must not change them.
+// Paths returns those of which something is known. One that is not quiet shows that its peer is alive. The caller must not change them.
 func (s *Sounder) Paths() []*pb.Path {
 	if paths := s.found.Load(); paths != nil {
 		return *paths
@@ -98,7 +98,7 @@ func (s *Sounder) beat() bool {
 			p.next.serial += s.socket.send(*to, p.next)
 			p.call.step(*to, p.tally.silent)
 		}
-		if path := (pb.Path{From: p.name, Lossy: p.tally.lossy(), Quiet: p.tally.silent >= quietBeats, Cut: p.call.cut()}); path.Lossy > 0 || path.Quiet {
+		if path := (pb.Path{From: p.name, Lossy: p.tally.lossy(), Quiet: p.tally.silent >= quietBeats, Cut: p.call.cut()}); path.Quiet || p.tally.met {
 			paths = append(paths, &path)
 		}
 	}

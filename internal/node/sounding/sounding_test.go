@@ -47,6 +47,19 @@ func exchange(t *testing.T, a, b *Sounder) {
 	b.beat()
 }
 
+func requireClear(t *testing.T, b *Sounder) {
+	require.Len(t, b.Paths(), 1)
+	require.True(t, equal(&pb.Path{From: "a"}, b.Paths()[0]), b.Paths()[0])
+}
+
+func TestAPeerIsNotCalledAliveBeforeItIsHeard(t *testing.T) {
+	a, b := pair(t)
+	b.beat()
+	require.Empty(t, b.Paths())
+	exchange(t, a, b)
+	requireClear(t, b)
+}
+
 func TestGapsAreLossesAndAreForgotten(t *testing.T) {
 	a, b := pair(t)
 	exchange(t, a, b)
@@ -59,7 +72,7 @@ func TestGapsAreLossesAndAreForgotten(t *testing.T) {
 	for range 8 {
 		exchange(t, a, b)
 	}
-	require.Empty(t, b.Paths())
+	requireClear(t, b)
 }
 
 func TestAProcessThatStandsStillIsNeitherLossyNorCutOff(t *testing.T) {
@@ -77,7 +90,7 @@ func TestAProcessThatStandsStillIsNeitherLossyNorCutOff(t *testing.T) {
 	b.beat()
 	require.NotZero(t, b.socket.drops, "its socket has overflowed")
 	exchange(t, a, b)
-	require.Empty(t, b.Paths())
+	requireClear(t, b)
 }
 
 func TestDatagramsOutOfOrderOrOfANewProcessAreNoLoss(t *testing.T) {

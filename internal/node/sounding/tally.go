@@ -18,10 +18,11 @@ type tally struct {
 	heard, missing int64 // in this beat
 	losses         uint8 // a bit for each recent beat
 	silent         int   // beats in a row that brought none
+	met            bool  // one has ever come
 }
 
 func (t *tally) hear(d datagram) {
-	t.heard++
+	t.heard, t.met = t.heard+1, true
 	switch {
 	case d.spell != t.spell:
 		t.spell, t.highest = d.spell, d.serial

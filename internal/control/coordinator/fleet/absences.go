@@ -71,6 +71,8 @@ func (f *Fleet) anyAbsentWith(p prospect) bool {
 // WorthWaiting reports whether a restore that began to wait at since should wait on for newer, rather than take chosen.
 func (f *Fleet) WorthWaiting(newer, chosen *pb.Checkpoint, since time.Time) bool {
 	switch {
+	case !newer.Lost() && len(f.soundedSince(since)) > 0:
+		return true
 	case f.WaitedSince(since):
 		return false
 	case f.AwaitsNodes() || !f.Gathered():

@@ -26,6 +26,9 @@ type conduct struct {
 	failed time.Time
 }
 
+// Afflicted reports whether several of the node's own paths lose packets.
+func (n *Node) Afflicted() bool { return fitness.Afflicted(n.up.GetReport().GetPaths()) }
+
 // Lateness returns how many checkpoints in a row the node has held up.
 func (n *Node) Lateness() uint32 { return n.conduct.late }
 

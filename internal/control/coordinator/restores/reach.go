@@ -70,6 +70,11 @@ func (rs *Restores) tryBundles(run *pb.Run, k *pb.Checkpoint, r *round) (failed 
 		switch {
 		case all == nil:
 			open = open || rs.term.Since(r.asked) < rs.term.RestoreWait()
+		case slices.ContainsFunc(all, rs.hasFailed) && rs.fleet.AwaitsLiving(r.asked) && rs.lossy(b, all):
+			open = true
+			for _, t := range all {
+				t.failed = false // which makes it void
+			}
 		case slices.ContainsFunc(all, rs.hasFailed):
 			failed++
 		case slices.ContainsFunc(all, func(t *trial) bool { return !t.passed }):
@@ -77,6 +82,12 @@ func (rs *Restores) tryBundles(run *pb.Run, k *pb.Checkpoint, r *round) (failed 
 		}
 	}
 	return failed, open
+}
+
+// lossy reports whether a holder or reader of b loses packets. A trial may then fail by chance.
+func (rs *Restores) lossy(b *pb.Bundle, all []*trial) bool {
+	return slices.ContainsFunc(all, func(t *trial) bool { return t.task.Node.Afflicted() }) ||
+		slices.ContainsFunc(rs.copies.Holders(b), func(h copies.Held) bool { return h.Node.Afflicted() })
 }
 
 // void reports whether a trial has ended with no verdict, as when its node went away.

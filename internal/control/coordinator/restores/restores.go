@@ -193,7 +193,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 	if run.Origin != run.Number {
 		began = time.UnixMilli(run.StartedUnixMs) // in this epoch
 	}
-	if inherited && rs.fleet.AwaitsNodes() && !rs.fleet.Recovering() && rs.term.Since(began) < rs.term.RestoreWait() {
+	if inherited && (rs.fleet.KeepersAlive(began) || rs.fleet.AwaitsNodes() && !rs.fleet.Recovering() && rs.term.Since(began) < rs.term.RestoreWait()) {
 		return
 	}
 	if err := rs.cat.History().Undecided(rs.copies.Whole); err != nil {

@@ -25,7 +25,7 @@ func (tr *Triage) judgeCrawls(working []*fleet.Node) {
 			continue
 		}
 		for _, p := range unproven(n) {
-			if !afflicted(n) && !afflicted(p) { // or else the soundings will soon tell
+			if !n.Afflicted() && !p.Afflicted() { // or else the soundings will soon tell
 				tr.record.Doubt(fitness.Finding{Subject: domainOf(p), Cause: pb.Ailment_LATE}, tr.term.Now())
 			}
 		}
@@ -48,7 +48,7 @@ func (tr *Triage) unprovenPartners(working []*fleet.Node) func(*fleet.Node) []*f
 	}
 	return func(n *fleet.Node) []*fleet.Node {
 		return slices.DeleteFunc(tr.partners(n), func(p *fleet.Node) bool {
-			return all[p.Domain()] > from[[2]string{n.Domain(), p.Domain()}] && !tr.fleet.Sick(p) && !afflicted(p)
+			return all[p.Domain()] > from[[2]string{n.Domain(), p.Domain()}] && !tr.fleet.Sick(p) && !p.Afflicted()
 		})
 	}
 }
@@ -58,7 +58,5 @@ func (tr *Triage) partners(n *fleet.Node) []*fleet.Node {
 	partners := tr.roles.Partners(n)
 	return slices.Clone(partners[:min(len(partners), tr.fleet.CopiesWanted()-1)])
 }
-
-func afflicted(n *fleet.Node) bool { return fitness.Afflicted(n.Up().GetReport().GetPaths()) }
 
 func domainOf(n *fleet.Node) fitness.Subject { return fitness.Subject{Name: n.Domain(), Domain: true} }
