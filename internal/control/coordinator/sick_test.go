@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,12 +92,13 @@ func TestARackThatCrawlsIsSickWithinOneSaveAndOneThatStallsIsNot(t *testing.T) {
 		state, step int64 // theirs, where the others have 1, and move 100 in all
 		want        int
 	}{
-		"a rack crawls":               {from: 4, state: 1, step: 1, want: 2},
-		"it stands still":             {from: 4, state: 1, step: 1, stalls: true},
-		"it has five times the state": {from: 4, state: 5, step: 1},
-		"its state packs less well":   {from: 4, state: 1, step: 100},
-		"one node crawls":             {from: 5, state: 1, step: 1},
-		"all crawl":                   {state: 1, step: 1},
+		"a rack crawls":                  {from: 4, state: 1, step: 1, want: 2},
+		"it stands still":                {from: 4, state: 1, step: 1, stalls: true},
+		"it has five times the state":    {from: 4, state: 5, step: 1},
+		"its state packs less well":      {from: 4, state: 1, step: 100},
+		"one node crawls":                {from: 5, state: 1, step: 1},
+		"it crawls with twice the state": {from: 4, state: 2, step: 20, want: 2},
+		"all crawl":                      {state: 1, step: 1},
 	} {
 		s := inRacks(t)
 		for i, up := range s.ups {
@@ -111,7 +113,7 @@ func TestARackThatCrawlsIsSickWithinOneSaveAndOneThatStallsIsNot(t *testing.T) {
 				}
 			}
 		}
-		for second := range 10 {
+		for second := range 12 {
 			for _, up := range s.ups[c.from:] {
 				if !c.stalls || second == 8 {
 					up.Report.Runs[0].Attempts[0].Progress += c.step
@@ -164,16 +166,46 @@ func TestASiteThatDropsAllDatagramsHasNobodySick(t *testing.T) {
 	require.Empty(t, s.sick())
 }
 
-func TestALossyRackWithMostOfTheNodesLosesItsMajorityOfVoters(t *testing.T) {
+// idleRacks has each node in the rack of its first letter, and the first one leads.
+func idleRacks(t *testing.T, names ...string) *story {
 	s := newStory(t)
-	s.claim("first", "a1", "b1", "c1", "c2", "c3")
+	s.claim("first", names...)
 	for _, up := range s.ups {
 		up.Hello.Domain = up.Hello.Name[:1]
 	}
-	s.hello.Name = "a1"
+	s.hello.Name = names[0]
 	s.lead(s.c.cat)
 	s.pass(5 * time.Second)
-	require.Len(t, s.c.WantedVoters(), 5)
+	return s
+}
+
+// Once such a rack is sick, the voters could be changed only through it.
+func TestNoneOfThreeRacksHasMostOfTheVoters(t *testing.T) {
+	for names, want := range map[string]int{"c1 a1 b1 c2 c3": 3, "c1 a1 b1 b2 c2 c3": 5, "d1 a1 b1 c1 d2 d3": 5} {
+		voters, votes := idleRacks(t, strings.Fields(names)...).c.WantedVoters(), map[byte]int{}
+		for _, v := range voters {
+			votes[v.Name[0]]++
+			require.Less(t, 2*votes[v.Name[0]], len(voters), names)
+		}
+		require.Len(t, voters, want, names)
+	}
+}
+
+func TestAVoterThatDropsOutOverALossyPathKeepsItsSeat(t *testing.T) {
+	s := idleRacks(t, "c1", "a1", "b1", "c2", "c3")
+	s.c.SetVoters(s.c.WantedVoters())
+	path := &pb.Path{From: "a1", Lossy: 1}
+	s.ups[0].Report.Paths = []*pb.Path{path}
+	s.c.Disconnect(2, s.now)
+	s.pass(5 * time.Second)
+	require.Empty(t, s.c.WantedVoters(), "the leader may be the one that is sick")
+	path.Quiet = true
+	s.pass(time.Second)
+	require.Len(t, s.c.WantedVoters(), 3)
+}
+
+func TestALossyRackWithMostOfTheNodesHasOneVoter(t *testing.T) {
+	s := idleRacks(t, "a1", "b1", "c1", "c2", "c3")
 	for _, up := range s.ups {
 		for _, peer := range s.sent[up.Hello.Name].Orders.Sounded {
 			if up.Hello.Domain == "c" || peer.Name[0] == 'c' {

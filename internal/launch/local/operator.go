@@ -81,7 +81,7 @@ func (c *Cluster) obstacle(status *pb.Status) string {
 			voters++
 		}
 	}
-	running, racks := 0, map[string]bool{}
+	running := map[string]int{}
 	for _, node := range c.Nodes() {
 		if c.Pid(node.Index) == 0 {
 			continue
@@ -89,10 +89,9 @@ func (c *Cluster) obstacle(status *pb.Status) string {
 		if !up[node.Name] {
 			return node.Name + " has not joined"
 		}
-		running++
-		racks[node.Rack] = true
+		running[node.Rack]++
 	}
-	if want := roles.VoterCount(running, len(racks)); voters < want {
+	if want := roles.VoterCount(running); voters < want {
 		return fmt.Sprintf("%d of %d voters are in place", voters, want)
 	}
 	return ""

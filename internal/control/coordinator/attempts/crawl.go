@@ -60,8 +60,8 @@ func (at *Attempts) noteCrawls(a *Attempt) {
 		if !done {
 			took = at.serving(a, p.Node)
 		}
-		// One that has already moved far more than the others has a state that packs less well.
-		if took <= limit(p.Node) || p.Progress > usualWork*3/2 {
+		// One that has already moved far more than its size accounts for has a state that packs less well.
+		if took <= limit(p.Node) || p.Progress > usualWork(p.Node)*3/2 {
 			continue
 		}
 		c := at.crawls[p.Node]
@@ -73,14 +73,17 @@ func (at *Attempts) noteCrawls(a *Attempt) {
 	}
 }
 
-// usualWork is the median of the bytes that the nodes which are done have hashed, written and sent.
-func (t *timeline) usualWork() int64 {
-	var work []int64
+// usualWork gives the median of the bytes that the nodes which are done have hashed, written and sent, scaled up for a larger state.
+func (t *timeline) usualWork() func(*fleet.Node) int64 {
+	var work, sizes []int64
 	for n := range t.done {
-		work = append(work, t.progress[n])
+		work, sizes = append(work, t.progress[n]), append(sizes, n.StateBytes())
 	}
 	slices.Sort(work)
-	return work[len(work)/2]
+	slices.Sort(sizes)
+	return func(n *fleet.Node) int64 {
+		return int64(float64(work[len(work)/2]) * max(1, float64(n.StateBytes())/float64(max(1, sizes[len(sizes)/2]))))
+	}
 }
 
 // forgiveCrawls takes in that another attempt is the oldest. It counts for the nodes that kept up with the last.

@@ -26,10 +26,14 @@ func (ro *Roles) AvoidRun(number uint64) bool {
 	return true
 }
 
-// VoterCount is the size of the Raft group. With three domains or more, it outlives any one.
-func VoterCount(nodes, domains int) int {
+// VoterCount is the size of the Raft group, for so many nodes in each domain. With three domains or more, none has a majority of it.
+func VoterCount(sizes map[string]int) int {
+	nodes, seats := 0, 0
+	for _, size := range sizes {
+		nodes, seats = nodes+size, seats+min(size, 2)
+	}
 	switch {
-	case nodes >= 5 && domains >= 3:
+	case seats >= 5:
 		return 5
 	case nodes >= 3:
 		return 3
@@ -41,7 +45,7 @@ func VoterCount(nodes, domains int) int {
 func (ro *Roles) WantedVoters() []*pb.Voter {
 	self := ro.fleet.Self()
 	returning := slices.ContainsFunc(ro.voters, func(v *pb.Voter) bool { return !ro.Seated(v) })
-	if ro.wantedVoters != nil || self == nil || !self.Live() || returning && !ro.fleet.Gathered() {
+	if ro.wantedVoters != nil || self == nil || !self.Live() || returning && (!ro.fleet.Gathered() || slices.ContainsFunc(ro.voters, ro.droppedOut)) {
 		return ro.wantedVoters
 	}
 	var current []string
@@ -61,15 +65,28 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 	return ro.wantedVoters
 }
 
+// droppedOut reports whether a voter is down, though it is alive behind a lossy path and is not called sick.
+// If the leader's domain is the sick one, to fill that seat could give it the majority.
+func (ro *Roles) droppedOut(v *pb.Voter) bool {
+	n := ro.fleet.Named(v.Name)
+	if n == nil || n.Live() || ro.fleet.Sick(n) || !ro.fleet.AwaitsLiving(n.Changed()) {
+		return false
+	}
+	lossy := func(p *pb.Path) bool { return p.From == v.Name && p.Lossy > 0 && !p.Quiet }
+	return slices.ContainsFunc(ro.Sounded(n), func(peer *fleet.Node) bool {
+		return peer.Live() && slices.ContainsFunc(peer.Up().GetReport().GetPaths(), lossy)
+	})
+}
+
 // seats is VoterCount, or fewer if that many would give the majority to nodes that lose packets. Each commit would wait for those.
 func (ro *Roles) seats() int {
-	sound := 0
+	sound, sizes := 0, map[string]int{}
 	for _, n := range ro.fleet.Live() {
-		if ro.fleet.Standing(n).Sick.GetCause() != pb.Ailment_LOSS {
+		if sizes[n.Domain()]++; ro.fleet.Standing(n).Sick.GetCause() != pb.Ailment_LOSS {
 			sound++
 		}
 	}
-	return min(VoterCount(len(ro.fleet.Live()), ro.fleet.Domains()), max(3, 2*sound-1))
+	return min(VoterCount(sizes), max(3, 2*sound-1))
 }
 
 // electable returns the nodes that are well. It adds as few sick ones as give count voters, in enough domains to outlive any one.
