@@ -55,6 +55,15 @@ func around(share, others float64, names ...string) network {
 	}
 }
 
+func behindOneSwitch(racks ...string) network {
+	return func(from, to Node) float64 {
+		if slices.Contains(racks, from.Domain) != slices.Contains(racks, to.Domain) {
+			return 0.33
+		}
+		return 0
+	}
+}
+
 func parted(one string, others ...string) network {
 	return func(from, to Node) float64 {
 		if from.Domain == one && slices.Contains(others, to.Domain) || to.Domain == one && slices.Contains(others, from.Domain) {
@@ -82,6 +91,10 @@ func TestWhoIsBlamedForBadPaths(t *testing.T) {
 		"a rack at 50%":         {3, 2, around(0.5, 0, "r1"), nil, []string{"r1 loses packets"}},
 		"a rack of many":        {64, 16, around(0.05, 0.001, "r9"), nil, []string{"r9 loses packets"}},
 		"two of many":           {32, 8, around(0.2, 0, "r3", "r9"), nil, []string{"r3 loses packets", "r9 loses packets"}},
+		"two of five":           {5, 2, around(0.33, 0, "r1", "r2"), nil, []string{"r1 loses packets", "r2 loses packets"}},
+		"three of eight":        {8, 4, around(0.33, 0, "r1", "r2", "r6"), nil, []string{"r1 loses packets", "r2 loses packets", "r6 loses packets"}},
+		"half of them":          {4, 4, around(0.33, 0, "r1", "r2"), nil, nil},
+		"two behind one switch": {5, 2, behindOneSwitch("r1", "r2"), nil, []string{"r1 loses packets", "r2 loses packets"}},
 		"a rack that drops out": {4, 4, around(0.5, 0, "r1"), []string{"r1"}, []string{"r1 loses packets"}},
 		"one node":              {4, 2, around(0.3, 0, "n3"), nil, []string{"n3 loses packets"}},
 		"one in two racks":      {2, 4, around(0.3, 0, "n3"), nil, []string{"n3 loses packets"}},
@@ -100,7 +113,7 @@ func TestWhoIsBlamedForBadPaths(t *testing.T) {
 }
 
 func TestAGeneralLossBlamesNobody(t *testing.T) {
-	for _, shape := range [][3]int{{3, 1, 500}, {3, 2, 500}, {4, 2, 500}, {8, 1, 500}, {4, 8, 100}, {64, 32, 3}} {
+	for _, shape := range [][3]int{{3, 1, 500}, {3, 2, 500}, {4, 2, 500}, {5, 1, 500}, {5, 2, 500}, {8, 1, 500}, {8, 2, 200}, {4, 8, 100}, {64, 32, 3}} {
 		for _, share := range []float64{0.001, 0.005, 0.01, 0.02, 0.05, 0.2, 0.5, 1} {
 			for seed := range uint64(shape[2]) {
 				require.Empty(t, verdicts(sounded(seed, shape[0], shape[1], around(0, share))), "%v at %v, seed %d", shape, share, seed)

@@ -21,6 +21,8 @@ const (
 	// Fewer than fewPaths others may be clear by chance, and then only sureScore will do.
 	fewPaths  = 8
 	sureScore = 5
+	// Up to mostHidden lossy domains are found though none stands out alone. Each costs another pass over the paths.
+	mostHidden = 3
 )
 
 // Afflicted reports whether several of one node's own paths are bad. It cannot tell whether the others' are any better.
@@ -208,8 +210,26 @@ func sickens(score, least float64, already bool, others mean) bool {
 	return others.count > 0 && score >= max(least, standsOut*others.value())
 }
 
-func (s *Survey) lossyDomain(r *Record) (worst *Finding) {
-	sc, most := s.scores(), 0.0
+func (s *Survey) lossyDomain(r *Record) *Finding { return s.lossyAmong(r, 1) }
+
+// lossyAmong looks for the nth of some lossy domains, whose paths hide each other. If none stands out, it sets the worst aside
+// and looks again, as long as those would be fewer than the rest.
+func (s *Survey) lossyAmong(r *Record, nth int) *Finding {
+	sc := s.scores()
+	if f := sc.standingOut(r); f != nil || nth == mostHidden || 2*(nth+1) >= len(sc.domains) {
+		return f
+	}
+	worst := slices.MaxFunc(sc.domains, func(a, b *domainScores) int { return cmp.Compare(a.paths.value(), b.paths.value()) })
+	if worst.paths.value() < domainScore {
+		return nil
+	}
+	touches := func(p Path) bool { return sc.homes[p.From] == worst || sc.homes[p.To] == worst }
+	rest := Survey{s.Nodes, slices.DeleteFunc(slices.Clone(s.Paths), touches)}
+	return rest.lossyAmong(r, nth+1)
+}
+
+func (sc scores) standingOut(r *Record) (worst *Finding) {
+	most := 0.0
 	for _, d := range sc.domains {
 		subject := Subject{d.name, true}
 		if d.paths.value() > most && sickens(d.usual(), domainScore, r.IsSick(subject), sc.all.without(d.paths)) {
