@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -125,6 +126,29 @@ func TestARackThatCrawlsIsSickWithinOneSaveAndOneThatStallsIsNot(t *testing.T) {
 	}
 }
 
+func TestARackIsSickIfItsFewLargeShardsCrawl(t *testing.T) {
+	s := inRacks(t, "c3", "c4", "c5")
+	large := s.ups[4:6]
+	for _, up := range s.ups {
+		run := up.Report.Runs[0]
+		run.Attempts = []*pb.AttemptReport{{Seq: 1, Progress: 100, Bundle: &pb.Bundle{Id: rand.Uint64(), Ranks: run.Ranks}}}
+		if slices.Contains(large, up) {
+			run.StateBytes = 8
+			continue
+		}
+		for _, holder := range []*pb.Up{s.ups[0], s.ups[2]} {
+			holder.Report.Holdings = append(holder.Report.Holdings, &pb.Holding{Bundle: run.Attempts[0].Bundle.Id, Run: "run", Seq: 1, Synced: true})
+		}
+	}
+	for range 12 {
+		for _, up := range large {
+			up.Report.Runs[0].Attempts[0].Progress++
+		}
+		s.pass(time.Second)
+	}
+	require.Len(t, s.sick(), 5)
+}
+
 func TestTwoRacksThatCrawlWithEachOthersCopiesFirstGetOtherPartners(t *testing.T) {
 	s := inRacks(t, "d1", "d2")
 	partner := func() string { return s.sent["a1"].Orders.Partners[0].Domain }
@@ -220,4 +244,13 @@ func TestALossyRackWithMostOfTheNodesHasOneVoter(t *testing.T) {
 	}
 	require.ElementsMatch(t, []string{"a1", "b1", "c1"}, voters)
 	require.NotEmpty(t, s.c.SickPeers())
+
+	// To trade one sick voter for another takes a fourth, and then each commit needs a sick one.
+	seated := []*pb.Voter{{Name: "a1", Incarnation: 1}, {Name: "b1", Incarnation: 1}, {Name: "c3", Incarnation: 1}}
+	s.c.SetVoters(seated)
+	for range 2 {
+		s.pass(5 * time.Second)
+		require.True(t, slices.ContainsFunc(s.c.WantedVoters(), func(v *pb.Voter) bool { return proto.Equal(v, seated[2]) }))
+		s.c.Disconnect(5, s.now)
+	}
 }

@@ -43,9 +43,12 @@ func VoterCount(sizes map[string]int) int {
 
 // WantedVoters returns who should vote, or nil while that is not yet clear.
 func (ro *Roles) WantedVoters() []*pb.Voter {
+	if slices.ContainsFunc(ro.wantedVoters, func(v *pb.Voter) bool { return !ro.Seated(v) && !ro.droppedOut(v) }) {
+		ro.wantedVoters = nil
+	}
 	self := ro.fleet.Self()
 	returning := slices.ContainsFunc(ro.voters, func(v *pb.Voter) bool { return !ro.Seated(v) })
-	if ro.wantedVoters != nil || self == nil || !self.Live() || returning && (!ro.fleet.Gathered() || slices.ContainsFunc(ro.voters, ro.droppedOut)) {
+	if ro.wantedVoters != nil || self == nil || !self.Live() || returning && (!ro.fleet.Gathered() || ro.awaitsVoter()) {
 		return ro.wantedVoters
 	}
 	var current []string
@@ -60,16 +63,24 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 		chosen[max(0, slices.IndexFunc(chosen, func(n *fleet.Node) bool { return n.Domain() == self.Domain() }))] = self
 	}
 	for _, n := range chosen {
-		ro.wantedVoters = append(ro.wantedVoters, &pb.Voter{Name: n.Name(), Incarnation: n.Hello().Incarnation, Address: n.Hello().ControlAddress})
+		v := &pb.Voter{Name: n.Name(), Incarnation: n.Hello().Incarnation, Address: n.Hello().ControlAddress}
+		if i := slices.IndexFunc(ro.voters, func(seat *pb.Voter) bool { return seat.Name == v.Name }); i >= 0 && !n.Live() {
+			v = ro.voters[i] // this leader may never have met it
+		}
+		ro.wantedVoters = append(ro.wantedVoters, v)
 	}
 	return ro.wantedVoters
 }
 
-// droppedOut reports whether a voter is down, though it is alive behind a lossy path and is not called sick.
-// If the leader's domain is the sick one, to fill that seat could give it the majority.
+// awaitsVoter reports whether one has dropped out that is not called sick. If the leader's domain is the sick one, to fill that seat could give it the majority.
+func (ro *Roles) awaitsVoter() bool {
+	return slices.ContainsFunc(ro.voters, func(v *pb.Voter) bool { return ro.droppedOut(v) && !ro.fleet.Sick(ro.fleet.Named(v.Name)) })
+}
+
+// droppedOut reports whether a voter is down, though it is alive behind a lossy path.
 func (ro *Roles) droppedOut(v *pb.Voter) bool {
 	n := ro.fleet.Named(v.Name)
-	if n == nil || n.Live() || ro.fleet.Sick(n) || !ro.fleet.AwaitsLiving(n.Changed()) {
+	if n == nil || n.Live() || !ro.fleet.AwaitsLiving(n.Changed()) {
 		return false
 	}
 	lossy := func(p *pb.Path) bool { return p.From == v.Name && p.Lossy > 0 && !p.Quiet }
@@ -92,7 +103,7 @@ func (ro *Roles) seats() int {
 // electable returns the nodes that are well. It adds as few sick ones as give count voters, in enough domains to outlive any one.
 func (ro *Roles) electable(count int) []*fleet.Node {
 	nodes := ro.well(ro.fleet.Live())
-	sick := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), func(n *fleet.Node) bool { return !ro.fleet.Sick(n) })
+	sick := ro.sickCandidates()
 	for domains := fleet.CountDomains(nodes); domains < min(3, ro.fleet.Domains()); domains++ {
 		i := slices.IndexFunc(sick, func(n *fleet.Node) bool {
 			return !slices.ContainsFunc(nodes, func(m *fleet.Node) bool { return m.Domain() == n.Domain() })
@@ -103,6 +114,18 @@ func (ro *Roles) electable(count int) []*fleet.Node {
 		}
 	}
 	return append(nodes, sick[:max(0, count-len(nodes))]...)
+}
+
+// sickCandidates puts first those that vote, even if they have dropped out. While one takes another's seat, a majority may need either.
+func (ro *Roles) sickCandidates() []*fleet.Node {
+	var voting []*fleet.Node
+	for _, v := range ro.voters {
+		if n := ro.fleet.Named(v.Name); (ro.Seated(v) || ro.droppedOut(v)) && !slices.Contains(voting, n) {
+			voting = append(voting, n)
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), func(n *fleet.Node) bool { return slices.Contains(voting, n) })
+	return slices.DeleteFunc(append(voting, others...), func(n *fleet.Node) bool { return !ro.fleet.Sick(n) })
 }
 
 // Seated reports whether a voter's process is connected.

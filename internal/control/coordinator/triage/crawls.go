@@ -12,8 +12,8 @@ import (
 // Otherwise either end may be thin, so it doubts the partners. They then get no copies, and the next save tells.
 func (tr *Triage) judgeCrawls(working []*fleet.Node) {
 	unproven := tr.unprovenPartners(working)
-	crawling := mostly(working, tr.attempts.Crawls)
-	guilty := mostly(working, func(n *fleet.Node) bool { return tr.attempts.Crawls(n) && len(unproven(n)) == 0 })
+	crawling := largely(working, tr.attempts.Crawls)
+	guilty := largely(working, func(n *fleet.Node) bool { return tr.attempts.Crawls(n) && len(unproven(n)) == 0 })
 	if half := fleet.CountDomains(working) / 2; len(guilty) > half || len(crawling) > max(2, half) {
 		return
 	}
@@ -30,6 +30,12 @@ func (tr *Triage) judgeCrawls(working []*fleet.Node) {
 			}
 		}
 	}
+}
+
+// largely adds to mostly the domains in which those nodes have most of the bytes. A thin link may be enough for the small shards.
+func largely(nodes []*fleet.Node, test func(*fleet.Node) bool) []fitness.Subject {
+	domains := mostly(nodes, test)
+	return append(domains, slices.DeleteFunc(mostlyBy((*fleet.Node).StateBytes, nodes, test), func(d fitness.Subject) bool { return slices.Contains(domains, d) })...)
 }
 
 // unprovenPartners returns what lists those of a node's partners for whose domain no other speaks. A working node

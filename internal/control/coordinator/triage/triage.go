@@ -213,14 +213,21 @@ func (tr *Triage) blame(nodes []*fleet.Node, cause pb.Ailment_Cause, shared []fi
 }
 
 // mostly returns the domains in which several of these nodes pass the test, and more than fail it.
-func mostly(nodes []*fleet.Node, test func(*fleet.Node) bool) (domains []fitness.Subject) {
-	all, passed := map[string]int{}, map[string]int{}
+func mostly(nodes []*fleet.Node, test func(*fleet.Node) bool) []fitness.Subject {
+	return mostlyBy(func(*fleet.Node) int64 { return 1 }, nodes, test)
+}
+
+func mostlyBy(weight func(*fleet.Node) int64, nodes []*fleet.Node, test func(*fleet.Node) bool) (domains []fitness.Subject) {
+	passed, surplus := map[string]int{}, map[string]int64{}
 	for _, n := range nodes {
-		if all[n.Domain()]++; test(n) {
-			if passed[n.Domain()]++; passed[n.Domain()] == 2 {
-				domains = append(domains, domainOf(n))
-			}
+		if !test(n) {
+			surplus[n.Domain()] -= weight(n)
+			continue
+		}
+		surplus[n.Domain()] += weight(n)
+		if passed[n.Domain()]++; passed[n.Domain()] == 2 {
+			domains = append(domains, domainOf(n))
 		}
 	}
-	return slices.DeleteFunc(domains, func(d fitness.Subject) bool { return 2*passed[d.Name] <= all[d.Name] })
+	return slices.DeleteFunc(domains, func(d fitness.Subject) bool { return surplus[d.Name] <= 0 })
 }
