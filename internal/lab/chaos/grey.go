@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -104,3 +105,19 @@ func thins(r *runner, nodes []int) {
 }
 
 func allThin(r *runner, _ []int) { thins(r, r.nodes) }
+
+func allSlowDisks(r *runner, _ []int) {
+	for _, node := range r.nodes {
+		slowDisk(r, node)
+	}
+}
+
+// with strikes a second rack too, as if both were behind one switch.
+func with(rack int, ails ailment) ailment {
+	return func(r *runner, nodes []int) { ails(r, slices.Concat(nodes, r.racks[rack])) }
+}
+
+func noDatagrams(r *runner, _ []int) {
+	r.note(history.Slow, "it gets no datagrams", r.nodes...)
+	r.must(filter("meta l4proto udp"))
+}

@@ -17,12 +17,14 @@ import (
 // grey is a job under kedge run, with a rank on each node but the last rack's, and a rack that falls sick for good.
 type grey struct {
 	ails   ailment
-	racks  []int  // the one that it strikes, and any other that could as well be blamed; none if all are struck alike
-	layout []int  // by default, three racks of two and two spares
-	phase  string // by default the seed picks one
-	lead   bool   // the leader is in the rack
-	dire   bool   // the job has to stay on nodes that may save nothing
-	heavy  bool   // each link has a limit, and a save takes a fifth of it
+	racks  []int   // the one that it strikes, and any other that could as well be blamed; none if all are struck alike
+	layout []int   // by default, three racks of two and two spares
+	phase  string  // by default the seed picks one
+	lead   bool    // the leader is in the rack
+	dire   bool    // the job has to stay on nodes that may save nothing
+	heavy  bool    // each link has a limit, and a save takes a fifth of it
+	shares []int64 // each rank's state, in fifths of the usual; by default all have five
+	adjust func(*scenario)
 }
 
 const (
@@ -33,6 +35,7 @@ const (
 
 func greyScenarios() (all []scenario) {
 	one, spares, few := []int{1}, []int{3}, []int{2, 2, 2, 1}
+	uneven, diskless := []int64{10, 1, 3, 8, 1, 5}, func(s *scenario) { s.diskless, s.memory = true, 256<<20 }
 	for _, s := range []struct {
 		name string
 		grey
@@ -57,6 +60,15 @@ func greyScenarios() (all []scenario) {
 		{"parted-from-leader", grey{ails: partedFrom(1), racks: []int{3, 1}, layout: few, lead: true}},
 		{"all-lossy", grey{ails: allLose(5)}},
 		{"all-thin", grey{ails: allThin, heavy: true}},
+		{"all-thin-uneven", grey{ails: allThin, heavy: true, shares: uneven}},
+		{"all-thin-large-rack", grey{ails: allThin, heavy: true, shares: []int64{1, 1, 5, 5, 1, 1}}},
+		{"all-thin-small-rack", grey{ails: allThin, heavy: true, shares: []int64{5, 5, 1, 1, 5, 5}}},
+		{"all-thin-diskless", grey{ails: allThin, heavy: true, shares: uneven, adjust: diskless}},
+		{"all-slow-disks", grey{ails: allSlowDisks, shares: uneven, adjust: func(s *scenario) { s.root = true }}},
+		{"no-datagrams", grey{ails: noDatagrams}},
+		{"thin-uneven", grey{ails: thins, racks: one, heavy: true, layout: []int{4, 4, 4, 4}, shares: []int64{10, 1, 3, 5, 1, 8, 1, 10, 1, 5, 8, 3}}},
+		{"thin-diskless", grey{ails: thins, racks: one, heavy: true, adjust: diskless}},
+		{"two-racks", grey{ails: with(2, loses(33)), racks: []int{1, 2}, layout: []int{2, 2, 2, 2, 4}}},
 	} {
 		next := scenario{name: "grey-" + s.name, script: s.play, layout: s.layout, bytes: 256 << 10, pace: time.Second}
 		if next.layout == nil {
@@ -64,6 +76,9 @@ func greyScenarios() (all []scenario) {
 		}
 		if s.heavy {
 			next.bytes, next.linkRate, next.plainStore = 4<<20, fmt.Sprint(greyMbits, "mbit"), true
+		}
+		if s.adjust != nil {
+			s.adjust(&next)
 		}
 		all = append(all, next)
 	}
@@ -73,7 +88,7 @@ func greyScenarios() (all []scenario) {
 // play leaves it to the checker to count the relaunches. The time until the job has its pace again is only reported.
 func (g grey) play(r *runner) {
 	spares := len(r.racks[len(r.racks)-1])
-	end := startGrey(r, spares)
+	end := startGrey(r, spares, g.shares)
 	awaitEvent(r, "a first durable checkpoint", history.Durable)
 	var victims []int
 	var domains []string
@@ -93,7 +108,7 @@ func (g grey) play(r *runner) {
 	}
 	if g.phase == midRestore {
 		end()
-		end = startGrey(r, spares)
+		end = startGrey(r, spares, g.shares)
 	}
 	// A drain begins as a checkpoint is saved.
 	awaitEvent(r, "a "+g.phase, map[string]history.Op{midSave: history.Checkpoint, midDrain: history.Saved, midRestore: history.Probe}[g.phase])
@@ -141,12 +156,16 @@ func misplaced(s *pb.Status, domains []string) string {
 }
 
 // startGrey starts kedge run on a job that has no end, and returns what kills it.
-func startGrey(r *runner, spares int) (end func()) {
+func startGrey(r *runner, spares int, shares []int64) (end func()) {
 	log, err := os.OpenFile(r.cluster.LogPath("run"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	r.must(err)
 	defer log.Close()
+	bytes := fmt.Sprint(r.bytes)
+	for rank, fifths := range shares {
+		bytes = fmt.Sprintf("KEDGE_RANK == %d ? %d : %s", rank, r.bytes*fifths/5, bytes)
+	}
 	rank := fmt.Sprintf(`exec "$0" chaos rank --history "$1" --run $KEDGE_RUN --rank $KEDGE_RANK --size $KEDGE_SIZE --node "${KEDGE_SOCKET##*/}" `+
-		"--bytes %d --even --mode copy --pace %v --steps -1", r.bytes, r.pace)
+		"--bytes $((%s)) --even --mode copy --pace %v --steps -1", bytes, r.pace)
 	launcher := exec.CommandContext(r.watching, r.cluster.Binary(), "run", "--dir", r.Dir, "--spares", fmt.Sprint(spares), "--ranks", fmt.Sprint(len(r.nodes)-spares),
 		"--", "sh", "-c", rank, r.cluster.Binary(), historyPath(r.Dir))
 	launcher.Stdout, launcher.Stderr = log, log
