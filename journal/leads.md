@@ -8,7 +8,7 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 ### The leader and the nodes
 
-- A lossy leader now and then costs more than 15 s, and a thin rack in which only one node crawls is not replaced. [sick-racks.md](sick-racks.md) has those and the other gaps.
+- A lossy leader now and then costs more than 15 s, and a thin rack in which only one node crawls is replaced late or never. [sick-racks.md](sick-racks.md) has those and the other gaps.
 - When two racks lose each other and the leader has its majority in the smaller one, the larger stays down for as long as that lasts. Whether `kedge run` copes was not tried.
   A job under `kedge run` once stood still for 75 s, when one rack had just thawed and the leader's was then cut off. The leader kept its lease with 3 of 9 nodes up.
 - With `--keep 1000`, saves slow to 100 ms each and worse.

@@ -31,7 +31,10 @@ fourth voter for a while. The last step closes that, though these runs show no g
 - **Two lossy racks of five** hid each other, since each was compared with paths that included the other's. They were not both left within 75 s. The worst racks are now set aside while another is judged, and the job
   is back after 10 to 13 s and one relaunch. A first version took 53 s: two racks behind one switch reach each other well, so neither scored high enough to be set aside.
 - **A thin rack with uneven shards** was not found. A node's bytes were compared with the median node's, whatever its size, and most nodes had to crawl though the link was enough for the small shards.
-  Both now go by size. With racks of four, the job is back after 13 s. A rack in which only one node crawls is still not blamed.
+  Both now go by size. With racks of four, the job is back after 13 s. A rack in which only one node crawls is still blamed late or never: one run took 64 s, and in another the rack still got copies after 75 s.
+- **A lossy leader** in an idle rack took 6, 6, 9, 14, 26 and 27 s. In one slow run it and its neighbor each won an election after it had resigned. A seat with no clear path was then made to wait
+  three election timeouts before it stood. That gave 7 to 20 s in 15 runs, with 5 over 15 s, and would slow every election under a general loss. It was not kept.
+  Most of the time goes before the leader resigns (6 to 9 s), and before the voters notice (4 to 8 s). To drop its unsent Raft messages as it resigns was not tried.
 
 ## What held
 

@@ -69,7 +69,7 @@ In 50 scripts and the launcher's and agent's Go tests, at that load, only the ra
 - A rack that took the leader with it was back before the next leader called the roll, so its outage never counted, and it was handed the lead again.
 
 ## Not solved
-- A lossy leader now and then costs more than 15 s, and a thin rack in which only one node crawls is not blamed. [A later test](sick-racks-under-test.md) has the figures.
+- A lossy leader now and then costs more than 15 s, and a thin rack in which only one node crawls is blamed late or never. [A later test](sick-racks-under-test.md) has the figures.
 - Two racks that crawl with each other's copies take until a later checkpoint to be told apart.
 - Soundings take the network of the control port. Loss on a separate fabric for copies shows only as lateness.
 - The leeway that a lossy leader has raised fades only over minutes, so the next silent death is found later.
