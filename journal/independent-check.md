@@ -158,3 +158,38 @@ nothing now counts the bytes of a last drain after an outage; a test of hedging 
 After the fixes above, a record of all eleven jobs had 204 faults, 1,427 saves and 332 restores. It found no wrong byte and no loss, and raised one alarm:
 [a diskless job could not restore after a rollback](bugs/rollback-behind-pins.md), which is open. The checker caught 166 planted lies and missed one, an emptied list of checkpoints in that same job.
 That check forgets earlier saves at a rollback, and the job saved nothing after it.
+
+## A record of hand-overs, sick racks and ensembles
+
+A model that wrote none of the code added nine jobs to that recorder. They run under `kedge run`, on hosts that each have a network namespace and a disk, with a directory as the store.
+Every cell of their 3 MB depends on each step so far and on the run that took it, so a restore cannot mix two runs' work on one step unseen.
+
+| Jobs | Faults | Checks, besides bytes, rows, IDs, pins and the choice of checkpoint |
+|---|---|---|
+| Two chains of hand-overs, onto 2 to 6 ranks | Either side, a leader or a rack is killed or frozen, or the sides lose each other, at one of four stages. At the release the old nodes are wiped, and often a new rack. | No two allocations commit, and every kept checkpoint verifies. Without a fault, no step is done twice and the store is not read. After a failure, the old side goes on. |
+| One with `--same-nodes` | No rack, one or two are replaced, or all nodes are killed. | Pins are durable at the stop. A loss is told, and needs two racks. |
+| Two with spares | A rack loses 10 to 50% of its packets, flaps, or is cut off one way or from some racks. All links get thin or lossy. | The ranks and the lead leave that rack, in at most two relaunches. No other node is replaced. |
+| One with `--keep 100` | Racks are sick, killed, wiped or frozen, or get an old disk. | Each list has the last 100, their copies verify, and a rollback by 75 restores. |
+| Three members of an ensemble | One node or most die for good, and racks freeze or are sick. | No node has two members' ranks, and all finish. |
+
+Two runs of three wait before they restore, so that Kedge reads ahead. Only the bytes of that are checked, and not its time.
+
+The first record of all twenty jobs that had no fault of the recorder's own had 125 faults, 1,837 saves and 182 restores, and raised no alarm. The checker caught all 308 planted lies.
+It now also catches the one that it missed last time, since a list must hold the newest durable step or a later one. No record had a wrong byte or a loss. Records of single features found three stalls:
+
+- **A dead successor was awaited for a checkpoint that it had deleted,** in 2 of about 110 hand-overs. The cession names a checkpoint that is kept only for its drain. The successor has the donors forget it, and dies before
+  the store log says so. The old side then waits 20 times `--restore-wait`, and serves no other hand-over meanwhile. A story shows it. Writing a log entry at the deletion does not cure it, since the nodes hear first.
+- **A member in two racks stopped beside free spares,** when the rack that was cut off kept the lease. No spare could join that half. A script showed it in 5 runs of 5 with a save under way, and in 1 of 6 without.
+  By the code, a half gives way only once its nodes no longer report the run.
+- **A member in two racks hardly saved while one lost 20% of its packets.** Losses can be told only among three domains, and an ensemble's spares have no agents.
+
+Twice, a member also relaunched on a former node that was still held to be sick, and left it within a second or so for a spare.
+
+These alarms were the recorder's:
+
+- A rollback gives its checkpoint a new ID.
+- `kedge verify` fails for a lost checkpoint even if it was passed over.
+- While all the old nodes are frozen, the successor lists only the durable checkpoints.
+- An overloaded job may have no restore that promise 1 binds, so a lie about one is caught under promise 4.
+
+The new jobs had no Slurm, no watched or diskless hand-over, no outage of the store, and no single thin rack. A member is required to save only once its rack has healed.
