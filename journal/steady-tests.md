@@ -80,6 +80,7 @@ Then the Go tests with the race detector, the scripts and the planted bugs ran a
 | The planted `members-unheard-of` was missed in 4 runs of 7 | Partners are a matter of timing, and the nodes that return first can have the whole checkpoint. | The scenario removes their copies. It was then caught in 6 runs of 6, and 3 runs of 3 passed without it. |
 | The planted `hasty-refusal` was missed once | The checker files the refusal under promise 2 if the drain has ended. | Either number counts. |
 | The simulation had not ended after 10 minutes | The detector made 94 s of processor time into more than 1,000 s, and took 9 GB. | It runs without the detector, since each world has one thread. |
+| `uneven-load-skips`, at a load of 700 | An agent peaked at 2.70 states, against a bound of 2.65. But the script leaves that node 2.99 free. | Each node's bound is what it has free. |
 | Slurm's `TestRehearsal`, earlier | Three rehearsals shared a limit of 3 minutes, and had started over 55 steps by then. | The limit bounds the job's silence. |
 
 The runner had also never asked the sandbox for a network of its own. It does now.

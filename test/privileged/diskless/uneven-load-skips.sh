@@ -15,5 +15,6 @@ for step in 1 2 3 4; do must call $step; done
 unlisted_drain && two_copies || wrong "the copies are not as they should be: $(op list)"
 [ "$(op events | grep -c '"kind":"drain"')" = 1 ] || wrong "the drain began again"
 ! noted skipped || wrong "the status speaks of skips: $(op status)"
-stayed_within
+FREE=$((FREE + 100 - 66)) stayed_within # a small node may fill what its ranks leave, as with a slow partner's copy
+((peak[a0] <= FREE && peak[a1] <= FREE)) || wrong "a large node took over $FREE: $(declare -p peak)"
 right "no call was skipped"
