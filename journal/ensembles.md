@@ -30,6 +30,11 @@ A lone job's spares vote. A member's do not, so a member of one node loses its w
 A spare's agent cannot help, as "the rest form no cluster". The manual's way on is a new allocation, so the member takes it: if no cluster serves and most of its nodes run no command, it claims spares, and starts all its agents again under a new allocation's name.
 The whole new set must run a command first. Otherwise an outage of both Slurm's controller and the store would end healthy agents.
 
+A model then cut a member's nodes off under Slurm, and left them their store. The old agents kept the lease, so those on the spares were refused. After two minutes the member gave up with 70, said that the job had gone on in another allocation, and kept four nodes.
+So when no node answers, a member now reads the lease before and after its probe, and claims nothing while that moves. With the same cut, lasting 90 s, two members used no spare and went on without a relaunch.
+The first version forgot what it had seen between probes, and one of six members still claimed a spare, probably after a stall of the renewals. A lease that has moved must now stand still for 30 s.
+Taking the store from the old agents was rejected: their ranks may still be running and saving.
+
 ## The allocation's end
 
 - A member that wants a requeue leaves, and waits until every other has left or is proven dead. One of the waiting ones is then granted it. Having the last to leave do it was rejected, since that one may be killed, or lack `--requeue`.

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,10 +11,13 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/store"
 )
 
 // reserve gets a member of an ensemble the nodes that its supervisor lacks. A job that is no member has a nil one.
@@ -31,6 +35,7 @@ type reserve struct {
 	leaderless time.Time     // since when
 	rested     time.Time     // when the next errand may begin
 	errand     chan delivery // nil unless one is under way
+	renewed    time.Time     // when an errand last saw the lease move while no node ran a command
 	trouble    string        // as last reported
 }
 
@@ -150,9 +155,20 @@ func (r *reserve) claim(ctx context.Context, n int, spent, unfit []string) deliv
 // rebuild delivers a whole set of nodes, if most of the member's run no command. All
 // of the new set must, which tells dead nodes from a scheduler or a network that is away.
 func (r *reserve) rebuild(ctx context.Context, nodes, spent []string) delivery {
+	before, began := r.pulse(ctx), time.Now()
 	dead := r.silentOf(ctx, nodes)
 	if 2*len(dead) <= len(nodes) {
 		return delivery{}
+	}
+	// Agents that cannot be stopped, and still renew their lease, would keep new ones out of the store.
+	if len(dead) == len(nodes) {
+		rpc.Sleep(ctx, waits.AskTimeout-time.Since(began))
+		if after := r.pulse(ctx); before != nil && after != nil && *after != *before {
+			r.renewed = time.Now()
+		}
+		if time.Since(r.renewed) < waits.JoinWait {
+			return delivery{err: errCutOff}
+		}
 	}
 	d := r.claim(ctx, r.size, slices.Concat(spent, dead), nil)
 	if silent := r.silentOf(ctx, d.nodes); len(silent) > 0 {
@@ -160,6 +176,28 @@ func (r *reserve) rebuild(ctx context.Context, nodes, spent []string) delivery {
 	}
 	d.anew = true
 	return d
+}
+
+var errCutOff = errors.New("the member's nodes run no command, but still hold its store, so it waits for them")
+
+// pulse changes for as long as some leader reaches the store.
+type pulse struct{ epoch, term, beat uint64 }
+
+// pulse returns nil if the store does not answer.
+func (r *reserve) pulse(ctx context.Context) *pulse {
+	var p pulse
+	if withStore(ctx, r.site.Store, waits.JoinWait, func(ctx context.Context, st store.Store) error {
+		entry, err := ledger.Read(ctx, st)
+		if err != nil {
+			return err
+		}
+		lease, err := ledger.ReadLease(ctx, st, entry)
+		p = pulse{entry.Epoch, lease.GetTerm(), lease.GetBeat()}
+		return err
+	}) != nil {
+		return nil
+	}
+	return &p
 }
 
 func (r *reserve) silentOf(ctx context.Context, nodes []string) []string {
