@@ -48,6 +48,17 @@ These were seen once.
 - `FuzzOpen` failed exactly at its time limit, with no input saved and its message lost. A further 300,000 runs passed.
 - On an overloaded machine, something killed a `kedge local up` in a script's set-up. The kernel had logged no lack of memory.
 
+### Ensembles, and the search for forgotten state
+
+A model found these with the real programs and a private Slurm. None lost a checkpoint.
+
+- A member [waits for cut-off nodes](ensembles.md#members-are-small) only if all of its nodes are silent, and it has seen their lease move. By the code, if two of three are cut off, or the lease stalls during the first probe, it still claims spares whose agents are refused. It can then take its own old agents for another allocation, exit with 70, and keep its nodes.
+- A running member whose nodes were all cut off waited for two minutes, until they returned, although `--node-wait` was 45 s.
+- Each member starts two guards of its own, all on the same two nodes. Those of a killed `kedge run` stay.
+- `--ensemble` of a plain file says to check `--store`. A member whose `srun -N` exceeds `--member-nodes` is told to ask sbatch for more nodes.
+- With a static mutex that a second thread often holds, the search took 3 minutes and proved nothing, though it listed the forgotten counter as possible. Probably a trial put the mutex back locked. The later trials leave out only flags and single words.
+- A trial puts back a static process ID too. A program that signals the process named there would use an ID from an earlier run.
+
 ## Repeated, and fixed
 
 Each test failed before its fix.
