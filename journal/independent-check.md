@@ -193,3 +193,6 @@ These alarms were the recorder's:
 - An overloaded job may have no restore that promise 1 binds, so a lie about one is caught under promise 4.
 
 The new jobs had no Slurm, no watched or diskless hand-over, no outage of the store, and no single thin rack. A member is required to save only once its rack has healed.
+
+A second record, of 109 faults, 1,635 saves and 158 restores, failed at a load of over 600 on 32 cores. The watched job met a fault every 10 s or so, its launches took about as long, and it saved nothing for 150 s.
+It saved as soon as the faults ended, and also under that seed's faults when it ran alone on a less busy machine. So the load is the likely cause, but nobody timed the parts of those launches.
