@@ -77,10 +77,22 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 	case directories:
 		ok = co.cat.Active
 	}
-	if !ok {
+	if !ok || co.onDonor(item) {
 		return Dispensable{}, false
 	}
 	return Dispensable{item, co.cat}, true
+}
+
+// onDonor reports whether the item may be part of what a donor has handed over. That stays until its release: if it
+// takes the job back, it waits for every checkpoint that the store log names, and that it no longer has.
+func (co *Collector) onDonor(item Item) bool {
+	switch it := item.(type) {
+	case Copy:
+		return it.Node.Donor()
+	case Record:
+		return it.Node.Donor() && !it.Node.HasAnother(co.cat.Find(it.ID))
+	}
+	return false
 }
 
 // RecordStays reports whether the nodes that have k's record go on keeping it. It is true for nil.
