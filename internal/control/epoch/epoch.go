@@ -75,7 +75,8 @@ func (w *Watcher) pace() timing.Pace {
 func (w *Watcher) lasts() time.Duration {
 	pace := w.pace()
 	lasts := pace.StrangersLease()
-	if w.Hello != nil && w.entry.RosterAllocation == w.Hello.Allocation && slices.ContainsFunc(w.entry.Roster, func(m *pb.Member) bool { return m.Name == w.Hello.Name }) {
+	missed := func(m *pb.Member) bool { return m.Name == w.Hello.Name && !m.Earlier }
+	if w.Hello != nil && w.entry.RosterAllocation == w.Hello.Allocation && slices.ContainsFunc(w.entry.Roster, missed) {
 		lasts = pace.Lease()
 	}
 	return lasts + w.writeSlack()
