@@ -30,9 +30,11 @@ type reserve struct {
 	nodes     atomic.Pointer[[]string] // those with agents, in the allocation's order
 	spent     []string                 // claimed, and given up for dead
 	awaited   map[string]time.Time     // agents that have yet to join, and when they were started
+	recruits  []string                 // spares claimed since the last founding, which have never joined
 	foundings int
 
 	leaderless time.Time     // since when
+	walledIn   bool          // perhaps: the job stands still for lack of nodes, and a spare has failed to join
 	rested     time.Time     // when the next errand may begin
 	errand     chan delivery // nil unless one is under way
 	renewed    time.Time     // when an errand last saw the lease move while no node ran a command
@@ -42,7 +44,7 @@ type reserve struct {
 // delivery is what an errand to the ensemble's place has brought.
 type delivery struct {
 	nodes  []string // that should have agents; nil if nothing changes
-	anew   bool     // too few of the old ones are left to form a cluster
+	anew   bool     // too few of the old ones are left to form a cluster, or too few reach it
 	silent []string // spares that turned out to be dead
 	err    error
 }
@@ -58,7 +60,7 @@ func (s *site) hosts() []string {
 // found starts agents under a new allocation's name, so that they wait for no node that the member had before.
 func (r *reserve) found(ctx context.Context, nodes []string) error {
 	r.foundings++
-	r.awaited, r.leaderless = map[string]time.Time{}, time.Time{}
+	r.awaited, r.recruits, r.leaderless = map[string]time.Time{}, nil, time.Time{}
 	r.expect(nodes, nodes)
 	name := fmt.Sprintf("%s.%d.%d%s", r.allocation, r.site.member.Ticket(), r.foundings, rankenv.MemberSuffix)
 	return r.site.startAgents(ctx, nodes, name, r.start, r.site.emit)
@@ -93,7 +95,8 @@ func (r *reserve) use(ctx context.Context, d delivery, o *supervisor.Observation
 		r.trouble = d.err.Error()
 		r.site.emit(Event{Kind: "spare", Text: "could not claim a spare: " + r.trouble})
 	}
-	if d.nodes == nil || d.anew && (r.leaderless.IsZero() || o.Status != nil && !o.Status.TooFewNodes) {
+	leaderless := !r.leaderless.IsZero() && (o.Status == nil || o.Status.TooFewNodes)
+	if d.nodes == nil || d.anew && !leaderless && !r.walledIn {
 		r.leaderless = time.Time{} // which spaces the probes
 		return nil
 	}
@@ -102,7 +105,11 @@ func (r *reserve) use(ctx context.Context, d delivery, o *supervisor.Observation
 	}
 	if !d.anew {
 		r.expect(d.nodes, fresh)
+		r.recruits = append(r.recruits, fresh...)
 		return r.site.agents.add(fresh)
+	}
+	if r.walledIn {
+		r.site.emit(Event{Kind: "agents", Text: "going on without " + facts.List(lost) + ", which the other nodes and the spares do not reach"})
 	}
 	r.site.agents.stop()
 	if o.Status, r.spent = nil, append(r.spent, lost...); o.Exit == nil {
@@ -126,20 +133,30 @@ func (r *reserve) order(ctx context.Context, o supervisor.Observation, short sup
 		r.leaderless = o.Now
 	}
 	lacking, stranded := short.Spares-len(r.awaited), short.Leaderless && o.Now.Sub(r.leaderless) > 2*waits.AskTimeout
+	r.recruits = slices.DeleteFunc(r.recruits, func(node string) bool { return status[node].GetUp() })
+	overdue := ensemble.Without(r.recruits, slices.Collect(maps.Keys(r.awaited)))
+	walledIn := lacking > 0 && len(overdue) > 0 && o.Status.GetRun().GetConnected() == 0
+	r.walledIn = walledIn
 	if r.errand != nil || o.Now.Before(r.rested) || lacking <= 0 && !stranded {
 		return
 	}
 	errand, spent := make(chan delivery, 1), slices.Clone(r.spent)
 	unfit := ensemble.Without(short.Unfit, slices.Collect(maps.Keys(r.awaited)))
+	agents := r.site.agents
 	r.errand = errand
 	background.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, placeLimit)
 		defer cancel()
+		var d delivery
 		if stranded {
-			errand <- r.rebuild(ctx, o.Nodes, spent)
-		} else {
-			errand <- r.claim(ctx, len(o.Nodes)+lacking, spent, unfit)
+			d = r.rebuild(ctx, o.Nodes, spent)
+		} else if walledIn {
+			d = r.regroup(ctx, o, agents)
 		}
+		if !stranded && !d.anew {
+			d = r.claim(ctx, len(o.Nodes)+lacking, spent, unfit)
+		}
+		errand <- d
 	})
 }
 
@@ -200,6 +217,22 @@ func (r *reserve) pulse(ctx context.Context) *pulse {
 	return &p
 }
 
+// regroup delivers the nodes whose agents run, and that the leader does not hear, if the member should go on with them alone.
+func (r *reserve) regroup(ctx context.Context, o supervisor.Observation, a *agents) delivery {
+	unheard := ensemble.Without(o.Nodes, facts.NamesUp(o.Status))
+	outside := a.runningOf(unheard)
+	if !ensemble.ShouldRegroup(o.Status, len(outside), len(unheard)) { // a probe can take long
+		return delivery{}
+	}
+	silent := r.silentOf(ctx, o.Nodes)
+	outside = ensemble.Without(outside, silent)
+	unstoppable := ensemble.Without(silent, unheard) // they would keep the store
+	if len(unstoppable) > 0 || !ensemble.ShouldRegroup(o.Status, len(outside), len(unheard)) {
+		return delivery{}
+	}
+	return delivery{nodes: outside, anew: true}
+}
+
 func (r *reserve) silentOf(ctx context.Context, nodes []string) []string {
 	domains := r.site.survey(ctx, r.probe, slices.Collect(slices.Chunk(nodes, 1))...)
 	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return domains[node] != "" })
@@ -216,4 +249,15 @@ func (a *agents) add(hosts []string) error {
 		}
 	}
 	return nil
+}
+
+// runningOf returns those of the hosts whose agent's command has not ended.
+func (a *agents) runningOf(hosts []string) []string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	ended := hosts
+	for _, t := range a.running {
+		ended = ensemble.Without(ended, t.hosts)
+	}
+	return ensemble.Without(hosts, ended)
 }

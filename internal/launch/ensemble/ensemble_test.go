@@ -110,11 +110,28 @@ func TestAMemberSpansDomains(t *testing.T) {
 		"a1 a2 a3 b1 b2 c1":    "a1 b1 c1",
 		"a1 b1 b2 b3 c1 c2 c3": "b1 c1",
 		"a1 a2 a3 a4 b1":       "a1 a2 a3 b1",
+		"a1 a2 b1 b2 c1 c2":    "a1 a2 b1 c1",
 		"x1 a1 a2":             "a1 a2",
 		"x1 a1":                "x1 a1",
 	} {
 		_, nodes := newWorld(t, hosts, 0).join("m", len(strings.Fields(want)))
 		require.Equal(t, strings.Fields(want), nodes, hosts)
+	}
+}
+
+// With two domains, neither can be told to be the lossy one, and either may keep the epoch when they are cut apart.
+func TestAMemberSpansThreeDomainsAndNoneHasHalf(t *testing.T) {
+	var hosts []string
+	for i := range 80 {
+		hosts = append(hosts, fmt.Sprintf("%c%d", 'a'+i/20, i))
+	}
+	for size := 3; size <= 40; size++ {
+		m, nodes := newWorld(t, strings.Join(hosts, " "), 0).join("m", size)
+		counts := m.log.countByDomain(nodes)
+		for _, count := range counts {
+			require.Less(t, 2*count, size, nodes)
+		}
+		require.True(t, len(counts) == 3 || size == 4, "%v is exposed to more domains than it needs", nodes)
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 
 // pick chooses the nodes that a member lacks, or none if too few are free: two members that each took a part would both stand still.
 //
-// No domain gets more than half of a member's nodes while another has any. It draws on the domains with the most
+// No domain gets more than its quota of a member's nodes while another has any. It draws on the domains with the most
 // free nodes, which leaves later members a choice, and exposes each member to few.
 func (s *state) pick(store string, need Need) []string {
 	held, free := s.nodesOf(store), s.nodesOf("")
@@ -46,9 +46,8 @@ func (s *state) pick(store string, need Need) []string {
 		return cmp.Or(rank(a)-rank(b), lost[da]-lost[db], stock[db]-stock[da], cmp.Compare(da, db))
 	})
 	var picked []string
-	half := max(1, (need.Total-len(need.Unfit))/2)
 	for worst := ownHome; len(picked) < lacking; worst++ {
-		for most := half; len(picked) < lacking && rank(free[0]) <= worst; most++ {
+		for most := quota(need.Total - len(need.Unfit)); len(picked) < lacking && rank(free[0]) <= worst; most++ {
 			free = slices.DeleteFunc(free, func(node string) bool {
 				domain := s.domains[node]
 				if len(picked) == lacking || rank(node) > worst || has[domain]-lost[domain] >= most {
@@ -62,6 +61,10 @@ func (s *state) pick(store string, need Need) []string {
 	}
 	return picked
 }
+
+// quota is a third of a member, since a lossy domain shows only beside the paths between two others.
+// It is also less than half, since a domain with half could keep the epoch when it is cut off.
+func quota(size int) int { return max(1, min((size+2)/3, (size-1)/2)) }
 
 func (s *state) countByDomain(nodes []string) map[string]int {
 	counts := map[string]int{}
