@@ -22,7 +22,7 @@ A node that was replaced and returns stays with its member, as that member's own
 Only a node knows its domain for sure: it may come from Slurm's step environment, a file, or the host's own settings. Reading `scontrol show topology` would have been a second rule beside the agent's.
 So the first member runs `kedge agent --say-domain` on every node, the way that it would start agents, and puts the answers in the log. Nodes that do not answer are claimed last.
 
-No domain gets more than half of a member while another has nodes, since half of a roster can start an epoch. Spreading over every domain was rejected: one rack's loss would relaunch every member.
+At first a domain got half of a member, since half of a roster can start an epoch. That [left members in sick racks](bugs/cut-off-rack-keeps-member.md), so it now gets a third. Spreading over every domain was rejected: one rack's loss would relaunch every member.
 
 ## Members are small
 

@@ -4,7 +4,7 @@ Script: `cut-off-rack-keeps-member.sh`. A model that recorded jobs under network
 
 **How it showed.** A member lay in two racks. The one with its leader was cut off, but still reached the store and ran commands. The member called the well rack lost, claimed a spare every 30 s that could never join, and stopped beside 16 free nodes. With 20% loss in one of its two racks, it was never moved.
 
-**Cause.** Half of a roster may keep the lease, and does while a save is under way there. Loss is told only among three domains. Members were put in just two, half in each.
+**Cause.** Half of a roster may keep the lease, and does while a save is under way there: for 2 minutes by default, which was longer than that job's `--node-wait`. Loss is told only among three domains. Members were put in just two, half in each.
 
 **Fix.** A domain now gets a third of a member, and less than half, where the free nodes allow it. That replaces the first rule in [Ensembles](../ensembles.md). Members of three and four nodes then left a cut or lossy rack by the ordinary rules.
 

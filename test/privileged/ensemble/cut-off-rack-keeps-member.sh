@@ -23,10 +23,10 @@ cut_only() { nft "flush chain inet t in; add rule inet t in ct mark { $1 } drop"
 lone_leader() { leader=$(ask status "' '.join(n['hello']['name'] for n in j['nodes'] if n['up'])") && [[ $leader == [ab]1 ]] || said one 'saved step 2'; }
 
 env -C one kedge run --ensemble "$T/place" --hosts 'a1,b1,c[1-8]' --shell "$T/grouped" --spares 8 --member-nodes 2 \
-  --store checkpoints --agent "--topology $T/racks.txt" -- "$T/model" 7 2 >>one/log 2>&1 & member=$!
+  --store checkpoints --agent "--topology $T/racks.txt --attempt-deadline 1h" -- "$T/model" 7 2 >>one/log 2>&1 & member=$!
 soon "the member did not save" said one 'saved step 1'
 cut_only 3,5,6
-rm one/hold1 # a leader with a save under way keeps the lease
+rm one/hold1 # a leader with a save under way keeps the lease, until --attempt-deadline
 soon "neither half leads" lone_leader
 case $leader${CONTROL:+-control} in a1 | b1-control) cut_only 3,5 ;; *) cut_only 3,6 ;; esac
 soon "the member stands still beside spares that are well" said one 'saved step 2'
