@@ -81,6 +81,8 @@ Then the Go tests with the race detector, the scripts and the planted bugs ran a
 | The planted `hasty-refusal` was missed once | The checker files the refusal under promise 2 if the drain has ended. | Either number counts. |
 | The simulation had not ended after 10 minutes | The detector made 94 s of processor time into more than 1,000 s, and took 9 GB. | It runs without the detector, since each world has one thread. |
 | `uneven-load-skips`, at a load of 700 | An agent peaked at 2.70 states, against a bound of 2.65. But the script leaves that node 2.99 free. | Each node's bound is what it has free. |
+| The planted `pins-not-awaited` was missed once, at a load of 800 | A pin was lost, but only the scenario's rollback said so. | That failure counts too. |
+| The scenario `unsent` broke promise 6 | A rank that is killed in a call cannot say how long it waited for a core, and the 99th percentile left out no such wait. | Such a call is allowed 5 s, and the percentile is judged without those waits. |
 | Slurm's `TestRehearsal`, earlier | Three rehearsals shared a limit of 3 minutes, and had started over 55 steps by then. | The limit bounds the job's silence. |
 
 The runner had also never asked the sandbox for a network of its own. It does now.
@@ -89,3 +91,4 @@ The runner had also never asked the sandbox for a network of its own. It does no
 
 - An agent that stands still for over 1.25 s is taken for dead, and a store that does so for about 5 s costs the leader its lease. Kedge then rightly relaunches the job or changes the leader, which some set-ups do not expect. A longer heartbeat would slow every script that kills a node.
 - The scripts on deadlines and on slow disks judge real time, with 10 s or more to spare in most.
+- At a load of 700 to 880, `unpinned-comes-back` overran the runner's 8 minutes, and tests of `test/launch` timed out. That package runs dozens of clusters on one session's share of the cores.

@@ -59,7 +59,8 @@ plant members-unheard-of added-nodes 4 internal/control/coordinator/fleet/roster
 plant empty-disks-vouch added-nodes 4 internal/control/coordinator/fleet/roster.go 's/m.Disk == 0 ||/true ||/'
 plant lost-for-good late-file 2 "internal/control/coordinator/inspect/search.go internal/control/coordinator/copies/damage.go" 's/[a-z.]*NoteFound(k.Record)/_ = k/'
 plant pins-left-behind stranded-pins 13 internal/control/coordinator/commands/drain.go 's/case len(stranded) > 0:/case len(stranded) < 0:/'
-plant pins-not-awaited pins 13 internal/control/coordinator/commands/drain.go 's/|| !r.command.Wait {/|| true {/'
+# A pin whose loss the checker lets pass shows when the scenario rolls back to it.
+plant pins-not-awaited pins "(13|await rollback: there is no checkpoint)" internal/control/coordinator/commands/drain.go 's/|| !r.command.Wait {/|| true {/'
 plant last-call-ignored exit-status 13 internal/launch/supervisor/outcome.go 's/case call == nil:/case true:/'
 plant missed-pin-forgotten exit-status 13 internal/control/catalog/catalog.go 's/c.Next.Roster, c.Next.Durable = nil, nil/&; c.Next.MissedPins = nil/'
 plant command-unlogged no-agents 8 internal/control/epoch/visit.go 's/v.commit(ctx, cat, change.Entries)/v.commit(ctx, cat, change.Entries[:0:0])/; s/k != nil && !k.Saved()/false/'

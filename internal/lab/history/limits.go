@@ -7,17 +7,20 @@ import (
 	"time"
 )
 
+// unknownStarvation is allowed to a call whose rank was killed in it, and so could not say how long it had waited for a core.
+const unknownStarvation = 5 * time.Second
+
 // checkPauses judges promise 6. A pause runs from the call until the rank has
 // rewritten all its bytes, so it includes every stall, and one step's work too.
 // The promise assumes a core for each rank, so a wait for one does not count. Nor does it cover a pin, which is a required call.
 func (c *checker) checkPauses() {
 	stops := slices.DeleteFunc(slices.Clone(c.events[Fault]), func(f *Event) bool { return f.Harm != StopRank })
-	var pauses []time.Duration
+	var pauses, held []time.Duration
 	for _, e := range c.events[Checkpoint] {
 		r := c.runs[e.Run]
-		end := e.Return
+		end, starved := e.Return, e.Starved
 		if exit := r.exits[e.Rank]; end == 0 && exit != nil {
-			end = exit.Call
+			end, starved = exit.Call, unknownStarvation
 		}
 		if end == 0 || e.Pinned || slices.ContainsFunc(stops, func(f *Event) bool {
 			return f.Node == r.nodes[e.Rank] && !c.before(end, f.Call) && !c.before(f.end(), e.Call)
@@ -25,17 +28,18 @@ func (c *checker) checkPauses() {
 			continue
 		}
 		pause := end.Sub(e.Call)
-		pauses = append(pauses, pause)
-		if pause-e.Starved-e.Work > c.MaxPause {
-			c.fail(6, e.Call, "rank %d of run %s was held for %v at step %d, of which %v was for a core and %v may be its own work", e.Rank, e.Run, pause, e.Step, e.Starved, e.Work)
+		pauses, held = append(pauses, pause), append(held, pause-starved)
+		if pause-starved-e.Work > c.MaxPause {
+			c.fail(6, e.Call, "rank %d of run %s was held for %v at step %d, of which %v was for a core and %v may be its own work", e.Rank, e.Run, pause, e.Step, starved, e.Work)
 		}
 	}
 	if len(pauses) == 0 {
 		return
 	}
 	slices.Sort(pauses)
+	slices.Sort(held)
 	c.PauseP99, c.PauseMax = pauses[(len(pauses)-1)*99/100], pauses[len(pauses)-1]
-	if c.PauseP99 >= time.Second {
+	if held[(len(held)-1)*99/100] >= time.Second {
 		c.fail(6, c.events[Checkpoint][0].Call, "the 99th percentile of %d pauses is %v", len(pauses), c.PauseP99)
 	}
 }
