@@ -145,8 +145,8 @@ func (m *member) watchStore(ctx context.Context) error {
 			case <-m.lonely:
 			}
 			watcher.LostLeader()
-			// The voters usually name the next leader before the store is needed. One that has ceded has none, and only the store says so.
-			if voters = unknown; !watcher.TakeOver && !rpc.Sleep(ctx, m.pace().Answer()-timing.Glance) {
+			// The voters usually name the next leader before the store is needed.
+			if voters = unknown; !rpc.Sleep(ctx, m.pace().Answer()-timing.Glance) {
 				return nil
 			}
 			continue
