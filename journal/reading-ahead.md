@@ -57,7 +57,7 @@ The job should stand still for at most 3 s more than the longer of its relaunch 
 | 2.7 s | 2 s | 20 ms | 9.5 (9.9) | 7 |
 | 2.7 s | 20 s | 20 ms | 26.6 (26.9) | 23 |
 
-The state crosses a link twice: to the old node's partner, and then to the new node. Only the second overlaps the start-up. The change of epoch adds 0.8 s, or nearly 4 s on the slower store. To hide the first crossing, the new model would have to start before the old allocation has given the job up, which is not built.
+The state crosses a link twice: to the old node's partner, and then to the new node. Only the second overlaps the start-up. The change of epoch adds 0.8 s, or nearly 4 s on the slower store. To hide the first crossing, the new model would have to start before the old allocation has given the job up, which is not built. [A later trace](standing-still.md) has the timeline.
 
 ## Tests
 
