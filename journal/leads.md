@@ -11,7 +11,10 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - A lossy leader now and then costs more than 15 s, and a thin rack in which only one node crawls is replaced late or never. [sick-racks.md](sick-racks.md) has those and the other gaps.
 - When two racks lose each other and the leader has its majority in the smaller one, the larger stays down for as long as that lasts. Whether `kedge run` copes was not tried.
   A job under `kedge run` once stood still for 75 s, when one rack had just thawed and the leader's was then cut off. The leader kept its lease with 3 of 9 nodes up.
-- With `--keep 1000`, saves slow to 100 ms each and worse.
+- The leader's catalog grows with the nodes times `--keep`. A leader of 8,192 emulated nodes peaks at 411 to 549 MB, as 0.4.0's did. On a node with no state, that is more than promise 7 allows.
+- By the code, a cut-off half of the nodes that has a save under way keeps the lease until `--attempt-deadline`.
+- One loaded run of 1,100 emulated nodes took 22 s to get over a frozen leader, and took a living node for dead. It did not recur.
+- Cancelling the old Slurm job in the middle of a hand-over delayed the restore by about 30 s.
 - A diskless node near its memory limit drops copies of durable checkpoints even while the store is down. Eight restores in one recorded run failed, perhaps for that.
   With 2.65 states it no longer does (`diskless/store-down.sh`). It still does if the ranks grow into that memory, or the job saves through the store. Promise 7 allows it.
 - An agent that was restarted on an old disk once logged nothing and never joined. The test's own harness may be to blame.
@@ -45,6 +48,7 @@ A model tried the first two. The others were seen only by reading.
 
 These were seen once.
 
+- On an overloaded machine, `TestMinIO/unfinished_uploads` found an upload after its abort. Perhaps a part was still on its way. A further 109 runs on two busy cores passed.
 - `FuzzOpen` failed exactly at its time limit, with no input saved and its message lost. A further 300,000 runs passed.
 - On an overloaded machine, something killed a `kedge local up` in a script's set-up. The kernel had logged no lack of memory.
 
