@@ -17,7 +17,8 @@ const (
 	// S3 takes up to maxParts parts, all but the last of 5 MiB or more.
 	maxParts       = 10_000
 	leastPartBytes = 3 * blockBytes
-	partsAtOnce    = 4
+	// Their sockets hold what the store takes between two beats.
+	partsAtOnce = 8
 )
 
 // partSink cuts a file into parts, and sends several at once from the writer's own memory.
@@ -48,8 +49,12 @@ type part struct {
 	sum            crc
 	only           bool                   // it is the whole file
 	socket         atomic.Pointer[socket] // while one is tended for it
-	read, sent     int64                  // by the latest try; the most that any has got to the server
+	read           atomic.Int64           // by the latest try
+	sent           int64                  // the most that any has got to the server
 	confirmed      bool
+
+	reading sync.Mutex // so that parts are copied side by side
+	pieces  []piece    // none once their memory may be used again
 }
 
 func newPartSink(ctx context.Context, limit int64, send func(context.Context, *part) error) *partSink {
@@ -104,12 +109,13 @@ func (s *partSink) update(change func()) {
 		}
 		for _, piece := range s.pieces {
 			if p.offset <= piece.offset && piece.offset < p.offset+p.length {
-				p.sum = p.sum.then(piece.sum, len(piece.data))
+				p.sum, p.pieces = p.sum.then(piece.sum, len(piece.data)), append(p.pieces, piece)
 			}
 		}
 		s.begun, s.underWay = p.number, append(s.underWay, p)
 		s.sending.Go(func() {
 			err := s.send(s.ctx, p)
+			p.recall()
 			s.update(func() { p.confirmed, s.err = err == nil, cmp.Or(s.err, err) })
 		})
 	}
@@ -120,12 +126,12 @@ func (s *partSink) Progress() (Progress, error) {
 	defer s.mu.Unlock()
 	idle, room := true, 0
 	for _, p := range s.underWay {
-		queued, answered := 0, p.confirmed
+		read, queued, answered := p.read.Load(), 0, p.confirmed
 		if socket := p.socket.Load(); socket != nil {
 			queued, answered = socket.tend(p)
-			room += socket.room()
+			room += min(socket.room(), int(s.partBytes))
 		}
-		p.sent, idle = max(p.sent, p.read-int64(queued)), idle && answered
+		p.sent, idle = max(p.sent, read-int64(queued)), idle && answered
 	}
 	s.stride = cmp.Or(int64(room/2), s.stride)
 	progress := s.progress()
@@ -168,13 +174,28 @@ func (s *partSink) finish(filled bool) error {
 	return err
 }
 
-// ReadAt fails for bytes that have been freed or recalled, since net/http may read a body after its call returns.
-func (s *partSink) ReadAt(buf []byte, offset int64) (n int, err error) {
+func (s *partSink) Recall() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, p := range s.pieces {
-		if at := offset + int64(n); max(p.offset, s.taken) <= at && at < p.end() {
-			n += copy(buf[n:], p.data[at-p.offset:])
+	s.pieces = nil
+	for _, p := range s.underWay {
+		p.recall()
+	}
+}
+
+func (p *part) recall() {
+	p.reading.Lock()
+	defer p.reading.Unlock()
+	p.pieces = nil
+}
+
+// ReadAt fails for bytes that have been freed or recalled, since net/http may read a body after its call returns.
+func (p *part) ReadAt(buf []byte, offset int64) (n int, err error) {
+	p.reading.Lock()
+	defer p.reading.Unlock()
+	for _, piece := range p.pieces {
+		if at := offset + int64(n); piece.offset <= at && at < piece.end() {
+			n += copy(buf[n:], piece.data[at-piece.offset:])
 		}
 	}
 	if n < len(buf) {
@@ -183,7 +204,7 @@ func (s *partSink) ReadAt(buf []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-func (p *part) bytes() io.Reader { return io.NewSectionReader(p.sink, p.offset, p.length) }
+func (p *part) bytes() io.Reader { return io.NewSectionReader(p, p.offset, p.length) }
 
 // body is bytes for one try at sending them.
 func (p *part) body() io.Reader { return io.TeeReader(p.bytes(), &sentCounter{part: p}) }
@@ -194,10 +215,7 @@ type sentCounter struct {
 }
 
 func (c *sentCounter) Write(data []byte) (int, error) {
-	s := c.part.sink
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	c.read += int64(len(data))
-	c.part.read = c.read
+	c.part.read.Store(c.read)
 	return len(data), nil
 }

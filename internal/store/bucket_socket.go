@@ -160,6 +160,7 @@ func (p *part) carryOn(next *socket) {
 	if next != nil {
 		next.control(func(fd int) {
 			next.part = p
+			widen(fd)
 			wakeReaderAt(fd, beyondAnyAnswer)
 		})
 	}

@@ -4,3 +4,5 @@ package store
 
 // queues has no use here, where nothing drains.
 func queues(int) (unacknowledged int, readable bool) { return 0, true }
+
+func widen(int) {}

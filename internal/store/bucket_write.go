@@ -109,11 +109,13 @@ func (b *bucket) Pour(ctx context.Context, key string, limit int64, fill func(Si
 	})
 }
 
-// Put holds only the parts that are under way.
+// heldParts bounds what a Put takes of the heap.
+const heldParts = 4
+
 func (b *bucket) Put(ctx context.Context, key string, body io.Reader) error {
 	return b.write(ctx, key, 0, func(sink *partSink) error {
 		for size := int64(0); ; {
-			if err := sink.await(func(p Progress) bool { return size < p.Freed+partsAtOnce*sink.partBytes }); err != nil {
+			if err := sink.await(func(p Progress) bool { return size < p.Freed+heldParts*sink.partBytes }); err != nil {
 				return err
 			}
 			buf := make([]byte, min(max(size, 4<<10), blockBytes))

@@ -24,6 +24,8 @@ const (
 	readPatience = 3 * time.Second
 	// The store is given what it takes in answerTime, however short the beats are. Otherwise it would idle for each of its round trips.
 	answerTime = time.Second / 2
+	// A sink that sends through sockets is given strideTime's worth. It then fills enough of them to last through the longest beat.
+	strideTime = 4 * time.Second
 	// lastBeat is the longest that a drain sleeps once all its chunks are read, since others wait for its slot.
 	lastBeat = time.Second / 16
 )
@@ -118,6 +120,9 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	d.period, d.last = d.pace.Next(used), time.Now()
 	growth *= d.period.Seconds()
 	window := min(most, max(need.LeastWindow, int64(d.lately), int64(2*float64(moved)*max(1, growth))))
+	if progress.Stride > 0 {
+		window = min(most, max(window, int64(d.lately*(1-kept)*float64(strideTime)/float64(elapsed))))
+	}
 	// More than a beat's worth is made ready, since the next beat may be longer, or the store faster.
 	hand, next := min(max(taken+window, progress.Awaited), progress.Awaited+most)-d.file.handed, max(min(most*3/4, 2*window), progress.Awaited-d.file.end)
 	if rate := float64(d.rate.Load()); rate > 0 {
