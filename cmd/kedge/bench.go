@@ -41,7 +41,8 @@ its job then run as the user nobody, except with +cow. kedge+long-slices needs a
 GOFLAGS=-tags=lab.
 
 On several machines, start it on each with the same flags but --host. Then bring their
---records together for kedge bench replay.`,
+--records together for kedge bench replay. With neither --store nor --store-hosts, each
+machine serves its own share of an S3 store, on the cores that its nodes leave.`,
 		Example: `  kedge bench job
   sudo kedge bench job floor kedge kedge:/opt/old --size 312MB --link 39MB/s --drain 15MB/s
   kedge bench job --hosts a,b,c,d,s --store-hosts 1 --host 2 --nodes 1 --records records`,

@@ -63,7 +63,7 @@ func (c *Config) jobHosts() int   { return max(1, len(c.Hosts)) - c.StoreHosts }
 func (c *Config) allNodes() int   { return c.Nodes * c.jobHosts() }
 
 // jobPort is the first after those of the first machine and of the store.
-func (c *Config) jobPort() int { return c.Port + 1 + c.StoreHosts }
+func (c *Config) jobPort() int { return c.Port + 1 + len(c.servers()) }
 
 func (c *Config) stateBytes() float64 { return float64(c.Bytes) * float64(c.Ranks*c.allNodes()) }
 
@@ -81,12 +81,12 @@ func (c *Config) check() error {
 		return invalid("--repeats and --ranks-per-node must be positive, and no count can be negative")
 	case c.Step <= 0 || c.Window < 2*c.Step:
 		return invalid("--step must be positive, and --window at least twice as long")
-	case c.manyHosts() && (c.Link > 0 || c.MemoryBound):
-		return invalid("--link and --memory-bound need the job to be on one machine")
-	case c.manyHosts() && (c.Records == "" || c.StoreHosts == 0 && c.Store == ""):
-		return invalid("several machines need --records, and either --store-hosts or a --store that they share")
-	case c.StoreHosts > 0 && (os.Getenv(keyIDEnv) == "" || os.Getenv(secretEnv) == ""):
-		return invalid("--store-hosts needs the same %s and %s on every machine; make up a new pair", keyIDEnv, secretEnv)
+	case c.manyHosts() && c.Link > 0:
+		return invalid("--link needs the job to be on one machine")
+	case c.manyHosts() && c.Records == "":
+		return invalid("several machines need --records")
+	case len(c.servers()) > 0 && (os.Getenv(keyIDEnv) == "" || os.Getenv(secretEnv) == ""):
+		return invalid("a served store needs the same %s and %s on every machine; make up a new pair", keyIDEnv, secretEnv)
 	}
 	return nil
 }

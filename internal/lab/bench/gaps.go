@@ -98,12 +98,21 @@ func readRing(ring []byte, turns []turn) []turn {
 }
 
 // collect puts the ranks' steps and gaps in the record, on the first machine's clock.
-func (r *ranks) collect(turns [][]turn, convert func(time.Duration) time.Duration) (err error) {
-	if !r.manyHosts() {
-		r.record.Step = r.Step
-		if r.record.StepEnds, err = readTimes(filepath.Join(r.dir, "steps0")); err != nil || r.MemoryBound {
-			return err
-		}
+func (r *ranks) collect(turns [][]turn, convert func(time.Duration) time.Duration) error {
+	if len(r.slots) == 0 {
+		return nil
+	}
+	ends, err := readTimes(filepath.Join(r.dir, "steps0"))
+	for i, end := range ends {
+		ends[i] = convert(end)
+	}
+	if r.record.Step = r.Step; r.manyHosts() {
+		r.record.Machines = []Times{ends}
+	} else {
+		r.record.StepEnds = ends
+	}
+	if err != nil || r.MemoryBound {
+		return err
 	}
 	takers := map[int]Taker{}
 	for _, pid := range r.agents() {

@@ -18,7 +18,7 @@ import (
 const recordSuffix = ".record.json.gz"
 
 // Record is what one machine saw of one trial. Times are on the first machine's clock.
-// All of a trial's records are alike, but for Host and Ranks.
+// All of a trial's records are alike, but for Host, Machines and Ranks.
 type Record struct {
 	System            string
 	Turn, Host, Hosts int
@@ -30,8 +30,9 @@ type Record struct {
 	Saves              []Save
 	Figures            map[string]float64
 
-	Step     time.Duration // 0 unless the whole job met at each barrier
-	StepEnds []time.Duration
+	Step     time.Duration
+	StepEnds []time.Duration // if the whole job met at each barrier
+	Machines []Times         // otherwise the ends of each machine's own steps
 	Ranks    []Gaps
 }
 
@@ -43,6 +44,29 @@ type Save struct {
 	Span
 	Pause, ToSaved time.Duration
 	AgentSeconds   float64 // for a GiB
+}
+
+// Times are moments, in order.
+type Times []time.Duration
+
+// MarshalJSON writes the microseconds from each to the next.
+func (times Times) MarshalJSON() ([]byte, error) {
+	numbers, last := []int64{}, int64(0)
+	for _, t := range times {
+		numbers, last = append(numbers, t.Microseconds()-last), t.Microseconds()
+	}
+	return json.Marshal(numbers)
+}
+
+// UnmarshalJSON undoes MarshalJSON.
+func (times *Times) UnmarshalJSON(text []byte) error {
+	err := json.Unmarshal(text, (*[]time.Duration)(times))
+	var last time.Duration
+	for i, number := range *times {
+		last += number * time.Microsecond
+		(*times)[i] = last
+	}
+	return err
 }
 
 // Taker is who had a rank's core.
@@ -148,6 +172,7 @@ func Read(dirs []string) ([]*Record, error) {
 		}
 		for _, part := range parts[1:] {
 			whole.Ranks = append(whole.Ranks, part.Ranks...)
+			whole.Step, whole.Machines = max(whole.Step, part.Step), append(whole.Machines, part.Machines...)
 			maps.Copy(whole.Figures, part.Figures)
 		}
 		records = append(records, whole)

@@ -81,7 +81,9 @@ func Report(records []*Record, periods []time.Duration) (rows []Row) {
 			row.Seconds = append(row.Seconds, r.seconds(step))
 		}
 		add("measured", r.measured())
-		if r.Step > 0 {
+		if len(r.Machines) > 0 {
+			add(fmt.Sprint(r.Step, " wall time, the median machine"), r.medianMachine())
+		} else if r.Step > 0 {
 			addCosts(fmt.Sprint(r.Step, " wall time"), r.wall)
 		}
 		for _, period := range periods {
@@ -93,6 +95,21 @@ func Report(records []*Record, periods []time.Duration) (rows []Row) {
 		}
 	}
 	return rows
+}
+
+// medianMachine is wall time where machines do not wait for each other. Each drifts in its own way, so many drift less than one.
+func (r *Record) medianMachine() map[string]float64 {
+	all, medians := map[string][]float64{}, map[string]float64{}
+	one := *r
+	for _, one.StepEnds = range r.Machines {
+		for name, value := range one.costs(one.wall) {
+			all[name] = append(all[name], value)
+		}
+	}
+	for name, values := range all {
+		medians[name] = figures.Median(values)
+	}
+	return medians
 }
 
 func (r *Record) hasGaps(taker Taker) bool {

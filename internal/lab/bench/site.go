@@ -208,7 +208,10 @@ func (t *trial) startAgents(nodes []*node) {
 		} else {
 			args = append(args, "--listen", hostPort(n.address, 0))
 		}
-		if t.StoreHosts == 0 || t.has("undrained") {
+		if t.eachServes() { // a server's rate goes unused while its own nodes wait for a slot
+			args = append(args, "--store-slots", fmt.Sprint(t.allNodes()))
+		}
+		if len(t.servers()) == 0 || t.has("undrained") {
 			args = append(args, "--drain-rate", fmt.Sprint(max(1000, t.drainRate()*int64(t.allNodes())), "B/s"))
 		}
 		if t.Diskless {

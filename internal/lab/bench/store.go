@@ -23,39 +23,53 @@ const (
 	secretEnv = "AWS_SECRET_ACCESS_KEY"
 )
 
+// eachServes reports whether every machine has a server of its own, on the cores that its nodes leave.
+func (c *Config) eachServes() bool { return c.manyHosts() && c.StoreHosts == 0 && c.Store == "" }
+
+// servers are the machines that serve the store. A directory has none.
+func (c *Config) servers() []string {
+	if c.eachServes() {
+		return c.Hosts
+	}
+	return c.Hosts[len(c.Hosts)-c.StoreHosts:]
+}
+
 // openStore gives the trial an empty store.
 func (t *trial) openStore() {
 	t.placeStore()
 	if t.meet(); t.hosts.first && t.isKedge() {
 		t.check(setup.InitAt(t.ctx, t.store))
-		if t.StoreHosts == 0 && t.dropsRoot() {
+		if len(t.servers()) == 0 && t.dropsRoot() {
 			t.check(filepath.WalkDir(t.store, func(path string, _ os.DirEntry, _ error) error { return os.Lchown(path, nobody, nobody) }))
 		}
 	}
 	t.meet()
 }
 
-// placeStore makes a directory, or serves a bucket from the last machines. The others are dealt out to those in turn.
+// placeStore makes a directory, or serves a bucket. The machines are dealt out to its servers in turn.
 func (t *trial) placeStore() {
-	if t.StoreHosts == 0 {
+	if len(t.servers()) == 0 {
 		if t.hosts.first {
 			t.check(t.makeDir(t.store))
 		}
 		return
 	}
 	var servers []string
-	for i, host := range t.Hosts[t.jobHosts():] {
+	for i, host := range t.servers() {
 		servers = append(servers, hostPort(host, t.Port+1+i))
 	}
 	keyFile := filepath.Join(t.dir, "key.pem")
 	t.check(t.writeKey(keyFile))
-	t.store = standin.RemoteURL(servers[t.Host%len(servers)], "bench", "", keyFile)
-	if len(t.nodes) == 0 && t.isKedge() {
-		index := t.Host - t.jobHosts()
+	endpoint := servers[t.Host%len(servers)]
+	if t.eachServes() {
+		endpoint = hostPort("127.0.0.1", t.Port+1+t.Host)
+	}
+	t.store = standin.RemoteURL(endpoint, "bench", "", keyFile)
+	if index := t.Host - (len(t.Hosts) - len(servers)); index >= 0 && t.isKedge() {
 		listen := t.Port + 1 + index
 		t.server = t.start("the store", nil, t.kedge(), "store", "serve", "--dir", "store", "--listen", hostPort("", listen),
 			"--servers", strings.Join(servers, ","), "--index", fmt.Sprint(index),
-			"--rate", fmt.Sprint(t.Drain*int64(t.allNodes())/int64(t.StoreHosts), "B/s"), "--knee", "0")
+			"--rate", fmt.Sprint(t.Drain*int64(t.allNodes())/int64(len(servers)), "B/s"), "--knee", "0")
 		t.reach("tcp", hostPort("localhost", listen))
 	}
 }

@@ -270,7 +270,7 @@ func (t *trial) storeWritten() float64 {
 	switch {
 	case t.server != nil:
 		return sizeOf(filepath.Join(t.dir, "store"))
-	case t.StoreHosts == 0 && t.hosts.first:
+	case len(t.servers()) == 0 && t.hosts.first:
 		return sizeOf(t.store)
 	}
 	return 0
