@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +17,8 @@ const (
 	leastPartBytes = 3 * blockBytes
 	// Their sockets hold what the store takes between two beats.
 	partsAtOnce = 8
+	// Parts that begin together end together. If all did, the store would idle until the next beat.
+	partsInBeat = partsAtOnce / 2
 )
 
 // partSink cuts a file into parts, and sends several at once from the writer's own memory.
@@ -37,6 +37,7 @@ type partSink struct {
 	size     int64   // -1 until End
 	gapless  int64   // the pieces reach so far
 	begun    int     // parts
+	fresh    int     // of those, since the last call of Progress
 	stride   int64   // half of what the sockets held when there last were any
 	underWay []*part // from the first that is not confirmed
 }
@@ -49,8 +50,8 @@ type part struct {
 	sum            crc
 	only           bool                   // it is the whole file
 	socket         atomic.Pointer[socket] // while one is tended for it
-	read           atomic.Int64           // by the latest try
-	sent           int64                  // the most that any has got to the server
+	latest         atomic.Pointer[body]
+	sent           int64 // the most that any has got to the server
 	confirmed      bool
 
 	reading sync.Mutex // so that parts are copied side by side
@@ -94,7 +95,7 @@ func (s *partSink) update(change func()) {
 		s.taken, s.underWay = s.taken+s.underWay[0].length, s.underWay[1:]
 	}
 	s.pieces = slices.DeleteFunc(s.pieces, func(p piece) bool { return p.end() <= s.taken })
-	for s.err == nil && len(s.underWay) < partsAtOnce {
+	for s.err == nil && len(s.underWay) < partsAtOnce && (s.fresh < partsInBeat || !s.tended) {
 		p := &part{sink: s, number: s.begun + 1, offset: int64(s.begun) * s.partBytes, length: s.partBytes}
 		if s.size >= 0 {
 			p.length = min(p.length, s.size-p.offset)
@@ -112,7 +113,8 @@ func (s *partSink) update(change func()) {
 				p.sum, p.pieces = p.sum.then(piece.sum, len(piece.data)), append(p.pieces, piece)
 			}
 		}
-		s.begun, s.underWay = p.number, append(s.underWay, p)
+		p.latest.Store(p.bytes())
+		s.begun, s.fresh, s.underWay = p.number, s.fresh+1, append(s.underWay, p)
 		s.sending.Go(func() {
 			err := s.send(s.ctx, p)
 			p.recall()
@@ -122,11 +124,12 @@ func (s *partSink) update(change func()) {
 }
 
 func (s *partSink) Progress() (Progress, error) {
+	s.update(func() { s.fresh = 0 })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	idle, room := true, 0
 	for _, p := range s.underWay {
-		read, queued, answered := p.read.Load(), 0, p.confirmed
+		read, queued, answered := p.latest.Load().read.Load(), 0, p.confirmed
 		if socket := p.socket.Load(); socket != nil {
 			queued, answered = socket.tend(p)
 			room += min(socket.room(), int(s.partBytes))
@@ -187,35 +190,4 @@ func (p *part) recall() {
 	p.reading.Lock()
 	defer p.reading.Unlock()
 	p.pieces = nil
-}
-
-// ReadAt fails for bytes that have been freed or recalled, since net/http may read a body after its call returns.
-func (p *part) ReadAt(buf []byte, offset int64) (n int, err error) {
-	p.reading.Lock()
-	defer p.reading.Unlock()
-	for _, piece := range p.pieces {
-		if at := offset + int64(n); piece.offset <= at && at < piece.end() {
-			n += copy(buf[n:], piece.data[at-piece.offset:])
-		}
-	}
-	if n < len(buf) {
-		return n, fs.ErrClosed
-	}
-	return n, nil
-}
-
-func (p *part) bytes() io.Reader { return io.NewSectionReader(p, p.offset, p.length) }
-
-// body is bytes for one try at sending them.
-func (p *part) body() io.Reader { return io.TeeReader(p.bytes(), &sentCounter{part: p}) }
-
-type sentCounter struct {
-	part *part
-	read int64
-}
-
-func (c *sentCounter) Write(data []byte) (int, error) {
-	c.read += int64(len(data))
-	c.part.read.Store(c.read)
-	return len(data), nil
 }

@@ -37,3 +37,21 @@ func TestRecalledMemoryIsNeverRead(t *testing.T) {
 	require.ErrorIs(t, sink.await(func(p Progress) bool { return p.Freed > 0 }), fs.ErrClosed)
 	require.Error(t, sink.finish(true))
 }
+
+func TestPartsDoNotAllBeginInOneBeat(t *testing.T) {
+	sink := newPartSink(t.Context(), 0, func(ctx context.Context, _ *part) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	sink.tended = true
+	data := make([]byte, leastPartBytes)
+	for i := range int64(partsAtOnce + 1) {
+		sink.Add(data, i*leastPartBytes)
+	}
+	for _, begun := range []int{partsAtOnce / 2, partsAtOnce, partsAtOnce} {
+		require.Equal(t, begun, sink.begun)
+		_, err := sink.Progress()
+		require.NoError(t, err)
+	}
+	require.Error(t, sink.finish(false))
+}

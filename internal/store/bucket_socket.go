@@ -34,9 +34,9 @@ type socket struct {
 	raw syscall.RawConn
 
 	mu     sync.Mutex
-	part   *part
-	unsent int  // the most that a writer may leave waiting
-	full   bool // a writer sleeps
+	body   *body // of a part
+	unsent int   // the most that a writer may leave waiting
+	full   bool  // a writer sleeps
 }
 
 func dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -76,20 +76,25 @@ func wakeReaderAt(fd, bytes int) {
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes)
 }
 
-func (s *socket) Write(data []byte) (done int, failed error) {
+func (s *socket) Write(data []byte) (int, error) {
+	return s.transmit(len(data), func(fd, done int) (int, error) { return unix.SendmsgN(fd, data[done:], nil, nil, unix.MSG_NOSIGNAL) })
+}
+
+// transmit calls write, with the bytes that are done, until that has put all in the socket.
+func (s *socket) transmit(bytes int, write func(fd, done int) (int, error)) (done int, failed error) {
 	err := s.raw.Write(func(fd uintptr) bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.full = false; s.part != nil {
+		if s.full = false; s.body != nil {
 			s.leaveUnsent(int(fd), math.MaxInt32)
 		}
-		for done < len(data) && failed == nil && !s.full {
-			n, err := unix.SendmsgN(int(fd), data[done:], nil, nil, unix.MSG_NOSIGNAL)
+		for done < bytes && failed == nil && !s.full {
+			n, err := write(int(fd), done)
 			if done, s.full = done+n, errors.Is(err, unix.EAGAIN); !s.full && !errors.Is(err, unix.EINTR) {
 				failed = os.NewSyscallError("write", err)
 			}
 		}
-		if s.full && s.part != nil {
+		if s.full && s.body != nil {
 			s.leaveUnsent(int(fd), 1)
 		}
 		return !s.full
@@ -99,17 +104,29 @@ func (s *socket) Write(data []byte) (done int, failed error) {
 
 var writeBuffers = sync.Pool{New: func() any { return new([writeBytes]byte) }}
 
-// ReadFrom is how net/http sends a body.
-func (s *socket) ReadFrom(body io.Reader) (int64, error) {
+// ReadFrom is how net/http sends a body where there is no TLS. Until a part's has been read whole, no other request has its connection.
+// So from is that body, which the libraries have wrapped but not changed.
+func (s *socket) ReadFrom(from io.Reader) (lent int64, err error) {
+	s.mu.Lock()
+	b := s.body
+	s.mu.Unlock()
+	if limited, ok := from.(*io.LimitedReader); ok && b != nil && limited.N == b.left() {
+		if lent, err = s.lend(b); err != nil || b.left() == 0 {
+			return lent, err
+		}
+	}
 	buf := writeBuffers.Get().(*[writeBytes]byte)
 	defer writeBuffers.Put(buf)
-	return io.CopyBuffer(struct{ io.Writer }{s}, body, buf[:])
+	copied, err := io.CopyBuffer(struct{ io.Writer }{s}, from, buf[:])
+	return lent + copied, err
 }
+
+func (s *socket) carries(p *part) bool { return s.body != nil && s.body.part == p }
 
 // tend wakes whoever can go on with p. It returns the bytes that the server has yet to take, and whether it has answered.
 func (s *socket) tend(p *part) (queued int, answered bool) {
 	s.control(func(fd int) {
-		if s.part != p {
+		if !s.carries(p) {
 			return
 		}
 		if queued, answered = queues(fd); answered {
@@ -150,8 +167,8 @@ func (p *part) try(ctx context.Context, request func(context.Context, io.Reader)
 func (p *part) carryOn(next *socket) {
 	if s := p.socket.Swap(next); s != nil {
 		s.control(func(fd int) {
-			if s.part == p {
-				s.part = nil
+			if s.carries(p) {
+				s.body = nil
 				s.leaveUnsent(fd, unsentBytes)
 				wakeReaderAt(fd, 1)
 			}
@@ -159,7 +176,7 @@ func (p *part) carryOn(next *socket) {
 	}
 	if next != nil {
 		next.control(func(fd int) {
-			next.part = p
+			next.body = p.latest.Load()
 			widen(fd)
 			wakeReaderAt(fd, beyondAnyAnswer)
 		})

@@ -6,3 +6,5 @@ package store
 func queues(int) (unacknowledged int, readable bool) { return 0, true }
 
 func widen(int) {}
+
+func (*socket) lend(*body) (sent int64, err error) { return 0, nil }

@@ -20,10 +20,13 @@ import (
 	"halyard.example/kedge/internal/store/storetest"
 )
 
+const noTLS = 0
+
 // A part's socket wakes nobody between beats, and TLS has buffers and messages of its own above it. Neither may wait for the other.
+// With no TLS, the same must hold for pages that are lent to the socket.
 func TestADrainInPartsOverTLS(t *testing.T) {
 	const size, parts, pieceBytes = 31<<20 + 77, 6, 5 << 18
-	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+	for _, version := range []uint16{noTLS, tls.VersionTLS12, tls.VersionTLS13} {
 		t.Run(tls.VersionName(version), func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
@@ -73,11 +76,15 @@ func overTLS(t *testing.T, version uint16, meddle meddler) store.Store {
 	require.NoError(t, err)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { meddle(w, r, bucket) }))
 	server.TLS = &tls.Config{MinVersion: version, MaxVersion: version, NextProtos: []string{"h2", "http/1.1"}}
-	server.StartTLS()
+	if version == noTLS {
+		server.Start()
+	} else {
+		server.StartTLS()
+		require.NoError(t, os.WriteFile(dir+"/trusted", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+		t.Setenv("SSL_CERT_FILE", dir+"/trusted")
+	}
 	t.Cleanup(server.Close)
 	require.NoError(t, os.WriteFile(dir+"/keys", keys.Credentials(), 0o600))
-	require.NoError(t, os.WriteFile(dir+"/trusted", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
-	t.Setenv("SSL_CERT_FILE", dir+"/trusted")
 	settings := url.Values{"endpoint": {server.URL}, "credentials-file": {dir + "/keys"}, "profile": {"default"}, "region": {"us-east-1"}}
 	return storetest.Open(t, "s3://"+standin.Bucket+"?"+settings.Encode())
 }
