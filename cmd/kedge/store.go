@@ -24,8 +24,9 @@ All clients share one budget of bandwidth. Requests are signed, but not encrypte
 is for tests and benchmarks only. The directory also opens as a store by itself.
 
 Where one machine's network is the limit, start several with the same keys and --servers.
-Each serves the whole bucket, with limits of its own, and keeps the large files that it is
-sent. So spread the clients over them, and give all clients one ?known-as=NAME.`,
+Each serves the whole bucket, and keeps the large files that it is sent. So spread the
+clients over them, and give all clients one ?known-as=NAME. A server with no --rate of
+its own shares the first's --rate and --knee.`,
 		Example: `  kedge store serve --dir /data/store --rate 400MB/s --latency 50ms --credentials-file /data/keys >url &
   kedge init "$(cat url)"`,
 		Args: cobra.NoArgs,

@@ -29,7 +29,7 @@ const (
 	headerTimeout = time.Minute
 )
 
-// Config describes one server. A zero limit is no limit.
+// Config describes one server. A zero limit is no limit, but one with no Rate shares the Rate and the Knee of the first of its Servers.
 type Config struct {
 	Dir      string
 	Keys     Keys
@@ -70,8 +70,12 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	if err := showCertificate(ctx, config.Dir); err != nil {
 		return nil, err
 	}
-	return &Server{keys: config.Keys, files: team.files, team: team, uploads: uploads{byID: map[string]*upload{}},
-		throttle: throttle{rate: config.Rate, opCost: config.OpCost, latency: config.Latency, knee: config.Knee}}, nil
+	s := &Server{keys: config.Keys, files: team.files, team: team, uploads: uploads{byID: map[string]*upload{}},
+		throttle: throttle{rate: config.Rate, opCost: config.OpCost, latency: config.Latency, knee: config.Knee, draws: map[int]draw{}}}
+	if config.Index != first && config.Rate == 0 {
+		s.throttle.pool = team.draw
+	}
+	return s, nil
 }
 
 // Dir returns the served directory, with its links followed.
@@ -122,7 +126,7 @@ func (s *Server) answer(x exchange, bucket string) error {
 	}
 	switch {
 	case bucket == teamPath:
-		return s.team.answer(x, &s.uploads)
+		return s.team.answer(x, &s.uploads, &s.throttle)
 	case bucket != Bucket:
 		return errNoBucket
 	case x.key != "" && !validKey(strings.TrimSuffix(x.key, "/")):

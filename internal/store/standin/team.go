@@ -92,7 +92,8 @@ func (t *team) draftKey(key string) string {
 // message is the body of a call between servers.
 type message struct {
 	naming
-	At pointer
+	At   pointer
+	Draw draw
 }
 
 // publish names a synced draft, and returns the path that it has here if that works.
@@ -106,7 +107,7 @@ func (t *team) publish(ctx context.Context, draft string, info fs.FileInfo, as n
 	_, err := t.files.publish(ctx, draft, naming{Key: at.Key, Meta: as.Meta})
 	if err == nil {
 		// After any other failure the pointer may be there.
-		if err = t.call(context.WithoutCancel(ctx), first, "point", message{as, at}, &at); errors.Is(err, errUnmet) {
+		if err = t.call(context.WithoutCancel(ctx), first, "point", message{naming: as, At: at}, &at); errors.Is(err, errUnmet) {
 			_, _ = t.files.remove(at.Key)
 		}
 	}
@@ -162,7 +163,7 @@ func (t *team) eachOther(do func(server int) error) error {
 }
 
 // answer serves another server's call.
-func (t *team) answer(x exchange, own *uploads) (err error) {
+func (t *team) answer(x exchange, own *uploads, budget *throttle) (err error) {
 	var m message
 	if err := json.NewDecoder(x.Body).Decode(&m); err != nil {
 		return badRequest(err.Error())
@@ -171,6 +172,8 @@ func (t *team) answer(x exchange, own *uploads) (err error) {
 	switch {
 	case x.key == "uploads":
 		result = own.list(m.Key)
+	case x.key == "draw" && t.index == first:
+		result = budget.grant(m.Draw)
 	case x.key == "locate" && validKey(m.Key) && t.index == first:
 		result, err = t.locate(x.Context(), m.Key)
 	case x.key == "point" && validKey(m.Key) && t.index == first:

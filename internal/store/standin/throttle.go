@@ -34,10 +34,12 @@ type throttle struct {
 	opCost  time.Duration
 	latency time.Duration
 	knee    int
+	pool    func(context.Context, draw) (time.Duration, error) // if set, the budget of bytes is another server's
 
 	mu                    sync.Mutex
 	bulk, first, metadata time.Time
-	clients               int
+	clients, elsewhere    int
+	draws                 map[int]draw // each server's last
 	busySince             time.Time
 	counters              Counters
 }
@@ -62,8 +64,8 @@ func (t *throttle) book(n int, first bool) time.Time {
 		return now
 	}
 	seconds := float64(n) / float64(t.rate)
-	if t.knee > 0 && t.clients > t.knee {
-		seconds *= math.Sqrt(float64(t.clients) / float64(t.knee))
+	if clients := t.clients + t.elsewhere; t.knee > 0 && clients > t.knee {
+		seconds *= math.Sqrt(float64(clients) / float64(t.knee))
 	}
 	cost := time.Duration(seconds * float64(time.Second))
 	t.bulk = later(t.bulk, now.Add(-catchUp)).Add(cost)
@@ -93,17 +95,20 @@ type transfer struct {
 	count    *int64 // in throttle.counters, or nil
 	writing  bool
 
-	moved int64
-	until time.Time // of its last booking
-	beat  time.Duration
-	bulk  bool
-	turn  int // bytes, once it is bulk
+	moved   int64
+	settled int64     // of those, what the pool has booked
+	until   time.Time // of its last booking
+	beat    time.Duration
+	bulk    bool
+	turn    int // bytes, once it is bulk
 }
 
 func (r *transfer) Read(p []byte) (int, error) {
 	n, err := r.from.Read(p[:min(len(p), max(turnBytes, r.turn))])
 	if n > 0 {
-		r.book(n)
+		if err := r.spend(n); err != nil {
+			return 0, err
+		}
 	}
 	until := r.until
 	if err == nil && r.beat > 0 {
@@ -122,8 +127,9 @@ func (r *transfer) Read(p []byte) (int, error) {
 func (r *transfer) send(to io.Writer, file *os.File, length int64) error {
 	for length > 0 {
 		n := min(length, int64(max(turnBytes, r.turn)))
-		r.book(int(n))
-		if err := sleepUntil(r.ctx, r.until); err != nil {
+		if err := r.spend(int(n)); err != nil {
+			return err
+		} else if err := sleepUntil(r.ctx, r.until); err != nil {
 			return err
 		} else if _, err := io.CopyN(to, file, n); err != nil {
 			return err
@@ -131,6 +137,13 @@ func (r *transfer) send(to io.Writer, file *os.File, length int64) error {
 		length -= n
 	}
 	return nil
+}
+
+func (r *transfer) spend(n int) error {
+	if r.book(n); r.throttle.pool == nil || r.moved-r.settled < drawBytes {
+		return nil
+	}
+	return r.settle(r.ctx)
 }
 
 func (r *transfer) book(n int) {
@@ -154,7 +167,9 @@ func (r *transfer) book(n int) {
 		return
 	}
 	r.turn = blockBytes
-	if t.rate > 0 {
+	if t.pool != nil {
+		r.turn = drawBytes
+	} else if t.rate > 0 {
 		share := max(1, t.rate/int64(t.clients))
 		r.turn = int(min(blockBytes, share/turnsPerSecond))
 		if r.writing {
@@ -178,9 +193,12 @@ func (r *transfer) end() {
 	}
 	t := r.throttle
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	if t.clients--; t.clients == 0 {
 		t.counters.Busy += time.Since(t.busySince)
+	}
+	t.mu.Unlock()
+	if t.pool != nil {
+		_ = r.settle(context.WithoutCancel(r.ctx)) // nothing moves without the first server
 	}
 }
 

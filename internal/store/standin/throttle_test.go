@@ -2,6 +2,7 @@ package standin
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"sync"
 	"testing"
@@ -99,4 +100,25 @@ func TestWritersWakeTogetherAndEndOnTime(t *testing.T) {
 		// Besides the beats, each read of a first turn has its own moment. Unaligned, there would be 10,000.
 		assert.Less(t, count, 10*seconds)
 	})
+}
+
+func TestServersWithNoRateShareTheFirstsBudgetAndKnee(t *testing.T) {
+	for clients, seconds := range map[int]float64{1: 16, 4: 64, 16: 512} {
+		synctest.Test(t, func(t *testing.T) {
+			budgets := []*throttle{{rate: 1 << 20, knee: 4, draws: map[int]draw{}}}
+			for server := 1; server < 3; server++ {
+				budgets = append(budgets, &throttle{pool: func(_ context.Context, d draw) (time.Duration, error) {
+					d.Server = server
+					return budgets[first].grant(d), nil
+				}})
+			}
+			start := time.Now()
+			var group sync.WaitGroup
+			for i := range clients {
+				group.Go(func() { move(t, budgets[1+i%2], 16<<20) })
+			}
+			group.Wait()
+			require.InEpsilon(t, seconds, time.Since(start).Seconds(), 0.03)
+		})
+	}
 }
