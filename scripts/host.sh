@@ -6,12 +6,16 @@
 #   host.sh agents ...     start this host's agents, other than those that run, and record their memory
 #   host.sh ranks RUN ...  replace the ranks by one recording rank on each agent, coupled if BARRIER lists all
 #   host.sh watch          record the job's events, its checkpoints and the store's counters (needs jq)
+#   host.sh hand-over RUN  once RUN has ended, give the job to the agents that wait with --take-over
+#   host.sh fault HARM SINCE   record a fault of the nodes that was caused from outside, and has now ended
 #   host.sh kill [SINCE]   kill the nodes, as a fault that lasts until `agents`
 #   host.sh wipe [SINCE]   the same, and empty their disks
 #   host.sh slow SECONDS   let the first agent run for a tenth of the time
+#   host.sh clear          empty the disks of nodes whose agents have ended, which is no fault
 #   host.sh stop [ranks]   end what was started here
 #
 # SINCE is when the host lost its power or its network, from `date +%s%6N`.
+# Each node has the rank of its number, unless spares make FIRST_RANK and RANKS differ from FIRST and NODES.
 set -euo pipefail
 shopt -s nullglob
 
@@ -24,10 +28,10 @@ shopt -s nullglob
 : "${BYTES:=200MB}" "${PACE:=30s}"
 mkdir -p "$WORK" "$LOGS/pids"
 
-# The hosts are dealt out to the servers in turn, by their INDEX. KEY is the text of the cluster's key.
+# The hosts are dealt out to the servers in turn, by their INDEX, unless ENDPOINT names one. KEY is the text of the cluster's key.
 IFS=, read -ra servers <<<"$SERVERS"
 export AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY KEDGE_KEY_FILE=$WORK/key.pem
-export KEDGE_STORE="s3://kedge?known-as=hosts&endpoint=http://${servers[INDEX % ${#servers[@]}]}"
+export KEDGE_STORE="s3://kedge?known-as=hosts&endpoint=http://${ENDPOINT:-${servers[INDEX % ${#servers[@]}]}}"
 [ -z "${KEY:-}" ] || (umask 077 && echo "$KEY" >"$KEDGE_KEY_FILE.$$" && mv "$KEDGE_KEY_FILE.$$" "$KEDGE_KEY_FILE")
 
 now() { date +%s%6N; }
@@ -90,7 +94,7 @@ agent() {
 # Ranks are bound to the cores in turn, as mpirun would do.
 rank() {
   start "rank-$name" taskset -c $((slot % $(nproc))) \
-    "$KEDGE" chaos rank --history "$LOGS/history.jsonl" --run "$1" --rank "$node" --size "$NODES" \
+    "$KEDGE" chaos rank --history "$LOGS/history.jsonl" --run "$1" --rank $((${FIRST_RANK:-$FIRST} + slot)) --size "${RANKS:-$NODES}" \
     --node "$name" --domain "$RACK" --socket "$WORK/$name.sock" --bytes "$BYTES" --pace "$PACE" \
     ${BARRIER:+--barrier "$BARRIER"} "${@:2}"
 }
@@ -124,6 +128,11 @@ every() {
 # empty leaves the directory, which may be a link to another disk.
 empty() { [ ! -e "$WORK/$name" ] || find "$WORK/$name/" -mindepth 1 -delete; }
 
+clear() {
+  ! running "agent-$name" || { echo "host.sh: $name is still running" >&2 && return 1; }
+  empty
+}
+
 # slow stops and wakes the agent so often that it misses no heartbeat.
 slow() {
   ((slot == 0)) || return 0
@@ -145,7 +154,7 @@ case ${1:-} in
 store) start store "$KEDGE" store serve --dir "$WORK/store" --listen "${LISTEN:-$ADDRESS}:$PORT" --servers "$SERVERS" --index "$INDEX" "${@:2}" ;;
 agents)
   each_node agent "${@:2}"
-  running sampler || start sampler every 10 each_node sample
+  running "sampler-$FIRST" || start "sampler-$FIRST" every 10 each_node sample
   for harm in kill wipe; do
     if [ -e "$LOGS/since-$harm" ]; then
       each_node fault "$harm" "$(<"$LOGS/since-$harm")"
@@ -167,7 +176,10 @@ kill | wipe)
   end KILL rank- agent-
   [ "$1" = kill ] || each_node empty
   ;;
+hand-over) start hand-over "$KEDGE" chaos hand-over --history "$LOGS/history.jsonl" --after "${2:?the run that has ended}" --nodes "$NODES" "$KEDGE_STORE" ;;
+fault) each_node fault "${2:?a harm, such as cut}" "${3:?when it began}" ;;
+clear) each_node clear ;;
 slow) each_node slow "${2:?how many seconds}" ;;
 stop) end TERM "${2:+rank-}" ;;
-*) sed -n '2,14s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
+*) sed -n '2,18s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
 esac

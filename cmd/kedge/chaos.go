@@ -14,7 +14,7 @@ import (
 
 func init() {
 	group := &cobra.Command{Use: "chaos", Short: "Break a cluster on purpose, and check the record against the promises"}
-	group.AddCommand(chaosCheck(), chaosRank(), &cobra.Command{
+	group.AddCommand(chaosCheck(), chaosRank(), chaosHandOver(), &cobra.Command{
 		Use: "unchanged HISTORY keeps|deletes|overwrites", Hidden: true, Args: cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error { return chaos.Unchanged(args[0], args[1]) },
 	})
@@ -114,4 +114,21 @@ Ranks need no launcher and no shared files. To relaunch, start them all with a n
 	flags.BoolVar(&config.ByValue, "by-value", false, "save and load as Fortran and Python do")
 	flags.BoolVar(&config.Spin, "spin", false, "bind to one core, and keep it busy")
 	return rank
+}
+
+func chaosHandOver() *cobra.Command {
+	var config chaos.HandOver
+	command := &cobra.Command{
+		Use: "hand-over --after RUN --nodes N STORE", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			config.Store = args[0]
+			return config.Main(cmd.Context(), cmd.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.History, "history", "history.jsonl", "the file to append to")
+	flags.StringVar(&config.After, "after", "", "the run that has ended")
+	flags.IntVar(&config.Nodes, "nodes", 1, "how many agents of the successor to wait for")
+	_ = command.MarkFlagRequired("after") // the flag exists
+	return command
 }
