@@ -50,6 +50,17 @@ func TestNoRunBeginsInAnEpochThatHasHandedOver(t *testing.T) {
 	require.Len(t, s.held, 2, "each leader tells the store")
 }
 
+func TestNoEntryRacesWithTheCession(t *testing.T) {
+	s := offered(t)
+	s.holds = is[*storejob.Cede]
+	require.Empty(t, handOver(s).Error)
+	last := s.c.cat.Stored.Number
+	s.c.term.Log(&pb.Entry{Op: &pb.Entry_Pin{Pin: s.c.runs.NewestSaved().Id}})
+	s.pass(time.Second)
+	require.NotNil(t, s.c.cat.Pending)
+	require.Equal(t, last, s.c.cat.Stored.Number)
+}
+
 func TestEchoesConfirmNothingWhileDonorsMayTakeTheJobBack(t *testing.T) {
 	s := offered(t)
 	require.Empty(t, handOver(s).Error)

@@ -54,7 +54,9 @@ func (w *Writer) Step() {
 	if !w.term.StoreUsable() {
 		return
 	}
-	if entry := w.cat.Pending; entry != nil && !w.appending {
+	// An entry would take the number that a cession is about to write. The next epoch finds what it says, as after any restart.
+	ceding := w.cat.Cession != nil && w.term.StoreError() == ""
+	if entry := w.cat.Pending; entry != nil && !w.appending && !ceding {
 		w.appending = true
 		w.term.AskStore(&storejob.Append{Entry: entry})
 	}
