@@ -12,7 +12,7 @@ import (
 
 // passOverAbandoned keeps the drains that adoptFinished took in from becoming durable, if the job has since been rolled back behind them.
 // An old log does not say so, but the rollback has its manifest in the directory of the checkpoint that it went back to.
-func passOverAbandoned(ctx context.Context, st store.Store, cat catalog.Catalog, beat func(ctx context.Context, read int) error) error {
+func passOverAbandoned(ctx context.Context, st store.Store, cat catalog.Catalog, beat func(context.Context) error) error {
 	if !slices.ContainsFunc(cat.Checkpoints, cat.Unlogged) {
 		return nil
 	}
@@ -42,21 +42,13 @@ func passOverAbandoned(ctx context.Context, st store.Store, cat catalog.Catalog,
 }
 
 // newestManifest returns the highest ID that has a manifest in one of claim's directories, or 0. It goes on with load's beats.
-func newestManifest(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(ctx context.Context, read int) error) (*pb.DurableEntry, error) {
+func newestManifest(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(context.Context) error) (*pb.DurableEntry, error) {
 	newest := &pb.DurableEntry{}
-	for i, dir := range ledger.Dirs(claim) {
-		if err := briefly(ctx, func(ctx context.Context) error {
-			ids, err := ledger.Manifests(ctx, st, dir)
-			if len(ids) > 0 && slices.Max(ids) > newest.Id {
-				newest.Id, newest.Dir = slices.Max(ids), dir
-			}
-			if err != nil || beat == nil || (i+1)%manifestsPerBeat != 0 {
-				return err
-			}
-			return beat(ctx, len(claim.Durable)+i)
-		}); err != nil {
-			return nil, err
+	return newest, readAll(ctx, st, ledger.Dirs(claim), beat, func(ctx context.Context, dir string) ([]uint64, error) {
+		return ledger.Manifests(ctx, st, dir)
+	}, func(dir string, ids []uint64) {
+		if len(ids) > 0 && slices.Max(ids) > newest.Id {
+			newest.Id, newest.Dir = slices.Max(ids), dir
 		}
-	}
-	return newest, nil
+	})
 }

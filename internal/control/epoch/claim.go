@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -38,8 +39,10 @@ func (w *Watcher) claim(ctx context.Context) (View, error) {
 	var cat catalog.Catalog
 	if err == nil {
 		// Hundreds of pins take long to read, so only the winner reads them, and it keeps the lease meanwhile.
-		cat, err = load(ctx, w.Store, claim, func(ctx context.Context, read int) error {
-			return ledger.Renew(ctx, w.Store, claim, &pb.Lease{Beat: uint64(read), Addresses: []string{claim.Claimant}})
+		var beats uint64
+		cat, err = load(ctx, w.Store, claim, func(ctx context.Context) error {
+			beats++
+			return ledger.Renew(ctx, w.Store, claim, &pb.Lease{Beat: beats, Addresses: []string{claim.Claimant}})
 		})
 	}
 	if errors.Is(err, ledger.ErrFenced) {
@@ -52,7 +55,15 @@ func (w *Watcher) claim(ctx context.Context) (View, error) {
 
 // nextClaim returns the claim that follows entry, unless entry does not match the store's data.
 func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *rand.Rand) (*pb.Ledger, error) {
-	err := ledger.Match(ctx, st, entry)
+	var claim *pb.Ledger
+	var err error
+	unread := together(st, func() error {
+		err = ledger.Match(ctx, st, entry)
+		return err
+	}, func() (err error) {
+		claim, err = successor(ctx, st, entry, entry.Number+1, 0, random)
+		return err
+	})
 	if errcode.CodeOf(err) == errcode.Unsafe {
 		if top, unread := ledger.Top(ctx, st); unread != nil {
 			return nil, unread
@@ -60,11 +71,7 @@ func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *ra
 			return nil, ledger.ErrFenced // a leader is at work, and the data has moved on with its log
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	claim, err := successor(ctx, st, entry, entry.Number+1, 0, random)
-	if err != nil {
+	if err := cmp.Or(err, unread); err != nil {
 		return nil, err
 	}
 	return claim, takeOldPinNotes(ctx, st, claim)
@@ -73,11 +80,17 @@ func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *ra
 // successor returns a vacant claim that follows entry, for an epoch later than after. Any entry between the two may have been a
 // claim as well, and a log that is out of date may not know of every epoch, whose IDs must not come again.
 func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number, after uint64, random *rand.Rand) (*pb.Ledger, error) {
-	last, err := lastEpochIn(ctx, st)
-	if err != nil {
+	var last uint64
+	var lease *pb.Lease
+	if err := together(st, func() (err error) {
+		last, err = lastEpochIn(ctx, st)
+		return err
+	}, func() error {
+		lease, _ = ledger.ReadLease(ctx, st, entry) // without it, the entry's own timesheet will do
+		return nil
+	}); err != nil {
 		return nil, err
 	}
-	lease, _ := ledger.ReadLease(ctx, st, entry) // without it, the entry's own timesheet will do
 	claim := proto.CloneOf(entry)
 	claim.Timesheet = timesheet.Newest(entry, lease)
 	catalog.ListOldEpochs(claim)
@@ -94,11 +107,15 @@ func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number, af
 
 // lastEpochIn returns the last that has had a lease or begun a drain, whatever the log says.
 func lastEpochIn(ctx context.Context, st store.Store) (uint64, error) {
-	last, err := ledger.LastLeased(ctx, st)
-	if err != nil {
-		return 0, err
-	}
-	drains, err := ledger.Drains(ctx, st)
+	var last uint64
+	var drains []ledger.Drain
+	err := together(st, func() (err error) {
+		last, err = ledger.LastLeased(ctx, st)
+		return err
+	}, func() (err error) {
+		drains, err = ledger.Drains(ctx, st)
+		return err
+	})
 	for _, d := range drains {
 		last = max(last, catalog.EpochOf(d.Number))
 	}
@@ -148,23 +165,18 @@ func vacate(ctx context.Context, st store.Store, own, after uint64, amend func(c
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
 // load returns the catalog with which claim's epoch starts. It calls beat, if set, after every few manifests.
-func load(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(ctx context.Context, read int) error) (cat catalog.Catalog, err error) {
+func load(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(context.Context) error) (cat catalog.Catalog, err error) {
 	manifests := map[uint64]*pb.Record{}
 	var earlier *pb.Record
-	for i, d := range claim.Durable {
-		if err := briefly(ctx, func(ctx context.Context) error {
-			record, err := readManifest(ctx, st, d)
-			if record != nil {
-				catalog.Share(record, earlier)
-				manifests[d.Id], earlier = record, record
-			}
-			if err != nil || beat == nil || (i+1)%manifestsPerBeat != 0 {
-				return err
-			}
-			return beat(ctx, i)
-		}); err != nil {
-			return cat, err
+	if err := readAll(ctx, st, claim.Durable, beat, func(ctx context.Context, d *pb.DurableEntry) (*pb.Record, error) {
+		return readManifest(ctx, st, d)
+	}, func(d *pb.DurableEntry, record *pb.Record) {
+		if record != nil {
+			catalog.Share(record, earlier)
+			manifests[d.Id], earlier = record, record
 		}
+	}); err != nil {
+		return cat, err
 	}
 	cat = catalog.New(claim, manifests)
 	for _, u := range claim.Unfinished {
@@ -212,4 +224,32 @@ func briefly(ctx context.Context, work func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.StoreWork)
 	defer cancel()
 	return work(ctx)
+}
+
+// together runs reads side by side. None may depend on another.
+func together(st store.Store, reads ...func() error) error {
+	return store.Each(st, len(reads), func(i int) error { return reads[i]() })
+}
+
+// readAll reads a few things at a time, and passes them to take in order. It calls beat, if set, after each full batch.
+func readAll[K, V any](ctx context.Context, st store.Store, keys []K, beat func(context.Context) error, read func(context.Context, K) (V, error), take func(K, V)) error {
+	for batch := range slices.Chunk(keys, manifestsPerBeat) {
+		values := make([]V, len(batch))
+		err := store.Each(st, len(batch), func(i int) error {
+			return briefly(ctx, func(ctx context.Context) (err error) {
+				values[i], err = read(ctx, batch[i])
+				return err
+			})
+		})
+		if err == nil && beat != nil && len(batch) == manifestsPerBeat {
+			err = briefly(ctx, beat)
+		}
+		if err != nil {
+			return err
+		}
+		for i, key := range batch {
+			take(key, values[i])
+		}
+	}
+	return nil
 }
