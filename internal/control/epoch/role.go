@@ -60,7 +60,7 @@ func (w *Watcher) mayClaim(ctx context.Context, still time.Duration) bool {
 	lease := w.pace().StrangersLease() + w.writeSlack() + w.Leeway
 	switch {
 	case w.role == owner:
-		return w.lapsed(ctx, still, true)
+		return w.claimsAtOnce() || w.lapsed(ctx, still, true)
 	case w.entry.Handover != nil:
 		if w.role != donor {
 			lease *= 2
@@ -70,6 +70,12 @@ func (w *Watcher) mayClaim(ctx context.Context, still time.Duration) bool {
 		return (!w.wasLed || still > lease) && w.lapsed(ctx, still, false) && (w.entry.Vacant || dead())
 	}
 	return w.lapsed(ctx, still, false)
+}
+
+// claimsAtOnce draws a few of the agents to which the job has just been left. It stands still, and nobody else is about to claim.
+func (w *Watcher) claimsAtOnce() bool {
+	const few = 4
+	return w.entry.Vacant && w.entry.Handover != nil && w.Rand.IntN(max(1, len(w.entry.Roster), int(w.Hello.GetSettings().GetNodes()))) < few
 }
 
 // passTo makes claim an allocation's, and the one that had the job a donor.

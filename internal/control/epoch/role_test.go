@@ -43,3 +43,10 @@ func TestADonorTakesBackAJobThatNobodyClaims(t *testing.T) {
 	_, err := next.Look(t.Context(), start.Add(time.Hour))
 	require.ErrorIs(t, err, ErrReleased)
 }
+
+func TestASuccessorClaimsAtItsFirstSightOfTheCession(t *testing.T) {
+	dir := t.TempDir()
+	old := watcher(t, dir, "a")
+	require.ErrorIs(t, Cede(t.Context(), old.Store, look(t, old, 0).Entry.Epoch, &pb.Cession{To: "b"}), ledger.ErrFenced)
+	require.NotNil(t, look(t, watcher(t, dir, "b"), 0).Claimed.State)
+}
