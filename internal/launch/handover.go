@@ -174,6 +174,18 @@ func (r *runner) enquire(ctx context.Context, allocation string) (fate superviso
 // handOver gives the job away, once the last launch has no process left. Only the leader's own word counts as a
 // failure, since the job is then relaunched here.
 func (r *runner) handOver(ctx context.Context, last *process.Job, posted <-chan struct{}, command *pb.Command) *supervisor.Exit {
+	leader, err := operator.Dial(ctx, r.Store)
+	if err != nil {
+		last.End()
+		return &supervisor.Exit{Failure: err.Error()} // nothing has been sent
+	}
+	defer leader.Close()
+	// An empty command finds the leader during the waits below.
+	var search sync.WaitGroup
+	defer search.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	search.Go(func() { _, _ = leader.Do(ctx, &pb.Command{}) })
 	if last.End(); !r.site.slurm.AwaitOrphans(ctx, r.NodeWait) {
 		return &supervisor.Exit{Failure: "Slurm could not be told to end the last launch"}
 	}
@@ -182,12 +194,7 @@ func (r *runner) handOver(ctx context.Context, last *process.Job, posted <-chan 
 	case <-time.After(waits.PeekTimeout): // the heir then allows for stray ranks
 	}
 	for ; ctx.Err() == nil; rpc.Sleep(ctx, waits.PostRetry) {
-		leader, err := operator.Dial(ctx, r.Store)
-		if err != nil {
-			continue
-		}
-		answer, _ := leader.Do(ctx, command)
-		if leader.Close(); answer != nil {
+		if answer, _ := leader.Do(ctx, command); answer != nil {
 			return &supervisor.Exit{Failure: answer.Error}
 		}
 	}
