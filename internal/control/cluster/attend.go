@@ -61,7 +61,9 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 		case <-a.work:
 		}
 	}
-	if heir := l.heir.Load(); heir != nil && l.ctx.Err() != nil {
+	if l.ceded.Load() {
+		_ = link.Send(&pb.Down{Ceded: true}) // or the node reads it in the store, once no election has come
+	} else if heir := l.heir.Load(); heir != nil && l.ctx.Err() != nil {
 		_ = link.Send(&pb.Down{Redirect: heir.Address}) // or the node asks the voters
 	}
 }

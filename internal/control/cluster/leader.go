@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"runtime/debug"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store/creds"
 )
@@ -35,6 +37,7 @@ type leader struct {
 	coordinator *coordinator.Coordinator
 	usual       atomic.Pointer[timing.Pace] // without the leeway
 	heir        atomic.Pointer[pb.Voter]    // to which it is handing over
+	ceded       atomic.Bool                 // the store log has the cession that ends its epoch
 	serial      atomic.Uint64               // of sessions and requests
 	wake        chan struct{}
 	returning   int // nodes that the last leader had, until the first step
@@ -210,6 +213,9 @@ func (l *leader) release(out coordinator.Output) {
 			err := storejob.Run(ctx, m.Store, stored, job)
 			if renewal != nil && err == nil {
 				l.renewed.Store(renewal)
+			}
+			if _, cession := job.(*storejob.Cede); cession && errors.Is(err, ledger.ErrFenced) {
+				l.ceded.Store(true)
 			}
 			l.post(func(now time.Time) { l.coordinator.Finish(job, err, now) })
 		}()

@@ -145,10 +145,11 @@ func (m *member) watchStore(ctx context.Context) error {
 			case <-m.lonely:
 			}
 			watcher.LostLeader()
-			// The voters usually name the next leader before the store is needed.
-			if voters = unknown; !rpc.Sleep(ctx, m.pace().Answer()-timing.Glance) {
-				return nil
+			// The voters usually name the next leader before the store is needed, for as long as their epoch stands.
+			if e, _ := m.state(); e != nil {
+				rpc.Sleep(e.ctx, m.pace().Answer()-timing.Glance)
 			}
+			voters = unknown
 			continue
 		}
 		watcher.Leeway = m.leeway.get()
@@ -279,7 +280,7 @@ func (m *member) followLeader(ctx context.Context) error {
 					}()
 				}
 				turn = time.Now().Add(m.pace().Stagger())
-				rpc.Sleep(ctx, m.pace().Hush())
+				rpc.Sleep(e.ctx, m.pace().Hush())
 				continue
 			case errors.Is(err, rpc.ErrOtherRelease) && !joined:
 				return err

@@ -152,6 +152,9 @@ func (s *session) receive() (served bool, err error) {
 				s.node.Obey(down.Orders)
 			}
 			return served, epoch.ErrReleased
+		case down.Ceded:
+			s.era.end()
+			return served, errors.New("its epoch is over")
 		case down.Term == 0:
 			return served, &turnedAway{down.Redirect, down.Refused, down.Claiming}
 		case down.Term < s.era.term:

@@ -384,6 +384,7 @@ type Down struct {
 	Notices       *Notices               `protobuf:"bytes,11,opt,name=notices,proto3" json:"notices,omitempty"`     // to keep in place of those before; if unset, those stay
 	Lineage       *Lineage               `protobuf:"bytes,12,opt,name=lineage,proto3" json:"lineage,omitempty"`     // of the run that fence names
 	Released      bool                   `protobuf:"varint,140,opt,name=released,proto3" json:"released,omitempty"` // the job has no more use for this node's allocation
+	Ceded         bool                   `protobuf:"varint,141,opt,name=ceded,proto3" json:"ceded,omitempty"`       // the store log has left the next epoch to a successor, so this one elects no other leader
 	Changes       *DownChanges           `protobuf:"bytes,160,opt,name=changes,proto3" json:"changes,omitempty"`    // if set, it stands for those lists of the orders
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -548,6 +549,13 @@ func (x *Down) GetLineage() *Lineage {
 func (x *Down) GetReleased() bool {
 	if x != nil {
 		return x.Released
+	}
+	return false
+}
+
+func (x *Down) GetCeded() bool {
+	if x != nil {
+		return x.Ceded
 	}
 	return false
 }
@@ -1050,7 +1058,7 @@ const file_session_proto_rawDesc = "" +
 	"\alasting\x18\x02 \x01(\v2\x10.kedge.IDChangesR\alasting\";\n" +
 	"\tIDChanges\x12\x14\n" +
 	"\x05added\x18\x01 \x03(\x06R\x05added\x12\x18\n" +
-	"\aremoved\x18\x02 \x03(\x06R\aremoved\"\xe9\x04\n" +
+	"\aremoved\x18\x02 \x03(\x06R\aremoved\"\x80\x05\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x15\n" +
@@ -1071,7 +1079,8 @@ const file_session_proto_rawDesc = "" +
 	" \x01(\x06R\aconfirm\x12(\n" +
 	"\anotices\x18\v \x01(\v2\x0e.kedge.NoticesR\anotices\x12(\n" +
 	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\x12\x1b\n" +
-	"\breleased\x18\x8c\x01 \x01(\bR\breleased\x12-\n" +
+	"\breleased\x18\x8c\x01 \x01(\bR\breleased\x12\x15\n" +
+	"\x05ceded\x18\x8d\x01 \x01(\bR\x05ceded\x12-\n" +
 	"\achanges\x18\xa0\x01 \x01(\v2\x12.kedge.DownChangesR\achanges\"\xc0\x01\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12)\n" +
