@@ -16,19 +16,24 @@ import (
 )
 
 // By way of the store, it would take 4,000 s.
-func TestHandOver(t *testing.T) { require.Less(t, handOver(t, 0), 2*time.Minute) }
+func TestHandOver(t *testing.T) { require.Less(t, handOver(t, 0, 0), 2*time.Minute) }
 
 func TestHandOverAtTheLinksPaceLong(t *testing.T) {
-	require.Less(t, handOver(t, 0).Seconds(), 3+1.5*nodeBytes/linkRate)
+	require.Less(t, handOver(t, 0, 0).Seconds(), 3+1.5*nodeBytes/linkRate)
 }
 
 func TestHandOverWhileTheModelStartsLong(t *testing.T) {
-	require.Less(t, handOver(t, time.Minute), time.Minute+3*time.Second)
+	require.Less(t, handOver(t, time.Minute, 0), time.Minute+3*time.Second)
+}
+
+// That heartbeat gives the pace of 4,000 nodes, at which an election is waited for for 7 s.
+func TestHandOverWaitsForNoElectionLong(t *testing.T) {
+	require.Less(t, handOver(t, time.Minute, 2*time.Second), time.Minute+7*time.Second)
 }
 
 // handOver plays both launchers, in the middle of a drain, and returns how long the job stood still.
-func handOver(t *testing.T, startUp time.Duration) (stood time.Duration) {
-	w := newWorld(t, 4)
+func handOver(t *testing.T, startUp, heartbeat time.Duration) (stood time.Duration) {
+	w := newWorldAt(t, 4, heartbeat)
 	w.store.rate.Store(storeRate)
 	w.slowEnd = true
 	client, err := operator.Dial(t.Context(), filepath.Join(w.dir, "store"))

@@ -55,7 +55,8 @@ type world struct {
 	nodes []*node
 	racks int
 
-	slowEnd bool // the last drain takes as long as any; most tests save that time
+	heartbeat time.Duration // of the agents that start from now on
+	slowEnd   bool          // the last drain takes as long as any; most tests save that time
 	// beforeStep is called by rank 0, and the others wait for it.
 	beforeStep func(ctx context.Context, launch int, step int64)
 
@@ -75,8 +76,10 @@ type node struct {
 	stop    func()
 }
 
-func newWorld(t *testing.T, racks int) *world {
-	w := &world{T: t, racks: racks, dir: t.TempDir(), began: time.Now(), beforeStep: func(context.Context, int, int64) {}}
+func newWorld(t *testing.T, racks int) *world { return newWorldAt(t, racks, 0) }
+
+func newWorldAt(t *testing.T, racks int, heartbeat time.Duration) *world {
+	w := &world{T: t, racks: racks, heartbeat: heartbeat, dir: t.TempDir(), began: time.Now(), beforeStep: func(context.Context, int, int64) {}}
 	t.Cleanup(vfs.Observe(func(op vfs.Op) {
 		for _, n := range w.nodes {
 			if strings.HasPrefix(op.Path, filepath.Join(w.dir, n.name)+"/") && (op.Verb == vfs.Wrote || op.Verb == vfs.Synced) {
@@ -107,7 +110,7 @@ func (w *world) start(allocation string, takeOver bool) {
 		c := agent.Defaults()
 		c.Store, c.Dir, c.Name, c.Domain = filepath.Join(w.dir, "store"), filepath.Join(w.dir, n.name), n.name, fmt.Sprint("rack", i%w.racks)
 		c.Listen, c.Advertise, c.Allocation, c.Nodes = "127.0.0.1:0", fmt.Sprint("127.0.1.", i+1), allocation, working+spares
-		c.TakeOver = takeOver
+		c.TakeOver, c.Heartbeat = takeOver, w.heartbeat
 		c.Disk = need.Of(need.Job{State: ranksPerNode * rankBytes, Ranks: ranksPerNode, Keep: c.Keep, Copies: c.Copies}).Disk
 		c.Log = slog.New(slog.NewTextHandler(w.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", n.name)
 		shared, err := store.Open(c.Store)
