@@ -125,17 +125,22 @@ func spoilRecords(r *runner, d damage, nodes ...int) {
 	}
 }
 
+// buffersOf returns paths to the buffers of a node's agent.
+func buffersOf(r *runner, node int) []string {
+	descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", r.cluster.Pid(node)))
+	r.must(err)
+	return slices.DeleteFunc(descriptors, func(path string) bool {
+		target, _ := os.Readlink(path)
+		return !strings.HasPrefix(target, "/memfd:")
+	})
+}
+
 // spoilMemory flips bits all over the buffers of agents. The job must be stopped,
 // since no service can know of a change to a snapshot that is not yet hashed.
 func spoilMemory(r *runner, nodes ...int) {
 	r.note(history.Corrupt, "memory", nodes...)
 	for _, node := range nodes {
-		descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", r.cluster.Pid(node)))
-		r.must(err)
-		buffers := slices.DeleteFunc(descriptors, func(path string) bool {
-			target, _ := os.Readlink(path)
-			return !strings.HasPrefix(target, "/memfd:")
-		})
+		buffers := buffersOf(r, node)
 		r.expect(len(buffers) > 0, "buffers to damage", "none")
 		r.must(eachFile(buffers, func(file *os.File, size int64) (err error) {
 			for offset := r.rand.Int64N(4096); offset < size && err == nil; offset += 32 << 10 {

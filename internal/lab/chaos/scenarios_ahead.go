@@ -17,6 +17,19 @@ func readAheadScenarios() []scenario {
 	}
 }
 
+// spoilWhatIsRead damages each node's memory, once it has a buffer to read into.
+func spoilWhatIsRead(r *runner) {
+	for _, node := range r.nodes {
+		r.owed("buffers to damage", 0, func(ctx context.Context) error {
+			for len(buffersOf(r, node)) == 0 && ctx.Err() == nil {
+				r.sleep(5 * time.Millisecond)
+			}
+			return ctx.Err()
+		})
+		spoilMemory(r, node)
+	}
+}
+
 // troubledReadAhead strikes while nodes read ahead, from each other or from the store. Their restore must be exact all the same.
 func troubledReadAhead(r *runner) {
 	for _, c := range []struct {
@@ -24,8 +37,8 @@ func troubledReadAhead(r *runner) {
 		strike    func()
 	}{
 		{false, func() { r.wipe(r.aRack()...) }},
-		{false, func() { spoil(r, pick(r, damages), r.nodes...); spoilMemory(r, r.nodes...) }},
-		{true, func() { spoilMemory(r, r.nodes...) }},
+		{false, func() { spoil(r, pick(r, damages), r.nodes...); spoilWhatIsRead(r) }},
+		{true, func() { spoilWhatIsRead(r) }},
 		{true, func() { r.stopStore(history.Kill) }},
 		{true, func() { r.kill(r.leader()...) }},
 	} {
