@@ -43,11 +43,9 @@ func (j *job) stop() {
 	}
 }
 
-// undisturbed is false if the machine was so busy that a node counted as lost, or the model was ended
-// before it had heeded the advice to stop. Either may cost the last checkpoint.
+// undisturbed is false if the machine was so busy that a node counted as lost, which may cost the last checkpoint.
 func (j *job) undisturbed() bool {
-	return !strings.Contains(j.said(), " lost ") && !strings.Contains(j.said(), " ended ") &&
-		!strings.Contains(j.said(), "it goes on saving checkpoints")
+	return !strings.Contains(j.said(), " lost ") && !strings.Contains(j.said(), " ended ")
 }
 
 // wantResumed checks that a job's first launch went on from where another stopped.

@@ -879,20 +879,21 @@ type RunReport struct {
 	ActiveForMs int64                  `protobuf:"varint,8,opt,name=active_for_ms,json=activeForMs,proto3" json:"active_for_ms,omitempty"` // since then, as of this report
 	Attempts    []*AttemptReport       `protobuf:"bytes,9,rep,name=attempts,proto3" json:"attempts,omitempty"`                             // each until RunOrders gives its outcome
 	// No bundle will come from here for a lower seq, except those in attempts.
-	LowSeq        uint64         `protobuf:"varint,10,opt,name=low_seq,json=lowSeq,proto3" json:"low_seq,omitempty"`
-	Rounds        []*RoundReport `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`                            // rounds that a rank here is in, or is waiting on
-	DurableSeq    uint64         `protobuf:"varint,12,opt,name=durable_seq,json=durableSeq,proto3" json:"durable_seq,omitempty"` // a rank waits for this attempt to be durable
-	StateBytes    int64          `protobuf:"varint,13,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"` // protected by the ranks here
-	Modes         []*ModeCount   `protobuf:"bytes,14,rep,name=modes,proto3" json:"modes,omitempty"`
-	Died          uint32         `protobuf:"varint,15,opt,name=died,proto3" json:"died,omitempty"`                              // ranks that left without kedge_close
-	IdleMs        int64          `protobuf:"varint,16,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`            // since any rank here last called the library, as of this report
-	Dead          []*Span        `protobuf:"bytes,17,rep,name=dead,proto3" json:"dead,omitempty"`                               // the ranks that died counts
-	Waiting       bool           `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                        // a rank here is inside a call that waits for a checkpoint, or for room
-	WaitedMs      int64          `protobuf:"varint,150,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`     // the most that a rank here has spent in kedge_wait, as of this report
-	MissedPins    []*Outcome     `protobuf:"bytes,41,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"` // the latest calls with KEDGE_PIN that were skipped
-	Question      uint64         `protobuf:"varint,50,opt,name=question,proto3" json:"question,omitempty"`                      // changes when a rank here asks whether the run is still the current one
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LowSeq         uint64         `protobuf:"varint,10,opt,name=low_seq,json=lowSeq,proto3" json:"low_seq,omitempty"`
+	Rounds         []*RoundReport `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`                            // rounds that a rank here is in, or is waiting on
+	DurableSeq     uint64         `protobuf:"varint,12,opt,name=durable_seq,json=durableSeq,proto3" json:"durable_seq,omitempty"` // a rank waits for this attempt to be durable
+	StateBytes     int64          `protobuf:"varint,13,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"` // protected by the ranks here
+	Modes          []*ModeCount   `protobuf:"bytes,14,rep,name=modes,proto3" json:"modes,omitempty"`
+	Died           uint32         `protobuf:"varint,15,opt,name=died,proto3" json:"died,omitempty"`                                              // ranks that left without kedge_close
+	IdleMs         int64          `protobuf:"varint,16,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`                            // since any rank here last called the library, as of this report
+	Dead           []*Span        `protobuf:"bytes,17,rep,name=dead,proto3" json:"dead,omitempty"`                                               // the ranks that died counts
+	Waiting        bool           `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                                        // a rank here is inside a call that waits for a checkpoint, or for room
+	WaitedMs       int64          `protobuf:"varint,150,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                     // the most that a rank here has spent in kedge_wait, as of this report
+	MissedPins     []*Outcome     `protobuf:"bytes,41,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`                 // the latest calls with KEDGE_PIN that were skipped
+	SavesSinceStop uint32         `protobuf:"varint,151,opt,name=saves_since_stop,json=savesSinceStop,proto3" json:"saves_since_stop,omitempty"` // its saved checkpoints that were called after the ranks here had the advice to stop
+	Question       uint64         `protobuf:"varint,50,opt,name=question,proto3" json:"question,omitempty"`                                      // changes when a rank here asks whether the run is still the current one
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RunReport) Reset() {
@@ -1063,6 +1064,13 @@ func (x *RunReport) GetMissedPins() []*Outcome {
 		return x.MissedPins
 	}
 	return nil
+}
+
+func (x *RunReport) GetSavesSinceStop() uint32 {
+	if x != nil {
+		return x.SavesSinceStop
+	}
+	return 0
 }
 
 func (x *RunReport) GetQuestion() uint64 {
@@ -2917,7 +2925,7 @@ const file_node_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\v2\x0e.kedge.OutcomeR\aoutcome\"2\n" +
 	"\x06Misfit\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x8a\x05\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb5\x05\n" +
 	"\tRunReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x12\n" +
@@ -2942,7 +2950,8 @@ const file_node_proto_rawDesc = "" +
 	"\awaiting\x18( \x01(\bR\awaiting\x12\x1c\n" +
 	"\twaited_ms\x18\x96\x01 \x01(\x03R\bwaitedMs\x12/\n" +
 	"\vmissed_pins\x18) \x03(\v2\x0e.kedge.OutcomeR\n" +
-	"missedPins\x12\x1a\n" +
+	"missedPins\x12)\n" +
+	"\x10saves_since_stop\x18\x97\x01 \x01(\rR\x0esavesSinceStop\x12\x1a\n" +
 	"\bquestion\x182 \x01(\x04R\bquestion\"M\n" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +

@@ -451,11 +451,12 @@ func (x *Successor) GetReady() bool {
 // HandoverStatus is how far the job has come from other allocations' nodes.
 type HandoverStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Donors        []string               `protobuf:"bytes,1,rep,name=donors,proto3" json:"donors,omitempty"`    // those allocations
-	Nodes         uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`     // theirs that are up
-	Secured       bool                   `protobuf:"varint,3,opt,name=secured,proto3" json:"secured,omitempty"` // no kept checkpoint depends on them any more
-	Waiting       string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`  // why they are not released yet
-	Unasked       bool                   `protobuf:"varint,5,opt,name=unasked,proto3" json:"unasked,omitempty"` // as in Handover
+	Donors        []string               `protobuf:"bytes,1,rep,name=donors,proto3" json:"donors,omitempty"`                                  // those allocations
+	Nodes         uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`                                   // theirs that are up
+	Secured       bool                   `protobuf:"varint,3,opt,name=secured,proto3" json:"secured,omitempty"`                               // no kept checkpoint depends on them any more
+	Waiting       string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`                                // why they are not released yet
+	Unasked       bool                   `protobuf:"varint,5,opt,name=unasked,proto3" json:"unasked,omitempty"`                               // as in Handover
+	UnattendedMs  int64                  `protobuf:"varint,6,opt,name=unattended_ms,json=unattendedMs,proto3" json:"unattended_ms,omitempty"` // since a `kedge run` last supervised the job, if it has not resumed here and has no rank
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +524,13 @@ func (x *HandoverStatus) GetUnasked() bool {
 		return x.Unasked
 	}
 	return false
+}
+
+func (x *HandoverStatus) GetUnattendedMs() int64 {
+	if x != nil {
+		return x.UnattendedMs
+	}
+	return 0
 }
 
 // Notice is what `kedge run` last said of the job. It is kept in the store, so it outlasts the agents.
@@ -900,25 +908,26 @@ func (x *NodeStatus) GetHeard() bool {
 }
 
 type RunStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Connected     uint32                 `protobuf:"varint,4,opt,name=connected,proto3" json:"connected,omitempty"`
-	Stop          bool                   `protobuf:"varint,5,opt,name=stop,proto3" json:"stop,omitempty"`
-	Ended         bool                   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
-	StartedUnixMs int64                  `protobuf:"varint,7,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
-	RestoredId    uint64                 `protobuf:"varint,8,opt,name=restored_id,json=restoredId,proto3" json:"restored_id,omitempty"`
-	LastId        uint64                 `protobuf:"varint,9,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"` // its newest saved checkpoint
-	OpenAttempts  uint32                 `protobuf:"varint,10,opt,name=open_attempts,json=openAttempts,proto3" json:"open_attempts,omitempty"`
-	WaitingFor    []string               `protobuf:"bytes,11,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // nodes that the oldest open attempt lacks, 32 at most
-	Failed        bool                   `protobuf:"varint,12,opt,name=failed,proto3" json:"failed,omitempty"`                          // a rank of it has died, or a node with ranks is down
-	Skipped       uint32                 `protobuf:"varint,13,opt,name=skipped,proto3" json:"skipped,omitempty"`                        // its attempts since its last saved one
-	SkipDetail    string                 `protobuf:"bytes,14,opt,name=skip_detail,json=skipDetail,proto3" json:"skip_detail,omitempty"` // why the newest of those was skipped
-	Waiting       bool                   `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                        // its ranks wait for Kedge, and not for each other
-	Progress      int64                  `protobuf:"varint,41,opt,name=progress,proto3" json:"progress,omitempty"`                      // changes as the bytes of its saves and restores move
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Number         uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Size           uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Connected      uint32                 `protobuf:"varint,4,opt,name=connected,proto3" json:"connected,omitempty"`
+	Stop           bool                   `protobuf:"varint,5,opt,name=stop,proto3" json:"stop,omitempty"`
+	Ended          bool                   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	StartedUnixMs  int64                  `protobuf:"varint,7,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	RestoredId     uint64                 `protobuf:"varint,8,opt,name=restored_id,json=restoredId,proto3" json:"restored_id,omitempty"`
+	LastId         uint64                 `protobuf:"varint,9,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"` // its newest saved checkpoint
+	OpenAttempts   uint32                 `protobuf:"varint,10,opt,name=open_attempts,json=openAttempts,proto3" json:"open_attempts,omitempty"`
+	WaitingFor     []string               `protobuf:"bytes,11,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                // nodes that the oldest open attempt lacks, 32 at most
+	Failed         bool                   `protobuf:"varint,12,opt,name=failed,proto3" json:"failed,omitempty"`                                         // a rank of it has died, or a node with ranks is down
+	Skipped        uint32                 `protobuf:"varint,13,opt,name=skipped,proto3" json:"skipped,omitempty"`                                       // its attempts since its last saved one
+	SkipDetail     string                 `protobuf:"bytes,14,opt,name=skip_detail,json=skipDetail,proto3" json:"skip_detail,omitempty"`                // why the newest of those was skipped
+	Waiting        bool                   `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                                       // its ranks wait for Kedge, and not for each other
+	Progress       int64                  `protobuf:"varint,41,opt,name=progress,proto3" json:"progress,omitempty"`                                     // changes as the bytes of its saves and restores move
+	SavesSinceStop uint32                 `protobuf:"varint,42,opt,name=saves_since_stop,json=savesSinceStop,proto3" json:"saves_since_stop,omitempty"` // as in RunReport, and the fewest that a node with ranks has seen
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
@@ -1059,6 +1068,13 @@ func (x *RunStatus) GetWaiting() bool {
 func (x *RunStatus) GetProgress() int64 {
 	if x != nil {
 		return x.Progress
+	}
+	return 0
+}
+
+func (x *RunStatus) GetSavesSinceStop() uint32 {
+	if x != nil {
+		return x.SavesSinceStop
 	}
 	return 0
 }
@@ -1499,13 +1515,14 @@ const file_status_proto_rawDesc = "" +
 	"allocation\x18\x01 \x01(\tR\n" +
 	"allocation\x12\"\n" +
 	"\x05nodes\x18\x02 \x03(\v2\f.kedge.HelloR\x05nodes\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\"\x8c\x01\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\"\xb1\x01\n" +
 	"\x0eHandoverStatus\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x18\n" +
 	"\asecured\x18\x03 \x01(\bR\asecured\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x18\n" +
-	"\aunasked\x18\x05 \x01(\bR\aunasked\"\xf0\x01\n" +
+	"\aunasked\x18\x05 \x01(\bR\aunasked\x12#\n" +
+	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\"\xf0\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1546,7 +1563,7 @@ const file_status_proto_rawDesc = "" +
 	"\vsick_domain\x18\x8d\x01 \x01(\bR\n" +
 	"sickDomain\x12\x1b\n" +
 	"\btroubles\x18\x8e\x01 \x01(\rR\btroubles\x12\x15\n" +
-	"\x05heard\x18\x8f\x01 \x01(\bR\x05heard\"\xc0\x03\n" +
+	"\x05heard\x18\x8f\x01 \x01(\bR\x05heard\"\xea\x03\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1567,7 +1584,8 @@ const file_status_proto_rawDesc = "" +
 	"\vskip_detail\x18\x0e \x01(\tR\n" +
 	"skipDetail\x12\x18\n" +
 	"\awaiting\x18( \x01(\bR\awaiting\x12\x1a\n" +
-	"\bprogress\x18) \x01(\x03R\bprogress\"\x88\x02\n" +
+	"\bprogress\x18) \x01(\x03R\bprogress\x12(\n" +
+	"\x10saves_since_stop\x18* \x01(\rR\x0esavesSinceStop\"\x88\x02\n" +
 	"\vDrainStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +

@@ -12,9 +12,8 @@ import (
 	"halyard.example/kedge/internal/ops/health"
 )
 
-// A job that saves this many checkpoints after the advice to stop, over
-// ignoredFor, does not read the advice. One may have been under way, and one be its last.
-// Any more that were under way do not count.
+// A job does not read the advice to stop if, over IgnoredFor, it saves this many checkpoints that it
+// called after all its ranks had the advice. It may have decided on one before, and one may be its last.
 const ignoredSaves = 3
 
 const haltReason = "asked by `kedge halt`"
@@ -48,9 +47,7 @@ type stopper struct {
 	since   time.Time
 	runID   string // at that time
 	lastID  uint64
-	saves   int  // since then
-	backlog int  // of those, how many beyond the first were already under way
-	script  bool // one of them was by a watcher or a later run, as of `kedge files save`, which advice does not reach
+	script  bool // a save since then was by a watcher or a later run, as of `kedge files save`, which advice does not reach
 }
 
 // update returns the reason for a stop at the moment that one falls due. step is
@@ -74,7 +71,7 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 		s.wait = max(s.wait, 2*step)
 	}
 	if s.reason != "" && run.GetLastId() > s.lastID {
-		s.lastID, s.saves, s.script = run.LastId, s.saves+1, s.watched || s.runID != "" && run.Id != s.runID
+		s.lastID, s.script = run.LastId, s.watched || s.runID != "" && run.Id != s.runID
 	}
 	switch {
 	case s.reason != "" && !s.forHeir:
@@ -111,8 +108,7 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 }
 
 func (s *stopper) begin(now time.Time, run *pb.RunStatus) {
-	s.since, s.runID, s.lastID = now, run.GetId(), run.GetLastId()
-	s.saves, s.script, s.backlog = 0, false, max(0, int(run.GetOpenAttempts())-1)
+	s.since, s.runID, s.lastID, s.script = now, run.GetId(), run.GetLastId(), false
 }
 
 // callOff ends a stop that was only for a hand-over.
@@ -197,7 +193,7 @@ func (s *stopper) overdue(o Observation, run *pb.RunStatus) string {
 		return "the last drain has to start now"
 	case s.script:
 		return "it has saved its last checkpoint"
-	case s.saves >= ignoredSaves+s.backlog && waited >= waits.IgnoredFor:
+	case run.GetSavesSinceStop() >= ignoredSaves && waited >= waits.IgnoredFor:
 		return "it goes on saving checkpoints; to stop cleanly, have it call kedge_advise"
 	case run.GetWaiting() && (run.LastId > 0 || run.OpenAttempts > 0): // as for its last checkpoint to be durable
 	case waited >= s.wait:

@@ -43,6 +43,7 @@ type world struct {
 	probed  *Exit
 
 	offers     int
+	recalls    []string
 	handedOver *Exit
 	summons    []time.Time
 }
@@ -87,6 +88,8 @@ func (w *world) step(e *Exit) {
 		case pb.Command_HALT:
 			w.halts++
 			w.state.Run.Stop = true
+		case pb.Command_HAND_OVER:
+			w.recalls = append(w.recalls, c.From+" to "+c.To)
 		case pb.Command_GIVE_UP:
 			w.forgone = c.AssumeDead
 		default:
@@ -420,7 +423,7 @@ func TestStops(t *testing.T) {
 		"a script's next save": func(w *world) { w.state.Run.Id = "command-2"; w.save(2) },
 		"a crash":              (*world).crash,
 		"no answer":            func(w *world) { w.pass(stopWait) },
-		"advice never read":    func(w *world) { w.save(2); w.save(3); w.save(4); w.pass(waits.IgnoredFor) },
+		"advice never read":    func(w *world) { w.state.Run.SavesSinceStop = 3; w.pass(waits.IgnoredFor) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := signalled(syscall.SIGINT)
@@ -437,16 +440,20 @@ func TestStops(t *testing.T) {
 		w.pass(2000 * time.Second)
 		require.Zero(t, w.kills)
 	})
-	t.Run("saves that were under way do not show that the advice is ignored", func(t *testing.T) {
-		w := newWorld(t, 2, Config{})
-		w.state.Run.OpenAttempts, w.sent = 4, []os.Signal{syscall.SIGTERM}
-		w.pass(waits.IgnoredFor + time.Second)
-		for step := range int64(5) { // and its last
-			w.save(step)
+	t.Run("only saves that were called after the advice show that it is ignored", func(t *testing.T) {
+		for _, underWay := range []uint32{4, 0} { // with none, the advice is late
+			w := newWorld(t, 2, Config{})
+			w.state.Run.OpenAttempts, w.sent = underWay, []os.Signal{syscall.SIGTERM}
+			w.pass(waits.IgnoredFor + time.Second)
+			for step, since := range []uint32{0, 0, 0, 1, 2} {
+				w.state.Run.SavesSinceStop = since
+				w.save(int64(step))
+			}
+			require.Zero(t, w.kills, w.log)
+			w.state.Run.SavesSinceStop++
+			w.save(5)
+			require.Equal(t, 1, w.kills)
 		}
-		require.Zero(t, w.kills, w.log)
-		w.save(5)
-		require.Equal(t, 1, w.kills)
 	})
 	t.Run("kedge halt, first seen after the exit", func(t *testing.T) {
 		w := newWorld(t, 2, Config{})

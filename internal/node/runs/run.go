@@ -40,6 +40,7 @@ type run struct {
 	outcomes map[uint64]*pb.Outcome
 	pins     map[uint64]int64 // the steps of its latest calls with KEDGE_PIN that are not saved, by seq
 	status   snapshot.Status
+	advice   advice
 	label    string // the program's name for call labelSeq
 	labelSeq uint64
 	savedSeq uint64 // the newest call that this node has seen saved
@@ -223,6 +224,7 @@ func (r *run) learn(o *pb.Outcome) {
 		r.status.SavedSeq = max(r.status.SavedSeq, o.Seq)
 		if o.Id > r.status.Saved.ID {
 			r.status.Saved, r.unsafe = info, nil
+			r.advice.noteSaved(o.Seq)
 		}
 		if o.Durable && o.Id > r.status.Durable.ID {
 			r.status.Durable = info
@@ -310,6 +312,9 @@ func (r *run) publish() {
 			k.publish(s)
 		}
 	}
+	if s.Stop {
+		r.advice.give(r.ranks)
+	}
 }
 
 func (r *run) report() *pb.RunReport {
@@ -317,7 +322,7 @@ func (r *run) report() *pb.RunReport {
 		Id: r.id, Job: r.job, Size: r.size, Number: r.number,
 		Ranks:  ranks.Spans(slices.Collect(maps.Keys(r.ranks))),
 		Active: !r.activeAt.IsZero(), LowSeq: r.lowSeq(), StateBytes: r.stateBytes(),
-		IdleMs: time.Since(r.lastCall).Milliseconds(), MissedPins: r.missedPins(), Question: r.question,
+		IdleMs: time.Since(r.lastCall).Milliseconds(), MissedPins: r.missedPins(), Question: r.question, SavesSinceStop: r.advice.saves,
 	}
 	if report.Active {
 		report.ActiveForMs = time.Since(r.activeAt).Milliseconds()

@@ -149,6 +149,17 @@ func (ru *Runs) ConnectedRanks() uint32 {
 	return count
 }
 
+// SavesSinceStop counts the saved checkpoints that were called after every rank that is still connected had the advice to stop.
+func (ru *Runs) SavesSinceStop() (fewest uint32) {
+	first := true
+	for _, p := range ru.parts {
+		if p.Connected > 0 && (first || p.SavesSinceStop < fewest) {
+			fewest, first = p.SavesSinceStop, false
+		}
+	}
+	return fewest
+}
+
 // FencedRuns returns the runs that have ended, and whose ranks go on.
 func (ru *Runs) FencedRuns() (ids []string) {
 	for _, n := range ru.fleet.Live() {

@@ -192,7 +192,7 @@ func (rp *Reporter) runStatus() *pb.RunStatus {
 	s := &pb.RunStatus{
 		Id: run.Id, Number: run.Number, Size: run.Size, Connected: rp.runs.ConnectedRanks(), Stop: run.Stop, Ended: run.Ended,
 		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(rp.attempts.Open())), Failed: rp.runs.Failed(),
-		Waiting: rp.awaited(), Progress: rp.attempts.Progress().Bytes() + rp.restores.Progress().Bytes(),
+		Waiting: rp.awaited(), Progress: rp.attempts.Progress().Bytes() + rp.restores.Progress().Bytes(), SavesSinceStop: rp.runs.SavesSinceStop(),
 	}
 	for _, e := range slices.Backward(rp.cat.Events) {
 		if e.Kind == "saved" || e.Kind == "run" {
