@@ -96,6 +96,22 @@ func TestAHaltKeepsTheJobWhereItIs(t *testing.T) {
 	require.Contains(t, handOver(s).Error, "halted")
 }
 
+func TestADonorGetsBackAJobThatNobodySupervises(t *testing.T) {
+	s := offered(t)
+	require.Empty(t, handOver(s).Error)
+	arrive(s)
+	s.pass(time.Minute)
+	require.GreaterOrEqual(t, s.ask(&pb.Command{Verb: pb.Command_STATUS}).Status.Handover.UnattendedMs, time.Minute.Milliseconds())
+	require.Zero(t, s.ask(&pb.Command{Verb: pb.Command_STATUS, Supervising: true}).Status.Handover.UnattendedMs)
+	for i, to := range []string{"a stranger", "first"} {
+		require.Nil(t, s.c.cat.Cession)
+		s.c.Command(uint64(50+i), &pb.Command{Verb: pb.Command_HAND_OVER, From: "second", To: to, Id: s.c.cat.Epoch()})
+		s.pass(10 * time.Second)
+	}
+	require.Equal(t, "first", s.c.cat.Cession.GetTo())
+	require.NotEmpty(t, s.c.cat.Cession.Kept)
+}
+
 func TestAJobCanBeHaltedAsItArrives(t *testing.T) {
 	s := offered(t)
 	require.Empty(t, handOver(s).Error)

@@ -7,6 +7,7 @@ import (
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // custody follows a job that this allocation has offered to another, or has lost to it.
@@ -15,6 +16,8 @@ type custody struct {
 	epoch    uint64    // the last in which this one is known to have had the job
 	heard    time.Time // the last status
 	sure     time.Time // the last time that no other allocation could have been taking the job back
+	recalled time.Time // when it last asked for the job back
+	offered  bool      // it gave the job away, and did not lose it
 	moved    bool      // the other has been seen to have it
 	halted   bool      // and the user has halted it there
 	resumed  bool      // a launch here has restored or saved
@@ -79,7 +82,7 @@ func (s *supervisor) passOn() bool {
 	case heir != "" && s.unclosed(s.run()) && s.Now.Sub(s.since) < s.NodeWait && !s.stop.late(s.Observation):
 		// The two allocations share a directory, so no rank may be left.
 	case heir != "" && !s.unclosed(s.run()):
-		s.custody.to, s.custody.moved = heir, false
+		s.custody.to, s.custody.moved, s.custody.offered = heir, false, true
 		s.say("hand-over", "handing the job over to %s", heir)
 		s.out.HandOver = &pb.Command{Verb: pb.Command_HAND_OVER, From: s.layout.Allocation, To: heir, Id: s.Status.Epoch}
 		s.enter(away)
@@ -106,7 +109,7 @@ func (s *supervisor) followCustody() bool {
 		c.heard = s.Now
 	}
 	if s.phase != away && facts.Donates(s.Status, own) {
-		s.out.Kill, s.strays, c.moved = true, true, false
+		s.out.Kill, s.strays, c.moved, c.offered = true, true, false, false
 		s.enter(away)
 	}
 	if s.phase == away {
@@ -146,6 +149,7 @@ func (s *supervisor) lend() {
 			Reason: fmt.Sprintf("no leader has answered for %v since the job was offered to %s", s.NodeWait, c.to)})
 	case s.Status == nil || theirs:
 		s.since = s.Now
+		s.recall()
 	case s.Status.Epoch > c.epoch:
 		s.strays, s.out.Dismiss = true, true                                                              // the other may have launched
 		if !s.HeirRuns || s.Now.Sub(s.since) > s.NodeWait || len(s.Signals) > 0 || s.stop.due(s.Now, 0) { // the last two launch nothing
@@ -153,6 +157,17 @@ func (s *supervisor) lend() {
 		}
 	case s.HandedOver != nil && s.HandedOver.Failure != "":
 		s.takeBack(s.HandedOver.Failure)
+	}
+}
+
+// recall asks for the job back, if the heir's agents live and its `kedge run` has been silent for as long as they might be.
+// An allocation from which the job was taken does not ask, since the other may be waiting for it to end.
+func (s *supervisor) recall() {
+	c := &s.custody
+	unattended := time.Duration(s.Status.GetHandover().GetUnattendedMs()-s.Status.GetSettings().GetRestoreWaitMs()) * time.Millisecond
+	if c.offered && unattended > waits.CalmEvery+waits.AskTimeout && s.Now.Sub(c.recalled) > waits.AskTimeout {
+		c.recalled = s.Now
+		s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_HAND_OVER, From: s.Status.Allocation, To: s.layout.Allocation, Id: s.Status.Epoch})
 	}
 }
 

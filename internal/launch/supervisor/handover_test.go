@@ -102,6 +102,30 @@ func TestWhatFollowsAnOffer(t *testing.T) {
 	}
 }
 
+func TestAJobIsRecalledFromAnHeirWhoseLauncherIsSilent(t *testing.T) {
+	for _, offered := range []bool{true, false} {
+		w := newHolder(t, Config{})
+		if offered {
+			knock(w)
+			obey(w)
+		}
+		undo := cede(w)
+		w.state.Settings, w.state.Handover.UnattendedMs = &pb.Settings{RestoreWaitMs: 30_000}, 38_000
+		w.pass(time.Minute)
+		require.Empty(t, w.recalls)
+		w.state.Handover.UnattendedMs++
+		w.pass(time.Minute)
+		if !offered {
+			require.Empty(t, w.recalls)
+			continue
+		}
+		require.Contains(t, w.recalls, "b to a")
+		require.Equal(t, 1, w.launches, "only a later epoch shows that the job is back")
+		undo()
+		require.Equal(t, 2, w.launches)
+	}
+}
+
 func TestWhatKeepsAJobFromBeingOffered(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(w *world)

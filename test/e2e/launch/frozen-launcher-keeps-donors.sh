@@ -16,7 +16,7 @@ earlier=$(failures)
 [ -n "${CONTROL:-}" ] || kill -STOP $heir
 kill -KILL "$(cat pid)"
 is_relaunched() { [ "$(failures)" != "$earlier" ] || { [ -n "${CONTROL:-}" ] && grep -q 'launch 2' b.log; }; }
-within 45 is_relaunched; stuck=$?
+within 150 is_relaunched; stuck=$?
 kill -CONT $heir
 ((stuck == 0)) || wrong "nobody runs the job: $(tail -n 1 a.log)"
 right "the job goes on"

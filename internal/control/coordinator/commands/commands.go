@@ -118,7 +118,7 @@ func (d *Desk) DrainWishes() (wishes []storework.Wish) {
 func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s := d.reporter.Status(brief)
 	s.HaltUnixMs = d.haltUnixMs
-	d.handover.Describe(s)
+	d.handover.Describe(s, d.supervised)
 	for _, r := range d.requests {
 		if v := r.verification; v != nil {
 			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.Bytes(), s.VerifyBytesDone+v.BytesDone()

@@ -55,8 +55,9 @@ func notHandedOver(why string) error {
 
 // awaitsQuiet reports whether the old run has yet to finish its last save, or the successor to find this leader.
 func (h *Handover) awaitsQuiet(to string, asked time.Time) (wait bool, err error) {
+	ready := h.ready(to) || h.mayReturn(to)
 	switch running, saving := h.runs.ConnectedRanks() > 0, h.attempts.Finishing(h.term.Now()); {
-	case !h.ready(to) && h.term.Since(h.term.Started()) > offerLasts:
+	case !ready && h.term.Since(h.term.Started()) > offerLasts:
 		return false, notHandedOver("allocation " + to + " is no longer ready")
 	case running && h.term.Since(asked) > h.term.RestoreWait():
 		return false, notHandedOver("its ranks are still running")
@@ -65,7 +66,7 @@ func (h *Handover) awaitsQuiet(to string, asked time.Time) (wait bool, err error
 	case saving && h.term.Still(h.attempts.Progress(), asked) > h.term.AttemptDeadline():
 		return false, notHandedOver("its last checkpoint is not being saved")
 	default:
-		return running || saving || !h.ready(to), nil
+		return running || saving || !ready, nil
 	}
 }
 

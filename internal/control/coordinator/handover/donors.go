@@ -61,6 +61,16 @@ func (h *Handover) resumed() bool {
 	return h.cat.HasSaved || h.cat.Run.GetContinues() || restored != nil && len(h.copies.HealthOf(restored).Short()) == 0
 }
 
+// unbegun reports whether the job has come here, and has neither resumed nor a rank that could resume it.
+func (h *Handover) unbegun() bool {
+	return h.cat.HasDonors() && !h.resumed() && h.runs.ConnectedRanks() == 0
+}
+
+// mayReturn reports whether an allocation that asks for the job back can have it.
+func (h *Handover) mayReturn(allocation string) bool {
+	return h.unbegun() && slices.Contains(h.cat.Next.Handover.Donors, allocation)
+}
+
 // patience returns how long a donor that is away stays in the roster, and whether anything is known to be missing.
 func (h *Handover) patience() (wait time.Duration, needed bool) {
 	stranded := func(k *pb.Checkpoint) bool { return h.atStake(k) && !h.copies.Whole(k) }

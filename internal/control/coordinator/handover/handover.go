@@ -4,6 +4,8 @@
 package handover
 
 import (
+	"time"
+
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/attempts"
 	"halyard.example/kedge/internal/control/coordinator/collect"
@@ -52,14 +54,17 @@ func (h *Handover) Step() {
 // NoteHalt takes in that the user has halted the job. No later epoch would know of that.
 func (h *Handover) NoteHalt() { h.halted = true }
 
-// Describe adds the hand-over to a status.
-func (h *Handover) Describe(s *pb.Status) {
+// Describe adds the hand-over to a status. It takes the time at which a `kedge run` last supervised the job.
+func (h *Handover) Describe(s *pb.Status, supervised time.Time) {
 	s.Allocation, s.Successors = h.cat.Stored.Allocation, h.successors()
 	stored := h.cat.Stored.Handover
 	if stored == nil {
 		return
 	}
 	s.Handover = &pb.HandoverStatus{Donors: stored.Donors, Unasked: stored.Unasked, Nodes: uint32(len(h.fleet.Heard()) - len(h.fleet.Live()))}
+	if h.unbegun() {
+		s.Handover.UnattendedMs = min(h.term.Since(supervised), h.term.Since(h.term.Started())).Milliseconds()
+	}
 	switch dependence := h.dependence(); {
 	case !h.cat.HasDonors():
 		s.Handover.Secured, s.Handover.Waiting = true, "the store log has yet to say so"
