@@ -1,6 +1,6 @@
 # A MinIO server of the script's own, on loopback, with its files in $T/minio. Needs conda-forge's minio-server, and curl.
 PATH=$PATH:${XDG_CACHE_HOME:-$HOME/.cache}/kedge-ci/minio/bin
-command -v minio >/dev/null || no_setup "no minio"
+packages minio-server
 # No outgoing connection takes a port on this address, so a server that was killed finds its own free again.
 minio_address=127.$((1 + RANDOM % 254)).$((RANDOM % 256)).$((1 + RANDOM % 254)):$((10000 + RANDOM % 20000))
 unset "${!AWS_@}" "${!MINIO_@}" {http,https,all}_proxy {HTTP,HTTPS,ALL}_PROXY

@@ -11,3 +11,11 @@ within() { local end=$((SECONDS + $1)); until "${@:2}"; do [ $SECONDS -lt $end ]
 await() { within 120 "$@" >/dev/null 2>&1 || no_setup "waited in vain for: $*"; }
 # is_traced PID: whether strace has attached to all of its threads.
 is_traced() { ! grep -qs '^TracerPid:.0$' /proc/"$1"/task/*/status; }
+# packages NAME...: skips the script if this machine lacks one of these, from .ci/packages. In CI, the runner takes that for a failure.
+packages() {
+  local lacking
+  lacking=$("$ROOT/.ci/missing" "$@")
+  [ -n "$lacking" ] || return 0
+  echo "SKIPPED: no $lacking"
+  exit 77
+}

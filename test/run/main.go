@@ -2,7 +2,7 @@
 //
 //	go run ./test/run [flags] SCRIPT_OR_DIRECTORY...
 //
-// NAME.sh exits with 0 if Kedge does right, 1 if it does wrong, and otherwise could not be set up. Each is tried once.
+// NAME.sh exits with 0 if Kedge does right, 1 if it does wrong, 77 if a package is missing, and otherwise could not be set up. Each is tried once.
 // With CONTROL=1 it leaves its trigger out, and must pass. While NAME.open exists the bug is open, and the script
 // must exit with 1. That file has the bug's rank and class on one line, and what goes wrong on the next.
 package main

@@ -117,6 +117,8 @@ func (s script) run(env []string, stall time.Duration) (outcome, error) {
 const (
 	right = 0
 	wrong = 1
+	// skipped is the status of a script that lacks a package.
+	skipped = 77
 	// hung is the status of timeout(1), killed that of a script which it had to kill, and stuck that of a killed sandbox.
 	hung, killed, stuck = 124, 137, -1
 )
@@ -131,6 +133,8 @@ func judge(status int, open bool) (verdict string, passed bool) {
 		return "ok, the open bug shows", true
 	case status == wrong:
 		return "FAILED, since Kedge did wrong", false
+	case status == skipped && os.Getenv("CI") != "true":
+		return "skipped, for want of a package that `make needs` names", true
 	case status == hung || status == killed || status == stuck:
 		return "FAILED, since it hung", false
 	default:

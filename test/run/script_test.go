@@ -31,6 +31,14 @@ func TestOnlyTheExpectedVerdictPasses(t *testing.T) {
 	}
 }
 
+func TestAScriptIsSkippedOnlyOutsideCI(t *testing.T) {
+	for ci, want := range map[string]bool{"": true, "true": false} {
+		t.Setenv("CI", ci)
+		_, passed := judge(skipped, false)
+		require.Equal(t, want, passed)
+	}
+}
+
 func TestAMistypedPathIsAnError(t *testing.T) {
 	_, err := find("../e2e", "no-such-directory")
 	require.ErrorIs(t, err, os.ErrNotExist)

@@ -5,7 +5,7 @@
 # Right (operate.md, "After a backup is put back"): the copy is refused with nothing deleted, and after `kedge recover` the job resumes from step 20.
 # With CONTROL=1 the job saves nothing during the second pass.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-command -v rsync >/dev/null || no_setup "no rsync"
+packages rsync
 export KB=1024; copy=$T/copy
 for i in 0 1 2; do agent n$i r$i A --nodes 3; done; up 3
 launch said "n0 n1 n2" 10 durable 20 durable touch$T/at20 await$T/go30 30 durable 40 durable touch$T/at40 await$T/go50 50 durable await$T/go60 60 durable

@@ -4,7 +4,7 @@
 # Right (the command does so for a directory that it cannot list): rank 0 fails, and is told why.
 # With CONTROL=1, rank 1's directory is empty instead.
 . "$(dirname "$0")/../../lib/lib.sh" connector
-command -v strace >/dev/null || no_setup "no strace"
+packages strace
 cluster up --nodes 2 --racks 2 -- --attempt-deadline 1h; mkdir r0 r1; echo a >r0/state; [ -n "$CONTROL" ] || echo b >r1/state
 rank() { KEDGE_RUN=one KEDGE_RANK=$1 KEDGE_SIZE=2 timeout 110 $K local exec --dir $C -- "${@:2}" $K files save --after 0 r%d; }
 rank 0 >said 2>&1 & zero=$!

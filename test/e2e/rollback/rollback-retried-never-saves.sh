@@ -5,7 +5,7 @@
 # every save of the allocation. With RACKS=2 the job saves nothing itself, and `kedge run` hangs in its final drain.
 # Right (promises 1 and 13): the job resumes from step 100, saves if it asks to, and ends. CONTROL=1 has no I/O error.
 . "$(dirname "$0")/../../lib/lib.sh" pair
-command -v strace >/dev/null || no_setup "no strace"
+packages strace
 pair_up --racks "${RACKS:-1}" && pair_job 100 durable 200 durable >log || no_setup "$(cat log)"
 pair_down
 # A trial, which is undone, shows which log entry is the rollback's last.

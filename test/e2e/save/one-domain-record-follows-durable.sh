@@ -7,7 +7,7 @@
 # Right (operate.md, "When the store loses a file" and "After a backup is put back"): the job resumes from step 20, or that is pinned.
 # With CONTROL=1 the agents die once the record is written.
 . "$(dirname "$0")/../../lib/lib.sh" agents
-command -v strace >/dev/null || no_setup "no strace"
+packages strace
 start() { local n; for n in a b; do agent $n r "$1" --nodes 2 --restore-wait 2s; done; up 2; }
 kept() { [ -n "$(find "$T/a" "$T/b" -name "$1.record")" ]; }
 start A

@@ -7,7 +7,7 @@
 # CONTROL=1 kills no launch.
 # Takes about 50 s.
 . "$(dirname "$0")/../../lib/lib.sh" connector
-command -v strace >/dev/null || exit 2
+packages strace
 build scr_model.c
 cluster up --nodes 2 --racks 2
 job 3 >$T/said || { cat $T/said; exit 2; }

@@ -6,7 +6,7 @@
 # rename; and if that comes before the save, the newest is step 2.
 # CONTROL=1 kills it a moment later, at the sync of that file.
 . "$(dirname "$0")/../../lib/lib.sh" connector
-command -v strace >/dev/null || no_setup "no strace"
+packages strace
 build scr_job.c; cluster up --nodes 2 --racks 2
 job 2 direct >$T/said || no_setup "$(cat $T/said)"
 call=write,pwrite64,rename,renameat,renameat2; [ -z "$CONTROL" ] || call=fsync
