@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -92,11 +90,15 @@ func (c *Checkpoint) ReadArray(ctx context.Context, name string, slice Slice, ds
 			if err != nil {
 				return err
 			}
-			reads, err := plan.Reads(layout.Index)
+			blocks, err := p.blocksOf(name)
 			if err != nil {
 				return err
 			}
-			return c.take(ctx, p.key, layout, reads)
+			reads, err := plan.Reads(blocks)
+			if err != nil {
+				return err
+			}
+			return c.take(ctx, p.key, layout, reads, len(dst))
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -105,20 +107,56 @@ func (c *Checkpoint) ReadArray(ctx context.Context, name string, slice Slice, ds
 	return plan.Complete()
 }
 
+// blockAt is a region's place in a bundle's index.
+type blockAt struct{ shard, region int32 }
+
+// blocksOf returns the bundle's index, which must have been read, with only one array's regions.
+// It parses the descriptions once, and not again for each of thousands of arrays.
+func (p *part) blocksOf(array string) (*bundle.Index, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all := p.layout.Index.Shards
+	if p.blocks == nil {
+		blocks := map[string][]blockAt{}
+		for i := range all {
+			for j, r := range all[i].Regions {
+				if b, err := atlas.Parse(r); err != nil {
+					return nil, err
+				} else if b != nil {
+					blocks[b.Array] = append(blocks[b.Array], blockAt{int32(i), int32(j)})
+				}
+			}
+		}
+		p.blocks = blocks
+	}
+	var shards []bundle.Shard
+	for _, at := range p.blocks[array] {
+		whole := all[at.shard]
+		region := whole.Regions[at.region]
+		if len(shards) == 0 || shards[len(shards)-1].Rank != whole.Rank {
+			whole.Regions = nil
+			shards = append(shards, whole)
+		}
+		last := &shards[len(shards)-1]
+		last.Regions = append(last.Regions, region)
+	}
+	return &bundle.Index{Shards: shards}, nil
+}
+
 // ReadSlice is ReadArray for one rank's region, as Region.Array describes it.
 func (c *Checkpoint) ReadSlice(ctx context.Context, rank int, name string, slice Slice, dst []byte) error {
-	s, _, _, err := c.locate(ctx, rank, name, 0, -1)
+	s, region, err := c.region(ctx, rank, name)
 	if err != nil {
 		return err
 	}
-	block := atlas.Alone(s.Regions[slices.IndexFunc(s.Regions, func(r bundle.Region) bool { return r.Name == name })])
+	block := atlas.Alone(region)
 	target, err := slice.target(block.Describe(), dst)
 	if err != nil {
 		return err
 	}
 	reads := atlas.Reads{}
 	reads.Add(s.Shard, block.MoveTo(target.Window), target)
-	return c.take(ctx, s.key, s.layout, reads)
+	return c.take(ctx, s.part.key, s.layout, reads, len(dst))
 }
 
 func (s Slice) target(array *pb.Array, dst []byte) (*atlas.Target, error) {
@@ -149,20 +187,10 @@ func (s Slice) target(array *pb.Array, dst []byte) (*atlas.Target, error) {
 	return &atlas.Target{Array: array.Name, Window: w, Memory: &dst}, nil
 }
 
-// take reads, verifies and copies from the chunks of one bundle.
-func (c *Checkpoint) take(ctx context.Context, key string, layout *bundle.Layout, reads atlas.Reads) error {
-	err := layout.Stream(bundle.InStore(ctx, c.store, key), reads.Refs(), min(16, runtime.GOMAXPROCS(0)), func(ref bundle.Ref, unpack bundle.Unpack) error {
-		buffer := chunks.Get().(*[bundle.ChunkBytes]byte)
-		defer chunks.Put(buffer)
-		chunk := buffer[:layout.Index.Len(ref)]
-		err := unpack(chunk)
-		if err == nil {
-			reads[ref].Take(chunk)
-		}
-		return err
+// take reads, verifies and copies from the chunks of one bundle, for a slice of so many bytes.
+func (c *Checkpoint) take(ctx context.Context, key string, layout *bundle.Layout, reads atlas.Reads, bytes int) error {
+	return c.eachChunk(ctx, key, layout, reads.Refs(), 16, bytes < bundle.ChunkBytes, func(ref bundle.Ref, chunk []byte) error {
+		reads[ref].Take(chunk)
+		return nil
 	})
-	if err != nil {
-		return explain(key, err)
-	}
-	return nil
 }

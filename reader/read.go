@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"sort"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,8 +16,6 @@ import (
 // windowBytes is how much Copy reads ahead of what it has written.
 const windowBytes = 16 * bundle.ChunkBytes
 
-var chunks = sync.Pool{New: func() any { return new([bundle.ChunkBytes]byte) }}
-
 // Read returns the whole of a rank's region or file.
 func (c *Checkpoint) Read(ctx context.Context, rank int, name string) ([]byte, error) {
 	s, start, length, err := c.locate(ctx, rank, name, 0, -1)
@@ -27,7 +23,7 @@ func (c *Checkpoint) Read(ctx context.Context, rank int, name string) ([]byte, e
 		return nil, err
 	}
 	data := make([]byte, length)
-	if err := s.fill(data, start); err != nil {
+	if err := c.fill(ctx, s, data, start); err != nil {
 		return nil, err
 	}
 	return data, nil
@@ -40,7 +36,7 @@ func (c *Checkpoint) ReadAt(ctx context.Context, rank int, name string, dst []by
 	if err != nil {
 		return err
 	}
-	return s.fill(dst, start)
+	return c.fill(ctx, s, dst, start)
 }
 
 // Copy writes length bytes from offset in a rank's region or file to w, in order.
@@ -55,7 +51,7 @@ func (c *Checkpoint) Copy(ctx context.Context, w io.Writer, rank int, name strin
 	for end := start + length; start < end; {
 		n := min(end-start, windowBytes-start%windowBytes)
 		filled = slices.Grow(filled[:0], int(n))[:n]
-		err := s.fill(filled, start)
+		err := c.fill(ctx, s, filled, start)
 		if failed := writing.Wait(); failed != nil {
 			return failed
 		} else if err != nil {
@@ -79,7 +75,7 @@ func (c *Checkpoint) Scan(ctx context.Context, rank int, visit func(region int, 
 	if err != nil {
 		return err
 	}
-	return s.scan(0, s.Bytes, func(start int64, data []byte) error {
+	return c.scan(ctx, s, 0, s.Bytes, false, func(start int64, data []byte) error {
 		end := start + int64(len(data))
 		i := sort.Search(len(s.Regions), func(i int) bool { return s.Regions[i].Offset+s.Regions[i].Bytes > start })
 		for ; i < len(s.Regions) && s.Regions[i].Offset < end; i++ {
@@ -96,14 +92,10 @@ func (c *Checkpoint) Scan(ctx context.Context, rank int, visit func(region int, 
 
 // locate returns where a range of a region lies in its shard.
 func (c *Checkpoint) locate(ctx context.Context, rank int, name string, offset, length int64) (s *shard, start, n int64, err error) {
-	if s, err = c.shard(ctx, rank); err != nil {
+	s, r, err := c.region(ctx, rank, name)
+	if err != nil {
 		return nil, 0, 0, err
 	}
-	i := slices.IndexFunc(s.Regions, func(r bundle.Region) bool { return r.Name == name })
-	if i < 0 {
-		return nil, 0, 0, errcode.New(errcode.Invalid, "region %q %w in rank %d of checkpoint %d, which has %s", name, ErrNotFound, rank, c.ID, names(s.Regions))
-	}
-	r := s.Regions[i]
 	if offset < 0 || offset > r.Bytes || length > r.Bytes-offset {
 		return nil, 0, 0, errcode.New(errcode.Invalid, "the range at offset %d does not fit region %q of rank %d, which has %d bytes", offset, name, rank, r.Bytes)
 	}
@@ -111,6 +103,17 @@ func (c *Checkpoint) locate(ctx context.Context, rank int, name string, offset, 
 		length = r.Bytes - offset
 	}
 	return s, r.Offset + offset, length, nil
+}
+
+func (c *Checkpoint) region(ctx context.Context, rank int, name string) (s *shard, r bundle.Region, err error) {
+	if s, err = c.shard(ctx, rank); err != nil {
+		return nil, r, err
+	}
+	i, found := s.position(name)
+	if !found {
+		return nil, r, errcode.New(errcode.Invalid, "region %q %w in rank %d of checkpoint %d, which has %s", name, ErrNotFound, rank, c.ID, names(s.Regions))
+	}
+	return s, s.Regions[i], nil
 }
 
 func names(regions []bundle.Region) string {
@@ -125,15 +128,15 @@ func names(regions []bundle.Region) string {
 	return fmt.Sprintf("%q", shown)
 }
 
-func (s *shard) fill(dst []byte, start int64) error {
-	return s.scan(start, int64(len(dst)), func(at int64, data []byte) error {
+func (c *Checkpoint) fill(ctx context.Context, s *shard, dst []byte, start int64) error {
+	return c.scan(ctx, s, start, int64(len(dst)), len(dst) < bundle.ChunkBytes, func(at int64, data []byte) error {
 		copy(dst[at-start:], data)
 		return nil
 	})
 }
 
 // scan visits the verified pieces of a range of the shard.
-func (s *shard) scan(start, length int64, visit func(at int64, data []byte) error) error {
+func (c *Checkpoint) scan(ctx context.Context, s *shard, start, length int64, small bool, visit func(at int64, data []byte) error) error {
 	if length == 0 {
 		return nil
 	}
@@ -141,24 +144,9 @@ func (s *shard) scan(start, length int64, visit func(at int64, data []byte) erro
 	for chunk := start / bundle.ChunkBytes; chunk*bundle.ChunkBytes < start+length; chunk++ {
 		refs = append(refs, bundle.Ref{Rank: s.Rank, Chunk: uint32(chunk)})
 	}
-	var refused error // visit's own error says nothing about the store
-	var once sync.Once
-	err := s.layout.Stream(s.source, refs, min(8, runtime.GOMAXPROCS(0)), func(ref bundle.Ref, unpack bundle.Unpack) error {
-		buffer := chunks.Get().(*[bundle.ChunkBytes]byte)
-		defer chunks.Put(buffer)
+	return c.eachChunk(ctx, s.part.key, s.layout, refs, 8, small, func(ref bundle.Ref, chunk []byte) error {
 		at, n := bundle.Extent(s.Bytes, ref.Chunk)
-		if err := unpack(buffer[:n]); err != nil {
-			return err
-		}
 		from, to := max(start, at), min(start+length, at+int64(n))
-		err := visit(from, buffer[from-at:to-at])
-		if err != nil {
-			once.Do(func() { refused = err })
-		}
-		return err
+		return visit(from, chunk[from-at:to-at])
 	})
-	if err != nil && refused == nil {
-		return explain(s.key, err)
-	}
-	return refused
 }

@@ -47,6 +47,7 @@ type Checkpoint struct {
 	atlas   *pb.Atlas
 	owners  []int32 // for each rank, its place in bundles
 	bundles []part
+	recent  recent
 }
 
 // part is a bundle, whose index is read at its first use.
@@ -55,6 +56,10 @@ type part struct {
 	root   []byte
 	mu     sync.Mutex
 	layout *bundle.Layout
+
+	named     *bundle.Shard        // the last in which a name was looked up
+	positions map[string]int       // of its regions
+	blocks    map[string][]blockAt // by global array
 }
 
 // Region is a memory region or a file of one rank.
@@ -196,8 +201,27 @@ func (c *Checkpoint) Regions(ctx context.Context, rank int) ([]Region, error) {
 type shard struct {
 	*bundle.Shard
 	layout *bundle.Layout
-	source bundle.Source
-	key    string
+	part   *part
+}
+
+func (s *shard) position(name string) (int, bool) {
+	p := s.part
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.named != s.Shard {
+		// One search is cheaper than a map, which pays only if this shard is asked again.
+		p.named, p.positions = s.Shard, nil
+		i := slices.IndexFunc(s.Regions, func(r bundle.Region) bool { return r.Name == name })
+		return i, i >= 0
+	}
+	if p.positions == nil {
+		p.positions = make(map[string]int, len(s.Regions))
+		for i, r := range slices.Backward(s.Regions) {
+			p.positions[r.Name] = i
+		}
+	}
+	i, found := p.positions[name]
+	return i, found
 }
 
 func (c *Checkpoint) shard(ctx context.Context, rank int) (*shard, error) {
@@ -213,7 +237,7 @@ func (c *Checkpoint) shard(ctx context.Context, rank int) (*shard, error) {
 	if s == nil {
 		return nil, explain(p.key, fmt.Errorf("%w: it lacks rank %d", ErrCorrupt, rank))
 	}
-	return &shard{s, layout, bundle.InStore(ctx, c.store, p.key), p.key}, nil
+	return &shard{s, layout, p}, nil
 }
 
 func (c *Checkpoint) layout(ctx context.Context, p *part) (*bundle.Layout, error) {

@@ -253,6 +253,34 @@ func TestReader(t *testing.T) {
 	require.Empty(t, u.run("ls -A out"))
 }
 
+func TestReaderReadsAChunkOnceForItsSmallParts(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, local.Config{PlainStore: true})
+	want := map[string][2][]byte{}
+	for name, size := range map[string]int{"a": 1000, "b": 2000, "c": 5 << 20} {
+		want[name] = [2][]byte{u.random(name+".0", size), u.random(name+".1", size+1)}
+	}
+	u.run("kedge import --step 3 --region a=a.%d --region b=b.%d --region c=c.%d")
+	require.NoError(t, u.Wipe("all"))
+	c, err := reader.Open(t.Context(), u.Store(), 0)
+	require.NoError(t, err)
+	defer c.Close()
+	readAll := func(piece int) {
+		for rank := range 2 {
+			for name, data := range want {
+				got := make([]byte, len(data[rank]))
+				for from := 0; from < len(got); from += piece {
+					require.NoError(t, c.ReadAt(t.Context(), rank, name, got[from:min(from+piece, len(got))], int64(from)))
+				}
+				require.True(t, bytes.Equal(data[rank], got), "%s of rank %d", name, rank)
+			}
+		}
+	}
+	readAll(70001)
+	u.run(`find "$KEDGE_STORE" -name '*.bundle' -delete`)
+	readAll(999)
+}
+
 func sum(path string) string {
 	data, _ := os.ReadFile(path) // a directory has none
 	return fmt.Sprintf("%x", sha256.Sum256(data))
