@@ -6,6 +6,7 @@
 #include <stdlib.h>
 #include <strings.h>
 
+#include "declared.h"
 #include "lineage.h"
 #include "persistent.h"
 #include "base/sparse.h"
@@ -14,8 +15,6 @@ static struct {
   bool sync;
   /* Copy-on-write loses a snapshot whose memory is freed, and VeloC lets a program free it at once. */
   enum capture capture;
-  /* What the program has protected, by name and id. An entry's name is that of its set, and empty for the default set. */
-  struct entries declared;
 
   enum { IDLE, CHECKPOINTING, RESTARTING } phase;
   char name[NAME_BYTES]; /* of this phase, or the last one */
@@ -64,48 +63,23 @@ static bool valid_list(int mode, const int *ids, int count) {
          dropin_fail("a selection needs a mode of ALL, SOME or REST, and its ids");
 }
 
-/* Where a region is in state.declared, or would be. */
-static size_t position(const char *set, int id) {
-  size_t low = 0, high = state.declared.count;
-  while (low < high) {
-    size_t middle = (low + high) / 2;
-    int order = strcmp(state.declared.at[middle].name, set);
-    if (order < 0 || (!order && state.declared.at[middle].id < id)) low = middle + 1;
-    else high = middle;
-  }
-  return low;
-}
+static const char *current_set(void) { return declared_any(state.name) ? state.name : ""; }
 
-/* The set's first region with at least this id, or NULL. */
-static struct entry *declared_from(const char *set, int id) {
-  size_t at = position(set, id);
-  return at < state.declared.count && !strcmp(state.declared.at[at].name, set) ? &state.declared.at[at] : NULL;
-}
+struct selection {
+  struct entries *chosen;
+  const char *set;
+  const int *ids;
+  int mode, count;
+};
 
-static const char *current_set(void) { return declared_from(state.name, INT_MIN) ? state.name : ""; }
-
-static struct entry *declared(const char *set, int id) {
-  struct entry *found = declared_from(set, id);
-  return found && found->id == id ? found : NULL;
-}
-
-static bool declare(struct entry entry) {
-  size_t at = position(entry.name, entry.id);
-  if (!entries_add(&state.declared, entry)) return false;
-  memmove(&state.declared.at[at + 1], &state.declared.at[at], (state.declared.count - 1 - at) * sizeof entry);
-  state.declared.at[at] = entry;
-  return true;
+static bool select_region(const struct declared *region, void *selection) {
+  const struct selection *s = selection;
+  return strcmp(region->set, s->set) || !listed(region->id, s->mode, s->ids, s->count) ||
+         entries_add(s->chosen, region_entry(state.name, region->id, region->ptr, region->bytes));
 }
 
 static bool select_regions(struct entries *chosen, int mode, const int *ids, int count) {
-  const char *set = current_set();
-  for (size_t i = 0; i < state.declared.count; i++) {
-    const struct entry *e = &state.declared.at[i];
-    if (!strcmp(e->name, set) && listed(e->id, mode, ids, count) &&
-        !entries_add(chosen, region_entry(state.name, e->id, e->ptr, e->bytes)))
-      return false;
-  }
-  return true;
+  return declared_each(select_region, &(struct selection){chosen, current_set(), ids, mode, count});
 }
 
 /* Tells Kedge what the first checkpoint probably holds, so that it prepares its buffers. A guess that fails is no error. */
@@ -176,7 +150,7 @@ static bool wait_for_latest(bool again) {
 int VELOC_Finalize(int drain) {
   if (!dropin_is_open()) return VELOC_FAILURE;
   copies_free(&state.copies);
-  entries_clear(&state.declared);
+  declared_clear();
   saved_close();
   lineage_close();
   bool ok = wait_for_latest(true);
@@ -188,34 +162,27 @@ static bool valid_set(const char *set) { return dropin_is_open() && ((set && !*s
 
 int VELOC_Region_protect(int id, void *ptr, size_t count, size_t element_bytes, const char *name) {
   if (!valid_set(name)) return VELOC_FAILURE;
-  struct entry entry = {.ptr = ptr, .id = id}, *old = declared(name, id);
-  if (__builtin_mul_overflow(count, element_bytes, &entry.bytes) || entry.bytes > PTRDIFF_MAX || (!ptr && entry.bytes))
+  struct declared region = {.set = name, .id = id, .ptr = ptr}, *old = declared_find(name, id);
+  if (__builtin_mul_overflow(count, element_bytes, &region.bytes) || region.bytes > PTRDIFF_MAX || (!ptr && region.bytes))
     return result(dropin_fail("region %d, of %zu elements of %zu bytes at %p, is not memory", id, count, element_bytes, ptr));
-  strcpy(entry.name, name);
-  if (old && (old->ptr != ptr || old->bytes != entry.bytes)) release_regions();
-  if (old) *old = entry;
-  if (!old && !declare(entry)) return VELOC_FAILURE;
+  if (old && (old->ptr != ptr || old->bytes != region.bytes)) release_regions();
+  if (old) old->ptr = ptr, old->bytes = region.bytes;
+  if (!old && !declared_add(region)) return VELOC_FAILURE;
   /* Each announcement goes through every region, so thousands are left to the first checkpoint. */
-  if (!old && !state.under_way && state.phase == IDLE && state.declared.count <= 256) announce_regions();
+  if (!old && !state.under_way && state.phase == IDLE && declared_count() <= 256) announce_regions();
   return VELOC_SUCCESS;
 }
 
-/* Returns how many regions it forgot. */
-static size_t forget(const char *set, int mode, int id) {
-  size_t kept = 0, before = state.declared.count;
-  for (size_t i = 0; i < before; i++)
-    if (strcmp(state.declared.at[i].name, set) || !listed(state.declared.at[i].id, mode, &id, 1))
-      state.declared.at[kept++] = state.declared.at[i];
-  state.declared.count = kept;
+int VELOC_Region_unprotect(int id, const char *name) {
+  if (!valid_set(name)) return VELOC_FAILURE;
   release_regions();
-  return before - kept;
+  return result(declared_remove(declared_find(name, id)));
 }
-
-int VELOC_Region_unprotect(int id, const char *name) { return result(valid_set(name) && forget(name, VELOC_CKPT_SOME, id) > 0); }
 
 int VELOC_Region_clear(const char *name) {
   if (!valid_set(name)) return VELOC_FAILURE;
-  forget(name, VELOC_CKPT_ALL, 0);
+  release_regions();
+  while (declared_remove(declared_any(name))) continue;
   return VELOC_SUCCESS;
 }
 
@@ -350,8 +317,8 @@ int VELOC_Restart_test(const char *name, int limit) {
 }
 
 /* Returns the program's memory for a saved region, or NULL. */
-static const struct entry *place_of(const struct entry *saved) {
-  const struct entry *place = declared(current_set(), saved->id);
+static const struct declared *place_of(const struct entry *saved) {
+  const struct declared *place = declared_find(current_set(), saved->id);
   if (place && place->bytes >= saved->bytes) return place;
   dropin_fail("%s has %zu bytes in region %d, but %zu are protected; protect at least as many", state.name, saved->bytes,
               saved->id, place ? place->bytes : 0);
@@ -362,7 +329,7 @@ static const struct entry *place_of(const struct entry *saved) {
 static bool restore_regions(struct entries *saved, bool in_place) {
   bool ok = true;
   for (size_t i = 0; in_place && ok && i < saved->count; i++) {
-    const struct entry *place = place_of(&saved->at[i]);
+    const struct declared *place = place_of(&saved->at[i]);
     if ((ok = place)) saved->at[i].ptr = place->ptr;
   }
   in_place = in_place && !entries_overlap(saved);
@@ -418,7 +385,8 @@ int VELOC_Recover_selective(int mode, int *ids, int id_count) {
   if (!in_phase(RESTARTING, __func__) || !valid_list(mode, ids, id_count)) return VELOC_FAILURE;
   if (lacks_regions(mode, ids, id_count)) return result(state.valid = false);
   for (size_t i = 0; i < state.copies.count; i++) {
-    const struct entry *saved = &state.copies.at[i], *place;
+    const struct entry *saved = &state.copies.at[i];
+    const struct declared *place;
     if (!listed(saved->id, mode, ids, id_count)) continue;
     if (!(place = place_of(saved))) return result(state.valid = false);
     kdg_put_values(place->ptr, saved->ptr, saved->bytes);
