@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -14,11 +13,7 @@ func init() {
 	root.AddCommand(&cobra.Command{
 		Use: "read", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			var request contents.Request
-			if err := json.NewDecoder(os.Stdin).Decode(&request); err != nil {
-				return err
-			}
-			return request.Answer(cmd.Context(), os.Stdout)
+			return contents.Serve(cmd.Context(), os.Stdin, os.Stdout)
 		},
 	})
 }

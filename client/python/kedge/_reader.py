@@ -7,16 +7,13 @@ import json
 import math
 import mmap
 import os
-import socket
-import subprocess
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from ._errors import DeniedError, InvalidError, LostError, NoRoomError, ResourceError, UnsafeError
+from ._errors import InvalidError
+from ._server import ask
 from ._values import Form
 
-# By the statuses of `kedge help exit-status`.
-_ERRORS = {2: InvalidError, 7: LostError, 9: NoRoomError, 10: DeniedError, 11: UnsafeError}
 # A mapping holds a file descriptor, and a program may keep thousands of small slices.
 _LEAST_MAPPED_BYTES = 32 << 20
 
@@ -38,7 +35,7 @@ class Checkpoint(Mapping[str, "Array"]):
     """A durable checkpoint's global arrays, by name. With one rank, all of its regions count as such."""
 
     def __init__(self, request: dict[str, Any]) -> None:
-        listing = json.loads(_ask(request))
+        listing = json.loads(ask(request).text)
         self.id: int = listing["id"]
         self.step: int = listing["step"]
         self.job: str = listing["job"]
@@ -144,10 +141,7 @@ class Array:
     def _read(self, picked: dict[str, Any], size: int) -> Any:
         if not size:
             return bytearray()
-        ours, theirs = socket.socketpair()
-        with ours, theirs:
-            _ask({**self._request, **picked, "bytes": size}, theirs.fileno())
-            (file,) = socket.recv_fds(ours, 1, 1)[1]
+        (file,) = ask({**self._request, **picked, "bytes": size}).files
         try:
             memory = mmap.mmap(file, size, access=mmap.ACCESS_COPY)  # so that a fork does not share it
         finally:
@@ -162,15 +156,3 @@ def _blank(cells: Any) -> Any:
     if cells.dtype.kind in "fc":
         cells[...] = math.nan
     return cells
-
-
-def _ask(request: dict[str, Any], out: int = subprocess.PIPE) -> bytes:
-    """Runs `kedge read`. A process for each request keeps arrays safe to use across threads, forks and pickles."""
-    try:
-        done = subprocess.run(["kedge", "read"], input=json.dumps(request).encode(), stdout=out, stderr=subprocess.PIPE)
-    except OSError as error:
-        raise ResourceError(f"cannot run the kedge command ({error}); add Kedge's bin directory to PATH") from None
-    if done.returncode:
-        message = done.stderr.decode(errors="replace").strip().removeprefix("kedge: ")
-        raise _ERRORS.get(done.returncode, ResourceError)(message or f"`kedge read` ended with {done.returncode}")
-    return done.stdout

@@ -164,6 +164,42 @@ def test_show() -> None:
     assert ["seed", "bytes", "3", "9 B", "by ranks 0-2"] in rows
 
 
+def test_threads_and_forks_get_their_own_answers() -> None:
+    u = kedge.open(STORE, step=10)["u"]
+
+    def is_right(row: int) -> bool:
+        return all((u[row, column] == U[row, column]).all() for column in range(9))
+
+    children = set()
+    for row in range(1, 4):
+        assert is_right(0)  # so that the child inherits an idle server
+        if not (pid := os.fork()):
+            try:
+                os._exit(not is_right(row))
+            finally:
+                os._exit(1)
+        children.add((pid, 0))
+    with concurrent.futures.ThreadPoolExecutor(4) as threads:
+        assert all(threads.map(is_right, range(12)))
+    assert {os.wait() for _ in children} == children
+    with pytest.raises(ChildProcessError):
+        os.wait()
+
+
+def test_a_read_after_an_interrupt_or_an_ended_server(monkeypatch: pytest.MonkeyPatch) -> None:
+    def interrupt(*_: object) -> None:
+        raise KeyboardInterrupt
+
+    u = kedge.open(STORE, step=10)["u"]
+    with monkeypatch.context() as patch:
+        patch.setattr("socket.recv_fds", interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            u[1]
+    assert (u[2] == U[2]).all()
+    assert kedge._server._idle[-1]._socket.recv(1) == b""  # it ends by itself
+    assert (u[3] == U[3]).all()
+
+
 def test_damage_names_its_region(request: pytest.FixtureRequest) -> None:
     checkpoint = kedge.open(STORE, step=10)
     for path in Path(STORE).glob(f"checkpoints/{checkpoint.id}-*/*/*.bundle"):
