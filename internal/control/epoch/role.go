@@ -86,15 +86,16 @@ func passTo(claim *pb.Ledger, allocation string) {
 }
 
 // keepDonors is for a claim of this agent's own. An allocation that has died beside its successor may yet come back, and if it
-// died in a drain, with anything that it could have saved.
+// died in a drain, with anything that it could have saved. That holds even if this agent never saw it alive.
 func (w *Watcher) keepDonors(claim *pb.Ledger) {
-	died := claim.Handover == nil && w.role == heir && w.wasLed
+	undrained := len(claim.Unfinished) > 0 || claim.Job != "" && claim.Floor == 0
+	died := claim.Handover == nil && w.role == heir && (w.wasLed || undrained)
 	if died || claim.Handover != nil {
 		unasked := claim.Handover.GetUnasked() || w.role != owner
 		passTo(claim, w.Hello.Allocation)
 		claim.Handover.Unasked = unasked
 	}
-	if died && (len(claim.Unfinished) > 0 || claim.Job != "" && claim.Floor == 0) {
+	if died && undrained {
 		claim.Handover.Newest = catalog.LastIDBefore(claim.Epoch)
 	}
 }

@@ -50,3 +50,14 @@ func TestASuccessorClaimsAtItsFirstSightOfTheCession(t *testing.T) {
 	require.ErrorIs(t, Cede(t.Context(), old.Store, look(t, old, 0).Entry.Epoch, &pb.Cession{To: "b"}), ledger.ErrFenced)
 	require.NotNil(t, look(t, watcher(t, dir, "b"), 0).Claimed.State)
 }
+
+// The old agents may be starting again, with saved checkpoints that the store lacks.
+func TestALateSuccessorKeepsAsADonorAnAllocationThatDiedInADrain(t *testing.T) {
+	w := watcher(t, t.TempDir(), "b")
+	w.role = heir
+	claim := &pb.Ledger{Epoch: 2, Allocation: "a", Job: "model", Floor: 1, Unfinished: []*pb.Unfinished{{Id: 2}}}
+	w.keepDonors(claim)
+	require.Equal(t, []string{"a"}, claim.Handover.GetDonors())
+	require.True(t, claim.Handover.Unasked)
+	require.NotZero(t, claim.Handover.Newest, "a restore waits for it")
+}
