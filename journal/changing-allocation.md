@@ -29,6 +29,7 @@ An heir that has lost its store or its leader for `--restore-wait`, while the ol
 |---|---|
 | The old nodes stay until the new run has restored, and not just until the copies have moved. | A model that cannot start there then costs one relaunch. The overlap is 0.2% of the node-hours with a start-up of 60 s, and 0.8% with 300 s. A signal or the deadline releases them sooner. |
 | After a failed hand-over, the job must save before it stops for another. | A successor that stays ready would otherwise keep it from ever computing. |
+| The nodes count the saves that show a model to ignore the advice to stop. | The launcher counted from its own decision, so a late `HALT` or a queue of saves ended a model that was about to obey. Only a node knows which calls followed the advice. |
 | The launcher marks its own `HALT`. | The run's stop flag could not tell it from a user's `kedge halt`, which was lost if it came during the stop. |
 | A job that was handed over exits with 75. | Status 0 promises a durable last checkpoint, and starts a script's post-processing. |
 | Every new allocation reads ahead, with one `STAGE`. | It is the same command whether the bytes are on other nodes, on the disks or in the store. |

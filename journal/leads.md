@@ -24,8 +24,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 ### The launcher and the libraries
 
-- On a busy machine, a launcher that had been frozen ended its model for a hand-over because "it goes on saving checkpoints". Probably those saves had been queued before the advice to stop.
-  The job resumed from its last saved checkpoint, but may have done some steps twice. The tests in `test/launch/handover_test.go` excuse that.
 - If a user deletes the empty `NAME.cut-N` of a failed move, a later cut of a watched job may be misread. By the code, the mark's checksum then fails the restore.
 - With a spare, a script's `srun -n $SLURM_NNODES --ntasks-per-node=1` ran twice on the first node.
 - In a job of four nodes with one spare and two tasks a node, a script's `srun -n 4` places its ranks 2, 1, 1. 0.3.0 gave 2, 2, as a plain `srun kedge files` does.

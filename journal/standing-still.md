@@ -38,7 +38,16 @@ The case at the top was run only twice, side by side. At 20 ms it fell from 27.5
 
 One change was taken back. By the code, an agent that loses its leader waits for an election before it reads the store: 1 s on 1,000 nodes, and 7 s on 4,000. None follows a cession, so the commit "let a successor look at the store as soon as its leader goes" skipped the wait. With `--heartbeat 2s` for a large cluster's pace and a start-up of 8 s, one pair of runs took 20.3 s before and 23.0 s after, under a load of over 500. That settles nothing, and the donors wait just as long. It needs a trace on a quiet machine.
 
-**None of these changes is in the product.** Commit 93d7df61 has them. Together they gain 0.9 s for each allocation, and still miss the bound. They alter how every epoch is claimed, and had not been through the fault suite.
+The four changes are now in the product, and have passed the hand-over scenarios. A leader also tells its nodes once the store log has its cession, so neither side waits for an election. On the simulated clock, at the pace of 4,000 nodes, a start-up of 60 s then stands still for 61.05 s.
+
+The case at the top ran three times before and after, side by side on a shared machine:
+
+| A store operation | Before | After |
+|---|---|---|
+| 1 ms | 23.5, 23.5, 23.6 | 23.4, 23.4, 23.7 |
+| 20 ms | 27.2, 27.2, 27.3 | 25.6, 25.9, 26.0 |
+
+The restore did not change: under 0.11 s at 1 ms, and 0.45 s at 20 ms.
 
 ## Overlapping the last save
 

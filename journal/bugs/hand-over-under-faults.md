@@ -17,4 +17,4 @@ A model that had written none of it ran `test/measure/hand-over-faults.sh` on re
 
 The first trials never showed two watched programs at once. On one machine, each watcher found the other allocation's program and ended it. So each allocation now has process IDs of its own.
 
-Two limits stay. With no scheduler, a frozen heir's watched program can thaw and append to an output by name; the job then gives up, and the next run cuts those rows. And if only the heir's launcher freezes, the old nodes wait for it.
+One limit stays. With no scheduler, a frozen heir's watched program can thaw and append to an output by name; the job then gives up, and the next run cuts those rows.
