@@ -89,7 +89,7 @@ func passTo(claim *pb.Ledger, allocation string) {
 // died in a drain, with anything that it could have saved. That holds even if this agent never saw it alive.
 func (w *Watcher) keepDonors(claim *pb.Ledger) {
 	undrained := len(claim.Unfinished) > 0 || claim.Job != "" && claim.Floor == 0
-	died := claim.Handover == nil && w.role == heir && (w.wasLed || undrained)
+	died := claim.Handover == nil && w.role == heir
 	if died || claim.Handover != nil {
 		unasked := claim.Handover.GetUnasked() || w.role != owner
 		passTo(claim, w.Hello.Allocation)

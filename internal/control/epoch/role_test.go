@@ -22,7 +22,9 @@ func TestASuccessorClaimsOnlyOnceTheOldVotersAreDead(t *testing.T) {
 	next.Dead = func(context.Context, uint64, []string) bool { return true }
 	view := look(t, next, time.Hour)
 	require.Equal(t, "b", view.Claimed.Stored.Allocation)
-	require.Nil(t, view.Entry.Handover, "one that comes late starts as any allocation does")
+	require.Equal(t, []string{"a"}, view.Entry.Handover.GetDonors(), "its agents may be starting again")
+	require.Zero(t, view.Entry.Handover.Newest)
+	require.Equal(t, view.Entry.Epoch, look(t, watcher(t, dir, "a"), 0).Entry.GetEpoch())
 }
 
 func TestADonorTakesBackAJobThatNobodyClaims(t *testing.T) {
