@@ -87,7 +87,8 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.Var(&c.AgentCore, "agent-core", "the agent's own: none, a free one of --cores, or a spare one beside them")
 	flags.Var((*units.Rate)(&node.CoreRate), "core-rate", "how fast that core sends and receives at once")
 	flags.DurationVar(&node.Barrier, "barrier", node.Barrier, "time between the job's barriers")
-	flags.Float64Var(&node.IdlePercent, "idle-percent", node.IdlePercent, "what idle agents take from the job, as kedge bench job prints it")
+	flags.Float64Var(&node.IdlePercent, "idle-percent", node.IdlePercent, "what idle agents take from the job, as kedge bench job prints it on one machine")
+	flags.Float64Var(&node.Slowest, "slowest", 0, "how many times longer the slowest node takes to save than these rates say (default 1.3 for 4 nodes, and 2.5 for 96 or more)")
 	for _, r := range coreRates {
 		flags.Var((*units.Rate)(r.rate), r.name, fmt.Sprintf("%s (default %v a core)", r.help, units.Rate(r.aCore)))
 	}

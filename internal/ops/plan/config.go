@@ -55,6 +55,8 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--cores must be 1 to 10,000, and --barrier and the cores' rates positive")
 	case c.Node != nil && !(c.Node.IdlePercent >= 0 && c.Node.IdlePercent <= 100):
 		return errcode.New(errcode.Invalid, "--idle-percent must be 0 to 100")
+	case !(c.slowest() >= 1 && c.slowest() <= 100):
+		return errcode.New(errcode.Invalid, "--slowest must be 1 to 100")
 	case c.coreShare() == 1:
 		return errcode.New(errcode.Invalid, "--agent-core free needs --cores 2 or more")
 	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.RestoreWait, c.NodeFailure, c.RackFailure) < 0:
@@ -118,7 +120,7 @@ func (c Config) saveTime() float64 {
 		return max(c.CopyTime().Seconds(), c.moveTime(c.copyBytes()))
 	}
 	// The burst has half of each core.
-	return c.CopyTime().Seconds() + 2*float64(c.State)/float64(c.Node.PackRate) + c.moveTime(c.copyBytes())
+	return c.CopyTime().Seconds() + c.slowest()*(2*float64(c.State)/float64(c.Node.PackRate)+c.moveTime(c.copyBytes()))
 }
 
 // fetchTime is the seconds to bring one bundle from another node.

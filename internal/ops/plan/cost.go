@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -22,7 +23,8 @@ type Node struct {
 	CoreRate int64 // what one core alone sends and receives at once, each way
 
 	Barrier     time.Duration // between the job's barriers
-	IdlePercent float64       // of the job's time, for agents that have nothing to do
+	IdlePercent float64       // of one node's time, for an agent that has nothing to do
+	Slowest     float64       // the slowest node's time for a save, over this one's; 0 for the fitted value
 }
 
 // These are the agent's own: see packages save, transfer, tier and tasks.
@@ -68,7 +70,7 @@ func (c Config) cost() Cost {
 		k.Given = c.Slowdown.Seconds()
 		return k
 	}
-	if k.Pack = n.burst(float64(c.State) / float64(n.PackRate)); c.hasCore() {
+	if k.Pack = c.slowest() * n.burst(float64(c.State)/float64(n.PackRate)); c.hasCore() {
 		return k
 	}
 	k.Idle = n.IdlePercent / 100 * c.Interval.Seconds()
@@ -84,14 +86,33 @@ func (c Config) cost() Cost {
 	}
 	share := min(1, c.Interval.Seconds()/c.drainTime())
 	k.Drain = share * n.onBeats(float64(c.State)/chunkBytes, eachChunk, c.drainTime()/drainBeat)
-	more := c.growth()
-	k.Copy, k.Disk, k.Drain = more*k.Copy, more*k.Disk, more*k.Drain
+	k.Copy, k.Disk = c.slowest()*k.Copy, c.slowest()*k.Disk
+	k.Drain, k.Idle = c.growth()*k.Drain, c.growth()*k.Idle
 	return k
 }
 
-// growth is how many times more paced work costs on the ranks' cores of many nodes, which are never quite alike.
-// It is fitted to runs on 4 to 96 machines, and claims no more growth beyond those.
-func (c Config) growth() float64 { return math.Pow(min(max(float64(c.Nodes), 4), 96)/4, 0.36) }
+// A job waits for its worst node. Delays have a long tail, so the worst of n grows as a power of n. The powers are fitted
+// to virtual machines (journal/is-the-cost-flat.md), and no growth is claimed beyond the most that were run.
+const (
+	beatPower = 0.5 // a beat's work is short, and one hold-up stretches it many times
+	savePower = 0.2 // a save's is long enough for hold-ups to even out
+	mostNodes = 96
+)
+
+func (c Config) worst(power float64) float64 {
+	return math.Pow(float64(min(max(c.Nodes, 1), mostNodes)), power)
+}
+
+// growth is how many times more a beat of the drain, or of an idle agent, costs the job than it costs the median node.
+func (c Config) growth() float64 { return c.worst(beatPower) }
+
+// slowest is how many times longer the slowest node takes over a save than the median one.
+func (c Config) slowest() float64 {
+	if c.Node == nil {
+		return 1
+	}
+	return cmp.Or(c.Node.Slowest, c.worst(savePower))
+}
 
 // burst is the seconds lost to work that takes every core so long. The kernel gives the agent and a spinning rank
 // turns, so that lasts twice as long. Cores are not in step, so in each step some rank waits out whole turns.

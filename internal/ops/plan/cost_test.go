@@ -10,7 +10,7 @@ import (
 
 func full() Config {
 	c := large()
-	c.Node = &Node{Cores: 128, PackRate: 80e9, SaveRate: 100e9, DiskWorkRate: 1000e9, StoreWorkRate: 400e9, CoreRate: 2e9, Barrier: 20 * time.Millisecond}
+	c.Node = &Node{Cores: 128, PackRate: 80e9, SaveRate: 100e9, DiskWorkRate: 1000e9, StoreWorkRate: 400e9, CoreRate: 2e9, Barrier: 20 * time.Millisecond, Slowest: 1}
 	return c
 }
 
@@ -69,15 +69,16 @@ func TestCompressionIsPaidOnceAndShrinksTheRest(t *testing.T) {
 func TestIdleAgentsCostTheirShareAtAnyInterval(t *testing.T) {
 	c := full()
 	c.NodeFailure, c.RackFailure = 0, 0
+	stretch := func() float64 { return 100 / (1 - simulated(t, c).Lost.Total/100) }
 	for _, c.Interval = range []time.Duration{5 * time.Minute, time.Hour} {
 		c.Node.IdlePercent = 0
-		without := simulated(t, c).Lost.Total
+		without := stretch()
 		c.Node.IdlePercent = 0.2
-		require.InDelta(t, 0.2, simulated(t, c).Lost.Total-without, 0.01)
+		require.InDelta(t, 0.2*c.growth(), stretch()-without, 0.01)
 	}
 }
 
-func TestAFreeCoreCostsTheSameOnAnyNumberOfNodes(t *testing.T) {
+func TestAFreeCoreCostsTheSameOnAnyNumberOfLikeNodes(t *testing.T) {
 	few, many := full(), full()
 	few.Nodes, many.Nodes = 4, 8192
 	require.InDelta(t, few.Prices().FreeCore, many.Prices().FreeCore, 1e-9)

@@ -2,7 +2,7 @@ package plan
 
 import "time"
 
-// Defaults describes 2,048 nodes with so many cores and 40 GB each. docs/reference/plan.md says where each rate was measured.
+// Defaults describes 2,048 nodes with so many cores and 40 GB each.
 func Defaults(cores int) Config {
 	all := func(aCore int64) int64 { return aCore * int64(cores) }
 	c := Config{
@@ -19,7 +19,7 @@ func Defaults(cores int) Config {
 	return c
 }
 
-// CopyTime is how long a node's ranks take to copy their state.
+// CopyTime is how long the slowest node's ranks take to copy their state.
 func (c Config) CopyTime() time.Duration {
-	return time.Duration(float64(c.State) / float64(max(1, c.MemoryRate)) * float64(time.Second))
+	return time.Duration(c.slowest() * float64(c.State) / float64(max(1, c.MemoryRate)) * float64(time.Second))
 }
