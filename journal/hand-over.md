@@ -59,7 +59,7 @@ On real clocks, with nine agents and an S3 server on one loaded machine, the new
 - A node that had died before the hand-over cost every restore 2 s, on real agents. The log names the newest checkpoint, so once that is whole, no restore waits for anyone.
 - At first the log named only the newest checkpoint. A donor that was away with the only record of an older one was released (2 of 700 seeds).
 - A successor whose predecessor had died waited only 2 s for it, and then found "nothing to restore", though the old agents were restarting. It now waits `--restore-wait`, if the log shows a drain under way.
-- A successor that started just after a power cut had never seen the old allocation alive, and named no donor. The old agents came back and were refused, with five saved checkpoints. Now a successor always names a donor. If that died in a drain and never returns, it costs the restore `--restore-wait`.
+- A successor that started just after a power cut had never seen the old allocation alive, and named no donor. The old agents came back and were refused, with five saved checkpoints. Now a successor always names a donor. That costs time if it never returns: with `--take-over` the job resumed after 30 s, or 60 s if a drain was under way. Without the flag it takes 0.4 s.
 - With shards of one chunk, every reader took all from the same holder, and the transfer took twice the link's time: 16.3 s, against 8.4 s now.
 - The remains of a lost pin, which nothing repairs, kept the donors for ever.
 - If all of the old nodes die in the middle of a restore, that restore fails, and the next one chooses again. The history checker had no rule for that, since until now the holders could not all go while the ranks' nodes stayed.

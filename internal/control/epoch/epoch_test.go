@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -135,7 +136,10 @@ func TestOnlyTheWinnerReadsManyPinsAndKeepsItsLeaseMeanwhile(t *testing.T) {
 	look(t, rival, 0)
 
 	now := time.Hour
+	var turn sync.Mutex // the manifests are read side by side
 	winner.Store = spy{winner.Store, func() {
+		turn.Lock()
+		defer turn.Unlock()
 		now += 200 * time.Millisecond
 		require.Nil(t, look(t, rival, now).Claimed.State)
 	}}
