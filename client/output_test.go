@@ -121,6 +121,19 @@ func TestAMoveThatWasCutShortLosesNothing(t *testing.T) {
 	}
 }
 
+// The line of a move that failed must not pass for that of a later cut.
+func TestTheEmptyCutOfAFailedMoveMayBeDeleted(t *testing.T) {
+	o := newOutput(t)
+	o.write("1\n")
+	first := o.mark()
+	o.write("1\n2\n")
+	second := o.mark()
+	output{t, filepath.Join(filepath.Dir(o.path), ".log.kedge-cuts")}.write("moved 1 0\n")
+	require.NoError(t, o.rewind(first))
+	require.NoError(t, o.rewind(second))
+	require.Equal(t, "1\n2\n", o.text())
+}
+
 func TestOnlyAStreamIsCut(t *testing.T) {
 	body := strings.Repeat("x", 100_000)
 	for name, c := range map[string]struct{ before, after string }{

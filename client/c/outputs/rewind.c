@@ -283,9 +283,20 @@ static int open_examined(const char *path, const struct past *p, const struct st
   return errno = ESTALE, -1;
 }
 
+/* A move's line comes before its file has bytes, so it would claim any later cut that got its number. */
+static int first_cut_number(const char *path) {
+  int first = 1, moved;
+  char line[128];
+  FILE *events = open_events(path, "re");
+  while (events && fgets(line, sizeof line, events))
+    if (sscanf(line, "moved %9d", &moved) == 1 && moved >= first) first = moved + 1;
+  if (events) fclose(events);
+  return first;
+}
+
 /* Creates the first free PATH.cut-N. */
 static int new_cut(const char *path, const struct stat *info, char kept[CUT_PATH_BYTES], int *number) {
-  for (*number = 1;; ++*number) {
+  for (*number = first_cut_number(path);; ++*number) {
     snprintf(kept, CUT_PATH_BYTES, "%s.cut-%d", path, *number);
     int fd = open(kept, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, info->st_mode & 0666);
     if (fd >= 0 || errno != EEXIST) return fd;
@@ -417,7 +428,7 @@ void kdg_show_cuts(const char *name) { show_events(name, false); }
 static int link_cut(const char *name, int fd) {
   char own[64], kept[CUT_PATH_BYTES];
   snprintf(own, sizeof own, "/proc/thread-self/fd/%d", fd);
-  for (int number = 1;; number++) {
+  for (int number = first_cut_number(name);; number++) {
     snprintf(kept, sizeof kept, "%s.cut-%d", name, number);
     if (!linkat(AT_FDCWD, own, AT_FDCWD, kept, AT_SYMLINK_FOLLOW)) return number;
     if (errno != EEXIST) return 0;
