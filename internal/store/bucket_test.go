@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -97,10 +98,17 @@ func (m minioServer) ignoredConditions(t *testing.T) {
 func (m minioServer) unfinishedUploads(t *testing.T) {
 	var dead atomic.Bool
 	partArrived := make(chan struct{}, 2)
+	var turn sync.Mutex
 	s := m.through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
-		if dead.Load() && r.Method == http.MethodDelete {
+		body, err := io.ReadAll(r.Body)
+		if err != nil || dead.Load() && r.Method == http.MethodDelete {
 			panic(http.ErrAbortHandler)
 		}
+		// S3 lets a part that is under way outlive an abort. So the server ends each request before it gets the next, even if the client has hung up.
+		turn.Lock()
+		defer turn.Unlock()
+		r = r.WithContext(t.Context())
+		r.Body = io.NopCloser(bytes.NewReader(body))
 		if server.ServeHTTP(w, r); r.URL.Query().Get("partNumber") == "1" && r.ContentLength > 1 {
 			partArrived <- struct{}{}
 		}
