@@ -78,3 +78,4 @@ directly, and only the result is simulated.
 The plan left them out, although they are a fifth of the loss on one machine. Doctor cannot time them without a cluster, so they are a flag. Its default of 0.2% is from the
 32-core benchmark, which is not among the runs that check the plan. A save also became cheaper [once its own copy stopped polling](one-beat.md#a-copy-that-polled-while-it-waited).
 With both, and the same rates from doctor, the error at 20 ms is -4, -37 and -59% on 4, 24 and 96 machines, and at 1 ms it is -14, -49 and -68%. The growth with the machines is still not modelled.
+It [is now](is-the-cost-flat.md#the-plan).

@@ -106,3 +106,5 @@ Recovery took 4.07, 3.99, 4.17 and 5.08 s, and plain TCP 6.29, 3.45, 4.20 and 4.
 We allowed its plain transfers only 14 s, so they have no time; one had moved 52 MB/s until then.
 
 A restore with no node lost has become slower. It took 0.68 to 0.79 s on 4 to 96 machines, where 0.2.0 took 0.26 to 0.34. That was not traced.
+
+[The next runs](is-the-cost-flat.md) had a free core, and a drain that reached a store.
