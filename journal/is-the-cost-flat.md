@@ -37,7 +37,7 @@ Hosts stole a median of 6% from the group of 4, and 2% from the others. The buil
 | The floor | 1.6, 1.3, 2.0 | 1.4, 1.6, 3.0 | 3.4, 3.8, 4.2 |
 | 0.4.0 | 7.1, 12, 7.7 | 7.1, 8.7, 13 | 27, 23 |
 
-A rehearsal on the 4 gave 0.21% with a free core, and 16% for 0.4.0. These tables are from a second replay that splits the parts, and the manual's are from `kedge bench replay`.
+A rehearsal on the 4 gave 0.21% with a free core, and 16% for 0.4.0. The parts below are from a second replay, whose totals at 1 ms agree with `kedge bench replay`.
 
 ## Where the time went
 These are means at 1 ms, in percent of the work.
