@@ -24,7 +24,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 ### The launcher and the libraries
 
-- If a user deletes the empty `NAME.cut-N` of a failed move, a later cut of a watched job may be misread. By the code, the mark's checksum then fails the restore.
 - With a spare, a script's `srun -n $SLURM_NNODES --ntasks-per-node=1` ran twice on the first node.
 - In a job of four nodes with one spare and two tasks a node, a script's `srun -n 4` places its ranks 2, 1, 1. 0.3.0 gave 2, 2, as a plain `srun kedge files` does.
 - The stand-in for `sbatch` fails under `ulimit -v 400000`.
@@ -46,9 +45,10 @@ A model tried the first two. The others were seen only by reading.
 - A diskless node that has never had ranks may fill their memory with copies that the store lacks. Their restore waits for the drain, but ranks that need far more than their state could be killed first. A rank that dies just as its node's last rank calls could raise the room.
 - On a large full node where only one rank waits for the agent, paced work shrinks to that rank's core.
 
+A part that is under way can outlive its upload's abort. By the code, a failed write then removes its note, so the part takes room in the bucket until the server expires it. No checkpoint is harmed.
+
 These were seen once.
 
-- On an overloaded machine, `TestMinIO/unfinished_uploads` found an upload after its abort. Perhaps a part was still on its way. A further 109 runs on two busy cores passed.
 - `FuzzOpen` failed exactly at its time limit, with no input saved and its message lost. A further 300,000 runs passed.
 - On an overloaded machine, something killed a `kedge local up` in a script's set-up. The kernel had logged no lack of memory.
 
@@ -80,6 +80,7 @@ Each test failed before its fix.
 | `kedge events --follow` missed events after a backup was put back. | It tells epochs apart by their nonces. | `TestAFollowerMissesNoEventsAfterABackupIsPutBack` |
 | Without `kedge run`, a pin just before a power cut was forgotten. | [It is recorded before its call succeeds](owed-pins.md). | `test/e2e/pins/pin-dies-with-its-node.sh` |
 | An output could not be rolled forward over more than 64 cuts. | There is no limit. A cut is open only while it is read. | `TestAnOutputComesBackFromBehindAnyNumberOfCuts` |
+| Once the empty `NAME.cut-N` of a failed move had been deleted, the move's line claimed the next cut, and a roll forward was refused. | No cut takes the number of a listed move. | `TestTheEmptyCutOfAFailedMoveMayBeDeleted` |
 | `kedge files save` took another job's directory for its own, if their buckets differed only in the server. | [The note has the server too](bugs/s3-namesake-directory.md). | `s3-namesake-directory.sh` |
 | A diskless node that had never had ranks took so many copies that its first restore failed. | [The leader makes room](bugs/rollback-behind-pins.md). | `TestARestoreThatLacksRoomCostsItsOwnCopiesLast` |
 
@@ -92,6 +93,7 @@ Those about backups, lost logs and rollbacks are in [a file of their own](bugs/r
 | A later record's notice might hide a pin that was committed and never saved. | The pin is then listed as lost, and the drain fails. `TestAPinThatOnlyALaterRecordTellsOfFailsTheDrain` passed with no change. |
 | A checkpoint that the rule was owed was dropped after a restart with full disks. | A new leader keeps all that wait already, whatever the caps say. `TestANewLeaderKeepsWhatIsOwedThoughTheDisksAreFull` passed with no change. |
 | With the test store `kedge://`, notes of pins outlived a reset. | The notes are gone. |
+| `TestMinIO/unfinished_uploads` found an upload after its abort. | The test let a part race the abort. By itself, MinIO still listed 479 of 780 uploads whose part was raced so, and none of 1,286 whose part had ended. The test's proxy now passes one request at a time. What the race costs a job is above. |
 | Watched files named like `t{step}/amr_{step}.{rank}` had whole sets passed over. | `--watch` no longer goes by the order of writes. Five runs of five drifting ranks, each with a crash, ended with 0 at their last step. |
 | Five leads about a watched job's slots: a directory that was made early, a mesh that was written once, a link in another slot, an emptied slot's time, and pointers to slots named `a` and `b`. | `--watch` has no slots or pointers any more. |
 | Python's guard against a late step could not fire at step 1, and a long list behind a setter paused a call for 0.8 s. | The guard and the setters are gone. |

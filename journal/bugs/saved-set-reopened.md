@@ -17,3 +17,6 @@ So that gap stays, for the first interval of such a program. The checkpoint stay
 
 **Another rank's stream.** While the rule on printing was tested, a second rank appended to rank 0's file of `--output` unnoticed, since its rows stayed in its buffer. And an idle rank was refused if its `fopen` had found the file's end past 0.
 Both came from judging by the offset. A C stream now says itself whether it has been written to: `second-rank-opens-output.sh`. An idle Fortran unit that is opened at the end of a file with rows is still refused.
+
+**Rehearsals.** `test/rehearse/mistakes_test.go` checks that a rehearsal exposes the rounded record, the `ofstream` and the Python copy.
+In one run, a rehearsal also refused a program that changes its first saved set, since the unbroken run goes on to the next. A loop that reads what `kedge run` prints was not rehearsed.
