@@ -22,7 +22,7 @@ A real model sets up for 130 to 1,000 s before it restores, and meanwhile the li
 
 The last two columns were timed in turns. The first comes from a second series, in which today's spare took 0.10 s. Why that is more than in 0.4.0 is not known.
 
-Two cases miss the goal. Another number of ranks takes 0.4 s, probably because its cells are gathered into fresh memory. The same from a node's own memory was not timed on a quiet machine. After a hand-over, only the store can confirm the new run, and repairs share the link. With 20 s of start-up that takes 0.44 s (0.48), and with a store of 1 ms too, 0.12 s (0.33).
+Two cases miss the goal. Another number of ranks takes 0.4 s, probably because its cells are gathered into fresh memory. The same from a node's own memory was not timed on a quiet machine. Under a load of up to 280 it took 0.22, 0.29 and 0.49 s, beside 0.50, 0.86 and 1.85 s from the store, so the gathering may not be all of it. After a hand-over, only the store can confirm the new run, and repairs share the link. With 20 s of start-up that takes 0.44 s (0.48), and with a store of 1 ms too, 0.12 s (0.33).
 
 ## What one order at the launch left open
 
