@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -19,6 +20,10 @@ type hushed struct {
 	raw syscall.RawConn
 	// The last write began at left. The kernel had the bytes of the last read at arrived, however long the reader then waited for a core.
 	left, arrived time.Time
+
+	dry      bool   // reads time out at once, so that TLS gives only what it has already
+	spilling bool   // writes do not wait for the kernel to have room
+	spilled  []byte // what it had none for
 }
 
 func hush(conn net.Conn) (*hushed, error) {
@@ -30,6 +35,9 @@ func hush(conn net.Conn) (*hushed, error) {
 func Rouse() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
 func (h *hushed) Read(p []byte) (int, error) {
+	if h.dry {
+		return 0, os.ErrDeadlineExceeded
+	}
 	var control struct {
 		unix.Cmsghdr
 		stamp unix.Timespec
@@ -50,10 +58,38 @@ func (h *hushed) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// await returns once a read may find something, or would fail.
+func (h *hushed) await() {
+	woken := false
+	_ = h.raw.Read(func(fd uintptr) bool { // the read has the same error
+		if woken {
+			return true
+		}
+		woken = true
+		var first byte
+		_, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&first)), 1, unix.MSG_PEEK, 0, 0)
+		return errno != unix.EAGAIN
+	})
+}
+
 func (h *hushed) Write(p []byte) (done int, err error) {
+	if !h.spilling {
+		return h.write(p, h.raw.Write)
+	}
+	if len(h.spilled) == 0 {
+		once := func(try func(uintptr) bool) error { return h.raw.Control(func(fd uintptr) { try(fd) }) }
+		if done, err = h.write(p, once); !errors.Is(err, unix.EAGAIN) {
+			return done, err
+		}
+	}
+	h.spilled = append(h.spilled, p[done:]...)
+	return len(p), nil
+}
+
+func (h *hushed) write(p []byte, wait func(func(fd uintptr) bool) error) (done int, err error) {
 	for done < len(p) && err == nil {
 		var n int
-		n, err = transfer(h.raw.Write, "write", func(fd uintptr) (n uintptr, errno syscall.Errno) {
+		n, err = transfer(wait, "write", func(fd uintptr) (n uintptr, errno syscall.Errno) {
 			h.left = time.Now()
 			n, _, errno = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&p[done])), uintptr(len(p)-done))
 			return n, errno

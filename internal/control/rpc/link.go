@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,8 +48,8 @@ const (
 	headerSize = lengthSize + timesSize
 	// maxMessage fits a Raft snapshot with dozens of 10,000-bundle records.
 	maxMessage = 512 << 20
-	// keptBuffer holds a usual report. Larger ones are not kept, for a leader has thousands of links.
-	keptBuffer = 4 << 10
+	// usualSize holds a usual report. A link keeps no buffer of its own, for a leader has thousands.
+	usualSize = 4 << 10
 )
 
 // Link is a TLS connection that carries messages, each after its length and some times. It is for traffic
@@ -56,11 +58,15 @@ const (
 type Link struct {
 	Address string // that it was opened to
 
-	raw     *hushed
-	times   timekeeper
-	secure  *tls.Conn
-	in, out []byte
+	raw    *hushed
+	times  timekeeper
+	secure *tls.Conn
+	header [headerSize]byte // of the next message
+	begun  int              // how much of that has been read
+	next   func()           // see Then
 }
+
+var buffers = sync.Pool{New: func() any { return new([usualSize]byte) }}
 
 // Open connects to an agent's control port. ctx bounds only the opening.
 func Open(ctx context.Context, address string, config *tls.Config, kind Kind) (*Link, error) {
@@ -114,13 +120,34 @@ func Frame(buffer []byte, m proto.Message) ([]byte, error) {
 
 // Send returns once the kernel has the message. After one failure all fail, so the other end never sees a gap.
 func (l *Link) Send(m proto.Message) error {
-	frame, err := Frame(l.out, m)
+	l.Flush()
+	return l.send(m)
+}
+
+// Offer is Send for a caller that serves many links, and so never waits. If it reports false, the kernel
+// had no room for all of m, and Flush must follow. A failure shows in Receive.
+func (l *Link) Offer(m proto.Message) bool {
+	l.raw.spilling = true
+	_ = l.send(m)
+	l.raw.spilling = false
+	return len(l.raw.spilled) == 0
+}
+
+// Flush returns once the kernel has all that was offered, or the link has ended.
+func (l *Link) Flush() {
+	if _, err := l.raw.Write(l.raw.spilled); err != nil {
+		l.Close()
+	}
+	l.raw.spilled = nil
+}
+
+func (l *Link) send(m proto.Message) error {
+	buffer := buffers.Get().(*[usualSize]byte)
+	defer buffers.Put(buffer)
+	frame, err := Frame(buffer[:0], m)
 	if err != nil {
 		l.Close()
 		return err
-	}
-	if cap(frame) <= keptBuffer {
-		l.out = frame[:0]
 	}
 	l.times.write(frame[lengthSize:headerSize])
 	if _, err = l.secure.Write(frame); err == nil {
@@ -131,29 +158,50 @@ func (l *Link) Send(m proto.Message) error {
 
 // Receive waits for the next message.
 func (l *Link) Receive(m proto.Message) error {
-	header, err := l.read(headerSize)
-	if err != nil {
+	_, err := io.ReadFull(l.secure, l.header[l.begun:])
+	if l.begun = 0; err != nil {
 		return err
 	}
-	size, times := binary.BigEndian.Uint32(header), [timesSize]byte(header[lengthSize:])
+	size := binary.BigEndian.Uint32(l.header[:])
 	if size > maxMessage {
 		return fmt.Errorf("a message of %d bytes is longer than any that Kedge sends", size)
 	}
-	body, err := l.read(int(size))
-	if err != nil {
+	buffer := buffers.Get().(*[usualSize]byte)
+	defer buffers.Put(buffer)
+	body := slices.Grow(buffer[:0], int(size))[:size]
+	if _, err := io.ReadFull(l.secure, body); err != nil {
 		return err
 	}
-	l.times.noteReceived(l.raw.arrived, times[:])
+	l.times.noteReceived(l.raw.arrived, l.header[lengthSize:])
 	return proto.Unmarshal(body, m)
 }
 
-func (l *Link) read(size int) ([]byte, error) {
-	data := slices.Grow(l.in, size)[:size]
-	if cap(data) <= keptBuffer {
-		l.in = data[:0]
+// Then is for a function that serves the link, as it returns. The link stays open, and next serves it once there is something to receive.
+// The wait takes a new goroutine's 2 KiB of stack, where one that has shaken hands or decoded a message keeps 8 or 16.
+func (l *Link) Then(next func()) { l.next = next }
+
+// serve calls first, and what that leaves to follow, and at last done.
+func (l *Link) serve(first, done func()) {
+	l.next = nil
+	if first(); l.next == nil {
+		done()
+		return
 	}
-	_, err := io.ReadFull(l.secure, data)
-	return data, err
+	drained := l.drained()
+	go func() {
+		if drained {
+			l.raw.await()
+		}
+		l.serve(l.next, done)
+	}()
+}
+
+// drained reports whether the next message has yet to come from the kernel. TLS may have read it along with the last.
+func (l *Link) drained() bool {
+	l.raw.dry = true
+	n, err := l.secure.Read(l.header[l.begun:])
+	l.raw.dry, l.begun = false, l.begun+n
+	return l.begun == 0 && errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // Close frees a Send or Receive that waits. It sends no farewell, which a frozen peer could hold up.

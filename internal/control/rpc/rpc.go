@@ -17,7 +17,7 @@ const (
 )
 
 // Serve accepts links from holders of the same credentials and ServerName, and calls serve for each in a
-// goroutine of its own. A link is closed when serve returns. When ctx ends, so are all links and the listener.
+// goroutine of its own. A link is closed when serve returns, unless that has called Then. When ctx ends, so are all links and the listener.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, serve func(Kind, *Link)) error {
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -40,10 +40,11 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, serve
 			if cancel(); err != nil {
 				return
 			}
-			defer link.CloseWith(ctx)()
-			if state := link.secure.ConnectionState(); state.ServerName == config.ServerName {
-				serve(Kind(state.NegotiatedProtocol), link)
-			}
+			link.serve(func() {
+				if state := link.secure.ConnectionState(); state.ServerName == config.ServerName {
+					serve(Kind(state.NegotiatedProtocol), link)
+				}
+			}, link.CloseWith(ctx))
 		}()
 	}
 }
