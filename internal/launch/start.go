@@ -95,7 +95,8 @@ func (s *site) startRanks(j *process.Job, p supervisor.Plan, env []string) error
 	if s.overShell() {
 		argv = slices.Concat([]string{s.Kedge, "tether"}, argv)
 	}
-	for rank, node := range nodes {
+	startRank := func(rank int) error {
+		node := nodes[rank]
 		env := slices.Concat(env, []string{"KEDGE_SOCKET=" + node.Socket}, local.RankEnv(p.Run, rank, len(nodes)))
 		cmd, start, err := s.onNode(node, env, argv)
 		if err != nil {
@@ -110,7 +111,13 @@ func (s *site) startRanks(j *process.Job, p supervisor.Plan, env []string) error
 			feed = process.FeedTether
 		}
 		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), s.Stdout, s.Stderr
-		if err := j.Add(fmt.Sprintf("rank %d on %s", rank, node.Name), cmd, func() error { return feed(j, in, cmd, start) }); err != nil {
+		return j.Add(fmt.Sprintf("rank %d on %s", rank, node.Name), cmd, func() error { return feed(j, in, cmd, start) })
+	}
+	if s.local != nil {
+		return local.StartEach(len(nodes), startRank)
+	}
+	for rank := range nodes { // on this thread, whose end would kill them
+		if err := startRank(rank); err != nil {
 			return err
 		}
 	}

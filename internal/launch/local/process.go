@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,8 +15,13 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"halyard.example/kedge/internal/base/proc"
 )
+
+// spawners is how many processes may be starting at once.
+const spawners = 8
 
 // The roles in which a process is recorded.
 const (
@@ -103,18 +109,36 @@ func (c *Cluster) recorded(role string, names ...string) ([]proc.ID, error) {
 	return living, nil
 }
 
-// spawner runs functions on a thread that never ends. A parent-death signal is
+// spawner runs functions on threads that never end. A parent-death signal is
 // sent when the thread that forked ends, not the process.
 var spawner = sync.OnceValue(func() chan<- func() {
 	work := make(chan func())
-	go func() {
-		runtime.LockOSThread()
-		for f := range work {
-			f()
-		}
-	}()
+	for range spawners {
+		go func() {
+			runtime.LockOSThread()
+			for f := range work {
+				f()
+			}
+		}()
+	}
 	return work
 })
+
+// StartEach calls start for each of count ranks, several at a time, until one fails. The first goes alone, so that
+// a program that cannot run is tried once. It returns when no call is under way.
+func StartEach(count int, start func(rank int) error) error {
+	if count == 0 {
+		return nil
+	} else if err := start(0); err != nil {
+		return err
+	}
+	starters, failed := errgroup.WithContext(context.Background())
+	starters.SetLimit(2 * spawners)
+	for rank := 1; rank < count && failed.Err() == nil; rank++ {
+		starters.Go(func() error { return start(rank) })
+	}
+	return starters.Wait()
+}
 
 // spawn starts cmd and records it. The caller waits for it.
 func (c *Cluster) spawn(name, role string, cmd *exec.Cmd) error {

@@ -59,7 +59,9 @@ func RankEnv(run string, rank, size int) []string {
 // Command prepares a program to run on a node, with this process's environment
 // and Env. Start it with StartRank if the node's faults should reach it.
 func (c *Cluster) Command(ctx context.Context, node int, program string, args ...string) *exec.Cmd {
-	argv := slices.Concat(c.Nodes()[node].Prefix, []string{program}, args)
+	c.mu.Lock()
+	argv := slices.Concat(c.layout.Nodes[node].Prefix, []string{program}, args)
+	c.mu.Unlock()
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Env = append(os.Environ(), c.Env(node)...)
 	return cmd
