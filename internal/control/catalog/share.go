@@ -19,6 +19,31 @@ func Share(record, earlier *pb.Record) {
 		a.Arrays = shared(a.Arrays, earlier.GetAtlas().GetArrays(), (*pb.Array).GetName)
 		a.Tilings = shared(a.Tilings, earlier.GetAtlas().GetTilings(), (*pb.Tiling).GetDigest)
 	}
+	if record.Run != 0 { // a rollback's bundles are its source's
+		shareBundles(record.Bundles, earlier.GetBundles())
+	}
+}
+
+// shareBundles relies on a node's having the same ranks and partners from one checkpoint to the next.
+func shareBundles(bundles, earlier []*pb.Bundle) {
+	known := make(map[uint32]*pb.Bundle, len(earlier))
+	for _, b := range earlier {
+		known[firstRank(b)] = b
+	}
+	for _, b := range bundles {
+		same := known[firstRank(b)]
+		if slices.EqualFunc(b.Ranks, same.GetRanks(), func(x, y *pb.Span) bool { return x.First == y.First && x.Count == y.Count && x.Stride == y.Stride }) {
+			b.Ranks = same.GetRanks()
+		}
+		b.Holders = sameList(b.Holders, same.GetHolders())
+	}
+}
+
+func firstRank(b *pb.Bundle) uint32 {
+	if len(b.Ranks) == 0 {
+		return 0
+	}
+	return b.Ranks[0].First
 }
 
 func shared[T any, P interface {

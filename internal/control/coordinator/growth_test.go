@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -102,4 +103,25 @@ func TestASaveCostsTheSameHoweverManyAreKept(t *testing.T) {
 		require.Positive(t, cost, what)
 		require.Less(t, many[what], cost*3/2, what)
 	}
+}
+
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // for pools
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// With 32 nodes and --keep 1000, a leader once took 450 to 666 MB. The figure here includes the nodes' own lists, and the store.
+func TestAKeptBundleTakesLittleOfTheLeadersMemory(t *testing.T) {
+	const nodes, keep = 32, 200
+	before, m := liveHeap(), newMeter(t, nodes, keep)
+	for range keep {
+		m.save()
+	}
+	each := (liveHeap() - before) / (nodes * keep)
+	require.Len(t, m.c.cat.Checkpoints, keep)
+	t.Log(each, "bytes for each")
+	require.Less(t, each, 2000)
 }

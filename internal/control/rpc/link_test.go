@@ -73,3 +73,60 @@ func TestADataPortIsNotTakenForAnotherRelease(t *testing.T) {
 		require.Equal(t, offered != nil, errors.Is(err, ErrOtherRelease), err)
 	}
 }
+
+func serveAndOpen(t *testing.T, serve func(*Link)) *Link {
+	config := newConfig(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = Serve(t.Context(), listener, config, func(_ Kind, link *Link) { serve(link) }) }()
+	link, err := Open(t.Context(), listener.Addr().String(), config, Session)
+	require.NoError(t, err)
+	t.Cleanup(link.Close)
+	return link
+}
+
+func TestALinkThatWaitsBetweenMessagesMissesNoneHoweverTheyAreCut(t *testing.T) {
+	ended := make(chan error, 1)
+	var echo func(*Link)
+	echo = func(link *Link) {
+		link.Then(func() {
+			up := &pb.Up{}
+			if err := link.Receive(up); err != nil {
+				ended <- err
+				return
+			}
+			_ = link.Send(&pb.Down{Redirect: up.Failed})
+			echo(link)
+		})
+	}
+	link, texts := serveAndOpen(t, echo), []string{"one", "", "three"}
+	for cut := range 150 {
+		link.raw.spilled = []byte{0} // so that the link holds back what it is offered
+		for _, text := range texts {
+			link.Offer(&pb.Up{Failed: text})
+		}
+		wire := link.raw.spilled[1:]
+		for _, link.raw.spilled = range [][]byte{wire[:cut], wire[cut:]} {
+			link.Flush()
+		}
+		for _, text := range texts {
+			down := &pb.Down{}
+			require.NoError(t, link.Receive(down))
+			require.Equal(t, text, down.Redirect)
+		}
+	}
+	link.Close()
+	require.Error(t, <-ended)
+}
+
+func TestAnOfferDoesNotWaitForAPeerThatDoesNotRead(t *testing.T) {
+	text, taken := strings.Repeat("0123456789", 8<<20), make(chan bool)
+	link := serveAndOpen(t, func(link *Link) {
+		taken <- link.Offer(&pb.Down{Redirect: text})
+		link.Flush()
+	})
+	require.False(t, <-taken)
+	down := &pb.Down{}
+	require.NoError(t, link.Receive(down))
+	require.Zero(t, strings.Compare(text, down.Redirect))
+}

@@ -43,6 +43,7 @@ type Config struct {
 	Pause        time.Duration // that each stage of a checkpoint takes
 	Interval     time.Duration // if set, only the leader's average load is measured, over this time
 	Cores        int           // that each voter may use; 0 for all
+	Keep         int           // if set, only the leader's memory is measured, once it keeps so many checkpoints
 }
 
 // Result holds the figures, in seconds unless named otherwise.
@@ -67,7 +68,10 @@ type Result struct {
 
 // WriteText prints the result for people.
 func (r *Result) WriteText(w io.Writer) error {
-	if len(r.Plan) == 0 {
+	if len(r.Plan) == 0 && r.BusyLeader == 0 {
+		_, err := fmt.Fprintf(w, "%d emulated agents, %d checkpoints: the leader took %.0f MB at its peak\n", r.Nodes, len(r.Saved), r.LeaderPeakMB)
+		return err
+	} else if len(r.Plan) == 0 {
 		_, err := fmt.Fprintf(w, "%d emulated agents: the leader averaged %.1f%% of a core, and took %.0f MB at its peak\n", r.Nodes, r.BusyLeader, r.LeaderPeakMB)
 		return err
 	}
@@ -90,14 +94,18 @@ false deaths             %d
 
 // Measure starts a swarm, has it save and restore, kills its leader, and freezes the next.
 func Measure(ctx context.Context, config Config) (*Result, error) {
-	if config.RackSize < 1 || config.Nodes/2 < config.RackSize || config.Cores < 0 || config.Pause <= 0 || config.RanksPerNode < 1 || config.Repeats < 1 || config.Nodes > ranks.Max/config.RanksPerNode {
-		return nil, errcode.New(errcode.Invalid, "a swarm needs two full racks, one repeat, a pause, no negative --cores, and 1 to %d ranks in all", ranks.Max)
+	if config.RackSize < 1 || config.Nodes/2 < config.RackSize || config.Cores < 0 || config.Keep < 0 || config.Pause <= 0 || config.RanksPerNode < 1 || config.Repeats < 1 || config.Nodes > ranks.Max/config.RanksPerNode {
+		return nil, errcode.New(errcode.Invalid, "a swarm needs two full racks, one repeat, a pause, no negative --cores or --keep, and 1 to %d ranks in all", ranks.Max)
+	}
+	args := []string{"--nodes", fmt.Sprint(config.Nodes + voterCount)}
+	if config.Keep != 0 {
+		config.Repeats, args = config.Keep, append(args, "--keep", fmt.Sprint(config.Keep))
 	}
 	result := &Result{Nodes: config.Nodes, Shards: config.Nodes * config.RanksPerNode}
 	return result, local.InTempDir(ctx, config.Dir, func(dir string) error {
 		voters, err := local.Up(ctx, local.Config{
 			Dir: dir, Binary: config.Binary, Nodes: voterCount, Racks: voterCount, PlainStore: true, Attached: true,
-			AgentArgs: []string{"--nodes", fmt.Sprint(config.Nodes + voterCount)},
+			AgentArgs: args,
 			Customize: func(n *local.Node) {
 				n.Env = []string{fmt.Sprint("GOMAXPROCS=", cmp.Or(config.Cores, runtime.GOMAXPROCS(0)))}
 			},
@@ -143,6 +151,8 @@ func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Res
 	result.LeaderCPU = (after.cpu - before.cpu) / float64(s.config.Repeats)
 	if s.config.Interval > 0 {
 		return s.interval(ctx, voters, result)
+	} else if s.config.Keep > 0 {
+		return nil
 	}
 	for range min(s.config.Repeats, mostRestores) {
 		plan, err := s.restore(ctx)
