@@ -68,7 +68,8 @@ func (s *service) session(link *rpc.Link) {
 			return
 		} else if up.Standby {
 			link.Doze()
-			continue
+			link.Then(func() { s.session(link) })
+			return
 		} else if up.Hello == nil && len(up.Inherited) > 0 {
 			continue // the rest of a greeting that has had its answer
 		}
