@@ -3,95 +3,93 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
-	"halyard.example/kedge/internal/control/changes"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// attendant is the leader's end of one session. It keeps only the latest of what it has to send.
+// attendant is the leader's end of one session.
 type attendant struct {
-	hello             *pb.Hello
-	stop              context.CancelCauseFunc
-	pulse             pulse
-	heartbeat, orders atomic.Pointer[pb.Down]
-	work              chan struct{}
-	hungUp            atomic.Bool
-	copyPace          atomic.Uint32 // as bits, which sort as the floats do
+	hello *pb.Hello
+	stop  context.CancelCauseFunc
+	pulse pulse
+	outbox
+	hungUp   atomic.Bool
+	copyPace atomic.Uint32 // as bits, which sort as the floats do
 }
 
-// attend serves a session until it or the term ends.
+// attend begins a session, which lasts until its link fails or the term ends.
 func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 	ctx, stop := context.WithCancelCause(l.ctx)
-	defer stop(nil)
 	keepOpen := context.AfterFunc(ctx, link.Close)
 	if err := l.inheritance.gather(first, func(up *pb.Up) error { return link.Receive(up) }); !keepOpen() || err != nil {
+		stop(nil)
 		return
 	}
-	id, a := l.serial.Add(1), &attendant{hello: first.Hello, stop: stop, work: make(chan struct{}, 1)}
+	id, a := l.serial.Add(1), &attendant{hello: first.Hello, stop: stop, outbox: outbox{link: link}}
 	a.pulse = pulse{pace: l.pace, overdue: l.noteOverdue, stop: stop}
 	link.Tell(l.era.member.Clock)
 	a.heartbeat.Store(l.heartbeat())
 	if refusal := l.admit(id, a, first, received); refusal != "" {
 		_ = link.Send(&pb.Down{Refused: refusal})
+		stop(nil)
 		return
 	}
-	go l.listen(ctx, link, id, a)
-	// This frees a Send to a frozen node. It leaves time to name an heir to the others.
 	context.AfterFunc(ctx, func() {
 		a.pulse.end()
 		l.dismiss(id, a)
+		// This frees a Send to a frozen node. It leaves time for the last word to the others.
 		time.AfterFunc(timing.Glance, link.Close)
+		a.close(l.lastWord())
 	})
-	var orders changes.Orders
-	for ctx.Err() == nil {
-		for _, next := range []*atomic.Pointer[pb.Down]{&a.heartbeat, &a.orders} {
-			if down := next.Swap(nil); down != nil {
-				_ = link.Send(orders.Shorten(down)) // listen fails too
-			}
-		}
-		select {
-		case <-ctx.Done():
-		case <-a.work:
-		}
-	}
-	if l.ceded.Load() {
-		_ = link.Send(&pb.Down{Ceded: true}) // or the node reads it in the store, once no election has come
-	} else if heir := l.heir.Load(); heir != nil && l.ctx.Err() != nil {
-		_ = link.Send(&pb.Down{Redirect: heir.Address}) // or the node asks the voters
-	}
+	a.send()
+	l.listen(ctx, id, a)
 }
 
-func (l *leader) listen(ctx context.Context, link *rpc.Link, id uint64, a *attendant) {
-	for {
+// lastWord returns what a node is told as its session ends, or nil.
+func (l *leader) lastWord() *pb.Down {
+	if l.ceded.Load() {
+		return &pb.Down{Ceded: true}
+	} else if heir := l.heir.Load(); heir != nil && l.ctx.Err() != nil {
+		return &pb.Down{Redirect: heir.Address}
+	}
+	return nil
+}
+
+// listen leaves the link to take in each message as it comes.
+func (l *leader) listen(ctx context.Context, id uint64, a *attendant) {
+	a.link.Then(func() {
 		up := &pb.Up{}
-		if err := link.Receive(up); err != nil {
-			// A node that lives has only lost patience. It has until the pulse stops to connect again.
-			if a.hungUp.Store(true); died(ctx, a.hello.ControlAddress) {
-				a.stop(err)
-			}
-			return
+		if err := a.link.Receive(up); err == nil {
+			l.hear(id, a, up)
+			l.listen(ctx, id, a)
+		} else if a.hungUp.Store(true); died(ctx, a.hello.ControlAddress) {
+			a.stop(err) // a node that lives has only lost patience, and has until the pulse stops to connect again
 		}
-		if up.Answer {
-			a.copyPace.Store(math.Float32bits(up.CopyPace))
-		}
-		if up.Report != nil {
-			// The step that follows the heartbeat takes in all the answers at once.
-			l.queue(func(now time.Time) { l.coordinator.Report(id, up, now) }, !up.Answer || l.unanswered.Load() <= 0)
-		}
-		expected, late := a.pulse.heard()
-		if late > 0 {
-			l.era.member.leeway.raise(leewayFactor * l.congestion.note(a.hello.Domain, late))
-		}
-		if expected && l.unanswered.Add(-1) == 0 {
-			signal(l.answered)
-		}
+	})
+}
+
+func (l *leader) hear(id uint64, a *attendant, up *pb.Up) {
+	if up.Answer {
+		a.copyPace.Store(math.Float32bits(up.CopyPace))
+	}
+	if up.Report != nil {
+		// The step that follows the heartbeat takes in all the answers at once.
+		l.queue(func(now time.Time) { l.coordinator.Report(id, up, now) }, !up.Answer || l.unanswered.Load() <= 0)
+	}
+	expected, late := a.pulse.heard()
+	if late > 0 {
+		l.era.member.leeway.raise(leewayFactor * l.congestion.note(a.hello.Domain, late))
+	}
+	if expected && l.unanswered.Add(-1) == 0 {
+		signal(l.answered)
 	}
 }
 
@@ -160,17 +158,18 @@ func (l *leader) sendHeartbeats() {
 		}
 		l.unanswered.Store(1) // so that the first answers do not pass for all
 		l.mu.Lock()
-		for _, a := range l.sessions {
-			if a.pulse.expect(0) {
-				l.unanswered.Add(1)
-			}
-			a.heartbeat.Store(down)
-			signal(a.work)
-		}
+		sessions := slices.Collect(maps.Values(l.sessions))
 		for w := range l.watchers {
 			signal(w.heartbeat)
 		}
 		l.mu.Unlock()
+		goRound(sessions, func(a *attendant) {
+			if a.pulse.expect(0) {
+				l.unanswered.Add(1)
+			}
+			a.heartbeat.Store(down)
+			a.send()
+		})
 		if l.unanswered.Add(-1) > 0 {
 			cancel := tick.AfterFunc(pace.Lag/2, func() { signal(l.answered) })
 			<-l.answered

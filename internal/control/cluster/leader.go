@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,10 +19,6 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store/creds"
 )
-
-// An agent collects garbage often, to leave memory to its ranks. A leader of more than
-// largeCluster nodes would spend over a third of its time on that, scanning their sessions' stacks.
-const largeCluster = 1000
 
 // Nodes are streaming in while so many join between two looks.
 const streamingIn = 50
@@ -109,13 +104,11 @@ func (l *leader) run() {
 	defer log.Info("no longer leading", "epoch", l.era.number, "term", l.term.Number)
 	go creds.Keep(l.ctx, l.era.member.Store, l.era.member.TLS, log)
 	l.era.member.tellReplaced(l.ctx, l.coordinator.Stored())
-	roomy := false
+	var memory thrift
+	defer memory.allow(usualGarbage)
 	for l.ctx.Err() == nil {
 		rpc.Rouse()
-		if !roomy && l.coordinator.Size() > largeCluster {
-			roomy = true
-			defer debug.SetGCPercent(debug.SetGCPercent(100))
-		}
+		memory.adjust()
 		l.regroup()
 		l.takeEvents()
 		start := time.Now()
@@ -220,12 +213,16 @@ func (l *leader) release(out coordinator.Output) {
 			l.post(func(now time.Time) { l.coordinator.Finish(job, err, now) })
 		}()
 	}
+	told := make([]*attendant, 0, len(out.Downs))
 	l.mu.Lock()
 	for _, down := range out.Downs {
 		if a := l.sessions[down.Session]; a != nil {
 			a.orders.Store(down.Message)
-			signal(a.work)
+			told = append(told, a)
 		}
+	}
+	if len(told) > 0 {
+		go goRound(told, (*attendant).send)
 	}
 	if out.News {
 		for w := range l.watchers {
