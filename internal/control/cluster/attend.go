@@ -158,12 +158,11 @@ func (l *leader) sendHeartbeats() {
 		}
 		l.unanswered.Store(1) // so that the first answers do not pass for all
 		l.mu.Lock()
-		sessions := slices.Collect(maps.Values(l.sessions))
 		for w := range l.watchers {
 			signal(w.heartbeat)
 		}
 		l.mu.Unlock()
-		goRound(sessions, func(a *attendant) {
+		goRound(l.inTurn(), func(a *attendant) {
 			if a.pulse.expect(0) {
 				l.unanswered.Add(1)
 			}
@@ -179,6 +178,27 @@ func (l *leader) sendHeartbeats() {
 		l.post(func(time.Time) { l.coordinator.Beat() })
 		copyPace = l.medianCopyPace()
 	}
+}
+
+// inTurn returns the sessions in a steady order, so that each node's heartbeats are evenly apart. The voters go first:
+// they must miss a leader at the same moment, or another is elected than the one by which the nodes stand.
+func (l *leader) inTurn() []*attendant {
+	voters := l.term.Voters()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	turns := make([]*attendant, 0, len(l.sessions))
+	for _, v := range voters {
+		if a := l.names[v.Name]; a != nil {
+			turns = append(turns, a)
+		}
+	}
+	first := turns
+	for _, id := range slices.Sorted(maps.Keys(l.sessions)) {
+		if a := l.sessions[id]; !slices.Contains(first, a) {
+			turns = append(turns, a)
+		}
+	}
+	return turns
 }
 
 // medianCopyPace returns the quicker of two middle ones, and 0 until two nodes have one.

@@ -21,7 +21,7 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, addre
 		}
 		heard := s.words.Load()
 		if heard > 0 {
-			rpc.Sleep(ctx, s.pace().Hesitation())
+			rpc.Sleep(ctx, s.pace().Hesitation(s.successor.Load() != nil))
 		}
 		if !s.doubting.Load() {
 			continue // a word has come since

@@ -78,7 +78,13 @@ const Doubt = 2 * Glance
 
 // Hesitation is how much longer it then waits. The nodes' handshakes are so spread
 // over the time before the election, and are done when it comes.
-func (p Pace) Hesitation() time.Duration { return rand.N(p.Election() - Doubt) }
+// One that stands by has none to do, and keeps out of the election's way.
+func (p Pace) Hesitation(linked bool) time.Duration {
+	if linked && p.StandsBy() {
+		return p.Election() + p.Hush()/2
+	}
+	return rand.N(p.Election() - Doubt)
+}
 
 // Answer is how long a voter may take to answer before another is asked too. In a
 // large cluster it is long, or the extra handshakes would make every answer later still.

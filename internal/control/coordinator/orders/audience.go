@@ -126,7 +126,7 @@ func (se *Sender) Send() (downs []Down) {
 			continue
 		}
 		n.Untouch()
-		if down := se.down(n, shared, se.judgeTouched); !proto.Equal(down, mailOf(n).sent) {
+		if down := se.down(n, shared, se.judgeTouched); settled(down) != settled(mailOf(n).sent) || !proto.Equal(down, mailOf(n).sent) {
 			mailOf(n).sent = down
 			downs = append(downs, Down{n.Session(), down})
 		}
@@ -134,6 +134,14 @@ func (se *Sender) Send() (downs []Down) {
 	se.shared, se.grounds = shared, grounds
 	se.copies.ForgetMoves()
 	return downs
+}
+
+// settled is what a save changes in every node's orders. To compare the whole of them takes as long as to work them out.
+func settled(down *pb.Down) (seq uint64) {
+	for _, run := range down.GetOrders().GetRuns() {
+		seq = max(seq, run.SettledSeq)
+	}
+	return seq
 }
 
 // Untold returns a node whose orders are out of date for no reason, with what it should have. It is for
