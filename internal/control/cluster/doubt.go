@@ -55,6 +55,9 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, addre
 		}
 		cancel()
 		askers.Wait()
+		if s.deputy.Load() != nil {
+			signal(s.reseated) // the question has used up the link to it
+		}
 	}
 }
 

@@ -192,8 +192,17 @@ func (l *Link) serve(first, done func()) {
 		if drained {
 			l.raw.await()
 		}
+		growStack(0)
 		l.serve(l.next, done)
 	}()
+}
+
+// growStack makes room for decoding a message while there are few frames to move.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [5 << 10]byte
+	return frame[i]
 }
 
 // drained reports whether the next message has yet to come from the kernel. TLS may have read it along with the last.
