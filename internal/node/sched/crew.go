@@ -33,6 +33,7 @@ type Worker struct {
 	wanted int     // the NUMA domain
 	among  *[]core // nil while the worker runs anywhere
 	core   core
+	used   time.Duration // by its thread, as the meter knows it
 }
 
 // Join makes a worker of the calling goroutine, in a NUMA domain if that has a core to spare.
@@ -65,8 +66,7 @@ func (w *Worker) Follow() bool {
 		if w.Leave(); cores != nil {
 			w.crew.s.threads.send(1)
 			runtime.LockOSThread()
-			w.among, w.core = cores, w.crew.book(*cores, w.wanted)
-			w.crew.s.meter.join()
+			w.among, w.core, w.used = cores, w.crew.book(*cores, w.wanted), ThreadTime()
 			w.crew.s.changeSlice(shortSlice)
 			_ = w.core.mask.Enter()
 		}
@@ -76,7 +76,17 @@ func (w *Worker) Follow() bool {
 
 // Sleep is Scheduler.Sleep.
 func (w *Worker) Sleep(ctx context.Context, limit time.Duration) bool {
+	w.account()
 	return w.crew.s.Sleep(ctx, limit)
+}
+
+// account tells the meter of the work that has been spread.
+func (w *Worker) account() {
+	if w.among != nil {
+		before := w.used
+		w.used = ThreadTime()
+		w.crew.s.meter.spread.Add(int64(w.used - before))
+	}
 }
 
 // Domain returns the NUMA domain in which the worker runs.
@@ -93,7 +103,7 @@ func (w *Worker) Leave() {
 		return
 	}
 	c, s := w.crew, w.crew.s
-	s.meter.leave()
+	w.account()
 	c.mu.Lock()
 	c.present[w.core.id]--
 	c.mu.Unlock()
