@@ -10,6 +10,8 @@ import (
 type body struct {
 	part *part
 	read atomic.Int64
+	// checked is set if this server has been seen to refuse bytes that do not match a part's sum. Only then may the pages be lent.
+	checked bool
 }
 
 // next gives use the bytes that follow, as far as they lie together. It fails for those that have been freed or

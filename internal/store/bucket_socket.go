@@ -110,7 +110,7 @@ func (s *socket) ReadFrom(from io.Reader) (lent int64, err error) {
 	s.mu.Lock()
 	b := s.body
 	s.mu.Unlock()
-	if limited, ok := from.(*io.LimitedReader); ok && b != nil && limited.N == b.left() {
+	if limited, ok := from.(*io.LimitedReader); ok && b != nil && b.checked && limited.N == b.left() {
 		if lent, err = s.lend(b); err != nil || b.left() == 0 {
 			return lent, err
 		}
@@ -149,9 +149,10 @@ func (s *socket) room() (bytes int) {
 }
 
 // try makes one request that sends p.
-func (p *part) try(ctx context.Context, request func(context.Context, io.Reader) error) error {
-	if !p.sink.tended {
-		return request(ctx, p.body())
+func (p *part) try(ctx context.Context, checked bool, request func(context.Context, io.Reader) error) error {
+	b := p.body()
+	if b.checked = checked; !p.sink.tended {
+		return request(ctx, b)
 	}
 	defer p.carryOn(nil)
 	return request(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -160,7 +161,7 @@ func (p *part) try(ctx context.Context, request func(context.Context, io.Reader)
 		}
 		s, _ := got.Conn.(*socket)
 		p.carryOn(s)
-	}}), p.body())
+	}}), b)
 }
 
 // carryOn moves p to a socket, or to none. Its last may be another part's by now.

@@ -87,7 +87,7 @@ func (u *upload) send(ctx context.Context, p *part) error {
 		return err
 	}
 	return u.call(ctx, u.key, uploadTries, func() error {
-		return p.try(ctx, func(ctx context.Context, body io.Reader) error {
+		return p.try(ctx, u.byCRC, func(ctx context.Context, body io.Reader) error {
 			sent, err := u.client.PutObjectPart(ctx, u.name.bucket, u.object(u.key), u.id, p.number, body, p.length, options)
 			if err == nil {
 				u.mu.Lock()
