@@ -11,7 +11,7 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - A lossy leader now and then costs more than 15 s, and a thin rack in which only one node crawls is replaced late or never. [sick-racks.md](sick-racks.md) has those and the other gaps.
 - When two racks lose each other and the leader has its majority in the smaller one, the larger stays down for as long as that lasts. Whether `kedge run` copes was not tried.
   A job under `kedge run` once stood still for 75 s, when one rack had just thawed and the leader's was then cut off. The leader kept its lease with 3 of 9 nodes up.
-- The leader's catalog grows with the nodes times `--keep`. A leader of 8,192 emulated nodes peaks at 411 to 549 MB, as 0.4.0's did. On a node with no state, that is more than promise 7 allows.
+- Saving resumes only 10 to 14 s after a leader of 8,192 emulated nodes freezes. [a-leaders-memory.md](a-leaders-memory.md) has a trace.
 - By the code, a cut-off half of the nodes that has a save under way keeps the lease until `--attempt-deadline`.
 - One loaded run of 1,100 emulated nodes took 22 s to get over a frozen leader, and took a living node for dead. It did not recur.
 - Cancelling the old Slurm job in the middle of a hand-over delayed the restore by about 30 s.
