@@ -40,3 +40,54 @@ fastest of the stretches with no checkpoint, before and between them. That can o
 ## How often the job fails
 A job of 10 intervals with one failure cannot show a factor of two. Recomputing and relaunching, alike for all, were 1.9 s of the 3.2 that VeloC
 lost. The target job checkpoints every 5 minutes and fails every 3 hours, so the comparison uses 36 intervals for each failure, with a new draw in each round.
+
+## Release 0.5.0
+
+Commit 5fa48aa4 ran beside SCR 3.1.0, VeloC at 5e8c1fa and FTI at f60871f1, on a VM with 32 AMD EPYC cores and Linux 7.3. A cell is the median and range of three trials, and every restored word was right.
+
+    sudo kedge bench job SYSTEMS --nodes 3 --ranks-per-node 2 --drain 4MB/s --data global_ocean.f64be \
+      --without-avx512 --checkpoints 1 --lose-node --repeats 3 ...
+
+Runtime lost is the replay at 1 ms of the library's own gaps. FTI has no such row, so its figure includes kernel threads, and their noise. Runtime lost by wall time ranged from -4% upwards, and shows nothing.
+
+### In memory, on unlimited links
+
+`--size 312MB --diskless --warm-up 2 --window 2s`
+
+| | Runtime lost, % | Pause, s | Slowdown, s | To saved, s | Memory, in states | Restore, s | After a lost node, s |
+|---|---|---|---|---|---|---|---|
+| Kedge | **1.10** (0.91-1.34) | 0.09 (0.06-0.12) | 0.60 (0.59-0.69) | 0.81 | 3.7 | 0.33 (0.22-0.34) | 0.59 (0.49-0.61) |
+| SCR | 0.89 (0.40-0.92) | 2.7 (1.0-2.8) | 0 (0-0.17) | 2.7 | 6.2 | 0.30 (0.29-0.30) | 11.1 (10.8-12.4) |
+| Floor | 0.18 (0.18-0.22) | 0.07 (0.07-0.10) | 0.27 (0.26-0.33) | 1.8 | | | |
+| VeloC | 3.85 (3.80-4.19) | 1.5 (1.3-1.8) | 10.7 (10.3-11.3) | 43 | 3.0 | 0.12 | 2.1 (1.8-2.9) |
+| FTI | 1.42 (0.69-2.28) | 4.3 (4.1-7.6) | 0 | 4.3 | 2.0 | 2.0 (2.0-2.3) | 4.1 (2.6-6.7) |
+
+The first three took turns, alone on the machine. Its load fell from 59, left by earlier work, to 7, and the runnable threads were 7 to 9 in most samples and 14 at most. The job has six.
+VeloC and FTI ran afterwards, on other cores, beside each other and the next experiment. They had `--window 1s`, and VeloC had no warm-up.
+
+**The goal of half of SCR's loss is missed: Kedge lost more than SCR.** A later checkpoint costs Kedge 0.7 s, and SCR 1.2 to 2.8 s. Two other terms outweigh that.
+
+- Kedge's first checkpoint slowed the job by 4.5 s. The benchmark lets it stand for the 30% of checkpoints that are drained, which adds 0.37 points. SCR's first pause, of 3.8 s, is not counted.
+  This VM gives free pages back to its host, so the likely cause is the first touch of new memory, which a job pays once. That was not tested, and the figure stands as measured.
+- Idle agents and the drain together took about 0.4 points, and SCR's flush nothing in its window. Even without the first term, Kedge would lose about 0.7%.
+
+### With a disk, on limited links
+
+`--size 78MB --link 39MB/s --window 1s`
+
+All five took turns, at a load of 7 to 18. The state is a quarter of the usual, to save time. The interval shrinks with it, so fixed costs count four times.
+
+| | Runtime lost, % | Pause, s | Slowdown, s | To saved, s | Restore, s | After a lost node, s |
+|---|---|---|---|---|---|---|
+| Kedge | 0.92 (0.69-1.32) | 0.02 | 0.27 (0.23-0.42) | 1.2 | 0.09 (0.08-0.13) | 1.2 (1.1-1.2) |
+| SCR | 3.46 (3.10-3.92) | 2.7 (2.4-3.1) | 0 | 2.7 | 0.17 (0.16-0.42) | 8.4 (8.4-8.6) |
+| VeloC | 3.97 (3.90-3.97) | 0.42 (0.27-0.47) | 2.7 (2.6-2.8) | 10.3 | 0.07 (0.05-0.07) | 3.2 (3.2-3.3) |
+| FTI | 7.66 (7.64-7.97) | 6.3 (6.3-6.5) | 0 | 6.3 | 0.52 (0.50-0.53) | 4.1 |
+| Floor | 0.16 (0.13-0.19) | 0.02 | 0.06 (0.05-0.07) | 2.0 | | |
+
+With no node lost, VeloC restores faster than Kedge in both experiments. It verifies nothing.
+
+### Which VeloC
+
+With the tag `veloc-1.8`, every restore after a lost node failed. There `VELOC_Checkpoint_finished` returns 1 when it is done, so the benchmark killed the ranks in the middle of their XOR.
+Two wrong guesses came first: its socket queue, and the versions of its redundancy libraries. Commit 5e8c1fa returns 0, and was built with `ipc_queue`.
