@@ -113,3 +113,11 @@ A halt that races a leader's death, resharding on a sick node, a real sshd and r
 
 - `TestRetentionAgreesWithANaiveModel` lets a rollback keep every durable checkpoint until the next save, as the fix of `undone-rollback-deletes` does.
 - The history checker leaves pinned calls out of promise 6. It and four scripts no longer ask that a pin is listed as missed if its call failed or never returned.
+
+## Found just before release 0.5.0
+
+Models found these. None has a test that is expected to fail.
+
+- The independent record of 893e90d7 raised one alarm in 267 faults: while one rack flapped, a node of a healthy rack was replaced. The machine was overloaded. The cause was not traced.
+- When racks of four and two nodes lose each other, and the smaller has the lead and the spares, nothing was saved for about 90 s. A thin rack with one large shard is never blamed.
+- The planted bug `field-half-guarded` protected only half of a field. The checker missed it, probably since the copy can win its race with the rank's next write. It was removed, and needs a replacement with no race.
