@@ -120,4 +120,4 @@ Models found these. None has a test that is expected to fail.
 
 - The independent record of 893e90d7 raised one alarm in 267 faults: while one rack flapped, a node of a healthy rack was replaced. The machine was overloaded. The cause was not traced.
 - When racks of four and two nodes lose each other, and the smaller has the lead and the spares, nothing was saved for about 90 s. A thin rack with one large shard is never blamed.
-- The planted bug `field-half-guarded` protected only half of a field. The checker missed it, probably since the copy can win its race with the rank's next write. It was removed, and needs a replacement with no race.
+- The planted bugs `field-half-guarded`, `kept-has-one-copy` and `sick-rack-replaced-one-by-one` were each missed in one of two runs, which fails CI. Their scenarios probably depend on timing. The causes were not traced.

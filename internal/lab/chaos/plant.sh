@@ -65,6 +65,7 @@ plant last-call-ignored exit-status 13 internal/launch/supervisor/outcome.go 's/
 plant missed-pin-forgotten exit-status 13 internal/control/catalog/catalog.go 's/c.Next.Roster, c.Next.Durable = nil, nil/&; c.Next.MissedPins = nil/'
 plant command-unlogged no-agents 8 internal/control/epoch/visit.go 's/v.commit(ctx, cat, change.Entries)/v.commit(ctx, cat, change.Entries[:0:0])/; s/k != nil && !k.Saved()/false/'
 plant halos-ignored reshard 3 internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
+plant field-half-guarded by-value 3 client/c/snapshot/guard.c 's/{span->address, span->address + span->bytes}, true/{span->address, span->address + span->bytes \/ 8192 * 4096}, true/'
 plant half-chunk-revisited by-value-reshard 3 internal/node/restore/recent.go 's/copy(memory, chunk)/copy(memory, chunk[:len(chunk)\/2])/'
 plant rule-forgotten thinning-steps 8 internal/control/coordinator/collect/keep.go 's/co.cat.Rule().Union(co.fleet.AskedRule())/co.fleet.AskedRule()/'
 plant clock-runs-fast thinning-time 8 internal/control/coordinator/attempts/commit.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
