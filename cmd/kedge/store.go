@@ -4,11 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/store/standin"
 )
 
@@ -51,7 +51,7 @@ its own shares the first's --rate and --knee.`,
 	flags.Var((*units.Rate)(&config.Rate), "rate", "bandwidth for all clients together, such as 400MB/s (default no limit)")
 	flags.StringVar(&listen, "listen", "127.0.0.1:0", "HOST:PORT to serve on; port 0 picks one")
 	flags.Func("credentials-file", "the `file` with the keys, created if absent (default: $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY)", func(path string) (err error) {
-		credentialsFile, err = filepath.Abs(path)
+		credentialsFile, err = vfs.Abs(path)
 		return err
 	})
 	flags.StringSliceVar(&config.Servers, "servers", nil, "HOST:PORT of each server, if there are several")

@@ -12,13 +12,13 @@ import (
 	"io"
 	"math"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/launch/outputs"
@@ -166,7 +166,7 @@ func (c *Config) complete() (err error) {
 	}
 	// A rank or an agent may have another working directory.
 	if store.IsPath(c.Store) {
-		if c.Store, err = filepath.Abs(c.Store); err != nil {
+		if c.Store, err = vfs.Abs(c.Store); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
@@ -42,7 +43,7 @@ func (s *site) keepOutputs() (*outputs.Keeper, error) {
 	if !filepath.IsAbs(location) { // a rank cannot write to a store's server
 		roll = ".kedge-" + name
 	}
-	roll, err := filepath.Abs(roll)
+	roll, err := vfs.Abs(roll)
 	if err != nil {
 		return nil, err
 	}

@@ -147,32 +147,12 @@ func (d *directory) path(key string) string { return filepath.Join(d.root, key) 
 func (d *directory) Location(ctx context.Context) (string, error) {
 	var location string
 	if err := d.do(ctx, func() (err error) {
-		location, err = resolve(d.root, maxDangling)
+		location, err = vfs.Real(d.root)
 		return err
 	}); err != nil {
 		return "", err
 	}
 	return location, nil
-}
-
-// maxDangling ends a circle of links that the kernel does not see, since it leads through a missing directory.
-const maxDangling = 8
-
-// resolve follows the links in as much of path as exists, even one whose target does not.
-func resolve(path string, dangling int) (string, error) {
-	resolved, err := filepath.EvalSymlinks(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		resolved, err = resolve(filepath.Dir(path), dangling)
-		dir := resolved
-		resolved = filepath.Join(dir, filepath.Base(path))
-		if target, notLink := os.Readlink(resolved); err == nil && notLink == nil && dangling > 0 {
-			if !filepath.IsAbs(target) {
-				target = filepath.Join(dir, target)
-			}
-			return resolve(filepath.Clean(target), dangling-1)
-		}
-	}
-	return resolved, err
 }
 
 func (d *directory) Put(ctx context.Context, key string, body io.Reader) error {

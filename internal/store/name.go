@@ -13,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 const s3Scheme = "s3://"
@@ -60,7 +61,7 @@ func Parse(text string) (Name, error) {
 		return Name{}, errcode.New(errcode.Invalid, "no store: give --store or set KEDGE_STORE to a directory that all nodes share, or to s3://BUCKET/PREFIX")
 	}
 	if IsPath(text) && !strings.HasPrefix(text, "s3:/") { // which a script's function for paths makes of a URL
-		dir, err := filepath.Abs(text)
+		dir, err := vfs.Abs(text)
 		if err != nil {
 			return Name{}, errcode.New(errcode.Invalid, "store %s: %w", text, err)
 		}

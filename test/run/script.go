@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/test/testenv"
 )
 
@@ -92,7 +93,7 @@ func (s script) run(env []string, stall time.Duration) (outcome, error) {
 	}
 	defer os.Remove(log.Name())
 	defer log.Close()
-	path, err := filepath.Abs(s.path)
+	path, err := vfs.Abs(s.path)
 	if err != nil {
 		return outcome{}, err
 	}

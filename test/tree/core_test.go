@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // coreParts has each directory of the C core, and those that it may use.
@@ -22,7 +24,7 @@ var coreParts = map[string][]string{
 }
 
 func coreFiles(t *testing.T, pattern string) []string {
-	dir, err := filepath.Abs(filepath.Join(root, "client/c"))
+	dir, err := vfs.Abs(filepath.Join(root, "client/c"))
 	require.NoError(t, err)
 	files, err := filepath.Glob(filepath.Join(dir, pattern))
 	require.NoError(t, err)

@@ -24,7 +24,7 @@ def open(store: str | os.PathLike[str], *, id: int | None = None, step: int | No
         raise InvalidError("give either a step, or an ID from `kedge list`")
     location = os.fsdecode(store)
     request = {
-        "store": location if "://" in location else os.path.abspath(location),
+        "store": location if "://" in location else os.path.realpath(location),
         "id": None if id is None else int(id),
         "step": None if step is None else int(step),
     }

@@ -10,7 +10,6 @@ package config
 import (
 	"cmp"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 const (
@@ -58,7 +58,7 @@ func Attach(root *cobra.Command) {
 func apply(cmd *cobra.Command, path string) error {
 	var file map[key]setting
 	if path != "" {
-		path, err := filepath.Abs(path)
+		path, err := vfs.Abs(path)
 		if err != nil {
 			return err
 		}

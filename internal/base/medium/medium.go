@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // Flaw says why a directory is no safe place for a node's copies, as in "in memory (tmpfs)".
@@ -162,7 +164,7 @@ func ofDevice(device string, layers int) (flaw Flaw) {
 
 // mountOf returns the mount that holds dir, or an empty one.
 func mountOf(dir string) procfs.MountInfo {
-	dir, _ = filepath.Abs(dir)
+	dir, _ = vfs.Abs(dir)
 	dir, _ = filepath.EvalSymlinks(dir)
 	return mountAbove(dir)
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // Site is where a file lies, in terms that another machine can use to find out whether it has the same file system.
@@ -27,7 +29,7 @@ func SiteOf(dir, name string) (site Site, err error) {
 	if err != nil {
 		return site, err
 	}
-	if dir, err = filepath.Abs(dir); err != nil {
+	if dir, err = vfs.Abs(dir); err != nil {
 		return site, err
 	}
 	if dir, err = filepath.EvalSymlinks(dir); err != nil {

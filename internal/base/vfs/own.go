@@ -29,7 +29,7 @@ const maxLinks = 40
 // first. It fails with errcode.Denied if one could have, or could change the contents. A directory of the user's in
 // which others can write gets the sticky bit. Aliases are IDs that the file system gives this user's files.
 func CheckOwn(path string, privacy Privacy, aliases ...int) error {
-	path, err := filepath.Abs(path)
+	path, err := Abs(path)
 	if err != nil {
 		return err
 	}

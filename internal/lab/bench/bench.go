@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/node/affinity"
 )
 
@@ -154,7 +155,7 @@ func Run(ctx context.Context, cfg Config, progress io.Writer) (records []*Record
 // prepare puts all that the job's user has to read in dir, which becomes Dir.
 func (b *bench) prepare(ctx context.Context, dir string) (err error) {
 	// The throttle knows the store's files by the names that the kernel gives them.
-	if dir, err = filepath.Abs(dir); err == nil {
+	if dir, err = vfs.Abs(dir); err == nil {
 		dir, err = filepath.EvalSymlinks(dir)
 	}
 	if err != nil {

@@ -14,6 +14,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 //go:embed job
@@ -78,7 +80,7 @@ func parseSystem(spec string, cfg *Config) (s system, err error) {
 	if s.isKedge() && s.has("long-slices") && !isLabBuild(filepath.Join(prefix, "bin", "kedge")) {
 		return s, invalid("an ordinary build has no switch for %s: make one with `GOFLAGS=-tags=lab make install PREFIX=DIR`, and give %[1]s:DIR", head)
 	}
-	s.prefix, err = filepath.Abs(prefix)
+	s.prefix, err = vfs.Abs(prefix)
 	return s, err
 }
 

@@ -15,7 +15,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/lab/history"
 	"halyard.example/kedge/internal/launch/local"
 )
@@ -150,7 +150,7 @@ func Play(ctx context.Context, cfg Config, name string) error {
 	if err != nil {
 		return err
 	}
-	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+	if cfg.Dir, err = vfs.Abs(cfg.Dir); err != nil {
 		return err
 	}
 	s.defaultCaps = s.defaultCaps || cfg.DefaultCaps && s.memory+s.diskCap == 0

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 func inMemory(path string, data []byte) file {
@@ -31,7 +33,7 @@ func filesIn(dir string) (paths []string) {
 }
 
 func TestRealFilesPassOnlyAtTheirWholeLength(t *testing.T) {
-	testdata, _ := filepath.Abs("testdata")
+	testdata, _ := vfs.Abs("testdata")
 	libraries := []string{"/usr/bin/python3", "-c", "import h5py, netCDF4"}
 	for i, writer := range []struct{ needs, command []string }{
 		{libraries, []string{"/usr/bin/python3", testdata + "/write.py", "hdf5"}},

@@ -87,7 +87,7 @@ func Open(dir string) (*Cluster, error) {
 }
 
 func resolve(dir string) (string, error) {
-	absolute, err := filepath.Abs(dir)
+	absolute, err := vfs.Abs(dir)
 	if err != nil {
 		return "", err
 	}

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // Shell replaces this process with a line's, as ssh would run it on a host. Any host is this machine, with a domain and a disk in dir of its own.
@@ -14,7 +15,7 @@ func Shell(dir, host, line string) error {
 	if dir == "" || filepath.Base(host) != host || !filepath.IsLocal(host) {
 		return errcode.New(errcode.Invalid, "give --dir, and a host's name that is no path")
 	}
-	disk, err := filepath.Abs(filepath.Join(dir, host))
+	disk, err := vfs.Abs(dir + "/" + host)
 	if err != nil {
 		return err
 	}

@@ -68,13 +68,13 @@ func (cfg *Config) prepare() (err error) {
 	if cfg.Binary == "" {
 		cfg.Binary, err = os.Executable()
 	} else {
-		cfg.Binary, err = filepath.Abs(cfg.Binary)
+		cfg.Binary, err = vfs.Abs(cfg.Binary)
 	}
 	if err != nil {
 		return err
 	}
 	if store.IsPath(cfg.Store) {
-		if cfg.Store, err = filepath.Abs(cfg.Store); err != nil {
+		if cfg.Store, err = vfs.Abs(cfg.Store); err != nil {
 			return err
 		}
 	}

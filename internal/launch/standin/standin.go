@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // Srun is the command that can have a stand-in.
@@ -25,7 +27,7 @@ const longestInterpreter = 124
 // Make has bin/name run kedge with args before its own.
 func Make(bin, name, kedge string, args ...string) error {
 	link := filepath.Join(bin, name)
-	kedge, err := filepath.Abs(kedge)
+	kedge, err := vfs.Abs(kedge)
 	if err = errors.Join(err, os.MkdirAll(bin, 0o700), os.RemoveAll(link)); err != nil {
 		return err
 	}

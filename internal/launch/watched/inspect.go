@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // inspection is the files of a set that are in this node's care.
@@ -115,9 +116,9 @@ func describe(path string, info fs.FileInfo) slice {
 
 // isInSet reports whether a path, relative or not, belongs to the set with a key.
 func (m matcher) isInSet(path, key string) bool {
-	path, _ = filepath.Abs(path)
+	path, _ = vfs.Abs(path)
 	return slices.ContainsFunc(m.restart, func(p pattern) bool {
-		p.dir, _ = filepath.Abs(p.dir)
+		p.dir, _ = vfs.Abs(p.dir)
 		n, _ := p.match(path)
 		return n.label != "" && m.naming.key(n.label) == key
 	})

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/launch/leftovers"
 	"halyard.example/kedge/internal/store"
 )
@@ -64,7 +65,7 @@ func ownProcesses() (own []string) {
 func openForWriting(processes, dirs []string, wanted func(path string) bool) (open []string) {
 	spelled := map[string][]string{}
 	for _, dir := range dirs {
-		absolute, _ := filepath.Abs(dir)
+		absolute, _ := vfs.Abs(dir)
 		resolved, _ := filepath.EvalSymlinks(absolute)
 		spelled[resolved] = append(spelled[resolved], dir)
 	}

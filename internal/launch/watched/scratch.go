@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // scratchPrefix starts the names of files that do not outlast a launch.
@@ -21,7 +23,7 @@ var ownerPieces = regexp.MustCompile(`^([0-9a-f]{16})\.([0-9a-f]{16})\.`)
 func ownerOf(store string, patterns []string) owner {
 	var absolute []string
 	for _, text := range patterns {
-		text, _ = filepath.Abs(text) // no relative pattern works without a working directory
+		text, _ = vfs.Abs(text) // no relative pattern works without a working directory
 		absolute = append(absolute, text)
 	}
 	return owner(fmt.Sprintf("%016x.%016x.", xxh3.HashString(store), xxh3.HashString(strings.Join(sorted(absolute), "\x00"))))

@@ -7,12 +7,12 @@ import (
 	"io"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/launch/firststart"
 )
 
@@ -277,7 +277,7 @@ func (w *watcher) begin(g greeting) (err error) {
 		return err
 	}
 	for _, p := range w.matcher.restart {
-		p.dir, _ = filepath.Abs(p.dir)
+		p.dir, _ = vfs.Abs(p.dir)
 		if n, _ := p.match(w.Store); n.whole || n.label != "" {
 			return errcode.New(errcode.Invalid, "--watch %q matches the store %s; narrow the pattern", p.text, w.Store)
 		}

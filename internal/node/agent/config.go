@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -85,7 +84,7 @@ func (c *Config) complete() error {
 	c.Host = cmp.Or(strings.TrimSpace(c.Host), hostname)
 	c.Name = cmp.Or(strings.TrimSpace(c.Name), hostname)
 	c.Socket = cmp.Or(c.Socket, snapshot.SocketFor(c.Store))
-	if c.Socket, err = filepath.Abs(c.Socket); err != nil {
+	if c.Socket, err = vfs.Abs(c.Socket); err != nil {
 		return err
 	}
 	if c.Domain, err = topology.Domain(c.Name, c.Domain, c.Topology); err != nil {

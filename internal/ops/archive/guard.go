@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -28,15 +29,7 @@ func locate(dir string) (string, error) {
 	if dir == "" {
 		return "", errcode.New(errcode.Invalid, "the directory's name is empty")
 	}
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return "", err
-	}
-	if resolved, err := filepath.EvalSymlinks(dir); err == nil {
-		return resolved, nil
-	}
-	parent, err := locate(filepath.Dir(dir))
-	return filepath.Join(parent, filepath.Base(dir)), err
+	return vfs.Real(dir)
 }
 
 func holds(dir, path string) bool {

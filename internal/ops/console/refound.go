@@ -4,7 +4,6 @@ import (
 	"context"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -31,7 +30,7 @@ func (c *Console) Refound(ctx context.Context, home string) error {
 	} else if exists {
 		return errcode.New(errcode.Invalid, "%s has a log, so leave out --from; if it is a new store that was made by mistake, move it away first", location)
 	}
-	if home, err = filepath.Abs(home); err == nil {
+	if home, err = vfs.Abs(home); err == nil {
 		err = vfs.CheckOwn(home, vfs.Private)
 	}
 	if err != nil {

@@ -47,7 +47,7 @@ func openFiles(dir string, limit int64) (f *files, err error) {
 		return nil, err
 	}
 	f = &files{meta: map[string]http.Header{}}
-	if dir, err = filepath.Abs(dir); err != nil {
+	if dir, err = vfs.Abs(dir); err != nil {
 		return nil, err
 	}
 	if f.root, err = filepath.EvalSymlinks(dir); err != nil {
