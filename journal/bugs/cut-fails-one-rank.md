@@ -12,3 +12,13 @@ So was retrying only the cut, since a program may have all its ranks try again.
 **Test.** The script.
 
 **Cost.** None.
+
+## What remained in 0.5.0
+
+Script: `test/privileged/outputs/cut-fails-one-rank.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+
+**How it showed.** One EIO fails rank 0's restore alone. Each retry waits the whole timeout. The suite's script of this name accepts that.
+
+**Cause,** by the finder's reading. client/c/calls/restore.c:230 cuts after the verdict.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

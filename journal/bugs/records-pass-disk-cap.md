@@ -13,3 +13,13 @@ a block for each of 15 commit records, and three small files. The default cap le
 
 **The scenario.** It used to wait for a skip from pinned calls. Now the job pins eight checkpoints, and the operator pins more until plain calls are skipped.
 After a restore, eight more pinned calls must wait, and all must be saved once the operator unpins.
+
+## What remained in 0.5.0
+
+Script: `test/privileged/stalls/records-pass-disk-cap.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
+
+**How it showed.** With a tiny state, a node's files take 568 KiB under a `--disk` of 512.
+
+**Cause,** by the finder's reading. Records get a fixed 256th (internal/node/tier/disk.go:28).
+
+**Fix.** None has been tried yet, and the script is expected to fail.

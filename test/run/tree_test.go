@@ -30,11 +30,13 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	var open, listed []string
 	for _, s := range all(t) {
 		if s.open {
-			open = append(open, s.path)
+			open = append(open, strings.TrimSuffix(filepath.Base(s.path), ".sh"))
 		}
 	}
-	for _, link := range regexp.MustCompile(`\(\.\./\.\./(test/[^)]+\.sh)\)`).FindAllStringSubmatch(read(t, "docs/reference/known-issues.md"), -1) {
-		listed = append(listed, link[1])
+	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, lastCell := range regexp.MustCompile(`(?m)\| ([a-z][a-z0-9, -]*) \|$`).FindAllStringSubmatch(section, -1) {
+		listed = append(listed, strings.Split(lastCell[1], ", ")...)
 	}
 	require.ElementsMatch(t, open, listed)
 }

@@ -1,0 +1,9 @@
+# diskless-drain-gives-up
+
+Script: `test/privileged/launch/diskless-drain-gives-up.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+
+**How it showed.** A diskless job ends during a store outage that outlasts `--node-wait` (1 minute in job.sbatch). With an hour to the deadline, `kedge run` exits with 1 and ends the agents. The saved steps are gone, though no node failed.
+
+**Cause,** by the finder's reading. drain.go:184. Only the deadline's branch, above it, looks at `OnlyInMemory`.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

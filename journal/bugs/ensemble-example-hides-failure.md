@@ -1,0 +1,9 @@
+# ensemble-example-hides-failure
+
+Script: `test/privileged/launch/ensemble-example-hides-failure.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+
+**How it showed.** Every member gives up with 70, yet the job is COMPLETED with status 0, so `afterok` jobs would start.
+
+**Cause,** by the finder's reading. examples/slurm/ensemble.sbatch:24 drops the statuses, and `kedge ensemble` gives 0.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

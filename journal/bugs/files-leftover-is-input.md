@@ -1,0 +1,9 @@
+# files-leftover-is-input
+
+Script: `test/privileged/files/files-leftover-is-input.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+
+**How it showed.** A job fails after its model rewrote the directory. The next job there, with another store, ends with 0 and the result 2002 in place of 2.
+
+**Cause,** by the finder's reading. internal/ops/archive/start.go:80: only files as old as the last save count as the other job's.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# finished-member-hides-loss
+
+Script: `test/privileged/launch/finished-member-hides-loss.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+
+**How it showed.** A finished member's last checkpoint is purged and listed as lost. Its `kedge run` still exits with 0.
+
+**Cause,** by the finder's reading. member.go:84. The mark at :114 leaves out the checkpoints' state.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# halt-in-last-drain-requeued
+
+Script: `test/privileged/launch/halt-in-last-drain-requeued.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+
+**How it showed.** `kedge halt` succeeds during a deadline's last drain, and the job is requeued all the same.
+
+**Cause,** by the finder's reading. supervisor/stop.go:77, and `Run` requeues by a result from before the drain.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

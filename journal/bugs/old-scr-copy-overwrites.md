@@ -1,0 +1,9 @@
+# old-scr-copy-overwrites
+
+Script: `test/upgrade/scr/old-scr-copy-overwrites.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
+
+**How it showed.** A copy of a job from 0.3.0 (`SCR_CACHE_BYPASS=0`, not flushed) writes step 3 over the first job's files. That job saved step 8, and reads step 3.
+
+**Cause,** by the finder's reading. client/scr/place.c:136, `may_write`: an old record has no home.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# pbs-loses-wall-time
+
+Script: `test/privileged/launch/pbs-loses-wall-time.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+
+**How it showed.** If a job's variables make the JSON of `qstat` invalid, as OpenPBS is reported to do, `kedge run` logs one line and runs past the wall time with no stop or drain.
+
+**Cause,** by the finder's reading. pbs/pbs.go:45 parses the whole answer.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# preempted-by-own-signal
+
+Script: `test/privileged/launch/preempted-by-own-signal.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+
+**How it showed.** Under `preempt_send_user_signal` and `--signal=B:USR1`, a model that does not read the advice runs through the grace time. It is killed with no drain, and under PreemptMode=CANCEL is not requeued.
+
+**Cause,** by the finder's reading. runner.go:153 and :157 read the end again for other causes, but not for a signal to `kedge run`.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

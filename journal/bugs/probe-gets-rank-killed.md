@@ -1,0 +1,9 @@
+# probe-gets-rank-killed
+
+Script: `test/privileged/stalls/probe-gets-rank-killed.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+
+**How it showed.** Under a memory limit, a model probes, sets itself up in work space that fits the limit, and then restores. The first run goes well. At every relaunch the kernel kills for memory, so the job never resumes. By the code, `kedge_saved_size` does the same.
+
+**Cause,** by the finder's reading. The probe's prefetch or window pins the shard's buffer until the restore (internal/node/runs/prefetch.go:110, tier/window.go:36). `YieldMemory` ends only checkpoints (runs/limits.go:98).
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# s3-slowdown-ends-run
+
+Script: `test/privileged/stalls/s3-slowdown-ends-run.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+
+**How it showed.** On one machine, under a second of 503 SlowDown ends `kedge run` with status 8 before its launch.
+
+**Cause,** by the finder's reading. launch/store.go:67-71 blames the store only if it is still down, or if the error is a directory's `PathError`.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

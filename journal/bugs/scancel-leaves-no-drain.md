@@ -1,0 +1,9 @@
+# scancel-leaves-no-drain
+
+Script: `test/privileged/launch/scancel-leaves-no-drain.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+
+**How it showed.** After `scancel`, Slurm allows 60 s and the drain needs 8. Nothing is drained, so other nodes have step 1 in place of 3.
+
+**Cause,** by the finder's reading. The agents end at Slurm's SIGTERM; internal/launch/runner.go:28.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# scr-checksum-counts-as-restart
+
+Script: `test/privileged/scr/scr-checksum-counts-as-restart.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+
+**How it showed.** A program with no restart calls starts over while `cksum` reads its files on the node. It ends with 0, and step 100 is in no checkpoint, pin or file.
+
+**Cause,** by the finder's reading. client/scr/opened.c:74, `judge`: any process's read gives READ.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

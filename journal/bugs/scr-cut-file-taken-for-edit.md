@@ -1,0 +1,9 @@
+# scr-cut-file-taken-for-edit
+
+Script: `test/privileged/scr/scr-cut-file-taken-for-edit.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+
+**How it showed.** A file at its own path loses its end and keeps its time. The restart says that it "has changed" and reads the stump, though Kedge has the whole file.
+
+**Cause,** by the finder's reading. Any difference in size is an edit, even with the same time (client/scr/inspect.c:33).
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# scr-shared-file-unprotected
+
+Script: `test/privileged/scr/scr-shared-file-unprotected.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use (the pin); ordinary fault (the byte).
+
+**How it showed.** With a shared restart file, an accepted and durable pin is destroyed by the next checkpoint, and a flipped byte comes back with no error.
+
+**Cause,** by the finder's reading. client/scr/gather.c:130.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# scr-shared-file-with-flush
+
+Script: `test/privileged/scr/scr-shared-file-with-flush.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use, then a purge.
+
+**How it showed.** With `SCR_CACHE_BYPASS=0` and `SCR_FLUSH=1`, a shared file succeeds with no word and is listed as durable. Once the flushed copy is gone, nothing restarts.
+
+**Cause,** by the finder's reading. client/scr/scr.c:170: the refusal needs `where == IN_KEDGE`; gather.c:141 clears `held` silently.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

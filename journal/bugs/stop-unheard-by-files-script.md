@@ -1,0 +1,9 @@
+# stop-unheard-by-files-script
+
+Script: `test/privileged/launch/stop-unheard-by-files-script.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+
+**How it showed.** A signal comes while the leader is paused. A `kedge files` script goes on for 30 more saves.
+
+**Cause,** by the finder's reading. launch/supervisor/stop.go:111 and :74.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# url-profile-loses-to-variables
+
+Script: `test/privileged/store/url-profile-loses-to-variables.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+
+**How it showed.** With `?profile=kedge`, as in the manual, and another service's keys in the environment, Kedge signs with those keys and is refused.
+
+**Cause,** by the finder's reading. store/bucket_keys.go:54 lets only `credentials-file` beat the environment.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# veloc-counter-displaces-round
+
+Script: `test/privileged/veloc/veloc-counter-displaces-round.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+
+**How it showed.** A diagnostic's version counts its calls, and once equals the step of "ice". After a crash within a round, no kept checkpoint has one version of "ocean" and "ice", so the job can never restart. `list` gives a useless one as "last version of all names".
+
+**Cause,** by the finder's reading. internal/control/catalog/rounds.go:123, `before`: ends are keyed by the version's number alone, and the newest with as many names wins.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# watch-empty-directory-lost
+
+Script: `test/privileged/watch/watch-empty-directory-lost.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+
+**How it showed.** A set comes back on new nodes without its empty directories. A program that lists one fails in every launch, from every checkpoint.
+
+**Cause,** by the finder's reading. Only files and links are listed (watched/listing.go:46).
+
+**Fix.** None has been tried yet, and the script is expected to fail.

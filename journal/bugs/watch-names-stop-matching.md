@@ -1,0 +1,9 @@
+# watch-names-stop-matching
+
+Script: `test/privileged/watch/watch-names-stop-matching.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
+
+**How it showed.** Once `%g` prints `r.1e+06`, nothing is saved and nothing is said. Status 0, seven sets later.
+
+**Cause,** by the finder's reading. Strays are named only before the first set (watched/strays.go:32).
+
+**Fix.** None has been tried yet, and the script is expected to fail.

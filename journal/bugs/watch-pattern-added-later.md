@@ -1,0 +1,9 @@
+# watch-pattern-added-later
+
+Script: `test/privileged/watch/watch-pattern-added-later.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+
+**How it showed.** The user adds a forgotten `--watch 'ice.{step}'`. The restore moves the restored step's ice file aside, the ice starts cold, and the status is 0.
+
+**Cause,** by the finder's reading. Only patterns that were removed are refused (watched/target.go:30). `staleSince` moves all else with the label (watched/putback.go:193).
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# watch-replaced-saved-set-unnoticed
+
+Script: `test/privileged/watch/watch-replaced-saved-set-unnoticed.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
+
+**How it showed.** A saved set that is written again by rename gives 0, not 70. The next run gets the earlier bytes and a wrong result. A file that is added to a saved set goes unnoticed too.
+
+**Cause,** by the finder's reading. A new inode, or a smaller size, is excused (watched/reopened.go:19).
+
+**Fix.** None has been tried yet, and the script is expected to fail.

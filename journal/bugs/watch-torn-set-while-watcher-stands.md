@@ -1,0 +1,9 @@
+# watch-torn-set-while-watcher-stands
+
+Script: `test/privileged/watch/watch-torn-set-while-watcher-stands.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual (two faults).
+
+**How it showed.** A rank dies with two sets open while the watcher stands still. The job ends with 0 and the sum 15 in place of 121.
+
+**Cause,** by the finder's reading. internal/launch/watched/overlaps.go:32: a new directory is joined only when the watcher hears of it.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,9 @@
+# watcher-kills-other-job
+
+Script: `test/privileged/access/watcher-kills-other-job.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+
+**How it showed.** Two watched jobs in two directories each read a file with `export KEDGE_STORE=checkpoints` in their script. The start of one kills the other's program with SIGKILL.
+
+**Cause,** by the finder's reading. internal/launch/watched/processes.go:44 resolves the other process's relative store in its own directory.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

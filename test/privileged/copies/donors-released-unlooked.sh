@@ -1,0 +1,26 @@
+#!/bin/bash
+# A pin of step 1 is durable, and both of the job's nodes still have it. Its file is purged from the store, and the job then moves with --take-over.
+# Wrong: the old nodes are released with no look at the store, so the pin is lost, though two good copies outlived the purge.
+# Right (promises 2 and 16): the file is written again before the old nodes go.
+# With CONTROL=1 a `kedge verify` comes before the hand-over.
+. "$(dirname "$0")/../../lib/lib.sh" run
+unset KEDGE_SOCKET
+run_limit=200 run_flags=(--store "$S" --shell "$K local shell --dir $T/hosts" --ranks 1 --take-over --agent "--keep ${KEEP:-4}")
+build asked.c job/model
+echo 1 >last
+run --hosts a1,a2 -- ./model >a.log 2>&1 & a=$!
+await grep -q "saved step 1" a.log
+op pin "$(id_of 1)" && op drain --wait || no_setup "no pin"
+echo "${KEEP:-4}" >last
+await grep -q "saved step ${KEEP:-4}" a.log
+op drain --wait || no_setup "no drain"
+id=$(id_of 1) file=$(ls "$S"/checkpoints/"$id"-*/*/*.bundle)
+[ "$(find "$T/hosts" -name "$(basename "$file" .bundle)*.bundle" | wc -l)" = 2 ] || no_setup "the nodes lack the pin: $(find "$T/hosts" -name '*.bundle')"
+rm "$file"
+! control || op verify
+run --hosts b1,b2 -- ./model >b.log 2>&1 &
+wait $a; [ $? = 75 ] || no_setup "the hand-over: $(cat ./*.log)"
+await grep -q "restored step" b.log
+op verify; op list
+within 20 holds list "any(c['id'] == $id and c['state'] == 'durable' for c in j)" || wrong "the pin of step 1 is lost, though both old nodes had it when they were released"
+right "the pin is whole again"

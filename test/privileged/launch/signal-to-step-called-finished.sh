@@ -1,0 +1,24 @@
+#!/bin/bash
+# The user sends SIGUSR1 to the model's own step, with `scancel --signal=USR1 JOB.STEP`. The model leaves for it, as many do:
+# it closes Kedge and exits with 0, at step 3 of 9.
+# Wrong: `kedge run` says "the job finished" and exits with 0.
+# Right: any other status, or the job goes on to step 9. CONTROL=1 signals all of the job's steps.
+# Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+. "$(dirname "$0")/../../lib/lib.sh" slurm
+stepper_job
+sed -e 's|^int main.*|#include <signal.h>\nstatic volatile sig_atomic_t warned;\nstatic void on(int s) { warned = s; }\n& signal(SIGUSR1, on);|' \
+  -e 's|step == hold &&|& !warned \&\&|' -e 's/if (advice & KEDGE_STOP_NOW)/if (warned \&\& puts("warned") || advice \& KEDGE_STOP_NOW)/' "$PROGRAMS/slurm-stepper.c" >polite.c
+build ./polite.c job/polite
+RACK=1 start_slurm 2
+export SLURM_MPI_TYPE=none
+submit --nodes=2 --wrap 'kedge run -- srun ./polite 3 9; echo "status $?"'
+await job_said 'saved step 3'
+target=$(squeue -h --steps -j "$J" -o '%i %j' | awk '$2 !~ /^(kedge-|batch|extern)/ { print $1 }')
+control && target=$J
+scancel --signal=USR1 "$target" || no_setup "scancel"
+await job_said warned
+touch go
+await job_said '^status'
+show_job
+job_said '^status 0' && ! job_said 'saved step 9' && wrong "status 0 at step 3 of 9"
+right "$(grep ^status job.out)"
