@@ -42,6 +42,7 @@ const (
 	Command_CLEAN            Command_Verb = 13 // DRAIN with wait; then the nodes drop their copies
 	Command_KEEP             Command_Verb = 20 // rule replaces the store's
 	Command_GIVE_UP          Command_Verb = 21 // the scheduler has taken the nodes in assume_dead away for good, so nothing waits for them
+	Command_MARK             Command_Verb = 80 // adds an entry to the store log, by which the sender tells the store from a copy
 	Command_TAKE_OVER        Command_Verb = 40 // allocation to is ready to take the job from allocation from; it must be repeated, or it lapses
 	Command_HAND_OVER        Command_Verb = 41 // from's model has ended, so epoch id makes way for one of to; after an error, nothing has changed
 )
@@ -65,6 +66,7 @@ var (
 		13: "CLEAN",
 		20: "KEEP",
 		21: "GIVE_UP",
+		80: "MARK",
 		40: "TAKE_OVER",
 		41: "HAND_OVER",
 	}
@@ -85,6 +87,7 @@ var (
 		"CLEAN":            13,
 		"KEEP":             20,
 		"GIVE_UP":          21,
+		"MARK":             80,
 		"TAKE_OVER":        40,
 		"HAND_OVER":        41,
 	}
@@ -533,6 +536,7 @@ type Finding struct {
 	Node          string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"` // empty: the store
 	Detail        string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	Mended        bool                   `protobuf:"varint,5,opt,name=mended,proto3" json:"mended,omitempty"`
+	Unread        bool                   `protobuf:"varint,6,opt,name=unread,proto3" json:"unread,omitempty"` // the copy was out of reach, so nothing is known against it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +602,13 @@ func (x *Finding) GetDetail() string {
 func (x *Finding) GetMended() bool {
 	if x != nil {
 		return x.Mended
+	}
+	return false
+}
+
+func (x *Finding) GetUnread() bool {
+	if x != nil {
+		return x.Unread
 	}
 	return false
 }
@@ -691,7 +702,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\x9a\x06\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xa4\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -714,7 +725,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x02to\x18\x8d\x01 \x01(\tR\x02to\x12%\n" +
 	"\x06stages\x18\x8e\x01 \x03(\v2\f.kedge.StageR\x06stages\x12\x1c\n" +
 	"\tafter_run\x18\x90\x01 \x01(\tR\bafterRun\x12\x13\n" +
-	"\x04size\x18\x8f\x01 \x01(\rR\x04size\"\xf0\x01\n" +
+	"\x04size\x18\x8f\x01 \x01(\rR\x04size\"\xfa\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -734,7 +745,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x05STAGE\x10\f\x12\t\n" +
 	"\x05CLEAN\x10\r\x12\b\n" +
 	"\x04KEEP\x10\x14\x12\v\n" +
-	"\aGIVE_UP\x10\x15\x12\r\n" +
+	"\aGIVE_UP\x10\x15\x12\b\n" +
+	"\x04MARK\x10P\x12\r\n" +
 	"\tTAKE_OVER\x10(\x12\r\n" +
 	"\tHAND_OVER\x10)\"\x04\b\x16\x10\x16B\a\n" +
 	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\">\n" +
@@ -756,13 +768,14 @@ const file_operator_proto_rawDesc = "" +
 	"\x06status\x18\x03 \x01(\v2\r.kedge.StatusR\x06status\x127\n" +
 	"\vcheckpoints\x18\x04 \x03(\v2\x15.kedge.CheckpointInfoR\vcheckpoints\x12*\n" +
 	"\bfindings\x18\x05 \x03(\v2\x0e.kedge.FindingR\bfindings\x12&\n" +
-	"\x04plan\x18\x06 \x01(\v2\x12.kedge.RestorePlanR\x04plan\"u\n" +
+	"\x04plan\x18\x06 \x01(\v2\x12.kedge.RestorePlanR\x04plan\"\x8d\x01\n" +
 	"\aFinding\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x16\n" +
-	"\x06mended\x18\x05 \x01(\bR\x06mended\"\x9f\x01\n" +
+	"\x06mended\x18\x05 \x01(\bR\x06mended\x12\x16\n" +
+	"\x06unread\x18\x06 \x01(\bR\x06unread\"\x9f\x01\n" +
 	"\vRestorePlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +

@@ -1648,20 +1648,22 @@ type Ledger struct {
 	PinNotes         []*PinNote             `protobuf:"bytes,23,rep,name=pin_notes,json=pinNotes,proto3" json:"pin_notes,omitempty"`
 	Keep             uint32                 `protobuf:"varint,24,opt,name=keep,proto3" json:"keep,omitempty"` // the agents' --keep, for commands that run without them
 	KeepDurable      uint32                 `protobuf:"varint,25,opt,name=keep_durable,json=keepDurable,proto3" json:"keep_durable,omitempty"`
-	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                 // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
-	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"`        // the newest for which a checkpoint was pinned
-	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`                // the highest Hold.by for which a checkpoint was pinned
-	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                            // the nonces of the last few commands that reset the job
-	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                 // the certificate of identity.pem, from which a purged one is put back
-	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                 // tells the claimant's kernel and network from all others, for as long as that kernel runs
-	Outdated         uint64                 `protobuf:"varint,71,opt,name=outdated,proto3" json:"outdated,omitempty"`                                // the newest checkpoint of the job's own line that was deleted when all those kept before it were durable; it goes with the next entry
-	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                  // since the last save, nodes have left the roster that may keep records of which the others know nothing
-	Rebuilt          bool                   `protobuf:"varint,66,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`                                  // unheard is set only because `kedge recover` has rebuilt the log
-	RosterDoubted    uint64                 `protobuf:"varint,67,opt,name=roster_doubted,json=rosterDoubted,proto3" json:"roster_doubted,omitempty"` // the first epoch since the last save that could not rule out members of which it knew nothing
-	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`       // in its allocation it has never had as many nodes as --nodes, so the rest may have come while the log could not be written
-	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                             // durable and not pinned at the last rollback; they stay until the job has saved again
-	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`  // the highest ID that unpinned has had to forget
-	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                     // the last few that this log has had, oldest first
+	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                       // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
+	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"`              // the newest for which a checkpoint was pinned
+	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`                      // the highest Hold.by for which a checkpoint was pinned
+	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                                  // the nonces of the last few commands that reset the job
+	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                       // the certificate of identity.pem, from which a purged one is put back
+	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                       // tells the claimant's kernel and network from all others, for as long as that kernel runs
+	Outdated         uint64                 `protobuf:"varint,71,opt,name=outdated,proto3" json:"outdated,omitempty"`                                      // the newest checkpoint of the job's own line that was deleted when all those kept before it were durable; it goes with the next entry
+	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                        // since the last save, nodes have left the roster that may keep records of which the others know nothing
+	Rebuilt          bool                   `protobuf:"varint,66,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`                                        // unheard is set only because `kedge recover` has rebuilt the log
+	RosterDoubted    uint64                 `protobuf:"varint,67,opt,name=roster_doubted,json=rosterDoubted,proto3" json:"roster_doubted,omitempty"`       // the first epoch since the last save that could not rule out members of which it knew nothing
+	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`             // in its allocation it has never had as many nodes as --nodes, so the rest may have come while the log could not be written
+	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                                   // durable and not pinned at the last rollback; they stay until the job has saved again
+	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`        // the highest ID that unpinned has had to forget
+	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                           // the last few that this log has had, oldest first
+	Recovered        *Gap                   `protobuf:"bytes,180,opt,name=recovered,proto3" json:"recovered,omitempty"`                                    // `kedge recover` has run, and a lost part of the log may have pinned any checkpoint in this range
+	EarlierResetAt   uint64                 `protobuf:"varint,181,opt,name=earlier_reset_at,json=earlierResetAt,proto3" json:"earlier_reset_at,omitempty"` // reset_at, as it was before the job that the last reset ended; absent up to release 0.5.0
 	Patrol           *Patrol                `protobuf:"bytes,70,opt,name=patrol,proto3" json:"patrol,omitempty"`
 	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"` // the lease of the epoch may have a later one; absent up to release 0.4.0
 	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"`   // set while one is under way
@@ -1978,6 +1980,20 @@ func (x *Ledger) GetEpochs() []*Epoch {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *Ledger) GetRecovered() *Gap {
+	if x != nil {
+		return x.Recovered
+	}
+	return nil
+}
+
+func (x *Ledger) GetEarlierResetAt() uint64 {
+	if x != nil {
+		return x.EarlierResetAt
+	}
+	return 0
 }
 
 func (x *Ledger) GetPatrol() *Patrol {
@@ -2326,7 +2342,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x83\v\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xd9\v\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2378,7 +2394,10 @@ const file_record_proto_rawDesc = "" +
 	"\fshort_roster\x18@ \x01(\bR\vshortRoster\x12\x16\n" +
 	"\x06spared\x18A \x03(\x04R\x06spared\x12$\n" +
 	"\x0eunpinned_up_to\x18> \x01(\x04R\funpinnedUpTo\x12$\n" +
-	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12%\n" +
+	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12)\n" +
+	"\trecovered\x18\xb4\x01 \x01(\v2\n" +
+	".kedge.GapR\trecovered\x12)\n" +
+	"\x10earlier_reset_at\x18\xb5\x01 \x01(\x04R\x0eearlierResetAt\x12%\n" +
 	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12/\n" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12,\n" +
 	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12\x16\n" +
@@ -2466,15 +2485,16 @@ var file_record_proto_depIdxs = []int32{
 	14, // 25: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
 	15, // 26: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
 	16, // 27: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	17, // 28: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	22, // 29: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
-	19, // 30: kedge.Ledger.handover:type_name -> kedge.Handover
-	22, // 31: kedge.Lease.timesheet:type_name -> kedge.Timesheet
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	10, // 28: kedge.Ledger.recovered:type_name -> kedge.Gap
+	17, // 29: kedge.Ledger.patrol:type_name -> kedge.Patrol
+	22, // 30: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
+	19, // 31: kedge.Ledger.handover:type_name -> kedge.Handover
+	22, // 32: kedge.Lease.timesheet:type_name -> kedge.Timesheet
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

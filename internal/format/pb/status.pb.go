@@ -63,6 +63,7 @@ type Status struct {
 	Timesheet       *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                                         // unset until a run has begun
 	StoreSilentMs   int64                  `protobuf:"varint,151,opt,name=store_silent_ms,json=storeSilentMs,proto3" json:"store_silent_ms,omitempty"`         // for this long the store has not answered, if that is longer than a busy one takes
 	StoreFreeBytes  *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"` // added by the command that asked; unset if the store cannot tell
+	Supervised      bool                   `protobuf:"varint,180,opt,name=supervised,proto3" json:"supervised,omitempty"`                                      // a `kedge run` has lately asked for the status
 	Allocation      string                 `protobuf:"bytes,140,opt,name=allocation,proto3" json:"allocation,omitempty"`                                       // that has the job
 	Successors      []*Successor           `protobuf:"bytes,141,rep,name=successors,proto3" json:"successors,omitempty"`                                       // by name
 	Handover        *HandoverStatus        `protobuf:"bytes,142,opt,name=handover,proto3" json:"handover,omitempty"`                                           // set until the store log has released the donors
@@ -364,6 +365,13 @@ func (x *Status) GetStoreFreeBytes() int64 {
 		return *x.StoreFreeBytes
 	}
 	return 0
+}
+
+func (x *Status) GetSupervised() bool {
+	if x != nil {
+		return x.Supervised
+	}
+	return false
 }
 
 func (x *Status) GetAllocation() string {
@@ -1451,7 +1459,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xf5\v\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\x96\f\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1501,6 +1509,9 @@ const file_status_proto_rawDesc = "" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12'\n" +
 	"\x0fstore_silent_ms\x18\x97\x01 \x01(\x03R\rstoreSilentMs\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x01R\x0estoreFreeBytes\x88\x01\x01\x12\x1f\n" +
+	"\n" +
+	"supervised\x18\xb4\x01 \x01(\bR\n" +
+	"supervised\x12\x1f\n" +
 	"\n" +
 	"allocation\x18\x8c\x01 \x01(\tR\n" +
 	"allocation\x121\n" +
