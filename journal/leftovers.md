@@ -4,7 +4,7 @@ The rule is that no launch starts while an earlier one on the same store can sti
 
 | Where the process is | What ends it |
 |---|---|
-| On the machine of `kedge run` | Its process group is killed. If the launch did not succeed, so is every process that inherited `KEDGE_LAUNCHED`, with its descendants. `kedge sweeper` does both if `kedge run` is killed. |
+| On the machine of `kedge run` | Its process group is killed. If the launch did not succeed, so is every process that inherited `KEDGE_LAUNCHED` or [the launch's limit](bugs/leftover-escapes-sweep.md), with its descendants. `kedge sweeper` does both if `kedge run` is killed. |
 | Behind `--shell` | `kedge tether` is its subreaper, and kills all its descendants when the rank fails or the connection ends. |
 | In a Slurm step | srun, or `scancel` if srun was killed. |
 | On a watched job's node, after all of those have failed | The next watcher kills the processes that carry another launch's `KEDGE_WATCHED` and the same store, but not those of a `kedge run` that finished. |

@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/rehearse"
 	"halyard.example/kedge/internal/ops/console"
 	"halyard.example/kedge/internal/store"
@@ -58,6 +59,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
   kedge run --dir /tmp/cluster --spares 1 -- kedge ocean --steps 2000`,
 		// This runs before the settings fill in the other flags.
 		Args: func(cmd *cobra.Command, _ []string) error {
+			process.LeaveOuterLaunch()
 			o.typedStore, o.typedDir = cmd.Flags().Changed("store"), cmd.Flags().Changed("dir")
 			return nil
 		},

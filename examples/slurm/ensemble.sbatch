@@ -17,9 +17,18 @@
 trap 'kill -USR1 $(jobs -pr)' USR1
 trap : TERM
 
+members=()
 for member in member*/; do
   env -C "$member" kedge run --ensemble "$PWD/ensemble" --spares 2 --ensemble-rate 20GB/s --member-nodes 2 \
     --store checkpoints --requeue -- srun --cpu-bind=cores "$@" >>"$member/log" 2>&1 &
+  members+=($!)
 done
-until wait; do :; done
+
+# The job succeeds only if every member has finished. A signal cuts a wait short, so each is repeated.
+status=0
+for member in "${members[@]}"; do
+  while kill -0 "$member" 2>/dev/null; do wait "$member"; done
+  wait "$member" || status=$?
+done
 kedge ensemble ensemble
+exit "$status"

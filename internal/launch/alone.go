@@ -49,7 +49,7 @@ func startedByHand(ctx context.Context, location, host string) (bool, error) {
 }
 
 func ownAgent(hosts, argv []string) ([]tethered, error) {
-	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd := exec.Command(argv[0], slices.Concat(argv[1:], []string{"--name", hosts[0]})...)
 	rope, err := cmd.StdinPipe()
 	return []tethered{{cmd, rope, hosts}}, err
 }

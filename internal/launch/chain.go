@@ -34,7 +34,10 @@ func (c *Config) checkChange() error {
 
 // joinChain returns a result if this job is a successor that nobody waits for.
 func (r *runner) joinChain(ctx context.Context) (*Result, error) {
-	link, err := slurm.OpenChain(ctx, append([]string{r.Store}, r.Command...))
+	link, err := slurm.OpenChain(ctx, append([]string{r.Store}, r.Command...), func(location string) string {
+		entry, _ := lastEntry(ctx, location) // with no answer, the job may still be with its predecessor
+		return entry.GetAllocation()
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func (r *runner) findPredecessor(ctx context.Context) error {
 		r.predecessor = status.Allocation // it may end before this one's agents are up
 		return nil
 	}
-	entry, err := r.ownLedger(ctx)
+	entry, err := lastEntry(ctx, r.Store)
 	if err != nil || entry.GetAllocation() == "" {
 		r.TakeOver = err != nil
 		return err
@@ -42,9 +42,9 @@ func (r *runner) findPredecessor(ctx context.Context) error {
 	return nil
 }
 
-// ownLedger returns the last entry of the store log, or nil if it was made before the store was copied here.
-func (r *runner) ownLedger(ctx context.Context) (entry *pb.Ledger, err error) {
-	err = withStore(ctx, r.Store, timing.StoreRead, func(ctx context.Context, st store.Store) error {
+// lastEntry returns that of a store's log, or nil if it was made before the store was copied here.
+func lastEntry(ctx context.Context, location string) (entry *pb.Ledger, err error) {
+	err = withStore(ctx, location, timing.StoreRead, func(ctx context.Context, st store.Store) error {
 		here, err := st.Location(ctx)
 		if err != nil {
 			return err
@@ -62,7 +62,7 @@ func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
 	r.guest = away
 	status, err := r.poller.status(ctx)
 	if status == nil && (away || r.tenure > 0 && r.site.agents.gone()) { // another allocation may have finished the job, and gone
-		entry, _ := r.ownLedger(ctx)
+		entry, _ := lastEntry(ctx, r.Store)
 		switch holder := entry.GetAllocation(); {
 		case holder == "" || holder == r.site.allocation:
 		case slices.Contains(entry.Handover.GetDonors(), r.site.allocation) && !r.hasFinished(ctx):

@@ -83,8 +83,8 @@ type Config struct {
 	Log            io.Writer   // for the agents' errors; it must not block
 	OnEvent        func(Event) // called by one goroutine at a time
 
-	ranksPerHost int         // as asked of PBS
-	member       *membership // nil outside an ensemble
+	hostRanks []int       // of each host, as asked of PBS
+	member    *membership // nil outside an ensemble
 }
 
 // Result, Outcome and Event are what Run reports.

@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/pbs"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/ops/stored"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -52,14 +53,24 @@ type membership struct {
 
 // memberOfHosts joins an ensemble on a list of hosts, which names the allocation if PBS does not.
 func (s *site) memberOfHosts(ctx context.Context) error {
-	size, perHost := len(s.Hosts)-s.Spares, max(s.ranksPerHost, 1)
+	asked := 0 // of PBS, for each host
+	if len(s.hostRanks) > 0 {
+		if asked = slices.Min(s.hostRanks); asked != slices.Max(s.hostRanks) && s.shape.Ranks == 0 {
+			return errcode.New(errcode.Invalid, "the PBS job's hosts have different numbers of ranks, and a member may get any of them; give --ranks")
+		}
+	}
+	size, perHost := len(s.Hosts)-s.Spares, max(asked, 1)
 	if s.shape.Ranks > 0 {
 		size = min(size, (s.shape.Ranks+perHost-1)/perHost)
 	}
 	size = max(cmp.Or(s.Ensemble.Nodes, size), 1)
-	s.shape.Ranks = cmp.Or(s.shape.Ranks, s.ranksPerHost*size)
+	s.shape.Ranks = cmp.Or(s.shape.Ranks, asked*size)
 	s.reserve = &reserve{site: s, allocation: newAllocation(), start: s.shellAgents, probe: s.shellAgents}
-	return s.join(ctx, "hosts-"+ensemble.Digest(pbs.JobID(), s.Hosts), s.Hosts, size)
+	prefix := ensemble.HostsPrefix
+	if pbs.JobID() != "" {
+		prefix = "pbs-"
+	}
+	return s.join(ctx, prefix+ensemble.Digest(pbs.JobID(), slices.Sorted(slices.Values(s.Hosts))), s.Hosts, size)
 }
 
 // join claims size of the hosts, and starts agents on them.
@@ -70,6 +81,9 @@ func (s *site) join(ctx context.Context, allocation string, hosts []string, size
 			return fmt.Errorf("--ensemble: %w", err)
 		}
 		m, err := ensemble.New(place, allocation, s.Store)
+		if err == nil {
+			err = m.CheckPlace(ctx)
+		}
 		if err != nil {
 			return errors.Join(err, place.Close())
 		}
@@ -84,8 +98,11 @@ func (s *site) join(ctx context.Context, allocation string, hosts []string, size
 	if finished, err := s.member.HasFinished(limited, mark); err != nil {
 		return fmt.Errorf("--ensemble: %w", err)
 	} else if finished {
-		return errFinished
-	} else if peek(ctx, s.Store) != nil {
+		if whole, err := s.storeIsWhole(limited); err != nil || whole {
+			return cmp.Or(err, errFinished)
+		}
+	}
+	if peek(ctx, s.Store) != nil {
 		return errcode.New(errcode.Denied, "agents already serve this store, but a member of an ensemble starts its own; stop them, or give each member a store of its own")
 	}
 	terms := ensemble.Terms{Hosts: hosts, Spares: s.Spares, Rate: s.Ensemble.Rate}
@@ -118,6 +135,23 @@ func (c *Config) mark(ctx context.Context) (mark string, err error) {
 		return err
 	})
 	return mark, err
+}
+
+// storeIsWhole reports whether the store still has the job's last checkpoint and every pin.
+func (c *Config) storeIsWhole(ctx context.Context) (whole bool, err error) {
+	err = withStore(ctx, c.Store, placeLimit, func(ctx context.Context, st store.Store) error {
+		all, err := stored.List(ctx, st)
+		last, pins := true, true
+		for _, k := range all {
+			durable := k.Info.State == "durable"
+			if pins = pins && (durable || !k.Info.Pinned); !k.Info.PassedOver {
+				last = durable
+			}
+		}
+		whole = last && pins
+		return err
+	})
+	return whole, err
 }
 
 // leave gives the nodes back, once the site is closed. It takes what the run came to, and returns what Run is to report.

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kballard/go-shellquote"
-
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/store"
 )
@@ -30,8 +28,20 @@ func (c *Config) remote(host, script string, argv []string) (*exec.Cmd, error) {
 		return nil, err
 	}
 	// As with ssh, the command is one word, which the host's shell reads.
-	line := shellquote.Join(slices.Concat([]string{"sh", "-c", `cd "$0" || exit; ` + exportScript(os.Environ()) + script, dir}, argv)...)
+	line := quote(slices.Concat([]string{"sh", "-c", `cd "$0" || exit; ` + exportScript(os.Environ()) + script, dir}, argv)...)
 	return exec.Command(c.Shell[0], slices.Concat(c.Shell[1:], []string{host, line})...), nil
+}
+
+// unquotable takes out of the quotes what sh or csh would still read there.
+var unquotable = strings.NewReplacer(`'`, `'\''`, `!`, `'\!'`)
+
+// quote puts every word in single quotes, since shells differ in what a bare one may hold.
+func quote(words ...string) string {
+	quoted := make([]string, len(words))
+	for i, word := range words {
+		quoted[i] = "'" + unquotable.Replace(word) + "'"
+	}
+	return strings.Join(quoted, " ")
 }
 
 // hostsOwn matches the agent's settings that describe a node, and that a host may well set for itself.
@@ -55,7 +65,7 @@ func exportScript(env []string) string {
 			}
 			script.WriteString(`[ -n "` + own + `" ] || `)
 		}
-		script.WriteString("export " + shellquote.Join(v) + "; ")
+		script.WriteString("export " + quote(v) + "; ")
 	}
 	return script.String()
 }

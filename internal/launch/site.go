@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"os"
@@ -80,9 +79,10 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	case c.Ensemble.Place != "":
 		err = s.memberOfHosts(ctx)
 	case len(c.Hosts) > 0:
-		s.shape.Ranks = cmp.Or(s.shape.Ranks, c.ranksPerHost*(len(c.Hosts)-c.Spares))
+		s.countAsPBS()
 		err = s.openHosts(ctx, c.Hosts, newAllocation(), s.shellAgents, emit)
 	default:
+		s.countAsPBS()
 		err = s.openAlone(ctx, emit)
 	}
 	if err == nil {

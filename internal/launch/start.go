@@ -12,10 +12,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kballard/go-shellquote"
-
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/local"
@@ -42,7 +41,12 @@ func (s *site) launch(p supervisor.Plan) (*process.Job, error) {
 	if s.outputs != nil {
 		env = append(append(env, s.outputs.Env()...), launcherFiles())
 	}
-	if s.slurm != nil && s.agents == nil {
+	if s.scratch != "" { // a cleaner of TMPDIR may have taken it
+		if err := vfs.MakeOwnDir(s.scratch, vfs.Private); err != nil {
+			return nil, err
+		}
+	}
+	if s.slurm != nil {
 		if err := s.slurm.StartWitness(p.Nodes[0].Host); err != nil {
 			return nil, fmt.Errorf("start a step: %w", err)
 		}
@@ -69,7 +73,7 @@ func (s *site) simulate(p supervisor.Plan) *process.Job {
 func (s *site) overShell() bool { return s.local == nil && len(s.Shell) > 0 }
 
 func (s *site) startProgram(p supervisor.Plan, env []string) (*process.Job, error) {
-	s.step = s.slurm.NewStep()
+	s.step = s.slurm.NewStep(s.launcher == mpi.Script)
 	j := process.New(process.Options{Gentle: s.launcher != mpi.None, Orphaned: s.slurm.Adopter(), Explain: s.step.Explain})
 	if s.launcher != mpi.None || !s.overShell() {
 		mark, err := j.StartSweeper(s.Kedge, p.Run)
@@ -97,7 +101,7 @@ func (s *site) startRanks(j *process.Job, p supervisor.Plan, env []string) error
 	}
 	startRank := func(rank int) error {
 		node := nodes[rank]
-		env := slices.Concat(env, []string{"KEDGE_SOCKET=" + node.Socket}, local.RankEnv(p.Run, rank, len(nodes)))
+		env := process.Listed(slices.Concat(env, []string{"KEDGE_SOCKET=" + node.Socket}, local.RankEnv(p.Run, rank, len(nodes))))
 		cmd, start, err := s.onNode(node, env, argv)
 		if err != nil {
 			return err
@@ -159,6 +163,7 @@ func (s *site) startLauncher(j *process.Job, p supervisor.Plan, env []string) er
 	if err != nil {
 		return err
 	}
+	env = process.Listed(env)
 	whole := slices.Concat(os.Environ(), env)
 	if s.launcher == mpi.Srun {
 		args = slurm.Exporting(args, whole)
@@ -186,7 +191,7 @@ func (s *site) placeLocally(p supervisor.Plan, env []string) ([]string, error) {
 		names[i] = node.Name
 	}
 	env = append(env, "KEDGE_NODES="+strings.Join(names, ","), "KEDGE_SOCKET="+p.Nodes[0].Socket)
-	return s.startRanksThrough("exec "+shellquote.Join(s.local.Binary(), "local", "exec", "--dir", s.local.Dir(), "--"), env)
+	return s.startRanksThrough("exec "+quote(s.local.Binary(), "local", "exec", "--dir", s.local.Dir(), "--"), env)
 }
 
 // startRanksThrough has Open MPI put each rank's command at the end of a shell script. It would split a command of its own at spaces.
@@ -209,7 +214,7 @@ func (s *site) keepHere(p supervisor.Plan, env []string) (hosts, _ []string, err
 	}
 	var cases strings.Builder
 	for rank, node := range p.ByRank() {
-		fmt.Fprintf(&cases, "%d) export %s ;;\n", rank, shellquote.Join("KEDGE_SOCKET="+node.Socket))
+		fmt.Fprintf(&cases, "%d) export %s ;;\n", rank, quote("KEDGE_SOCKET="+node.Socket))
 		hosts = append(hosts, here)
 	}
 	env, err = s.startRanksThrough("case $OMPI_COMM_WORLD_RANK in\n"+cases.String()+"esac\nexec", env)
@@ -241,7 +246,7 @@ func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []strin
 		if s.launcher == mpi.Mpirun && s.inSlurm() {
 			env = append(env, mpi.HydraEnv(args, hosts)...)
 		}
-		args, err = mpi.PlaceMpirun(s.launcher, args, hosts, env, s.scratch)
+		args, err = mpi.PlaceMpirun(s.launcher, args, hosts, process.Listed(env), s.scratch)
 	case s.launcher == mpi.Srun && s.inSlurm():
 		var more []string
 		args, more, err = s.slurm.Place(hosts, s.scratch)

@@ -1,4 +1,4 @@
-# agent-name-stalls-run
+# `kedge run` waited for an agent that had another name
 
 Script: `test/privileged/launch/agent-name-stalls-run.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/agent-name-stalls-run.sh`. A model found it in 0
 
 **Cause,** by the finder's reading. internal/launch/site.go:154 expects the names of the hosts.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `kedge run` names its agent on one machine after the user's flags, as it always did on other hosts.
+
+**Cost.** `--name` has no effect there.

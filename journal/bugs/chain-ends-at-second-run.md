@@ -1,4 +1,4 @@
-# chain-ends-at-second-run
+# A successor's second `kedge run` ended the chain
 
 Script: `test/privileged/launch/chain-ends-at-second-run.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/chain-ends-at-second-run.sh`. A model found it i
 
 **Cause,** by the finder's reading. slurm/chain.go:75, chain.go:44.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A job has no predecessor once the log of the store that it was to take over names its own allocation.
+
+**Cost.** One read of that log.

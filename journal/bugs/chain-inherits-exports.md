@@ -1,4 +1,4 @@
-# chain-inherits-exports
+# A chain's successor inherited what the script had exported
 
 Script: `test/privileged/launch/chain-inherits-exports.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/chain-inherits-exports.sh`. A model found it in 
 
 **Cause,** by the finder's reading. internal/launch/slurm/resubmit.go:119: the successor gets the script's environment.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The successor is submitted with what the script's shell started with, read from `/proc`. After `exec kedge run` no process has that, and Slurm 22.05 has no command that gives it out. So the successor also gets a hash of each of its predecessor's values. If its script has added the same text to one again, `kedge run` takes that back before it starts anything.
+
+**Cost.** After `exec`, other changes that build on the old value, such as a counter, still carry over, and the script's own commands see the doubled value. The manual says so.

@@ -1,4 +1,4 @@
-# chain-moves-submit-dir
+# A chain's successor ran in the wrong directory
 
 Script: `test/privileged/launch/chain-moves-submit-dir.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/chain-moves-submit-dir.sh`. A model found it in 
 
 **Cause,** by the finder's reading. slurm/chain.go:96 submits from the directory and environment that the script has left.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The successor is submitted from `SLURM_SUBMIT_DIR`, so it gets the same one.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# coupled-srun-cut-short
+# A coupled job's second program was killed as it wrote
 
 Script: `test/privileged/launch/coupled-srun-cut-short.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/coupled-srun-cut-short.sh`. A model found it in 
 
 **Cause,** by the finder's reading. slurm/step.go:71 looks for the step only on rank 0's host, and :58 then makes up a success.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `kedge run` notes the step of each program while the ranks are connected. It takes srun for stuck only once Slurm lists none of them, so no task is left to kill.
+
+**Cost.** One `squeue` for each program, once a launch.

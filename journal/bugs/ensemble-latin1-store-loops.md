@@ -1,4 +1,4 @@
-# ensemble-latin1-store-loops
+# A member with a Latin-1 store filled its ensemble's directory
 
 Script: `test/privileged/launch/ensemble-latin1-store-loops.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/ensemble-latin1-store-loops.sh`. A model found i
 
 **Cause,** by the finder's reading. JSON garbles the name, so the member never finds its entry: internal/launch/ensemble/log.go:50.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Such a store is refused before the member writes anything.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# finished-member-hides-loss
+# A finished member whose checkpoint was lost exited with 0
 
 Script: `test/privileged/launch/finished-member-hides-loss.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/finished-member-hides-loss.sh`. A model found it
 
 **Cause,** by the finder's reading. member.go:84. The mark at :114 leaves out the checkpoints' state.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A member is skipped only if the store lists its last checkpoint and every pin as durable. Otherwise it is run, and gets the verdict of any job.
+
+**Cost.** A listing of the store for each member that is skipped.

@@ -1,4 +1,4 @@
-# hash-argument-dropped
+# A remote shell dropped an argument that begins with #
 
 Script: `test/privileged/launch/hash-argument-dropped.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,8 @@ Script: `test/privileged/launch/hash-argument-dropped.sh`. A model found it in 0
 
 **Cause,** by the finder's reading. `shellquote.Join` leaves `#` and `=~` bare: internal/launch/remote.go:33.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Every word for a host's shell is put in single quotes. `!` is taken out of them, since csh reads it there too.
+
+**Cost.** None.
+
+**Elsewhere.** The exported settings and the two scripts through which Open MPI starts local ranks use the same function. A rehearsal's quoted words are split by the library that joined them, and by no shell.

@@ -1,4 +1,4 @@
-# no-retry-misses-script-status
+# A script's own exit status was replaced by a task's
 
 Script: `test/privileged/launch/no-retry-misses-script-status.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/no-retry-misses-script-status.sh`. A model found
 
 **Cause,** by the finder's reading. slurm/step.go:41 puts a task's status in the script's place (start.go:176).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A script's status stands, unless it is above 128. That is how srun reports the tasks that it has ended, and only then does the first failed task's status take its place.
+
+**Cost.** None.

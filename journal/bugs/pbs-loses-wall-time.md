@@ -1,4 +1,4 @@
-# pbs-loses-wall-time
+# A variable in a PBS job hid its wall time
 
 Script: `test/privileged/launch/pbs-loses-wall-time.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,8 @@ Script: `test/privileged/launch/pbs-loses-wall-time.sh`. A model found it in 0.5
 
 **Cause,** by the finder's reading. pbs/pbs.go:45 parses the whole answer.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Only the start and the wall time are read from the answer, so the rest need not be valid JSON.
+
+**Cost.** None.
+
+**Elsewhere.** If `qstat` itself fails, the job still runs with no deadline, and the log says so.

@@ -1,4 +1,4 @@
-# pbs-miscounts-ranks
+# PBS jobs got the wrong number of ranks
 
 Script: `test/privileged/launch/pbs-miscounts-ranks.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/pbs-miscounts-ranks.sh`. A model found it in 0.5
 
 **Cause,** by the finder's reading. inpbs.go:33 and :36.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Each host but the spares gets as many ranks as it has lines in the node file, also if there is only one host. A member of an ensemble may get any hosts, so it needs `--ranks` if they differ.
+
+**Cost.** A job on one PBS host that 0.5.0 began with one rank now needs `--ranks 1`.

@@ -1,4 +1,4 @@
-# rehearse-runs-script-unguarded
+# A rehearsal ran `mpirun.sh` in the real directory
 
 Script: `test/privileged/rehearse/rehearse-runs-script-unguarded.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/rehearse/rehearse-runs-script-unguarded.sh`. A model fo
 
 **Cause,** by the finder's reading. mpi/launcher.go:28 cuts the name at its first dot, and :38 runs it, from rehearse/rehearse.go:146.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Only the endings under which MPI libraries install their launchers are dropped from a name. A rehearsal reads a launcher's arguments by its name alone, and leaves the look at its version to the guarded `kedge run`.
+
+**Cost.** A wrapper with another ending is a script, and needs `--launcher` outside Slurm.

@@ -1,4 +1,4 @@
-# rehearse-srun-output-escapes
+# A rehearsal let Slurm overwrite the real job's logs
 
 Script: `test/privileged/rehearse/rehearse-srun-output-escapes.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,8 @@ Script: `test/privileged/rehearse/rehearse-srun-output-escapes.sh`. A model foun
 
 **Cause,** by the finder's reading. slurm/rehearsal.go:14 guards only the task's command. Slurm's daemon opens those files.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The stand-in for srun refuses a log that lies outside the rehearsal's directory, or that a link leads out of it, whether an option or a variable names it. It also refuses abbreviations of those options.
+
+**Cost.** A job with such logs needs other names for its rehearsal.
+
+**Elsewhere.** Slurm's daemon also acts on `--task-prolog`, `--task-epilog`, `--bcast` and `--container` before a task is confined, so those are refused too. Only the exact names of Kedge's own steps now go unguarded, and not all that begin with `kedge-`.

@@ -14,6 +14,7 @@ import (
 const (
 	cardDir    = "members/"
 	cardEnding = ".member.json"
+	ownerKey   = "owner" // an empty file, the way to which is checked as that to a store's secret is
 	latestKey  = "latest-allocation"
 )
 

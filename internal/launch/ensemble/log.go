@@ -13,6 +13,8 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
+const logDir = "allocations/"
+
 // log is one allocation's entries, as far as they have been read.
 type log struct {
 	place      store.Store
@@ -20,7 +22,7 @@ type log struct {
 	*state
 }
 
-func (l *log) nextKey() string { return fmt.Sprintf("allocations/%s/%06d", l.allocation, l.entries+1) }
+func (l *log) nextKey() string { return fmt.Sprintf(logDir+"%s/%06d", l.allocation, l.entries+1) }
 
 // catchUp asks for each entry by name, since a listing may be stale.
 func (l *log) catchUp(ctx context.Context) error {

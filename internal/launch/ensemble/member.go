@@ -2,11 +2,17 @@ package ensemble
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/store"
 )
@@ -16,6 +22,7 @@ type Member struct {
 	log   log
 	store string
 	self  runner
+	hosts []string // that it has joined with
 }
 
 // Survey asks every node for its domain, and leaves out those that do not answer.
@@ -23,8 +30,27 @@ type Survey func(context.Context) map[string]string
 
 // New returns the member that has the store ownStore, in an allocation whose name no other has. It writes nothing.
 func New(place store.Store, allocation, ownStore string) (*Member, error) {
+	if !utf8.ValidString(ownStore) { // the log could not name it
+		return nil, errcode.New(errcode.Invalid, "the store's path %q is not UTF-8; rename it", ownStore)
+	}
 	self, err := newRunner()
-	return &Member{log{place, allocation, newState()}, ownStore, self}, err
+	return &Member{log: log{place, allocation, newState()}, store: ownStore, self: self}, err
+}
+
+// CheckPlace refuses a place in which another user could have written what the member believes.
+func (m *Member) CheckPlace(ctx context.Context) error {
+	owners := m.log.place.Properties().Owners
+	if owners == nil {
+		return nil // a bucket has its own rules of access
+	}
+	for _, key := range []string{cardDir + ownerKey, logDir + m.log.allocation + "/" + ownerKey} {
+		if err := m.log.place.Create(ctx, key, nil); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		} else if err := owners.CheckClosed(ctx, key); err != nil {
+			return fmt.Errorf("--ensemble: %w", err)
+		}
+	}
+	return nil
 }
 
 // Ticket differs each time that a member joins in one allocation. It is 0 until this one has.
@@ -37,6 +63,10 @@ func (m *Member) Ticket() int {
 
 // Join returns size nodes, which are now the member's alone.
 func (m *Member) Join(ctx context.Context, terms Terms, size int, survey Survey) ([]string, error) {
+	if err := m.checkRivals(ctx, terms.Hosts); err != nil {
+		return nil, err
+	}
+	m.hosts = terms.Hosts
 	err := m.log.amend(ctx, m.store, func() (e *entry, err error) {
 		if m.Ticket() == 0 {
 			e, err = m.log.admit(m.store, m.self, terms, size)
@@ -54,6 +84,29 @@ func (m *Member) Join(ctx context.Context, terms Terms, size int, survey Survey)
 		err = errcode.New(errcode.Invalid, "this member needs %d nodes, but the others have claimed all but %d; run it once one of them has ended", size, len(m.log.nodesOf("")))
 	}
 	return nodes[:min(size, len(nodes))], err
+}
+
+// HostsPrefix begins the name of an allocation that is only a list of hosts.
+const HostsPrefix = "hosts-"
+
+// checkRivals refuses hosts on which members work that have another list, and so another log. A scheduler keeps its own allocations apart.
+func (m *Member) checkRivals(ctx context.Context, hosts []string) error {
+	if !strings.HasPrefix(m.log.allocation, HostsPrefix) {
+		return nil
+	}
+	names, err := m.log.place.List(ctx, logDir)
+	for _, name := range names {
+		other := log{m.log.place, strings.TrimSuffix(name, "/"), newState()}
+		if other.allocation == m.log.allocation || !strings.HasPrefix(name, HostsPrefix) {
+			continue
+		} else if err := other.catchUp(ctx); err != nil {
+			return err
+		}
+		if rivals := Without(other.working(), []string{m.store}); len(rivals) > 0 && len(Without(hosts, other.terms.Hosts)) < len(hosts) {
+			return errcode.New(errcode.Invalid, "the member with the store %s has the hosts %s; give all of them the same", rivals[0], topology.Fold(other.terms.Hosts))
+		}
+	}
+	return err
 }
 
 // learnDomains leaves the survey to the first member, unless that takes too long.
@@ -101,6 +154,9 @@ func (m *Member) Claim(ctx context.Context, need Need) ([]string, error) {
 		return e.Nodes != nil
 	})
 	held := m.log.nodesOf(m.store)
+	if strange := Without(held, m.hosts); len(strange) > 0 {
+		return nil, errcode.New(errcode.Denied, "the ensemble's log gives this member %q, which are not among its hosts; give --ensemble a new directory", strange)
+	}
 	if err == nil && len(held) >= need.Total {
 		err = write(ctx, m.log.place, cardKey(m.store), card{Store: m.store, Nodes: Without(held, need.Unfit)})
 	}

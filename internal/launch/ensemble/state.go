@@ -132,6 +132,10 @@ func (s *state) requeuer() string {
 	return ""
 }
 
+func sameHosts(a, b []string) bool {
+	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+}
+
 // admit returns the entry with which a member joins. The first to come sets the terms.
 func (s *state) admit(store string, by runner, terms Terms, size int) (*entry, error) {
 	working, room := s.working(), len(terms.Hosts)-terms.Spares
@@ -145,7 +149,7 @@ func (s *state) admit(store string, by runner, terms Terms, size int) (*entry, e
 		return nil, errcode.New(errcode.Denied, "another `kedge run`, on %s, has this store in the ensemble; give each member a store of its own", s.seats[store].by.Host)
 	case s.requeuer() != "":
 		return nil, errcode.New(errcode.Denied, "the ensemble's job is being requeued; start every member before any can stop")
-	case len(working) > 0 && (!slices.Equal(terms.Hosts, s.terms.Hosts) || terms.Spares != s.terms.Spares || terms.Rate != s.terms.Rate):
+	case len(working) > 0 && (!sameHosts(terms.Hosts, s.terms.Hosts) || terms.Spares != s.terms.Spares || terms.Rate != s.terms.Rate):
 		return nil, errcode.New(errcode.Invalid, "the ensemble's members have the hosts %s, --spares %d and --ensemble-rate %v; give all of them the same",
 			topology.Fold(s.terms.Hosts), s.terms.Spares, units.Rate(s.terms.Rate))
 	case size > room:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -73,22 +74,42 @@ func WrittenBy(dir string) (paths []string) {
 	return paths
 }
 
-// find returns the processes that match, and their descendants. It leaves out this process.
+// find returns the processes that match, and their descendants, each after its parent. It leaves out this process.
 func find(match func(Process) bool) (found []Process) {
-	children := map[int][]Process{}
+	processes, children := map[int]Process{}, map[int][]Process{}
 	for _, p := range all() {
-		if p.PID == os.Getpid() {
-			continue
-		} else if match(p) {
-			found = append(found, p)
-		} else {
-			children[p.Parent] = append(children[p.Parent], p)
+		if p.PID != os.Getpid() {
+			processes[p.PID], children[p.Parent] = p, append(children[p.Parent], p)
 		}
 	}
-	for i := 0; i < len(found); i++ {
-		found = append(found, children[found[i].PID]...)
+	var visit func(p Process, wanted bool)
+	visit = func(p Process, wanted bool) {
+		if wanted = wanted || match(p); wanted {
+			found = append(found, p)
+		}
+		for _, child := range children[p.PID] {
+			visit(child, wanted)
+		}
+	}
+	for _, p := range processes {
+		if _, listed := processes[p.Parent]; !listed {
+			visit(p, false)
+		}
 	}
 	return found
+}
+
+// kill ends processes so that none can act on another's death, as the child of an srun does by cancelling its step.
+// All are stopped first. Children then go before their parents, whose death would wake a group that it orphans.
+func kill(parentsFirst []Process) (pids []int) {
+	for _, p := range parentsFirst {
+		_ = p.Signal(syscall.SIGSTOP) // it is this user's
+		pids = append(pids, p.PID)
+	}
+	for _, p := range slices.Backward(parentsFirst) {
+		_ = p.Signal(syscall.SIGKILL)
+	}
+	return pids
 }
 
 // End ends the processes that match, and their descendants, and returns the PIDs of those that it had to kill.
@@ -103,16 +124,17 @@ func End(match func(Process) bool, grace time.Duration) (killed []int) {
 		if time.Since(began) < grace {
 			s = syscall.SIGTERM
 		}
-		found, news := find(wanted), false
-		for _, p := range found {
-			if sent[p.ID] != s {
+		found := find(wanted)
+		news := slices.DeleteFunc(slices.Clone(found), func(p Process) bool { return sent[p.ID] == s })
+		for _, p := range news {
+			if sent[p.ID] = s; s == syscall.SIGTERM {
 				_ = p.Signal(s) // it is this user's
-				if sent[p.ID], news = s, true; s == syscall.SIGKILL {
-					killed = append(killed, p.PID)
-				}
 			}
 		}
-		if len(found) == 0 || s == syscall.SIGKILL && !news { // any of the new ones may have forked meanwhile
+		if s == syscall.SIGKILL {
+			killed = append(killed, kill(news)...)
+		}
+		if len(found) == 0 || s == syscall.SIGKILL && len(news) == 0 { // any of the new ones may have forked meanwhile
 			return killed
 		} else if s == syscall.SIGTERM {
 			time.Sleep(grace / 50)

@@ -128,7 +128,7 @@ func (l Launcher) findOption(args []string, names ...string) (string, bool) {
 
 // Ranks returns how many ranks the launcher in a job's command is told to start, or 0.
 func Ranks(command []string) int {
-	l := LauncherOf(command[0])
+	l := syntaxOf(command[0])
 	if l <= Script {
 		return 0
 	}
@@ -140,7 +140,7 @@ func Uncounted(command []string) ([]string, error) {
 	if Ranks(command) == 0 {
 		return command, nil
 	}
-	all := LauncherOf(command[0]).Programs(command[1:])
+	all := syntaxOf(command[0]).Programs(command[1:])
 	if len(all) > 1 {
 		return nil, errcode.New(errcode.Invalid, "one number of ranks cannot be shared among %d programs", len(all))
 	}

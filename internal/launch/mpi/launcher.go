@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 )
 
 // Launcher is the kind of program that starts a job's ranks.
@@ -23,10 +22,14 @@ const (
 
 var beforeVersion5 = regexp.MustCompile(`\) [1-4]\.`)
 
-// nameOf drops the ending with which Debian installs mpirun.openmpi and mpiexec.mpich beside the plain names.
-func nameOf(command string) string {
-	name, _, _ := strings.Cut(filepath.Base(command), ".")
-	return name
+// knownEnding matches those under which MPI libraries install their launchers, as in mpirun.openmpi. mpirun.sh is somebody's script.
+var knownEnding = regexp.MustCompile(`\.(openmpi|ompi|mpich|mvapich|hydra|gforker|intel|impi)[0-9.]*$`)
+
+func nameOf(command string) string { return knownEnding.ReplaceAllString(filepath.Base(command), "") }
+
+// syntaxOf is LauncherOf for a caller that only reads the command's numbers of ranks. It runs nothing.
+func syntaxOf(command string) Launcher {
+	return map[string]Launcher{"srun": Srun, "mpirun": OpenMPI, "mpiexec": OpenMPI}[nameOf(command)]
 }
 
 // LauncherOf tells a launcher by its name and version. Any other command is None.

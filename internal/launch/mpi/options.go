@@ -67,3 +67,10 @@ func srunShortOptions(letters string) (options []string, values int) {
 
 // IsSrun is whether LauncherOf would say so. It runs nothing.
 func IsSrun(command string) bool { return nameOf(command) == "srun" }
+
+// SrunAbbreviates reports whether srun may read an argument as short for the long option name.
+func SrunAbbreviates(arg, name string) bool {
+	given, long := strings.CutPrefix(arg, "--")
+	given, _, _ = strings.Cut(given, "=")
+	return long && given != "" && strings.HasPrefix(name, given) && !slices.Contains(srunValued, given) && !slices.Contains(srunBare, given)
+}

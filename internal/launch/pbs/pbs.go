@@ -3,13 +3,12 @@ package pbs
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strconv"
-	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/base/units"
@@ -35,28 +34,29 @@ func End(ctx context.Context) (time.Time, error) {
 	return parseEnd(out)
 }
 
+// Only these are read, since a variable of the job can make the whole answer invalid as JSON.
+var (
+	listedJob = regexp.MustCompile(`"Jobs"\s*:\s*\{\s*"`)
+	startTime = regexp.MustCompile(`"stime"\s*:\s*"?([^",}\n]*)`)
+	wallTime  = regexp.MustCompile(`"Resource_List"\s*:\s*\{(?:[^"}]|"[^"]*")*?"walltime"\s*:\s*"?([^",}\n]*)`)
+)
+
 func parseEnd(answer []byte) (time.Time, error) {
-	var all struct {
-		Jobs map[string]struct {
-			Start json.RawMessage           `json:"stime"`
-			Asked struct{ Walltime string } `json:"Resource_List"`
-		}
+	started, asked := startTime.FindSubmatch(answer), wallTime.FindSubmatch(answer)
+	switch {
+	case !listedJob.Match(answer):
+		return time.Time{}, errors.New("qstat does not list this job")
+	case asked == nil:
+		return time.Time{}, nil
+	case started == nil:
+		return time.Time{}, errors.New("qstat does not say when this job started")
 	}
-	if err := json.Unmarshal(answer, &all); err != nil {
+	start, undated := parseTime(string(started[1]))
+	length, err := units.ParseDuration(string(asked[1]))
+	if err := errors.Join(undated, err); err != nil {
 		return time.Time{}, fmt.Errorf("the answer of qstat: %w", err)
 	}
-	for _, job := range all.Jobs {
-		if job.Asked.Walltime == "" {
-			return time.Time{}, nil
-		}
-		start, undated := parseTime(strings.Trim(string(job.Start), `"`))
-		length, err := units.ParseDuration(job.Asked.Walltime)
-		if err := errors.Join(undated, err); err != nil {
-			return time.Time{}, fmt.Errorf("the answer of qstat: %w", err)
-		}
-		return start.Add(length), nil
-	}
-	return time.Time{}, errors.New("qstat does not list this job")
+	return start.Add(length), nil
 }
 
 // parseTime reads Unix seconds, which qstat gives inside a job, or the date that it gives elsewhere.

@@ -36,14 +36,19 @@ func firstStopped(pids []int) int {
 		if bytes.Contains(status, []byte("\nState:\tT")) {
 			return pids[i]
 		}
-		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[i]))
-		for _, list := range lists {
-			children, _ := os.ReadFile(list)
-			for child := range strings.FieldsSeq(string(children)) {
-				pid, _ := strconv.Atoi(child)
-				pids = append(pids, pid)
-			}
-		}
+		pids = append(pids, childrenOf(pids[i])...)
 	}
 	return 0
+}
+
+func childrenOf(parent int) (pids []int) {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent))
+	for _, list := range lists {
+		children, _ := os.ReadFile(list)
+		for child := range strings.FieldsSeq(string(children)) {
+			pid, _ := strconv.Atoi(child)
+			pids = append(pids, pid)
+		}
+	}
+	return pids
 }

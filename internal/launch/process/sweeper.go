@@ -65,7 +65,9 @@ func (s *sweeper) dismiss() {
 }
 
 func marked(mark string) func(leftovers.Process) bool {
-	return func(p leftovers.Process) bool { return p.Getenv(markVariable) == mark && !p.InOtherJob() }
+	return func(p leftovers.Process) bool {
+		return (p.Getenv(markVariable) == mark || isBranded(p.PID, mark)) && !p.InOtherJob()
+	}
 }
 
 // Sweep is a sweeper's process. It ends the launch if its news ends before it is dismissed.

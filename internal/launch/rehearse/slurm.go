@@ -75,12 +75,13 @@ func onFirstNode(ctx context.Context, argv ...string) error {
 }
 
 // Srun replaces this process with argv, an srun whose tasks then begin with the guard, a quoted command.
+// Its last two words are the directories in which they may write.
 func Srun(guard string, argv []string) error {
 	prefix, err := shellquote.Split(guard)
-	if err != nil {
-		return err
+	if err != nil || len(prefix) < 2 {
+		return errcode.New(errcode.Invalid, "%q is no guard", guard)
 	}
-	args, err := slurm.Prefixed(argv[1:], prefix)
+	args, err := slurm.Prefixed(argv[1:], prefix, prefix[len(prefix)-2])
 	if err != nil {
 		return err
 	}

@@ -148,7 +148,11 @@ func (a *Allocation) ByComponent(hosts []string) [][]string {
 
 // Place returns the arguments and variables with which the job's srun starts its ranks on hosts. It writes their lists in dir.
 func (a *Allocation) Place(hosts []string, dir string) (args, env []string, err error) {
-	if a.step.host = hosts[0]; len(a.parts) == 1 {
+	first := 0
+	for _, p := range a.parts {
+		a.step.hosts, first = append(a.step.hosts, hosts[first]), first+p.ranks
+	}
+	if len(a.parts) == 1 {
 		env = stepNodesEnv(a.job, hosts)
 	}
 	args, err = placeSrun(a.parts, hosts, len(a.job), dir)

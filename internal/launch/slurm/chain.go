@@ -35,7 +35,8 @@ type Chain struct {
 }
 
 // OpenChain learns how this job was submitted. The words are those that its successor must have too.
-func OpenChain(ctx context.Context, words []string) (*Chain, error) {
+// holder returns the allocation that last had a store.
+func OpenChain(ctx context.Context, words []string, holder func(store string) string) (*Chain, error) {
 	if envInt("SLURM_HET_SIZE") > 1 {
 		return nil, errcode.New(errcode.Invalid, "--chain cannot submit a heterogeneous job; use --requeue, or submit the next job yourself, with --take-over")
 	}
@@ -52,6 +53,10 @@ func OpenChain(ctx context.Context, words []string) (*Chain, error) {
 	} else {
 		err = json.Unmarshal([]byte(script[at+len(linkMark):]), &c.inherited)
 		c.script, c.own.Request = script[:at], c.inherited.Request
+		undoRepeats()
+	}
+	if len(c.inherited.Words) > 0 && holder(c.inherited.Words[0]) == c.own.Follows { // an earlier `kedge run` of this script has taken over
+		c.inherited = link{}
 	}
 	given := " " + strings.Join(c.own.Request.Args, " ") + " "
 	if i := slices.IndexFunc(words, func(w string) bool { return strings.Contains(w, " ") && strings.Contains(given, " "+w+" ") }); err == nil && i >= 0 {
@@ -93,7 +98,8 @@ func (c *Chain) Submit(ctx context.Context) (string, error) {
 	} else if err := json.NewEncoder(script).Encode(c.own); err != nil {
 		return "", err
 	}
-	out, err := commandIn(ctx, successorEnv(os.Environ()), "sbatch", c.own.Request.sbatch(jobID(), os.Getenv("SLURM_JOB_NODELIST"), script.Name())...)
+	env := append(successorEnv(earliestEnv()), describeValues(os.Environ()))
+	out, err := commandIn(ctx, submitDir(), env, "sbatch", c.own.Request.sbatch(jobID(), os.Getenv("SLURM_JOB_NODELIST"), script.Name())...)
 	if err != nil {
 		return "", err
 	}

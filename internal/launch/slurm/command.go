@@ -15,13 +15,13 @@ import (
 var commandDefaults = regexp.MustCompile(`^(SQUEUE|SCANCEL|SCONTROL)_`)
 
 func command(ctx context.Context, name string, args ...string) (string, error) {
-	return commandIn(ctx, append(slices.DeleteFunc(os.Environ(), commandDefaults.MatchString), "SLURM_TIME_FORMAT=%s"), name, args...)
+	return commandIn(ctx, "", append(slices.DeleteFunc(os.Environ(), commandDefaults.MatchString), "SLURM_TIME_FORMAT=%s"), name, args...)
 }
 
-func commandIn(ctx context.Context, env []string, name string, args ...string) (string, error) {
+func commandIn(ctx context.Context, dir string, env []string, name string, args ...string) (string, error) {
 	var complaint bytes.Buffer
 	cmd := exec.CommandContext(ctx, name, args...)
-	cmd.Env, cmd.Stderr = env, &complaint
+	cmd.Dir, cmd.Env, cmd.Stderr = dir, env, &complaint
 	out, err := cmd.Output()
 	if err != nil {
 		return "", fmt.Errorf("%s: %w: %s", cmd, err, bytes.TrimSpace(append(complaint.Bytes(), out...)))

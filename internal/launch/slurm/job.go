@@ -37,6 +37,7 @@ func ThisJob() (Job, error) {
 			return nil, errcode.New(errcode.Invalid, "SLURM_JOB_ID is set, but SLURM_JOB_NODELIST%s is not; run this in sbatch or salloc, or unset it", suffix)
 		}
 		job[i] = component{id: os.Getenv("SLURM_JOB_ID" + suffix), hosts: hosts, tasks: envInt("SLURM_NTASKS" + suffix), perNode: envInt("SLURM_NTASKS_PER_NODE" + suffix)}
+		job[i].mostTasks = job[i].tasks
 	}
 	return job, nil
 }
@@ -133,6 +134,9 @@ func (job Job) Groups(nodes []*pb.Hello) [][]*pb.Hello {
 // tasks. It refuses some beside the options of Kedge's steps, and the others would confine them or garble their output.
 var taskDefaults = regexp.MustCompile(`^(SLURM|SRUN)_(EXACT|EXCLUSIVE|NTASKS_PER_|CPUS_PER_|TRES_|GPU|GRES|MEM_PER_GPU|MEM_BIND|HINT|THREADS_PER_CORE|` +
 	`DISTRIBUTION|HOSTFILE|LABELIO|STD(IN|OUT|ERR)MODE|INPUT|OUTPUT|ERROR|SRUN_MULTI|BCAST|TIMELIMIT)`)
+
+// ownSteps are the names that OwnSrun is given.
+var ownSteps = []string{"kedge-agent", "kedge-guard", "kedge-lookout", "kedge-probe", "kedge-rehearsal", "kedge-watcher", "kedge-witness"}
 
 // OwnSrun prepares a step of Kedge's, with a task on each of some hosts of one component. It
 // shares its resources with the job's steps, and outlives them and any node. On

@@ -112,8 +112,3 @@ func (r request) sbatch(job, nodes, script string) []string {
 		"--open-mode=append", "--no-kill", "--requeue", script}
 	return slices.Concat(r.Options, own, r.Args)
 }
-
-// ownVariables matches those that describe this job, and that Slurm would not replace in the next.
-var ownVariables = regexp.MustCompile(`^(` + jobVariable + `|SLURM_RESTART_COUNT|SLURM_ARRAY_\w+)=`)
-
-func successorEnv(env []string) []string { return slices.DeleteFunc(env, ownVariables.MatchString) }

@@ -44,7 +44,8 @@ func placeStep(args []string, job Job, launched []string, scratch string) (place
 		if cmp.Or(how, os.Getenv("SLURM_DISTRIBUTION")) != "arbitrary" {
 			args = asListed(all[0])
 		}
-		return args, launched[:min(len(launched), cmp.Or(mpi.Srun.RankOption(args), len(launched)))], nil
+		hosts = launched[:min(len(launched), cmp.Or(mpi.Srun.RankOption(args), len(launched)))]
+		return args, hosts, checkPerNode(all[0], mpi.Srun.RankOption(args), len(slices.Compact(slices.Clone(hosts))))
 	}
 	if n := mpi.Srun.RankOption(args); reshaped && n > len(launched) && n == job[0].tasks && len(slices.Compact(slices.Clone(launched))) < len(job[0].hosts) {
 		return nil, nil, errcode.New(errcode.Invalid, "srun is told to start %d ranks, which counts the spares' as SLURM_NTASKS does; leave out -n to start the other nodes' %d", n, len(launched))

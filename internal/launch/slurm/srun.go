@@ -28,6 +28,7 @@ type component struct {
 	id             string // its own job ID
 	hosts          []string
 	tasks, perNode int // as asked of sbatch; 0 if they were not
+	mostTasks      int // for an srun with no -n, on however few of the hosts; 0: no limit
 	spares         int
 }
 
@@ -132,9 +133,13 @@ func (c component) divide(parts []*part) error {
 			// The spares' share of the job's tasks is not run.
 			p.nodes = cmp.Or(p.nodes, working)
 			p.ranks = cmp.Or(perNode*p.nodes, c.tasks*p.nodes/len(c.hosts), p.nodes)
+			p.ranks = min(p.ranks, cmp.Or(c.mostTasks, p.ranks))
 		}
 		if p.nodes == 0 && perNode > 0 {
 			p.nodes = min(working, (p.ranks+perNode-1)/perNode)
+		}
+		if err := checkPerNode(p.Program, p.ranks, p.nodes); err != nil {
+			return err
 		}
 		if p.nodes = min(p.nodes, p.ranks); p.nodes == 0 {
 			open, unplaced = append(open, p), unplaced+p.ranks
@@ -148,6 +153,15 @@ func (c component) divide(parts []*part) error {
 		share := (free*p.ranks + unplaced/2) / unplaced
 		p.nodes = min(max(share, 1), free-(len(open)-1-i), p.ranks)
 		free, unplaced = free-p.nodes, unplaced-p.ranks
+	}
+	return nil
+}
+
+// checkPerNode refuses more ranks than p's own --ntasks-per-node allows. A list of hosts would override that option.
+func checkPerNode(p mpi.Program, ranks, nodes int) error {
+	if most := p.Number(perNodeOptions...); most > 0 && ranks > most*nodes {
+		return errcode.New(errcode.Invalid, "srun is told to start %d ranks with --ntasks-per-node=%d, but has %d nodes besides the spares; "+
+			"SLURM_NNODES and SLURM_NTASKS count those too, so give -n %d", ranks, most, nodes, most*nodes)
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package slurm
 
 import (
 	"context"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,22 +17,22 @@ import (
 
 // Step follows one launch's srun, whose own exit may mislead or never come. It reads srun's standard error.
 type Step struct {
-	parts []part
-	host  string // of its first rank
+	parts    []part
+	hosts    []string // of each part's first rank
+	scripted bool     // a script has the srun, and may exit with a status of its own
 	firstTaskExit
 
-	number int // in the job
-	known  bool
-	asked  time.Time
-	gone   bool
+	ids   []string // Slurm's, of its parts
+	asked time.Time
+	gone  bool
 }
 
 // NewStep is called for each launch.
-func (a *Allocation) NewStep() *Step {
+func (a *Allocation) NewStep(scripted bool) *Step {
 	if a == nil {
 		return &Step{}
 	}
-	a.step = &Step{parts: a.parts}
+	a.step = &Step{parts: a.parts, scripted: scripted}
 	return a.step
 }
 
@@ -39,6 +41,9 @@ func (step *Step) HasParts() bool { return len(step.parts) > 1 }
 
 // Explain replaces srun's failure by that of its first task to fail.
 func (step *Step) Explain(e supervisor.Exit) supervisor.Exit {
+	if step.scripted && e.Code <= process.Signalled {
+		return e
+	}
 	// For a signal, srun's own status is the usual 128 and more, unless a later task's is in its place.
 	if first, failed := step.exit(); failed && (first.Code != bySignal || e.Code <= process.Signalled) {
 		return first
@@ -46,13 +51,13 @@ func (step *Step) Explain(e supervisor.Exit) supervisor.Exit {
 	return e
 }
 
-// Unstick gives a job its exit once Slurm has ended its step and its srun stays. In Slurm 22.05 each
+// Unstick gives a job its exit once Slurm has ended every part of its step and its srun stays. In Slurm 22.05 each
 // part joins the same thread of the PMIx plugin, so an srun of several may never exit although its tasks have.
 func (step *Step) Unstick(ctx context.Context, j *process.Job, run *pb.RunStatus) {
 	if j == nil || run == nil || !step.HasParts() {
 		return
 	}
-	if step.known == (run.Connected > 0) || time.Since(step.asked) < waits.StuckAfter {
+	if (step.ids != nil) == (run.Connected > 0) || time.Since(step.asked) < waits.StuckAfter {
 		return
 	}
 	if step.gone {
@@ -67,24 +72,53 @@ func (step *Step) Unstick(ctx context.Context, j *process.Job, run *pb.RunStatus
 	}
 	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 	defer cancel()
-	// Other runs in the job may have steps of the same name.
-	out, err := command(ctx, "squeue", "--steps", "--noheader", "--format=%i %j", "--jobs="+jobID(), "--nodelist="+step.host)
-	if step.asked = time.Now(); err != nil {
+	step.asked = time.Now()
+	if step.ids != nil {
+		listed, err := userSteps(ctx)
+		step.gone = err == nil && !slices.ContainsFunc(step.ids, func(id string) bool { _, is := listed[id]; return is })
 		return
 	}
-	// A launch that lost a node leaves an older step of the same name.
-	newest := -1
-	for line := range strings.Lines(out) {
-		id, name, _ := strings.Cut(strings.TrimSpace(line), " ")
-		_, number, _ := strings.Cut(id, ".")
-		number, _, _ = strings.Cut(number, "+")
-		if n, err := strconv.Atoi(number); err == nil && len(step.parts[0].Command) > 0 && name == filepath.Base(step.parts[0].Command[0]) {
-			newest = max(newest, n)
+	var ids []string
+	for i, host := range step.hosts {
+		listed, err := userSteps(ctx, "--nodelist="+host)
+		if err != nil {
+			return
+		}
+		ids = append(ids, step.parts[i].candidates(listed)...)
+	}
+	step.ids = ids
+}
+
+// candidates returns the steps on p's first node that may be p's. That is the newest with its program's name,
+// since a launch that lost a node leaves an older one. If it has another name, it may be any.
+func (p part) candidates(listed map[string]string) []string {
+	ids := slices.SortedFunc(maps.Keys(listed), func(a, b string) int { return stepNumber(b) - stepNumber(a) })
+	for _, id := range ids {
+		if len(p.Command) > 0 && listed[id] == filepath.Base(p.Command[0]) {
+			return []string{id}
 		}
 	}
-	if step.known {
-		step.gone = newest < step.number
-	} else {
-		step.number, step.known = newest, true
+	return ids
+}
+
+// userSteps returns the names of the job's steps by their IDs, without Slurm's and Kedge's own.
+func userSteps(ctx context.Context, filters ...string) (map[string]string, error) {
+	out, err := command(ctx, "squeue", append([]string{"--steps", "--noheader", "--format=%i %j", "--jobs=" + jobID()}, filters...)...)
+	names := map[string]string{}
+	for line := range strings.Lines(out) {
+		if id, name, _ := strings.Cut(strings.TrimSpace(line), " "); stepNumber(id) >= 0 && !slices.Contains(ownSteps, name) {
+			names[id] = name
+		}
 	}
+	return names, err
+}
+
+// stepNumber returns the 3 of 12.3+1, or -1 for a step that has a name instead.
+func stepNumber(id string) int {
+	_, number, _ := strings.Cut(id, ".")
+	number, _, _ = strings.Cut(number, "+")
+	if n, err := strconv.Atoi(number); err == nil {
+		return n
+	}
+	return -1
 }

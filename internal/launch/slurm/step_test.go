@@ -19,7 +19,7 @@ func TestAnSrunIsGivenUpOnlyAfterItsStep(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(bin, "squeue"), []byte("#!/bin/sh\nprintf \"$STEPS\"\n"), 0o700))
 	t.Setenv("PATH", bin)
 	model := part{Program: mpi.Program{Command: []string{"./model"}}}
-	s := &Step{parts: []part{model, model}}
+	s := &Step{parts: []part{model, model}, hosts: []string{"n0", "n1"}}
 	j := process.New(process.Options{})
 	look := func(connected uint32, steps string) *supervisor.Exit {
 		t.Setenv("STEPS", "1.2 kedge-agent\n1.4 model\n1.batch batch\n"+steps)
