@@ -98,7 +98,7 @@ func (c Catalog) HoldClean() *Change {
 		change := &Change{}
 		if i := slices.IndexFunc(c.Next.PinNotes, func(n *pb.PinNote) bool { return n.Releasable && n.BlowUp == b.Replaces }); i >= 0 {
 			id := c.Next.PinNotes[i].Id
-			change.add(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: id}}, &pb.Event{Kind: "unpin", Id: id, Detail: "the NaNs after it went away or stayed few, and others have come"})
+			change.add(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: id}}, &pb.Event{Kind: "unpin", Id: id, Detail: "the NaNs after it went away or added little to earlier ones, and others have come"})
 		}
 		change.pin(c.Find(b.Clean), &pb.PinNote{BlowUp: b.Id, Releasable: !c.Pinned(b.Clean), Text: cmp.Or(PinNote(c.Next, b.Clean), "the last before "+floats.Describe(b))},
 			&pb.Event{Kind: "blow-up", Id: b.Id, Step: b.Step, Detail: floats.Explain(b)})

@@ -40,7 +40,7 @@ func TestABlowUpAmongHarmlessNaNsKeepsItsPin(t *testing.T) {
 			})
 		}
 		require.Contains(t, cleanOnes(record), ruinedAt-1)
-		require.Len(t, record.BlowUps, maxBlowUps)
+		require.Len(t, record.BlowUps, 21, "one for each region")
 	}
 }
 
@@ -62,6 +62,14 @@ func TestAMovingMaskHasACalmPointFromBeforeTheBlowUp(t *testing.T) {
 			require.Greater(t, b.Calm, uint64(ruinedAt-13))
 		})
 	}
+}
+
+func TestNaNsThatHideInAMovingMaskLeaveItsBaseBehind(t *testing.T) {
+	record := &pb.Record{}
+	for id := int64(1); id < 80; id++ {
+		record = follow(record, func(c tally) { c.addRegion("u", 1000, 200+10*(id%2)+id/41) })
+	}
+	require.Equal(t, []uint64{40, 78}, CalmPoints(record))
 }
 
 func TestManyMasksShareAFewCalmPointsThatAdvance(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 const (
 	// firstBlowUps keep their pins unless they retreat.
 	firstBlowUps = 3
-	// maxBlowUps bounds the pins that one line of checkpoints can cause. It has room for the worst of the later ones, and the newest.
-	maxBlowUps = firstBlowUps + 2
+	// Once manyBlowUps stand, one that only adds a little to earlier ones gives its pin to the next.
+	manyBlowUps = 5
 	// After this many checkpoints without a change, a mask is fixed and a blow-up has stopped.
 	settledAfter = 3
 	// A mask that has shrunk this often is one that moves.
@@ -44,7 +44,7 @@ func Follow(record, parent *pb.Record, standing []*pb.BlowUp) {
 		}
 	}
 	unknown := slices.DeleteFunc(slices.Clone(gained), func(name string) bool { return slices.Contains(last.GetRegions(), name) })
-	separate := last == nil || last.Retreated || len(unknown) > 0 && last.Quiet >= settledAfter && !grows
+	separate := last == nil || last.Retreated || last.Quiet >= settledAfter
 	switch {
 	case len(gained) > 0 && separate:
 		begin(record, parent, gained)
@@ -53,6 +53,11 @@ func Follow(record, parent *pb.Record, standing []*pb.BlowUp) {
 		last.Regions, last.Quiet = append(last.Regions, unknown...), 0
 	default:
 		last.Quiet = min(last.Quiet+1, settledAfter)
+	}
+	if n := len(record.BlowUps); n > 0 {
+		for _, name := range record.BlowUps[n-1].Regions {
+			record.BlowUps[n-1].Gained += max(0, find(record.Floats, name).GetNonfinite()-find(parent.Floats, name).GetNonfinite())
+		}
 	}
 }
 
@@ -64,36 +69,36 @@ func begin(record, parent *pb.Record, regions []string) {
 			b.Calm = calm
 		}
 	}
-	if i := yielding(record); i >= 0 {
+	if i := yielding(record.BlowUps); i >= 0 {
 		b.Replaces = record.BlowUps[i].Id
 		record.BlowUps = slices.Delete(record.BlowUps, i, i+1)
 	}
 	record.BlowUps = append(record.BlowUps, b)
 }
 
-// yielding returns the index of the blow-up that makes room for another, or -1. The oldest, whose checkpoints
-// are the likeliest to be clean, go only if they have retreated. Of the later ones, the worst stays.
-func yielding(record *pb.Record) int {
-	all := record.BlowUps
+// yielding returns the index of the blow-up that makes room for another, or -1. Nothing tells a few harmless NaNs from the start of
+// a blow-up, so one goes only if it has retreated, or if earlier ones in the same regions have gained at least as many.
+func yielding(all []*pb.BlowUp) int {
 	for i, old := range slices.Backward(all) {
 		if len(all) >= firstBlowUps && old.Retreated {
 			return i
 		}
 	}
-	extent := func(b *pb.BlowUp) (most float64) {
-		for _, name := range b.Regions {
-			most = max(most, share(find(record.Floats, name)))
-		}
-		return most
-	}
-	switch last := len(all) - 1; {
-	case len(all) < maxBlowUps:
-		return -1
-	case extent(all[last]) > extent(all[last-1]):
-		return last - 1
-	default:
+	if last := len(all) - 1; len(all) >= manyBlowUps && addsLittle(all[last], all[:last]) {
 		return last
 	}
+	return -1
+}
+
+func addsLittle(b *pb.BlowUp, earlier []*pb.BlowUp) bool {
+	fresh, gained := slices.Clone(b.Regions), int64(0)
+	for _, old := range earlier {
+		inOld := func(name string) bool { return slices.Contains(old.Regions, name) }
+		if slices.ContainsFunc(b.Regions, inOld) {
+			fresh, gained = slices.DeleteFunc(fresh, inOld), gained+old.Gained
+		}
+	}
+	return len(fresh) == 0 && b.Gained > 0 && b.Gained <= gained
 }
 
 func find(sorted []*pb.Floats, name string) *pb.Floats {
@@ -112,7 +117,7 @@ func compare(record, parent *pb.Record) (changes map[string]int64, gained []stri
 		earlier, record.Floats = group(earlier), group(record.Floats)
 	}
 	changes = map[string]int64{}
-	calm := calmPoints(earlier)
+	calm, bases := pointsOf(earlier, (*pb.Floats).GetCalm), pointsOf(earlier, (*pb.Floats).GetBase)
 	for _, now := range record.Floats {
 		before := find(earlier, now.Name)
 		if before.GetValues() == 0 {
@@ -128,6 +133,9 @@ func compare(record, parent *pb.Record) (changes map[string]int64, gained []stri
 		}
 		if followMask(before, now, exact) {
 			now.Calm = calm.at(record.Id)
+		}
+		if followBase(before, now, exact) {
+			now.Base = min(bases.at(record.Id), now.Calm)
 		}
 	}
 	return changes, gained
@@ -145,9 +153,13 @@ func joins(before, now *pb.Floats, same bool) bool {
 }
 
 // gains reports whether a region has gained, and carries its history on to now. A single value is a gain, unless the mask
-// moves all the time or the counts are of different layouts. Then it must pass the worst gain so far by a margin.
+// moves all the time or the counts are of different layouts. Then it must pass the worst gain so far by a margin,
+// or be twice the largest rise.
 func gains(before, now *pb.Floats, exact bool) (gained bool) {
-	now.Worst, now.Falls = before.Worst, before.Falls
+	now.Worst, now.Falls, now.Stride = before.Worst, before.Falls, before.Stride
+	if exact && before.Falls > 0 {
+		now.Stride = max(now.Stride, share(now)-share(before))
+	}
 	switch {
 	case exact && now.Nonfinite < before.Nonfinite:
 		now.Falls = min(now.Falls+1, movingAfter)
@@ -159,7 +171,7 @@ func gains(before, now *pb.Floats, exact bool) (gained bool) {
 		gained = true
 	default:
 		now.Worst = cmp.Or(now.Worst, share(before))
-		gained = share(now) > now.Worst+min(now.Worst, 1-now.Worst)/4
+		gained = share(now) > now.Worst+min(now.Worst, 1-now.Worst)/4 || before.Stride > 0 && now.Stride > 2*before.Stride
 	}
 	if gained {
 		now.Worst, now.Rising = max(now.Worst, share(now)), true

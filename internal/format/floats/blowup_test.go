@@ -20,27 +20,29 @@ func TestWhichCheckpointsArePinned(t *testing.T) {
 		dismissAt int
 		want      []uint64
 	}{
-		"a land mask":                             {u: []int64{300, 300, 300}},
-		"one NaN at sea":                          {u: []int64{300, 300, 301}, want: []uint64{2}},
-		"a blow-up that spreads":                  {u: []int64{0, 1, 9, 80, 300, 700, 990, 1000}, v: []int64{0, 0, 0, 0, 0, 0, 5, 1000}, want: []uint64{1}},
-		"one that lies still, and then runs":      {u: []int64{0, 1, 1, 1, 1, 1, 1, 900}, v: []int64{0, 0, 0, 0, 0, 0, 0, 900}, want: []uint64{1}},
-		"a new region with a mask":                {u: []int64{0, 0, 0}, v: []int64{absent, 400, 400}},
-		"a mask that is set late":                 {u: []int64{0, 9, 9, 9, 9, 9, 9}, v: []int64{0, 0, 0, 0, 0, 0, 1}, want: []uint64{1, 6}},
-		"a mask that moves":                       {u: []int64{300, 320, 290, 290, 280, 270}, v: []int64{0, 0, 0, 0, 0, 1}, want: []uint64{1, 5}},
-		"one that moves, and then blows up":       {u: []int64{300, 290, 340, 280, 1000}, want: []uint64{2, 4}},
-		"unset at first, and then a creep":        {u: []int64{10, 0, 0, 0, 1, 2, 3}, want: []uint64{4}},
-		"all unset at first, and then a creep":    {u: []int64{1000, 0, 1, 2, 3}, want: []uint64{2}},
-		"NaNs that come and go, and then a creep": {u: []int64{0, 9, 0, 9, 0, 9, 0, 9, 0, 9, 0, 1, 2, 3}, want: []uint64{1, 3, 11}},
-		"a creep beside a mask that moves":        {u: []int64{5, 6, 7, 6, 7, 6, 7, 6, 7, 6, 7}, v: []int64{0, 0, 0, 0, 0, 0, 1, 2, 3, 4, 5}, want: []uint64{1, 4, 6}},
-		"a buffer that fills and is cleared":      {u: slices.Repeat([]int64{1000, 500, 0}, 20), want: []uint64{3, 6, 9}},
-		"one that then rests, and blows up":       {u: append(slices.Repeat([]int64{1000, 500, 0}, 20), 0, 0, 0, 1, 2), want: []uint64{3, 6, 63}},
-		"a creep under a mask that always moves":  {u: append(slices.Repeat([]int64{100, 90}, 20), 110, 120, 130, 140), want: []uint64{2, 4, 42}},
-		"a creep as a mask is resized":            {u: []int64{100, 220, 120, 260, 140}, values: []int64{1000, 2000, 1000, 2000, 1000}, want: []uint64{3}},
-		"a mask that is resized":                  {u: []int64{300, 700, 700, 701}, values: []int64{1000, 2000, 2000, 2000}, want: []uint64{3}},
-		"a clean region that is resized":          {u: []int64{0, 0, 1}, values: []int64{1000, 2000, 3000}, want: []uint64{2}},
-		"a blow-up as a mask is resized":          {u: []int64{300, 1900}, values: []int64{1000, 2000}, want: []uint64{1}},
-		"other halos after a reshard":             {u: []int64{300, 310, 310}, reshardAt: 2},
-		"a dismissed one":                         {u: []int64{0, 1, 2, 3, 3}, v: []int64{0, 0, 0, 0, 1}, dismissAt: 3, want: []uint64{1, 4}},
+		"a land mask":                              {u: []int64{300, 300, 300}},
+		"one NaN at sea":                           {u: []int64{300, 300, 301}, want: []uint64{2}},
+		"a blow-up that spreads":                   {u: []int64{0, 1, 9, 80, 300, 700, 990, 1000}, v: []int64{0, 0, 0, 0, 0, 0, 5, 1000}, want: []uint64{1}},
+		"one that lies still, and then runs":       {u: []int64{0, 1, 1, 1, 1, 1, 1, 900}, v: []int64{0, 0, 0, 0, 0, 0, 0, 900}, want: []uint64{1, 7}},
+		"a slow creep with a jump in it":           {u: []int64{0, 1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 5, 900, 900, 900, 900, 901, 901, 901, 901, 902}, want: []uint64{1, 5, 9, 13, 21, 29}},
+		"a jump within a quarter of a moving mask": {u: append(slices.Repeat([]int64{210, 200}, 20), 250, 240), want: []uint64{2, 4, 40}},
+		"a new region with a mask":                 {u: []int64{0, 0, 0}, v: []int64{absent, 400, 400}},
+		"a mask that is set late":                  {u: []int64{0, 9, 9, 9, 9, 9, 9}, v: []int64{0, 0, 0, 0, 0, 0, 1}, want: []uint64{1, 6}},
+		"a mask that moves":                        {u: []int64{300, 320, 290, 290, 280, 270}, v: []int64{0, 0, 0, 0, 0, 1}, want: []uint64{1, 5}},
+		"one that moves, and then blows up":        {u: []int64{300, 290, 340, 280, 1000}, want: []uint64{2, 4}},
+		"unset at first, and then a creep":         {u: []int64{10, 0, 0, 0, 1, 2, 3}, want: []uint64{4}},
+		"all unset at first, and then a creep":     {u: []int64{1000, 0, 1, 2, 3}, want: []uint64{2}},
+		"NaNs that come and go, and then a creep":  {u: []int64{0, 9, 0, 9, 0, 9, 0, 9, 0, 9, 0, 1, 2, 3}, want: []uint64{1, 3, 11}},
+		"a creep beside a mask that moves":         {u: []int64{5, 6, 7, 6, 7, 6, 7, 6, 7, 6, 7}, v: []int64{0, 0, 0, 0, 0, 0, 1, 2, 3, 4, 5}, want: []uint64{1, 4, 6}},
+		"a buffer that fills and is cleared":       {u: slices.Repeat([]int64{1000, 500, 0}, 20), want: []uint64{3, 6, 9}},
+		"one that then rests, and blows up":        {u: append(slices.Repeat([]int64{1000, 500, 0}, 20), 0, 0, 0, 1, 2), want: []uint64{3, 6, 63}},
+		"a creep under a mask that always moves":   {u: append(slices.Repeat([]int64{100, 90}, 20), 110, 120, 130, 140), want: []uint64{2, 4, 42}},
+		"a creep as a mask is resized":             {u: []int64{100, 220, 120, 260, 140}, values: []int64{1000, 2000, 1000, 2000, 1000}, want: []uint64{3}},
+		"a mask that is resized":                   {u: []int64{300, 700, 700, 701}, values: []int64{1000, 2000, 2000, 2000}, want: []uint64{3}},
+		"a clean region that is resized":           {u: []int64{0, 0, 1}, values: []int64{1000, 2000, 3000}, want: []uint64{2}},
+		"a blow-up as a mask is resized":           {u: []int64{300, 1900}, values: []int64{1000, 2000}, want: []uint64{1}},
+		"other halos after a reshard":              {u: []int64{300, 310, 310}, reshardAt: 2},
+		"a dismissed one":                          {u: []int64{0, 1, 2, 3, 3}, v: []int64{0, 0, 0, 0, 1}, dismissAt: 3, want: []uint64{1, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			parent, pinned := &pb.Record{}, []uint64(nil)
@@ -72,7 +74,7 @@ func TestWhichCheckpointsArePinned(t *testing.T) {
 	}
 }
 
-func TestRegionsThatGainLongApartPinOnlyAFew(t *testing.T) {
+func TestEachRegionsFirstGainKeepsItsPin(t *testing.T) {
 	parent := &pb.Record{}
 	for id := range 200 {
 		record := &pb.Record{Id: uint64(id)}
@@ -82,9 +84,9 @@ func TestRegionsThatGainLongApartPinOnlyAFew(t *testing.T) {
 		Follow(record, parent, parent.BlowUps)
 		parent = record
 	}
-	require.Len(t, parent.BlowUps, maxBlowUps)
-	for i, region := range []string{"00", "01", "02", "03", "19"} {
-		require.Equal(t, []string{region}, parent.BlowUps[i].Regions)
+	require.Len(t, parent.BlowUps, 20)
+	for i, b := range parent.BlowUps {
+		require.Equal(t, []string{fmt.Sprintf("%02d", i)}, b.Regions)
 	}
 }
 

@@ -8,9 +8,10 @@ import (
 
 // A mask that moves hides a blow-up until the count passes its usual range, and by then the checkpoint before is ruined.
 // But NaNs do not heal, so they keep the count from falling as far as it last did. The latest checkpoint at which it
-// fell that far is the mask's calm point, which retention keeps.
+// fell that far is the mask's calm point, which retention keeps. NaNs that do not spread lift the troughs
+// only once, and the calm point then moves on. So retention also keeps the base, at which the count last was at its lowest.
 
-// maxCalm bounds the calm points of a record, each of which may cost a checkpoint's room in the store.
+// maxCalm bounds the calm points of a record, and its bases, each of which may cost a checkpoint's room in the store.
 const maxCalm = 3
 
 // followMask carries a mask's troughs on to now, after gains, and reports whether now is a calm point.
@@ -31,13 +32,27 @@ func followMask(before, now *pb.Floats, exact bool) bool {
 	return false
 }
 
+// followBase carries a mask's lowest trough on to now, after followMask, and reports whether now is its base.
+func followBase(before, now *pb.Floats, exact bool) bool {
+	now.Lowest, now.Base = before.Lowest, before.Base
+	switch lowest := now.Base == 0 || share(now) <= now.Lowest; {
+	case !exact || !lowest:
+	case now.Calm == 0:
+		now.Base = 0
+	case now.Nonfinite < before.Nonfinite:
+		now.Lowest = share(now)
+		return true
+	}
+	return false
+}
+
 // points are checkpoints' IDs, in order.
 type points []uint64
 
-func calmPoints(all []*pb.Floats) (p points) {
+func pointsOf(all []*pb.Floats, point func(*pb.Floats) uint64) (p points) {
 	for _, f := range all {
-		if f.Calm != 0 {
-			p = append(p, f.Calm)
+		if point(f) != 0 {
+			p = append(p, point(f))
 		}
 	}
 	slices.Sort(p)
@@ -53,5 +68,7 @@ func (p points) at(id uint64) uint64 {
 	return p[len(p)-1]
 }
 
-// CalmPoints returns those of a record's masks.
-func CalmPoints(record *pb.Record) []uint64 { return calmPoints(record.Floats) }
+// CalmPoints returns those of a record's masks, and their bases.
+func CalmPoints(record *pb.Record) []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(append(pointsOf(record.Floats, (*pb.Floats).GetCalm), pointsOf(record.Floats, (*pb.Floats).GetBase)...))))
+}

@@ -295,12 +295,16 @@ type Floats struct {
 	Still     uint32                 `protobuf:"varint,7,opt,name=still,proto3" json:"still,omitempty"`         // with falls: checkpoints since it last changed, up to a limit
 	Rising    bool                   `protobuf:"varint,8,opt,name=rising,proto3" json:"rising,omitempty"`       // it has risen at every checkpoint since a gain
 	// These two are in reports too, and are 0 up to release 0.3.0, which counted a block under its own name and not its array's.
-	Regions       int64   `protobuf:"varint,9,opt,name=regions,proto3" json:"regions,omitempty"`    // of all ranks
-	Affected      int64   `protobuf:"varint,10,opt,name=affected,proto3" json:"affected,omitempty"` // those of them that have a NaN or an infinity
-	Healed        uint32  `protobuf:"varint,11,opt,name=healed,proto3" json:"healed,omitempty"`     // of a group: times that affected has fallen, up to a limit
-	Low           float64 `protobuf:"fixed64,12,opt,name=low,proto3" json:"low,omitempty"`          // the share of the values after the latest fall
-	Trough        float64 `protobuf:"fixed64,13,opt,name=trough,proto3" json:"trough,omitempty"`    // low, as it was at the latest rise
-	Calm          uint64  `protobuf:"varint,14,opt,name=calm,proto3" json:"calm,omitempty"`         // while the mask moves: the latest checkpoint, or one before it, at which it fell as far as trough
+	Regions  int64   `protobuf:"varint,9,opt,name=regions,proto3" json:"regions,omitempty"`    // of all ranks
+	Affected int64   `protobuf:"varint,10,opt,name=affected,proto3" json:"affected,omitempty"` // those of them that have a NaN or an infinity
+	Healed   uint32  `protobuf:"varint,11,opt,name=healed,proto3" json:"healed,omitempty"`     // of a group: times that affected has fallen, up to a limit
+	Low      float64 `protobuf:"fixed64,12,opt,name=low,proto3" json:"low,omitempty"`          // the share of the values after the latest fall
+	Trough   float64 `protobuf:"fixed64,13,opt,name=trough,proto3" json:"trough,omitempty"`    // low, as it was at the latest rise
+	Calm     uint64  `protobuf:"varint,14,opt,name=calm,proto3" json:"calm,omitempty"`         // while the mask moves: the latest checkpoint, or one before it, at which it fell as far as trough
+	// These three are absent up to release 0.5.0.
+	Stride        float64 `protobuf:"fixed64,15,opt,name=stride,proto3" json:"stride,omitempty"` // the largest rise so far, as a share of the values
+	Lowest        float64 `protobuf:"fixed64,16,opt,name=lowest,proto3" json:"lowest,omitempty"` // with base: the lowest share after a fall
+	Base          uint64  `protobuf:"varint,17,opt,name=base,proto3" json:"base,omitempty"`      // the latest checkpoint, or one before it, at which it fell as far as lowest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +430,27 @@ func (x *Floats) GetCalm() uint64 {
 	return 0
 }
 
+func (x *Floats) GetStride() float64 {
+	if x != nil {
+		return x.Stride
+	}
+	return 0
+}
+
+func (x *Floats) GetLowest() float64 {
+	if x != nil {
+		return x.Lowest
+	}
+	return 0
+}
+
+func (x *Floats) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
 // BlowUp is a gain of NaNs or infinities, which may spread over many checkpoints.
 type BlowUp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -439,6 +464,7 @@ type BlowUp struct {
 	Replaces      uint64                 `protobuf:"varint,8,opt,name=replaces,proto3" json:"replaces,omitempty"`   // an earlier one whose pin makes room for this one's
 	Calm          uint64                 `protobuf:"varint,9,opt,name=calm,proto3" json:"calm,omitempty"`           // an earlier one that is kept too, if a moving mask may have hidden the first NaNs
 	CalmStep      int64                  `protobuf:"varint,10,opt,name=calm_step,json=calmStep,proto3" json:"calm_step,omitempty"`
+	Gained        int64                  `protobuf:"varint,11,opt,name=gained,proto3" json:"gained,omitempty"` // values, while it was the newest; absent up to release 0.5.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +565,13 @@ func (x *BlowUp) GetCalm() uint64 {
 func (x *BlowUp) GetCalmStep() int64 {
 	if x != nil {
 		return x.CalmStep
+	}
+	return 0
+}
+
+func (x *BlowUp) GetGained() int64 {
+	if x != nil {
+		return x.Gained
 	}
 	return 0
 }
@@ -2209,7 +2242,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\"B\n" +
 	"\bVersions\x12$\n" +
 	"\x05names\x18\x01 \x03(\v2\x0e.kedge.VersionR\x05names\x12\x10\n" +
-	"\x03own\x18\x02 \x01(\tR\x03own\"\xbe\x02\n" +
+	"\x03own\x18\x02 \x01(\tR\x03own\"\x82\x03\n" +
 	"\x06Floats\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x03R\x06values\x12\x1c\n" +
@@ -2224,7 +2257,10 @@ const file_record_proto_rawDesc = "" +
 	"\x06healed\x18\v \x01(\rR\x06healed\x12\x10\n" +
 	"\x03low\x18\f \x01(\x01R\x03low\x12\x16\n" +
 	"\x06trough\x18\r \x01(\x01R\x06trough\x12\x12\n" +
-	"\x04calm\x18\x0e \x01(\x04R\x04calmJ\x04\b\x04\x10\x05\"\xfc\x01\n" +
+	"\x04calm\x18\x0e \x01(\x04R\x04calm\x12\x16\n" +
+	"\x06stride\x18\x0f \x01(\x01R\x06stride\x12\x16\n" +
+	"\x06lowest\x18\x10 \x01(\x01R\x06lowest\x12\x12\n" +
+	"\x04base\x18\x11 \x01(\x04R\x04baseJ\x04\b\x04\x10\x05\"\x94\x02\n" +
 	"\x06BlowUp\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -2237,7 +2273,8 @@ const file_record_proto_rawDesc = "" +
 	"\breplaces\x18\b \x01(\x04R\breplaces\x12\x12\n" +
 	"\x04calm\x18\t \x01(\x04R\x04calm\x12\x1b\n" +
 	"\tcalm_step\x18\n" +
-	" \x01(\x03R\bcalmStep\">\n" +
+	" \x01(\x03R\bcalmStep\x12\x16\n" +
+	"\x06gained\x18\v \x01(\x03R\x06gained\">\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
