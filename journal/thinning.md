@@ -25,7 +25,7 @@ What a rollback passes over is kept but not counted, as under the plain number, 
 A spacing in time needs nothing: the drain always takes the newest, so each period gets one. A spacing in steps names one
 checkpoint, which is then *owed* and takes the pins' turn. Owed ones wait on the nodes. Holding all of them would make a rule
 that outruns the store skip new checkpoints, so at most eight wait, and fewer if the nodes' caps leave no room. The caps
-are used rather than what is in use, because that lags behind each drop and the leader would drop them all in a row.
+are used rather than what is in use, because that lags behind each drop and the leader would drop them all in a row. That limit lost saved checkpoints, and [is gone](one-gate.md).
 
 ## A shorter rule
 

@@ -1,9 +1,11 @@
-# hand-over-loses-left-behind
+# A hand-over lost what a rollback had left
 
 Script: `test/privileged/copies/hand-over-loses-left-behind.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
 **How it showed.** After a rollback, `kedge list` shows what it left as saved and kept. A `--take-over` with no fault releases the old nodes, those checkpoints become lost, and the rollback cannot be undone.
 
-**Cause,** by the finder's reading. control/coordinator/handover/donors.go:89: `atStake` leaves out whatever is passed over and not pinned. So does `OnNodesOnly` in control/catalog/handover.go.
+**Cause.** The hand-over had its own list of what was at stake, without the checkpoints that were passed over.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** What is at stake is now what retention keeps on the nodes, and the store log names all of that for the next epoch. See [one-gate.md](../one-gate.md).
+
+**Cost.** The old nodes stay until those are copied too.

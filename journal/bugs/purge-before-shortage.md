@@ -12,4 +12,4 @@ A model found it by reading. `TestCopiesGoForRoomOnlyAfterALookAtTheStore` showe
 | What of a shortage during the look? | It counts for nothing, since room is about to be made. |
 | What if the store fails or hangs? | The copies go at once, or after 10 s, so that saves go on. Those of the newest checkpoint stay if the store is known to fail, as they always did. |
 
-**Left.** A purge just before an outage, or just after the look. A pin's copies that go two saves after it, in the same allocation, still rely on the patrol alone.
+**Left.** A purge just before an outage, or just after the look. A pin's copies that go two saves after it, in the same allocation, still rely on the patrol alone. [One gate](../one-gate.md) has since closed the last, and the first for pins.

@@ -181,7 +181,7 @@ func (c editor) upkeep(change *pb.Upkeep) {
 	case *pb.Upkeep_Unthin:
 		c.cat().Find(op.Unthin).Health.Thinned = false
 	case *pb.Upkeep_Waive:
-		c.closeMissed(func(*pb.MissedPin) bool { return true })
+		c.closeMissed(func(m *pb.MissedPin) bool { return hasMiss(op.Waive, m) })
 	}
 }
 

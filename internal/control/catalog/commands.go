@@ -20,6 +20,8 @@ type Reach struct {
 	Whole   Whole
 	Lost    func(*pb.Checkpoint) bool // no absent node could make it whole
 	Asked   retention.Rule            // by the agents that are running
+	Leads   bool                      // it is a leader, and so knows what the nodes have
+	Saving  []*pb.MissedPin           // the owed pins that may yet be saved
 	Where   string                    // ends "there is no checkpoint 7"
 }
 
@@ -62,7 +64,7 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 		return c.Policy().replaceRule(command, reach)
 	}
 	if command.Verb == pb.Command_UNPIN && command.Missed {
-		change.add(Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Waive{Waive: true}}), &pb.Event{Kind: "unpin", Detail: "the missed pins are given up"})
+		change.add(waiver(c.Next.MissedPins, reach.Saving), &pb.Event{Kind: "unpin", Detail: "the missed pins are given up"})
 		return change, nil
 	}
 	k, err := c.Named(command, reach)
@@ -76,8 +78,7 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	case reach.Lost(k):
 		return nil, errcode.New(errcode.Lost, "checkpoint %d is lost; if its files are back, `kedge verify` finds it again, and `kedge list` shows the others", k.Record.Id)
 	default:
-		// A blow-up's warning stands, but the pin is now the user's, and so no longer releasable.
-		change.pin(k, &pb.PinNote{BlowUp: noteOf(c.Next, k.Record.Id).GetBlowUp(), Text: cmp.Or(command.Note, PinNote(c.Next, k.Record.Id))}, nil)
+		change.pin(k, c.Policy().usersNote(k.Record.Id, cmp.Or(command.Note, PinNote(c.Next, k.Record.Id))), nil)
 	}
 	return change, CheckNote(command.Note)
 }

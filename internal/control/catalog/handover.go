@@ -26,15 +26,20 @@ func (c History) stands(id uint64) bool { return id > c.Next.ResetAt && !InGap(c
 
 func (c History) unbrought() []uint64 {
 	return slices.DeleteFunc(slices.Clone(c.Next.Handover.GetKept()), func(id uint64) bool {
-		return c.cat().Find(id) != nil || slices.Contains(c.Collected, id) || !c.stands(id)
+		return c.cat().Find(id) != nil || slices.Contains(c.Collected, id) || id <= c.Next.ResetAt
 	})
+}
+
+// Usable reports whether a restore or a rollback could take k, given its copies. One that was passed over counts for as long as it is kept.
+func (c History) Usable(k *pb.Checkpoint) bool {
+	return k.Saved() && !k.Lost() && !k.Thinned() && !c.cat().Relic(k)
 }
 
 // OnNodesOnly returns the saved checkpoints that the store lacks, with those of which only the last hand-over has told.
 func (c History) OnNodesOnly() []uint64 {
 	ids := c.unbrought()
 	for _, k := range c.Checkpoints {
-		if alive(k) && !k.InStore() && !k.Thinned() && !c.cat().Relic(k) {
+		if c.Usable(k) && !k.InStore() {
 			ids = append(ids, k.Record.Id)
 		}
 	}

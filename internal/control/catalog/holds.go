@@ -54,7 +54,7 @@ func (c Catalog) PinHeld() *Change {
 // pinAll pins what one record holds. Only the last note says that this is done, since the cluster may end after any entry.
 func (c Catalog) pinAll(change *Change, holds []*pb.Hold) {
 	for i, h := range holds {
-		note := &pb.PinNote{BlowUp: noteOf(c.Next, h.Id).GetBlowUp(), Text: fmt.Sprintf("%.*s", longestNote, h.Reason)}
+		note := c.Policy().usersNote(h.Id, fmt.Sprintf("%.*s", longestNote, h.Reason))
 		if i == len(holds)-1 {
 			note.HeldBy = h.By
 		}

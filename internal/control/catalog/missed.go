@@ -115,6 +115,12 @@ func listMiss(m *pb.MissedPin, standing []*pb.MissedPin, limit int) *pb.Entry {
 	return &pb.Entry{Op: &pb.Entry_Notices{Notices: &pb.Notices{Missed: []*pb.MissedPin{m}}}}
 }
 
+// waiver returns the entry that gives up the missed pins, but for those that are still being saved.
+func waiver(all, saving []*pb.MissedPin) *pb.Entry {
+	missed := slices.DeleteFunc(slices.Clone(all), func(m *pb.MissedPin) bool { return m.Closed || slices.Contains(saving, m) })
+	return Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Waive{Waive: &pb.Notices{Missed: missed}}})
+}
+
 // closeMissed closes some missed pins for good. They stay listed for a while, since nodes and records may bring them again.
 func (c editor) closeMissed(which func(*pb.MissedPin) bool) {
 	for i, m := range c.Next.MissedPins {

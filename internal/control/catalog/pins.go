@@ -9,6 +9,24 @@ import (
 // Pinned reports whether checkpoint id is pinned.
 func (c Catalog) Pinned(id uint64) bool { return slices.Contains(c.Next.Pins, id) }
 
+// Unpinning returns the checkpoints that a later epoch could still find pinned, since the store log lacks their unpins.
+func (c Policy) Unpinning() []uint64 {
+	if c.cat().Flushed(c.Version) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.Next.Unpinned), func(id uint64) bool {
+		return c.cat().Find(id) == nil || slices.Contains(c.Stored.Unpinned, id) && !slices.Contains(c.Stored.Pins, id) && !slices.Contains(c.Pending.GetPins(), id)
+	})
+}
+
+// usersPin reports whether checkpoint id has a pin that only a user can take away.
+func (c Policy) usersPin(id uint64) bool { return c.cat().Pinned(id) && !c.cat().Releasable(id) }
+
+// usersNote returns the note for a pin that a user has asked for. A blow-up's warning stands, but its pin is no longer releasable.
+func (c Policy) usersNote(id uint64, text string) *pb.PinNote {
+	return &pb.PinNote{BlowUp: noteOf(c.Next, id).GetBlowUp(), Text: text}
+}
+
 // PinNote returns why, by entry, checkpoint id is pinned, if anyone has said.
 func PinNote(entry *pb.Ledger, id uint64) string {
 	return noteOf(entry, id).GetText()

@@ -9,15 +9,12 @@ import (
 	"halyard.example/kedge/internal/format/retention"
 )
 
-// MaxOwed is the most checkpoints that wait on the nodes for the store, besides the last saved and the pins.
-const MaxOwed = 8
-
 // Limits says how much is kept.
 type Limits struct {
 	Saved   int
 	Durable retention.Rule
-	Owed    int  // how many owed checkpoints the nodes have room for
-	Tight   bool // they have none for the end of a round beside the last saved; see Carried
+	Pins    []uint64 // that count beside the catalog's own; see Unpinning
+	Tight   bool     // the nodes have no room for the end of a round beside the last saved; see Carried
 }
 
 // Retention is what garbage collection must leave.
@@ -25,7 +22,6 @@ type Retention struct {
 	Collect []uint64        // to forget
 	Local   map[uint64]bool // whose copies stay on the nodes
 	Waiting int             // how many stay only because they are owed
-	Forgone []uint64        // those to forget that are owed
 
 	limits     Limits
 	reasons    []reasons  // of those that stay
@@ -72,6 +68,26 @@ func (r Retention) Owes(id uint64) bool {
 	return slices.ContainsFunc(r.reasons, func(why reasons) bool { return why.id == id && (why.owed || why.endsRound) })
 }
 
+// Pins reports whether a checkpoint stays as a pin.
+func (r Retention) Pins(id uint64) bool {
+	return slices.ContainsFunc(r.reasons, func(why reasons) bool { return why.id == id && why.pinned })
+}
+
+// lasts reports whether a checkpoint stays for more than its drain.
+func (r Retention) lasts(id uint64) bool {
+	return !slices.Contains(r.Collect, id) && (!slices.Contains(r.reasons, reasons{id: id, draining: true}) || r.names(id))
+}
+
+// names reports whether a term of the rule keeps a checkpoint in the store.
+func (r Retention) names(id uint64) bool {
+	return slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
+}
+
+// LoggedRule returns what a later epoch could find to be the rule. A shorter one frees nothing until the store log has it.
+func (c Policy) LoggedRule() retention.Rule {
+	return retention.Stored(c.Stored.KeepRule).Union(retention.Stored(c.Pending.GetKeepRule()))
+}
+
 // Rule returns the store's rule for durable checkpoints.
 func (c Catalog) Rule() retention.Rule { return retention.Stored(c.Next.KeepRule) }
 
@@ -105,16 +121,15 @@ func (c Policy) Retained(limits Limits, whole Whole) Retention {
 		why := reasons{
 			id: id, lastSaved: saved < limits.Saved && (held || k.InStore()) && !slices.Contains(carried, id),
 			lastDurable: k.InStore() && durable < limits.Durable.Last,
-			pinned:      c.cat().Pinned(id), draining: id == c.Drain.Id && (held || k.InStore()) || c.cat().Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
+			pinned:      c.cat().Pinned(id) || slices.Contains(limits.Pins, id),
+			draining:    id == c.Drain.Id && (held || k.InStore()) || c.cat().Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
 		}
-		stays := why != reasons{id: id} || slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
+		stays := why != reasons{id: id} || r.names(id)
 		why.spared = !stays && slices.Contains(spared, id)
 		stays = stays || why.spared
-		if why.owed = slices.Contains(owed, id); why.owed && !stays && r.Waiting < limits.Owed {
+		if why.owed = slices.Contains(owed, id); why.owed && !stays {
 			stays, r.Waiting = true, r.Waiting+1
-		} else if why.owed && !stays {
-			r.Forgone = append(r.Forgone, id)
 		}
 		// What is missing today may be back tomorrow, and then needs the rest of its copies.
 		wanted := !k.Lost() || k.InStore() && held || why.pinned || saved == 0 && !k.PassedOver
@@ -154,25 +169,33 @@ func (c Policy) replaceRule(command *pb.Command, reach Reach) (*Change, error) {
 	}
 	change := &Change{}
 	change.add(Keeping(int(c.Next.Keep), rule), &pb.Event{Kind: "keep", Detail: "the store's rule is now " + rule.String()})
-	retained := func(saved int, rule retention.Rule) []uint64 {
-		return c.Retained(Limits{Saved: saved, Durable: rule}, func(k *pb.Checkpoint) bool { return k.Durable() && reach.Visible(k) && reach.Whole(k) }).Collect
+	whole := func(k *pb.Checkpoint) bool { return reach.Visible(k) && reach.Whole(k) }
+	retained := func(saved int, rule retention.Rule) Retention {
+		return c.Retained(Limits{Saved: saved, Durable: rule}, whole)
 	}
 	// One that stays only as one of the last saved may go at any moment, since the nodes may have newer ones.
-	now, doomed, anyway := retained(int(c.Next.Keep), rule), retained(1, rule), retained(1, c.cat().Rule())
+	now, after, before := retained(int(c.Next.Keep), rule), retained(1, rule), retained(1, c.cat().Rule())
 	var steps []int64
 	for _, k := range c.Checkpoints {
 		id := k.Record.Id
-		if k.Durable() && slices.Contains(now, id) {
+		goes := k.Durable() && slices.Contains(now.Collect, id)
+		if goes && !reach.Leads { // a leader collects once the store log has the rule
 			change.Entries = append(change.Entries, &pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 		}
-		if k.Durable() && (slices.Contains(now, id) || slices.Contains(doomed, id) && !slices.Contains(anyway, id)) {
+		if goes || before.lasts(id) && !after.lasts(id) {
 			steps = append(steps, k.Record.Step)
 		}
 	}
+	unseen := ""
+	if !reach.Leads && slices.ContainsFunc(c.cat().Rule().Terms, func(t retention.Term) bool {
+		return t.Steps != 0 && !rule.Covers(retention.Rule{Terms: []retention.Term{t}})
+	}) {
+		unseen = ". Any that still wait on the nodes' disks for the store would go too, and only running agents can name those"
+	}
 	if len(steps) > 0 && !command.Yes {
-		return nil, errcode.New(errcode.Invalid, "nothing was changed, since %v would delete the checkpoints of steps %v; pin those that you need, and give --yes", rule, steps)
+		return nil, errcode.New(errcode.Invalid, "nothing was changed, since %v would delete the checkpoints of steps %v; pin those that you need, and give --yes%s", rule, steps, unseen)
 	} else if !rule.Covers(c.cat().Rule()) && !command.Yes {
-		return nil, errcode.New(errcode.Invalid, "nothing was changed, since %v is shorter than the store's rule %v; it would delete no checkpoint now, so give --yes if you mean it", rule, c.cat().Rule())
+		return nil, errcode.New(errcode.Invalid, "nothing was changed, since %v is shorter than the store's rule %v; it would delete no checkpoint now, so give --yes if you mean it%s", rule, c.cat().Rule(), unseen)
 	}
 	return change, nil
 }

@@ -23,7 +23,7 @@ type job struct {
 }
 
 func newJob(rule retention.Rule) *job {
-	j := &job{Catalog: New(&pb.Ledger{Epoch: 1}, nil), limits: Limits{Saved: 1, Durable: rule, Owed: MaxOwed}, head: &pb.Record{}, history: map[uint64]*pb.Record{}}
+	j := &job{Catalog: New(&pb.Ledger{Epoch: 1}, nil), limits: Limits{Saved: 1, Durable: rule}, head: &pb.Record{}, history: map[uint64]*pb.Record{}}
 	j.start()
 	j.log(Keeping(1, rule))
 	return j
@@ -225,14 +225,13 @@ func TestASlowStoreStillGetsEveryNthStep(t *testing.T) {
 	require.Equal(t, []int64{600, 700, 800, 900, 1000}, j.steps((*pb.Checkpoint).Durable))
 }
 
-func TestNoMoreWaitForTheStoreThanTheNodesHaveRoomFor(t *testing.T) {
+func TestAllThatTheRuleNamesWaitForTheStore(t *testing.T) {
 	j := newJob(retention.Stored("1,10steps:100"))
-	j.limits.Owed = 2
-	for range 10 {
+	for range 12 {
 		j.save(10, time.Minute)
 		j.collect()
 	}
-	require.Equal(t, []int64{80, 90, 100}, j.steps(alive))
+	require.Equal(t, []int64{10, 20, 30, 40, 50, 60, 70, 80, 90, 100, 110, 120}, j.steps(alive))
 }
 
 func TestARollbackDeletesNothingUntilTheJobHasGoneOn(t *testing.T) {

@@ -71,8 +71,8 @@ func (c Catalog) rollback(source *pb.Checkpoint, command *pb.Command, reach Reac
 	c.InheritHolds(record)
 	leaves := c.leftFor(source)
 	for _, k := range c.Checkpoints {
-		if command.PinNewer && leaves(k) && !c.Pinned(k.Record.Id) && reach.Visible(k) && !reach.Lost(k) {
-			change.pin(k, &pb.PinNote{Text: fmt.Sprint(leftNote, " to step ", record.Step)}, nil)
+		if command.PinNewer && leaves(k) && !c.Policy().usersPin(k.Record.Id) && reach.Visible(k) && !reach.Lost(k) {
+			change.pin(k, c.Policy().usersNote(k.Record.Id, fmt.Sprint(leftNote, " to step ", record.Step)), nil)
 		}
 	}
 	change.add(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true, PinNewer: command.PinNewer}}, Command: command.Nonce},
@@ -97,7 +97,7 @@ func (c Catalog) PinLeft(whole Whole) *Change {
 	for _, k := range c.Checkpoints {
 		if c.leftToPin(k) && whole(k) {
 			change := &Change{}
-			change.pin(k, &pb.PinNote{Text: leftNote}, nil)
+			change.pin(k, c.Policy().usersNote(k.Record.Id, leftNote), nil)
 			return change
 		}
 	}
@@ -106,7 +106,7 @@ func (c Catalog) PinLeft(whole Whole) *Change {
 
 func (c Catalog) leftToPin(k *pb.Checkpoint) bool {
 	id := k.Record.Id
-	if !k.PassedOver || c.Pinned(id) || c.wasUnpinned(id) {
+	if !k.PassedOver || c.Policy().usersPin(id) || c.wasUnpinned(id) {
 		return false
 	}
 	var first *pb.Gap // to pass it over

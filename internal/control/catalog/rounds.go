@@ -13,6 +13,9 @@ import (
 // A VeloC program may write each version under several names, one call for each, and restart from a version that all
 // of them have. A checkpoint from the middle of such a round is of no use to it without the end of the round before.
 
+// crowd is the most versions of a checkpoint that are each taken for a round of their own.
+const crowd = 8
+
 // setVersions completes a record of an earlier release.
 func setVersions(k *pb.Checkpoint, versions *pb.Versions) {
 	if k.Record.Versions == nil && versions != nil {
@@ -158,7 +161,7 @@ func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 		ends = append(ends, end.Checkpoint)
 	}
 	if ends = newestFirst(ends); crowded {
-		ends = ends[:min(len(ends), MaxOwed)]
+		ends = ends[:min(len(ends), crowd)]
 	}
 	return newestFirst(append(ends, unknown...))
 }
@@ -174,7 +177,7 @@ func (r rounds) firstToDrain(k *pb.Checkpoint, whole Whole) *pb.Checkpoint {
 }
 
 // groupsApart returns the groups of names that differ in k: all of its names, and each pair, since a program may never read some.
-// One name stands for all of its course. A checkpoint with over MaxOwed versions is crowded. Its program leaves names behind,
+// One name stands for all of its course. A checkpoint with over crowd versions is crowded. Its program leaves names behind,
 // as if the step is in them, so only its own name makes pairs.
 func (r rounds) groupsApart(k *pb.Checkpoint) (groups [][]string, crowded bool) {
 	numbers := map[int64]bool{}
@@ -184,7 +187,7 @@ func (r rounds) groupsApart(k *pb.Checkpoint) (groups [][]string, crowded bool) 
 	if len(numbers) < 2 {
 		return nil, false
 	}
-	crowded = len(numbers) > MaxOwed
+	crowded = len(numbers) > crowd
 	byCourse := map[int]*pb.Version{}
 	for _, v := range namesOf(k) {
 		byCourse[r.courses()[v.Name]] = v

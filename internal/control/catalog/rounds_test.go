@@ -293,7 +293,7 @@ func TestNamesThatAreLeftBehindAreNotKeptForEver(t *testing.T) {
 		"two in turn":        {func(step int64) []string { return []string{fmt.Sprint("slot", step/50%2)} }, 2},
 		"the step in some": {func(step int64) []string {
 			return []string{"ocean", fmt.Sprint("diag", step)}[:2-min(1, step%150)]
-		}, 3 + MaxOwed},
+		}, 3 + crowd},
 	} {
 		j, versions := newJob(retention.Stored("1,100steps:2")), map[string]int64{}
 		for step := int64(50); step <= 5000; step += 50 {

@@ -20,7 +20,8 @@ func crampedRollback(t *testing.T, pinBoth bool) (s *story, saved []*pb.AttemptR
 	s.finishTasks(s.writeBundle)
 	s.saveOne(run, func(a *pb.AttemptReport) { a.Pin = true })
 	s.saveOne(run, func(a *pb.AttemptReport) { a.Pin = pinBoth })
-	s.obeyDrops()
+	s.pass(time.Second) // for the look at the store
+	require.Equal(t, []uint64{run.Attempts[0].Bundle.Id}, s.obeyDrops())
 	run.Connected = 0
 	require.Empty(t, s.ask(backTo(1)).Error)
 	for _, h := range s.ups[0].Report.Holdings {

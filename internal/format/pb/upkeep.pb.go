@@ -138,13 +138,13 @@ func (x *Upkeep) GetResumed() *Upkeep_Resumed {
 	return nil
 }
 
-func (x *Upkeep) GetWaive() bool {
+func (x *Upkeep) GetWaive() *Notices {
 	if x != nil {
 		if x, ok := x.Op.(*Upkeep_Waive); ok {
 			return x.Waive
 		}
 	}
-	return false
+	return nil
 }
 
 func (x *Upkeep) GetRegained() *Record {
@@ -248,7 +248,7 @@ type Upkeep_Resumed_ struct {
 }
 
 type Upkeep_Waive struct {
-	Waive bool `protobuf:"varint,7,opt,name=waive,proto3,oneof"` // the missed pins
+	Waive *Notices `protobuf:"bytes,7,opt,name=waive,proto3,oneof"` // these missed pins
 }
 
 type Upkeep_Regained struct {
@@ -637,15 +637,15 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xd9\a\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xe9\a\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
 	"\x05swept\x18\x03 \x01(\v2\x13.kedge.Upkeep.SweptH\x00R\x05swept\x12(\n" +
 	"\x04keep\x18\x04 \x01(\v2\x12.kedge.Upkeep.KeepH\x00R\x04keep\x12$\n" +
 	"\x04note\x18\x05 \x01(\v2\x0e.kedge.PinNoteH\x00R\x04note\x121\n" +
-	"\aresumed\x18\x06 \x01(\v2\x15.kedge.Upkeep.ResumedH\x00R\aresumed\x12\x16\n" +
-	"\x05waive\x18\a \x01(\bH\x00R\x05waive\x12+\n" +
+	"\aresumed\x18\x06 \x01(\v2\x15.kedge.Upkeep.ResumedH\x00R\aresumed\x12&\n" +
+	"\x05waive\x18\a \x01(\v2\x0e.kedge.NoticesH\x00R\x05waive\x12+\n" +
 	"\bregained\x18\b \x01(\v2\r.kedge.RecordH\x00R\bregained\x12-\n" +
 	"\x06flawed\x18\t \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06flawed\x12-\n" +
 	"\x06mended\x18\n" +
@@ -699,8 +699,9 @@ var file_upkeep_proto_goTypes = []any{
 	(*Upkeep_Named)(nil),   // 6: kedge.Upkeep.Named
 	(*Record)(nil),         // 7: kedge.Record
 	(*PinNote)(nil),        // 8: kedge.PinNote
-	(*Patrol)(nil),         // 9: kedge.Patrol
-	(*Versions)(nil),       // 10: kedge.Versions
+	(*Notices)(nil),        // 9: kedge.Notices
+	(*Patrol)(nil),         // 10: kedge.Patrol
+	(*Versions)(nil),       // 11: kedge.Versions
 }
 var file_upkeep_proto_depIdxs = []int32{
 	1,  // 0: kedge.Upkeep.lose:type_name -> kedge.Upkeep.Lose
@@ -709,17 +710,18 @@ var file_upkeep_proto_depIdxs = []int32{
 	3,  // 3: kedge.Upkeep.keep:type_name -> kedge.Upkeep.Keep
 	8,  // 4: kedge.Upkeep.note:type_name -> kedge.PinNote
 	4,  // 5: kedge.Upkeep.resumed:type_name -> kedge.Upkeep.Resumed
-	7,  // 6: kedge.Upkeep.regained:type_name -> kedge.Record
-	5,  // 7: kedge.Upkeep.flawed:type_name -> kedge.Upkeep.Files
-	5,  // 8: kedge.Upkeep.mended:type_name -> kedge.Upkeep.Files
-	9,  // 9: kedge.Upkeep.patrolled:type_name -> kedge.Patrol
-	6,  // 10: kedge.Upkeep.named:type_name -> kedge.Upkeep.Named
-	10, // 11: kedge.Upkeep.Named.versions:type_name -> kedge.Versions
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 6: kedge.Upkeep.waive:type_name -> kedge.Notices
+	7,  // 7: kedge.Upkeep.regained:type_name -> kedge.Record
+	5,  // 8: kedge.Upkeep.flawed:type_name -> kedge.Upkeep.Files
+	5,  // 9: kedge.Upkeep.mended:type_name -> kedge.Upkeep.Files
+	10, // 10: kedge.Upkeep.patrolled:type_name -> kedge.Patrol
+	6,  // 11: kedge.Upkeep.named:type_name -> kedge.Upkeep.Named
+	11, // 12: kedge.Upkeep.Named.versions:type_name -> kedge.Versions
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }

@@ -96,7 +96,7 @@ func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, erro
 		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{}, eachCosts: c.cost().total(),
 	}
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Activate{}})
-	r.limits = catalog.Limits{Saved: c.Keep, Durable: retention.Rule{Last: c.KeepDurable, Terms: c.KeepTerms}, Owed: catalog.MaxOwed}
+	r.limits = catalog.Limits{Saved: c.Keep, Durable: retention.Rule{Last: c.KeepDurable, Terms: c.KeepTerms}}
 	r.cat.Apply(catalog.Keeping(c.Keep, r.limits.Durable))
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: &pb.Run{}}}})
 	r.nodeFailsAt, r.rackFailsAt = r.draw(c.NodeFailure.Seconds()), r.draw(c.RackFailure.Seconds())

@@ -87,12 +87,18 @@ func (at *Attempts) PinOpen(asked time.Time) bool {
 	return slices.ContainsFunc(at.openPins(), func(seq uint64) bool { return !at.timelines[seq].after(asked) })
 }
 
-// MissedPins leaves out the owed ones that may yet be saved.
-func (at *Attempts) MissedPins() []*pb.MissedPin {
+// SavingPins returns the owed pins that may yet be saved.
+func (at *Attempts) SavingPins() []*pb.MissedPin {
 	open := at.openPins()
 	return slices.DeleteFunc(at.cat.MissedPins(), func(m *pb.MissedPin) bool {
-		return m.Owed && (!at.fleet.Gathered() || m.Run == at.cat.Run.GetOrigin() && slices.Contains(open, m.Seq))
+		return !m.Owed || at.fleet.Gathered() && (m.Run != at.cat.Run.GetOrigin() || !slices.Contains(open, m.Seq))
 	})
+}
+
+// MissedPins leaves those out.
+func (at *Attempts) MissedPins() []*pb.MissedPin {
+	saving := at.SavingPins()
+	return slices.DeleteFunc(at.cat.MissedPins(), func(m *pb.MissedPin) bool { return slices.Contains(saving, m) })
 }
 
 // MissesUntold reports whether the store lacks word of a missed pin, or this leader is too new to judge an owed one.

@@ -2,6 +2,7 @@
 package collect
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -42,6 +43,7 @@ type Collector struct {
 	missingPins []*pb.PinnedCall // whose copies stay, though they are of no checkpoint here
 	strays      map[string]time.Time
 
+	gate gate
 	roomState
 	sweepState
 }
@@ -55,8 +57,9 @@ func New(
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp,
 		witness: wi, runs: ru, work: wk, attempts: at, restores: rs,
 	}
-	co.collected, co.strays, co.kept.Waiting, co.sweepDue = map[call]bool{}, map[string]time.Time{}, catalog.MaxOwed, true
-	co.term.ForEachRun(func() { co.roomState = roomState{shed: map[uint64]bool{}, unlooked: map[uint64]time.Time{}} })
+	co.collected, co.strays, co.sweepDue = map[call]bool{}, map[string]time.Time{}, true
+	co.gate = gate{co, map[uint64]*departure{}}
+	co.term.ForEachRun(func() { co.roomState = roomState{shed: map[uint64]bool{}} })
 	return co
 }
 
@@ -76,9 +79,6 @@ func (co *Collector) Step() {
 		co.term.Log(entry)
 	}
 	retention := co.retention()
-	if !co.fleet.Gathered() {
-		retention.Waiting = co.kept.Waiting // some are not whole yet
-	}
 	co.kept = retention
 	co.thinDrain()
 	for _, id := range retention.Collect {
@@ -91,23 +91,17 @@ func (co *Collector) Step() {
 		if !co.cat.HasSaved {
 			co.collected[callOf(k)] = true
 		}
-		if slices.Contains(retention.Forgone, id) {
-			co.term.Event(&pb.Event{Kind: "keep", Id: id, Step: k.Record.Step, Detail: "the rule names this checkpoint, but the store is too slow, and the nodes have no room for it to wait"})
-		}
 		if k.Dir != "" {
 			co.sweepDue = true
 			co.unswept++
 		}
 		co.term.Log(leave.entry())
 	}
-	// A purge between two allocations may have left the nodes' copies as the only ones.
-	for _, k := range co.cat.Checkpoints {
-		if id := k.Record.Id; co.copies.IsLocal(id) && !retention.Local[id] && id > co.cat.Released && catalog.EpochOf(id) < co.cat.Epoch() && catalog.Secure(k) {
-			retention.Local[id] = !co.work.LookedAt(k, co.term.Started())
-		}
-	}
-	co.makeRoom(retention.Local)
-	co.copies.KeepOnly(retention.Local, co.lackedByStore())
+	local := maps.Clone(retention.Local)
+	co.gate.showWaiting(local)
+	co.makeRoom(local)
+	co.gate.guard(retention.Local, local)
+	co.copies.KeepOnly(local, co.lackedByStore())
 	co.inDoubt, co.missingPins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins()
 }
 

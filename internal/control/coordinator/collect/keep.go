@@ -2,7 +2,6 @@ package collect
 
 import (
 	"fmt"
-	"slices"
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
@@ -42,44 +41,11 @@ func (co *Collector) extendRule() {
 }
 
 func (co *Collector) retention() catalog.Retention {
-	limits := catalog.Limits{Saved: co.fleet.Keep(), Durable: co.rule(), Tight: co.tight}
-	if slices.ContainsFunc(limits.Durable.Terms, func(t retention.Term) bool { return t.Steps != 0 }) {
-		// Those that wait already have found room, whatever the caps now say.
-		limits.Owed = min(max(co.roomForOwed(), co.kept.Waiting), catalog.MaxOwed-co.owedLess)
-	}
-	return co.cat.Policy().Retained(limits, func(k *pb.Checkpoint) bool {
+	policy := co.cat.Policy()
+	limits := catalog.Limits{Saved: co.fleet.Keep(), Durable: co.rule().Union(policy.LoggedRule()), Pins: policy.Unpinning(), Tight: co.tight}
+	return policy.Retained(limits, func(k *pb.Checkpoint) bool {
 		return co.copies.Whole(k) && !co.cat.Withheld(k.Record.Id) && (k.Durable() || co.witness.Recorded(k))
 	})
-}
-
-// roomForOwed returns how many checkpoints can wait for the store without crowding out a new one.
-// It goes by the caps and not by what is in use, which lags behind each drop.
-func (co *Collector) roomForOwed() int {
-	if len(co.cat.Checkpoints) == 0 {
-		return 0
-	}
-	others := co.fleet.Keep() + 2 // one is drained, and one is saved
-	var share int64               // of one checkpoint, on one node
-	for _, k := range co.cat.Checkpoints {
-		if len(k.Record.Bundles) > 0 {
-			share = k.Record.Bundles[0].Bytes * int64(co.term.Settings().Copies) // the first is the largest
-		}
-		if !k.Durable() && co.cat.Pinned(k.Record.Id) {
-			others++
-		}
-	}
-	fit := int64(catalog.MaxOwed + others)
-	for _, n := range co.fleet.Live() {
-		usage := n.Up().GetReport().GetUsage()
-		limit := usage.GetDiskCap()
-		if n.Hello().Diskless {
-			limit = usage.GetMemoryCap()
-		}
-		if limit > 0 && share > 0 && len(n.Up().GetReport().GetHoldings()) > 0 {
-			fit = min(fit, limit/share)
-		}
-	}
-	return max(0, int(fit)-others)
 }
 
 // holdClean pins the last clean checkpoint, and those that records hold or notices name, before retention can collect them.

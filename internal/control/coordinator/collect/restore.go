@@ -21,7 +21,7 @@ func (co *Collector) FreeForRestore(n *fleet.Node) bool {
 	held := slices.DeleteFunc(slices.Clone(co.cat.Checkpoints), func(k *pb.Checkpoint) bool {
 		return !k.Saved() || !slices.ContainsFunc(holdings, func(h *pb.Holding) bool { return !h.Synced && callOf(k) == call{h.Run, h.Seq} })
 	})
-	if len(co.unlooked) > 0 || slices.ContainsFunc(holdings, co.garbage) {
+	if co.gate.any(co.gate.soon) || slices.ContainsFunc(holdings, co.garbage) {
 		note.leaving = co.term.Now()
 	}
 	if co.work.GiveUpThinned(); co.term.Since(note.leaving) < co.term.RestoreWait() {
@@ -36,7 +36,7 @@ func (co *Collector) FreeForRestore(n *fleet.Node) bool {
 		co.giveUpUnknown()
 	case co.shedOne(held, co.expendable):
 	default:
-		return co.drainGoesOn()
+		return co.drainGoesOn() || co.gate.any(co.gate.moves)
 	}
 	note.leaving = co.term.Now()
 	return true

@@ -1,7 +1,6 @@
 package collect
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/term"
-	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/need"
 )
@@ -19,23 +17,21 @@ import (
 // When a node turns away a bundle that has nowhere else to go, the leader at once gives up its copies of a checkpoint that the store has. If a call is skipped or stands
 // still even so, that is a shortage. The leader then gives up what costs least, a step for each: copies of what
 // the store has, and then copies that no record accounts for. Unless a drain is about to free some room, it goes on to what is lost or passed
-// over, to what waits for a store that stands still, and to the second domain. The copies of pins and of the last saved go only if the store has them.
+// over, and to the second domain. The copies of pins, of the last saved and of those that the rule names go only if the store has them.
 type roomState struct {
-	short        bool                 // a call has found no room, and nothing has been done about it
-	partnersFull bool                 // it would have had room without the partners' copies
-	firstRefusal time.Time            // when a node first turned a bundle away since the last step, if one has
-	relieved     time.Time            // when copies were last given up for such a node
-	easedSeq     uint64               // the newest call that was open when room was last made
-	eased        time.Time            // when that was
-	caps         int64                // the sum of the nodes' caps at that time
-	tooMany      int                  // checkpoints with which the nodes have no room for one more; 0 if that is not known
-	shed         map[uint64]bool      // the checkpoints whose copies were given up
-	unlooked     map[uint64]time.Time // when, for those of them that stay until the store has been looked at
-	owedLess     int                  // by how many fewer than usual may wait for the store
-	unrestored   uint64               // the checkpoint that a node last had no memory to restore
-	tight        bool                 // see catalog.Limits
-	thinned      call                 // as of the last Review
-	crampedBy    []*pb.Checkpoint     // whose copies the nodes had to keep when the run turned to the store
+	short        bool             // a call has found no room, and nothing has been done about it
+	partnersFull bool             // it would have had room without the partners' copies
+	firstRefusal time.Time        // when a node first turned a bundle away since the last step, if one has
+	relieved     time.Time        // when copies were last given up for such a node
+	easedSeq     uint64           // the newest call that was open when room was last made
+	eased        time.Time        // when that was
+	caps         int64            // the sum of the nodes' caps at that time
+	tooMany      int              // checkpoints with which the nodes have no room for one more; 0 if that is not known
+	shed         map[uint64]bool  // the checkpoints whose copies were given up
+	unrestored   uint64           // the checkpoint that a node last had no memory to restore
+	tight        bool             // see catalog.Limits
+	thinned      call             // as of the last Review
+	crampedBy    []*pb.Checkpoint // whose copies the nodes had to keep when the run turned to the store
 }
 
 // refusals are one node's.
@@ -168,9 +164,9 @@ func (co *Collector) relieve(local map[uint64]bool) {
 	}
 }
 
-// maySpare is false for copies that a restore is reading, or would need because the store is down.
+// maySpare is false for copies that a restore is reading, or that need a proof which the store cannot give now.
 func (co *Collector) maySpare(k *pb.Checkpoint) bool {
-	if next, _ := co.cat.Choose(co.copies.Whole); k == next && co.term.StoreError() != "" {
+	if co.term.StoreError() != "" && co.gate.precious(k) {
 		return false
 	}
 	return k.Record.Id != co.cat.Run.GetChosen() || !co.restores.UnderWay() || k.Record.Id == co.unrestored
@@ -181,24 +177,7 @@ func (co *Collector) shedCopies(k *pb.Checkpoint, local map[uint64]bool) {
 		co.term.Event(&pb.Event{Kind: "keep", Id: k.Record.Id, Step: k.Record.Step,
 			Detail: "the nodes lack room, so they give up their copies of checkpoints that the store has; a restore of those reads the store"})
 	}
-	co.shed[k.Record.Id], co.unlooked[k.Record.Id], local[k.Record.Id] = true, co.term.Now(), false
-}
-
-// keepUnlooked puts back into local the copies that are given up because the store has them, until a look has shown that it still does.
-// One that finds a purge leaves the checkpoint insecure, which keeps them until it is mended. Saves do not wait for a store that fails or hangs.
-func (co *Collector) keepUnlooked(local map[uint64]bool) {
-	for _, id := range slices.Sorted(maps.Keys(co.unlooked)) {
-		switch k, since := co.cat.Find(id), co.unlooked[id]; {
-		case !catalog.Secure(k):
-		case !co.maySpare(k):
-			delete(co.shed, id)
-			local[id] = true
-		case !co.work.LookedAt(k, since) && co.term.StoreError() == "" && co.term.Since(since) < timing.StoreRead:
-			local[id] = true
-			continue
-		}
-		delete(co.unlooked, id)
-	}
+	co.shed[k.Record.Id], local[k.Record.Id] = true, false
 }
 
 // crowdsOut reports whether n should drop its copy of another node's bundle, of an attempt that only the store may save.
@@ -217,10 +196,9 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 	co.attempts.FollowMemory()
 	co.forgetShortage()
 	co.noteStuck()
-	if len(co.unlooked) > 0 { // room is about to be made
+	if co.gate.any(co.gate.soon) { // room is about to be made
 		co.short, co.firstRefusal, co.relieved = false, time.Time{}, co.term.Now()
 	}
-	defer co.keepUnlooked(local)
 	var held []*pb.Checkpoint
 	for _, k := range co.cat.Checkpoints {
 		if id := k.Record.Id; co.shed[id] && (catalog.Secure(k) || co.expendable(k)) {
@@ -252,12 +230,10 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 		return
 	case co.inDoubt && slices.ContainsFunc(co.fleet.Live(), co.HoldsUnknown):
 		co.giveUpUnknown()
-	case co.cat.Drain.Id != 0 && co.storeMoves():
+	case co.cat.Drain.Id != 0 && co.storeMoves(), co.gate.any(co.gate.moves):
 		return
 	case giveUp(co.expendable):
 		co.term.Event(&pb.Event{Kind: "lost", Detail: "the job has no room to save, so the nodes drop a checkpoint that was lost or passed over, and is not pinned"})
-	case co.kept.Waiting > 0:
-		co.owedLess = catalog.MaxOwed - co.kept.Waiting + 1
 	// With an idle store, what the nodes hold is older than the newest durable checkpoint, and only new saves will free it.
 	case (len(held) == 0 || co.cat.Drain.Id == 0 && co.cat.Policy().NextDrain(co.copies.Whole) == nil) && co.term.StoreError() == "" && co.partnersFull && !co.roles.NoRoomForPartners():
 		co.roles.Cramp(true)
@@ -278,10 +254,10 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 func (co *Collector) forgetShortage() {
 	const retry = 12 * time.Hour // finding the shortage again costs a few skips
 	freed := co.roles.Cramped() && len(co.crampedBy) > 0 && !slices.ContainsFunc(co.crampedBy, co.copies.AnyCopy)
-	if (co.roles.Cramped() || co.tooMany > 0 || co.owedLess > 0) && (freed || co.term.Since(co.eased) > retry || co.sumOfCaps() > co.caps+co.caps/8) {
+	if (co.roles.Cramped() || co.tooMany > 0) && (freed || co.term.Since(co.eased) > retry || co.sumOfCaps() > co.caps+co.caps/8) {
 		co.roles.Cramp(false)
 		co.copies.Invalidate()
-		co.tooMany, co.owedLess = 0, 0
+		co.tooMany = 0
 	}
 }
 
@@ -307,9 +283,9 @@ func (co *Collector) giveUpUnknown() {
 	}
 }
 
-// BeyondRepair reports whether k is only a part of a checkpoint that the job has no use for.
+// BeyondRepair reports whether k is only a part of a checkpoint that the job has no use for, or is about to leave the nodes.
 func (co *Collector) BeyondRepair(k *pb.Checkpoint) bool {
-	return co.expendable(k) && !co.copies.Whole(k)
+	return co.gate.waits(k.Record.Id) || co.expendable(k) && !co.copies.Whole(k)
 }
 
 // thinDrain leaves one copy of a checkpoint that stays only for its drain, if it takes a diskless node's memory.

@@ -246,7 +246,7 @@ func (d *Desk) describeOne(id uint64) *pb.Answer {
 }
 
 func (d *Desk) reach() catalog.Reach {
-	return catalog.Reach{Visible: d.witness.Visible, Whole: d.copies.Whole, Lost: d.copies.Lost, Asked: d.fleet.AskedRule()}
+	return catalog.Reach{Visible: d.witness.Visible, Whole: d.copies.Whole, Lost: d.copies.Lost, Asked: d.fleet.AskedRule(), Leads: true, Saving: d.attempts.SavingPins()}
 }
 
 // change carries out a pin, an unpin, a rollback, a reset or a change of the rule.

@@ -12,6 +12,7 @@ type Health struct {
 	short       []int // positions of those with a live copy, but too few good ones
 	unreachable int   // with no source that could serve them
 	unsynced    int   // with a copy that has yet to reach its node's disk
+	held        int   // with a live copy that is no donor's
 	bytes       int64
 }
 
@@ -20,6 +21,9 @@ func (h *Health) Short() []int { return h.short }
 
 // Unreachable counts the bundles that no source could serve.
 func (h *Health) Unreachable() int { return h.unreachable }
+
+// Held counts the bundles that a live node of this allocation has.
+func (h *Health) Held() int { return h.held }
 
 // Unsynced counts the bundles with a copy that has yet to reach its node's disk.
 func (h *Health) Unsynced() int { return h.unsynced }
@@ -53,6 +57,9 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 			f.unsynced++
 		}
 		live := len(c.Holders(b)) > 0
+		if len(c.OwnHolders(b)) > 0 {
+			f.held++
+		}
 		if !live && (!Written(k, i) || catalog.IsBad(k, i)) || c.IsRotten(k, i) {
 			f.unreachable++
 		} else if live && !k.Lost() && !k.Thinned() && !c.redundant(b) && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {

@@ -2,6 +2,7 @@ package handover
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -28,8 +29,12 @@ func (h *Handover) stepDonors() {
 		})
 	}
 	if !h.resumed() && !h.halted || h.cat.Cession != nil || h.dependence() != "" {
+		h.closeProofs()
+		return
+	} else if !h.storeProven() {
 		return
 	}
+	h.closeProofs()
 	h.tell("the job no longer needs allocation " + strings.Join(h.cat.Next.Handover.Donors, ", "))
 	h.collector.Review()
 	for _, n := range h.fleet.Heard() {
@@ -87,7 +92,32 @@ func (h *Handover) patience() (wait time.Duration, needed bool) {
 
 // atStake reports whether k is kept, and would be lost with the nodes' copies.
 func (h *Handover) atStake(k *pb.Checkpoint) bool {
-	return k.Saved() && !catalog.Secure(k) && !k.Lost() && !k.Thinned() && !h.cat.Relic(k) && (!k.PassedOver || h.cat.Pinned(k.Record.Id) || k == h.cat.RollbackSource())
+	stays := h.copies.IsLocal(k.Record.Id) || !h.copies.Retaining()
+	return stays && !catalog.Secure(k) && h.cat.History().Usable(k)
+}
+
+// storeProven reports whether the store is shown to have each kept checkpoint of which the donors have the nodes' last copies.
+func (h *Handover) storeProven() bool {
+	proven := true
+	onlyDonated := func(b *pb.Bundle) bool { return len(h.copies.Holders(b)) > 0 && len(h.copies.OwnHolders(b)) == 0 }
+	for _, k := range h.cat.Checkpoints {
+		id := k.Record.Id
+		if !catalog.Secure(k) || !slices.ContainsFunc(k.Record.Bundles, onlyDonated) {
+			continue
+		}
+		if h.proofs[id] == nil {
+			h.proofs[id] = h.work.NewProof(k)
+		}
+		proven = h.proofs[id].Holds(h.cat.Pinned(id)) && proven
+	}
+	return proven
+}
+
+func (h *Handover) closeProofs() {
+	for _, id := range slices.Sorted(maps.Keys(h.proofs)) {
+		h.proofs[id].Close()
+	}
+	clear(h.proofs)
 }
 
 // dependence says why the donors may still be needed, or is empty.
@@ -99,7 +129,7 @@ func (h *Handover) dependence() string {
 		return fleet.Names(away) + " may have copies that the job needs"
 	}
 	for _, k := range slices.Backward(h.cat.Checkpoints) {
-		if h.atStake(k) && (len(h.copies.HealthOf(k).Short()) > 0 || h.copies.Whole(k) && !h.witness.Recorded(k)) && !h.copies.Lost(k) {
+		if h.atStake(k) && (len(h.copies.HealthOf(k).Short()) > 0 || h.copies.Whole(k) && !h.witness.Recorded(k)) && !h.copies.Lost(k) && !h.collector.BeyondRepair(k) {
 			return fmt.Sprintf("checkpoint %d (step %d) is neither durable nor in enough of the new domains", k.Record.Id, k.Record.Step)
 		}
 	}

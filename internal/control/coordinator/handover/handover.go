@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/coordinator/witness"
@@ -27,19 +28,21 @@ type Handover struct {
 	witness   *witness.Witness
 	runs      *runs.Runs
 	tasks     *tasks.Tasks
+	work      *storework.Work
 	attempts  *attempts.Attempts
 	collector *collect.Collector
 
 	lobby
-	ceding bool // the store is being told
-	halted bool // by its user, so the job goes neither on to a successor nor back to the donors
+	proofs map[uint64]*storework.Proof // by checkpoint, once nothing else keeps the donors
+	ceding bool                        // the store is being told
+	halted bool                        // by its user, so the job goes neither on to a successor nor back to the donors
 }
 
 // New returns the Handover of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks, at *attempts.Attempts, co *collect.Collector) *Handover {
+func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks, wk *storework.Work, at *attempts.Attempts, co *collect.Collector) *Handover {
 	return &Handover{
-		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi, runs: ru, tasks: ts, attempts: at, collector: co,
-		lobby: lobby{waiting: map[uint64]*pb.Hello{}},
+		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi, runs: ru, tasks: ts, work: wk, attempts: at, collector: co,
+		lobby: lobby{waiting: map[uint64]*pb.Hello{}}, proofs: map[uint64]*storework.Proof{},
 	}
 }
 
@@ -70,6 +73,8 @@ func (h *Handover) Describe(s *pb.Status, supervised time.Time) {
 		s.Handover.Secured, s.Handover.Waiting = true, "the store log has yet to say so"
 	case dependence != "":
 		s.Handover.Waiting = dependence
+	case len(h.proofs) > 0:
+		s.Handover.Waiting = "the store's files are being checked before the old nodes' copies go"
 	default:
 		s.Handover.Secured, s.Handover.Waiting = true, "the job has yet to settle on its new nodes"
 	}

@@ -2,6 +2,7 @@
 package storework
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/inspect"
+	"halyard.example/kedge/internal/control/coordinator/roles"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
@@ -33,6 +35,7 @@ type Work struct {
 	cat       catalog.Catalog
 	term      *term.Term
 	fleet     *fleet.Fleet
+	roles     *roles.Roles
 	copies    *copies.Copies
 	witness   *witness.Witness
 	runs      *runs.Runs
@@ -60,9 +63,9 @@ type Work struct {
 }
 
 // New returns the Work of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks, in *inspect.Inspector) *Work {
+func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks, in *inspect.Inspector) *Work {
 	w := &Work{
-		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp,
+		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp,
 		witness: wi, runs: ru, tasks: ts, inspector: in,
 	}
 	w.looks, w.writers = map[uint64]*look{}, map[uint64]*fleet.Node{}
@@ -106,7 +109,7 @@ func (w *Work) StepDrain(wishes []Wish, sweepsBehind bool) {
 		if k = w.cat.Policy().NextDrain(w.copies.Whole); urgent != nil && !w.takesItsTurn(k, urgent) {
 			k = urgent
 		}
-		if k == nil {
+		if k = cmp.Or(k, w.keepsDonors()); k == nil {
 			w.drainError = ""
 		}
 		// Small checkpoints drain faster than they are deleted, and would fill the store. But a deadline allows for no wait.
@@ -126,6 +129,19 @@ func (w *Work) StepDrain(wishes []Wish, sweepsBehind bool) {
 	case catalog.Filled(k) && w.cat.Announced(k):
 		w.writeManifest(k)
 	}
+}
+
+// keepsDonors returns a checkpoint for which only the store can take the donors' place, since the new nodes have no second domain for it. It may be nil.
+func (w *Work) keepsDonors() *pb.Checkpoint {
+	if !w.cat.HasDonors() || !w.roles.OneDomain() {
+		return nil
+	}
+	for _, k := range slices.Backward(w.cat.Checkpoints) {
+		if w.copies.IsLocal(k.Record.Id) && w.cat.Drainable(k) && w.copies.Whole(k) {
+			return k
+		}
+	}
+	return nil
 }
 
 // DrainedBytes returns how much of k the store has taken, and its size.

@@ -1,0 +1,102 @@
+package collect
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/storework"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// gate keeps the nodes' copies of a checkpoint that stays in the store, until a storework.Proof shows that the store still has it.
+// A purge, or rot, may have left them as the only good ones.
+type gate struct {
+	*Collector
+	departures map[uint64]*departure // by checkpoint
+}
+
+// departure lasts from when a checkpoint's copies are no longer wanted until they have gone.
+type departure struct {
+	proof   *storework.Proof
+	since   time.Time
+	forRoom bool // a shortage has asked for it, since then
+	allowed bool
+}
+
+// waits reports whether a checkpoint's copies stay only for want of their proof.
+func (g gate) waits(id uint64) bool { return g.departures[id] != nil && !g.departures[id].allowed }
+
+// showWaiting puts into local the checkpoints that wait, so that a shortage can ask for their room.
+func (g gate) showWaiting(local map[uint64]bool) {
+	for id := range local {
+		local[id] = local[id] || g.waits(id)
+	}
+}
+
+// guard puts into local the checkpoints whose copies may not go yet, of those that retention does not want or that were given up for room.
+func (g gate) guard(wanted, local map[uint64]bool) {
+	leaves := func(k *pb.Checkpoint) bool {
+		id := k.GetRecord().GetId()
+		_, kept := local[id]
+		// `kedge clean` has read back what it released.
+		return kept && catalog.Secure(k) && (!wanted[id] || g.shed[id]) && id > g.cat.Released && g.copies.HealthOf(k).Held() > 0
+	}
+	for _, id := range slices.Sorted(maps.Keys(g.departures)) {
+		if !leaves(g.cat.Find(id)) {
+			g.departures[id].proof.Close()
+			delete(g.departures, id)
+		}
+	}
+	for _, k := range g.cat.Checkpoints {
+		if leaves(k) {
+			local[k.Record.Id] = !g.allows(k)
+		}
+	}
+}
+
+// allows moves k's departure on. Saves do not wait for a store that fails or hangs, so in a shortage an earlier look
+// will then do, but never for a pin or for the checkpoint that a restore would take.
+func (g gate) allows(k *pb.Checkpoint) bool {
+	id := k.Record.Id
+	if g.departures[id] == nil {
+		g.departures[id] = &departure{proof: g.work.NewProof(k), since: g.term.Now()}
+	}
+	d := g.departures[id]
+	if g.shed[id] && !d.forRoom {
+		d.since = g.term.Now()
+	}
+	d.forRoom, d.allowed = g.shed[id], d.allowed || d.proof.Holds(g.kept.Pins(id))
+	if d.allowed || !d.forRoom || g.soon(d) {
+		return d.allowed
+	}
+	if g.maySpare(k) {
+		d.allowed = !g.precious(k)
+	} else {
+		delete(g.shed, id)
+	}
+	return d.allowed
+}
+
+// soon reports whether a departure is likely to be allowed in a moment.
+func (g gate) soon(d *departure) bool {
+	return !d.allowed && g.term.StoreError() == "" && g.term.Since(d.since) < timing.StoreRead
+}
+
+// moves reports whether it is going to be, if only after a long read.
+func (g gate) moves(d *departure) bool {
+	return !d.allowed && g.term.StoreError() == "" && g.term.Since(d.proof.Moved()) < g.term.AttemptDeadline()
+}
+
+// any reports whether a departure passes the test.
+func (g gate) any(test func(*departure) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(g.departures)), test)
+}
+
+// precious reports whether k's copies go only with their proof.
+func (g gate) precious(k *pb.Checkpoint) bool {
+	next, _ := g.cat.Choose(g.copies.Whole)
+	return k == next || g.kept.Pins(k.Record.Id)
+}
