@@ -9,6 +9,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +44,8 @@ type Checkpoint struct {
 	Label string
 	// PassedOver says that the job went back to an earlier checkpoint, and did not go on from this one.
 	PassedOver bool
+	// Digest is a hash of all that was saved. It tells apart checkpoints of two stores that have one ID.
+	Digest string
 
 	store   store.Store
 	atlas   *pb.Atlas
@@ -155,9 +159,12 @@ func leftBehind(log *pb.Ledger, d *pb.DurableEntry) bool {
 func newCheckpoint(st store.Store, log *pb.Ledger, entry *pb.DurableEntry, record *pb.Record) (c *Checkpoint, err error) {
 	c = &Checkpoint{ID: record.Id, Step: record.Step, Job: record.Job, Ranks: int(record.Size),
 		Label: record.Label, PassedOver: leftBehind(log, entry), Taken: time.UnixMilli(record.TakenUnixMs), store: st, atlas: record.Atlas, bundles: make([]part, len(record.Bundles))}
+	digest := sha256.New()
 	for i, b := range record.Bundles {
+		digest.Write(b.Root)
 		c.bundles[i].key, c.bundles[i].root = ledger.BundleKey(entry.Dir, i, b.Id), b.Root
 	}
+	c.Digest = hex.EncodeToString(digest.Sum(nil))
 	c.owners, err = ranks.Owners(record.Bundles, record.Size)
 	return c, err
 }

@@ -187,7 +187,8 @@ int kedge_read_path(kedge_t *k, const char *name, char *path, size_t capacity);
 int kedge_saving(kedge_t *k, int64_t step, unsigned flags, int *result);
 int kedge_loading(kedge_t *k, kedge_info_t *info, int *result);
 int kedge_is_loading(const kedge_t *k);
-/* Whether a load is under way, and has a field, file or global array of this name for this rank. */
+/* Whether a load is under way, and this rank can load that name: a field or file that it saved, or, if the
+ * checkpoint fits any layout, a global array or a field that is the same on every rank, whichever ranks saved it. */
 int kedge_has(const kedge_t *k, const char *name);
 /* Saves or fills each field. Nothing that happens to one after this call changes the checkpoint.
  * The first failure is the result of the loop, and of each later call in it. */

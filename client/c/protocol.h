@@ -27,10 +27,11 @@ enum kind {
   SKIP,      /* seq, step, flags; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
   PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step, the saved number of ranks */
-             /* if that is another; text is a note; {table} */
+             /* if that is another, how many ARRAYS there are; text is a note; {table} */
   FETCH,     /* bytes wanted, 1 + the first that is needed, or 0 for all -> buffer ID, bytes, bytes verified, {buffer} */
              /* or -> window ID, bytes, the end of the stretch in it, 1 + its start, {window}; offsets wrap around in a window */
-  RESTORED,  /* code and text are the rank's failure; {see kdg_list_arrays} -> whether any rank was resharded, whether any dropped a block */
+  RESTORED,  /* code and text are the rank's failure; {see kdg_list_arrays and kdg_list_loaded} */
+             /* -> whether any rank was resharded, whether any dropped a block, {if resharded, a table of the arrays that are not wholly loaded} */
   CANCEL,    /* seq, step and flags of a call that may have been skipped; no reply */
   BYE,       /* the agent replies once the rank's snapshots are decided, and hangs up */
   /* From the agent, with the request's ID. */
@@ -51,6 +52,9 @@ enum kind {
  * region in turn, the words are its offset in the buffer, its uncovered cells and its number of patches. Each
  * patch follows: its offset in the region, its run of bytes, its number of levels, and their counts and spacings. */
 enum { RESHARD = 32 };
+
+/* A request straight after PROBE -> {a table of the global arrays that any rank can load}. */
+enum { ARRAYS = 33 };
 
 /* On the side socket. Rank: its time. The agent sends that back once the leader has shown that the run is still the current one. */
 enum { VOUCH = 48 };

@@ -128,7 +128,7 @@ uint64_t kdg_sum(uint64_t seed, const char *data, uint64_t bytes);
 struct lanes {
   uint64_t sums[8];
 };
-/* kdg_sum in pieces. The size of each but the last must be a multiple of the lanes'. */
+/* A stronger sum than kdg_sum, for comparisons within one run. The size of each piece but the last must be a multiple of the lanes'. */
 struct lanes kdg_begin_sum(uint64_t seed);
 void kdg_add_to_sum(struct lanes *lanes, const char *data, uint64_t bytes);
 uint64_t kdg_end_sum(const struct lanes *lanes);

@@ -54,9 +54,9 @@ void kdg_scatter(enum half half, const struct strided *to, uint64_t offset, uint
 
 /* kdg_sum of the dense form. Each piece is summed while it is in the cache, so the array is read once. */
 uint64_t kdg_sum_runs(const struct strided *from, char *copy) {
-  if (!from->levels && !copy) return kdg_sum(0, from->first, from->bytes);
   char piece[128 * sizeof(struct lanes)];
   struct lanes lanes = kdg_begin_sum(0);
+  if (!from->levels && !copy) return kdg_add_to_sum(&lanes, from->first, from->bytes), kdg_end_sum(&lanes);
   for (uint64_t at = 0; at < from->bytes; at += sizeof piece) {
     uint64_t bytes = kdg_min(sizeof piece, from->bytes - at);
     char *to = copy ? copy + at : piece;

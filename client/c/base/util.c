@@ -36,17 +36,25 @@ static uint64_t mix(uint64_t sum, uint64_t word) {
   return sum ^ sum >> 32;
 }
 
+/* mix passes a word's top bit on as just two bits, which the next word can cancel. The product's upper half spreads it. */
+static uint64_t fold(uint64_t sum, uint64_t word) {
+  __extension__ unsigned __int128 product = (unsigned __int128)(sum ^ word) * UINT64_C(0x9e3779b97f4a7c15);
+  return (uint64_t)product ^ (uint64_t)(product >> 64);
+}
+
 /* Lanes do not wait for each other. */
-void kdg_add_to_sum(struct lanes *lanes, const char *data, uint64_t bytes) {
+static inline void add_words(struct lanes *lanes, const char *data, uint64_t bytes, uint64_t step(uint64_t, uint64_t)) {
   struct lanes own = *lanes;
   uint64_t words[8];
   for (uint64_t at = 0; at < bytes; at += sizeof words) {
     if (bytes - at >= sizeof words) memcpy(words, data + at, sizeof words);
     else memcpy(memset(words, 0, sizeof words), data + at, bytes - at);
-    for (int i = 0; i < 8; i++) own.sums[i] = mix(own.sums[i], words[i]);
+    for (int i = 0; i < 8; i++) own.sums[i] = step(own.sums[i], words[i]);
   }
   *lanes = own;
 }
+
+void kdg_add_to_sum(struct lanes *lanes, const char *data, uint64_t bytes) { add_words(lanes, data, bytes, fold); }
 
 /* Each lane has a start of its own, so that a value among zeros counts differently in each place. */
 struct lanes kdg_begin_sum(uint64_t seed) {
@@ -62,7 +70,7 @@ uint64_t kdg_end_sum(const struct lanes *lanes) {
 }
 
 static uint64_t sum_from(struct lanes lanes, const char *data, uint64_t bytes) {
-  kdg_add_to_sum(&lanes, data, bytes);
+  add_words(&lanes, data, bytes, mix);
   return kdg_end_sum(&lanes);
 }
 

@@ -59,9 +59,11 @@ static int start_call(kedge_t *k, struct attempt *a) {
   return code;
 }
 
-/* Such a block may be a tile that is new, so it is no ground for a refusal. */
+static bool has_saved_since_restore(kedge_t *k) { return kdg_tally(k).saved_seq > k->progress->restored_after; }
+
+/* The run has loaded all of such a block's array, so it may be a tile that is new or has been passed on, and is no ground for a refusal. */
 static void hold_for_late_block(kedge_t *k) {
-  const char *name = k->progress->unjudged && kdg_tally(k).saved_seq <= k->progress->restored_after ? kdg_late_block(k) : NULL;
+  const char *name = k->progress->unjudged && !has_saved_since_restore(k) ? kdg_late_block(k) : NULL;
   char reason[HOLD_BYTES];
   if (!name) return;
   snprintf(reason, sizeof reason, "rank %d named the block \"%.60s\" only after its restore on another layout; unpin this if it had no cells of that block", k->rank, name);
@@ -79,7 +81,7 @@ static int check_call(kedge_t *k, const struct attempt *a, int code) {
   k->progress->started = !k->progress->unrestored;
   if (replaces(k, a) >= (uint64_t)kdg_restored_id(k)) kdg_waive_all(k);
   if (!code && !a->by_value) code = kdg_check_no_fields(k);
-  if (!code) code = kdg_check_filled(k, a->by_value);
+  if (!code) code = kdg_check_filled(k, a->by_value, has_saved_since_restore(k));
   return code ? code : kdg_check_heap(k, true);
 }
 

@@ -91,9 +91,9 @@ static int fill_field(kedge_t *k, struct item *r, const kedge_field_t *field, co
   return code;
 }
 
-/* Plain bytes have none, which is an error. A name that this rank did not save can only be a block, and takes either. */
+/* Plain bytes have none, which is an error. A name that the checkpoint lacks can only be a block, and takes either. */
 static int64_t saved_order(const kedge_t *k, const char *name) {
-  const struct item *saved = kdg_find(&kdg_saved(k)->items, name);
+  const struct item *saved = kdg_find_saved(k, name);
   return saved ? *kdg_value(saved->text, "order=").text : KEDGE_ORDER_C;
 }
 

@@ -14,7 +14,7 @@ static enum turn turn_of(const kedge_t *k) { return k && k->fields ? k->fields->
 bool kdg_is_saving(const kedge_t *k) { return turn_of(k) == LISTING || turn_of(k) == COPYING; }
 int kedge_is_loading(const kedge_t *k) { return turn_of(k) == LOADING; }
 
-int kedge_has(const kedge_t *k, const char *name) { return kedge_is_loading(k) && (kdg_find(&kdg_saved(k)->items, name) || kdg_find(&k->fields->arrays, name)); }
+int kedge_has(const kedge_t *k, const char *name) { return kedge_is_loading(k) && (kdg_find_saved(k, name) || kdg_find(&k->fields->arrays, name)); }
 
 /* Fails the call, and the loop too, if one is under way. */
 int kdg_check_no_loop(kedge_t *k, const char *call) {

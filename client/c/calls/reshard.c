@@ -118,7 +118,7 @@ int kdg_reshard(kedge_t *k, bool *ended) { return reshard(k, &(struct wanted){kd
 
 /* A field that does not say where it lies is asked for as it was saved. */
 int kdg_reshard_field(kedge_t *k, struct item *field, const struct strided *memory, bool *ended) {
-  const struct item *saved = kdg_find(&kdg_saved(k)->items, field->name);
+  const struct item *saved = kdg_find_saved(k, field->name);
   struct item asked = *field;
   int code = KEDGE_OK;
   if (!kdg_is_described(field) && saved && kdg_is_described(saved)) code = kdg_check_meaning(k, field, saved), asked.text = saved->text;

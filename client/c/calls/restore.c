@@ -2,6 +2,14 @@
 #include "private.h"
 #include "../history.h"
 
+static int ask_for_arrays(kedge_t *k) {
+  int fd = -1, code = kdg_ask(k, &(struct message){.kind = ARRAYS}, &fd, NEVER);
+  if (!code) code = kdg_read_saved_arrays(k, fd);
+  if (code) kdg_forget_saved(k);
+  kdg_close(&fd);
+  return code;
+}
+
 static int probe(kedge_t *k, kedge_info_t *info) {
   int fd = -1;
   kdg_finish_patiently(k);
@@ -18,6 +26,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   }
   if (!code) code = kdg_read_saved(k, &m, fd);
   kdg_close(&fd);
+  if (!code && m.arg[3]) code = ask_for_arrays(k);
   int unclaimed = code == KEDGE_NONE ? kdg_claim_outputs(k) : KEDGE_OK; /* the program begins them anew */
   if (unclaimed) return unclaimed;
   if (code) return code;
@@ -69,11 +78,11 @@ int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
   int code = have_entries(k);
   if (code) return code;
   if (!name || !bytes) return kdg_fail(k, KEDGE_EINVAL, "kedge_saved_size needs a name, and somewhere to put the size");
-  const struct item *e = kdg_find(&kdg_saved(k)->items, name);
+  const struct item *e = kdg_find_saved(k, name);
   if (!e) return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint holds nothing named \"%s\" for rank %d; kedge_saved_entry lists what it has", name, k->rank);
-  if (kdg_saved(k)->ranks && !kdg_value(e->text, "same=").bytes)
+  if (kdg_value(e->text, "divided=").bytes)
     return kdg_fail(k, KEDGE_EMISMATCH, "\"%s\" was saved in blocks on %llu ranks, so it has no size for rank %d; keep its global shape in a region "
-                    "that is the same on every rank, and restore that first", name, (unsigned long long)kdg_saved(k)->ranks, k->rank);
+                    "that is the same on every rank, and restore that first", name, (unsigned long long)(kdg_saved(k)->ranks ? kdg_saved(k)->ranks : (uint64_t)k->size), k->rank);
   *bytes = e->bytes;
   return KEDGE_OK;
 }
@@ -85,7 +94,7 @@ int kedge_saved_description(kedge_t *k, const char *name, const char **descripti
     code = kedge_probe(k, NULL);
     k->progress->told_sizes = told;
   }
-  const struct item *saved = code ? NULL : kdg_find(&kdg_saved(k)->items, name);
+  const struct item *saved = code ? NULL : kdg_find_saved(k, name);
   *description = saved && saved->text ? saved->text : "";
   return code;
 }
@@ -211,22 +220,24 @@ static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, int fa
   /* So that all ranks fail together. No file is changed until the leader has answered that this run is current. */
   if (!failure) failure = kdg_rewind_outputs(k, true);
   if (!failure) failure = kdg_note_unfilled(k, s->anew);
-  int arrays = -1;
-  if (!failure) failure = kdg_list_arrays(k, &arrays);
+  int lists[] = {-1, -1}, unloaded = -1;
+  if (!failure) failure = kdg_list_arrays(k, &lists[0]);
+  if (!failure) failure = kdg_list_loaded(k, &lists[1]);
   struct message done = {.kind = RESTORED, .code = failure};
   char own_error[sizeof k->error];
   strcpy(own_error, k->error);
   if (failure) strcpy(done.text, own_error);
-  int code = kdg_tell(k, &done, &arrays, !failure);
-  kdg_close(&arrays);
+  int code = kdg_tell(k, &done, lists, failure ? 0 : 2);
+  kdg_close(&lists[0]), kdg_close(&lists[1]);
   /* Other ranks need not come to the retry of a restore that succeeded for them. */
-  if (!code) code = kdg_await(k, &done, NULL, k->progress->uncut ? kdg_after(k->required_timeout) : NEVER);
+  if (!code) code = kdg_await(k, &done, &unloaded, k->progress->uncut ? kdg_after(k->required_timeout) : NEVER);
   if (code == KEDGE_ETIMEOUT && k->progress->uncut)
     kdg_fail(k, code, "the last restore could not cut rank %d's outputs back, and not every rank has tried again; run the job again", k->rank);
   if (failure) code = kdg_fail(k, failure, "%s", own_error);
+  if (!code) code = kdg_note_filled(k, &done, unloaded);
+  kdg_close(&unloaded);
   if (code) return kdg_drop_restored_files(k), code;
   k->progress->unjudged = done.arg[0], k->progress->restored_after = kdg_tally(k).calls;
-  kdg_note_filled(k, done.arg[0], done.arg[1]);
   code = kdg_rewind_outputs(k, false);
   if ((k->progress->uncut = code != KEDGE_OK)) return code;
   kdg_note_uncovered(k);

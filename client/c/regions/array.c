@@ -164,7 +164,9 @@ bool kdg_differ(const struct item *a, const struct item *b, const char *key) {
 void kdg_sum_same(kedge_t *k) {
   FOR_ITEMS(r, &k->regions->list) {
     struct value same = kdg_value(r->pass ? NULL : r->text, "same=");
-    if (same.bytes == SUM_DIGITS) kdg_spell_sum(r->text + (same.text - r->text), kdg_sum(0, kdg_pointer(r->address), r->bytes));
+    struct strided memory;
+    kdg_one_run(&memory, r);
+    if (same.bytes == SUM_DIGITS) kdg_spell_sum(r->text + (same.text - r->text), kdg_sum_runs(&memory, NULL));
   }
 }
 

@@ -29,6 +29,7 @@ bool kdg_must_reshard(const kedge_t *k) {
 
 bool kdg_must_reshard_field(const kedge_t *k, const struct item *field) {
   const struct item *saved = kdg_find(&k->regions->saved.items, field->name);
+  if (!saved && kdg_find_saved(k, field->name)) return true;
   bool elsewhere = !saved && kdg_is_described(field);
   for (size_t i = 0; elsewhere && !k->regions->saved.ranks && i < k->regions->saved.items.count; i++) elsewhere = kdg_is_described(&k->regions->saved.items.at[i]);
   return k->regions->saved.ranks || elsewhere || has_moved(field, saved);

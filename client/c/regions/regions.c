@@ -6,7 +6,8 @@
 struct regions *kdg_new_regions(void) { return calloc(1, sizeof(struct regions)); }
 
 void kdg_free_regions(struct regions *r) {
-  if (r) kdg_free_items(&r->list), kdg_free_items(&r->refused), kdg_free_items(&r->unfilled), kdg_free_items(&r->saved.items);
+  if (r) kdg_free_items(&r->list), kdg_free_items(&r->refused), kdg_free_items(&r->saved.items), kdg_free_items(&r->saved.arrays);
+  if (r) kdg_free_items(&r->unfilled), kdg_free_items(&r->loaded), kdg_free_items(&r->unloaded);
   free(r);
 }
 
@@ -166,7 +167,7 @@ int kdg_unprotect(kedge_t *k, const char *name) {
   if (region && region->pass) return kdg_fail(k, KEDGE_EINVAL, "\"%s\" is a field; to leave it out of a save, do not name it", name);
   if (region && region->placed) kdg_secure_region(k, region, PATIENTLY);
   if (region) kdg_resize_region(k, region->bytes, 0);
-  int found = kdg_remove(&k->regions->list, name) + kdg_remove(&k->regions->refused, name) + kdg_remove(&k->regions->unfilled, name) + kdg_forget_path(k, name);
+  int found = kdg_remove(&k->regions->list, name) + kdg_remove(&k->regions->refused, name) + kdg_waive(k, name) + kdg_forget_path(k, name);
   return found ? KEDGE_OK : no_such_region(k, name);
 }
 

@@ -7,6 +7,7 @@
 struct saved {
   struct view view;   /* its entries; table is NULL if none has been probed */
   struct items items; /* the same, in the same order, by name */
+  struct items arrays; /* the whole job's, unless the checkpoint is bound to its layout */
   kedge_info_t info;
   uint64_t ranks; /* if they are not this run's number, and the entries are the global arrays; else 0 */
 };
@@ -44,6 +45,9 @@ void kdg_spell_sum(char digits[SUM_DIGITS], uint64_t sum);
 /* saved.c */
 const struct saved *kdg_saved(const kedge_t *k);
 int kdg_read_saved(kedge_t *k, const struct message *reply, int fd);
+int kdg_read_saved_arrays(kedge_t *k, int fd);
+int kdg_read_items(kedge_t *k, int fd, struct items *items);
+const struct item *kdg_find_saved(const kedge_t *k, const char *name);
 void kdg_unmap_saved(kedge_t *k); /* keeps the items */
 void kdg_forget_saved(kedge_t *k);
 bool kdg_is_saved_file(const kedge_t *k, const struct item *saved);
@@ -52,14 +56,15 @@ int kdg_match_regions(kedge_t *k);
 
 /* filled.c. An unfilled region stops every checkpoint, until it is filled or waived. */
 int kdg_note_unfilled(kedge_t *k, bool anew);
-void kdg_note_filled(kedge_t *k, bool resharded, bool dropped);
+int kdg_list_loaded(kedge_t *k, int *fd);
+int kdg_note_filled(kedge_t *k, const struct message *reply, int fd);
 void kdg_note_uncovered(kedge_t *k);
-int kdg_check_filled(kedge_t *k, bool by_value);
+int kdg_check_filled(kedge_t *k, bool by_value, bool has_saved);
 const char *kdg_late_block(const kedge_t *k);
 int64_t kdg_restored_id(const kedge_t *k);
 bool kdg_is_unfilled(const kedge_t *k, const char *name);
 void kdg_unfill(kedge_t *k, const char *name);
-void kdg_waive(kedge_t *k, const char *name);
+bool kdg_waive(kedge_t *k, const char *name);
 void kdg_waive_all(kedge_t *k);
 
 /* layout.c */

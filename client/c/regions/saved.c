@@ -1,11 +1,10 @@
 /* What the probed checkpoint holds for this rank, and whether the regions fit that. */
 #include "private.h"
 
-static int index_saved(kedge_t *k) {
-  const struct view *v = &k->regions->saved.view;
+static int index_table(kedge_t *k, const struct view *v, struct items *items) {
   for (const struct entry *e = v->entries; e < v->entries + v->table->entries; e++) {
-    struct item *item = kdg_add(&k->regions->saved.items, v->names + e->name_at);
-    if (item && item - k->regions->saved.items.at != e - v->entries)
+    struct item *item = kdg_add(items, v->names + e->name_at);
+    if (item && item - items->at != e - v->entries)
       return kdg_fail(k, KEDGE_ESYSTEM, "the checkpoint names \"%s\" twice; run `kedge verify`", item->name);
     if (!item || (e->description_bytes && !(item->text = strdup(v->names + e->description_at)))) return kdg_fail_errno(k, "list the saved regions");
     item->offset = e->offset, item->bytes = e->bytes;
@@ -20,16 +19,34 @@ void kdg_unmap_saved(kedge_t *k) { kdg_free_table(&k->regions->saved.view); }
 void kdg_forget_saved(kedge_t *k) {
   kdg_unmap_saved(k);
   kdg_free_items(&k->regions->saved.items);
+  kdg_free_items(&k->regions->saved.arrays);
 }
 
 /* Takes the reply to a probe. */
 int kdg_read_saved(kedge_t *k, const struct message *reply, int fd) {
   int code = kdg_read_table(k, &k->regions->saved.view, fd);
-  if (!code && (code = index_saved(k))) kdg_unmap_saved(k);
+  if (!code && (code = index_table(k, &k->regions->saved.view, &k->regions->saved.items))) kdg_unmap_saved(k);
   if (code) return code;
   k->regions->saved.ranks = reply->arg[2];
   k->regions->saved.info = (kedge_info_t){(int64_t)reply->arg[0], (int64_t)reply->arg[1]};
   return KEDGE_OK;
+}
+
+int kdg_read_items(kedge_t *k, int fd, struct items *items) {
+  struct view v = {0};
+  int code = kdg_read_table(k, &v, fd);
+  if (!code) code = index_table(k, &v, items);
+  kdg_free_table(&v);
+  return code;
+}
+
+/* Takes the reply to ARRAYS. */
+int kdg_read_saved_arrays(kedge_t *k, int fd) { return kdg_read_items(k, fd, &k->regions->saved.arrays); }
+
+/* Returns what this rank saved under the name, or else the global array, whichever ranks saved it. */
+const struct item *kdg_find_saved(const kedge_t *k, const char *name) {
+  const struct item *own = kdg_find(&k->regions->saved.items, name);
+  return own ? own : kdg_find(&k->regions->saved.arrays, name);
 }
 
 bool kdg_is_saved_file(const kedge_t *k, const struct item *saved) { return k->regions->saved.view.entries[saved - k->regions->saved.items.at].is_file; }

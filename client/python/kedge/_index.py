@@ -26,6 +26,12 @@ def split(key: Any, shape: tuple[int, ...]) -> tuple[list[range], tuple[Any, ...
     return ranges + [range(extent) for extent in shape[len(ranges) :]], tuple(rest)
 
 
+def rising(part: slice, extent: int) -> tuple[range, slice]:
+    """Returns a slice's cells in rising order, and the slice that puts those in its own order."""
+    picked = range(extent)[part] or range(0)
+    return (picked, slice(None)) if picked.step > 0 else (picked[::-1], slice(None, None, -1))
+
+
 def _plain(part: Any) -> Any:
     if part is None or part is Ellipsis or isinstance(part, slice):
         return part
@@ -46,8 +52,7 @@ def _dimensions(part: Any) -> int:
 
 def _narrow(part: Any, extent: int) -> tuple[range, Any]:
     if isinstance(part, slice):
-        picked = range(extent)[part]
-        return (picked, slice(None)) if picked.step > 0 else (picked[::-1], slice(None, None, -1))
+        return rising(part, extent)
     if not numpy.size(part):
         return range(0), part
     if numpy.min(part) < -extent or numpy.max(part) >= extent:

@@ -101,6 +101,19 @@ def to_fill(target: Any) -> Memory:
     raise UnfitError(f"cannot be loaded into a read-only {type(target).__name__}: take a new value from saved[name]")
 
 
+def fields_of(array: Any) -> list[Any]:
+    """A view of each innermost field of an array's records, or the array itself."""
+    return [field for name in array.dtype.names for field in fields_of(array[name])] if array.dtype.names else [array]
+
+
+def hides_fields(array: Any) -> bool:
+    """Whether the gaps in an array's records may hold other values, as those of cells[["temp", "salt"]] do."""
+    if not array.dtype.names or array.base is None:
+        return False
+    owns_records = type(array.base) is type(array) and array.base.base is None and array.base.dtype == array.dtype
+    return not owns_records and bool(sum(field.nbytes for field in fields_of(array)) != array.nbytes)
+
+
 def watch(memory: Memory, caller: FrameType, react: Callable[[], object]) -> object:
     """Reacts if NumPy frees the memory before the caller is past its current call, so that nobody can have read it.
 

@@ -10,9 +10,10 @@ import os
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
+from . import _types
 from ._errors import InvalidError
 from ._server import ask
-from ._values import Form
+from ._values import TYPE_PART, Form
 
 # A mapping holds a file descriptor, and a program may keep thousands of small slices.
 _LEAST_MAPPED_BYTES = 32 << 20
@@ -41,7 +42,7 @@ class Checkpoint(Mapping[str, "Array"]):
         self.job: str = listing["job"]
         self.ranks: int = listing["ranks"]
         self.passed_over: bool = listing["passed_over"]  # a rollback has left it behind
-        self._request = {**request, "id": self.id, "step": None}
+        self._request = {**request, "id": self.id, "step": None, "digest": listing["digest"]}
         self._arrays = {entry["name"]: Array(self._request, entry) for entry in listing["arrays"]}
         if self.ranks == 1 and "rank" not in request:
             self._arrays = {**self.rank(0), **self._arrays}
@@ -103,9 +104,12 @@ class Array:
 
     def value(self) -> Any:
         """All of it, as the program saved it: an array, a number, a string, bytes, a list, a tuple or a dict."""
-        if self._form.needs_numpy:
-            return self._form.from_array(self[...])
         others = functools.cache(lambda: Checkpoint({k: v for k, v in self._request.items() if k != "name"}))
+        if self._form.needs_numpy:
+            cells = self[...]
+            if " " in self.type and not cells.dtype.names and self.name + TYPE_PART in others():
+                cells = cells.view(_types.parse(self.type, others()[self.name + TYPE_PART].tobytes().decode()))
+            return self._form.from_array(cells)
         return self._form.from_bytes(bytearray(self._read({}, self.nbytes)), lambda part: others()[part].value())
 
     def tobytes(self) -> bytes:

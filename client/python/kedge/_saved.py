@@ -18,16 +18,19 @@ from ._values import TYPE_PART, Form
 
 
 class Saved(Mapping[str, Any]):
-    """This rank's values in a checkpoint, by name. They can be taken only inside the `with` of Client.load."""
+    """A checkpoint's values, by name. They can be taken only inside the `with` of Client.load.
+
+    On as many ranks as saved it, iteration gives the names that this rank saved. Others' global arrays are found too.
+    """
 
     def __init__(self, handle: Handle, id: int, step: int) -> None:
         self.id, self.step = id, step
         self._handle, self._lib = handle, _core.library()
         self._ended = False
         self._watch: object = None  # on the latest target of `into`
+        self._others: dict[str, dict[str, str]] = {}  # the names that were asked for, and are not this rank's
         self._blocks: list[str] = []  # that have been filled
-        self._sizes = {entry.name: entry.size for entry in handle.entries() if not entry.is_file}
-        descriptions = {name: self._describe(name) for name in self._sizes}
+        descriptions = {entry.name: self._describe(entry.name) for entry in handle.entries() if not entry.is_file}
         self._descriptions = {name: keys for name, keys in descriptions.items() if "output" not in keys}
 
     def into(self, name: str, target: object) -> None:
@@ -44,9 +47,9 @@ class Saved(Mapping[str, Any]):
     def __getitem__(self, name: str) -> Any:
         """A new value, of the type that was saved."""
         self._require_open()
-        if name not in self._descriptions:
+        if name not in self:
             raise KeyError(f"checkpoint {self.id} has no value {name!r} for this rank; list(saved) gives the names")
-        if self._descriptions[name].keys() & {"global", "divided"}:
+        if self._keys(name).keys() & {"global", "divided"}:
             raise self._fail(MismatchError(f'"{name}" was saved in blocks; load it with saved.into(name, Block(...))'))
         try:
             return self._make(name)
@@ -59,7 +62,7 @@ class Saved(Mapping[str, Any]):
             ) from error
 
     def __contains__(self, name: object) -> bool:
-        return name in self._descriptions
+        return isinstance(name, str) and (name in self._descriptions or bool(self._keys(name)))
 
     def __iter__(self) -> Iterator[str]:
         return (name for name in self._descriptions if self._form(name).word != "part")
@@ -75,10 +78,10 @@ class Saved(Mapping[str, Any]):
         return f"<kedge.Saved {self.id} at step {self.step}: {', '.join(self)}>"
 
     def _make(self, name: str) -> Any:
-        keys, form = self._descriptions[name], self._form(name)
+        keys, form = self._keys(name), self._form(name)
         shape = tuple(int(extent) for extent in keys.get("shape", "").split(",") if extent)
         if not form.needs_numpy:
-            data = bytearray(self._sizes[name])
+            data = bytearray(self._size(name))
             memory = _memory.of_buffer(data)
             self._fill(name, memory._replace(type=form.type, shape=shape, strides=()) if form.type else memory)
             return form.from_bytes(data, self.__getitem__)
@@ -114,10 +117,24 @@ class Saved(Mapping[str, Any]):
         text = ctypes.c_char_p()
         self._handle.check(self._lib.kedge_saved_description(self._handle, _core.text(name), text))
         lines = (line.partition("=") for line in os.fsdecode(text.value or b"").split("\n"))
-        return {key: value for key, _, value in lines}
+        return {key: value for key, _, value in lines if key}
+
+    def _keys(self, name: str) -> dict[str, str]:
+        """The description of this rank's value, or else of the global array, whichever ranks saved it."""
+        if name in self._descriptions:
+            return self._descriptions[name]
+        if name not in self._others and not self._ended:
+            keys = self._describe(name)
+            self._others[name] = {} if "output" in keys else keys
+        return self._others.get(name, {})
+
+    def _size(self, name: str) -> int:
+        size = ctypes.c_size_t()
+        self._handle.check(self._lib.kedge_saved_size(self._handle, _core.text(name), size))
+        return size.value
 
     def _form(self, name: str) -> Form:
-        keys = self._descriptions.get(name, {})
+        keys = self._keys(name)
         return Form(keys.get("type", ""), keys.get("value", ""))
 
     def _fill_target(self, name: str, target: object) -> Memory:
@@ -127,7 +144,13 @@ class Saved(Mapping[str, Any]):
         # To the core, dates and durations of every unit are integers.
         if form.type[1:] == "i8" and _memory.is_array(array) and form.dtype != array.dtype:
             raise self._fail(MismatchError(f'"{name}" has type={array.dtype}, but was saved with type={form.dtype}'))
-        self._fill(name, memory, place, same)
+        if _memory.is_array(array) and _memory.hides_fields(array):
+            records = array.copy(order="K")
+            self._fill(name, _memory.of_array(records), place, same)
+            for field, loaded in zip(_memory.fields_of(array), _memory.fields_of(records)):
+                field[...] = loaded
+        else:
+            self._fill(name, memory, place, same)
         self._load_type(name)  # or the next save would be refused for leaving it behind
         if place:
             self._blocks.append(name)

@@ -13,6 +13,7 @@ from xarray.backends.common import BackendArray
 from xarray.core import indexing
 
 from ._errors import InvalidError
+from ._index import rising
 from ._reader import Array, Checkpoint
 
 _TIME_UNITS = dict(Y="years", M="months", W="weeks", D="days", h="hours", m="minutes", s="seconds")
@@ -31,6 +32,20 @@ class _Variable(BackendArray):
             self.attributes["units"], self.dtype = _units(self.dtype), numpy.dtype("i8")
 
     def __getitem__(self, key: Any) -> Any:
+        if isinstance(key, indexing.VectorizedIndexer):  # which comes with no slices
+            return self._adapt(key)
+        # The adapter of xarray 2023.01 takes the wrong cells for a falling slice.
+        parts, turns = list(key.tuple), []
+        for axis, part in enumerate(parts):
+            if isinstance(part, slice):
+                picked, turn = rising(part, self.shape[axis])
+                parts[axis] = slice(picked.start, picked.stop, picked.step)
+                turns.append(turn)
+            elif numpy.ndim(part):
+                turns.append(slice(None))
+        return self._adapt(type(key)(tuple(parts)))[(*turns, ...)]
+
+    def _adapt(self, key: Any) -> Any:
         return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.BASIC, self._read)
 
     def _read(self, key: tuple[Any, ...]) -> Any:

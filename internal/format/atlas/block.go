@@ -4,6 +4,7 @@
 package atlas
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -202,11 +203,11 @@ func Outline(a *pb.Array) bundle.Region {
 		}
 		fmt.Fprintf(&text, "type=%s\nshape=%s\norder=%s\n", a.Type, strings.Join(extents, ","), order)
 	}
-	if !a.Same {
-		return bundle.Region{Name: a.Name, Description: text.String() + "divided=1\n"}
-	}
 	if a.Value != "" {
 		fmt.Fprintf(&text, "value=%s\n", a.Value)
+	}
+	if !a.Same {
+		return bundle.Region{Name: a.Name, Description: text.String() + "divided=1\n"}
 	}
 	if a.Output {
 		text.WriteString("output=1\n")
@@ -228,20 +229,31 @@ func (b *Block) widestHalo() (width int64) {
 }
 
 // alike reports whether two descriptions can be of one array. Each block has its own order,
-// but a region that is the same on every rank is passed on as it is.
+// but a region that is the same on every rank is passed on as it is. Integers with no unit can take dates of any.
 func alike(a, b *pb.Array) bool {
-	return a.Same == b.Same && a.Type == b.Type && slices.Equal(a.Shape, b.Shape) && (!a.Same || a.Fortran == b.Fortran)
+	return a.Same == b.Same && a.Type == b.Type && slices.Equal(a.Shape, b.Shape) && (!a.Same || a.Fortran == b.Fortran) &&
+		(unit(a) == unit(b) || unit(a) == "" || unit(b) == "")
+}
+
+// unit returns NumPy's type of an array of dates or durations, which is stored as integers, and "" for any other.
+func unit(a *pb.Array) string {
+	_, detail, _ := strings.Cut(a.Value, ` "`)
+	if kind := strings.TrimLeft(detail, "<>"); strings.HasPrefix(kind, "M8") || strings.HasPrefix(kind, "m8") {
+		return strings.TrimSuffix(detail, `"`)
+	}
+	return ""
 }
 
 // spell says what an array is, for a message.
 func spell(a *pb.Array) string {
+	kind := cmp.Or(unit(a), a.Type)
 	switch {
 	case a.Type == "":
 		return fmt.Sprintf("%d bytes that are the same on every rank", a.Bytes)
 	case !a.Same:
-		return fmt.Sprintf("blocks of %s in a global shape of %v", a.Type, a.Shape)
+		return fmt.Sprintf("blocks of %s in a global shape of %v", kind, a.Shape)
 	case a.Fortran:
-		return fmt.Sprintf("%s of shape %v in Fortran's order, the same on every rank", a.Type, a.Shape)
+		return fmt.Sprintf("%s of shape %v in Fortran's order, the same on every rank", kind, a.Shape)
 	}
-	return fmt.Sprintf("%s of shape %v, the same on every rank", a.Type, a.Shape)
+	return fmt.Sprintf("%s of shape %v, the same on every rank", kind, a.Shape)
 }

@@ -57,7 +57,7 @@ func (c *chart) add(array *pb.Array, part owned) (*charted, error) {
 	case known == nil:
 		known = &charted{Array: proto.CloneOf(array), first: part.owner}
 		c.arrays[array.Name] = known
-	case !alike(known.Array, array):
+	case !alike(known.Array, array) || unit(known.Array) != unit(array):
 		return nil, errcode.New(errcode.Invalid, "%s describes %q as %s, but %s as %s; describe it alike everywhere",
 			c.name(known.first), array.Name, spell(known.Array), c.name(part.owner), spell(array))
 	case known.Sum != array.Sum:
@@ -220,7 +220,9 @@ func Join(bundles []*pb.Atlas, name func(position uint32) string, earlier *pb.At
 	for _, a := range all.GetArrays() {
 		if !a.Same {
 			whole := Whole(a.Shape)
-			a.Uncovered = covered[a.Tiling] < whole.Cells()
+			if a.Uncovered = covered[a.Tiling] < whole.Cells(); a.Uncovered {
+				a.Cells = covered[a.Tiling]
+			}
 		}
 	}
 	return all, err

@@ -109,6 +109,7 @@ type Array struct {
 	Value         string                 `protobuf:"bytes,12,opt,name=value,proto3" json:"value,omitempty"`         // as in a description
 	Directory     string                 `protobuf:"bytes,13,opt,name=directory,proto3" json:"directory,omitempty"` // with output: as in a description
 	Site          string                 `protobuf:"bytes,14,opt,name=site,proto3" json:"site,omitempty"`           // likewise
+	Cells         int64                  `protobuf:"varint,15,opt,name=cells,proto3" json:"cells,omitempty"`        // with uncovered: how many are in a block; absent up to release 0.5.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +240,13 @@ func (x *Array) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *Array) GetCells() int64 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
 }
 
 // Tiling is boxes that cover the blocks of an array, with the blocks of one bundle merged. For
@@ -373,7 +381,7 @@ const file_atlas_proto_rawDesc = "" +
 	"\x06arrays\x18\x01 \x03(\v2\f.kedge.ArrayR\x06arrays\x12'\n" +
 	"\atilings\x18\x02 \x03(\v2\r.kedge.TilingR\atilings\x12 \n" +
 	"\vundescribed\x18\x03 \x01(\tR\vundescribed\x12\x18\n" +
-	"\aoutputs\x18\x14 \x01(\bR\aoutputs\"\xc5\x02\n" +
+	"\aoutputs\x18\x14 \x01(\bR\aoutputs\"\xdb\x02\n" +
 	"\x05Array\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
@@ -389,7 +397,8 @@ const file_atlas_proto_rawDesc = "" +
 	"\x04halo\x18\v \x01(\x03R\x04halo\x12\x14\n" +
 	"\x05value\x18\f \x01(\tR\x05value\x12\x1c\n" +
 	"\tdirectory\x18\r \x01(\tR\tdirectory\x12\x12\n" +
-	"\x04site\x18\x0e \x01(\tR\x04site\"p\n" +
+	"\x04site\x18\x0e \x01(\tR\x04site\x12\x14\n" +
+	"\x05cells\x18\x0f \x01(\x03R\x05cells\"p\n" +
 	"\x06Tiling\x12\x1e\n" +
 	"\n" +
 	"dimensions\x18\x01 \x01(\rR\n" +

@@ -1404,8 +1404,9 @@ type RoundReport struct {
 	Wish          *Wish                  `protobuf:"bytes,30,opt,name=wish,proto3" json:"wish,omitempty"`                            // set once a rank here asks for other blocks than it saved
 	// Hashes of arrays' names, sorted. An even one says that a rank here has restored a block
 	// of the array, and the same one plus 1 that a rank here lacks a block that it saved.
-	Arrays        []uint64 `protobuf:"fixed64,31,rep,packed,name=arrays,proto3" json:"arrays,omitempty"`
-	NoRoom        string   `protobuf:"bytes,70,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // why a rank here waits for memory; the leader frees some, or ends the round
+	Arrays        []uint64         `protobuf:"fixed64,31,rep,packed,name=arrays,proto3" json:"arrays,omitempty"`
+	Loaded        map[string]int64 `protobuf:"bytes,32,rep,name=loaded,proto3" json:"loaded,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by array: the saved cells that the ranks here have taken from this checkpoint, in any round
+	NoRoom        string           `protobuf:"bytes,70,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                                                              // why a rank here waits for memory; the leader frees some, or ends the round
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,6 +1493,13 @@ func (x *RoundReport) GetWish() *Wish {
 func (x *RoundReport) GetArrays() []uint64 {
 	if x != nil {
 		return x.Arrays
+	}
+	return nil
+}
+
+func (x *RoundReport) GetLoaded() map[string]int64 {
+	if x != nil {
+		return x.Loaded
 	}
 	return nil
 }
@@ -2429,9 +2437,10 @@ type Choice struct {
 	ErrorCode     int32                  `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	Restored      bool                   `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`    // every rank of the run holds its bytes
 	Sources       []*Source              `protobuf:"bytes,8,rep,name=sources,proto3" json:"sources,omitempty"`       // the bundles with this node's ranks; holders change as nodes come and go
-	Route         *Route                 `protobuf:"bytes,30,opt,name=route,proto3" json:"route,omitempty"`          // if the checkpoint has another number of ranks, or the node has a wish
+	Route         *Route                 `protobuf:"bytes,30,opt,name=route,proto3" json:"route,omitempty"`          // if the checkpoint fits any layout, or the node has a wish
 	Resharded     bool                   `protobuf:"varint,31,opt,name=resharded,proto3" json:"resharded,omitempty"` // with restored: some rank got other blocks than it saved
 	Dropped       bool                   `protobuf:"varint,32,opt,name=dropped,proto3" json:"dropped,omitempty"`     // with restored: some rank lacks a block that it saved, of an array that the run restored
+	Unloaded      []string               `protobuf:"bytes,33,rep,name=unloaded,proto3" json:"unloaded,omitempty"`    // with resharded: the arrays that have saved cells which no rank took, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2541,6 +2550,13 @@ func (x *Choice) GetDropped() bool {
 		return x.Dropped
 	}
 	return false
+}
+
+func (x *Choice) GetUnloaded() []string {
+	if x != nil {
+		return x.Unloaded
+	}
+	return nil
 }
 
 // Route answers a Wish.
@@ -2988,7 +3004,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEMORY\x10\x01\x12\b\n" +
-	"\x04DISK\x10\x02\"\x95\x02\n" +
+	"\x04DISK\x10\x02\"\x88\x03\n" +
 	"\vRoundReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\rR\brestored\x12\x14\n" +
@@ -2998,8 +3014,12 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x06 \x01(\x05R\terrorCode\x12\x1f\n" +
 	"\x04wish\x18\x1e \x01(\v2\v.kedge.WishR\x04wish\x12\x16\n" +
-	"\x06arrays\x18\x1f \x03(\x06R\x06arrays\x12\x17\n" +
-	"\ano_room\x18F \x01(\tR\x06noRoom\"a\n" +
+	"\x06arrays\x18\x1f \x03(\x06R\x06arrays\x126\n" +
+	"\x06loaded\x18  \x03(\v2\x1e.kedge.RoundReport.LoadedEntryR\x06loaded\x12\x17\n" +
+	"\ano_room\x18F \x01(\tR\x06noRoom\x1a9\n" +
+	"\vLoadedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"a\n" +
 	"\tTierBytes\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
@@ -3090,7 +3110,7 @@ const file_node_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x18\n" +
 	"\adurable\x18\x04 \x01(\bR\adurable\x12\x1f\n" +
 	"\x04skip\x18\x05 \x01(\v2\v.kedge.SkipR\x04skip\x12\x12\n" +
-	"\x04gone\x18\x06 \x01(\bR\x04gone\"\xac\x02\n" +
+	"\x04gone\x18\x06 \x01(\bR\x04gone\"\xc8\x02\n" +
 	"\x06Choice\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -3103,7 +3123,8 @@ const file_node_proto_rawDesc = "" +
 	"\asources\x18\b \x03(\v2\r.kedge.SourceR\asources\x12\"\n" +
 	"\x05route\x18\x1e \x01(\v2\f.kedge.RouteR\x05route\x12\x1c\n" +
 	"\tresharded\x18\x1f \x01(\bR\tresharded\x12\x18\n" +
-	"\adropped\x18  \x01(\bR\adropped\"\x9c\x01\n" +
+	"\adropped\x18  \x01(\bR\adropped\x12\x1a\n" +
+	"\bunloaded\x18! \x03(\tR\bunloaded\"\x9c\x01\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\"\n" +
 	"\x05atlas\x18\x02 \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x16\n" +
@@ -3159,7 +3180,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_node_proto_goTypes = []any{
 	(Seating)(0),          // 0: kedge.Seating
 	(Skip_Shortage)(0),    // 1: kedge.Skip.Shortage
@@ -3191,12 +3212,13 @@ var file_node_proto_goTypes = []any{
 	(*Source)(nil),        // 27: kedge.Source
 	(*Task)(nil),          // 28: kedge.Task
 	(*TaskReport)(nil),    // 29: kedge.TaskReport
-	(*Path)(nil),          // 30: kedge.Path
-	(*Span)(nil),          // 31: kedge.Span
-	(*Bundle)(nil),        // 32: kedge.Bundle
-	(*Atlas)(nil),         // 33: kedge.Atlas
-	(*Wish)(nil),          // 34: kedge.Wish
-	(*Versions)(nil),      // 35: kedge.Versions
+	nil,                   // 30: kedge.RoundReport.LoadedEntry
+	(*Path)(nil),          // 31: kedge.Path
+	(*Span)(nil),          // 32: kedge.Span
+	(*Bundle)(nil),        // 33: kedge.Bundle
+	(*Atlas)(nil),         // 34: kedge.Atlas
+	(*Wish)(nil),          // 35: kedge.Wish
+	(*Versions)(nil),      // 36: kedge.Versions
 }
 var file_node_proto_depIdxs = []int32{
 	5,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
@@ -3209,47 +3231,48 @@ var file_node_proto_depIdxs = []int32{
 	10, // 7: kedge.Report.misfit:type_name -> kedge.Misfit
 	9,  // 8: kedge.Report.last_call:type_name -> kedge.LastCall
 	8,  // 9: kedge.Report.signals:type_name -> kedge.Signals
-	30, // 10: kedge.Report.paths:type_name -> kedge.Path
+	31, // 10: kedge.Report.paths:type_name -> kedge.Path
 	7,  // 11: kedge.Report.retired:type_name -> kedge.Retired
 	24, // 12: kedge.LastCall.outcome:type_name -> kedge.Outcome
-	31, // 13: kedge.RunReport.ranks:type_name -> kedge.Span
+	32, // 13: kedge.RunReport.ranks:type_name -> kedge.Span
 	13, // 14: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
 	15, // 15: kedge.RunReport.rounds:type_name -> kedge.RoundReport
 	12, // 16: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	31, // 17: kedge.RunReport.dead:type_name -> kedge.Span
+	32, // 17: kedge.RunReport.dead:type_name -> kedge.Span
 	24, // 18: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
 	14, // 19: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	32, // 20: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	33, // 21: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	33, // 20: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	34, // 21: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
 	1,  // 22: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
 	16, // 23: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	34, // 24: kedge.RoundReport.wish:type_name -> kedge.Wish
-	35, // 25: kedge.Holding.versions:type_name -> kedge.Versions
-	20, // 26: kedge.Usage.workplace:type_name -> kedge.Workplace
-	0,  // 27: kedge.Workplace.seating:type_name -> kedge.Seating
-	23, // 28: kedge.Orders.runs:type_name -> kedge.RunOrders
-	22, // 29: kedge.Orders.partners:type_name -> kedge.Peer
-	28, // 30: kedge.Orders.tasks:type_name -> kedge.Task
-	22, // 31: kedge.Orders.neighbors:type_name -> kedge.Peer
-	22, // 32: kedge.Orders.sounded:type_name -> kedge.Peer
-	4,  // 33: kedge.Peer.disk_site:type_name -> kedge.DiskSite
-	24, // 34: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	25, // 35: kedge.RunOrders.choices:type_name -> kedge.Choice
-	14, // 36: kedge.Outcome.skip:type_name -> kedge.Skip
-	27, // 37: kedge.Choice.sources:type_name -> kedge.Source
-	26, // 38: kedge.Choice.route:type_name -> kedge.Route
-	33, // 39: kedge.Route.atlas:type_name -> kedge.Atlas
-	27, // 40: kedge.Route.sources:type_name -> kedge.Source
-	32, // 41: kedge.Source.bundle:type_name -> kedge.Bundle
-	22, // 42: kedge.Source.holders:type_name -> kedge.Peer
-	2,  // 43: kedge.Task.kind:type_name -> kedge.Task.Kind
-	27, // 44: kedge.Task.source:type_name -> kedge.Source
-	31, // 45: kedge.Task.ranks:type_name -> kedge.Span
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	35, // 24: kedge.RoundReport.wish:type_name -> kedge.Wish
+	30, // 25: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
+	36, // 26: kedge.Holding.versions:type_name -> kedge.Versions
+	20, // 27: kedge.Usage.workplace:type_name -> kedge.Workplace
+	0,  // 28: kedge.Workplace.seating:type_name -> kedge.Seating
+	23, // 29: kedge.Orders.runs:type_name -> kedge.RunOrders
+	22, // 30: kedge.Orders.partners:type_name -> kedge.Peer
+	28, // 31: kedge.Orders.tasks:type_name -> kedge.Task
+	22, // 32: kedge.Orders.neighbors:type_name -> kedge.Peer
+	22, // 33: kedge.Orders.sounded:type_name -> kedge.Peer
+	4,  // 34: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	24, // 35: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	25, // 36: kedge.RunOrders.choices:type_name -> kedge.Choice
+	14, // 37: kedge.Outcome.skip:type_name -> kedge.Skip
+	27, // 38: kedge.Choice.sources:type_name -> kedge.Source
+	26, // 39: kedge.Choice.route:type_name -> kedge.Route
+	34, // 40: kedge.Route.atlas:type_name -> kedge.Atlas
+	27, // 41: kedge.Route.sources:type_name -> kedge.Source
+	33, // 42: kedge.Source.bundle:type_name -> kedge.Bundle
+	22, // 43: kedge.Source.holders:type_name -> kedge.Peer
+	2,  // 44: kedge.Task.kind:type_name -> kedge.Task.Kind
+	27, // 45: kedge.Task.source:type_name -> kedge.Source
+	32, // 46: kedge.Task.ranks:type_name -> kedge.Span
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3266,7 +3289,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

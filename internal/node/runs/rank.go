@@ -50,8 +50,7 @@ type rank struct {
 	replaces        map[uint64]uint64 // by seq, for its open calls with KEDGE_REPLACE
 	last            *attempt          // of that call
 	restore         *recovery         // while it is in a round
-	resharded       bool              // its run's last restore was on another layout
-	dropped         bool              // in that restore, some rank lacked a block that it saved
+	layout          snapshot.Relayout // of its run's last restore
 	questions       questions
 	restoreNews     sched.Signal // for the rank's waits in a round
 }

@@ -59,23 +59,32 @@ func (rd *round) otherSize() uint32 {
 	return 0
 }
 
-// listArrays is what a probe shows to a rank that has no shard in the checkpoint.
-func listArrays(saved *pb.Atlas) (regions []snapshot.Region) {
-	for _, a := range saved.GetArrays() {
+func outlines(arrays []*pb.Array) (regions []snapshot.Region) {
+	for _, a := range arrays {
 		regions = append(regions, atlas.Outline(a))
 	}
 	return regions
 }
 
-// Resharded implements snapshot.Resharder.
-func (k *rank) Resharded() (resharded, dropped bool) {
+// Arrays implements snapshot.Resharder.
+func (k *rank) Arrays() []snapshot.Region {
 	k.host.Lock()
 	defer k.host.Unlock()
-	return k.resharded, k.dropped
+	if k.restore == nil {
+		return nil
+	}
+	return outlines(k.restore.arrays)
+}
+
+// Resharded implements snapshot.Resharder.
+func (k *rank) Resharded() snapshot.Relayout {
+	k.host.Lock()
+	defer k.host.Unlock()
+	return k.layout
 }
 
 // NoteArrays implements snapshot.Resharder.
-func (k *rank) NoteArrays(hashes []uint64) {
+func (k *rank) NoteArrays(hashes []uint64, loaded map[string]int64) {
 	k.host.Lock()
 	defer k.host.Unlock()
 	if k.restore == nil {
@@ -85,6 +94,10 @@ func (k *rank) NoteArrays(hashes []uint64) {
 	slices.Sort(all)
 	all = slices.Compact(all)
 	k.restore.round.arrays = all[:min(len(all), reportedHashes)]
+	for array, cells := range k.restore.round.loaded {
+		loaded[array] += cells
+	}
+	k.restore.round.loaded = loaded
 }
 
 // Reshard implements snapshot.Resharder.

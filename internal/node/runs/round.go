@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -30,6 +31,7 @@ type round struct {
 	chosen   func() // lets second copies and drains go on
 	restored uint32
 	arrays   []uint64         // see pb.RoundReport; replaced, never changed
+	loaded   map[string]int64 // likewise
 	err      error            // the first failure here
 	noRoom   map[uint32]error // why each of those ranks waits for a buffer
 	tiers    restore.Tally
@@ -44,6 +46,7 @@ type recovery struct {
 	cancel context.CancelFunc // nil until the prefetch starts
 	shard  *bundle.Shard      // once the index is read
 	buffer *tier.Buffer       // once there is one, until the rank has copied it
+	arrays []*pb.Array        // that any rank can load, once the probe is answered
 	front  front
 	window *restore.Window // in place of those two, while it is open
 	slid   bool            // the rank has had its shard through that
@@ -196,7 +199,7 @@ func (rd *round) source(rank uint32) *pb.Source {
 }
 
 func (rd *round) report() *pb.RoundReport {
-	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent, Arrays: rd.arrays}
+	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent, Arrays: rd.arrays, Loaded: rd.loaded}
 	if len(rd.noRoom) > 0 {
 		report.NoRoom = board.Text(rd.noRoom[slices.Min(slices.Collect(maps.Keys(rd.noRoom)))])
 	}
@@ -252,11 +255,18 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 		k.reviewOffer() // so that the job's first call need not wait for a busy agent
 		return snapshot.Info{Note: rd.choice.Note}, nil, nil
 	case rd.verdict() == nil && rd.otherSize() != 0:
-		return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note, OtherSize: rd.otherSize()}, listArrays(rd.choice.Route.Atlas), nil
+		return rs.probed(), outlines(rd.choice.Route.Atlas.GetArrays()), nil
 	case rd.verdict() != nil || rs.shard == nil:
 		return snapshot.Info{}, nil, k.endRestore(ctx, rs.err)
 	}
-	return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note}, slices.Clone(rs.shard.Regions), nil
+	return rs.probed(), slices.Clone(rs.shard.Regions), nil
+}
+
+// probed keeps the list of arrays, since a verdict would take it from the choice.
+func (rs *recovery) probed() snapshot.Info {
+	rd, c := rs.round, rs.round.choice
+	rs.arrays = atlas.Shared(c.Route.GetAtlas())
+	return snapshot.Info{ID: c.Id, Step: c.Step, Note: c.Note, OtherSize: rd.otherSize(), Arrays: uint32(len(rs.arrays))}
 }
 
 // Restored implements snapshot.Rank.
@@ -287,7 +297,7 @@ func (k *rank) endRestore(ctx context.Context, failure error) error {
 	k.leaveRound()
 	k.restores++
 	if rd.choice.GetRestored() {
-		k.run.unsafe, k.resharded, k.dropped = nil, rd.choice.Resharded, rd.choice.Dropped
+		k.run.unsafe, k.layout = nil, snapshot.Relayout{Resharded: rd.choice.Resharded, Dropped: rd.choice.Dropped, Unloaded: rd.choice.Unloaded}
 		k.reviewOffer()
 	}
 	return rd.answer(failure, err)

@@ -68,6 +68,7 @@ type Info struct {
 	// OtherSize is from a probe too: the number of ranks that saved it, if that is
 	// not the run's. The probe then lists its global arrays, in place of regions.
 	OtherSize uint32
+	Arrays    uint32 // from a probe: how many Resharder.Arrays would list
 }
 
 // Request is one checkpoint call.

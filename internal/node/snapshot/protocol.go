@@ -98,6 +98,7 @@ const (
 	kindCopied    kind = 0x11
 	kindEnded     kind = 0x12
 	kindReshard   kind = 0x20
+	kindArrays    kind = 0x21
 	kindHistory   kind = 0x40
 	kindVouch     kind = 0x30
 

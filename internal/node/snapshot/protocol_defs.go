@@ -58,6 +58,7 @@ const (
 	kindCopied    kind = C.COPIED
 	kindEnded     kind = C.ENDED
 	kindReshard   kind = C.RESHARD
+	kindArrays    kind = C.ARRAYS
 	kindHistory   kind = C.HISTORY
 	kindVouch     kind = C.VOUCH
 

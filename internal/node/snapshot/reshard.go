@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"io"
@@ -14,13 +15,22 @@ import (
 
 // Resharder is a Rank that can be restored with other blocks than it saved.
 type Resharder interface {
+	// Arrays outlines the global arrays of the probed checkpoint that any rank can load.
+	Arrays() []Region
 	// Reshard gathers the regions' cells from the probed checkpoint, each at its offset in a buffer of
 	// the given size. Prefetch then returns that buffer. A failure ends the restore, as one of Prefetch does.
 	Reshard(ctx context.Context, regions []Region, bytes int64) ([]Filled, error)
-	// Resharded reports whether the run's last restore did so for any rank, and whether any lacked a block that it saved.
-	Resharded() (resharded, dropped bool)
-	// NoteArrays comes before Restored, with the rank's part of pb.RoundReport.Arrays.
-	NoteArrays(hashes []uint64)
+	// Resharded describes the run's last restore.
+	Resharded() Relayout
+	// NoteArrays comes before Restored, with the rank's part of Arrays and Loaded in pb.RoundReport. It keeps the map.
+	NoteArrays(hashes []uint64, loaded map[string]int64)
+}
+
+// Relayout is how a run's layout differs from that of the checkpoint which it restored.
+type Relayout struct {
+	Resharded bool     // some rank got other blocks than it saved
+	Dropped   bool     // some rank lacks a block that it saved
+	Unloaded  []string // with Resharded: the arrays that have saved cells which no rank took
 }
 
 // Filled is what the checkpoint had for one region.
@@ -29,7 +39,7 @@ type Filled struct {
 	Uncovered int64        // cells of its interior that were not
 }
 
-// noteArrays passes on the file that comes with the end of a restore, unless the rank's library is of release 0.3.0 or earlier.
+// noteArrays passes on the files that come with the end of a restore.
 func noteArrays(rank Resharder, r request) error {
 	if len(r.files) == 0 {
 		return nil
@@ -42,8 +52,49 @@ func noteArrays(rank Resharder, r request) error {
 	for word := range slices.Chunk(words, 8) {
 		hashes = append(hashes, binary.NativeEndian.Uint64(word))
 	}
-	rank.NoteArrays(hashes)
+	loaded := map[string]int64{}
+	for _, file := range r.files[1:] {
+		lines := bufio.NewScanner(io.NewSectionReader(file, 0, maxEntries*(maxName+32)))
+		for lines.Scan() {
+			count, array, _ := strings.Cut(lines.Text(), " ")
+			cells, err := strconv.ParseInt(count, 10, 64)
+			if err != nil {
+				return errMalformed
+			}
+			loaded[array] += cells
+		}
+		if lines.Err() != nil {
+			return errMalformed
+		}
+	}
+	rank.NoteArrays(hashes, loaded)
 	return nil
+}
+
+// answerRestored tells a rank how the run's layout has changed.
+func (s *session) answerRestored(r request, layout Relayout) error {
+	reply := message{kind: kindReply, id: r.id}
+	if layout.Dropped {
+		reply.arg[1] = 1
+	}
+	if !layout.Resharded {
+		send(s.conn, reply)
+		return nil
+	}
+	reply.arg[0] = 1
+	unloaded := make([]Region, len(layout.Unloaded))
+	for i, name := range layout.Unloaded {
+		unloaded[i].Name = name
+	}
+	return s.sendRegions(reply, unloaded)
+}
+
+func (s *session) arrays(r request) error {
+	rank, ok := s.rank.(Resharder)
+	if !ok {
+		return errMalformed
+	}
+	return s.sendRegions(message{kind: kindReply, id: r.id}, rank.Arrays())
 }
 
 func (s *session) reshard(r request) error {

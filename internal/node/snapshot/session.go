@@ -202,6 +202,8 @@ func (s *session) answer(connected context.Context, r request) {
 		err = s.restored(r)
 	case kindReshard:
 		err = s.reshard(r)
+	case kindArrays:
+		err = s.arrays(r)
 	case kindHistory:
 		err = s.history(r)
 	case kindCancel:
@@ -321,7 +323,7 @@ func (s *session) wait(r request) error {
 }
 
 func infoReply(id uint64, info Info) message {
-	return message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step), uint64(info.OtherSize)}, text: [3]string{info.Note}}
+	return message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step), uint64(info.OtherSize), uint64(info.Arrays)}, text: [3]string{info.Note}}
 }
 
 func (s *session) probe(r request) error {
@@ -334,12 +336,16 @@ func (s *session) probe(r request) error {
 		s.answerNewJob(r)
 		return nil
 	}
+	return s.sendRegions(infoReply(r.id, info), regions)
+}
+
+func (s *session) sendRegions(reply message, regions []Region) error {
 	list, err := listRegions(regions)
 	if err != nil {
 		return err
 	}
 	defer list.Close()
-	send(s.conn, infoReply(r.id, info), int(list.Fd()))
+	send(s.conn, reply, int(list.Fd()))
 	return nil
 }
 
@@ -384,16 +390,9 @@ func (s *session) restored(r request) error {
 	if err := s.rank.Restored(r.ctx, own); err != nil {
 		return err
 	}
-	reply := message{kind: kindReply, id: r.id}
+	var layout Relayout
 	if resharder != nil {
-		resharded, dropped := resharder.Resharded()
-		if resharded {
-			reply.arg[0] = 1
-		}
-		if dropped {
-			reply.arg[1] = 1
-		}
+		layout = resharder.Resharded()
 	}
-	send(s.conn, reply)
-	return nil
+	return s.answerRestored(r, layout)
 }

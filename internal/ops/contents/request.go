@@ -26,11 +26,12 @@ const (
 
 // Request is what client/python/kedge/_reader.py asks of a store.
 type Request struct {
-	Store string
-	ID    uint64
-	Step  *int64
-	Rank  *int   // nil for the global arrays
-	Name  string // empty for a list of them
+	Store  string
+	ID     uint64
+	Digest string // that the checkpoint had when it was first opened
+	Step   *int64
+	Rank   *int   // nil for the global arrays
+	Name   string // empty for a list of them
 	reader.Slice
 	Bytes int64  // of the slice
 	Blank []byte // for each cell that is in no block; zeros if it is empty
@@ -66,8 +67,8 @@ func Serve(ctx context.Context, in io.Reader, out *os.File) error {
 		} else if err != nil {
 			return err
 		}
-		// A list of the global arrays opens a checkpoint, so it must see the store as it is now.
-		if c == nil || c.ID != r.ID || store != r.Store || r.Rank == nil && r.Name == "" {
+		// A request with no digest opens a checkpoint, so it must see the store as it is now.
+		if c == nil || c.ID != r.ID || store != r.Store || c.Digest != r.Digest {
 			if c != nil {
 				c.Close()
 			}
@@ -77,6 +78,8 @@ func Serve(ctx context.Context, in io.Reader, out *os.File) error {
 			store = r.Store
 		}
 		switch {
+		case r.Digest != "" && r.Digest != c.Digest:
+			return errcode.New(errcode.Mismatch, "checkpoint %d of the store %s is not the one that was opened, so the store has been replaced; open the one that you mean again", r.ID, r.Store)
 		case r.Name == "":
 			err = r.list(ctx, c, out)
 		case r.Bytes < largeBytes:
@@ -169,5 +172,8 @@ func (r *Request) list(ctx context.Context, c *reader.Checkpoint, out *os.File) 
 			all.Arrays = append(all.Arrays, region.Array())
 		}
 	}
-	return json.NewEncoder(out).Encode(all)
+	return json.NewEncoder(out).Encode(struct {
+		*Contents
+		Digest string `json:"digest"`
+	}{all, c.Digest})
 }

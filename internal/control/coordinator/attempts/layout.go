@@ -29,14 +29,14 @@ func (at *Attempts) chart(run *pb.Run, record *pb.Record, pieces []Piece) *pb.Sk
 		return &pb.Skip{Cause: "layout", Detail: err.Error()}
 	}
 	if source := at.cat.Find(run.Restored).GetRecord(); source != nil && run.Branches && run.Verdict.Resharded {
-		return at.keepsAll(source, record, pieces)
+		return at.keepsAll(source, record, pieces, run.Verdict.Unloaded)
 	}
 	return nil
 }
 
 // keepsAll judges the first checkpoint after a restore on another layout, since no rank can tell alone
-// whether the run took all that was saved. It may leave out cells, which are land, but no array.
-func (at *Attempts) keepsAll(source, next *pb.Record, pieces []Piece) *pb.Skip {
+// whether the run took all that was saved. It may leave out cells, which are land, but no array that it has not loaded.
+func (at *Attempts) keepsAll(source, next *pb.Record, pieces []Piece, unloaded []string) *pb.Skip {
 	if !slices.ContainsFunc(pieces, func(p Piece) bool { return p.Replaces < source.Id }) {
 		return nil
 	}
@@ -44,10 +44,10 @@ func (at *Attempts) keepsAll(source, next *pb.Record, pieces []Piece) *pb.Skip {
 	for _, saved := range source.Atlas.GetArrays() {
 		if array := atlas.Find(next.Atlas, saved.Name); array == nil && saved.Output && next.Size < source.Size {
 			continue // it may be that of a rank that has gone, and its file stays
-		} else if array == nil {
+		} else if array == nil && (saved.Output || slices.Contains(unloaded, saved.Name)) {
 			return &pb.Skip{Cause: "unrestored", Detail: fmt.Sprintf("no rank has the array %q, which checkpoint %d holds; "+
 				"restore and save it, or if you mean to drop it, launch with KEDGE_REPLACE=%d", saved.Name, source.Id, source.Id)}
-		} else if array.Uncovered {
+		} else if array.GetUncovered() {
 			uncovered = array.Name
 		}
 	}

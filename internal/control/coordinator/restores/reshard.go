@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
-	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
@@ -87,11 +86,14 @@ func (rs *Restores) fetchFor(reader *fleet.Node, k *pb.Checkpoint, position int,
 	}
 }
 
-// routeFor returns what a node needs in order to fill blocks of another layout from k, or nil if it has no use for that.
+// routeFor returns what a node needs in order to list the arrays of k, and to fill blocks of another layout, or nil if it has no use for that.
 func (rs *Restores) routeFor(n *fleet.Node, k *pb.Checkpoint, r *resharding) *pb.Route {
 	record := k.Record
 	own, wished := r.routes[n]
 	if !wished && record.Size == rs.cat.Run.Size {
+		if arrays := atlas.Shared(record.Atlas); len(arrays) > 0 {
+			return &pb.Route{Size: record.Size, Atlas: &pb.Atlas{Arrays: arrays}}
+		}
 		return nil
 	}
 	answer := &pb.Route{Size: record.Size, Serial: own.serial, Atlas: &pb.Atlas{Arrays: record.Atlas.GetArrays(), Undescribed: record.Atlas.GetUndescribed()}}
@@ -105,12 +107,25 @@ func (rs *Restores) routeFor(n *fleet.Node, k *pb.Checkpoint, r *resharding) *pb
 }
 
 // noteResharded marks a round's success if it, or the one before on the same checkpoint, gave any rank other blocks than it saved.
+// No rank can then tell what the run has left unloaded, so the verdict does.
 func (rs *Restores) noteResharded(run *pb.Run, verdict *pb.Choice) {
-	wished := slices.ContainsFunc(rs.runs.Parts(), func(p runs.Part) bool {
-		return slices.ContainsFunc(p.Rounds, func(r *pb.RoundReport) bool { return r.Round == verdict.Round && r.Wish != nil })
-	})
+	wished, loaded := false, map[string]int64{}
+	for _, p := range rs.runs.Parts() {
+		for _, r := range p.Rounds {
+			if r.Round != verdict.Round {
+				continue
+			}
+			wished = wished || r.Wish != nil
+			for array, cells := range r.Loaded {
+				loaded[array] += cells
+			}
+		}
+	}
 	verdict.Resharded = wished || run.Verdict.GetResharded() && run.Verdict.Id == verdict.Id
 	record := rs.cat.Find(verdict.Id).GetRecord()
+	if verdict.Resharded {
+		verdict.Unloaded = atlas.Unloaded(record.GetAtlas(), loaded)
+	}
 	if !wished || record == nil {
 		return
 	}
