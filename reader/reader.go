@@ -81,40 +81,41 @@ func Open(ctx context.Context, location string, id uint64) (*Checkpoint, error) 
 	return openWith(location, func(st store.Store) (*Checkpoint, error) { return open(ctx, st, id) })
 }
 
-// OpenStep returns the newest durable checkpoint of a step. It takes one that the job has left behind only if the step has no other.
+// OpenStep returns the newest durable checkpoint of a step. It never takes one that the job has left behind,
+// since the job's own of that step may be out of sight. Open takes that by its ID.
 func OpenStep(ctx context.Context, location string, step int64) (*Checkpoint, error) {
 	return openWith(location, func(st store.Store) (*Checkpoint, error) {
-		log, err := ledger.Read(ctx, st)
+		view, err := ledger.ReadView(ctx, st)
 		if err != nil {
 			return nil, err
 		}
+		log := view.Ledger
 		var steps []int64
-		var own, passed []*pb.DurableEntry
+		var lost, left uint64
 		for _, d := range slices.Backward(log.Durable) {
-			if leftBehind(log, d) {
-				passed = append(passed, d)
-			} else {
-				own = append(own, d)
+			switch record, err := ledger.FindListed(ctx, st, log, d); {
+			case err != nil:
+				return nil, err
+			case record == nil && !d.Lost && !leftBehind(log, d): // it may be of this step, and newer than another that is
+				_, err := ledger.ReadManifest(ctx, st, d)
+				return nil, errcode.New(errcode.Lost, "the step of checkpoint %d is not known (%w); run `kedge verify`, or name a checkpoint by its ID", d.Id, cmp.Or(err, ErrNotFound))
+			case record == nil:
+			case record.Step != step:
+				steps = append(steps, record.Step)
+			case leftBehind(log, d):
+				left = cmp.Or(left, d.Id)
+			case ledger.Usable(ctx, st, d):
+				return newCheckpoint(st, log, d, record)
+			default:
+				lost = d.Id
 			}
 		}
-		var lost uint64
-		for i, d := range append(own, passed...) {
-			if i == len(own) && lost != 0 {
-				return nil, errcode.New(errcode.Lost, "a whole copy of the job's own checkpoint of step %d, %d, is %w in the store; "+
-					"put its files back and run `kedge verify`, or name another by its ID", step, lost, ErrNotFound)
-			}
-			record, err := ledger.ReadManifest(ctx, st, d)
-			if d.Lost && (err != nil || record.Step != step) {
-				continue
-			} else if d.Lost && !ledger.Usable(ctx, st, d) {
-				lost = d.Id
-				continue
-			} else if err != nil {
-				return nil, err
-			} else if record.Step == step {
-				return newCheckpoint(st, log, d, record)
-			}
-			steps = append(steps, record.Step)
+		if lost != 0 {
+			return nil, errcode.New(errcode.Lost, "a whole copy of the job's own checkpoint of step %d, %d, is %w in the store; "+
+				"put its files back and run `kedge verify`, or name another by its ID", step, lost, ErrNotFound)
+		} else if left != 0 {
+			return nil, errcode.New(errcode.Invalid, "the job's own checkpoint of step %d is %w in the store; "+
+				"checkpoint %d has that step, but was passed over, so name it by its ID if you mean it", step, ErrNotFound, left)
 		}
 		return nil, errcode.New(errcode.Invalid, "step %d %w among those of the durable checkpoints, %v; `kedge list` shows them all", step, ErrNotFound, steps)
 	})
@@ -133,23 +134,20 @@ func openWith(location string, open func(store.Store) (*Checkpoint, error)) (*Ch
 }
 
 func open(ctx context.Context, st store.Store, id uint64) (*Checkpoint, error) {
-	log, err := ledger.Read(ctx, st)
-	if err != nil {
+	// A log that does not match the data may call an old checkpoint the newest, or list one that is gone. An ID still names the same one.
+	view, doubt := ledger.ReadView(ctx, st)
+	if err := cmp.Or(doubt, view.Unsettled()); view.Ledger == nil || id == 0 && err != nil {
 		return nil, err
 	}
-	var record *pb.Record
-	entry, err := choose(ctx, st, log, id)
-	if err == nil {
-		record, err = ledger.ReadManifest(ctx, st, entry)
-	}
-	// A log that does not match the data may call an old checkpoint the newest, or list one that is gone.
-	if id == 0 || err != nil {
-		err = cmp.Or(ledger.MatchAtRest(ctx, st, log), err)
-	}
+	entry, err := choose(ctx, st, view.Ledger, id)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(doubt, err)
 	}
-	return newCheckpoint(st, log, entry, record)
+	record, err := ledger.ReadManifest(ctx, st, entry)
+	if err != nil {
+		return nil, cmp.Or(doubt, err)
+	}
+	return newCheckpoint(st, view.Ledger, entry, record)
 }
 
 func leftBehind(log *pb.Ledger, d *pb.DurableEntry) bool {

@@ -18,8 +18,8 @@ func init() {
 		Short: "Check this node and the store before a long run",
 		Long: `Check this node and the store before a long run, and say how to fix each finding.
 
-Run it on a compute node, as the job's user, with the agents' settings. It removes
-what it writes. The exit status is 11 if a check fails; warnings leave it 0.`,
+Run it after "kedge init", on a compute node, as the job's user, with the agents' settings.
+It removes what it writes. The exit status is 11 if a check fails; warnings leave it 0.`,
 		Example: `  srun -N1 kedge doctor --store /scratch/job1 --dir /local/kedge --state 40GB --nodes 2048
   srun -N1 kedge doctor --diskless --keep 1 --state 40GB --model-memory 140GB --compression 2
   kedge doctor --domain rack1 --json`,

@@ -21,7 +21,8 @@ Run it once, as the job's user, before you submit the job. Nothing else makes a
 store, so a job whose store is purged or not mounted never starts over by itself.
 
 It tries each thing that a store must be able to do, and names what is missing.
-It fails on an existing store, and on what a purge has left of one.
+It fails on an existing store, on what a purge has left of one, on a file whose name
+Kedge needs, and below a mount point of /etc/fstab that is not mounted.
 
 The bucket must exist, and AWS_ENDPOINT_URL must name its server. The key that controls
 the agents is kept outside it, in $KEDGE_KEY_FILE or else ~/.kedge/key.pem.`,

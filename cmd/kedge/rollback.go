@@ -21,7 +21,9 @@ func init() {
 The current run can commit nothing more, and the next one restores that data.
 If the store lacks that data, the command first waits for its drain.
 Newer checkpoints are deleted as the job goes on, unless they are pinned.
-With no agents running, it goes back to a checkpoint that the store has.`,
+With no agents running, it goes back to a checkpoint that the store has.
+--step takes a checkpoint that was passed over only if running agents know that the job
+has not reached that step again. Otherwise, give its ID.`,
 		Example: `  kedge rollback --store /scratch/job1 1000000042
   kedge rollback --step 36000 --pin-newer`,
 		Args: cobra.MaximumNArgs(1),

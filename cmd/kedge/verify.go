@@ -17,7 +17,8 @@ func init() {
 A lost checkpoint whose files are back is found again.
 
 If no cluster runs, the store's copies are read from here and nothing is mended.
-The exit status is 7 if damage is left or a checkpoint is lost.`,
+The exit status is 7 if damage is left or a checkpoint is lost, and 8 if copies
+were merely out of reach.`,
 		Example: `  kedge verify --store /scratch/job1
   kedge verify --store /archive/job1-copy --store-only 1000000042`,
 		Args: cobra.MaximumNArgs(1),

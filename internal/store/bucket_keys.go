@@ -51,7 +51,7 @@ func findKeys(name Name) (*accessKeys, error) {
 	k := &accessKeys{profile: cmp.Or(name.setting(profileOption), "default")}
 	k.signer = credentials.New(k)
 	id, secret := os.Getenv(accessKeyEnv), os.Getenv(secretKeyEnv)
-	if id+secret != "" && !name.options.Has(credentialsOption) {
+	if id+secret != "" && !name.options.Has(credentialsOption) && !name.options.Has(profileOption) {
 		if !k.take(id, secret, os.Getenv(tokenEnv)) {
 			return nil, errcode.New(errcode.Invalid, "store %s needs both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and only one is set", name.short())
 		}

@@ -185,23 +185,34 @@ func (d *directory) List(ctx context.Context, dir string) ([]string, error) {
 	if err := checkDir(dir); err != nil {
 		return nil, err
 	}
-	var entries []fs.DirEntry
-	if err := d.do(ctx, func() (err error) {
-		entries, err = os.ReadDir(d.path(dir))
+	var names []string
+	if err := d.do(ctx, func() error {
+		entries, err := os.ReadDir(d.path(dir))
+		for _, entry := range entries {
+			if leadsToDir(d.path(dir), entry) {
+				names = append(names, entry.Name()+"/")
+			} else if !IsUnfinished(entry.Name()) {
+				names = append(names, entry.Name())
+			}
+		}
+		if err == nil && len(entries) == 0 {
+			err = d.checkMount(dir)
+		}
 		return ignoreMissing(d.found(dir, err))
 	}); err != nil {
 		return nil, err
 	}
-	var names []string
-	for _, entry := range entries {
-		if entry.IsDir() {
-			names = append(names, entry.Name()+"/")
-		} else if !IsUnfinished(entry.Name()) {
-			names = append(names, entry.Name())
-		}
-	}
 	slices.Sort(names)
 	return names, nil
+}
+
+// leadsToDir follows a link, as every read does.
+func leadsToDir(parent string, entry fs.DirEntry) bool {
+	if entry.Type() != fs.ModeSymlink {
+		return entry.IsDir()
+	}
+	info, err := os.Stat(filepath.Join(parent, entry.Name()))
+	return err == nil && info.IsDir()
 }
 
 func (d *directory) Delete(ctx context.Context, key string) error {
@@ -259,8 +270,8 @@ func removeDir(path string) error {
 			}
 		}
 	}
-	// ErrExist matches both codes that POSIX allows for a directory that is not empty.
-	if err := syscall.Rmdir(path); !errors.Is(err, fs.ErrExist) {
+	// ErrExist matches both codes that POSIX allows for a directory that is not empty. A link to one is the user's, and stays.
+	if err := syscall.Rmdir(path); !errors.Is(err, fs.ErrExist) && !errors.Is(err, syscall.ENOTDIR) {
 		return err
 	}
 	return nil

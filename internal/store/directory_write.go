@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -135,6 +136,7 @@ func (d *directory) createFile(path string) (file *vfs.File, err error) {
 	if err := d.checkRoot(); err != nil {
 		return nil, err
 	}
+	key := strings.TrimPrefix(path, filepath.Clean(d.root)+"/")
 	if !d.seen.Load() {
 		if err := vfs.MakeDir(d.root, 0o700); err != nil {
 			return nil, err
@@ -147,9 +149,10 @@ func (d *directory) createFile(path string) (file *vfs.File, err error) {
 			break
 		}
 		// The directory may be missing because the store has just gone, and making it would then begin a second store.
-		if err := d.checkRoot(); err != nil {
+		if err := d.checkPlace(key); err != nil {
 			return nil, err
 		}
+		d.noteMount(key)
 		if err := ignoreMissing(d.makeBelowRoot(filepath.Dir(path))); err != nil {
 			return nil, err
 		}

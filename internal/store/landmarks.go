@@ -47,12 +47,20 @@ func (d *directory) checkRoot() error {
 	return nil
 }
 
+// checkPlace fails if the store has vanished, or the part of it that would have key.
+func (d *directory) checkPlace(key string) error {
+	if err := d.checkRoot(); err != nil {
+		return err
+	}
+	return d.checkMount(key)
+}
+
 // found passes on the result of a lookup of key, unless it failed because the whole store is gone.
 func (d *directory) found(key string, err error) error {
 	if err == nil {
 		d.saw(key)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		if gone := d.checkRoot(); gone != nil {
+		if gone := d.checkPlace(key); gone != nil {
 			return gone
 		}
 	}

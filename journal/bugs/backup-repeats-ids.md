@@ -1,4 +1,4 @@
-# backup-repeats-ids
+# IDs came again after a backup
 
 Script: `test/privileged/store/backup-repeats-ids.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/backup-repeats-ids.sh`. A model found it in 0.5.0
 
 **Cause,** by the finder's reading. control/epoch/claim.go:103.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `kedge recover` claims an epoch above the minutes since 2026.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** IDs have 15 digits from then on.
+
+**Elsewhere.** An ID can still come again if nobody runs `kedge recover`, or if the lost history had outrun the clock. See [What `kedge recover` assumes](../recover-doubts-history.md).

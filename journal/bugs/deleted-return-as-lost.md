@@ -1,4 +1,4 @@
-# deleted-return-as-lost
+# Deleted checkpoints came back as lost behind a waiting pin
 
 Script: `test/privileged/store/deleted-return-as-lost.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/deleted-return-as-lost.sh`. A model found it in 0
 
 **Cause,** by the finder's reading. control/catalog/checkpoints.go:193 raises `Outdated` only if no older checkpoint waits for the store, so a waiting pin leaves deletions unrecorded.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A pin that waits for the store no longer holds `outdated` back, since `Relic` never hides a pin.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** None.
+
+**Elsewhere.** A checkpoint that waits because the rule names it still holds `outdated` back, until the first deletion after its drain.

@@ -1,4 +1,4 @@
-# doctor-passes-missing-store
+# `kedge doctor` passed a store that is not there
 
 Script: `test/privileged/store/doctor-passes-missing-store.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use (a typo, or no mount).
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/doctor-passes-missing-store.sh`. A model found it
 
 **Cause,** by the finder's reading. ops/doctor/storage.go:93 tries the nearest parent.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `kedge doctor` calls the agent's own checks: `setup.CheckForAgent`, and those of the credentials and of the owner of `--dir`.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** `kedge init` has to come before `kedge doctor --store`.
+
+**Elsewhere.** It still measures the nearest directory that exists.

@@ -1,4 +1,4 @@
-# dot-dot-behind-link
+# `kedge files` saved another directory than the model wrote
 
 Script: `test/privileged/store/dot-dot-behind-link.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/dot-dot-behind-link.sh`. A model found it in 0.5.
 
 **Cause,** by the finder's reading. `filepath.Abs` joins `$PWD` and drops `..` by its text: internal/ops/archive/guard.go (`locate`).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `vfs.Abs` and `vfs.Real` start from the kernel's working directory, and follow a link before a `..`. A lint forbids `filepath.Abs`.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** One `readlink` for each `..` in a path.
+
+**Elsewhere.** Every call of `filepath.Abs` was replaced. See [One way to resolve a path](../paths.md).

@@ -1,4 +1,4 @@
-# dot-dot-watch-never-starts
+# A watched pattern with `..` never started its program
 
 Script: `test/privileged/store/dot-dot-watch-never-starts.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/dot-dot-watch-never-starts.sh`. A model found it 
 
 **Cause,** by the finder's reading. The note is written through `store.Open`, and read by its relative name.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `vfs.Abs` and `vfs.Real` start from the kernel's working directory, and follow a link before a `..`. A lint forbids `filepath.Abs`.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** One `readlink` for each `..` in a path.
+
+**Elsewhere.** Every call of `filepath.Abs` was replaced. See [One way to resolve a path](../paths.md).

@@ -1,4 +1,4 @@
-# fork-nodes-come-late
+# A restore from a backup did not wait for the allocation's other nodes
 
 Script: `test/privileged/store/fork-nodes-come-late.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/fork-nodes-come-late.sh`. A model found it in 0.5
 
 **Cause,** by the finder's reading. control/coordinator/fleet/absences.go:63.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An allocation's first restore waits for all of `--nodes`, even if every node of the store's roster is up.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** If a new node never comes, the first restore waits out `--restore-wait`.
+
+**Elsewhere.** A store with no save still waits for no node.

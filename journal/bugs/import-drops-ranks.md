@@ -1,4 +1,4 @@
-# import-drops-ranks
+# An import left out the last rank
 
 Script: `test/privileged/store/import-drops-ranks.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/import-drops-ranks.sh`. A model found it in 0.5.0
 
 **Cause,** by the finder's reading. internal/ops/archive/import.go:193-194 checks the total only for old exports, and no rank's `contents.json` has the count.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An export that has a directory for one more rank than its summary gives is refused.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** None.
+
+**Elsewhere.** Too high a count failed already, and each rank's contents have the ID and the step.

@@ -1,4 +1,4 @@
-# init-on-bare-mount
+# `kedge init` made a store in a bare mount point
 
 Script: `test/privileged/store/init-on-bare-mount.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/init-on-bare-mount.sh`. A model found it in 0.5.0
 
 **Cause,** by the finder's reading. store/setup/setup.go:25 looks only for traces.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `kedge init` refuses a place below a mount point of `/etc/fstab` that is not mounted.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** None.
+
+**Elsewhere.** A file system that `/etc/fstab` does not list cannot be told from an empty directory. Agents read no such table, so a job that has a store is never refused for it.

@@ -1,4 +1,4 @@
-# moved-store-made-again
+# `kedge run` made a directory where the store had been
 
 Script: `test/privileged/store/moved-store-made-again.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/moved-store-made-again.sh`. A model found it in 0
 
 **Cause,** by the finder's reading. launch/poster.go:35 opens a handle that has never seen the root, and store/directory_write.go:139 then makes the root.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A notice is posted only to a place that `setup.Check` takes for a store.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** One listing for each notice.
+
+**Elsewhere.** That also keeps it out of a bare mount point.

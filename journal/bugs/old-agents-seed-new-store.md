@@ -1,4 +1,4 @@
-# old-agents-seed-new-store
+# An old leader wrote its key into a new store
 
 Script: `test/privileged/store/old-agents-seed-new-store.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use, if old agents still run.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/old-agents-seed-new-store.sh`. A model found it i
 
 **Cause,** by the finder's reading. store/creds/keep.go:40 and :47 write with no `ledger.Check`. The new store's identity is its first certificate (creds/identity.go), so it gets the old one's, and every guard by identity passes.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `kedge init` makes the identity, in entry 0. The leader checks the log before it writes the credentials.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** A leader whose whole log is gone no longer puts the credentials back.
+
+**Elsewhere.** See [A store's identity](../store-identity.md).

@@ -1,4 +1,4 @@
-# recover-pins-nothing
+# `kedge recover` pinned nothing after a whole backup
 
 Script: `test/privileged/store/recover-pins-nothing.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use (the manual's steps).
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/recover-pins-nothing.sh`. A model found it in 0.5
 
 **Cause,** by the finder's reading. control/epoch/salvage.go:127.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** With no agents running, `kedge recover` always pins every whole checkpoint that it lists.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** The operator has to unpin what is not needed.
+
+**Elsewhere.** See [What `kedge recover` assumes](../recover-doubts-history.md).

@@ -1,4 +1,4 @@
-# rekey-old-agents-save
+# `kedge rekey` succeeded beside living agents
 
 Script: `test/privileged/store/rekey-old-agents-save.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/rekey-old-agents-save.sh`. A model found it in 0.
 
 **Cause,** by the finder's reading. `rekey` goes by the lease alone, and control/cluster/replaced.go:69 needs the old key.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It refuses while a voter of the lease listens.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** A stranger that has taken such a port holds it up until that ends.
+
+**Elsewhere.** `operator.Knock` replaces two other copies of that test, in `kedge export` and the console.

@@ -1,4 +1,4 @@
-# relist-misses-gap
+# After `kedge recover`, abandoned checkpoints passed for the job's own
 
 Script: `test/privileged/store/relist-misses-gap.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/relist-misses-gap.sh`. A model found it in 0.5.0,
 
 **Cause,** by the finder's reading. control/epoch/salvage.go:261 adds the gap, and marks only the entry in hand.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Each checkpoint is held against the gaps once all manifests have been listed.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** None.
+
+**Elsewhere.** A rollback whose manifest has been deleted with its source leaves no gap to find. The command still says to repeat such a rollback.

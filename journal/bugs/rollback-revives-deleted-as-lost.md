@@ -1,4 +1,4 @@
-# rollback-revives-deleted-as-lost
+# After a rollback, deleted checkpoints came back as lost
 
 Script: `test/privileged/store/rollback-revives-deleted-as-lost.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/rollback-revives-deleted-as-lost.sh`. A model fou
 
 **Cause,** by the finder's reading. `Relic` leaves out whatever is passed over (internal/control/catalog/checkpoints.go:204), and a rollback's gap covers the IDs that were deleted before it.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `Relic` no longer leaves out what is passed over, but only what is foreign.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** None.
+
+**Elsewhere.** A relic that is whole is still listed.

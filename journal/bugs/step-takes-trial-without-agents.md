@@ -1,4 +1,4 @@
-# step-takes-trial-without-agents
+# `kedge rollback --step` took an abandoned checkpoint
 
 Script: `test/privileged/store/step-takes-trial-without-agents.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use (an allocation ends ahead of the store).
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/step-takes-trial-without-agents.sh`. A model foun
 
 **Cause,** by the finder's reading. control/catalog/commands.go:119 falls back to an abandoned checkpoint.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A step names an abandoned checkpoint only if the job is known not to have reached that step again. That takes a leader which has heard from all nodes, or an open fork. Otherwise the error gives the ID. The first try was "never". Seven scripts then failed, since undoing a rollback by its step is plain use, and is not ambiguous.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** With no agents, going forward again takes the ID.
+
+**Elsewhere.** `reader.OpenStep` had the same fallback, and has lost it.

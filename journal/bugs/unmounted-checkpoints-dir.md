@@ -1,4 +1,4 @@
-# unmounted-checkpoints-dir
+# Agents drained into a bare `checkpoints/`
 
 Script: `test/privileged/store/unmounted-checkpoints-dir.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/unmounted-checkpoints-dir.sh`. A model found it i
 
 **Cause,** by the finder's reading. control/storejob/patrol.go:38 and the drains know the store only by its log.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A store whose `checkpoints/` is a mount of its own gets a mark on each side of the mount point. With only the outer one in sight, and nothing mounted, the store counts as down.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** Two `statx` for each directory that a drain makes, and a `stat` for each name under `checkpoints/` that is missing.
+
+**Elsewhere.** See [A store's identity](../store-identity.md).

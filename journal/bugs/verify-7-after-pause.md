@@ -1,4 +1,4 @@
-# verify-7-after-pause
+# `kedge verify` called an unread copy damage
 
 Script: `test/privileged/store/verify-7-after-pause.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/store/verify-7-after-pause.sh`. A model found it in 0.5
 
 **Cause,** by the finder's reading. control/coordinator/inspect/verify.go:214 makes a finding of a node that went down, and ops/console/verify.go:113 gives 7 for each finding.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A finding says whether its copy was merely out of reach. If those are all, the status is 8.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** None.
+
+**Elsewhere.** `kedge clean` still refuses for either kind.

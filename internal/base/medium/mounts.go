@@ -1,6 +1,7 @@
 package medium
 
 import (
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -29,4 +30,20 @@ func unescape(path string) string {
 		b, _ := strconv.ParseUint(code[1:], 8, 8)
 		return string([]byte{byte(b)})
 	})
+}
+
+// Unmounted returns a mount point of /etc/fstab that should hold path, and is bare, or "". path has no links.
+func Unmounted(path string) string {
+	table, _ := os.ReadFile("/etc/fstab") // a machine with none lists nothing
+	mounted := unescape(mountAbove(path).MountPoint)
+	for line := range strings.Lines(string(table)) {
+		fields := strings.Fields(line)
+		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		if point := strings.TrimRight(unescape(fields[1]), "/"); mounted != "" && len(point) > len(mounted) && strings.HasPrefix(path+"/", point+"/") {
+			return point
+		}
+	}
+	return ""
 }

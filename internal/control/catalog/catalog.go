@@ -9,12 +9,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 // IDs, run numbers and drain numbers are epoch*epochSpan plus a count, so they
 // rise across epochs, read well in decimal, and stay below 2^53 for 9 million epochs.
-const epochSpan = 1_000_000_000
+const epochSpan = ledger.EpochSpan
 
 // Runs and drains count on from one of so many random thousands. After a backup is put back, an epoch's number
 // can come again, and the two epochs' directories must not have the same names.
@@ -220,6 +221,9 @@ func (c editor) reset(command uint64) {
 	}
 	c.Drain, c.ForgotUnheard = &pb.Drain{}, false
 	next := c.Next
+	if next.Job != "" {
+		next.EarlierResetAt = next.ResetAt
+	}
 	c.LastId++ // so that every reset has a mark of its own
 	next.Job, next.Size, next.Floor, next.ResetAt = "", 0, 0, c.LastId
 	c.stopLookingBack()

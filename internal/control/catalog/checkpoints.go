@@ -189,7 +189,7 @@ func (c editor) upkeep(change *pb.Upkeep) {
 func (c editor) collect(id uint64) {
 	i, _ := c.cat().position(id)
 	c.NextChanged = c.NextChanged || c.Checkpoints[i].Dir != ""
-	if alive(c.Checkpoints[i]) && !slices.ContainsFunc(c.Checkpoints[:i], func(k *pb.Checkpoint) bool { return !k.Durable() }) {
+	if alive(c.Checkpoints[i]) && !slices.ContainsFunc(c.Checkpoints[:i], func(k *pb.Checkpoint) bool { return !k.Durable() && !c.cat().Pinned(k.Record.Id) }) {
 		c.Next.Outdated = max(c.Next.Outdated, id)
 	}
 	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
@@ -201,5 +201,5 @@ func (c editor) collect(id uint64) {
 // Relic reports whether k may be only the record of a checkpoint that was deleted, which a node has brought back.
 func (c Catalog) Relic(k *pb.Checkpoint) bool {
 	id := k.Record.Id
-	return id <= c.Next.Outdated && id < c.Stored.Floor && !k.InStore() && !k.PassedOver && !c.Pinned(id)
+	return id <= c.Next.Outdated && id < c.Stored.Floor && !k.InStore() && !k.Record.Foreign && !c.Pinned(id)
 }

@@ -39,6 +39,9 @@ func (ch *Change) add(entry *pb.Entry, event *pb.Event) {
 // Upkeep wraps a change as an entry.
 func Upkeep(change *pb.Upkeep) *pb.Entry { return &pb.Entry{Op: &pb.Entry_Upkeep{Upkeep: change}} }
 
+// Mark returns an entry that changes nothing, and yet has the store log written.
+func Mark() *pb.Entry { return Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Note{Note: &pb.PinNote{}}}) }
+
 // CheckNote fails if a pin cannot have this note.
 func CheckNote(note string) error {
 	if !utf8.ValidString(note) || utf8.RuneCountInString(note) > longestNote {
@@ -94,8 +97,8 @@ func (ch *Change) pin(k *pb.Checkpoint, note *pb.PinNote, event *pb.Event) {
 	ch.Entries = append(ch.Entries, &pb.Entry{Op: &pb.Entry_Event{Event: event}})
 }
 
-// Named returns the checkpoint that a command names by its ID or its step. Of
-// several with that step it takes the newest, but one that the job went on from first, even if that is lost.
+// Named returns the checkpoint that a command names by its ID or its step. Of several with that step it takes the newest
+// that is not lost. A step names an abandoned one only if the job cannot have had its own of that step.
 func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error) {
 	if command.Step == nil {
 		if k := c.Find(command.Id); k != nil && reach.Visible(k) {
@@ -103,19 +106,42 @@ func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error)
 		}
 		return nil, errcode.New(errcode.Invalid, "there is no checkpoint %d%s; `kedge list` shows those that are kept", command.Id, reach.Where)
 	}
-	var other *pb.Checkpoint
+	var lost, left *pb.Checkpoint
 	abandoned := c.Abandoned()
 	for _, k := range slices.Backward(c.Checkpoints) {
 		switch {
 		case Unread(k) || !reach.Visible(k) || k.Record.Step != *command.Step:
-		case !abandoned(k) && !k.Lost():
+		case abandoned(k):
+			if left == nil || left.Lost() {
+				left = k
+			}
+		case k.Lost():
+			lost = cmp.Or(lost, k)
+		default:
 			return k, nil
-		case other == nil || abandoned(other) && (!abandoned(k) || other.Lost() && !k.Lost()):
-			other = k
 		}
 	}
-	if other == nil {
-		return nil, errcode.New(errcode.Invalid, "there is no checkpoint of step %d%s; `kedge list` shows those that are kept", *command.Step, reach.Where)
+	switch {
+	case lost != nil:
+		return lost, nil
+	case left != nil && c.History().standsBefore(left):
+		return left, nil
+	case left != nil:
+		return nil, errcode.New(errcode.Invalid, "the job has no checkpoint of its own of step %d%s; checkpoint %d has that step, but was passed over, so name it by its ID if you mean it",
+			*command.Step, reach.Where, left.Record.Id)
 	}
-	return other, nil
+	return nil, errcode.New(errcode.Invalid, "there is no checkpoint of step %d%s; `kedge list` shows those that are kept", *command.Step, reach.Where)
+}
+
+// standsBefore reports whether the job is known not to have come as far as k since it left that. The store alone cannot tell, unless no run may begin.
+func (c History) standsBefore(k *pb.Checkpoint) bool {
+	if c.ofAnotherTime(k) && !c.turnedFrom(k.Record) {
+		return true
+	}
+	for _, own := range slices.Backward(c.Checkpoints) {
+		if !own.PassedOver {
+			return (c.AllHeard || c.HasSaved) && !Unread(own) && own.Record.Step < k.Record.Step
+		}
+	}
+	return false
 }

@@ -77,12 +77,6 @@ func neverHad(record, earlier *pb.Record) bool {
 	return earlier.Id < record.Id && unlisted(&pb.Ledger{Nonce: record.EpochNonce, Epochs: record.Ancestry}, earlier)
 }
 
-// Unannounced reports whether entry's log has nothing that a record's epoch wrote after the commit, and has not passed the record over.
-// If the record has a manifest, the log is then an old one, since a drain is announced first.
-func Unannounced(entry *pb.Ledger, record *pb.Record) bool {
-	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry+1) && !InGap(entry.Gaps, record.Id)
-}
-
 // Foreign reports whether a record is of a history that the store log never had, as after the store or its log was put
 // back from a backup. Its ID then says nothing of whether it comes after the log's checkpoints.
 func (c History) Foreign(record *pb.Record) bool {

@@ -62,19 +62,35 @@ func (c History) partedIn(record *pb.Record) uint64 {
 	return max(epochs[0].Number, 1) - 1
 }
 
-// PinForeign returns the change that pins the newest whole foreign checkpoint, or nil. It may be the only copy of the user's latest work.
+// FoundNote is on the pins that stand in for those of a lost part of the store log.
+const FoundNote = "found by kedge recover"
+
+// PinForeign returns the change that pins what the nodes have from a lost part of the store log, or nil. The newest whole foreign
+// checkpoint may be the only copy of the user's latest work. After `kedge recover`, any other may have been a pin.
 func (c History) PinForeign(whole Whole) *Change {
+	change, newest := &Change{}, true
 	for _, k := range slices.Backward(c.Checkpoints) {
-		if id := k.Record.Id; c.ofAnotherTime(k) && whole(k) {
-			if k.InStore() || c.cat().Pinned(id) || c.cat().wasUnpinned(id) {
-				return nil
+		switch id := k.Record.Id; {
+		case newest && c.ofAnotherTime(k) && whole(k):
+			if newest = false; c.mayPin(k) {
+				change.pin(k, &pb.PinNote{Text: fmt.Sprintf("the nodes have this, but the store is from another time, as a backup is; to go on from here, run `kedge rollback %d`", id)}, nil)
 			}
-			change := &Change{}
-			change.pin(k, &pb.PinNote{Text: fmt.Sprintf("the nodes have this, but the store is from another time, as a backup is; to go on from here, run `kedge rollback %d`", id)}, nil)
-			return change
+		case c.recovered(k) && c.mayPin(k) && whole(k):
+			change.pin(k, &pb.PinNote{Text: FoundNote}, nil)
 		}
 	}
-	return nil
+	if change.Entries == nil {
+		return nil
+	}
+	return change
+}
+
+func (c History) mayPin(k *pb.Checkpoint) bool {
+	return !k.InStore() && !c.cat().Pinned(k.Record.Id) && !c.cat().wasUnpinned(k.Record.Id)
+}
+
+func (c History) recovered(k *pb.Checkpoint) bool {
+	return c.Next.Recovered != nil && c.Next.Recovered.Holds(k.Record.Id) && k.Saved()
 }
 
 func (c History) ofAnotherTime(k *pb.Checkpoint) bool {
@@ -88,5 +104,5 @@ func (c History) AwaitsPin(k *pb.Checkpoint, whole Whole) bool {
 		return false
 	}
 	newer := func(other *pb.Checkpoint) bool { return other.Record.Id > id && c.ofAnotherTime(other) && whole(other) }
-	return c.cat().leftToPin(k) || c.ofAnotherTime(k) && !slices.ContainsFunc(c.Checkpoints, newer)
+	return c.cat().leftToPin(k) || c.recovered(k) || c.ofAnotherTime(k) && !slices.ContainsFunc(c.Checkpoints, newer)
 }

@@ -102,7 +102,7 @@ func (l *leader) run() {
 	log := l.era.member.Log
 	log.Info("leading", "epoch", l.era.number, "term", l.term.Number)
 	defer log.Info("no longer leading", "epoch", l.era.number, "term", l.term.Number)
-	go creds.Keep(l.ctx, l.era.member.Store, l.era.member.TLS, log)
+	go creds.Keep(l.ctx, l.era.member.Store, l.coordinator.Stored(), l.era.member.TLS, log)
 	l.era.member.tellReplaced(l.ctx, l.coordinator.Stored())
 	var memory thrift
 	defer memory.allow(usualGarbage)

@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/ledger"
 )
@@ -78,7 +80,13 @@ func TestAWholeDrainIsPassedOverOnlyForARollbackThatIsNewerThanTheLog(t *testing
 		require.NoError(t, ledger.WriteManifest(t.Context(), s.store, source.Dir, rollback))
 		s.ups[0].Report.Runs = nil
 		s.seed++
+		require.Equal(t, oldLog, ledger.Match(t.Context(), s.store, s.c.Stored()) != nil, name)
+		if oldLog {
+			_, err := epoch.Salvage(t.Context(), s.store, rand.New(rand.NewPCG(2, 0)), s.now, nil)
+			require.NoError(t, err)
+		}
 		s.restart()
+		s.now = s.now.Add(time.Minute) // a rebuilt log waits for nodes that it may have forgotten
 		_, choice := s.resume("run2")
 		require.Equal(t, map[bool]int64{true: 1, false: 2}[oldLog], choice.GetStep(), name)
 	}

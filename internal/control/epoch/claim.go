@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
 
@@ -169,7 +168,7 @@ func load(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(conte
 	manifests := map[uint64]*pb.Record{}
 	var earlier *pb.Record
 	if err := readAll(ctx, st, claim.Durable, beat, func(ctx context.Context, d *pb.DurableEntry) (*pb.Record, error) {
-		return readManifest(ctx, st, d)
+		return ledger.FindListed(ctx, st, claim, d)
 	}, func(d *pb.DurableEntry, record *pb.Record) {
 		if record != nil {
 			catalog.Share(record, earlier)
@@ -184,21 +183,20 @@ func load(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(conte
 			return cat, err
 		}
 	}
-	return cat, passOverAbandoned(ctx, st, cat, beat)
+	return cat, nil
 }
 
 // adoptFinished takes in a drain that lacks only its log entry. The store may have its only copy.
 func adoptFinished(ctx context.Context, st store.Store, cat catalog.Catalog, u *pb.Unfinished) error {
-	record, err := readManifest(ctx, st, &pb.DurableEntry{Id: u.Id, Dir: u.Dir})
+	record, err := ledger.FindManifest(ctx, st, &pb.DurableEntry{Id: u.Id, Dir: u.Dir})
 	if record == nil || !cat.Adoptable(record) {
 		return err
 	}
-	found, err := ledger.FindBundles(ctx, st, u.Dir, record)
-	if err != nil || slices.Contains(found, false) {
+	if spoiled, err := ledger.SpoiledBundles(ctx, st, u.Dir, record); err != nil || len(spoiled) > 0 {
 		return err
 	}
 	resumed := &pb.Upkeep_Resumed{Id: u.Id}
-	for position := range found {
+	for position := range record.Bundles {
 		resumed.Positions = append(resumed.Positions, uint32(position))
 	}
 	cat.Apply(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
@@ -208,15 +206,6 @@ func adoptFinished(ctx context.Context, st store.Store, cat catalog.Catalog, u *
 	cat.Apply(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: u.Id, Lone: pending}}})
 	cat.Apply(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Resumed_{Resumed: resumed}}))
 	return nil
-}
-
-// readManifest returns nil for a manifest that is missing or damaged.
-func readManifest(ctx context.Context, st store.Store, d *pb.DurableEntry) (*pb.Record, error) {
-	record, err := ledger.ReadManifest(ctx, st, d)
-	if errors.Is(err, ledger.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return record, err
 }
 
 // briefly bounds a few store operations.

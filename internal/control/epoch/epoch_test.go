@@ -89,7 +89,7 @@ func TestSalvageGoesOnPastADestroyedEntryUnderAHigherEpoch(t *testing.T) {
 	look(t, w, 0)
 	look(t, w, 0)
 	require.EqualValues(t, 2, look(t, w, time.Hour).Entry.Epoch)
-	salvaged, err := Salvage(t.Context(), w.Store, w.Rand, nil)
+	salvaged, err := Salvage(t.Context(), w.Store, w.Rand, start, nil)
 	require.NoError(t, err)
 	require.False(t, salvaged)
 
@@ -101,7 +101,7 @@ func TestSalvageGoesOnPastADestroyedEntryUnderAHigherEpoch(t *testing.T) {
 	w = watcher(t, dir, "a")
 	_, err = w.Look(t.Context(), start)
 	require.ErrorContains(t, err, "kedge recover")
-	salvaged, err = Salvage(t.Context(), w.Store, w.Rand, nil)
+	salvaged, err = Salvage(t.Context(), w.Store, w.Rand, start, nil)
 	require.NoError(t, err)
 	require.True(t, salvaged)
 	look(t, w, 0)
@@ -165,7 +165,7 @@ func TestSalvageSucceedsIfAnAgentClaimsRightAfterIt(t *testing.T) {
 	salvaged, err := Salvage(t.Context(), overtaken{w.Store, func() {
 		look(t, w, 0)
 		require.NotNil(t, look(t, w, time.Hour).Claimed.State)
-	}}, w.Rand, nil)
+	}}, w.Rand, start, nil)
 	require.NoError(t, err)
 	require.True(t, salvaged)
 }

@@ -27,7 +27,7 @@ func Namesakes(ctx context.Context, st store.Store) (namesakes []Namesake, err e
 		if !listed || entry.Durable[i].Dir == d.Dir || slices.Contains(entry.Tombstones, d.Dir) {
 			continue
 		}
-		if record, err := readManifest(ctx, st, d); err != nil {
+		if record, err := ledger.FindManifest(ctx, st, d); err != nil {
 			return nil, err
 		} else if record != nil {
 			namesakes = append(namesakes, Namesake{d.Dir, record})

@@ -3,6 +3,7 @@ package epoch
 import (
 	"context"
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
@@ -29,11 +30,12 @@ func Refound(ctx context.Context, st store.Store, identity []byte, records []*pb
 	if err != nil {
 		return nil, err
 	}
-	claim, err := successor(ctx, st, s.entry, 1, last, newRand())
+	claim, err := successor(ctx, st, s.entry, 1, max(last, epochAt(time.Now())), newRand())
 	if err != nil {
 		return nil, err
 	}
 	claim.Unheard, claim.Rebuilt, claim.RosterDoubted = true, true, claim.Epoch
+	pinAll(claim)
 	return newest, appendClaim(ctx, st, claim)
 }
 
@@ -43,7 +45,7 @@ func (s *salvage) place(ctx context.Context, record *pb.Record) (*pb.DurableEntr
 	if err != nil {
 		return nil, err
 	} else if i := slices.IndexFunc(found, func(d *pb.DurableEntry) bool { return d.Id == record.Id }); i >= 0 {
-		if stored, err := readManifest(ctx, s.st, found[i]); err != nil || stored != nil {
+		if stored, err := ledger.FindManifest(ctx, s.st, found[i]); err != nil || stored != nil {
 			return found[i], err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,28 +17,27 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// foundNote is on the pins that Salvage sets. The part of the log that is gone may have had a pin for any checkpoint.
-const foundNote = "found by kedge recover"
-
 // Salvage rebuilds, from the manifests, a store log that is missing, damaged, or
 // older or newer than the data. It deletes nothing, and reports whether it had to write.
 // If files with a tombstone are all that is amiss, it asks led, if set, whether a leader is there to be deleting them.
-func Salvage(ctx context.Context, st store.Store, random *rand.Rand, led func() bool) (bool, error) {
+func Salvage(ctx context.Context, st store.Store, random *rand.Rand, now time.Time, led func() bool) (bool, error) {
 	good, top, err := ledger.LastGood(ctx, st)
 	if err != nil {
 		return false, err
 	}
-	s := &salvage{st: st, entry: proto.CloneOf(good), damaged: good.Number != top, led: led}
+	s := &salvage{st: st, entry: proto.CloneOf(good), damaged: good.Number != top, astray: top > good.Number+1, led: led}
 	if s.marked, err = ledger.HasJobMark(ctx, st); err != nil {
 		return false, err
 	}
-	lost := good.Number == 0 && s.marked
-	if err := s.rebuild(ctx); err != nil || !s.damaged && !lost && proto.Equal(s.entry, good) {
+	if err := s.rebuild(ctx); err != nil || !s.damaged && !s.refused && proto.Equal(s.entry, good) {
 		return false, err
 	}
-	claim, err := successor(ctx, st, s.entry, top+1, 0, random)
+	claim, err := successor(ctx, st, s.entry, top+1, max(s.lastEpoch, epochAt(now)), random)
 	if err != nil {
 		return false, err
+	}
+	if s.astray || s.damaged {
+		pinAll(claim)
 	}
 	claim.LastDrain, claim.Handover = max(claim.LastDrain, s.lastDrain), nil
 	// The roster went with the lost part of the log, and so may the word that the job has saved.
@@ -45,7 +45,7 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand, led func() 
 		claim.Unheard, claim.Rebuilt, claim.RosterDoubted = true, claim.Rebuilt || !claim.Unheard, claim.Epoch
 	}
 	if err = appendClaim(ctx, st, claim); errors.Is(err, ledger.ErrFenced) {
-		again, err := Salvage(ctx, st, random, led) // another writer came next, and its entry will do if it is good
+		again, err := Salvage(ctx, st, random, now, led) // another writer came next, and its entry will do if it is good
 		return again || s.damaged, err
 	}
 	return true, err
@@ -58,7 +58,10 @@ type salvage struct {
 	damaged   bool // later entries are unreadable
 	astray    bool // entry is from another time than the data, so its tombstones prove nothing
 	marked    bool // the store has the mark of a job that has saved
+	refused   bool // agents would not start on entry
 	lastDrain uint64
+	lastEpoch uint64   // that has a manifest
+	named     []string // the directories of entry, as it was read
 	led       func() bool
 }
 
@@ -72,14 +75,16 @@ func (s *salvage) rebuild(ctx context.Context) error {
 		return !slices.ContainsFunc(found, func(f *pb.DurableEntry) bool { return f.Id == d.Id && f.Dir == d.Dir })
 	}
 	floorMissing := slices.ContainsFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.Id == entry.Floor && missing(d) })
-	if s.astray = floorMissing || entry.Number == 0; !s.astray && !s.damaged {
+	if !s.damaged {
 		err := ledger.Match(ctx, s.st, entry)
-		if s.astray = errcode.CodeOf(err) == errcode.Unsafe; err != nil && !s.astray {
+		if s.refused = errcode.CodeOf(err) == errcode.Unsafe; err != nil && !s.refused {
 			return err
 		}
 	}
-	doomed := func(d *pb.DurableEntry) bool { return slices.Contains(entry.Tombstones, d.Dir) }
-	if !s.astray && s.led != nil && slices.ContainsFunc(found, doomed) && s.led() {
+	s.astray, s.named = s.astray || s.refused || floorMissing || entry.Number == 0, ledger.Dirs(entry)
+	tombstones := entry.Tombstones
+	doomed := func(d *pb.DurableEntry) bool { return slices.Contains(tombstones, d.Dir) }
+	if !s.astray && slices.ContainsFunc(found, doomed) && s.isLed() {
 		spared := ledger.Spared(ctx, s.st, entry)
 		found = slices.DeleteFunc(found, func(d *pb.DurableEntry) bool { return doomed(d) && !spared(d.Id) })
 	}
@@ -93,15 +98,19 @@ func (s *salvage) rebuild(ctx context.Context) error {
 			floorMissing = floorMissing || d.Id == entry.Floor && whole && d.Lost
 		}
 	}
-	// Files that the last reset has deleted were put back to undo it, if the job has saved nothing since. Those with a tombstone may never have left.
-	putBack := slices.ContainsFunc(found, func(d *pb.DurableEntry) bool { return s.marked || !doomed(d) })
-	if putBack && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
-		s.undoReset(found[0].Id, found[len(found)-1].Id)
+	for _, d := range entry.Durable {
+		if d.Lost && !missing(d) && !s.isLed() && ledger.Usable(ctx, s.st, d) {
+			d.Lost, d.LostBundle, d.Bad = false, 0, nil
+		}
+	}
+	if len(found) > 0 && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
+		s.undoReset(found, doomed)
 	}
 	// A directory may be on its way back, and a search then finds it again, with any rollback that shares it.
-	// Only a part of the log that is gone can have deleted it, and even then a pin stays.
+	// Only a part of the log that is gone can have deleted it, in favour of a later one, and even then a pin stays.
 	for _, d := range entry.Durable {
-		if (!s.astray && !s.damaged || slices.Contains(entry.Pins, d.Id)) && !slices.ContainsFunc(found, func(f *pb.DurableEntry) bool { return f.Id == d.Id }) {
+		replaced := (s.astray || s.damaged) && !slices.Contains(entry.Pins, d.Id) && len(found) > 0 && found[len(found)-1].Id > entry.Floor
+		if !replaced && !slices.ContainsFunc(found, func(f *pb.DurableEntry) bool { return f.Id == d.Id }) {
 			dirs[d.Dir] = true
 		}
 	}
@@ -124,9 +133,7 @@ func (s *salvage) rebuild(ctx context.Context) error {
 		}
 	}
 	for _, d := range entry.Durable {
-		if s.astray && !d.Lost {
-			s.pin(d.Id, foundNote)
-		}
+		d.PassedOver = d.PassedOver || catalog.InGap(entry.Gaps, d.Id)
 	}
 	for _, d := range slices.Backward(entry.Durable) {
 		if !d.Lost && !d.PassedOver {
@@ -139,16 +146,26 @@ func (s *salvage) rebuild(ctx context.Context) error {
 	return nil
 }
 
-// undoReset takes the job back to the checkpoints from oldest to newest. What it did after those stays void, rollbacks too.
-func (s *salvage) undoReset(oldest, newest uint64) {
+func (s *salvage) isLed() bool { return s.led != nil && s.led() }
+
+// undoReset is for a job that has saved nothing since its reset. Files that the reset had deleted were put back to undo it,
+// but those with a tombstone may never have left. What the job did after the files that were put back stays void, rollbacks too.
+func (s *salvage) undoReset(found []*pb.DurableEntry, doomed func(*pb.DurableEntry) bool) {
 	entry := s.entry
+	oldest, newest := found[0].Id, found[len(found)-1].Id
+	switch back := slices.DeleteFunc(slices.Clone(found), doomed); {
+	case len(back) == 0 && !s.marked:
+		return
+	case len(back) > 0 && back[len(back)-1].Id <= entry.EarlierResetAt: // the rest are left from another job than the backup's
+		newest = back[len(back)-1].Id
+	}
 	for _, g := range entry.Gaps {
 		if g.Before > newest {
 			g.After = max(g.After, newest) // it stays, so that its command cannot take effect again
 		}
 	}
 	entry.Gaps = append(entry.Gaps, &pb.Gap{After: newest, Before: entry.ResetAt + 1})
-	entry.ResetAt, entry.Floor = oldest-1, 0
+	entry.ResetAt, entry.EarlierResetAt, entry.Floor, entry.Outdated = oldest-1, 0, 0, 0
 }
 
 func byID(a, b *pb.DurableEntry) int { return cmp.Compare(a.Id, b.Id) }
@@ -164,7 +181,7 @@ func (s *salvage) survey(ctx context.Context) (found []*pb.DurableEntry, dirs ma
 			return nil, nil, err
 		}
 		for _, id := range ids {
-			found = append(found, &pb.DurableEntry{Id: id, Dir: d.Dir})
+			found, s.lastEpoch = append(found, &pb.DurableEntry{Id: id, Dir: d.Dir}), max(s.lastEpoch, catalog.EpochOf(id))
 		}
 	}
 	slices.SortStableFunc(found, byID)
@@ -186,7 +203,7 @@ func (s *salvage) wanted(d *pb.DurableEntry) bool {
 		return slices.Contains(entry.Pins, d.Id) || d.Id >= entry.Floor && !catalog.InGap(entry.Gaps, d.Id)
 	}
 	// A directory that the log names has the manifest of a rollback's source, or of a drain that the agents will finish.
-	return !slices.Contains(ledger.Dirs(entry), d.Dir)
+	return !slices.Contains(s.named, d.Dir)
 }
 
 // finishedUnlogged reports whether a drain that the log calls unfinished is whole, with no leader there to log it.
@@ -195,14 +212,14 @@ func (s *salvage) finishedUnlogged(ctx context.Context, d *pb.DurableEntry) (boo
 	entry := s.entry
 	_, listed := slices.BinarySearchFunc(entry.Durable, d, byID)
 	unfinished := slices.ContainsFunc(entry.Unfinished, func(u *pb.Unfinished) bool { return u.Id == d.Id && u.Dir == d.Dir })
-	if listed || !unfinished || d.Id <= max(entry.Floor, entry.ResetAt) || catalog.InGap(entry.Gaps, d.Id) || s.led != nil && s.led() {
+	if listed || !unfinished || d.Id <= max(entry.Floor, entry.ResetAt) || catalog.InGap(entry.Gaps, d.Id) || s.isLed() {
 		return false, nil
 	}
-	record, err := readManifest(ctx, s.st, d)
+	record, err := ledger.FindManifest(ctx, s.st, d)
 	if record == nil || catalog.IsRollback(&pb.Checkpoint{Record: record}) { // only a leader passes over what a rollback leaves
 		return false, err
 	}
-	if lacking, err := ledger.MissingBundles(ctx, s.st, d.Dir, record); err != nil || len(lacking) > 0 {
+	if lacking, err := ledger.SpoiledBundles(ctx, s.st, d.Dir, record); err != nil || len(lacking) > 0 {
 		return false, err
 	}
 	// If the second copy is missing and cannot be written, the drain is left to the agents.
@@ -210,9 +227,9 @@ func (s *salvage) finishedUnlogged(ctx context.Context, d *pb.DurableEntry) (boo
 	return unmended == nil, nil
 }
 
-// checkListed marks a checkpoint of the log as lost if it has a manifest and lacks a bundle.
+// checkListed marks a checkpoint of the log as lost if it has a manifest and is not whole.
 func (s *salvage) checkListed(ctx context.Context, d *pb.DurableEntry) error {
-	record, err := readManifest(ctx, s.st, d)
+	record, err := ledger.FindListed(ctx, s.st, s.entry, d)
 	if record == nil {
 		return err
 	}
@@ -220,7 +237,7 @@ func (s *salvage) checkListed(ctx context.Context, d *pb.DurableEntry) error {
 }
 
 func (s *salvage) checkBundles(ctx context.Context, d *pb.DurableEntry, record *pb.Record) error {
-	lacking, err := ledger.MissingBundles(ctx, s.st, d.Dir, record)
+	lacking, err := ledger.SpoiledBundles(ctx, s.st, d.Dir, record)
 	if err == nil && len(lacking) > 0 {
 		d.Lost, d.LostBundle, d.Bad = true, record.Bundles[lacking[0]].Id, lacking
 	}
@@ -229,7 +246,7 @@ func (s *salvage) checkBundles(ctx context.Context, d *pb.DurableEntry, record *
 
 func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	entry := s.entry
-	record, err := readManifest(ctx, s.st, d)
+	record, err := ledger.FindManifest(ctx, s.st, d)
 	if record == nil {
 		return err
 	}
@@ -264,19 +281,9 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	entry.Tombstones = slices.DeleteFunc(entry.Tombstones, func(dir string) bool { return dir == d.Dir })
 	entry.Unfinished = slices.DeleteFunc(entry.Unfinished, func(u *pb.Unfinished) bool { return u.Id == d.Id })
 	if record.Pin && !slices.Contains(entry.Unpinned, d.Id) {
-		s.pin(d.Id, "")
-	} else if !s.damaged && !d.Lost {
-		s.pin(d.Id, foundNote)
+		pin(entry, d.Id, "")
+	} else if !d.Lost {
+		pin(entry, d.Id, catalog.FoundNote)
 	}
 	return nil
-}
-
-func (s *salvage) pin(id uint64, note string) {
-	if slices.Contains(s.entry.Pins, id) {
-		return
-	}
-	s.entry.Pins = append(s.entry.Pins, id)
-	if note != "" {
-		s.entry.PinNotes = append(s.entry.PinNotes, &pb.PinNote{Id: id, Text: note})
-	}
 }

@@ -24,7 +24,7 @@ func TestSalvageGoesBehindNoCheckpointThatTheLostEntryMadeDurable(t *testing.T) 
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "log", "000000000003"), []byte("KEDGE"), 0o600))
 
-	_, err := Salvage(t.Context(), w.Store, w.Rand, nil)
+	_, err := Salvage(t.Context(), w.Store, w.Rand, start, nil)
 	require.NoError(t, err)
 	look(t, w, 0)
 	cat := look(t, w, time.Hour).Claimed
@@ -53,7 +53,7 @@ func TestSalvageUndoesAResetWhoseFilesRemainOnlyIfABackupHasComeBack(t *testing.
 			require.NoError(t, exec.Command("cp", "-r", backup+"/.", dir).Run())
 		}
 
-		_, err := Salvage(t.Context(), w.Store, w.Rand, nil)
+		_, err := Salvage(t.Context(), w.Store, w.Rand, start, nil)
 		require.NoError(t, err)
 		entry, err = ledger.Read(t.Context(), w.Store)
 		require.NoError(t, err)

@@ -83,11 +83,11 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	change, err := cat.Decide(command, catalog.Reach{
 		Visible: (*pb.Checkpoint).Durable, Lost: (*pb.Checkpoint).Lost,
 		Whole: func(k *pb.Checkpoint) bool {
-			found, err := ledger.FindBundles(ctx, st, k.Dir, k.Record)
+			spoiled, err := ledger.SpoiledBundles(ctx, st, k.Dir, k.Record)
 			if err != nil {
 				unread = err
 			}
-			return !k.Lost() && len(k.Health.Bad) == 0 && !slices.Contains(found, false)
+			return !k.Lost() && len(k.Health.Bad) == 0 && len(spoiled) == 0
 		},
 		Where: " in the store, and one that only the nodes have needs running agents, as under `kedge run`",
 	})
@@ -104,6 +104,9 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 		if err = ledger.WriteManifest(ctx, st, k.Dir, k.Record); err == nil {
 			err = flush(ctx, st, cat, &pb.Entry{Op: &pb.Entry_Manifest{Manifest: change.ID}})
 		}
+		if err != nil {
+			err = fmt.Errorf("the rollback may still take effect, so give it again, or see whether `kedge list` calls it pending: %w", err)
+		}
 	case command.Verb == pb.Command_UNPIN && dispensable(cat, change.ID):
 		err = flush(ctx, st, cat, &pb.Entry{Op: &pb.Entry_Collect{Collect: change.ID}})
 	}
@@ -113,8 +116,10 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	if err := ledger.Sweep(ctx, st, cat.Stored, cat.Serial, cat.DirsInUse()); err != nil {
 		return 0, fmt.Errorf("the change is made, but the files that it frees are not all deleted yet, which the next agents will do: %w", err)
 	}
-	// The store may still be full, and the change stands.
-	_ = flush(ctx, st, cat, catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Swept_{Swept: &pb.Upkeep_Swept{Dirs: cat.Stored.Tombstones}}}))
+	// A tombstone that stayed in the log would condemn the files of a backup. The store may still be full, and the change stands.
+	if swept := cat.Stored.Tombstones; len(swept) > 0 {
+		_ = flush(ctx, st, cat, catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Swept_{Swept: &pb.Upkeep_Swept{Dirs: swept}}}), catalog.Mark())
+	}
 	_ = ledger.Reserve(ctx, st, cat.Stored)
 	return change.ID, nil
 }

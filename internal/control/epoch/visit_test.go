@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -48,7 +49,7 @@ func (j *job) drain(steps ...int64) (id uint64) {
 		record := &pb.Record{Job: "ocean", Size: 1, Step: step, Run: j.cat.Run.Origin, Bundles: []*pb.Bundle{{Id: id}}}
 		j.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record}}}, &pb.Entry{Op: &pb.Entry_Drain{Drain: &pb.Drain{Id: id}}})
 		dir := j.cat.Find(id).Dir
-		require.NoError(j, j.store.Put(j.Context(), ledger.BundleKey(dir, 0, id), strings.NewReader("data")))
+		require.NoError(j, j.store.Put(j.Context(), ledger.BundleKey(dir, 0, id), strings.NewReader("KEDGEBDL")))
 		require.NoError(j, ledger.WriteManifest(j.Context(), j.store, dir, record))
 		j.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: id}})
 		for _, old := range j.cat.Policy().Retained(catalog.Limits{Saved: 2, Durable: retention.Rule{Last: 2}}, (*pb.Checkpoint).Durable).Collect {
@@ -165,14 +166,15 @@ func TestACopyLosesNothingWheneverItsLogWasTaken(t *testing.T) {
 				require.ErrorContains(t, err, "kedge recover")
 			}
 			for _, needed := range []bool{logAt != dataAt, false} {
-				salvaged, err := Salvage(t.Context(), w.Store, w.Rand, nil)
+				salvaged, err := Salvage(t.Context(), w.Store, w.Rand, start, nil)
 				require.NoError(t, err)
 				require.Equal(t, needed, salvaged)
 			}
 			cat := nextAgents(t, dir)
 			require.NoError(t, ledger.Sweep(t.Context(), w.Store, cat.Stored, cat.Serial, cat.DirsInUse()))
 			require.Equal(t, before, bundles(t, dir))
-			require.Len(t, cat.Checkpoints, before)
+			require.Len(t, slices.DeleteFunc(slices.Clone(cat.Checkpoints), (*pb.Checkpoint).Lost), before)
+			require.Len(t, cat.Checkpoints, before+min(2, max(0, logAt-dataAt)), "those that are newer than the data may yet come")
 			if logAt != dataAt {
 				require.Len(t, cat.Next.Pins, before, "any of them may have been pinned")
 			}
@@ -235,7 +237,7 @@ func TestSalvageKeepsListingACheckpointWhoseDirectoryIsAway(t *testing.T) {
 	away := j.cat.Find(j.drain(10))
 	j.drain(20)
 	require.NoError(t, os.Rename(filepath.Join(j.dir, away.Dir), filepath.Join(t.TempDir(), "away")))
-	_, err := Salvage(t.Context(), j.store, newRand(), func() bool { return true })
+	_, err := Salvage(t.Context(), j.store, newRand(), start, func() bool { return true })
 	require.NoError(t, err)
 	entry, err := ledger.Read(t.Context(), j.store)
 	require.NoError(t, err)
@@ -249,7 +251,7 @@ func TestSalvageMendsTheManifestOfWhatItLists(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(copies[0]))
 	require.NoError(t, os.RemoveAll(filepath.Join(j.dir, "log")))
-	_, err = Salvage(t.Context(), watcher(t, j.dir, "b").Store, newRand(), nil)
+	_, err = Salvage(t.Context(), watcher(t, j.dir, "b").Store, newRand(), start, nil)
 	require.NoError(t, err)
 	require.FileExists(t, copies[0])
 }

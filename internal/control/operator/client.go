@@ -39,10 +39,10 @@ type Client struct {
 	Patience time.Duration
 
 	store   store.Store
+	tls     atomic.Pointer[tls.Config]
 	doubted atomic.Bool // a call to leader has timed out
 
 	mu     sync.Mutex
-	tls    *tls.Config
 	known  []string  // addresses from the last lease read
 	voters []string  // from the last status, which outdates the lease while the store is down
 	leader string    // its address, if it is known
@@ -159,7 +159,7 @@ func (c *Client) call(ctx context.Context, leader string, command *pb.Command) (
 func (c *Client) open(ctx context.Context, address string, kind rpc.Kind) (*rpc.Link, error) {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	return rpc.Open(ctx, address, c.tls, kind)
+	return rpc.Open(ctx, address, c.tls.Load(), kind)
 }
 
 // exchange sends a command and waits for its answer. Only a leader answers, and at once if the command is empty.
@@ -270,14 +270,13 @@ func (c *Client) look(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
 	errUnused := errors.New("no agent has used this store")
-	if c.tls == nil {
-		config, err := creds.Load(ctx, c.store)
-		if errors.Is(err, fs.ErrNotExist) {
-			return errUnused
-		} else if err != nil {
-			return err
-		}
-		c.tls = config
+	// The key may change between two allocations. One that has been purged is still that of any agents which are running.
+	if config, err := creds.Load(ctx, c.store); err == nil {
+		c.tls.Store(config)
+	} else if !errors.Is(err, fs.ErrNotExist) && (c.tls.Load() == nil || ctx.Err() != nil) {
+		return err
+	} else if c.tls.Load() == nil {
+		return errUnused
 	}
 	entry, err := ledger.Read(ctx, c.store)
 	if err != nil {

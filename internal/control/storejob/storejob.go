@@ -5,8 +5,6 @@ package storejob
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io/fs"
 	"math"
 	"slices"
 	"time"
@@ -139,10 +137,7 @@ func (j *Resume) Run(ctx context.Context, st store.Store) (err error) {
 	return err
 }
 
-// endsPerLook is enough to see that a checkpoint's files were emptied, and adds little to a wait at the job's end. The patrol reads them all.
-const endsPerLook = 8
-
-// Look lists the files of a checkpoint that should be whole in the store, and reads the ends of the first few.
+// Look finds out whether a checkpoint is whole in the store.
 type Look struct {
 	Dir        string
 	Record     *pb.Record
@@ -154,12 +149,7 @@ type Look struct {
 func (j *Look) Run(ctx context.Context, st store.Store) error {
 	ids, err := ledger.Manifests(ctx, st, j.Dir)
 	if j.NoManifest = !slices.Contains(ids, j.Record.Id); err == nil {
-		j.Missing, err = ledger.MissingBundles(ctx, st, j.Dir, j.Record)
-	}
-	for position := 0; err == nil && position < min(endsPerLook, len(j.Record.Bundles)); position++ {
-		if !slices.Contains(j.Missing, uint32(position)) && ledger.BundleSpoiled(ctx, st, j.Dir, j.Record, position) {
-			j.Missing = append(j.Missing, uint32(position))
-		}
+		j.Missing, err = ledger.SpoiledBundles(ctx, st, j.Dir, j.Record)
 	}
 	return err
 }
@@ -229,15 +219,14 @@ func (j *WriteManifest) settle(ctx context.Context, st store.Store) error {
 
 // ReadManifest looks again for a manifest that was missing or damaged.
 type ReadManifest struct {
+	Stored *pb.Ledger
 	Entry  *pb.DurableEntry
 	Record *pb.Record // the result; nil if it still is
 }
 
 // Run implements Job.
 func (j *ReadManifest) Run(ctx context.Context, st store.Store) (err error) {
-	if j.Record, err = ledger.ReadManifest(ctx, st, j.Entry); errors.Is(err, fs.ErrNotExist) || errors.Is(err, ledger.ErrDamaged) {
-		return nil
-	}
+	j.Record, err = ledger.FindListed(ctx, st, j.Stored, j.Entry)
 	return err
 }
 

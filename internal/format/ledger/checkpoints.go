@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"regexp"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -14,6 +16,9 @@ const (
 	fans           = 64              // directories in a drain's
 	resumedName    = "kedge-resumed" // an empty file beside bundles, whose writing synced their directory
 )
+
+// EpochSpan is how many IDs an epoch has. Its first is its number times this, plus 1.
+const EpochSpan = 1_000_000_000
 
 // What Kedge writes under checkpointsDir. Nothing else is ever deleted.
 var (
@@ -61,4 +66,30 @@ func ReadManifest(ctx context.Context, st store.Store, entry *pb.DurableEntry) (
 	}
 	addVersions(ctx, st, entry.Dir, record)
 	return record, nil
+}
+
+// FindManifest is ReadManifest, but returns nil for a manifest that is missing or damaged.
+func FindManifest(ctx context.Context, st store.Store, d *pb.DurableEntry) (*pb.Record, error) {
+	record, err := ReadManifest(ctx, st, d)
+	if errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return record, err
+}
+
+// FindListed is FindManifest for one of log's checkpoints. No restore takes one below the floor, so that must not hold
+// up the job. It counts as missing too if it cannot be read both before and after the store has given the log.
+func FindListed(ctx context.Context, st store.Store, log *pb.Ledger, d *pb.DurableEntry) (*pb.Record, error) {
+	record, err := FindManifest(ctx, st, d)
+	if err == nil || d.Id >= log.GetFloor() {
+		return record, err
+	}
+	for range 2 {
+		if _, err = ReadEntry(ctx, st, log.Number); err != nil {
+			return nil, err
+		} else if record, err = FindManifest(ctx, st, d); err == nil {
+			break
+		}
+	}
+	return record, ctx.Err()
 }

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -70,12 +69,16 @@ func FindBundles(ctx context.Context, st store.Store, dir string, record *pb.Rec
 // MissingBundles returns the positions of those of record's bundles that dir lacks.
 func MissingBundles(ctx context.Context, st store.Store, dir string, record *pb.Record) (positions []uint32, err error) {
 	found, err := FindBundles(ctx, st, dir, record)
+	return lacking(found), err
+}
+
+func lacking(found []bool) (positions []uint32) {
 	for position, there := range found {
 		if !there {
 			positions = append(positions, uint32(position))
 		}
 	}
-	return positions, err
+	return positions
 }
 
 // Resume returns the positions of the bundles that an interrupted drain has left in
@@ -125,52 +128,4 @@ func Unlisted(ctx context.Context, st store.Store, entry *pb.Ledger) (unlisted [
 		}
 	}
 	return unlisted, err
-}
-
-// Match fails with errcode.Unsafe if entry is older or newer than the checkpoints
-// beside it, as in a backup or in a copy that was made while the job ran. That
-// means nothing unless entry is still the newest afterwards.
-func Match(ctx context.Context, st store.Store, entry *pb.Ledger) error {
-	unlisted, err := Unlisted(ctx, st, entry)
-	if err != nil || len(unlisted) == 0 {
-		return err
-	}
-	last := entry.LastDrain
-	for _, dir := range Dirs(entry) {
-		d, _ := parseDrain(dir)
-		last = max(last, d.Number)
-	}
-	for _, d := range unlisted {
-		if d.Number > last {
-			return mismatch("the store's log is older than its data: it does not know of " + d.Dir)
-		}
-	}
-	location, err := st.Location(ctx)
-	if err != nil {
-		return err
-	}
-	for _, d := range entry.Durable {
-		if ids, err := Manifests(ctx, st, d.Dir); err != nil {
-			return err
-		} else if !d.Lost && !slices.Contains(ids, d.Id) {
-			return mismatch("the store's log does not match its data: it lists " + d.Dir + ", which is missing, and not " + unlisted[0].Dir)
-		}
-		// A copy may have got the newest manifest and not its bundles. The log's tombstones are then for the only whole checkpoints.
-		// Where the store has not moved, the nodes may have what is missing.
-		if location == entry.Location || d.Id != entry.Floor || d.Lost || len(d.Bad) > 0 {
-			continue
-		}
-		if record, _ := ReadManifest(ctx, st, d); record == nil {
-			continue // whoever loads it says why
-		} else if lacking, err := MissingBundles(ctx, st, d.Dir, record); err != nil {
-			return err
-		} else if len(lacking) > 0 {
-			return mismatch("the store's log does not match its data: it lists " + d.Dir + ", which lacks files, and not " + unlisted[0].Dir)
-		}
-	}
-	return nil
-}
-
-func mismatch(what string) error {
-	return errcode.New(errcode.Unsafe, "%s. Nothing was deleted. If the store is being copied, let that finish; otherwise run `kedge recover`, which rebuilds the log", what)
 }

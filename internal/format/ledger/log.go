@@ -108,7 +108,7 @@ func LastGood(ctx context.Context, st store.Store) (entry *pb.Ledger, top uint64
 // Append writes entry under its number, or fails with ErrFenced. Every leader of
 // an epoch gives a number the same contents, so finding the entry there is success.
 func Append(ctx context.Context, st store.Store, entry *pb.Ledger) error {
-	if err := markJob(ctx, st, entry); err != nil {
+	if err := unmarkJob(ctx, st, entry); err != nil {
 		return err
 	}
 	key, data := logKey(entry.Number), Encode(entry)
@@ -120,7 +120,10 @@ func Append(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 		return err
 	}
 	// This also syncs the directory, which whoever made key may not have lived to do.
-	return putSmall(ctx, st, key+twinSuffix, data)
+	if err := putSmall(ctx, st, key+twinSuffix, data); err != nil {
+		return err
+	}
+	return markJob(ctx, st, entry)
 }
 
 // MendEntry is MendManifest for an entry of the log that has been appended.
@@ -155,6 +158,15 @@ func Check(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 			return err
 		}
 	}
+}
+
+// HasGrown reports whether the log has an entry after top. It does not rely on a listing, which a client of NFS may have kept.
+func HasGrown(ctx context.Context, st store.Store, top uint64) (bool, error) {
+	if begun, err := isBegun(ctx, st, top+1); begun || err != nil {
+		return begun, err
+	}
+	now, err := Top(ctx, st)
+	return now > top, err
 }
 
 // isBegun asks for both copies of an entry at once, since neither is likely to be there.

@@ -21,6 +21,21 @@ func BundleSpoiled(ctx context.Context, st store.Store, dir string, record *pb.R
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, bundle.ErrCorrupt)
 }
 
+// SpoiledBundles returns the positions of those of record's bundles that dir lacks, or has only a part of. A checkpoint is whole if there are none.
+func SpoiledBundles(ctx context.Context, st store.Store, dir string, record *pb.Record) (positions []uint32, err error) {
+	good, err := FindBundles(ctx, st, dir, record)
+	if err == nil {
+		err = store.Each(st, len(good), func(position int) error {
+			good[position] = good[position] && !BundleSpoiled(ctx, st, dir, record, position)
+			return ctx.Err()
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return lacking(good), nil
+}
+
 // ManifestSpoiled reads a manifest and its copy, and reports whether either is.
 func ManifestSpoiled(ctx context.Context, st store.Store, dir string, id uint64) bool {
 	key := manifestKey(dir, id)

@@ -16,7 +16,8 @@ import (
 )
 
 // Sweep deletes old log entries, and the directories that are proven dispensable: stored has
-// a tombstone for them or has reset them, or they have no manifest and so were never committed.
+// a tombstone for them or its epoch has reset them, or they have no manifest and so were never committed.
+// What an earlier epoch has reset needs a tombstone too, since a backup may have brought it back.
 // Those in use stay, and drains after lastDrain are not the caller's to judge.
 func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uint64, inUse map[string]bool) error {
 	drains, err := Drains(ctx, st)
@@ -42,7 +43,7 @@ func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uin
 		names, err := st.List(ctx, d.Dir)
 		switch {
 		case err != nil:
-		case d.ID <= stored.ResetAt, !slices.ContainsFunc(names, manifestName.MatchString):
+		case d.ID <= stored.ResetAt && stored.ResetAt/EpochSpan >= stored.Epoch, !slices.ContainsFunc(names, manifestName.MatchString):
 			err = removeDrain(ctx, st, d.Dir, names)
 		case !slices.Contains(stored.Tombstones, d.Dir):
 		case d.ID < stored.Floor && d.ID > whole(d.Dir):

@@ -23,7 +23,7 @@ func Usable(ctx context.Context, st store.Store, d *pb.DurableEntry) bool {
 	if err != nil {
 		return false
 	}
-	if missing, err := MissingBundles(ctx, st, d.Dir, record); err != nil || len(missing) > 0 {
+	if missing, err := SpoiledBundles(ctx, st, d.Dir, record); err != nil || len(missing) > 0 {
 		return false
 	}
 	for position, b := range record.Bundles {

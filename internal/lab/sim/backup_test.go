@@ -41,7 +41,7 @@ func backUp(w *world) {
 			}
 		}
 		maps.Copy(w.taken, taken)
-		if _, err := epoch.Salvage(context.Background(), &storeClient{w: w}, w.rand, nil); err != nil {
+		if _, err := epoch.Salvage(context.Background(), &storeClient{w: w}, w.rand, w.now, nil); err != nil {
 			w.violate("the store cannot be recovered: %v", err)
 		}
 		w.excuse()

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"path/filepath"
 	"time"
-	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/ledger"
@@ -58,19 +57,10 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 }
 
 func (a *Agent) identify(ctx context.Context, st store.Store) (known knownStore, err error) {
-	if known.Location, err = st.Location(ctx); err != nil {
-		return known, err
-	}
-	if !utf8.ValidString(known.Location) {
-		return known, errcode.New(errcode.Invalid, "the store's path, %q, is not valid UTF-8: rename the directory, or give another --store", known.Location)
-	}
-	if err := setup.Check(ctx, st); err != nil {
+	if known.Location, err = setup.CheckForAgent(ctx, st); err != nil {
 		return known, err
 	}
 	if err := setup.CheckForSeveralNodes(known.Location); err != nil && a.config.Nodes > 1 {
-		return known, err
-	}
-	if err := setup.CheckServer(ctx, st, known.Location); err != nil {
 		return known, err
 	}
 	top, err := ledger.Top(ctx, st)
@@ -79,6 +69,12 @@ func (a *Agent) identify(ctx context.Context, st store.Store) (known knownStore,
 	}
 	if known.hasJob, err = ledger.HasJobMark(ctx, st); err != nil {
 		return known, err
+	}
+	if !known.hasJob && !known.isNew { // earlier releases left no mark
+		entry, _, err := ledger.LastGood(ctx, st)
+		if known.hasJob = ledger.HasSaved(entry); err != nil {
+			return known, err
+		}
 	}
 	if known.credentials, err = creds.Ensure(ctx, st); err != nil {
 		return known, err
@@ -94,7 +90,11 @@ func (a *Agent) mount(known knownStore) (records string, err error) {
 		return a.held.Mount(origin.Name())
 	}
 	for _, home := range a.held.Disk.Undrained(origin.Name()) {
-		if !known.hasJob && setup.OriginOf(home).Location == origin.Location {
+		switch theirs := setup.OriginOf(home).Location; {
+		case known.hasJob && creds.IsMakeshift(origin.Identity) && (theirs == origin.Location || theirs == ""): // release 0.3.0 noted none
+			return "", errcode.New(errcode.Invalid, "the store %s has lost its identity, and %s may have later work of its job. If that is this job's, "+
+				"rename it to store-%s on each node; if not, delete it or move it out of --dir", origin.Location, home, origin.Name())
+		case !known.hasJob && theirs == origin.Location:
 			return "", errcode.New(errcode.Invalid, "this node has copies for an earlier store at %s, which may be the only ones of that job's last checkpoint. "+
 				"To go on with that job, mount its store or put it back; if it is gone, move the new store away and run `kedge recover --from` on %s. "+
 				"If that job is over, delete that directory on each node", origin.Location, home)

@@ -104,6 +104,24 @@ func checkContents(dir string, from origin) error {
 	return nil
 }
 
+// checkSummary fails unless the ranks' contents can show that an export is whole. A directory that was made by hand has no ID.
+func checkSummary(dir string, summary Summary) error {
+	if _, err := os.Stat(filepath.Join(dir, rankDir(summary.Ranks))); err == nil {
+		return notAsExported("%s has %s, but its %s gives only %d ranks", dir, rankDir(summary.Ranks), summaryName, summary.Ranks)
+	}
+	if !summary.Listed && summary.Bytes > 0 {
+		if err := checkTotal(dir, summary); err != nil {
+			return err
+		}
+	}
+	_, unwatched := os.Stat(watchedPart(dir, 0).Record) // that record lists its rank's files
+	if !summary.Listed && summary.ID != 0 && (unwatched != nil || summary.Ranks > 1) {
+		return errcode.New(errcode.Invalid, "%s lists no checksums, as an export by release 0.3.0 or earlier, so nothing shows that its files are of one checkpoint; "+
+			"export it again, or give --edited if you know that it is whole", dir)
+	}
+	return nil
+}
+
 // checkTotal is all that can be checked of an export by 0.3.0 or earlier, which listed nothing.
 func checkTotal(dir string, summary Summary) error {
 	var bytes int64

@@ -4,15 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/operator"
-	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/reader"
@@ -26,6 +22,9 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 		return c, unread
 	}
 	if !anyVoterListens(ctx, location) {
+		if unread == nil {
+			say("no leader answers, so this is from the store alone; the nodes may hold newer checkpoints")
+		}
 		return c, unread
 	}
 	leader, status, err := findReadyCluster(ctx, location, say)
@@ -40,6 +39,12 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 		return c, unread
 	}
 	defer leader.Close()
+	if err := undecided(status); err != nil && id == 0 {
+		if unread == nil {
+			c.Close()
+		}
+		return nil, err
+	}
 	meant := slices.DeleteFunc(status.Checkpoints, func(k *pb.CheckpointInfo) bool { return id == 0 && k.PassedOver || id != 0 && k.Id != id })
 	if len(meant) == 0 || unread == nil && meant[len(meant)-1].Id <= c.ID {
 		return c, unread
@@ -75,6 +80,16 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 	return reader.Open(ctx, location, id)
 }
 
+// undecided fails if a restore could not choose now either.
+func undecided(status *pb.Status) error {
+	if status.Fork != "" {
+		return errcode.New(errcode.Unreachable, "name a checkpoint by its ID, since %s", status.Fork)
+	} else if status.RollingBack {
+		return errcode.New(errcode.Unreachable, "a rollback has yet to take effect; wait for it with `kedge drain --wait`, or name a checkpoint by its ID")
+	}
+	return nil
+}
+
 func errLost(lost *pb.CheckpointInfo, all []*pb.CheckpointInfo) error {
 	for _, k := range slices.Backward(all) {
 		if k.State != "lost" {
@@ -108,27 +123,7 @@ func anyVoterListens(ctx context.Context, location string) bool {
 		return false
 	}
 	defer st.Close()
-	entry, err := ledger.Read(ctx, st)
-	if err != nil {
-		return false
-	}
-	// A copy's lease names the original's cluster. A bucket at another address may be the original.
-	if here, err := st.Location(ctx); err != nil || here != entry.Location && !store.OnAnotherServer(here, entry.Location) {
-		return false
-	}
-	lease, _ := ledger.ReadLease(ctx, st, entry) // with none, nobody is known to ask
-	var knocks sync.WaitGroup
-	var answered atomic.Bool
-	for _, address := range lease.GetAddresses() {
-		knocks.Go(func() {
-			if conn, err := net.DialTimeout("tcp", address, knockWait); err == nil {
-				answered.Store(true)
-				conn.Close()
-			}
-		})
-	}
-	knocks.Wait()
-	return answered.Load()
+	return operator.Knock(ctx, st) == operator.Listening
 }
 
 func findCluster(ctx context.Context, location string) (*operator.Client, *pb.Status, error) {

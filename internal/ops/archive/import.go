@@ -18,8 +18,11 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/ops/notice"
+	"halyard.example/kedge/internal/store"
 )
 
 // ImportOptions name the files to import: an export in Dir, or patterns.
@@ -45,7 +48,7 @@ type input struct {
 // Import commits files as one checkpoint, and waits until it is durable. Each
 // process takes an equal share of the ranks.
 func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
-	in, err := o.input(p)
+	in, err := o.input()
 	if err != nil {
 		return Summary{}, err
 	}
@@ -73,8 +76,8 @@ func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 	if err != nil {
 		return Summary{}, fmt.Errorf("an import needs running agents, as under `kedge run`: %w", err)
 	}
-	leader.Close()
-	if run := status.Run; run.GetConnected() > 0 && !run.Ended && run.Id != p.run {
+	defer leader.Close()
+	if run := status.Run; run.GetConnected() > 0 && !run.Ended && run.Id != p.run || launchedWithout(ctx, leader.Store(), status) {
 		return Summary{}, errcode.New(errcode.Unsafe, "the job is running, and an import would replace that run; stop it first, with `kedge halt`")
 	}
 	if n := len(status.Checkpoints); n > 0 && !o.Force {
@@ -85,6 +88,15 @@ func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 		sockets = socketsHere(status)
 	}
 	return interruptible(ctx, func() (Summary, error) { return commit(p, in.Summary, shards, sockets, flagsFor(o.Pin, o.Force)) })
+}
+
+// launchedWithout reports whether a `kedge run` has the job, and did not start this command. Its script may have no rank connected between two saves.
+func launchedWithout(ctx context.Context, st store.Store, status *pb.Status) bool {
+	if !status.Supervised || rankenv.Launched() != "" {
+		return false
+	}
+	told, err := notice.Last(ctx, st) // that command may have ended a moment ago
+	return err != nil || told == nil || told.State == notice.Running || told.State == notice.Waiting
 }
 
 // descriptorsPerRank is more than an open client holds.
@@ -184,14 +196,14 @@ func repeated(sources []source) string {
 	return ""
 }
 
-func (o ImportOptions) input(p Process) (in input, err error) {
+func (o ImportOptions) input() (in input, err error) {
 	switch patterns := len(o.Regions) + len(o.Files); {
 	case o.Dir != "" && (patterns > 0 || o.Ranks != 0):
 		return in, errcode.New(errcode.Invalid, "give either the directory of an export, or --region, --file and --ranks; quote a pattern so that it stays one word")
 	case o.Dir != "":
 		in.Summary, err = readSummary(o.Dir)
-		if err == nil && !in.Listed && !o.Edited && in.Bytes > 0 && p.Index == 0 {
-			err = checkTotal(o.Dir, in.Summary)
+		if err == nil && !o.Edited {
+			err = checkSummary(o.Dir, in.Summary)
 		}
 		// The pin that keeps a launch from such a set is not part of an export.
 		if doubt := watchedPart(o.Dir, 0).Doubt(); err == nil && doubt != "" && !o.Edited {

@@ -30,7 +30,7 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 			visitor.SkipLease()
 		} else if !vacant {
 			var answer *pb.Answer
-			if answer, unasked = c.client.Do(ctx, command); errcode.CodeOf(unasked) != errcode.NoAgent || ctx.Err() != nil {
+			if answer, unasked = c.client.Change(ctx, command); errcode.CodeOf(unasked) != errcode.NoAgent || ctx.Err() != nil {
 				return answer, unasked
 			}
 		}

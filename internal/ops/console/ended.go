@@ -2,13 +2,8 @@ package console
 
 import (
 	"context"
-	"errors"
-	"net"
-	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
-	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/store"
 )
@@ -20,25 +15,5 @@ func agentsEnded(ctx context.Context, st store.Store) bool {
 	if told == nil || told.State == notice.Running || told.State == notice.Waiting {
 		return false
 	}
-	entry, err := ledger.Read(ctx, st)
-	if err != nil {
-		return false
-	}
-	lease, err := ledger.ReadLease(ctx, st, entry)
-	if err != nil {
-		return false
-	}
-	var dials errgroup.Group
-	for _, address := range lease.Addresses {
-		dials.Go(func() error {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			if err == nil {
-				return errors.Join(errors.New("an agent listens"), conn.Close())
-			} else if errors.Is(err, syscall.ECONNREFUSED) {
-				return nil
-			}
-			return err
-		})
-	}
-	return dials.Wait() == nil
+	return operator.Knock(ctx, st) == operator.Refusing
 }

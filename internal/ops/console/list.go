@@ -44,12 +44,18 @@ func (c *Console) doOrRead(ctx context.Context, command *pb.Command, storeOnly b
 	}
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
-	all, err := stored.List(ctx, c.client.Store())
+	listing, err := stored.Read(ctx, c.client.Store())
 	if err != nil {
 		return nil, timedOut(ctx, err)
 	}
-	if !storeOnly {
+	all := listing.Checkpoints
+	if storeOnly { // the job may be running, with its pins on their way
+		all = slices.DeleteFunc(slices.Clone(all), func(k *stored.Checkpoint) bool { return !k.InStore() })
+	} else {
 		c.remark("no leader answers, so this is from the store alone; the nodes' disks may hold newer checkpoints")
+	}
+	for _, doubt := range listing.Doubts() {
+		c.remark("%s", doubt)
 	}
 	answer, err := read(ctx, all)
 	return answer, timedOut(ctx, err)

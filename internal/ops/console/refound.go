@@ -25,7 +25,7 @@ func (c *Console) Refound(ctx context.Context, home string) error {
 	if err != nil {
 		return timedOut(ctx, err)
 	}
-	if exists, err := ledger.Exists(ctx, st); err != nil {
+	if exists, _, err := ledger.Exists(ctx, st); err != nil {
 		return timedOut(ctx, err)
 	} else if exists {
 		return errcode.New(errcode.Invalid, "%s has a log, so leave out --from; if it is a new store that was made by mistake, move it away first", location)

@@ -6,6 +6,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/store/creds"
 	"halyard.example/kedge/internal/store/setup"
@@ -23,10 +24,15 @@ func (c *Console) Rekey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	inUse := errcode.New(errcode.Unsafe, "agents are still using the store, so nothing was changed: stop them first, or copy their key from one of their nodes")
+	// Those that have lost the store keep no lease, and agents with another key could not tell them that they are replaced.
+	if operator.Knock(ctx, st) == operator.Listening {
+		return inUse
+	}
 	if err = epoch.NewVisitor(st).Fence(ctx, rekey); errors.Is(err, ledger.ErrFenced) {
 		return errcode.New(errcode.Unsafe, "agents have started meanwhile, and may have the old key: stop them, and run this again")
 	} else if errcode.CodeOf(err) == errcode.NoAgent {
-		return errcode.New(errcode.Unsafe, "agents are still using the store, so nothing was changed: stop them first, or copy their key from one of their nodes")
+		return inUse
 	} else if err != nil {
 		return timedOut(ctx, err)
 	}

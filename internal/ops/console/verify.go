@@ -10,6 +10,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
 	"halyard.example/kedge/internal/ops/plainjson"
@@ -27,6 +28,9 @@ func (c *Console) Verify(ctx context.Context, id uint64, storeOnly bool) error {
 		return err
 	}
 	verdict := judge(answer)
+	if verdict == nil && len(answer.Checkpoints) == 0 {
+		verdict = c.judgeEmpty(ctx)
+	}
 	return cmp.Or(c.print(map[string]any{
 		"ok": verdict == nil, "checkpoints": plainjson.Array(answer.Checkpoints), "findings": plainjson.Array(answer.Findings),
 	}, verifyText(answer)), verdict)
@@ -94,10 +98,23 @@ func (c *Console) logFindings(ctx context.Context, found []uint64, damage []*pb.
 	}
 }
 
+// judgeEmpty fails unless it is right that there are no checkpoints.
+func (c *Console) judgeEmpty(ctx context.Context) error {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	entry, err := ledger.Read(ctx, c.client.Store())
+	if ledger.HasSaved(entry) {
+		return errcode.New(errcode.Unreachable, "the job has saved, but none of its checkpoints is in reach; start agents on the nodes that saved them, or put the store's files back")
+	}
+	return timedOut(ctx, err)
+}
+
 func judge(answer *pb.Answer) error {
-	var left, lost int
+	var left, unread, lost int
 	for _, f := range answer.Findings {
-		if !f.Mended {
+		if f.Unread {
+			unread++
+		} else if !f.Mended {
 			left++
 		}
 	}
@@ -112,6 +129,8 @@ func judge(answer *pb.Answer) error {
 		return errcode.New(errcode.Lost, "%s lost; %s", health.Count(lost, "checkpoint"), next)
 	case left > 0:
 		return errcode.New(errcode.Lost, "%s not mended; with its agents running, a node's good copy can mend another, and %s", health.Count(left, "finding"), next)
+	case unread > 0:
+		return errcode.New(errcode.Unreachable, "no damage was found, but %s could not be read; verify again once `kedge status` shows the nodes and the store to be well", health.Count(unread, "file"))
 	}
 	return nil
 }

@@ -129,7 +129,7 @@ func (c Config) domain(listed bool) Finding {
 
 // roster judges the domains of the last cluster that used the store, if any did.
 func roster(ctx context.Context, st store.Store) []Finding {
-	entry, err := ledger.Read(ctx, st)
+	entry, err := ledger.ReadView(ctx, st)
 	if err != nil {
 		return []Finding{fail("store log", err.Error(), "if it is damaged, `kedge recover` goes on from the entry before")}
 	}

@@ -17,8 +17,10 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
@@ -37,7 +39,10 @@ const (
 
 // nearest returns path, or its nearest parent that exists. Kedge would create the rest.
 func nearest(path string) string {
-	for path = filepath.Clean(path); ; path = filepath.Dir(path) {
+	if abs, err := vfs.Abs(path); err == nil {
+		path = abs
+	}
+	for ; ; path = filepath.Dir(path) {
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
 			return path
 		}
@@ -50,6 +55,9 @@ func (c Config) disk(ctx context.Context) []Finding {
 	}
 	const fix = "give --dir a writable directory on this node's own disk"
 	dir := cmp.Or(c.Dir, "/var/tmp")
+	if err := vfs.CheckOwn(dir, vfs.Shared); errcode.CodeOf(err) == errcode.Denied {
+		return []Finding{fail("disk", err.Error(), fix)}
+	}
 	// A directory of its own, because an agent may hold the lock on dir.
 	scratch, err := os.MkdirTemp(nearest(dir), scratchPrefix)
 	if err != nil {
@@ -109,19 +117,35 @@ func (c Config) store(ctx context.Context) []Finding {
 	if err := store.Probe(ctx, st); err != nil {
 		return append(found, fail("store write", err.Error(), fix))
 	}
-	if _, err := creds.Load(ctx, st); errors.Is(err, creds.ErrOtherKey) {
-		found = append(found, fail("store key", err.Error(), "give this node the file that the job's other nodes have"))
-	}
+	found = append(found, c.admission(ctx)...)
 	write, read, work, err := c.exercise(ctx, st)
 	if err != nil {
 		return append(found, fail("store write", err.Error(), fix))
 	}
 	found = append(found, measured("store write", write, c.State, "from this node", "its state"), measured("store read", read, c.State, "to this node", "its state"),
 		c.onAllCores(storeWorkCheck, work, "to verify and hand to the store"))
-	if location == filepath.Clean(c.Store) || location == c.Store {
+	if store.SameName(location, c.Store) {
 		found = append(found, roster(ctx, st)...)
 	}
 	return found
+}
+
+// admission makes the checks with which an agent begins. The measurements may have been of the nearest directory that exists.
+func (c Config) admission(ctx context.Context) []Finding {
+	st, err := store.Open(c.Store)
+	if err == nil {
+		defer st.Close()
+		_, err = setup.CheckForAgent(ctx, st)
+	}
+	if err != nil {
+		return []Finding{fail("store", err.Error(), "no agent starts until that is mended")}
+	}
+	if err := creds.Check(ctx, st); errors.Is(err, creds.ErrOtherKey) {
+		return []Finding{fail("store key", err.Error(), "give this node the file that the job's other nodes have")}
+	} else if err != nil {
+		return []Finding{fail("store key", err.Error(), "no agent starts until that is mended")}
+	}
+	return nil
 }
 
 // staging only warns, because a job that protects memory and writes no files needs no room there.

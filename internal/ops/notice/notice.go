@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 // The states of a job.
@@ -37,6 +38,9 @@ func Post(ctx context.Context, st store.Store, last *pb.Status, state, reason st
 
 // PostWith is Post for a launcher that has more to say. It fills in the notice's time, run and ID.
 func PostWith(ctx context.Context, st store.Store, last *pb.Status, n *pb.Notice) error {
+	if err := setup.Check(ctx, st); err != nil { // the write would make a directory where a store has been moved away
+		return err
+	}
 	entry, err := ledger.Read(ctx, st)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@
 package stored
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,11 @@ type Checkpoint struct {
 }
 
 func newestEntry(ctx context.Context, st store.Store) (*pb.Ledger, error) {
-	entry, err := ledger.Read(ctx, st)
+	return used(ledger.Read(ctx, st))
+}
+
+// used explains a log that could not be read, or that has nothing in it.
+func used(entry *pb.Ledger, err error) (*pb.Ledger, error) {
 	switch {
 	case errors.Is(err, ledger.ErrDamaged):
 		return nil, errcode.New(errcode.Lost, "%w: run `kedge recover` to go on from the entry before", err)
@@ -46,18 +51,33 @@ func newestEntry(ctx context.Context, st store.Store) (*pb.Ledger, error) {
 	return entry, nil
 }
 
+// Listing is all that the store alone tells of a job.
+type Listing struct {
+	ledger.View
+	// Checkpoints are the durable ones, and the pins that the log names and the store lacks, oldest first.
+	Checkpoints []*Checkpoint
+	Missed      []*pb.MissedPin
+}
+
 // List returns the durable checkpoints, oldest first.
 func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
-	entry, err := newestEntry(ctx, st)
+	listing, err := Read(ctx, st)
+	return slices.DeleteFunc(listing.Checkpoints, func(k *Checkpoint) bool { return !k.InStore() }), err
+}
+
+// Read fails with errcode.Unsafe if the store's log does not match its data.
+func Read(ctx context.Context, st store.Store) (Listing, error) {
+	view, err := ledger.ReadView(ctx, st)
+	entry, err := used(view.Ledger, err)
 	if err != nil {
-		return nil, err
+		return Listing{}, err
 	}
 	var all []*Checkpoint
 	manifests := map[uint64]*pb.Record{}
 	for _, d := range entry.Durable {
-		r, err := ledger.ReadManifest(ctx, st, d)
-		if err != nil && !isDamage(err) {
-			return nil, err
+		r, err := ledger.FindListed(ctx, st, entry, d)
+		if err != nil {
+			return Listing{}, err
 		}
 		k := &Checkpoint{dir: d.Dir, record: r, bundles: r.GetBundles(), Info: &pb.CheckpointInfo{
 			Id: d.Id, Step: r.GetStep(), State: "durable", Pinned: slices.Contains(entry.Pins, d.Id), PassedOver: d.PassedOver,
@@ -68,12 +88,12 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 		for _, b := range k.bundles {
 			k.Info.Bytes += b.Bytes
 		}
-		if err != nil {
-			k.flaw = err.Error()
+		if r == nil {
+			k.flaw = "its manifest in " + d.Dir + " is missing, damaged or unreadable"
 		} else {
 			manifests[d.Id] = r
 		}
-		if d.Lost || len(d.Bad) > 0 || err != nil {
+		if d.Lost || len(d.Bad) > 0 || r == nil {
 			k.Info.State = "lost"
 		}
 		all = append(all, k)
@@ -85,8 +105,36 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 			k.Info.KeptFor = kept.Why(k.Info.Id)
 		}
 	}
-	return all, ledger.MatchAtRest(ctx, st, entry)
+	for _, id := range entry.Pins {
+		if cat.Find(id) == nil {
+			all = append(all, &Checkpoint{
+				Info: &pb.CheckpointInfo{Id: id, State: "lost", Pinned: true, PinNote: catalog.PinNote(entry, id)},
+				flaw: "this pin has not reached the store, so only the nodes that saved it can have it",
+			})
+		}
+	}
+	slices.SortFunc(all, func(a, b *Checkpoint) int { return cmp.Compare(a.Info.Id, b.Info.Id) })
+	return Listing{view, all, cat.MissedPins()}, nil
 }
+
+// Doubts returns a sentence for each thing that is still to happen to the store.
+func (l Listing) Doubts() (all []string) {
+	if err := l.Unsettled(); err != nil {
+		all = append(all, err.Error())
+	}
+	for _, k := range l.Checkpoints {
+		if !k.InStore() {
+			all = append(all, fmt.Sprintf("the store lacks the pin %d; `kedge drain --wait` brings it there, with agents on the nodes that saved it", k.Info.Id))
+		}
+	}
+	for _, m := range l.Missed {
+		all = append(all, fmt.Sprintf("the pin of step %d is not known to have been saved; `kedge unpin --missed` gives it up", m.Step))
+	}
+	return all
+}
+
+// InStore is false for a pin that only the nodes can have.
+func (k *Checkpoint) InStore() bool { return k.dir != "" }
 
 // Rule returns the store's rule for durable checkpoints; it is empty if the store has none yet.
 func Rule(ctx context.Context, st store.Store) (string, error) {
@@ -94,9 +142,9 @@ func Rule(ctx context.Context, st store.Store) (string, error) {
 	return entry.GetKeepRule(), err
 }
 
-// Look returns a finding for each of k's bundles whose file is missing. It reads none.
+// Look returns a finding for each of k's bundles whose file is missing or cut short.
 func (k *Checkpoint) Look(ctx context.Context, st store.Store) (findings []*pb.Finding, err error) {
-	missing, err := ledger.MissingBundles(ctx, st, k.dir, &pb.Record{Bundles: k.bundles})
+	missing, err := ledger.SpoiledBundles(ctx, st, k.dir, &pb.Record{Bundles: k.bundles})
 	for _, position := range missing {
 		findings = append(findings, &pb.Finding{Id: k.Info.Id, Bundle: k.bundles[position].Id})
 	}
@@ -139,7 +187,7 @@ func Retired(ctx context.Context, st store.Store, all []*Checkpoint) (ids []uint
 		return nil, err
 	}
 	for _, k := range all {
-		if !slices.ContainsFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.Id == k.Info.Id }) {
+		if k.InStore() && !slices.ContainsFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.Id == k.Info.Id }) {
 			ids = append(ids, k.Info.Id)
 		}
 	}

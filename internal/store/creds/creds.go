@@ -6,9 +6,11 @@ package creds
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -93,6 +95,17 @@ func Ensure(ctx context.Context, s store.Store) (*tls.Config, error) {
 	return config, vaultOf(s).check(ctx, config.Certificates[0])
 }
 
+// Check fails as Ensure would for the credentials that the store has, and makes none.
+func Check(ctx context.Context, s store.Store) error {
+	config, err := Load(ctx, s)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return vaultOf(s).check(ctx, config.Certificates[0])
+}
+
 func create(ctx context.Context, s store.Store) (*tls.Config, error) {
 	if err := vaultOf(s).create(ctx); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("create credentials: %w", err)
@@ -128,12 +141,30 @@ func decode(file []byte) (tls.Certificate, error) {
 	return cert, err
 }
 
-func generate() ([]byte, error) {
+func newCertificate() (tls.Certificate, error) {
 	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return mtls.Certificate(key)
+}
+
+// reissue returns a certificate for the credentials that have cert's key. Each is different, since one may have to stand in for its store's identity.
+func reissue(cert tls.Certificate) ([]byte, error) {
+	template, err := x509.ParseCertificate(cert.Certificate[0])
 	if err != nil {
 		return nil, err
 	}
-	cert, err := mtls.Certificate(key)
+	template.SerialNumber = nil // for a random one
+	template.RawSubject, template.Subject = nil, pkix.Name{CommonName: keyOnly}
+	return x509.CreateCertificate(rand.Reader, template, template, template.PublicKey, cert.PrivateKey)
+}
+
+func generate() ([]byte, error) {
+	cert, err := newCertificate()
+	if err == nil {
+		cert.Certificate[0], err = reissue(cert)
+	}
 	if err != nil {
 		return nil, err
 	}

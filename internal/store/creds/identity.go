@@ -14,7 +14,7 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// identityKey holds the store's first certificate, which is no secret.
+// identityKey holds a certificate that stands for the store, and is no secret.
 const identityKey = "identity.pem"
 
 // Identity returns bytes that differ for a new store in the same place, and outlast a change of
@@ -33,7 +33,12 @@ func Identity(ctx context.Context, s store.Store, config *tls.Config) ([]byte, e
 	identity := entry.Identity
 	if block, _ := pem.Decode(file); len(identity) == 0 && block != nil && signsItself(block.Bytes) {
 		identity = block.Bytes
-	} else if len(identity) == 0 {
+	} else if len(identity) == 0 && entry.Number == 0 {
+		if identity, err = ledger.FirstIdentity(ctx, s); err != nil {
+			return nil, fmt.Errorf("read the store's identity: %w", err)
+		}
+	}
+	if len(identity) == 0 { // up to release 0.5.0, it was the store's first certificate
 		identity = config.Certificates[0].Certificate[0]
 	}
 	// Racing agents all write the same, but not by Put: GlusterFS deadlocks if several nodes rename to one name at once.
@@ -45,6 +50,24 @@ func Identity(ctx context.Context, s store.Store, config *tls.Config) ([]byte, e
 		_ = s.Create(ctx, identityKey, right)
 	}
 	return identity, nil
+}
+
+// NewIdentity returns one for a new store. Nobody keeps its key.
+func NewIdentity() ([]byte, error) {
+	cert, err := newCertificate()
+	if err != nil {
+		return nil, err
+	}
+	return cert.Certificate[0], nil
+}
+
+// keyOnly is the name on the certificates of credentials, which it was not while a store's first was also its identity.
+const keyOnly = "kedge cluster"
+
+// IsMakeshift reports whether an identity was taken from the credentials, because the store had lost its own.
+func IsMakeshift(identity []byte) bool {
+	cert, err := x509.ParseCertificate(identity)
+	return err == nil && cert.Subject.CommonName == keyOnly
 }
 
 func signsItself(der []byte) bool {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -25,7 +27,8 @@ const (
 // Keep is for the leader, until ctx ends. Sites purge old files from the file
 // systems that stores are on, and without this one no command or restarted agent
 // can reach the job. So Keep rewrites it now and then, and puts it back if it goes.
-func Keep(ctx context.Context, s store.Store, config *tls.Config, log *slog.Logger) {
+// It writes only to a store that has own, an entry of the leader's epoch.
+func Keep(ctx context.Context, s store.Store, own *pb.Ledger, config *tls.Config, log *slog.Logger) {
 	vault := vaultOf(s)
 	key, ours, err := vault.stored(config.Certificates[0])
 	if err != nil {
@@ -37,14 +40,14 @@ func Keep(ctx context.Context, s store.Store, config *tls.Config, log *slog.Logg
 		// A store that is away is reported by others, and asked again next time.
 		switch stored, err := s.Get(ctx, key); {
 		case errors.Is(err, fs.ErrNotExist):
-			if s.Create(ctx, key, ours) == nil {
+			if ledger.Check(ctx, s, own) == nil && s.Create(ctx, key, ours) == nil {
 				log.Warn("the credentials had been deleted from the store, and are back; exempt the store from purges", "file", key)
 			}
 		case bytes.Equal(stored, ours):
 			if path := vault.putBack(ctx, config.Certificates[0]); path != "" {
 				log.Warn("the cluster's key had been deleted, and is back", "file", path)
 			}
-			if time.Since(refreshed) > refreshInterval && refresh(ctx, s, config, key, ours) == nil {
+			if time.Since(refreshed) > refreshInterval && ledger.Check(ctx, s, own) == nil && refresh(ctx, s, config, key, ours) == nil {
 				refreshed = time.Now()
 			}
 		}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
 )
 
 func TestPurgedCredentials(t *testing.T) {
@@ -23,7 +25,7 @@ func TestPurgedCredentials(t *testing.T) {
 		original, err := os.ReadFile(path)
 		require.NoError(t, err)
 		ctx, stopLeader := context.WithCancel(t.Context())
-		go Keep(ctx, s, running, slog.New(slog.DiscardHandler))
+		go Keep(ctx, s, &pb.Ledger{}, running, slog.New(slog.DiscardHandler))
 
 		require.NoError(t, os.Remove(path))
 		restarted, err := Ensure(t.Context(), s)

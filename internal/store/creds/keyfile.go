@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -84,7 +83,7 @@ func (k keyFile) ensure(ctx context.Context) (tls.Certificate, error) {
 	return k.read(ctx)
 }
 
-// certify returns a certificate for the file's key. Each is different, since a store's first becomes its identity.
+// certify returns a certificate for the file's key.
 func (k keyFile) certify(ctx context.Context) ([]byte, error) {
 	cert, err := k.ensure(ctx)
 	if err == nil {
@@ -93,9 +92,7 @@ func (k keyFile) certify(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	template := *cert.Leaf
-	template.SerialNumber = nil // for a random one
-	der, err := x509.CreateCertificate(rand.Reader, &template, &template, template.PublicKey, cert.PrivateKey)
+	der, err := reissue(cert)
 	return encodeCertificate(der), err
 }
 

@@ -14,7 +14,7 @@ func TestAStoreOnWhichTwoNodesCreatedTheCredentialsIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	first, err := Ensure(t.Context(), s)
 	require.NoError(t, err)
-	require.NoError(t, ledger.Begin(t.Context(), s))
+	require.NoError(t, ledger.Begin(t.Context(), s, nil))
 	require.NoError(t, s.Delete(t.Context(), Key))
 	_, err = Ensure(t.Context(), s)
 	require.NoError(t, err)

@@ -7,16 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 )
 
-// traces are the names at the top of a store that has been used. A purge of files leaves the directories.
-var traces = []string{"certificate.pem", "checkpoints/", "credentials.pem", "identity.pem", "lease/", "log/", "reserve/"}
+// ownName matches every name that Kedge gives to something at the top of a store. A purge of files leaves the directories.
+var ownName = regexp.MustCompile(`^((certificate|credentials|identity)\.pem|checkpoints|checkpoints-apart|input|job|lease|log|notice|outputs-[0-9a-f]{16}|reserve|unheard-pins)/?$`)
 
 // ErrUsed is in the error of an Init that has found a store, or what is left of one.
 var ErrUsed = errors.New("nothing was changed")
@@ -30,12 +32,19 @@ func Init(ctx context.Context, st store.Store) error {
 	case p.hasLog:
 		return p.taken()
 	case len(p.traces) > 0:
-		return errcode.New(errcode.Invalid, "%w, since %s", ErrUsed, p.purged())
+		return errcode.New(errcode.Invalid, "%w, since %s; those names must be free even if the files are your own", ErrUsed, p.purged())
+	}
+	if err := checkMounted(p.location); err != nil {
+		return err
 	}
 	if err := store.Probe(ctx, st); err != nil {
 		return err
 	}
-	if err = ledger.Begin(ctx, st); errors.Is(err, fs.ErrExist) {
+	identity, err := creds.NewIdentity()
+	if err != nil {
+		return err
+	}
+	if err = ledger.Begin(ctx, st, identity); errors.Is(err, fs.ErrExist) {
 		return p.taken()
 	}
 	return err
@@ -54,8 +63,10 @@ func InitAt(ctx context.Context, location string) error {
 // Check fails unless there is a store. The code is errcode.Unsafe if its log can be rebuilt from its checkpoints.
 func Check(ctx context.Context, st store.Store) error {
 	p, err := survey(ctx, st)
-	if err != nil || p.hasLog {
+	if err != nil || p.used {
 		return err
+	} else if p.hasLog {
+		return p.checkIfNew(ctx, st)
 	} else if len(p.traces) == 0 {
 		return errcode.New(errcode.Invalid, "there is no store at %s. If the job has ever saved, the path may be wrong, or its file system not mounted; "+
 			"if its files are gone, %s. For a new job, run `kedge init` on that path first, once", p.location, waysBack)
@@ -66,12 +77,26 @@ func Check(ctx context.Context, st store.Store) error {
 	return errcode.New(errcode.Invalid, "%s", p.purged())
 }
 
+// checkIfNew fails if the log calls the store new beside the directories of drains. A store was then copied over a new one, and purged.
+func (p place) checkIfNew(ctx context.Context, st store.Store) error {
+	drains, err := ledger.Drains(ctx, st)
+	if err != nil || len(drains) == 0 {
+		return err
+	}
+	if top, err := ledger.Top(ctx, st); err != nil || top > 0 { // its first agents have been quick
+		return err
+	}
+	return errcode.New(errcode.Invalid, "%s has %s but no entry in its log, as after a purge of its files. To go on with that job, %s, once this store is moved away. "+
+		"For a new job, run `kedge init` on a new directory", p.location, drains[0].Dir, waysBack)
+}
+
 const waysBack = "put them back and run `kedge recover`, or go on from the nodes' copies with `kedge recover --from`"
 
 // place is what is found where a store is said to be.
 type place struct {
 	location string
 	hasLog   bool
+	used     bool     // the log has more than entry 0
 	traces   []string // if it has no log
 }
 
@@ -79,11 +104,11 @@ func survey(ctx context.Context, st store.Store) (p place, err error) {
 	if p.location, err = st.Location(ctx); err != nil {
 		return p, err
 	}
-	if p.hasLog, err = ledger.Exists(ctx, st); err != nil || p.hasLog {
+	if p.hasLog, p.used, err = ledger.Exists(ctx, st); err != nil || p.hasLog {
 		return p, err
 	}
 	names, err := st.List(ctx, "")
-	p.traces = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(traces, name) })
+	p.traces = slices.DeleteFunc(names, func(name string) bool { return !ownName.MatchString(name) })
 	return p, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/medium"
@@ -12,11 +13,33 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
+// CheckForAgent fails unless there is a store that an agent may use, and returns its location.
+func CheckForAgent(ctx context.Context, st store.Store) (location string, err error) {
+	if location, err = st.Location(ctx); err != nil {
+		return "", err
+	}
+	if !utf8.ValidString(location) {
+		return "", errcode.New(errcode.Invalid, "the store's path, %q, is not valid UTF-8: rename the directory, or give another --store", location)
+	}
+	if err := Check(ctx, st); err != nil {
+		return "", err
+	}
+	return location, CheckServer(ctx, st, location)
+}
+
 // CheckForSeveralNodes refuses a file system that passes the probe on each machine, and is known to fail between two. location has no links.
 func CheckForSeveralNodes(location string) error {
 	if filepath.IsAbs(location) && medium.Type(location) == "fuse.seaweedfs" {
 		return errcode.New(errcode.Invalid, "%s is on a `weed mount`, whose hard links are not exclusive between nodes, so two leaders could both write there: "+
 			"put the store of a job with several nodes on another file system", location)
+	}
+	return nil
+}
+
+// checkMounted refuses a place on a file system that is not mounted. The job's store may be there once it is.
+func checkMounted(location string) error {
+	if point := medium.Unmounted(location); point != "" {
+		return errcode.New(errcode.Invalid, "/etc/fstab lists %s, which is not mounted, so a store made at %s would hide behind it: mount it, or choose another place", point, location)
 	}
 	return nil
 }

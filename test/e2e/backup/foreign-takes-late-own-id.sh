@@ -12,7 +12,6 @@ stop a b; cp -a "$S" "$T/backup"
 start B "a b" --nodes 2; up 2
 play second "a b" 20 || no_setup "the second run: $(cat "$T/second")"
 stop a b; rm -rf "$S"; cp -a "$T/backup" "$S"
-op recover || no_setup "recover"
 start C "c e" --nodes 2 --drain-rate 10KB/s; up 2
 play third "c e" 30 || no_setup "the third run: $(cat "$T/third")"
 [ "$(saved_id third 30)" = "$(saved_id second 20)" ] || no_setup "the IDs differ"

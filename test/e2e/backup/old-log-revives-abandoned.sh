@@ -1,6 +1,6 @@
 #!/bin/bash
 # The store's log is copied while step 30 drains. The operator then rolls back to step 20, and the job saves steps 21 to 23 ahead of the slow store.
-# The log is replaced by the copy. New agents accept it, so nothing asks for `kedge recover`. The job resumes from the store's side, saves on, and moves to other nodes.
+# The log is replaced by the copy. The operator runs `kedge recover`, for which new agents would wait. The job resumes from the store's side, saves on, and moves to other nodes.
 # Wrong: the agents have made the abandoned step 30 the newest durable checkpoint, and the job resumes from it.
 # Right (promise 4): it resumes from step 20, whose rollback was durable and has its manifest in the store. With CONTROL=1 the log stays.
 . "$(dirname "$0")/../../lib/lib.sh" agents
@@ -20,7 +20,7 @@ stop a b
 start C "a b" --drain-rate 1KB/s
 play second "a b" 21 22 23 || no_setup "the third run: $(cat "$T/second")"
 stop a b
-[ -n "$CONTROL" ] || { rm -r "$S/log"; mv "$T/log" "$S/log"; }
+[ -n "$CONTROL" ] || { rm -r "$S/log"; mv "$T/log" "$S/log"; op recover || no_setup "recover"; }
 start D "a b" --drain-rate 1KB/s
 from=23; control || { from=20; choose 20; }
 play third "a b" 24 25 && [ "$(restored third)" = $from ] || no_setup "the fourth run: $(cat "$T/third")"

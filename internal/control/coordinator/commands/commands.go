@@ -118,6 +118,7 @@ func (d *Desk) DrainWishes() (wishes []storework.Wish) {
 func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s := d.reporter.Status(brief)
 	s.HaltUnixMs = d.haltUnixMs
+	s.Supervised = d.term.Since(d.supervised) < supervisedFor
 	d.handover.Describe(s, d.supervised)
 	for _, r := range d.requests {
 		if v := r.verification; v != nil {
@@ -193,8 +194,9 @@ func (d *Desk) start(r *request) (poll, error) {
 	case pb.Command_RECOVER:
 		return d.listOnceLookedAt(), nil
 	case pb.Command_PLAN_RESTORE:
-		plan, err := d.restores.Plan(command.AssumeDead)
-		return answer(&pb.Answer{Plan: plan}), err
+		return d.plan(command.AssumeDead), nil
+	case pb.Command_MARK:
+		return d.mark(), nil
 	case pb.Command_PIN, pb.Command_UNPIN, pb.Command_ROLLBACK, pb.Command_RESET, pb.Command_KEEP:
 		return d.change(command)
 	case pb.Command_DRAIN:

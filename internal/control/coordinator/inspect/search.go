@@ -56,7 +56,7 @@ func (in *Inspector) startSearch(k *pb.Checkpoint) *search {
 	switch {
 	case catalog.Unread(k):
 		s.running++
-		in.term.AskStore(&storejob.ReadManifest{Entry: &pb.DurableEntry{Id: k.Record.Id, Dir: k.Dir}})
+		in.term.AskStore(&storejob.ReadManifest{Stored: in.cat.Stored, Entry: &pb.DurableEntry{Id: k.Record.Id, Dir: k.Dir}})
 	case k.Lost() && k.Health.LostBundle == 0 && in.copies.HealthOf(k).Unreachable() == 0:
 		in.copies.NoteFound(k.Record)
 	}

@@ -67,7 +67,7 @@ func (in *Inspector) NewVerification(checkpoints []*pb.Checkpoint) *Verification
 		for position, b := range k.Record.Bundles {
 			checks := in.checksOf(k, position)
 			if v.queue = append(v.queue, checks...); len(checks) == 0 {
-				v.findings = append(v.findings, &pb.Finding{Id: k.Record.Id, Bundle: b.Id, Node: b.Holders[0], Detail: "no copy is in reach"})
+				v.findings = append(v.findings, &pb.Finding{Id: k.Record.Id, Bundle: b.Id, Node: b.Holders[0], Detail: "no copy is in reach", Unread: true})
 			}
 		}
 	}
@@ -109,7 +109,7 @@ func (in *Inspector) FinishMend(job *storejob.Mend, err error) {
 		in.term.Log(catalog.Mended(&pb.Upkeep_Files{Id: id, Manifest: true}))
 	}
 	if err != nil {
-		v.findings = append(v.findings, &pb.Finding{Id: id, Detail: "it could not be read: " + err.Error()})
+		v.findings = append(v.findings, &pb.Finding{Id: id, Detail: "it could not be read: " + err.Error(), Unread: true})
 	}
 }
 
@@ -222,7 +222,7 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 		default:
 			finding.Detail = "it could not be read: " + report.Error
 		}
-		v.findings = append(v.findings, finding)
+		finding.Unread, v.findings = !v.damaged[finding], append(v.findings, finding)
 	}
 	in.tasks.Start(t)
 	return true

@@ -26,7 +26,11 @@ func (rs *Restores) Plan(assumeDead []string) (*pb.RestorePlan, error) {
 		return &pb.RestorePlan{Error: true, Reason: fork}, nil
 	}
 	plan := &pb.RestorePlan{}
-	for _, k := range rs.cat.Candidates() {
+	candidates, reason := rs.cat.Candidates(), "it is the newest checkpoint that is whole"
+	if source := rs.cat.RollbackSource(); source != nil {
+		candidates, reason = []*pb.Checkpoint{source}, "a rollback to it is under way, and a restore waits for that"
+	}
+	for _, k := range candidates {
 		tiers, missing := &pb.TierBytes{}, 0
 		for position, b := range k.Record.Bundles {
 			holders := slices.DeleteFunc(slices.Clone(rs.copies.Holders(b)), dead)
@@ -45,13 +49,13 @@ func (rs *Restores) Plan(assumeDead []string) (*pb.RestorePlan, error) {
 			}
 		}
 		if missing == 0 {
-			plan.Id, plan.Step, plan.Tiers, plan.Reason = k.Record.Id, k.Record.Step, tiers, "it is the newest checkpoint that is whole"
+			plan.Id, plan.Step, plan.Tiers, plan.Reason = k.Record.Id, k.Record.Step, tiers, reason
 			return plan, nil
 		}
 		plan.Passed = append(plan.Passed, explainMissing(k, missing))
 	}
 	plan.Reason = "the job has not saved a checkpoint, and would start from the beginning"
-	if plan.Error = rs.cat.Next.Job != ""; plan.Error {
+	if plan.Error = rs.cat.JobHasSaved(); plan.Error {
 		plan.Reason = strings.Join(append(plan.Passed[:len(plan.Passed):len(plan.Passed)], "no checkpoint that a restore may take would be whole"), "; ")
 	}
 	return plan, nil
