@@ -12,4 +12,4 @@ Script: `test/privileged/store/fork-nodes-come-late.sh`. A model found it in 0.5
 
 **Cost.** If a new node never comes, the first restore waits out `--restore-wait`.
 
-**Elsewhere.** A store with no save still waits for no node.
+**Elsewhere.** A store with no save still waits for no node. Nor does a hand-over wait: it is no backup, and the simulation showed one taking 8.5 s to resume.

@@ -59,8 +59,8 @@ func (f *Fleet) AwaitsNodes() bool { return f.anyAbsentWith(expected) || f.await
 
 // awaitsNewcomers reports whether nodes may yet come that the roster has forgotten or never got, with their copies.
 func (f *Fleet) awaitsNewcomers() bool {
-	// A backup's roster lacks the nodes that the job went on with, and any new allocation may be on a backup.
-	unlogged := (f.cat.BeganShort || f.cat.NewAllocation) && f.cat.Next.Job != "" && !f.cat.HasSaved
+	// A backup's roster lacks the nodes that the job went on with, and a new allocation may be on a backup, unless it was handed the job.
+	unlogged := (f.cat.BeganShort || f.cat.NewAllocation && !f.cat.HasDonors()) && f.cat.Next.Job != "" && !f.cat.HasSaved
 	announced := (f.cat.Next.Unheard || unlogged) && f.withoutDonors() < int(f.term.Settings().Nodes)
 	return (announced || f.cat.Next.RosterDoubted != 0) && !f.WaitedSince(f.term.Started())
 }
