@@ -43,3 +43,10 @@ func OutputEpoch(name string) uint64 {
 	defer s.free()
 	return uint64(C.kdg_output_epoch(s.add(name)))
 }
+
+// IsStrangers reports whether a file belongs to another user, even on a mount that shows this one under another ID.
+func IsStrangers(path string) bool {
+	var s cStrings
+	defer s.free()
+	return bool(C.kdg_is_strangers(s.add(path)))
+}

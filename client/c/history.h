@@ -23,8 +23,10 @@ void kedge_hold(kedge_t *k, const char *reason);
 int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why);
 /* The description of a region in the checkpoint that a restore would take, or "". It probes if needed, so a restore must follow on all ranks. */
 int kedge_saved_description(kedge_t *k, const char *name, const char **description);
-/* For a binding that can flush its language's buffers, before each save or load. flush gets each output that the program has open, by its path,
- * its name and a descriptor. It returns how long the file should be, or -1 if it does not know the file. Within a loop this does nothing. */
+/* For a binding that can flush its language's buffers, before each save and at both ends of a load. flush gets each output that the program has open, by its path,
+ * its name and a descriptor. It returns how long the file should be, -1 if it does not know the file, or KEDGE_COMPRESSED_FILE. Within a save this does nothing. */
+enum { KEDGE_COMPRESSED_FILE = -2 };
+#define KEDGE_FORMATTED_FILE (INT64_C(1) << 62) /* is added to the length of a formatted Fortran unit */
 void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd));
 /* The checkpoints that are kept and not lost, oldest first, for the caller to free. */
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);

@@ -126,8 +126,10 @@ int kedge_protect_same(kedge_t *k, const char *name, void *ptr, const char *type
 /* Gives the path of this run's own file for the appended output `name`, which is a link to that file until kedge_close
  * or kedge_unprotect renames it into place. Call it before kedge_restore, which leaves in the file what it held at the
  * checkpoint; with no checkpoint it is empty. What else was there is kept as NAME.cut-N. Open the path after the restore,
- * only append to it, and flush any buffer but stdio's before each checkpoint. See docs/reference/outputs.md. */
+ * and only append to it. See docs/reference/outputs.md. */
 int kedge_output_path(kedge_t *k, const char *name, char *path, size_t size);
+/* Declares that the program flushes its C++ stream for this output before each checkpoint. Such a stream is otherwise refused. */
+int kedge_output_flushed(kedge_t *k, const char *name);
 /* Makes the call of releases up to 0.4 a compile error that says what to do. */
 #define kedge_protect_output(k, name) kedge_protect_output_has_gone_so_open_the_path_that_kedge_output_path_gives
 /* Leaves a name out of later checkpoints on purpose: a region, a saved region that

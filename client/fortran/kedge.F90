@@ -11,7 +11,8 @@ module kedge
   public :: kedge_layout_changed, kedge_uncovered
   public :: kedge_drop, kedge_cancel, kedge_skip, kedge_wait
   public :: kedge_status, kedge_advise, kedge_advise_mpi
-  public :: kedge_probe, kedge_saved_size, kedge_saved_entry, kedge_write_path, kedge_read_path, kedge_output_path
+  public :: kedge_probe, kedge_saved_size, kedge_saved_entry, kedge_write_path, kedge_read_path
+  public :: kedge_output_path, kedge_output_flushed
   public :: kedge_protect, kedge_protect_block, kedge_protect_same, kedge_protect_output, kedge_unprotect ! see gone.inc
   public :: kedge_checkpoint, kedge_before_write, kedge_restore
 
@@ -332,6 +333,13 @@ contains
     ierr = c_read_path(k%core, to_c(name), buffer, path_max)
     if (ierr /= KEDGE_OK) buffer(1) = c_null_char
     path = from_c(buffer)
+  end subroutine
+
+  subroutine kedge_output_flushed(k, name, ierr)
+    type(kedge_t), intent(in) :: k
+    character(*), intent(in) :: name
+    integer, intent(out) :: ierr
+    ierr = c_output_flushed(k%core, to_c(name))
   end subroutine
 
   subroutine kedge_output_path(k, name, path, ierr)

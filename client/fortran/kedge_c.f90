@@ -100,6 +100,12 @@ module kedge_c
       character(kind=c_char), intent(in) :: name(*)
     end function
 
+    integer(c_int) function c_output_flushed(k, name) bind(c, name='kedge_output_flushed')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+
     subroutine c_flush_outputs(k, flusher) bind(c, name='kedge_flush_outputs')
       import
       type(c_ptr), value :: k
@@ -234,13 +240,16 @@ contains
     type(c_ptr), value :: path, name
     integer(c_int), value :: fd
     integer :: unit, failure
+    character(16) :: form
     bytes = -1
     if (fd == 1) flush (output_unit, iostat=failure) ! the inquiry may find standard error
     inquire (file=from_c_pointer(path), number=unit, iostat=failure)
     if (failure /= 0 .or. unit == -1) inquire (file=from_c_pointer(name), number=unit, iostat=failure)
     if (failure /= 0 .or. unit == -1) return
     flush (unit, iostat=failure)
-    if (failure == 0) inquire (unit, size=bytes, iostat=failure)
+    if (failure == 0) inquire (unit, size=bytes, form=form, iostat=failure)
     bytes = merge(max(bytes, 0_c_int64_t), huge(bytes), failure == 0)
+    if (failure /= 0) return
+    if (form == 'FORMATTED') bytes = ibset(bytes, 62) ! KEDGE_FORMATTED_FILE
   end function
 end module

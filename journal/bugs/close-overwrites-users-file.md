@@ -1,9 +1,15 @@
-# close-overwrites-users-file
+# kedge_close destroyed a file that the user had put at the output's name
 
-Script: `test/privileged/outputs/close-overwrites-users-file.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
+A model found it in 0.5.0, on the real programs.
 
 **How it showed.** A file that the user puts at the output's name during a run is destroyed at `kedge_close`, with no cut.
 
-**Cause,** by the finder's reading. moor.c:8.
+**Cause.** It renamed the run's file over whatever was there.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A plain file there is first kept as a cut, unless the output begins with its bytes. See [rule 3](../where-saved-rows-are.md).
+
+**Test.** `test/privileged/outputs/close-overwrites-users-file.sh` failed before the fix.
+
+**Cost.** One look-up at each close.
+
+**Elsewhere.** `kedge_unprotect` and `kedge run` use the same function.

@@ -1,9 +1,15 @@
-# private-output-made-public
+# A private file of --output came back readable by all
 
-Script: `test/privileged/access/private-output-made-public.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+A model found it in 0.5.0, on the real programs.
 
 **How it showed.** A model creates its output with mode 600. Under `--output` it ends up as 644, and any user reads it.
 
-**Cause,** by the finder's reading. client/c/outputs/berth.c:121 makes the run's file with 0666, and it never takes the rights of the model's file.
+**Cause.** The run's file was made by the umask, and never took the rights of the model's file.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It takes those with its first rows, and loses any that the model's file lacks whenever it grows. See [rule 5](../where-saved-rows-are.md).
+
+**Test.** `test/privileged/access/private-output-made-public.sh` failed before the fix.
+
+**Cost.** An output that the user has opened to a group is closed again if the model's own file is private.
+
+**Elsewhere.** A watched job's cuts, copies and files that are put back use the same function.

@@ -1,9 +1,15 @@
-# python-later-wrapper-unflushed
+# A wrapper that came after the first save was never flushed
 
-Script: `test/privileged/outputs/python-later-wrapper-unflushed.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
+A model found it in 0.5.0, on the real programs.
 
 **How it showed.** A TextIOWrapper that is put over the output's binary file after the first save is never flushed. Steps 6 to 10 are missing after a resume, with no error.
 
-**Cause,** by the finder's reading. client/python/kedge/_flush.py:69 reuses the first search for as long as those objects live.
+**Cause.** The binding kept the result of its first search.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It searches at each save. A count of references would miss `f = TextIOWrapper(f)`. See [rule 4](../where-saved-rows-are.md).
+
+**Test.** `test/privileged/outputs/python-later-wrapper-unflushed.sh` failed before the fix.
+
+**Cost.** Each save pays for the search, which took 320 to 450 ms with ten million objects.
+
+**Elsewhere.** C's streams and Fortran's units were already listed at each call.

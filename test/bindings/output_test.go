@@ -158,6 +158,8 @@ func TestOutputThatChangedBetweenRuns(t *testing.T) {
 		j.refuses()
 	}
 	require.NoError(t, os.Remove(j.name))
+	j.refuses()
+	require.NoError(t, appendTo(j.name+".kedge-anew", ""))
 	j.resume().add("a new one, from a run that died\n")
 	j.resume().end()
 	wantText(t, j.name, "")

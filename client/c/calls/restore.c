@@ -236,7 +236,7 @@ static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, int fa
   if (failure) code = kdg_fail(k, failure, "%s", own_error);
   if (!code) code = kdg_note_filled(k, &done, unloaded);
   kdg_close(&unloaded);
-  if (code) return kdg_drop_restored_files(k), code;
+  if (code) return kdg_drop_restored_files(k), kdg_discard_trial(k), code;
   k->progress->unjudged = done.arg[0], k->progress->restored_after = kdg_tally(k).calls;
   code = kdg_rewind_outputs(k, false);
   if ((k->progress->uncut = code != KEDGE_OK)) return code;

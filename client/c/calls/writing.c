@@ -11,5 +11,5 @@ int kedge_output_path(kedge_t *k, const char *name, char *path, size_t size) {
 }
 
 void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd)) {
-  if (k && !k->forked && !k->broken && !kdg_is_saving(k) && !kedge_is_loading(k)) kdg_flush_by_binding(k, flush);
+  if (k && !k->forked && !k->broken && !kdg_is_saving(k)) kdg_flush_by_binding(k, flush);
 }

@@ -12,17 +12,22 @@ static int look_afresh(const struct berth *b, bool *placed, bool *aside, char *t
   if (!kdg_look_surely(b->aside, aside, &info) || !kdg_look_surely(b->place, placed, &info)) return kdg_output_error(text, "look for", b->name);
   if (*placed && !S_ISREG(info.st_mode) && !S_ISLNK(info.st_mode))
     return kdg_say(text, KEDGE_EINVAL, "the output \"%s\" is not a plain file; do not give it as an output", b->name);
+  /* GlusterFS answers even those from its own cache, but not a change. */
+  if (*aside && *placed && utimensat(AT_FDCWD, b->aside, (struct timespec[]){{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}, AT_SYMLINK_NOFOLLOW) && (errno == ENOENT || errno == ESTALE))
+    return kdg_output_error(text, "look for", b->name);
   if (*aside && kdg_linked_run(b, b->aside, run)) kdg_look_surely(kdg_run_entry(b, run, ".fed", note), &(bool){0}, &info);
   return KEDGE_OK;
 }
 
-/* For a file that a program made as it started, and that no restore followed. */
-static int keep_unrestored(const struct berth *b, char *text) {
+/* For a file that a program made as it started, and that no restore followed. The latest version takes its place, which sets *at. */
+static int keep_unrestored(const struct berth *b, const char **at, char *text) {
   struct stat info;
   int own = -1, latest = -1, code = kdg_open_output(b->place, &own, &info, text);
   if (!code) code = kdg_open_output(b->aside, &latest, &info, text);
   if (!code && own >= 0) code = kdg_keep_unless_begins(b->name, own, latest, KEEP_ITSELF, text);
-  if (!code && own >= 0 && unlink(b->place)) code = kdg_output_error(text, "move", b->name);
+  /* If a cache has made up what is aside, the server refuses this, and the file keeps its name. */
+  if (!code && own >= 0 && rename(b->aside, b->place)) code = kdg_output_error(text, "move", b->name);
+  if (!code && own >= 0) *at = b->place;
   kdg_close(&own);
   kdg_close(&latest);
   return code;
@@ -36,8 +41,8 @@ static bool leads_nowhere(const struct berth *b) {
   return !found || (kdg_look_surely(kdg_run_entry(b, run, "", directory), &found, &info) && !found);
 }
 
-/* Leaves the latest version at one of its two names, and nothing at the other. */
-static int move_latest(const struct berth *b, const char *to, char *text) {
+/* Leaves the latest version at one of its two names, and nothing at the other. `unjoined` says why it lacks the last rows of b's run, if it does. */
+static int move_latest(const struct berth *b, const char *to, char *unjoined, char *text) {
   char run[RUN_DIGITS + 1];
   bool placed, aside;
   int code = look_afresh(b, &placed, &aside, text);
@@ -45,7 +50,12 @@ static int move_latest(const struct berth *b, const char *to, char *text) {
   /* A run makes its link only once it has kept what was aside. A link there leads nowhere once its file has been renamed into place. */
   bool spent = aside && placed && leads_nowhere(b);
   const char *latest = !aside || spent || kdg_linked_run(b, b->place, run) ? b->place : b->aside;
-  if (latest == b->aside && ((code = kdg_finish_feed(b, text)) || (code = keep_unrestored(b, text)))) return code;
+  if (latest == b->aside) {
+    code = kdg_finish_feed(b, text);
+    if (code == KEDGE_EUNSAFE && kdg_linked_run(b, b->aside, run) && !strcmp(run, b->run)) strcpy(unjoined, text);
+    if ((code && code != KEDGE_EUNSAFE) || (code = keep_unrestored(b, &latest, text))) return code;
+    aside = latest == b->aside;
+  }
   bool moved = latest != to ? !rename(latest, to) : to == b->aside || !aside || !unlink(b->aside);
   return moved ? KEDGE_OK : kdg_output_error(text, "move", b->name);
 }
@@ -74,7 +84,7 @@ static int moor_for_run(const struct berth *b, char *text) {
   return code || own || stat(b->file, &info) || !info.st_size ? code : kdg_tell_of_hidden_rows(b, KEDGE_EUNSAFE, text);
 }
 
-static int aside_step(const struct berth *b, char *text) { return move_latest(b, b->aside, text); }
+static int aside_step(const struct berth *b, char *text) { return move_latest(b, b->aside, (char[KEDGE_ERROR_BYTES]){0}, text); }
 
 /* Another node's cache may still lead from the old name to the file, as that of NFS can for a minute. It cannot lead to a copy. */
 static int copied_aside_step(const struct berth *b, char *text) {
@@ -84,8 +94,8 @@ static int copied_aside_step(const struct berth *b, char *text) {
   int code = aside_step(b, text), from = code ? -1 : open(b->aside, O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
   if (from < 0) return code || errno == ENOENT || errno == ELOOP ? code : kdg_output_error(text, "open", b->name);
   snprintf(copy, sizeof copy, "%s-copy", b->home);
-  int to = fstat(from, &info) ? -1 : open(copy, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
-  if (to >= 0) kdg_inherit_access(to, &info);
+  if (unlink(copy) && errno != ENOENT) return kdg_close(&from), kdg_output_error(text, "delete an earlier copy of", copy);
+  int to = fstat(from, &info) ? -1 : kdg_create_like(copy, kdg_is_own(&info, b->place) ? from : -1);
   if (to < 0 || !kdg_copy_bytes(from, 0, info.st_size, to, 0) || !kdg_copy_stamp(from, to) || fsync(to) || rename(copy, b->aside)) code = kdg_output_error(text, "copy", b->name);
   if (code && to >= 0) unlink(copy);
   kdg_close(&to);
@@ -94,9 +104,11 @@ static int copied_aside_step(const struct berth *b, char *text) {
 }
 
 static int place_step(const struct berth *b, char *text) {
-  int code = move_latest(b, b->place, text);
+  char unjoined[KEDGE_ERROR_BYTES] = "";
+  int code = move_latest(b, b->place, unjoined, text);
   if (!code) code = moor_for_run(b, text);
-  return code ? code : kdg_release_formers(b, text);
+  if (!code) code = kdg_release_formers(b, text);
+  return *unjoined ? kdg_say(text, KEDGE_EUNSAFE, "%s", unjoined) : code;
 }
 
 static int unused_step(const struct berth *b, char *text) {
@@ -126,6 +138,11 @@ uint64_t kdg_output_epoch(const char *name) {
   uint64_t epoch = kdg_new_berth(name, "", NO_RANK, &b, why) ? 0 : kdg_latest_epoch(b);
   free(b);
   return epoch;
+}
+
+bool kdg_is_strangers(const char *path) {
+  struct stat info;
+  return !lstat(path, &info) && !kdg_is_own(&info, path);
 }
 
 int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]) { return take_step(as_copy ? copied_aside_step : aside_step, name, "", text); }

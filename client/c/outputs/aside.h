@@ -18,6 +18,8 @@ int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BY
 int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]);
 /* For a finished output that no checkpoint has. */
 int kdg_delete_spare(const char *name, char text[KEDGE_ERROR_BYTES]);
+/* Whether a file exists, and belongs to another user. */
+bool kdg_is_strangers(const char *path);
 #pragma GCC visibility pop
 
 #endif

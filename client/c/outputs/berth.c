@@ -31,21 +31,21 @@ bool kdg_linked_run(const struct berth *b, const char *link, char run[RUN_DIGITS
   return named;
 }
 
-/* The name is tried with a directory, since to remove that can harm no file. Its mode tells one that a crash has left from a user's. */
+/* To try to make a name has NFS and FUSE look it up anew, even if it exists. It is tried with a directory, since to remove that can harm no file.
+ * Its mode tells one that a crash has left from a user's. */
 bool kdg_look_surely(const char *path, bool *found, struct stat *info) {
   for (int64_t deadline = kdg_after(CACHE_PATIENCE); kdg_now() < deadline; usleep(100000)) {
-    bool seen = !lstat(path, info);
-    if (!seen && errno != ENOENT && errno != ESTALE) return false;
-    if ((*found = seen && (!S_ISDIR(info->st_mode) || (info->st_mode & 01777) != S_ISVTX))) return true;
-    if (seen || !mkdir(path, S_ISVTX)) return rmdir(path), true;
-    if (errno != EEXIST) return errno == ENOSPC || errno == EDQUOT || errno == EACCES || errno == EROFS; /* none is given for a name that exists */
+    *found = false;
+    if (!mkdir(path, S_ISVTX)) return rmdir(path), true;
+    int refusal = errno;
+    if (!lstat(path, info)) {
+      if (!(*found = !S_ISDIR(info->st_mode) || (info->st_mode & 01777) != S_ISVTX)) rmdir(path);
+      return true;
+    }
+    if (errno != ENOENT && errno != ESTALE) return false;
+    if ((errno = refusal) != EEXIST) return errno == ENOSPC || errno == EDQUOT || errno == EACCES || errno == EROFS; /* none is given for a name that exists */
   }
   return errno = ESTALE, false;
-}
-
-void kdg_inherit_access(int fd, const struct stat *info) {
-  bool same_group = !fchown(fd, (uid_t)-1, info->st_gid);
-  fchmod(fd, (info->st_mode & (same_group ? 0777 : 0707)) | 0600);
 }
 
 static bool make_synced_directory(const char *path) { return mkdir(path, 0777) ? errno == EEXIST : kdg_sync_directory(path); }
@@ -97,6 +97,20 @@ static char *add_path(char **end, const char *path) {
   return start;
 }
 
+/* Kedge believes these, and puts rows in them. */
+static int check_neighbours(const struct berth *b, char *text) {
+  static const char *const kinds[] = {NULL, "spare", "cuts", "old", "anew"};
+  for (size_t i = 0; i < sizeof kinds / sizeof *kinds; i++) {
+    char path[BERTH_PATH_BYTES];
+    struct stat info;
+    const char *neighbour = kinds[i] ? kdg_name_beside(b, kinds[i], path) : b->home;
+    if (lstat(neighbour, &info) || kdg_is_own(&info, b->place)) continue;
+    kdg_say(text, KEDGE_EINVAL, "%s belongs to another user; have it removed, or give the output \"%s\" another name or directory", neighbour, b->name);
+    return errno = EPERM, KEDGE_EINVAL;
+  }
+  return KEDGE_OK;
+}
+
 int kdg_new_berth(const char *name, const char *run, int rank, struct berth **berth, char *text) {
   char place[BERTH_PATH_BYTES], path[BERTH_PATH_BYTES];
   struct berth *b = *berth = find_place(name, rank != NO_RANK, place) ? calloc(1, sizeof *b + strlen(name) + 5 * strlen(place) + 128) : NULL;
@@ -108,7 +122,9 @@ int kdg_new_berth(const char *name, const char *run, int rank, struct berth **be
   b->aside = add_path(&end, name_hidden(place, ".kedge-aside", path));
   b->home = add_path(&end, name_hidden(place, ".kedge", path));
   b->file = add_path(&end, kdg_run_file(b, b->run, path));
-  return KEDGE_OK;
+  int code = check_neighbours(b, text);
+  if (code) free(b), *berth = NULL;
+  return code;
 }
 
 const char *kdg_name_member(const struct berth *b, char path[BERTH_PATH_BYTES]) {
@@ -145,9 +161,9 @@ int kdg_join_berth(struct berth *b, char *text) {
   b->lost |= b->t.settled;
   kdg_end_tenure(b);
   /* A rank that leaves may remove an empty directory at any moment, and this node's cache may deny one that another has made. */
-  for (int64_t deadline = kdg_after(CACHE_PATIENCE); make_synced_directory(b->home); usleep(10000)) {
-    b->t.joined = (!mkdir(kdg_run_entry(b, b->run, ".ranks", path), 0777) || errno == EEXIST) && touch_file(kdg_name_member(b, path)) &&
-                  make_synced_directory(kdg_run_entry(b, b->run, "", path)) && touch_file(b->file);
+  for (int64_t deadline = kdg_after(CACHE_PATIENCE);; usleep(10000)) {
+    b->t.joined = kdg_make_own_directory(b->home, 0755) && (!mkdir(kdg_run_entry(b, b->run, ".ranks", path), 0700) || errno == EEXIST) && touch_file(kdg_name_member(b, path)) &&
+                  kdg_make_own_directory(kdg_run_entry(b, b->run, "", path), 0700) && touch_file(b->file);
     if (b->t.joined || (errno != ENOENT && errno != ESTALE) || kdg_now() > deadline) break;
   }
   if (b->t.joined) return KEDGE_OK;

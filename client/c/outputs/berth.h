@@ -11,6 +11,7 @@
  *   .NAME.kedge/RUN.fed      see feed.c
  *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
  *   .kedge-refused-HASH      see relay.c
+ *   NAME.kedge-anew          the user's word that the output is to begin anew: see versions.c
  *   NAME.kedge-old/          see former.c
  */
 #ifndef KEDGE_BERTH_H
@@ -27,12 +28,15 @@ enum { RUN_DIGITS = 16, NO_RANK = -1, BERTH_PATH_BYTES = PATH_MAX + 512 };
 #define ANY_EPOCH UINT64_MAX
 
 #define NOT_APPENDED "has been emptied, moved or rewritten; open its path only to append, as with \"a\" or position='append'"
+#define NOT_CLOSED "is open as a compressed stream, which no cut leaves whole; close it before each checkpoint, or compress it once it is finished"
 
 /* How a program's own file goes into the run's. */
 struct feed {
   int64_t base, skipped; /* the run's file has at `base` what the program's has at `skipped` */
   int64_t taken;         /* how far the program's file has been copied */
+  uint64_t skipped_sum;  /* of all the bytes before `skipped`; 0 in a note of release 0.5.0 */
   struct mark seen;      /* the program's file, when it was last measured */
+  bool running;          /* its note has been made */
   int fd;                /* of that file, while a copy is unfinished */
 };
 
@@ -62,7 +66,8 @@ struct berth {
     bool outranked;    /* a later epoch may have the output, so even a restore needs the store */
     bool settled;      /* the leader has since shown the run to be current, and the rank has done its part of taking over */
     struct items earlier;
-    bool filled, away; /* by a restore to `mark`, which may have found no file */
+    bool filled, away; /* by a restore to `mark`, which may have been told to begin anew */
+    bool copied;       /* it did so from other files, which still have the rows until the run takes over */
     bool spared;       /* the rank keeps RUN.spare */
     struct mark mark;
     ino_t source;   /* of the version that the file follows on from */
@@ -72,6 +77,7 @@ struct berth {
   int closes; /* see closer.c; -1 unless the rank has yet to show that it writes a file of --output */
   int writers; /* see closer.c; -1 but for rank 0's file of --output, from its restore on */
   struct heard heard; /* by that, since the last survey */
+  bool open, formatted; /* at the latest flush, the program had a descriptor for it; and that was a formatted unit's */
   bool lost; /* its directory went after it had settled */
   bool left; /* the rank has left it while it was live */
   uint64_t dropped_in; /* the first checkpoint call that lacked it, until its spare is deleted; or 0 */
@@ -97,10 +103,8 @@ bool kdg_linked_run(const struct berth *b, const char *link, char run[RUN_DIGITS
 /* Takes from a run the means to change the output's name. */
 bool kdg_disarm_run(const struct berth *b, const char *run);
 bool kdg_remove_run(const struct berth *b, const char *run);
-/* As lstat, but a name counts as missing only if the server lets it be taken. */
+/* As lstat, but by the server's word, and not a cache's. */
 bool kdg_look_surely(const char *path, bool *found, struct stat *info);
-/* Gives a new file the group and mode of the one that it follows. */
-void kdg_inherit_access(int fd, const struct stat *info);
 
 /* moor.c */
 int kdg_leave_berth(struct berth *b, char *text);
@@ -113,8 +117,6 @@ const char *kdg_name_left_spare(const struct berth *b, char path[BERTH_PATH_BYTE
 int kdg_renew_spare(struct berth *b, char *text);
 /* For a file that has been seen to grow to so many bytes by appending. */
 bool kdg_update_spare(const struct berth *b, int64_t bytes);
-/* Changes the open version, which has that name, for its spare, if it has lost any of the spare's rows. */
-int kdg_prefer_spare(const struct berth *b, const char *name, int *fd, struct stat *info, char *text);
 /* KEDGE_EUNSAFE says that the run's file has lost rows, and that the spare has been left for that reason. */
 int kdg_leave_spare(const struct berth *b, char *text);
 
@@ -128,10 +130,16 @@ int kdg_release_formers(const struct berth *b, char *text);
 
 /* stamp.c */
 bool kdg_stamp_run(const struct berth *b);
-bool kdg_is_stamped(const char *path);
+bool kdg_has_stamp(int fd);
 bool kdg_copy_stamp(int from, int to);
 /* The highest epoch that has the output or has finished it: 0 if none has, or ANY_EPOCH if the file system cannot tell. */
 uint64_t kdg_latest_epoch(const struct berth *b);
+
+/* versions.c */
+/* Makes the run's file what b->t.mark describes, or fails. It changes no other run's. */
+int kdg_fill_from_versions(struct berth *b, char *text);
+/* Keeps as cuts all that the earlier versions have and the run's file lacks, so that they can lose their names. */
+int kdg_keep_versions(struct berth *b, char *text);
 
 /* takeover.c */
 /* Fails if the program or a script has the output open by its public name. */
@@ -142,17 +150,19 @@ int kdg_check_no_stranger(const struct berth *b, char *text);
 int kdg_stage_berth(struct berth *b, char *text);
 /* Stages, and makes the run's file what the mark describes. It changes no other run's. */
 int kdg_fill_berth(struct berth *b, struct mark mark, char *text);
+/* Frees the room of the copies that a restore has made, once it has failed. */
+void kdg_unfill_berth(struct berth *b);
 /* Only once the leader has shown the run to be current at some time after it was staged. */
 int kdg_take_over(struct berth *b, char *text);
 
 /* feed.c */
 /* Has all that the program writes from now on follow what the run's file holds. */
 int kdg_restart_feed(struct berth *b, char *text);
-int kdg_note_feed(const struct berth *b, char *text);
+int kdg_note_feed(struct berth *b, char *text);
 /* Together these bring the run's file up to date. The first is brief, and copies all that a checkpoint call reads. */
 int kdg_feed_ends(struct berth *b, int64_t first_bytes, char *text);
 bool kdg_feed_rest(struct berth *b);
-/* For `kedge run`, once the program has gone. */
+/* For `kedge run`, once the program has gone. KEDGE_EUNSAFE says that its file is missing, or is not what was copied, and has been left alone. */
 int kdg_finish_feed(const struct berth *b, char *text);
 #pragma GCC visibility pop
 

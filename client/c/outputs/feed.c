@@ -1,34 +1,86 @@
 /* An output of `kedge run --output`, which the program opens by its public name, and may empty as it starts.
  *
  * Kedge never changes that file under the program. What it gains after the restore is copied to the run's file, at each checkpoint
- * and once the program has gone. The text of the link RUN.fed has the first three numbers of struct feed. */
+ * and once the program has gone. The text of the link RUN.fed has the first four numbers of struct feed. */
 #include "berth.h"
 
 #include <inttypes.h>
 
-enum { FED_END_BYTES = 64 << 10 };
+enum { FED_END_BYTES = 64 << 10, NOTE_BYTES = 96 };
 
-int kdg_note_feed(const struct berth *b, char *text) {
-  char numbers[64], note[BERTH_PATH_BYTES], next[BERTH_PATH_BYTES];
-  snprintf(numbers, sizeof numbers, "%" PRId64 " %" PRId64 " %" PRId64, b->feed.base, b->feed.skipped, b->feed.taken);
+int kdg_note_feed(struct berth *b, char *text) {
+  char numbers[NOTE_BYTES], note[BERTH_PATH_BYTES], next[BERTH_PATH_BYTES];
+  snprintf(numbers, sizeof numbers, "%" PRId64 " %" PRId64 " %" PRId64 " %" PRIu64, b->feed.base, b->feed.skipped, b->feed.taken, b->feed.skipped_sum);
   unlink(kdg_run_entry(b, b->run, ".fed-new", next));
-  return symlink(numbers, next) || rename(next, kdg_run_entry(b, b->run, ".fed", note)) ? kdg_output_error(text, "note", b->name) : KEDGE_OK;
+  if (symlink(numbers, next) || rename(next, kdg_run_entry(b, b->run, ".fed", note))) return kdg_output_error(text, "note", b->name);
+  b->feed.running = true;
+  return KEDGE_OK;
+}
+
+/* Of all of a file's first bytes. It is 0 if they cannot be read. */
+static uint64_t sum_of_start(const struct berth *b, int fd, int64_t bytes) {
+  char why[KEDGE_ERROR_BYTES];
+  struct mark start;
+  if (kdg_mark_file(b->name, fd, bytes, &start, why) || fd < 0) return 0;
+  kdg_sum_further(fd, &start, bytes);
+  return (start.sum + start.chain) | 1;
+}
+
+struct held_search {
+  const struct berth *b;
+  bool found;
+};
+
+static void note_former_descriptor(void *search, const char *real, int fd) {
+  struct held_search *s = search;
+  size_t bytes = strlen(s->b->place);
+  bool former = !strncmp(real, s->b->home, strlen(s->b->home)) || (!strncmp(real, s->b->place, bytes) && !strcmp(real + bytes, " (deleted)"));
+  (void)fd, s->found |= former && kdg_is_open_here(real, OPEN_TO_WRITE);
+}
+
+/* A node that remembers the name may have given the program an earlier file, which `kedge run` has deleted or hidden. */
+static bool holds_former_file(const struct berth *b) {
+  struct held_search search = {b, false};
+  kdg_visit_descriptors(note_former_descriptor, &search);
+  return search.found;
 }
 
 int kdg_restart_feed(struct berth *b, char *text) {
-  struct stat own;
+  struct stat own, info;
   struct mark seen;
-  int code = stat(b->file, &own) ? kdg_output_error(text, "measure", b->name) : kdg_mark_output(b->place, WHOLE_OUTPUT, &seen, text);
-  if (code) return code;
-  int64_t bytes = seen.bytes > 0 ? seen.bytes : 0;
-  b->feed = (struct feed){.base = own.st_size, .skipped = bytes, .taken = bytes, .seen = seen, .fd = -1};
-  return kdg_note_feed(b, text);
+  if (stat(b->file, &own) || !kdg_look_surely(b->place, &(bool){0}, &info)) return kdg_output_error(text, "measure", b->name);
+  if (holds_former_file(b)) return kdg_say(text, KEDGE_ESYSTEM, "the file that this rank has open for --output \"%s\" no longer has that name; run the job again", b->name);
+  int fd = -1, code = kdg_open_output(b->place, &fd, &info, text);
+  if (!code) code = kdg_mark_file(b->name, fd, info.st_size, &seen, text);
+  if (!code) b->feed = (struct feed){.base = own.st_size, .skipped = info.st_size, .taken = info.st_size, .skipped_sum = sum_of_start(b, fd, info.st_size), .seen = seen, .fd = -1};
+  kdg_close(&fd);
+  return code ? code : kdg_note_feed(b, text);
 }
 
+/* An output that has rows keeps its rights, as far as the program's file gives them too. */
 static bool copy_fed(const struct feed *f, int64_t at, int64_t end, const char *file) {
+  int64_t to_at = f->base + at - f->skipped;
   int to = open(file, O_WRONLY | O_CLOEXEC);
-  bool copied = to >= 0 && kdg_copy_bytes(f->fd, at, end, to, f->base + at - f->skipped);
+  bool copied = to >= 0 && (to_at ? kdg_limit_rights : kdg_copy_rights)(f->fd, to) && kdg_copy_bytes(f->fd, at, end, to, to_at);
   return to >= 0 && !close(to) && copied;
+}
+
+/* A program that writes each record at its own offset leaves zeros in its new file, wherever the saved ones would lie. */
+static int check_no_gap(const struct berth *b, const struct feed *f, int64_t bytes, const char *file, char *text) {
+  if (f->taken > f->skipped || f->base <= f->skipped || bytes <= f->base || !kdg_are_zeros(f->fd, f->skipped, f->base)) return KEDGE_OK;
+  int own = open(file, O_RDONLY | O_CLOEXEC);
+  bool rows_are_zeros = kdg_are_zeros(own, f->skipped, f->base);
+  kdg_close(&own);
+  if (rows_are_zeros) return KEDGE_OK;
+  return kdg_say(text, KEDGE_EUNSAFE, "the program has left a gap in --output \"%s\" for the saved rows, as direct access does, but each launch's file begins empty; "
+                 "take the file from kedge_output_path instead, which has those rows", b->name);
+}
+
+/* `kedge run` deletes the note when it takes the program's file, and a new file may get that one's inode number. */
+static bool is_fed_file(const struct berth *b, const struct stat *info) {
+  char note[BERTH_PATH_BYTES];
+  if (b->feed.running && lstat(kdg_run_entry(b, b->run, ".fed", note), &(struct stat){0})) return false;
+  return !b->feed.seen.inode || b->feed.seen.inode == info->st_ino;
 }
 
 static int measure_feed(struct berth *b, char *text) {
@@ -37,8 +89,9 @@ static int measure_feed(struct berth *b, char *text) {
   struct mark before = {0};
   int code = kdg_open_output(b->place, &f->fd, &info, text);
   if (!code && f->seen.bytes > 0 && info.st_size >= f->seen.bytes) code = kdg_mark_file(b->name, f->fd, f->seen.bytes, &before, text);
-  if (!code && f->seen.bytes > 0 && before.sum != f->seen.sum)
+  if (!code && (!is_fed_file(b, &info) || (f->seen.bytes > 0 && before.sum != f->seen.sum)))
     return kdg_say(text, KEDGE_EINVAL, "the output \"%s\" has been emptied, moved or rewritten since the restore; from then on, only append to it", b->name);
+  if (!code) code = check_no_gap(b, f, info.st_size, b->file, text);
   return code ? code : kdg_mark_file(b->name, f->fd, info.st_size, &f->seen, text);
 }
 
@@ -76,28 +129,38 @@ static int keep_skipped(const struct berth *b, const struct feed *f, int own, ch
   return code;
 }
 
-/* It leaves the program's file alone unless that is the one which the note describes. */
+static bool has_only_grown(const struct berth *b, const struct feed *f, int own) {
+  return (!f->skipped_sum || sum_of_start(b, f->fd, f->skipped) == f->skipped_sum) && kdg_are_equal(f->fd, f->skipped, own, f->base, f->taken - f->skipped);
+}
+
 static int join_feed(const struct berth *b, const struct feed *f, int64_t bytes, const char *file, char *text) {
   int own = open(file, O_RDONLY | O_CLOEXEC), code = KEDGE_OK;
-  int64_t from = f->taken - FED_END_BYTES > f->skipped ? f->taken - FED_END_BYTES : f->skipped;
-  if (own < 0) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "open", b->name);
-  if (bytes >= f->taken && kdg_are_equal(f->fd, from, own, f->base + from - f->skipped, f->taken - from)) {
-    code = copy_fed(f, f->taken, bytes, file) && !fdatasync(own) ? keep_skipped(b, f, own, text) : kdg_output_error(text, "copy", b->name);
-    if (!code && (unlink(b->place) || !kdg_sync_directory(b->place))) code = kdg_output_error(text, "move", b->name);
-  }
+  if (own < 0) return errno == ENOENT ? kdg_say(text, KEDGE_EUNSAFE, "the run's file for --output \"%s\" has gone; run the job again", b->name) : kdg_output_error(text, "open", b->name);
+  if (f->fd < 0)
+    code = kdg_say(text, KEDGE_EUNSAFE, "the launch's file for --output \"%s\" has gone. It had only that launch's rows, and the output may lack the last of them; "
+                   "move an output only once `kedge run` has ended", b->name);
+  else if (bytes < f->taken || !has_only_grown(b, f, own))
+    code = kdg_say(text, KEDGE_EUNSAFE, "the launch's file for --output \"%s\" has been rewritten, so the output lacks its last changes. That file is kept as the newest cut; "
+                   "only append to an output", b->name);
+  if (!code) code = check_no_gap(b, f, bytes, file, text);
+  if (!code) code = copy_fed(f, f->taken, bytes, file) && !fdatasync(own) ? keep_skipped(b, f, own, text) : kdg_output_error(text, "copy", b->name);
   close(own);
   return code;
 }
 
+/* The note goes before the program's file, so that a second try does not miss that. */
 int kdg_finish_feed(const struct berth *b, char *text) {
-  char run[RUN_DIGITS + 1], numbers[64] = "", note[BERTH_PATH_BYTES], file[BERTH_PATH_BYTES];
+  char run[RUN_DIGITS + 1], numbers[NOTE_BYTES] = "", note[BERTH_PATH_BYTES], file[BERTH_PATH_BYTES];
   struct feed f = {0};
   struct stat info;
   if (!kdg_linked_run(b, b->aside, run)) return KEDGE_OK;
   if (readlink(kdg_run_entry(b, run, ".fed", note), numbers, sizeof numbers - 1) < 0) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "read the note of", b->name);
-  bool sound = sscanf(numbers, "%" SCNd64 " %" SCNd64 " %" SCNd64, &f.base, &f.skipped, &f.taken) == 3 && f.base >= 0 && f.skipped >= 0 && f.taken >= f.skipped;
+  bool sound = sscanf(numbers, "%" SCNd64 " %" SCNd64 " %" SCNd64 " %" SCNu64, &f.base, &f.skipped, &f.taken, &f.skipped_sum) >= 3 && f.base >= 0 && f.skipped >= 0 && f.taken >= f.skipped;
   int code = kdg_open_output(b->place, &f.fd, &info, text);
-  if (!code && sound && f.fd >= 0) code = join_feed(b, &f, info.st_size, kdg_run_file(b, run, file), text);
+  bool joining = !code && sound && (f.fd >= 0 || f.taken);
+  if (joining) code = join_feed(b, &f, info.st_size, kdg_run_file(b, run, file), text);
   kdg_close(&f.fd);
-  return code || (!unlink(note) && kdg_sync_directory(note)) ? code : kdg_output_error(text, "delete the note of", b->name);
+  if (code && code != KEDGE_EUNSAFE) return code;
+  if (unlink(note) || !kdg_sync_directory(note)) return kdg_output_error(text, "delete the note of", b->name);
+  return joining && !code && (unlink(b->place) || !kdg_sync_directory(b->place)) ? kdg_output_error(text, "move", b->name) : code;
 }

@@ -1,8 +1,8 @@
 /* Flushes the program's outputs before each checkpoint and restore: the C library's streams here, and those of Fortran and Python through their bindings.
  * A file of --output is accepted only through such a stream, or if the rank closes it. That shows that no row waits in another buffer, or in another process. */
 #include "private.h"
+#include "../history.h"
 
-#include <link.h>
 #include <stdio_ext.h>
 #include <wchar.h>
 
@@ -14,10 +14,6 @@ extern struct stream_cursor *first_stream(void) __asm__("_IO_iter_begin");
 extern struct stream_cursor *end_of_streams(void) __asm__("_IO_iter_end");
 extern struct stream_cursor *next_stream(struct stream_cursor *) __asm__("_IO_iter_next");
 extern FILE *stream_at(struct stream_cursor *) __asm__("_IO_iter_file");
-
-/* These show a C++ library that is linked statically. */
-extern void gnu_file_stream(void) __asm__("_ZNSt12__basic_fileIcE5closeEv") __attribute__((weak));
-extern void llvm_stream(void) __asm__("_ZNSt3__18ios_base4initEPv") __attribute__((weak));
 
 struct flushing {
   kedge_t *k;
@@ -51,32 +47,34 @@ static void flush_by_binding(void *flushing, const char *real, int fd) {
   const struct flushing *f = flushing;
   const struct item *output = output_at(f, real, fd);
   if (!output) return;
-  const struct berth *b = kdg_berth_of(f->k, output);
+  struct output *o = protected_output(f->k, output);
   char name[DESCRIPTOR_BYTES];
-  struct stat info;
-  int64_t bytes = f->flush(real, b->fed ? output->name : real, fd);
+  int64_t bytes = f->flush(real, o->berth->fed ? output->name : real, fd);
+  o->compressed |= bytes == KEDGE_COMPRESSED_FILE;
   if (bytes >= 0) kdg_add(&f->k->outputs->survey->flushed, name_descriptor(fd, name));
-  if (bytes > 0 && !fstat(fd, &info) && info.st_size < bytes) f->k->outputs->survey->unwritten = b->name;
+  o->formatted |= bytes > 0 && bytes & KEDGE_FORMATTED_FILE;
+  struct stat info;
+  if (bytes > 0 && !fstat(fd, &info) && info.st_size < (bytes & ~KEDGE_FORMATTED_FILE)) f->k->outputs->survey->unwritten = o->berth->name;
 }
 
 void kdg_flush_by_binding(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd)) {
   if (!k->outputs->survey) return;
   struct flushing f = list_paths(k);
   f.flush = flush;
+  FOR_OUTPUTS(o, k) o->compressed = o->formatted = false;
   kdg_free_items(&k->outputs->survey->flushed);
   kdg_visit_descriptors(flush_by_binding, &f);
   kdg_free_items(&f.paths);
 }
 
-static int is_named(struct dl_phdr_info *library, size_t size, void *name) { return (void)size, strstr(library->dlpi_name, name) != NULL; }
+/* Any language may write to the descriptor of an unused stdout. */
+static bool is_only_buffer(FILE *stream) { return stream == stdout ? fwide(stream, 0) && !kdg_has_printer_out_of_reach() : !kdg_may_be_file_stream(stream); }
 
-/* A C++ file stream has a FILE too, and a buffer of its own above it. GNU's never writes through the FILE, and LLVM's does.
- * Any language may write to the descriptor of an unused stdout. */
-static bool is_only_buffer(FILE *stream) {
-  bool used = fwide(stream, 0);
-  if (stream == stdout) return used && !kdg_has_printer_out_of_reach();
-  if (llvm_stream || dl_iterate_phdr(is_named, "/libc++.so")) return false;
-  return used || !(gnu_file_stream || dl_iterate_phdr(is_named, "/libstdc++.so"));
+/* A C stream that has had no row yet looks like a C++ one. But the run that saved the rows before it was not refused. */
+static bool may_hide_rows(const struct output *o, FILE *stream) {
+  const struct tenure *t = &o->berth->t;
+  if (o->declared || stream == stdout || stream == stderr) return false;
+  return !t->filled || t->mark.bytes <= 0 || lseek(fileno_unlocked(stream), 0, SEEK_CUR) > t->mark.bytes;
 }
 
 /* Returns false if another thread has the stream. That thread may be waiting for the list of streams, so this one cannot wait for it. */
@@ -91,6 +89,7 @@ static bool flush_stream(const struct flushing *f, FILE *stream) {
   }
   if (ferror_unlocked(stream)) f->k->outputs->survey->unwritten = kdg_berth_of(f->k, output)->name;
   if (is_only_buffer(stream)) kdg_add(&f->k->outputs->survey->flushed, name);
+  else protected_output(f->k, output)->hoarded |= may_hide_rows(protected_output(f->k, output), stream);
   return true;
 }
 
@@ -124,14 +123,12 @@ static void judge_descriptor(void *flushing, const char *real, int fd) {
   char name[DESCRIPTOR_BYTES];
   struct item *path = kdg_find(&f->paths, real);
   path->placed |= !kdg_find(&f->k->outputs->survey->flushed, name_descriptor(fd, name));
-  protected_output(f->k, output)->flushed = !path->placed;
+  protected_output(f->k, output)->flushed = !path->placed, kdg_berth_of(f->k, output)->open = true;
   f->printed |= fd == STDOUT_FILENO, f->unknown |= path->placed;
 }
 
 static void ask_listeners(kedge_t *k) {
-  FOR_ITEMS(item, &k->outputs->list) {
-    struct output *o = protected_output(k, item);
-    if (!o) continue;
+  FOR_OUTPUTS(o, k) {
     struct berth *b = o->berth;
     struct heard closes = {0};
     kdg_hear(b->writers, b->place, &b->heard), kdg_hear(b->closes, b->place, &closes);
@@ -141,6 +138,7 @@ static void ask_listeners(kedge_t *k) {
 
 void kdg_flush_streams(kedge_t *k) {
   struct flushing f = list_paths(k);
+  FOR_OUTPUTS(o, k) o->hoarded = o->berth->open = false, o->berth->formatted = o->formatted;
   while (!flush_free_streams(&f)) usleep(50);
   ask_listeners(k);
   kdg_visit_descriptors(judge_descriptor, &f);
@@ -150,20 +148,33 @@ void kdg_flush_streams(kedge_t *k) {
   kdg_free_items(&f.paths);
 }
 
-/* A resumed rank may make a call before it has had a row to write. */
+/* A resumed rank may make a call before it has had a row to write. The run that saved the earlier rows was seen to write them. */
 static bool awaits_first_row(const struct berth *b) {
   struct stat info;
   return b->closes >= 0 && b->feed.base > 0 && !kdg_is_open_here(b->place, OPEN_TO_WRITE) && (stat(b->place, &info) || info.st_size == b->feed.skipped);
 }
 
-int kdg_check_flushed(kedge_t *k, bool required) {
+int kdg_check_flushed(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->list) {
     const struct output *o = protected_output(k, item);
-    if (!o || !o->berth->fed || o->flushed) continue;
-    if (!required && awaits_first_row(o->berth)) return kdg_fail(k, KEDGE_SKIPPED, "rank %d has not yet written to --output \"%s\" in this run", k->rank, item->name);
+    if (o && o->compressed) return kdg_fail(k, KEDGE_EINVAL, "the output \"%s\" " NOT_CLOSED, item->name);
+    if (o && o->hoarded && !o->berth->fed)
+      return kdg_fail(k, KEDGE_EINVAL, "rank %d may have the output \"%s\" open as a C++ stream, which Kedge cannot flush; flush that before each checkpoint, "
+                      "and say so once with kedge_output_flushed", k->rank, item->name);
+    if (!o || !o->berth->fed || o->flushed || awaits_first_row(o->berth)) continue;
     return kdg_fail(k, KEDGE_EINVAL, "rank %d is not writing --output \"%s\" through an open C stream, Fortran unit or Python file, %s; have the rank write the file "
                     "itself in that way, or use only kedge_output_path. Rows that wait in srun, a pipe or another buffer would be lost", k->rank, item->name,
                     o->berth->closes < 0 && !kdg_is_open_here(o->berth->place, OPEN_TO_WRITE) ? "and fanotify cannot show here who closes it" : "nor closing it after each row");
   }
+  return KEDGE_OK;
+}
+
+int kedge_output_flushed(kedge_t *k, const char *name) {
+  int code = kdg_usable(k);
+  if (code) return code;
+  const struct item *item = kdg_find(&k->outputs->list, name ? name : "");
+  struct output *o = item ? protected_output(k, item) : NULL;
+  if (!o) return kdg_fail(k, KEDGE_EINVAL, "no output is named \"%.255s\"; use the name given to kedge_output_path", name ? name : "");
+  o->declared = true;
   return KEDGE_OK;
 }

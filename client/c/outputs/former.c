@@ -21,7 +21,7 @@ static bool leads_to(const char *path, const struct stat *info) {
 /* The entry goes by the inode, so that a second try makes no second one. A copy of the job has other inodes under those numbers. */
 static bool link_former(const char *directory, const char *prefix, const char *path, const struct stat *info) {
   char entry[BERTH_PATH_BYTES + 32];
-  if (mkdir(directory, 0777) && errno != EEXIST) return false;
+  if (!kdg_make_own_directory(directory, 0700)) return false;
   for (uintmax_t number = info->st_ino;; number++) {
     snprintf(entry, sizeof entry, "%s/%s%ju", directory, prefix, number);
     if (!linkat(AT_FDCWD, path, AT_FDCWD, entry, AT_SYMLINK_FOLLOW)) return kdg_sync_directory(entry);

@@ -1,9 +1,24 @@
 /* How a rank leaves an output. The last one renames the run's file into place. */
 #include "berth.h"
 
+/* For a file that the user has put in the link's place. While the run's own file is there, no later run has finished the output. */
+static int keep_usurper(const struct berth *b, char *text) {
+  struct stat info;
+  bool found;
+  if (!kdg_look_surely(b->place, &found, &info)) return kdg_output_error(text, "look for", b->name);
+  if (!found || !S_ISREG(info.st_mode)) return KEDGE_OK;
+  int other = -1, own = -1, code = kdg_open_output(b->place, &other, &info, text);
+  if (!code) code = kdg_open_output(b->file, &own, &info, text);
+  if (!code && other >= 0 && own >= 0) code = kdg_keep_unless_begins(b->name, other, own, KEEP_ITSELF, text);
+  kdg_close(&other);
+  kdg_close(&own);
+  return code;
+}
+
 int kdg_moor(const struct berth *b, char *text) {
   char run[RUN_DIGITS + 1];
-  int code = kdg_leave_spare(b, text);
+  int code = keep_usurper(b, text);
+  if (!code) code = kdg_leave_spare(b, text);
   if (code && code != KEDGE_EUNSAFE) return code;
   if (rename(b->file, b->place)) {
     if (errno != ENOENT || !kdg_linked_run(b, b->place, run) || strcmp(run, b->run)) return kdg_output_error(text, "rename this run's file to", b->name);

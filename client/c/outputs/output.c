@@ -103,12 +103,14 @@ static int await_takeover(kedge_t *k, const struct berth *b) {
   return code || b->t.settled ? code : kdg_tell_of_hidden_rows(b, KEDGE_ETIMEOUT, k->error);
 }
 
-/* The program may move the file as soon as this returns, so the rename does not wait for the clerk's syncs. A clerk that is stuck before
- * its report may yet touch the berth. It is then left to rename the file itself. */
+/* The program may move the file as soon as this succeeds, so the rename does not wait for the clerk's syncs. A clerk that is stuck before
+ * its report may yet touch the berth. It is then left to rename the file itself, and an output that has begun fails the call. */
 static int withdraw_output(kedge_t *k, const char *name) {
   const struct item *item = kdg_find(&k->outputs->list, name);
   const struct output *o = item ? (const struct output *)item->text : NULL;
-  if (!o || !o->berth || o->unsaved || !kdg_await_report(k->outputs->survey->clerk, kdg_after(k->max_stall))) return KEDGE_OK;
+  if (!o || !o->berth || o->unsaved) return KEDGE_OK;
+  if (!kdg_await_report(k->outputs->survey->clerk, kdg_after(k->outputs->survey->accepted ? k->required_timeout : k->max_stall)))
+    return k->outputs->survey->accepted ? no_answer(k, true) : KEDGE_OK;
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     const struct output *other = (const struct output *)k->outputs->list.at[i].text;
     if (other && other->berth == o->berth && protected_output(k, &k->outputs->list.at[i])) return KEDGE_OK;
@@ -164,7 +166,7 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   if (s->gate.spoilt) return kdg_fail(k, KEDGE_ESYSTEM, "%s", s->gate.why);
   if (!any && (!idle || !s->files.count)) return KEDGE_OK;
   if (!idle) return no_answer(k, required);
-  if ((code = kdg_check_flushed(k, required))) return code;
+  if ((code = kdg_check_flushed(k))) return code;
   kdg_unlist_files(s);
   if ((code = list_outputs(k))) return code;
   s->gate.seq = kdg_tally(k).calls, s->accepted |= kdg_tally(k).saved_seq > 0;
@@ -196,7 +198,7 @@ void kdg_claim_outputs_at_last(kedge_t *k) {
   if (k->outputs->survey && kdg_await_idle(k->outputs->survey->clerk, kdg_after(k->max_stall))) kdg_claim_outputs(k);
 }
 
-/* A clerk that is stuck leaves when it can. Until then, each name is a link to its file. */
+/* A clerk that is stuck leaves when it can. Until then, each name is a link to its file, so that is a failure unless all have been withdrawn. */
 int kdg_leave_outputs(kedge_t *k) {
   struct survey *s = k->outputs->survey;
   kdg_dismiss_wards(k);
@@ -207,12 +209,14 @@ int kdg_leave_outputs(kedge_t *k) {
   }
   review_roll(k);
   kdg_leave_roll(k);
-  bool idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));
+  bool any = count_outputs(k) && s->accepted;
+  int64_t deadline = kdg_after(any ? k->required_timeout : k->max_stall);
+  bool idle = kdg_await_idle(s->clerk, deadline);
   if (idle) s->saved_seq = kdg_tally(k).saved_seq;
-  int code = idle ? kdg_leave_berths(s, kdg_after(count_outputs(k) ? k->required_timeout : k->max_stall)) : KEDGE_OK;
+  int code = idle ? kdg_leave_berths(s, count_outputs(k) ? kdg_after(k->required_timeout) : deadline) : KEDGE_ETIMEOUT;
   kdg_end_survey(s);
   k->outputs->survey = NULL;
-  return code == KEDGE_ETIMEOUT ? KEDGE_OK : code;
+  return code != KEDGE_ETIMEOUT ? code : any ? KEDGE_ESYSTEM : KEDGE_OK;
 }
 
 /* On another number of ranks, a new rank's output begins empty. So does one that the command line has gained. */
@@ -262,11 +266,21 @@ int kdg_rewind_outputs(kedge_t *k, bool trial) {
   return code ? code : rewind_own_outputs(k, trial);
 }
 
-/* A node has few listeners to give, and a script that wraps the other ranks wraps rank 0 too. */
-static void listen_for_writers(const kedge_t *k) {
-  FOR_ITEMS(item, &k->outputs->list) {
-    struct berth *b = kdg_berth_of(k, item);
-    if (!k->rank && b && b->fed && b->writers < 0) b->writers = kdg_listen_for_writers(b->place);
+void kdg_discard_trial(kedge_t *k) {
+  struct survey *s = k->outputs->survey;
+  if (s && kdg_await_idle(s->clerk, 0)) kdg_unfill_berths(s, kdg_after(k->required_timeout));
+}
+
+/* A node has few listeners to give, and a script that wraps the other ranks wraps rank 0 too.
+ * A file that was open at kedge_open has no listener for its closes yet. */
+static void listen_to_given(kedge_t *k) {
+  bool unproven = false;
+  FOR_OUTPUTS(o, k) unproven |= o->berth->fed && !o->flushed && o->berth->closes < 0;
+  if (unproven && kdg_await_idle(k->outputs->survey->clerk, 0)) kdg_flush_streams(k);
+  FOR_OUTPUTS(o, k) {
+    struct berth *b = o->berth;
+    if (b->fed && !o->flushed && b->closes < 0) b->closes = kdg_listen_for_closes(b->place);
+    if (b->fed && !k->rank && b->writers < 0) b->writers = kdg_listen_for_writers(b->place);
   }
 }
 
@@ -275,7 +289,7 @@ void kdg_trust_outputs(kedge_t *k) {
   if (!k->outputs->survey) return;
   k->outputs->survey->gate.spoilt = false;
   k->outputs->survey->unwritten = NULL;
-  listen_for_writers(k);
+  listen_to_given(k);
 }
 
 /* Epochs start again in a new store, and go back with a backup. */

@@ -13,6 +13,7 @@ int kdg_admit_given_outputs(kedge_t *k);
 int kdg_claim_outputs(kedge_t *k); /* has those that no restore is to fill begin */
 void kdg_claim_outputs_at_last(kedge_t *k);
 int kdg_rewind_outputs(kedge_t *k, bool trial); /* a trial changes only this run's own files */
+void kdg_discard_trial(kedge_t *k);             /* for a restore that has failed on any rank */
 void kdg_trust_outputs(kedge_t *k);
 void kdg_settle_outputs(kedge_t *k);
 int kdg_leave_outputs(kedge_t *k);

@@ -20,6 +20,9 @@ struct output {
   struct mark mark;
   struct berth *berth;
   bool flushed;       /* for --output: the rank has been seen to write it, and Kedge flushed each descriptor at the latest call that found any */
+  bool declared;      /* the program has said that it flushes its C++ stream */
+  bool hoarded, compressed; /* at the call in hand, it may be open as an undeclared one; or a binding has found a compressor above it */
+  bool formatted;     /* a binding has found it to be a formatted unit */
   bool unsaved;       /* the restore that is under way has no mark for it, so its region is withdrawn meanwhile */
   uint64_t marked_in; /* the latest checkpoint call that had it, or that preceded its naming; UINT64_MAX once it is off the roll */
 };
@@ -30,6 +33,10 @@ static inline struct output *protected_output(const kedge_t *k, const struct ite
   return region && item->text && region->address == (uintptr_t)item->text ? (struct output *)item->text : NULL;
 }
 
+#define FOR_OUTPUTS(o, k)                  \
+  FOR_ITEMS(o##_item, &(k)->outputs->list) \
+  for (struct output *o = protected_output(k, o##_item); o; o = NULL)
+
 static inline struct berth *kdg_berth_of(const kedge_t *k, const struct item *output) {
   return protected_output(k, output) ? protected_output(k, output)->berth : NULL;
 }
@@ -38,14 +45,15 @@ static inline struct berth *kdg_berth_of(const kedge_t *k, const struct item *ou
 
 /* output.c. For a berth that a restore has filled. If it is outranked, this waits for the store to show that the run is current even so. */
 int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
-/* flush.c. The second refuses a file of --output that the first cannot answer for. */
+/* flush.c. The second refuses an output that the first cannot answer for. */
 void kdg_flush_streams(kedge_t *k);
-int kdg_check_flushed(kedge_t *k, bool required);
+int kdg_check_flushed(kedge_t *k);
 bool kdg_has_written(const char *real); /* this process, to a file that it still has open */
 /* runtimes.c. The printers are those of standard output. One that is out of reach is flushed only by its own binding. */
 void kdg_flush_other_printers(void);
 void kdg_flush_other_units(void);
 bool kdg_has_printer_out_of_reach(void);
+bool kdg_may_be_file_stream(FILE *stream); /* of C++ */
 /* closer.c. A listener is -1 where the system cannot tell, and then hears nothing. */
 int kdg_listen_for_closes(const char *place);
 int kdg_listen_for_writers(const char *place);

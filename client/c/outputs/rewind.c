@@ -149,7 +149,7 @@ static void name_events(char events[CUT_PATH_BYTES], const char *path) {
 static void show_events(const char *path, bool adding) {
   char hidden[CUT_PATH_BYTES], shown[CUT_PATH_BYTES];
   name_hidden_events(hidden, path), name_open_events(shown, path);
-  if (access(shown, F_OK) && rename(hidden, shown) && errno == ENOENT && adding) kdg_close(&(int){open(shown, O_WRONLY | O_CREAT | O_CLOEXEC, 0666)});
+  if (access(shown, F_OK) && rename(hidden, shown) && errno == ENOENT && adding) kdg_close(&(int){open(shown, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)});
 }
 
 int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
@@ -178,25 +178,35 @@ int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char tex
   return code;
 }
 
-bool kdg_sync_directory(const char *path) {
+static bool sync_through_directory(const char *path, int (*sync)(int)) {
   char directory[CUT_PATH_BYTES];
   snprintf(directory, sizeof directory, "%.*s.", directory_bytes(path), path);
   int fd = open(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   /* A directory may be closed to readers, and some file systems sync none. */
-  bool synced = fd < 0 ? errno == EACCES : !fsync(fd) || errno == EINVAL;
+  bool synced = fd < 0 ? errno == EACCES : !sync(fd) || errno == EINVAL;
   kdg_close(&fd);
   return synced;
 }
+
+bool kdg_sync_directory(const char *path) { return sync_through_directory(path, fsync); }
+
+bool kdg_sync_file_system(const char *path) { return sync_through_directory(path, syncfs) || errno == ENOENT; }
 
 bool kdg_sync_name(const char *path) {
   char real[PATH_MAX];
   return realpath(path, real) && kdg_sync_directory(real);
 }
 
+/* Another user's list could say that the output was begun anew. */
 static FILE *open_events(const char *path, const char *mode) {
   char events[CUT_PATH_BYTES];
+  struct stat info;
   name_events(events, path);
-  return fopen(events, mode);
+  int fd = open(events, (*mode == 'a' ? O_WRONLY | O_APPEND | O_CREAT : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0644);
+  if (fd < 0) return NULL;
+  FILE *file = fstat(fd, &info) ? NULL : kdg_is_own(&info, events) ? fdopen(fd, mode) : (errno = EPERM, NULL);
+  if (!file) kdg_close(&fd);
+  return file;
 }
 
 /* Adds a line, and syncs it with all else that is new in the directory. */
@@ -275,10 +285,16 @@ static bool append_version(const struct past *p, int version, int64_t at, int64_
 
 /* Opens for writing the file that was examined, or a new one if there was none. A process that is
  * frozen from then on cannot change the copy that a later launch puts in the file's place. */
-static int open_examined(const char *path, const struct past *p, const struct stat *info) {
+static int open_examined(const struct past *p, int version, const struct stat *info) {
   struct stat own;
-  int fd = open(path, O_WRONLY | O_APPEND | O_CLOEXEC | O_NONBLOCK | (p->fd < 0 ? O_CREAT : 0), 0666);
-  if (fd < 0 || (!fstat(fd, &own) && (p->fd < 0 ? !own.st_size : own.st_ino == info->st_ino))) return fd;
+  if (p->fd < 0) {
+    struct piece_of_past first = open_piece(p, version, 0, 1);
+    int made = kdg_create_like(p->file, first.fd);
+    kdg_close(&first.opened);
+    if (made >= 0 || errno != EEXIST) return made;
+  }
+  int fd = open(p->file, O_WRONLY | O_APPEND | O_CLOEXEC | O_NONBLOCK | (p->fd < 0 ? O_CREAT : 0), 0600);
+  if (fd < 0 || (!fstat(fd, &own) && (p->fd < 0 ? !own.st_size && kdg_is_own(&own, p->file) : own.st_ino == info->st_ino))) return fd;
   close(fd);
   return errno = ESTALE, -1;
 }
@@ -295,10 +311,10 @@ static int first_cut_number(const char *path) {
 }
 
 /* Creates the first free PATH.cut-N. */
-static int new_cut(const char *path, const struct stat *info, char kept[CUT_PATH_BYTES], int *number) {
+static int new_cut(const char *path, int source, char kept[CUT_PATH_BYTES], int *number) {
   for (*number = first_cut_number(path);; ++*number) {
     snprintf(kept, CUT_PATH_BYTES, "%s.cut-%d", path, *number);
-    int fd = open(kept, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, info->st_mode & 0666);
+    int fd = kdg_create_like(kept, source);
     if (fd >= 0 || errno != EEXIST) return fd;
   }
 }
@@ -306,7 +322,7 @@ static int new_cut(const char *path, const struct stat *info, char kept[CUT_PATH
 /* Moves what lies from `offset` on to a new cut, or with NO_OUTPUT the file itself, for which writer may be -1. */
 static int cut(const char *path, const struct past *p, const struct stat *info, int writer, int64_t offset, char *text) {
   char kept[CUT_PATH_BYTES];
-  int number, fd = new_cut(path, info, kept, &number);
+  int number, fd = new_cut(path, p->fd, kept, &number);
   if (fd < 0) return kdg_output_error(text, "cut back", path);
   bool whole = offset == NO_OUTPUT, copied = whole ? add_event(path, "moved", number, 0) && !rename(path, kept) : append_version(p, 0, offset, info->st_size, fd);
   bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) && (whole || (!ftruncate(writer, offset) && !fsync(writer)));
@@ -325,7 +341,7 @@ static int bring_back(const char *path, const struct past *p, const struct stat 
   if (info->st_size < common) return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has been shortened; put it back, or move it away to begin a new one", path);
   if (info->st_size == bytes && common == bytes) return KEDGE_OK;
   if (p->file != path) show_events(path, true);
-  int fd = open_examined(p->file, p, info);
+  int fd = open_examined(p, version, info);
   if (fd < 0) return kdg_output_error(text, "write to", path);
   int code = info->st_size > common ? cut(path, p, info, fd, common, text) : KEDGE_OK;
   if (code || common == bytes) return close(fd), code;
@@ -405,7 +421,7 @@ int kdg_copy_marked(const char *name, int from, struct mark mark, int to, int64_
   if (code) return free(p.cuts), code;
   int version = find_version(&p, mark);
   if (version == UNREADABLE) code = kdg_output_error(text, "read", name);
-  else if (version == NO_VERSION) code = from < 0 || p.begun_anew ? KEDGE_NONE : refuse_unmarked(name, mark, &p, text);
+  else if (version == NO_VERSION) code = p.begun_anew ? KEDGE_NONE : refuse_unmarked(name, mark, &p, text);
   else if (!append_version(&p, version, 0, mark.bytes, to))
     code = kdg_say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\" for this run: %s; make room for its %" PRId64 " bytes, or mend its file system", name,
                    kdg_strerror(errno), mark.bytes);
@@ -442,7 +458,7 @@ int kdg_keep_rest(const char *name, int fd, int64_t offset, unsigned how, char t
   if (info.st_size <= offset) return KEDGE_OK;
   int number = offset || !(how & KEEP_ITSELF) ? 0 : link_cut(name, fd), code = KEDGE_OK;
   if (!number) {
-    int to = new_cut(name, &info, kept, &number);
+    int to = new_cut(name, fd, kept, &number);
     if (to < 0 || !kdg_copy_bytes(fd, offset, info.st_size, to, 0) || fsync(to)) code = kdg_output_error(text, "cut back", name);
     if (code && to >= 0) unlink(kept);
     kdg_close(&to);
@@ -458,6 +474,14 @@ bool kdg_are_equal(int a, int64_t a_at, int b, int64_t b_at, int64_t bytes) {
   for (ssize_t done = 0, got; done < bytes; done += got)
     if ((got = pread(a, x, kdg_min((uint64_t)(bytes - done), sizeof x), a_at + done)) <= 0 || pread(b, y, (size_t)got, b_at + done) != got || memcmp(x, y, (size_t)got))
       return false;
+  return true;
+}
+
+bool kdg_are_zeros(int fd, int64_t at, int64_t end) {
+  static const char zeros[SUMMED_BLOCK];
+  char block[sizeof zeros];
+  for (ssize_t got; at < end; at += got)
+    if ((got = pread(fd, block, kdg_min((uint64_t)(end - at), sizeof block), at)) <= 0 || memcmp(block, zeros, (size_t)got)) return false;
   return true;
 }
 
@@ -506,7 +530,7 @@ static bool await_copy(const char *copy) {
 static bool copy_once(const char *real, const struct past *p, const struct stat *info, int64_t launch) {
   char copy[CUT_PATH_BYTES], stale[CUT_PATH_BYTES];
   name_copy(copy, real, launch);
-  int fd = open(copy, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  int fd = kdg_create_like(copy, p->fd);
   if (fd < 0 && (errno != EEXIST || !await_copy(copy))) return false;
   bool finished;
   int64_t last = last_copier(real, &finished);
@@ -515,9 +539,7 @@ static bool copy_once(const char *real, const struct past *p, const struct stat 
   if (!done) {
     name_copy(stale, real, last);
     if (last != launch) unlink(stale); /* of a restore that was cut short */
-    bool same_group = !fchown(fd, (uid_t)-1, info->st_gid);
-    renamed = add_event(real, "copy", launch, 0) && !fchmod(fd, info->st_mode & (same_group ? 0777 : 0707)) && append_version(p, 0, 0, info->st_size, fd) &&
-              add_event(real, "copy", launch, 1) && !rename(copy, real);
+    renamed = add_event(real, "copy", launch, 0) && append_version(p, 0, 0, info->st_size, fd) && add_event(real, "copy", launch, 1) && !rename(copy, real);
     done = renamed && kdg_sync_directory(real);
   }
   int error = errno;

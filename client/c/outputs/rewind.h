@@ -40,11 +40,12 @@ int64_t kdg_sum_further(int fd, struct mark *mark, int64_t most);
 bool kdg_sync_name(const char *path);
 /* Syncs the directory that has the name. */
 bool kdg_sync_directory(const char *path);
+bool kdg_sync_file_system(const char *path); /* of that directory, unless it has gone */
 
 /* For an output whose bytes lie elsewhere than at its name. Its cuts go by the name. */
 int kdg_rewind_file(const char *name, const char *file, struct mark mark, char text[KEDGE_ERROR_BYTES]);
 /* Adds the marked bytes to the empty file `to`, from the output's latest version and its cuts. `from` is -1 if that version has gone.
- * The first *common bytes are that version's. KEDGE_NONE says that the marked file was moved away, so that a new one begins. */
+ * The first *common bytes are that version's. KEDGE_NONE says that a run has already begun the output anew at this mark. */
 int kdg_copy_marked(const char *name, int from, struct mark mark, int to, int64_t *common, char text[KEDGE_ERROR_BYTES]);
 int kdg_note_away(const char *name, struct mark mark, char text[KEDGE_ERROR_BYTES]);
 /* Brings a hidden list of cuts into the open. */
@@ -60,8 +61,16 @@ int kdg_keep_unless_begins(const char *name, int fd, int longer, unsigned how, c
 
 bool kdg_copy_bytes(int from, int64_t at, int64_t end, int to, int64_t to_at);
 bool kdg_are_equal(int a, int64_t a_at, int b, int64_t b_at, int64_t bytes);
+bool kdg_are_zeros(int fd, int64_t at, int64_t end);
 __attribute__((format(printf, 3, 4))) int kdg_say(char *text, int code, const char *format, ...);
 int kdg_output_error(char *text, const char *action, const char *path);
+
+/* access.c. The first makes a file that does not exist, with the group, mode and ACL of an open one, or with -1 for its owner alone. */
+int kdg_create_like(const char *path, int source);
+bool kdg_copy_rights(int from, int to);
+bool kdg_limit_rights(int from, int to); /* takes away the mode's bits that `from` lacks */
+bool kdg_make_own_directory(const char *path, mode_t mode); /* in which nobody else can write; it may exist */
+bool kdg_is_own(const struct stat *info, const char *beside); /* any name in that file's directory */
 
 /* opened.c. Whether the program has such a descriptor for a file, whose path has no links. It asks no file system. */
 enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_AND_WRITTEN };

@@ -3,6 +3,7 @@
 
 #include <dlfcn.h>
 #include <link.h>
+#include <wchar.h>
 
 /* A program that lacks these has no library that a weak symbol would miss. */
 #pragma weak dlopen
@@ -20,6 +21,8 @@ extern void gnu_write_unit(void) __asm__("_gfortran_st_write") __attribute__((we
 extern void *flang_begin_flush(int unit, const char *source, int line) __asm__("_FortranAioBeginFlush") __attribute__((weak));
 extern void flang_catch(void *statement, bool iostat, bool err, bool end, bool eor, bool iomsg) __asm__("_FortranAioEnableHandlers") __attribute__((weak));
 extern int flang_end(void *statement) __asm__("_FortranAioEndIoStatement") __attribute__((weak));
+extern void gnu_file_stream(void) __asm__("_ZNSt12__basic_fileIcE5closeEv") __attribute__((weak));
+extern void llvm_stream(void) __asm__("_ZNSt3__18ios_base4initEPv") __attribute__((weak));
 extern int python_is_running(void) __asm__("Py_IsInitialized") __attribute__((weak));
 
 static const int32_t PRINTING_UNIT = 6;
@@ -62,3 +65,35 @@ void kdg_flush_other_printers(void) {
 }
 
 bool kdg_has_printer_out_of_reach(void) { return (gnu_write_unit && !gnu_flush_unit) || (python_is_running && python_is_running()); }
+
+static int is_named(struct dl_phdr_info *library, size_t size, void *name) { return (void)size, strstr(library->dlpi_name, name) != NULL; }
+
+static struct range symbol_names(const struct dl_phdr_info *object) {
+  uint64_t start = 0, bytes = 0;
+  for (const ElfW(Phdr) *part = object->dlpi_phdr; part < object->dlpi_phdr + object->dlpi_phnum; part++) {
+    if (part->p_type != PT_DYNAMIC) continue;
+    for (const ElfW(Dyn) *entry = (const void *)kdg_pointer(object->dlpi_addr + part->p_vaddr); entry->d_tag != DT_NULL; entry++) {
+      if (entry->d_tag == DT_STRTAB) start = entry->d_un.d_ptr;
+      if (entry->d_tag == DT_STRSZ) bytes = entry->d_un.d_val;
+    }
+  }
+  if (start < object->dlpi_addr) start += object->dlpi_addr; /* the loader adds that only where it can write */
+  return (struct range){start, start + bytes};
+}
+
+/* Many a C program has the C++ library only for the sake of its MPI. */
+static int uses_file_streams(struct dl_phdr_info *object, size_t size, void *own_library) {
+  static const char *const classes[] = {"basic_filebuf", "basic_ofstream", "basic_fstream"};
+  struct range names = symbol_names(object);
+  bool uses = false;
+  for (size_t i = 0; names.start < names.end && i < sizeof classes / sizeof *classes; i++)
+    uses |= memmem(kdg_pointer(names.start), names.end - names.start, classes[i], strlen(classes[i])) != NULL;
+  return uses && !is_named(object, size, own_library);
+}
+
+/* Such a stream has a FILE too, and a buffer of its own above it. GNU's never writes through the FILE, and LLVM's does. */
+bool kdg_may_be_file_stream(FILE *stream) {
+  if (llvm_stream || dl_iterate_phdr(is_named, "/libc++.so")) return true;
+  if (fwide(stream, 0)) return false;
+  return dl_iterate_phdr(is_named, "/libstdc++.so") ? dl_iterate_phdr(uses_file_streams, "/libstdc++.so") : gnu_file_stream != NULL;
+}

@@ -1,7 +1,8 @@
 /* A second copy of an output's saved rows, under a name that the program is never given.
  *
  * Any start of the program may empty the output's name before it calls Kedge, or write over the run's file as it opens that.
- * So each run keeps a spare, and leaves it as NAME.kedge-spare for as long as the job's newest checkpoint has the output. */
+ * So each run keeps a spare, and leaves it as NAME.kedge-spare for as long as the job's newest checkpoint has the output.
+ * It is for its owner alone, so that no change of the output's rights has to reach it. */
 #include "berth.h"
 #include "../base/ulimits.h"
 
@@ -11,8 +12,8 @@ int kdg_renew_spare(struct berth *b, char *text) {
   char next[BERTH_PATH_BYTES], spare[BERTH_PATH_BYTES];
   struct stat info;
   int from = open(b->file, O_RDONLY | O_CLOEXEC), code = KEDGE_OK;
-  int to = from < 0 || fstat(from, &info) ? -1 : open(kdg_run_entry(b, b->run, ".spare-new", next), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
-  if (to >= 0) kdg_inherit_access(to, &info);
+  unlink(kdg_run_entry(b, b->run, ".spare-new", next));
+  int to = from < 0 || fstat(from, &info) ? -1 : kdg_create_like(next, -1);
   if (to < 0 || !kdg_copy_bytes(from, 0, info.st_size, to, 0) || fsync(to) || rename(next, kdg_run_entry(b, b->run, ".spare", spare)) || !kdg_sync_directory(spare))
     code = kdg_say(text, KEDGE_ESYSTEM, "cannot make a spare copy of the output \"%s\": %s; make room for it, or mend its file system", b->name, kdg_strerror(errno));
   if (code && to >= 0) unlink(next);
@@ -34,18 +35,6 @@ static bool extend_spare(const struct berth *b, int64_t bytes, bool sync) {
 }
 
 bool kdg_update_spare(const struct berth *b, int64_t bytes) { return extend_spare(b, bytes, true); }
-
-/* A run that was closing may have left its spare, and not yet its file. */
-int kdg_prefer_spare(const struct berth *b, const char *name, int *fd, struct stat *info, char *text) {
-  char run[RUN_DIGITS + 1], path[BERTH_PATH_BYTES];
-  struct stat spare_info;
-  int spare = -1, code = kdg_linked_run(b, name, run) ? kdg_open_output(kdg_run_entry(b, run, ".spare", path), &spare, &spare_info, text) : KEDGE_OK;
-  if (!code && spare < 0) code = kdg_open_output(kdg_name_left_spare(b, path), &spare, &spare_info, text);
-  if (code || spare < 0 || kdg_are_equal(spare, 0, *fd, 0, spare_info.st_size)) return kdg_close(&spare), code;
-  close(*fd);
-  *fd = spare, *info = spare_info;
-  return KEDGE_OK;
-}
 
 /* The program may be withdrawing an output whose syncs hang, so this makes none. */
 int kdg_leave_spare(const struct berth *b, char *text) {

@@ -17,7 +17,7 @@ bool kdg_stamp_run(const struct berth *b) {
   return !setxattr(b->file, EPOCH_ATTRIBUTE, epoch, strlen(epoch), 0) || errno == ENOTSUP || errno == ENOENT; /* a later step tells of an eviction */
 }
 
-bool kdg_is_stamped(const char *path) { return getxattr(path, EPOCH_ATTRIBUTE, NULL, 0) >= 0; }
+bool kdg_has_stamp(int fd) { return fgetxattr(fd, EPOCH_ATTRIBUTE, NULL, 0) >= 0; }
 
 bool kdg_copy_stamp(int from, int to) {
   char epoch[EPOCH_BYTES];

@@ -5,7 +5,7 @@
 #include <sys/resource.h>
 
 /* How much a call waits to have summed. The rest is summed after it, for the next call's marks. */
-enum { SUMMED_IN_CALL = 1 << 20, SPARE_DESCRIPTORS = 96 };
+enum { SUMMED_IN_CALL = 1 << 20, SPARE_DESCRIPTORS = 96, GAP_BYTES = 1536 };
 
 /* An item's text. */
 struct followed {
@@ -14,6 +14,7 @@ struct followed {
   struct mark reported; /* for the handle, since mark goes on being summed */
   struct mark mark;
   int fd; /* kept, since Linux tells of a failed write only those who had the file open */
+  int64_t text_from; /* where the new bytes of a formatted unit begin, or else INT64_MAX */
   bool assumed; /* the mark is of a restore by another rank, which may have found the file moved away */
   bool spared;  /* the latest survey has marked it, and it has a spare */
   bool unsynced, unnamed; /* its bytes, and its entry in the directory, may not be on the disk */
@@ -43,18 +44,34 @@ static bool is_same_file(int fd, const struct stat *info) {
   return !fstat(fd, &held) && held.st_dev == info->st_dev && held.st_ino == info->st_ino;
 }
 
+/* An empty file's rows may all be in the compressor, so that goes by its name. */
+static bool is_compressed(const char *name, int fd) {
+  static const struct {
+    const char *magic, *ending;
+  } formats[] = {{"\x1f\x8b\x08", ".gz"}, {"BZh", ".bz2"}, {"\xfd\x37zXZ", ".xz"}, {"\x28\xb5\x2f\xfd", ".zst"}, {"\x04\x22\x4d\x18", ".lz4"}, {"PK\3\4", ".zip"}};
+  char start[8] = "";
+  const char *ending = strrchr(name, '.');
+  bool empty = pread(fd, start, sizeof start, 0) <= 0, compressed = false;
+  for (size_t i = 0; i < sizeof formats / sizeof *formats; i++)
+    compressed |= empty ? ending && !strcmp(ending, formats[i].ending) : !memcmp(start, formats[i].magic, strlen(formats[i].magic));
+  return compressed;
+}
+
 static int mark_file(const char *path, struct followed *f, int64_t *allowance, char *why) {
   struct mark before = f->mark, now;
   struct stat info;
+  f->text_from = INT64_MAX;
   int fd = -1, code = f->berth->fed ? kdg_feed_ends(f->berth, SUMMED_IN_CALL, why) : KEDGE_OK;
   if (!code) code = kdg_open_output(f->berth->file, &fd, &info, why);
   if (!code && fd < 0) code = kdg_check_berth(f->berth, why);
+  if (!code && f->berth->open && is_compressed(path, fd)) code = kdg_say(why, KEDGE_EINVAL, "the output \"%s\" " NOT_CLOSED, path);
   if (!code) code = kdg_mark_file(path, fd, info.st_size, &now, why);
   if (!code && (code = judge_change(path, fd, before, &now, why)) == KEDGE_EINVAL && f->assumed) code = KEDGE_OK;
   if (code) return kdg_close(&fd), code;
   if (f->fd >= 0 && fd >= 0 && is_same_file(f->fd, &info)) kdg_close(&fd);
   else f->former_fd = f->fd, f->fd = fd, f->unnamed |= f->former_fd >= 0 || now.inode != before.inode;
   f->unsynced |= now.bytes != before.bytes;
+  if (f->berth->formatted) f->text_from = before.bytes > 0 ? before.bytes : 0;
   f->mark = now, f->assumed = false;
   *allowance -= kdg_sum_further(f->fd, &f->mark, *allowance);
   spare_descriptor(&f->fd);
@@ -64,10 +81,41 @@ static int mark_file(const char *path, struct followed *f, int64_t *allowance, c
 /* EINVAL is from a file system that has nothing to sync. */
 static bool is_synced(int fd) { return fd < 0 || !fdatasync(fd) || errno == EINVAL; }
 
+/* The program may have moved a file that it has withdrawn. One that has no descriptor here is synced with all its file system. */
+static bool sync_withdrawn(const char *path, struct followed *f) {
+  char own[64], moved[PATH_MAX] = "";
+  if (f->fd < 0) f->fd = open(f->berth->t.joined ? path : f->berth->place, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (f->fd < 0) return !f->berth->left || kdg_sync_file_system(f->berth->place);
+  snprintf(own, sizeof own, "/proc/thread-self/fd/%d", f->fd);
+  return readlink(own, moved, sizeof moved - 1) < 0 || kdg_sync_directory(moved) || errno == ENOENT || errno == ESTALE;
+}
+
+/* gfortran reports no failed write, and a unit that has been closed cannot be asked for its length. */
+static bool takes_a_write(const struct berth *b) {
+  char probe[BERTH_PATH_BYTES];
+  static const char block[4096] = {1};
+  int fd = open(kdg_name_member(b, probe), O_WRONLY | O_CLOEXEC);
+  if (fd < 0) return errno == ENOENT || errno == ESTALE; /* the next call tells of that */
+  bool written = write(fd, block, sizeof block) == sizeof block;
+  if (close(fd) || !written) return false;
+  kdg_close(&(int){open(probe, O_WRONLY | O_TRUNC | O_CLOEXEC)});
+  return true;
+}
+
+/* After a failed write gfortran drops its buffer, and goes on at the right offset. That leaves a run of about 4,000 zeros or more. */
+static bool has_no_gap(const char *path, const struct followed *f) {
+  int fd = f->text_from < f->mark.bytes ? open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
+  bool gap = false;
+  for (int64_t at = f->text_from; fd >= 0 && !gap && at + GAP_BYTES <= f->mark.bytes; at += GAP_BYTES) gap = kdg_are_zeros(fd, at, at + GAP_BYTES);
+  kdg_close(&fd);
+  return errno = ENOSPC, !gap;
+}
+
 static bool sync_file(const char *path, struct followed *f) {
   /* What was written to a file before it was withdrawn or moved away is not written again after this checkpoint. */
-  if (!f->listed && !f->dropped && f->fd < 0) f->fd = open(f->berth->t.joined ? path : f->berth->place, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  bool sound = f->listed ? takes_a_write(f->berth) && has_no_gap(path, f) : f->dropped || sync_withdrawn(path, f);
   if (!f->listed) f->former_fd = f->fd, f->fd = -1, f->dropped = true;
+  if (!sound) return false;
   bool due = f->listed && f->mark.bytes > 0 && (f->unsynced || f->unnamed);
   if (due && f->fd < 0 && (f->fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0 && errno != ENOENT) return false;
   if (due && (!is_synced(f->fd) || (f->unnamed && !kdg_sync_name(path) && errno != ENOENT))) return false;
@@ -188,6 +236,13 @@ static int check_place(const struct berth *b, char *why) {
   return found && kdg_mark_output(b->name, WHOLE_OUTPUT, &(struct mark){0}, why) == KEDGE_EINVAL ? KEDGE_EINVAL : KEDGE_OK;
 }
 
+/* The program may withdraw the file and move it before any survey. */
+static void hold_file(struct followed *f) {
+  if (f->fd >= 0) return;
+  f->fd = open(f->berth->file, O_RDONLY | O_CLOEXEC | O_NONBLOCK), f->unnamed = true;
+  spare_descriptor(&f->fd);
+}
+
 /* An output that the rank has withdrawn and names again goes on where it was. */
 static void admit_task(void *survey) {
   struct survey *s = survey;
@@ -201,6 +256,7 @@ static void admit_task(void *survey) {
   const struct item *earlier = b->t.live ? NULL : kdg_find(&s->files, b->file);
   if (earlier && !b->t.filled) followed(earlier)->mark = (struct mark){0}; /* its directory may have been deleted */
   if (!s->code && !kdg_list_file(s, b->file)) s->code = kdg_output_error(s->error, "remember", b->name);
+  if (!s->code) hold_file(followed(kdg_find(&s->files, b->file)));
 }
 
 int kdg_admit_output(struct survey *s, const char *name, const char *run, int rank) {
@@ -214,6 +270,7 @@ static void restore_task(void *survey) {
   kdg_close(&f->fd);
   *f = (struct followed){.berth = s->berth, .listed = true, .fd = -1, .former_fd = -1, .unsynced = true, .unnamed = true};
   s->code = kdg_fill_berth(s->berth, s->mark, s->error);
+  hold_file(f);
   /* The sums go on from the mark's, if the next survey finds the file to begin so. Another rank may still be filling it. */
   struct stat info;
   f->assumed = !s->berth->t.keeper;
@@ -233,10 +290,25 @@ static void advance_task(void *survey) {
 
 int kdg_advance_berths(struct survey *s, int64_t deadline) { return run_task(s, advance_task, deadline); }
 
+static void unfill_task(void *survey) {
+  const struct survey *s = survey;
+  FOR_ITEMS(item, &s->files) {
+    kdg_unfill_berth(followed(item)->berth);
+    if (!followed(item)->berth->t.live && !followed(item)->berth->t.filled) followed(item)->mark = (struct mark){0};
+  }
+}
+
+void kdg_unfill_berths(struct survey *s, int64_t deadline) { run_task(s, unfill_task, deadline); }
+
+/* `kedge run` finds out for itself whatever stops this last feed. */
 static void leave_task(void *survey) {
   struct survey *s = survey;
-  for (size_t i = 0; i < s->berths.count; i++)
-    if (kdg_leave_berth((struct berth *)s->berths.at[i].text, s->error)) s->code = KEDGE_ESYSTEM;
+  FOR_ITEMS(item, &s->berths) {
+    char why[KEDGE_ERROR_BYTES];
+    struct berth *b = (struct berth *)item->text;
+    if (b->fed && b->t.settled && !kdg_feed_ends(b, 0, why)) kdg_feed_rest(b);
+    if (kdg_leave_berth(b, s->error)) s->code = KEDGE_ESYSTEM;
+  }
   delete_spent_spares(s);
 }
 

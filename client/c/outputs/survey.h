@@ -42,6 +42,7 @@ void kdg_start_survey(struct survey *s);
 /* Finds or makes the berth for an absolute name, joins it, and lists its file. It is then s->berth. */
 int kdg_admit_output(struct survey *s, const char *name, const char *run, int rank);
 int kdg_restore_output(struct survey *s, struct berth *b, struct mark mark);
+void kdg_unfill_berths(struct survey *s, int64_t deadline);
 /* These two give KEDGE_ETIMEOUT if the clerk is still at it. The first takes each live berth as far as s->accepted and s->vouched allow. */
 int kdg_advance_berths(struct survey *s, int64_t deadline);
 int kdg_leave_berths(struct survey *s, int64_t deadline);

@@ -66,9 +66,8 @@ int kdg_check_not_held(const struct berth *b, char *text) {
 static bool is_earlier_runs_file(const struct berth *b) {
   char path[BERTH_PATH_BYTES];
   struct stat info;
-  if (kdg_is_stamped(b->place)) return true;
   int spare = open(kdg_name_left_spare(b, path), O_RDONLY | O_CLOEXEC | O_NONBLOCK), file = open(b->place, O_RDONLY | O_CLOEXEC);
-  bool same = spare >= 0 && !fstat(spare, &info) && kdg_are_equal(spare, 0, file, 0, info.st_size);
+  bool same = kdg_has_stamp(file) || (spare >= 0 && !fstat(spare, &info) && kdg_are_equal(spare, 0, file, 0, info.st_size));
   kdg_close(&spare);
   kdg_close(&file);
   return same;
@@ -104,78 +103,14 @@ int kdg_stage_berth(struct berth *b, char *text) {
   return KEDGE_OK;
 }
 
-/* As kdg_open_output, but it waits until this node's cache agrees with the server on whether the name exists. */
-static int open_surely(const char *path, int *fd, struct stat *info, char *text) {
-  bool found;
-  for (int64_t deadline = kdg_after(CACHE_PATIENCE); kdg_now() < deadline && kdg_look_surely(path, &found, info); usleep(100000)) {
-    if (!found) return *fd = -1, *info = (struct stat){0}, KEDGE_OK;
-    bool is_link = S_ISLNK(info->st_mode);
-    int code = kdg_open_output(path, fd, info, text);
-    if (code || *fd >= 0 || is_link) return code;
-  }
-  return kdg_output_error(text, "look for", path);
-}
-
-/* The version that the output's name stands for. A program that starts may have put a file of its own at that name. */
-static int open_latest(const struct berth *b, int *fd, struct stat *info, char *text) {
-  const char *name = b->aside;
-  int code = open_surely(name, fd, info, text);
-  if (!code && *fd < 0 && !b->fed) code = open_surely(name = b->place, fd, info, text);
-  return code || *fd < 0 || b->fed ? code : kdg_prefer_spare(b, name, fd, info, text);
-}
-
-/* What the program wrote before the restore has no place in the output. */
-static int copy_version(struct berth *b, int from, const struct stat *info, int own, char *text) {
-  int code = kdg_keep_unless_begins(b->name, own, from, 0, text);
-  if (code) return code;
-  if (ftruncate(own, 0)) return kdg_output_error(text, "cut back", b->name);
-  if (from >= 0) kdg_inherit_access(own, info);
-  b->t.source = info->st_ino, b->t.common = 0;
-  code = b->t.mark.bytes > 0 ? kdg_copy_marked(b->name, from, b->t.mark, own, &b->t.common, text) : KEDGE_OK;
-  return code && ftruncate(own, 0) ? kdg_output_error(text, "cut back", b->name) : code;
-}
-
-/* The link may have been deleted or replaced, or the run that saved may have died before it made one. Gives KEDGE_NONE if no file has the mark. */
-static int copy_from_any(struct berth *b, int own, char *text) {
-  for (size_t i = 0; i < b->t.earlier.count + !b->fed; i++) {
-    char path[BERTH_PATH_BYTES];
-    struct stat info;
-    int fd, code = kdg_open_output(i < b->t.earlier.count ? kdg_run_file(b, b->t.earlier.at[i].name, path) : b->place, &fd, &info, text);
-    if (!code) code = fd < 0 ? KEDGE_NONE : copy_version(b, fd, &info, own, text);
-    kdg_close(&fd);
-    if (code != KEDGE_NONE && code != KEDGE_EMISMATCH) return code;
-  }
-  return KEDGE_NONE;
-}
-
-static int copy_prefix(struct berth *b, int latest, const struct stat *info, int own, char *text) {
-  char why[KEDGE_ERROR_BYTES];
-  int code = copy_version(b, latest, info, own, text);
-  if (code != KEDGE_NONE && code != KEDGE_EMISMATCH) return code;
-  int other = copy_from_any(b, own, why);
-  if (other != KEDGE_NONE) return kdg_say(text, other, "%s", other ? why : "");
-  b->t.source = info->st_ino, b->t.away = latest < 0;
-  return code == KEDGE_NONE ? KEDGE_OK : code;
-}
-
-static int fill_anew(struct berth *b, char *text) {
-  struct stat info, own_info;
-  int latest = -1, own = open(b->file, O_RDWR | O_CLOEXEC);
-  int code = own < 0 || fstat(own, &own_info) ? kdg_output_error(text, "open this run's file for", b->name) : open_latest(b, &latest, &info, text);
-  if (!code) code = latest >= 0 && info.st_ino == own_info.st_ino ? kdg_rewind_file(b->name, b->file, b->t.mark, text) : copy_prefix(b, latest, &info, own, text);
-  kdg_close(&latest);
-  kdg_close(&own);
-  return code;
-}
-
-/* For a run that restores again. */
-static int rewind_own(struct berth *b, struct mark mark, char *text) {
+/* For a run that restores again. What the program has written since its last checkpoint is to be kept as a cut. */
+static int end_feed(struct berth *b, char *text) {
   char note[BERTH_PATH_BYTES];
-  int code = b->fed ? kdg_feed_ends(b, 0, text) : KEDGE_OK;
-  if (!code && b->fed && (!kdg_feed_rest(b) || (unlink(kdg_run_entry(b, b->run, ".fed", note)) && errno != ENOENT) || !kdg_sync_directory(note)))
-    code = kdg_output_error(text, "copy", b->name);
-  if (!code) code = kdg_rewind_file(b->name, b->file, mark, text);
-  return code || !b->t.spared ? code : kdg_renew_spare(b, text);
+  int code = kdg_feed_ends(b, 0, text);
+  if (!code && (!kdg_feed_rest(b) || (unlink(kdg_run_entry(b, b->run, ".fed", note)) && errno != ENOENT) || !kdg_sync_directory(note)))
+    return kdg_output_error(text, "copy", b->name);
+  b->feed.running &= code != KEDGE_OK;
+  return code;
 }
 
 /* Such a descriptor would go on at its old offset, and a Fortran library may even truncate the file there. */
@@ -192,78 +127,32 @@ int kdg_fill_berth(struct berth *b, struct mark mark, char *text) {
   if (!code) code = check_descriptors_of(b, mark, text);
   if (!code) code = kdg_stage_berth(b, text);
   if (code) return code;
-  if (!b->t.live) b->t.filled = true, b->t.away = false, b->t.mark = mark;
-  if (b->t.keeper) code = b->t.live ? rewind_own(b, mark, text) : fill_anew(b, text);
+  if (!b->t.live) b->t.filled = true, b->t.away = false;
+  b->t.mark = mark;
+  if (b->t.keeper && b->t.live && b->feed.running) code = end_feed(b, text);
+  if (!code && b->t.keeper && !(code = kdg_fill_from_versions(b, text))) code = kdg_renew_spare(b, text);
   return code || !b->fed ? code : kdg_restart_feed(b, text);
 }
 
-/* The files that are about to lose their names. Several names may lead to one. */
-struct clearance {
-  int own;
-  struct items inodes; /* those that need no keeping */
-};
-
-static bool add_inode(struct clearance *c, ino_t inode, bool *known) {
-  char name[24];
-  snprintf(name, sizeof name, "%ju", (uintmax_t)inode);
-  *known = kdg_find(&c->inodes, name);
-  return kdg_add(&c->inodes, name);
-}
-
-/* It closes the file. */
-static int keep_open_version(struct berth *b, struct clearance *c, int fd, ino_t inode, char *text) {
-  bool known = true;
-  int code = fd >= 0 && !add_inode(c, inode, &known) ? kdg_output_error(text, "cut back", b->name) : KEDGE_OK;
-  if (!code && !known && inode == b->t.source) code = kdg_keep_rest(b->name, fd, b->t.common, KEEP_LISTED | KEEP_ITSELF, text);
-  else if (!code && !known) code = kdg_keep_unless_begins(b->name, fd, c->own, KEEP_ITSELF, text);
-  kdg_close(&fd);
-  return code;
-}
-
-static int keep_version(struct berth *b, struct clearance *c, const char *path, int (*opener)(const char *, int *, struct stat *, char *), char *text) {
-  struct stat info;
-  int fd = -1, code = opener(path, &fd, &info, text);
-  if (!code && fd >= 0) code = kdg_keep_former(b, path, text);
-  return code ? (kdg_close(&fd), code) : keep_open_version(b, c, fd, info.st_ino, text);
-}
-
-/* It may be a spare, which has none of the other names. */
-static int keep_latest(struct berth *b, struct clearance *c, char *text) {
-  struct stat info;
-  int fd = -1, code = open_latest(b, &fd, &info, text);
-  return code ? (kdg_close(&fd), code) : keep_open_version(b, c, fd, info.st_ino, text);
-}
-
-/* With no restore, the run's file shares nothing with the latest version. */
-static int follow_latest(struct berth *b, int own, char *text) {
-  struct stat info;
-  int fd = -1, code = open_latest(b, &fd, &info, text);
-  if (!code && fd >= 0) b->t.source = info.st_ino, kdg_inherit_access(own, &info);
-  kdg_close(&fd);
-  return code;
-}
-
-/* The output's own name comes last, since a file may move there from any of the others. */
-static int keep_earlier_versions(struct berth *b, char *text) {
-  char path[BERTH_PATH_BYTES];
-  struct stat info;
-  struct clearance c = {.own = open(b->file, O_RDONLY | O_CLOEXEC)};
-  int code = c.own < 0 || fstat(c.own, &info) || !add_inode(&c, info.st_ino, &(bool){0}) ? kdg_output_error(text, "open this run's file for", b->name) : KEDGE_OK;
-  if (!code && !b->t.filled) code = follow_latest(b, c.own, text);
-  if (!code && b->t.away) code = kdg_note_away(b->name, b->t.mark, text);
-  if (!code) kdg_thin_formers(b, c.own);
-  if (!code) code = keep_latest(b, &c, text);
-  for (size_t i = 0; !code && i < b->t.earlier.count; i++) code = keep_version(b, &c, kdg_run_file(b, b->t.earlier.at[i].name, path), kdg_open_output, text);
-  if (!code) code = keep_version(b, &c, b->aside, open_surely, text);
-  if (!code && !b->fed) code = keep_version(b, &c, b->place, open_surely, text);
-  kdg_close(&c.own);
-  kdg_free_items(&c.inodes);
-  return code;
+void kdg_unfill_berth(struct berth *b) {
+  char spare[BERTH_PATH_BYTES];
+  if (b->t.live || !b->t.copied || (unlink(kdg_run_entry(b, b->run, ".spare", spare)) && errno != ENOENT)) return;
+  b->t.spared = false;
+  if (!truncate(b->file, 0)) b->t.filled = b->t.away = b->t.copied = false, b->t.common = 0;
 }
 
 static bool for_earlier_runs(const struct berth *b, bool (*action)(const struct berth *, const char *)) {
   for (size_t i = 0; i < b->t.earlier.count; i++)
     if (!action(b, b->t.earlier.at[i].name)) return false;
+  return true;
+}
+
+/* Nobody else can open the run's file until it has its rights. A file of --output gets those with its first rows. */
+static bool open_run_directory(const struct berth *b) {
+  char directory[BERTH_PATH_BYTES];
+  struct stat home;
+  if (stat(b->home, &home)) return false;
+  if (!b->fed || b->feed.base || !chmod(b->file, 0600)) chmod(kdg_run_entry(b, b->run, "", directory), home.st_mode & 07755);
   return true;
 }
 
@@ -279,19 +168,21 @@ static bool remove_neighbour(const struct berth *b, const char *neighbour) {
 }
 
 static bool remove_neighbours(const struct berth *b) {
-  char spare[BERTH_PATH_BYTES];
-  return (b->fed || remove_neighbour(b, b->aside)) && remove_neighbour(b, kdg_name_left_spare(b, spare));
+  char path[BERTH_PATH_BYTES];
+  return (b->fed || remove_neighbour(b, b->aside)) && remove_neighbour(b, kdg_name_left_spare(b, path)) && remove_neighbour(b, kdg_name_beside(b, "anew", path));
 }
 
 /* The earlier files stay until a crash can no longer take the name back to them. One of their ranks
  * may be closing just then, and rename its file over the first link. The second comes when none can. */
 static int replace_earlier_runs(struct berth *b, char *text) {
   if (!for_earlier_runs(b, kdg_disarm_run) || !kdg_sync_directory(b->file)) return kdg_output_error(text, "take over", b->name);
-  int code = keep_earlier_versions(b, text);
-  if (!code) code = b->fed ? kdg_note_feed(b, text) : kdg_renew_spare(b, text);
+  int code = kdg_keep_versions(b, text);
+  if (!code && b->fed) code = kdg_note_feed(b, text);
+  if (!code && !b->t.spared) code = kdg_renew_spare(b, text);
   if (code) return code;
   kdg_show_cuts(b->name);
-  bool done = publish_link(b, ".link1") && kdg_sync_directory(b->place) && remove_neighbours(b) && for_earlier_runs(b, kdg_remove_run) && publish_link(b, ".link2");
+  bool done = open_run_directory(b) && publish_link(b, ".link1") && kdg_sync_directory(b->place) && remove_neighbours(b) &&
+              for_earlier_runs(b, kdg_remove_run) && publish_link(b, ".link2");
   return done ? KEDGE_OK : kdg_output_error(text, "take over", b->name);
 }
 

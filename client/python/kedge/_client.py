@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
 from . import _core
 from ._errors import BY_CODE, InvalidError, ResourceError, SkippedError, UnrecordedWarning
 from ._fields import Lister
-from ._flush import Flusher
+from ._flush import flush_outputs
 from ._handle import Entry, Handle
 from ._saved import Saved
 
@@ -107,7 +107,6 @@ class Client:
         self._comm = comm
         self._handle = Handle()
         self._list = Lister()
-        self._flush = Flusher()
         self._loaded: Saved | None = None
         self._lent: list[object] = []  # to a copy-on-write snapshot, which is skipped if they are freed too soon
         self._close = weakref.finalize(self, self._handle.close, self._lent)
@@ -178,7 +177,7 @@ class Client:
             raise InvalidError(problem)
         try:
             table, owners = self._list(state)
-            self._flush(self._handle)
+            flush_outputs(self._handle)
         except Exception as error:
             self._count_call(step, flags, str(error) or repr(error))
             raise
@@ -202,7 +201,7 @@ class Client:
         The block's end waits for all ranks, and raises if the load has failed on any. An exception fails it on all.
         """
         self._require_no_load()
-        Flusher()(self._handle)  # the program may yet wrap its files anew
+        flush_outputs(self._handle)
         info, code = _core.Info(), ctypes.c_int()
         saved = None
         try:
@@ -211,6 +210,8 @@ class Client:
             else:
                 self._handle.found(code.value)
             yield saved
+            if saved:
+                flush_outputs(self._handle)  # what the block has written comes before the restore
         except BaseException as error:
             if self._lib.kedge_is_loading(self._handle):
                 self._lib.kedge_cancel(self._handle, _core.reason(f"the program raised {error!r} during the load"))
@@ -239,6 +240,10 @@ class Client:
         path = ctypes.create_string_buffer(_core.PATH_BYTES)
         self._handle.check(self._lib.kedge_output_path(self._handle, _core.text(name), path, len(path)))
         return Path(os.fsdecode(path.value))
+
+    def output_flushed(self, name: str | os.PathLike[str]) -> None:
+        """Declares that an extension which writes this output through a C++ stream flushes that before each save."""
+        self._handle.check(self._lib.kedge_output_flushed(self._handle, _core.text(name)))
 
     def skip(self, why: str) -> None:
         """Takes the place of a save on a rank that cannot make it. No rank's is saved."""

@@ -120,6 +120,7 @@ def library() -> ctypes.CDLL:
     lib.kedge_fields.argtypes = (handle, POINTER(Field), c_size_t)
     lib.kedge_cancel.argtypes = (handle, c_char_p)
     lib.kedge_drop.argtypes = (handle, c_char_p)
+    lib.kedge_output_flushed.argtypes = (handle, c_char_p)
     lib.kedge_skip.argtypes = (handle, c_char_p)
     lib.kedge_skip_call.argtypes = (handle, c_int64, c_uint, c_char_p)
     lib.kedge_wait.argtypes = (handle, c_int, c_double, POINTER(Info))

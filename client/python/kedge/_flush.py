@@ -6,7 +6,6 @@ import contextlib
 import gc
 import io
 import itertools
-import weakref
 from collections.abc import Iterator
 
 from . import _core
@@ -15,7 +14,7 @@ from ._handle import Handle
 _FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _ANY_FILE = io.IOBase.__mro__[1]  # which is no abstract class, and so is quick to test for
 # What the core is told of a file's length.
-_UNKNOWN_FILE, _ANY_LENGTH, _NEVER_WRITTEN = -1, 0, 2**63 - 1
+_COMPRESSED_FILE, _UNKNOWN_FILE, _ANY_LENGTH, _NEVER_WRITTEN = -2, -1, 0, 2**63 - 1
 
 
 def _descriptor(file: io.IOBase | None) -> int:
@@ -23,6 +22,11 @@ def _descriptor(file: io.IOBase | None) -> int:
         if file is not None:
             return file.fileno()
     return -1
+
+
+def _is_compressor(file: io.IOBase) -> bool:
+    """The files of gzip, bz2, lzma and zstd have this base, whose module is private."""
+    return any(base.__name__ == "BaseStream" for base in type(file).__mro__)
 
 
 def _generations() -> Iterator[list[object]]:
@@ -48,42 +52,31 @@ class _Search:
                 break
             self._found = {}
             for file in itertools.compress(objects, map(_ANY_FILE.__subclasscheck__, map(type, objects))):
-                if isinstance(file, _FILES):
+                if isinstance(file, _FILES) or _is_compressor(file):
                     self._found.setdefault(_descriptor(file), []).append(file)
         return self._found.get(fd, [])
 
 
-class Flusher:
-    """Searches the interpreter's objects only for a descriptor whose open file it does not know."""
+def flush_outputs(handle: Handle) -> None:
+    """Searches anew each time, since the program may have put another buffer over a file."""
+    search = _Search()
+    raised: list[BaseException] = []
 
-    def __init__(self) -> None:
-        self._files: dict[tuple[bytes, int], list[weakref.ref[io.IOBase]]] = {}
+    def flush(_path: bytes, _name: bytes, fd: int) -> int:
+        try:
+            files = search.files_of(fd)
+            if any(map(_is_compressor, files)):
+                return _COMPRESSED_FILE
+            for file in files:
+                file.flush()
+        except OSError:
+            return _NEVER_WRITTEN
+        except BaseException as error:  # which cannot pass through the core
+            raised.append(error)
+            return _UNKNOWN_FILE
+        return _ANY_LENGTH if files else _UNKNOWN_FILE
 
-    def __call__(self, handle: Handle) -> None:
-        known, self._files = self._files, {}
-        search = _Search()
-        raised: list[BaseException] = []
-
-        def files_of(path: bytes, fd: int) -> list[weakref.ref[io.IOBase]]:
-            files = known.get((path, fd))
-            if files and all(_descriptor(file()) == fd for file in files):
-                return files
-            return [weakref.ref(file) for file in search.files_of(fd)]
-
-        def flush(path: bytes, _: bytes, fd: int) -> int:
-            try:
-                files = self._files[path, fd] = files_of(path, fd)
-                for reference in files:
-                    if file := reference():
-                        file.flush()
-            except OSError:
-                return _NEVER_WRITTEN
-            except BaseException as error:  # which cannot pass through the core
-                raised.append(error)
-                return _UNKNOWN_FILE
-            return _ANY_LENGTH if files else _UNKNOWN_FILE
-
-        _core.library().kedge_flush_outputs(handle, _core.Flush(flush))
-        search = _Search()  # the callback lives until a collection, and must keep no file open
-        if raised:
-            raise raised[0]
+    _core.library().kedge_flush_outputs(handle, _core.Flush(flush))
+    search = _Search()  # the callback lives until a collection, and must keep no file open
+    if raised:
+        raise raised[0]

@@ -9,6 +9,9 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // storeSilence is how long a relaunch waits for a store that may be down.
@@ -39,6 +42,9 @@ func (g *register) read() ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	if client.IsStrangers(g.own.dir) {
+		return nil, errcode.New(errcode.Invalid, "%s should list this job's outputs, but belongs to another user; have it removed", g.own.dir)
+	}
 	if err := g.own.read(); err != nil {
 		return nil, err
 	}
@@ -47,7 +53,8 @@ func (g *register) read() ([]string, error) {
 	g.others = nil
 	for _, e := range entries {
 		other := &roll{dir: filepath.Join(store, e.Name())}
-		if !strings.HasPrefix(filepath.Base(g.own.dir), RollPrefix) || !strings.HasPrefix(e.Name(), RollPrefix) || !e.IsDir() || other.dir == g.own.dir {
+		if !strings.HasPrefix(filepath.Base(g.own.dir), RollPrefix) || !strings.HasPrefix(e.Name(), RollPrefix) || !e.IsDir() || other.dir == g.own.dir ||
+			client.IsStrangers(other.dir) {
 			continue
 		}
 		if err := other.read(); err != nil {
@@ -102,7 +109,9 @@ func (g *register) current(ctx context.Context) ([]string, error) {
 		g.mu.Lock()
 		names, known, failure := g.names, g.known || !g.needed, g.failure
 		g.mu.Unlock()
-		if known {
+		if errcode.CodeOf(failure) == errcode.Invalid {
+			return nil, failure
+		} else if known {
 			return names, nil
 		} else if ctx.Err() != nil {
 			return nil, fmt.Errorf("read the store's list of outputs: %w", cmp.Or(failure, ctx.Err()))

@@ -1,4 +1,4 @@
-// Appends each step to an output through an ofstream, which it flushes before a checkpoint only if it has an argument.
+// Appends each step to an output through an ofstream, and declares that it flushes that. It does so only if it has an argument.
 #include <kedge.h>
 
 #include <fstream>
@@ -8,6 +8,7 @@ int main(int argc, char **) {
   char path[4096];
   int step = 0;
   if (kedge_open(&k, nullptr) || kedge_protect(k, "step", &step, sizeof step) || kedge_output_path(k, "rows", path, sizeof path) || kedge_restore(k, nullptr) < 0) return 1;
+  if (kedge_output_flushed(k, "rows")) return 1;
   std::ofstream rows(path, std::ios::app);
   while (step < 20) {
     rows << ++step << '\n';

@@ -1,0 +1,73 @@
+/* Makes Kedge's files and directories beside the user's. None is open to anyone who could not read its source. */
+#include "../base/base.h"
+#include "rewind.h"
+
+#include <sys/xattr.h>
+
+/* As POSIX and NFSv4 keep them. A file system has one kind at most. */
+static const char *const ACL_ATTRIBUTES[] = {"system.posix_acl_access", "system.nfs4_acl"};
+
+static bool lacks_attribute(void) { return errno == ENODATA || errno == ENOTSUP; }
+
+/* A new file may have taken an ACL from its directory, which the source lacks. */
+static bool copy_acl(int from, int to) {
+  char *acl = malloc(XATTR_SIZE_MAX);
+  bool copied = acl;
+  for (size_t i = 0; copied && i < sizeof ACL_ATTRIBUTES / sizeof *ACL_ATTRIBUTES; i++) {
+    const char *name = ACL_ATTRIBUTES[i];
+    ssize_t bytes = fgetxattr(from, name, acl, XATTR_SIZE_MAX);
+    copied = bytes >= 0 ? !fsetxattr(to, name, acl, (size_t)bytes, 0) : lacks_attribute() && (fgetxattr(to, name, NULL, 0) < 0 ? lacks_attribute() : !fremovexattr(to, name));
+  }
+  free(acl);
+  return copied;
+}
+
+/* Without its group or its ACL, a mode's other bits would mean other people. */
+bool kdg_copy_rights(int from, int to) {
+  struct stat source;
+  if (fstat(from, &source)) return false;
+  if (fchmod(to, 0600)) return errno == EPERM || errno == ENOTSUP; /* the file system gives all its files one mode */
+  bool has_acl = fgetxattr(from, ACL_ATTRIBUTES[0], NULL, 0) >= 0;
+  mode_t everyones = has_acl ? 0 : source.st_mode & source.st_mode >> 3 & 07;
+  bool same = !fchown(to, (uid_t)-1, source.st_gid) && copy_acl(from, to);
+  mode_t mode = same ? source.st_mode & 0777 : (source.st_mode & 0700) | everyones * 011;
+  return !fchmod(to, mode | 0600);
+}
+
+bool kdg_limit_rights(int from, int to) {
+  struct stat source, own;
+  if (fstat(from, &source) || fstat(to, &own)) return false;
+  mode_t others = source.st_mode & 07, group = source.st_gid == own.st_gid ? source.st_mode & 070 : others << 3;
+  mode_t mode = own.st_mode & (0700 | group | others);
+  return mode == (own.st_mode & 0777) || !fchmod(to, mode);
+}
+
+int kdg_create_like(const char *path, int source) {
+  int fd = open(path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  if (fd < 0 || source < 0 || kdg_copy_rights(source, fd)) return fd;
+  int error = errno;
+  close(fd), unlink(path);
+  return errno = error, -1;
+}
+
+/* A mount may show the user's files under another ID, which only a new one reveals. */
+bool kdg_is_own(const struct stat *info, const char *beside) {
+  if (info->st_uid == geteuid()) return true;
+  char probe[PATH_MAX];
+  struct stat made;
+  const char *slash = strrchr(beside, '/');
+  snprintf(probe, sizeof probe, "%.*s.kedge-owner-XXXXXX", slash ? (int)(slash + 1 - beside) : 0, beside);
+  if (!mkdtemp(probe)) return false;
+  bool same = !lstat(probe, &made) && made.st_uid == info->st_uid;
+  rmdir(probe);
+  return same;
+}
+
+bool kdg_make_own_directory(const char *path, mode_t mode) {
+  struct stat info;
+  if (!mkdir(path, mode & 0755)) return kdg_sync_directory(path);
+  if (errno != EEXIST || lstat(path, &info)) return false;
+  if (!S_ISDIR(info.st_mode) || !kdg_is_own(&info, path)) return errno = S_ISDIR(info.st_mode) ? EPERM : ENOTDIR, false;
+  if (info.st_mode & 022) chmod(path, info.st_mode & 07755); /* release 0.5.0 left that to the umask */
+  return true;
+}
