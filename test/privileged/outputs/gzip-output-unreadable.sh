@@ -3,7 +3,7 @@
 # Wrong: the restore cuts the file inside a gzip member, and the resumed run appends a new member there. Every call succeeds,
 # but gzip cannot read the file, and no row after the restart can be had from it.
 # Right (promise 15): the output reads as that of an unbroken run, or it is refused before any step is saved, as NetCDF is.
-# CONTROL=1 leaves the kill out: the first run closes its file, saves step 10 and ends.
+# CONTROL=1 leaves the kill out: the first run closes its file before each save, and ends after step 10.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
 cat >model.py <<'PY'
@@ -16,8 +16,10 @@ with kedge.Client("ocean") as k:
     floats = gzip.open(path, "at")
     while step < last:
         step += 1
+        if floats.closed:
+            floats = gzip.open(path, "at")
         print(step, file=floats)
-        if step == last and not killed:
+        if step % 5 == 0 and not killed:
             floats.close()
         if step % 5 == 0:
             k.save(step, {}, required=True)

@@ -4,7 +4,7 @@
 # Wrong: Kedge takes the file for flushed, though the compressor holds all its rows. The job ends with 0, and its output is a
 # valid file that lacks steps 1 to 10.
 # Right (promise 15): the output has each step once, or it is refused before any step is saved.
-# CONTROL=1 leaves the kill out: the first run closes its file, saves step 10 and ends.
+# CONTROL=1 leaves the kill out: the first run closes its file before each save, and ends after step 10.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
 cat >model.py <<'PY'
@@ -17,8 +17,10 @@ with kedge.Client("ocean") as k:
     floats = bz2.open(path, "at")
     while step < last:
         step += 1
+        if floats.closed:
+            floats = bz2.open(path, "at")
         print(step, file=floats, flush=True)
-        if step == last and not killed:
+        if step % 5 == 0 and not killed:
             floats.close()
         if step % 5 == 0:
             k.save(step, {}, required=True)
