@@ -11,6 +11,7 @@ wanted=" $* " missed=0
 
 # plant BUG SCENARIO SIGN FILES SED-SCRIPT. SIGN is the number of the promise that must break, or the first words of the
 # scenario's expectation that must fail. Any other failure may have another cause. A bug is in several files if a second guard would hide it.
+# A bug that a scenario would show only by its timing names a test of its own package instead.
 plant() {
   [[ $wanted == "  " || $wanted == *" $1 "* ]] || return 0
   rm -rf "$scratch/tree" && mkdir "$scratch/tree"
@@ -22,9 +23,13 @@ plant() {
       exit 2
     fi
   done
-  go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
-  "$scratch/kedge" chaos run --dir "$scratch/runs" --checkpoints 2000 "$2" >"$scratch/out" 2>&1 || true
-  if found=$(grep -m1 -oE "(promise $3: |progress: $3 |progress: await $3[^:]*: got ).{,150}" "$scratch/out"); then
+  if [[ $2 == Test* ]]; then
+    go -C "$scratch/tree" test -trimpath -vet=off -run "^$2$" "./${4%/*}" >"$scratch/out" 2>&1 || true
+  else
+    go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
+    "$scratch/kedge" chaos run --dir "$scratch/runs" --checkpoints 2000 "$2" >"$scratch/out" 2>&1 || true
+  fi
+  if found=$(grep -m1 -oE "(--- FAIL: $2 |promise $3: |progress: $3 |progress: await $3[^:]*: got ).{,150}" "$scratch/out"); then
     echo "caught $1 in $2: $found"
   else
     echo "MISSED $1 in $2:" && cat "$scratch/out"
@@ -65,7 +70,7 @@ plant last-call-ignored exit-status 13 internal/launch/supervisor/outcome.go 's/
 plant missed-pin-forgotten exit-status 13 internal/control/catalog/catalog.go 's/c.Next.Roster, c.Next.Durable = nil, nil/&; c.Next.MissedPins = nil/'
 plant command-unlogged no-agents 8 internal/control/epoch/visit.go 's/v.commit(ctx, cat, change.Entries)/v.commit(ctx, cat, change.Entries[:0:0])/; s/k != nil && !k.Saved()/false/'
 plant halos-ignored reshard 3 internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
-plant field-half-guarded by-value 3 client/c/snapshot/guard.c 's/{span->address, span->address + span->bytes}, true/{span->address, span->address + span->bytes \/ 8192 * 4096}, true/'
+plant field-half-guarded by-value-overwritten 3 client/c/snapshot/guard.c 's/{span->address, span->address + span->bytes}, true/{span->address, span->address + span->bytes \/ 8192 * 4096}, true/'
 plant half-chunk-revisited by-value-reshard 3 internal/node/restore/recent.go 's/copy(memory, chunk)/copy(memory, chunk[:len(chunk)\/2])/'
 plant rule-forgotten thinning-steps 8 internal/control/coordinator/collect/keep.go 's/co.cat.Rule().Union(co.fleet.AskedRule())/co.fleet.AskedRule()/'
 plant clock-runs-fast thinning-time 8 internal/control/coordinator/attempts/commit.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
@@ -76,7 +81,7 @@ plant rooms-leak smooth-tight 7 internal/node/tier/scratch.go 's/rooms.free = ap
 plant output-not-cut outputs 15 client/c/outputs/rewind.c 's/append_version(&p, version, 0, mark.bytes, to)/append_version(\&p, version, 0, version ? mark.bytes : lseek(from, 0, SEEK_END), to)/'
 plant output-begun-anew outputs 15 client/c/outputs/takeover.c 's/b->t.mark.bytes > 0 ? kdg_copy_marked/b->t.earlier.count == 0 ? kdg_copy_marked/'
 plant one-copy-listed diskless-tight 8 internal/control/coordinator/witness/reportable.go 's/ && !k.Thinned()//'
-plant kept-has-one-copy diskless-tight 1 internal/control/coordinator/copies/health.go 's/k.Thinned() && c.secondCopy/k.Saved() \&\& c.secondCopy/'
+plant kept-has-one-copy diskless-repair "the checkpoint to outlast" internal/control/coordinator/copies/health.go 's/k.Thinned() && c.secondCopy/k.Saved() \&\& c.secondCopy/'
 plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/if len(groups) == 0 {/if true {/'
-plant sick-rack-replaced-one-by-one grey-loss-in-save "relaunches for the sickness" internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
+plant sick-rack-replaced-one-by-one TestASickRackWhoseNodesAllLiveIsReplacedInOneRelaunch - internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
 exit $missed

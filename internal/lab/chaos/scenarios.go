@@ -143,6 +143,7 @@ func scenarios() []scenario {
 			layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 20 << 20, pace: 2 * time.Second, longOutage: 3 * time.Second},
 		scenario{name: "reshard", script: reshard, reshards: true, longOutage: 3 * time.Second},
 		scenario{name: "by-value", script: tour("kill-agent", "kill-rank", "freeze-agent", "wipe-rack", "spoil-rack", "kill-leader"), byValue: true, longOutage: 3 * time.Second},
+		scenario{name: "by-value-overwritten", script: overwritten, root: true, byValue: true, even: true, layout: []int{1, 1, 1}, ranks: 3, bytes: 8 << 20, defaultCaps: true},
 		scenario{name: "by-value-reshard", script: reshard, byValue: true, reshards: true, longOutage: 3 * time.Second},
 		scenario{name: "thinning-steps", script: thinning(bySteps), flags: []string{"--keep-durable", "2,10steps:6"}, gridLayout: 1, longOutage: 3 * time.Second},
 		scenario{name: "thinning-time", script: thinning(byTime), flags: []string{"--keep-durable", "2,3s:6"}, gridLayout: 1, longOutage: 3 * time.Second},
@@ -246,6 +247,15 @@ func unsent(r *runner) {
 		r.sleep(4 * r.pace)
 		loseRack(r, rack)
 		r.settle()
+	}
+	r.conclude()
+}
+
+// overwritten restores checkpoints that were taken by copy-on-write, and after which each rank at once wrote the end that is copied last.
+func overwritten(r *runner) {
+	for range 8 {
+		h := r.ended("the end of a run", r.relaunch("--steps", "2", "--pace", "0", "--lockstep", "--mode", "cow"))
+		r.expect(h.finished == r.ranks, "a run with no fault to finish", fmt.Sprintf("%+v", h))
 	}
 	r.conclude()
 }

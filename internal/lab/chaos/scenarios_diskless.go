@@ -18,6 +18,7 @@ func disklessScenarios() []scenario {
 		{name: "diskless-drain", script: singleCopyDrain, memory: 525, flags: []string{"--drain-rate", "2MB/s"}},
 		{name: "diskless-holder-without-store", script: holderWithoutStore, memory: 525, flags: []string{"--drain-rate", "4MB/s", "--store-slots", "1"}},
 		{name: "diskless-tight", script: faults, memory: 525, flags: slowDrains},
+		{name: "diskless-repair", script: disklessRepair, memory: 525, flags: noDrains},
 		{name: "diskless-between-drains", script: faults, memory: 440, flags: slowDrains},
 		{name: "diskless-through-store", script: tour(ofNodes...), memory: 125},
 		{name: "diskless-rule", memory: 3000, flags: slices.Concat(slowDrains, []string{"--keep-durable", "2,10steps:6"}), script: func(r *runner) {
@@ -52,6 +53,20 @@ func singleCopyDrain(r *runner) {
 		r.command(history.Unpin, pb.Command_UNPIN, pin)
 		r.settle()
 	}
+	r.conclude()
+}
+
+// disklessRepair loses every rack in turn while the only checkpoint is in a drain that does not end. Each repair must leave it two copies.
+func disklessRepair(r *runner) {
+	saved := r.steps(1).saved
+	for _, rack := range slices.Concat(r.racks, r.racks) {
+		r.sleep(time.Second) // for the nodes to drop what they take for surplus
+		r.wipe(rack...)
+		r.heal()
+		r.settle()
+	}
+	h := r.ended("the end of a run", r.relaunch("--steps", "1", "--pace", "0", "--lockstep"))
+	r.expect(h.from == saved, "the checkpoint to outlast each rack", fmt.Sprintf("%+v", h))
 	r.conclude()
 }
 

@@ -27,6 +27,14 @@ func TestASickRackIsReplacedWholeInOneRelaunch(t *testing.T) {
 	require.Contains(t, w.log, "r0 loses packets")
 }
 
+func TestASickRackWhoseNodesAllLiveIsReplacedInOneRelaunch(t *testing.T) {
+	w := newWorld(t, 6, Config{Spares: 2})
+	w.sickenRack("r0")
+	w.pass(time.Minute)
+	w.wantOn("n4 n5 n2 n3")
+	require.Equal(t, 1, w.kills)
+}
+
 func TestWithTooFewSparesTheJobKeepsItsSickRackUntilANodeIsDead(t *testing.T) {
 	w := newWorld(t, 5, Config{Spares: 1})
 	w.sickenRack("r0")
