@@ -1,0 +1,15 @@
+# After the launcher's machine loses power, its agents keep the job from being resumed
+
+Script: `test/privileged/launch/ssh-dead-launcher-bars-job.sh`.
+
+A model found it. The class is HANG, and the trigger is an ordinary fault: the machine of `kedge run --shell ssh` loses power, and so closes no connection.
+
+After the first node's death, the job resumes from the newest checkpoint that its next nodes or the store hold (docs/run.md).
+
+The same command on another machine exits with 10: "another `kedge run` has a job on this store; stop it with `kedge halt`". A halt succeeds, but the refusal was still there 90 s later. By the code it lasts until sshd gives the connections up, which can take two hours, or somebody kills the agents on each host.
+
+An agent learns that its launcher is gone only from the end of its input (cmd/kedge/agent.go:76), which has no heartbeat. `checkFree` in internal/launch/site.go takes the agents' allocation for proof of a living `kedge run`.
+
+The script needs `sshd.sh.inc` beside it, and Debian's openssh-server, which .ci/packages lacks.
+
+**Fix.** None has been tried yet, and the script is expected to fail.
