@@ -1,4 +1,4 @@
-# veloc-counter-displaces-round
+# A counter displaced the end of a VeloC round
 
 Script: `test/privileged/veloc/veloc-counter-displaces-round.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/veloc/veloc-counter-displaces-round.sh`. A model found 
 
 **Cause,** by the finder's reading. internal/control/catalog/rounds.go:123, `before`: ends are keyed by the version's number alone, and the newest with as many names wins.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Each group of names has its own end. An earlier checkpoint takes its place only if it has that version of the same names, and more.

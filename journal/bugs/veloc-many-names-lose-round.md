@@ -1,4 +1,4 @@
-# veloc-many-names-lose-round
+# A VeloC job with many names lost its round
 
 Script: `test/privileged/veloc/veloc-many-names-lose-round.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/veloc/veloc-many-names-lose-round.sh`. A model found it
 
 **Cause,** by the finder's reading. rounds.go:179, `groupsApart`: with over 8 versions, only the pairs of the newest checkpoint's own name count.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Every pair of names that shares a version in some kept checkpoint counts. Among many names, a pair is given up only once a new name has taken a member's place. Without that exception, the first try kept 18 checkpoints in place of 3 for a program with the step in its names. At most eight ends are kept for such a checkpoint.

@@ -95,10 +95,30 @@ func goesOnWithRound(later, earlier *pb.Record) bool {
 // rounds finds the ends of rounds in a catalog.
 type rounds struct {
 	Catalog
-	courses func() map[string]int // a number that names share if they have the same version in every checkpoint
+	courses func() map[string]int  // a number that names share if they have the same version in every checkpoint
+	pairs   func() map[[2]int]bool // of courses that have the same version in some checkpoint
 }
 
-func (c Policy) rounds() rounds { return rounds{c.cat(), sync.OnceValue(c.courses)} }
+func (c Policy) rounds() rounds {
+	courses := sync.OnceValue(c.courses)
+	return rounds{c.cat(), courses, sync.OnceValue(func() map[[2]int]bool { return c.pairs(courses()) })}
+}
+
+func (c Policy) pairs(courses map[string]int) map[[2]int]bool {
+	pairs := map[[2]int]bool{}
+	for _, k := range c.Checkpoints {
+		at := map[int64][]int{}
+		for _, v := range namesOf(k) {
+			if course := courses[v.Name]; !slices.Contains(at[v.Number], course) {
+				for _, other := range at[v.Number] {
+					pairs[[2]int{min(course, other), max(course, other)}] = true
+				}
+				at[v.Number] = append(at[v.Number], course)
+			}
+		}
+	}
+	return pairs
+}
 
 func (c Policy) courses() map[string]int {
 	type turn struct {
@@ -122,17 +142,17 @@ func newestFirst(checkpoints []*pb.Checkpoint) []*pb.Checkpoint {
 }
 
 // before returns what a program may need in place of k, newest first. For each group of names that differ in k,
-// that is the last version which they shared, in the newest checkpoint in which the most names have it.
+// that is the last version which they shared, in the newest checkpoint that has it, unless an earlier one has it of those names and more.
 func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 	type end struct {
 		*pb.Checkpoint
-		names int
+		version int64
 	}
 	groups, crowded := r.groupsApart(k)
 	if groups == nil && !unnamed(k) {
 		return nil
 	}
-	best := map[int64]end{}
+	var best []end
 	var unknown []*pb.Checkpoint
 	i, _ := r.position(k.Record.Id)
 	for _, earlier := range slices.Backward(r.Checkpoints[:i]) {
@@ -144,18 +164,18 @@ func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 			unknown = append(unknown, earlier)
 		}
 		then := earlier.Record.Versions
+		for i, found := range best {
+			if hasMoreAt(then, found.Record.Versions, found.version) {
+				best[i].Checkpoint = earlier
+			}
+		}
 		groups = slices.DeleteFunc(groups, func(group []string) bool {
 			version, shared := sharedBy(group, then)
-			if _, known := best[version]; shared && !known {
-				best[version] = end{}
+			if found := (end{earlier, version}); shared && !slices.Contains(best, found) && (!crowded || !isLeftBehind(group, k.Record.Versions, then)) {
+				best = append(best, found)
 			}
 			return shared
 		})
-		for version, found := range best {
-			if names := namesAt(then, version); names > found.names {
-				best[version] = end{earlier, names}
-			}
-		}
 	}
 	for _, end := range best {
 		ends = append(ends, end.Checkpoint)
@@ -164,6 +184,20 @@ func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 		ends = ends[:min(len(ends), crowd)]
 	}
 	return newestFirst(append(ends, unknown...))
+}
+
+// isLeftBehind reports whether a new name has taken some other's place in a group that shared a version then. A checkpoint's own name may still be waiting for it.
+func isLeftBehind(group []string, now, then *pb.Versions) bool {
+	return !slices.Contains(group, now.Own) && slices.ContainsFunc(now.Names, func(v *pb.Version) bool {
+		_, known := then.Of(v.Name)
+		return !known && slices.ContainsFunc(group, func(name string) bool { return now.Has(name, v.Number) })
+	})
+}
+
+// hasMoreAt reports whether a has a version under every name that b has it under, and under another.
+func hasMoreAt(a, b *pb.Versions, version int64) bool {
+	lacks := func(v *pb.Version) bool { return v.Number == version && !a.Has(v.Name, version) }
+	return namesAt(a, version) > namesAt(b, version) && !slices.ContainsFunc(b.GetNames(), lacks)
 }
 
 // firstToDrain returns k, unless it needs the end of a round that the store lacks.
@@ -176,9 +210,9 @@ func (r rounds) firstToDrain(k *pb.Checkpoint, whole Whole) *pb.Checkpoint {
 	return k
 }
 
-// groupsApart returns the groups of names that differ in k: all of its names, and each pair, since a program may never read some.
-// One name stands for all of its course. A checkpoint with over crowd versions is crowded. Its program leaves names behind,
-// as if the step is in them, so only its own name makes pairs.
+// groupsApart returns the groups of names that differ in k: all of its names, and each pair that has shared a version, since a program may never
+// read some. One name stands for all of its course. A checkpoint with over crowd versions is crowded. Its program may leave names
+// behind, as if the step is in them, so only so many ends count.
 func (r rounds) groupsApart(k *pb.Checkpoint) (groups [][]string, crowded bool) {
 	numbers := map[int64]bool{}
 	for _, v := range namesOf(k) {
@@ -194,13 +228,11 @@ func (r rounds) groupsApart(k *pb.Checkpoint) (groups [][]string, crowded bool) 
 	}
 	var names []string
 	for _, a := range byCourse {
-		if names = append(names, a.Name); crowded && a.Name != k.Record.Versions.Own {
-			continue
-		}
-		for _, b := range byCourse {
-			if b.Number < a.Number || crowded && b.Number > a.Number {
-				groups = append(groups, []string{a.Name, b.Name})
-			}
+		names = append(names, a.Name)
+	}
+	for pair := range r.pairs() {
+		if a, b := byCourse[pair[0]], byCourse[pair[1]]; a != nil && b != nil && a.Number != b.Number {
+			groups = append(groups, []string{a.Name, b.Name})
 		}
 	}
 	return append(groups, names), crowded
