@@ -90,13 +90,24 @@ bool older_read_settings(void);
 
 /* Creates the directories above path. */
 bool dropin_make_parents(const char *path);
+/* The same for a file that is put back or aside. The directories that it had may have been all that hid it. */
+bool dropin_make_private_parents(const char *path);
 /* Removes what it can, and is quiet if another rank does the same. */
 void dropin_remove_tree(const char *path);
 /* Replaces `to` by a new file. */
 bool dropin_copy(const char *from, const char *to, mode_t mode);
 /* Replaces path durably and all at once. Writers that may meet have different marks. */
 bool dropin_write_file(const char *path, unsigned mark, const char *text, size_t bytes);
-bool dropin_same_bytes(const char *a, const char *b);
+/* Copies bytes from one offset to another. The flags are added to those for opening `to`. */
+bool dropin_copy_range(const char *from, int64_t from_at, const char *to, int flags, int64_t to_at, int64_t bytes);
+/* A rename that also takes a file or a link to another file system, with its time. It sets errno, and may print nothing. */
+bool dropin_move(const char *from, const char *to);
+bool dropin_set_mtime(const char *path, int64_t mtime_ns);
+/* What a file has from an offset on, beside a copy of those bytes. */
+enum likeness { OTHER_BYTES, FEWER_BYTES, SAME_BYTES, MORE_BYTES };
+enum likeness dropin_compare(const char *copy, const char *file, int64_t offset);
+/* Whether a file that differs from what was written at that time may be the user's edit. One that is cut short, or no later, is damaged. */
+bool may_be_edit(enum likeness likeness, int64_t mtime_ns, const struct stat *info);
 static const int64_t SECOND_NS = 1000000000;
 int64_t dropin_mtime_ns(const struct stat *info);
 bool has_stamp(int64_t bytes, int64_t mtime_ns, const struct stat *info);

@@ -18,12 +18,16 @@
 #define FOR_EACH_PARENT(dir, path) \
   for (const char *slash = (path); (slash = strchr(slash + 1, '/')) && snprintf(dir, sizeof dir, "%.*s", (int)(slash - (path)), (path));)
 
-bool dropin_make_parents(const char *path) {
+static bool make_parents(const char *path, mode_t mode) {
   char dir[PATH_MAX];
   FOR_EACH_PARENT(dir, path)
-    if (access(dir, F_OK) != 0 && mkdir(dir, 0777) != 0 && errno != EEXIST) return dropin_fail("create %s: %m", dir);
+    if (access(dir, F_OK) != 0 && mkdir(dir, mode) != 0 && errno != EEXIST) return dropin_fail("create %s: %m", dir);
   return true;
 }
+
+bool dropin_make_parents(const char *path) { return make_parents(path, 0777); }
+
+bool dropin_make_private_parents(const char *path) { return make_parents(path, 0700); }
 
 bool dropin_sync(const char *path) {
   int fd = open(path, O_RDONLY | O_CLOEXEC);
@@ -82,6 +86,41 @@ bool dropin_copy(const char *from, const char *to, mode_t mode) {
   return sent == 0;
 }
 
+bool dropin_copy_range(const char *from, int64_t from_at, const char *to, int flags, int64_t to_at, int64_t bytes) {
+  int in = open(from, O_RDONLY | O_CLOEXEC), out = in < 0 ? -1 : open(to, O_WRONLY | O_CLOEXEC | flags, 0600);
+  bool ok = out >= 0 && lseek(out, to_at, SEEK_SET) >= 0;
+  for (off_t at = from_at, end = from_at + bytes; ok && at < end;) {
+    errno = ENODATA;
+    ok = sendfile(out, in, &at, (size_t)(end - at)) > 0 || errno == EINTR;
+  }
+  if (out >= 0 && close(out) != 0) ok = false;
+  if (!ok) dropin_fail("copy %s to %s: %m", from, to);
+  if (in >= 0) close(in);
+  return ok;
+}
+
+bool dropin_set_mtime(const char *path, int64_t mtime_ns) {
+  struct timespec times[] = {{0, UTIME_OMIT}, {mtime_ns / SECOND_NS, mtime_ns ? mtime_ns % SECOND_NS : UTIME_OMIT}};
+  return utimensat(AT_FDCWD, path, times, AT_SYMLINK_NOFOLLOW) == 0 || dropin_fail("stamp %s: %m", path);
+}
+
+bool dropin_move(const char *from, const char *to) {
+  char partial[PATH_MAX], text[PATH_MAX] = "";
+  struct stat info;
+  if (rename(from, to) == 0) return true;
+  if (errno != EXDEV || lstat(from, &info) != 0 || !(S_ISREG(info.st_mode) || S_ISLNK(info.st_mode))) return false;
+  snprintf(partial, sizeof partial, "%.*s.kedge-moving-%llx", (int)(basename(to) - to), to, (unsigned long long)hash_of(from));
+  unlink(partial);
+  bool ok = S_ISLNK(info.st_mode) ? readlink(from, text, sizeof text - 1) > 0 && symlink(text, partial) == 0
+                                  : dropin_copy(from, partial, info.st_mode) && dropin_sync(partial);
+  /* A later run deletes the source, which must stop a copy as it would a rename. */
+  ok = ok && dropin_set_mtime(partial, dropin_mtime_ns(&info)) && lstat(from, &info) == 0 && rename(partial, to) == 0;
+  int error = errno;
+  if (!ok) return unlink(partial), errno = error, false;
+  *basename(partial) = 0;
+  return dropin_sync(partial) && unlink(from) == 0;
+}
+
 bool dropin_write_file(const char *path, unsigned mark, const char *text, size_t bytes) {
   char partial[PATH_MAX];
   if (snprintf(partial, sizeof partial, "%s.%x", path, mark) >= (int)sizeof partial) return dropin_fail("%.200s is too long a path", path);
@@ -98,20 +137,24 @@ bool dropin_write_file(const char *path, unsigned mark, const char *text, size_t
   return parents_sync(&parents) && ok;
 }
 
-bool dropin_same_bytes(const char *a, const char *b) {
+enum likeness dropin_compare(const char *copy, const char *file, int64_t offset) {
   enum { PIECE = 1 << 20 };
-  FILE *x = fopen(a, "re"), *y = fopen(b, "re");
+  FILE *x = fopen(copy, "re"), *y = fopen(file, "re");
   char *pieces = malloc(2 * PIECE);
-  bool same = x && y && pieces;
-  for (size_t got = PIECE; same && got == PIECE;) {
-    got = fread(pieces, 1, PIECE, x);
-    same = fread(pieces + PIECE, 1, PIECE, y) == got && !memcmp(pieces, pieces + PIECE, got) && !ferror(x) && !ferror(y);
+  enum likeness found = x && y && pieces && fseeko(y, offset, SEEK_SET) == 0 ? SAME_BYTES : OTHER_BYTES;
+  for (size_t wanted = PIECE; found == SAME_BYTES && wanted == PIECE;) {
+    wanted = fread(pieces, 1, PIECE, x);
+    size_t got = fread(pieces + PIECE, 1, PIECE, y);
+    if (memcmp(pieces, pieces + PIECE, got < wanted ? got : wanted) || ferror(x) || ferror(y)) found = OTHER_BYTES;
+    else if (got != wanted) found = got < wanted ? FEWER_BYTES : MORE_BYTES;
   }
   free(pieces);
   if (x) fclose(x);
   if (y) fclose(y);
-  return same;
+  return found;
 }
+
+bool may_be_edit(enum likeness likeness, int64_t mtime_ns, const struct stat *info) { return likeness != FEWER_BYTES && dropin_mtime_ns(info) > mtime_ns; }
 
 int64_t dropin_mtime_ns(const struct stat *info) { return info->st_mtim.tv_sec * SECOND_NS + info->st_mtim.tv_nsec; }
 

@@ -31,9 +31,9 @@ static bool move_to(const char *folder, const struct dataset *d, const char *key
   const char *routed = routed_directory_above(d, key);
   int base = routed_file(routed ? routed : key).base;
   snprintf(kept_key, sizeof kept_key, "%.*s/.kedge-kept/%s%s", base, key, folder, key + base);
-  if (!own_path(key, own) || !own_path(kept_key, kept) || !dropin_make_parents(kept)) return false;
+  if (!own_path(key, own) || !own_path(kept_key, kept) || !dropin_make_private_parents(kept)) return false;
   /* Two ranks may have routed directories of which one is inside the other. */
-  if (rename(own, kept) != 0 && errno != ENOENT) return dropin_fail("move %s to %s: %m", own, kept);
+  if (!dropin_move(own, kept) && errno != ENOENT) return dropin_fail("move %s to %s: %m", own, kept);
   struct parents parents = {0};
   bool ok = parents_add(&parents, kept);
   return parents_sync(&parents) && ok;

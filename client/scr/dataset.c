@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include "own.h"
 
+#include <errno.h>
 #include <inttypes.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -11,7 +12,7 @@
 
 static const char RECORD[] = "scr1";
 
-__attribute__((format(printf, 2, 3))) static bool add_string(struct strings *list, const char *format, ...) {
+bool add_string(struct strings *list, const char *format, ...) {
   char line[2 * KEY_BYTES];
   va_list arguments;
   va_start(arguments, format);
@@ -28,6 +29,9 @@ void dataset_clear(struct dataset *d) {
   free(d->keys.argz);
   free(d->files.argz);
   free(d->announced.argz);
+  free(d->parts.argz);
+  list_clear(&d->spread);
+  list_clear(&d->differing);
   list_clear(&d->paths);
   list_clear(&d->before);
   *d = (struct dataset){0};
@@ -38,12 +42,18 @@ bool dataset_add_file(struct dataset *d, const struct file *f) {
                     f->key);
 }
 
-bool dataset_next_file(const struct dataset *d, struct file *f) {
+struct file dataset_parse_file(const char *line) {
+  struct file f = {.line = line};
   int key_at = 0;
-  if (!(f->line = argz_next(d->files.argz, d->files.bytes, f->line))) return false;
-  sscanf(f->line, "file %o %" SCNd64 " %" SCNd64 " %d %" SCNx64 " %n", &f->mode, &f->bytes, &f->mtime_ns, &f->base, &f->slot, &key_at);
-  f->key = f->line + key_at;
-  return true;
+  sscanf(line, "file %o %" SCNd64 " %" SCNd64 " %d %" SCNx64 " %n", &f.mode, &f.bytes, &f.mtime_ns, &f.base, &f.slot, &key_at);
+  f.key = line + key_at;
+  return f;
+}
+
+bool dataset_next_file(const struct dataset *d, struct file *f) {
+  const char *line = argz_next(d->files.argz, d->files.bytes, f->line);
+  if (line) *f = dataset_parse_file(line);
+  return line;
 }
 
 bool dataset_has_key(const struct dataset *d, const char *wanted) {
@@ -74,11 +84,7 @@ bool dataset_list_paths(const struct dataset *d, struct list *paths) {
     }
     last = f.key;
   }
-  list_clear(paths);
-  ok = dropin_everywhere(ok) && list_share(&mine, paths, true);
-  list_clear(&mine);
-  list_sort(paths, sizeof(uint64_t));
-  return ok;
+  return list_share_hashes(&mine, ok, paths);
 }
 
 bool dataset_written_path(const struct dataset *d, const char *key, char path[SCR_MAX_FILENAME]) {
@@ -107,11 +113,27 @@ static bool prepare_own_path(struct dataset *d, const char *key) {
   return d->where != IN_PLACE || output_announce(d, key);
 }
 
+/* The real library would give the program the file itself, to add to. Of several ranks, the first to have a copy gives it the name. */
+static bool seed(const struct dataset *d, const struct file *f, const char *staged) {
+  char own[SCR_MAX_FILENAME], dir[SCR_MAX_FILENAME], partial[PATH_MAX];
+  struct stat info;
+  if (!own_path(f->key, own) || !staging_dir(d, f, 0, dir)) return false;
+  if (stat(own, &info) != 0) return errno == ENOENT || dropin_fail("look at %s: %m", own);
+  if (!S_ISREG(info.st_mode) || access(staged, F_OK) == 0) return true;
+  snprintf(partial, sizeof partial, "%s.%d", dir, dropin.rank);
+  bool ok = dropin_copy(own, partial, info.st_mode | 0600) && (link(partial, staged) == 0 || errno == EEXIST || dropin_fail("create %s: %m", staged));
+  unlink(partial);
+  return ok;
+}
+
 bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]) {
   char key[KEY_BYTES];
   if (!key_of(name, key)) return false;
-  if (!dataset_has_key(d, key) && !(prepare_own_path(d, key) && add_string(&d->keys, "%s", key))) return false;
-  return dataset_written_path(d, key, path) && (d->where == IN_KEDGE || dropin_make_parents(path));
+  bool is_new = !dataset_has_key(d, key);
+  if (is_new && !(prepare_own_path(d, key) && add_string(&d->keys, "%s", key))) return false;
+  if (d->where != STAGED) return dataset_written_path(d, key, path) && (d->where == IN_KEDGE || dropin_make_parents(path));
+  struct file routed = routed_file(key);
+  return make_staged_path(d, &routed, false, path) && (!is_new || !d->seeded || seed(d, &routed, path));
 }
 
 /* Older programs name a file by its last part alone. Returns NULL unless exactly one key ends so. */
@@ -125,6 +147,13 @@ static const char *key_by_last_part(const struct dataset *d, const char *wanted)
 
 static bool any_rank_has(const struct dataset *d, const char *key) { return list_find(&d->paths, hash_of(key), sizeof(uint64_t)); }
 
+/* Whether a file is there that no checkpoint has written. The real library then gives that, unless it bypasses nothing. */
+static bool is_input(const struct dataset *d, const char *key) {
+  char own[SCR_MAX_FILENAME];
+  struct writer w = writer_of(key);
+  return d->where == IN_PLACE && (!w.path || w.state == OUTPUT) && own_path(key, own) && access(own, R_OK) == 0;
+}
+
 /* The key that a restart means by a name. */
 static bool find_key(const struct dataset *d, const char *name, char key[KEY_BYTES]) {
   char other[KEY_BYTES];
@@ -133,7 +162,7 @@ static bool find_key(const struct dataset *d, const char *name, char key[KEY_BYT
   /* Release 0.3.0 did not see through a symbolic link to the prefix. */
   const char *found = any_rank_has(d, other) ? other : NULL;
   /* Only a bare name is guessed at, or any in a dataset that the program did not name, which has no way to know its own directory. */
-  if (!found && (!strchr(name, '/') || !strncmp(d->name, UNNAMED, strlen(UNNAMED)))) found = key_by_last_part(d, key);
+  if (!found && !is_input(d, key) && (!strchr(name, '/') || !strncmp(d->name, UNNAMED, strlen(UNNAMED)))) found = key_by_last_part(d, key);
   if (found) strcpy(key, found);
   return true;
 }
@@ -142,8 +171,13 @@ static bool find_key(const struct dataset *d, const char *name, char key[KEY_BYT
  * do not follow a copy of the job, so a file that is named like one of those may be such a file. */
 static bool may_read_own_path(const struct dataset *d, const char *key, char path[SCR_MAX_FILENAME]) {
   if (!own_path(key, path) || access(path, R_OK) != 0) return false;
+  if (!d->id) return takeover_route(key, path);
   if (!d->paths.bytes || any_rank_has(d, key)) return true;
   struct writer w = writer_of(key);
+  struct stat info;
+  if (w.number == TAKEN_OVER && w.state == PLACED)
+    return lstat(path, &info) != 0 || !has_stamp(w.bytes, w.mtime_ns, &info) ||
+           dropin_fail("%s is not part of %s, and may be of the checkpoint that the job took over; if it is an input, touch it", path, d->name);
   const char *namesake = key_by_last_part(d, key);
   bool is_other_step = w.path ? w.state != OUTPUT : namesake && !is_below_prefix(namesake);
   return !is_other_step || dropin_fail("%s is not part of %s, and may be of another step; if it is an input, open it without routing", path, d->name);
@@ -158,13 +192,22 @@ bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR
   return exists && dropin_fail("%s is not this rank's file in %s, and with SCR_CACHE_BYPASS=0 no other is routed; unset that to route it", name, d->name);
 }
 
+static bool hand_link(const char *link, const char *held) {
+  char text[PATH_MAX] = "";
+  FILE *file = readlink(link, text, sizeof text - 1) > 0 ? fopen(held, "we") : NULL;
+  bool ok = file && fputs(text, file) >= 0;
+  return (file && fclose(file) == 0 && ok) || dropin_fail("save the link %s: %m", link);
+}
+
 static bool hand_to_kedge(const struct dataset *d) {
   char staged[SCR_MAX_FILENAME], held[PATH_MAX];
-  FOR_EACH_FILE(f, d)
-    if (S_ISREG(f.mode) && !(staged_path(d, &f, staged) && dropin_ok(kedge_write_path(dropin.kedge, f.key, held, sizeof held)) &&
-                             dropin_copy(staged, held, 0600)))
+  FOR_EACH_FILE(f, d) {
+    if (!S_ISLNK(f.mode) && (!S_ISREG(f.mode) || is_spread(d, &f))) continue;
+    if (!staged_path(d, &f, staged) || !dropin_ok(kedge_write_path(dropin.kedge, f.key, held, sizeof held)) ||
+        !(S_ISLNK(f.mode) ? hand_link(staged, held) : dropin_copy(staged, held, 0600)))
       return false;
-  return true;
+  }
+  return spread_hand_over(d);
 }
 
 bool dataset_commit(const struct dataset *d, bool wait) {
@@ -172,6 +215,7 @@ bool dataset_commit(const struct dataset *d, bool wait) {
   bool ok = add_string(&record, d->held ? "held" : "in-place") && add_string(&record, "%s", d->name) &&
             add_string(&record, "facts %" PRIx64 " %" PRId64 " %d %d %s", d->token, d->count, d->shared, d->asked, d->current) &&
             add_string(&record, "home %" PRIx64 " %s", store_hash(), real_prefix()) && add_strings(&record, d->keys) && add_strings(&record, d->files) &&
+            add_string(&record, "rights %u %u", d->rights, d->group) && add_strings(&record, d->parts) &&
             (!d->held || d->where == IN_KEDGE || hand_to_kedge(d)) &&
             dropin_ok(kedge_protect(dropin.kedge, RECORD, record.argz, record.bytes));
   char label[SCR_MAX_FILENAME];
@@ -191,6 +235,8 @@ int dataset_probe(kedge_info_t *info, size_t *record_bytes) {
 
 static bool read_line(struct dataset *d, const char *line) {
   int shared, asked, end;
+  if (!strncmp(line, "part ", 5)) return add_string(&d->parts, "%s", line);
+  if (sscanf(line, "rights %u %u", &d->rights, &d->group) == 2) return true;
   if (sscanf(line, "home %" SCNx64 "%n", &d->store, &end) == 1) return snprintf(d->home, sizeof d->home, "%s", line + end + 1) >= 0;
   if (sscanf(line, "facts %" SCNx64 " %" SCNd64 " %d %d%n", &d->token, &d->count, &shared, &asked, &end) != 4)
     return add_string(strncmp(line, "file ", 5) ? &d->keys : &d->files, "%s", line);

@@ -8,9 +8,12 @@
  *   file MODE BYTES MTIME_NS BASE SLOT KEY     a struct file
  *   facts TOKEN COUNT SHARED ASKED CURRENT     the fields of struct dataset with those names
  *   home STORE HOME                            the same
+ *   rights RIGHTS GROUP                        the same
+ *   part OFFSET BYTES file ...                 this rank's share of a file that several wrote
  *
- * The checkpoint has the files of a held dataset, under their keys. Those of the other kind are
- * only at their own paths. The first release wrote neither "file" nor "facts", and 0.3.0 no "home". */
+ * The checkpoint has the files of a held dataset under their keys, a link as a file with its text, and less than a whole
+ * file as KEY@OFFSET. Those of the other kind are only at their own paths. The first release wrote neither "file" nor "facts",
+ * 0.3.0 no "home", and 0.5.0 neither "rights" nor "part". */
 #ifndef SCR_DATASET_H
 #define SCR_DATASET_H
 
@@ -32,6 +35,14 @@ enum where {
   IN_KEDGE,
   STAGED, /* beside their own paths, to which they move once the checkpoint is saved */
   IN_PLACE
+};
+
+/* Whom the modes of a rank's files speak of. The numbers are stored. */
+enum rights {
+  ANY_GROUP, /* it is not known */
+  ONE_GROUP,
+  PRIVATE,  /* some had an ACL */
+  AS_IF_NEW /* they were written only in Kedge, so they get what any new file would */
 };
 
 struct strings {
@@ -60,6 +71,11 @@ struct dataset {
   char home[SCR_MAX_FILENAME];    /* and its real_prefix, or nothing */
   struct strings keys;            /* that this rank routed */
   struct strings files;           /* that it answers for; a directory comes before its contents */
+  struct strings parts;           /* that it holds: see spread.c */
+  struct list spread, differing;  /* the hashes of all ranks' files that are held so, and of those whose own paths have other bytes */
+  enum rights rights;
+  gid_t group;
+  bool seeded;                    /* a staged file begins as a copy of the one at its own path */
   bool placed;                    /* its files were all put at their own paths, and no later ones over them */
   struct list paths;              /* of a restored one: see dataset_list_paths */
   struct strings announced;       /* of an output: the keys that this rank was the first to route */
@@ -89,6 +105,8 @@ void list_sort(struct list *list, size_t item_bytes);
 void *list_find(const struct list *list, uint64_t hash, size_t item_bytes);
 /* Collective: joins the ranks' lists, on rank 0 or on all. */
 bool list_share(const struct list *mine, struct list *all, bool to_every_rank);
+/* Collective: if ok holds on every rank, gives all the sorted hashes of each. It clears mine. */
+bool list_share_hashes(struct list *mine, bool ok, struct list *all);
 
 /* paths.c */
 
@@ -116,10 +134,14 @@ struct file routed_file(const char *key);
 bool staged_path(const struct dataset *d, const struct file *f, char path[SCR_MAX_FILENAME]);
 /* The staging directory of f's SLOT, or the one `up` levels above it. */
 bool staging_dir(const struct dataset *d, const struct file *f, int up, char path[SCR_MAX_FILENAME]);
+/* staged_path, which also makes the directories above it. Those of the program's own that are missing get its umask, unless the file is being put back. */
+bool make_staged_path(const struct dataset *d, const struct file *f, bool put_back, char path[SCR_MAX_FILENAME]);
 
 /* dataset.c */
 
+bool add_string(struct strings *list, const char *format, ...) __attribute__((format(printf, 2, 3)));
 void dataset_clear(struct dataset *d);
+struct file dataset_parse_file(const char *line);
 bool dataset_add_file(struct dataset *d, const struct file *f);
 bool dataset_next_file(const struct dataset *d, struct file *f);
 bool dataset_has_key(const struct dataset *d, const char *key);

@@ -6,7 +6,9 @@
 #include <stdlib.h>
 #include <unistd.h>
 
-#include "dataset.h"
+#include "own.h"
+
+enum { REPEAT = 1, REPEATED }; /* a lower rank has routed the path too, or only higher ones */
 
 static int by_hash_then_position(const void *a, const void *b, void *hashes) {
   int i = *(const int *)a, j = *(const int *)b;
@@ -14,7 +16,7 @@ static int by_hash_then_position(const void *a, const void *b, void *hashes) {
   return x != y ? (x > y) - (x < y) : i - j;
 }
 
-/* Collective: for each of this rank's keys, whether a lower rank has routed it too. NULL without memory. */
+/* Collective: for each of this rank's keys, whether another rank has routed it too. NULL without memory. */
 static char *find_repeats(const struct dataset *d) {
   int size, count = (int)argz_count(d->keys.argz, d->keys.bytes), total = 0;
   MPI_Comm_size(dropin.comm, &size);
@@ -32,7 +34,8 @@ static char *find_repeats(const struct dataset *d) {
     MPI_Gatherv(root ? MPI_IN_PLACE : hashes, count, MPI_UINT64_T, hashes, counts, offsets, MPI_UINT64_T, 0, dropin.comm);
     for (int i = 0; root && i < total; i++) order[i] = i;
     if (root) qsort_r(order, total, sizeof *order, by_hash_then_position, hashes);
-    for (int i = 1; root && i < total; i++) repeats[order[i]] = hashes[order[i]] == hashes[order[i - 1]];
+    for (int i = total - 1; root && i > 0; i--)
+      if (hashes[order[i]] == hashes[order[i - 1]]) repeats[order[i]] = REPEAT, repeats[order[i - 1]] = REPEATED;
     MPI_Scatterv(repeats, counts, offsets, MPI_CHAR, root ? MPI_IN_PLACE : repeats, count, MPI_CHAR, 0, dropin.comm);
   } else {
     free(repeats);
@@ -72,6 +75,7 @@ static bool list_entry(struct dataset *d, struct file f, const FTSENT *entry, bo
   if (d->where == IN_KEDGE && S_ISDIR(f.mode) && !dataset_has_key(d, f.key) && !routed_directory_above(d, f.key))
     return true; /* Kedge made it */
   if (written && d->where != IN_KEDGE && S_ISREG(f.mode) && !is_routed && !dropin_sync(entry->fts_path)) return false;
+  if (written && d->held) rights_note(d, entry->fts_path, entry->fts_statp);
   return dataset_add_file(d, &f);
 }
 
@@ -104,7 +108,7 @@ static bool list_files(struct dataset *d, const char *repeats) {
   char path[SCR_MAX_FILENAME];
   const struct strings keys = d->where == IN_PLACE ? d->announced : d->keys;
   FOR_EACH_STRING(key, keys) {
-    if (d->where != IN_PLACE && *repeats++) continue;
+    if (d->where != IN_PLACE && *repeats++ == REPEAT) continue;
     if (!dataset_written_path(d, key, path)) return false;
     struct file routed = routed_file(key);
     int length = d->where == IN_KEDGE ? 0 : d->where == STAGED ? routed.base : (int)strlen(key);
@@ -124,20 +128,24 @@ static bool sync_names(const struct dataset *d) {
   return parents_sync(&parents) && ok;
 }
 
-static bool can_be_held(const struct dataset *d) {
-  FOR_EACH_FILE(f, d)
-    if (!S_ISREG(f.mode) && !S_ISDIR(f.mode)) return false;
-  return !d->shared;
+static bool spread_shared(struct dataset *d, const char *repeats) {
+  struct list slots = {0};
+  bool ok = true;
+  FOR_EACH_STRING(key, d->keys)
+    if (*repeats++ == REPEATED) ok = ok && list_add(&slots, &(uint64_t){routed_file(key).slot}, sizeof(uint64_t));
+  list_sort(&slots, sizeof(uint64_t));
+  ok = dropin_everywhere(ok) && spread_files(d, &slots);
+  list_clear(&slots);
+  return ok;
 }
 
 bool dataset_gather(struct dataset *d, bool valid) {
   char *repeats = find_repeats(d);
   dataset_note_time();
   if (!repeats) return false;
-  d->shared = !dropin_everywhere(!memchr(repeats, true, argz_count(d->keys.argz, d->keys.bytes)));
+  d->shared = !dropin_everywhere(!memchr(repeats, REPEAT, argz_count(d->keys.argz, d->keys.bytes)));
   bool ok = dropin_everywhere(valid && check_routed(d)) && dropin_everywhere(list_files(d, repeats));
+  if (ok && d->where != IN_KEDGE) ok = d->held ? !d->shared || spread_shared(d, repeats) : dropin_everywhere(sync_names(d));
   free(repeats);
-  if (!ok || d->where == IN_KEDGE) return ok;
-  d->held = dropin_everywhere(d->held && can_be_held(d));
-  return d->held || dropin_everywhere(sync_names(d));
+  return ok;
 }

@@ -1,13 +1,26 @@
 /* What a checkpoint's own paths hold. A file that differs is the user's edit only if this checkpoint
  * was the last to write that path, and finished. */
 #include <errno.h>
+#include <stdio.h>
+#include <unistd.h>
 
 #include "own.h"
 
-bool has_held_bytes(const struct dataset *d, const struct file *f) {
-  char held[PATH_MAX], own[SCR_MAX_FILENAME];
-  return d->held && own_path(f->key, own) && kedge_read_path(dropin.kedge, f->key, held, sizeof held) == KEDGE_OK &&
-         dropin_same_bytes(held, own);
+bool read_held_link(const struct file *f, char text[PATH_MAX]) {
+  FILE *file = kedge_read_path(dropin.kedge, f->key, text, PATH_MAX) == KEDGE_OK ? fopen(text, "re") : NULL;
+  text[file ? fread(text, 1, PATH_MAX - 1, file) : 0] = 0;
+  if (file) fclose(file);
+  return *text;
+}
+
+enum likeness compare_with_held(const struct dataset *d, const struct file *f) {
+  char held[PATH_MAX], text[PATH_MAX] = "", own[SCR_MAX_FILENAME];
+  struct stat info;
+  if (!d->held || !own_path(f->key, own)) return OTHER_BYTES;
+  if (S_ISLNK(f->mode)) return readlink(own, text, sizeof text - 1) > 0 && read_held_link(f, held) && !strcmp(text, held) ? SAME_BYTES : OTHER_BYTES;
+  if (stat(own, &info) != 0 || (info.st_mode ^ f->mode) & S_IFMT || list_find(&d->differing, hash_of(f->key), sizeof(uint64_t))) return OTHER_BYTES;
+  if (is_spread(d, f) || !S_ISREG(f->mode)) return info.st_size < f->bytes ? FEWER_BYTES : info.st_size > f->bytes ? MORE_BYTES : SAME_BYTES;
+  return kedge_read_path(dropin.kedge, f->key, held, sizeof held) == KEDGE_OK ? dropin_compare(held, own, 0) : OTHER_BYTES;
 }
 
 static bool was_placed_by(const struct dataset *d, struct writer w) { return d->token && w.token == d->token && w.state == PLACED; }
@@ -29,8 +42,10 @@ enum finding examine(const struct dataset *d, const struct file *f) {
   /* Two checkpoints may have one stamp, and then the table decides. */
   if (as_noted && (!as_written || (w.token != d->token && w.state != PLACING))) return w.number < d->number ? EARLIER : LATER;
   /* Unless the table agrees, the stamp may be that of another write in the same second. A copy of the directory has other times. */
-  if ((as_written && (!d->held || was_placed_by(d, w))) || (info.st_size == f->bytes && has_held_bytes(d, f))) return SAME;
-  return was_placed_by(d, w) ? EDIT : w.state == OUTPUT ? output : FOREIGN;
+  if (as_written && (!d->held || was_placed_by(d, w))) return SAME;
+  enum likeness likeness = info.st_size <= f->bytes ? compare_with_held(d, f) : OTHER_BYTES;
+  if (info.st_size == f->bytes && likeness == SAME_BYTES) return SAME;
+  return was_placed_by(d, w) && may_be_edit(likeness, f->mtime_ns, &info) ? EDIT : w.state == OUTPUT ? output : FOREIGN;
 }
 
 unsigned on_any_rank(unsigned bits) {
@@ -75,12 +90,12 @@ static struct survey survey(const struct dataset *d) {
 
 bool dataset_inspect(struct dataset *d, enum condition *condition) {
   d->where = d->held ? IN_KEDGE : IN_PLACE;
-  if (!dataset_list_paths(d, &d->paths) || !writers_load() || !finish_move(d)) return false;
+  if (!dataset_list_paths(d, &d->paths) || !writers_load() || !finish_move(d) || !spread_compare(d)) return false;
   struct survey s = survey(d);
   if (s.findings & UNREADABLE) return false;
   *condition = !(s.findings & ~SAME) ? INTACT : s.findings & EDIT ? EDITED : s.findings == RESULT ? SUPERSEDED : ABSENT;
   if (*s.foreign && d->held) {
-    dropin_tell("%s differs from the saved %s, and may have been written since; the restart reads Kedge's copy", s.foreign, d->name);
+    dropin_tell("%s differs from the saved %s, and is damaged or has been written since; the restart reads Kedge's copy", s.foreign, d->name);
   } else if (*s.foreign && (*condition != SUPERSEDED || d->asked)) {
     *condition = OVERWRITTEN;
     dropin_tell(

@@ -54,3 +54,11 @@ bool list_share(const struct list *mine, struct list *all, bool to_every_rank) {
   free(counts);
   return ok;
 }
+
+bool list_share_hashes(struct list *mine, bool ok, struct list *all) {
+  list_clear(all);
+  ok = dropin_everywhere(ok) && list_share(mine, all, true);
+  list_clear(mine);
+  list_sort(all, sizeof(uint64_t));
+  return ok;
+}

@@ -1,5 +1,9 @@
 /* Whether a program reads a checkpoint at its own paths, of which it tells SCR nothing. inotify sees one node, and a
- * user gets fewer instances than a node has ranks. So the first rank that has a file watches those of its node's ranks. */
+ * user gets fewer instances than a node has ranks. So the first rank that has a file watches those of its node's ranks.
+ * A backup reads files too, so that rank must also have read one itself. */
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/fanotify.h>
 #include <sys/inotify.h>
 #include <unistd.h>
 
@@ -7,6 +11,34 @@
 
 static int opens = -1, reads = -1;
 static bool blind;
+
+/* fanotify names the reader, for an ordinary user since Linux 5.13. Without it, the rank must have read enough bytes. */
+static struct {
+  int events;
+  int64_t read_before, enough;
+} own = {.events = -1};
+
+static int64_t bytes_read(void) {
+  long long bytes = 0;
+  FILE *io = fopen("/proc/self/io", "re");
+  if (io && fscanf(io, "rchar: %lld", &bytes) != 1) bytes = 0;
+  if (io) fclose(io);
+  return bytes;
+}
+
+static void close_own_events(void) {
+  if (own.events >= 0) close(own.events);
+  own.events = -1;
+}
+
+static bool has_read_itself(void) {
+  if (own.events < 0) return bytes_read() - own.read_before >= own.enough;
+  struct fanotify_event_metadata events[256];
+  for (ssize_t bytes; (bytes = read(own.events, events, sizeof events)) > 0;)
+    for (const struct fanotify_event_metadata *e = events; FAN_EVENT_OK(e, bytes); e = FAN_EVENT_NEXT(e, bytes))
+      if (e->pid == getpid()) return true;
+  return false;
+}
 
 static struct list watches; /* of opens */
 struct watch {
@@ -18,6 +50,7 @@ static int ranks; /* that have a watched file */
 void opened_forget(void) {
   if (opens >= 0) close(opens);
   if (reads >= 0) close(reads);
+  close_own_events();
   opens = reads = -1;
   blind = false, ranks = 0;
   list_clear(&watches);
@@ -35,13 +68,18 @@ static void watch(const char *path, int rank) {
   int descriptor = inotify_add_watch(opens, path, IN_OPEN | IN_ONESHOT);
   blind |= descriptor < 0 || inotify_add_watch(reads, path, IN_ACCESS | IN_ONESHOT) < 0 ||
            !list_add(&watches, &(struct watch){(uint64_t)descriptor, rank}, sizeof(struct watch));
+  if (fanotify_mark(own.events, FAN_MARK_ADD, FAN_ACCESS, AT_FDCWD, path) != 0) close_own_events();
 }
 
 static void watch_node(const struct dataset *d, MPI_Comm node) {
   char path[SCR_MAX_FILENAME];
   opens = inotify_init1(IN_NONBLOCK | IN_CLOEXEC), reads = inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
-  FOR_EACH_FILE(f, d)
-    if (!S_ISDIR(f.mode) && own_path(f.key, path)) watch(path, 0);
+  own.events = fanotify_init(FAN_REPORT_FID | FAN_NONBLOCK | FAN_CLOEXEC, O_RDONLY), own.read_before = bytes_read(), own.enough = 0;
+  FOR_EACH_FILE(f, d) {
+    if (S_ISDIR(f.mode) || !own_path(f.key, path)) continue;
+    watch(path, 0);
+    if (!d->shared && f.bytes / 2 > own.enough) own.enough = f.bytes / 2;
+  }
   MPI_Comm_size(node, &ranks);
   for (int rank = 1; rank < ranks; rank++)
     while (MPI_Recv(path, sizeof path, MPI_CHAR, rank, 0, node, MPI_STATUS_IGNORE), *path) watch(path, rank);
@@ -82,7 +120,7 @@ static enum reading judge(void) {
   }
   /* A file that is mapped into memory is opened, and never seen to be read. */
   bool was_read = next_event(reads, IN_ACCESS, &event), all_opened = opened == ranks;
-  return was_read && all_opened ? READ : was_read || all_opened || blind ? PERHAPS_READ : NOT_READ;
+  return was_read && all_opened && has_read_itself() ? READ : was_read || all_opened || blind ? PERHAPS_READ : NOT_READ;
 }
 
 enum reading opened_verdict(void) {

@@ -24,6 +24,9 @@ struct writer {
   enum state state;
 };
 
+/* The number of a checkpoint that the job has taken over. Kedge has no copy of that, so it must not pass for an earlier one. */
+#define TAKEN_OVER INT64_MAX
+
 /* Collective: reads the table, for the next three. */
 bool writers_load(void);
 void writers_forget(void);
@@ -47,8 +50,9 @@ enum finding {
   FOREIGN = 64,    /* anything else */
   UNREADABLE = 128 /* which has been reported */
 };
-/* Whether a file's own path has the bytes of Kedge's restored copy. */
-bool has_held_bytes(const struct dataset *d, const struct file *f);
+bool read_held_link(const struct file *f, char text[PATH_MAX]);
+/* Compares a file's own path with Kedge's restored copy. */
+enum likeness compare_with_held(const struct dataset *d, const struct file *f);
 /* It goes by the table as it was last loaded. */
 enum finding examine(const struct dataset *d, const struct file *f);
 /* Collective: the bits that any rank has. */
@@ -78,14 +82,39 @@ bool dataset_place_unsaved(struct dataset *d);
 bool dataset_finish_placing(struct dataset *d);
 /* Stages the files that were set aside, if the dataset is whole with them. */
 bool dataset_stage_from_aside(const struct dataset *d);
-/* Copies the restored files to their own paths, except over the user's edits. With spare_results, a later output stays too. */
-bool dataset_publish(struct dataset *d, bool spare_results);
+/* Copies the restored files to their own paths, except over the user's edits. In the flush at a job's end, a later output stays too. */
+bool dataset_publish(struct dataset *d, bool at_end);
 /* Enters the dataset as placed. With precious, a careful move will set its files aside. */
 bool dataset_note_placed(const struct dataset *d, bool precious);
 bool is_staged(const struct dataset *d, const struct file *f);
 void dataset_discard_staged(const struct dataset *d);
-/* Deletes the files at their own paths, or where they were set aside, if they are still the dataset's. */
+/* Deletes the files at their own paths, or where they were set aside, if they are still the dataset's by the table as it was last loaded. */
 bool dataset_unlink(const struct dataset *d);
+
+/* spread.c */
+
+/* Collective: deals out the files of these staging slots, whose list is sorted. */
+bool spread_files(struct dataset *d, const struct list *slots);
+bool is_spread(const struct dataset *d, const struct file *f);
+bool spread_hand_over(const struct dataset *d);
+/* Collective: sets a restored dataset's spread and differing. */
+bool spread_compare(struct dataset *d);
+/* Writes this rank's parts of the staged files with these hashes. */
+bool spread_fill(const struct dataset *d, const struct list *wanted);
+
+/* rights.c */
+
+/* Comes before each written file is added to the dataset. */
+void rights_note(struct dataset *d, const char *path, const struct stat *info);
+/* The mode to make a copy with, and its rights once it is whole. */
+mode_t rights_at_first(const struct dataset *d, mode_t mode);
+bool rights_grant(const struct dataset *d, mode_t mode, const char *path);
+
+/* takeover.c */
+
+bool takeover_route(const char *key, const char *path);
+/* Collective: ends such a restart, which the program may have failed to read. */
+bool takeover_finish(bool read);
 
 /* aside.c */
 

@@ -112,3 +112,9 @@ bool staged_path(const struct dataset *d, const struct file *f, char path[SCR_MA
   strcat(path, f->key + f->base);
   return true;
 }
+
+bool make_staged_path(const struct dataset *d, const struct file *f, bool put_back, char path[SCR_MAX_FILENAME]) {
+  if (put_back && !(staging_dir(d, f, 2, path) && dropin_make_private_parents(path))) return false;
+  /* Other users' jobs may stage their files in the same .kedge-new. */
+  return staging_dir(d, f, 1, path) && dropin_make_parents(path) && staged_path(d, f, path) && dropin_make_private_parents(path);
+}

@@ -31,7 +31,7 @@ static bool make_directory(const struct file *f, const char *own) {
 /* Damage leaves a file's size and time as they were. */
 static enum finding examine_bytes(const struct dataset *d, const struct file *f) {
   enum finding found = examine(d, f);
-  return found == SAME && d->where == IN_KEDGE && S_ISREG(f->mode) && !has_held_bytes(d, f) ? FOREIGN : found;
+  return found == SAME && d->where == IN_KEDGE && !S_ISDIR(f->mode) && compare_with_held(d, f) != SAME_BYTES ? FOREIGN : found;
 }
 
 /* The files that a move concerns. */
@@ -52,30 +52,35 @@ static bool move_file(const struct dataset *d, const struct file *f, struct move
   /* The program has asked to replace a file, but not the user's link to one. */
   if (!S_ISLNK(f->mode) && readlink(own, (char[1]){0}, 1) > 0) found = FOREIGN;
   if (found == UNREADABLE || (!(found & (MISSING | SAME | EARLIER)) && !set_aside(d, f->key))) return false;
-  if (rename(staged, own) != 0) return dropin_fail("move %s to %s: %m", staged, own);
+  if (!dropin_move(staged, own)) return dropin_fail("move %s to %s: %m", staged, own);
   /* On Lustre a new name is durable only after a sync of the file itself. */
   return !S_ISREG(f->mode) || dropin_sync(own);
 }
 
-/* Removes what this job's datasets that were cut short have left in a .kedge-new, which other jobs may use too. */
-static void remove_leftovers(const char *path) {
-  DIR *dir = opendir(path);
+/* Removes what this job's datasets that were cut short have left in a .kedge-new, which other jobs may use too.
+ * What was staged after the dataset in `own` stays, since it may be that of a run which has replaced this one. */
+static void remove_leftovers(const char *own) {
+  char path[SCR_MAX_FILENAME];
+  struct stat since, info;
+  *strrchr(strcpy(path, own), '/') = 0;
+  DIR *dir = stat(own, &since) == 0 ? opendir(path) : NULL;
   for (struct dirent *e; dir && (e = readdir(dir));) {
     char left[PATH_MAX], *end;
     bool is_ours = strtoull(e->d_name, &end, 16) >> MARK_SHIFT == job_mark() && !*end;
-    if (is_ours && snprintf(left, sizeof left, "%s/%s", path, e->d_name) < (int)sizeof left) dropin_remove_tree(left);
+    if (is_ours && snprintf(left, sizeof left, "%s/%s", path, e->d_name) < (int)sizeof left && lstat(left, &info) == 0 &&
+        dropin_mtime_ns(&info) < dropin_mtime_ns(&since) && info.st_ino != since.st_ino)
+      dropin_remove_tree(left);
   }
   if (dir) closedir(dir);
-  rmdir(path);
 }
 
-/* Collective. */
-static void remove_staging(const struct dataset *d) {
+/* Collective. Only a dataset that was saved is known to have been staged by the job's latest run. */
+static void remove_staging(const struct dataset *d, bool saved) {
   char dir[SCR_MAX_FILENAME], last[SCR_MAX_FILENAME] = "";
-  dataset_discard_staged(d);
-  MPI_Barrier(dropin.comm);
   FOR_EACH_FILE(f, d)
-    if (staging_dir(d, &f, 2, dir) && strcmp(dir, last)) remove_leftovers(strcpy(last, dir));
+    if (saved && staging_dir(d, &f, 1, dir) && strcmp(dir, last)) remove_leftovers(strcpy(last, dir));
+  MPI_Barrier(dropin.comm);
+  dataset_discard_staged(d);
   MPI_Barrier(dropin.comm); /* before a rank stages the next dataset there */
 }
 
@@ -104,7 +109,7 @@ static bool place(struct dataset *d, struct move move) {
   bool ok = list_writers(d, move.moved, PLACING, &placing) && list_writers(d, move.entered, PLACED, &placed);
   ok = writers_note(&placing, ok) && move_files(d, move);
   if (!writers_note(&placed, ok)) return false;
-  remove_staging(d);
+  remove_staging(d, true);
   d->where = IN_PLACE;
   return d->placed = true;
 }
@@ -127,7 +132,7 @@ bool dataset_place_unsaved(struct dataset *d) {
   bool ok = list_writers(d, EVERY_FILE, OUTPUT, &written);
   FOR_EACH(struct writer, w, written) w->token = 0;
   if (!writers_note(&written, ok) || !move_files(d, (struct move){.moved = EVERY_FILE})) return false;
-  remove_staging(d);
+  remove_staging(d, false);
   d->where = IN_PLACE;
   return true;
 }
@@ -152,7 +157,7 @@ bool dataset_stage_from_aside(const struct dataset *d) {
   if (!dropin_everywhere(ok)) return false;
   FOR_EACH_FILE(f, d)
     if (ok && !is_at_hand(d, &f) && find_aside(&f, kept))
-      ok = staged_path(d, &f, staged) && dropin_make_parents(staged) && (rename(kept, staged) == 0 || dropin_fail("move %s to %s: %m", kept, staged));
+      ok = make_staged_path(d, &f, true, staged) && (dropin_move(kept, staged) || dropin_fail("move %s to %s: %m", kept, staged));
   return dropin_everywhere(ok);
 }
 
@@ -176,14 +181,37 @@ bool dataset_note_placed(const struct dataset *d, bool precious) {
   return writers_note(&placed, ok);
 }
 
-static bool stage_copy(const struct dataset *d, const struct file *f) {
-  char held[PATH_MAX], staged[SCR_MAX_FILENAME], own[SCR_MAX_FILENAME];
-  if (S_ISDIR(f->mode)) return own_path(f->key, own) && make_directory(f, own);
-  struct timespec written = {f->mtime_ns / SECOND_NS, f->mtime_ns ? f->mtime_ns % SECOND_NS : UTIME_OMIT};
-  return staged_path(d, f, staged) && dropin_ok(kedge_read_path(dropin.kedge, f->key, held, sizeof held)) && dropin_make_parents(staged) &&
-         dropin_copy(held, staged, f->mode) &&
-         (utimensat(AT_FDCWD, staged, (struct timespec[]){{0, UTIME_OMIT}, written}, 0) == 0 || dropin_fail("stamp %s: %m", staged)) &&
-         dropin_sync(staged);
+static bool put_directory_back(const struct dataset *d, const struct file *f, bool at_end) {
+  char own[SCR_MAX_FILENAME];
+  if (!own_path(f->key, own) || !(at_end ? dropin_make_parents : dropin_make_private_parents)(own)) return false;
+  if (mkdir(own, rights_at_first(d, f->mode) | 0700) == 0) return rights_grant(d, f->mode | 0700, own);
+  return errno == EEXIST || dropin_fail("create %s: %m", own);
+}
+
+/* A file that is spread over the ranks stays empty. */
+static bool begin_copy(const struct dataset *d, const struct file *f, bool at_end) {
+  char held[PATH_MAX], staged[SCR_MAX_FILENAME];
+  if (S_ISDIR(f->mode)) return put_directory_back(d, f, at_end);
+  if (!make_staged_path(d, f, !at_end, staged)) return false;
+  if (S_ISREG(f->mode) && !is_spread(d, f))
+    return dropin_ok(kedge_read_path(dropin.kedge, f->key, held, sizeof held)) && dropin_copy(held, staged, rights_at_first(d, f->mode));
+  bool made = S_ISLNK(f->mode) ? read_held_link(f, held) && symlink(held, staged) == 0 : mknod(staged, (f->mode & S_IFMT) | rights_at_first(d, f->mode), 0) == 0;
+  return made || dropin_fail("create %s: %m", staged);
+}
+
+static bool finish_copy(const struct dataset *d, const struct file *f) {
+  char staged[SCR_MAX_FILENAME];
+  return staged_path(d, f, staged) && (S_ISLNK(f->mode) || rights_grant(d, f->mode, staged)) && dropin_set_mtime(staged, f->mtime_ns) &&
+         (!S_ISREG(f->mode) || dropin_sync(staged));
+}
+
+/* Collective: takes the hashes of the copies that this rank has begun. */
+static bool finish_copies(const struct dataset *d, struct list *mine, bool ok) {
+  struct list begun = {0};
+  ok = list_share_hashes(mine, ok, &begun) && dropin_everywhere(spread_fill(d, &begun));
+  FOR_EACH_FILE(f, d) ok = ok && (S_ISDIR(f.mode) || !list_find(&begun, hash_of(f.key), sizeof(uint64_t)) || finish_copy(d, &f));
+  list_clear(&begun);
+  return dropin_everywhere(ok);
 }
 
 static bool has_result(const struct dataset *d) {
@@ -192,22 +220,23 @@ static bool has_result(const struct dataset *d) {
   return on_any_rank(found);
 }
 
-bool dataset_publish(struct dataset *d, bool spare_results) {
+bool dataset_publish(struct dataset *d, bool at_end) {
   if (!d->held || d->where == IN_PLACE) return true;
-  if (!writers_load()) return false;
+  if (!writers_load() || !spread_compare(d)) return false;
+  struct list begun = {0};
   dataset_discard_staged(d);
   MPI_Barrier(dropin.comm); /* it removes directories that other ranks are about to use */
-  bool sparing = spare_results && has_result(d), ok = true, changes = false;
+  bool sparing = at_end && has_result(d), ok = true, changes = false;
   if (sparing) dropin_tell("a later output has written paths of %s, and its files stay there", d->name);
   FOR_EACH_FILE(f, d) {
     enum finding found = examine_bytes(d, &f);
     /* The output may have written more than it routed. */
     bool stays = found & (SAME | EDIT) || (sparing && (!(found & (MISSING | EARLIER)) || routed_directory_above(d, f.key)));
-    ok = ok && found != UNREADABLE && (stays || (may_write(d, &f) && stage_copy(d, &f)));
+    ok = ok && found != UNREADABLE && (stays || (may_write(d, &f) && begin_copy(d, &f, at_end) && list_add(&begun, &(uint64_t){hash_of(f.key)}, sizeof(uint64_t))));
     changes |= !stays || writer_of(f.key).state == PLACING;
   }
   /* The copies take long, and a newer launch may have replaced this one meanwhile. One that does so later deletes them. */
-  if (!dropin_everywhere(ok) || !dropin_everywhere(dropin_probe(NULL) >= 0)) return dataset_discard_staged(d), false;
+  if (!finish_copies(d, &begun, ok) || !dropin_everywhere(dropin_probe(NULL) >= 0)) return dataset_discard_staged(d), false;
   struct move move = {STAGED_FILES, sparing ? STAGED_FILES : EVERY_FILE, true, NO_SWEEP};
   if (!sparing && has_routed_directory(d)) move.sweep = on_any_rank(changes) ? SWEEP_ALL : SWEEP_KNOWN;
   return place(d, move);
@@ -232,7 +261,10 @@ bool dataset_unlink(const struct dataset *d) {
   struct stat info;
   FOR_EACH_FILE(f, d) {
     if (!own_path(f.key, path)) return false;
-    if (S_ISDIR(f.mode) || !((lstat(path, &info) == 0 && has_stamp(f.bytes, f.mtime_ns, &info)) || find_aside(&f, path))) continue;
+    /* A later dataset's file may have the same size and time, as after cp -p. */
+    struct writer w = writer_of(f.key);
+    bool is_later = w.path && w.number != d->number && w.bytes == f.bytes && w.mtime_ns == f.mtime_ns;
+    if (S_ISDIR(f.mode) || is_later || !((lstat(path, &info) == 0 && has_stamp(f.bytes, f.mtime_ns, &info)) || find_aside(&f, path))) continue;
     if (unlink(path) != 0) return dropin_fail("delete %s: %m", path);
     do *strrchr(path, '/') = 0;
     while (is_below_prefix(f.key) && strlen(path) > strlen(prefix()) && rmdir(path) == 0);

@@ -37,8 +37,8 @@ static bool fail(void) {
 
 void restart_note_newest(const struct dataset *d) {
   restart.newest = *d;
-  restart.newest.keys = restart.newest.files = (struct strings){0};
-  restart.newest.paths = (struct list){0};
+  restart.newest.keys = restart.newest.files = restart.newest.parts = (struct strings){0};
+  restart.newest.paths = restart.newest.spread = restart.newest.differing = (struct list){0};
   if (d == &restart.offered) return;
   restart.outdated = true;
   if (d->placed) restart.doubtful = false;
@@ -153,7 +153,7 @@ static bool load_usable(void) {
   restart_load();
   if (restart.phase == OFFERED && restart.disturbed && restart.offered.id) inspect_offered();
   while (restart.phase == REJECTED) load_one_before();
-  bool publish = restart.publish || restart.bypass;
+  bool publish = restart.publish || restart.bypass || restart.offered.shared;
   return restart.phase != FAILED && (restart.phase != OFFERED || !publish || publish_offered() || fail());
 }
 
@@ -175,7 +175,9 @@ bool restart_offer(const struct dataset **offered) {
 
 bool restart_complete(bool valid) {
   struct dataset *d = &restart.offered;
-  if (dropin_everywhere(valid)) {
+  valid = dropin_everywhere(valid);
+  if (!d->id && !takeover_finish(valid)) return fail();
+  if (valid) {
     restart.phase = OVER;
     opened_forget();
     writers_forget();
@@ -280,7 +282,7 @@ bool restart_open(const char *current, bool publish, bool bypass) {
   const struct dataset *d = &restart.offered;
   /* If the first release's files differ from those at their own paths, nothing says which are newer. */
   if (d->asked || !d->token) return true;
-  if (restart.phase == OFFERED && restart.condition == ABSENT) return publish_offered();
+  if (restart.phase == OFFERED && restart.condition != SUPERSEDED) return publish_offered();
   return restart.phase != REJECTED || (load_usable() && publish_offered());
 }
 

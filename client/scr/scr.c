@@ -92,12 +92,14 @@ int SCR_Init(void) {
   if (!dropin.kedge) state = (__typeof__(state)){.init_failed = true};
   if (!dropin_open(MPI_COMM_WORLD)) return SCR_FAILURE;
   bool publish = false;
-  bool ok = dropin_everywhere(read_settings(&publish)) && restart_open(settings_get("SCR_CURRENT"), publish, state.bypass != 0);
+  bool ok = dropin_everywhere(read_settings(&publish) && settings_flag("SCR_ENABLE", &enabled)), is_off = ok && !dropin_everywhere(enabled);
+  if (is_off) dropin_tell("SCR_ENABLE is 0, so this run takes no checkpoints");
+  ok = ok && !is_off && restart_open(settings_get("SCR_CURRENT"), publish, state.bypass != 0);
   if (!ok) {
     restart_close();
     dropin_close(KEDGE_SAVED);
   }
-  state.init_failed = !ok;
+  state.init_failed = !ok && !is_off;
   return result(ok);
 }
 
@@ -150,6 +152,7 @@ int SCR_Start_output(const char *name, int flags) {
   snprintf(d->name, sizeof d->name, UNNAMED "%lld", (long long)d->number);
   state.valid = !name || !*name || copy_name(d->name, name);
   d->held = is_checkpoint && state.bypass != 1;
+  d->seeded = is_checkpoint && flags & SCR_FLAG_OUTPUT && state.bypass != 0;
   if (is_checkpoint)
     d->where = needs_own_paths(d) ? STAGED : IN_KEDGE;
   else
@@ -196,7 +199,7 @@ static bool drop_written(struct written **link, bool unlink) {
   /* Before a checkpoint's only files go, the one that replaces it must outlive the nodes. */
   if (unlink && w->flags & SCR_FLAG_CHECKPOINT && !w->dataset.held && !dropin_everywhere(dropin_wait(KEDGE_DURABLE)))
     return dropin_tell("%s is not deleted, since the latest checkpoint is not durable", w->dataset.name);
-  bool ok = dropin_everywhere(!unlink || dataset_unlink(&w->dataset));
+  bool ok = !unlink || (writers_load() && dropin_everywhere(dataset_unlink(&w->dataset)));
   *link = w->next;
   dataset_clear(&w->dataset);
   free(w);

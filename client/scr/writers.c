@@ -11,9 +11,10 @@
 #include <stdio.h>
 #include <stdlib.h>
 
+#include "history.h"
 #include "own.h"
 
-/* Checkpoints with ever new paths would fill the table, so lines past both limits go. */
+/* Checkpoints with ever new paths would fill the table, so lines past both limits go, unless Kedge still keeps their checkpoint. */
 enum { KEPT_LINES = 1 << 16, KEPT_CHECKPOINTS = 8 };
 
 static const char *const WORDS[] = {[PLACING] = "placing", [PLACED] = "placed", [DISTURBED] = "disturbed", [OUTPUT] = "output"};
@@ -112,6 +113,20 @@ static bool disturb(struct list *old, const struct list *news) {
   return ok;
 }
 
+/* The checkpoints that Kedge keeps, once it has been asked. */
+struct kept {
+  bool asked, known;
+  kedge_kept_t *all;
+  size_t count;
+};
+
+static bool may_be_kept(struct kept *kept, int64_t number) {
+  if (!kept->asked) kept->asked = true, kept->known = kedge_list_kept(dropin.kedge, &kept->all, &kept->count) == KEDGE_OK;
+  for (size_t i = 0; i < kept->count; i++)
+    if (kept->all[i].step == number) return true;
+  return !kept->known || number == TAKEN_OVER;
+}
+
 static bool merge(struct list *old, struct list *news, struct list *merged) {
   const struct writer first = *(struct writer *)news->at;
   bool ok = disturb(old, news);
@@ -124,16 +139,18 @@ static bool merge(struct list *old, struct list *news, struct list *merged) {
   if (first.state != DISTURBED) ok = ok && list_add(merged, news->at, news->bytes);
   size_t lines = 0, checkpoints = 0;
   uint64_t token = 0;
+  struct kept kept = {0};
   FOR_EACH(struct writer, w, *old) {
     if (!w->path || (first.state != DISTURBED && list_find(news, w->path, sizeof *w))) continue;
     if (is_of_checkpoint(w)) {
       checkpoints += w->token != token, token = w->token;
-      if (++lines > KEPT_LINES && checkpoints > KEPT_CHECKPOINTS) continue;
+      if (++lines > KEPT_LINES && checkpoints > KEPT_CHECKPOINTS && !may_be_kept(&kept, w->number)) continue;
     } else if (first.state == OUTPUT && first.token && w->token != first.token) {
       continue; /* it is no longer later than the newest checkpoint */
     }
     ok = ok && list_add(merged, w, sizeof *w);
   }
+  free(kept.all);
   return ok;
 }
 

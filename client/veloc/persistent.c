@@ -4,6 +4,7 @@
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <inttypes.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdio.h>
@@ -27,6 +28,7 @@ static struct entries understood; /* names whose files this run has read from th
 /* The copy runs beside the program, as it does in the real library. */
 static struct {
   bool started, ok, moved, has_regions;
+  bool replaces; /* the version has a link already, which stays until the checkpoint is saved */
   atomic_bool busy;
   pthread_t thread;
   pid_t process; /* which has that thread, unlike its children */
@@ -34,12 +36,6 @@ static struct {
   struct writer writer;
   char partial[PATH_MAX], link[PATH_MAX];
 } flush;
-
-static bool absolute(const char *name, char path[PATH_MAX]) {
-  char here[PATH_MAX];
-  if (*name == '/') return print_path(path, "%s", name);
-  return getcwd(here, sizeof here) ? print_path(path, "%s/%s", here, name) : dropin_fail("find the working directory: %m");
-}
 
 bool persistent_open(unsigned id) {
   own_id = id;
@@ -74,6 +70,17 @@ static bool note_flush(enum writer_state state) {
   return writer_note(directory, &flush.writer);
 }
 
+/* An earlier run may have had this version, of other work. If its file has no note, the link is all that tells it from an edit. */
+static bool remove_old_link(void) {
+  struct writer old = writer_behind(directory, flush.link);
+  if (old.state == NOT_NOTED) {
+    old.state = PLACING;
+    strcpy(old.name, flush.writer.name);
+    if (!writer_note(directory, &old)) return false;
+  }
+  return writer_unlink(directory, flush.link);
+}
+
 static bool kept_path(const char *path, const struct stat *info, char kept[PATH_MAX]) {
   return print_path(kept, "%s.kedge-kept-%lld", path, (long long)dropin_mtime_ns(info));
 }
@@ -90,23 +97,26 @@ static bool keep_unread_change(void) {
   return true;
 }
 
-/* The program has asked to replace a file, but not the user's link to one. */
-static bool keep_link(void) {
+/* The program has asked to replace its own file, but not the user's link to one, or a file that no checkpoint here has. */
+static bool keep_stranger(bool is_noted) {
   char kept[PATH_MAX];
   struct stat info;
   const char *path = flush.writer.path;
-  if (lstat(path, &info) != 0 || !S_ISLNK(info.st_mode)) return true;
+  if (lstat(path, &info) != 0 || !(S_ISLNK(info.st_mode) || (S_ISREG(info.st_mode) && !is_noted))) return true;
   if (!kept_path(path, &info, kept)) return false;
-  if (rename(path, kept) != 0) return dropin_fail("move %s to %s: %m", path, kept);
-  dropin_fail("%s was a symbolic link, which is kept as %s", path, kept);
+  if (rename(path, kept) != 0) return errno == ENOENT || dropin_fail("move %s to %s: %m", path, kept);
+  dropin_fail("%s was %s, which is kept as %s", path, S_ISLNK(info.st_mode) ? "a symbolic link" : "another's file", kept);
   return true;
 }
 
+/* A later run deletes the partial file of one that it has replaced, and takes over what was due. So one that wakes fails here, or at the rename. */
 static bool move_to_original(enum writer_state state) {
   const char *original = flush.writer.path;
   struct parents parents = {0};
+  if (!writer_is_due(directory, own_id, &flush.writer)) return dropin_fail("another run has taken %s over, so this one leaves it alone", original);
+  bool is_noted = writer_of(directory, original).state != NOT_NOTED;
   flush.moved = true;
-  bool ok = keep_unread_change() && note_flush(PLACING) && keep_link() &&
+  bool ok = remove_old_link() && keep_unread_change() && keep_stranger(is_noted) && note_flush(PLACING) &&
             (rename(flush.partial, original) == 0 || dropin_fail("write %s: %m", original)) &&
             writer_link(directory, &flush.writer, flush.link) && dropin_sync(original) &&
             parents_add(&parents, original) && parents_add(&parents, flush.link);
@@ -125,37 +135,36 @@ static bool write_partial(void) {
 }
 
 static void *copy_out(void *unused) {
-  flush.ok = write_partial() && (access(flush.writer.path, F_OK) == 0 || move_to_original(flush.has_regions ? PLACED_PART : PLACED));
+  flush.ok = write_partial() && (flush.replaces || access(flush.writer.path, F_OK) == 0 || move_to_original(flush.has_regions ? PLACED_PART : PLACED));
   close(flush.source);
   flush.busy = false;
   return unused;
 }
 
-/* An earlier run may have had this version, of other work. If its file has no note, the link is all that tells it from an edit. */
-static bool remove_old_link(void) {
-  struct writer old = writer_behind(directory, flush.link);
-  if (old.state == NOT_NOTED) {
-    old.state = PLACING;
-    strcpy(old.name, flush.writer.name);
-    if (!writer_note(directory, &old)) return false;
-  }
-  return writer_unlink(directory, flush.link);
+/* The copy of a restore has another name than that of the run which took the checkpoint. */
+static bool name_partial(const struct writer *w, bool restored, char path[PATH_MAX]) {
+  return print_path(path, "%s" PARTIAL "%u%c%" PRIx32, w->path, own_id, restored ? '+' : '-', (uint32_t)(w->token ^ w->token >> 32));
 }
 
-static bool name_partial(void) { return print_path(flush.partial, "%s" PARTIAL "%u", flush.writer.path, own_id); }
+static bool announce(void) {
+  struct writer due;
+  char partial[PATH_MAX];
+  bool was_due = writer_find_due(directory, own_id, flush.writer.name, &due);
+  if (!writer_announce(directory, own_id, &flush.writer)) return false;
+  for (int restored = 0; was_due && restored < 2 && name_partial(&due, restored, partial); restored++) unlink(partial);
+  return true;
+}
 
 bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original, bool has_regions) {
-  char path[PATH_MAX];
   if (!*directory) return true;
   flush.writer = (struct writer){.token = token, .version = version};
   strcpy(flush.writer.name, name);
-  if (!persistent_path(name, version, flush.link) || !remove_old_link()) return false;
+  if (!persistent_path(name, version, flush.link)) return false;
+  flush.replaces = faccessat(AT_FDCWD, flush.link, F_OK, AT_SYMLINK_NOFOLLOW) == 0;
   if (difftime(time(NULL), last_flush) < interval_s) return true;
   last_flush = time(NULL);
   flush.process = getpid();
-  if (!absolute(original, path) || !dropin_make_parents(path) || !canonical(path, flush.writer.path) || !name_partial() ||
-      !writer_announce(directory, own_id, &flush.writer))
-    return false;
+  if (!dropin_make_parents(original) || !canonical(original, flush.writer.path) || !name_partial(&flush.writer, false, flush.partial) || !announce()) return false;
   if ((flush.source = open(routed, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("%s was routed, but cannot be read: %m", original);
   flush.moved = false, flush.has_regions = has_regions;
   flush.busy = true;
@@ -170,9 +179,13 @@ bool persistent_flush(const char *name, int version, uint64_t token, const char 
 bool persistent_is_busy(void) { return flush.busy; }
 
 bool persistent_settle(bool saved) {
-  if (!flush.started) return true;
-  flush.started = false;
+  if (!flush.started) {
+    bool replaced = flush.replaces && saved;
+    flush.replaces = false;
+    return !replaced || remove_old_link();
+  }
   pthread_join(flush.thread, NULL);
+  flush.started = flush.replaces = false;
   bool ok = flush.ok && (!saved || (flush.moved ? note_flush(SAVED) : move_to_original(SAVED)));
   unlink(flush.partial);
   if (ok && saved) writer_retire(directory, own_id, &flush.writer);
@@ -183,10 +196,11 @@ bool persistent_settle(bool saved) {
 static bool place_held(void) {
   char held[PATH_MAX];
   if (!dropin_ok(kedge_read_path(dropin.kedge, file_entry(flush.writer.name).name, held, sizeof held)) ||
-      !persistent_path(flush.writer.name, flush.writer.version, flush.link) || !name_partial() || !dropin_make_parents(flush.partial))
+      !persistent_path(flush.writer.name, flush.writer.version, flush.link) || !name_partial(&flush.writer, true, flush.partial) ||
+      !dropin_make_private_parents(flush.partial))
     return false;
   if ((flush.source = open(held, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("open %s: %m", held);
-  bool ok = write_partial() && remove_old_link() && move_to_original(SAVED);
+  bool ok = write_partial() && move_to_original(SAVED);
   close(flush.source);
   unlink(flush.partial);
   return ok;
@@ -195,12 +209,13 @@ static bool place_held(void) {
 bool persistent_resume(const char *name, int version, uint64_t token) {
   flush.writer = (struct writer){.token = token, .version = version};
   strcpy(flush.writer.name, name);
-  if (!*directory || !writer_is_due(directory, own_id, &flush.writer)) return true;
+  if (!*directory || !writer_find_due(directory, own_id, name, &flush.writer) || flush.writer.token != token) return true;
   struct writer last = writer_of(directory, flush.writer.path);
   bool placed = last.state >= PLACED && last.token == token;
   if (placed) flush.writer = last;
   if (!(placed ? note_flush(SAVED) : place_held())) return false;
   writer_retire(directory, own_id, &flush.writer);
+  if (name_partial(&flush.writer, false, flush.partial)) unlink(flush.partial);
   return true;
 }
 
@@ -311,6 +326,21 @@ static bool is_edit_without_note(const struct writer *w, const char *name, int v
          print_path(partial, "%s" PARTIAL "%u", w->path, own_id) && access(partial, F_OK) != 0;
 }
 
+/* Whether another process has routed the same path for this name. Their files and notes then race. */
+static bool is_routed_by_another(const char *name, const char *path) {
+  size_t length = strlen(name);
+  DIR *dir = opendir(directory);
+  bool found = false;
+  for (struct dirent *e; dir && !found && (e = readdir(dir));) {
+    char target[PATH_MAX] = "";
+    unsigned id;
+    found = !strncmp(e->d_name, name, length) && sscanf(e->d_name + length, "-%u-", &id) == 1 && id != own_id &&
+            readlinkat(dirfd(dir), e->d_name, target, sizeof target - 1) > 0 && !strcmp(target, path);
+  }
+  if (dir) closedir(dir);
+  return found;
+}
+
 bool persistent_is_edited(const char *name, int version, uint64_t token, const char *asked, const char *held, char path[PATH_MAX]) {
   char link[PATH_MAX], routed[PATH_MAX] = "";
   if (!*directory || !persistent_path(name, version, link) || (asked && !canonical(asked, routed))) return false;
@@ -320,10 +350,12 @@ bool persistent_is_edited(const char *name, int version, uint64_t token, const c
   if (!strcmp(basename(w.path), basename(routed)) && strcmp(w.path, routed) && w.state != NOT_NOTED && access(routed, F_OK) == 0) return false;
   struct stat info;
   if (stat(w.path, &info) != 0 || (w.state == NOT_NOTED ? !is_changed_since_linked(link) : writer_has_stamp(&w, &info))) return false;
-  if (dropin_same_bytes(held, w.path)) return false; /* a copy of the directory has the same bytes under other times */
+  enum likeness likeness = dropin_compare(held, w.path, 0);
+  if (likeness == SAME_BYTES) return false; /* a copy of the directory has the same bytes under other times */
   bool edited = w.state == NOT_NOTED ? is_edit_without_note(&w, name, version, routed) : w.state >= PLACED && token && w.token == token;
+  edited = edited && may_be_edit(likeness, w.mtime_ns, &info) && !is_routed_by_another(name, w.path);
   dropin_fail("%s has changed since version %d of %s was saved%s", w.path, version, name,
-              edited ? ", so the restart reads it" : ", perhaps by a later version; the restart reads Kedge's copy");
+              edited ? ", so the restart reads it" : ", perhaps by damage, another rank or a later version; the restart reads Kedge's copy");
   if (edited) note_understood(name);
   strcpy(path, w.path);
   return edited;

@@ -9,6 +9,7 @@
 #include "declared.h"
 #include "lineage.h"
 #include "persistent.h"
+#include "writer.h"
 #include "base/sparse.h"
 
 static struct {
@@ -196,8 +197,7 @@ int VELOC_Cleanup(const char *name) { return result(dropin_is_open() && valid_na
 static bool route_write(const char *original) {
   if (!original || !*original || strlen(original) >= sizeof state.original)
     return dropin_fail("a file's name must have 1 to %d bytes", PATH_MAX - 1);
-  strcpy(state.original, original);
-  return dropin_ok(kedge_write_path(dropin.kedge, file_entry(state.name).name, state.routed, sizeof state.routed));
+  return absolute(original, state.original) && dropin_ok(kedge_write_path(dropin.kedge, file_entry(state.name).name, state.routed, sizeof state.routed));
 }
 
 /* A rank has one file in a version, whatever the program calls it. */

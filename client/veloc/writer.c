@@ -17,6 +17,12 @@ bool print_path(char path[PATH_MAX], const char *format, ...) {
   return length < PATH_MAX || dropin_fail("the path %.200s is over %d bytes; shorten it", path, PATH_MAX - 1);
 }
 
+bool absolute(const char *name, char path[PATH_MAX]) {
+  char here[PATH_MAX];
+  if (*name == '/') return print_path(path, "%s", name);
+  return getcwd(here, sizeof here) ? print_path(path, "%s/%s", here, name) : dropin_fail("find the working directory: %m");
+}
+
 bool canonical(const char *name, char path[PATH_MAX]) {
   char dir[PATH_MAX], real[PATH_MAX];
   const char *last = basename(name);
@@ -122,12 +128,12 @@ bool writer_announce(const char *directory, unsigned id, const struct writer *w)
   return dropin_write_file(path, id, text, (size_t)snprintf(text, sizeof text, "%" PRIx64 " %" PRIx64 "\n%s", w->token, hash_of(home), way));
 }
 
-bool writer_is_due(const char *directory, unsigned id, struct writer *w) {
+bool writer_find_due(const char *directory, unsigned id, const char *name, struct writer *w) {
   char home[PATH_MAX], way[PATH_MAX], path[PATH_MAX];
-  uint64_t token, was;
-  FILE *file = realpath(directory, home) && due_path(directory, id, w->name, path) ? fopen(path, "re") : NULL;
+  uint64_t was;
+  FILE *file = realpath(directory, home) && due_path(directory, id, name, path) ? fopen(path, "re") : NULL;
   if (!file) return false;
-  bool due = fscanf(file, "%" SCNx64 " %" SCNx64 "%*c", &token, &was) == 2 && token == w->token;
+  bool due = fscanf(file, "%" SCNx64 " %" SCNx64 "%*c", &w->token, &was) == 2;
   way[fread(way, 1, sizeof way - 1, file)] = 0;
   fclose(file);
   if (!due || !follow(home, way, w->path)) return false;
@@ -135,9 +141,14 @@ bool writer_is_due(const char *directory, unsigned id, struct writer *w) {
   return was == hash_of(home) || (print_path(path, "%.*s.", (int)(basename(w->path) - w->path), w->path) && access(path, F_OK) == 0);
 }
 
+bool writer_is_due(const char *directory, unsigned id, const struct writer *w) {
+  struct writer due;
+  return writer_find_due(directory, id, w->name, &due) && due.token == w->token;
+}
+
 void writer_retire(const char *directory, unsigned id, const struct writer *w) {
   char path[PATH_MAX];
-  if (due_path(directory, id, w->name, path)) unlink(path);
+  if (writer_is_due(directory, id, w) && due_path(directory, id, w->name, path)) unlink(path);
 }
 
 bool writer_has_stamp(const struct writer *w, const struct stat *info) { return has_stamp(w->bytes, w->mtime_ns, info); }

@@ -33,6 +33,7 @@ struct writer {
 };
 
 __attribute__((format(printf, 2, 3))) bool print_path(char path[PATH_MAX], const char *format, ...);
+bool absolute(const char *name, char path[PATH_MAX]);
 /* The same for every way to spell a file's directory, if that exists. */
 bool canonical(const char *name, char path[PATH_MAX]);
 
@@ -46,8 +47,9 @@ struct writer writer_behind(const char *directory, const char *link);
 /* Says durably that a process is to place a writer's file, or that it has done so. */
 bool writer_announce(const char *directory, unsigned id, const struct writer *writer);
 void writer_retire(const char *directory, unsigned id, const struct writer *writer);
-/* Whether the file of a writer's name and token is still to be placed. If so, it sets the path. */
-bool writer_is_due(const char *directory, unsigned id, struct writer *writer);
+/* Whether a file of this name is still to be placed. If so, it sets the token and the path. */
+bool writer_find_due(const char *directory, unsigned id, const char *name, struct writer *due);
+bool writer_is_due(const char *directory, unsigned id, const struct writer *writer);
 bool writer_has_stamp(const struct writer *writer, const struct stat *info);
 
 #pragma GCC visibility pop

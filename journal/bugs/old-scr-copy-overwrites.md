@@ -1,4 +1,4 @@
-# old-scr-copy-overwrites
+# A copy of an old job made the first read an earlier step
 
 Script: `test/upgrade/scr/old-scr-copy-overwrites.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/upgrade/scr/old-scr-copy-overwrites.sh`. A model found it in 0.5.0
 
 **Cause,** by the finder's reading. client/scr/place.c:136, `may_write`: an old record has no home.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** What the copy writes has its old time, so it is [no edit](scr-cut-file-taken-for-edit.md), and the first job puts its own files back. The copy still writes there, since its record does not say where it came from. It keeps what it replaces.

@@ -1,4 +1,4 @@
-# scr-bare-name-gets-old-copy
+# A bare name was routed to a checkpoint's old copy
 
 Script: `test/privileged/scr/scr-bare-name-gets-old-copy.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-bare-name-gets-old-copy.sh`. A model found it i
 
 **Cause,** by the finder's reading. The guess by last name comes before the look at the path (client/scr/dataset.c:136).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A file that is there, and that no checkpoint wrote, is given as it is named. `SCR_Route_file` in SCR's commit 4fca9d45 does the same.

@@ -1,4 +1,4 @@
-# scr-checkpoint-replaces-history
+# A checkpoint that is an output too replaced its history
 
 Script: `test/privileged/scr/scr-checkpoint-replaces-history.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-checkpoint-replaces-history.sh`. A model found 
 
 **Cause,** by the finder's reading. Every checkpoint is staged in an empty file (client/scr/scr.c:154) and renamed over the old (client/scr/place.c:55).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Unless `SCR_CACHE_BYPASS` is 0, such a dataset's staged file begins as a copy of the one at its own path. That costs a copy of each file whose name is used again. A plain checkpoint, and a routed directory, still begin empty.

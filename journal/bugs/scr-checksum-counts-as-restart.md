@@ -1,4 +1,4 @@
-# scr-checksum-counts-as-restart
+# Another process's read counted as an SCR restart
 
 Script: `test/privileged/scr/scr-checksum-counts-as-restart.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-checksum-counts-as-restart.sh`. A model found i
 
 **Cause,** by the finder's reading. client/scr/opened.c:74, `judge`: any process's read gives READ.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The watching rank must [have read a file itself](../reads-prove-nothing.md), or the checkpoint is pinned.

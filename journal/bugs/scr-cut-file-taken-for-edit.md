@@ -1,4 +1,4 @@
-# scr-cut-file-taken-for-edit
+# A file that was cut short was read as an edit
 
 Script: `test/privileged/scr/scr-cut-file-taken-for-edit.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-cut-file-taken-for-edit.sh`. A model found it i
 
 **Cause,** by the finder's reading. Any difference in size is an edit, even with the same time (client/scr/inspect.c:33).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** For both libraries, an edit has a later time, and is not just the beginning of the saved bytes. Anything else is set aside, and the restart says so. A user who copies an older file in with its time must touch it.

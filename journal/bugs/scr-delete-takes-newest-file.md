@@ -1,4 +1,4 @@
-# scr-delete-takes-newest-file
+# `SCR_Delete` took the newest checkpoint's file
 
 Script: `test/privileged/scr/scr-delete-takes-newest-file.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-delete-takes-newest-file.sh`. A model found it 
 
 **Cause,** by the finder's reading. client/scr/place.c:230, `dataset_unlink`: size and time alone say whose a file is.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It asks the table of writers, and spares a path that a later dataset wrote. Each delete now loads that table.

@@ -1,4 +1,4 @@
-# scr-directory-on-other-file-system
+# A routed directory on another file system stranded the job
 
 Script: `test/privileged/scr/scr-directory-on-other-file-system.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-directory-on-other-file-system.sh`. A model fou
 
 **Cause,** by the finder's reading. Files are staged beside the link (client/scr/paths.c:97; client/scr/place.c:55).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A move that crosses file systems is a copy and a rename. That also serves what is set aside, and frees a job that 0.5.0 has stranded. Such files are written twice.

@@ -1,4 +1,4 @@
-# scr-enable-in-file-ignored
+# `SCR_ENABLE=0` in a file was ignored
 
 Script: `test/privileged/scr/scr-enable-in-file-ignored.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-enable-in-file-ignored.sh`. A model found it in
 
 **Cause,** by the finder's reading. It is read, and so marked as used, before the file is loaded (client/scr/scr.c:91).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It is read again once the file is loaded, as the real library does.

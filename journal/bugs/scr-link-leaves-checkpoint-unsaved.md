@@ -1,4 +1,4 @@
-# scr-link-leaves-checkpoint-unsaved
+# One link left a whole SCR checkpoint unsaved
 
 Script: `test/privileged/scr/scr-link-leaves-checkpoint-unsaved.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault (a purge).
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-link-leaves-checkpoint-unsaved.sh`. A model fou
 
 **Cause,** by the finder's reading. `can_be_held` (client/scr/gather.c:127, 141).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A link is saved as its text, and a pipe is made again. Only `SCR_CACHE_BYPASS=1` leaves a checkpoint [without a copy](../holding-every-scr-file.md).

@@ -1,4 +1,4 @@
-# scr-old-edit-not-read
+# An edit of an old pin was not read
 
 Script: `test/privileged/scr/scr-old-edit-not-read.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-old-edit-not-read.sh`. A model found it in 0.5.
 
 **Cause,** by the finder's reading. client/scr/writers.c:17, inspect.c:33.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The table of writers keeps the lines of every checkpoint that Kedge keeps. A full table costs one listing for each update.

@@ -1,4 +1,4 @@
-# scr-own-reader-gets-damage
+# An SCR program that opens its own files read damage
 
 Script: `test/privileged/scr/scr-own-reader-gets-damage.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-own-reader-gets-damage.sh`. A model found it in
 
 **Cause,** by the finder's reading. `SCR_Init` compares bytes only if a stamp differs (client/scr/restart.c:283).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `SCR_Init` now compares the bytes for such a program too, which costs one read of its files.

@@ -1,4 +1,4 @@
-# scr-private-directory-reopens
+# A private directory came back open
 
 Script: `test/privileged/access/scr-private-directory-reopens.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/access/scr-private-directory-reopens.sh`. A model found
 
 **Cause,** by the finder's reading. client/dropin/files.c:24.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Directories that a restart makes above a checkpoint's files are private, as are those for staged and kept files, and VeloC's. A file gets its group back, or loses the group's rights. One that had an ACL comes back private.

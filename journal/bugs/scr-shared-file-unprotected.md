@@ -1,4 +1,4 @@
-# scr-shared-file-unprotected
+# SCR's shared files were not protected
 
 Script: `test/privileged/scr/scr-shared-file-unprotected.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use (the pin); ordinary fault (the byte).
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-shared-file-unprotected.sh`. A model found it i
 
 **Cause,** by the finder's reading. client/scr/gather.c:130.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The ranks [hold equal shares](../holding-every-scr-file.md) of what they wrote together.

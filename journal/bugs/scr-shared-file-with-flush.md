@@ -1,4 +1,4 @@
-# scr-shared-file-with-flush
+# A flushed shared file was called durable with no copy
 
 Script: `test/privileged/scr/scr-shared-file-with-flush.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use, then a purge.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-shared-file-with-flush.sh`. A model found it in
 
 **Cause,** by the finder's reading. client/scr/scr.c:170: the refusal needs `where == IN_KEDGE`; gather.c:141 clears `held` silently.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It is [held](../holding-every-scr-file.md) like any other shared file, and a restart reads it at its own path.

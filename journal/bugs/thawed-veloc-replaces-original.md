@@ -1,4 +1,4 @@
-# thawed-veloc-replaces-original
+# A thawed VeloC rank replaced the newest file
 
 Script: `test/privileged/veloc/thawed-veloc-replaces-original.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/veloc/thawed-veloc-replaces-original.sh`. A model found
 
 **Cause,** by the finder's reading. persistent.c:105, `move_to_original`: nothing asks whether the run is still current.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Each copy has a partial name of its own, which a later run deletes, and is renamed only while its token is still the one that is due.

@@ -1,4 +1,4 @@
-# veloc-route-then-chdir
+# A routed name was resolved in the wrong directory
 
 Script: `test/privileged/veloc/veloc-route-then-chdir.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/veloc/veloc-route-then-chdir.sh`. A model found it in 0
 
 **Cause,** by the finder's reading. The name is made absolute at the end (client/veloc/persistent.c:156). The real library does so when it is routed.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It is resolved when it is routed, as in VeloC's commit 7e9b3bd. A file in the way that has no note is kept.

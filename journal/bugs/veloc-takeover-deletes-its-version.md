@@ -1,4 +1,4 @@
-# veloc-takeover-deletes-its-version
+# A VeloC takeover deleted the version that it came from
 
 Script: `test/privileged/veloc/veloc-takeover-deletes-its-version.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/veloc/veloc-takeover-deletes-its-version.sh`. A model f
 
 **Cause,** by the finder's reading. `remove_old_link` runs before the checkpoint is saved (client/veloc/persistent.c:152).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A version's link stays until the checkpoint that replaces it is saved.

@@ -152,6 +152,7 @@ func TestSCRLosesNoWork(t *testing.T) {
 			j.with("SCR_CURRENT=day3").count(3, "0")
 		},
 		"a checkpoint that later ones overwrote is not offered": func(t *testing.T, j *job) {
+			j = j.with("SCR_CACHE_BYPASS=1")
 			j.count(0, "2 fixed shared")
 			require.Equal(t, "day1 (only at its own paths)", j.list()[0].Label)
 			require.Contains(t, j.with("SCR_CURRENT=day1").count(0, "0 fixed shared"), "no longer belongs to day1")
