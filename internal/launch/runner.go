@@ -13,15 +13,19 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/notice"
+	"halyard.example/kedge/internal/store"
 )
 
 // Slurm signals every step at once when it cancels, preempts or requeues a job.
@@ -81,7 +85,8 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	defer r.poster.close()
 	config := r.supervision()
 	config.Left = before.GetLeft()
-	s := supervisor.New(config, r.site.shape, strings.ToLower(rand.Text()[:10]), strays, time.Now())
+	name := strings.ToLower(rand.Text()[:10])
+	s := supervisor.New(config, r.site.shape, name, strays, time.Now())
 	result, err := r.supervise(ctx, s)
 	r.chain.end(ctx, result.Heir)
 	defer r.chain.wait()
@@ -96,6 +101,12 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	}
 	if !result.Ousted && h.Launches > 0 { // or else the outputs are another `kedge run`'s to move
 		err = cmp.Or(err, r.putOutputsInPlace(ctx, h.RunID, err == nil && result.Outcome == Finished, result.Durable != nil))
+	}
+	if !result.Ousted && h.Launches > 0 && result.Outcome == Stopped && result.Durable == nil && !r.watching() {
+		// Without this, the next `kedge files restore` asks the user.
+		_ = withStore(ctx, r.Store, timing.StoreRead, func(ctx context.Context, st store.Store) error {
+			return firststart.RecordStop(ctx, st, rankenv.LaunchPrefix+name)
+		})
 	}
 	if !result.Ousted && !errors.Is(context.Cause(ctx), errReplaced) && (h.Launches > 0 || r.waited || h.Last.GetFork() != "") {
 		r.poster.post(lastPost(result, err, r.last, s.LeavesStrays()))

@@ -1,4 +1,4 @@
-# files-first-restore-leaves-directory
+# A first restore left a directory that had not existed
 
 Script: `test/privileged/files/files-first-restore-leaves-directory.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/files/files-first-restore-leaves-directory.sh`. A model
 
 **Cause,** by the finder's reading. The note leaves out the directory itself (internal/ops/archive/start.go:97).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The note says whether it existed, and the restore removes it once it has moved the job's files out.

@@ -1,4 +1,4 @@
-# files-two-ranks-one-directory
+# Two processes restored into one directory
 
 Script: `test/privileged/files/files-two-ranks-one-directory.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/files/files-two-ranks-one-directory.sh`. A model found 
 
 **Cause,** by the finder's reading. Nothing checks that the ranks' directories differ (internal/ops/archive/files.go:193). The note has no rank.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Each process enters its rank beside the directory before the restore, and looks afterwards. If there are two, both fail and nothing is replaced.

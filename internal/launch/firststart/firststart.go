@@ -44,6 +44,9 @@ type Note struct {
 	// Partial is for its reader to set, if the Inputs may lack files that were there, because they were looked for in another way.
 	Partial bool `json:"-"`
 
+	// Base is for its reader to set too, if the paths are relative to some directory.
+	Base string `json:"-"`
+
 	dir string // that holds the note
 }
 
@@ -56,6 +59,14 @@ func Key(path string) string {
 		return path
 	}
 	return strconv.Quote(path)
+}
+
+// PathOf undoes Key.
+func PathOf(key string) string {
+	if path, err := strconv.Unquote(key); err == nil && !utf8.ValidString(path) {
+		return path
+	}
+	return key
 }
 
 // Begin returns the note of a launch that starts from these versions of files.
@@ -105,7 +116,7 @@ const (
 // to have had the turn, and the user's if the job is known to have ended by then.
 func (n *Note) WriterOf(path string, turn Turn) Writer {
 	var stat unix.Stat_t
-	switch {
+	switch path = filepath.Join(n.Base, path); {
 	case turn.Launcher != "" && turn.Launcher == n.Launcher:
 		return Job
 	case n.BeganNs == 0 || unix.Lstat(path, &stat) != nil:

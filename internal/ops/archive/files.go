@@ -19,6 +19,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rights"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -165,8 +166,11 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 		}
 		defer k.Close()
 		var fresh string
+		alone := func() error { return nil }
 		if _, err = k.Probe(); unfit == nil && (err == nil || errors.Is(err, client.ErrLost)) {
-			fresh, unfit = p.claim(ctx, dir)
+			if alone, unfit = p.stake(dir); unfit == nil {
+				fresh, unfit = p.claim(ctx, dir)
+			}
 		}
 		defer func() {
 			if fresh != "" && r.Old != fresh {
@@ -178,7 +182,7 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 		for errors.Is(err, client.ErrLost) { // each time, one more checkpoint is ruled out
 			info, entries, described, err = restore(k)
 		}
-		if unfit != nil {
+		if unfit = cmp.Or(alone(), unfit); unfit != nil {
 			return r, unfit
 		} else if errors.Is(err, client.ErrNone) || errors.Is(err, client.ErrReplaced) && p.overtaken(ctx) {
 			r.Old, err = startAlike(ctx, dir, k.Store(), o.AsIs)
@@ -219,6 +223,27 @@ func replaceable(dir string) (string, error) {
 		return "", err
 	}
 	return dir, vfs.MakeDir(filepath.Dir(dir), 0o700)
+}
+
+// stake finds out whether another process of the run has the same directory, since each would replace it with its own part.
+// Each adds its rank to a directory beside it. Once all have taken part in the restore, alone says whether that has just one.
+func (p Process) stake(dir string) (alone func() error, err error) {
+	path := filepath.Join(filepath.Dir(dir), fmt.Sprintf(".%s.stake-%08x", filepath.Base(dir), uint32(xxh3.HashString(p.run))))
+	own := filepath.Join(path, strconv.Itoa(p.Index))
+	if p.Count == 1 {
+		return func() error { return nil }, nil
+	} else if err := os.MkdirAll(own, rights.PrivateDir); err != nil {
+		return func() error { return err }, err
+	}
+	return func() error {
+		ranks, err := os.ReadDir(path)
+		taken := path + "." + strconv.Itoa(p.Index)
+		// Only one can take it away, and that one has seen it whole.
+		if err = cmp.Or(err, os.Rename(path, taken), os.RemoveAll(taken)); len(ranks) > 1 || errors.Is(err, os.ErrNotExist) {
+			return errcode.New(errcode.Mismatch, "several processes would restore their own parts to the one directory %s; put %%d in its name, or use storage that each has to itself", dir)
+		}
+		return err
+	}, nil
 }
 
 // claim makes the directory that will take dir's place. It moves away that of an earlier run's

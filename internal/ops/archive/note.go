@@ -28,6 +28,8 @@ type note struct {
 	ChangedNs int64 `json:"changed_ns,omitempty"`
 	// In place of Inputs, releases up to 0.3.0 kept one fingerprint.
 	Start string `json:"start,omitempty"`
+	// The directory did not exist when the job first started.
+	Absent bool `json:"absent,omitempty"`
 	// The directory that a restore is filling, beside this one.
 	Restoring string `json:"restoring,omitempty"`
 }

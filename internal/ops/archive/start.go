@@ -11,12 +11,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/launch/firststart"
+	"halyard.example/kedge/internal/ops/notice"
+	"halyard.example/kedge/internal/store"
 )
 
 // startAlike is the restore of a job that has no checkpoint. A launch that died before its first
@@ -29,27 +33,48 @@ func startAlike(ctx context.Context, dir, location string, asIs bool) (old strin
 	}
 	launcher := firststart.LauncherOf(rankenv.Launched())
 	if !asIs {
-		written, err := writtenSinceStart(dir, location, launcher, now)
-		if err == nil && len(written) > 0 {
-			if old, err = moveOut(dir, written); err == nil {
-				now, err = versionsIn(dir)
-			}
+		if old, err = takeBack(ctx, dir, location, launcher, now); err == nil && old != "" {
+			now, err = versionsIn(dir)
 		}
 		if err != nil {
 			return old, err
 		}
 	}
-	return old, note{Note: firststart.Begin(location, firststart.Turn{Launcher: launcher}, now), Launch: thisLaunch()}.write(ctx, dir)
+	_, err = os.Lstat(dir)
+	began := firststart.Begin(location, firststart.Turn{Launcher: launcher}, now)
+	return old, note{Note: began, Launch: thisLaunch(), Absent: errors.Is(err, fs.ErrNotExist)}.write(ctx, dir)
+}
+
+// takeBack leaves dir as the job first found it.
+func takeBack(ctx context.Context, dir, location, launcher string, now map[string]int64) (old string, err error) {
+	before, err := readNote(dir)
+	if err == nil && (before.ID != 0 || !before.isOf(location)) {
+		return "", checkNoLeftovers(ctx, dir, before, now)
+	} else if err != nil || before.Store == "" && before.Start == "" {
+		return "", err
+	}
+	written, err := writtenSinceStart(ctx, dir, before, launcher, now)
+	if err == nil && len(written) > 0 {
+		old, err = moveOut(dir, written)
+	}
+	if err == nil && before.Absent && (old != "" || launcher != "" && launcher == before.Launcher) {
+		_ = unix.Rmdir(dir) // it stays if the user has made directories in it
+	}
+	return old, err
+}
+
+// askStore does nothing if a store cannot be opened.
+func askStore(ctx context.Context, location string, ask func(context.Context, store.Store)) {
+	ctx, cancel := context.WithTimeout(ctx, maxStall)
+	defer cancel()
+	if st, err := store.Open(location); err == nil {
+		defer st.Close()
+		ask(ctx, st)
+	}
 }
 
 // writtenSinceStart returns what the job has added to dir, and fails if taking that away would not give its first state.
-func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]string, error) {
-	before, err := readNote(dir)
-	if err == nil && (before.ID != 0 || !before.isOf(location)) {
-		return nil, checkNoLeftovers(dir, before, now)
-	} else if err != nil || before.Store == "" && before.Start == "" {
-		return nil, err
-	}
+func writtenSinceStart(ctx context.Context, dir string, before note, launcher string, now map[string]int64) ([]string, error) {
 	refusal := errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s has changed since it first started, so its files or the ranks may hold different steps; "+
 		"put back what every rank's directory held then, or give --as-is to start from what they hold now", dir)
 	if before.Start != "" {
@@ -58,12 +83,16 @@ func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]
 		}
 		return nil, nil
 	}
-	if launcher == "" || launcher != before.Launcher {
-		// An empty directory is no reason to refuse.
-		now = maps.Clone(now)
-		maps.DeleteFunc(now, func(_ string, version int64) bool { return version == 0 })
+	turn := firststart.Turn{Launcher: launcher}
+	if before.Base = dir; before.Launcher != "" && before.Launcher != launcher && len(now) > len(before.Inputs) {
+		askStore(ctx, before.Store, before.HearStop)
 	}
-	c := before.Compare(now, firststart.Turn{Launcher: launcher}, func(string) string { return "" })
+	// An empty directory is no reason to refuse.
+	now = maps.Clone(now)
+	maps.DeleteFunc(now, func(name string, version int64) bool {
+		return version == 0 && before.WriterOf(name, turn) != firststart.Job
+	})
+	c := before.Compare(now, turn, func(string) string { return "" })
 	if len(slices.Concat(c.Overwritten, c.Unknown, c.Gone)) > 0 {
 		return nil, refusal
 	}
@@ -71,13 +100,23 @@ func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]
 }
 
 // checkNoLeftovers fails if dir still has a file of an earlier job's checkpoint, in another store or from before a reset.
-// What that job started from is no leftover.
-func checkNoLeftovers(dir string, before note, now map[string]int64) error {
+// What that job started from is no leftover. Unless its `kedge run` finished, so may be any file that has changed since.
+func checkNoLeftovers(ctx context.Context, dir string, before note, now map[string]int64) error {
+	finished := sync.OnceValue(func() (is bool) {
+		if store.IsPath(before.Store) {
+			askStore(ctx, before.Store, func(ctx context.Context, st store.Store) {
+				last, _ := notice.Last(ctx, st)
+				is = last.GetState() == notice.Finished
+			})
+		}
+		return is
+	})
 	t, err := readTreeIfAny(dir)
 	for _, e := range t.Entries {
-		if name := string(e.Path); e.Mode.IsRegular() && e.changedNs <= before.ChangedNs && now[name] != before.Inputs[firststart.Key(name)] {
-			return errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s is left from step %d of an earlier job, in the store %s; "+
-				"empty the directory to start over, or give --as-is to start from it, or check --store", filepath.Join(dir, name), before.Step, before.Store)
+		name := string(e.Path)
+		if e.Mode.IsRegular() && now[name] != before.Inputs[firststart.Key(name)] && (e.changedNs <= before.ChangedNs || before.Launch.Name != "" && !finished()) {
+			return errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s is left from step %d of an earlier job, or was written since; that job's store is %s; "+
+				"empty the directory before the restore to start over, or give --as-is to start from it, or check --store", filepath.Join(dir, name), before.Step, before.Store)
 		}
 	}
 	return err

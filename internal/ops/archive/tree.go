@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rights"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -35,6 +36,8 @@ type entry struct {
 	Bytes    int64       `json:"bytes,omitempty"`
 	Target   []byte      `json:"target,omitempty"`
 	SameAs   []byte      `json:"same_as,omitempty"` // an earlier name of this file
+
+	Holders *rights.Holders `json:"holders,omitempty"`
 
 	changedNs int64 // of a file on disk
 }
@@ -69,6 +72,9 @@ func readTree(dir string) (tree, error) {
 			e.Target = []byte(target)
 		default:
 			return errcode.New(errcode.Invalid, "%s is not a file, a directory or a link, so it cannot be saved; move it elsewhere", path)
+		}
+		if err == nil && e.Target == nil {
+			e.Holders, err = rights.Of(path, info)
 		}
 		t.Entries = append(t.Entries, e)
 		return err
@@ -118,8 +124,7 @@ func (t tree) apply(dir string) error {
 		if name := string(e.Path); e.Mode.Type() == fs.ModeSymlink {
 			err = setLinkTime(root, name, e.Modified)
 		} else {
-			// A program does not get its setuid bit back, since the checkpoint may have been imported from another user.
-			err = errors.Join(root.Chtimes(name, time.Time{}, time.Unix(0, e.Modified)), root.Chmod(name, e.Mode&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky)))
+			err = errors.Join(root.Chtimes(name, time.Time{}, time.Unix(0, e.Modified)), rights.Grant(root, name, e.Mode, e.Holders))
 		}
 		if err != nil {
 			return err
