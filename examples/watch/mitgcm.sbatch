@@ -11,4 +11,4 @@
 export RESTARTS="/dev/shm/$USER$PWD"
 # What an earlier job left on these nodes must not pass for a new job's input.
 srun rm -rf "/dev/shm/$USER$PWD"
-exec kedge run --store checkpoints --spares 1 --requeue --watch "$RESTARTS/{rank}/pickup*.{step}.*" --prune -- srun --wait=20 sh -e mitgcm-rank.sh
+exec kedge run --store checkpoints --spares 1 --requeue --watch "$RESTARTS/{rank}/pickup*.{step}.???.???.*" --prune -- srun --wait=20 sh -e mitgcm-rank.sh

@@ -18,6 +18,7 @@ import (
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/launch/watched"
+	"halyard.example/kedge/internal/store"
 )
 
 func (c *Config) watching() bool { return len(c.Watch.Restart) > 0 }
@@ -65,8 +66,13 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	if err := s.startWatchers(w, p, append(slices.Clip(env), fmt.Sprint(watched.AfterFinishVariable, "=", s.afterFinish))); err != nil {
 		return failed(err)
 	}
+	files, err := store.Open(s.Store)
+	if err != nil {
+		return failed(err)
+	}
+	defer files.Close()
 	lookouts := s.postLookouts(ctx, p, env)
-	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.Run, Store: s.Store, Ranks: len(p.ByRank()),
+	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.Run, Store: s.Store, Files: files, Ranks: len(p.ByRank()),
 		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.slurm.Turn(),
 		Saving: func(step int64, written time.Time) { s.lastSet.Store(&watchedSet{step, written}) },
 		Say:    func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})

@@ -1,4 +1,4 @@
-# equals-in-output-path
+# An `=` in an output's path was taken for the start of its mark
 
 Script: `test/privileged/watch/equals-in-output-path.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use and a crash.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/equals-in-output-path.sh`. A model found it in 0.
 
 **Cause,** by the finder's reading. internal/launch/watched/forms.go:50 cuts at the first `=`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** If an output has no file, but would have one were a later `=` the divider, the job is refused before its first save, and told to write `\=`. Refusing every value with two would refuse the manual's `log=Time = {time}`. An output that never existed is named at the job's end.

@@ -1,4 +1,4 @@
-# latin1-output-loses-rows
+# An output whose name is not UTF-8 lost its rows
 
 Script: `test/privileged/watch/latin1-output-loses-rows.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/latin1-output-loses-rows.sh`. A model found it in
 
 **Cause,** by the finder's reading. JSON garbles the keys of `Marks`: internal/launch/watched/save.go:33, first.go:28.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Records and start notes quote such names. A checkpoint of 0.5.0 has the garbled name, so there the file is cut by its records. Sets refuse such names, and `kedge files` keeps them as bytes.

@@ -1,4 +1,4 @@
-# thawed-watcher-moves-one
+# A thawed watcher moved the live launch's set aside
 
 Script: `test/privileged/watch/thawed-watcher-moves-one.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual (a freeze in a short window).
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/thawed-watcher-moves-one.sh`. A model found it in
 
 **Cause,** by the finder's reading. internal/launch/watched/aside.go:20-28: a look, and then a rename. The live watcher also forgets a last set that has vanished.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A watcher moves files into a directory with a provisional name, which a later launch renames before its program starts. The thawed watcher's rename then has no target.

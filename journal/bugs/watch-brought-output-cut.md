@@ -1,4 +1,4 @@
-# watch-brought-output-cut
+# An output that the user brought was cut
 
 Script: `test/privileged/watch/watch-brought-output-cut.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-brought-output-cut.sh`. A model found it in
 
 **Cause,** by the finder's reading. `Brought` is worked out for each directory alone (watched/first.go:127).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Every node first says whether the user has brought restart files, and each directory is judged with that answer. So the job is refused, as it is with one directory.

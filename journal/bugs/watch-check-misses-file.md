@@ -1,4 +1,4 @@
-# watch-check-misses-file
+# A built-in check passed a set that lacked a file
 
 Script: `test/privileged/watch/watch-check-misses-file.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-check-misses-file.sh`. A model found it in 
 
 **Cause,** by the finder's reading. internal/launch/watched/whole.go:139: the check replaces the count of files too.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A job with a check and no checkpoint now compares a set's files with those of the fullest set before it, as a job with no check does.

@@ -1,4 +1,4 @@
-# watch-cleaned-directory-loses-note
+# A script that cleaned its directory lost the start note
 
 Script: `test/privileged/watch/watch-cleaned-directory-loses-note.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-cleaned-directory-loses-note.sh`. A model f
 
 **Cause,** by the finder's reading. The only memory of the first start is a file in the program's directory (watched/first.go:62).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A relaunch starts from the input that [the store records](../the-input-in-the-store.md), and moves all later labels aside.

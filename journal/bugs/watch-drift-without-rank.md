@@ -1,4 +1,4 @@
-# watch-drift-without-rank
+# A fast rank's sets vouched for a slow rank's file
 
 Script: `test/privileged/watch/watch-drift-without-rank.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-drift-without-rank.sh`. A model found it in
 
 **Cause,** by the finder's reading. All files of a pattern are one part (watched/rule.go:118).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** If the program has several ranks and a pattern has no `{rank}`, a set is finished only by a later one with as many files. The first try applied that to every job, and `doubted-twice` showed that a serial program would then lose its last whole set. Making each text of `*` a part was turned down, since names that never recur would never be finished. The cost is that a set with an extra file is passed over for the next.

@@ -1,4 +1,4 @@
-# watch-empty-directory-lost
+# A set lost its empty directories
 
 Script: `test/privileged/watch/watch-empty-directory-lost.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-empty-directory-lost.sh`. A model found it 
 
 **Cause,** by the finder's reading. Only files and links are listed (watched/listing.go:46).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The record lists a set's directories, and a restore makes them. Their names are checked like the files'.

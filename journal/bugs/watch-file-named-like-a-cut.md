@@ -1,4 +1,4 @@
-# watch-file-named-like-a-cut
+# A file named like a cut was left out of its set
 
 Script: `test/privileged/watch/watch-file-named-like-a-cut.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-file-named-like-a-cut.sh`. A model found it
 
 **Cause,** by the finder's reading. `isOurs` goes by the name alone (watched/pattern.go:128).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Such a name is Kedge's only if a list of cuts for that output lies beside it.

@@ -1,4 +1,4 @@
-# watch-first-saved-set-changed
+# A restore replaced a set that the program had finished after its save
 
 Script: `test/privileged/watch/watch-first-saved-set-changed.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-first-saved-set-changed.sh`. A model found 
 
 **Cause,** by the finder's reading. `fetch` puts back whatever differs (watched/putback.go:52).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The record names its launch. If the very next launch of that `kedge run` finds other bytes with a later time, only the program can have written them, and the job ends with 70. A later launch cannot judge so, since programs may set a flag in the set that they resume from.

@@ -1,4 +1,4 @@
-# watch-linked-mesh-counts-as-read
+# A read of a linked mesh counted as a restart
 
 Script: `test/privileged/watch/watch-linked-mesh-counts-as-read.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-linked-mesh-counts-as-read.sh`. A model fou
 
 **Cause,** by the finder's reading. A link to a file is saved as a file, and the inotify watch follows it (watched/resumed.go:42).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A file that a set only links to is not watched for readers. Even a read of the set's own files now leaves [a pin for some launches](../reads-prove-nothing.md), which covers hard links.

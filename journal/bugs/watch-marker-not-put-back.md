@@ -1,4 +1,4 @@
-# watch-marker-not-put-back
+# The `--done` file was not put back
 
 Script: `test/privileged/watch/watch-marker-not-put-back.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-marker-not-put-back.sh`. A model found it i
 
 **Cause,** by the finder's reading. Markers are left out of a set's paths (watched/listing.go:76).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It is saved with its set, and put back if it is missing. It counts neither for the set's shape nor for `--check`.

@@ -1,4 +1,4 @@
-# watch-missing-output-begun-anew
+# An output that was moved away began anew in silence
 
 Script: `test/privileged/watch/watch-missing-output-begun-anew.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-missing-output-begun-anew.sh`. A model foun
 
 **Cause,** by the finder's reading. internal/launch/watched/marks.go:125: a missing file gives no note.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The restore now names each output that the checkpoint counts and that is gone. It does not refuse, since moving a finished output away is allowed.

@@ -1,4 +1,4 @@
-# watch-mitgcm-start-pickup
+# A tile of MITgcm's input was saved as a step
 
 Script: `test/privileged/watch/watch-mitgcm-start-pickup.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault, with the shipped recipe.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-mitgcm-start-pickup.sh`. A model found it i
 
 **Cause,** by the finder's reading. `*` may take dots, so `{step}` slides to a tile's number (watched/pattern.go:38; examples/watch/mitgcm.sbatch). Links that a script makes count as sets.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The recipe spells its tiles out. For copies of the old recipe, a set that is only links to files older than the launch is never saved or pruned.

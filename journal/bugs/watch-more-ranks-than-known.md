@@ -1,4 +1,4 @@
-# watch-more-ranks-than-known
+# A set was saved with one rank's file of two
 
 Script: `test/privileged/watch/watch-more-ranks-than-known.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-more-ranks-than-known.sh`. A model found it
 
 **Cause,** by the finder's reading. `{rank}` is counted against the launcher's default of one a node (watched/rule.go:77).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Until a job knows a whole set, a pattern with `{rank}` needs as many ranks as `mpirun` has told the program's processes that there are. A program in which only some ranks write must use `*`.

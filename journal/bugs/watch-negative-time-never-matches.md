@@ -1,4 +1,4 @@
-# watch-negative-time-never-matches
+# A negative time never matched
 
 Script: `test/privileged/watch/watch-negative-time-never-matches.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-negative-time-never-matches.sh`. A model fo
 
 **Cause,** by the finder's reading. watched/pattern.go:40.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `{time}` takes a sign, except straight after a `*`, whose dash that has always been.

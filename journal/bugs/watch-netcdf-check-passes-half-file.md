@@ -1,4 +1,4 @@
-# watch-netcdf-check-passes-half-file
+# `--check netcdf` passed a file that lacked a variable
 
 Script: `test/privileged/watch/watch-netcdf-check-passes-half-file.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-netcdf-check-passes-half-file.sh`. A model 
 
 **Cause,** by the finder's reading. A check turns all comparison of sizes off (watched/whole.go:68).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A classic NetCDF file must have values for as many variables as that of the last whole set. That holds unless `--check` is a command. It costs one small read for each variable.

@@ -1,4 +1,4 @@
-# watch-output-added-later
+# An output that was added later was not cut
 
 Script: `test/privileged/watch/watch-output-added-later.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-output-added-later.sh`. A model found it in
 
 **Cause,** by the finder's reading. An output with no saved mark is skipped (watched/marks.go:116), although its records say where to cut.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An output that the checkpoint's patterns did not name is cut by its records. One that is spelled anew keeps its mark. `TestADirectoryMayBeSpelledAnew` covers a second spelling, for sets too.

@@ -1,4 +1,4 @@
-# watch-pattern-added-later
+# A pattern that was added later had its file moved aside
 
 Script: `test/privileged/watch/watch-pattern-added-later.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-pattern-added-later.sh`. A model found it i
 
 **Cause,** by the finder's reading. Only patterns that were removed are refused (watched/target.go:30). `staleSince` moves all else with the label (watched/putback.go:193).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Files of the restored label that the checkpoint's patterns did not name stay in place, which also covers a pattern that is widened. If a new pattern has no such file, the job is refused.

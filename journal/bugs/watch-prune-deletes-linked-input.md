@@ -1,4 +1,4 @@
-# watch-prune-deletes-linked-input
+# `--prune` deleted the user's archive through a link
 
 Script: `test/privileged/watch/watch-prune-deletes-linked-input.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-prune-deletes-linked-input.sh`. A model fou
 
 **Cause,** by the finder's reading. `eachOf` enters links (watched/listing.go:100), and `prune` removes what it visits (watched/prune.go:29).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Pruning never enters a link that has a label. It also spares any set whose files are all older than the launch, by their own file system's clock, which covers input that a script moves in. The cost is that a program which makes each set a link to another disk must prune that disk itself. `kedge files` and SCR's sweep follow no links.

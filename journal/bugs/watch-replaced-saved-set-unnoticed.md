@@ -1,4 +1,4 @@
-# watch-replaced-saved-set-unnoticed
+# A saved set that was replaced by a rename went unnoticed
 
 Script: `test/privileged/watch/watch-replaced-saved-set-unnoticed.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-replaced-saved-set-unnoticed.sh`. A model f
 
 **Cause,** by the finder's reading. A new inode, or a smaller size, is excused (watched/reopened.go:19).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The bytes are compared whatever the inode. A smaller file may have been packed, so it counts only for the job's final set. A file that is added to a saved set is still allowed, since scripts add plots there. A restore moves it aside and says so.

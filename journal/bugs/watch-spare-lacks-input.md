@@ -1,4 +1,4 @@
-# watch-spare-lacks-input
+# A spare that lacked the input made the job start cold
 
 Script: `test/privileged/watch/watch-spare-lacks-input.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-spare-lacks-input.sh`. A model found it in 
 
 **Cause,** by the finder's reading. A set that lacks a rank gives an empty label and no error (watched/start.go:26). The spare has no note, and the launcher does not remember the first launch's start.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The store [records the input](../the-input-in-the-store.md), and a launch that finds another is refused.

@@ -1,4 +1,4 @@
-# watch-thawed-program-appends
+# A thawed program appends to the live output
 
 Script: `test/privileged/watch/watch-thawed-program-appends.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-thawed-program-appends.sh`. A model found i
 
 **Cause,** by the finder's reading. Nothing keeps an old launch from a name (watched/fence.go guards only the watcher).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Still open.** The program opens the output by name before any process of Kedge's runs again. Only a mount namespace for each launch could take that name away, and Kedge does not start a watched script's ranks itself. It was not built.

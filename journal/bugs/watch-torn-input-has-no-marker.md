@@ -1,4 +1,4 @@
-# watch-torn-input-has-no-marker
+# A torn input was not judged
 
 Script: `test/privileged/watch/watch-torn-input-has-no-marker.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-torn-input-has-no-marker.sh`. A model found
 
 **Cause,** by the finder's reading. `findStart` asks only `lacks` (watched/start.go:26).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The starting set must pass `--check`, or have no less than the set before it, and must have its marker if that set has. [`--start-from`](../the-input-in-the-store.md) overrules this.

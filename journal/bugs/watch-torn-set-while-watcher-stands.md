@@ -1,4 +1,4 @@
-# watch-torn-set-while-watcher-stands
+# A torn set is saved while the watcher stands still
 
 Script: `test/privileged/watch/watch-torn-set-while-watcher-stands.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual (two faults).
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-torn-set-while-watcher-stands.sh`. A model 
 
 **Cause,** by the finder's reading. internal/launch/watched/overlaps.go:32: a new directory is joined only when the watcher hears of it.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Still open.** A directory that is joined late has no record of its closes. Every new directory is joined a little late, so doubting all of them would hold up each set of a fast program. It was not built.

@@ -1,4 +1,4 @@
-# watch-two-short-first-sets
+# Two sets that were cut at one length passed for whole
 
 Script: `test/privileged/watch/watch-two-short-first-sets.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-two-short-first-sets.sh`. A model found it 
 
 **Cause,** by the finder's reading. watched/whole.go:107.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A file that ends exactly at the limit on the size of files of one of the program's processes is a stump. That is a fact, but it covers only this cause. Two first sets that something else cuts alike are [still believed](watch-only-set-is-short.md).

@@ -1,4 +1,4 @@
-# watcher-kills-other-job
+# A watcher killed another job's program
 
 Script: `test/privileged/access/watcher-kills-other-job.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/access/watcher-kills-other-job.sh`. A model found it in
 
 **Cause,** by the finder's reading. internal/launch/watched/processes.go:44 resolves the other process's relative store in its own directory.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A launch's processes get the store's full name in `KEDGE_WATCHED_STORE`, and a relative name never matches.

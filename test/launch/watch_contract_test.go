@@ -1,6 +1,7 @@
 package launch_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,17 +68,19 @@ func TestOldSetsMayBeCompressed(t *testing.T) {
 	j.wantExit(0)
 }
 
-// Nothing in a fixed name shows that the second run has started over.
+// Nothing in a fixed name shows whether a run has started over, and one that does may read the file too.
 func TestARunThatDoesNotReadItsSetCannotPushItOut(t *testing.T) {
 	for name, c := range map[string]struct {
 		begin string
 		pins  []int64
-	}{"it resumes": {`read _ <state`, nil}, "it starts over": {`true`, []int64{1}}} {
+	}{"nor one that does": {`read _ <state`, []int64{4, 6}}, "it starts over": {`true`, []int64{1, 4, 5, 6}}} {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
-			s.gates("pause")
-			s.run("--watch DIR/state", `echo old >new; mv new state`).wantExit(0)
-			s.run("--watch DIR/state", c.begin+`; for _ in 1 2 3 4; do pause; echo new >new; mv new state; done`).wantExit(0)
+			const put = `echo new >new; mv new state; `
+			s.run("--watch DIR/state", put).wantExit(0)
+			for _, sets := range []int{3, 1, 1, 4} {
+				s.run("--watch DIR/state", c.begin+"; "+strings.Repeat(put, sets)).wantExit(0)
+			}
 			answer, err := s.Do(t.Context(), &pb.Command{Verb: pb.Command_LIST})
 			require.NoError(t, err)
 			var pins []int64

@@ -35,9 +35,20 @@ type checkpoint struct {
 	*xdr
 	version, realBytes, atoms, lambdas, dynamicsSets int64
 	state, kinetic, energies, freeEnergy, bias, pull int64 // flags
+	step                                             int64
 }
 
 func isGROMACS(f file) bool { return readCheckpoint(f).err == nil }
+
+// Step returns the step of the simulation that a file records, if its format is known to have one.
+func Step(path string) (step int64, known bool) {
+	err := inspect(path, func(f file) error {
+		c := readCheckpoint(f)
+		step = c.step
+		return c.err
+	})
+	return step, err == nil
+}
 
 func readCheckpoint(f file) checkpoint {
 	c := checkpoint{xdr: newXDR(f)}
@@ -55,7 +66,9 @@ func readCheckpoint(f file) checkpoint {
 	c.atoms = c.word()
 	c.skip(3, 4) // how many thermostats
 	c.lambdas = c.word()
-	c.skip(11, 4) // the integrator, the part, the step, the time and the ranks
+	c.skip(2, 4) // the integrator and the part
+	c.step = c.word()<<32 | c.word()
+	c.skip(7, 4) // the time and the ranks
 	c.state, c.kinetic, c.energies, c.freeEnergy = c.word(), c.word(), c.word(), c.word()
 	if c.dynamicsSets = c.word(); c.word() != 0 {
 		c.fail(errors.New("it has swapped ions, whose section differs between releases"))

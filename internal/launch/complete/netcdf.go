@@ -2,6 +2,7 @@ package complete
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -56,16 +57,9 @@ func checkNetCDF(f file) error {
 	} else if !classic {
 		return errors.New("it has no NetCDF signature")
 	}
-	h := &classicHeader{in: bufio.NewReader(f.from(magicBytes)), widths: w, left: maxHeaderBytes}
-	records := h.records()
-	dimensions := h.dimensions()
-	h.skipAttributes()
-	var data classicData
-	for n := h.list(variableList); n > 0 && h.err == nil; n-- {
-		data.add(h.variable(dimensions))
-	}
-	if h.err != nil {
-		return endedIn("its NetCDF header", h.err)
+	records, data, err := readClassic(f, w, func(variable) {})
+	if err != nil {
+		return err
 	}
 	least, most := data.ends(records)
 	if f.Size() < least {
@@ -77,10 +71,26 @@ func checkNetCDF(f file) error {
 	return nil
 }
 
+// readClassic visits the variables of a header.
+func readClassic(f file, w widths, visit func(variable)) (records int64, data classicData, err error) {
+	h := &classicHeader{in: bufio.NewReader(f.from(magicBytes)), widths: w, left: maxHeaderBytes}
+	records = h.records()
+	dimensions := h.dimensions()
+	h.fillValue()
+	for n := h.list(variableList); n > 0 && h.err == nil; n-- {
+		v := h.variable(dimensions)
+		data.add(v)
+		visit(v)
+	}
+	return records, data, endedIn("its NetCDF header", h.err)
+}
+
 // variable is where a variable's values lie, or for a record variable, those in the first record.
 type variable struct {
 	begin, bytes int64
 	inRecords    bool
+	kind         int64  // its nc_type
+	fill         string // its _FillValue, if it has one
 }
 
 // classicData sums up the variables of a header.
@@ -199,8 +209,7 @@ func (h *classicHeader) list(tag int64) int64 {
 	return n
 }
 
-func (h *classicHeader) elementBytes() int64 {
-	kind := h.number(4)
+func (h *classicHeader) elementBytes(kind int64) int64 {
 	if kind < 1 || kind > int64(len(typeBytes)) {
 		h.fail("has an unknown type")
 		return 0
@@ -221,11 +230,21 @@ func (h *classicHeader) dimensions() (lengths []int64) {
 	return lengths
 }
 
-func (h *classicHeader) skipAttributes() {
+// fillValue passes over a list of attributes, and returns the bytes of _FillValue if that is among them.
+func (h *classicHeader) fillValue() (fill string) {
+	const name = "\x0a_FillValue" // after the last byte of its length
 	for n := h.list(attributeList); n > 0 && h.err == nil; n-- {
+		next, _ := h.in.Peek(h.widths.count - 1 + len(name)) // the reads that follow report an error
+		isFill := bytes.HasSuffix(next, []byte(name))
 		h.skipName()
-		h.skip(product(h.elementBytes(), h.count()))
+		element := h.elementBytes(h.number(4))
+		count := h.count()
+		if value, _ := h.in.Peek(int(element)); isFill && count == 1 {
+			fill = string(value)
+		}
+		h.skip(product(element, count))
 	}
+	return fill
 }
 
 func (h *classicHeader) variable(dimensions []int64) (v variable) {
@@ -241,8 +260,8 @@ func (h *classicHeader) variable(dimensions []int64) (v variable) {
 			cells = product(cells, dimensions[id])
 		}
 	}
-	h.skipAttributes()
-	v.bytes = product(cells, h.elementBytes())
+	v.fill, v.kind = h.fillValue(), h.number(4)
+	v.bytes = product(cells, h.elementBytes(v.kind))
 	h.skip(int64(h.widths.count)) // vsize, which is wrong for a variable of 4 GiB or more
 	v.begin = h.number(h.widths.offset)
 	return v

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -13,26 +16,36 @@ const asidePrefix = "kedge-aside-"
 
 // moveAside puts the paths in each fixed directory under a new one there, where they keep their relative names.
 // A link on the way may lead to another file system, so what lies behind it stays behind it.
+// The new directory gets its name last. A later launch gives it that name at once, so a watcher that thaws can move nothing more.
 func (w *watcher) moveAside(stale map[string][]string) (notes []string, err error) {
-	aside := asidePrefix + time.Now().Format("20060102-150405.000000")
-	for _, paths := range stale {
-		for i, path := range paths {
-			if err := w.checkCurrent(); err != nil {
-				return notes, err
-			}
-			dir, _ := w.matcher.linkAbove(path, false)
-			below, err := filepath.Rel(dir, path)
-			to := filepath.Join(dir, aside, below)
-			if err := cmp.Or(err, os.MkdirAll(filepath.Dir(to), private)); err != nil {
-				return notes, err
-			} else if err := unlocked(func() error { return os.Rename(path, to) }, filepath.Dir(path), path); err != nil {
-				return notes, err
-			} else if i == 0 {
-				notes = append(notes, "moved what the job does not resume from to "+filepath.Join(dir, aside))
-			}
+	aside, made := asidePrefix+time.Now().Format("20060102-150405.000000"), map[string]bool{}
+	filling := aside + scratchPrefix + string(w.Owner) + "filling"
+	for _, path := range slices.Concat(slices.Collect(maps.Values(stale))...) {
+		dir, _ := w.matcher.linkAbove(path, false)
+		to := moved(path, dir, filepath.Join(dir, filling))
+		if err = w.checkCurrent(); err != nil {
+			break
+		}
+		made[dir] = true
+		if err = cmp.Or(os.MkdirAll(filepath.Dir(to), private), w.checkCurrent()); err != nil {
+			break
+		} else if err = unlocked(func() error { return os.Rename(path, to) }, filepath.Dir(path), path); err != nil {
+			break
 		}
 	}
-	return notes, nil
+	for _, dir := range slices.Sorted(maps.Keys(made)) {
+		err = cmp.Or(err, os.Rename(filepath.Join(dir, filling), filepath.Join(dir, aside)))
+		notes = append(notes, "moved what the job does not resume from to "+filepath.Join(dir, aside))
+	}
+	return notes, err
+}
+
+// closedName returns the name that moveAside was to give a directory that an earlier launch of this job left open, or "".
+func (o owner) closedName(base string) string {
+	if name, _, _ := strings.Cut(base, scratchPrefix); strings.HasPrefix(base, asidePrefix) && o.ownsScratch(base[len(name):]) {
+		return name
+	}
+	return ""
 }
 
 // unlocked makes a change even if the program has made some of the directories read-only. They keep their modes.

@@ -23,12 +23,12 @@ type verdict struct {
 	against string
 }
 
-// inspectedByRank returns the paths of the files that were last inspected, but for links.
+// inspectedByRank returns the paths of the files that were last inspected, but for links and markers.
 func (w *watcher) inspectedByRank() map[string][]string {
 	paths := map[string][]string{}
 	for _, f := range w.inspected.files {
 		n, _ := w.matcher.parse(f.Path)
-		if rank := byStep.key(n.rank); !f.isLink() {
+		if rank := byStep.key(n.rank); !f.isLink() && !f.Marker {
 			paths[rank] = append(paths[rank], f.Path)
 		}
 	}
@@ -45,7 +45,7 @@ func (w *watcher) check(ctx context.Context) (report, error) {
 		return report{}, nil
 	}
 	v, known := w.verdicts[w.inspected.key]
-	if !known || !slices.Equal(v.files, w.inspected.files) {
+	if !known || !alike(v.files, w.inspected.files) {
 		var checks errgroup.Group
 		checks.SetLimit(parallel)
 		for _, paths := range ranks {

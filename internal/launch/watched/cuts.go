@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -22,6 +23,10 @@ type cut struct {
 	Bytes  int64 // of the whole file
 	Bare   bool  // the launch has added lines, and none is a record
 	Beside beside
+
+	// Unless the cut is proven, the bytes after it may be the beginning of a later record, or the end of an earlier one.
+	ModifiedNs int64
+	WholeLines bool // they end with one
 }
 
 // cursor is how far an output has been searched for a record later than some key.
@@ -97,12 +102,23 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 		at.key = key
 		known.cursors[key] = at
 	}
-	c.Bytes = info.Size()
+	c.Bytes, c.ModifiedNs = info.Size(), info.ModTime().UnixNano()
+	var last [1]byte
+	_, _ = f.ReadAt(last[:], c.Bytes-1) // an empty file has no line
+	c.WholeLines = last[0] == '\n'
 	return c, err
 }
 
 func (w *watcher) findCuts(key string) (r report, err error) {
+	if r.Notes, err = w.trials.judgeRestored(); err != nil {
+		return r, err
+	}
 	paths, err := w.ownOutputs()
+	for _, o := range w.matcher.output {
+		if w.cares(o.dir) && !slices.ContainsFunc(slices.Collect(maps.Keys(paths)), o.has) {
+			err = cmp.Or(err, o.checkSplit())
+		}
+	}
 	r.Cuts = map[string]cut{}
 	for path := range paths {
 		c, err := w.findCut(path, key)
@@ -117,8 +133,8 @@ func (w *watcher) findCuts(key string) (r report, err error) {
 	return r, err
 }
 
-// lengths returns those that the outputs in each node's care have at a set.
-func (s *Session) lengths(ctx context.Context, c set) (lengths []map[string]int64, against objection, err error) {
+// lengths returns those that the outputs in each node's care have at a set, which was last written at writtenNs.
+func (s *Session) lengths(ctx context.Context, c set, writtenNs int64) (lengths []map[string]int64, against objection, err error) {
 	lengths = make([]map[string]int64, len(s.Nodes))
 	if len(s.output) == 0 {
 		return lengths, against, nil
@@ -138,14 +154,20 @@ func (s *Session) lengths(ctx context.Context, c set) (lengths []map[string]int6
 				}
 			}
 			against = cmp.Or(against, s.mistrust(c, located{node, path}, at))
-			if lengths[node][path] = at.Offset; !at.Proven && c.proof == exited {
+			if lengths[node][path] = at.Offset; at.Proven {
+				continue
+			}
+			if unproven = append(unproven, path); c.proof == exited || at.ModifiedNs < writtenNs || at.WholeLines && at.ModifiedNs == writtenNs {
 				lengths[node][path] = at.Bytes
-			} else if !at.Proven {
-				unproven = append(unproven, path)
+			} else if at.WholeLines && at.Offset < at.Bytes {
+				against = cmp.Or(against, objection{why: "the last lines of " + path + " may begin a later record", quiet: true})
 			}
 		}
 	}
 	for i, o := range s.output {
+		if files[i] == 0 && c.proof == exited {
+			s.Say(fmt.Sprintf("the job has no output %q", o.text))
+		}
 		if files[i] == 0 || o.hasRank() && files[i] < s.Ranks {
 			unproven = append(unproven, o.text)
 		}

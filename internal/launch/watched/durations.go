@@ -16,6 +16,8 @@ const (
 	maxStall = time.Minute
 	// patience is how long a job may write sets that can never be saved.
 	patience = time.Minute
+	// unpackWait is how long an old set that is being unpacked may stand still before it gets its old time back.
+	unpackWait = 30 * time.Second
 	// checkWait is how long --check may take for one rank's files, and a second more for each checkPace bytes.
 	checkWait, checkPace = 10 * time.Minute, 1 << 20
 	// straysAfter lets one line of the log name the files that a program writes together.

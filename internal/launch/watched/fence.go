@@ -11,7 +11,7 @@ import (
 
 // checkCurrent fails if a later launch has taken the directories over. It holds until the program may start.
 func (w *watcher) checkCurrent() error {
-	if w.Rank != 0 {
+	if w.Rank != 0 || w.observing {
 		return nil
 	}
 	for _, dir := range w.matcher.dirs() {

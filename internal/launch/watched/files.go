@@ -29,6 +29,8 @@ func stampOf(path string) stamp {
 	return stamp{stat.Ino, stat.Size, stat.Mtim.Nano()}
 }
 
+func exists(path string) bool { return stampOf(path) != stamp{} }
+
 // walk visits what lies in dir, and goes into each entry for which visit returns true.
 // Something that the program removes meanwhile is left out.
 func walk(dir string, visit func(path string, e fs.DirEntry) (enter bool)) error {

@@ -23,9 +23,11 @@ import (
 // firstNote says what a directory held when the job first started. A file's version is when it was written.
 type firstNote struct {
 	firststart.Note
-	Restart []string        `json:"restart"` // the patterns of --watch
-	Output  []string        `json:"output"`  // and of --output
-	Marks   map[string]mark `json:"lengths"`
+	Restart []string `json:"restart"` // the patterns of --watch
+	Output  []string `json:"output"`  // and of --output
+	Marks   marks    `json:"lengths"`
+	// With another --start-from, the outputs are cut by their records.
+	StartFrom string `json:"start_from,omitempty"`
 	// A job of one node leaves no strays if it starts there again, since its watcher ends them.
 	Nodes int    `json:"nodes,omitempty"`
 	Host  string `json:"host,omitempty"`
@@ -56,6 +58,40 @@ func notesIn(dir string) (paths []string, err error) {
 		return false
 	})
 	return paths, err
+}
+
+// takeStock compares the directories with their notes.
+func (w *watcher) takeStock(shared []string) (r report, err error) {
+	w.takeCare(shared)
+	for _, dir := range w.lister.own {
+		before, _, err := w.readFirst(dir)
+		if err != nil {
+			return r, err
+		} else if before == nil {
+			continue
+		}
+		now, versions, err := w.describeFirst(dir)
+		if err != nil {
+			return r, err
+		} else if brought := w.changes(before, now, versions).Brought; len(brought) > 0 {
+			r.Brought = brought[0]
+		}
+	}
+	return r, nil
+}
+
+// changes leaves out those that --start-from has settled.
+func (w *watcher) changes(before, now *firstNote, versions map[string]int64) firststart.Changes {
+	keyOf := func(path string) string { n, _ := w.matcher.parse(path); return n.key }
+	before.Partial = !slices.Equal(sorted(before.Restart), sorted(now.Restart))
+	c := before.Compare(versions, w.Turn, keyOf)
+	if w.StartFrom != "" && w.matcher.naming != byRename && before.Launcher != w.Turn.Launcher {
+		c.Unknown = nil
+		if w.StartFrom != noInput {
+			c.Written = where(c.Written, func(path string) bool { return keyOf(path) > w.matcher.naming.key(w.StartFrom) })
+		}
+	}
+	return c
 }
 
 // firstState says what dir's outputs should hold while the job has no checkpoint, and which restart files are not its input.
@@ -90,8 +126,7 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	refuse := func(format string, args ...any) error {
 		return errcode.New(errcode.Unsafe, "%s; check the restart files and outputs, and delete %s to start from them as they are", fmt.Sprintf(format, args...), notePath)
 	}
-	before.Partial = !slices.Equal(sorted(before.Restart), sorted(now.Restart))
-	c := before.Compare(versions, w.Turn, func(path string) string { n, _ := w.matcher.parse(path); return n.key })
+	c := w.changes(before, now, versions)
 	stale = c.Written
 	// An input whose name no later set takes stays, whoever has changed it.
 	c.Unknown = slices.DeleteFunc(c.Unknown, func(path string) bool {
@@ -106,26 +141,26 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 		}
 		return false
 	})
-	switch noInput := !slices.ContainsFunc(slices.Collect(maps.Values(versions)), func(v int64) bool { return v != 0 }); {
+	switch bare := !slices.ContainsFunc(slices.Collect(maps.Values(versions)), func(v int64) bool { return v != 0 }); {
 	case len(c.Unknown) > 0:
 		return nil, refuse("the job has no checkpoint, and a launch that did not finish may have written %s", c.Unknown[0])
 	case len(c.Overwritten) > 0 && w.matcher.naming == byRename:
 		return nil, refuse("the job wrote over %s, which it started from, and failed before a set was saved", c.Overwritten[0])
-	case len(c.Gone) > 0 && len(stale) > 0 && noInput:
+	case len(c.Gone) > 0 && len(stale) > 0 && bare:
 		return nil, refuse("the job has no checkpoint, and %s, which it started from, is gone", c.Gone[0])
 	}
-	if !slices.Equal(before.Output, now.Output) {
+	if !slices.Equal(before.Output, now.Output) || w.StartFrom != noInput && w.StartFrom != "" && (w.StartFrom != before.StartFrom || w.brought != "") {
 		return stale, nil
 	}
 	for output, m := range now.Marks {
 		old, existed := before.Marks[output]
 		replaced := existed && old.Bytes > 0 && !old.describes(output)
-		if replaced && len(c.Brought) == 0 && before.WriterOf(output, w.Turn) == firststart.Job {
+		if replaced && w.brought == "" && before.WriterOf(output, w.Turn) == firststart.Job {
 			now.Marks[output], w.begunAnew = old, append(w.begunAnew, output)
 		} else if replaced || old.Bytes == m.Bytes {
 			continue
-		} else if len(c.Brought) > 0 {
-			return nil, refuse("an earlier run saved nothing, and both %s and %s have changed since it began, so it is not known where that output should end", c.Brought[0], output)
+		} else if w.brought != "" {
+			return nil, refuse("an earlier run saved nothing, and both %s and %s have changed since it began, so it is not known where that output should end", w.brought, output)
 		} else if now.Marks[output] = old; !existed {
 			delete(now.Marks, output)
 		}
@@ -134,7 +169,7 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 }
 
 func (w *watcher) describeFirst(dir string) (now *firstNote, versions map[string]int64, err error) {
-	now, versions = &firstNote{Restart: w.Restart, Output: w.OutputFiles(), Marks: map[string]mark{}}, map[string]int64{}
+	now, versions = &firstNote{Restart: w.Restart, Output: w.OutputFiles(), StartFrom: w.StartFrom, Marks: map[string]mark{}}, map[string]int64{}
 	now.Host, _ = os.Hostname()
 	outputs, err := w.ownOutputs()
 	for path, bytes := range outputs {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/complete"
 )
 
 // A single name with no label is saved whenever a file is renamed to it. Only the writer's node hears of that.
@@ -22,14 +24,30 @@ type version struct {
 	Present stamp // of the file, if it is in the node's care
 	Renamed stamp // of the last file that was renamed to it on this node
 	Renames int64
+	At      moment // observe: of the file that is present
+}
+
+// moment is the step that a file records, in a known format.
+type moment struct {
+	Step  int64
+	Known bool
+}
+
+// momentOf reads the file with the fixed name.
+func (w *watcher) momentOf() (at moment) {
+	if w.matcher.naming == byRename && w.cares(w.matcher.restart[0].dir) {
+		at.Step, at.Known = complete.Step(w.matcher.fixedName())
+	}
+	return at
 }
 
 // fixed is what the Session knows of it.
 type fixed struct {
-	saved, candidate stamp
-	counted          int64     // the renames up to the saved version
-	suspected        time.Time // since when the file has been one that no rename explains
-	heard            int64     // the renames up to then, on all nodes
+	saved, candidate     stamp
+	savedAt, candidateAt moment
+	counted, total       int64     // the renames up to the saved version, on the busiest node and on all
+	suspected            time.Time // since when the file has been one that no rename explains
+	heard                int64     // the renames up to then, on all nodes
 }
 
 func (f fixed) isSuspect() bool { return !f.suspected.IsZero() }
@@ -37,16 +55,16 @@ func (f fixed) isSuspect() bool { return !f.suspected.IsZero() }
 func (m matcher) fixedName() string { return filepath.Clean(m.restart[0].text) }
 
 // present returns the stamp of the one file that has the fixed name.
-func (s *Session) present(reports []report) (found stamp, err error) {
+func (s *Session) present(reports []report) (found stamp, at moment, err error) {
 	for _, r := range reports {
 		if r.Version.Present == (stamp{}) {
 			continue
 		} else if found != (stamp{}) {
-			return found, errcode.New(errcode.Invalid, "several nodes have a %s of their own, and nothing says which versions belong together; %s", s.fixedName(), useLabels)
+			return found, at, errcode.New(errcode.Invalid, "several nodes have a %s of their own, and nothing says which versions belong together; %s", s.fixedName(), useLabels)
 		}
-		found = r.Version.Present
+		found, at = r.Version.Present, r.Version.At
 	}
-	return found, nil
+	return found, at, nil
 }
 
 func (s *Session) saveVersion(ctx context.Context, ended bool) error {
@@ -55,13 +73,16 @@ func (s *Session) saveVersion(ctx context.Context, ended bool) error {
 		return err
 	}
 	f := &s.fixed
-	if f.candidate, err = s.present(reports); err != nil || f.candidate == f.saved || f.candidate == (stamp{}) {
-		f.suspected = time.Time{}
-		return err
-	}
 	var most, all int64
 	for _, r := range reports {
 		most, all = max(most, r.Version.Renames), all+r.Version.Renames
+	}
+	f.candidate, _, err = s.present(reports)
+	if ended && f.candidate == (stamp{}) && all > f.total {
+		return errcode.New(errcode.Unsafe, "the program exited with 0, but its last %s was removed before it could be saved; have the job leave that file, and copy it instead", s.fixedName())
+	} else if err != nil || f.candidate == f.saved || f.candidate == (stamp{}) {
+		f.suspected = time.Time{}
+		return err
 	}
 	if !slices.ContainsFunc(reports, func(r report) bool { return r.Version.Renamed == f.candidate }) {
 		if !f.isSuspect() || all != f.heard {
@@ -74,14 +95,14 @@ func (s *Session) saveVersion(ctx context.Context, ended bool) error {
 			"another file and rename that, or put a step or a time in the name", s.fixedName())
 	}
 	f.suspected = time.Time{}
-	c := set{proof: marked, step: max(s.step, 0) + max(most-f.counted, 1)}
+	c := set{proof: marked, own: true, step: max(s.step, 0) + max(most-f.counted, 1)}
 	c.key = byStep.key(fmt.Sprint(c.step))
 	s.ledger.meet(set{key: c.key, label: fmt.Sprint(c.step)}, true)
 	against, err := s.save(ctx, c)
 	if against.why != "" {
 		s.ledger.object(c.key, against)
 	} else {
-		f.saved, f.counted = f.candidate, most
+		f.saved, f.savedAt, f.counted, f.total = f.candidate, f.candidateAt, most, all
 	}
 	return err
 }
@@ -90,6 +111,10 @@ func (s *Session) saveVersion(ctx context.Context, ended bool) error {
 func (s *Session) judgeVersion(ctx context.Context, c set, files [][]slice) (objection, error) {
 	if all := slices.Concat(files...); len(all) != 1 || all[0].stamp() != s.fixed.candidate {
 		return changedMeanwhile, nil
+	}
+	s.fixed.candidateAt = slices.Concat(files...)[0].At
+	if has, had := filled(slices.Concat(files...)), filled(slices.Concat(slices.Collect(maps.Values(s.whole))...)); has < had && !s.hasCommand() {
+		return objection{why: fmt.Sprintf("it has the values of %d variables, and not of %d as the last had; if whole sets differ so, give a command as --check", has, had), kind: short}, nil
 	}
 	reports, err := s.askAll(ctx, check)
 	if err != nil || s.whole == nil || slices.ContainsFunc(reports, func(r report) bool { return r.Checker != "" }) {

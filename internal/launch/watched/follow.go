@@ -107,7 +107,7 @@ func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 // measure notes the shapes of finished sets, while nothing else says what a whole one is like.
 func (s *Session) measure(ctx context.Context, finished []set) error {
 	for _, c := range slices.Backward(finished) {
-		if e := s.ledger.entries[c.key]; e.shape == nil && s.whole == nil && s.Checker == "" {
+		if e := s.ledger.entries[c.key]; e.shape == nil && s.whole == nil && (c.copied || s.Checker == "") {
 			files, against, err := s.inspect(ctx, c.key, nil)
 			if err != nil {
 				return err
@@ -153,7 +153,11 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 	} else if c.step == 0 && len(s.output) > 0 && c.proof != exited {
 		return objection{why: "a script takes step 0 for the start, and would append that step's output again", kind: harmless}, nil
 	}
-	lengths, against, err := s.lengths(ctx, c)
+	var writtenNs int64
+	for _, f := range slices.Concat(before...) {
+		writtenNs = max(writtenNs, f.ModifiedNs)
+	}
+	lengths, against, err := s.lengths(ctx, c, writtenNs)
 	if err != nil || against.why != "" {
 		return against, err
 	}
@@ -165,7 +169,7 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 	after, against, err := s.inspect(ctx, c.key, lengths)
 	if err != nil {
 		return against, err
-	} else if against.why == "" && !slices.EqualFunc(before, after, slices.Equal) {
+	} else if against.why == "" && !slices.EqualFunc(before, after, alike) {
 		against = changedMeanwhile
 	}
 	if against = cmp.Or(against, s.objections(staged)); against.why != "" {
@@ -179,14 +183,14 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if err := s.lookElsewhere(ctx); err != nil {
 		return objection{}, err
 	}
-	o := order{Verb: commit, Step: c.step, Label: c.label, Read: s.resumed == readSet}
-	if s.resumed == unreadSet && s.naming != byStep {
-		o.Hold = "the job was not seen to read the set that it was given, so its next set may not continue that"
-	}
-	if s.Prune {
+	o := order{Verb: commit, Step: c.step, Label: c.label, Read: s.resumed == readSet, Began: s.began, Foreign: !c.own}
+	var loud bool
+	if o.Hold, loud = s.hold(); s.Prune {
 		o.Superseded = slices.Clone(s.prunable)
 		for _, key := range s.ledger.setsBefore(c.key) {
-			o.Superseded = append(o.Superseded, s.ledger.entries[key].label)
+			if e := s.ledger.entries[key]; e.own {
+				o.Superseded = append(o.Superseded, e.label)
+			}
 		}
 	}
 	if e := s.ledger.entries[c.key]; s.Saving != nil && e != nil && e.isSet {
@@ -196,13 +200,17 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if against := s.objections(committed); err != nil || against.why != "" {
 		return against, err
 	}
-	if o.Hold != "" {
+	if loud {
 		s.Say(o.Hold + "; it is saved, and the checkpoint before it is pinned")
+	} else if o.Hold != "" {
+		_ = thinHolds(ctx, s.Store, s.began) // the next launch tries again
 	}
 	if s.resumed == unreadSet {
 		s.resumed = settled
 	}
-	s.step, s.whole, s.prunable = c.step, own, []string{c.label}
+	if s.step, s.whole, s.prunable = c.step, own, nil; c.own {
+		s.prunable = []string{c.label}
+	}
 	s.ledger.saved(c.key)
 	_, err = s.ask(ctx, func(int) order { return order{Verb: release, Key: c.key, Superseded: o.Superseded} })
 	return objection{}, err

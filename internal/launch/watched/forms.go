@@ -17,6 +17,8 @@ type Patterns struct {
 	Checker string   // --check: a built-in check's name, or a command
 	Done    string   // --done: a file that says that a set is finished
 	Prune   bool     // --prune: delete the sets that a checkpoint has superseded
+
+	StartFrom string // --start-from: the label of the input, or noInput
 }
 
 const useLabels = "put {step} or {time} in the names, as in 'restart.{step}', or else save between runs with `kedge files`"
@@ -31,6 +33,11 @@ var usesArguments = regexp.MustCompile(`\$\{?[1-9@*#]`)
 func (p Patterns) Check() error {
 	_, err := p.compile()
 	return err
+}
+
+// hasCommand reports whether --check is the user's own, which then answers for missing files and values too.
+func (p Patterns) hasCommand() bool {
+	return p.Checker != "" && !slices.Contains(complete.Names(), p.Checker)
 }
 
 // OutputFiles returns the patterns of --output without their marks.
@@ -53,9 +60,9 @@ func splitOutput(text string) (file, mark string) {
 
 func (p Patterns) compile() (m matcher, err error) {
 	switch {
-	case len(p.Restart) == 0 && (p.Prune || p.Checker+p.Done != ""):
-		return m, errcode.New(errcode.Invalid, "--check, --done and --prune go with --watch")
-	case p.Checker != "" && !slices.Contains(complete.Names(), p.Checker) && !usesArguments.MatchString(p.Checker):
+	case len(p.Restart) == 0 && (p.Prune || p.Checker+p.Done+p.StartFrom != ""):
+		return m, errcode.New(errcode.Invalid, "--check, --done, --prune and --start-from go with --watch")
+	case p.hasCommand() && !usesArguments.MatchString(p.Checker):
 		return m, errcode.New(errcode.Invalid, `--check %q would not see the set's files; write '%[1]s "$@"', or one of %s`, p.Checker, strings.Join(complete.Names(), ", "))
 	case p.Flushed && len(p.Output) == 0:
 		return m, errcode.New(errcode.Invalid, "--output-flushed goes with --output")
@@ -67,12 +74,14 @@ func (p Patterns) compile() (m matcher, err error) {
 		if err != nil {
 			return m, err
 		}
-		m.restart, m.naming = append(m.restart, compiled), max(m.naming, compiled.naming)
+		m.restart, m.naming = append(m.restart, m.respell(compiled)), max(m.naming, compiled.naming)
 	}
 	if m.watches = len(m.restart); m.naming == byRename {
 		return m, p.checkFixed()
 	} else if err := m.checkLabelled(); err != nil {
 		return m, err
+	} else if p.StartFrom != "" && p.StartFrom != noInput && !regexp.MustCompile("^"+expressions[string(m.naming)]+"$").MatchString(p.StartFrom) {
+		return m, errcode.New(errcode.Invalid, "--start-from %q is no %s; %s", p.StartFrom, m.naming, startAdvice)
 	}
 	if p.Done != "" {
 		done, err := compilePattern(p.Done)
@@ -81,13 +90,14 @@ func (p Patterns) compile() (m matcher, err error) {
 		} else if done.naming != m.naming || strings.ContainsAny(p.Done, "*?") {
 			return m, errcode.New(errcode.Invalid, "--done %q must name one file for each set or rank, as in 'done.%s', with no * or ?", p.Done, m.naming)
 		}
-		m.restart = append(m.restart, done)
+		m.restart = append(m.restart, m.respell(done))
 	}
 	for _, text := range p.Output {
 		compiled, err := compileOutput(text, m.naming)
 		if err != nil {
 			return m, err
 		}
+		compiled.pattern = m.respell(compiled.pattern)
 		m.output = append(m.output, compiled)
 	}
 	return m, nil
@@ -100,6 +110,8 @@ func (p Patterns) checkFixed() error {
 		return errcode.New(errcode.Invalid, "--watch %s: several fixed names do not say which versions belong together; %s", strings.Join(p.Restart, ", "), useLabels)
 	case len(p.Output) > 0:
 		return errcode.New(errcode.Invalid, "--output is cut by a set's label, and %q has none; put {step} or {time} in that name, or have the program cut its own output", name)
+	case p.StartFrom != "" && p.StartFrom != noInput && p.StartFrom != name:
+		return errcode.New(errcode.Invalid, "%q has no label, so --start-from takes that name, or %s", name, noInput)
 	case p.Prune || p.Done != "":
 		return errcode.New(errcode.Invalid, "--done and --prune need {step} or {time} in --watch; leave them out for %q, which is saved whenever it is renamed into place", name)
 	}
@@ -127,13 +139,21 @@ type savedPatterns struct {
 	Output  []string `json:"output"` // with no marks
 }
 
-// matchesAny returns a test for the paths that one of the patterns names. They were checked when they were saved.
-func matchesAny(texts []string) func(path string) bool {
-	var patterns []pattern
+// compileAll leaves out what is no pattern.
+func compileAll(texts []string) (patterns []pattern) {
 	for _, text := range texts {
 		if p, err := compilePattern(text); err == nil {
 			patterns = append(patterns, p)
 		}
+	}
+	return patterns
+}
+
+// matchesAny returns a test for the paths that one of a checkpoint's patterns names.
+func (m matcher) matchesAny(texts []string) func(path string) bool {
+	patterns := compileAll(texts)
+	for i, p := range patterns {
+		patterns[i] = m.respell(p)
 	}
 	return func(path string) bool {
 		return slices.ContainsFunc(patterns, func(p pattern) bool { n, _ := p.match(path); return n.whole })

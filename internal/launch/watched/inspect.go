@@ -5,18 +5,19 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/base/rights"
+	"halyard.example/kedge/internal/launch/complete"
 )
 
 // inspection is the files of a set that are in this node's care.
 type inspection struct {
 	key   string
 	files []slice
+	dirs  []string
 }
 
 // inspect lists a set anew, since only now are its names and sizes final. With ended, the program has exited with 0.
@@ -28,7 +29,8 @@ func (w *watcher) inspect(key string, ended bool) (r report, err error) {
 		n, _ := w.matcher.parse(path)
 		return n.whole && !n.marker && n.key == key
 	}
-	all := openForWriting(w.processes(), w.leadingDirs(), w.matcher.isRestart)
+	processes := w.processes()
+	all := openForWriting(processes, w.leadingDirs(), w.matcher.isRestart)
 	open, doubt := where(all, inSet), w.overlaps.doubt(key, all)
 	if len(open) > 0 {
 		return report{Against: slices.Min(open) + " is still open"}, nil
@@ -38,13 +40,31 @@ func (w *watcher) inspect(key string, ended bool) (r report, err error) {
 	if r.Files, err = w.examineAll(key); err != nil && errcode.CodeOf(err) != errcode.Invalid {
 		return unread(err), nil
 	}
-	if w.inspected = (inspection{key, r.Files}); len(r.Files) > 0 {
+	if w.inspected = (inspection{key, r.Files, w.lister.sets[key].dirs}); len(r.Files) > 0 && !r.Files[0].Marker {
 		w.lister.sequence.closed(key, r.Files[0].Path)
 	}
 	if doubt != "" && !ended { // only now, since a name that is used again puts its set in doubt too
 		return report{Against: doubt}, nil
+	} else if early := w.lister.sequence.arrived(true); early != "" {
+		return report{Against: early + " has appeared with a new time, so the job may have started over"}, nil
+	}
+	noteSizeLimits(w.sizeLimits, processes)
+	if i := slices.IndexFunc(r.Files, func(f slice) bool { return w.sizeLimits[f.Bytes] }); i >= 0 {
+		return report{Against: fmt.Sprintf("%s ends at the program's limit on the size of files; raise `ulimit -f`", r.Files[i].Path), Kind: short}, nil
 	}
 	return r, err
+}
+
+// weigh is inspect for a set that was there before the launch.
+func (w *watcher) weigh(key string) (r report, err error) {
+	if w.matcher.naming == byRename {
+		err = w.lister.list()
+	}
+	files, unknown := w.examineAll(key)
+	if w.inspected = (inspection{key: key, files: files}); unknown != nil {
+		return report{Against: unknown.Error()}, err
+	}
+	return report{Files: files}, err
 }
 
 // leadingDirs returns the fixed directories, and the links in them that lead to sets, such as a rank's directory in memory.
@@ -73,6 +93,13 @@ func (w *watcher) examineAll(key string) (files []slice, err error) {
 		}
 		files = append(files, f)
 	}
+	for _, path := range where(w.lister.sets[key].markers, w.matcher.isMarker) {
+		// The program may have removed it by now.
+		if f, err := w.examine(path); err == nil && !f.isLink() {
+			f.Marker = true
+			files = append(files, f)
+		}
+	}
 	return files, nil
 }
 
@@ -82,7 +109,14 @@ func (w *watcher) examine(path string) (s slice, err error) {
 	f, info, err := open(path)
 	if err == nil {
 		if f.Close(); info.Mode().IsRegular() {
-			return describe(path, info), nil
+			s = describe(path, info)
+			_, borrowed := w.matcher.linkAbove(path, true)
+			if s.Linked = borrowed || isLink(path); !w.hasCommand() {
+				s.Filled = complete.Filled(path)
+			}
+			s.At = w.momentOf()
+			s.Holders, err = rights.Of(path, info)
+			return s, err
 		}
 	} else if !n.inside || !errors.Is(err, fs.ErrNotExist) {
 		return s, err
@@ -95,11 +129,7 @@ func (w *watcher) examine(path string) (s slice, err error) {
 		return s, fmt.Errorf("%s is neither a file nor a link", path)
 	}
 	s.Bytes, s.Length = int64(len(s.Text)), int64(len(s.Text))
-	target := s.Text
-	if !filepath.IsAbs(target) {
-		target = filepath.Join(filepath.Dir(path), target)
-	}
-	if !n.inside && !w.matcher.isInSet(target, n.key) {
+	if !n.inside && (n.key == "" || w.matcher.behind(path).key != n.key) {
 		return s, errcode.New(errcode.Invalid, "%s is a link to the directory %s, whose files would not be saved; "+
 			"watch those directories, with {step} or {time} in their name", path, s.Text)
 	}
@@ -112,16 +142,6 @@ func describe(path string, info fs.FileInfo) slice {
 		s.Inode = stat.Ino
 	}
 	return s
-}
-
-// isInSet reports whether a path, relative or not, belongs to the set with a key.
-func (m matcher) isInSet(path, key string) bool {
-	path, _ = vfs.Abs(path)
-	return slices.ContainsFunc(m.restart, func(p pattern) bool {
-		p.dir, _ = vfs.Abs(p.dir)
-		n, _ := p.match(path)
-		return n.label != "" && m.naming.key(n.label) == key
-	})
 }
 
 func unread(err error) report {

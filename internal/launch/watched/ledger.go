@@ -50,6 +50,7 @@ type entry struct {
 	label   string
 	isSet   bool      // it has had every pattern and rank
 	written time.Time // since when
+	own     bool      // the launch wrote it, and did not just bring it in
 	shape   shape
 	against objection
 }
@@ -60,7 +61,8 @@ func (l *ledger) meet(c set, isSet bool) {
 	if l.entries[c.key] == nil {
 		l.entries[c.key] = &entry{label: c.label}
 	}
-	if e := l.entries[c.key]; isSet && !e.isSet {
+	e := l.entries[c.key]
+	if e.own = e.own || c.own; isSet && !e.isSet {
 		e.isSet, e.written, e.against = true, time.Now(), objection{}
 	}
 }
@@ -86,11 +88,14 @@ func (l *ledger) setsBefore(key string) []string {
 
 func (l *ledger) isNewest(key string) bool { return slices.Max(l.sets()) == key }
 
-// largestBefore returns the shape with the most bytes among the earlier sets that were measured.
-func (l *ledger) largestBefore(key string) (largest shape) {
+// largestBefore returns the shape with the most bytes among the earlier sets that were measured. With checked, sizes
+// say nothing, so it is that with the most files among those that no check has failed.
+func (l *ledger) largestBefore(key string, checked bool) (largest shape) {
 	for _, earlier := range l.setsBefore(key) {
-		if known := l.entries[earlier].shape; known != nil && known.bytes() >= largest.bytes() {
-			largest = known
+		switch e := l.entries[earlier]; {
+		case e.shape == nil:
+		case checked && e.against.kind != short && e.shape.files() >= largest.files(), !checked && e.shape.bytes() >= largest.bytes():
+			largest = e.shape
 		}
 	}
 	return largest

@@ -22,14 +22,14 @@ type doubt struct {
 }
 
 // withoutPointers leaves out the files that named a set. The job's script writes those now.
-func (r *record) withoutPointers() error {
+func (r *record) withoutPointers(m matcher) error {
 	all := r.Patterns.Restart
 	if slices.ContainsFunc(all, func(text string) bool { return strings.Contains(text, slotField) }) {
 		return errcode.New(errcode.Mismatch, "the checkpoint was saved with {slot}; get its files with `kedge export`, put their step in their names, and start from them with a new store")
 	}
 	fixed := where(all, func(text string) bool { p, _ := compilePattern(text); return p.naming == byRename })
 	if labelled := where(all, func(text string) bool { return !slices.Contains(fixed, text) }); len(labelled) > 0 && len(fixed) > 0 {
-		isPointer, inSet := matchesAny(fixed), matchesAny(labelled)
+		isPointer, inSet := m.matchesAny(fixed), m.matchesAny(labelled)
 		r.Slices = slices.DeleteFunc(r.Slices, func(s slice) bool { return isPointer(s.Path) && !inSet(s.Path) })
 	}
 	return nil

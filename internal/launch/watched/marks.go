@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/launch/firststart"
 )
 
 // Whether an output can be brought back to a length is the client library's to judge.
@@ -25,6 +27,29 @@ func (m *mark) UnmarshalJSON(text []byte) error {
 		return nil
 	}
 	return json.Unmarshal(text, (*client.OutputMark)(m))
+}
+
+// marks has the outputs' marks by their names, which may be any bytes.
+type marks map[string]mark
+
+// MarshalJSON quotes the names that are not UTF-8.
+func (all marks) MarshalJSON() ([]byte, error) {
+	keyed := map[string]mark{}
+	for path, m := range all {
+		keyed[firststart.Key(path)] = m
+	}
+	return json.Marshal(keyed)
+}
+
+// UnmarshalJSON undoes that.
+func (all *marks) UnmarshalJSON(text []byte) error {
+	var keyed map[string]mark
+	err := json.Unmarshal(text, &keyed)
+	*all = marks{}
+	for key, m := range keyed {
+		(*all)[firststart.PathOf(key)] = m
+	}
+	return err
 }
 
 // markOf marks any file, even one that could not be cut.
@@ -77,7 +102,7 @@ func (w *watcher) syncOutputs() error {
 // markOutputs also refuses a file whose earlier bytes have changed since the last set.
 func (w *watcher) markOutputs(lengths map[string]int64) (against string, err error) {
 	marks, stamps, recounts := map[string]mark{}, map[string]stamp{}, map[string]recount{}
-	forNew, forOld := int64(summedPerSet), int64(summedPerSet)
+	forNew, forOld := int64(math.MaxInt64), int64(summedPerSet)
 	for path, bytes := range lengths {
 		old, known := w.marks[path]
 		stamps[path] = stampOf(path)
@@ -104,19 +129,42 @@ func (w *watcher) markOutputs(lengths map[string]int64) (against string, err err
 		}
 		marks[path] = now.further(path, &forNew)
 	}
+	for path, m := range marks {
+		if m.Bytes-m.Summed >= client.SummedBlock {
+			return path + " could not be read to its end", nil
+		}
+	}
 	w.marks, w.marked, w.recounts = marks, stamps, recounts
 	return "", nil
 }
 
-// rewind brings the outputs in this node's care back to their marks. One with none did not exist, if covered says so.
-func (w *watcher) rewind(marks map[string]mark, covered func(path string) bool) (notes []string, err error) {
+// markOthers adds a mark for each output in this node's care that has none. It did not exist at the set, if covered says
+// that it was looked for then. Otherwise its records say where to cut.
+func (w *watcher) markOthers(all marks, key string, covered func(path string) bool) error {
 	present, err := w.ownOutputs()
-	for _, path := range sorted(slices.AppendSeq(slices.Collect(maps.Keys(present)), maps.Keys(marks))) {
-		m, known := marks[path]
-		if err != nil || !w.matcher.isOutput(path) || !known && !covered(path) {
+	for path := range present {
+		if _, known := all[path]; known || err != nil {
 			continue
-		} else if !known {
-			m.Bytes = client.NoOutput
+		} else if covered(path) {
+			all[path] = mark{Bytes: client.NoOutput}
+			continue
+		}
+		offset, label, unread := w.laterRecord(path, key, 0)
+		if err = unread; label != "" && len(w.matcher.naming.key(label)) != len(key) {
+			err = errcode.New(errcode.Invalid, "%s has a record with the label %s, which is of another kind than the sets'; correct its mark", path, label)
+		} else if label != "" {
+			all[path], _, err = markOf(path, offset)
+		}
+	}
+	return err
+}
+
+// rewind brings the outputs back to their marks.
+func (w *watcher) rewind(all marks) (notes []string, err error) {
+	for _, path := range slices.Sorted(maps.Keys(all)) {
+		m := all[path]
+		if err != nil || !w.matcher.isOutput(path) {
+			continue
 		}
 		if err = w.checkCurrent(); err != nil {
 			break

@@ -32,12 +32,15 @@ const (
 	slotField = "{slot}" // of releases up to 0.4.0
 )
 
+// misprinted is what a format makes of a step that does not fit it.
+const misprinted = `(?:[0-9.]+[eE]\+[0-9]+|\*+)`
+
 var (
 	patternWord = regexp.MustCompile(`(?s)\{[^{}]*\}|.`)
 	expressions = map[string]string{
 		"*": ".*?", "?": ".", rankField: "(?P<rank>[0-9]+)",
 		string(byStep): "(?P<label>[0-9]{1,18})",
-		string(byTime): "(?P<label>(?:^-)?[0-9]+(?:(?:[-_:.T]|e[-+])[0-9]+)*)",
+		string(byTime): "(?P<label>-?[0-9]+(?:(?:[-_:.T]|e[-+])[0-9]+)*)",
 	}
 	digits = regexp.MustCompile(`[0-9]+`)
 )
@@ -47,6 +50,7 @@ type pattern struct {
 	dir      string // the fixed directory that it begins with
 	elements []*regexp.Regexp
 	naming   naming
+	spoilt   *regexp.Regexp // the element with {step}, if that is misprinted
 }
 
 func (p pattern) hasRank() bool { return strings.Contains(p.text, rankField) }
@@ -90,7 +94,7 @@ func (n name) part(node int) part {
 }
 
 func compilePattern(text string) (pattern, error) {
-	p, clean := pattern{text: text}, filepath.Clean(text)
+	p, clean := pattern{text: text}, cleanPattern(text)
 	dir, _ := filepath.Split(clean[:strings.IndexAny(clean+"*", "*?{}")])
 	if base := filepath.Base(clean); base == "." || base == ".." || base == "/" {
 		return p, errcode.New(errcode.Invalid, "the pattern %q names no file", text)
@@ -113,21 +117,34 @@ func compilePattern(text string) (pattern, error) {
 			case !isField:
 				known = regexp.QuoteMeta(word)
 			}
+			if isLabel && strings.HasSuffix(expression, expressions["*"]) {
+				known = strings.Replace(known, ">-?", ">(?:^-)?", 1) // that dash is the wildcard's
+			}
 			expression += known
 		}
 		compiled, err := regexp.Compile("(?s)^" + expression + "$")
 		if err != nil {
 			return p, errcode.New(errcode.Invalid, "%q: %w", text, err)
 		}
-		p.elements = append(p.elements, compiled)
+		if p.elements = append(p.elements, compiled); p.naming == byStep && p.spoilt == nil {
+			p.spoilt = regexp.MustCompile(strings.ReplaceAll(compiled.String(), expressions[string(byStep)], misprinted))
+		}
 	}
 	return p, nil
 }
 
-// isOurs reports whether Kedge has left a file of this name among the program's.
+// isOurs reports whether a name is one of those that Kedge keeps for itself.
 func isOurs(base string) bool {
-	return strings.HasPrefix(base, ".kedge-") || strings.HasPrefix(base, asidePrefix) || strings.HasSuffix(base, ".kedge-cuts") ||
-		strings.HasSuffix(strings.TrimRight(base, "0123456789"), ".cut-")
+	return strings.HasPrefix(base, ".kedge-") || strings.HasPrefix(base, asidePrefix) || strings.HasSuffix(base, cutsSuffix)
+}
+
+const cutsSuffix = ".kedge-cuts"
+
+// isCut reports whether Kedge has cut a file from an output. The program's own may have such a name, but no list of cuts.
+func isCut(path string) bool {
+	output, is := strings.CutSuffix(strings.TrimRight(path, "0123456789"), ".cut-")
+	dir, base := filepath.Split(output)
+	return is && (exists(dir+"."+base+cutsSuffix) || exists(output+cutsSuffix))
 }
 
 func (p pattern) match(path string) (n name, ok bool) {
@@ -150,6 +167,9 @@ func (p pattern) match(path string) (n name, ok bool) {
 				n.label = texts[j]
 			}
 		}
+	}
+	if isCut(path) {
+		return name{}, false
 	}
 	return n, true
 }
@@ -204,10 +224,16 @@ func (m matcher) outputOf(path string) int {
 
 func (m matcher) isOutput(path string) bool { return m.outputOf(path) >= 0 }
 
-// has reports whether a pattern of one element names a path.
+// isMarker reports whether only --done names a file.
+func (m matcher) isMarker(path string) bool {
+	n, _ := m.parse(path)
+	return n.whole && n.marker && !n.inside
+}
+
+// has reports whether an output's pattern names a path.
 func (p pattern) has(path string) bool {
 	_, ok := p.match(path)
-	return ok && filepath.Dir(path) == p.dir
+	return ok && filepath.Dir(path) == p.dir && !strings.HasSuffix(strings.TrimRight(path, "0123456789"), ".cut-")
 }
 
 // dirOf returns the fixed directory that a path belongs to.

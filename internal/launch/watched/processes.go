@@ -2,6 +2,7 @@ package watched
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/launch/leftovers"
 	"halyard.example/kedge/internal/store"
@@ -16,6 +18,9 @@ import (
 
 // runVariable marks the program's processes, which inherit it.
 const runVariable = "KEDGE_WATCHED"
+
+// storeVariable has their store's full name. A job's script may give KEDGE_STORE a relative one.
+const storeVariable = "KEDGE_WATCHED_STORE"
 
 // Whatever cannot be read in /proc is another user's, or has just gone.
 
@@ -42,8 +47,48 @@ func (w *watcher) endLeftovers() {
 	}
 	leftovers.End(func(p leftovers.Process) bool {
 		run := p.Getenv(runVariable)
-		return run != "" && strings.HasPrefix(run, prefix) && run != w.Run && run != inherited && !p.InOtherJob() && store.SameName(store.AsSeenBy(p.Getenv, p.Getenv("KEDGE_STORE")), w.Store)
+		return run != "" && strings.HasPrefix(run, prefix) && run != w.Run && run != inherited && !p.InOtherJob() && hasStore(p, w.Store)
 	}, 0)
+}
+
+func hasStore(p leftovers.Process, location string) bool {
+	name := cmp.Or(p.Getenv(storeVariable), p.Getenv("KEDGE_STORE"))
+	return (filepath.IsAbs(name) || !store.IsPath(name)) && store.SameName(store.AsSeenBy(p.Getenv, name), location)
+}
+
+// world is what their launcher has told the program's processes. A script may start other ranks than `kedge run` knows of.
+type world struct {
+	Several bool // they are more than one rank
+	Size    int  // how many, if mpirun or mpiexec says so. Slurm's count has the spares too.
+}
+
+func worldOf(processes []string) (found world) {
+	for _, process := range processes {
+		environment, _ := os.ReadFile(process + "/environ")
+		getenv := func(name string) string {
+			_, rest, _ := strings.Cut("\x00"+string(environment), "\x00"+name+"=")
+			value, _, _ := strings.Cut(rest, "\x00")
+			return value
+		}
+		_, size, _ := rankenv.From(getenv)
+		for _, name := range []string{"OMPI_COMM_WORLD_SIZE", "PMI_SIZE"} {
+			if count, _ := strconv.Atoi(getenv(name)); getenv(name) != os.Getenv(name) {
+				found.Size = max(found.Size, count)
+			}
+		}
+		found.Several = found.Several || max(size, found.Size) > 1
+	}
+	return found
+}
+
+// noteSizeLimits remembers the sizes beyond which the processes can write no file.
+func noteSizeLimits(limits map[int64]bool, processes []string) {
+	for _, process := range processes {
+		var limit unix.Rlimit
+		if pid, err := strconv.Atoi(filepath.Base(process)); err == nil && unix.Prlimit(pid, unix.RLIMIT_FSIZE, nil, &limit) == nil && limit.Cur > 0 {
+			limits[int64(limit.Cur)] = true
+		}
+	}
 }
 
 // ownLaunches starts the name of each launch of this watcher's `kedge run`.

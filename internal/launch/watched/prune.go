@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // prune deletes the files that the patterns name in the sets with these labels, and the directories which that empties.
@@ -22,7 +24,7 @@ func (l *lister) prune(labels []string) (err error) {
 		return err
 	}
 	var dirs []string
-	unlisted := l.eachOf(func(key string) bool { return keys[key] && key < l.floor }, func(path string, n name, isDir bool) {
+	unlisted := l.eachOf(false, func(key string) bool { return keys[key] && key < l.floor }, func(path string, n name, isDir bool) {
 		if isDir {
 			dirs = append(dirs, path)
 		} else if !n.marker || !n.inside {
@@ -41,7 +43,7 @@ func (l *lister) prune(labels []string) (err error) {
 func (l *lister) spareLinked(doomed map[string]bool) error {
 	for kept := func(key string) bool { return key >= l.floor }; ; {
 		passed, spared := map[string]bool{}, map[string]bool{}
-		err := l.eachOf(kept, func(path string, _ name, _ bool) {
+		err := l.eachOf(true, kept, func(path string, _ name, _ bool) {
 			target, err := os.Readlink(path)
 			if err == nil && !filepath.IsAbs(target) {
 				target = filepath.Dir(path) + "/" + target // Join would drop a link before ".."
@@ -53,7 +55,7 @@ func (l *lister) spareLinked(doomed map[string]bool) error {
 		if err != nil || len(passed) == 0 {
 			return err
 		}
-		err = l.eachOf(func(key string) bool { return doomed[key] }, func(path string, n name, _ bool) {
+		err = l.eachOf(true, func(key string) bool { return doomed[key] }, func(path string, n name, _ bool) {
 			if passed[trueName(path)] {
 				spared[n.key], doomed[n.key] = true, false
 			}
@@ -67,10 +69,7 @@ func (l *lister) spareLinked(doomed map[string]bool) error {
 
 // trueName returns a path's full name, with no link before its last element.
 func trueName(path string) string {
-	if here, err := os.Getwd(); err == nil && !filepath.IsAbs(path) {
-		path = here + "/" + path
-	}
 	dir, base := filepath.Split(path)
-	dir, _ = filepath.EvalSymlinks(dir) // one that is missing gives no full name
+	dir, _ = vfs.Real(dir) // one that cannot be followed gives no full name
 	return filepath.Join(dir, base)
 }

@@ -11,12 +11,14 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rights"
 )
 
 // fetch restores this node's part of the checkpoint, and compares it with the directories.
@@ -33,7 +35,7 @@ func (w *watcher) fetch() (r report, err error) {
 	entries, err := w.k.SavedEntries()
 	if err != nil {
 		return r, err
-	} else if err := cmp.Or(w.saved.fit(entries), w.saved.withoutPointers(), w.matcher.checkNames(w.saved)); err != nil {
+	} else if err := w.saved.adapt(entries, w.matcher); err != nil {
 		return r, err
 	}
 	r.Saved = w.saved
@@ -43,7 +45,10 @@ func (w *watcher) fetch() (r report, err error) {
 		if _, linked := w.matcher.linkAbove(s.Path, true); linked {
 			return nil
 		}
-		if s.isLink() {
+		if s.Marker {
+			same[i] = exists(s.Path)
+			return nil
+		} else if s.isLink() {
 			target, _ := os.Readlink(s.Path)
 			text, err := os.ReadFile(restored)
 			same[i] = target == string(text)
@@ -57,10 +62,21 @@ func (w *watcher) fetch() (r report, err error) {
 	})
 	for i, s := range w.saved.Slices {
 		if !same[i] {
-			r.Differing = append(r.Differing, s.Path)
+			r.Differing, err = append(r.Differing, s.Path), cmp.Or(err, w.checkLeftAlone(s))
 		}
 	}
 	return r, err
+}
+
+// adapt makes a restored record describe the checkpoint's entries, in the terms of the launch's patterns.
+func (r *record) adapt(entries []client.Entry, m matcher) error {
+	if err := r.fit(entries); err != nil {
+		return err
+	}
+	r.respell(m)
+	r.Slices = slices.DeleteFunc(r.Slices, func(s slice) bool { return s.Marker && !m.isPlain(s.Path) }) // --done may have changed
+	r.Dirs = where(r.Dirs, m.isRestart)
+	return cmp.Or(r.withoutPointers(m), m.checkNames(r))
 }
 
 func (w *watcher) restore() (*record, error) {
@@ -136,18 +152,19 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	if err := w.checkCurrent(); err != nil {
 		return r, err
 	}
-	w.shared = o.Shared
-	w.lister = &lister{matcher: w.matcher, node: w.Rank, own: where(w.matcher.dirs(), w.cares)}
-	marks, covered := map[string]mark{}, func(string) bool { return true }
+	w.takeCare(o.Shared)
+	w.brought = o.Brought
+	marks, covered, key := marks{}, func(string) bool { return true }, ""
 	if w.saved != nil {
-		// A checkpoint that was saved without some --output cannot tell how long its files were.
-		marks, covered = w.saved.Marks, matchesAny(w.saved.Patterns.Output)
+		// Up to 0.5.0, a record garbled a name that is not UTF-8.
+		named := w.matcher.matchesAny(w.saved.Patterns.Output)
+		covered, key = func(path string) bool { return named(path) && utf8.ValidString(path) }, w.matcher.naming.key(w.saved.Label)
+		maps.Copy(marks, w.saved.Marks)
 		w.retireFirst()
 	}
 	stale := map[string][]string{}
 	for _, dir := range w.lister.own {
 		if w.saved != nil {
-			key := w.matcher.naming.key(w.saved.Label)
 			stale[dir], err = w.staleSince(dir, key, o.Paths)
 			stale[dir] = append(stale[dir], w.inTheWay(dir, key, o.Slices)...)
 		} else {
@@ -160,7 +177,7 @@ func (w *watcher) prepare(o order) (r report, err error) {
 		}
 	}
 	// This may refuse, and should do so before a restart file has moved.
-	if r.Notes, err = w.rewind(marks, covered); err != nil {
+	if r.Notes, err = w.restoreOutputs(marks, key, covered); err != nil {
 		return r, err
 	}
 	moved, err := w.moveAside(stale)
@@ -168,14 +185,43 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	for _, s := range o.Slices {
 		if err = cmp.Or(err, w.checkCurrent()); err == nil {
 			err = w.matcher.inUnlocked(s.Path, func(root *os.Root, name string) error {
-				return cmp.Or(root.MkdirAll(filepath.Dir(name), private), root.WriteFile(w.unfinished(name), nil, 0o600))
+				f, err := rights.Create(root, w.unfinished(name))
+				if err != nil {
+					return err
+				}
+				return f.Close()
 			})
+		}
+	}
+	for _, dir := range cmp.Or(w.saved, &record{}).Dirs {
+		if err = cmp.Or(err, w.checkCurrent()); err == nil {
+			err = w.matcher.inUnlocked(dir, func(root *os.Root, name string) error { return root.MkdirAll(name, private) })
 		}
 	}
 	return r, err
 }
 
-// survey visits the sets' files in dir and the directories that lead to them, and deletes what an earlier launch of this job left.
+func (w *watcher) takeCare(shared []string) {
+	w.shared = shared
+	w.lister = &lister{matcher: w.matcher, node: w.Rank, own: where(w.matcher.dirs(), w.cares)}
+}
+
+func (w *watcher) restoreOutputs(all marks, key string, covered func(path string) bool) (notes []string, err error) {
+	if w.trials = (trials{node: w}); w.saved != nil {
+		notes, err = w.trials.mendOutputs(key)
+	}
+	if err = cmp.Or(err, w.markOthers(all, key, covered)); err != nil {
+		return notes, err
+	}
+	cut, err := w.rewind(all)
+	if notes = append(notes, cut...); err != nil {
+		return notes, err
+	}
+	missing, err := w.trials.keepSpares()
+	return append(notes, missing...), err
+}
+
+// survey visits the sets' files in dir and the directories that lead to them, and clears what an earlier launch of this job left.
 func (w *watcher) survey(dir string, visit func(path string, n name, isDir bool) (enter bool)) (err error) {
 	return cmp.Or(walk(dir, func(path string, e fs.DirEntry) bool {
 		n, ok := w.matcher.parse(path)
@@ -183,18 +229,23 @@ func (w *watcher) survey(dir string, visit func(path string, n name, isDir bool)
 			if err = cmp.Or(err, w.checkCurrent()); err == nil {
 				err = os.Remove(path)
 			}
+		} else if name := w.Owner.closedName(e.Name()); name != "" {
+			if err = cmp.Or(err, w.checkCurrent()); err == nil {
+				err = os.Rename(path, filepath.Join(filepath.Dir(path), name))
+			}
 		}
 		isDir := e.IsDir() || !n.whole && e.Type() == fs.ModeSymlink
 		return ok && w.matcher.restart[n.pattern].dir == dir && (isDir || n.whole) && visit(path, n, isDir) && isDir
 	}), err)
 }
 
-// staleSince returns what is in the way of the set with this key. Earlier sets are not.
+// staleSince returns what is in the way of the set with this key. Earlier sets are not, and nor is what no pattern named when it was saved.
 func (w *watcher) staleSince(dir, key string, inPlace []string) (stale []string, err error) {
+	named := w.matcher.matchesAny(w.saved.Patterns.Restart)
 	err = w.survey(dir, func(path string, n name, isDir bool) bool {
 		_, kept := slices.BinarySearch(inPlace, path)
 		switch {
-		case kept, n.key != "" && n.key < key, n.key == key && n.marker && !isDir:
+		case kept, n.key != "" && n.key < key, n.key == key && !isDir && (n.marker || len(w.saved.Patterns.Restart) > 0 && !named(path)):
 		case isDir && (n.key == "" || n.key == key):
 			return true
 		default:
@@ -228,7 +279,7 @@ func (w *watcher) publish(s slice) error {
 		if s.isLink() {
 			target, err := root.ReadFile(at)
 			return cmp.Or(err, root.Remove(at), root.Symlink(string(target), name))
-		} else if err := cmp.Or(root.Chmod(at, s.Mode.Perm()), root.Chtimes(at, time.Time{}, time.Unix(0, s.ModifiedNs))); err != nil {
+		} else if err := cmp.Or(rights.Grant(root, at, s.Mode.Perm(), s.Holders), root.Chtimes(at, time.Time{}, time.Unix(0, s.ModifiedNs))); err != nil {
 			return err
 		}
 		return root.Rename(at, name)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"math"
 	"regexp"
 	"strconv"
@@ -70,6 +71,22 @@ func compileOutput(text string, by naming) (o output, err error) {
 		o.lines = append(o.lines, compiled)
 	}
 	return o, nil
+}
+
+// checkSplit takes an output that has no file, and fails if it would have one were an = in its mark part of its name.
+func (o output) checkSplit() (err error) {
+	for i, c := range o.mark {
+		if p, wrong := compilePattern(o.text + "=" + o.mark[:i]); c == '=' && wrong == nil {
+			// A directory that cannot be read has no such file.
+			_ = walk(p.dir, func(path string, _ fs.DirEntry) bool {
+				if p.has(path) {
+					err = errcode.New(errcode.Invalid, `--output names the file %q, which does not exist, and not %q; write \= for an = in a file's name`, o.text, path)
+				}
+				return false
+			})
+		}
+	}
+	return err
 }
 
 // scan visits the records from a line's offset on, until visit returns false. It returns the offset of that record. If it comes

@@ -48,7 +48,7 @@ func TestWhereAnOutputIsCut(t *testing.T) {
 			continue
 		}
 		require.NoError(t, err)
-		require.Equal(t, cut{int64(strings.Index(c.text, "|")), c.proven, int64(len(text)), at.Bare, at.Beside}, at, c.mark)
+		require.Equal(t, cut{int64(strings.Index(c.text, "|")), c.proven, int64(len(text)), at.Bare, at.Beside, at.ModifiedNs, at.WholeLines}, at, c.mark)
 	}
 }
 

@@ -33,6 +33,7 @@ func (p Patterns) Flags() (words []string) {
 	add("--output-flushed", p.Flushed)
 	add("--check="+p.Checker, p.Checker != "")
 	add("--done="+p.Done, p.Done != "")
+	add("--start-from="+p.StartFrom, p.StartFrom != "")
 	add("--prune", p.Prune)
 	return words
 }

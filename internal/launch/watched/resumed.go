@@ -10,7 +10,7 @@ import (
 
 // A step shows whether a program has started over. A fixed name and the time of day do not, and the sets
 // of a program that ignores the one that it was given would push the job's work out of the store. So unless
-// some node saw a restored file read, the launch's first checkpoint holds the one before it.
+// some node saw a restored file read, the launch's first checkpoint holds the one before it for good.
 
 // resumed is what is known of whether the program continues the checkpoint.
 type resumed int
@@ -37,9 +37,13 @@ func (s *Session) sampleRestored(fetched []report) [][]string {
 	}
 	s.resumed = unasked
 	var shared []string
+	// What a set only links to, such as a mesh, is read by a program that starts over too.
+	hasOwn := slices.ContainsFunc(fetched, func(r report) bool {
+		return slices.ContainsFunc(r.Saved.Slices, func(f slice) bool { return !f.Linked && !f.Marker && !f.isLink() })
+	})
 	for i, r := range fetched {
 		for _, piece := range r.Saved.Slices {
-			if piece.isLink() || piece.Offset > 0 {
+			if piece.isLink() || piece.Offset > 0 || piece.Marker || piece.Linked && hasOwn {
 				continue
 			} else if piece.Shared && len(shared) < sampled {
 				shared = append(shared, piece.Path)

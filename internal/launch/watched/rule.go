@@ -16,6 +16,7 @@ type set struct {
 	files       map[part]int
 	proof       proof
 	step        int64
+	own, copied bool // the launch has written some file of it, and has done more than link some
 	outnumbered bool // some part has finished more files under a later label, so a purge may have begun on this set
 }
 
@@ -24,6 +25,7 @@ type proof int
 
 const (
 	unfinished proof = iota
+	passed           // a later set is finished, but has fewer files, so some rank may lag
 	marked           // its --done file exists, or it was renamed into place
 	followed         // the program has gone on to a later set
 	exited           // the program has exited with 0
@@ -31,21 +33,27 @@ const (
 
 // look returns what has a later label than the last checkpoint, oldest first.
 func (s *Session) look(ctx context.Context) (sets []set, err error) {
-	reports, err := s.askAll(ctx, list)
-	byKey := map[string]set{}
+	reports, err := s.ask(ctx, func(int) order { return order{Verb: list, Ended: s.ended} })
+	byKey, ranks := map[string]set{}, 0
 	s.behind = ""
 	for _, r := range reports {
-		s.behind = cmp.Or(s.behind, r.Behind)
+		s.behind, ranks = cmp.Or(s.behind, r.Behind), max(ranks, r.World.Size)
+		s.world.Several = s.world.Several || r.World.Several
 		for key, found := range r.Sets {
-			if byKey[key].files == nil {
-				byKey[key] = set{key: key, label: found.Label, files: map[part]int{}}
+			c := byKey[key]
+			if c.files == nil {
+				c = set{key: key, label: found.Label, files: map[part]int{}}
 			}
 			for p, count := range found.Files {
-				byKey[key].files[p] += count
+				c.files[p] += count
 			}
+			c.own, c.copied = c.own || !found.Older, c.copied || !found.Linked
+			byKey[key] = c
 		}
 	}
-	return slices.SortedFunc(maps.Values(byKey), func(a, b set) int { return cmp.Compare(a.key, b.key) }), err
+	s.world.Size = cmp.Or(ranks, s.world.Size)
+	sets = slices.SortedFunc(maps.Values(byKey), func(a, b set) int { return cmp.Compare(a.key, b.key) })
+	return sets, cmp.Or(err, checkTiles(sets))
 }
 
 // partsOf counts a pattern's parts in a set.
@@ -110,16 +118,20 @@ func (s *Session) finished(sets []set, ended bool) (all []set) {
 	}
 	for _, c := range slices.Backward(sets) {
 		c.proof = followed
-		hasMarker := c.partsOf(s.watches) > 0
+		hasMarker, mayLag := c.partsOf(s.watches) > 0, false
 		for p, count := range c.files {
 			if c.outnumbered = c.outnumbered || count < closed[p]; later[p] > 0 || hasMarker {
 				closed[p] = max(closed[p], count)
 			}
 			if p.Pattern < s.watches && later[p] < count {
 				c.proof, later[p] = unfinished, count
+				mayLag = mayLag || p.Rank == "" && s.world.Several && s.Done == ""
 			}
 		}
-		if c.proof = max(c.proof, least); s.isMarked(c) {
+		if c.proof = max(c.proof, least); c.proof == followed && mayLag {
+			c.proof = passed
+		}
+		if s.isMarked(c) {
 			c.proof = max(c.proof, marked)
 		}
 		if c.proof != unfinished && s.lacks(c) == "" {

@@ -42,6 +42,7 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		weaken func(j *trial)
 	}{
 		"the later label": {"is torn", func(j *trial) {
+			j.diesAtSave = true // or the next save would hide most torn ones
 			j.tamper = func(r *report) {
 				later := listed{Label: "999", Files: map[part]int{}}
 				for _, c := range r.Sets {
@@ -85,6 +86,7 @@ type trial struct {
 	tamper          func(*report)
 	stored, pending [modelNodes]map[string][]byte
 	resumed         int
+	diesAtSave      bool
 }
 
 var errKilled = errors.New("killed")
@@ -163,7 +165,7 @@ func (j *trial) launch(run string, ordersLeft int) (from int, flaw string, err e
 		reports = make([]report, modelNodes)
 		for _, node := range j.rand.Perm(modelNodes) {
 			// No node hears that a set is saved unless all have committed it.
-			if ordersLeft--; ordersLeft <= 0 && orderFor(node).Verb != commit {
+			if ordersLeft--; ordersLeft <= 0 && orderFor(node).Verb != commit || j.diesAtSave && orderFor(node).Verb == release {
 				return nil, errKilled
 			}
 			// The program stands still for some whole saves, and races through others.

@@ -25,13 +25,17 @@ const (
 
 // record says what a node's part of a checkpoint is.
 type record struct {
-	Version    int             `json:"version"`
-	Patterns   savedPatterns   `json:"patterns"`
-	Step       int64           `json:"step"`
-	Label      string          `json:"label"`
-	Slices     []slice         `json:"slices"`
-	Marks      map[string]mark `json:"lengths"`
-	Superseded []string        `json:"superseded,omitempty"` // the labels of the sets that --prune may not yet have deleted
+	Version    int           `json:"version"`
+	Patterns   savedPatterns `json:"patterns"`
+	Step       int64         `json:"step"`
+	Label      string        `json:"label"`
+	Slices     []slice       `json:"slices"`
+	Dirs       []string      `json:"dirs,omitempty"`    // the set's directories in this node's care
+	Began      int64         `json:"began,omitempty"`   // the step that the launch was given
+	Run        string        `json:"run,omitempty"`     // the launch
+	Foreign    bool          `json:"foreign,omitempty"` // the job did not write the set, so --prune leaves it
+	Marks      marks         `json:"lengths"`
+	Superseded []string      `json:"superseded,omitempty"` // the labels of the sets that --prune may not yet have deleted
 	Model      struct {
 		Doubt doubt `json:"habits,omitzero"`
 		Read  bool  `json:"read,omitempty"` // the launch was seen to read the set that it was given
@@ -122,7 +126,7 @@ func (w *watcher) discard() {
 func (w *watcher) commit(o order) (report, error) {
 	defer w.discard()
 	saved := record{Version: recordVersion, Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Step: o.Step, Label: o.Label,
-		Slices: w.staged.slices, Marks: w.marks, Superseded: o.Superseded}
+		Slices: w.staged.slices, Dirs: w.inspected.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Marks: w.marks, Superseded: o.Superseded}
 	saved.Model.Read = o.Read
 	text, err := json.Marshal(saved)
 	if err == nil {

@@ -1,6 +1,7 @@
 package watched
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -16,10 +17,13 @@ type sequence struct {
 	highest   map[part]string   // each part's key in those before that, since one listing may see a file and miss an earlier one
 	top       string            // the highest key that the launch has written
 	finished  string            // the highest that it has closed
+	floorNs   int64             // when the set at the floor was written
 	witnesses map[string]witness
-	touched   string      // a witness that changed before the launch wrote a set
-	behind    string      // a file of an earlier set that was written since top was begun
-	falls     []time.Time // when labels below it were written since then
+	touched   string               // a witness that changed before the launch wrote a set
+	behind    string               // a file of an earlier set that was written since top was begun
+	falls     []time.Time          // when labels below it were written since then
+	fallen    string               // the last such file
+	arrivals  map[string]witnessed // by key: files of earlier labels that have appeared, with a new time
 }
 
 // witness is one file of an earlier set.
@@ -27,6 +31,21 @@ type witness struct {
 	path string
 	stamp
 	sum uint64
+}
+
+// witnessed is such a file. It may be an old set that is being unpacked, and will get its old time back.
+type witnessed struct {
+	path string
+	stamp
+	came, changed time.Time
+	fresh         bool // the launch had written no set before it
+}
+
+func (a witnessed) err() error {
+	if a.fresh {
+		return errStartedOver(a.path)
+	}
+	return errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", backwards(a.path))
 }
 
 const resumeAdvice = "have its script start from $KEDGE_RESTORED_STEP or $KEDGE_RESTORED_SET"
@@ -44,7 +63,7 @@ func errStartedOver(path string) error {
 
 func backwards(path string) string {
 	return path + " is not saved: it was written after a set with a higher label; give each set new names, with labels that rise " +
-		"as steps and year-month-day do, or start a new job with a store of its own"
+		"as steps in plain digits and year-month-day do, or start a new job with a store of its own"
 }
 
 // follow takes a listing: its sets, and a path of each one up to the floor.
@@ -52,7 +71,8 @@ func (q *sequence) follow(sets map[string]listed, past map[string]string, floor 
 	fresh, known := q.top == "", map[string]bool{}
 	for key, c := range sets {
 		if known[key] = true; key > q.top {
-			q.top, q.behind, q.falls = key, "", nil
+			q.top, q.behind, q.falls, q.fallen = key, "", nil, ""
+			maps.DeleteFunc(q.arrivals, func(_ string, a witnessed) bool { return !a.fresh || !exists(a.path) })
 		}
 		for p := range c.Files {
 			// The higher label would make this set look finished.
@@ -62,17 +82,12 @@ func (q *sequence) follow(sets map[string]listed, past map[string]string, floor 
 		}
 	}
 	for key, path := range past {
-		// An old set that is unpacked or linked in keeps its time.
-		if known[key] = true; q.known == nil || q.known[key] || stampOf(path).ModifiedNs <= stampOf(past[floor]).ModifiedNs {
-			continue
-		} else if fresh {
-			return errStartedOver(path)
-		} else if err := q.fall(path); err != nil {
-			return err
+		if known[key] = true; q.known != nil && !q.known[key] {
+			q.arrivals[key] = witnessed{path: path, came: time.Now(), fresh: fresh}
 		}
-		q.behind = path
 	}
-	if err := q.hearWitnesses(fresh, floor); err != nil {
+	q.floorNs = cmp.Or(stampOf(past[floor]).ModifiedNs, q.floorNs)
+	if err := cmp.Or(q.hearArrivals(), q.hearWitnesses(fresh, floor)); err != nil {
 		return err
 	}
 	for key, c := range q.last {
@@ -84,8 +99,41 @@ func (q *sequence) follow(sets map[string]listed, past map[string]string, floor 
 	return nil
 }
 
+// hearArrivals forgets those that have an old time by now, and fails once the others have had long enough to get one.
+func (q *sequence) hearArrivals() error {
+	var overdue []witnessed
+	for _, key := range slices.Sorted(maps.Keys(q.arrivals)) {
+		a := q.arrivals[key]
+		if now := stampOf(a.path); now != a.stamp {
+			a.stamp, a.changed = now, time.Now()
+		}
+		switch q.arrivals[key] = a; {
+		case a.stamp != stamp{} && a.ModifiedNs <= q.floorNs:
+			delete(q.arrivals, key)
+		case a.stamp != stamp{} && a.fresh && time.Since(a.changed) > unpackWait:
+			return a.err()
+		case time.Since(a.came) > patience:
+			overdue = append(overdue, a)
+		}
+	}
+	if len(overdue) > 0 && len(q.arrivals) >= hopeless {
+		return overdue[0].err()
+	}
+	return nil
+}
+
+// arrived returns one of them that is still there.
+func (q *sequence) arrived(fresh bool) (path string) {
+	for _, a := range q.arrivals {
+		if a.fresh == fresh && a.stamp != (stamp{}) {
+			path = max(path, a.path)
+		}
+	}
+	return path
+}
+
 func (q *sequence) fall(path string) error {
-	if q.falls = append(q.falls, time.Now()); len(q.falls) >= hopeless && time.Since(q.falls[0]) > patience {
+	if q.falls, q.fallen = append(q.falls, time.Now()), path; len(q.falls) >= hopeless && time.Since(q.falls[0]) > patience {
 		return errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", backwards(path))
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/firststart"
+	"halyard.example/kedge/internal/store"
 )
 
 // Config describes one launch of a watched program.
@@ -20,6 +21,7 @@ type Config struct {
 	Patterns
 	Run      string // NAME-N, where N counts the launches
 	Store    string
+	Files    store.Store   // that store, which records the job's input if this is set
 	Ranks    int           // the program's
 	NodeWait time.Duration // for an earlier launch to close the program's files
 	Nodes    []Node
@@ -61,7 +63,9 @@ type Session struct {
 	ended           bool        // the program has exited with 0
 	shared          []string    // directories
 	step            int64       // of the newest checkpoint, or -1
-	whole           shape       // of that, or else of the starting set
+	began, lasted   int64       // the step that was restored, and how many sets the launch that saved it had written
+	world           world       // as last reported
+	whole           shape       // of the newest checkpoint, or else of the starting set
 	prunable        []string    // the labels of that checkpoint, and of the sets before it that may be left
 	ledger          ledger
 	fixed           fixed
@@ -240,31 +244,58 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	saved := cmp.Or(fetched[0].Saved, &record{Step: -1})
 	if err := s.settleDoubt(ctx, saved.Model.Doubt); err != nil {
 		return nil, err
-	} else if err := s.putBack(ctx, fetched); err != nil {
-		return nil, err
 	}
-	s.step = saved.Step
-	step, label, floor := max(saved.Step, 0), saved.Label, s.naming.key(saved.Label)
+	s.step, s.began, s.lasted = saved.Step, max(saved.Step, 0), saved.Step-saved.Began
+	step, label, floor := s.began, saved.Label, s.naming.key(saved.Label)
 	if saved.Step >= 0 {
-		files := make([][]slice, len(fetched))
-		for i, r := range fetched {
-			files[i] = r.Saved.Slices
-		}
-		s.whole, s.prunable = s.shapeOf(floor, files), append(saved.Superseded, label)
-	} else if label, floor, err = s.findStart(ctx); err != nil {
-		return nil, err
-	} else if s.naming == byStep {
+		err = s.resume(ctx, fetched)
+	} else if label, floor, err = s.start(ctx, fetched); s.naming == byStep {
 		step, _ = strconv.ParseInt(label, 10, 64) // 0 for none
+	}
+	if err != nil {
+		return nil, err
 	}
 	samples := s.sampleRestored(fetched)
 	observing, err := s.ask(ctx, func(i int) order { return order{Verb: observe, Key: floor, Paths: samples[i]} })
 	if err == nil {
-		s.fixed.saved, err = s.present(observing)
+		s.fixed.saved, s.fixed.savedAt, err = s.present(observing)
 	}
 	if saved.Step < 0 && s.fixed.saved != (stamp{}) {
 		s.sayStart("named " + s.fixedName())
 	}
-	return []string{runVariable + "=" + s.Run, fmt.Sprint("KEDGE_RESTORED_STEP=", step), "KEDGE_RESTORED_SET=" + label}, err
+	return []string{runVariable + "=" + s.Run, fmt.Sprint("KEDGE_RESTORED_STEP=", step), "KEDGE_RESTORED_SET=" + label, storeVariable + "=" + s.Store}, err
+}
+
+// resume puts a checkpoint back. The files of a pattern that has been added since must still be there.
+func (s *Session) resume(ctx context.Context, fetched []report) error {
+	saved, files := fetched[0].Saved, make([][]slice, len(fetched))
+	for i, r := range fetched {
+		files[i] = r.Saved.Slices
+	}
+	key := s.naming.key(saved.Label)
+	if s.whole, s.prunable = s.shapeOf(key, files), saved.Superseded; !saved.Foreign {
+		s.prunable = append(s.prunable, saved.Label)
+	}
+	if err := s.putBack(ctx, fetched, ""); err != nil || s.naming == byRename {
+		return err
+	}
+	for i, p := range s.restart[:s.watches] {
+		ofPattern := func(q part) bool { return q.Pattern == i }
+		if slices.ContainsFunc(s.whole.parts(), ofPattern) || slices.Contains(saved.Patterns.Restart, s.Restart[i]) {
+			continue
+		}
+		_, err := s.look(ctx)
+		if err == nil {
+			s.whole, err = s.weigh(ctx, key)
+		}
+		if err != nil {
+			return err
+		} else if !slices.ContainsFunc(s.whole.parts(), ofPattern) {
+			return errcode.New(errcode.Mismatch, "the checkpoint was saved without --watch %q, and its set %s has no such file; bring that, or start from the set's files with a new store", p.text, saved.Label)
+		}
+		s.Say(fmt.Sprintf("the checkpoint was saved without --watch %q, so those files of the set %s are taken as they are", p.text, saved.Label))
+	}
+	return nil
 }
 
 func (s *Session) findShared(fetched []report) error {
@@ -284,7 +315,7 @@ func (s *Session) findShared(fetched []report) error {
 	return nil
 }
 
-func (s *Session) putBack(ctx context.Context, fetched []report) error {
+func (s *Session) putBack(ctx context.Context, fetched []report, brought string) error {
 	differs := map[located]bool{}
 	for i, r := range fetched {
 		for _, path := range r.Differing {
@@ -306,7 +337,7 @@ func (s *Session) putBack(ctx context.Context, fetched []report) error {
 		}
 	}
 	_, err := s.ask(ctx, func(i int) order {
-		return order{Verb: prepare, Shared: s.shared, Paths: sorted(inPlace[i]), Slices: toMake[i]}
+		return order{Verb: prepare, Shared: s.shared, Brought: brought, Paths: sorted(inPlace[i]), Slices: toMake[i]}
 	})
 	if err != nil || len(differs) == 0 {
 		return err

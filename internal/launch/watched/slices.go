@@ -1,6 +1,7 @@
 package watched
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -41,7 +42,7 @@ const sliceUnit = 64 << 10
 
 // savedName is a slice's name in the checkpoint, and so in an export. Its offset sorts as text.
 func (s slice) savedName() string {
-	name := strings.ReplaceAll(strings.ReplaceAll(s.Path, "%", "%25"), "../", "%2E%2E/")
+	name := strings.ReplaceAll(strings.ReplaceAll(cmp.Or(s.savedAs, s.Path), "%", "%25"), "../", "%2E%2E/")
 	if filepath.IsAbs(name) {
 		name = "%2F" + name[1:]
 	}

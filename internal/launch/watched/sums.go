@@ -7,7 +7,7 @@ import (
 
 // A mark's running sum lets a restore check more than the two ends of an output.
 
-// summedPerSet bounds what a node reads of its outputs for each set, which waits for that. It may read as much again for its recounts.
+// summedPerSet bounds what a node reads for its recounts at each set, which waits for that and for the sum of all new bytes.
 const summedPerSet = 1 << 30
 
 // recount sums an output anew from its start, since a sum that is only carried on would not show a change in the middle.

@@ -4,21 +4,26 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rights"
 )
 
 // A checkpoint may have been imported from anybody, so its names and links decide nothing about where a restore writes.
 
 // private is the mode of each directory that Kedge makes. The program's own may have been all that hid its files.
-const private = 0o700
+const private = rights.PrivateDir
 
 // isPlain reports whether a path is a restart file's as it is spelled, and not only once it is cleaned.
-func (m matcher) isPlain(path string) bool { return filepath.Clean(path) == path && m.isRestart(path) }
+func (m matcher) isPlain(path string) bool {
+	return filepath.Clean(path) == path && (m.isRestart(path) || m.isMarker(path))
+}
 
 // checkNames refuses a record that no watcher of these patterns could have written.
 func (m matcher) checkNames(saved *record) error {
@@ -27,13 +32,16 @@ func (m matcher) checkNames(saved *record) error {
 	}
 	files := map[string]bool{}
 	for _, s := range saved.Slices {
-		if files[s.Path] = true; !m.isRestart(s.Path) {
+		if files[s.Path] = true; !m.isRestart(s.Path) && !m.isMarker(s.Path) {
 			return errcode.New(errcode.Mismatch, "the checkpoint holds %s, which no --watch names; give the patterns that it was saved with", s.Path)
 		} else if !m.isPlain(s.Path) {
 			return forged(s.Path)
 		}
 	}
-	for path := range files {
+	for _, path := range slices.AppendSeq(slices.Clone(saved.Dirs), maps.Keys(files)) {
+		if !m.isPlain(path) {
+			return forged(path)
+		}
 		for dir := filepath.Dir(path); m.isRestart(dir); dir = filepath.Dir(dir) {
 			if files[dir] {
 				return forged(path)

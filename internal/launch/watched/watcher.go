@@ -12,6 +12,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rights"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/launch/firststart"
 )
@@ -19,33 +20,37 @@ import (
 // watcher carries out a Session's orders on one node.
 type watcher struct {
 	greeting
-	matcher   matcher
-	k         keeper
-	connect   func(client.Options) (keeper, error)
-	processes func() []string // the program's on this node, as directories in /proc
-	vacate    func() error    // returns once no process can write to the files
-	shared    []string
-	news      chan struct{} // a file has been renamed
-	lister    *lister
-	poll      <-chan time.Time     // nil until the program may start
-	told      time.Time            // of the lister's last change that the Session knows of
-	renames   *renames             // to a fixed name
-	overlaps  *overlaps            // nil if a marker or a rename says when a set is finished
-	present   stamp                // of the file with that name, at the last poll
-	readers   events               // of the restored files
-	saved     *record              // that was restored
-	given     map[identity]bool    // those of its files that are watched for a reader
-	first     []*firststart.Keeper // of the start notes, until a set is saved
-	signing   chan struct{}        // is full while a watcher that leaves is ending those
-	begunAnew []string             // the outputs that an earlier launch wrote over, while there is no checkpoint
-	inspected inspection
-	verdicts  map[string]verdict  // by key
-	searches  map[string]searches // by output
-	staged    staging
-	last      savedSet
-	marks     map[string]mark // of the outputs in this node's care, at the last set
-	marked    map[string]stamp
-	recounts  map[string]recount
+	matcher    matcher
+	k          keeper
+	connect    func(client.Options) (keeper, error)
+	processes  func() []string // the program's on this node, as directories in /proc
+	vacate     func() error    // returns once no process can write to the files
+	shared     []string
+	news       chan struct{} // a file has been renamed
+	lister     *lister
+	poll       <-chan time.Time     // nil until the program may start
+	told       time.Time            // of the lister's last change that the Session knows of
+	renames    *renames             // to a fixed name
+	overlaps   *overlaps            // nil if a marker or a rename says when a set is finished
+	present    stamp                // of the file with that name, at the last poll
+	readers    events               // of the restored files
+	saved      *record              // that was restored
+	given      map[identity]bool    // those of its files that are watched for a reader
+	first      []*firststart.Keeper // of the start notes, until a set is saved
+	signing    chan struct{}        // is full while a watcher that leaves is ending those
+	begunAnew  []string             // the outputs that an earlier launch wrote over, while there is no checkpoint
+	brought    string               // a restart file that the user has brought to any node, while there is none
+	trials     trials
+	observing  bool           // the program may have started
+	sizeLimits map[int64]bool // of its processes
+	inspected  inspection
+	verdicts   map[string]verdict  // by key
+	searches   map[string]searches // by output
+	staged     staging
+	last       savedSet
+	marks      map[string]mark // of the outputs in this node's care, at the last set
+	marked     map[string]stamp
+	recounts   map[string]recount
 }
 
 // keeper is what a watcher needs of the client library.
@@ -65,7 +70,7 @@ type keeper interface {
 }
 
 func newWatcher() *watcher {
-	w := &watcher{news: make(chan struct{}, 1), signing: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}}
+	w := &watcher{news: make(chan struct{}, 1), signing: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}, sizeLimits: map[int64]bool{}}
 	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
 	w.processes = func() []string { return processesOf(w.Run) }
 	w.vacate = w.awaitLeavers
@@ -170,12 +175,16 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		for _, s := range o.Slices {
 			err = cmp.Or(err, w.publish(s))
 		}
+	case takeStock:
+		return w.takeStock(o.Shared)
+	case weigh:
+		return w.weigh(o.Key)
 	case settle:
-		return w.settle(o.Key)
+		return w.settle(o.Key, o.Certain)
 	case observe:
 		return w.observe(o.Key, o.Paths)
 	case list:
-		return w.list()
+		return w.list(o.Ended)
 	case recall:
 		r.Read = w.sawReader()
 	case inspect:
@@ -214,9 +223,11 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 }
 
 func (w *watcher) observe(floor string, restored []string) (r report, err error) {
+	at := w.momentOf() // before a read would count as the program's
+	w.observing = true
 	w.removeSigns()
 	sizes, err := w.ownOutputs()
-	if err = cmp.Or(err, w.dropRestored(), w.awaitReader(restored)); err != nil {
+	if err = cmp.Or(err, w.readClocks(), w.dropRestored(), w.awaitReader(restored)); err != nil {
 		return r, err
 	}
 	for path, bytes := range sizes {
@@ -226,12 +237,13 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	l := w.lister
 	l.start, l.strays, l.changed = floor, map[string]bool{}, time.Now()
 	if w.matcher.naming != byRename {
-		l.sequence = sequence{highest: map[part]string{}, witnesses: map[string]witness{}}
+		l.sequence = sequence{highest: map[part]string{}, witnesses: map[string]witness{}, arrivals: map[string]witnessed{}}
 		if err = l.release(floor); err == nil && w.Done == "" {
 			w.overlaps, err = hearOverlaps(w.matcher, floor, w.cares)
 		}
 	} else if w.renames, err = hearRenames(w.matcher.fixedName(), w.news); err == nil {
 		r.Version, err = w.version()
+		r.Version.At = at
 	}
 	if err == nil && len(l.own) > 0 {
 		_, err = w.lookAround()
@@ -239,13 +251,43 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	return r, err
 }
 
-func (w *watcher) list() (r report, err error) {
+// readClocks notes the time in each directory in this node's care, since a file server has a clock of its own.
+func (w *watcher) readClocks() (err error) {
+	w.lister.beganNs = map[string]int64{}
+	for _, dir := range w.lister.own {
+		probe := w.sign(dir) + ".clock"
+		err = cmp.Or(err, os.WriteFile(probe, nil, rights.PrivateFile))
+		w.lister.beganNs[dir] = stampOf(probe).ModifiedNs
+		os.Remove(probe) // the next launch clears what is left
+	}
+	return err
+}
+
+// list takes ended once the program has exited with 0.
+func (w *watcher) list(ended bool) (r report, err error) {
 	if w.matcher.naming == byRename {
 		r.Version, err = w.version()
 		return r, err
 	}
-	err = cmp.Or(w.lister.list(), w.last.check())
-	return report{Sets: w.lister.sets, Behind: w.lister.sequence.behind, Touched: w.lister.sequence.touched}, err
+	l, q := w.lister, &w.lister.sequence
+	if err := l.list(); err != nil {
+		return r, err
+	}
+	l.date()
+	r = report{Sets: l.sets, Behind: cmp.Or(q.behind, q.arrived(false)), Touched: q.touched}
+	if w.observing && l.floor == l.start {
+		r.World = worldOf(w.processes())
+	}
+	if early := q.arrived(true); ended && early != "" {
+		return r, errStartedOver(early)
+	} else if ended {
+		if w.Done == "" { // which lets a program finish a set late
+			r.Behind = cmp.Or(r.Behind, q.fallen)
+		}
+		r.Notes, err = w.trials.judgeRestored()
+		w.trials.dropSpares()
+	}
+	return r, cmp.Or(err, w.last.check(ended && q.top == l.floor))
 }
 
 // release forgets what concerns the sets before the one that was saved.

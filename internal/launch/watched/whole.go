@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/launch/complete"
 )
 
 // A program may give a set up half written, and go on. So a finished set must also be like one that is known to be whole, or pass --check.
@@ -44,6 +43,20 @@ func (sh shape) bytes() (total int64) {
 	return total
 }
 
+func (sh shape) files() (count int) {
+	for _, files := range sh {
+		count += len(files)
+	}
+	return count
+}
+
+func filled(files []slice) (variables int) {
+	for _, f := range files {
+		variables += f.Filled
+	}
+	return variables
+}
+
 func (sh shape) parts() []part {
 	return slices.SortedFunc(maps.Keys(sh), func(a, b part) int {
 		return cmp.Or(a.Pattern-b.Pattern, cmp.Compare(a.Rank, b.Rank), a.Node-b.Node)
@@ -69,6 +82,9 @@ func (s *Session) differences(own, like shape) (less, more string) {
 				note(f.Bytes-had, fmt.Sprintf("%s has %d bytes, and not %d", f.Path, f.Bytes, had))
 			}
 		}
+		if has, had := filled(own[p]), filled(like[p]); has < had {
+			note(-1, fmt.Sprintf("%s has the values of %d variables, and not of %d", s.title(p), has, had))
+		}
 	}
 	return less, more
 }
@@ -89,6 +105,16 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 		// A program may fill one set while it begins the next, and a rank's death closes its files too.
 		return objection{why: "it has no " + s.Done + " yet, or not from every rank or node; if the program does not write and keep those, leave --done out"}, nil
 	}
+	if !c.copied {
+		return objection{why: "the job has only linked it in", kind: harmless}, nil
+	} else if c.proof == passed {
+		return objection{why: "no later set has as many files, so some rank may still be writing it; if each rank has its own, put {rank} in the pattern"}, nil
+	}
+	for i, p := range s.restart[:s.watches] {
+		if ranks := c.partsOf(i); p.hasRank() && ranks < s.world.Size && s.whole == nil && c.proof != exited {
+			return objection{why: fmt.Sprintf("it has %s from %d of the program's %d ranks; if only some write, put * for {rank}", p.text, ranks, s.world.Size)}, nil
+		}
+	}
 	own := s.shapeOf(c.key, files)
 	// The listing that proved the set finished may have missed some of its files.
 	for _, p := range slices.AppendSeq(own.parts(), maps.Keys(c.files)) {
@@ -98,15 +124,15 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 	}
 	if s.whole == nil && c.outnumbered {
 		return objection{why: "a later set has more files", kind: gone}, nil
-	} else if s.Checker != "" {
-		return s.judgeByCheck(ctx, own)
 	}
 	like, whose := s.whole, "the last whole set"
 	if like == nil {
 		s.ledger.entries[c.key].shape = own
-		like, whose = s.ledger.largestBefore(c.key), "an earlier set"
+		like, whose = s.ledger.largestBefore(c.key, s.Checker != ""), "an earlier set"
 	}
-	if like == nil && c.proof != exited {
+	if s.Checker != "" {
+		return s.judgeByCheck(ctx, own, like, whose)
+	} else if like == nil && c.proof != exited {
 		return objection{why: "only the next can show that its sizes are those of a whole set; --check would save it", kind: harmless}, nil
 	} else if like == nil && !s.ledger.isNewest(c.key) {
 		return objection{why: "no other set has its sizes", kind: harmless}, nil
@@ -124,7 +150,9 @@ func (s *Session) judgeBySizes(ctx context.Context, label string, own, like shap
 	reports, err := s.askAll(ctx, check) // only for its name
 	checker := "COMMAND"
 	for _, r := range reports {
-		checker = cmp.Or(r.Checker, checker)
+		if own.bytes() != like.bytes() {
+			checker = cmp.Or(r.Checker, checker)
+		}
 	}
 	why := fmt.Sprintf("%s as in %s; if whole sets differ so, give --check %s", cmp.Or(more, less), whose, checker)
 	if err == nil && more != "" && s.whole != nil {
@@ -136,13 +164,13 @@ func (s *Session) judgeBySizes(ctx context.Context, label string, own, like shap
 
 // judgeByCheck has the watchers check the files that they last inspected.
 // A built-in check cannot notice a missing file, and no check runs for a rank or node that has none.
-func (s *Session) judgeByCheck(ctx context.Context, own shape) (objection, error) {
-	needed := maps.Clone(s.whole)
-	if !slices.Contains(complete.Names(), s.Checker) {
+func (s *Session) judgeByCheck(ctx context.Context, own, like shape, whose string) (objection, error) {
+	needed := maps.Clone(like)
+	if s.hasCommand() {
 		maps.DeleteFunc(needed, func(p part, _ []slice) bool { return own[p] != nil })
 	}
 	if less, _ := s.differences(own, needed); less != "" {
-		return objection{why: less + " as in the last checkpoint; if whole sets differ so, give a command as --check, or use a new store", kind: short}, nil
+		return objection{why: less + " as in " + whose + "; if whole sets differ so, give a command as --check, or use a new store", kind: short}, nil
 	}
 	reports, err := s.askAll(ctx, check)
 	return s.objections(reports), err

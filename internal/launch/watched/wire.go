@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rights"
 	"halyard.example/kedge/internal/launch/firststart"
 )
 
@@ -23,10 +25,12 @@ type verb int
 const (
 	begin     verb = iota // connect, and mark the directories
 	fetch                 // restore the checkpoint, and compare it with the directories
+	takeStock             // with no checkpoint: say whether the user has brought restart files
 	prepare               // put aside what does not belong, and cut the outputs
 	fill                  // write the slices of the files that are missing
 	publish               // give those files their names
-	settle                // with no checkpoint: put aside what is later than the starting set
+	weigh                 // with no checkpoint: describe a set that is there
+	settle                // and put aside what is later than the starting set
 	observe               // start to watch
 	list                  // say which sets there are
 	recall                // say whether a restored file has been read
@@ -47,9 +51,13 @@ const (
 type order struct {
 	Verb       verb
 	Greeting   greeting         // begin
-	Shared     []string         // prepare: the directories that every node sees
+	Shared     []string         // takeStock and prepare: the directories that every node sees
+	Brought    string           // prepare: as in any node's report
+	Certain    bool             // settle: the job is known to start from that set
+	Foreign    bool             // commit: the launch has only brought the set in
+	Began      int64            // commit: the step that the launch was given
 	Key        string           // of the set that the order is about
-	Ended      bool             // the inspections: the program has exited with 0
+	Ended      bool             // list and the inspections: the program has exited with 0
 	Label      string           // commit
 	Step       int64            // commit
 	Hold       string           // commit: why the checkpoint before it must be pinned
@@ -83,13 +91,15 @@ type report struct {
 	Sees      []string // fetch: the directories in which it found the first node's sign
 	Saved     *record  // fetch: nil if the job has no checkpoint
 	Differing []string // fetch: files that are not in place as they were saved
+	Brought   string   // takeStock: a restart file that the user has brought since the last run
 
 	Sets    map[string]listed // list: by key
 	Version version           // observe and list: of a fixed name
 	Behind  string            // list: a file of an earlier set that was written after the highest was begun
 	Touched string            // or one that changed before the launch wrote any set
+	World   world             // list: until the launch has saved
 	Read    bool              // recall
-	Files   []slice           // settle and the inspections: those in its care, whole
+	Files   []slice           // weigh and the inspections: those in its care, whole
 	Checker string            // check: the one that ran
 	Cuts    map[string]cut    // search: of the outputs in its care
 	Newest  string            // lookOut: a file
@@ -101,18 +111,27 @@ type report struct {
 
 // slice is some or all of a file.
 type slice struct {
-	Path       string      `json:"path"`
-	Offset     int64       `json:"offset"`
-	Length     int64       `json:"length"`
-	Bytes      int64       `json:"bytes"` // of the whole file
-	Shared     bool        `json:"shared"`
-	Mode       fs.FileMode `json:"mode"`
-	ModifiedNs int64       `json:"modified_ns"`
-	Inode      uint64      `json:"-"`
-	Text       string      `json:"-"` // all that a link holds
+	Path       string          `json:"path"`
+	Offset     int64           `json:"offset"`
+	Length     int64           `json:"length"`
+	Bytes      int64           `json:"bytes"` // of the whole file
+	Shared     bool            `json:"shared"`
+	Mode       fs.FileMode     `json:"mode"`
+	ModifiedNs int64           `json:"modified_ns"`
+	Holders    *rights.Holders `json:"holders,omitempty"`
+	Marker     bool            `json:"marker,omitempty"` // only --done names it
+	Linked     bool            `json:"linked,omitempty"` // it was reached through a link in the set
+	Filled     int             `json:"filled,omitempty"` // how many variables it has values for, in a format that tells
+	Inode      uint64          `json:"-"`
+	Text       string          `json:"-"` // all that a link holds
+	At         moment          `json:"-"` // of a fixed name
+
+	savedAs string // the Path in a restored record, which may have been spelled otherwise
 }
 
 func (s slice) isLink() bool { return s.Mode&fs.ModeSymlink != 0 }
+
+func alike(a, b []slice) bool { return len(a)+len(b) == 0 || reflect.DeepEqual(a, b) }
 
 func (s slice) stamp() stamp { return stamp{s.Inode, s.Bytes, s.ModifiedNs} }
 

@@ -2,6 +2,7 @@
 # A watched job resumes from set 3. Before it has written a set, the user unpacks set 2 in place, which takes a while.
 # Wrong: the file has a new time until gunzip puts the old one back, so Kedge ends the job as one that has started over.
 # Right: the job goes on. With CONTROL=1 the set is unpacked under another name, and renamed.
+# Takes about 205 s
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
 job() { "$K" run --dir "$T/k" --ranks 1 --watch 'r.{step}' -- bash -ec "$1" </dev/null >log 2>&1; }

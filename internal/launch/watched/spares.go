@@ -1,0 +1,167 @@
+package watched
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rights"
+	"halyard.example/kedge/internal/base/vfs"
+)
+
+// A program that resumes may empty an output as it opens it, or go on with another record than the restore cut first.
+// So each restored output is on trial until the launch's first save, and its saved rows have a spare copy meanwhile.
+
+// trials has the outputs in one node's care that are still on trial.
+type trials struct {
+	node     *watcher
+	restored map[string]restoredOutput
+}
+
+// restoredOutput is such an output.
+type restoredOutput struct {
+	mark
+	real    string   // the file, with no links
+	first   string   // the label of the first record that was cut
+	further []string // the keys of those after it
+}
+
+// spareOf returns the name of the spare copy of an output that is no link.
+func spareOf(real string) string {
+	return filepath.Join(filepath.Dir(real), fmt.Sprintf(".kedge-spare-%08x-%.50s", uint32(xxh3.HashString(filepath.Base(real))), filepath.Base(real)))
+}
+
+// mendOutputs puts a spare copy in the place of each output that an earlier launch has spoilt, and notes the records that are about to be cut.
+func (t *trials) mendOutputs(key string) (notes []string, err error) {
+	const remembered = 1 << 12
+	t.restored = map[string]restoredOutput{}
+	for path, m := range t.node.saved.Marks {
+		if m.Bytes < 0 || !t.node.matcher.isOutput(path) {
+			continue
+		}
+		o := restoredOutput{mark: m}
+		if o.real, err = vfs.Real(path); err != nil {
+			return notes, err
+		}
+		if m.describes(spareOf(o.real)) && !m.describes(path) {
+			spoilt := where([]string{o.real}, exists)
+			moved, err := t.node.moveAside(map[string][]string{"": spoilt})
+			if err = cmp.Or(err, t.node.checkCurrent()); err != nil {
+				return notes, err
+			} else if err := os.Rename(spareOf(o.real), o.real); err != nil {
+				return notes, err
+			}
+			notes = append(append(notes, moved...), "put back the saved rows of "+path+", which an earlier launch did not keep")
+		}
+		// The rewind reports a file that cannot be read.
+		_, _ = t.node.eachRecord(path, m.Bytes, func(found, label string) bool {
+			if found > key && o.first == "" {
+				o.first = label
+			} else if found > max(key, t.node.matcher.naming.key(o.first)) && !slices.Contains(o.further[max(len(o.further)-1, 0):], found) {
+				o.further = append(o.further, found)
+			}
+			return len(o.further) < remembered
+		})
+		t.restored[path] = o
+	}
+	return notes, nil
+}
+
+// keepSpares follows the rewind. From then on, the launch's marks go on from the checkpoint's.
+func (t *trials) keepSpares() (notes []string, err error) {
+	t.node.marks, t.node.marked = map[string]mark{}, map[string]stamp{}
+	for _, path := range slices.Sorted(maps.Keys(t.restored)) {
+		o := t.restored[path]
+		if o.Bytes == 0 {
+			continue
+		} else if !o.describes(path) {
+			notes = append(notes, fmt.Sprintf("found the output %s moved away, so it begins anew without the %d bytes that the checkpoint counts", path, o.Bytes))
+			delete(t.restored, path)
+			continue
+		}
+		t.node.marks[path], t.node.marked[path] = o.mark, stampOf(path)
+		if err := t.copySpare(o); err != nil {
+			return notes, fmt.Errorf("keep a copy of the saved rows of %s: %w; make room for %d bytes beside it", path, err, o.Bytes)
+		}
+	}
+	return notes, nil
+}
+
+func (t *trials) copySpare(o restoredOutput) error {
+	from, info, err := open(o.real)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	holders, err := rights.Of(o.real, info)
+	if err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(filepath.Dir(o.real))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	spare := filepath.Base(spareOf(o.real))
+	to, err := rights.Create(root, t.node.unfinished(spare))
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(to, from, o.Bytes)
+	if err = cmp.Or(err, rights.Grant(root, t.node.unfinished(spare), info.Mode(), holders), to.Sync(), to.Close(), t.node.checkCurrent()); err != nil {
+		return errors.Join(err, root.Remove(t.node.unfinished(spare)))
+	}
+	return cmp.Or(root.Rename(t.node.unfinished(spare), spare), vfs.Sync(root.Name()))
+}
+
+// judgeRestored ends the trial of the outputs that pass it. One that has no new record yet may still be opened, so its trial goes on.
+func (t *trials) judgeRestored() (notes []string, err error) {
+	for _, path := range slices.Sorted(maps.Keys(t.restored)) {
+		o := t.restored[path]
+		if refresh(path); o.Bytes > 0 && stampOf(path) == t.node.marked[path] {
+			continue
+		} else if o.Bytes > 0 && !o.describes(path) {
+			if stampOf(path).Inode == t.node.marked[path].Inode {
+				return nil, errcode.New(errcode.Unsafe, "the program did not keep the saved rows of %s when it resumed, and the next launch puts them back; "+
+					"have it append to that file, or leave it out of --output", path)
+			}
+			moved, err := t.node.moveAside(map[string][]string{"": {spareOf(o.real)}})
+			if err != nil {
+				return nil, err
+			}
+			notes = append(append(notes, "found that the job has moved or replaced "+path+", and kept a copy of its saved rows"), moved...)
+			delete(t.restored, path)
+			continue
+		}
+		_, label, err := t.node.laterRecord(path, t.node.lister.start, o.Bytes)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		} else if slices.Contains(o.further, t.node.matcher.naming.key(label)) {
+			return nil, errcode.New(errcode.Unsafe, "the restore cut %s at its record of %s, but the program went on with that of %s, and the rows between are now only in a cut; "+
+				"have the mark match a label in the sets' units, or run again if you have made it write less often", path, o.first, label)
+		} else if label != "" {
+			os.Remove(spareOf(o.real)) // or the next launch replaces it
+			delete(t.restored, path)
+		}
+	}
+	return notes, nil
+}
+
+// dropSpares deletes the copies that the program, which has exited, has left no need for.
+func (t *trials) dropSpares() {
+	for path, o := range t.restored {
+		if o.describes(path) {
+			os.Remove(spareOf(o.real))
+		}
+	}
+	t.restored = nil
+}

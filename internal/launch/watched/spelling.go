@@ -1,0 +1,94 @@
+package watched
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/base/vfs"
+)
+
+// Paths are compared as text, so each fixed directory has one spelling: that of the first pattern that names it.
+
+// cleanPattern is filepath.Clean, unless that would take a link and a ".." for nothing.
+func cleanPattern(text string) string {
+	dir, _ := filepath.Split(text[:strings.IndexAny(text+"*", "*?{}")])
+	if slices.Contains(strings.Split(dir, "/"), "..") && !samePlace(dir, filepath.Clean(dir)) {
+		if full, err := vfs.Abs(dir); err == nil {
+			return filepath.Join(full, text[len(dir):])
+		}
+	}
+	return filepath.Clean(text)
+}
+
+func samePlace(a, b string) bool {
+	if a == b {
+		return true
+	}
+	realA, unknownA := vfs.Real(a)
+	realB, unknownB := vfs.Real(b)
+	return unknownA == nil && unknownB == nil && realA == realB
+}
+
+// spelling returns the name that a directory has among the patterns.
+func (m matcher) spelling(dir string) string {
+	dirs := m.dirs()
+	if i := slices.IndexFunc(dirs, func(known string) bool { return samePlace(known, dir) }); i >= 0 {
+		return dirs[i]
+	}
+	return dir
+}
+
+// respell returns a pattern in that spelling.
+func (m matcher) respell(p pattern) pattern {
+	if dir := m.spelling(p.dir); dir != p.dir {
+		p.text, p.dir = moved(cleanPattern(p.text), p.dir, dir), dir
+	}
+	return p
+}
+
+// moved returns the name below to of a path below from.
+func moved(path, from, to string) string {
+	below, _ := filepath.Rel(from, path)
+	return filepath.Join(to, below)
+}
+
+// respell gives a record's paths the spelling of the launch's patterns. It leaves those that checkNames refuses.
+func (r *record) respell(m matcher) {
+	spellings := map[string]string{}
+	patterns := compileAll(slices.Concat(r.Patterns.Restart, r.Patterns.Output))
+	for _, p := range patterns {
+		spellings[p.dir] = m.spelling(p.dir)
+	}
+	respelled := func(path string) string {
+		for _, p := range patterns {
+			if n, _ := p.match(path); n.whole && filepath.Clean(path) == path {
+				return moved(path, p.dir, spellings[p.dir])
+			}
+		}
+		return path
+	}
+	for i, s := range r.Slices {
+		r.Slices[i].savedAs, r.Slices[i].Path = s.Path, respelled(s.Path)
+	}
+	for i, dir := range r.Dirs {
+		r.Dirs[i] = respelled(dir)
+	}
+	all := marks{}
+	for path, at := range r.Marks {
+		all[respelled(path)] = at
+	}
+	r.Marks = all
+}
+
+// behind returns what a link in a set leads to, as the patterns would spell it.
+func (m matcher) behind(link string) (n name) {
+	target, err := vfs.Real(link)
+	near, _ := m.linkAbove(link, false)
+	for _, dir := range append(m.dirs(), near) {
+		if real, unknown := vfs.Real(dir); err == nil && unknown == nil && n.key == "" && strings.HasPrefix(target, strings.TrimSuffix(real, "/")+"/") {
+			n, _ = m.parse(moved(target, real, dir))
+		}
+	}
+	return n
+}
