@@ -37,11 +37,22 @@ func DeleteOutputSpare(name string) error {
 	return errorOf(C.kdg_delete_spare(s.add(name), &text[0]), &text[0])
 }
 
-// OutputEpoch returns the highest epoch that may have an output, or 0. It serves `kedge run`, and may change in any release.
-func OutputEpoch(name string) uint64 {
+// OutputEpoch returns the highest epoch that may have an output, or 0, and whether only another store's job has stamped it.
+// store is 0 if it is not known.
+func OutputEpoch(name string, store uint64) (epoch uint64, foreign bool) {
 	var s cStrings
 	defer s.free()
-	return uint64(C.kdg_output_epoch(s.add(name)))
+	var others C.bool
+	epoch = uint64(C.kdg_output_epoch(s.add(name), C.uint64_t(store), &others))
+	return epoch, bool(others)
+}
+
+// CutAbandonedOutput empties an output that was begun after the checkpoint which the run has restored, unless the run has it.
+func CutAbandonedOutput(name, run string, restored uint64) error {
+	var s cStrings
+	defer s.free()
+	var text [C.KEDGE_ERROR_BYTES]C.char
+	return errorOf(C.kdg_cut_abandoned(s.add(name), s.add(run), C.uint64_t(restored), &text[0]), &text[0])
 }
 
 // IsStrangers reports whether a file belongs to another user, even on a mount that shows this one under another ID.

@@ -43,6 +43,8 @@
 #include "c/outputs/berth.c"
 #include "c/outputs/closer.c"
 #include "c/outputs/feed.c"
+#include "c/outputs/fill.c"
+#include "c/outputs/finished.c"
 #include "c/outputs/flush.c"
 #include "c/outputs/former.c"
 #include "c/outputs/given.c"

@@ -9,6 +9,10 @@ So this time a model wrote the rules down first, and then made both kinds of out
 3. **No file loses its last name until another has its bytes,** and no such step rests on what a cache says of a name. (`versions.c`, `moor.c`, `aside.c`)
 4. **A checkpoint counts only rows that it can answer for.** None may wait in a buffer or go to another file, and all are synced. A job ends with 0 only if its last rows have joined the rest. (`flush.c`, `feed.c`, `survey.c`)
 5. **Nothing beside an output is more open than the output.** Kedge believes nothing there that is another user's. (`access.c`)
+6. **A resumed run knows what an unbroken one does.** Each checkpoint holds the marks of the outputs that the job has finished. (`finished.c`, `fill.c`)
+7. **Only an output's own job moves it.** Its stamp names the store and the epoch. Whatever has another stamp, or none, is changed only on the store's word, and only if the job itself names it. (`stamp.c`)
+
+`TestSavedRowsOutliveAnyMeddlingWithTheirName` tries rules 1 to 4 on both kinds, with seeded moves, deletions, replacements, second runs and thawed ranks.
 
 ## A missing file
 A missing file used to mean "the user has moved it away, so begin a new one". A deleting start-up routine, a model's own archiving, a missing mount and a stale cache all look the same.
@@ -39,6 +43,23 @@ Under LLVM's library every stream is in doubt, and needs `kedge_output_flushed`.
 gfortran's garbled file was first thought to be too long, and a check for equal lengths was built. It did not help. A trace showed that after `ENOSPC` the library drops its buffer and seeks past the gap, so the length was exactly right (38,893 bytes), with about 4,100 zeros inside.
 The clerk now looks for such a run in a formatted unit's new bytes. An unformatted unit may hold zeros, and `SEEK_HOLE` would take ZFS's compressed zeros for a gap, so that kind is not checked.
 
+## Finished outputs
+| Where their marks could lie | Why not |
+|---|---|
+| A region each, as for live outputs | Monthly files on 100 ranks would pass the atlas's 4,096 arrays in the fourth year, and bind the job to its layout. |
+| Beside the file | That cannot tell which branch of a rollback finished it. |
+| **One region for each rank** | It adds one array for each rank that has withdrawn an output. On fewer ranks, each takes over some of the others' lists. |
+
+A finished file is the user's, to compress, move or edit. So a restore brings it back only if Kedge's list of cuts has changed since and the file lacks its rows, or if a later run has left it as a link.
+The mark is taken again at the next checkpoint call, since other ranks may have added to the file after this one left. Only the first MiB of a finished file's last rows is summed in full.
+
+An output that only lost work has written is in no checkpoint, so no rank can know of it. `kedge run` has it on its roll, but cannot tell it from a finished one by that.
+So the stamp has the ID of a checkpoint that was saved before the output began. If the launch has restored that one or an older one, and has not named the output, its rows become a cut. Without `kedge run`, or without attributes, they stay.
+
+## Whose output it is
+The agent gives the ranks a hash of the store's identity. The store's path would not do, since a moved job's neighbour may have a store at the old path.
+A copy of a store has the same identity, so a job there can still take such a neighbour's file, and rule 4 then costs the neighbour a launch. The same goes for a second `kedge run` of one job.
+
 ## Rights
 A spare that followed its output's rights would miss a `chmod` between two runs, so it is always 0600. An output that comes back from its spare alone is 0600 too.
 A run's directory is closed until its file has its rights, or another user could open the empty file and read on later.
@@ -49,4 +70,6 @@ These are reasoned, and were not measured.
 - A file of `--output` is stored once more, and each restore copies it once more. `kedge run` reads the last launch's part twice at its end.
 - Each checkpoint writes and frees one block beside each output, and reads 1,536 bytes at a time through a formatted unit's new rows. Both are outside the pause.
 - Python searches its objects at each save, and no longer only at the first. That search [took 320 to 450 ms with ten million objects](outputs-former-files.md).
+- A checkpoint grows by about 64 bytes and a path for each finished output, and a restore looks each one up.
+- An output with no stamp, or another store's, makes a restore wait while the store is down.
 - Each sure look at a name costs the server one more call.

@@ -28,6 +28,9 @@ int kedge_saved_description(kedge_t *k, const char *name, const char **descripti
 enum { KEDGE_COMPRESSED_FILE = -2 };
 #define KEDGE_FORMATTED_FILE (INT64_C(1) << 62) /* is added to the length of a formatted Fortran unit */
 void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd));
+/* For a library that restores before its program reads anything. What that has written so far to a file of --output comes before the restore.
+ * Only the first call after a restore counts. */
+int kedge_restart_outputs(kedge_t *k);
 /* The checkpoints that are kept and not lost, oldest first, for the caller to free. */
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 /* The same, with the version of a VeloC name that each holds, or -1, for the caller to free too. */

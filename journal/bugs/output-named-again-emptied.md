@@ -1,9 +1,15 @@
-# output-named-again-emptied
+# An output that was named again began empty after a resume
 
-Script: `test/privileged/outputs/output-named-again-emptied.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
+A model found it in 0.5.0, on the real programs.
 
 **How it showed.** A seasonal output is dropped, and named again a year later. The unbroken run has steps 1 2 5 6. With a resume in between it has only 5 6, and no call fails. The manual says that an output which the checkpoint lacks begins empty, but the unbroken run goes on with it, so a trial without a restart hides the rule.
 
-**Cause,** by the finder's reading. Only the process remembers that it left the file (`left`, client/c/outputs/moor.c:36, which client/c/outputs/survey.c:198 uses on purpose to go on with it). The checkpoint has no mark of a dropped output.
+**Cause.** Only the process remembered that it had finished the file. A checkpoint had no mark of an output that had been withdrawn.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Each checkpoint holds those marks. Both runs go on from the mark, or begin empty if the file has been moved away. See [rule 6](../where-saved-rows-are.md).
+
+**Test.** `test/privileged/outputs/output-named-again-emptied.sh` failed before the fix.
+
+**Cost.** About 64 bytes and a path in each checkpoint for each finished output, and a few look-ups at each restore. Lines that the user has added to the finished file now become a cut in an unbroken run too.
+
+**Elsewhere.** A second restore in one process takes the list from its checkpoint as well.

@@ -1,9 +1,15 @@
-# ranks-in-turn-replace-output
+# Ranks that took turns each began the output anew
 
-Script: `test/privileged/outputs/ranks-in-turn-replace-output.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
+A model found it in 0.5.0, on the real programs.
 
 **How it showed.** Ranks name, append to and withdraw one output in turn. It has only the last rank's row. Status 0.
 
-**Cause,** by the finder's reading. takeover.c:238 begins it anew, though this run has just finished it.
+**Cause.** A rank knew only of the files that it had finished itself.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A rank that withdraws an output stamps it with its run and its count of calls. Another goes on from that file if no checkpoint call has come between, or if it has finished the file itself. Otherwise it is refused, since a resumed run could not know. See [rule 6](../where-saved-rows-are.md).
+
+**Test.** `test/privileged/outputs/ranks-in-turn-replace-output.sh` failed before the fix.
+
+**Cost.** Each turn copies the file.
+
+**Elsewhere.** Without attributes the stamp is a link, which stays in the output's hidden directory.

@@ -216,7 +216,7 @@ static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, int fa
   if (s->window) kdg_unmap(k, s->window);
   kdg_unlock(k);
   kdg_fit_outputs(k, false); /* a failure stops the next checkpoint */
-  if (s->ended) return failure;
+  if (s->ended) return kdg_discard_trial(k), failure;
   /* So that all ranks fail together. No file is changed until the leader has answered that this run is current. */
   if (!failure) failure = kdg_rewind_outputs(k, true);
   if (!failure) failure = kdg_note_unfilled(k, s->anew);

@@ -13,3 +13,8 @@ int kedge_output_path(kedge_t *k, const char *name, char *path, size_t size) {
 void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd)) {
   if (k && !k->forked && !k->broken && !kdg_is_saving(k)) kdg_flush_by_binding(k, flush);
 }
+
+int kedge_restart_outputs(kedge_t *k) {
+  int code = kdg_usable(k);
+  return code || !kdg_restored_id(k) || kdg_tally(k).calls != k->progress->restored_after ? code : kdg_restart_feeds(k);
+}

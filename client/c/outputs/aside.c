@@ -116,6 +116,21 @@ static int unused_step(const struct berth *b, char *text) {
   return kdg_sync_directory(b->place) && !unlink(b->aside) ? KEDGE_OK : kdg_output_error(text, "move", b->name);
 }
 
+/* Another rank may have named it again. */
+static int finished_step(const struct berth *b, char *text) {
+  struct stat info;
+  return lstat(b->aside, &info) || !S_ISREG(info.st_mode) || !access(b->file, F_OK) ? KEDGE_NONE : unused_step(b, text);
+}
+
+/* Its rows become a cut, from which a restore of a later checkpoint can bring them back. */
+static int cut_if_begun_since(const struct berth *b, uint64_t restored, char *text) {
+  struct stamp stamp;
+  int fd = open(b->aside, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  bool later = kdg_read_stamp(fd, &stamp) && stamp.begun_after >= restored && access(b->file, F_OK) && errno == ENOENT;
+  kdg_close(&fd);
+  return later ? kdg_rewind_file(b->name, b->aside, (struct mark){.bytes = NO_OUTPUT}, text) : KEDGE_OK;
+}
+
 static int spare_step(const struct berth *b, char *text) {
   char spare[BERTH_PATH_BYTES];
   return !unlink(kdg_name_left_spare(b, spare)) || errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "delete the spare copy of", b->name);
@@ -132,12 +147,20 @@ static int take_step(int (*step)(const struct berth *, char *), const char *name
   return code == KEDGE_ESYSTEM && lasting ? KEDGE_EINVAL : code;
 }
 
-uint64_t kdg_output_epoch(const char *name) {
+uint64_t kdg_output_epoch(const char *name, uint64_t store, bool *foreign) {
   char why[KEDGE_ERROR_BYTES];
   struct berth *b;
-  uint64_t epoch = kdg_new_berth(name, "", NO_RANK, &b, why) ? 0 : kdg_latest_epoch(b);
+  struct claims claims = kdg_new_berth(name, "", NO_RANK, &b, why) ? (struct claims){0} : kdg_read_claims(b, store);
   free(b);
-  return epoch;
+  *foreign = claims.others && !claims.own;
+  return claims.latest;
+}
+
+int kdg_cut_abandoned(const char *name, const char *run, uint64_t restored, char text[KEDGE_ERROR_BYTES]) {
+  struct berth *b;
+  int code = kdg_new_berth(name, run, NO_RANK, &b, text) ? KEDGE_OK : cut_if_begun_since(b, restored, text);
+  free(b);
+  return code;
 }
 
 bool kdg_is_strangers(const char *path) {
@@ -150,5 +173,7 @@ int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]) 
 int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]) { return take_step(place_step, name, run, text); }
 
 int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]) { return take_step(unused_step, name, "", text); }
+
+int kdg_put_back_finished(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]) { return take_step(finished_step, name, run, text); }
 
 int kdg_delete_spare(const char *name, char text[KEDGE_ERROR_BYTES]) { return take_step(spare_step, name, "", text); }

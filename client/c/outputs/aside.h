@@ -7,8 +7,8 @@
 #include "../kedge.h"
 
 #pragma GCC visibility push(hidden)
-/* As kdg_latest_epoch, or 0 if the name leads to no directory. */
-uint64_t kdg_output_epoch(const char *name);
+/* The latest of struct claims, or 0 if the name leads to no directory. *foreign says that all its stamps are another store's. */
+uint64_t kdg_output_epoch(const char *name, uint64_t store, bool *foreign);
 /* Frees the name, so that a program which empties that file as it starts cannot empty the saved rows.
  * as_copy is for a name that the program is known to open. */
 int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]);
@@ -16,6 +16,10 @@ int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]);
 int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]);
 /* Undoes it while the job runs, and so only if the name is still free. It gives KEDGE_NONE if nothing is aside. */
 int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]);
+/* The same for a rank, and an output that its checkpoint has finished. */
+int kdg_put_back_finished(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]);
+/* Empties an output that is aside, if the run has not named it, and it was begun after the checkpoint that the run has restored. */
+int kdg_cut_abandoned(const char *name, const char *run, uint64_t restored, char text[KEDGE_ERROR_BYTES]);
 /* For a finished output that no checkpoint has. */
 int kdg_delete_spare(const char *name, char text[KEDGE_ERROR_BYTES]);
 /* Whether a file exists, and belongs to another user. */

@@ -160,6 +160,8 @@ int kdg_join_berth(struct berth *b, char *text) {
   if (b->t.joined && !is_evicted(b)) return KEDGE_OK;
   b->lost |= b->t.settled;
   kdg_end_tenure(b);
+  struct stat info;
+  b->t.inherited = !access(kdg_name_member(b, path), F_OK) && !stat(b->file, &info) && info.st_size;
   /* A rank that leaves may remove an empty directory at any moment, and this node's cache may deny one that another has made. */
   for (int64_t deadline = kdg_after(CACHE_PATIENCE);; usleep(10000)) {
     b->t.joined = kdg_make_own_directory(b->home, 0755) && (!mkdir(kdg_run_entry(b, b->run, ".ranks", path), 0700) || errno == EEXIST) && touch_file(kdg_name_member(b, path)) &&

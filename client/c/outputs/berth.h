@@ -7,7 +7,7 @@
  *   .NAME.kedge/RUN.keeper   names the rank that acts for them all, and shows that the leader has accepted the run
  *   .NAME.kedge/RUN.left     shows that too, once that rank has left
  *   .NAME.kedge/RUN.link1-2  links that wait to become NAME
- *   .NAME.kedge/RUN.epoch    see stamp.c
+ *   .NAME.kedge/RUN.epoch    see stamp.c, which also makes RUN.turn
  *   .NAME.kedge/RUN.fed      see feed.c
  *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
  *   .kedge-refused-HASH      see relay.c
@@ -47,6 +47,23 @@ struct heard {
   bool other_row;   /* another has written to it, and was the last to close that descriptor */
 };
 
+struct stamp {
+  uint64_t epoch;
+  uint64_t store;       /* a hash of its identity, or 0 if that is not known */
+  uint64_t begun_after; /* the ID of a checkpoint that was saved before the output began, or 0 */
+};
+
+/* What an output's stamps say to one store's job. */
+struct claims {
+  uint64_t latest;  /* the highest epoch that has it or has finished it: 0 if none has, or ANY_EPOCH if that cannot be told */
+  bool own, others; /* some stamp is this store's; some is another's */
+};
+
+/* A rank's time between two checkpoint calls. A course is a run's, from one restore to the next. */
+struct stint {
+  uint64_t course, calls, rank;
+};
+
 struct berth {
   char *name;  /* absolute, as the program spelt it; the cuts go by it */
   char *place; /* where the user's own links lead */
@@ -55,11 +72,12 @@ struct berth {
   int rank;
   bool fed;          /* --output gives it */
   bool unvetted;     /* the job names it at its first start, and no `kedge run` has looked at the job's script */
-  uint64_t epoch;    /* the run's, once the leader has accepted it */
+  struct stamp stamp; /* the run's, once the leader has accepted it */
 
   /* The rest is cleared when the rank leaves. */
   struct tenure {
     bool joined, keeper;
+    bool inherited;    /* an earlier process of this rank, with the same run ID, has left rows in the file */
     bool live;         /* the file has begun as this run's version of the output */
     int64_t staged_at; /* when the earlier runs were listed, or 0 */
     enum voucher by;   /* the store, if the run would take the place of any file */
@@ -70,6 +88,7 @@ struct berth {
     bool copied;       /* it did so from other files, which still have the rows until the run takes over */
     bool spared;       /* the rank keeps RUN.spare */
     struct mark mark;
+    uint64_t begun_after; /* as the latest version's stamp says */
     ino_t source;   /* of the version that the file follows on from */
     int64_t common; /* how many bytes they share */
   } t;
@@ -132,8 +151,11 @@ int kdg_release_formers(const struct berth *b, char *text);
 bool kdg_stamp_run(const struct berth *b);
 bool kdg_has_stamp(int fd);
 bool kdg_copy_stamp(int from, int to);
-/* The highest epoch that has the output or has finished it: 0 if none has, or ANY_EPOCH if the file system cannot tell. */
-uint64_t kdg_latest_epoch(const struct berth *b);
+bool kdg_read_stamp(int fd, struct stamp *stamp);
+struct claims kdg_read_claims(const struct berth *b, uint64_t store);
+/* The first notes that a rank withdraws the output, and the second tells that to one which names it next. */
+bool kdg_stamp_turn(const struct berth *b, struct stint now);
+struct stint kdg_last_turn(const struct berth *b);
 
 /* versions.c */
 /* Makes the run's file what b->t.mark describes, or fails. It changes no other run's. */
@@ -148,12 +170,18 @@ int kdg_check_not_held(const struct berth *b, char *text);
 int kdg_check_no_stranger(const struct berth *b, char *text);
 /* For a run that the leader has accepted. */
 int kdg_stage_berth(struct berth *b, char *text);
+/* Only once the leader has shown the run to be current at some time after it was staged. */
+int kdg_take_over(struct berth *b, char *text);
+
+/* fill.c */
 /* Stages, and makes the run's file what the mark describes. It changes no other run's. */
 int kdg_fill_berth(struct berth *b, struct mark mark, char *text);
 /* Frees the room of the copies that a restore has made, once it has failed. */
 void kdg_unfill_berth(struct berth *b);
-/* Only once the leader has shown the run to be current at some time after it was staged. */
-int kdg_take_over(struct berth *b, char *text);
+/* For an output that is named after the restore. It goes on from where the job has finished it, if it has. `finished` may be NULL. */
+int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint now, char *text);
+/* For an output that begins with no restore, in a file that an earlier process with this run's ID may have used. */
+int kdg_check_not_inherited(struct berth *b, char *text);
 
 /* feed.c */
 /* Has all that the program writes from now on follow what the run's file holds. */

@@ -40,14 +40,14 @@ static bool saved_directory(const kedge_t *k, const char *name, char directory[M
 }
 
 /* A copy of a job has another store or another directory. This is 0 without `kedge run`, which knows both. */
-static uint64_t job_site(void) {
+uint64_t kdg_job_site(void) {
   const char *roll = kdg_env("KEDGE_OUTPUT_ROLL"), *directory = kdg_env("KEDGE_OUTPUT_DIR");
   return roll && directory ? kdg_hash(kdg_hash(0, roll), directory) | 1 : 0;
 }
 
 static bool was_saved_here(const kedge_t *k, const char *name) {
   struct value site = kdg_value(kdg_find(&kdg_saved(k)->items, name)->text, "site=");
-  return site.bytes && strtoull(site.text, NULL, 16) == job_site();
+  return site.bytes && strtoull(site.text, NULL, 16) == kdg_job_site();
 }
 
 /* Release 0.2.0 saved a mark's first word, and 0.3.0 its first three. */
@@ -56,14 +56,14 @@ int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct
   int code = kedge_protect_same(k, name, mark, "i8", words > 1, &words, KEDGE_ORDER_C);
   char description[MAX_DESCRIPTION];
   if (!code) snprintf(description, sizeof description, "%soutput=1\n", kdg_find(kdg_regions(k), name)->text);
-  if (!code && b && job_site()) sprintf(description + strlen(description), "site=%016" PRIx64 "\n", job_site());
+  if (!code && b && kdg_job_site()) sprintf(description + strlen(description), "site=%016" PRIx64 "\n", kdg_job_site());
   if (!code && b) describe_directory(description + strlen(description), name, b->name);
   return code ? code : kedge_describe(k, name, description);
 }
 
 static bool is_guardian(const kedge_t *k, const struct item *saved) {
   return kdg_saved(k)->ranks > (uint64_t)k->size && (saved - kdg_saved(k)->items.at) % k->size == k->rank && kdg_value(saved->text, "output=").bytes &&
-         !kdg_find(kdg_regions(k), saved->name);
+         !kdg_is_finished_list(saved) && !kdg_find(kdg_regions(k), saved->name);
 }
 
 int kdg_protect_wards(kedge_t *k) {
@@ -160,9 +160,21 @@ int kdg_join_wards(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->wards) {
     int code = join_ward(k, item->name, ward(item), why);
     if (code) return kdg_fail(k, code, "%s", why);
-    if (ward(item)->berth) ward(item)->berth->epoch = kdg_run_epoch(k);
+    if (ward(item)->berth) ward(item)->berth->stamp = kdg_stamp_of(k);
   }
   return KEDGE_OK;
+}
+
+int kdg_add_ward(kedge_t *k, struct berth *b, struct mark mark) {
+  char why[KEDGE_ERROR_BYTES];
+  FOR_ITEMS(item, &k->outputs->wards)
+    if (ward(item)->berth && !strcmp(ward(item)->berth->place, b->place)) return free(b), KEDGE_OK;
+  struct item *item = kdg_add(&k->outputs->wards, b->file);
+  if (!item || !(item->text = malloc(sizeof(struct ward)))) return kdg_remove(&k->outputs->wards, b->file), free(b), kdg_fail_errno(k, "list the finished outputs");
+  *ward(item) = (struct ward){.mark = mark, .berth = b};
+  b->rank = k->rank, b->stamp = kdg_stamp_of(k);
+  int code = kdg_join_berth(b, why);
+  return code ? kdg_fail(k, code, "%s", why) : KEDGE_OK;
 }
 
 /* A keeper that leaves renames the first entry to the second. If the owner has left, it falls to this rank to rename the file into place. */

@@ -4,10 +4,14 @@
 /* How long a call waits for the leader before it leaves an output's link to a later one. */
 #define VOUCH_PATIENCE (5 * SECOND)
 
-struct outputs *kdg_new_outputs(void) { return calloc(1, sizeof(struct outputs)); }
+struct outputs *kdg_new_outputs(void) {
+  struct outputs *o = calloc(1, sizeof *o);
+  if (o && !getcwd(o->directory, sizeof o->directory)) *o->directory = 0;
+  return o;
+}
 
 void kdg_free_outputs(struct outputs *o) {
-  if (o) kdg_free_items(&o->list);
+  if (o) kdg_free_items(&o->list), free(o->finished.bytes);
   free(o);
 }
 
@@ -24,8 +28,14 @@ static void enliven_outputs(kedge_t *k) {
   }
 }
 
+struct stamp kdg_stamp_of(kedge_t *k) {
+  return (struct stamp){kdg_run_epoch(k), kdg_store_id(k), kdg_max((uint64_t)kdg_saved(k)->info.id, kdg_newest_saved(k))};
+}
+
+static struct stint stint_of(const kedge_t *k) { return (struct stint){kdg_hash(0, k->run) + k->outputs->restores, kdg_tally(k).calls, (uint64_t)k->rank}; }
+
 static void pass_vouches(kedge_t *k, int64_t verdict_at) {
-  k->outputs->survey->epoch = kdg_run_epoch(k), k->outputs->survey->saved_seq = kdg_tally(k).saved_seq;
+  k->outputs->survey->stamp = kdg_stamp_of(k), k->outputs->survey->saved_seq = kdg_tally(k).saved_seq;
   for (int by = 0; by < VOUCHERS; by++) k->outputs->survey->vouched[by] = verdict_at ? verdict_at : kdg_vouched(k, by);
 }
 
@@ -48,13 +58,16 @@ int kdg_claim_outputs(kedge_t *k) {
   return kdg_await_vouch(k, k->outputs->survey->awaited, silent ? k->max_stall : VOUCH_PATIENCE) ? advance_outputs(k, 0) : KEDGE_OK;
 }
 
-static int add_output(kedge_t *k, const char *name, const char *directory, struct berth **berth) {
+static int add_output(kedge_t *k, const char *name, const char *directory, bool started, struct berth **berth) {
   char absolute[PATH_MAX + MAX_NAME + 2];
   snprintf(absolute, sizeof absolute, "%s%s%s", *name == '/' ? "" : directory, *name == '/' ? "" : "/", name);
   if (!k->outputs->survey && !(k->outputs->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
   struct survey *s = k->outputs->survey;
   if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
-  if (kdg_admit_output(s, absolute, k->run, k->rank)) return kdg_fail(k, s->code, "%s", s->error);
+  bool resumes = started && !kdg_is_unfilled(k, name);
+  if (kdg_admit_output(s, absolute, k->run, stint_of(k), resumes ? &k->outputs->finished : NULL)) return kdg_fail(k, s->code, "%s", s->error);
+  int code = kdg_note_finish(k, s->berth->name, NULL);
+  if (code) return code;
   struct item *item = kdg_add(&k->outputs->list, name);
   if (!item || (!item->text && !(item->text = calloc(1, sizeof(struct output))))) return kdg_fail_errno(k, "remember the output");
   struct output *o = (struct output *)item->text;
@@ -71,7 +84,7 @@ int kdg_admit_given_outputs(kedge_t *k) {
   char name[MAX_NAME + 1];
   for (int index = 0; kdg_next_given(k, &index, name);) {
     struct berth *b = NULL;
-    int code = add_output(k, name, kdg_env("KEDGE_OUTPUT_DIR"), &b);
+    int code = add_output(k, name, kdg_env("KEDGE_OUTPUT_DIR"), false, &b);
     if (code) return code;
     if (!b->fed && !kdg_is_open_here(b->place, OPEN_TO_WRITE)) b->closes = kdg_listen_for_closes(b->place);
     b->fed = true;
@@ -86,7 +99,7 @@ int kdg_give_output_path(kedge_t *k, const char *name, char *path, size_t size, 
     return kdg_fail(k, KEDGE_EINVAL, "an output's name must be a file's path, of 1 to %d bytes of UTF-8; give a relative one", MAX_NAME);
   if (*name != '/' && !getcwd(directory, sizeof directory)) return kdg_fail_errno(k, "find the current directory");
   int code = kdg_check_not_given(k, name);
-  if (!code) code = add_output(k, name, directory, &b);
+  if (!code) code = add_output(k, name, directory, started, &b);
   if (code) return code;
   const char *own = b->fed ? b->place : b->file;
   if (!path || strlen(own) >= size) return kdg_fail(k, KEDGE_EINVAL, "the path of the output \"%s\" needs %zu bytes; give a larger buffer", name, strlen(own) + 1);
@@ -103,6 +116,18 @@ static int await_takeover(kedge_t *k, const struct berth *b) {
   return code || b->t.settled ? code : kdg_tell_of_hidden_rows(b, KEDGE_ETIMEOUT, k->error);
 }
 
+/* A file of --output is `kedge run`'s to finish. */
+static int finish_output(kedge_t *k, struct berth *b) {
+  char why[KEDGE_ERROR_BYTES];
+  struct mark mark;
+  struct stat info;
+  int fd = -1;
+  bool marked = !b->fed && !kdg_open_output(b->file, &fd, &info, why) && fd >= 0 && !kdg_mark_file(b->name, fd, info.st_size, &mark, why);
+  kdg_close(&fd);
+  int code = marked && k->size > 1 && !kdg_stamp_turn(b, stint_of(k)) ? kdg_output_error(why, "stamp", b->name) : kdg_leave_berth(b, why);
+  return code ? kdg_fail(k, code, "%s", why) : marked ? kdg_note_finish(k, b->name, &mark) : KEDGE_OK;
+}
+
 /* The program may move the file as soon as this succeeds, so the rename does not wait for the clerk's syncs. A clerk that is stuck before
  * its report may yet touch the berth. It is then left to rename the file itself, and an output that has begun fails the call. */
 static int withdraw_output(kedge_t *k, const char *name) {
@@ -115,11 +140,8 @@ static int withdraw_output(kedge_t *k, const char *name) {
     const struct output *other = (const struct output *)k->outputs->list.at[i].text;
     if (other && other->berth == o->berth && protected_output(k, &k->outputs->list.at[i])) return KEDGE_OK;
   }
-  char why[KEDGE_ERROR_BYTES];
   int code = o->berth->t.live && !o->berth->t.settled ? await_takeover(k, o->berth) : KEDGE_OK;
-  if (code) return code;
-  code = kdg_is_listed(k->outputs->survey, o->berth->file) && o->berth->t.settled ? kdg_leave_berth(o->berth, why) : KEDGE_OK;
-  return code ? kdg_fail(k, code, "%s", why) : KEDGE_OK;
+  return !code && kdg_is_listed(k->outputs->survey, o->berth->file) && o->berth->t.settled ? finish_output(k, o->berth) : code;
 }
 
 int kedge_unprotect(kedge_t *k, const char *name) {
@@ -173,7 +195,8 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   pass_vouches(k, 0);
   if (kdg_tally(k).saved_seq) enliven_outputs(k);
   kdg_start_survey(s);
-  if (any && !kdg_await_report(s->clerk, deadline)) return no_answer(k, required);
+  if (kdg_await_report(s->clerk, any ? deadline : k->size > 1 ? kdg_after(k->max_stall / 2) : 0)) kdg_update_finished_marks(s, &k->outputs->finished);
+  else if (any) return no_answer(k, required);
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     struct output *o = protected_output(k, &k->outputs->list.at[i]);
     if (o) o->mark = kdg_surveyed_mark(s, o->berth->file);
@@ -222,6 +245,7 @@ int kdg_leave_outputs(kedge_t *k) {
 /* On another number of ranks, a new rank's output begins empty. So does one that the command line has gained. */
 int kdg_fit_outputs(kedge_t *k, bool to_saved) {
   int code = to_saved ? kdg_protect_wards(k) : (kdg_unprotect_wards(k), KEDGE_OK);
+  if (!code && to_saved) code = kdg_protect_saved_finishes(k);
   for (size_t i = 0; !code && i < k->outputs->list.count; i++) {
     const struct item *item = &k->outputs->list.at[i], *saved = kdg_find(&kdg_saved(k)->items, item->name);
     struct output *o = (struct output *)item->text;
@@ -249,7 +273,7 @@ static int rewind_own_outputs(kedge_t *k, bool trial) {
   kdg_flush_streams(k);
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     const struct output *o = protected_output(k, &k->outputs->list.at[i]);
-    if (o) o->berth->epoch = kdg_run_epoch(k);
+    if (o) o->berth->stamp = kdg_stamp_of(k);
     if (o && kdg_restore_output(s, o->berth, o->mark)) return kdg_fail(k, s->code, "%s", s->error);
   }
   int code = KEDGE_OK;
@@ -262,12 +286,25 @@ static int rewind_own_outputs(kedge_t *k, bool trial) {
 
 int kdg_rewind_outputs(kedge_t *k, bool trial) {
   int code = trial ? kdg_join_wards(k) : kdg_cut_orphans(k);
+  if (trial && !code) code = kdg_guard_finishes(k);
   if (!trial) kdg_dismiss_wards(k);
+  int unadopted = trial ? KEDGE_OK : kdg_adopt_finishes(k, !code);
+  if (unadopted) return unadopted;
   return code ? code : rewind_own_outputs(k, trial);
+}
+
+int kdg_restart_feeds(kedge_t *k) {
+  struct survey *s = k->outputs->survey;
+  if (!s || k->outputs->restarted == k->outputs->restores) return KEDGE_OK;
+  k->outputs->restarted = k->outputs->restores;
+  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  kdg_flush_streams(k);
+  return kdg_restart_berths(s) ? kdg_fail(k, s->code, "%s", s->error) : KEDGE_OK;
 }
 
 void kdg_discard_trial(kedge_t *k) {
   struct survey *s = k->outputs->survey;
+  kdg_discard_finishes(k);
   if (s && kdg_await_idle(s->clerk, 0)) kdg_unfill_berths(s, kdg_after(k->required_timeout));
 }
 
@@ -286,6 +323,7 @@ static void listen_to_given(kedge_t *k) {
 
 /* The job has gone back to a time before any sync failed. */
 void kdg_trust_outputs(kedge_t *k) {
+  k->outputs->restores++;
   if (!k->outputs->survey) return;
   k->outputs->survey->gate.spoilt = false;
   k->outputs->survey->unwritten = NULL;

@@ -14,6 +14,7 @@ int kdg_claim_outputs(kedge_t *k); /* has those that no restore is to fill begin
 void kdg_claim_outputs_at_last(kedge_t *k);
 int kdg_rewind_outputs(kedge_t *k, bool trial); /* a trial changes only this run's own files */
 void kdg_discard_trial(kedge_t *k);             /* for a restore that has failed on any rank */
+int kdg_restart_feeds(kedge_t *k);
 void kdg_trust_outputs(kedge_t *k);
 void kdg_settle_outputs(kedge_t *k);
 int kdg_leave_outputs(kedge_t *k);
@@ -23,6 +24,9 @@ void kdg_free_outputs(struct outputs *o);
 
 /* flush.c */
 void kdg_flush_by_binding(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd));
+
+/* runtimes.c */
+void kdg_flush_other_units(void);
 
 #pragma GCC visibility pop
 #endif

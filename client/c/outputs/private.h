@@ -13,7 +13,17 @@ struct outputs {
   struct items wards; /* see orphans.c */
   struct survey *survey; /* of them; NULL until there is one */
   struct roll *roll; /* see roll.c; may be NULL */
+  struct finishes finished;    /* see finished.c */
+  struct items saved_finishes; /* the lists that the restore in hand is loading */
+  uint64_t restores;           /* that have succeeded */
+  uint64_t restarted;          /* the last of those after which the feeds were begun again */
+  char directory[PATH_MAX];    /* in which the handle was opened */
 };
+
+/* With a rank's number, it names the region of its finished outputs. */
+#define FINISHED_PREFIX ".kedge-finished."
+
+static inline bool kdg_is_finished_list(const struct item *saved) { return !strncmp(saved->name, FINISHED_PREFIX, strlen(FINISHED_PREFIX)); }
 
 /* The text of an item of k->outputs->list, so that it is freed with the item. */
 struct output {
@@ -45,13 +55,13 @@ static inline struct berth *kdg_berth_of(const kedge_t *k, const struct item *ou
 
 /* output.c. For a berth that a restore has filled. If it is outranked, this waits for the store to show that the run is current even so. */
 int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
+struct stamp kdg_stamp_of(kedge_t *k);
 /* flush.c. The second refuses an output that the first cannot answer for. */
 void kdg_flush_streams(kedge_t *k);
 int kdg_check_flushed(kedge_t *k);
 bool kdg_has_written(const char *real); /* this process, to a file that it still has open */
 /* runtimes.c. The printers are those of standard output. One that is out of reach is flushed only by its own binding. */
 void kdg_flush_other_printers(void);
-void kdg_flush_other_units(void);
 bool kdg_has_printer_out_of_reach(void);
 bool kdg_may_be_file_stream(FILE *stream); /* of C++ */
 /* closer.c. A listener is -1 where the system cannot tell, and then hears nothing. */
@@ -63,6 +73,7 @@ int kdg_check_printing(kedge_t *k);
 void kdg_refuse_other_writer(struct gate *gate, struct berth *b);
 /* orphans.c. b is NULL for a mark that will not be saved. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
+uint64_t kdg_job_site(void);
 /* given.c. The first lists the names that --output gives to this rank, from an index of 0. */
 bool kdg_next_given(const kedge_t *k, int *index, char name[MAX_NAME + 1]);
 bool kdg_first_given(char absolute[BERTH_PATH_BYTES]); /* to rank 0, if the job has any */
@@ -74,8 +85,16 @@ int kdg_check_given_writers(kedge_t *k);
 int kdg_protect_wards(kedge_t *k);
 void kdg_unprotect_wards(kedge_t *k);
 int kdg_join_wards(kedge_t *k);
+int kdg_add_ward(kedge_t *k, struct berth *b, struct mark mark); /* takes b */
 int kdg_cut_orphans(kedge_t *k); /* after the verdict */
 void kdg_dismiss_wards(kedge_t *k);
+
+/* finished.c. The first takes NULL for an output that is named again. A restore calls the next two, and then one of the last two. */
+int kdg_note_finish(kedge_t *k, const char *name, const struct mark *mark);
+int kdg_protect_saved_finishes(kedge_t *k);
+int kdg_guard_finishes(kedge_t *k);
+int kdg_adopt_finishes(kedge_t *k, bool undone); /* undone: the wards have been brought back */
+void kdg_discard_finishes(kedge_t *k);
 
 /* roll.c */
 bool kdg_enrol_output(kedge_t *k, const char *name, bool present);

@@ -123,6 +123,8 @@ static int has_mark(const struct past *p, int version, struct mark mark, bool *s
   return got > 0 ? own.chain == mark.chain : got;
 }
 
+bool kdg_begins_with_mark(int fd, struct mark mark) { return has_mark(&(struct past){.fd = fd}, 0, mark, &(bool){0}) > 0; }
+
 int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]) {
   *text = 0, *info = (struct stat){0};
   if ((*fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "open", path);

@@ -1,5 +1,5 @@
-/* Notes beside an output which epoch has it, so that an allocation which cannot reach the store can still see that it has been replaced.
- * A run's link RUN.epoch has the number. So has an attribute of its file, which is all that remains once the run has closed. */
+/* Notes beside an output which store and epoch have it, so that another job, or an allocation which cannot reach the store, leaves it alone.
+ * A run's link RUN.epoch has the numbers of struct stamp. So has an attribute of its file, which is all that remains once the run has closed. */
 #include "berth.h"
 
 #include <dirent.h>
@@ -7,51 +7,92 @@
 #include <sys/xattr.h>
 
 #define EPOCH_ATTRIBUTE "user.kedge.epoch"
+#define TURN_ATTRIBUTE "user.kedge.turn"
+#define THREE_NUMBERS "%" PRIu64 " %" PRIu64 " %" PRIu64
 
-enum { EPOCH_BYTES = 24 };
+enum { STAMP_BYTES = 72 };
+
+/* Release 0.5.0 wrote only the epoch. */
+static struct stamp parse_stamp(const char *text) {
+  struct stamp s = {0};
+  sscanf(text, THREE_NUMBERS, &s.epoch, &s.store, &s.begun_after);
+  return s;
+}
 
 bool kdg_stamp_run(const struct berth *b) {
-  char path[BERTH_PATH_BYTES], epoch[EPOCH_BYTES];
-  snprintf(epoch, sizeof epoch, "%" PRIu64, b->epoch);
-  if (symlink(epoch, kdg_run_entry(b, b->run, ".epoch", path)) && errno != EEXIST) return false;
-  return !setxattr(b->file, EPOCH_ATTRIBUTE, epoch, strlen(epoch), 0) || errno == ENOTSUP || errno == ENOENT; /* a later step tells of an eviction */
+  char path[BERTH_PATH_BYTES], text[STAMP_BYTES];
+  snprintf(text, sizeof text, THREE_NUMBERS, b->stamp.epoch, b->stamp.store, b->t.filled && b->t.mark.bytes != NO_OUTPUT ? b->t.begun_after : b->stamp.begun_after);
+  if (symlink(text, kdg_run_entry(b, b->run, ".epoch", path)) && errno != EEXIST) return false;
+  return !b->t.keeper || !setxattr(b->file, EPOCH_ATTRIBUTE, text, strlen(text), 0) || errno == ENOTSUP || errno == ENOENT; /* a later step tells of an eviction */
 }
 
-bool kdg_has_stamp(int fd) { return fgetxattr(fd, EPOCH_ATTRIBUTE, NULL, 0) >= 0; }
+bool kdg_read_stamp(int fd, struct stamp *stamp) {
+  char text[STAMP_BYTES] = "";
+  bool found = fgetxattr(fd, EPOCH_ATTRIBUTE, text, sizeof text - 1) >= 0;
+  return *stamp = parse_stamp(text), found;
+}
+
+bool kdg_has_stamp(int fd) { return kdg_read_stamp(fd, &(struct stamp){0}); }
 
 bool kdg_copy_stamp(int from, int to) {
-  char epoch[EPOCH_BYTES];
-  ssize_t bytes = fgetxattr(from, EPOCH_ATTRIBUTE, epoch, sizeof epoch);
-  return bytes < 0 ? errno == ENODATA || errno == ENOTSUP : !fsetxattr(to, EPOCH_ATTRIBUTE, epoch, (size_t)bytes, 0);
+  char text[STAMP_BYTES];
+  ssize_t bytes = fgetxattr(from, EPOCH_ATTRIBUTE, text, sizeof text);
+  return bytes < 0 ? errno == ENODATA || errno == ENOTSUP : !fsetxattr(to, EPOCH_ATTRIBUTE, text, (size_t)bytes, 0);
 }
 
-static uint64_t epoch_of_runs(const struct berth *b) {
-  uint64_t latest = 0;
+/* The epochs of two stores have no order. */
+static void add_claim(struct claims *c, uint64_t store, const char *text) {
+  struct stamp s = parse_stamp(text);
+  bool other = store && s.store && s.store != store;
+  c->latest = kdg_max(c->latest, other ? ANY_EPOCH : s.epoch), c->others |= other, c->own |= !other;
+}
+
+static void add_claims_of_runs(const struct berth *b, uint64_t store, struct claims *c) {
   DIR *home = opendir(b->home);
-  if (!home) return errno == ENOENT ? 0 : ANY_EPOCH;
-  for (const struct dirent *e; (e = readdir(home));) {
-    char epoch[EPOCH_BYTES] = "";
+  if (!home && errno != ENOENT) c->latest = ANY_EPOCH;
+  for (const struct dirent *e; home && (e = readdir(home));) {
+    char text[STAMP_BYTES] = "";
     if (strlen(e->d_name) < RUN_DIGITS || strcmp(e->d_name + RUN_DIGITS, ".epoch")) continue;
-    bool known = readlinkat(dirfd(home), e->d_name, epoch, sizeof epoch - 1) > 0 || errno == ENOENT;
-    latest = kdg_max(latest, known ? strtoull(epoch, NULL, 10) : ANY_EPOCH);
+    if (readlinkat(dirfd(home), e->d_name, text, sizeof text - 1) > 0) add_claim(c, store, text);
+    else if (errno != ENOENT) c->latest = ANY_EPOCH;
   }
-  closedir(home);
-  return latest;
+  if (home) closedir(home);
 }
 
-/* While a version is aside, the name may have a file of the program's own. */
-static uint64_t epoch_of_finished_file(const struct berth *b) {
-  char epoch[EPOCH_BYTES] = "";
+/* While a version is aside, the name may have a file of the program's own. A file with no stamp may be a copy of anyone's. */
+static void add_claim_of_finished_file(const struct berth *b, uint64_t store, struct claims *c) {
+  char text[STAMP_BYTES] = "";
   struct stat info;
   bool found;
   const char *name = b->aside;
-  if (!kdg_look_surely(name, &found, &info) || (!found && !b->fed && !kdg_look_surely(name = b->place, &found, &info))) return ANY_EPOCH;
-  if (!found || !S_ISREG(info.st_mode)) return 0;
-  return getxattr(name, EPOCH_ATTRIBUTE, epoch, sizeof epoch - 1) >= 0 || errno == ENODATA ? strtoull(epoch, NULL, 10) : ANY_EPOCH;
+  bool known = kdg_look_surely(name, &found, &info) && (found || b->fed || kdg_look_surely(name = b->place, &found, &info));
+  if (known && (!found || !S_ISREG(info.st_mode))) return;
+  if (known && getxattr(name, EPOCH_ATTRIBUTE, text, sizeof text - 1) >= 0) add_claim(c, store, text);
+  else c->latest = ANY_EPOCH;
 }
 
 /* The runs come first, since one may close meanwhile. */
-uint64_t kdg_latest_epoch(const struct berth *b) {
-  uint64_t of_runs = epoch_of_runs(b);
-  return kdg_max(of_runs, epoch_of_finished_file(b));
+struct claims kdg_read_claims(const struct berth *b, uint64_t store) {
+  struct claims c = {0};
+  add_claims_of_runs(b, store, &c);
+  add_claim_of_finished_file(b, store, &c);
+  return c;
+}
+
+/* Without attributes, the link RUN.turn stays beside the output instead. */
+bool kdg_stamp_turn(const struct berth *b, struct stint now) {
+  char path[BERTH_PATH_BYTES], text[STAMP_BYTES];
+  snprintf(text, sizeof text, THREE_NUMBERS, now.course, now.calls, now.rank);
+  if (!setxattr(b->file, TURN_ATTRIBUTE, text, strlen(text), 0) || errno == ENOENT) return true;
+  return errno == ENOTSUP && (unlink(kdg_run_entry(b, b->run, ".turn", path)), !symlink(text, path) || errno == EEXIST);
+}
+
+struct stint kdg_last_turn(const struct berth *b) {
+  char path[BERTH_PATH_BYTES], text[STAMP_BYTES] = "";
+  struct stint last = {0};
+  bool found = false;
+  bool stamped = getxattr(b->place, TURN_ATTRIBUTE, text, sizeof text - 1) >= 0;
+  if (!stamped && errno == ENOTSUP && kdg_look_surely(kdg_run_entry(b, b->run, ".turn", path), &found, &(struct stat){0}) && found) stamped = readlink(path, text, sizeof text - 1) > 0;
+  if (stamped) sscanf(text, THREE_NUMBERS, &last.course, &last.calls, &last.rank);
+  return last;
 }

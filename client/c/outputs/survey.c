@@ -132,9 +132,9 @@ static void sum_rest(const struct survey *s, const char *path, struct followed *
 
 static int advance_berth(struct survey *s, struct berth *b, char *why) {
   if (!b->t.live || b->t.settled) return KEDGE_OK;
-  b->epoch = s->epoch;
+  b->stamp = s->stamp;
   int code = KEDGE_OK;
-  if (!b->t.staged_at && s->accepted && !(code = kdg_check_no_stranger(b, why))) code = kdg_stage_berth(b, why);
+  if (!b->t.staged_at && s->accepted && !(code = kdg_check_not_inherited(b, why)) && !(code = kdg_check_no_stranger(b, why))) code = kdg_stage_berth(b, why);
   if (b->t.staged_at && b->t.staged_at <= s->vouched[b->t.by]) code = kdg_take_over(b, why);
   if (!b->t.settled && (!s->unsettled || b->t.by > s->awaited)) s->awaited = b->t.by;
   s->unsettled |= !b->t.settled;
@@ -150,6 +150,18 @@ static void delete_spent_spares(const struct survey *s) {
   }
 }
 
+/* Other ranks may have added to it since this one left. The mark has no sum if there is no such file any more. */
+static struct mark mark_withdrawn(const struct followed *f, int64_t *allowance) {
+  char why[KEDGE_ERROR_BYTES];
+  struct mark now = {0};
+  struct stat info;
+  int fd = -1;
+  bool marked = f->berth->left && !f->dropped && !kdg_open_output(f->berth->place, &fd, &info, why) && !kdg_mark_file(f->berth->name, fd, info.st_size, &now, why);
+  if (marked && !judge_change(f->berth->name, fd, f->mark, &now, why)) *allowance -= kdg_sum_further(fd, &now, *allowance);
+  kdg_close(&fd);
+  return marked ? now : (struct mark){0};
+}
+
 static void take_survey(void *survey) {
   struct survey *s = survey;
   const struct item *first = s->files.at, *end = first + s->files.count;
@@ -161,7 +173,7 @@ static void take_survey(void *survey) {
     if (!code && followed(i)->listed) code = mark_file(b->name, followed(i), &allowance, why);
     followed(i)->spared = !code && followed(i)->listed && b->t.spared;
     if (code && !s->code) s->code = code, strcpy(s->error, why);
-    followed(i)->reported = followed(i)->mark;
+    followed(i)->reported = followed(i)->listed ? followed(i)->mark : mark_withdrawn(followed(i), &allowance);
   }
   kdg_report(s->clerk);
   for (const struct item *i = first; i < end; i++) {
@@ -208,6 +220,14 @@ bool kdg_list_file(struct survey *s, const char *path) {
 
 struct mark kdg_surveyed_mark(const struct survey *s, const char *path) { return followed(kdg_find(&s->files, path))->reported; }
 
+void kdg_update_finished_marks(const struct survey *s, struct finishes *list) {
+  FOR_ITEMS(item, &s->files) {
+    const struct followed *f = followed(item);
+    struct mark *mark = f->listed || !f->reported.sum ? NULL : kdg_finished_mark(list, f->berth->name);
+    if (mark) *mark = f->reported;
+  }
+}
+
 bool kdg_is_listed(const struct survey *s, const char *path) { return kdg_find(&s->files, path) && followed(kdg_find(&s->files, path))->listed; }
 
 static int run_task(struct survey *s, void (*task)(void *), int64_t deadline) {
@@ -218,7 +238,7 @@ static int run_task(struct survey *s, void (*task)(void *), int64_t deadline) {
 
 /* Two spellings of one name share a berth. */
 static int find_berth(struct survey *s) {
-  int code = kdg_new_berth(s->name, s->run, s->rank, &s->berth, s->error);
+  int code = kdg_new_berth(s->name, s->run, (int)s->stint.rank, &s->berth, s->error);
   if (code) return code;
   struct item *item = kdg_add(&s->berths, s->berth->file);
   if (!item || item->text) free(s->berth);
@@ -243,15 +263,11 @@ static void hold_file(struct followed *f) {
   spare_descriptor(&f->fd);
 }
 
-/* An output that the rank has withdrawn and names again goes on where it was. */
 static void admit_task(void *survey) {
   struct survey *s = survey;
   if ((s->code = find_berth(s)) || (s->code = check_place(s->berth, s->error)) || (s->code = kdg_join_berth(s->berth, s->error))) return;
   struct berth *b = s->berth;
-  struct mark left;
-  struct stat info;
-  if (b->left && !stat(b->file, &info) && !info.st_size && !(s->code = kdg_mark_output(b->place, WHOLE_OUTPUT, &left, s->error)))
-    s->code = kdg_fill_berth(b, left, s->error);
+  if (s->finished) s->code = kdg_resume_berth(b, kdg_finished_mark(s->finished, b->name), s->stint, s->error);
   if (!s->code) b->left = false, b->dropped_in = 0;
   const struct item *earlier = b->t.live ? NULL : kdg_find(&s->files, b->file);
   if (earlier && !b->t.filled) followed(earlier)->mark = (struct mark){0}; /* its directory may have been deleted */
@@ -259,8 +275,8 @@ static void admit_task(void *survey) {
   if (!s->code) hold_file(followed(kdg_find(&s->files, b->file)));
 }
 
-int kdg_admit_output(struct survey *s, const char *name, const char *run, int rank) {
-  s->name = name, s->run = run, s->rank = rank;
+int kdg_admit_output(struct survey *s, const char *name, const char *run, struct stint now, const struct finishes *finished) {
+  s->name = name, s->run = run, s->stint = now, s->finished = finished;
   return run_task(s, admit_task, NEVER);
 }
 
@@ -289,6 +305,14 @@ static void advance_task(void *survey) {
 }
 
 int kdg_advance_berths(struct survey *s, int64_t deadline) { return run_task(s, advance_task, deadline); }
+
+static void restart_task(void *survey) {
+  struct survey *s = survey;
+  FOR_ITEMS(item, &s->files)
+    if (!s->code && followed(item)->berth->fed && followed(item)->berth->t.live) s->code = kdg_restart_feed(followed(item)->berth, s->error);
+}
+
+int kdg_restart_berths(struct survey *s) { return run_task(s, restart_task, NEVER); }
 
 static void unfill_task(void *survey) {
   const struct survey *s = survey;

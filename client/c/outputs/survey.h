@@ -4,6 +4,12 @@
 
 #include "berth.h"
 
+/* See finished.c. */
+struct finishes {
+  char *bytes;
+  uint64_t size;
+};
+
 struct survey {
   struct clerk *clerk;
   struct gate gate;
@@ -17,9 +23,10 @@ struct survey {
   /* A task's arguments. */
   struct berth *berth;
   const char *name, *run;
-  int rank;
+  struct stint stint;
+  const struct finishes *finished; /* NULL until the run has its state */
   struct mark mark;
-  uint64_t epoch;            /* the run's */
+  struct stamp stamp;        /* the run's */
   uint64_t saved_seq;        /* the latest checkpoint call that is known to be saved */
   bool accepted;             /* the leader has accepted the run */
   int64_t vouched[VOUCHERS]; /* the latest time at which the run is known to have been current */
@@ -28,10 +35,12 @@ struct survey {
 };
 
 #pragma GCC visibility push(hidden)
+struct mark *kdg_finished_mark(const struct finishes *list, const char *name); /* or NULL */
 struct survey *kdg_new_survey(void); /* NULL with errno set */
 void kdg_end_survey(struct survey *s);
 /* After the clerk's report. */
 struct mark kdg_surveyed_mark(const struct survey *s, const char *path);
+void kdg_update_finished_marks(const struct survey *s, struct finishes *list);
 bool kdg_is_listed(const struct survey *s, const char *path);
 
 /* The rest need an idle clerk. */
@@ -40,8 +49,9 @@ bool kdg_list_file(struct survey *s, const char *path);
 /* Has the listed files marked, which the clerk reports, and then synced, which opens the gate. */
 void kdg_start_survey(struct survey *s);
 /* Finds or makes the berth for an absolute name, joins it, and lists its file. It is then s->berth. */
-int kdg_admit_output(struct survey *s, const char *name, const char *run, int rank);
+int kdg_admit_output(struct survey *s, const char *name, const char *run, struct stint now, const struct finishes *finished);
 int kdg_restore_output(struct survey *s, struct berth *b, struct mark mark);
+int kdg_restart_berths(struct survey *s); /* their feeds */
 void kdg_unfill_berths(struct survey *s, int64_t deadline);
 /* These two give KEDGE_ETIMEOUT if the clerk is still at it. The first takes each live berth as far as s->accepted and s->vouched allow. */
 int kdg_advance_berths(struct survey *s, int64_t deadline);

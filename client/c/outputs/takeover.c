@@ -93,52 +93,19 @@ static bool is_vacant(const struct berth *b) {
 
 int kdg_stage_berth(struct berth *b, char *text) {
   if (!b->fed && !b->left && kdg_check_not_held(b, text)) return KEDGE_EINVAL;
-  if ((!b->t.settled && !kdg_stamp_run(b)) || !elect_keeper(b) || (b->t.keeper && !b->t.settled && !stage_links(b)))
+  if (!elect_keeper(b) || (!b->t.settled && !kdg_stamp_run(b)) || (b->t.keeper && !b->t.settled && !stage_links(b)))
     return kdg_say(text, KEDGE_ESYSTEM, "cannot make a link for the output \"%s\": %s; an output needs a file system with room, and with symbolic links", b->name, kdg_strerror(errno));
   /* A leader that is cut off from a newer allocation would still call this run current. */
   if (b->lost && b->t.earlier.count) return kdg_say(text, KEDGE_EUNSAFE, "another run has taken the output \"%s\" over; end this one", b->name);
   b->t.by = b->t.keeper && !b->t.settled && !is_vacant(b) ? BY_STORE : BY_LEADER;
-  b->t.outranked = b->t.by == BY_STORE && kdg_latest_epoch(b) > b->epoch;
+  b->t.outranked = b->t.by == BY_STORE && kdg_read_claims(b, b->stamp.store).latest > b->stamp.epoch;
   b->t.staged_at = kdg_now();
   return KEDGE_OK;
 }
 
-/* For a run that restores again. What the program has written since its last checkpoint is to be kept as a cut. */
-static int end_feed(struct berth *b, char *text) {
-  char note[BERTH_PATH_BYTES];
-  int code = kdg_feed_ends(b, 0, text);
-  if (!code && (!kdg_feed_rest(b) || (unlink(kdg_run_entry(b, b->run, ".fed", note)) && errno != ENOENT) || !kdg_sync_directory(note)))
-    return kdg_output_error(text, "copy", b->name);
-  b->feed.running &= code != KEDGE_OK;
-  return code;
-}
-
-/* Such a descriptor would go on at its old offset, and a Fortran library may even truncate the file there. */
-static int check_descriptors_of(const struct berth *b, struct mark mark, char *text) {
-  struct stat info;
-  if (b->fed) return KEDGE_OK;
-  if ((!stat(b->file, &info) && info.st_size == (mark.bytes > 0 ? mark.bytes : 0)) || !kdg_is_open_here(b->file, OPEN_TO_OVERWRITE)) return KEDGE_OK;
-  return kdg_say(text, KEDGE_EINVAL, "the output \"%s\" is open, and its next write would not go to its end; open it only after the restore, or with O_APPEND. "
-                 "If the program must open it first, leave the file to `kedge run --output`", b->name);
-}
-
-int kdg_fill_berth(struct berth *b, struct mark mark, char *text) {
-  int code = kdg_join_berth(b, text);
-  if (!code) code = check_descriptors_of(b, mark, text);
-  if (!code) code = kdg_stage_berth(b, text);
-  if (code) return code;
-  if (!b->t.live) b->t.filled = true, b->t.away = false;
-  b->t.mark = mark;
-  if (b->t.keeper && b->t.live && b->feed.running) code = end_feed(b, text);
-  if (!code && b->t.keeper && !(code = kdg_fill_from_versions(b, text))) code = kdg_renew_spare(b, text);
-  return code || !b->fed ? code : kdg_restart_feed(b, text);
-}
-
-void kdg_unfill_berth(struct berth *b) {
-  char spare[BERTH_PATH_BYTES];
-  if (b->t.live || !b->t.copied || (unlink(kdg_run_entry(b, b->run, ".spare", spare)) && errno != ENOENT)) return;
-  b->t.spared = false;
-  if (!truncate(b->file, 0)) b->t.filled = b->t.away = b->t.copied = false, b->t.common = 0;
+static bool remove_earlier_run(const struct berth *b, const char *run) {
+  char turn[BERTH_PATH_BYTES];
+  return kdg_remove_run(b, run) && (!unlink(kdg_run_entry(b, run, ".turn", turn)) || errno == ENOENT);
 }
 
 static bool for_earlier_runs(const struct berth *b, bool (*action)(const struct berth *, const char *)) {
@@ -182,7 +149,7 @@ static int replace_earlier_runs(struct berth *b, char *text) {
   if (code) return code;
   kdg_show_cuts(b->name);
   bool done = open_run_directory(b) && publish_link(b, ".link1") && kdg_sync_directory(b->place) && remove_neighbours(b) &&
-              for_earlier_runs(b, kdg_remove_run) && publish_link(b, ".link2");
+              for_earlier_runs(b, remove_earlier_run) && publish_link(b, ".link2");
   return done ? KEDGE_OK : kdg_output_error(text, "take over", b->name);
 }
 

@@ -100,7 +100,9 @@ static int refuse_versions(const struct berth *b, const struct twins *t, char *t
 }
 
 static int copy_marked_rows(struct berth *b, const struct twins *t, bool anew, int own, char *text) {
-  b->t.copied = true;
+  struct stamp stamp;
+  kdg_read_stamp(t->named.fd, &stamp);
+  b->t.copied = true, b->t.begun_after = stamp.begun_after;
   int code = copy_version(b, t, t->latest, own, text);
   if (!code || copy_from_any(b, t, !anew, own, &code, text)) return KEDGE_OK;
   b->t.source = t->latest->info.st_ino, b->t.away = anew && code == KEDGE_EMISMATCH;

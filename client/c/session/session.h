@@ -57,6 +57,8 @@ void kdg_hold(kedge_t *k, const char *reason, uint64_t seq);
 /* vouch.c */
 bool kdg_await_vouch(kedge_t *k, enum voucher by, int64_t patience);
 uint64_t kdg_run_epoch(kedge_t *k);
+uint64_t kdg_store_id(const kedge_t *k);     /* 0 if it is not known */
+uint64_t kdg_newest_saved(const kedge_t *k); /* the ID of the run's, or 0 */
 
 /* rehearsal.c */
 bool kdg_rehearsing(const kedge_t *k);

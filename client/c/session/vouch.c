@@ -11,3 +11,7 @@ bool kdg_await_vouch(kedge_t *k, enum voucher by, int64_t patience) {
 
 /* See epochSpan in internal/control/catalog. */
 uint64_t kdg_run_epoch(kedge_t *k) { return kdg_read_status(k), k->session->published.run_number / 1000000000; }
+
+uint64_t kdg_store_id(const kedge_t *k) { return k->session->status_page ? k->session->status_page->store : 0; }
+
+uint64_t kdg_newest_saved(const kedge_t *k) { return (uint64_t)k->session->published.saved_id; }

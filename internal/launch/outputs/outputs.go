@@ -36,8 +36,10 @@ type Keeper struct {
 	striking sync.WaitGroup // the job does not wait for this, since the store may hang
 
 	failure atomic.Pointer[error] // the latest of the move in hand
+	job     atomic.Pointer[job]
 
 	mu    sync.Mutex          // is held while files move
+	stamp uint64              // the store's, or 0 until it has been read
 	named map[string]bool     // each output that was set aside, and whether the command line gives it
 	taken map[string]struct{} // those that a launch has taken over; a rank that died may have left its empty file beside one
 }
@@ -100,7 +102,7 @@ func (k *Keeper) SetAside(ctx context.Context, ranks int, epoch Epoch) error {
 func (k *Keeper) checkEpoch(ctx context.Context, epoch Epoch) error {
 	var outranked atomic.Bool
 	err := k.each(ctx, func(name string) error {
-		if epoch.Number > 0 && client.OutputEpoch(name) > epoch.Number {
+		if latest, _ := client.OutputEpoch(name, k.stamp); epoch.Number > 0 && latest > epoch.Number {
 			outranked.Store(true)
 		}
 		return nil
@@ -114,6 +116,9 @@ func (k *Keeper) checkEpoch(ctx context.Context, epoch Epoch) error {
 // ReturnUnused puts back the outputs that the launch has not taken over, and forgets them. Call it once the launch has saved.
 func (k *Keeper) ReturnUnused(ctx context.Context) error {
 	return k.move(ctx, func() error {
+		if err := k.cutAbandoned(ctx, k.latestRun().GetId()); err != nil {
+			return err
+		}
 		var unused []string
 		for name, given := range k.named {
 			if ctx.Err() != nil || given {
@@ -146,7 +151,7 @@ func (k *Keeper) PutInPlace(ctx context.Context, run string, epoch Epoch) error 
 		if err := k.checkEpoch(ctx, epoch); err != nil {
 			return err
 		}
-		return errors.Join(k.takeRefusal(ctx), k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) }))
+		return errors.Join(k.takeRefusal(ctx), k.cutAbandoned(ctx, run), k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) }))
 	})
 }
 
@@ -163,10 +168,15 @@ func (k *Keeper) NoteSaved() {
 	}
 }
 
+// readRoll passes over a path at which another job now has its output.
 func (k *Keeper) readRoll(ctx context.Context) error {
+	k.readStamp(ctx)
 	names, err := k.register.current(ctx)
 	for _, name := range names {
-		if _, known := k.named[name]; !known {
+		if _, known := k.named[name]; known {
+			continue
+		}
+		if _, foreign := client.OutputEpoch(name, k.stamp); !foreign {
 			k.named[name] = false
 		}
 	}

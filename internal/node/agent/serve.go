@@ -36,7 +36,7 @@ func Run(ctx context.Context, config Config) error {
 	go a.countSignals()
 	group.Go(func() error { return a.Sched.Run(life, a.Log) })
 	group.Go(func() error {
-		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Allocation: config.Allocation, Store: config.Store, Log: config.Log}, a.runs)
+		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Allocation: config.Allocation, Store: config.Store, StoreStamp: &a.StoreStamp, Log: config.Log}, a.runs)
 	})
 	group.Go(func() error { return a.serve(cluster.Run) })
 	if err := group.Wait(); errors.Is(err, epoch.ErrReleased) {
@@ -66,6 +66,7 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	if err != nil {
 		return err
 	}
+	a.StoreStamp.Store(known.Stamp())
 	credentials := known.credentials
 	peers := transfer.NewClient(credentials, a.Log)
 	peers.Wire, peers.Need = c.Wire, a.held.Pool.Need

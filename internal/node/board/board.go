@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/rlimit"
@@ -24,6 +25,8 @@ type Board struct {
 	Log   *slog.Logger
 	Sched *sched.Scheduler
 	Wake  sched.Signal // for the agent's own waiters
+
+	StoreStamp atomic.Uint64 // for the ranks' outputs; 0 until the store has answered
 
 	changed chan struct{}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,15 +18,17 @@ import (
 
 // Config says where and how to serve.
 type Config struct {
-	Store      string       // the job's, as the user gave it
-	Allocation string       // the agent's
-	Socket     string       // SocketFor(Store) if empty
-	Log        *slog.Logger // slog.Default if nil
+	Store      string         // the job's, as the user gave it
+	StoreStamp *atomic.Uint64 // for the ranks' outputs; may be nil
+	Allocation string         // the agent's
+	Socket     string         // SocketFor(Store) if empty
+	Log        *slog.Logger   // slog.Default if nil
 }
 
 type server struct {
 	host     Host
 	store    ownStore
+	stamp    *atomic.Uint64
 	readRank func(pid int, to []byte, from uintptr) error
 	log      *slog.Logger
 	tasks    sync.WaitGroup
@@ -49,6 +52,7 @@ func serve(ctx context.Context, config Config, host Host, readRank func(int, []b
 	s := &server{
 		host:     host,
 		store:    ownStore{name: storeName(config.Store), allocation: config.Allocation},
+		stamp:    cmp.Or(config.StoreStamp, new(atomic.Uint64)),
 		readRank: readRank,
 		log:      cmp.Or(config.Log, slog.Default()),
 		// One processor stays free for admissions and heartbeats.

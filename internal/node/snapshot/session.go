@@ -92,7 +92,7 @@ func (s *session) open(m *message) (*statusPage, error) {
 		side.Close()
 		return nil, errMalformed
 	}
-	page, err := newStatusPage()
+	page, err := newStatusPage(s.stamp)
 	if err != nil {
 		side.Close()
 		return nil, err

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,12 +14,13 @@ type statusPage struct {
 	file   *os.File
 	mapped []byte
 	ticket Ticket
+	stamp  *atomic.Uint64 // the store's
 
 	mu     sync.Mutex
 	shared *statusLayout // nil once closed
 }
 
-func newStatusPage() (*statusPage, error) {
+func newStatusPage(stamp *atomic.Uint64) (*statusPage, error) {
 	const size = int(unsafe.Sizeof(statusLayout{}))
 	f, err := newMemfd("kedge-status", make([]byte, size))
 	if err != nil {
@@ -30,7 +32,7 @@ func newStatusPage() (*statusPage, error) {
 		return nil, err
 	}
 	shared := (*statusLayout)(unsafe.Pointer(&mapped[0]))
-	return &statusPage{file: f, mapped: mapped, shared: shared, ticket: Ticket{word: &shared.Ticket}}, nil
+	return &statusPage{file: f, mapped: mapped, shared: shared, stamp: stamp, ticket: Ticket{word: &shared.Ticket}}, nil
 }
 
 func (p *statusPage) publish(s Status) {
@@ -51,6 +53,7 @@ func (p *statusPage) publish(s Status) {
 	if p.shared == nil {
 		return
 	}
+	p.shared.Store.Store(p.stamp.Load())
 	p.shared.Sequence.Add(1)
 	p.shared.Now = next
 	p.shared.Sequence.Add(1)

@@ -3,6 +3,7 @@ package setup
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -27,6 +28,15 @@ type Origin struct {
 func (o Origin) Name() string {
 	sum := sha256.Sum256(append([]byte(o.Location), o.Identity...))
 	return fmt.Sprintf("%x", sum[:8])
+}
+
+// Stamp is what a job's outputs bear, to show whose they are. It stays the same if the store is moved, and is 0 with no identity.
+func (o Origin) Stamp() uint64 {
+	if len(o.Identity) == 0 {
+		return 0
+	}
+	sum := sha256.Sum256(o.Identity)
+	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 
 // Note writes o into the node's directory for it.

@@ -1,0 +1,171 @@
+/* Keeps the marks of the outputs that a rank has withdrawn, in a region of each later checkpoint. So a resumed run knows what an unbroken one does.
+ *
+ * Such a file is the user's again, to move or to change. A restore only undoes what Kedge itself has done to it since. */
+#include "private.h"
+
+#include "aside.h"
+
+/* A list is a series of these: see internal/format/bundle-format.md. The first has no mark, and names the directory in which the rank opened Kedge. */
+struct finish {
+  struct mark mark;
+  uint64_t note; /* the first's is the job's site. Another's is 1 if the file may be that of a job of which this is a copy. */
+  char name[];   /* absolute, and padded to a whole word */
+};
+
+static uint64_t finish_bytes(const char *name) { return kdg_up(sizeof(struct finish) + strlen(name) + 1, sizeof(uint64_t)); }
+
+/* Gives the first for NULL, and NULL at the end of the list. */
+static struct finish *next_finish(const struct finishes *list, const struct finish *f) {
+  uint64_t at = f ? (uint64_t)((const char *)f - list->bytes) + finish_bytes(f->name) : 0, name_at = at + sizeof *f;
+  return name_at < list->size && memchr(list->bytes + name_at, 0, list->size - name_at) ? (struct finish *)(list->bytes + at) : NULL;
+}
+
+#define FOR_FINISHES(f, list) for (struct finish *f = next_finish(list, NULL); f && (f = next_finish(list, f));)
+
+struct mark *kdg_finished_mark(const struct finishes *list, const char *name) {
+  FOR_FINISHES(f, list)
+    if (!strcmp(f->name, name)) return &f->mark;
+  return NULL;
+}
+
+static bool append_finish(struct finishes *list, const char *name, struct mark mark, uint64_t note) {
+  char *bytes = realloc(list->bytes, list->size + finish_bytes(name));
+  if (!bytes) return false;
+  struct finish *f = memset(bytes + list->size, 0, finish_bytes(name));
+  f->mark = mark, f->note = note, strcpy(f->name, name);
+  list->bytes = bytes, list->size += finish_bytes(name);
+  return true;
+}
+
+static bool begin_finishes(const kedge_t *k, struct finishes *list) {
+  *list = (struct finishes){0};
+  return append_finish(list, k->outputs->directory, (struct mark){.bytes = NO_OUTPUT}, kdg_job_site());
+}
+
+enum { LIST_NAME_BYTES = 48 };
+
+static const char *name_own_list(const kedge_t *k, char name[LIST_NAME_BYTES]) { return snprintf(name, LIST_NAME_BYTES, FINISHED_PREFIX "%d", k->rank), name; }
+
+static int protect_finishes(kedge_t *k, struct finishes list) {
+  char name[LIST_NAME_BYTES];
+  return list.size ? kdg_protect_mark(k, name_own_list(k, name), NULL, (struct mark *)list.bytes, list.size) : KEDGE_OK;
+}
+
+/* A snapshot may still be reading the old list, so each change makes a new one. */
+static int replace_finishes(kedge_t *k, struct finishes list, bool whole) {
+  if (!whole) return free(list.bytes), kdg_fail_errno(k, "remember the finished outputs");
+  int code = protect_finishes(k, list);
+  free(k->outputs->finished.bytes);
+  k->outputs->finished = list;
+  return code;
+}
+
+int kdg_note_finish(kedge_t *k, const char *name, const struct mark *mark) {
+  if (!mark && !kdg_finished_mark(&k->outputs->finished, name)) return KEDGE_OK;
+  struct finishes list;
+  bool whole = begin_finishes(k, &list);
+  FOR_FINISHES(f, &k->outputs->finished) whole = whole && (!strcmp(f->name, name) || append_finish(&list, f->name, f->mark, f->note));
+  whole = whole && (!mark || append_finish(&list, name, *mark, 0));
+  return replace_finishes(k, list, whole);
+}
+
+/* On fewer ranks, each also takes the lists of some that have gone. */
+int kdg_protect_saved_finishes(kedge_t *k) {
+  char name[LIST_NAME_BYTES];
+  int code = kdg_find(kdg_regions(k), name_own_list(k, name)) ? kdg_unprotect(k, name) : KEDGE_OK;
+  FOR_ITEMS(saved, &kdg_saved(k)->items) {
+    if (code || !kdg_is_finished_list(saved) || atoi(saved->name + strlen(FINISHED_PREFIX)) % k->size != k->rank) continue;
+    struct item *list = kdg_add(&k->outputs->saved_finishes, saved->name);
+    if (!list || !(list->text = calloc(1, saved->bytes))) return kdg_fail_errno(k, "list the finished outputs");
+    code = kdg_protect_mark(k, saved->name, NULL, (struct mark *)list->text, list->bytes = saved->bytes);
+  }
+  return code;
+}
+
+static void unprotect_saved_finishes(kedge_t *k) {
+  char error[sizeof k->error];
+  strcpy(error, k->error);
+  FOR_ITEMS(list, &k->outputs->saved_finishes) kdg_unprotect(k, list->name);
+  kdg_free_items(&k->outputs->saved_finishes);
+  strcpy(k->error, error);
+}
+
+/* If the job has been moved or copied, what lay below the rank's directory has come along. */
+static bool merge_finishes(const kedge_t *k, const struct item *saved, struct finishes *all) {
+  char name[LIST_NAME_BYTES], moved[2 * BERTH_PATH_BYTES];
+  const struct finishes list = {saved->text, saved->bytes};
+  const struct finish *origin = next_finish(&list, NULL);
+  bool whole = true;
+  FOR_FINISHES(f, &list) {
+    size_t above = strlen(origin->name);
+    bool stayed = !strcmp(origin->name, k->outputs->directory) || (origin->note && origin->note == kdg_job_site());
+    bool came = !stayed && above && !strcmp(saved->name, name_own_list(k, name)) && !strncmp(f->name, origin->name, above) && f->name[above] == '/';
+    snprintf(moved, sizeof moved, "%s%s", came ? k->outputs->directory : "", f->name + (came ? above : 0));
+    whole = whole && append_finish(all, moved, f->mark, f->note || !(stayed || came));
+  }
+  return whole;
+}
+
+static bool merge_saved_finishes(const kedge_t *k, struct finishes *all) {
+  *all = (struct finishes){0};
+  bool whole = !k->outputs->saved_finishes.count || begin_finishes(k, all);
+  FOR_ITEMS(saved, &k->outputs->saved_finishes) whole = whole && merge_finishes(k, saved, all);
+  return whole;
+}
+
+/* A later run has named it again and not finished it, or a restore has cut it. */
+static bool is_disturbed(const struct berth *b, struct mark mark) {
+  char run[RUN_DIGITS + 1], why[KEDGE_ERROR_BYTES];
+  struct stat info;
+  struct mark now = {0};
+  const char *latest = lstat(b->aside, &info) ? b->place : b->aside;
+  if (kdg_linked_run(b, latest, run)) return true;
+  int fd = -1;
+  bool cut = !kdg_open_output(latest, &fd, &info, why) && !kdg_mark_file(b->name, fd, 0, &now, why) && now.events && now.events != mark.events && !kdg_begins_with_mark(fd, mark);
+  kdg_close(&fd);
+  return cut;
+}
+
+/* One that the rank has named before this restore needs no guardian. */
+static bool hand_to_own_output(kedge_t *k, const struct berth *b, struct mark mark) {
+  bool own = false;
+  FOR_OUTPUTS(o, k) {
+    if (strcmp(o->berth->place, b->place)) continue;
+    if (own = true, o->mark.bytes == NO_OUTPUT) o->mark = mark;
+  }
+  return own;
+}
+
+int kdg_guard_finishes(kedge_t *k) {
+  char why[KEDGE_ERROR_BYTES];
+  struct finishes all;
+  int code = merge_saved_finishes(k, &all) ? KEDGE_OK : kdg_fail_errno(k, "list the finished outputs");
+  FOR_FINISHES(f, &all) {
+    struct berth *b = NULL;
+    bool found = !code && !f->note && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why);
+    if (found && !hand_to_own_output(k, b, f->mark) && is_disturbed(b, f->mark)) code = kdg_add_ward(k, b, f->mark);
+    else free(b);
+  }
+  free(all.bytes);
+  return code;
+}
+
+/* `kedge run` hides an output until it has seen a checkpoint without it. The marks take in the cuts so far, which no later restore need undo. */
+int kdg_adopt_finishes(kedge_t *k, bool undone) {
+  char why[KEDGE_ERROR_BYTES];
+  struct finishes all;
+  bool whole = merge_saved_finishes(k, &all);
+  FOR_FINISHES(f, &all) {
+    struct mark now;
+    if (!undone || f->note) continue;
+    if (!kdg_put_back_finished(f->name, k->run, why)) whole &= kdg_enrol_output(k, f->name, false);
+    if (!kdg_mark_output(f->name, f->mark.bytes, &now, why) && now.sum == f->mark.sum) f->mark.events = now.events;
+  }
+  unprotect_saved_finishes(k);
+  return replace_finishes(k, all, whole);
+}
+
+void kdg_discard_finishes(kedge_t *k) {
+  unprotect_saved_finishes(k);
+  protect_finishes(k, k->outputs->finished); /* a failure stops the next checkpoint */
+}

@@ -1,0 +1,69 @@
+package outputs
+
+import (
+	"context"
+
+	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/setup"
+)
+
+// job is whose outputs a Keeper has.
+type job struct {
+	store string
+	run   *pb.RunStatus
+}
+
+// Observe gives the job's store, and the leader's latest word of its run. Call it before each move.
+func (k *Keeper) Observe(store string, run *pb.RunStatus) {
+	if k != nil {
+		k.job.Store(&job{store, run})
+	}
+}
+
+func (k *Keeper) latestRun() *pb.RunStatus {
+	if j := k.job.Load(); j != nil {
+		return j.run
+	}
+	return nil
+}
+
+// readStamp does not wait long, since a job goes on while its store is down. The next move tries again.
+func (k *Keeper) readStamp(ctx context.Context) {
+	j := k.job.Load()
+	if j == nil || k.stamp != 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeSilence)
+	defer cancel()
+	read := make(chan uint64, 1)
+	go func() { read <- stampOf(ctx, j.store) }()
+	select {
+	case k.stamp = <-read:
+	case <-ctx.Done():
+	}
+}
+
+func stampOf(ctx context.Context, location string) uint64 {
+	st, err := store.Open(location)
+	if err != nil {
+		return 0
+	}
+	defer st.Close()
+	entry, _, err := ledger.LastGood(ctx, st)
+	if err != nil {
+		return 0
+	}
+	return setup.Origin{Identity: entry.Identity}.Stamp()
+}
+
+// cutAbandoned empties the outputs that only lost work has written, such as that of a rank which the job no longer has.
+func (k *Keeper) cutAbandoned(ctx context.Context, run string) error {
+	latest := k.latestRun()
+	if latest.GetId() != run || latest.GetRestoredId() == 0 {
+		return nil
+	}
+	return k.each(ctx, func(name string) error { return client.CutAbandonedOutput(name, run, latest.RestoredId) })
+}
