@@ -12,10 +12,7 @@ import (
 	"halyard.example/kedge/internal/base/vfs"
 )
 
-// directBytes is the shortest read that bypasses the page cache. That is faster
-// from cold, and it checks the store's copy rather than this node's.
-const directBytes = 256 << 10
-
+// Read bypasses the page cache. That is faster from cold, and it checks the store's copy rather than this node's.
 func (d *directory) Read(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	if err := checkKey(key); err != nil {
 		return nil, err
@@ -33,9 +30,7 @@ func (d *directory) Read(ctx context.Context, key string, offset, length int64) 
 			file.Close()
 			return nil, err
 		}
-		if min(length, size) >= directBytes {
-			file.SetDirect(true)
-		}
+		file.SetDirect(true)
 		return file, nil
 	}, closeFile)
 	if err != nil {

@@ -1,4 +1,4 @@
-# `kedge verify` and `kedge clean` read a file's index from the page cache, and the last good copy is deleted
+# `kedge verify` and `kedge clean` read an index from the page cache
 
 Script: `test/privileged/store/clean-reads-own-cache.sh`.
 
@@ -10,4 +10,10 @@ A model found it. The class is LOSS, and the trigger is unusual: a byte of a bun
 
 internal/store/directory_read.go:36 bypasses the cache only for reads of 256 KiB or more. By the code, that also leaves out all of a smaller bundle, and the manifests. A check should read directly whatever the length.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Every `Read` of a directory store is direct, whatever its length. The check of a manifest or a log entry uses it too.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** Small reads of one file, as by the Python reader, no longer share a cache. That is reasoned, and not measured.
+
+**Elsewhere.** A test then showed that switching to direct reads cleared `O_NOATIME`, which the patrol needs. `SetDirect` now keeps it.

@@ -1,4 +1,4 @@
-# `kedge export ID` calls a saved pin lost while the nodes write it to the store again
+# `kedge export` called a checkpoint lost that the nodes were writing again
 
 Script: `test/privileged/store/export-calls-saved-lost.sh`.
 
@@ -10,4 +10,10 @@ If a cluster runs, an export first drains a checkpoint that is only saved, and t
 
 `OpenDurable` in internal/ops/archive/durable.go:25 returns as soon as the store's log names the ID, and does not ask the leader. `choose` in reader/reader.go opens a damaged checkpoint by its ID.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** If agents listen and the checkpoint is not whole in the store, the export first has them verify it, which waits for the mend.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** One look at the checkpoint before each export from a running job.
+
+**Elsewhere.** `kedge show` and the readers need only the store, and still report the missing file.

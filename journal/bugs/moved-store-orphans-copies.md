@@ -1,4 +1,4 @@
-# After its store is renamed, a job silently goes back behind what its nodes have saved
+# A store that was moved lost sight of the nodes' copies
 
 Script: `test/privileged/store/moved-store-orphans-copies.sh`.
 
@@ -10,4 +10,10 @@ The job resumes from step 10, though both nodes have step 30. The status is OK, 
 
 `Origin.Name` in internal/store/setup/origin.go hashes the path, and `mount` in internal/node/agent/connect.go guards only copies with the same path, not those with the same identity. `claim` in internal/control/epoch/claim.go also drops the roster. An agent could refuse if it has undrained copies of this identity for a place that no longer has the store. An error in internal/control/epoch/epoch.go even advises to "give its new place".
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An agent refuses to start if it has a pin or later work of this store's log under another path, and the store is no longer there. Its error gives the name to which that directory is to be renamed.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** See `renamed-store-forgets-saved`, which is the same bug.
+
+**Elsewhere.** A copy whose original is still in place starts as before. Renaming the directory unasked was turned down, since the original may only be unmounted.

@@ -10,7 +10,11 @@ func (f *File) SetDirect(on bool) {
 		flags = unix.O_DIRECT
 	}
 	if conn, err := f.SyscallConn(); err == nil {
-		_ = conn.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, flags) })
+		_ = conn.Control(func(fd uintptr) {
+			if old, err := unix.FcntlInt(fd, unix.F_GETFL, 0); err == nil {
+				_, _ = unix.FcntlInt(fd, unix.F_SETFL, old&NoAccessTime|flags)
+			}
+		})
 	}
 }
 

@@ -92,7 +92,7 @@ func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error
 	for sent := false; ; sent = true {
 		leader, err := c.connect(ctx)
 		if err != nil && sent && ctx.Err() != nil {
-			return nil, unfinished(ctx.Err())
+			return nil, unfinished(command, ctx.Err())
 		} else if err != nil {
 			return nil, err
 		}
@@ -105,7 +105,7 @@ func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error
 			return answer, nil
 		case ctx.Err() != nil:
 			c.doubted.Store(true)
-			return nil, unfinished(ctx.Err())
+			return nil, unfinished(command, ctx.Err())
 		}
 		c.mu.Lock()
 		if c.leader == leader {
@@ -129,7 +129,10 @@ func (c *Client) learnVoters(s *pb.Status) {
 	}
 }
 
-func unfinished(cause error) error {
+func unfinished(command *pb.Command, cause error) error {
+	if command.Verb == pb.Command_STATUS { // which a leader answers at once
+		return errcode.New(errcode.Timeout, "no leader answers: %w; check that the agents are running", cause)
+	}
 	return errcode.New(errcode.Timeout, "the leader did not finish in time, and may yet do so; `kedge status` shows what it waits for: %w", cause)
 }
 

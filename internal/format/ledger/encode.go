@@ -10,7 +10,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -78,7 +80,7 @@ func readTwins(ctx context.Context, st store.Store, key string, m proto.Message,
 
 func mendTwins[M proto.Message](ctx context.Context, st store.Store, key string, m M, same func(found, m M) bool) (mended []string, err error) {
 	for _, k := range []string{key, key + twinSuffix} {
-		data, err := st.Get(ctx, k)
+		data, err := readBack(ctx, st, k)
 		if fault := vfs.Classify(err); err != nil && fault != vfs.Missing && fault != vfs.Damaged {
 			return mended, err
 		}
@@ -91,4 +93,14 @@ func mendTwins[M proto.Message](ctx context.Context, st store.Store, key string,
 		mended = append(mended, k)
 	}
 	return mended, nil
+}
+
+// readBack is Get for a check, which this node's cache must not answer.
+func readBack(ctx context.Context, st store.Store, key string) ([]byte, error) {
+	stream, err := st.Read(ctx, key, 0, math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	return io.ReadAll(stream)
 }

@@ -41,7 +41,7 @@ func matchRollbacks(ctx context.Context, st store.Store, entry *pb.Ledger) error
 		ids, err := Manifests(ctx, st, dirs[i])
 		drain, _ := parseDrain(dirs[i])
 		for _, id := range ids {
-			if id == drain.ID || id/EpochSpan < entry.Epoch || slices.ContainsFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.Id == id }) {
+			if id == drain.ID || id/EpochSpan < entry.Epoch || Lists(entry, id) {
 				continue
 			}
 			later := id/EpochSpan > entry.Epoch

@@ -13,12 +13,14 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// Usable reports whether a checkpoint of the log is not lost, or is whole again. Like a restore, it reads what the loss was
-// blamed on, since a file may be back, and release 0.2.0 takes the good files of later ones for damaged.
+// Usable reports whether a checkpoint of the log is not lost, or is whole again.
 func Usable(ctx context.Context, st store.Store, d *pb.DurableEntry) bool {
-	if !d.Lost {
-		return true
-	}
+	return !d.Lost || Whole(ctx, st, d)
+}
+
+// Whole looks for all the files of a checkpoint of the log. Like a restore, it reads what a loss was
+// blamed on, since a file may be back, and release 0.2.0 takes the good files of later ones for damaged.
+func Whole(ctx context.Context, st store.Store, d *pb.DurableEntry) bool {
 	record, err := ReadManifest(ctx, st, d)
 	if err != nil {
 		return false

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -51,4 +52,27 @@ func (v View) Unsettled() error {
 	}
 	return errcode.New(errcode.Unreachable, "a rollback to checkpoint %d (step %d) is pending, so the job will resume from there; "+
 		"any agents complete it, and another `kedge rollback` replaces it", v.Rollback.Parent, v.Rollback.Step)
+}
+
+// Doubts returns a sentence for each thing that has yet to reach the store.
+func (v View) Doubts() (all []string) {
+	if err := v.Unsettled(); err != nil {
+		all = append(all, err.Error())
+	}
+	for _, id := range v.GetPins() {
+		if !Lists(v.Ledger, id) {
+			all = append(all, fmt.Sprintf("the store lacks the pin %d; `kedge drain --wait` brings it there, with agents on the nodes that saved it", id))
+		}
+	}
+	for _, m := range v.GetMissedPins() {
+		if !m.Closed {
+			all = append(all, fmt.Sprintf("the pin of step %d is not known to have been saved; `kedge unpin --missed` gives it up", m.Step))
+		}
+	}
+	return all
+}
+
+// Lists reports whether entry has checkpoint id among its durable ones.
+func Lists(entry *pb.Ledger, id uint64) bool {
+	return slices.ContainsFunc(entry.GetDurable(), func(d *pb.DurableEntry) bool { return d.Id == id })
 }

@@ -97,19 +97,26 @@ type Timesheet struct {
 	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // rises with each one that a leader logs
 	Epoch         uint64                 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Allocation    string                 `protobuf:"bytes,10,opt,name=allocation,proto3" json:"allocation,omitempty"`
-	Run           string                 `protobuf:"bytes,11,opt,name=run,proto3" json:"run,omitempty"`                              // the newest run's ID
-	Nodes         uint32                 `protobuf:"varint,12,opt,name=nodes,proto3" json:"nodes,omitempty"`                         // that had ranks when a run last worked
-	Watched       bool                   `protobuf:"varint,13,opt,name=watched,proto3" json:"watched,omitempty"`                     // its ranks are watchers, whose waits do not hold the program up
-	WaitedMs      int64                  `protobuf:"varint,14,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`   // as in its RunReports, as far as that is booked
-	SetLagMs      int64                  `protobuf:"varint,23,opt,name=set_lag_ms,json=setLagMs,proto3" json:"set_lag_ms,omitempty"` // how long before its call the last of a watched program's sets was written
-	Head          uint64                 `protobuf:"varint,15,opt,name=head,proto3" json:"head,omitempty"`                           // the checkpoint that was last committed or restored
+	Run           string                 `protobuf:"bytes,11,opt,name=run,proto3" json:"run,omitempty"`                               // the newest run's ID
+	RunNumber     uint64                 `protobuf:"varint,25,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"` // absent up to release 0.5.0, as are the fields from 24 on
+	Nodes         uint32                 `protobuf:"varint,12,opt,name=nodes,proto3" json:"nodes,omitempty"`                          // that had ranks when a run last worked
+	Watched       bool                   `protobuf:"varint,13,opt,name=watched,proto3" json:"watched,omitempty"`                      // its ranks are watchers, whose waits do not hold the program up
+	WaitedMs      int64                  `protobuf:"varint,14,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`    // as in its RunReports, as far as that is booked
+	SetLagMs      int64                  `protobuf:"varint,23,opt,name=set_lag_ms,json=setLagMs,proto3" json:"set_lag_ms,omitempty"`  // how long before its call the last of a watched program's sets was written
+	Head          uint64                 `protobuf:"varint,15,opt,name=head,proto3" json:"head,omitempty"`                            // the checkpoint that was last committed or restored
 	HeadWorkMs    int64                  `protobuf:"varint,16,opt,name=head_work_ms,json=headWorkMs,proto3" json:"head_work_ms,omitempty"`
-	Parted        bool                   `protobuf:"varint,17,opt,name=parted,proto3" json:"parted,omitempty"`                                    // the run was done with its work when it took head
-	UnwatchedMs   int64                  `protobuf:"varint,18,opt,name=unwatched_ms,json=unwatchedMs,proto3" json:"unwatched_ms,omitempty"`       // since head, time for which no leader has left word
-	Unwatched     Timesheet_Account      `protobuf:"varint,19,opt,name=unwatched,proto3,enum=kedge.Timesheet_Account" json:"unwatched,omitempty"` // where the last of that went
+	StepMs        float64                `protobuf:"fixed64,26,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`                                // a watched program's work for each step, between its last two checkpoints of one launch
+	StartUp       Timesheet_Account      `protobuf:"varint,27,opt,name=start_up,json=startUp,proto3,enum=kedge.Timesheet_Account" json:"start_up,omitempty"` // the one that the last restore's start-up goes to
+	Starting      bool                   `protobuf:"varint,28,opt,name=starting,proto3" json:"starting,omitempty"`                                           // from that restore until the next checkpoint
+	StartUpMs     int64                  `protobuf:"varint,29,opt,name=start_up_ms,json=startUpMs,proto3" json:"start_up_ms,omitempty"`                      // work that includes start-ups, until step_ms is known
+	StartUpSteps  float64                `protobuf:"fixed64,30,opt,name=start_up_steps,json=startUpSteps,proto3" json:"start_up_steps,omitempty"`            // the steps of that work
+	Parted        bool                   `protobuf:"varint,17,opt,name=parted,proto3" json:"parted,omitempty"`                                               // the run was done with its work when it took head
+	UnwatchedMs   int64                  `protobuf:"varint,18,opt,name=unwatched_ms,json=unwatchedMs,proto3" json:"unwatched_ms,omitempty"`                  // since head, time for which no leader has left word
+	Unwatched     Timesheet_Account      `protobuf:"varint,19,opt,name=unwatched,proto3,enum=kedge.Timesheet_Account" json:"unwatched,omitempty"`            // where the last of that went
 	Failures      uint64                 `protobuf:"varint,20,opt,name=failures,proto3" json:"failures,omitempty"`
 	LastFailures  []*Failure             `protobuf:"bytes,21,rep,name=last_failures,json=lastFailures,proto3" json:"last_failures,omitempty"` // oldest first
 	FailedRun     string                 `protobuf:"bytes,22,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`          // set from a failure until the job works again
+	FailedLaunch  string                 `protobuf:"bytes,24,opt,name=failed_launch,json=failedLaunch,proto3" json:"failed_launch,omitempty"` // the last of which `kedge run` has said that it failed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +228,13 @@ func (x *Timesheet) GetRun() string {
 	return ""
 }
 
+func (x *Timesheet) GetRunNumber() uint64 {
+	if x != nil {
+		return x.RunNumber
+	}
+	return 0
+}
+
 func (x *Timesheet) GetNodes() uint32 {
 	if x != nil {
 		return x.Nodes
@@ -263,6 +277,41 @@ func (x *Timesheet) GetHeadWorkMs() int64 {
 	return 0
 }
 
+func (x *Timesheet) GetStepMs() float64 {
+	if x != nil {
+		return x.StepMs
+	}
+	return 0
+}
+
+func (x *Timesheet) GetStartUp() Timesheet_Account {
+	if x != nil {
+		return x.StartUp
+	}
+	return Timesheet_QUEUE
+}
+
+func (x *Timesheet) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
+}
+
+func (x *Timesheet) GetStartUpMs() int64 {
+	if x != nil {
+		return x.StartUpMs
+	}
+	return 0
+}
+
+func (x *Timesheet) GetStartUpSteps() float64 {
+	if x != nil {
+		return x.StartUpSteps
+	}
+	return 0
+}
+
 func (x *Timesheet) GetParted() bool {
 	if x != nil {
 		return x.Parted
@@ -301,6 +350,13 @@ func (x *Timesheet) GetLastFailures() []*Failure {
 func (x *Timesheet) GetFailedRun() string {
 	if x != nil {
 		return x.FailedRun
+	}
+	return ""
+}
+
+func (x *Timesheet) GetFailedLaunch() string {
+	if x != nil {
+		return x.FailedLaunch
 	}
 	return ""
 }
@@ -369,7 +425,7 @@ var File_timesheet_proto protoreflect.FileDescriptor
 
 const file_timesheet_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftimesheet.proto\x12\x05kedge\"\xc5\x06\n" +
+	"\x0ftimesheet.proto\x12\x05kedge\"\xb9\b\n" +
 	"\tTimesheet\x12\x19\n" +
 	"\bspent_ms\x18\x01 \x03(\x03R\aspentMs\x12,\n" +
 	"\x04open\x18\x02 \x01(\x0e2\x18.kedge.Timesheet.AccountR\x04open\x12\x17\n" +
@@ -384,7 +440,9 @@ const file_timesheet_proto_rawDesc = "" +
 	"allocation\x18\n" +
 	" \x01(\tR\n" +
 	"allocation\x12\x10\n" +
-	"\x03run\x18\v \x01(\tR\x03run\x12\x14\n" +
+	"\x03run\x18\v \x01(\tR\x03run\x12\x1d\n" +
+	"\n" +
+	"run_number\x18\x19 \x01(\x04R\trunNumber\x12\x14\n" +
 	"\x05nodes\x18\f \x01(\rR\x05nodes\x12\x18\n" +
 	"\awatched\x18\r \x01(\bR\awatched\x12\x1b\n" +
 	"\twaited_ms\x18\x0e \x01(\x03R\bwaitedMs\x12\x1c\n" +
@@ -392,14 +450,20 @@ const file_timesheet_proto_rawDesc = "" +
 	"set_lag_ms\x18\x17 \x01(\x03R\bsetLagMs\x12\x12\n" +
 	"\x04head\x18\x0f \x01(\x04R\x04head\x12 \n" +
 	"\fhead_work_ms\x18\x10 \x01(\x03R\n" +
-	"headWorkMs\x12\x16\n" +
+	"headWorkMs\x12\x17\n" +
+	"\astep_ms\x18\x1a \x01(\x01R\x06stepMs\x123\n" +
+	"\bstart_up\x18\x1b \x01(\x0e2\x18.kedge.Timesheet.AccountR\astartUp\x12\x1a\n" +
+	"\bstarting\x18\x1c \x01(\bR\bstarting\x12\x1e\n" +
+	"\vstart_up_ms\x18\x1d \x01(\x03R\tstartUpMs\x12$\n" +
+	"\x0estart_up_steps\x18\x1e \x01(\x01R\fstartUpSteps\x12\x16\n" +
 	"\x06parted\x18\x11 \x01(\bR\x06parted\x12!\n" +
 	"\funwatched_ms\x18\x12 \x01(\x03R\vunwatchedMs\x126\n" +
 	"\tunwatched\x18\x13 \x01(\x0e2\x18.kedge.Timesheet.AccountR\tunwatched\x12\x1a\n" +
 	"\bfailures\x18\x14 \x01(\x04R\bfailures\x123\n" +
 	"\rlast_failures\x18\x15 \x03(\v2\x0e.kedge.FailureR\flastFailures\x12\x1d\n" +
 	"\n" +
-	"failed_run\x18\x16 \x01(\tR\tfailedRun\"s\n" +
+	"failed_run\x18\x16 \x01(\tR\tfailedRun\x12#\n" +
+	"\rfailed_launch\x18\x18 \x01(\tR\ffailedLaunch\"s\n" +
 	"\aAccount\x12\t\n" +
 	"\x05QUEUE\x10\x00\x12\b\n" +
 	"\x04WORK\x10\x01\x12\x0f\n" +
@@ -437,13 +501,14 @@ var file_timesheet_proto_goTypes = []any{
 }
 var file_timesheet_proto_depIdxs = []int32{
 	0, // 0: kedge.Timesheet.open:type_name -> kedge.Timesheet.Account
-	0, // 1: kedge.Timesheet.unwatched:type_name -> kedge.Timesheet.Account
-	2, // 2: kedge.Timesheet.last_failures:type_name -> kedge.Failure
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 1: kedge.Timesheet.start_up:type_name -> kedge.Timesheet.Account
+	0, // 2: kedge.Timesheet.unwatched:type_name -> kedge.Timesheet.Account
+	2, // 3: kedge.Timesheet.last_failures:type_name -> kedge.Failure
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_timesheet_proto_init() }

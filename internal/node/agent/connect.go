@@ -25,7 +25,6 @@ const (
 type knownStore struct {
 	credentials *tls.Config
 	isNew       bool // no agent had claimed it
-	hasJob      bool // its job has saved, and has not been reset since
 	setup.Origin
 }
 
@@ -67,38 +66,20 @@ func (a *Agent) identify(ctx context.Context, st store.Store) (known knownStore,
 	if known.isNew = top == 0; err != nil {
 		return known, err
 	}
-	if known.hasJob, err = ledger.HasJobMark(ctx, st); err != nil {
-		return known, err
-	}
-	if !known.hasJob && !known.isNew { // earlier releases left no mark
-		entry, _, err := ledger.LastGood(ctx, st)
-		if known.hasJob = ledger.HasSaved(entry); err != nil {
-			return known, err
-		}
-	}
 	if known.credentials, err = creds.Ensure(ctx, st); err != nil {
 		return known, err
 	}
-	known.Identity, err = creds.Identity(ctx, st, known.credentials)
-	return known, err
+	if known.Identity, err = creds.Identity(ctx, st, known.credentials); err != nil || a.held.Disk == nil {
+		return known, err
+	}
+	return known, setup.CheckOrphans(ctx, st, known.Origin, a.held.Disk.Undrained(known.Name()))
 }
 
-// mount lets no job start from nothing in the place of a store which lacks work that this node has.
+// mount takes up the copies that this node has for the store.
 func (a *Agent) mount(known knownStore) (records string, err error) {
 	origin := known.Origin
 	if a.held.Disk == nil {
 		return a.held.Mount(origin.Name())
-	}
-	for _, home := range a.held.Disk.Undrained(origin.Name()) {
-		switch theirs := setup.OriginOf(home).Location; {
-		case known.hasJob && creds.IsMakeshift(origin.Identity) && (theirs == origin.Location || theirs == ""): // release 0.3.0 noted none
-			return "", errcode.New(errcode.Invalid, "the store %s has lost its identity, and %s may have later work of its job. If that is this job's, "+
-				"rename it to store-%s on each node; if not, delete it or move it out of --dir", origin.Location, home, origin.Name())
-		case !known.hasJob && theirs == origin.Location:
-			return "", errcode.New(errcode.Invalid, "this node has copies for an earlier store at %s, which may be the only ones of that job's last checkpoint. "+
-				"To go on with that job, mount its store or put it back; if it is gone, move the new store away and run `kedge recover --from` on %s. "+
-				"If that job is over, delete that directory on each node", origin.Location, home)
-		}
 	}
 	if records, err = a.held.Mount(origin.Name()); err != nil {
 		return "", err

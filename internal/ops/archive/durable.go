@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/reader"
@@ -17,6 +19,9 @@ import (
 // OpenDurable opens a checkpoint, 0 for the newest. If a cluster is running and
 // that checkpoint is only saved, it is drained first.
 func OpenDurable(ctx context.Context, location string, id uint64, say func(string)) (*reader.Checkpoint, error) {
+	if err := mendFirst(ctx, location, id, say); err != nil {
+		return nil, err
+	}
 	c, unread := reader.Open(ctx, location, id)
 	if unread == nil && id != 0 || unread != nil && !errors.Is(unread, reader.ErrNotFound) {
 		return c, unread
@@ -78,6 +83,25 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 		return nil, err
 	}
 	return reader.Open(ctx, location, id)
+}
+
+// mendFirst has a running cluster write again what the store has lost of a checkpoint. Whatever it cannot mend, the read reports.
+func mendFirst(ctx context.Context, location string, id uint64, say func(string)) error {
+	leader, err := operator.Dial(ctx, location)
+	if err != nil {
+		return err
+	}
+	defer leader.Close()
+	st := leader.Store()
+	log, _ := ledger.Read(ctx, st)
+	for _, d := range log.GetDurable() {
+		if d.Id == cmp.Or(id, log.Floor) && operator.Knock(ctx, st) == operator.Listening && !ledger.Whole(ctx, st, d) {
+			say(fmt.Sprintf("the store has lost a part of checkpoint %d; waiting for the nodes to write it again", d.Id))
+			leader.Patience = clusterWait
+			_, _ = leader.Do(ctx, &pb.Command{Verb: pb.Command_VERIFY, Id: d.Id})
+		}
+	}
+	return ctx.Err()
 }
 
 // undecided fails if a restore could not choose now either.

@@ -58,7 +58,7 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 // pinnedOnNodes reports whether the store log knows of a pin that it does not have. Only agents can delete that.
 func (c *Console) pinnedOnNodes(ctx context.Context, id uint64) bool {
 	entry, _ := ledger.Read(ctx, c.client.Store()) // the command itself reports a log that cannot be read
-	return slices.Contains(entry.GetPins(), id) && !slices.ContainsFunc(entry.GetDurable(), func(d *pb.DurableEntry) bool { return d.Id == id })
+	return slices.Contains(entry.GetPins(), id) && !ledger.Lists(entry, id)
 }
 
 // checkWriter keeps root from leaving files in a user's store that the user cannot read.

@@ -3,7 +3,6 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,16 +10,13 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/format/timesheet"
-	"halyard.example/kedge/internal/ops/health"
-	"halyard.example/kedge/internal/ops/notice"
-	"halyard.example/kedge/internal/store"
 )
 
 // Options are what every command takes.
@@ -38,7 +34,8 @@ type Options struct {
 type Console struct {
 	Options
 	client *operator.Client
-	ended  bool // when the store was opened, its agents were known to have ended
+	told   atomic.Pointer[pb.Notice] // the last that could be read
+	ended  bool                      // when the store was opened, its agents were known to have ended
 }
 
 // Open opens the store. No cluster need be running.
@@ -99,46 +96,6 @@ func (c *Console) do(ctx context.Context, command *pb.Command) (*pb.Answer, erro
 func (c *Console) Look(ctx context.Context, events bool) (*pb.Status, error) {
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: !events})
 	return answer.GetStatus(), err
-}
-
-// lookAtJob is Look with the store's room and the notice of `kedge run`. If no leader
-// answers and the store has word of the job, the error is a health.Silence.
-func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
-	s, err := c.Look(ctx, true)
-	ctx, cancel := context.WithTimeout(ctx, min(noticeTimeout, cmp.Or(c.Timeout, noticeTimeout)))
-	defer cancel()
-	if err == nil && s.StoreError == "" {
-		s.StoreFreeBytes = c.storeFree(ctx)
-	}
-	if run := s.GetRun(); run.GetConnected() > 0 && !run.Failed && !run.Ended {
-		return s, nil
-	}
-	// A store that fails shows in the leader's status, or in the error of the look.
-	told, _ := notice.Read(ctx, c.client.Store())
-	if err == nil {
-		s.Notice = notice.Current(told, s)
-	} else if sheet := c.storedTimesheet(ctx); told != nil || sheet != nil {
-		err = &health.Silence{Cause: err, Notice: told, Timesheet: sheet}
-	}
-	return s, err
-}
-
-func (c *Console) storedTimesheet(ctx context.Context) *pb.Timesheet {
-	entry, err := ledger.Read(ctx, c.client.Store())
-	if err != nil {
-		return nil
-	}
-	lease, _ := ledger.ReadLease(ctx, c.client.Store(), entry) // without it, the entry's own will do
-	return timesheet.Newest(entry, lease)
-}
-
-func (c *Console) storeFree(ctx context.Context) *int64 {
-	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
-	defer cancel()
-	if free, known := store.Free(ctx, c.client.Store()); known {
-		return &free
-	}
-	return nil
 }
 
 // print writes value as one line of JSON, or else text.

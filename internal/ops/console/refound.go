@@ -2,15 +2,12 @@ package console
 
 import (
 	"context"
-	"io/fs"
-	"os"
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/ledger"
-	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
 	"halyard.example/kedge/internal/store/setup"
@@ -36,7 +33,7 @@ func (c *Console) Refound(ctx context.Context, home string) error {
 	if err != nil {
 		return errcode.New(errcode.Invalid, "--from: %w", err)
 	}
-	origin, records := setup.OriginOf(home), recordsIn(home)
+	origin, records := setup.OriginOf(home), setup.RecordsIn(home)
 	if origin.Identity == nil { // release 0.4.0 noted none, but the purge may have spared the store's
 		if config, err := creds.Load(ctx, st); err == nil {
 			origin.Location = location
@@ -60,16 +57,4 @@ func (c *Console) Refound(ctx context.Context, home string) error {
 			"Until then that one may be listed as lost. Whatever only the store had is gone", newest.Id, newest.Step)
 	}
 	return timedOut(ctx, err)
-}
-
-func recordsIn(home string) (records []*pb.Record) {
-	files := os.DirFS(home)
-	names, _ := fs.Glob(files, "records/records/*.record")
-	for _, name := range names {
-		record := &pb.Record{}
-		if data, err := fs.ReadFile(files, name); err == nil && ledger.Decode(data, record) == nil {
-			records = append(records, record)
-		}
-	}
-	return records
 }

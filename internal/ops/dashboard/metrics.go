@@ -56,6 +56,9 @@ func (m metrics) Collect(to chan<- prometheus.Metric) {
 	if m.err != nil {
 		outage := health.OutageOf(m.err)
 		out.verdict(outage.Level, outage.State)
+		if outage.Lost > 0 {
+			out.lost(outage.Lost)
+		}
 		if outage.Timesheet != nil {
 			out.runtime(outage.Timesheet)
 		}
@@ -65,7 +68,7 @@ func (m metrics) Collect(to chan<- prometheus.Metric) {
 	out.verdict(h.Level, h.State)
 	out.gauge("epoch", "The cluster's epoch. Counters of checkpoints restart with it.", float64(s.Epoch))
 	out.gauge("running", "Whether a run has ranks connected.", is(h.Running))
-	out.gauge("store_up", "Whether the store works.", is(s.StoreError == "" && (s.StoreSilentMs == 0 || h.DrainStalledMs == 0)))
+	out.gauge("store_up", "Whether the store works.", is(s.StoreError == "" && s.StoreSilentMs == 0))
 	out.gauge("interval_seconds", "The advised time between checkpoints.", seconds(s.IntervalMs))
 	out.checkpoints(s, h)
 	out.totals(s.Totals, h)
@@ -82,6 +85,10 @@ func (out sink) verdict(level, state string) {
 	}
 }
 
+func (out sink) lost(count int) {
+	out.gauge("lost_checkpoints", "Listed checkpoints that are lost.", float64(count))
+}
+
 func (out sink) checkpoints(s *pb.Status, h *health.Summary) {
 	for state, p := range map[string]*health.Point{"saved": h.Saved, "durable": h.Durable} {
 		if p != nil {
@@ -92,7 +99,7 @@ func (out sink) checkpoints(s *pb.Status, h *health.Summary) {
 	for loss, risk := range map[string]health.Risk{"domain": h.Domain, "all": h.All} {
 		out.gauge("work_at_risk_seconds", "Work to redo if one domain, or all nodes, died now.", seconds(risk.WorkMs), "loss", loss)
 	}
-	out.gauge("lost_checkpoints", "Listed checkpoints that are lost.", float64(h.Lost))
+	out.lost(h.Lost)
 	out.gauge("pins_stranded", "Pinned checkpoints that are lost or out of reach.", float64(h.PinsStranded))
 	out.gauge("pins_missed", "KEDGE_PIN checkpoints that were skipped, and not made good.", float64(h.PinsMissed))
 	out.gauge("pins_not_durable", "Pinned checkpoints that only the nodes hold.", float64(h.PinsNotDurable))

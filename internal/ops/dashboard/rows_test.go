@@ -99,3 +99,23 @@ func TestTheLossOfTheLastSpareIsAWarningThatASearchDoesNotHide(t *testing.T) {
 	require.Contains(t, b.eval(suspects), "rack4 all 2 nodes down")
 	require.Equal(t, "1", b.eval(`getComputedStyle(document.querySelector("#map .down")).opacity`))
 }
+
+func TestTheTimelineShowsWhatHasBecomeOfEachCheckpoint(t *testing.T) {
+	t.Parallel()
+	s := &pb.Status{NowUnixMs: healthtest.Now, Checkpoints: []*pb.CheckpointInfo{
+		{Id: 2, State: "lost"}, {Id: 3, State: "durable", PassedOver: true}, {Id: 4, State: "durable"}, {Id: 5, State: "durable"},
+	}}
+	for id := range uint64(4) {
+		for _, kind := range []string{"drain", "durable", "saved"} {
+			healthtest.Log(s, &pb.Event{Kind: kind, Id: id + 1, Step: int64(id + 1), UnixMs: healthtest.Now + int64(id)*1000, TookMs: 500})
+		}
+	}
+	healthtest.Log(s, &pb.Event{Kind: "durable", Id: 5, UnixMs: healthtest.Now + 5000}) // a rollback
+	const marks = `"[" + [...document.querySelectorAll("#timeline circle")].map((mark) => mark.getAttribute("class")) + "]"`
+	b := browse(t, serve(t, s)+"/#"+token)
+	b.await(marks, "[gone,fault,gone,durable]")
+	b.screenshot("fates")
+	require.Equal(t, "4", b.eval(`document.querySelectorAll("#drains rect").length`))
+	b.eval(`document.getElementById("window").value = "kept"`)
+	b.await(marks, "[fault,gone,durable]")
+}

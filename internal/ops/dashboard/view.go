@@ -29,10 +29,17 @@ func viewOf(s *pb.Status) map[string]any {
 		}
 		domains = append(domains, d)
 	}
+	// Events tell what happened to a checkpoint, and only the list what has become of it.
+	fates := map[uint64]string{}
+	for _, k := range s.Checkpoints {
+		if fates[k.Id] = k.State; k.PassedOver && k.State != "lost" {
+			fates[k.Id] = "passed over"
+		}
+	}
 	return map[string]any{
 		"job": s.Job, "epoch": s.Epoch, "leader": s.Leader, "now": s.NowUnixMs, "summary": health.Summarize(s), "domains": domains,
 		"run": plainjson.Object(s.Run), "drain": plainjson.Object(s.Drain), "totals": plainjson.Object(s.Totals), "events": plainjson.Array(s.Events),
-		"runtime": health.RuntimeOf(s.Timesheet), "incidents": plainjson.Array(health.Incidents(s.Events, s.Timesheet)),
+		"fates": fates, "runtime": health.RuntimeOf(s.Timesheet), "incidents": plainjson.Array(health.Incidents(s.Events, s.Timesheet)),
 	}
 }
 

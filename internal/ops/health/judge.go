@@ -69,7 +69,9 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 		m.note(Warning, true, "%s", floats.Explain(b))
 	}
 	m.note(Warning, s.StoreError != "" && !needsStore, "the store fails, so nothing becomes durable: %s", s.StoreError)
-	m.note(Warning, s.StoreError == "" && s.StoreSilentMs > 0 && m.DrainStalledMs > 0, "the store has not answered for %s, so the drain has stalled", Span(s.StoreSilentMs))
+	silent := s.StoreError == "" && s.StoreSilentMs > 0
+	m.note(Warning, silent && m.DrainStalledMs > 0, "the store has not answered for %s, so the drain has stalled", Span(s.StoreSilentMs))
+	m.note(Warning, silent && m.DrainStalledMs == 0, "the store has not answered for %s, so nothing becomes durable", Span(s.StoreSilentMs))
 	still := drainStillMs(s, saved)
 	m.note(Warning, s.StoreError == "" && s.PatrolWaitMs > stuckDrainMs, "a read of a kept file has hung for %s, so a part of the store may be down, and a purge would go unnoticed", Span(s.PatrolWaitMs))
 	m.note(Warning, s.StoreError == "" && still > stuckDrainMs, "the drain has stood still for %s, so nothing becomes durable", Span(still))
@@ -80,12 +82,14 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 		saved.GetId(), Count(saved.GetBundlesShort(), "bundle"))
 	m.note(Warning, m.Running && s.MemoryNote != "", "%s", s.MemoryNote)
 	m.judgePins(s)
+	m.judgeLosses(s)
 	m.judgeRoom(s, saved)
 	m.judgeNodes(s)
 	m.note(Warning, m.State == Idle && s.Notice != nil && s.Run.GetNumber() <= s.Notice.Run && s.NowUnixMs-s.Notice.UnixMs > slowStartMs,
 		"`kedge run` launched the job %s ago, and no rank has restored or saved", Span(s.NowUnixMs-s.Notice.GetUnixMs()))
 	m.note(Warning, m.Running && !s.Run.Failed && s.Run.Connected < s.Run.Size, "only %d of %d ranks are connected", s.Run.GetConnected(), s.Run.GetSize())
 	m.note(Warning, m.SkipsInARow > 0, "%s skipped since the last one that was saved", Count(m.SkipsInARow, "checkpoint"))
+	m.note(Unknown, m.State == Unknown, "it is not known whether the job should be running: %s", s.Notice.GetReason())
 }
 
 // judgeJob sets the job's state, and notes one that stands still when it should run.
@@ -94,9 +98,9 @@ func (m *Summary) judgeJob(s *pb.Status) {
 	switch {
 	case m.Running && !failed:
 		m.State = notice.Running
-	case said != "" && said != notice.Running:
+	case said != "" && said != notice.Running && (said != Unknown || !failed):
 		m.State = said
-		m.note(Critical, halted(said), "%s", Told(s.Notice, s.NowUnixMs))
+		m.note(Critical, Halted(said), "%s", Told(s.Notice, s.NowUnixMs))
 	case failed && m.Running:
 		m.State = Broken
 		m.note(Critical, true, "the run has lost ranks, so nothing can be saved: %d of %d are connected", s.Run.Connected, s.Run.Size)
@@ -108,8 +112,8 @@ func (m *Summary) judgeJob(s *pb.Status) {
 	}
 }
 
-// halted reports whether a job in this state stands still against its owner's will.
-func halted(state string) bool {
+// Halted reports whether a job in this state stands still against its owner's will.
+func Halted(state string) bool {
 	return state == notice.Waiting || state == notice.OutOfNodes || state == notice.GaveUp
 }
 
@@ -219,6 +223,21 @@ func (m *Summary) judgePins(s *pb.Status) {
 	m.note(Warning, missed != nil, "%s skipped, the last at step %d: %s; `kedge unpin --missed` gives that up", Count(m.PinsMissed, "pinned checkpoint"), missed.GetStep(), missed.GetDetail())
 	m.note(Warning, len(gone) > 0, "%s lost or out of reach: %s", Count(len(gone), "pinned checkpoint"), some(gone))
 	m.note(Warning, len(short) > 0, "%s short of copies, and not yet durable: %s", Count(len(short), "pinned checkpoint"), some(short))
+}
+
+// judgeLosses notes kept checkpoints that are lost, other than pins. A purge takes the oldest first.
+func (m *Summary) judgeLosses(s *pb.Status) {
+	var lost []uint64
+	for _, k := range s.Checkpoints {
+		if k.State == "lost" && !k.Pinned {
+			lost = append(lost, k.Id)
+		}
+	}
+	m.note(Warning, len(lost) > 0, "%s", losses(lost))
+}
+
+func losses(ids []uint64) string {
+	return fmt.Sprintf("%s lost: %s", Count(len(ids), "kept checkpoint"), some(ids))
 }
 
 // some names the first of ids.

@@ -2,8 +2,11 @@ package health
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/notice"
 )
@@ -11,18 +14,36 @@ import (
 // Unknown is the level of a job that has no leader, and is not known to need one.
 const Unknown = "unknown"
 
-// Silence is the error of a look that no leader answered, with what the store says of the job. Either part may be nil.
+// Silence is the error of a look that no leader answered, with what the store says of the job. Any part may be nil.
 type Silence struct {
 	Cause     error
 	Notice    *pb.Notice
 	Timesheet *pb.Timesheet
+	Store     ledger.View
 }
 
 func (s *Silence) Error() string {
-	if s.Notice == nil {
-		return s.Cause.Error()
+	lines := append(s.flaws(), s.Cause.Error())
+	if s.Notice != nil {
+		lines = slices.Insert(lines, 0, s.told())
 	}
-	return s.told() + "\n" + s.Cause.Error()
+	return strings.Join(lines, "\n")
+}
+
+func (s *Silence) lost() (ids []uint64) {
+	for _, d := range s.Store.GetDurable() {
+		if d.Lost || len(d.Bad) > 0 {
+			ids = append(ids, d.Id)
+		}
+	}
+	return ids
+}
+
+func (s *Silence) flaws() []string {
+	if lost := s.lost(); len(lost) > 0 {
+		return append(s.Store.Doubts(), losses(lost))
+	}
+	return s.Store.Doubts()
 }
 
 func (s *Silence) Unwrap() error { return s.Cause }
@@ -36,6 +57,7 @@ type Outage struct {
 	Runtime  *Runtime `json:"runtime"` // as the last leader left it
 
 	Timesheet *pb.Timesheet `json:"-"`
+	Lost      int           `json:"lost_checkpoints"` // as far as the store log knows
 }
 
 // OutageOf judges the error of a look.
@@ -44,15 +66,18 @@ func OutageOf(err error) Outage {
 	if !ok {
 		return Outage{Level: Unknown, Problems: []string{err.Error()}}
 	}
-	o := Outage{Level: Unknown, Problems: []string{err.Error()}, Runtime: RuntimeOf(silence.Timesheet), Timesheet: silence.Timesheet}
-	if silence.Notice == nil {
-		return o
+	o := Outage{Level: Unknown, Problems: []string{silence.Cause.Error()}, Runtime: RuntimeOf(silence.Timesheet), Timesheet: silence.Timesheet, Lost: len(silence.lost())}
+	if silence.Notice != nil {
+		o.Level, o.State, o.Problems = Critical, silence.Notice.State, []string{silence.told(), silence.Cause.Error()}
+		if o.State == notice.Running {
+			o.State = Broken
+		} else if !Halted(o.State) {
+			o.Level, o.Problems = Unknown, o.Problems[:1]
+		}
 	}
-	o.Level, o.State, o.Problems = Critical, silence.Notice.State, []string{silence.told(), silence.Cause.Error()}
-	if o.State == notice.Running {
-		o.State = Broken
-	} else if !halted(o.State) {
-		o.Level, o.Problems = Unknown, o.Problems[:1]
+	flaws := silence.flaws()
+	if o.Problems = append(o.Problems, flaws...); o.Level == Unknown && len(flaws) > 0 {
+		o.Level = Warning
 	}
 	return o
 }

@@ -51,7 +51,7 @@ func RuntimeOf(t *pb.Timesheet) *Runtime {
 		Unseen: "slowdown through memory or the network, and set-up after a restore",
 	}
 	if s.Watched {
-		r.Unseen = "the program's own start-up and writing of restart files, and slowdown"
+		r.Unseen = "the program's first start-up and its writing of restart files, and slowdown"
 	}
 	return r
 }

@@ -12,6 +12,7 @@ import (
 
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/timesheet"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/setup"
 )
@@ -78,10 +79,16 @@ func Read(ctx context.Context, st store.Store) (*pb.Notice, error) {
 		return nil, err
 	}
 	// A run number alone proves nothing here: the end of a run takes one too.
-	if entry.ResetAt > n.Id || n.State != Running && entry.Run > n.Run && entry.Floor > n.Id {
+	if entry.ResetAt > n.Id || n.State != Running && entry.Run > n.Run && (entry.Floor > n.Id || Timesheet(ctx, st, entry).GetRunNumber() > n.Run) {
 		return nil, nil //nolint:nilnil // as in Last
 	}
 	return n, nil
+}
+
+// Timesheet returns the newest that the store has, in entry or in its lease, or nil.
+func Timesheet(ctx context.Context, st store.Store, entry *pb.Ledger) *pb.Timesheet {
+	lease, _ := ledger.ReadLease(ctx, st, entry) // without it, the entry's own will do
+	return timesheet.Newest(entry, lease)
 }
 
 // Current returns n, or nil if the leader's status shows that a run has begun since the job stood still.

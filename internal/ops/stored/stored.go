@@ -56,7 +56,6 @@ type Listing struct {
 	ledger.View
 	// Checkpoints are the durable ones, and the pins that the log names and the store lacks, oldest first.
 	Checkpoints []*Checkpoint
-	Missed      []*pb.MissedPin
 }
 
 // List returns the durable checkpoints, oldest first.
@@ -114,23 +113,7 @@ func Read(ctx context.Context, st store.Store) (Listing, error) {
 		}
 	}
 	slices.SortFunc(all, func(a, b *Checkpoint) int { return cmp.Compare(a.Info.Id, b.Info.Id) })
-	return Listing{view, all, cat.MissedPins()}, nil
-}
-
-// Doubts returns a sentence for each thing that is still to happen to the store.
-func (l Listing) Doubts() (all []string) {
-	if err := l.Unsettled(); err != nil {
-		all = append(all, err.Error())
-	}
-	for _, k := range l.Checkpoints {
-		if !k.InStore() {
-			all = append(all, fmt.Sprintf("the store lacks the pin %d; `kedge drain --wait` brings it there, with agents on the nodes that saved it", k.Info.Id))
-		}
-	}
-	for _, m := range l.Missed {
-		all = append(all, fmt.Sprintf("the pin of step %d is not known to have been saved; `kedge unpin --missed` gives it up", m.Step))
-	}
-	return all
+	return Listing{view, all}, nil
 }
 
 // InStore is false for a pin that only the nodes can have.
@@ -187,7 +170,7 @@ func Retired(ctx context.Context, st store.Store, all []*Checkpoint) (ids []uint
 		return nil, err
 	}
 	for _, k := range all {
-		if k.InStore() && !slices.ContainsFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.Id == k.Info.Id }) {
+		if k.InStore() && !ledger.Lists(entry, k.Info.Id) {
 			ids = append(ids, k.Info.Id)
 		}
 	}

@@ -27,6 +27,9 @@ func (k *Keeper) see(entry *pb.Entry) {
 		k.stamp(commit.Record)
 	case choice != nil:
 		k.sheet.Resume(k.cat.Find(choice.Id).GetRecord())
+		if k.sheet.Starting, k.sheet.StartUp = true, timesheet.AllocationChanges; k.recovering() {
+			k.sheet.StartUp = timesheet.Relaunches
+		}
 	case skip.Seq > k.skipped:
 		pause, slowdown := k.costOf(skip.Seq)
 		k.sheet.Move(timesheet.Work, timesheet.Checkpoints, k.wholeMs(pause+slowdown))
@@ -34,12 +37,17 @@ func (k *Keeper) see(entry *pb.Entry) {
 	}
 }
 
-func (k *Keeper) begin(op *pb.Entry_Begin) {
-	next, now := k.cat.Next, k.term.Now()
-	if !k.begun() {
+// open starts the sheet of a job that has none.
+func (k *Keeper) open() {
+	if next, now := k.cat.Next, k.term.Now(); !k.begun() {
 		first := &pb.Timesheet{SinceUnixMs: now.UnixMilli(), Partial: next.Job != "", ResetAt: next.ResetAt, Epoch: k.cat.Epoch(), Allocation: next.Allocation}
+		first.FailedLaunch = k.sheet.FailedLaunch
 		k.sheet, k.at = timesheet.Of(first), now
 	}
+}
+
+func (k *Keeper) begin(op *pb.Entry_Begin) {
+	k.open()
 	k.catchUp()
 	k.news, k.skipped, k.undated, k.calls = true, 0, nil, map[uint64]int64{}
 	s := k.sheet
@@ -47,7 +55,8 @@ func (k *Keeper) begin(op *pb.Entry_Begin) {
 		return
 	}
 	k.noteEnd()
-	if next.Job == "" { // it starts over
+	s.RunNumber = k.cat.Serial + 1
+	if k.cat.Next.Job == "" { // it starts over
 		s.Resume(nil)
 	}
 	s.Run, s.WaitedMs, s.Watched = op.Run.Id, 0, k.launcher.GetWatches()
@@ -75,11 +84,36 @@ func (k *Keeper) stamp(record *pb.Record) {
 	s.Move(timesheet.Work, timesheet.Checkpoints, k.wholeMs(pause+slowdown))
 	// The slowdown came before the call, and the pause after it.
 	held := min(max(k.calls[record.Seq]-slowdown.Milliseconds()-s.SetLagMs, s.HeadWorkMs), s.Spent(timesheet.Work))
+	held -= k.bookStartUp(record, held)
 	record.WorkMs = &held
 	s.Commit(k.cat.LastId+1, held)
 	if s.Parted = k.cat.Run.Stop; s.Watched {
 		k.undated = &undatedSet{record.Step, k.calls[record.Seq]}
 	}
+}
+
+// bookStartUp books and returns what a watched program's first checkpoint after a restore has taken beyond its usual pace.
+// Its start-up shows in no other way. held is the work at record, which may be the first to show that pace.
+func (k *Keeper) bookStartUp(record *pb.Record, held int64) (ms int64) {
+	s, before := k.sheet, k.cat.Find(k.sheet.Head).GetRecord()
+	starting, steps := s.Starting, float64(record.Step)-float64(before.GetStep())
+	switch s.Starting = false; {
+	case !s.Watched || before == nil || steps <= 0:
+		return 0
+	case starting:
+		s.StartUpMs, s.StartUpSteps = s.StartUpMs+held-s.HeadWorkMs, s.StartUpSteps+steps
+	default:
+		s.StepMs = float64(held-s.HeadWorkMs) / steps
+	}
+	if s.StepMs == 0 {
+		return 0
+	}
+	ms = s.Move(timesheet.Work, s.StartUp, min(held, int64(max(0, float64(s.StartUpMs)-s.StartUpSteps*s.StepMs))))
+	s.StartUpMs, s.StartUpSteps = 0, 0
+	for seq := range k.calls {
+		k.calls[seq] -= ms
+	}
+	return ms
 }
 
 // undatedSet is a watched program's newest checkpoint, while it is taken to be as much older than its call as the one before.

@@ -41,6 +41,7 @@ type Keeper struct {
 	skipped       uint64           // the current run's last skipped call whose cost is booked
 	calls         map[uint64]int64 // the work at each of its open calls
 	rest          time.Duration    // of the checkpoints' cost, too little to book
+	deserted      bool             // `kedge run` has fallen silent after a failure
 	undated       *undatedSet
 	blamed        blame
 }
@@ -79,11 +80,14 @@ func (k *Keeper) Hear(launcher *pb.Launcher) {
 // Repeat logs the sheet again, so that a new voter can tell its age.
 func (k *Keeper) Repeat() { k.news = true }
 
-// Step books the time since the last. It reports whether the job has just stopped working, which the store should
-// hear of at once: its agents may be about to end, and the next would take that for a failure.
-func (k *Keeper) Step() (stopped bool) {
+// Step books the time since the last. It reports whether the job has just stopped working or begun a run, which the store should
+// hear of at once: its agents may be about to end, and what it last heard would then mislead.
+func (k *Keeper) Step() (urgent bool) {
 	if k.launcher != nil && k.launcherHeard.IsZero() {
 		k.launcherHeard, k.busy = k.term.Now(), k.term.Now()
+	}
+	if k.hasFailedLaunch() {
+		k.open()
 	}
 	if !k.begun() || k.sheet.Epoch != k.cat.Epoch() && !k.fleet.Gathered() && !k.outlived() {
 		return false
@@ -92,7 +96,8 @@ func (k *Keeper) Step() (stopped bool) {
 	k.noteCalls()
 	k.bookWaits()
 	k.dateSet()
-	if k.givenUp() {
+	k.noteFailedLaunch()
+	if k.givenUp() && !k.rolledBack() {
 		k.failLaunch()
 	}
 	k.explain()
@@ -104,7 +109,7 @@ func (k *Keeper) Step() (stopped bool) {
 		s.Version, k.news = s.Version+1, false
 		k.term.Log(&pb.Entry{Op: &pb.Entry_Timesheet{Timesheet: s.Message()}})
 	}
-	return logged.GetOpen() == timesheet.Work && s.Open != timesheet.Work
+	return logged.GetOpen() == timesheet.Work && s.Open != timesheet.Work || logged.GetRunNumber() != s.RunNumber
 }
 
 // catchUp brings the sheet up to now.
@@ -165,7 +170,16 @@ func (k *Keeper) turn() {
 	if k.runs.ConnectedRanks() == 0 {
 		k.noteEnd()
 	}
+	silent := k.term.Since(k.launcherHeard)
+	if k.deserted && silent < launcherGone {
+		if k.deserted = false; s.Open == timesheet.Queue && k.launcher.AgeMs > s.OpenMs { // the same one speaks again
+			s.Turn(timesheet.Relaunches, s.OpenMs)
+		}
+	}
 	switch {
+	case k.recovering() && k.launcher != nil && min(silent.Milliseconds(), s.OpenMs) >= launcherGone.Milliseconds() && !ranksUp:
+		s.Turn(timesheet.Queue, silent.Milliseconds())
+		k.deserted = true
 	case k.recovering() && (k.fleet.Blocker() != "" || !k.cat.Recalled || !ranksUp && k.fleet.Gathered() && len(k.fleet.Live()) < int(s.Nodes)):
 		s.Turn(timesheet.NodeWaits, 0)
 	case k.recovering():
@@ -205,6 +219,27 @@ func (k *Keeper) noteEnd() {
 	if s := k.sheet; s.FailedRun == "" && k.cat.Run.GetSettledSeq() > 0 && !s.Watched {
 		s.Parted = s.Parted || s.Spent(timesheet.Work)-s.HeadWorkMs <= 2*k.fleet.Pace().Report().Milliseconds()
 	}
+}
+
+func (k *Keeper) hasFailedLaunch() bool {
+	return k.launcher.GetFailedRun() != "" && k.launcher.FailedRun != k.sheet.FailedLaunch
+}
+
+// noteFailedLaunch has a launch that failed before any rank began a run stand for the newest run, so that it counts too.
+func (k *Keeper) noteFailedLaunch() {
+	if s := k.sheet; k.hasFailedLaunch() {
+		// A script's runs have names of their own, and one of those may have been counted for this launch.
+		if counted := s.FailedRun != "" && s.FailedRun != s.FailedLaunch && k.recovering(); !counted && !k.working() && s.Run != k.launcher.FailedRun {
+			s.Run, s.Parted = k.launcher.FailedRun, false
+		}
+		s.FailedLaunch, k.news = k.launcher.FailedRun, true
+	}
+}
+
+// rolledBack reports whether a rollback has ended the newest run, whose launch then fails through no fault.
+func (k *Keeper) rolledBack() bool {
+	run := k.cat.Run
+	return run.GetId() == k.sheet.Run && slices.ContainsFunc(k.cat.Checkpoints, func(c *pb.Checkpoint) bool { return catalog.IsRollback(c) && c.Version > run.GetVersion() })
 }
 
 // failLaunch takes back what was booked as a clean end, if the ranks closed before their launch failed.

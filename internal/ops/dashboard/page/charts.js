@@ -7,20 +7,13 @@ const tip = (text) => svg("title", {}, text);
 const label = (x, y, anchor, text, tone = "") => svg("text", { x, y, "text-anchor": anchor, class: tone }, text);
 const nothing = (into) => patch(into, [html("p", { class: "quiet" }, "None yet.")]);
 
-// attempts returns a row for each checkpoint call, with its drain if it had one.
-export function attempts(events) {
-  const rows = [], byId = new Map();
-  for (const e of events) {
-    if (e.kind === "saved" || e.kind === "skipped") {
-      rows.push({ event: e, called: e.unix_ms - e.took_ms });
-      byId.set(e.id, rows.at(-1));
-    } else if (e.kind === "drain" && byId.has(e.id)) {
-      byId.get(e.id).drain ??= e.unix_ms;
-    } else if (e.kind === "durable" && byId.has(e.id)) {
-      byId.get(e.id).durable = e.unix_ms;
-    }
-  }
-  return rows;
+// attempts returns a row for each checkpoint call, with its drain if it had one, and what has become of it.
+// One that is saved through the store is drained first.
+export function attempts({ events, fates }) {
+  const firstOf = (kind) => new Map(events.filter((e) => e.kind === kind).map((e) => [e.id, e.unix_ms]).reverse());
+  const drains = firstOf("drain"), durables = firstOf("durable");
+  return events.filter((e) => e.kind === "saved" || e.kind === "skipped")
+    .map((e) => ({ event: e, called: e.unix_ms - e.took_ms, drain: drains.get(e.id), durable: durables.get(e.id), fate: fates[e.id] }));
 }
 
 function timeAxis(from, to, x, top, bottom, most) {
@@ -59,17 +52,21 @@ export function timeline(into, rows, view) {
     }
   }
 
-  rows.forEach(({ event, called, drain, durable }, i) => {
+  rows.forEach(({ event, called, drain, durable, fate = "deleted" }, i) => {
     const y = top + i * pitch, middle = y + thick / 2, name = `step ${event.step}`;
     if (i % Math.ceil(28 / pitch) === 0) marks.push(label(LEFT - 6, middle + 4, "end", name));
     if (event.kind === "skipped") return marks.push(bar(called, event.unix_ms, y, thick, "skipped", `${name} skipped: ${event.detail}`));
     const drained = durable ?? (view.drain?.id === event.id ? view.now : undefined);
+    const stands = fate === "saved" || fate === "durable", since = stands ? "" : `, and ${fate} since`;
+    const tone = (own) => (stands ? own : fate === "lost" ? "fault" : "gone");
     if (drain && drained) {
-      marks.push(svg("line", { x1: x(event.unix_ms), x2: x(drain), y1: middle, y2: middle, class: "drain wait" }));
-      marks.push(bar(drain, drained, y, thick, "drain", `${name}: draining for ${span(drained - drain)}`));
+      marks.push(svg("line", { x1: x(event.unix_ms), x2: x(drain), y1: middle, y2: middle, class: `${tone("drain")} wait` }));
+      marks.push(bar(drain, drained, y, thick, tone("drain"), `${name}: draining for ${span(drained - drain)}`));
     }
-    marks.push(bar(called, event.unix_ms, y, thick, "saved", `${name}: saved as ${event.id} in ${span(event.took_ms)}`));
-    if (durable) marks.push(svg("circle", { cx: x(durable), cy: middle, r: 4.5, class: "durable" }, tip(`${name}: durable ${span(durable - called)} after its call`)));
+    marks.push(bar(called, event.unix_ms, y, thick, tone("saved"), `${name}: saved as ${event.id} in ${span(event.took_ms)}${since}`));
+    if (!durable) return;
+    const [mark, flaw] = fate === "saved" ? ["fault", ", but the store has lost a file of it"] : [tone("durable"), since];
+    marks.push(svg("circle", { cx: x(durable), cy: middle, r: 4.5, class: mark }, tip(`${name}: durable ${span(durable - called)} after its call${flaw}`)));
   });
   patch(into, [svg("svg", { width, height: bottom + BOTTOM, role: "img", "aria-label": "Timeline of checkpoints" }, ...marks)]);
 }

@@ -61,12 +61,12 @@ function showEvents({ epoch, incidents, now = Date.now() }) {
 
 function showCharts() {
   if (!view) return;
-  const rows = attempts(view.events).slice(-Number(byId("window").value));
+  const shown = byId("window").value, rows = shown === "kept" ? attempts(view).filter((r) => r.fate) : attempts(view).slice(-Number(shown));
   const saved = rows.map((r) => r.event).filter((e) => e.kind === "saved");
   timeline(byId("timeline"), rows, view);
   bars(byId("pauses"), saved, (e) => e.pause_us / 1000, "pause");
   bars(byId("saves"), saved, (e) => e.took_ms, "saved");
-  bars(byId("drains"), view.events.filter((e) => e.kind === "durable" && e.unix_ms >= (rows[0]?.called ?? 0)), (e) => e.took_ms, "durable");
+  bars(byId("drains"), view.events.filter((e) => e.kind === "durable" && e.took_ms && e.unix_ms >= (rows[0]?.called ?? 0)), (e) => e.took_ms, "durable");
 }
 
 function show() {

@@ -1,0 +1,57 @@
+package console
+
+import (
+	"cmp"
+	"context"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/health"
+	"halyard.example/kedge/internal/ops/notice"
+	"halyard.example/kedge/internal/store"
+)
+
+// lookAtJob is Look with the store's room and the notice of `kedge run`. If no leader
+// answers and the store has word of the job, the error is a health.Silence.
+func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
+	s, err := c.Look(ctx, true)
+	ctx, cancel := context.WithTimeout(ctx, min(noticeTimeout, cmp.Or(c.Timeout, noticeTimeout)))
+	defer cancel()
+	if err == nil && s.StoreError == "" {
+		s.StoreFreeBytes = c.storeFree(ctx)
+	}
+	if run := s.GetRun(); run.GetConnected() > 0 && !run.Failed && !run.Ended {
+		return s, nil
+	}
+	told, unread := notice.Read(ctx, c.client.Store())
+	if unread == nil {
+		c.told.Store(told)
+	} else if last := notice.Current(c.told.Load(), s); health.Halted(last.GetState()) {
+		told = last // a store that fails must not clear an alert
+	}
+	if err == nil {
+		if s.Notice = notice.Current(told, s); told == nil && unread != nil {
+			s.Notice = &pb.Notice{State: health.Unknown, Reason: unread.Error()}
+		}
+		return s, nil
+	}
+	// A store that fails shows in the error of the look.
+	silence := &health.Silence{Cause: err, Notice: told}
+	if entry, unread := ledger.Read(ctx, c.client.Store()); unread == nil {
+		silence.Timesheet = notice.Timesheet(ctx, c.client.Store(), entry)
+		silence.Store, _ = ledger.ReadView(ctx, c.client.Store())
+	}
+	if told == nil && silence.Timesheet == nil && !ledger.HasSaved(silence.Store.Ledger) {
+		return nil, err
+	}
+	return nil, silence
+}
+
+func (c *Console) storeFree(ctx context.Context) *int64 {
+	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
+	defer cancel()
+	if free, known := store.Free(ctx, c.client.Store()); known {
+		return &free
+	}
+	return nil
+}

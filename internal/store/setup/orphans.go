@@ -1,0 +1,91 @@
+package setup
+
+import (
+	"bytes"
+	"context"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
+)
+
+// CheckOrphans lets no job go on without work that this node has filed under another name than origin's.
+// homes are the node's other directories that have copies which were not drained.
+func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes []string) error {
+	if len(homes) == 0 {
+		return nil
+	}
+	log, _, err := ledger.LastGood(ctx, st)
+	if err != nil {
+		return err
+	}
+	marked, err := ledger.HasJobMark(ctx, st)
+	if err != nil {
+		return err
+	}
+	const rename = "rename it to store-%s on each node; if not, delete it or move it out of --dir"
+	for _, home := range homes {
+		switch theirs := OriginOf(home); {
+		case !marked && !ledger.HasSaved(log):
+			if theirs.Location == origin.Location {
+				return errcode.New(errcode.Invalid, "this node has copies for an earlier store at %s, which may be the only ones of that job's last checkpoint. "+
+					"To go on with that job, mount its store or put it back; if it is gone, move the new store away and run `kedge recover --from` on %s. "+
+					"If that job is over, delete that directory on each node", origin.Location, home)
+			}
+		case bytes.Equal(theirs.Identity, origin.Identity):
+			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return awaits(log, r) }) && theirs.isGone(ctx) {
+				return errcode.New(errcode.Invalid, "the store %s was at %s, and %s has checkpoints that had yet to reach it. If the job is to go on from them, "+
+					rename, origin.Location, theirs.Location, home, origin.Name())
+			}
+		case creds.IsMakeshift(origin.Identity) && (theirs.Location == origin.Location || theirs.Location == ""): // release 0.3.0 noted none
+			return errcode.New(errcode.Invalid, "the store %s has lost its identity, and %s may have later work of its job. If that is this job's, "+
+				rename, origin.Location, home, origin.Name())
+		}
+	}
+	return nil
+}
+
+// awaits reports whether a record is of one of log's epochs, and is a pin or later work that the store lacks.
+func awaits(log *pb.Ledger, r *pb.Record) bool {
+	own := slices.ContainsFunc(log.Epochs, func(e *pb.Epoch) bool { return e.Nonce == r.EpochNonce })
+	pinned := slices.Contains(log.Pins, r.Id) || r.Pin && !slices.Contains(log.Unpinned, r.Id)
+	return own && r.Id > log.ResetAt && (r.Id > log.Floor || pinned && !ledger.Lists(log, r.Id))
+}
+
+// isGone tells a store that has moved from one that was copied, whose original keeps the nodes' copies. A bucket cannot be moved.
+func (o Origin) isGone(ctx context.Context) bool {
+	if !store.IsPath(o.Location) {
+		return false
+	}
+	st, err := store.Open(o.Location)
+	if err != nil {
+		return true
+	}
+	defer st.Close()
+	ctx, cancel := context.WithTimeout(ctx, originalWithin)
+	defer cancel()
+	log, _, _ := ledger.LastGood(ctx, st) // one that cannot be read may be gone
+	return !bytes.Equal(log.GetIdentity(), o.Identity)
+}
+
+// originalWithin bounds the look at a store's old place, whose file system may be why it has moved.
+const originalWithin = 30 * time.Second
+
+// RecordsIn returns the commit records in a node's directory for a store.
+func RecordsIn(home string) (records []*pb.Record) {
+	files := os.DirFS(home)
+	names, _ := fs.Glob(files, "records/records/*.record")
+	for _, name := range names {
+		record := &pb.Record{}
+		if data, err := fs.ReadFile(files, name); err == nil && ledger.Decode(data, record) == nil {
+			records = append(records, record)
+		}
+	}
+	return records
+}
