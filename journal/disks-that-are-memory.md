@@ -23,5 +23,5 @@ changed that size, the probe would miss, and a visible `upperdir` would still be
 
 An overlay mounted `volatile` ignores syncs, so it is refused too.
 
-**Still unseen:** zram or a RAM disk under an overlay whose upper path is hidden, ZFS or a
+**Still unseen:** ZFS or a
 second Btrfs device on memory, and a virtual machine's disk that its host keeps in memory.

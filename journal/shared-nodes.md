@@ -14,7 +14,7 @@ no room on a 400 MB disk, and its cap stayed as it was at the start even after t
 
 They go only when room is needed and no agent holds their directory. Eight jobs in turn, each leaving 60 MB on that disk and
 having its store deleted, saved all 24 checkpoints; from the sixth on, each took the oldest's room. Copies that were never
-durable stay until someone deletes them.
+durable stay until someone deletes them. Since [a purge cost a pin](bugs/neighbour-deletes-last-copy.md), so do those of a store that cannot be looked at.
 
 **A cap that falls.** The cap now follows the free space both ways. That alone would have made one disk that others filled skip every
 checkpoint of the job, where a failed write used to be made up for by a second partner. So a node's own copy that does not fit

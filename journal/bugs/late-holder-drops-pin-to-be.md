@@ -1,9 +1,11 @@
-# late-holder-drops-pin-to-be
+# Nodes dropped what `--pin-newer` was to keep
 
 Script: `test/privileged/copies/late-holder-drops-pin-to-be.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual (28 nodes, some late).
 
 **How it showed.** What `rollback --pin-newer` was to keep is gone, and `drain --wait` gives 0.
 
-**Cause,** by the finder's reading. control/coordinator/collect/collect.go, `garbage`: copies with no record are strays.
+**Cause.** A rollback with no agents pins whatever turns up later. But once the job had saved again, copies with no record were strays.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** After a rollback that was to pin an earlier epoch's work, copies of unknown runs stay. They go with `kedge clean`, or when a save finds no room and nothing else is left to give up, with an event. To keep them even then was weighed: a crash's leftovers look just the same, and could stop all saving for good.
+
+**Cost.** Such leftovers take room on the nodes until then.

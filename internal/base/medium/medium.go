@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"unsafe"
 
@@ -99,6 +100,26 @@ func ofOverlay(dir string, fs unix.Statfs_t, layers int) Flaw {
 	if path := unescape(options["upperdir"]); unix.Statfs(path, &upper) == nil && upper.Blocks == fs.Blocks && upper.Type != fs.Type {
 		return ofDir(path, layers-1)
 	} else if !mapsExtents(dir) {
+		return unproven
+	}
+	return ofHidden("/sys/class/block", int64(fs.Blocks)*fs.Bsize, layers-1)
+}
+
+// ofHidden judges a file system of which only the size is known. Each writable device that is large enough for it must be a disk.
+func ofHidden(devices string, bytes int64, layers int) Flaw {
+	const sector = 512 // the unit of a size in sysfs, whatever the device's own
+	entries, _ := os.ReadDir(devices)
+	for _, e := range entries {
+		number := func(name string) int64 {
+			text, _ := os.ReadFile(filepath.Join(devices, e.Name(), name))
+			n, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+			return n
+		}
+		if number("size")*sector >= bytes && number("ro") == 0 && ofDevice(filepath.Join(devices, e.Name()), layers) != "" {
+			return unproven
+		}
+	}
+	if len(entries) == 0 {
 		return unproven
 	}
 	return ""

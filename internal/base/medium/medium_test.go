@@ -65,6 +65,17 @@ func TestRealMounts(t *testing.T) {
 	}
 }
 
+func TestAHiddenLayerIsOnADiskOnlyIfNoMemoryIsLargeEnough(t *testing.T) {
+	sys := t.TempDir()
+	require.Equal(t, unproven, ofHidden(sys, 1, maxLayers))
+	for device, sectors := range map[string]string{"zram0": "100\n", "sda": "1000\n"} {
+		require.NoError(t, os.Mkdir(filepath.Join(sys, device), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(sys, device, "size"), []byte(sectors), 0o600))
+	}
+	require.Equal(t, unproven, ofHidden(sys, 100*512, maxLayers))
+	require.Empty(t, ofHidden(sys, 101*512, maxLayers))
+}
+
 func TestOnlyADiskMapsExtents(t *testing.T) {
 	require.True(t, mapsExtents("/var/tmp"))
 	require.False(t, mapsExtents("/dev/shm"))

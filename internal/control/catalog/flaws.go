@@ -80,3 +80,16 @@ func (c editor) found(record *pb.Record) {
 	k.Health.Unsearched = false
 	c.markFiles(&pb.Upkeep_Files{Id: record.Id, Positions: slices.Clone(k.Health.Bad), Manifest: true}, false)
 }
+
+// UnloggedFlaws returns the durable checkpoints with bad files that a later epoch may not find in the store log.
+func (c History) UnloggedFlaws() (flaws []*pb.DurableEntry) {
+	for _, k := range c.Checkpoints {
+		logs := func(entry *pb.Ledger) bool {
+			return slices.ContainsFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.Id == k.Record.Id && slices.Equal(d.Bad, k.Health.Bad) })
+		}
+		if len(k.Health.Bad) > 0 && k.InStore() && (!logs(c.Stored) || c.Pending != nil && !logs(c.Pending)) {
+			flaws = append(flaws, &pb.DurableEntry{Id: k.Record.Id, Dir: k.Dir, Bad: slices.Clone(k.Health.Bad)})
+		}
+	}
+	return flaws
+}

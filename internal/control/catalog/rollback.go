@@ -118,6 +118,13 @@ func (c Catalog) leftToPin(k *pb.Checkpoint) bool {
 	return first.GetPins()
 }
 
+// PinsUnknown reports whether a rollback was to pin what it left, and the nodes have not been cleaned since. They may have copies of that, and no record.
+func (c History) PinsUnknown() bool {
+	return slices.ContainsFunc(c.Next.Gaps, func(g *pb.Gap) bool {
+		return g.Pins && g.Before > max(c.Released, c.Next.ResetAt) && EpochOf(g.After) < EpochOf(g.Before)
+	})
+}
+
 // Abandoned returns a test for the checkpoints that were passed over, and from which the job does not descend.
 func (c Catalog) Abandoned() func(*pb.Checkpoint) bool {
 	rejoined := sync.OnceValue(c.Next.Rejoined)

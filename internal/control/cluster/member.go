@@ -24,6 +24,7 @@ type member struct {
 	Config
 	node      Node
 	records   *records
+	vigil     vigil
 	told      atomic.Pointer[timing.Pace] // by the last leader, without its leeway
 	successor atomic.Pointer[rpc.Link]    // to a voter that is next in line, or has named itself the leader
 	leeway    leeway                      // the cluster's, as its leaders have measured it
@@ -251,6 +252,7 @@ func (m *member) followLeader(ctx context.Context) error {
 	var joined bool                  // from then on, the node's memory may have copies that the job needs
 	for tries := 1; ctx.Err() == nil; tries++ {
 		e, _ := m.state()
+		m.noteAwake(e)
 		address, known := redirect, 1
 		if address == "" {
 			address, known = m.nextAddress()

@@ -80,6 +80,7 @@ func (s *session) overdue(by time.Duration) {
 		s.doubting.Store(false)
 		return
 	}
+	s.noteAwake(s.era)
 	s.era.vouch(0)
 	if by == timing.Glance && s.pace().Probes() {
 		s.drift(unheard, 0)
@@ -97,7 +98,7 @@ func (s *session) overdue(by time.Duration) {
 func (s *session) report() *pb.Up {
 	s.last = s.node.Report()
 	ids, unsynced := s.records.list()
-	up := &pb.Up{Report: s.last, Records: ids, Unsynced: unsynced, Fence: s.fence.Load(), Confirm: s.confirm.Load(), Notices: s.records.keptNotices()}
+	up := &pb.Up{Report: s.last, Records: ids, Unsynced: unsynced, Fence: s.fence.Load(), Confirm: s.echo(), Notices: s.records.keptNotices()}
 	s.reporter.Shorten(up)
 	return up
 }
@@ -165,6 +166,7 @@ func (s *session) receive() (served bool, err error) {
 			s.told.Store(&timing.Pace{Heartbeat: time.Duration(down.HeartbeatMs) * time.Millisecond, Lag: time.Duration(down.LagMs) * time.Millisecond})
 			s.leeway.raise(time.Duration(down.LeewayMs) * time.Millisecond)
 		}
+		s.noteAwake(s.era)
 		s.pulse.heard()
 		s.pulse.expect(s.pace().Heartbeat)
 		s.words.Add(1)

@@ -32,14 +32,12 @@ func TestARestoreFallsBackOnlyFromHoldersThatAreStillOutOfReach(t *testing.T) {
 
 		run.Rounds = []*pb.RoundReport{{Round: 1}}
 		s.pass(2 * time.Second)
-		for _, task := range s.c.tasks.Of(s.c.fleet.Named("a")) {
-			if task.Checkpoint.Record.Step <= int64(3-c.cut) {
-				s.ups[0].Report.Tasks = append(s.ups[0].Report.Tasks, &pb.TaskReport{Id: task.ID(), Done: true})
-			}
+		answer := func(d time.Duration) {
+			s.answerTrials(d, func(task *tasks.Task) bool { return task.Checkpoint.Record.Step <= int64(3-c.cut) })
 		}
-		s.pass(s.c.term.RestoreWait() / 2)
+		answer(19 * s.c.term.RestoreWait())
 		require.Equal(t, c.cut > 0, s.c.cat.Round(1) == nil, name)
-		s.pass(s.c.term.RestoreWait())
+		answer(3 * s.c.term.RestoreWait())
 		choice := s.c.cat.Round(1).GetChoice()
 		require.Equal(t, c.step, choice.GetStep(), name)
 		require.Equal(t, c.cut > 0, choice.Note != "", name)
@@ -71,4 +69,31 @@ func TestAFailedTrialOverALossyLinkIsMadeAgain(t *testing.T) {
 	require.Nil(t, s.c.cat.Round(1))
 	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
 	require.EqualValues(t, 2, s.c.cat.Round(1).GetChoice().GetStep())
+}
+
+// answerTrials passes some trials and leaves the others silent, for so long or until round 1 has its choice.
+func (s *story) answerTrials(d time.Duration, passes func(*tasks.Task) bool) {
+	for end := s.now.Add(d); s.now.Before(end) && s.c.cat.Round(1) == nil; s.pass(time.Second) {
+		for _, task := range s.c.tasks.All() {
+			if report := s.ups[task.Node.Session()-1].Report; task.Kind == pb.Task_STAGE && passes(task) {
+				report.Tasks = append(report.Tasks, &pb.TaskReport{Id: task.ID(), Done: true})
+			}
+		}
+	}
+}
+
+func TestOneReadersFailureNeverPassesACheckpointOver(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c", "d")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	s.save(run, 1, 2)
+	s.ups[0].Report.Runs = nil
+	run = s.launch("run2")
+	run.Rounds = []*pb.RoundReport{{Error: "nothing comes", ErrorCode: int32(errcode.Unreachable)}}
+	s.pass(5 * time.Second)
+	run.Rounds = []*pb.RoundReport{{Round: 1}}
+	s.answerTrials(time.Hour, func(task *tasks.Task) bool { return task.Node.Name() != "a" || task.Checkpoint.Record.Step == 1 })
+	require.Contains(t, s.c.cat.Round(1).GetChoice().GetError(), "a cannot read the newest checkpoint")
+	require.Contains(t, s.sick(), "a")
 }

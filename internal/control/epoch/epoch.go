@@ -57,6 +57,9 @@ type Watcher struct {
 	entry      *pb.Ledger
 	lease      *pb.Lease
 	stillSince time.Time // zero unless every look since the lease last moved has succeeded
+
+	tried, wrote time.Time // a write of its own; see contests
+	unwritable   error
 }
 
 // View is the result of one look at the store.
@@ -112,9 +115,13 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 		// The jitter lets one claim become visible before the others are tried.
 		w.stillSince = seen.Add(time.Duration(w.Rand.Int64N(int64(w.pace().Lease() / 16))))
 	}
+	w.firstWrite(ctx, now)
 	if w.mayClaim(ctx, now.Sub(w.stillSince)) {
 		// The lease of a cluster that is well stands still too, on a store that is full or stalled.
 		if alive = here && !ours && !w.entry.Vacant && w.Led != nil && w.Led(ctx, w.entry.Epoch, w.lease.Addresses); !alive {
+			if lapsed, err := w.couldRenew(ctx, now); !lapsed {
+				return View{}, err
+			}
 			if w.Claiming != nil {
 				w.Claiming()
 			}

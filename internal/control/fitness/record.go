@@ -18,7 +18,7 @@ import (
 const (
 	// firstRest is how long a node or domain must be free of trouble to be well again. It doubles each time.
 	firstRest = 20 * time.Second
-	// lateRest takes its place for one that was late, since a node with no work cannot show that it is still slow.
+	// lateRest takes its place for one that was late or deaf, since a node with no work cannot show that it still is.
 	lateRest      = 5 * time.Minute
 	mostDoublings = 8
 	// Trouble is forgotten after remembered times the rest that it took.
@@ -145,7 +145,7 @@ func (r *Record) Mend(now time.Time) {
 
 func rest(a *pb.Ailment) time.Duration {
 	first := firstRest
-	if a.Cause == pb.Ailment_LATE {
+	if a.Cause == pb.Ailment_LATE || a.Cause == pb.Ailment_DEAF {
 		first = lateRest
 	}
 	return first << min(a.Times-1, mostDoublings)
@@ -188,6 +188,8 @@ func Explain(a *pb.Ailment) string {
 			return a.Name + " is cut off from " + strings.Join(a.Apart[:most], ", ") + " and others"
 		}
 		return a.Name + " is cut off from " + strings.Join(a.Apart, ", ")
+	case a.Cause == pb.Ailment_DEAF:
+		return a.Name + " cannot read copies that other nodes can"
 	case a.Cause == pb.Ailment_LATE && a.Domain:
 		return a.Name + " holds up the checkpoints"
 	case a.Cause == pb.Ailment_LATE:

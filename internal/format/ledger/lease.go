@@ -35,6 +35,15 @@ func Renew(ctx context.Context, st store.Store, stored *pb.Ledger, lease *pb.Lea
 	return err
 }
 
+// ProbeLease fails unless the store would take a renewal now. Each caller has its own nonce.
+func ProbeLease(ctx context.Context, st store.Store, nonce uint64) error {
+	key := fmt.Sprintf("%s/kedge-probe-%016x", leaseDir, nonce)
+	if err := st.Put(ctx, key, bytes.NewReader(Encode(&pb.Lease{}))); err != nil {
+		return err
+	}
+	return st.Delete(ctx, key)
+}
+
 // LastLeased returns the highest epoch that has had a lease, whatever the log says.
 func LastLeased(ctx context.Context, st store.Store) (last uint64, err error) {
 	names, err := st.List(ctx, leaseDir)

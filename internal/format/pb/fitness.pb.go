@@ -79,6 +79,7 @@ const (
 	Ailment_LOSS    Ailment_Cause = 1
 	Ailment_CUT     Ailment_Cause = 2
 	Ailment_LATE    Ailment_Cause = 3
+	Ailment_DEAF    Ailment_Cause = 4 // it cannot read what other nodes can
 )
 
 // Enum value maps for Ailment_Cause.
@@ -88,12 +89,14 @@ var (
 		1: "LOSS",
 		2: "CUT",
 		3: "LATE",
+		4: "DEAF",
 	}
 	Ailment_Cause_value = map[string]int32{
 		"OUTAGES": 0,
 		"LOSS":    1,
 		"CUT":     2,
 		"LATE":    3,
+		"DEAF":    4,
 	}
 )
 
@@ -287,7 +290,7 @@ const file_fitness_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x14\n" +
 	"\x05lossy\x18\x02 \x01(\rR\x05lossy\x12\x14\n" +
 	"\x05quiet\x18\x03 \x01(\bR\x05quiet\x12\x10\n" +
-	"\x03cut\x18\x04 \x01(\bR\x03cut\"\x96\x02\n" +
+	"\x03cut\x18\x04 \x01(\bR\x03cut\"\xa0\x02\n" +
 	"\aAilment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\bR\x06domain\x12*\n" +
@@ -298,12 +301,13 @@ const file_fitness_proto_rawDesc = "" +
 	"\x05State\x12\b\n" +
 	"\x04WELL\x10\x00\x12\v\n" +
 	"\aDOUBTED\x10\x01\x12\b\n" +
-	"\x04SICK\x10\x02\"1\n" +
+	"\x04SICK\x10\x02\";\n" +
 	"\x05Cause\x12\v\n" +
 	"\aOUTAGES\x10\x00\x12\b\n" +
 	"\x04LOSS\x10\x01\x12\a\n" +
 	"\x03CUT\x10\x02\x12\b\n" +
-	"\x04LATE\x10\x03B*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\x04LATE\x10\x03\x12\b\n" +
+	"\x04DEAF\x10\x04B*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_fitness_proto_rawDescOnce sync.Once

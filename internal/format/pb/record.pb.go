@@ -966,6 +966,7 @@ type Notices struct {
 	Pins          []*PinnedCall          `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
 	Missed        []*MissedPin           `protobuf:"bytes,3,rep,name=missed,proto3" json:"missed,omitempty"`
 	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"` // that the store log's roster lacks, by name
+	Flaws         []*DurableEntry        `protobuf:"bytes,6,rep,name=flaws,proto3" json:"flaws,omitempty"`     // the id, dir and bad of those in which more was found bad than the store log says; absent up to release 0.5.0
 	Epoch         *Epoch                 `protobuf:"bytes,4,opt,name=epoch,proto3" json:"epoch,omitempty"`     // the last that had a node keep them; absent before release 0.4.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1025,6 +1026,13 @@ func (x *Notices) GetMissed() []*MissedPin {
 func (x *Notices) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Notices) GetFlaws() []*DurableEntry {
+	if x != nil {
+		return x.Flaws
 	}
 	return nil
 }
@@ -2317,13 +2325,14 @@ const file_record_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
 	"\aearlier\x18\x03 \x01(\bR\aearlier\x12\x12\n" +
-	"\x04disk\x18\x04 \x01(\x06R\x04disk\"\xc7\x01\n" +
+	"\x04disk\x18\x04 \x01(\x06R\x04disk\"\xf2\x01\n" +
 	"\aNotices\x12\x1e\n" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.kedge.PinnedCallR\x04pins\x12(\n" +
 	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\x12'\n" +
-	"\amembers\x18\x05 \x03(\v2\r.kedge.MemberR\amembers\x12\"\n" +
+	"\amembers\x18\x05 \x03(\v2\r.kedge.MemberR\amembers\x12)\n" +
+	"\x05flaws\x18\x06 \x03(\v2\x13.kedge.DurableEntryR\x05flaws\x12\"\n" +
 	"\x05epoch\x18\x04 \x01(\v2\f.kedge.EpochR\x05epoch\"\xa6\x01\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
@@ -2513,25 +2522,26 @@ var file_record_proto_depIdxs = []int32{
 	11, // 16: kedge.Notices.pins:type_name -> kedge.PinnedCall
 	12, // 17: kedge.Notices.missed:type_name -> kedge.MissedPin
 	8,  // 18: kedge.Notices.members:type_name -> kedge.Member
-	16, // 19: kedge.Notices.epoch:type_name -> kedge.Epoch
-	8,  // 20: kedge.Ledger.roster:type_name -> kedge.Member
-	13, // 21: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	10, // 22: kedge.Ledger.gaps:type_name -> kedge.Gap
-	11, // 23: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	12, // 24: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	14, // 25: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	15, // 26: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	16, // 27: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	10, // 28: kedge.Ledger.recovered:type_name -> kedge.Gap
-	17, // 29: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	22, // 30: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
-	19, // 31: kedge.Ledger.handover:type_name -> kedge.Handover
-	22, // 32: kedge.Lease.timesheet:type_name -> kedge.Timesheet
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	13, // 19: kedge.Notices.flaws:type_name -> kedge.DurableEntry
+	16, // 20: kedge.Notices.epoch:type_name -> kedge.Epoch
+	8,  // 21: kedge.Ledger.roster:type_name -> kedge.Member
+	13, // 22: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	10, // 23: kedge.Ledger.gaps:type_name -> kedge.Gap
+	11, // 24: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	12, // 25: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	14, // 26: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	15, // 27: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	16, // 28: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	10, // 29: kedge.Ledger.recovered:type_name -> kedge.Gap
+	17, // 30: kedge.Ledger.patrol:type_name -> kedge.Patrol
+	22, // 31: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
+	19, // 32: kedge.Ledger.handover:type_name -> kedge.Handover
+	22, // 33: kedge.Lease.timesheet:type_name -> kedge.Timesheet
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

@@ -40,6 +40,9 @@ func newAgent(life context.Context, c Config, shared store.Store) (*Agent, error
 	if err != nil {
 		return nil, err
 	}
+	if a.held.Disk != nil {
+		a.held.Disk.Look = a.lookAtOtherStore
+	}
 	a.saver = save.New(a.held, c.Copies)
 	a.saver.IgnoreNaNs = c.IgnoreNaNs
 	a.sources = restore.New(a.held, shared, c.RestoreWait)

@@ -102,6 +102,8 @@ func (set *Set) Mount(identity string) (records string, err error) {
 		set.background.Go(set.tendDisk)
 		set.background.Go(set.markFiles)
 		go set.probeFiles()
+		inherited := set.files()
+		set.background.Go(func() { set.scrubFiles(inherited) })
 	}
 	return records, nil
 }

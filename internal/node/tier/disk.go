@@ -33,6 +33,7 @@ type Disk struct {
 	// These may be replaced before the first file.
 	Sched *sched.Scheduler
 	Rooms *Rooms
+	Look  Look
 
 	traffic   traffic
 	mounted   chan struct{}
@@ -47,6 +48,7 @@ type Disk struct {
 	lock    *os.File // on home
 
 	trimming    sync.Mutex
+	needed      map[string]time.Time // when a Look last failed to free each of the other homes' files; trimming guards it
 	mu          sync.Mutex
 	used, limit int64 // reusable files are not in used: they are deleted when their room is needed
 	space       space
@@ -65,7 +67,8 @@ func OpenDisk(dir string, limit int64, freed func()) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{Sched: sched.New(), Rooms: &Rooms{ledger: new(ledger)}, mounted: make(chan struct{}), root: dir, freed: freed, capacity: limit, limit: limit - limit/recordsShare, automatic: limit == 0, touched: time.Now()}
-	d.removals = map[*Stored]time.Time{}
+	d.removals, d.needed = map[*Stored]time.Time{}, map[string]time.Time{}
+	d.Look = func(string, []uint64, time.Time) []uint64 { return nil }
 	if d.automatic {
 		var stat unix.Statfs_t
 		if err := unix.Statfs(dir, &stat); err != nil {

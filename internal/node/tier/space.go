@@ -2,19 +2,29 @@ package tier
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // dispensableName lists the bundles of a home that are durable, as its leader last said.
 // The list of release 0.2.0 had another name, and is not believed: it also named checkpoints that were only saved.
-// A store that cannot be found proves nothing: it may be unmounted, or have been moved.
+// The list may be old, so a file goes only after a Look too.
 const dispensableName = "durable"
+
+// neededLife is how long a file counts as needed after a Look, before its store is asked again.
+const neededLife = 10 * time.Minute
 
 // space is what a Disk knows of its file system.
 type space struct {
@@ -24,18 +34,29 @@ type space struct {
 	surveyed    time.Time
 }
 
-// MarkDispensable records which bundles another job may delete for room, once this agent has ended.
-// The list is not synced, since a part of it, or none, only makes that job delete less.
+// Look returns those of another home's bundles that their store is shown not to need, as of now. The home's list was written at the time given.
+type Look func(home string, bundles []uint64, listed time.Time) []uint64
+
+// MarkDispensable records which bundles another job may ask their store about, once this agent has ended.
+// It syncs the list, since one that came back after a power cut could name a bundle that the store has lost.
 func (d *Disk) MarkDispensable(ids []uint64) error {
 	path := filepath.Join(d.home, dispensableName)
 	if len(ids) == 0 {
-		return os.RemoveAll(path)
+		if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return vfs.Sync(d.home)
 	}
 	var list []byte
 	for _, id := range ids {
 		list = fmt.Appendf(list, "%016x\n", id)
 	}
-	return os.WriteFile(path, list, 0o600)
+	if err := os.WriteFile(path, list, 0o600); err != nil {
+		return err
+	}
+	return vfs.Sync(path)
 }
 
 // measure reports whether the cap has risen. The caller holds d.trimming.
@@ -77,9 +98,11 @@ func (d *Disk) survey() space {
 	s := space{others: map[string]int64{}, surveyed: time.Now()}
 	for _, home := range d.otherHomes() {
 		kept := dirBytes(filepath.Join(home, bundlesName))
-		eachDispensable(home, func(_ string, bytes int64) {
-			kept -= bytes
-			s.reclaimable += bytes
+		eachDispensable(home, func(path string, _ uint64, bytes int64) {
+			if time.Since(d.needed[path]) > neededLife {
+				kept -= bytes
+				s.reclaimable += bytes
+			}
 		})
 		if kept > 0 {
 			s.others[home] = kept
@@ -88,8 +111,8 @@ func (d *Disk) survey() space {
 	return s
 }
 
-// eachDispensable visits the reusable files and the listed bundles of a home, unless an agent is using it.
-func eachDispensable(home string, visit func(path string, bytes int64)) {
+// eachDispensable visits the reusable files and the listed bundles of a home, unless an agent is using it. The former have the ID 0.
+func eachDispensable(home string, visit func(path string, id uint64, bytes int64)) {
 	lock, err := lockDir(home, unix.LOCK_SH)
 	if err != nil {
 		return
@@ -100,7 +123,11 @@ func eachDispensable(home string, visit func(path string, bytes int64)) {
 	for _, e := range entries {
 		name := fileName.FindStringSubmatch(e.Name())
 		if info, err := e.Info(); err == nil && name != nil && info.Mode().IsRegular() && (name[2] == "part" || bytes.Contains(list, []byte(name[1]))) {
-			visit(filepath.Join(home, bundlesName, e.Name()), info.Size())
+			var id uint64
+			if name[2] == "bundle" {
+				id, _ = strconv.ParseUint(name[1], 16, 64)
+			}
+			visit(filepath.Join(home, bundlesName, e.Name()), id, info.Size())
 		}
 	}
 }
@@ -118,10 +145,14 @@ func (d *Disk) reclaim() {
 		return
 	}
 	for _, home := range d.otherHomes() {
+		if lacking <= 0 {
+			break
+		}
+		spare := d.lookFor(home)
 		// Blocks are freed at the last close, which so comes after the home is unlocked.
 		var doomed []*os.File
-		eachDispensable(home, func(path string, bytes int64) {
-			if lacking <= 0 {
+		eachDispensable(home, func(path string, id uint64, bytes int64) {
+			if lacking <= 0 || id != 0 && !slices.Contains(spare, id) {
 				return
 			}
 			if f, err := os.Open(path); err == nil {
@@ -139,6 +170,27 @@ func (d *Disk) reclaim() {
 	d.space.surveyed = time.Time{}
 	d.mu.Unlock()
 	d.measure()
+}
+
+// lookFor returns the listed bundles of a home that may go, and notes the rest. The home is not locked meanwhile, since its own agent may be starting.
+func (d *Disk) lookFor(home string) []uint64 {
+	listed := map[string]uint64{}
+	eachDispensable(home, func(path string, id uint64, _ int64) {
+		if id != 0 && time.Since(d.needed[path]) > neededLife {
+			listed[path] = id
+		}
+	})
+	list, err := os.Stat(filepath.Join(home, dispensableName))
+	if err != nil || len(listed) == 0 {
+		return nil
+	}
+	spare := d.Look(home, slices.Collect(maps.Values(listed)), list.ModTime())
+	for path, id := range listed {
+		if !slices.Contains(spare, id) {
+			d.needed[path] = time.Now()
+		}
+	}
+	return spare
 }
 
 // Others returns the bytes in each directory of another store that only its owner can give up.

@@ -23,11 +23,13 @@ func TestAJobDeletesOnlyWhatAnEndedJobCalledDispensable(t *testing.T) {
 	dir := t.TempDir()
 	ended, running := mountAs(t, dir, "ended"), mountAs(t, dir, "running")
 	durable, onlySaved, inUse := commit(t, ended, 1), commit(t, ended, 2), commit(t, running, 1)
-	require.NoError(t, ended.MarkDispensable([]uint64{1}))
+	purged := commit(t, ended, 5)
+	require.NoError(t, ended.MarkDispensable([]uint64{1, 5}))
 	require.NoError(t, running.MarkDispensable([]uint64{1}))
 	require.NoError(t, ended.Close())
 
 	d := mountAs(t, dir, "new")
+	d.Look = func(string, []uint64, time.Time) []uint64 { return []uint64{1, 2} }
 	commit(t, d, 3)
 	assert.FileExists(t, durable.path, "there was room")
 	d.space.room = 0
@@ -35,6 +37,7 @@ func TestAJobDeletesOnlyWhatAnEndedJobCalledDispensable(t *testing.T) {
 	assert.NoFileExists(t, durable.path)
 	assert.FileExists(t, onlySaved.path)
 	assert.FileExists(t, inUse.path)
+	assert.FileExists(t, purged.path)
 	assert.Len(t, d.Others(), 2)
 }
 

@@ -9,14 +9,14 @@ import (
 )
 
 // StepSaves marks commits saved, in order, once their records are kept in two
-// domains. Keepers get a record only after it is confirmed, so an epoch that was
+// domains, and beside their first bundles. Keepers get a record only after it is confirmed, so an epoch that was
 // replaced leaves nothing for a later one to adopt.
 func (at *Attempts) StepSaves() {
 	for _, k := range at.cat.Checkpoints {
 		if k.Saved() {
 			continue
 		}
-		if k.Version > at.witness.Confirmed() || !at.witness.Recorded(k) {
+		if k.Version > at.witness.Confirmed() || !at.witness.Recorded(k) || !at.witness.Vouched(k) {
 			if slices.ContainsFunc(at.fleet.Live(), func(n *fleet.Node) bool { return at.roles.IsKeeper(n) && n.Up().Unsynced }) {
 				at.roles.PlaceAgain()
 			}

@@ -37,10 +37,12 @@ type Collector struct {
 	toldLonger bool // that the store's rule is longer
 
 	inDoubt     bool             // no copy is dropped that is not accounted for
-	collected   map[call]bool    // by this leader, before the epoch had saved
+	collected   map[call]bool    // by this leader, of earlier runs or before the epoch had saved
 	secure      map[call]bool    // as of the last Review
 	lasting     map[call]bool    // likewise
 	missingPins []*pb.PinnedCall // whose copies stay, though they are of no checkpoint here
+	mayBePins   bool             // so do those of unknown runs, since a rollback was to pin whatever it left
+	unknownShed bool             // unless nothing else could make room
 	strays      map[string]time.Time
 
 	gate gate
@@ -88,7 +90,7 @@ func (co *Collector) Step() {
 			retention.Local[id] = true
 			continue
 		}
-		if !co.cat.HasSaved {
+		if !co.cat.HasSaved || co.cat.Run.GetId() != k.Record.RunId {
 			co.collected[callOf(k)] = true
 		}
 		if k.Dir != "" {
@@ -102,7 +104,7 @@ func (co *Collector) Step() {
 	co.makeRoom(local)
 	co.gate.guard(retention.Local, local)
 	co.copies.KeepOnly(local, co.lackedByStore())
-	co.inDoubt, co.missingPins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins()
+	co.inDoubt, co.missingPins, co.mayBePins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins(), co.cat.History().PinsUnknown() && !co.unknownShed
 }
 
 // restMayCome reports whether nodes that have just begun to join, or that k names and are away, may make it whole.
@@ -146,6 +148,11 @@ func (co *Collector) HoldsUnknown(n *fleet.Node) bool {
 	return slices.ContainsFunc(n.Up().Report.GetHoldings(), func(h *pb.Holding) bool { return !co.stays(h) && !co.accountedFor(h) })
 }
 
+// mayBePin reports whether a copy may be of a checkpoint that a rollback was to pin, and whose record has yet to come.
+func (co *Collector) mayBePin(h *pb.Holding) bool {
+	return co.mayBePins && co.cat.Run.GetId() != h.Run && !co.cat.Ended(h.Run) && !co.stays(h) && !co.accountedFor(h)
+}
+
 // stays reports whether a copy is of a checkpoint that stays on the nodes.
 func (co *Collector) stays(h *pb.Holding) bool {
 	return co.copies.IsNeeded(h.Bundle) || co.copies.IsLacking(h.Bundle) || slices.ContainsFunc(co.missingPins, func(p *pb.PinnedCall) bool { return p.RunId == h.Run && p.Seq == h.Seq })
@@ -164,7 +171,7 @@ func (co *Collector) garbage(h *pb.Holding) bool {
 		return co.witness.RunConfirmed() // until then, a later epoch may be saving the very run that this one has ended
 	}
 	// Until a run has begun, a late node may yet bring a record that names the copy.
-	if co.cat.Run == nil && co.cat.Released == 0 || co.runs.IsReported(h.Run) {
+	if co.cat.Run == nil && co.cat.Released == 0 || co.mayBePin(h) || co.runs.IsReported(h.Run) {
 		return false
 	}
 	due, seen := co.strays[h.Run]
@@ -204,5 +211,7 @@ func (co *Collector) ForgetAbsent() {
 
 // HoldsUnneeded reports whether n has a copy that it is about to drop.
 func (co *Collector) HoldsUnneeded(n *fleet.Node) bool {
-	return slices.ContainsFunc(n.Up().Report.GetHoldings(), func(h *pb.Holding) bool { return !co.stays(h) && (!co.inDoubt || co.accountedFor(h)) })
+	return slices.ContainsFunc(n.Up().Report.GetHoldings(), func(h *pb.Holding) bool {
+		return !co.stays(h) && !co.mayBePin(h) && (!co.inDoubt || co.accountedFor(h))
+	})
 }

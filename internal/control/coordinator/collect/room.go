@@ -234,6 +234,9 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 		return
 	case giveUp(co.expendable):
 		co.term.Event(&pb.Event{Kind: "lost", Detail: "the job has no room to save, so the nodes drop a checkpoint that was lost or passed over, and is not pinned"})
+	case co.term.StoreError() == "" && slices.ContainsFunc(co.fleet.Live(), func(n *fleet.Node) bool { return slices.ContainsFunc(n.Up().Report.GetHoldings(), co.mayBePin) }):
+		co.unknownShed = true
+		co.term.Event(&pb.Event{Kind: "lost", Detail: "the job has no room, so the nodes drop copies from an earlier allocation whose record no node has brought; a rollback may have meant to pin them"})
 	// With an idle store, what the nodes hold is older than the newest durable checkpoint, and only new saves will free it.
 	case (len(held) == 0 || co.cat.Drain.Id == 0 && co.cat.Policy().NextDrain(co.copies.Whole) == nil) && co.term.StoreError() == "" && co.partnersFull && !co.roles.NoRoomForPartners():
 		co.roles.Cramp(true)

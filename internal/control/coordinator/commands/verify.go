@@ -2,8 +2,11 @@ package commands
 
 import (
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -13,6 +16,7 @@ func (d *Desk) verify(r *request) (poll, error) {
 	if _, err := d.cat.Named(r.command, d.reach()); id != 0 && err != nil {
 		return nil, err
 	}
+	var read time.Time
 	return func() *pb.Answer {
 		if r.verification == nil {
 			checkpoints := slices.DeleteFunc(slices.Clone(d.cat.Checkpoints), func(k *pb.Checkpoint) bool {
@@ -26,6 +30,10 @@ func (d *Desk) verify(r *request) (poll, error) {
 			r.verification = d.inspector.NewVerification(slices.DeleteFunc(checkpoints, (*pb.Checkpoint).Lost))
 		}
 		if !d.inspector.Step(r.verification) || slices.ContainsFunc(d.cat.Checkpoints, d.cat.AwaitsMendingEntry) {
+			return nil
+		}
+		// What it has found is told even if nothing can record it.
+		if read = term.Earliest(read, d.term.Now()); !d.witness.FlawsRecorded() && d.term.Since(read) < timing.StoreRead {
 			return nil
 		}
 		all := slices.DeleteFunc(d.reporter.List(), func(info *pb.CheckpointInfo) bool { return id != 0 && info.Id != id })

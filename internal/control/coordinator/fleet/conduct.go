@@ -24,6 +24,7 @@ func (f *Fleet) Ours(n *Node) bool {
 type conduct struct {
 	late   uint32
 	failed time.Time
+	deaf   bool
 }
 
 // Afflicted reports whether several of the node's own paths lose packets.
@@ -43,3 +44,12 @@ func (n *Node) LastFailure() time.Time { return n.conduct.failed }
 
 // NoteFailure sets that.
 func (n *Node) NoteFailure(now time.Time) { n.conduct.failed = now }
+
+// NoteDeaf takes in that the node could not read a bundle which another could.
+func (n *Node) NoteDeaf() { n.conduct.deaf = true }
+
+// TakeDeaf reports whether that has happened since it was last called.
+func (n *Node) TakeDeaf() (deaf bool) {
+	deaf, n.conduct.deaf = n.conduct.deaf, false
+	return deaf
+}

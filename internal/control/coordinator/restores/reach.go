@@ -3,24 +3,34 @@ package restores
 import (
 	"slices"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
 
 // A holder may have its session, and yet be out of its readers' reach. Once a restore has failed for that, later ones first have
 // each reader get a little of its bundle. The failure itself is no reason to fall back, since the link may have been mended since.
+// Nor is a reader's failed trial: it is made again beside a second node's, and if only that one passes, the fault is the reader's.
 type reachState struct {
 	doubtsReach bool
 	cutOff      map[uint64]int // by checkpoint: the bundles that failed the latest trial
 }
 
-// trials are those of one round, by bundle. Each of its readers has one.
-type trials map[uint64][]*trial
+// trials are the latest of one round, by bundle.
+type trials map[uint64]*batch
+
+// batch is the trials of one bundle that began together.
+type batch struct {
+	readers []*trial
+	second  *trial // by a node that neither reads nor holds the bundle; nil in the first batch, or if there is none
+	failed  int    // batches before it
+}
 
 type trial struct {
 	task           *tasks.Task
@@ -45,6 +55,7 @@ func (rs *Restores) inReach(run *pb.Run, r *round) catalog.Whole {
 	whole := func(k *pb.Checkpoint) bool { return rs.copies.Whole(k) && rs.cutOff[k.Record.Id] == 0 }
 	chosen, passed := rs.cat.Choose(whole)
 	if open[chosen.GetRecord().GetId()] {
+		rs.blameReaders(chosen, r)
 		return nil
 	}
 	if !slices.ContainsFunc(passed, rs.copies.Whole) {
@@ -59,35 +70,91 @@ func (rs *Restores) tryBundles(run *pb.Run, k *pb.Checkpoint, r *round) (failed 
 		if copies.Written(k, position) {
 			continue
 		}
-		all := r.trials[b.Id]
-		if all == nil || slices.ContainsFunc(all, (*trial).void) {
-			all = nil
-			for _, reader := range rs.readersOf(run, k, b) {
-				all = append(all, rs.startTrial(reader, k, position))
-			}
-			r.trials[b.Id] = all
+		last := r.trials[b.Id]
+		if last == nil || last.readers == nil || slices.ContainsFunc(last.readers, (*trial).void) {
+			last = rs.startBatch(run, k, position, r, 0)
 		}
-		switch {
-		case all == nil:
+		switch second := last.second; {
+		case last.readers == nil:
 			open = open || rs.term.Since(r.asked) < rs.term.RestoreWait()
-		case slices.ContainsFunc(all, rs.hasFailed) && rs.fleet.AwaitsLiving(r.asked) && rs.lossy(b, all):
+		case !slices.ContainsFunc(last.readers, rs.hasFailed):
+			open = open || slices.ContainsFunc(last.readers, func(t *trial) bool { return !t.passed })
+		case second != nil && !second.void() && !rs.hasFailed(second):
 			open = true
-			for _, t := range all {
-				t.failed = false // which makes it void
+		case last.failed == 0 || rs.fleet.AwaitsLiving(r.asked):
+			open = true
+			if rs.term.Since(last.readers[0].task.Started()) >= timing.TaskRetry {
+				rs.startBatch(run, k, position, r, 1)
 			}
-		case slices.ContainsFunc(all, rs.hasFailed):
+		default:
 			failed++
-		case slices.ContainsFunc(all, func(t *trial) bool { return !t.passed }):
-			open = true
 		}
 	}
 	return failed, open
 }
 
-// lossy reports whether a holder or reader of b loses packets. A trial may then fail by chance.
-func (rs *Restores) lossy(b *pb.Bundle, all []*trial) bool {
-	return slices.ContainsFunc(all, func(t *trial) bool { return t.task.Node.Afflicted() }) ||
-		slices.ContainsFunc(rs.copies.Holders(b), func(h copies.Held) bool { return h.Node.Afflicted() })
+// startBatch replaces a bundle's trials, and counts so many more failures.
+func (rs *Restores) startBatch(run *pb.Run, k *pb.Checkpoint, position int, r *round, failed int) *batch {
+	b, next := k.Record.Bundles[position], &batch{failed: failed}
+	if last := r.trials[b.Id]; last != nil {
+		next.failed += last.failed
+		for _, t := range append(last.readers, last.second) {
+			if t != nil {
+				rs.tasks.End(t.task, nil)
+			}
+		}
+	}
+	readers := rs.readersOf(run, k, b)
+	for _, reader := range readers {
+		next.readers = append(next.readers, rs.startTrial(reader, k, position))
+	}
+	if next.failed > 0 && readers != nil {
+		if others := rs.bystanders(b, readers); len(others) > 0 {
+			next.second = rs.startTrial(others[(position+next.failed)%len(others)], k, position)
+		}
+	}
+	r.trials[b.Id] = next
+	return next
+}
+
+// bystanders returns the nodes that can best show whether b is in reach. One beside a holder may lie behind the same cut, and so may one beside a reader.
+func (rs *Restores) bystanders(b *pb.Bundle, readers []*fleet.Node) []*fleet.Node {
+	var holders []*fleet.Node
+	for _, h := range rs.copies.Holders(b) {
+		holders = append(holders, h.Node)
+	}
+	best := slices.DeleteFunc(slices.Clone(rs.fleet.Live()), func(n *fleet.Node) bool { return slices.Contains(holders, n) || slices.Contains(readers, n) })
+	for _, party := range [][]*fleet.Node{holders, readers} {
+		apart := slices.DeleteFunc(slices.Clone(best), func(n *fleet.Node) bool {
+			return slices.ContainsFunc(party, func(m *fleet.Node) bool { return m.Domain() == n.Domain() })
+		})
+		if len(apart) > 0 {
+			best = apart
+		}
+	}
+	return best
+}
+
+// blameReaders notes in r the nodes that cannot read a bundle of k which another node can.
+func (rs *Restores) blameReaders(k *pb.Checkpoint, r *round) {
+	for _, b := range k.Record.Bundles {
+		if last := r.trials[b.Id]; last != nil && last.second != nil && last.second.passed {
+			for _, t := range last.readers {
+				if n := t.task.Node; rs.hasFailed(t) && !slices.Contains(r.deaf, n) {
+					n.NoteDeaf()
+					r.deaf = append(r.deaf, n)
+				}
+			}
+		}
+	}
+}
+
+// deafReaders returns the error for a round whose checkpoint only its readers cannot reach. It waits until those are called sick, so that a relaunch replaces them.
+func (rs *Restores) deafReaders(r *round) error {
+	if len(r.deaf) == 0 || slices.ContainsFunc(r.deaf, func(n *fleet.Node) bool { return n.Live() && !rs.fleet.Sick(n) }) {
+		return nil
+	}
+	return errcode.New(errcode.Unreachable, "%s cannot read the newest checkpoint, though other nodes can; mend the network or the mount there, or launch the job on other nodes", fleet.Names(r.deaf))
 }
 
 // void reports whether a trial has ended with no verdict, as when its node went away.

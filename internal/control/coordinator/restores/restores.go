@@ -69,6 +69,7 @@ type round struct {
 	owners  []int32   // rank to bundle, in the chosen checkpoint
 	read    term.Motion
 	trials  trials
+	deaf    []*fleet.Node // readers that have failed a trial which another node passed
 
 	resharding resharding
 }
@@ -172,6 +173,9 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 	}
 	whole := rs.inReach(run, r)
 	if whole == nil {
+		if err := rs.deafReaders(r); err != nil {
+			rs.fail(choice, err)
+		}
 		return
 	}
 	chosen, passed := rs.cat.Choose(whole)

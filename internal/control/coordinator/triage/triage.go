@@ -58,6 +58,7 @@ func (tr *Triage) Step() {
 	tr.judgePaths()
 	tr.judgeOutages()
 	tr.judgeLateness()
+	tr.judgeReads()
 	tr.record.Mend(tr.term.Now())
 	for _, change := range tr.record.Changes() {
 		tr.log(change)
@@ -198,6 +199,15 @@ func (tr *Triage) judgeLateness() {
 	late := slices.DeleteFunc(slices.Clone(tr.fleet.Live()), func(n *fleet.Node) bool { return n.Lateness() < fitness.LateLimit })
 	if 2*len(late) <= max(len(working), 2) {
 		tr.blame(late, pb.Ailment_LATE, mostly(working, func(n *fleet.Node) bool { return n.Lateness() > 0 }))
+	}
+}
+
+// judgeReads goes by the trials before a restore.
+func (tr *Triage) judgeReads() {
+	for _, n := range tr.fleet.Live() {
+		if n.TakeDeaf() {
+			tr.blame([]*fleet.Node{n}, pb.Ailment_DEAF, nil)
+		}
 	}
 }
 

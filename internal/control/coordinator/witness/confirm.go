@@ -38,12 +38,14 @@ type Witness struct {
 	announcements []announcement
 
 	noticeState
+	flawState
 }
 
 // New returns the Witness of a new leader.
 func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies) *Witness {
 	w := &Witness{cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp}
 	w.wanted, w.unrecorded = w.cat.Version, map[uint64]time.Time{}
+	w.learned = map[flaw]bool{}
 	return w
 }
 

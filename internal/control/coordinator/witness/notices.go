@@ -35,6 +35,7 @@ func (w *Witness) LearnNotices() {
 	for _, n := range w.fleet.Heard() {
 		if kept := w.cat.History().Believed(n.Up().Notices); kept.Len() > 0 {
 			all = append(all, kept)
+			w.learnFlaws(kept)
 		}
 	}
 	// A record alone may be of a commit that was given up, after which the job went on
@@ -99,7 +100,7 @@ func (w *Witness) NoticesFor(n *fleet.Node) *pb.Notices {
 		return nil
 	}
 	notices := catalog.Unknown(w.cat.Stored, w.cat.History().Believed(n.Up().Notices), w.noticesDue())
-	if notices.Members = w.unlogged.dueFrom(n.Up().Notices); notices.Len() > 0 {
+	if notices.Members, notices.Flaws = w.unlogged.dueFrom(n.Up().Notices), w.flaws; notices.Len() > 0 {
 		notices.Epoch = &pb.Epoch{Number: w.cat.Epoch(), Nonce: w.cat.Stored.Nonce}
 	}
 	return notices

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -68,4 +69,12 @@ func (w *Witness) Recorded(k *pb.Checkpoint) bool {
 		}
 	}
 	return len(domains) >= 2 && (synced || !w.fleet.AnyDisk())
+}
+
+// Vouched reports whether each node that has k's first bundle has its record too, so that no set of nodes has all of k without
+// that. A disk that is in trouble is not waited for, and has no copy that a later allocation could count on.
+func (w *Witness) Vouched(k *pb.Checkpoint) bool {
+	return !slices.ContainsFunc(w.copies.OwnHolders(k.Record.Bundles[0]), func(h copies.Held) bool {
+		return !h.Lent && !h.Node.DiskTrouble() && !h.Node.KeepsRecord(k)
+	})
 }
