@@ -7,4 +7,6 @@ Kedge promises that a saved checkpoint has a replicated record and survives the 
 After the cleaner, Kedge copies every bundle back, `kedge list` shows no shortage, and `kedge verify` gives 0. The other node is then lost. The next allocation has every shard on the repaired node, but resumes from step 10 and not 30, and lists the pin as lost.
 The cause is in internal/control/cluster/records.go. A record counts as synced for the rest of the process once it has been written. Only bundles are probed (internal/node/holdings/probe.go), so a record file that has gone is neither noticed nor written again. By the code, the same holds for the notices and the disk's ID. On a larger cluster, the cleaner has to reach each keeper in turn, at any pace.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A node reads its records, its notices and its disk's ID back every 10 s, and whenever it is told to check or fetch a copy. It writes again any that is gone or damaged.
+
+**Cost.** A few small reads every 10 s.

@@ -7,4 +7,4 @@ Kedge promises that a reset which has timed out takes effect as a whole or not a
 The import is accepted with no `--force`, and never returns. In the next allocation the reset has not happened, since the pin and step 9000 are listed. Yet the job resumes from the import's step 1, which nobody was told is saved.
 The cause is that a run begins as the job's first on the strength of a reset that the log lacks (`Continues` in internal/control/catalog/runs.go), and its record goes to the keepers (`ShouldKeep` in internal/control/coordinator/witness/records.go). Only the announcement waits for `JobStored`. The next epoch adopts the record as the old job's newest.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** No node gets a new record until the store log has the reset.

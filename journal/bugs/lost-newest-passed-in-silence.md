@@ -7,4 +7,4 @@ Kedge promises that a restore which takes an older checkpoint says so (promise 4
 The program had been told that step 20 is saved. Its restore gives step 10 and `KEDGE_OK`, with an empty `kedge_error`, and the restore's event has no detail. `kedge list` does show step 20 as lost. If the copies are missing and not damaged, the restore has a remark.
 The cause is that internal/control/coordinator/restores/restores.go makes the remark from `Candidates` (internal/control/catalog/policy.go), which leaves out what is marked lost.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The remark names the newer checkpoints that are lost too.

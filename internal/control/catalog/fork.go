@@ -100,9 +100,9 @@ func (c History) ofAnotherTime(k *pb.Checkpoint) bool {
 // AwaitsPin reports whether PinForeign or PinLeft would pin k if the rest of its copies came.
 func (c History) AwaitsPin(k *pb.Checkpoint, whole Whole) bool {
 	id := k.Record.Id
-	if k.Lost() || k.InStore() || c.cat().wasUnpinned(id) || whole(k) {
+	if k.Lost() || k.InStore() || whole(k) {
 		return false
 	}
 	newer := func(other *pb.Checkpoint) bool { return other.Record.Id > id && c.ofAnotherTime(other) && whole(other) }
-	return c.cat().leftToPin(k) || c.recovered(k) || c.ofAnotherTime(k) && !slices.ContainsFunc(c.Checkpoints, newer)
+	return c.cat().leftToPin(k) || !c.cat().wasUnpinned(id) && (c.recovered(k) || c.ofAnotherTime(k) && !slices.ContainsFunc(c.Checkpoints, newer))
 }

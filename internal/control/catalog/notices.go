@@ -128,6 +128,12 @@ func (c editor) takeNotice(notices *pb.Notices) {
 	for _, k := range c.Checkpoints {
 		k.PassedOver = k.PassedOver || InGap(added.Gaps, k.Record.Id)
 	}
+	earlier := c.Next.Gaps[:len(c.Next.Gaps)-len(added.Gaps)]
+	for _, id := range c.Next.Unpinned {
+		if slices.ContainsFunc(added.Gaps, func(g *pb.Gap) bool { return g.Pins && g.Holds(id) }) && !InGap(earlier, id) {
+			c.Next.Repin = append(c.Next.Repin, id)
+		}
+	}
 }
 
 // descendFrom takes in the notices of a record that its run is about to hear of.

@@ -9,8 +9,28 @@ import (
 // Pinned reports whether checkpoint id is pinned.
 func (c Catalog) Pinned(id uint64) bool { return slices.Contains(c.Next.Pins, id) }
 
-// Unpinning returns the checkpoints that a later epoch could still find pinned, since the store log lacks their unpins.
-func (c Policy) Unpinning() []uint64 {
+// PinsInDoubt returns the checkpoints that are not pinned, but that a later epoch could find so: a rollback
+// that is under way is going to pin them, or the store log lacks their unpins.
+func (c Policy) PinsInDoubt() []uint64 {
+	ids := c.unpinning()
+	if i := slices.IndexFunc(c.Checkpoints, unsavedRollback); i >= 0 {
+		for _, h := range c.Checkpoints[i].Record.Holds {
+			ids = append(ids, h.Id)
+		}
+	}
+	return ids
+}
+
+// PinUnrecorded reports whether checkpoint id has a pin that would end with this epoch, since no log entry, notice or record tells of it.
+func (c Policy) PinUnrecorded(id uint64) bool {
+	holds := func(k *pb.Checkpoint) bool {
+		return slices.ContainsFunc(k.Record.Holds, func(h *pb.Hold) bool { return h.Id == id && h.By > c.Stored.LastHold })
+	}
+	return !c.cat().Flushed(c.Version) && c.cat().Pinned(id) && !slices.Contains(c.Stored.Pins, id) && noteOf(c.Next, id).GetBlowUp() == 0 &&
+		(c.cat().wasUnpinned(id) || !hasPin(c.Next.Notices(), &pb.PinnedCall{Id: id})) && !slices.ContainsFunc(c.Checkpoints, holds)
+}
+
+func (c Policy) unpinning() []uint64 {
 	if c.cat().Flushed(c.Version) {
 		return nil
 	}
@@ -50,6 +70,7 @@ func (c editor) pin(id uint64) {
 
 func (c editor) unpin(id uint64) {
 	c.Next.Pins = slices.DeleteFunc(c.Next.Pins, func(p uint64) bool { return p == id })
+	c.Next.Repin = slices.DeleteFunc(c.Next.Repin, func(p uint64) bool { return p == id })
 	c.setNote(&pb.PinNote{Id: id})
 	// A record or a gap that says it is pinned may turn up later.
 	if !slices.Contains(c.Next.Unpinned, id) {

@@ -13,7 +13,7 @@ import (
 type Limits struct {
 	Saved   int
 	Durable retention.Rule
-	Pins    []uint64 // that count beside the catalog's own; see Unpinning
+	Pins    []uint64 // that count beside the catalog's own; see PinsInDoubt
 	Tight   bool     // the nodes have no room for the end of a round beside the last saved; see Carried
 }
 

@@ -69,10 +69,14 @@ func (c Catalog) rollback(source *pb.Checkpoint, command *pb.Command, reach Reac
 	record := proto.CloneOf(source.Record)
 	record.Parent, record.Run, record.Pin, record.Holds, record.Foreign = id, 0, false, nil, false
 	c.InheritHolds(record)
-	leaves := c.leftFor(source)
+	leaves, note := c.leftFor(source), fmt.Sprint(leftNote, " to step ", record.Step)
 	for _, k := range c.Checkpoints {
-		if command.PinNewer && leaves(k) && !c.Policy().usersPin(k.Record.Id) && reach.Visible(k) && !reach.Lost(k) {
-			change.pin(k, c.Policy().usersNote(k.Record.Id, fmt.Sprint(leftNote, " to step ", record.Step)), nil)
+		switch left := k.Record.Id; {
+		case !command.PinNewer || !leaves(k) || c.Policy().usersPin(left) || !reach.Visible(k) || reach.Lost(k):
+		case reach.Leads: // the rollback may wait for long, and its pins come only with it
+			record.Holds = append(record.Holds, &pb.Hold{Id: left, By: change.ID, Reason: note})
+		default:
+			change.pin(k, c.Policy().usersNote(left, note), nil)
 		}
 	}
 	change.add(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true, PinNewer: command.PinNewer}}, Command: command.Nonce},
@@ -106,7 +110,7 @@ func (c Catalog) PinLeft(whole Whole) *Change {
 
 func (c Catalog) leftToPin(k *pb.Checkpoint) bool {
 	id := k.Record.Id
-	if !k.PassedOver || c.Policy().usersPin(id) || c.wasUnpinned(id) {
+	if !k.PassedOver || c.Policy().usersPin(id) || c.wasUnpinned(id) && !slices.Contains(c.Next.Repin, id) {
 		return false
 	}
 	var first *pb.Gap // to pass it over

@@ -34,6 +34,7 @@ type records struct {
 	log     *slog.Logger
 	changed chan struct{}
 	work    chan struct{}
+	doubted chan struct{}
 
 	mu                   sync.Mutex
 	kept                 map[uint64]*keptRecord
@@ -51,7 +52,7 @@ type keptRecord struct {
 func recordKey(id uint64) string { return fmt.Sprint("records/", id, recordSuffix) }
 
 func openRecords(dir string, log *slog.Logger) (*records, error) {
-	r := &records{id: newDiskID(), log: log, changed: make(chan struct{}, 1), work: make(chan struct{}, 1), kept: map[uint64]*keptRecord{}}
+	r := &records{id: newDiskID(), log: log, changed: make(chan struct{}, 1), work: make(chan struct{}, 1), doubted: make(chan struct{}, 1), kept: map[uint64]*keptRecord{}}
 	if dir == "" {
 		return r, nil
 	}
@@ -144,15 +145,23 @@ func (r *records) want(keep []*pb.Record, forget []uint64) {
 func (r *records) run(ctx context.Context) {
 	var retry <-chan time.Time
 	signal(r.work) // for the disk's ID
-	for {
+	for chores := tick.After(tick.Chores); ; {
+		doubted := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.work:
 		case <-retry:
+		case <-r.doubted:
+			doubted = true
+		case <-chores:
+			doubted, chores = true, tick.After(tick.Chores)
 		}
 		slow := make(chan struct{})
 		timer := time.AfterFunc(timing.RecordSync, func() { r.setHealth(errSlow); close(slow) })
+		if doubted {
+			r.audit(ctx)
+		}
 		err := r.catchUp(ctx)
 		if !timer.Stop() {
 			<-slow

@@ -98,7 +98,7 @@ func (s *session) overdue(by time.Duration) {
 func (s *session) report() *pb.Up {
 	s.last = s.node.Report()
 	ids, unsynced := s.records.list()
-	up := &pb.Up{Report: s.last, Records: ids, Unsynced: unsynced, Fence: s.fence.Load(), Confirm: s.echo(), Notices: s.records.keptNotices()}
+	up := &pb.Up{Report: s.last, Records: ids, Unsynced: unsynced, Fence: s.fence.Load(), Confirm: s.confirm.Load(), Paused: s.vigil.doubts.Load() > 0, Notices: s.records.keptNotices()}
 	s.reporter.Shorten(up)
 	return up
 }
@@ -196,6 +196,7 @@ func (s *session) obey(down *pb.Down) {
 	s.noteVoters(down.Voters)
 	s.records.want(down.Keep, down.Forget)
 	s.records.wantNotices(down.Notices)
+	s.records.auditSoon(down.Orders.Tasks)
 	s.node.Obey(down.Orders)
 	s.working.Store(len(down.Orders.Tasks) > 0 || down.Orders.StoreGranted)
 	if down.Fence >= s.fence.Load() {

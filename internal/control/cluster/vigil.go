@@ -10,7 +10,7 @@ import (
 )
 
 // vigil notices that this process has stood still for longer than a lease. Another allocation may then have had the job and have
-// ended, and only the store could say so. Until the store has been read, the node confirms nothing in its place.
+// ended, and only the store could say so. Until the store has been read, the node confirms no commit in its place.
 type vigil struct {
 	mu     sync.Mutex
 	awake  time.Time
@@ -35,12 +35,4 @@ func (m *member) noteAwake(e *era) {
 		v.doubts.Add(-1)
 		signal(m.records.changed)
 	}()
-}
-
-// echo returns what the node confirms.
-func (s *session) echo() uint64 {
-	if s.vigil.doubts.Load() > 0 {
-		return 0
-	}
-	return s.confirm.Load()
 }

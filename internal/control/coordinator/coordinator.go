@@ -156,6 +156,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 func (c *Coordinator) serve() {
 	c.witness.StepAnnouncements() // before the events of later calls
 	c.fleet.Recall()
+	c.work.AdoptHalfDrained()
 	c.copies.TakeDamage()
 	c.tasks.Step()
 	c.tasks.GrantStore(c.beaten, c.restores.UnderWay)

@@ -38,6 +38,8 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 		c.work.FinishResume(job, err)
 	case *storejob.WriteManifest:
 		c.work.FinishManifest(job, err)
+	case *storejob.WriteEarlyRecord:
+		c.work.FinishEarlyRecord(job, err)
 	case *storejob.Look:
 		c.work.FinishLook(job, err)
 	case *storejob.Patrol:

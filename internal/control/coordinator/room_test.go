@@ -266,3 +266,34 @@ func TestTheNewestCopiesStayIfTheLookFindsTheStoreDown(t *testing.T) {
 	s.pass(2 * timing.StoreRead)
 	require.Empty(t, s.obeyDrops())
 }
+
+func TestAShortageCostsNoCheckpointThatTheRuleNames(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_KEEP, Rule: "2,1steps:50"}).Error)
+	run := s.launch("run1")
+	for range 12 {
+		s.saveOne(run)
+	}
+	for range 4 {
+		s.pass(3 * time.Minute) // the store stands still
+		s.capture(run, partnersAreFull)
+	}
+	require.Empty(t, s.obeyDrops())
+	require.Len(t, s.steps(), 12)
+}
+
+func TestAPinIsReadBackBeforeItsCopiesGoEvenUnderANewLeader(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.saveOne(run, func(a *pb.AttemptReport) { a.Pin = true })
+	s.finishTasks(succeed)
+	s.saveOne(run)
+	s.saveOne(run)
+	s.lead(s.c.cat)
+	s.pass(time.Minute)
+	require.Empty(t, s.obeyDrops())
+	s.finishTasks(succeed)
+	require.Equal(t, []uint64{run.Attempts[0].Bundle.Id}, s.obeyDrops())
+}

@@ -189,7 +189,9 @@ func load(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(conte
 // adoptFinished takes in a drain that lacks only its log entry. The store may have its only copy.
 func adoptFinished(ctx context.Context, st store.Store, cat catalog.Catalog, u *pb.Unfinished) error {
 	record, err := ledger.FindManifest(ctx, st, &pb.DurableEntry{Id: u.Id, Dir: u.Dir})
-	if record == nil || !cat.Adoptable(record) {
+	if record == nil && err == nil {
+		return noteHalfDrained(ctx, st, cat, u)
+	} else if record == nil || !cat.Adoptable(record) {
 		return err
 	}
 	if spoiled, err := ledger.SpoiledBundles(ctx, st, u.Dir, record); err != nil || len(spoiled) > 0 {
@@ -206,6 +208,17 @@ func adoptFinished(ctx context.Context, st store.Store, cat catalog.Catalog, u *
 	cat.Apply(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: u.Id, Lone: pending}}})
 	cat.Apply(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Resumed_{Resumed: resumed}}))
 	return nil
+}
+
+// noteHalfDrained leaves the record of an unfinished drain for the leader, in case the nodes have the rest of its bundles.
+func noteHalfDrained(ctx context.Context, st store.Store, cat catalog.Catalog, u *pb.Unfinished) error {
+	record, err := ledger.FindEarlyRecord(ctx, st, u)
+	if record == nil {
+		return err
+	}
+	found, err := ledger.FindBundles(ctx, st, u.Dir, record)
+	cat.HalfDrained = append(cat.HalfDrained, &pb.HalfDrained{Record: record, Found: found})
+	return err
 }
 
 // briefly bounds a few store operations.

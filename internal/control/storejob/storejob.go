@@ -154,6 +154,17 @@ func (j *Look) Run(ctx context.Context, st store.Store) error {
 	return err
 }
 
+// WriteEarlyRecord comes before a drain's first bundle.
+type WriteEarlyRecord struct {
+	Dir    string
+	Record *pb.Record
+}
+
+// Run implements Job.
+func (j *WriteEarlyRecord) Run(ctx context.Context, st store.Store) error {
+	return ledger.WriteEarlyRecord(ctx, st, j.Dir, j.Record)
+}
+
 // WriteManifest ends a drain, unless bundles are missing. A node may have written its own to something else than the store.
 type WriteManifest struct {
 	Dir     string

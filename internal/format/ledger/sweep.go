@@ -117,6 +117,9 @@ func (u *Undeleted) Unwrap() error { return u.first }
 // removeDrain deletes the manifests among names first, so that none outlives its bundles.
 func removeDrain(ctx context.Context, st store.Store, dir string, names []string) error {
 	manifests := keysOf(dir, names, manifestName)
+	if slices.Contains(names, earlyName) {
+		manifests = append(manifests, dir+"/"+earlyName)
+	}
 	if err := store.Each(st, len(manifests), func(i int) error { return st.Delete(ctx, manifests[i]) }); err != nil {
 		return err
 	}

@@ -74,7 +74,7 @@ func (x Checkpoint_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Checkpoint_Stage.Descriptor instead.
 func (Checkpoint_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Route is what can save it.
@@ -124,7 +124,7 @@ func (x Checkpoint_Route) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Checkpoint_Route.Descriptor instead.
 func (Checkpoint_Route) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3, 1}
+	return file_catalog_proto_rawDescGZIP(), []int{4, 1}
 }
 
 type Run_Standing int32
@@ -173,7 +173,7 @@ func (x Run_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Standing.Descriptor instead.
 func (Run_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Catalog struct {
@@ -196,23 +196,24 @@ type Catalog struct {
 	Released      uint64                 `protobuf:"varint,26,opt,name=released,proto3" json:"released,omitempty"` // up to this durable checkpoint, the nodes keep only pins that the store lacks
 	// What the store log should say. Its roster and durable list are filled in
 	// from members and checkpoints when an entry is made.
-	Next           *Ledger   `protobuf:"bytes,12,opt,name=next,proto3" json:"next,omitempty"`
-	NextChanged    bool      `protobuf:"varint,13,opt,name=next_changed,json=nextChanged,proto3" json:"next_changed,omitempty"`
-	Pending        *Ledger   `protobuf:"bytes,14,opt,name=pending,proto3" json:"pending,omitempty"` // numbered, and perhaps already in the store
-	PendingVersion uint64    `protobuf:"varint,15,opt,name=pending_version,json=pendingVersion,proto3" json:"pending_version,omitempty"`
-	Stored         *Ledger   `protobuf:"bytes,16,opt,name=stored,proto3" json:"stored,omitempty"`
-	StoredVersion  uint64    `protobuf:"varint,17,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
-	Unstored       *Notices  `protobuf:"bytes,23,opt,name=unstored,proto3" json:"unstored,omitempty"`                              // in next, and not in stored
-	Unwitnessed    bool      `protobuf:"varint,24,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // one of those is not on most nodes' disks either
-	WithheldFrom   uint64    `protobuf:"varint,25,opt,name=withheld_from,json=withheldFrom,proto3" json:"withheld_from,omitempty"` // the first checkpoint that waits for that; 0: none
-	HasSaved       bool      `protobuf:"varint,50,opt,name=has_saved,json=hasSaved,proto3" json:"has_saved,omitempty"`             // a run has saved in this epoch, and that is not withheld
-	Totals         *Totals   `protobuf:"bytes,18,opt,name=totals,proto3" json:"totals,omitempty"`
-	Events         []*Event  `protobuf:"bytes,19,rep,name=events,proto3" json:"events,omitempty"`
-	EventsAfter    uint64    `protobuf:"varint,22,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`
-	Electorate     []*Member `protobuf:"bytes,20,rep,name=electorate,proto3" json:"electorate,omitempty"`                             // the roster at the claim
-	NewAllocation  bool      `protobuf:"varint,21,opt,name=new_allocation,json=newAllocation,proto3" json:"new_allocation,omitempty"` // that roster was another allocation's
-	BeganShort     bool      `protobuf:"varint,51,opt,name=began_short,json=beganShort,proto3" json:"began_short,omitempty"`          // the claim's short_roster
-	Cession        *Cession  `protobuf:"bytes,140,opt,name=cession,proto3" json:"cession,omitempty"`                                  // once set, no run begins in this epoch
+	Next           *Ledger        `protobuf:"bytes,12,opt,name=next,proto3" json:"next,omitempty"`
+	NextChanged    bool           `protobuf:"varint,13,opt,name=next_changed,json=nextChanged,proto3" json:"next_changed,omitempty"`
+	Pending        *Ledger        `protobuf:"bytes,14,opt,name=pending,proto3" json:"pending,omitempty"` // numbered, and perhaps already in the store
+	PendingVersion uint64         `protobuf:"varint,15,opt,name=pending_version,json=pendingVersion,proto3" json:"pending_version,omitempty"`
+	Stored         *Ledger        `protobuf:"bytes,16,opt,name=stored,proto3" json:"stored,omitempty"`
+	StoredVersion  uint64         `protobuf:"varint,17,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
+	Unstored       *Notices       `protobuf:"bytes,23,opt,name=unstored,proto3" json:"unstored,omitempty"`                              // in next, and not in stored
+	Unwitnessed    bool           `protobuf:"varint,24,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // one of those is not on most nodes' disks either
+	WithheldFrom   uint64         `protobuf:"varint,25,opt,name=withheld_from,json=withheldFrom,proto3" json:"withheld_from,omitempty"` // the first checkpoint that waits for that; 0: none
+	HasSaved       bool           `protobuf:"varint,50,opt,name=has_saved,json=hasSaved,proto3" json:"has_saved,omitempty"`             // a run has saved in this epoch, and that is not withheld
+	Totals         *Totals        `protobuf:"bytes,18,opt,name=totals,proto3" json:"totals,omitempty"`
+	Events         []*Event       `protobuf:"bytes,19,rep,name=events,proto3" json:"events,omitempty"`
+	EventsAfter    uint64         `protobuf:"varint,22,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`
+	Electorate     []*Member      `protobuf:"bytes,20,rep,name=electorate,proto3" json:"electorate,omitempty"`                             // the roster at the claim
+	NewAllocation  bool           `protobuf:"varint,21,opt,name=new_allocation,json=newAllocation,proto3" json:"new_allocation,omitempty"` // that roster was another allocation's
+	BeganShort     bool           `protobuf:"varint,51,opt,name=began_short,json=beganShort,proto3" json:"began_short,omitempty"`          // the claim's short_roster
+	HalfDrained    []*HalfDrained `protobuf:"bytes,52,rep,name=half_drained,json=halfDrained,proto3" json:"half_drained,omitempty"`        // as the claim found them
+	Cession        *Cession       `protobuf:"bytes,140,opt,name=cession,proto3" json:"cession,omitempty"`                                  // once set, no run begins in this epoch
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -471,9 +472,69 @@ func (x *Catalog) GetBeganShort() bool {
 	return false
 }
 
+func (x *Catalog) GetHalfDrained() []*HalfDrained {
+	if x != nil {
+		return x.HalfDrained
+	}
+	return nil
+}
+
 func (x *Catalog) GetCession() *Cession {
 	if x != nil {
 		return x.Cession
+	}
+	return nil
+}
+
+// HalfDrained is an earlier epoch's saved checkpoint, of which the store has the record and some bundles.
+type HalfDrained struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Found         []bool                 `protobuf:"varint,2,rep,packed,name=found,proto3" json:"found,omitempty"` // for each bundle
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HalfDrained) Reset() {
+	*x = HalfDrained{}
+	mi := &file_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HalfDrained) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HalfDrained) ProtoMessage() {}
+
+func (x *HalfDrained) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HalfDrained.ProtoReflect.Descriptor instead.
+func (*HalfDrained) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HalfDrained) GetRecord() *Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *HalfDrained) GetFound() []bool {
+	if x != nil {
+		return x.Found
 	}
 	return nil
 }
@@ -490,7 +551,7 @@ type Cession struct {
 
 func (x *Cession) Reset() {
 	*x = Cession{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +563,7 @@ func (x *Cession) String() string {
 func (*Cession) ProtoMessage() {}
 
 func (x *Cession) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +576,7 @@ func (x *Cession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cession.ProtoReflect.Descriptor instead.
 func (*Cession) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Cession) GetTo() string {
@@ -550,7 +611,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +623,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +636,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Absence) GetName() string {
@@ -616,7 +677,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +689,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +702,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Checkpoint) GetRecord() *Record {
@@ -735,7 +796,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +808,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +821,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Run) GetId() string {
@@ -913,7 +974,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +986,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +999,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Round) GetChoice() *Choice {
@@ -967,7 +1028,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1040,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1053,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Drain) GetId() uint64 {
@@ -1032,7 +1093,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1105,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1118,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Batch) GetEntries() []*Entry {
@@ -1116,7 +1177,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1189,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1202,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetOp() isEntry_Op {
@@ -1724,7 +1785,7 @@ type Checkpoint_Health struct {
 
 func (x *Checkpoint_Health) Reset() {
 	*x = Checkpoint_Health{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1797,7 @@ func (x *Checkpoint_Health) String() string {
 func (*Checkpoint_Health) ProtoMessage() {}
 
 func (x *Checkpoint_Health) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1810,7 @@ func (x *Checkpoint_Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint_Health.ProtoReflect.Descriptor instead.
 func (*Checkpoint_Health) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Checkpoint_Health) GetLost() bool {
@@ -1805,7 +1866,7 @@ type Entry_Members struct {
 
 func (x *Entry_Members) Reset() {
 	*x = Entry_Members{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1878,7 @@ func (x *Entry_Members) String() string {
 func (*Entry_Members) ProtoMessage() {}
 
 func (x *Entry_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1891,7 @@ func (x *Entry_Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Members.ProtoReflect.Descriptor instead.
 func (*Entry_Members) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Entry_Members) GetJoin() []*Member {
@@ -1864,7 +1925,7 @@ type Entry_Begin struct {
 
 func (x *Entry_Begin) Reset() {
 	*x = Entry_Begin{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1937,7 @@ func (x *Entry_Begin) String() string {
 func (*Entry_Begin) ProtoMessage() {}
 
 func (x *Entry_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1950,7 @@ func (x *Entry_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Begin.ProtoReflect.Descriptor instead.
 func (*Entry_Begin) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8, 1}
+	return file_catalog_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *Entry_Begin) GetRun() *Run {
@@ -1918,7 +1979,7 @@ type Entry_Commit struct {
 
 func (x *Entry_Commit) Reset() {
 	*x = Entry_Commit{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1991,7 @@ func (x *Entry_Commit) String() string {
 func (*Entry_Commit) ProtoMessage() {}
 
 func (x *Entry_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2004,7 @@ func (x *Entry_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Commit.ProtoReflect.Descriptor instead.
 func (*Entry_Commit) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8, 2}
+	return file_catalog_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *Entry_Commit) GetRecord() *Record {
@@ -1985,7 +2046,7 @@ type Entry_Drained struct {
 
 func (x *Entry_Drained) Reset() {
 	*x = Entry_Drained{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2058,7 @@ func (x *Entry_Drained) String() string {
 func (*Entry_Drained) ProtoMessage() {}
 
 func (x *Entry_Drained) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2071,7 @@ func (x *Entry_Drained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Drained.ProtoReflect.Descriptor instead.
 func (*Entry_Drained) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8, 3}
+	return file_catalog_proto_rawDescGZIP(), []int{9, 3}
 }
 
 func (x *Entry_Drained) GetId() uint64 {
@@ -2045,7 +2106,7 @@ type Entry_ViaStore struct {
 
 func (x *Entry_ViaStore) Reset() {
 	*x = Entry_ViaStore{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2118,7 @@ func (x *Entry_ViaStore) String() string {
 func (*Entry_ViaStore) ProtoMessage() {}
 
 func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2131,7 @@ func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_ViaStore.ProtoReflect.Descriptor instead.
 func (*Entry_ViaStore) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8, 4}
+	return file_catalog_proto_rawDescGZIP(), []int{9, 4}
 }
 
 func (x *Entry_ViaStore) GetId() uint64 {
@@ -2104,7 +2165,7 @@ type Entry_Abandon struct {
 
 func (x *Entry_Abandon) Reset() {
 	*x = Entry_Abandon{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2177,7 @@ func (x *Entry_Abandon) String() string {
 func (*Entry_Abandon) ProtoMessage() {}
 
 func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2190,7 @@ func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Abandon.ProtoReflect.Descriptor instead.
 func (*Entry_Abandon) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8, 5}
+	return file_catalog_proto_rawDescGZIP(), []int{9, 5}
 }
 
 func (x *Entry_Abandon) GetId() uint64 {
@@ -2156,7 +2217,7 @@ type Entry_Roll struct {
 
 func (x *Entry_Roll) Reset() {
 	*x = Entry_Roll{}
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2229,7 @@ func (x *Entry_Roll) String() string {
 func (*Entry_Roll) ProtoMessage() {}
 
 func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2242,7 @@ func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Roll.ProtoReflect.Descriptor instead.
 func (*Entry_Roll) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8, 6}
+	return file_catalog_proto_rawDescGZIP(), []int{9, 6}
 }
 
 func (x *Entry_Roll) GetDown() []*Absence {
@@ -2203,7 +2264,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\rfitness.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xa6\t\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xdd\t\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -2242,8 +2303,12 @@ const file_catalog_proto_rawDesc = "" +
 	"electorate\x12%\n" +
 	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\x12\x1f\n" +
 	"\vbegan_short\x183 \x01(\bR\n" +
-	"beganShort\x12)\n" +
-	"\acession\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionR\acession\"E\n" +
+	"beganShort\x125\n" +
+	"\fhalf_drained\x184 \x03(\v2\x12.kedge.HalfDrainedR\vhalfDrained\x12)\n" +
+	"\acession\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionR\acession\"J\n" +
+	"\vHalfDrained\x12%\n" +
+	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x14\n" +
+	"\x05found\x18\x02 \x03(\bR\x05found\"E\n" +
 	"\aCession\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x04R\x06newest\x12\x12\n" +
@@ -2406,96 +2471,99 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_catalog_proto_goTypes = []any{
 	(Checkpoint_Stage)(0),     // 0: kedge.Checkpoint.Stage
 	(Checkpoint_Route)(0),     // 1: kedge.Checkpoint.Route
 	(Run_Standing)(0),         // 2: kedge.Run.Standing
 	(*Catalog)(nil),           // 3: kedge.Catalog
-	(*Cession)(nil),           // 4: kedge.Cession
-	(*Absence)(nil),           // 5: kedge.Absence
-	(*Checkpoint)(nil),        // 6: kedge.Checkpoint
-	(*Run)(nil),               // 7: kedge.Run
-	(*Round)(nil),             // 8: kedge.Round
-	(*Drain)(nil),             // 9: kedge.Drain
-	(*Batch)(nil),             // 10: kedge.Batch
-	(*Entry)(nil),             // 11: kedge.Entry
-	(*Checkpoint_Health)(nil), // 12: kedge.Checkpoint.Health
-	(*Entry_Members)(nil),     // 13: kedge.Entry.Members
-	(*Entry_Begin)(nil),       // 14: kedge.Entry.Begin
-	(*Entry_Commit)(nil),      // 15: kedge.Entry.Commit
-	(*Entry_Drained)(nil),     // 16: kedge.Entry.Drained
-	(*Entry_ViaStore)(nil),    // 17: kedge.Entry.ViaStore
-	(*Entry_Abandon)(nil),     // 18: kedge.Entry.Abandon
-	(*Entry_Roll)(nil),        // 19: kedge.Entry.Roll
-	(*Member)(nil),            // 20: kedge.Member
-	(*Ailment)(nil),           // 21: kedge.Ailment
-	(*Ledger)(nil),            // 22: kedge.Ledger
-	(*Notices)(nil),           // 23: kedge.Notices
-	(*Totals)(nil),            // 24: kedge.Totals
-	(*Event)(nil),             // 25: kedge.Event
-	(*Record)(nil),            // 26: kedge.Record
-	(*Outcome)(nil),           // 27: kedge.Outcome
-	(*Choice)(nil),            // 28: kedge.Choice
-	(*Upkeep)(nil),            // 29: kedge.Upkeep
-	(*Timesheet)(nil),         // 30: kedge.Timesheet
-	(*Lineage)(nil),           // 31: kedge.Lineage
-	(*Skip)(nil),              // 32: kedge.Skip
+	(*HalfDrained)(nil),       // 4: kedge.HalfDrained
+	(*Cession)(nil),           // 5: kedge.Cession
+	(*Absence)(nil),           // 6: kedge.Absence
+	(*Checkpoint)(nil),        // 7: kedge.Checkpoint
+	(*Run)(nil),               // 8: kedge.Run
+	(*Round)(nil),             // 9: kedge.Round
+	(*Drain)(nil),             // 10: kedge.Drain
+	(*Batch)(nil),             // 11: kedge.Batch
+	(*Entry)(nil),             // 12: kedge.Entry
+	(*Checkpoint_Health)(nil), // 13: kedge.Checkpoint.Health
+	(*Entry_Members)(nil),     // 14: kedge.Entry.Members
+	(*Entry_Begin)(nil),       // 15: kedge.Entry.Begin
+	(*Entry_Commit)(nil),      // 16: kedge.Entry.Commit
+	(*Entry_Drained)(nil),     // 17: kedge.Entry.Drained
+	(*Entry_ViaStore)(nil),    // 18: kedge.Entry.ViaStore
+	(*Entry_Abandon)(nil),     // 19: kedge.Entry.Abandon
+	(*Entry_Roll)(nil),        // 20: kedge.Entry.Roll
+	(*Member)(nil),            // 21: kedge.Member
+	(*Ailment)(nil),           // 22: kedge.Ailment
+	(*Ledger)(nil),            // 23: kedge.Ledger
+	(*Notices)(nil),           // 24: kedge.Notices
+	(*Totals)(nil),            // 25: kedge.Totals
+	(*Event)(nil),             // 26: kedge.Event
+	(*Record)(nil),            // 27: kedge.Record
+	(*Outcome)(nil),           // 28: kedge.Outcome
+	(*Choice)(nil),            // 29: kedge.Choice
+	(*Upkeep)(nil),            // 30: kedge.Upkeep
+	(*Timesheet)(nil),         // 31: kedge.Timesheet
+	(*Lineage)(nil),           // 32: kedge.Lineage
+	(*Skip)(nil),              // 33: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
-	6,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
-	20, // 1: kedge.Catalog.members:type_name -> kedge.Member
-	5,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
-	21, // 3: kedge.Catalog.ailments:type_name -> kedge.Ailment
-	7,  // 4: kedge.Catalog.run:type_name -> kedge.Run
-	9,  // 5: kedge.Catalog.drain:type_name -> kedge.Drain
-	22, // 6: kedge.Catalog.next:type_name -> kedge.Ledger
-	22, // 7: kedge.Catalog.pending:type_name -> kedge.Ledger
-	22, // 8: kedge.Catalog.stored:type_name -> kedge.Ledger
-	23, // 9: kedge.Catalog.unstored:type_name -> kedge.Notices
-	24, // 10: kedge.Catalog.totals:type_name -> kedge.Totals
-	25, // 11: kedge.Catalog.events:type_name -> kedge.Event
-	20, // 12: kedge.Catalog.electorate:type_name -> kedge.Member
-	4,  // 13: kedge.Catalog.cession:type_name -> kedge.Cession
-	26, // 14: kedge.Checkpoint.record:type_name -> kedge.Record
-	0,  // 15: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
-	1,  // 16: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
-	12, // 17: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
-	27, // 18: kedge.Run.outcomes:type_name -> kedge.Outcome
-	8,  // 19: kedge.Run.rounds:type_name -> kedge.Round
-	28, // 20: kedge.Run.verdict:type_name -> kedge.Choice
-	2,  // 21: kedge.Run.standing:type_name -> kedge.Run.Standing
-	28, // 22: kedge.Round.choice:type_name -> kedge.Choice
-	11, // 23: kedge.Batch.entries:type_name -> kedge.Entry
-	13, // 24: kedge.Entry.members:type_name -> kedge.Entry.Members
-	26, // 25: kedge.Entry.adopt:type_name -> kedge.Record
-	14, // 26: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	27, // 27: kedge.Entry.skip:type_name -> kedge.Outcome
-	15, // 28: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	28, // 29: kedge.Entry.choose:type_name -> kedge.Choice
-	9,  // 30: kedge.Entry.drain:type_name -> kedge.Drain
-	16, // 31: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	25, // 32: kedge.Entry.event:type_name -> kedge.Event
-	23, // 33: kedge.Entry.notices:type_name -> kedge.Notices
-	17, // 34: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
-	18, // 35: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
-	19, // 36: kedge.Entry.roll:type_name -> kedge.Entry.Roll
-	21, // 37: kedge.Entry.ailment:type_name -> kedge.Ailment
-	29, // 38: kedge.Entry.upkeep:type_name -> kedge.Upkeep
-	30, // 39: kedge.Entry.timesheet:type_name -> kedge.Timesheet
-	2,  // 40: kedge.Entry.standing:type_name -> kedge.Run.Standing
-	4,  // 41: kedge.Entry.cede:type_name -> kedge.Cession
-	20, // 42: kedge.Entry.Members.join:type_name -> kedge.Member
-	7,  // 43: kedge.Entry.Begin.run:type_name -> kedge.Run
-	31, // 44: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	26, // 45: kedge.Entry.Commit.record:type_name -> kedge.Record
-	32, // 46: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	5,  // 47: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	7,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
+	21, // 1: kedge.Catalog.members:type_name -> kedge.Member
+	6,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
+	22, // 3: kedge.Catalog.ailments:type_name -> kedge.Ailment
+	8,  // 4: kedge.Catalog.run:type_name -> kedge.Run
+	10, // 5: kedge.Catalog.drain:type_name -> kedge.Drain
+	23, // 6: kedge.Catalog.next:type_name -> kedge.Ledger
+	23, // 7: kedge.Catalog.pending:type_name -> kedge.Ledger
+	23, // 8: kedge.Catalog.stored:type_name -> kedge.Ledger
+	24, // 9: kedge.Catalog.unstored:type_name -> kedge.Notices
+	25, // 10: kedge.Catalog.totals:type_name -> kedge.Totals
+	26, // 11: kedge.Catalog.events:type_name -> kedge.Event
+	21, // 12: kedge.Catalog.electorate:type_name -> kedge.Member
+	4,  // 13: kedge.Catalog.half_drained:type_name -> kedge.HalfDrained
+	5,  // 14: kedge.Catalog.cession:type_name -> kedge.Cession
+	27, // 15: kedge.HalfDrained.record:type_name -> kedge.Record
+	27, // 16: kedge.Checkpoint.record:type_name -> kedge.Record
+	0,  // 17: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
+	1,  // 18: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
+	13, // 19: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
+	28, // 20: kedge.Run.outcomes:type_name -> kedge.Outcome
+	9,  // 21: kedge.Run.rounds:type_name -> kedge.Round
+	29, // 22: kedge.Run.verdict:type_name -> kedge.Choice
+	2,  // 23: kedge.Run.standing:type_name -> kedge.Run.Standing
+	29, // 24: kedge.Round.choice:type_name -> kedge.Choice
+	12, // 25: kedge.Batch.entries:type_name -> kedge.Entry
+	14, // 26: kedge.Entry.members:type_name -> kedge.Entry.Members
+	27, // 27: kedge.Entry.adopt:type_name -> kedge.Record
+	15, // 28: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	28, // 29: kedge.Entry.skip:type_name -> kedge.Outcome
+	16, // 30: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	29, // 31: kedge.Entry.choose:type_name -> kedge.Choice
+	10, // 32: kedge.Entry.drain:type_name -> kedge.Drain
+	17, // 33: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	26, // 34: kedge.Entry.event:type_name -> kedge.Event
+	24, // 35: kedge.Entry.notices:type_name -> kedge.Notices
+	18, // 36: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	19, // 37: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	20, // 38: kedge.Entry.roll:type_name -> kedge.Entry.Roll
+	22, // 39: kedge.Entry.ailment:type_name -> kedge.Ailment
+	30, // 40: kedge.Entry.upkeep:type_name -> kedge.Upkeep
+	31, // 41: kedge.Entry.timesheet:type_name -> kedge.Timesheet
+	2,  // 42: kedge.Entry.standing:type_name -> kedge.Run.Standing
+	5,  // 43: kedge.Entry.cede:type_name -> kedge.Cession
+	21, // 44: kedge.Entry.Members.join:type_name -> kedge.Member
+	8,  // 45: kedge.Entry.Begin.run:type_name -> kedge.Run
+	32, // 46: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	27, // 47: kedge.Entry.Commit.record:type_name -> kedge.Record
+	33, // 48: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	6,  // 49: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2510,7 +2578,7 @@ func file_catalog_proto_init() {
 	file_session_proto_init()
 	file_timesheet_proto_init()
 	file_upkeep_proto_init()
-	file_catalog_proto_msgTypes[8].OneofWrappers = []any{
+	file_catalog_proto_msgTypes[9].OneofWrappers = []any{
 		(*Entry_Barrier)(nil),
 		(*Entry_Members_)(nil),
 		(*Entry_Activate)(nil),
@@ -2554,7 +2622,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

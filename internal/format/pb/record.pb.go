@@ -1701,6 +1701,7 @@ type Ledger struct {
 	RosterDoubted    uint64                 `protobuf:"varint,67,opt,name=roster_doubted,json=rosterDoubted,proto3" json:"roster_doubted,omitempty"`       // the first epoch since the last save that could not rule out members of which it knew nothing
 	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`             // in its allocation it has never had as many nodes as --nodes, so the rest may have come while the log could not be written
 	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                                   // durable and not pinned at the last rollback; they stay until the job has saved again
+	Repin            []uint64               `protobuf:"varint,72,rep,packed,name=repin,proto3" json:"repin,omitempty"`                                     // those of unpinned that a later rollback was to pin; absent up to release 0.5.0
 	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`        // the highest ID that unpinned has had to forget
 	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                           // the last few that this log has had, oldest first
 	Recovered        *Gap                   `protobuf:"bytes,180,opt,name=recovered,proto3" json:"recovered,omitempty"`                                    // `kedge recover` has run, and a lost part of the log may have pinned any checkpoint in this range
@@ -2005,6 +2006,13 @@ func (x *Ledger) GetShortRoster() bool {
 func (x *Ledger) GetSpared() []uint64 {
 	if x != nil {
 		return x.Spared
+	}
+	return nil
+}
+
+func (x *Ledger) GetRepin() []uint64 {
+	if x != nil {
+		return x.Repin
 	}
 	return nil
 }
@@ -2388,7 +2396,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xd9\v\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xef\v\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2438,7 +2446,8 @@ const file_record_proto_rawDesc = "" +
 	"\arebuilt\x18B \x01(\bR\arebuilt\x12%\n" +
 	"\x0eroster_doubted\x18C \x01(\x04R\rrosterDoubted\x12!\n" +
 	"\fshort_roster\x18@ \x01(\bR\vshortRoster\x12\x16\n" +
-	"\x06spared\x18A \x03(\x04R\x06spared\x12$\n" +
+	"\x06spared\x18A \x03(\x04R\x06spared\x12\x14\n" +
+	"\x05repin\x18H \x03(\x04R\x05repin\x12$\n" +
 	"\x0eunpinned_up_to\x18> \x01(\x04R\funpinnedUpTo\x12$\n" +
 	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12)\n" +
 	"\trecovered\x18\xb4\x01 \x01(\v2\n" +

@@ -35,6 +35,7 @@ type Up struct {
 	Unsynced      bool                   `protobuf:"varint,12,opt,name=unsynced,proto3" json:"unsynced,omitempty"`                  // some of those are only in memory, as its disk hangs or fails
 	Fence         uint64                 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`                         // the highest run number that the node has been told
 	Confirm       uint64                 `protobuf:"fixed64,8,opt,name=confirm,proto3" json:"confirm,omitempty"`                    // echoes Down.confirm
+	Paused        bool                   `protobuf:"varint,14,opt,name=paused,proto3" json:"paused,omitempty"`                      // it has stood still for longer than a lease, and has not read the store since
 	Notices       *Notices               `protobuf:"bytes,9,opt,name=notices,proto3" json:"notices,omitempty"`                      // kept here, as records are
 	Lineage       *Lineage               `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`                     // of the run that fence names; only in the first message
 	Answer        bool                   `protobuf:"varint,11,opt,name=answer,proto3" json:"answer,omitempty"`                      // to a heartbeat, so its report has no news
@@ -138,6 +139,13 @@ func (x *Up) GetConfirm() uint64 {
 		return x.Confirm
 	}
 	return 0
+}
+
+func (x *Up) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 func (x *Up) GetNotices() *Notices {
@@ -1029,7 +1037,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\x9d\x04\n" +
+	"node.proto\x1a\x0eoperator.proto\"\xb5\x04\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -1039,7 +1047,8 @@ const file_session_proto_rawDesc = "" +
 	"\arecords\x18\x06 \x03(\x04R\arecords\x12\x1a\n" +
 	"\bunsynced\x18\f \x01(\bR\bunsynced\x12\x14\n" +
 	"\x05fence\x18\a \x01(\x04R\x05fence\x12\x18\n" +
-	"\aconfirm\x18\b \x01(\x06R\aconfirm\x12(\n" +
+	"\aconfirm\x18\b \x01(\x06R\aconfirm\x12\x16\n" +
+	"\x06paused\x18\x0e \x01(\bR\x06paused\x12(\n" +
 	"\anotices\x18\t \x01(\v2\x0e.kedge.NoticesR\anotices\x12(\n" +
 	"\alineage\x18\n" +
 	" \x01(\v2\x0e.kedge.LineageR\alineage\x12\x16\n" +

@@ -234,6 +234,8 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"a leak", 7, three().samples(1 << 20)},
 		{"a recent one collected", 8, three().list(one, last)},
 		{"a durable one collected", 8, three().list(two, last)},
+		{"one that the rule names dropped before its drain", 8, newStory().add(Event{Op: Rule, Step: 1, Size: 50}).fresh("r").save(1).drain(1).save(2).save(3).save(4).list(one, last, entry(4, "saved"))},
+		{"a pin that a list showed after its command timed out", 8, three().add(Event{Op: Pin, ID: 2, Error: "timeout"}).list(one, pin("saved"), last).save(4).list(one, last, entry(4, "saved"))},
 		{"a pin collected", 8, three().add(Event{Op: Pin, ID: 2}).save(4).list(one, last, entry(4, "saved"))},
 		{"a foreign file deleted", 8, three().add(Event{Op: Foreign, Error: "gone"})},
 		{"a replaced run commits", 9, three().resume("s", "r", 3).as("r").save(4)},

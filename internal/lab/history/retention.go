@@ -114,6 +114,13 @@ func (c *checker) everPinned(k *commit) bool {
 	return k.attempt != nil && k.attempt.pinned || slices.ContainsFunc(c.events[Pin], func(p *Event) bool { return p.ID == k.id })
 }
 
+// listedAsPinned reports whether a list between p and e has shown k's pin. That acknowledges it, even if p had no answer.
+func (c *checker) listedAsPinned(k *commit, p, e *Event) bool {
+	return !c.mayHaveMissed(k, e) && slices.ContainsFunc(c.events[List], func(l *Event) bool {
+		return l.succeeded() && c.before(p.Call, l.Call) && c.before(l.Return, e.Call) && slices.ContainsFunc(l.Entries, func(x Entry) bool { return x.ID == k.id && x.Pinned })
+	})
+}
+
 // pinnedThroughout reports whether a pin on k was acknowledged before e, and no unpin may have followed it.
 func (c *checker) pinnedThroughout(k *commit, e *Event) bool {
 	asked := forever
@@ -121,7 +128,7 @@ func (c *checker) pinnedThroughout(k *commit, e *Event) bool {
 		asked = a.first
 	}
 	for _, p := range c.events[Pin] {
-		if p.ID == k.id && p.succeeded() && c.before(p.Return, e.Call) {
+		if p.ID == k.id && (p.succeeded() && c.before(p.Return, e.Call) || c.listedAsPinned(k, p, e)) {
 			asked = p.Call
 		}
 	}

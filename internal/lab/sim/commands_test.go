@@ -18,6 +18,7 @@ type commands struct {
 	finished   map[uint64]bool      // the nonces of those that have succeeded
 	purged     map[string]time.Time // when each directory last lost files
 	taken      map[string][]byte    // those files
+	bereft     map[string]bool      // those of them whose loss the leader must find before it drops copies
 }
 
 func (w *world) stamp(command *pb.Command) {
@@ -111,13 +112,15 @@ func purge(w *world) {
 	if len(durable) == 0 {
 		return
 	}
-	dir := durable[w.rand.IntN(len(durable))].Dir
+	d := durable[w.rand.IntN(len(durable))]
+	dir := d.Dir
 	for _, key := range slices.Sorted(maps.Keys(w.files)) {
 		if strings.HasPrefix(key, dir+"/") && strings.HasSuffix(key, ".bundle") && w.rand.IntN(2) == 0 {
 			w.logf("purge %s", key)
 			w.taken[key] = w.files[key]
 			delete(w.files, key)
 			w.purged[dir] = w.now
+			w.noteBereft(d, key)
 		}
 	}
 }

@@ -99,6 +99,7 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 		if newer < int(w.settings.Keep) && !cleaned || cat.Find(id).Durable() && durable < int(w.settings.KeepDurable) || cat.Pinned(id) || id == cat.Drain.Id || id == cat.Run.GetChosen() {
 			w.violate("checkpoint %d was collected, with %d good ones after it, %d of them durable (pinned: %v)", id, newer, durable, cat.Pinned(id))
 		}
+		checkLogged(w, cat, id)
 		w.fact(id).expired = true
 	}
 }

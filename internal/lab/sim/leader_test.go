@@ -226,6 +226,7 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 				}
 				for _, bundle := range down.Message.Orders.Drop {
 					checkSurplus(w, l, s.node, bundle)
+					checkLastCopy(w, l, s.node, bundle)
 				}
 				checkHeard(w, l, down.Message)
 				s.downs = append(s.downs, down.Message)

@@ -91,6 +91,8 @@ plant owed-newest-takes-pins-turn control/catalog/policy.go 's/drain.PinTurn = k
 plant waits-starve-pins control/coordinator/storework/drain.go 's/ && !w.keepsItsTurn(k, urgent)//' TestStories/occasional-wait-starves-pins
 plant copies-of-damaged-released control/catalog/retain.go 's/why.restoring || !Secure(k)/why.restoring || !k.Durable()/' TestStories/store-damage-released
 plant damage-dies-with-leader control/coordinator/coordinator.go 's/^\tc.term = /\tfor _, k := range cat.Checkpoints { k.Health.Bad = nil }\n&/' TestStories/store-damage-forgotten
+plant copies-go-unlooked control/coordinator/storework/proof.go 's/if !w.LookedAt(k, p.asked) || /if /'
+plant unpin-ahead-of-log control/coordinator/collect/keep.go 's/Pins: policy.PinsInDoubt(), //'
 plant kept-is-thinned control/catalog/thinned.go 's/!slices.Contains(r.reasons, reasons{id: k.Record.Id, draining: true})/false/'
 plant sickness-forgotten control/coordinator/fleet/fleet.go 's/Recall(f.cat.Ailments,/Recall(nil,/'
 plant slow-network-blamed control/fitness/survey.go 's/standsOut = 4/standsOut = 0/'

@@ -93,7 +93,7 @@ func newWorld(seed uint64, log func(string), changes ...func(*world)) *world {
 		storeSpeed: 3 + random.IntN(30), taskTicks: 2 + random.IntN(30), allocation: "first", location: "store",
 		readsAhead: seed%3 == 2,
 		twist:      twist((seed + seed/oneDomainEvery) % uint64(twists)), nextTwist: epochStart.Add(time.Duration(seed%10) * time.Second),
-		commands:   commands{finished: map[uint64]bool{}, purged: map[string]time.Time{}, taken: map[string][]byte{}},
+		commands:   commands{finished: map[uint64]bool{}, purged: map[string]time.Time{}, taken: map[string][]byte{}, bereft: map[string]bool{}},
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{
 			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, drained: map[string]bool{}, harmed: map[uint64]bool{},

@@ -10,6 +10,7 @@ import (
 
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
 )
@@ -59,11 +60,15 @@ func (r *Reader) Check(ctx context.Context) error {
 	return err
 }
 
-// unreadTries is how many looks must meet a medium error, before a file in the store is written again.
+// unreadTries is how many looks in a row must fail to get any further, before a file in the store counts as unreadable.
 const unreadTries = 3
 
-// CheckStore verifies the store's copy. A file that gives medium errors counts as damaged only while a node can replace it,
-// since a network file system gives the same ones while its server is away, and that must not have a checkpoint taken for lost.
+// ErrUnreadable means that the store answers for other files, but not for this one.
+var ErrUnreadable = errors.New("the store cannot read the file")
+
+// CheckStore verifies the store's copy. A file that cannot be read counts as damaged only while a node can replace it, since
+// a part of the store may be away, and that must not have a checkpoint taken for lost. The kind of error says little:
+// a server that finds rot by its own sums breaks off its answer, or says that it is busy.
 func (r *Reader) CheckStore(ctx context.Context, key string) error {
 	latest, held := r.latest, false
 	r.latest = func() *pb.Source {
@@ -83,14 +88,33 @@ func (r *Reader) CheckStore(ctx context.Context, key string) error {
 		err := r.storePass(ctx, look, o)
 		return len(o.Refs) == 0, err
 	}
-	unread := 0
-	return r.persist(ctx, func(look *try) (bool, error) {
+	unread, got := 0, int64(0)
+	err := r.persist(ctx, func(look *try) (bool, error) {
 		done, err := read(look)
-		if why := look.answers[theStore]; !done && err == nil && vfs.Classify(why) == vfs.Damaged {
+		switch why := look.answers[theStore]; {
+		case done || err != nil || why == nil || answered(why) || errors.Is(why, errNotGranted):
+		case r.tiers.Total() > got || (!held || vfs.Classify(why) != vfs.Damaged) && !r.storeAnswers(ctx):
+			unread, got = 0, r.tiers.Total()
+		default:
 			if unread++; held && unread >= unreadTries {
-				err = fmt.Errorf("%w: %w", bundle.ErrCorrupt, why)
+				err = why
 			}
 		}
 		return done, err
 	})
+	switch {
+	case err == nil || unread == 0 || ctx.Err() != nil:
+		return err
+	case held:
+		return fmt.Errorf("%w: %w", bundle.ErrCorrupt, err)
+	}
+	return fmt.Errorf("%w: %w", ErrUnreadable, err)
+}
+
+// storeAnswers reports whether this node can read the store log.
+func (r *Reader) storeAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, r.src.Patience)
+	defer cancel()
+	entry, err := ledger.Read(ctx, r.src.Store)
+	return err == nil && entry.Number > 0
 }

@@ -2,6 +2,7 @@ package collect
 
 import (
 	"fmt"
+	"slices"
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
@@ -42,7 +43,7 @@ func (co *Collector) extendRule() {
 
 func (co *Collector) retention() catalog.Retention {
 	policy := co.cat.Policy()
-	limits := catalog.Limits{Saved: co.fleet.Keep(), Durable: co.rule().Union(policy.LoggedRule()), Pins: policy.Unpinning(), Tight: co.tight}
+	limits := catalog.Limits{Saved: co.fleet.Keep(), Durable: co.rule().Union(policy.LoggedRule()), Pins: policy.PinsInDoubt(), Tight: co.tight}
 	return policy.Retained(limits, func(k *pb.Checkpoint) bool {
 		return co.copies.Whole(k) && !co.cat.Withheld(k.Record.Id) && (k.Durable() || co.witness.Recorded(k))
 	})
@@ -53,6 +54,9 @@ func (co *Collector) holdClean() {
 	for id := co.cat.UnlistedPin(); id != 0; id = co.cat.UnlistedPin() {
 		co.term.Log(&pb.Entry{Op: &pb.Entry_Pin{Pin: id}})
 	}
+	for change := co.cat.PinHeld(); change != nil; change = co.cat.PinHeld() {
+		co.term.Apply(change)
+	}
 	for change := co.cat.PinLeft(co.copies.Whole); change != nil; change = co.cat.PinLeft(co.copies.Whole) {
 		co.term.Apply(change)
 	}
@@ -62,13 +66,14 @@ func (co *Collector) holdClean() {
 	for change := co.cat.HoldClean(); change != nil; change = co.cat.HoldClean() {
 		co.term.Apply(change)
 	}
-	for change := co.cat.PinHeld(); change != nil; change = co.cat.PinHeld() {
-		co.term.Apply(change)
-	}
 }
 
 // Explain adds to info why k is kept, and what has gone wrong in it.
 func (co *Collector) Explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
 	info.KeptFor, info.BlowUps = co.kept.Why(k.Record.Id), co.cat.BlowUps(k.Record)
+	info.Pinned = info.Pinned && !co.cat.Policy().PinUnrecorded(k.Record.Id)
+	if i := slices.Index(info.KeptFor, "pinned"); i >= 0 && !info.Pinned {
+		info.KeptFor[i], info.PinNote = "until a command has taken effect", ""
+	}
 	info.Owed = !k.Durable() && co.kept.Owes(k.Record.Id)
 }

@@ -144,6 +144,7 @@ func (d *Desk) strandedPins(pins []uint64, asked time.Time) (stranded []uint64, 
 		}
 		switch k := d.cat.Find(id); d.fateOf(k, asked) {
 		case storeHas:
+			coming = coming || !slices.Contains(d.cat.Stored.Pins, id)
 		case storeLacks:
 			stranded = append(stranded, id)
 		case storeAwaits:

@@ -39,7 +39,7 @@ func (f *Fleet) InSession(session uint64) *Node { return f.sessions[session] }
 func (f *Fleet) Hear(n *Node, up *pb.Up, now time.Time) *pb.UpChanges {
 	changed, report := n.picture.Take(up), cmp.Or(up.Report, &pb.Report{})
 	report.Holdings = n.picture.Holdings()
-	n.up, n.reported = &pb.Up{Report: report, Records: n.picture.Records(), Unsynced: up.Unsynced, Fence: up.Fence, Confirm: up.Confirm, Notices: up.Notices}, now
+	n.up, n.reported = &pb.Up{Report: report, Records: n.picture.Records(), Unsynced: up.Unsynced, Fence: up.Fence, Confirm: up.Confirm, Paused: up.Paused, Notices: up.Notices}, now
 	f.unlistKeeper(n, changed.Records.GetRemoved())
 	f.listKeeper(n, changed.Records.GetAdded())
 	n.brought.keepOnly(n.up.Records)

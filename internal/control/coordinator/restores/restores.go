@@ -214,7 +214,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 			return
 		}
 		choice.Id, choice.Step = chosen.Record.Id, chosen.Record.Step
-		choice.Note = strings.Join(rs.explainPassed(passed), "; ")
+		choice.Note = strings.Join(append(rs.explainLost(chosen), rs.explainPassed(passed)...), "; ")
 	}
 	r.chosen = rs.term.Now()
 	rs.term.Log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
@@ -243,6 +243,16 @@ func (rs *Restores) chooseAgain(run *pb.Run, choice *pb.Choice, r *round) {
 	case k.Lost() || rs.fleet.WaitedSince(r.asked):
 		rs.fail(choice, errcode.New(errcode.Unreachable, "checkpoint %d can no longer be read, and %s", run.Restored, next))
 	}
+}
+
+// explainLost tells of the newer checkpoints that were no candidates.
+func (rs *Restores) explainLost(chosen *pb.Checkpoint) (notes []string) {
+	for _, k := range slices.Backward(rs.cat.Checkpoints) {
+		if k.Record.Id > chosen.Record.Id && k.Saved() && k.Lost() && !k.PassedOver {
+			notes = append(notes, fmt.Sprintf("checkpoint %d (step %d) is lost", k.Record.Id, k.Record.Step))
+		}
+	}
+	return notes
 }
 
 func (rs *Restores) explainPassed(passed []*pb.Checkpoint) []string {

@@ -27,7 +27,7 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 		}
 	}
 	for _, position := range w.drainOrder(k) {
-		if !k.Written[position] && w.tasks.SlotFree() && len(running[position]) == 0 {
+		if !k.Written[position] && w.tasks.SlotFree() && len(running[position]) == 0 && (position > 0 || w.mayDrainFirst(k)) {
 			w.drainBundle(k, position, nil)
 		}
 	}

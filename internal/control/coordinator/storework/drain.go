@@ -60,6 +60,7 @@ type Work struct {
 	overtaken   int    // final drains that were left for later checkpoints of the same run
 
 	flawState
+	earlyState
 }
 
 // New returns the Work of a new leader.

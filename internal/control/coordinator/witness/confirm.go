@@ -66,13 +66,14 @@ func (w *Witness) Token(version uint64) uint64 { return w.term.Config().Nonce + 
 
 // StepConfirm asks the store or the nodes to confirm what waits, and takes in the nodes' echoes.
 func (w *Witness) StepConfirm() {
-	// Whoever confirms a commit must also know of every member, since any of them may hold it.
+	// Whoever confirms a commit must also know of every member, since any of them may hold it, and must not have slept through another allocation.
 	var needed unloggedMembers
-	if slices.ContainsFunc(w.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && k.Version > w.confirmed }) {
+	commits := slices.ContainsFunc(w.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && k.Version > w.confirmed })
+	if commits {
 		needed.members = w.rosters.unlogged(w.cat)
 	}
 	if w.polled > w.confirmed && w.mostOfRoster(func(n *fleet.Node) bool {
-		return n.Up().GetConfirm() == w.Token(w.polled) && needed.allIn(n.Up().Notices)
+		return n.Up().GetConfirm() == w.Token(w.polled) && needed.allIn(n.Up().Notices) && (!commits || !n.Up().Paused)
 	}) {
 		w.confirm(w.polled)
 	}

@@ -15,7 +15,8 @@ import (
 // ShouldKeep reports whether n is to hold k's record.
 func (w *Witness) ShouldKeep(n *fleet.Node, k *pb.Checkpoint) bool {
 	stays := w.copies.IsLocal(k.Record.Id) || !w.copies.Retaining() && catalog.EpochOf(k.Record.Id) == w.cat.Epoch() // retention has not begun
-	wanted := k.Saved() && stays || !k.Saved() && k.Version <= w.confirmed
+	// Until the store log has a reset, a later epoch would take the new job's record for the old one's newest.
+	wanted := k.Saved() && stays || !k.Saved() && k.Version <= w.confirmed && w.cat.Stored.ResetAt == w.cat.Next.ResetAt
 	return wanted && !n.Donor() && !w.Unkept(k) && (w.roles.IsKeeper(n) || w.copies.Vouches(n, k))
 }
 
