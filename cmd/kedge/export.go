@@ -74,7 +74,17 @@ func (o *exportOptions) run(cmd *cobra.Command, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	return printMoved(o.json, summary, fmt.Sprintf("exported %v to %s", summary, out))
+	text := fmt.Sprintf("exported %v to %s", summary, out)
+	if len(o.ranks) == 0 {
+		earlier, err := archive.ExportEarlier(cmd.Context(), o.store, c, out)
+		if err != nil {
+			return err
+		}
+		for _, end := range earlier {
+			text += fmt.Sprintf(", with %v, whose version its names share", end)
+		}
+	}
+	return printMoved(o.json, summary, text)
 }
 
 // printMoved prints the result of export, import or files.

@@ -37,7 +37,7 @@ process takes an equal share of the ranks to its own node's agent.`,
 			if cmd.Flags().Changed("step") {
 				o.Step = &step
 			}
-			summary, err := archive.Import(cmd.Context(), p, o)
+			summary, err := archive.ImportAll(cmd.Context(), p, o)
 			if err != nil || p.Index != 0 {
 				return err
 			}
