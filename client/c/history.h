@@ -31,6 +31,8 @@ void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const ch
 /* For a library that restores before its program reads anything. What that has written so far to a file of --output comes before the restore.
  * Only the first call after a restore counts. */
 int kedge_restart_outputs(kedge_t *k);
+/* kedge_restore for a run that needs the checkpoint's bytes, and does not go back to it. Its outputs stay as they are. */
+int kedge_reread(kedge_t *k, kedge_info_t *info);
 /* The checkpoints that are kept and not lost, oldest first, for the caller to free. */
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 /* The same, with the version of a VeloC name that each holds, or -1, for the caller to free too. */

@@ -44,6 +44,8 @@ bool dropin_close(int level);
 int dropin_probe(kedge_info_t *info);
 /* kedge_restore, which prints the cause of a failure. */
 int dropin_restore(void);
+/* The same, for a run that needs the checkpoint's bytes and does not go back to it. */
+int dropin_reread(void);
 /* Whether the user has said, with KEDGE_REPLACE, that this run may push out what it found. */
 bool dropin_may_replace(void);
 /* Gives up a checkpoint because the run does not continue the saved work. Returns false. */

@@ -136,13 +136,17 @@ int dropin_probe(kedge_info_t *info) {
   return code;
 }
 
-int dropin_restore(void) {
+static int load(int (*call)(kedge_t *, kedge_info_t *)) {
   kedge_info_t info;
-  int code = kedge_restore(dropin.kedge, &info);
+  int code = call(dropin.kedge, &info);
   if (code == KEDGE_OK) restored_id = info.id;
   dropin.continues |= dropin_ok(code);
   return code;
 }
+
+int dropin_restore(void) { return load(kedge_restore); }
+
+int dropin_reread(void) { return load(kedge_reread); }
 
 bool dropin_may_replace(void) {
   const char *word = getenv("KEDGE_REPLACE");

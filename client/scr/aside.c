@@ -110,6 +110,31 @@ static bool sweep(const struct dataset *d, const char *routed, const struct list
   return ok;
 }
 
+static bool sweep_beside_path(const struct dataset *d, struct file routed) {
+  char key[KEY_BYTES + NAME_MAX], path[SCR_MAX_FILENAME];
+  snprintf(key, sizeof key, "%.*s/", routed.base, routed.key);
+  if (!own_path(key, path)) return false;
+  DIR *dir = opendir(path);
+  bool ok = dir || errno == ENOENT || dropin_fail("read %s: %m", path);
+  for (struct dirent *e; ok && dir && (e = readdir(dir));) {
+    strcpy(key + routed.base + 1, e->d_name);
+    struct writer w = writer_of(key);
+    if (w.beside == routed.slot && w.state != OUTPUT && !list_find(&d->paths, hash_of(key), sizeof(uint64_t))) ok = set_aside(d, key);
+  }
+  if (dir) closedir(dir);
+  return ok;
+}
+
+bool sweep_beside(const struct dataset *d) {
+  struct list slots = {0};
+  bool ok = writers_list_beside(d, &slots);
+  aside_begin();
+  FOR_EACH_STRING(key, d->keys) ok = ok && (!list_find(&slots, hash_of(key), sizeof(uint64_t)) || sweep_beside_path(d, routed_file(key)));
+  aside_end();
+  list_clear(&slots);
+  return dropin_everywhere(ok);
+}
+
 bool sweep_directories(const struct dataset *d, bool all) {
   struct list paths = {0};
   bool ok = dataset_list_paths(d, &paths);

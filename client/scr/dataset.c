@@ -183,10 +183,25 @@ static bool may_read_own_path(const struct dataset *d, const char *key, char pat
   return !is_other_step || dropin_fail("%s is not part of %s, and may be of another step; if it is an input, open it without routing", path, d->name);
 }
 
+/* Kedge has restored only the directories that have files. This makes the others at or below a key. */
+static bool make_restored_directories(const struct dataset *d, const char *key) {
+  char folder[SCR_MAX_FILENAME], path[PATH_MAX];
+  if (!any_rank_has(d, key) || kedge_read_path(dropin.kedge, ".", folder, sizeof folder) != KEDGE_OK) return true;
+  struct stat info;
+  snprintf(path, sizeof path, "%s/%s", folder, key);
+  if (stat(path, &info) == 0 && !S_ISDIR(info.st_mode)) return true;
+  FOR_EACH_FILE(f, d) {
+    snprintf(path, sizeof path, "%s/%s/", folder, f.key);
+    if (S_ISDIR(f.mode) && !strncmp(f.key, key, strlen(key)) && !strstr(path + strlen(folder), "/../") && !dropin_make_private_parents(path)) return false;
+  }
+  return true;
+}
+
 bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]) {
   char key[KEY_BYTES];
   if (!find_key(d, name, key)) return false;
   if (d->where == IN_PLACE) return may_read_own_path(d, key, path);
+  if (!make_restored_directories(d, key)) return false;
   if (kedge_read_path(dropin.kedge, key, path, SCR_MAX_FILENAME) == KEDGE_OK) return true;
   bool exists = any_rank_has(d, key) || access(name, R_OK) == 0;
   return exists && dropin_fail("%s is not this rank's file in %s, and with SCR_CACHE_BYPASS=0 no other is routed; unset that to route it", name, d->name);
@@ -236,7 +251,7 @@ int dataset_probe(kedge_info_t *info, size_t *record_bytes) {
 static bool read_line(struct dataset *d, const char *line) {
   int shared, asked, end;
   if (!strncmp(line, "part ", 5)) return add_string(&d->parts, "%s", line);
-  if (sscanf(line, "rights %u %u", &d->rights, &d->group) == 2) return true;
+  if (sscanf(line, "rights %u %u", &d->rights, &d->group) == 2) return use_own_prefix(false), true;
   if (sscanf(line, "home %" SCNx64 "%n", &d->store, &end) == 1) return snprintf(d->home, sizeof d->home, "%s", line + end + 1) >= 0;
   if (sscanf(line, "facts %" SCNx64 " %" SCNd64 " %d %d%n", &d->token, &d->count, &shared, &asked, &end) != 4)
     return add_string(strncmp(line, "file ", 5) ? &d->keys : &d->files, "%s", line);
@@ -261,6 +276,7 @@ static bool list_saved_files(struct dataset *d) {
 static bool read_record(struct dataset *d, struct strings record) {
   int position = 0;
   d->count = d->number;
+  use_own_prefix(true); /* unless it has a line of a later release */
   FOR_EACH_STRING(line, record) {
     if (position == 0) d->held = !strcmp(line, "held");
     if (position == 1) snprintf(d->name, sizeof d->name, "%s", line);
@@ -270,7 +286,7 @@ static bool read_record(struct dataset *d, struct strings record) {
   return d->token || list_saved_files(d);
 }
 
-static int restore_once(struct dataset *d) {
+static int restore_once(struct dataset *d, int (*restore)(void)) {
   struct strings record;
   kedge_info_t info;
   int code = dataset_probe(&info, &record.bytes);
@@ -279,17 +295,23 @@ static int restore_once(struct dataset *d) {
   /* One more zero ends the last string, whatever the region holds. */
   record.argz = calloc(record.bytes + 1, 1);
   bool ok = (record.argz || dropin_no_memory()) && dropin_ok(kedge_protect(dropin.kedge, RECORD, record.argz, record.bytes));
-  ok = (code = dropin_restore()) == KEDGE_OK && ok && read_record(d, record);
+  ok = (code = restore()) == KEDGE_OK && ok && read_record(d, record);
   kedge_unprotect(dropin.kedge, RECORD);
   free(record.argz);
   return ok || code < 0 ? code : KEDGE_ESYSTEM;
 }
 
-int dataset_restore(struct dataset *d) {
+bool dataset_go_back(void) {
+  int code = dropin_restore();
+  kedge_unprotect(dropin.kedge, RECORD);
+  return dropin_everywhere(code == KEDGE_OK);
+}
+
+int dataset_restore(struct dataset *d, int (*restore)(void)) {
   dataset_clear(d);
   /* A probe must not overtake this run's own checkpoint. */
   dropin_wait(KEDGE_SAVED);
   int code;
-  while ((code = restore_once(d)) == KEDGE_ELOST) continue;
+  while ((code = restore_once(d, restore)) == KEDGE_ELOST) continue;
   return dropin_everywhere(code >= 0) ? code : KEDGE_ESYSTEM;
 }

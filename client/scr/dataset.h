@@ -112,8 +112,10 @@ bool list_share_hashes(struct list *mine, bool ok, struct list *all);
 
 bool set_prefix(const char *dir);
 const char *prefix(void);
-/* Collective, for the next three, path_hash and job_mark. */
+/* Collective, for the next four, path_hash and job_mark. From then on, every rank has the first one's prefix. */
 void identify_prefix(void);
+/* Up to 0.5.0, each rank's keys went by its own. */
+void use_own_prefix(bool own);
 const char *real_prefix(void);
 uint64_t store_hash(void);
 /* Whether a restored dataset came with a copy of another job's prefix and store, and that prefix is still there. */
@@ -159,8 +161,10 @@ bool dataset_written_path(const struct dataset *d, const char *key, char path[SC
 bool dataset_commit(const struct dataset *d, bool wait);
 /* Probes, and fails if the checkpoint is not a dataset. */
 int dataset_probe(kedge_info_t *info, size_t *record_bytes);
-/* Collective: restores the newest checkpoint. Returns KEDGE_OK, KEDGE_NONE or an error. */
-int dataset_restore(struct dataset *d);
+/* Collective: restores the newest checkpoint, with dropin_restore or dropin_reread. Returns KEDGE_OK, KEDGE_NONE or an error. */
+int dataset_restore(struct dataset *d, int (*restore)(void));
+/* Collective: takes the run back to a checkpoint that dropin_reread has given it. */
+bool dataset_go_back(void);
 
 /* gather.c */
 
@@ -185,6 +189,8 @@ bool restart_open(const char *current, bool publish, bool bypass);
 void restart_close(void);
 /* Sets *offered to the checkpoint that the program should read, or NULL. */
 bool restart_offer(const struct dataset **offered);
+/* The program takes that offer. */
+bool restart_begin(void);
 bool restart_complete(bool valid);
 /* SCR_Current. */
 bool restart_from(const char *name);

@@ -103,6 +103,7 @@ bool dataset_inspect(struct dataset *d, enum condition *condition) {
         "set SCR_CURRENT to that name and KEDGE_REPLACE=%lld to go on from them",
         s.foreign, d->name, (long long)d->id);
   }
+  if (*condition != OVERWRITTEN && !sweep_beside(d)) return false;
   if (*condition == EDITED)
     dropin_tell("%s has changed since %s was saved, so the restart reads the files at their own paths", s.edit, d->name);
   d->placed = s.placed || *condition == INTACT;

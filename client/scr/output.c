@@ -58,7 +58,8 @@ bool output_finish(struct dataset *d, uint64_t after) {
   FOR_EACH_FILE(f, d) {
     struct writer w = writer_for(d, &f, OUTPUT), *old = list_find(&d->before, w.path, sizeof w);
     w.token = after;
-    if (!old || old->bytes != f.bytes || old->mtime_ns != f.mtime_ns) ok = ok && list_add(&written, &w, sizeof w);
+    if (old && old->bytes == f.bytes && old->mtime_ns == f.mtime_ns) continue;
+    ok = ok && list_add(&written, &w, sizeof w);
     if (!old || dataset_has_key(d, f.key)) ok = ok && dataset_add_file(&added, &f);
   }
   struct strings listed = d->files;

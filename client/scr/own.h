@@ -22,16 +22,19 @@ struct writer {
   uint64_t path, token;
   int64_t number, bytes, mtime_ns;
   enum state state;
+  uint64_t beside; /* the slot of a file that was written beside a routed path, or 0 */
 };
 
 /* The number of a checkpoint that the job has taken over. Kedge has no copy of that, so it must not pass for an earlier one. */
 #define TAKEN_OVER INT64_MAX
 
-/* Collective: reads the table, for the next three. */
+/* Collective: reads the table, for the next four. */
 bool writers_load(void);
 void writers_forget(void);
 struct writer writer_of(const char *key);
 bool writers_have(enum state state);
+/* The sorted slots beside which another checkpoint than d has written. */
+bool writers_list_beside(const struct dataset *d, struct list *slots);
 struct writer writer_for(const struct dataset *d, const struct file *f, enum state state);
 /* Collective: if ok holds on every rank, enters their lists, which all have one state. It clears the list.
  * DISTURBED enters nothing, and marks the checkpoints that have those paths. */
@@ -125,6 +128,8 @@ void aside_end(void);
 bool set_aside(const struct dataset *d, const char *key);
 /* Collective: sets aside what d's routed directories hold besides its files. Files of no known writer go only with all. */
 bool sweep_directories(const struct dataset *d, bool all);
+/* Collective: sets aside what other checkpoints wrote beside a restored one's routed paths. */
+bool sweep_beside(const struct dataset *d);
 /* Whether a file has been set aside unchanged, and where. */
 bool find_aside(const struct file *f, char path[SCR_MAX_FILENAME]);
 

@@ -7,6 +7,7 @@
 #include "dataset.h"
 
 static char prefix_dir[SCR_MAX_FILENAME]; /* empty for the root */
+static char own_dir[SCR_MAX_FILENAME], first_dir[SCR_MAX_FILENAME]; /* the two that it can be */
 static char real_dir[SCR_MAX_FILENAME];
 static uint64_t prefix_hash, hash_of_store, job_hash;
 
@@ -79,7 +80,12 @@ void identify_prefix(void) {
   MPI_Bcast(real_dir, sizeof real_dir, MPI_CHAR, 0, dropin.comm);
   MPI_Bcast(hashes, 2, MPI_UINT64_T, 0, dropin.comm);
   prefix_hash = hash_of(real_dir), hash_of_store = hashes[0], job_hash = prefix_hash ^ 3 * hashes[0] ^ 5 * hashes[1];
+  strcpy(own_dir, prefix_dir);
+  MPI_Bcast(prefix_dir, sizeof prefix_dir, MPI_CHAR, 0, dropin.comm);
+  strcpy(first_dir, prefix_dir);
 }
+
+void use_own_prefix(bool own) { strcpy(prefix_dir, own ? own_dir : first_dir); }
 
 const char *real_prefix(void) { return real_dir; }
 

@@ -23,6 +23,7 @@ static struct {
   bool vouched;             /* the program has said which checkpoint it reads, with SCR_Current */
   bool outdated;            /* a checkpoint has been taken since offered */
   bool again;               /* it is offered to a run that has already continued the job's work, and so need not take it */
+  bool reread;              /* and the run has not gone back to it yet */
   bool disturbed;           /* an output has been written since offered was inspected */
   bool doubtful;            /* see restart_is_doubtful */
   int64_t left_id;          /* the checkpoint that the job has gone back from, until another proves usable */
@@ -75,10 +76,10 @@ static bool inspect_offered(void) {
   return true;
 }
 
-static bool load_newest(void) {
+static bool load(bool reread) {
   opened_forget();
   restart.outdated = restart.again = restart.vouched = false;
-  int code = dataset_restore(&restart.offered);
+  int code = dataset_restore(&restart.offered, (restart.reread = reread) ? dropin_reread : dropin_restore);
   if (code < 0) return fail();
   restart.number = restart.offered.number;
   if (code == KEDGE_OK) return inspect_offered();
@@ -86,6 +87,8 @@ static bool load_newest(void) {
   restart_note_newest(&restart.offered);
   return true;
 }
+
+static bool load_newest(void) { return load(false); }
 
 static bool go_back(const struct older *older) {
   if (!restart.left_id) restart.left_id = restart.offered.id;
@@ -161,7 +164,7 @@ static bool load_usable(void) {
 static void offer_again(void) {
   bool only_at_own_paths = *restart.offered.name && !restart.offered.id && !restart.outdated;
   if (only_at_own_paths) restart.phase = OFFERED;
-  else load_newest();
+  else load(true);
   restart.again = restart.phase == OFFERED;
 }
 
@@ -171,6 +174,12 @@ bool restart_offer(const struct dataset **offered) {
   bool ok = load_usable();
   *offered = restart.phase == OFFERED ? &restart.offered : NULL;
   return ok;
+}
+
+bool restart_begin(void) {
+  bool due = restart.reread && restart.offered.id;
+  restart.reread = false;
+  return !due || dataset_go_back() || fail();
 }
 
 bool restart_complete(bool valid) {
@@ -196,7 +205,7 @@ bool restart_from(const char *name) {
   restart.current_applied = true;
   if (restart.phase == NOT_LOADED && !load_newest()) return false;
   /* After this call a program may read the files with no further one. */
-  return restart.vouched = load_named(name) && restart.phase == OFFERED && (publish_offered() || fail());
+  return restart.vouched = load_named(name) && restart.phase == OFFERED && restart_begin() && (publish_offered() || fail());
 }
 
 /* Whether a program that completes no restart may go on from the offered checkpoint. Only evidence that it has read the files
@@ -242,7 +251,7 @@ bool restart_publish_newest(void) {
   /* If the first release's files differ from those at their own paths, nothing says which are newer. */
   if (!restart.newest.held || restart.newest.placed || !restart.newest.token || restart.phase == FAILED || restart.phase == REJECTED)
     return true;
-  return dataset_restore(&restart.offered) == KEDGE_OK && dataset_publish(&restart.offered, true);
+  return dataset_restore(&restart.offered, dropin_reread) == KEDGE_OK && dataset_publish(&restart.offered, true);
 }
 
 /* A job that starts at its first step would write over the restart files of the campaign that is there. */

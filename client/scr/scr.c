@@ -4,6 +4,7 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "history.h"
 #include "own.h"
 
 enum { UNSET = -1 };
@@ -147,6 +148,7 @@ int SCR_Start_output(const char *name, int flags) {
   bool is_checkpoint = flags & SCR_FLAG_CHECKPOINT;
   state.flags = flags;
   state.refusal = restart_refusal(is_checkpoint);
+  if (is_checkpoint && !state.refusal) use_own_prefix(false);
   dataset_clear(d);
   restart_describe(d);
   snprintf(d->name, sizeof d->name, UNNAMED "%lld", (long long)d->number);
@@ -255,6 +257,7 @@ int SCR_Start_restart(char *name) {
   int offered;
   if (SCR_Have_restart(&offered, name) != SCR_SUCCESS) return SCR_FAILURE;
   if (!offered) return result(dropin_tell("there is no checkpoint to restart from; ask SCR_Have_restart first"));
+  if (!restart_begin()) return SCR_FAILURE;
   state.phase = READING;
   return SCR_SUCCESS;
 }
@@ -263,7 +266,7 @@ int SCR_Complete_restart(int valid) {
   if (!in_phase(READING, __func__)) return SCR_FAILURE;
   state.phase = IDLE;
   state.misused = false;
-  return result(restart_complete(valid));
+  return result(restart_complete(valid) && dropin_everywhere(dropin_ok(kedge_restart_outputs(dropin.kedge))));
 }
 
 int SCR_Current(const char *name) {

@@ -12,7 +12,7 @@ static struct list routed;
 bool takeover_route(const char *key, const char *path) {
   struct stat info;
   if (lstat(path, &info) != 0 || !S_ISREG(info.st_mode)) return true;
-  struct writer w = {path_hash(key), 0, TAKEN_OVER, info.st_size, dropin_mtime_ns(&info), PLACED};
+  struct writer w = {path_hash(key), 0, TAKEN_OVER, info.st_size, dropin_mtime_ns(&info), PLACED, 0};
   return list_add(&routed, &w, sizeof w);
 }
 

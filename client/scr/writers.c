@@ -2,9 +2,9 @@
  * that the job has replaced. A path is entered before it is written, and a path that is not there has no known
  * writer, so a lost line never makes a file pass for an edit. Each line is a struct writer, the latest first:
  *
- *   PATH STATE TOKEN NUMBER BYTES MTIME_NS
+ *   PATH STATE TOKEN NUMBER BYTES MTIME_NS BESIDE
  *
- * Until release 0.3.0 a line was "STATE TOKEN", for all of a checkpoint's paths, the latest last. Only
+ * Until release 0.5.0 it had no BESIDE. Until 0.3.0 a line was "STATE TOKEN", for all of a checkpoint's paths, the latest last. Only
  * that one is believed, since the next checkpoint may have had the paths of any other. */
 #include <errno.h>
 #include <inttypes.h>
@@ -25,8 +25,8 @@ static struct list table; /* by path; the line of an earlier release has the pat
 static struct writer parse(const char *line) {
   struct writer w = NOBODY;
   char word[16];
-  if (sscanf(line, "%" SCNx64 " %15s %" SCNx64 " %" SCNd64 " %" SCNd64 " %" SCNd64, &w.path, word, &w.token, &w.number, &w.bytes,
-             &w.mtime_ns) != 6) {
+  if (sscanf(line, "%" SCNx64 " %15s %" SCNx64 " %" SCNd64 " %" SCNd64 " %" SCNd64 " %" SCNx64, &w.path, word, &w.token, &w.number, &w.bytes,
+             &w.mtime_ns, &w.beside) < 6) {
     w = NOBODY;
     if (sscanf(line, "%15s %" SCNx64, word, &w.token) != 2) return NOBODY;
   }
@@ -61,8 +61,8 @@ static bool write_table(const struct list *lines) {
   if (!out) return dropin_no_memory();
   fputs("# Kedge's note of who last wrote each file of this job\n", out);
   FOR_EACH(struct writer, w, *lines)
-    fprintf(out, "%" PRIx64 " %s %" PRIx64 " %" PRId64 " %" PRId64 " %" PRId64 "\n", w->path, WORDS[w->state], w->token, w->number,
-            w->bytes, w->mtime_ns);
+    fprintf(out, "%" PRIx64 " %s %" PRIx64 " %" PRId64 " %" PRId64 " %" PRId64 " %" PRIx64 "\n", w->path, WORDS[w->state], w->token, w->number,
+            w->bytes, w->mtime_ns, w->beside);
   bool ok = (fclose(out) == 0 || dropin_no_memory()) && own_path("prefix/" PLACED_LIST, path) &&
             dropin_write_file(path, job_mark(), text, bytes);
   free(text);
@@ -92,8 +92,17 @@ bool writers_have(enum state state) {
   return false;
 }
 
+bool writers_list_beside(const struct dataset *d, struct list *slots) {
+  bool ok = true;
+  FOR_EACH(struct writer, w, table)
+    if (w->beside && w->state != OUTPUT && w->token != d->token) ok = ok && list_add(slots, &w->beside, sizeof w->beside);
+  list_sort(slots, sizeof(uint64_t));
+  return ok;
+}
+
 struct writer writer_for(const struct dataset *d, const struct file *f, enum state state) {
-  return (struct writer){path_hash(f->key), d->token, d->number, f->bytes, f->mtime_ns, state};
+  bool is_beside = f->slot != hash_of(f->key) && f->base == routed_file(f->key).base;
+  return (struct writer){path_hash(f->key), d->token, d->number, f->bytes, f->mtime_ns, state, is_beside ? f->slot : 0};
 }
 
 static bool is_of_checkpoint(const struct writer *w) { return w->state != OUTPUT; }

@@ -90,13 +90,18 @@ int entries_protect(const struct entries *list) {
   return code;
 }
 
-int entries_restore(void) {
-  int code = dropin_restore(), is_file;
+bool is_own_entry(const char *entry) {
+  const char *rest = strchr(entry, ':');
+  return rest == entry || (rest++ && (!strcmp(rest, "file") || !strncmp(rest, "veloc1@", strlen("veloc1@")) || !rest[strspn(rest, "-0123456789")]));
+}
+
+int entries_restore(int (*restore)(void)) {
+  int code = restore(), is_file;
   const char *name;
   for (size_t i = 0; code == KEDGE_OK && kedge_saved_entry(dropin.kedge, i, &name, NULL, &is_file) == KEDGE_OK; i++) {
     struct entry saved;
     snprintf(saved.name, sizeof saved.name, "%s", name);
-    if (!is_file && !find_protected(&saved)) kedge_unprotect(dropin.kedge, name);
+    if (!is_file && is_own_entry(name) && !find_protected(&saved)) kedge_unprotect(dropin.kedge, name);
   }
   return code;
 }

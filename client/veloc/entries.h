@@ -5,7 +5,8 @@
  *   NAME:veloc1@VERSION/RANK/TOKEN/FIRST
  *                             so that a probe finds the version without a restore. The token tells it from a checkpoint
  *                             of that version in another run, and FIRST is the name's lowest version. It holds, in the form of
- *                             a label, how far the run had come with the other names. Release 0.3.0 wrote one byte, and ended at RANK
+ *                             a label, how far the run had come with the other names. Release 0.3.0 wrote one byte, and ended at RANK.
+ *                             A version that was inherited from `persistent` has the token 0, and holds nothing
  *   :adopted:NAME, :declined:NAME
  *                             empty, and only on rank 0 of an MPI program: see adopted.h
  *
@@ -47,7 +48,9 @@ void copies_free(struct entries *list);
 /* Makes list, and nothing else, the regions that Kedge protects. Returns a KEDGE_ code. */
 int entries_protect(const struct entries *list);
 /* Restores those, and leaves the rest out on purpose: saved_carry_others keeps the other names. */
-int entries_restore(void);
+int entries_restore(int (*restore)(void));
+/* Whether an entry is one of those above, and not the mark of an output of `kedge run`. */
+bool is_own_entry(const char *entry);
 /* VeloC allows regions to overlap, and Kedge does not. This sorts the list by address. */
 bool entries_overlap(struct entries *list);
 
@@ -60,14 +63,19 @@ bool saved_is_empty(void);
 int saved_find(const char *name, int *version, struct entries *regions);
 /* Of the name that saved_find last found, or 0. */
 uint64_t saved_token(void);
+/* Whether that name's version was inherited. */
+bool saved_is_inherited(void);
+struct entry saved_marker(const char *name, int version, uint64_t token);
+/* Adds a copy of a file, whose id is a descriptor, to the next checkpoint. */
+bool saved_carry_file(const struct entry *file);
 /* Goes through the names of the checkpoint that was last found. *at starts at 0, and false is the end. */
 bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *token);
 /* A token for the next checkpoint, which is the same on every rank that has MPI. */
 uint64_t saved_next_token(void);
 /* Whether a run of this job made the token, even one that has been rolled back. */
 bool saved_is_of_job(uint64_t token);
-/* Comes before each checkpoint, on every rank: fetches the other names, if it does not hold them already. */
-bool saved_carry_others(const char *name);
+/* Comes before each checkpoint, on every rank: fetches the other names, if it does not hold them already. A run that starts afresh carries only its own. */
+bool saved_carry_others(const char *name, bool afresh);
 /* The version that name had when the saved version of other was written, or -1 if it had none or that is not known. */
 int saved_version_beside(const char *other, const char *name);
 /* The lowest version that name is known to have had, or INT_MAX. */
@@ -75,6 +83,15 @@ int saved_first_version(const char *name);
 /* behind has the versions that the run has reached of some other names, where Kedge has later ones. */
 bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, const struct entries *behind,
                   enum capture capture, bool wait);
+
+/* inherited.c */
+
+/* Takes over the copies of a version's regions. routed is the path of its file, or NULL. */
+bool inherited_add(const char *name, int version, struct entries *copies, const char *routed);
+/* NULL stands for all names. */
+void inherited_drop(const char *name);
+/* Adds them to the next checkpoint and its list of regions, but for its own name and those that it carries anyway. */
+bool inherited_carry(const char *name, const struct entries *carried, struct entries *all);
 
 #pragma GCC visibility pop
 #endif

@@ -26,6 +26,8 @@ void lineage_close(void) {
   run = (struct lineage){0};
 }
 
+bool lineage_has_restarted(void) { return run.restarted; }
+
 static struct entry *find_continued(const char *name) { return entries_find(&run.continued, name); }
 
 static bool is_continued(const char *name) { return find_continued(name) != NULL; }
@@ -83,6 +85,12 @@ static int find_persistent(const char *name, int limit) {
   return version;
 }
 
+static int find_saved(const char *name, int *version, struct entries *regions) {
+  int code = saved_find(name, version, regions);
+  if (code == KEDGE_OK && saved_is_inherited()) run.taken_over = (int64_t)*version + 1;
+  return code;
+}
+
 /* A job that died in its first round after a takeover has a version of all its names only in `persistent`. */
 static bool is_taken_over(const char *name, int version) {
   struct older older;
@@ -93,7 +101,7 @@ static bool is_taken_over(const char *name, int version) {
 }
 
 int lineage_test(const char *name, int limit) {
-  int newest, code = saved_find(name, &newest, NULL);
+  int newest, code = find_saved(name, &newest, NULL);
   struct older older;
   entries_note(&run.asked, name, 0);
   if (code == KEDGE_NONE) return find_persistent(name, limit);
@@ -116,7 +124,7 @@ static bool go_back(const char *name, int version, struct entries *regions) {
 }
 
 enum origin lineage_select(const char *name, int version, struct entries *regions) {
-  int newest, code = saved_find(name, &newest, regions);
+  int newest, code = find_saved(name, &newest, regions);
   if (code == KEDGE_NONE && find_persistent(name, version) == version) {
     dropin_tell("Kedge does not have %s, so the restart reads version %d from the `persistent` directory", name, version);
     return PERSISTENT;

@@ -21,5 +21,7 @@ const struct entries *lineage_behind(void);
 /* Why the run may not take this checkpoint, or NULL. It comes after saved_carry_others. */
 const char *lineage_refusal(const char *name, int version);
 
+bool lineage_has_restarted(void);
+
 #pragma GCC visibility pop
 #endif

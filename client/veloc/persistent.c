@@ -23,7 +23,7 @@ static char directory[PATH_MAX]; /* empty if it is not set */
 static unsigned own_id;
 static double interval_s;
 static time_t last_flush;
-static struct entries understood; /* names whose files this run has read from their original paths, or has written there */
+static struct entries understood; /* the id says whether this run has read an edit of the name's file, and not yet replaced that */
 
 /* The copy runs beside the program, as it does in the real library. */
 static struct {
@@ -34,6 +34,7 @@ static struct {
   pid_t process; /* which has that thread, unlike its children */
   int source; /* keeps the file, which Kedge takes away */
   struct writer writer;
+  struct stat before; /* of the original path, at the checkpoint's call; zeros if nothing was there */
   char partial[PATH_MAX], link[PATH_MAX];
 } flush;
 
@@ -54,16 +55,6 @@ static bool path_for(unsigned id, const char *name, int version, char path[PATH_
 }
 
 static bool persistent_path(const char *name, int version, char path[PATH_MAX]) { return path_for(own_id, name, version, path); }
-
-/* Returns whether the name was new to this run. */
-static bool note_understood(const char *name) {
-  for (size_t i = 0; i < understood.count; i++)
-    if (!strcmp(understood.at[i].name, name)) return false;
-  struct entry entry = {0};
-  strcpy(entry.name, name);
-  entries_add(&understood, entry);
-  return true;
-}
 
 static bool note_flush(enum writer_state state) {
   flush.writer.state = state;
@@ -90,7 +81,9 @@ static bool keep_unread_change(void) {
   char kept[PATH_MAX];
   struct stat info;
   struct writer last = writer_of(directory, flush.writer.path);
-  if (!note_understood(flush.writer.name) || last.state < PLACED || stat(last.path, &info) != 0 || writer_has_stamp(&last, &info)) return true;
+  struct entry *edit = entries_find(&understood, flush.writer.name);
+  if (edit && edit->id) return edit->id = false, true;
+  if (last.state < PLACED || stat(last.path, &info) != 0 || writer_has_stamp(&last, &info)) return true;
   if (!kept_path(last.path, &info, kept)) return false;
   if (!dropin_copy(last.path, kept, info.st_mode) || !dropin_sync(kept)) return false;
   dropin_fail("%s has a change that this run did not read, which is kept as %s", last.path, kept);
@@ -167,6 +160,7 @@ bool persistent_flush(const char *name, int version, uint64_t token, const char 
   if (!dropin_make_parents(original) || !canonical(original, flush.writer.path) || !name_partial(&flush.writer, false, flush.partial) || !announce()) return false;
   if ((flush.source = open(routed, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("%s was routed, but cannot be read: %m", original);
   flush.moved = false, flush.has_regions = has_regions;
+  if (lstat(flush.writer.path, &flush.before) != 0) flush.before = (struct stat){0};
   flush.busy = true;
   flush.started = !(errno = kedge_start_thread(&flush.thread, copy_out, NULL, "kedge-flush"));
   if (flush.started) return true;
@@ -178,6 +172,15 @@ bool persistent_flush(const char *name, int version, uint64_t token, const char 
 
 bool persistent_is_busy(void) { return flush.busy; }
 
+/* The program takes a checkpoint to be in place long before it settles, and may have written a result to that path since. */
+static bool is_overtaken(void) {
+  struct stat now;
+  struct writer last = writer_of(directory, flush.writer.path);
+  if (lstat(flush.writer.path, &now) != 0 || has_stamp(flush.before.st_size, dropin_mtime_ns(&flush.before), &now) || last.state == PLACING || writer_has_stamp(&last, &now))
+    return false;
+  return !dropin_fail("%s has been written since version %d of %s, so it stays as it is", flush.writer.path, flush.writer.version, flush.writer.name);
+}
+
 bool persistent_settle(bool saved) {
   if (!flush.started) {
     bool replaced = flush.replaces && saved;
@@ -186,7 +189,7 @@ bool persistent_settle(bool saved) {
   }
   pthread_join(flush.thread, NULL);
   flush.started = flush.replaces = false;
-  bool ok = flush.ok && (!saved || (flush.moved ? note_flush(SAVED) : move_to_original(SAVED)));
+  bool ok = flush.ok && (!saved || (flush.moved ? note_flush(SAVED) : is_overtaken() ? remove_old_link() : move_to_original(SAVED)));
   unlink(flush.partial);
   if (ok && saved) writer_retire(directory, own_id, &flush.writer);
   if (!saved && flush.moved) writer_unlink(directory, flush.link); /* so that nothing restarts from it */
@@ -269,12 +272,8 @@ static bool read_header(FILE *file, const char *name, struct entries *regions) {
   return ftell(file) + total == (size_t)info.st_size;
 }
 
-/* With copies NULL, only checks. */
-static bool read_version(const char *name, int version, struct entries *copies) {
-  char path[PATH_MAX];
-  struct stat info;
-  if (!persistent_path(name, version, path) || lstat(path, &info) != 0) return false;
-  if (S_ISLNK(info.st_mode)) return link_is_whole(path, name, version);
+/* With copies NULL, these only check. */
+static bool read_regions(const char *path, const char *name, struct entries *copies) {
   FILE *file = fopen(path, "re");
   struct entries regions = {0};
   bool ok = file && read_header(file, name, &regions) && (!copies || copies_reserve(copies, &regions));
@@ -282,6 +281,13 @@ static bool read_version(const char *name, int version, struct entries *copies) 
   if (file) fclose(file);
   entries_clear(&regions);
   return ok;
+}
+
+static bool read_version(const char *name, int version, struct entries *copies) {
+  char path[PATH_MAX];
+  struct stat info;
+  if (!persistent_path(name, version, path) || lstat(path, &info) != 0) return false;
+  return S_ISLNK(info.st_mode) ? link_is_whole(path, name, version) : read_regions(path, name, copies);
 }
 
 bool persistent_read(const char *name, int version, struct entries *copies) {
@@ -356,7 +362,7 @@ bool persistent_is_edited(const char *name, int version, uint64_t token, const c
   edited = edited && may_be_edit(likeness, w.mtime_ns, &info) && !is_routed_by_another(name, w.path);
   dropin_fail("%s has changed since version %d of %s was saved%s", w.path, version, name,
               edited ? ", so the restart reads it" : ", perhaps by damage, another rank or a later version; the restart reads Kedge's copy");
-  if (edited) note_understood(name);
+  if (edited) entries_note(&understood, name, true);
   strcpy(path, w.path);
   return edited;
 }
@@ -399,7 +405,7 @@ static bool list_ids(const char *name, struct entries *ids) {
   return ok;
 }
 
-/* It goes by the links and notes alone, since another process's file may be on that one's node.
+/* It goes by what is in the directory, since another process's routed file may be on that one's node.
  * The job may once have had more processes than now, so it is enough that as many ids as it has now have the version. */
 static bool is_saved_by_all(const char *name, int version, const struct entries *ids) {
   size_t linked = 0;
@@ -408,6 +414,7 @@ static bool is_saved_by_all(const char *name, int version, const struct entries 
     struct stat info;
     if (!path_for((unsigned)ids->at[i].id, name, version, link) || lstat(link, &info) != 0) continue;
     linked++;
+    if (!S_ISLNK(info.st_mode) && !read_regions(link, name, NULL)) return false;
     if (!S_ISLNK(info.st_mode)) continue;
     struct writer w = writer_behind(directory, link);
     if (w.state != NOT_NOTED && !(w.state == SAVED && was_placed_by(&w, name, version))) return false;

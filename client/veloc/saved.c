@@ -16,12 +16,14 @@ enum { LABEL_BYTES = 1000 };
 
 static unsigned own_id;
 static uint64_t found_token, last_token;
+static bool found_inherited;
 
 /* Every name but carried_for is in carried (a file's id is a descriptor), as the newest checkpoint has it.
  * So is the marker that carried_for had, but no checkpoint takes that along. */
 static struct entries carried, carried_files;
 static char carried_for[NAME_BYTES];
 static bool job_is_empty;
+static int64_t replaced_id; /* of the checkpoint that the run found, if KEDGE_REPLACE gives that up */
 static struct entries firsts; /* the lowest version that each name is known to have had */
 
 /* Returns what follows "NAME:" in entry, or NULL. */
@@ -63,7 +65,7 @@ bool saved_open(unsigned id) {
   /* A job may go back to a checkpoint with no token more than once, and must be the same job each time. */
   if (code == KEDGE_OK) last_token = job_of_store() | (last_token & ~JOB_BITS);
   if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&last_token, 1, MPI_UINT64_T, 0, dropin.comm);
-  job_is_empty = code == KEDGE_NONE;
+  job_is_empty = code == KEDGE_NONE, replaced_id = dropin_may_replace() ? dropin.found_id : 0;
   if (code != KEDGE_OK) return job_is_empty;
   struct entry entry;
   for (size_t i = 0; saved_entry(i, &entry, &is_file); i++) {
@@ -98,17 +100,20 @@ int saved_find(const char *name, int *version, struct entries *regions) {
   int code = dropin_probe(NULL), is_file;
   if (code != KEDGE_OK) return code;
   code = KEDGE_NONE;
-  found_token = 0;
+  found_token = 0, found_inherited = false;
   struct entry entry;
   for (size_t i = 0; saved_entry(i, &entry, &is_file); i++) {
     const char *rest = after_name(entry.name, name);
-    if (rest && sscanf(rest, "veloc1@%d/%*u/%" SCNx64, version, &found_token) >= 1) code = KEDGE_OK;
+    int fields = rest ? sscanf(rest, "veloc1@%d/%*u/%" SCNx64, version, &found_token) : 0;
+    if (fields >= 1) code = KEDGE_OK, found_inherited = fields == 2 && !found_token;
     if (rest && regions && sscanf(rest, "%d", &entry.id) == 1 && !entries_add(regions, entry)) return KEDGE_ESYSTEM;
   }
   return code;
 }
 
 uint64_t saved_token(void) { return found_token; }
+
+bool saved_is_inherited(void) { return found_inherited; }
 
 bool saved_is_empty(void) { return job_is_empty; }
 
@@ -131,7 +136,7 @@ static bool hold_file(struct entry *file) {
          ((file->id = open(path, O_RDONLY | O_CLOEXEC)) >= 0 || dropin_fail("open %s: %m", path));
 }
 
-static bool carry_file(const struct entry *file) {
+bool saved_carry_file(const struct entry *file) {
   char held[32], path[PATH_MAX];
   snprintf(held, sizeof held, "/proc/self/fd/%d", file->id);
   return dropin_ok(kedge_write_path(dropin.kedge, file->name, path, sizeof path)) && dropin_copy(held, path, 0600);
@@ -139,32 +144,34 @@ static bool carry_file(const struct entry *file) {
 
 /* The program's memory has moved on, and its last vote may have failed on another rank, so only
  * the saved checkpoint knows what the other names hold. */
-static int fetch_others(const char *name) {
+static int fetch_others(const char *name, bool afresh) {
   saved_close();
-  int code = dropin_probe(NULL), is_file;
+  kedge_info_t info;
+  int code = dropin_probe(&info), is_file;
   if (code != KEDGE_OK) return code;
+  if (afresh && info.id <= replaced_id) return KEDGE_NONE;
   struct entries others = {0};
   struct entry entry;
   bool ok = true;
   for (size_t i = 0; ok && saved_entry(i, &entry, &is_file); i++) {
     const char *own = after_name(entry.name, name);
-    if (adopted_is_entry(entry.name) || (own && strncmp(own, "veloc1@", strlen("veloc1@")))) continue;
+    if (!is_own_entry(entry.name) || adopted_is_entry(entry.name) || (own && strncmp(own, "veloc1@", strlen("veloc1@")))) continue;
     entry.id = -1;
     ok = entries_add(is_file ? &carried_files : &others, entry);
   }
   ok = ok && copies_reserve(&carried, &others) && dropin_ok(entries_protect(&carried));
   entries_clear(&others);
   /* Even after a failure here, since the other ranks wait for this one. */
-  if ((code = entries_restore()) != KEDGE_OK) return code;
+  if ((code = entries_restore(dropin_reread)) != KEDGE_OK) return code;
   for (size_t i = 0; ok && i < carried_files.count; i++) ok = hold_file(&carried_files.at[i]);
   return ok ? KEDGE_OK : KEDGE_ESYSTEM;
 }
 
-bool saved_carry_others(const char *name) {
+bool saved_carry_others(const char *name, bool afresh) {
   if (!job_is_empty && strcmp(carried_for, name)) {
     dropin_wait(KEDGE_SAVED);
     int code;
-    while ((code = fetch_others(name)) == KEDGE_ELOST) continue;
+    while ((code = fetch_others(name, afresh)) == KEDGE_ELOST) continue;
     if (!dropin_everywhere(code >= 0)) return false;
   }
   job_is_empty = false;
@@ -202,20 +209,26 @@ int saved_version_beside(const char *other, const char *name) {
   return -1;
 }
 
+struct entry saved_marker(const char *name, int version, uint64_t token) {
+  struct entry marker = {0};
+  snprintf(marker.name, sizeof marker.name, "%s:veloc1@%d/%u/%" PRIx64 "/%d", name, version, own_id, token, note_first(name, version));
+  return marker;
+}
+
 bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, const struct entries *behind,
                   enum capture capture, bool wait) {
   static char beside[LABEL_BYTES];
   char label[LABEL_BYTES];
-  struct entry marker = {.ptr = beside, .bytes = sizeof beside};
-  snprintf(marker.name, sizeof marker.name, "%s:veloc1@%d/%u/%" PRIx64 "/%d", name, version, own_id, token, note_first(name, version));
+  struct entry marker = saved_marker(name, version, token);
+  marker.ptr = beside, marker.bytes = sizeof beside;
   write_label(name, &(struct entries){0}, label, sizeof label);
   write_label(name, behind, beside, sizeof beside);
 
   struct entries all = {0};
-  bool ok = true;
+  bool ok = inherited_carry(name, &carried, &all);
   for (size_t i = 0; ok && i < regions->count; i++) ok = entries_add(&all, regions->at[i]);
   for (size_t i = 0; ok && i < carried.count; i++) ok = after_name(carried.at[i].name, name) || entries_add(&all, carried.at[i]);
-  for (size_t i = 0; ok && i < carried_files.count; i++) ok = carry_file(&carried_files.at[i]);
+  for (size_t i = 0; ok && i < carried_files.count; i++) ok = saved_carry_file(&carried_files.at[i]);
   ok = ok && adopted_list(&all) && entries_add(&all, marker) && dropin_ok(entries_protect(&all));
   entries_clear(&all);
   return ok ? dropin_checkpoint(label, version, capture, wait)

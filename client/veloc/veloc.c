@@ -7,6 +7,7 @@
 #include <strings.h>
 
 #include "declared.h"
+#include "history.h"
 #include "lineage.h"
 #include "persistent.h"
 #include "writer.h"
@@ -122,7 +123,7 @@ static struct entry *find_unsaved(const char *name) { return entries_find(&state
 static void note_fate(const char *name, bool saved) {
   struct entry *known = find_unsaved(name), entry = {0};
   if (known) *known = state.unsaved.at[--state.unsaved.count];
-  if (saved) lineage_note_saved(name);
+  if (saved) lineage_note_saved(name), inherited_drop(name);
   strcpy(entry.name, name);
   state.flush_failed |= !saved && !entries_add(&state.unsaved, entry);
 }
@@ -153,6 +154,7 @@ int VELOC_Finalize(int drain) {
   copies_free(&state.copies);
   declared_clear();
   saved_close();
+  inherited_drop(NULL);
   lineage_close();
   bool ok = wait_for_latest(true);
   entries_clear(&state.unsaved);
@@ -235,7 +237,7 @@ static void begin(unsigned phase, const char *name, int version) {
 
 int VELOC_Checkpoint_begin(const char *name, int version) {
   if (!in_phase(IDLE, __func__) || !valid_name(name, version)) return VELOC_FAILURE;
-  if (!saved_carry_others(name)) {
+  if (!saved_carry_others(name, !lineage_has_restarted())) {
     settle();
     strcpy(state.pending, name);
     return result(dropin_skip("the job's other checkpoint names could not be read"));
@@ -336,7 +338,7 @@ static bool restore_regions(struct entries *saved, bool in_place) {
   ok = ok && (in_place || copies_reserve(&state.copies, saved));
   ok = dropin_ok(entries_protect(!ok ? &(struct entries){0} : in_place ? saved : &state.copies)) && ok;
   /* Even after a failure here, since the other ranks wait for this one. */
-  return entries_restore() == KEDGE_OK && ok;
+  return entries_restore(dropin_restore) == KEDGE_OK && ok;
 }
 
 /* A program need not restart from each name that it writes. */
@@ -412,13 +414,20 @@ int VELOC_Recover_size(int id) {
   return 0;
 }
 
+static bool inherit(void) {
+  char path[PATH_MAX];
+  return persistent_file(state.name, state.version, path) &&
+         inherited_add(state.name, state.version, &state.copies, persistent_is_routed(state.name, state.version) ? path : NULL);
+}
+
 int VELOC_Restart_end(int success) {
   if (!in_phase(RESTARTING, __func__)) return VELOC_FAILURE;
   state.phase = IDLE;
+  bool ok = success && state.valid;
+  if (ok) note_fate(state.name, true); /* the program has given up any later version */
+  ok = ok && (state.origin == PERSISTENT ? inherit() : dropin_ok(kedge_restart_outputs(dropin.kedge)));
   copies_free(&state.copies);
   announce_regions();
-  bool ok = success && state.valid;
   state.under_way |= ok;
-  if (ok) note_fate(state.name, true); /* the program has given up any later version */
   return result(lineage_note_restart(state.name, state.version, ok));
 }

@@ -1,4 +1,4 @@
-# SCR_Delete removes an older file that an output routed and never wrote
+# `SCR_Delete` removed a file that the run never wrote
 
 Script: `test/privileged/scr/scr-delete-takes-unwritten-file.sh`.
 
@@ -8,4 +8,4 @@ Each output routes `grid`, and writes it only if it is missing. The file is ther
 
 The cause is that `output_finish` (client/scr/output.c) lists every routed path as deletable, even one that it has just found to be unchanged. Only older files below a routed directory are spared.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An output can delete only what it created or changed.

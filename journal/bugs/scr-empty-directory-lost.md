@@ -1,4 +1,4 @@
-# With SCR_CACHE_BYPASS=0, a routed directory comes back without its empty subdirectories
+# A routed directory came back without its empty subdirectories
 
 Script: `test/privileged/scr/scr-empty-directory-lost.sh`.
 
@@ -8,4 +8,4 @@ A routed directory has a file, and a subdirectory that is empty at this step. Th
 
 The cause is that `dataset_route_read` (client/scr/dataset.c) hands out the core's folder of restored files, which has only regular files and their parents. The dataset's record lists the directories, but they are made only at the own paths.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Routing a directory in a restart makes those that the record lists below it. A rank with no file at all has no folder to make them in.

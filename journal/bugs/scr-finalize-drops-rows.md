@@ -1,4 +1,4 @@
-# SCR_Finalize cuts a finished job's --output back to its last checkpoint
+# `SCR_Finalize` cut a finished job's output back
 
 Script: `test/privileged/scr/scr-finalize-drops-rows.sh`.
 
@@ -8,4 +8,4 @@ An SCR program runs with `SCR_CACHE_BYPASS=0`, as the manual advises. It saves a
 
 The cause is that `restart_publish_newest` (client/scr/restart.c:243) makes a full `kedge_restore` only to copy the checkpoint to its own paths, and every restore rewinds the outputs. By the code, a bare `SCR_Have_restart` in the middle of a run does the same, through `offer_again`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The core has `kedge_reread`, a restore that leaves the outputs alone. `SCR_Finalize` uses it, and so does `SCR_Have_restart` within a run. If the program then starts that restart, the checkpoint is restored a second time, for real.

@@ -1,4 +1,4 @@
-# SCR ranks in different directories lose a restart file, and restart from two steps
+# SCR ranks in different directories lost a file
 
 Script: `test/privileged/scr/scr-own-directories-lose-file.sh`.
 
@@ -10,4 +10,4 @@ The cause is that each rank takes its own working directory for the prefix (`rea
 
 The real library's `scr_get_prefix` also takes each rank's own directory, and this program was not run against it. So a refusal in `SCR_Init` would be a sound fix, and the script accepts that.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Every rank takes the first one's prefix, so one key is one file. A checkpoint of an earlier release is still read by each rank's own. Refusing would have stopped programs whose names never collided.

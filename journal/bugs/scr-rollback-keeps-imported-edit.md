@@ -1,4 +1,4 @@
-# After an edited import, a rollback to the original SCR checkpoint still gives the edited file
+# A rollback still gave an imported edit
 
 Script: `test/privileged/scr/scr-rollback-keeps-imported-edit.sh`.
 
@@ -8,4 +8,4 @@ The user exports a checkpoint, perturbs a file in the export so that its length 
 
 The cause is that an import keeps the dataset's token and its recorded sizes. Placing the imported file enters it in the table of writers under that token, with the original's size (`writer_for`, client/scr/writers.c). `examine` (client/scr/inspect.c:33) then takes it for the user's edit of the original.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** What Kedge places has the checkpoint's own time, and so is [no edit](scr-cut-file-taken-for-edit.md).

@@ -1,4 +1,4 @@
-# An SCR restart reads an earlier checkpoint's side file beside the newest one's routed file
+# An SCR restart read an earlier checkpoint's side file
 
 Script: `test/privileged/scr/scr-stale-side-file-is-read.sh`.
 
@@ -8,4 +8,4 @@ Kedge saves and places the files that a program's I/O layer writes beside a rout
 
 The cause is that the program's delete reaches only the empty staging directory, and `sweep_directories` (client/scr/aside.c) clears earlier files only from routed directories. Nothing removes an earlier checkpoint's file from beside a routed file, although the table of writers knows it.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The table of writers notes which routed path a file was written beside. A restart sets aside those that its checkpoint lacks. A directory is listed only if the table has such a file of another checkpoint. Side files that 0.5.0 wrote have no such note.

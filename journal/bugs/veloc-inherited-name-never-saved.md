@@ -1,4 +1,4 @@
-# A name that a VeloC job has taken over is in none of its checkpoints
+# A name that a VeloC job took over was in none of its checkpoints
 
 Script: `test/privileged/veloc/veloc-inherited-name-never-saved.sh`.
 
@@ -8,4 +8,4 @@ A job takes over a campaign with "mesh", which was written once, and "ocean". It
 
 The cause is that `saved_carry_others` (client/veloc/saved.c) carries only the names that Kedge's last checkpoint has. What `begin_restart` (client/veloc/veloc.c) reads from `persistent` is freed at the restart's end.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** What a run restarts from in `persistent` is carried by its checkpoints, under a marker with no token. That marker also tells a job which died in its first round to go back to `persistent`. It costs the memory of a copy, as for any carried name. A name that the run does not read is not carried.

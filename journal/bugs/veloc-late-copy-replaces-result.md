@@ -1,4 +1,4 @@
-# VELOC_Finalize replaces a program's final result with its last checkpoint's file
+# `VELOC_Finalize` replaced a program's result
 
 Script: `test/privileged/veloc/veloc-late-copy-replaces-result.sh`.
 
@@ -8,4 +8,4 @@ A program routes `state.RANK` at steps 10 and 20, and `VELOC_Checkpoint_finished
 
 The cause is that a copy whose original path exists is renamed into place only at the next checkpoint, wait or finalize (`persistent_settle`, client/veloc/persistent.c:176), however long ago it was saved. `keep_unread_change` (line 86) keeps a changed file only the first time that a run writes the name.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A file that has been written since the checkpoint's call stays in place. Any earlier change that the run has not read is kept, and not only the first.

@@ -1,4 +1,4 @@
-# A VeloC run that starts afresh with KEDGE_REPLACE saves the replaced experiment's other names as its own
+# A VeloC run that started afresh carried the old experiment's names
 
 Script: `test/privileged/veloc/veloc-replace-carries-old-name.sh`.
 
@@ -8,4 +8,4 @@ A trial saves "ocean" and "ice" at step 10. The real experiment starts afresh wi
 
 The cause is that `saved_carry_others` (client/veloc/saved.c) carries the newest checkpoint's other names even for a run that replaces that checkpoint, and has restarted from nothing.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A run that has not restarted carries nothing from the checkpoint that `KEDGE_REPLACE` gives up.

@@ -1,4 +1,4 @@
-# A VeloC job that resumes twice loses the earlier rows of its --output
+# A VeloC restart withdrew the job's output
 
 Script: `test/privileged/veloc/veloc-restart-withdraws-output.sh`.
 
@@ -8,4 +8,4 @@ A VeloC program with one name is killed after step 7, and again after step 17. T
 
 The cause is that `entries_restore` (client/veloc/entries.c:99) calls `kedge_unprotect` for each saved region that VeloC did not ask for. The output's mark is one, so the first restart withdraws the output, and no later checkpoint has it. The script needs veloc-diarist.c.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A restart gives up only VeloC's own entries.

@@ -1,4 +1,4 @@
-# Processes that use VELOC_Init_single take over a campaign at different versions
+# Lone VeloC processes took over different versions
 
 Script: `test/privileged/veloc/veloc-single-takeover-splits.sh`.
 
@@ -8,4 +8,4 @@ Two processes have version 5 in `persistent`, in the real library's layout. The 
 
 The cause is that `is_saved_by_all` (client/veloc/persistent.c) only asks whether the other processes' files of regions exist, while each process checks the length of its own. Those files lie in the one shared directory, so each could check them all.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Each checks the length of every process's file of regions, so all pass over the same versions. That costs each of them one small read for each process.

@@ -1,4 +1,4 @@
-# A VeloC job with two names resumes with its --output cut back to its first checkpoint
+# A VeloC job with two names resumed with its output cut too far
 
 Script: `test/privileged/veloc/veloc-two-names-drop-rows.sh`.
 
@@ -10,4 +10,4 @@ The cause is that `fetch_others` (client/veloc/saved.c:151) takes the output's m
 
 A fix must mind that `fetch_others` makes a full `kedge_restore` in the middle of the run. Once the output stays protected, that would cut it back at each change of name, as in scr-finalize-drops-rows.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Only VeloC's own entries are carried from one name to the next, and they are [reread](scr-finalize-drops-rows.md). With the first change alone, each change of name cut the output, as the finder had foreseen.

@@ -206,20 +206,28 @@ static int begin_restore(kedge_t *k, struct fetched *s) {
   return KEDGE_OK;
 }
 
-/* Fills the protected regions, and waits for the verdict of all ranks. */
-static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, int failure) {
-  if (!failure) failure = kdg_fit_outputs(k, true);
+/* A restore fills no field, so the outputs' marks pass for fields while they are to stay as they are. */
+static void hide_marks(kedge_t *k, bool hidden) {
+  for (struct item *r = kdg_regions(k)->at; r < kdg_regions(k)->at + kdg_regions(k)->count; r++)
+    if (kdg_value(r->text, "output=").bytes) r->pass = hidden;
+}
+
+/* Fills the protected regions, and waits for the verdict of all ranks. Only a run that goes back to the checkpoint has its outputs cut. */
+static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, bool goes_back, int failure) {
+  if (!goes_back) hide_marks(k, true);
+  else if (!failure) failure = kdg_fit_outputs(k, true);
   if (!failure) failure = kdg_check_regions(k, true);
   if (!failure) failure = s->moved || kdg_must_reshard(k) ? kdg_reshard(k, &s->ended) : take_own_shard(k, s);
   kdg_close(&s->fd);
   kdg_lock(k);
   if (s->window) kdg_unmap(k, s->window);
   kdg_unlock(k);
-  kdg_fit_outputs(k, false); /* a failure stops the next checkpoint */
+  if (!goes_back) hide_marks(k, false);
+  else kdg_fit_outputs(k, false); /* a failure stops the next checkpoint */
   if (s->ended) return kdg_discard_trial(k), failure;
   /* So that all ranks fail together. No file is changed until the leader has answered that this run is current. */
-  if (!failure) failure = kdg_rewind_outputs(k, true);
-  if (!failure) failure = kdg_note_unfilled(k, s->anew);
+  if (!failure && goes_back) failure = kdg_rewind_outputs(k, true);
+  if (!failure && goes_back) failure = kdg_note_unfilled(k, s->anew);
   int lists[] = {-1, -1}, unloaded = -1;
   if (!failure) failure = kdg_list_arrays(k, &lists[0]);
   if (!failure) failure = kdg_list_loaded(k, &lists[1]);
@@ -237,19 +245,26 @@ static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, int fa
   if (!code) code = kdg_note_filled(k, &done, unloaded);
   kdg_close(&unloaded);
   if (code) return kdg_drop_restored_files(k), kdg_discard_trial(k), code;
-  k->progress->unjudged = done.arg[0], k->progress->restored_after = kdg_tally(k).calls;
-  code = kdg_rewind_outputs(k, false);
-  if ((k->progress->uncut = code != KEDGE_OK)) return code;
+  k->progress->unjudged = done.arg[0];
+  if (goes_back) {
+    k->progress->restored_after = kdg_tally(k).calls;
+    code = kdg_rewind_outputs(k, false);
+    if ((k->progress->uncut = code != KEDGE_OK)) return code;
+  }
   kdg_note_uncovered(k);
   if (info) *info = kdg_saved(k)->info;
   return KEDGE_OK;
 }
 
+static int note_read(kedge_t *k, int code) {
+  if (code == KEDGE_ELOST) kdg_unmap_saved(k); /* so that kedge_saved_size speaks of the next choice */
+  return note_start(k, code, code >= 0);
+}
+
 static int note_restore(kedge_t *k, kedge_info_t *info, int code) {
   if (code >= 0) kdg_trust_outputs(k);
   if (code == KEDGE_OK) kdg_audit_restore(k, info);
-  if (code == KEDGE_ELOST) kdg_unmap_saved(k); /* so that kedge_saved_size speaks of the next choice */
-  return note_start(k, code, code >= 0);
+  return note_read(k, code);
 }
 
 int kdg_begin_load(kedge_t *k, struct fetched *s) {
@@ -260,10 +275,10 @@ int kdg_begin_load(kedge_t *k, struct fetched *s) {
 int kdg_end_load(kedge_t *k, struct fetched *s, kedge_info_t *info, int failure) {
   if (!failure) failure = kdg_check_heap(k, false);
   if (!failure) failure = kdg_check_frames(k, __builtin_frame_address(0));
-  return note_restore(k, info, end_restore(k, s, info, failure));
+  return note_restore(k, info, end_restore(k, s, info, true, failure));
 }
 
-static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
+static int restore(kedge_t *k, kedge_info_t *info, bool goes_back, const void *call) {
   /* First, since the probe's allocations may take a region that was freed. */
   int unfit = kdg_check_heap(k, false);
   if (!unfit) unfit = kdg_check_frames(k, call);
@@ -278,7 +293,7 @@ static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
     snprintf(why, sizeof why, "rank %d was told the sizes in an older checkpoint, since its latest was not saved yet; call kedge_probe before kedge_saved_size", k->rank);
   }
   if (code == KEDGE_NONE && unfit) code = kdg_fail(k, unfit, "%s", why);
-  return code ? code : end_restore(k, &fetched, info, unfit ? kdg_fail(k, unfit, "%s", why) : KEDGE_OK);
+  return code ? code : end_restore(k, &fetched, info, goes_back, unfit ? kdg_fail(k, unfit, "%s", why) : KEDGE_OK);
 }
 
 /* It has a frame of its own, for kdg_check_frames. */
@@ -286,5 +301,10 @@ __attribute__((noinline)) int kedge_restore(kedge_t *k, kedge_info_t *info) {
   if (info) *info = (kedge_info_t){0};
   int code = kdg_usable(k);
   if (!code) code = kdg_check_no_loop(k, "kedge_restore");
-  return code ? code : note_restore(k, info, restore(k, info, __builtin_frame_address(0)));
+  return code ? code : note_restore(k, info, restore(k, info, true, __builtin_frame_address(0)));
+}
+
+__attribute__((noinline)) int kedge_reread(kedge_t *k, kedge_info_t *info) {
+  int code = kdg_usable(k);
+  return code ? code : note_read(k, restore(k, info, false, __builtin_frame_address(0)));
 }
