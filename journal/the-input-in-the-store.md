@@ -26,4 +26,4 @@ Neither was timed. A user who removes the input between runs, or goes on from th
 
 ## Not closed
 
-Other patterns begin a new record. [Input that the script brings](bugs/watch-input-during-launch.md) still looks like the job's first set.
+Other patterns begin a new record. [Input that the script brings](bugs/watch-input-during-launch.md) is known only by being read.

@@ -1,4 +1,4 @@
-# Input that a script brings is moved aside after a crash
+# Input that a script brought was moved aside after a crash
 
 Script: `test/privileged/watch/watch-input-during-launch.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-input-during-launch.sh`. A model found it i
 
 **Cause,** by the finder's reading. internal/launch/watched/first.go:89, `takeBack`.
 
-**Still open.** The script's copy is a new, closed file with a label, just like a model's first set, which `early-stop-refused` and `torn-first-set` need to be moved aside with no question. So stopping to ask was turned down. Kedge keeps the file, and says where. `--start-from` refuses a job whose input is not there before the launch.
+**Fix.** The script's copy looks just like a model's first set, which `early-stop-refused` needs to be moved aside with no question. But input is read. So a launch that saves nothing records the first new set that it read, and a later one that goes on without making that set is refused before it saves. A script that brings its input each time is not affected. If a node dies with the launch, its word is missing.

@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-only-set-is-short.sh`. A model found it in 
 
 **Cause,** by the finder's reading. whole.go:85: the only set has nothing to be judged by.
 
-**Still open.** The program has exited by the time of the save, so its limit on the size of files cannot be read, and its file is the same as that of a right program with a smaller array. Refusing an only set that has no `--check` would close it, but would end every job that writes one restart at its end with 70 and no checkpoint. Doubting sizes that are whole blocks would do that to most raw arrays. Neither was built.
+**Still open.** A limit on the size of files that the job inherits is now noticed. This program sets its own, and has exited by the time of the save, so its file is the same as that of a right program with a smaller array. Refusing an only set that has no `--check` would close it, but would end every job that writes one restart at its end with 70 and no checkpoint. Doubting sizes that are whole blocks would do that to most raw arrays. Neither was built.

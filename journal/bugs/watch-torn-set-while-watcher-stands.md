@@ -1,4 +1,4 @@
-# A torn set is saved while the watcher stands still
+# A torn set was saved while the watcher stood still
 
 Script: `test/privileged/watch/watch-torn-set-while-watcher-stands.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual (two faults).
 
@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-torn-set-while-watcher-stands.sh`. A model 
 
 **Cause,** by the finder's reading. internal/launch/watched/overlaps.go:32: a new directory is joined only when the watcher hears of it.
 
-**Still open.** A directory that is joined late has no record of its closes. Every new directory is joined a little late, so doubting all of them would hold up each set of a fast program. It was not built.
+**Fix.** If a directory is over 0.3 s old when the watcher joins it, and the next set has begun too, its set waits for one more. Every new directory is joined a little late, so doubting all would hold up each set of a fast program. Sets that come faster than that are not covered.

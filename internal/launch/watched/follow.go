@@ -141,7 +141,7 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 			return objection{}, err
 		}
 	}
-	if err := s.askForReaders(ctx); err != nil {
+	if err := cmp.Or(s.askForReaders(ctx), s.input.checkRemade(&s.ledger, s.naming)); err != nil {
 		return objection{}, err
 	}
 	before, against, err := s.inspect(ctx, c.key, nil)
@@ -211,6 +211,7 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if s.step, s.whole, s.prunable = c.step, own, nil; c.own {
 		s.prunable = []string{c.label}
 	}
+	s.input = nil
 	s.ledger.saved(c.key)
 	_, err = s.ask(ctx, func(int) order { return order{Verb: release, Key: c.key, Superseded: o.Superseded} })
 	return objection{}, err

@@ -26,6 +26,8 @@ type input struct {
 	Floor    string   `json:"floor,omitempty"` // that label, or else the highest of an input that is no set
 	Files    int      `json:"files,omitempty"` // with the floor's label
 	Launcher string   `json:"launcher"`        // the `kedge run` that last started from it
+	// Read is the label of a set that came during a launch, and that the program read. Its script may have brought that as input.
+	Read string `json:"read,omitempty"`
 }
 
 func (in input) String() string {

@@ -43,12 +43,12 @@ func (w *watcher) inspect(key string, ended bool) (r report, err error) {
 	if w.inspected = (inspection{key, r.Files, w.lister.sets[key].dirs}); len(r.Files) > 0 && !r.Files[0].Marker {
 		w.lister.sequence.closed(key, r.Files[0].Path)
 	}
-	if doubt != "" && !ended { // only now, since a name that is used again puts its set in doubt too
+	if doubt != "" && !ended && w.Done == "" { // only now, since a name that is used again puts its set in doubt too
 		return report{Against: doubt}, nil
 	} else if early := w.lister.sequence.arrived(true); early != "" {
 		return report{Against: early + " has appeared with a new time, so the job may have started over"}, nil
 	}
-	noteSizeLimits(w.sizeLimits, processes)
+	noteSizeLimits(w.sizeLimits, append(processes, fmt.Sprint("/proc/", os.Getpid()))) // a program that has exited had the watcher's own
 	if i := slices.IndexFunc(r.Files, func(f slice) bool { return w.sizeLimits[f.Bytes] }); i >= 0 {
 		return report{Against: fmt.Sprintf("%s ends at the program's limit on the size of files; raise `ulimit -f`", r.Files[i].Path), Kind: short}, nil
 	}

@@ -1,11 +1,13 @@
 package watched
 
 import (
+	"cmp"
 	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +25,8 @@ type overlaps struct {
 	created map[string]bool            // new files that have not been closed, and whether each has been opened
 	late    map[part]map[string]string // a file of each set in doubt, by key
 	missed  map[part]bool              // the queue has overflowed since the part began a set
+	opened  string                     // the highest key that the watcher itself may have opened
+	read    name                       // of the first set that this node's processes have read
 }
 
 const overlapEvents = unix.IN_CREATE | unix.IN_OPEN | unix.IN_CLOSE | unix.IN_MOVE | unix.IN_DELETE | unix.IN_ONLYDIR
@@ -102,7 +106,24 @@ func (o *overlaps) held(path string) {
 	}
 }
 
+// age is the time since a directory was made, or else last changed.
+func age(dir string) time.Duration {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME|unix.STATX_MTIME, &stat) != nil {
+		return 0
+	}
+	made := cmp.Or(stat.Btime, stat.Mtime)
+	return time.Since(time.Unix(made.Sec, int64(made.Nsec)))
+}
+
 func (o *overlaps) catchUp() {
+	// The files of a directory that is joined late may have been open until now.
+	var unheard []string
+	defer func() {
+		for _, dir := range unheard {
+			_ = walk(dir, func(path string, e fs.DirEntry) bool { o.held(path); return e.IsDir() })
+		}
+	}()
 	o.events.drainByWatch(func(watch int32, mask uint32, name string) {
 		dir, known := o.dirs[watch]
 		switch path, isDir := filepath.Join(dir, name), mask&unix.IN_ISDIR != 0; {
@@ -116,7 +137,9 @@ func (o *overlaps) catchUp() {
 		case !known || name == "":
 		case mask&(unix.IN_CREATE|unix.IN_MOVED_TO) != 0:
 			if o.meet(path, isDir) {
-				o.survey(path)
+				if o.survey(path); mask == unix.IN_CREATE|unix.IN_ISDIR && age(path) > lateJoin {
+					unheard = append(unheard, path)
+				}
 			} else if mask == unix.IN_CREATE && o.isRestart(path) {
 				o.created[path] = false
 			}
@@ -129,9 +152,22 @@ func (o *overlaps) catchUp() {
 		default:
 			if delete(o.created, path); mask&unix.IN_CLOSE_WRITE != 0 {
 				o.held(path)
+			} else if n, _ := o.parse(path); mask == unix.IN_CLOSE_NOWRITE && o.read.key == "" && n.whole && n.key > max(o.floor, o.opened) {
+				o.read = n
 			}
 		}
 	})
+}
+
+// firstRead returns the label of a set that has come during the launch, and that the program has read.
+func (o *overlaps) firstRead() string {
+	if o == nil {
+		return ""
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.catchUp()
+	return o.read.label
 }
 
 // doubt says why a set may have been closed by a death. It is also told which files of any set are open for writing now.
@@ -142,6 +178,7 @@ func (o *overlaps) doubt(key string, open []string) string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.catchUp()
+	o.opened = max(o.opened, key)
 	joined := slices.Collect(maps.Values(o.dirs))
 	unheard := where(open, func(path string) bool { return !slices.Contains(joined, filepath.Dir(path)) })
 	for _, path := range unheard {

@@ -208,7 +208,7 @@ func (w *watcher) takeCare(shared []string) {
 
 func (w *watcher) restoreOutputs(all marks, key string, covered func(path string) bool) (notes []string, err error) {
 	if w.trials = (trials{node: w}); w.saved != nil {
-		notes, err = w.trials.mendOutputs(key)
+		notes, err = w.trials.mendOutputs(all, key)
 	}
 	if err = cmp.Or(err, w.markOthers(all, key, covered)); err != nil {
 		return notes, err

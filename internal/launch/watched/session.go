@@ -67,6 +67,8 @@ type Session struct {
 	world           world       // as last reported
 	whole           shape       // of the newest checkpoint, or else of the starting set
 	prunable        []string    // the labels of that checkpoint, and of the sets before it that may be left
+	input           *input      // until the job has a checkpoint
+	readSet         string      // as in a report
 	ledger          ledger
 	fixed           fixed
 	bare            map[located]bareLines
@@ -186,6 +188,12 @@ func (s *Session) Leave(told <-chan struct{}) {
 	if s.deafen(); s.step < 0 && s.part(census, told) { // a job that has saved has no notes
 		s.part(leave, nil)
 	}
+	if s.input != nil && s.input.Read == "" && s.readSet != "" {
+		s.input.Read = s.readSet
+		if err := recordInput(context.Background(), s.Files, s.input); err != nil {
+			s.Say(err.Error())
+		}
+	}
 }
 
 // part reports whether every node has obeyed. Once hurry is closed, they have only until partWait has passed.
@@ -196,6 +204,7 @@ func (s *Session) part(v verb, hurry <-chan struct{}) bool {
 	for waiting := len(s.Nodes); waiting > 0; {
 		select {
 		case r := <-s.parting:
+			s.readSet = cmp.Or(s.readSet, r.ReadSet)
 			if waiting--; r.Failed+r.Against != "" {
 				return false
 			}

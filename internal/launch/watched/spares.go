@@ -1,6 +1,7 @@
 package watched
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -41,10 +42,10 @@ func spareOf(real string) string {
 }
 
 // mendOutputs puts a spare copy in the place of each output that an earlier launch has spoilt, and notes the records that are about to be cut.
-func (t *trials) mendOutputs(key string) (notes []string, err error) {
+func (t *trials) mendOutputs(all marks, key string) (notes []string, err error) {
 	const remembered = 1 << 12
 	t.restored = map[string]restoredOutput{}
-	for path, m := range t.node.saved.Marks {
+	for path, m := range all {
 		if m.Bytes < 0 || !t.node.matcher.isOutput(path) {
 			continue
 		}
@@ -62,6 +63,12 @@ func (t *trials) mendOutputs(key string) (notes []string, err error) {
 			}
 			notes = append(append(notes, moved...), "put back the saved rows of "+path+", which an earlier launch did not keep")
 		}
+		if from, is := t.repeated(path, m.Bytes, key); is && m.describes(path) {
+			if o.mark, _, err = markOf(path, from); err != nil {
+				return notes, err
+			}
+			all[path] = o.mark
+		}
 		// The rewind reports a file that cannot be read.
 		_, _ = t.node.eachRecord(path, m.Bytes, func(found, label string) bool {
 			if found > key && o.first == "" {
@@ -74,6 +81,28 @@ func (t *trials) mendOutputs(key string) (notes []string, err error) {
 		t.restored[path] = o
 	}
 	return notes, nil
+}
+
+// repeated reports whether the record that ends at a mark has the set's time, and comes again straight after it. A launch has then
+// shown that it is of a later step, whose time is rounded. It returns where that record begins.
+func (t *trials) repeated(path string, end int64, key string) (from int64, is bool) {
+	const longest = 1 << 20
+	f, _, err := open(path)
+	if err != nil {
+		return 0, false
+	}
+	defer f.Close()
+	m := t.node.matcher
+	_, err = m.output[m.outputOf(path)].scan(io.NewSectionReader(f, 0, end), max(end-longest, 0), func(offset int64, label, _ string) bool {
+		from, is = offset, m.naming == byTime && m.naming.key(label) == key
+		return true
+	})
+	if err != nil || !is {
+		return 0, false
+	}
+	both := make([]byte, 2*(end-from))
+	_, err = f.ReadAt(both, from)
+	return from, err == nil && bytes.Equal(both[:end-from], both[end-from:])
 }
 
 // keepSpares follows the rewind. From then on, the launch's marks go on from the checkpoint's.
@@ -141,6 +170,9 @@ func (t *trials) judgeRestored() (notes []string, err error) {
 			notes = append(append(notes, "found that the job has moved or replaced "+path+", and kept a copy of its saved rows"), moved...)
 			delete(t.restored, path)
 			continue
+		}
+		if _, is := t.repeated(path, o.Bytes, t.node.lister.start); is {
+			return nil, fmt.Errorf("the program has written the last saved record of %s again, so the next launch cuts that too; print its time with more digits", path)
 		}
 		_, label, err := t.node.laterRecord(path, t.node.lister.start, o.Bytes)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -81,6 +81,20 @@ func (r *record) respell(m matcher) {
 	r.Marks = all
 }
 
+// reaches reports whether a pattern takes a place for part of a set, by the place's own name or by its real one.
+func (p pattern) reaches(place string) bool {
+	real, _ := vfs.Real(place)
+	for _, path := range []string{place, real} {
+		for dir := path; dir != filepath.Dir(dir); {
+			dir = filepath.Dir(dir)
+			if n, _ := p.match(moved(path, dir, p.dir)); (n.whole || n.label != "") && samePlace(dir, p.dir) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // behind returns what a link in a set leads to, as the patterns would spell it.
 func (m matcher) behind(link string) (n name) {
 	target, err := vfs.Real(link)

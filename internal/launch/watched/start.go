@@ -68,6 +68,10 @@ func (s *Session) findStart(ctx context.Context) (label, floor string, err error
 		now.Label = start.label
 	}
 	known := before != nil && before.Floor == now.Floor && before.Label == now.Label && before.Files <= now.Files
+	if known && s.StartFrom == "" {
+		now.Read = before.Read
+	}
+	s.input = &now
 	var why string
 	switch {
 	case before != nil && !known && (relaunch || s.StartFrom == ""):
@@ -177,6 +181,15 @@ func (s *Session) settle(ctx context.Context, start set, certain bool) error {
 		s.whole, err = s.weigh(ctx, start.key)
 	}
 	return err
+}
+
+// checkRemade comes before a job's first save. It fails if the launch has gone on without a set that an earlier one may have started from.
+func (in *input) checkRemade(l *ledger, by naming) error {
+	if in == nil || in.Read == "" || slices.Min(l.keys()) <= by.key(in.Read) {
+		return nil
+	}
+	return errcode.New(errcode.Unsafe, "an earlier launch read the set %s, which is now in a %s* directory, and this one has gone on without it; "+
+		"if that is the job's input, bring it before the run, or else %s", in.Read, asidePrefix, startAdvice)
 }
 
 func (s *Session) sayStart(which string) {

@@ -13,8 +13,8 @@ import (
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rights"
-	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/launch/firststart"
+	"halyard.example/kedge/internal/store"
 )
 
 // watcher carries out a Session's orders on one node.
@@ -31,7 +31,7 @@ type watcher struct {
 	poll       <-chan time.Time     // nil until the program may start
 	told       time.Time            // of the lister's last change that the Session knows of
 	renames    *renames             // to a fixed name
-	overlaps   *overlaps            // nil if a marker or a rename says when a set is finished
+	overlaps   *overlaps            // nil for a fixed name, or if markers say when a resumed job's sets are finished
 	present    stamp                // of the file with that name, at the last poll
 	readers    events               // of the restored files
 	saved      *record              // that was restored
@@ -216,6 +216,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		if !w.programGone() {
 			r.Against = "the program still runs"
 		}
+		r.ReadSet = w.overlaps.firstRead()
 	case leave:
 		w.endFirst(true)
 	}
@@ -238,7 +239,7 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	l.start, l.strays, l.changed = floor, map[string]bool{}, time.Now()
 	if w.matcher.naming != byRename {
 		l.sequence = sequence{highest: map[part]string{}, witnesses: map[string]witness{}, arrivals: map[string]witnessed{}}
-		if err = l.release(floor); err == nil && w.Done == "" {
+		if err = l.release(floor); err == nil && (w.Done == "" || w.saved == nil) {
 			w.overlaps, err = hearOverlaps(w.matcher, floor, w.cares)
 		}
 	} else if w.renames, err = hearRenames(w.matcher.fixedName(), w.news); err == nil {
@@ -319,8 +320,7 @@ func (w *watcher) begin(g greeting) (err error) {
 		return err
 	}
 	for _, p := range w.matcher.restart {
-		p.dir, _ = vfs.Abs(p.dir)
-		if n, _ := p.match(w.Store); n.whole || n.label != "" {
+		if store.IsPath(w.Store) && p.reaches(w.Store) {
 			return errcode.New(errcode.Invalid, "--watch %q matches the store %s; narrow the pattern", p.text, w.Store)
 		}
 	}

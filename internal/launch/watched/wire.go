@@ -99,6 +99,7 @@ type report struct {
 	Touched string            // or one that changed before the launch wrote any set
 	World   world             // list: until the launch has saved
 	Read    bool              // recall
+	ReadSet string            // census: the label of a set that came during the launch, and that the program read
 	Files   []slice           // weigh and the inspections: those in its care, whole
 	Checker string            // check: the one that ran
 	Cuts    map[string]cut    // search: of the outputs in its care
