@@ -18,6 +18,7 @@ import (
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/retention"
+	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/node/agent"
 )
 
@@ -41,7 +42,7 @@ func (f *intervalFlag) Set(text string) error {
 }
 
 func init() {
-	c, tethered, surveyed := agent.Defaults(), false, false
+	c, surveyed := agent.Defaults(), false
 	cmd := &cobra.Command{
 		Use:   "agent --store PATH_OR_URL",
 		Short: "Run this node's agent",
@@ -65,15 +66,24 @@ from --topology, or from Slurm's topology.`,
 			c.Log = slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{ReplaceAttr: rlimit.NameInLog}))
 			signals := make(chan os.Signal, len(agent.Warnings)+len(agent.Endings))
 			signal.Notify(signals, agent.Warnings...)
-			// Slurm begins a preemption's grace time with SIGTERM to every step, and this memory may have the only copies.
-			if tethered && c.Diskless && strings.HasPrefix(c.Allocation, "slurm-") {
-				signal.Ignore(agent.Endings...) // so that main does not hear them
-				signal.Notify(signals, agent.Endings...)
-			}
 			c.Signals = signals
 			ctx, end := context.WithCancel(cmd.Context())
 			defer end()
-			if tethered {
+			// Slurm begins a cancel or a preemption's grace time with SIGTERM to every step, and the job has yet to save and drain.
+			if c.Tethered && strings.HasPrefix(c.Allocation, "slurm-") {
+				signal.Ignore(agent.Endings...) // so that main does not hear them
+				signal.Notify(signals, agent.Endings...)
+			} else if os.Getenv("SLURM_STEP_NUM_TASKS") != "" && strings.HasPrefix(c.Allocation, "slurm-") {
+				signal.Ignore(syscall.SIGTERM)
+				signal.Notify(signals, syscall.SIGTERM)
+				asked, stop := signal.NotifyContext(ctx, syscall.SIGTERM)
+				defer stop()
+				context.AfterFunc(asked, func() {
+					launch.AwaitIdle(ctx, c.Store)
+					end()
+				})
+			}
+			if c.Tethered {
 				go func() {
 					_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error ends the input too
 					end()
@@ -111,7 +121,7 @@ from --topology, or from Slurm's topology.`,
 	f.StringVar(&c.Allocation, "allocation", c.Allocation, "an ID that changes when the job gets new nodes (default from Slurm)")
 	f.BoolVar(&c.TakeOver, "take-over", false, "if another allocation is using the store, wait until it hands the job over")
 	f.IntVar(&c.Nodes, "nodes", 0, "how many nodes the allocation has, if known")
-	f.BoolVar(&tethered, "tethered", false, "end when standard input does, as kedge run's agents do")
+	f.BoolVar(&c.Tethered, "tethered", false, "end when standard input does, as kedge run's agents do")
 	_ = f.MarkHidden("tethered")
 	f.BoolVar(&surveyed, "say-domain", false, "print the domain of --name, and exit")
 	_ = f.MarkHidden("say-domain")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/process"
 )
 
@@ -17,7 +18,9 @@ func init() {
 		Use: "tether COMMAND...", Hidden: true, Args: cobra.MinimumNArgs(1), DisableFlagParsing: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+			ctx, cancel := launch.WhileAgentLives(ctx)
 			status, err := process.Tether(ctx, args, os.Stdin)
+			cancel()
 			if stop(); status != 0 {
 				os.Exit(status)
 			}

@@ -16,50 +16,25 @@ import (
 	"halyard.example/kedge/internal/launch/waits"
 )
 
-// statusTries is how often a busy leader is asked how the job stands after its drain.
-const statusTries = 3
-
 var errDeadline = errors.New("the deadline has passed, so the copies are left on the nodes")
 
-// finish drains the job, and completes its result with what has become of its pins.
-func (r *runner) finish(ctx context.Context, result *Result) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	r.starved = result.Starved
-	if r.Requeue && result.Requeue {
-		go r.requeueAtTerm(ctx, result.Reason)
-	}
-	if result.Outcome == Stopped {
-		r.awaitFirstSave(ctx, r.Requeue && result.Requeue)
-	}
-	if r.SameNodes && result.Outcome == Stopped && !result.Starved && r.leaveOnDisks(ctx, result) {
-		result.CreditLastSave()
-		return nil
-	}
-	if result.Outcome != Finished {
-		if result.Durable, err = r.drain(ctx, false); result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable {
-			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it failed
-			return nil
+// tellingStatus asks until a status shows all that the job has, for as long as a node would get.
+func (r *runner) tellingStatus(ctx context.Context) (*pb.Status, error) {
+	for began := time.Now(); ; rpc.Sleep(ctx, waits.PollEvery) {
+		status, err := r.status(ctx)
+		if facts.Tells(status) {
+			return status, nil
 		}
-		result.CreditLastSave()
-		return err
+		r.site.agents.revive(status, time.Now())
+		over := time.Since(began) > r.NodeWait || !r.Deadline.IsZero() && time.Now().After(r.Deadline)
+		if ctx.Err() != nil || r.starved || r.agentsEnded() || over && time.Since(began) > waits.OustWait {
+			return nil, cmp.Or(err, errors.New(cmp.Or(status.GetWaiting(), "the nodes are still joining")))
+		}
 	}
-	if result.Durable, err = r.drain(ctx, r.Clean); err != nil {
-		return err
-	}
-	status, err := r.status(ctx)
-	for try := 1; err != nil && try < statusTries; try++ {
-		status, err = r.status(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("it is not known whether the last checkpoint and every pin are durable: %w", err)
-	}
-	events, err := result.Confirm(status)
-	for _, e := range events {
-		r.emit(e)
-	}
-	return err
 }
+
+// agentsEnded reports whether a signal has ended the agents too.
+func (r *runner) agentsEnded() bool { return len(r.signalsSoFar()) > 0 && r.site.agents.gone() }
 
 // awaitFirstSave gives a job's first save the time that the drain gives any later one. Until
 // that has ended, the job seems to have nothing to drain. If it fails, the job has indeed nothing.
@@ -75,7 +50,14 @@ func (r *runner) awaitFirstSave(ctx context.Context, requeue bool) {
 	}
 	var headway facts.Headway
 	for asked, began := false, time.Now(); ctx.Err() == nil; asked = true {
-		status, _ := r.status(ctx)
+		if r.last.GetJob() != "" {
+			return
+		}
+		status, err := r.tellingStatus(ctx)
+		if err != nil {
+			r.emit(Event{Kind: "drain", Text: "it is not known whether a first save is under way: " + err.Error()})
+			return
+		}
 		inHand := status.GetDrain()
 		if status.GetJob() != "" || status.GetRun().GetOpenAttempts() == 0 || asked && inHand.GetId() == 0 || inHand.GetStillMs() > r.NodeWait.Milliseconds() {
 			return
@@ -95,10 +77,11 @@ func (r *runner) awaitFirstSave(ctx context.Context, requeue bool) {
 }
 
 // drain makes the newest checkpoint and the pins durable, and returns the newest. It
-// takes as long as the store needs, but gives up once no byte has moved for NodeWait, or if it is stuck after the deadline.
+// takes as long as the store needs, but gives up once no byte has moved for NodeWait, or if it is stuck after the deadline,
+// unless that would end the only copies.
 func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {
-	status, err := r.status(ctx)
-	if err == nil && status.Waiting == "" && status.Job == "" {
+	status, _ := r.status(ctx)
+	if facts.Tells(status) && status.Job == "" {
 		return nil, nil
 	}
 	if last := facts.Newest(status); last != nil && last.State != "durable" {
@@ -107,7 +90,21 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 	if pinned := facts.UndrainedPins(status); len(pinned) > 0 {
 		r.emit(Event{Kind: "drain", Text: "draining the pins: " + facts.Describe(pinned...)})
 	}
-	return r.awaitDrain(ctx, clean)
+	for rallied := false; ; rpc.Sleep(ctx, waits.LookEvery) {
+		durable, err := r.awaitDrain(ctx, clean)
+		if err == nil || ctx.Err() != nil || errors.Is(err, errDeadline) || errors.Is(err, errAgentsEnded) {
+			return durable, err
+		}
+		switch status, _ := r.status(ctx); {
+		case facts.Tells(status) && status.Job == "":
+			return nil, nil
+		case status.GetTooFewNodes() && r.site.agents != nil && facts.HeldBy(status, r.site.allocation) && (!rallied || r.holdsOnlyCopies()):
+			_ = r.site.goOnWithSurvivors(ctx, status) // the next drain shows whether it has worked
+			rallied = true
+		case !r.holdsOnlyCopies() || facts.Tells(status) && errcode.CodeOf(err) != errcode.NoAgent: // the second is the leader's word that no copy is left
+			return durable, err
+		}
+	}
 }
 
 func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {
@@ -123,10 +120,9 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 		defer close(watched)
 		stalled(r.watchDrain(moving))
 	}()
-	var uncleaned error
 	answer, err := leader.Do(moving, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
 	if err == nil && clean {
-		if _, uncleaned = leader.Do(moving, &pb.Command{Verb: pb.Command_CLEAN}); uncleaned != nil {
+		if _, uncleaned := leader.Do(moving, &pb.Command{Verb: pb.Command_CLEAN}); uncleaned != nil {
 			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("the nodes' disks were not freed: %v", cmp.Or(context.Cause(moving), uncleaned))})
 		}
 	} else if moving.Err() != nil {
@@ -135,15 +131,6 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 	stalled(nil)
 	<-watched
 	durable := facts.Newest(&pb.Status{Checkpoints: answer.GetCheckpoints()})
-	if uncleaned != nil { // it reads the store's copies back, and may have found damage
-		var status *pb.Status
-		for try := 0; status == nil && try < statusTries; try++ {
-			status, _ = r.status(ctx)
-		}
-		if damaged := facts.NoLongerDurable(status, durable.GetId()); len(damaged) > 0 {
-			return nil, fmt.Errorf("the store has no whole copy of %s any more; keep the nodes' disks, and run `kedge verify` with agents on them", facts.Describe(damaged...))
-		}
-	}
 	switch stranded := facts.UndrainedPins(r.last); {
 	case err == nil:
 		return durable, nil
@@ -166,7 +153,7 @@ func (r *runner) watchDrain(ctx context.Context) error {
 			return nil
 		case <-time.After(waits.LookEvery):
 		}
-		if len(r.signalsSoFar()) > 0 && r.site.agents.gone() {
+		if r.agentsEnded() {
 			return errAgentsEnded
 		}
 		status, err := r.status(ctx)
@@ -179,9 +166,15 @@ func (r *runner) watchDrain(ctx context.Context) error {
 			return errcode.New(errcode.Unreachable, "the cluster cannot serve: %s", status.Waiting)
 		}
 		headway.Update(time.Now(), status)
-		if headway.StuckAfter(r.Deadline, time.Now(), began, status) && (r.site.agents == nil || !facts.OnlyInMemory(r.last)) {
+		switch late := headway.StuckAfter(r.Deadline, time.Now(), began, status); {
+		case !late && headway.Still(time.Now(), began) <= r.NodeWait:
+		case r.holdsOnlyCopies():
+			r.holding.Do(func() {
+				r.emit(Event{Kind: "drain", Text: "the drain stands still, but only the agents' memory has the copies, so they stay; three signals give them up"})
+			})
+		case late:
 			return fmt.Errorf("%w: %w", errDeadline, cmp.Or(err, errors.New("the drain stands still")))
-		} else if headway.Still(time.Now(), began) > r.NodeWait {
+		default:
 			return errors.Join(fmt.Errorf("its drain made no progress for %v", r.NodeWait), err)
 		}
 		if d.GetId() != 0 && time.Since(reported) > waits.ProgressEvery {

@@ -81,18 +81,19 @@ func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
 }
 
 func (r *runner) hasFinished(ctx context.Context) bool {
-	last, _ := r.lastRun(ctx)
+	last, _ := r.lastNotice(ctx, timing.StoreRead)
 	return last.GetState() == notice.Finished
 }
 
-// heirRuns reports whether a job has come back from a Slurm job that may still run its model.
-func (r *runner) heirRuns(ctx context.Context, h supervisor.History, status *pb.Status) bool {
+// heirsFate reports, of a job that has come back, whether a Slurm job may still run its model, and whether it has finished there.
+func (r *runner) heirsFate(ctx context.Context, h supervisor.History, status *pb.Status) (runs, finished bool) {
 	if h.Heir == "" || !facts.HeldBy(status, r.site.allocation) || status.Epoch == h.Last.GetEpoch() {
-		return false
+		return false, false
 	}
 	fate, _ := r.enquire(ctx, h.Heir)
-	last, _ := r.lastRun(ctx) // that it has stopped may be this one's own word
-	return fate == supervisor.Alive && last.GetState() != notice.GaveUp
+	last, err := r.lastNotice(ctx, timing.StoreRead) // that it has stopped may be this one's own word
+	unknown := err != nil && !errors.Is(err, ledger.ErrDamaged)
+	return unknown || fate == supervisor.Alive && last.GetState() != notice.GaveUp, last.GetState() == notice.Finished
 }
 
 // awaitRelease keeps the agents until they have let the last allocation go, which would otherwise take the job back.
@@ -125,6 +126,7 @@ func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
 		if g.Status, err = r.poller.status(ctx); r.site.agents.gone() && len(r.signalsSoFar()) == 0 {
 			return nil, r.site.agents.explain(err)
 		}
+		r.site.agents.revive(facts.Own(g.Status, r.site.allocation), time.Now())
 		if other := lobby.Doubts(g.Status); other == "" {
 			enquired = time.Time{}
 		} else if time.Since(enquired) > waits.RetryEvery {
@@ -162,7 +164,13 @@ func (r *runner) enquire(ctx context.Context, allocation string) (fate superviso
 		defer cancel()
 		fate = slurm.FateOf(ctx, allocation)
 	}
-	switch last, _ := r.lastRun(ctx); last.GetState() {
+	last, err := r.lastNotice(ctx, timing.StoreWork)
+	if err != nil && !errors.Is(err, ledger.ErrDamaged) { // nothing follows from its end until its word is known
+		return supervisor.Alive, supervisor.NoWord
+	} else if last.GetOffered() {
+		return fate, supervisor.NoWord
+	}
+	switch last.GetState() {
 	case notice.Finished:
 		word = supervisor.SaidFinished
 	case notice.Stopped, notice.OutOfNodes, notice.GaveUp:

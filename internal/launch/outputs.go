@@ -68,6 +68,7 @@ func (r *runner) setOutputsAside(ctx context.Context, p supervisor.Plan, status 
 }
 
 func (r *runner) epochOf(status *pb.Status) outputs.Epoch {
+	r.site.outputs.Observe(r.site.Store, status.GetRun())
 	number := max(uint64(r.tenure), status.GetEpoch())
 	return outputs.Epoch{Number: number, Confirm: func(ctx context.Context) error { return r.confirmEpoch(ctx, number) }}
 }
@@ -124,6 +125,9 @@ func (r *runner) awaitOutputs(ctx context.Context, signals int, move func(contex
 			return err
 		case <-time.After(waits.QuietWait):
 		}
+		if r.last.GetHandover() != nil {
+			_, _ = r.status(ctx) // the last allocation takes the job back from a `kedge run` that is silent
+		}
 		if len(r.signalsSoFar()) > signals {
 			cancel()
 		} else if !told {
@@ -139,6 +143,7 @@ type unusedOutputs struct {
 }
 
 func (u *unusedOutputs) review(ctx context.Context, r *runner, before, now *pb.Status) {
+	r.site.outputs.Observe(r.site.Store, now.GetRun())
 	if id := facts.Newest(now).GetId(); id != u.newest && now.GetOutputs() {
 		u.newest = id
 		r.site.outputs.NoteSaved()

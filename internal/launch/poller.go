@@ -3,9 +3,11 @@ package launch
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/waits"
 )
@@ -14,9 +16,11 @@ import (
 // so while an answer is late, new clients look for a successor.
 type poller struct {
 	store  string
-	client *operator.Client // the last to get an answer
-	last   *pb.Status       // and that answer
-	guest  bool             // the job may be with another allocation, so this process does not supervise it
+	client *operator.Client      // the last to get an answer
+	last   *pb.Status            // and that answer
+	halt   atomic.Int64          // the last HaltUnixMs that any has had
+	found  chan *operator.Client // set while a search is under way
+	guest  bool                  // the job may be with another allocation, so this process does not supervise it
 
 	// These are for the job's timesheet, as in pb.Launcher.
 	started   time.Time
@@ -26,6 +30,42 @@ type poller struct {
 }
 
 func (p *poller) status(ctx context.Context) (*pb.Status, error) {
+	select {
+	case client := <-p.found:
+		if p.found = nil; client != nil {
+			p.client.Close()
+			p.client = client
+		}
+	default:
+	}
+	status, err := p.poll(ctx)
+	if err != nil && p.found == nil {
+		p.found = make(chan *operator.Client)
+		go search(ctx, p.store, p.found)
+	}
+	return status, err
+}
+
+// search delivers a client that has reached the leader, or nil. On a slow store, that takes longer than any poll.
+func search(ctx context.Context, store string, found chan<- *operator.Client) {
+	defer close(found)
+	ctx, cancel := context.WithTimeout(ctx, timing.StoreWork)
+	defer cancel()
+	client, err := operator.Dial(ctx, store)
+	if err != nil {
+		return
+	}
+	if _, err := client.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true}); err == nil {
+		select {
+		case found <- client:
+			return
+		case <-ctx.Done():
+		}
+	}
+	client.Close()
+}
+
+func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 	defer cancel()
 	type reply struct {
@@ -79,5 +119,6 @@ func (p *poller) status(ctx context.Context) (*pb.Status, error) {
 		}
 	}
 	p.client, p.last = best.client, cmp.Or(best.answer.GetStatus(), p.last)
+	p.halt.Store(cmp.Or(p.last.GetHaltUnixMs(), p.halt.Load()))
 	return best.answer.GetStatus(), best.err
 }

@@ -2,13 +2,19 @@ package launch
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/store"
@@ -16,19 +22,19 @@ import (
 
 // post is what `kedge status` is to say of the job.
 type post struct {
-	state, reason string
-	last          *pb.Status
-	strays        bool
-	left          *pb.Left
-	written       chan struct{} // if set, is closed once the store has it
+	state, reason           string
+	last                    *pb.Status
+	strays, closed, offered bool // as in pb.Notice
+	left                    *pb.Left
+	written                 chan struct{} // if set, is closed once the store has it
 }
 
 // poster writes posts to the store in order, and never holds up a relaunch: a newer one replaces one that waits.
 type poster struct {
-	next    chan post
-	startUp atomic.Int64 // as in pb.Notice
-	latest  post
-	done    chan struct{}
+	next            chan post
+	startUp         atomic.Int64 // as in pb.Notice
+	latest          post
+	done, abandoned chan struct{}
 }
 
 func startPoster(ctx context.Context, location string, before *pb.Notice, ranksStay func() uint64) (*poster, error) {
@@ -36,23 +42,31 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 	if err != nil {
 		return nil, err
 	}
-	p := &poster{next: make(chan post, 1), done: make(chan struct{})}
+	p := &poster{next: make(chan post, 1), done: make(chan struct{}), abandoned: make(chan struct{})}
 	p.startUp.Store(before.GetStartUpMs())
 	go func() {
 		defer close(p.done)
 		defer st.Close()
 		var due post
 		var retry <-chan time.Time
-		for {
+		for posts := p.next; posts != nil || retry != nil; {
 			select {
 			case <-retry:
-			case next, open := <-p.next:
-				if due = next; !open {
+			case next, open := <-posts:
+				if open {
+					due = next
+				} else if posts = nil; retry == nil {
 					return
 				}
+			case <-p.abandoned:
+				return
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waits.PostTimeout)
-			n := &pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays, StartUpMs: p.startUp.Load(), Left: due.left}
+			n := &pb.Notice{State: due.state, Reason: strings.ToValidUTF8(due.reason, "?"), RanksStay: ranksStay(), Strays: due.strays,
+				StartUpMs: p.startUp.Load(), Left: due.left, Closed: due.closed, Offered: due.offered}
+			if n.Left == nil && facts.NewestDurable(due.last).GetId() < before.GetLeft().GetId() {
+				n.Left = before.Left
+			}
 			if retry = nil; notice.PostWith(ctx, st, due.last, n) != nil {
 				retry = time.After(waits.PostRetry)
 			} else if due.written != nil {
@@ -83,34 +97,40 @@ func (p *poster) timeStartUp(took time.Duration) {
 // close gives the last post a moment to be written.
 func (p *poster) close() {
 	close(p.next)
+	defer close(p.abandoned)
 	select {
 	case <-p.done:
 	case <-time.After(waits.PostTimeout):
 	}
 }
 
-// lastRun returns the notice of the job's last `kedge run`, if any, and whether that may have left ranks
-// behind, as when its own node died. A store that does not answer cannot deny that.
-func (c *Config) lastRun(ctx context.Context) (n *pb.Notice, leftRunning bool) {
-	st, err := store.Open(c.Store)
-	if err != nil {
-		return nil, true
-	}
-	defer st.Close()
-	limit := waits.PeekTimeout
-	if c.SameNodes || c.TakeOver { // only the notice says what was left on the disks, or that the job has finished
+// lastNotice returns that of the job's last `kedge run`, if any.
+func (c *Config) lastNotice(ctx context.Context, limit time.Duration) (n *pb.Notice, err error) {
+	err = withStore(ctx, c.Store, limit, func(ctx context.Context, st store.Store) (err error) {
+		n, err = notice.Last(ctx, st)
+		return err
+	})
+	return n, err
+}
+
+// lastRun also reports whether that one may have left ranks behind, as when its own node died. A damaged notice cannot deny that.
+func (c *Config) lastRun(ctx context.Context) (n *pb.Notice, leftRunning bool, err error) {
+	limit := timing.StoreRead
+	if c.TakeOver { // it has the job by now, and to begin again would give that back
 		limit = timing.StoreWork
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	n, err = notice.Last(ctx, st)
+	if n, err = c.lastNotice(ctx, limit); errors.Is(err, ledger.ErrDamaged) {
+		return nil, true, nil
+	} else if err != nil {
+		return nil, false, fmt.Errorf("%w: %w", errStoreSilent, err)
+	}
 	cutShort := slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState())
-	return n, err != nil || cutShort || n.GetStrays()
+	return n, cutShort || n.GetStrays(), nil
 }
 
 // lastPost describes the end of a job.
-func lastPost(r Result, err error, last *pb.Status, strays bool) post {
-	p := post{reason: r.Reason, last: last, strays: strays, left: r.Left}
+func lastPost(r Result, err error, last *pb.Status, s supervisor.Supervisor) post {
+	p := post{reason: r.Reason, last: last, strays: s.LeavesStrays(), closed: !s.History().Unfinished, left: r.Left}
 	switch {
 	case err != nil && errcode.CodeOf(err) != errcode.Unsafe: // status tells of missed pins for as long as they stand
 		p.state, p.reason = notice.GaveUp, err.Error()

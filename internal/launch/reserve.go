@@ -37,7 +37,9 @@ type reserve struct {
 	walledIn   bool          // perhaps: the job stands still for lack of nodes, and a spare has failed to join
 	rested     time.Time     // when the next errand may begin
 	errand     chan delivery // nil unless one is under way
-	renewed    time.Time     // when an errand last saw the lease move while no node ran a command
+	renewed    time.Time     // when an errand last saw the lease move while most nodes ran no command
+	lastPulse  pulse         // as errands last saw it
+	stillSince time.Time     // and since when
 	trouble    string        // as last reported
 }
 
@@ -142,14 +144,14 @@ func (r *reserve) order(ctx context.Context, o supervisor.Observation, short sup
 	}
 	errand, spent := make(chan delivery, 1), slices.Clone(r.spent)
 	unfit := ensemble.Without(short.Unfit, slices.Collect(maps.Keys(r.awaited)))
-	agents := r.site.agents
+	agents, allocation := r.site.agents, r.site.allocation
 	r.errand = errand
 	background.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, placeLimit)
 		defer cancel()
 		var d delivery
 		if stranded {
-			d = r.rebuild(ctx, o.Nodes, spent)
+			d = r.rebuild(ctx, o, allocation, spent)
 		} else if walledIn {
 			d = r.regroup(ctx, o, agents)
 		}
@@ -171,21 +173,33 @@ func (r *reserve) claim(ctx context.Context, n int, spent, unfit []string) deliv
 
 // rebuild delivers a whole set of nodes, if most of the member's run no command. All
 // of the new set must, which tells dead nodes from a scheduler or a network that is away.
-func (r *reserve) rebuild(ctx context.Context, nodes, spent []string) delivery {
-	before, began := r.pulse(ctx), time.Now()
+func (r *reserve) rebuild(ctx context.Context, o supervisor.Observation, allocation string, spent []string) delivery {
+	nodes, before, began := o.Nodes, r.pulse(ctx), time.Now()
 	dead := r.silentOf(ctx, nodes)
 	if 2*len(dead) <= len(nodes) {
 		return delivery{}
 	}
+	// The survivors' agents may have copies that no disk has, so they stay, and spares join them as after any loss.
+	if len(dead) < len(nodes) && o.Status.GetTooFewNodes() && facts.HeldBy(o.Status, allocation) {
+		return delivery{err: r.site.goOnWithSurvivors(ctx, o.Status)}
+	}
 	// Agents that cannot be stopped, and still renew their lease, would keep new ones out of the store.
-	if len(dead) == len(nodes) {
-		rpc.Sleep(ctx, waits.AskTimeout-time.Since(began))
-		if after := r.pulse(ctx); before != nil && after != nil && *after != *before {
-			r.renewed = time.Now()
-		}
-		if time.Since(r.renewed) < waits.JoinWait {
-			return delivery{err: errCutOff}
-		}
+	rpc.Sleep(ctx, waits.AskTimeout-time.Since(began))
+	after := r.pulse(ctx)
+	if before == nil || after == nil {
+		r.stillSince = time.Now()
+		return delivery{err: errStoreSilent}
+	}
+	if *after != *before {
+		r.renewed = time.Now()
+	}
+	if *after != r.lastPulse {
+		r.lastPulse, r.stillSince = *after, time.Now()
+	}
+	if time.Since(r.renewed) < waits.JoinWait {
+		return delivery{err: errCutOff}
+	} else if len(dead) < len(nodes) && time.Since(r.stillSince) < waits.JoinWait { // a survivor that has an agent claims the lease sooner
+		return delivery{}
 	}
 	d := r.claim(ctx, r.size, slices.Concat(spent, dead), nil)
 	if silent := r.silentOf(ctx, d.nodes); len(silent) > 0 {
@@ -195,7 +209,7 @@ func (r *reserve) rebuild(ctx context.Context, nodes, spent []string) delivery {
 	return d
 }
 
-var errCutOff = errors.New("the member's nodes run no command, but still hold its store, so it waits for them")
+var errCutOff = errors.New("most of the member's nodes run no command, but still hold its store, so it waits for them")
 
 // pulse changes for as long as some leader reaches the store.
 type pulse struct{ epoch, term, beat uint64 }
@@ -221,6 +235,9 @@ func (r *reserve) pulse(ctx context.Context) *pulse {
 func (r *reserve) regroup(ctx context.Context, o supervisor.Observation, a *agents) delivery {
 	unheard := ensemble.Without(o.Nodes, facts.NamesUp(o.Status))
 	outside := a.runningOf(unheard)
+	if a.anyRevived(outside) && facts.Undrained(o.Status) { // it may have come back with an empty disk
+		return delivery{}
+	}
 	if !ensemble.ShouldRegroup(o.Status, len(outside), len(unheard)) { // a probe can take long
 		return delivery{}
 	}
@@ -260,4 +277,11 @@ func (a *agents) runningOf(hosts []string) []string {
 		ended = ensemble.Without(ended, t.hosts)
 	}
 	return ensemble.Without(hosts, ended)
+}
+
+// anyRevived reports whether one of the hosts has had its agent started again since a leader last heard it.
+func (a *agents) anyRevived(hosts []string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.ContainsFunc(hosts, func(host string) bool { return a.revivals[host].wait > waits.FirstRevival })
 }

@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/ensemble"
+	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/store"
 )
@@ -44,10 +45,10 @@ func cutOffMember(t *testing.T) {
 		return all
 	}
 	for _, beats = range []uint64{1, 0} { // a short stall proves no death
-		require.ErrorIs(t, r.rebuild(ctx, nodes, nil).err, errCutOff)
+		require.ErrorIs(t, r.rebuild(ctx, supervisor.Observation{Nodes: nodes}, "job", nil).err, errCutOff)
 		require.Len(t, held(), 1)
 	}
 	time.Sleep(waits.JoinWait)
-	require.NoError(t, r.rebuild(ctx, nodes, nil).err)
+	require.NoError(t, r.rebuild(ctx, supervisor.Observation{Nodes: nodes}, "job", nil).err)
 	require.Len(t, held(), 2)
 }

@@ -10,22 +10,19 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/operator"
-	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
-	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/notice"
-	"halyard.example/kedge/internal/store"
 )
 
 // Slurm signals every step at once when it cancels, preempts or requeues a job.
@@ -34,6 +31,7 @@ var errAgentsEnded = errcode.New(errcode.NoAgent, "the agents were ended togethe
 // runner is the impure half of Run.
 type runner struct {
 	Config
+	name string // its supervisor's ID
 	site *site
 	poller
 	poster *poster
@@ -42,6 +40,8 @@ type runner struct {
 
 	launched bool
 	starved  bool // the job has waited out NodeWait, so its drain does not wait for nodes again
+
+	holding sync.Once // says that the agents stay for their copies
 
 	abort  context.CancelCauseFunc // ends the job with no drain
 	tenure tenure
@@ -77,41 +77,23 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 			return *cmp.Or(result, &Result{}), err
 		}
 	}
-	before, strays := r.lastRun(ctx)
+	before, strays, err := r.lastRun(ctx)
+	if err != nil {
+		return Result{}, err
+	}
 	r.site.afterFinish, r.site.stayed = before.GetState() == notice.Finished, before.GetRanksStay()
 	if r.poster, err = startPoster(ctx, r.Store, before, r.site.stayingScript); err != nil {
 		return Result{}, err
 	}
 	defer r.poster.close()
 	config := r.supervision()
-	config.Left = before.GetLeft()
-	name := strings.ToLower(rand.Text()[:10])
-	s := supervisor.New(config, r.site.shape, name, strays, time.Now())
+	config.Left, config.Unfinished = before.GetLeft(), before != nil && before.State != notice.Finished && !before.Closed
+	r.name = strings.ToLower(rand.Text()[:10])
+	s := supervisor.New(config, r.site.shape, r.name, strays, time.Now())
 	result, err := r.supervise(ctx, s)
 	r.chain.end(ctx, result.Heir)
 	defer r.chain.wait()
-	h := s.History()
-	// Even with no launch, the nodes may hold what an earlier one could not drain.
-	if err == nil && (h.Launches > 0 || h.Serving) && !result.Elsewhere {
-		if err = r.finish(ctx, &result); errors.Is(err, errDeadline) {
-			result.LeaveUndrained(err, r.last)
-			err = nil
-		}
-		r.awaitRelease(ctx, err == nil && result.Outcome == Finished)
-	}
-	if !result.Ousted && h.Launches > 0 { // or else the outputs are another `kedge run`'s to move
-		err = cmp.Or(err, r.putOutputsInPlace(ctx, h.RunID, err == nil && result.Outcome == Finished, result.Durable != nil))
-	}
-	if !result.Ousted && h.Launches > 0 && result.Outcome == Stopped && result.Durable == nil && !r.watching() {
-		// Without this, the next `kedge files restore` asks the user.
-		_ = withStore(ctx, r.Store, timing.StoreRead, func(ctx context.Context, st store.Store) error {
-			return firststart.RecordStop(ctx, st, rankenv.LaunchPrefix+name)
-		})
-	}
-	if !result.Ousted && !errors.Is(context.Cause(ctx), errReplaced) && (h.Launches > 0 || r.waited || h.Last.GetFork() != "") {
-		r.poster.post(lastPost(result, err, r.last, s.LeavesStrays()))
-	}
-	return result, err
+	return r.conclude(ctx, s, result, err)
 }
 
 func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result, error) {
@@ -134,7 +116,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	var handedOver chan *supervisor.Exit // of the last offer
 	due := time.Now()                    // when the next look should begin
 	askedSlurm := due                    // whether it has requeued the job
-	var outlived uint32                  // signals, by the agents
+	var signals int                      // to this process
+	var recalling atomic.Bool
+	var outlived uint32 // signals, by the agents
 	var unused unusedOutputs
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
@@ -168,6 +152,10 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 				r.site.slurm.Limit().Reread(ctx) // it may be a preemption's
 			}
 		}
+		if o.Signals = r.signalsSoFar(); len(o.Signals) > signals {
+			signals = len(o.Signals)
+			r.site.slurm.Limit().Refresh() // a site may begin a preemption with the job's own --signal
+		}
 		if r.inSlurm() && (o.Asleep > 0 || o.Status == nil && time.Since(askedSlurm) > waits.SlurmEvery) {
 			r.endIfRequeued(ctx)
 			askedSlurm = time.Now()
@@ -184,8 +172,8 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 				return Result{}, err
 			}
 		}
-		o.HeirRuns = r.heirRuns(ctx, s.History(), o.Status)
-		o.Now, o.Signals, o.AllocationEnd = time.Now(), r.signalsSoFar(), r.site.slurm.Limit().End()
+		o.HeirRuns, o.HeirFinished = r.heirsFate(ctx, s.History(), o.Status)
+		o.Now, o.AllocationEnd = time.Now(), r.site.slurm.Limit().End()
 		away = away || facts.Donates(o.Status, r.site.shape.Allocation)
 		if len(o.Signals) > 0 && r.site.agents.gone() && !away {
 			return Result{}, errAgentsEnded
@@ -226,6 +214,17 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			background.Go(func() { probed <- r.site.slurm.Job().TryStep(ctx, d.Probe) })
 		}
 		for _, c := range d.Commands {
+			if c.Verb == pb.Command_HAND_OVER { // it takes as long as the store does
+				if !recalling.Swap(true) {
+					background.Go(func() {
+						defer recalling.Store(false)
+						ctx, cancel := context.WithTimeout(ctx, max(r.NodeWait, waits.StillLimit))
+						defer cancel()
+						_ = ask(ctx, r.Store, c) // the status shows who has the job
+					})
+				}
+				continue
+			}
 			// HALT is repeated until the status shows it, and STAGE only saves time.
 			client := r.client
 			background.Go(func() {
@@ -242,7 +241,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		if d.HandOver != nil {
 			last, posted, outcome := ended, make(chan struct{}), make(chan *supervisor.Exit, 1)
-			r.poster.post(post{state: notice.Stopped, reason: "handed over to " + d.HandOver.To, last: r.last, strays: s.LeavesStrays(), written: posted})
+			r.poster.post(post{state: notice.Stopped, reason: "handed over to " + d.HandOver.To, last: r.last, strays: s.LeavesStrays(), offered: true, written: posted})
 			background.Go(func() { outcome <- r.handOver(ctx, last, posted, d.HandOver) })
 			handedOver = outcome
 		}
@@ -255,8 +254,11 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 				return *cmp.Or(result, &Result{}), err
 			}
 			d.Launch.Idle = r.site.callRoll(ctx, *d.Launch)
-			if job, err = r.site.launch(*d.Launch); err != nil {
+			if job, err = r.site.launch(*d.Launch); err != nil && d.Launch.Number == 1 {
 				return Result{}, err
+			} else if err != nil { // it has started before, so the cause may pass
+				job = process.New(process.Options{})
+				job.Finish(supervisor.Exit{Failure: err.Error(), Code: -1})
 			}
 		}
 		if d.Launch == nil {
@@ -284,15 +286,20 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	}
 }
 
-// carryOut has the leader do a command that may take long.
-func (r *runner) carryOut(ctx context.Context, command *pb.Command) *supervisor.Exit {
-	// The poller may close its client at any time.
-	leader, err := operator.Dial(ctx, r.Store)
+// ask has the leader do a command that may take long. It dials for itself, since the poller may close its client at any time.
+func ask(ctx context.Context, store string, command *pb.Command) error {
+	leader, err := operator.Dial(ctx, store)
 	if err != nil {
-		return &supervisor.Exit{Failure: err.Error()}
+		return err
 	}
 	defer leader.Close()
-	if _, err := leader.Do(ctx, command); err != nil {
+	_, err = leader.Do(ctx, command)
+	return err
+}
+
+// carryOut is ask, for the supervisor.
+func (r *runner) carryOut(ctx context.Context, command *pb.Command) *supervisor.Exit {
+	if err := ask(ctx, r.Store, command); err != nil {
 		return &supervisor.Exit{Failure: err.Error()}
 	}
 	return &supervisor.Exit{}

@@ -8,13 +8,14 @@ import (
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/health"
 )
 
 // leaveOnDisks waits until the store has the pins and all that its rule names, and every copy of the
-// newest checkpoint is on a disk. It reports false if that one is durable first, or nothing moves, for the usual drain to finish.
-func (r *runner) leaveOnDisks(ctx context.Context, result *Result) bool {
+// newest checkpoint is on a disk, and the store has word of that. It reports false if that one is durable first, or nothing moves, for the usual drain to finish.
+func (r *runner) leaveOnDisks(ctx context.Context, s supervisor.Supervisor, result *Result) bool {
 	var headway facts.Headway
 	for began, told := time.Now(), false; ctx.Err() == nil && !r.site.agents.gone(); {
 		status, _ := r.status(ctx)
@@ -35,8 +36,18 @@ func (r *runner) leaveOnDisks(ctx context.Context, result *Result) bool {
 		case newest.BundlesShort+newest.BundlesUnsynced+newest.BundlesUnreachable > 0 || !facts.SavesOnDisks(status):
 			pause = waits.PollEvery
 		default:
-			result.Durable, result.Left = facts.NewestDurable(status), &pb.Left{Id: newest.Id, Step: newest.Step, Nodes: facts.NamesUp(status)}
-			return true
+			left := *result
+			left.Durable, left.Left = facts.NewestDurable(status), &pb.Left{Id: newest.Id, Step: newest.Step, Nodes: facts.NamesUp(status)}
+			word := lastPost(left, nil, status, s)
+			word.written = make(chan struct{})
+			r.poster.post(word)
+			select {
+			case <-word.written:
+				*result = left
+				return true
+			case <-time.After(2 * waits.PostTimeout): // other nodes would not know what they lack
+				return false
+			}
 		}
 		rpc.Sleep(ctx, pause)
 	}

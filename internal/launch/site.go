@@ -89,7 +89,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 		s.outputs, err = s.keepOutputs()
 	}
 	s.shape.Ordered, s.shape.Direct, s.shape.Scheduled = s.needsOrder(), s.launcher > mpi.Script, s.slurm != nil
-	s.shape.Scripted = s.launcher == mpi.Script && s.local == nil
+	s.shape.Scripted, s.shape.PerRank = s.launcher == mpi.Script && s.local == nil, s.launcher == mpi.None && c.Simulate == nil
 	if err == nil && s.launcher != mpi.None {
 		s.scratch, err = os.MkdirTemp("", "kedge-run-")
 	}
@@ -172,7 +172,8 @@ var errServed = errcode.New(errcode.Denied, "other agents turn out to serve the 
 func (s *site) checkFree(status *pb.Status) error {
 	allocation := facts.LeaderOf(status).GetAllocation()
 	launched := strings.HasPrefix(status.GetRun().GetId(), rankenv.LaunchPrefix) && status.Run.Connected > 0
-	if strings.HasPrefix(allocation, rankenv.LaunchPrefix) && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
+	tethered := facts.LeaderOf(status).GetTethered() || strings.HasPrefix(allocation, rankenv.LaunchPrefix)
+	if tethered && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
 		return errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own, or other nodes and --take-over")
 	} else if s.agents != nil && facts.LeaderOf(status) != nil && allocation != s.allocation && (s.alone || serving(status, s.shape.Names) != nil) {
 		return errServed

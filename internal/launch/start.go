@@ -239,6 +239,9 @@ func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []strin
 	}
 	if s.inSlurm() {
 		env = append(append(env, slurm.StepEnv(s.launcher)...), s.sparesEnv(p))
+		if s.launcher == mpi.Script && !s.Launcher && len(hosts) > 1 {
+			env = append(env, rankenv.StartsRanks(os.Getpid()))
+		}
 	}
 	switch {
 	case s.alone:

@@ -1,4 +1,4 @@
-# chain-believes-early-notice
+# A successor believed a hand-over that had not been made
 
 Script: `test/privileged/launch/chain-believes-early-notice.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault, in a narrow window.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/chain-believes-early-notice.sh`. A model found i
 
 **Cause,** by the finder's reading. launch/runner.go:234; launch/supervisor/lobby.go:166.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The notice before a hand-over is marked as an offer. An heir takes that for no word, and goes by the store log and by Slurm.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# diskless-member-wipes-survivor
+# A member restarted the agent that had its only copies
 
 Script: `test/privileged/launch/diskless-member-wipes-survivor.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,8 @@ Script: `test/privileged/launch/diskless-member-wipes-survivor.sh`. A model foun
 
 **Cause,** by the finder's reading. reserve.go:114.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The survivors keep their agents, go on as after `kedge recover`, and are joined by spares. See [One way out](../one-way-out.md).
+
+**Cost.** None.
+
+**Elsewhere.** That holds with disks too, where a restart could have cost copies that were not yet synced.

@@ -1,4 +1,4 @@
-# diskless-minority-not-drained
+# The survivors of the larger rack were ended undrained
 
 Script: `test/privileged/launch/diskless-minority-not-drained.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,8 @@ Script: `test/privileged/launch/diskless-minority-not-drained.sh`. A model found
 
 **Cause,** by the finder's reading. drain.go:178.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** When its own agents wait for most of their nodes, the last drain has them go on without those, as `kedge recover` would. See [One way out](../one-way-out.md).
+
+**Cost.** None.
+
+**Elsewhere.** Nodes with disks are drained in the same way, since the next allocation may not have them.

@@ -1,4 +1,4 @@
-# finished-job-gets-70
+# A finished job got 70 for a checkpoint that was durable
 
 Script: `test/privileged/launch/finished-job-gets-70.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/finished-job-gets-70.sh`. A model found it in 0.
 
 **Cause,** by the finder's reading. `doubtFinish` in supervisor/outcome.go judges before the drain.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A last save that is open when the drain must start is judged after the drain. See [A verdict from evidence](../a-verdict-from-evidence.md).
+
+**Cost.** None.

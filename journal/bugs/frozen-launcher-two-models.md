@@ -1,4 +1,4 @@
-# frozen-launcher-two-models
+# A model outlived its agents under a frozen `kedge run`
 
 Script: `test/privileged/launch/frozen-launcher-two-models.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual (two faults).
 
@@ -6,4 +6,8 @@ Script: `test/privileged/launch/frozen-launcher-two-models.sh`. A model found it
 
 **Cause,** by the finder's reading. internal/launch/supervisor/lobby.go:169: agents that are gone are taken for an allocation that has ended.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A rank's tether ends it 5 s after its agent has ended. Another allocation waits 10 s. It need not know whether `kedge run` lives, since one that does would end the launch too.
+
+**Cost.** Each tether reads one file in `/proc` a second.
+
+**Elsewhere.** Ranks that mpirun starts have no tether, and still go on. In Slurm an heir waits for the old job's end.

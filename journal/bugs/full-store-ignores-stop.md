@@ -1,4 +1,4 @@
-# full-store-ignores-stop
+# A job with a full store could not be stopped
 
 Script: `test/privileged/launch/full-store-ignores-stop.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/full-store-ignores-stop.sh`. A model found it in
 
 **Cause,** by the finder's reading. supervisor/stop.go:198.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Bytes that a failing store is sent again are no headway. A job that waits in Kedge is excused from `--stop-wait` only until the store has failed, with no headway, for `--node-wait`. The last drain then ends by the same rule.
+
+**Cost.** A job with disks and no deadline no longer waits for room without end. Its copies stay on the nodes.

@@ -1,4 +1,4 @@
-# halt-in-last-drain-requeued
+# A halt during the last drain did not stop the requeue
 
 Script: `test/privileged/launch/halt-in-last-drain-requeued.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/halt-in-last-drain-requeued.sh`. A model found i
 
 **Cause,** by the finder's reading. supervisor/stop.go:77, and `Run` requeues by a result from before the drain.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The requeue is decided by a status from after the drain, and so is the one at Slurm's `SIGTERM`.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# last-notice-tried-once
+# A checkpoint was left on the disks with no word in the store
 
 Script: `test/privileged/launch/last-notice-tried-once.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/last-notice-tried-once.sh`. A model found it in 
 
 **Cause,** by the finder's reading. launch/poster.go:47-57, 84-89.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `--same-nodes` leaves a checkpoint only once the store has the notice that says so, and otherwise drains it. Any last notice is tried again for 5 s.
+
+**Cost.** One more write of the notice.

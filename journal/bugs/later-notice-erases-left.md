@@ -1,4 +1,4 @@
-# later-notice-erases-left
+# A later notice forgot what was left on the disks
 
 Script: `test/privileged/launch/later-notice-erases-left.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/later-notice-erases-left.sh`. A model found it i
 
 **Cause,** by the finder's reading. internal/launch/poster.go:55: only a last post has `Left`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Every notice carries that checkpoint, until one as new is durable.
+
+**Cost.** None.

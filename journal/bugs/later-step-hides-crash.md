@@ -1,4 +1,4 @@
-# later-step-hides-crash
+# A script's later step hid its model's crash
 
 Script: `test/privileged/launch/later-step-hides-crash.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/later-step-hides-crash.sh`. A model found it in 
 
 **Cause,** by the finder's reading. `doubtFinish` in supervisor/outcome.go sees only the leader's last run.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The nodes keep word of each failed run of the launch, and the status is 70. See [A verdict from evidence](../a-verdict-from-evidence.md).
+
+**Cost.** A script that retries a crashed model by itself gets 70 too.

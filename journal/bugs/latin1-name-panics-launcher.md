@@ -1,4 +1,4 @@
-# latin1-name-panics-launcher
+# An error with a Latin-1 path made `kedge run` panic
 
 Script: `test/privileged/launch/latin1-name-panics-launcher.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,8 @@ Script: `test/privileged/launch/latin1-name-panics-launcher.sh`. A model found i
 
 **Cause,** by the finder's reading. launch/poster.go:113-116; format/ledger/encode.go:37.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The notice's text is made valid UTF-8 where it is written.
+
+**Cost.** None.
+
+**Elsewhere.** An ensemble's log had [a like fault](ensemble-latin1-store-loops.md).

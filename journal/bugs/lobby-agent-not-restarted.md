@@ -1,4 +1,4 @@
-# lobby-agent-not-restarted
+# An agent that died before a hand-over was never started again
 
 Script: `test/privileged/launch/lobby-agent-not-restarted.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/lobby-agent-not-restarted.sh`. A model found it 
 
 **Cause,** by the finder's reading. `awaitJob` (internal/launch/handover.go:113) never calls `agents.revive`, as runner.go:183, drain.go:173 and samenodes.go:22 do.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The wait for the job revives agents as every other phase does, by the list of those that wait at the old leader.
+
+**Cost.** An agent that has never joined is started again after 30 s.

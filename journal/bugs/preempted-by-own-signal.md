@@ -1,4 +1,4 @@
-# preempted-by-own-signal
+# A preemption by the job's own signal went unseen
 
 Script: `test/privileged/launch/preempted-by-own-signal.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/preempted-by-own-signal.sh`. A model found it in
 
 **Cause,** by the finder's reading. runner.go:153 and :157 read the end again for other causes, but not for a signal to `kedge run`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The job's end is read again at every signal to `kedge run`.
+
+**Cost.** One `squeue` for each.

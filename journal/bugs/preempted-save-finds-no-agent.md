@@ -1,4 +1,4 @@
-# preempted-save-finds-no-agent
+# A checkpoint in answer to a preemption found no agent
 
 Script: `test/privileged/launch/preempted-save-finds-no-agent.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/preempted-save-finds-no-agent.sh`. A model found
 
 **Cause,** by the finder's reading. cmd/kedge/agent.go:69.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Agents with disks outlive the signal too. See [One way out](../one-way-out.md).
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# recall-from-healthy-heir
+# A job was taken back from an heir that waited for a file system
 
 Script: `test/privileged/launch/recall-from-healthy-heir.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,8 @@ Script: `test/privileged/launch/recall-from-healthy-heir.sh`. A model found it i
 
 **Cause,** by the finder's reading. internal/launch/supervisor/handover.go:156; runner.go:243 shows no life while it waits.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `kedge run` goes on asking for the status while it waits for its outputs, which is how the leader knows that it lives.
+
+**Cost.** None.
+
+**Elsewhere.** An heir that really was frozen, and has lost the job, still exits with 70, as any `kedge run` that is replaced does.

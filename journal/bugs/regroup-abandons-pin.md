@@ -1,4 +1,4 @@
-# regroup-abandons-pin
+# A member gave up a pin's only holder
 
 Script: `test/privileged/launch/regroup-abandons-pin.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual (two faults).
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/regroup-abandons-pin.sh`. A model found it in 0.
 
 **Cause,** by the finder's reading. internal/launch/ensemble/regroup.go:18: `losesOneDomain` assumes that living nodes have their copies.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A member does not regroup around a node whose agent has been started again, until the store has all that it is owed.
+
+**Cost.** It waits for the drain even if that node has kept its disk.

@@ -1,4 +1,4 @@
-# relaunch-exits-before-open
+# A relaunch that never opened Kedge finished the job
 
 Script: `test/privileged/launch/relaunch-exits-before-open.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/relaunch-exits-before-open.sh`. A model found it
 
 **Cause,** by the finder's reading. supervisor/outcome.go:161.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A launch with no run gives 70 if the job's last run was cut short or stopped. See [A verdict from evidence](../a-verdict-from-evidence.md).
+
+**Cost.** A command that never opens Kedge, run only to drain a stopped job, now drains it and gives 70.

@@ -1,4 +1,4 @@
-# scancel-leaves-no-drain
+# `scancel` left no drain
 
 Script: `test/privileged/launch/scancel-leaves-no-drain.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/scancel-leaves-no-drain.sh`. A model found it in
 
 **Cause,** by the finder's reading. The agents end at Slurm's SIGTERM; internal/launch/runner.go:28.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** In Slurm, the agents of `kedge run` outlive `SIGTERM` whether or not they have disks. See [One way out](../one-way-out.md).
+
+**Cost.** A cancelled job keeps its nodes until it has drained, or Slurm kills it.

@@ -1,4 +1,4 @@
-# second-job-during-set-up
+# A second job ran on the first one's agents during its set-up
 
 Script: `test/privileged/launch/second-job-during-set-up.sh`. A model found it in 0.5.0, on the real programs. Its trigger: plain use.
 
@@ -6,4 +6,6 @@ Script: `test/privileged/launch/second-job-during-set-up.sh`. A model found it i
 
 **Cause,** by the finder's reading. site.go:174 counts a Slurm job as busy only while ranks are connected.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An agent says whether it ends with a `kedge run`. One of another allocation refuses such agents, whether or not they have ranks.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# slow-notice-kills-leftover
+# A slow notice was taken for none
 
 Script: `test/privileged/launch/slow-notice-kills-leftover.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,8 @@ Script: `test/privileged/launch/slow-notice-kills-leftover.sh`. A model found it
 
 **Cause,** by the finder's reading. launch/poster.go:100-108; launch/runner.go:77.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A start waits for the notice as for any other read of the store.
+
+**Cost.** None.
+
+**Elsewhere.** An heir concludes nothing from its predecessor's end while the notice cannot be read, and a donor relaunches nothing.

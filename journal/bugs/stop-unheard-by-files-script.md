@@ -1,4 +1,4 @@
-# stop-unheard-by-files-script
+# A stop with no status never ended a `kedge files` script
 
 Script: `test/privileged/launch/stop-unheard-by-files-script.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,8 @@ Script: `test/privileged/launch/stop-unheard-by-files-script.sh`. A model found 
 
 **Cause,** by the finder's reading. launch/supervisor/stop.go:111 and :74.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The run against which later saves are compared is taken from the first status after the stop.
+
+**Cost.** None.
+
+**Elsewhere.** Withholding each status from every scenario found four more. See [A verdict from evidence](../a-verdict-from-evidence.md).

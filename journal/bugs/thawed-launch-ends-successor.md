@@ -1,4 +1,4 @@
-# thawed-launch-ends-successor
+# A thawed launch ended the run that had replaced it
 
 Script: `test/privileged/copies/thawed-launch-ends-successor.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,8 @@ Script: `test/privileged/copies/thawed-launch-ends-successor.sh`. A model found 
 
 **Cause,** by the finder's reading. control/coordinator/runs/succession.go:85 orders runs by their first probe or checkpoint, and nothing ends a launch that has made neither.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Runs are ordered by their first `kedge_open`. Two launches of one `kedge run` are also ordered by the numbers in their IDs, whatever the clocks say, so no message to the leader is needed.
+
+**Cost.** None.
+
+**Elsewhere.** Without `kedge run`, an old launch that wakes when no other has ranks still begins, and restores the newest checkpoint. Kedge cannot tell it from a launch with a long set-up.

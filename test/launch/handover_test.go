@@ -143,9 +143,19 @@ func TestTheSameNodesResumeFromTheirDisks(t *testing.T) {
 func TestAJobThatItsHeirFinishesWithNoRestoreIsNotRunAgain(t *testing.T) {
 	t.Parallel()
 	m := newMachine(t)
+	done := testenv.Compile(t, "cc", "testdata/done.c")
 	a := m.run("--hosts a[1-2]", model(t))
 	a.awaitSave(1)
-	m.run("--take-over --hosts b[1-2]", []string{"true"}).wantExit(0)
+	m.run("--take-over --hosts b[1-2]", []string{done}).wantExit(0)
 	a.wantExit(75)
 	require.Contains(t, a.said(), "handed over: ")
+}
+
+func TestAnHeirThatNeverOpensKedgeGivesTheJobBack(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	a := m.run("--hosts a[1-2]", model(t))
+	a.awaitSave(1)
+	m.run("--take-over --hosts b[1-2]", []string{"true"}).wantExit(70)
+	a.awaitMessage("launch 2")
 }

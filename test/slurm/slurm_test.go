@@ -121,7 +121,7 @@ func TestMPIRun(t *testing.T) {
 
 // stallGuards stops the sruns that carry the guards' beats.
 func (s *slurm) stallGuards() {
-	s.await("the guards", func() bool { return len(s.processes(`^[^\x00]*kedge\x00guard\x00`)) == 2 })
+	s.await("the guards", func() bool { return len(s.processes(`^[^\x00]*kedge\x00guard\x00`)) == 3 })
 	s.signal(syscall.SIGSTOP, `^srun\x00--job-name=kedge-guard\x00`)
 }
 

@@ -2,7 +2,9 @@
 package rankenv
 
 import (
+	"cmp"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -56,6 +58,15 @@ func Launch() string {
 
 // LaunchPrefix starts the ID of every run that `kedge run` launches, and the allocation of agents that it starts outside Slurm.
 const LaunchPrefix = "launch-"
+
+// launchID is LaunchPrefix with the name of a `kedge run`, the number of its launch, and how often the program has opened again.
+var launchID = regexp.MustCompile(`^(` + LaunchPrefix + `\w+)-(\d{1,9})(\+\d+)?$`)
+
+// LaunchedBefore reports whether the IDs of two runs show that one `kedge run` gave up the first before it launched the second.
+func LaunchedBefore(first, second string) bool {
+	a, b := launchID.FindStringSubmatch(first), launchID.FindStringSubmatch(second)
+	return a != nil && b != nil && a[1] == b[1] && cmp.Or(len(a[2])-len(b[2]), strings.Compare(a[2], b[2])) < 0
+}
 
 // MemberSuffix ends the allocation of the agents of an ensemble's member, whose spares have no agents.
 const MemberSuffix = ".member"

@@ -209,6 +209,7 @@ type Hello struct {
 	PlainWire      bool                   `protobuf:"varint,11,opt,name=plain_wire,json=plainWire,proto3" json:"plain_wire,omitempty"` // copies cross the network unencrypted
 	Disk           uint64                 `protobuf:"fixed64,12,opt,name=disk,proto3" json:"disk,omitempty"`                           // random, and the same for as long as the node keeps what it was told to
 	DiskSite       *DiskSite              `protobuf:"bytes,13,opt,name=disk_site,json=diskSite,proto3" json:"disk_site,omitempty"`
+	Tethered       bool                   `protobuf:"varint,170,opt,name=tethered,proto3" json:"tethered,omitempty"` // it ends with the `kedge run` that started it
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -332,6 +333,13 @@ func (x *Hello) GetDiskSite() *DiskSite {
 		return x.DiskSite
 	}
 	return nil
+}
+
+func (x *Hello) GetTethered() bool {
+	if x != nil {
+		return x.Tethered
+	}
+	return false
 }
 
 // DiskSite is where a node keeps its disk's ID. Another node that finds it there has the same file system.
@@ -527,6 +535,7 @@ type Report struct {
 	Signals       *Signals               `protobuf:"bytes,60,opt,name=signals,proto3" json:"signals,omitempty"`
 	Paths         []*Path                `protobuf:"bytes,140,rep,name=paths,proto3" json:"paths,omitempty"` // from those of Orders.sounded that have been heard, or are quiet
 	Retired       *Retired               `protobuf:"bytes,160,opt,name=retired,proto3" json:"retired,omitempty"`
+	Endings       *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +650,13 @@ func (x *Report) GetPaths() []*Path {
 func (x *Report) GetRetired() *Retired {
 	if x != nil {
 		return x.Retired
+	}
+	return nil
+}
+
+func (x *Report) GetEndings() *Endings {
+	if x != nil {
+		return x.Endings
 	}
 	return nil
 }
@@ -892,6 +908,7 @@ type RunReport struct {
 	MissedPins     []*Outcome     `protobuf:"bytes,41,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`                 // the latest calls with KEDGE_PIN that were skipped
 	SavesSinceStop uint32         `protobuf:"varint,151,opt,name=saves_since_stop,json=savesSinceStop,proto3" json:"saves_since_stop,omitempty"` // its saved checkpoints that were called after the ranks here had the advice to stop
 	Question       uint64         `protobuf:"varint,50,opt,name=question,proto3" json:"question,omitempty"`                                      // changes when a rank here asks whether the run is still the current one
+	OpenForMs      int64          `protobuf:"varint,170,opt,name=open_for_ms,json=openForMs,proto3" json:"open_for_ms,omitempty"`                // since the first kedge_open here, as of this report
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1076,6 +1093,13 @@ func (x *RunReport) GetSavesSinceStop() uint32 {
 func (x *RunReport) GetQuestion() uint64 {
 	if x != nil {
 		return x.Question
+	}
+	return 0
+}
+
+func (x *RunReport) GetOpenForMs() int64 {
+	if x != nil {
+		return x.OpenForMs
 	}
 	return 0
 }
@@ -2878,7 +2902,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\x97\x03\n" +
+	"node.proto\x12\x05kedge\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\xb4\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -2896,7 +2920,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"plain_wire\x18\v \x01(\bR\tplainWire\x12\x12\n" +
 	"\x04disk\x18\f \x01(\x06R\x04disk\x12,\n" +
-	"\tdisk_site\x18\r \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\"4\n" +
+	"\tdisk_site\x18\r \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\x12\x1b\n" +
+	"\btethered\x18\xaa\x01 \x01(\bR\btethered\"4\n" +
 	"\bDiskSite\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\"\xf4\x02\n" +
@@ -2914,7 +2939,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
-	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xe0\x03\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\x8b\x04\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -2928,7 +2953,8 @@ const file_node_proto_rawDesc = "" +
 	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\x12(\n" +
 	"\asignals\x18< \x01(\v2\x0e.kedge.SignalsR\asignals\x12\"\n" +
 	"\x05paths\x18\x8c\x01 \x03(\v2\v.kedge.PathR\x05paths\x12)\n" +
-	"\aretired\x18\xa0\x01 \x01(\v2\x0e.kedge.RetiredR\aretired\"3\n" +
+	"\aretired\x18\xa0\x01 \x01(\v2\x0e.kedge.RetiredR\aretired\x12)\n" +
+	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\"3\n" +
 	"\aRetired\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\rR\x06closed\"1\n" +
@@ -2941,7 +2967,7 @@ const file_node_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\v2\x0e.kedge.OutcomeR\aoutcome\"2\n" +
 	"\x06Misfit\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb5\x05\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xd6\x05\n" +
 	"\tRunReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x12\n" +
@@ -2968,7 +2994,8 @@ const file_node_proto_rawDesc = "" +
 	"\vmissed_pins\x18) \x03(\v2\x0e.kedge.OutcomeR\n" +
 	"missedPins\x12)\n" +
 	"\x10saves_since_stop\x18\x97\x01 \x01(\rR\x0esavesSinceStop\x12\x1a\n" +
-	"\bquestion\x182 \x01(\x04R\bquestion\"M\n" +
+	"\bquestion\x182 \x01(\x04R\bquestion\x12\x1f\n" +
+	"\vopen_for_ms\x18\xaa\x01 \x01(\x03R\topenForMs\"M\n" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -3214,11 +3241,12 @@ var file_node_proto_goTypes = []any{
 	(*TaskReport)(nil),    // 29: kedge.TaskReport
 	nil,                   // 30: kedge.RoundReport.LoadedEntry
 	(*Path)(nil),          // 31: kedge.Path
-	(*Span)(nil),          // 32: kedge.Span
-	(*Bundle)(nil),        // 33: kedge.Bundle
-	(*Atlas)(nil),         // 34: kedge.Atlas
-	(*Wish)(nil),          // 35: kedge.Wish
-	(*Versions)(nil),      // 36: kedge.Versions
+	(*Endings)(nil),       // 32: kedge.Endings
+	(*Span)(nil),          // 33: kedge.Span
+	(*Bundle)(nil),        // 34: kedge.Bundle
+	(*Atlas)(nil),         // 35: kedge.Atlas
+	(*Wish)(nil),          // 36: kedge.Wish
+	(*Versions)(nil),      // 37: kedge.Versions
 }
 var file_node_proto_depIdxs = []int32{
 	5,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
@@ -3233,46 +3261,47 @@ var file_node_proto_depIdxs = []int32{
 	8,  // 9: kedge.Report.signals:type_name -> kedge.Signals
 	31, // 10: kedge.Report.paths:type_name -> kedge.Path
 	7,  // 11: kedge.Report.retired:type_name -> kedge.Retired
-	24, // 12: kedge.LastCall.outcome:type_name -> kedge.Outcome
-	32, // 13: kedge.RunReport.ranks:type_name -> kedge.Span
-	13, // 14: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	15, // 15: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	12, // 16: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	32, // 17: kedge.RunReport.dead:type_name -> kedge.Span
-	24, // 18: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
-	14, // 19: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	33, // 20: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	34, // 21: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
-	1,  // 22: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	16, // 23: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	35, // 24: kedge.RoundReport.wish:type_name -> kedge.Wish
-	30, // 25: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
-	36, // 26: kedge.Holding.versions:type_name -> kedge.Versions
-	20, // 27: kedge.Usage.workplace:type_name -> kedge.Workplace
-	0,  // 28: kedge.Workplace.seating:type_name -> kedge.Seating
-	23, // 29: kedge.Orders.runs:type_name -> kedge.RunOrders
-	22, // 30: kedge.Orders.partners:type_name -> kedge.Peer
-	28, // 31: kedge.Orders.tasks:type_name -> kedge.Task
-	22, // 32: kedge.Orders.neighbors:type_name -> kedge.Peer
-	22, // 33: kedge.Orders.sounded:type_name -> kedge.Peer
-	4,  // 34: kedge.Peer.disk_site:type_name -> kedge.DiskSite
-	24, // 35: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	25, // 36: kedge.RunOrders.choices:type_name -> kedge.Choice
-	14, // 37: kedge.Outcome.skip:type_name -> kedge.Skip
-	27, // 38: kedge.Choice.sources:type_name -> kedge.Source
-	26, // 39: kedge.Choice.route:type_name -> kedge.Route
-	34, // 40: kedge.Route.atlas:type_name -> kedge.Atlas
-	27, // 41: kedge.Route.sources:type_name -> kedge.Source
-	33, // 42: kedge.Source.bundle:type_name -> kedge.Bundle
-	22, // 43: kedge.Source.holders:type_name -> kedge.Peer
-	2,  // 44: kedge.Task.kind:type_name -> kedge.Task.Kind
-	27, // 45: kedge.Task.source:type_name -> kedge.Source
-	32, // 46: kedge.Task.ranks:type_name -> kedge.Span
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	32, // 12: kedge.Report.endings:type_name -> kedge.Endings
+	24, // 13: kedge.LastCall.outcome:type_name -> kedge.Outcome
+	33, // 14: kedge.RunReport.ranks:type_name -> kedge.Span
+	13, // 15: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	15, // 16: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	12, // 17: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	33, // 18: kedge.RunReport.dead:type_name -> kedge.Span
+	24, // 19: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
+	14, // 20: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	34, // 21: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	35, // 22: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	1,  // 23: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	16, // 24: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	36, // 25: kedge.RoundReport.wish:type_name -> kedge.Wish
+	30, // 26: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
+	37, // 27: kedge.Holding.versions:type_name -> kedge.Versions
+	20, // 28: kedge.Usage.workplace:type_name -> kedge.Workplace
+	0,  // 29: kedge.Workplace.seating:type_name -> kedge.Seating
+	23, // 30: kedge.Orders.runs:type_name -> kedge.RunOrders
+	22, // 31: kedge.Orders.partners:type_name -> kedge.Peer
+	28, // 32: kedge.Orders.tasks:type_name -> kedge.Task
+	22, // 33: kedge.Orders.neighbors:type_name -> kedge.Peer
+	22, // 34: kedge.Orders.sounded:type_name -> kedge.Peer
+	4,  // 35: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	24, // 36: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	25, // 37: kedge.RunOrders.choices:type_name -> kedge.Choice
+	14, // 38: kedge.Outcome.skip:type_name -> kedge.Skip
+	27, // 39: kedge.Choice.sources:type_name -> kedge.Source
+	26, // 40: kedge.Choice.route:type_name -> kedge.Route
+	35, // 41: kedge.Route.atlas:type_name -> kedge.Atlas
+	27, // 42: kedge.Route.sources:type_name -> kedge.Source
+	34, // 43: kedge.Source.bundle:type_name -> kedge.Bundle
+	22, // 44: kedge.Source.holders:type_name -> kedge.Peer
+	2,  // 45: kedge.Task.kind:type_name -> kedge.Task.Kind
+	27, // 46: kedge.Task.source:type_name -> kedge.Source
+	33, // 47: kedge.Task.ranks:type_name -> kedge.Span
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3280,6 +3309,7 @@ func file_node_proto_init() {
 	if File_node_proto != nil {
 		return
 	}
+	file_endings_proto_init()
 	file_atlas_proto_init()
 	file_fitness_proto_init()
 	file_record_proto_init()

@@ -553,6 +553,8 @@ type Notice struct {
 	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`                           // ranks may have outlived their launch, and no later one has taken their outputs over
 	StartUpMs     int64                  `protobuf:"varint,20,opt,name=start_up_ms,json=startUpMs,proto3" json:"start_up_ms,omitempty"` // from a launch until the ranks asked for their state, when they last restored one
 	Left          *Left                  `protobuf:"bytes,150,opt,name=left,proto3" json:"left,omitempty"`
+	Closed        bool                   `protobuf:"varint,170,opt,name=closed,proto3" json:"closed,omitempty"`   // the last run came to its own end, so the job may have nothing left to do
+	Offered       bool                   `protobuf:"varint,171,opt,name=offered,proto3" json:"offered,omitempty"` // it has stopped only for a hand-over, and the store log says whether that was made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +652,20 @@ func (x *Notice) GetLeft() *Left {
 	return nil
 }
 
+func (x *Notice) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Notice) GetOffered() bool {
+	if x != nil {
+		return x.Offered
+	}
+	return false
+}
+
 // Left is a checkpoint that `kedge run --same-nodes` has left on the disks of some nodes, and not in the store.
 type Left struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -734,6 +750,7 @@ type NodeStatus struct {
 	SickDomain    bool                   `protobuf:"varint,141,opt,name=sick_domain,json=sickDomain,proto3" json:"sick_domain,omitempty"` // with sick: the whole domain is
 	Troubles      uint32                 `protobuf:"varint,142,opt,name=troubles,proto3" json:"troubles,omitempty"`                       // the times that it or its domain has lately been away or sick
 	Heard         bool                   `protobuf:"varint,143,opt,name=heard,proto3" json:"heard,omitempty"`                             // it is down only for a bad network, and other nodes still hear it
+	Endings       *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +930,13 @@ func (x *NodeStatus) GetHeard() bool {
 		return x.Heard
 	}
 	return false
+}
+
+func (x *NodeStatus) GetEndings() *Endings {
+	if x != nil {
+		return x.Endings
+	}
+	return nil
 }
 
 type RunStatus struct {
@@ -1458,7 +1482,7 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
+	"\fstatus.proto\x12\x05kedge\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
 	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\x96\f\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1533,7 +1557,7 @@ const file_status_proto_rawDesc = "" +
 	"\asecured\x18\x03 \x01(\bR\asecured\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x18\n" +
 	"\aunasked\x18\x05 \x01(\bR\aunasked\x12#\n" +
-	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\"\xf0\x01\n" +
+	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\"\xa4\x02\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1544,11 +1568,13 @@ const file_status_proto_rawDesc = "" +
 	"ranks_stay\x18\x06 \x01(\x06R\tranksStay\x12\x16\n" +
 	"\x06strays\x18\a \x01(\bR\x06strays\x12\x1e\n" +
 	"\vstart_up_ms\x18\x14 \x01(\x03R\tstartUpMs\x12 \n" +
-	"\x04left\x18\x96\x01 \x01(\v2\v.kedge.LeftR\x04leftJ\x04\b<\x10A\"@\n" +
+	"\x04left\x18\x96\x01 \x01(\v2\v.kedge.LeftR\x04left\x12\x17\n" +
+	"\x06closed\x18\xaa\x01 \x01(\bR\x06closed\x12\x19\n" +
+	"\aoffered\x18\xab\x01 \x01(\bR\aofferedJ\x04\b<\x10A\"@\n" +
 	"\x04Left\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\x8e\x05\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xb9\x05\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -1574,7 +1600,8 @@ const file_status_proto_rawDesc = "" +
 	"\vsick_domain\x18\x8d\x01 \x01(\bR\n" +
 	"sickDomain\x12\x1b\n" +
 	"\btroubles\x18\x8e\x01 \x01(\rR\btroubles\x12\x15\n" +
-	"\x05heard\x18\x8f\x01 \x01(\bR\x05heard\"\xea\x03\n" +
+	"\x05heard\x18\x8f\x01 \x01(\bR\x05heard\x12)\n" +
+	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\"\xea\x03\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1679,7 +1706,8 @@ var file_status_proto_goTypes = []any{
 	(*Misfit)(nil),         // 19: kedge.Misfit
 	(*LastCall)(nil),       // 20: kedge.LastCall
 	(*Signals)(nil),        // 21: kedge.Signals
-	(*TierBytes)(nil),      // 22: kedge.TierBytes
+	(*Endings)(nil),        // 22: kedge.Endings
+	(*TierBytes)(nil),      // 23: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
 	5,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
@@ -1703,13 +1731,14 @@ var file_status_proto_depIdxs = []int32{
 	19, // 18: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
 	20, // 19: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
 	21, // 20: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	10, // 21: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	22, // 22: kedge.Event.tiers:type_name -> kedge.TierBytes
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 21: kedge.NodeStatus.endings:type_name -> kedge.Endings
+	10, // 22: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	23, // 23: kedge.Event.tiers:type_name -> kedge.TierBytes
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1717,6 +1746,7 @@ func file_status_proto_init() {
 	if File_status_proto != nil {
 		return
 	}
+	file_endings_proto_init()
 	file_record_proto_init()
 	file_node_proto_init()
 	file_listing_proto_init()

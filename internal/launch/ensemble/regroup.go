@@ -14,7 +14,6 @@ func ShouldRegroup(status *pb.Status, alive, unheard int) bool {
 			up, domains[n.Hello.GetDomain()] = up+1, true
 		}
 	}
-	undrained := facts.Newest(status) != facts.NewestDurable(status) || len(facts.UndrainedPins(status))+facts.CountOwed(status) > 0
 	losesOneDomain := len(domains) == 1 && alive == unheard && !facts.OnlyInMemory(status)
-	return alive > up && (losesOneDomain || !undrained)
+	return alive > up && (losesOneDomain || !facts.Undrained(status))
 }

@@ -34,10 +34,17 @@ func UndrainedPins(status *pb.Status) []*pb.CheckpointInfo {
 	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool { return !c.Pinned || c.State != "saved" })
 }
 
+// Tells reports whether a status shows all that the job has. From any other, nothing follows of what is not there.
+func Tells(status *pb.Status) bool { return status != nil && status.Waiting == "" && !status.Gathering }
+
+// Undrained reports whether the store lacks the newest checkpoint, a pin, or one that its rule names.
+func Undrained(status *pb.Status) bool {
+	return Newest(status) != NewestDurable(status) || len(UndrainedPins(status))+CountOwed(status) > 0
+}
+
 // OnlyInMemory reports whether a saved checkpoint may end with the agents.
 func OnlyInMemory(status *pb.Status) bool {
-	undrained := Newest(status) != NewestDurable(status) || len(UndrainedPins(status))+CountOwed(status) > 0
-	return undrained && slices.ContainsFunc(status.GetNodes(), func(n *pb.NodeStatus) bool { return n.Hello.GetDiskless() })
+	return (!Tells(status) || Undrained(status)) && slices.ContainsFunc(status.GetNodes(), func(n *pb.NodeStatus) bool { return n.Hello.GetDiskless() })
 }
 
 // NoLongerDurable returns what a drain made durable, which is checkpoint last and the pins before it, but is not so now.

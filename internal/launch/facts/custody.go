@@ -36,6 +36,18 @@ func Waiting(status *pb.Status, allocation string) []*pb.Hello {
 	return nil
 }
 
+// Own returns a status that lists an allocation's nodes, whether they have the job or wait for it. It is nil if status is.
+func Own(status *pb.Status, allocation string) *pb.Status {
+	if status == nil || HeldBy(status, allocation) {
+		return status
+	}
+	own := &pb.Status{}
+	for _, hello := range Waiting(status, allocation) {
+		own.Nodes = append(own.Nodes, &pb.NodeStatus{Hello: hello, Up: true})
+	}
+	return own
+}
+
 // SavesOnDisks reports whether live nodes with disks span two domains. If not, a save waits for the store.
 func SavesOnDisks(status *pb.Status) bool {
 	domains := map[string]bool{}

@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"cmp"
 	"time"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -11,14 +12,29 @@ import (
 type Headway struct {
 	counts [4]int64
 	moved  time.Time
+
+	drain    uint64 // the one under way
+	furthest int64  // that it has got
+	failing  bool   // the store was, in the last status
 }
 
+// Update takes in a status. Tries at a full store move the same bytes again and again, which is no headway.
 func (h *Headway) Update(now time.Time, status *pb.Status) {
-	drained := int64(status.GetTotals().GetDurable()) // each of many small drains may show the same bytes
-	for i, count := range [...]int64{status.GetRun().GetProgress(), status.GetDrain().GetBytesDone(), drained, status.GetVerifyBytesDone()} {
-		if count > 0 && count != h.counts[i] {
-			h.counts[i], h.moved = count, now
+	if status == nil {
+		return
+	}
+	d := status.Drain
+	if d.GetId() != 0 && d.Id != h.drain {
+		h.drain, h.furthest = d.Id, 0
+	}
+	retrying := (h.failing || status.StoreError != "") && d.GetId() != 0 && d.BytesDone <= h.furthest
+	h.failing, h.furthest = status.StoreError != "", max(h.furthest, d.GetBytesDone())
+	drained := int64(status.Totals.GetDurable()) // each of many small drains may show the same bytes
+	for i, count := range [...]int64{status.Run.GetProgress(), d.GetBytesDone(), drained, status.VerifyBytesDone} {
+		if count > 0 && count != h.counts[i] && !retrying {
+			h.moved = now
 		}
+		h.counts[i] = cmp.Or(count, h.counts[i])
 	}
 }
 

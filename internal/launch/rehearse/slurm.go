@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,9 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/standin"
-	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/store/setup"
 )
 
@@ -90,21 +89,9 @@ func Srun(guard string, argv []string) error {
 
 // KillAgent kills the agent that listens on a socket.
 func KillAgent(path string) error {
-	conn, err := snapshot.Dial(path)
+	pid, err := process.AgentAt(path)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	socket, err := conn.(*net.UnixConn).File()
-	if err != nil {
-		return err
-	}
-	defer socket.Close()
-	agent, err := unix.GetsockoptUcred(int(socket.Fd()), unix.SOL_SOCKET, unix.SO_PEERCRED)
-	if err != nil {
-		return err
-	} else if agent.Pid <= 0 {
-		return errors.New("the agent is in another PID namespace")
-	}
-	return unix.Kill(int(agent.Pid), unix.SIGKILL)
+	return unix.Kill(pid, unix.SIGKILL)
 }

@@ -20,7 +20,10 @@ import (
 
 const lastBeat = "end"
 
-// guard has two other nodes requeue the job if this one dies. With --no-kill,
+// mostGuards are spread evenly over a larger job's nodes. Each costs a step, and a process beside the ranks.
+const mostGuards = 8
+
+// guard has other nodes requeue the job if this one dies. With --no-kill,
 // Slurm 22.05 keeps a job whose script has gone with its node, idle, in its allocation.
 // Each is a step of its own, so that a dead one cannot hold up the other's input. One that ends is replaced.
 func (a *Allocation) guard(kedge string, hosts []string) (release func()) {
@@ -29,9 +32,9 @@ func (a *Allocation) guard(kedge string, hosts []string) (release func()) {
 		return func() {} // not a batch job, so Slurm could not start it again
 	}
 	idle := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == first || slices.Contains(a.removed, host) })
-	posts := slices.Clone(idle)
-	if len(idle) > 2 {
-		posts = []string{idle[len(idle)/2-1], idle[len(idle)-1]}
+	posts := make([]string, min(len(idle), mostGuards))
+	for i := range posts {
+		posts[i] = idle[(i+1)*len(idle)/len(posts)-1]
 	}
 	idle = slices.DeleteFunc(idle, func(host string) bool { return slices.Contains(posts, host) })
 	var mu sync.Mutex

@@ -18,6 +18,8 @@ type Supervisor interface {
 	Calm(while time.Duration) bool
 	// LeavesStrays reports whether the next `kedge run` has to shut old ranks out.
 	LeavesStrays() bool
+	// Reconsider judges an undecided result by a status from after the last drain, if there is one.
+	Reconsider(*Result, *pb.Status)
 	History() History
 }
 
@@ -32,6 +34,7 @@ type Config struct {
 	SameNodes, Chain              bool
 	ChainAhead                    time.Duration
 	Left                          *pb.Left // by the last `kedge run`
+	Unfinished                    bool     // as in its History
 }
 
 // New returns a job's supervisor, which must have an ID of its own. With strays, an earlier `kedge run` may have left ranks behind.
@@ -43,14 +46,15 @@ func New(c Config, site Shape, id string, strays bool, now time.Time) Supervisor
 
 // History is what a supervisor has seen and done so far.
 type History struct {
-	Launches int
-	RunID    string        // of the last launch's last run
-	Run      *pb.RunStatus // that run, if the leader shows it now
-	Before   *pb.Status    // at the last launch
-	Last     *pb.Status    // the last that was heard
-	StartUp  time.Duration // from a launch until the ranks asked for their state, when they last restored one; 0 for a watched job
-	Serving  bool          // the cluster was, at the last observation
-	Heir     string        // the allocation that has been offered the job, or has it
+	Launches   int
+	RunID      string        // of the last launch's last run
+	Run        *pb.RunStatus // that run, if the leader shows it now
+	Before     *pb.Status    // at the last launch
+	Last       *pb.Status    // the last that was heard
+	StartUp    time.Duration // from a launch until the ranks asked for their state, when they last restored one; 0 for a watched job
+	Serving    bool          // the cluster was, at the last observation
+	Unfinished bool          // the job's last run was cut short or stopped
+	Heir       string        // the allocation that has been offered the job, or has it
 }
 
 // Observation is all that the supervisor learns at one moment.
@@ -80,6 +84,8 @@ type Observation struct {
 	HandedOver *Exit
 	// HeirRuns says that the job has come back from an allocation which the scheduler has yet to end.
 	HeirRuns bool
+	// HeirFinished says that it has come back although it has finished there.
+	HeirFinished bool
 	// WitnessSignalled says that a signal has ended the last launch's witness.
 	WitnessSignalled bool
 }
@@ -145,6 +151,7 @@ type Shape struct {
 	// Components are those of a heterogeneous Slurm job, by node. A spare serves only its own.
 	Components map[string]int
 	Direct     bool  // the command is a launcher, so it has no work of its own after the ranks'
+	PerRank    bool  // it is started once for each rank
 	Scripted   bool  // it is a script, which may start ranks on any node
 	Scheduled  bool  // Slurm starts the ranks, and may signal them and not this process
 	Ordered    bool  // the slots' nodes stay in the order of names

@@ -34,6 +34,8 @@ func (s *supervisor) blame() {
 	switch {
 	case len(lost) > 0:
 		s.fail(describeLoss(lost), false)
+	case s.silence.isUnder(waits.SettleWait):
+	case s.silence.isUnder(s.NodeWait) && s.stop.reason == "" && (s.failed.Final || slices.Contains(s.NoRetry, s.failed.Code)): // it stands, unless a node was lost
 	case s.Status == nil:
 		s.fail(s.failed.Failure+", and the cluster does not answer", false)
 	case s.rival(s.Status.Run):
@@ -66,7 +68,7 @@ func (s *supervisor) blame() {
 // fenced reports whether the job goes on with a run that has ended. If a command ended it, that may
 // have been the program's own rollback, after which it opens a new run before its next checkpoint.
 func (s *supervisor) fenced() bool {
-	return slices.Contains(s.Status.FencedRuns, s.ownRun) && (s.Status.Run.GetId() != s.ownRun || s.lastCall().GetOutcome().GetSkip().GetCause() == "replaced")
+	return slices.Contains(s.Status.FencedRuns, s.ownRun) && (s.Status.Run.GetId() != s.ownRun || s.evidence().lastCall().GetOutcome().GetSkip().GetCause() == "replaced")
 }
 
 // replaced acts on a run that can save nothing more. Its program need not have noticed.
@@ -81,20 +83,9 @@ func (s *supervisor) replaced() {
 
 // misfit returns why a node has turned the last launch away, if one has, and no run began or the script is at fault.
 func (s *supervisor) misfit() string {
-	return s.turnedAway(func(run string) bool {
+	return s.evidence().turnedAway(func(run string) bool {
 		return s.run() == nil && !isDoubtful(run) || strings.HasPrefix(run, rankenv.UnplacedPrefix)
 	})
-}
-
-// turnedAway returns why a node has refused such a run since the last launch, if one has.
-func (s *supervisor) turnedAway(match func(run string) bool) string {
-	before := facts.ByName(s.before)
-	for name, n := range facts.ByName(s.Status) {
-		if n.Misfit != nil && match(n.Misfit.Run) && n.Misfit.Run != before[name].GetMisfit().GetRun() {
-			return n.Misfit.Reason
-		}
-	}
-	return ""
 }
 
 // unplaced reports whether a Slurm script has ranks on a spare, though its run's name did not give that away.
@@ -123,11 +114,12 @@ func refusal(run *pb.RunStatus) Result {
 // fail counts a failure, and relaunches, falls back or gives up.
 func (s *supervisor) fail(cause string, crash bool) {
 	s.say("failure", "%s", cause)
+	s.noteEnd()
 	s.mourned = s.layout.lost(s.Status)
-	progress := facts.Progressed(s.before, s.Status)
+	progress := facts.Progressed(s.before, s.last)
 	// Ranks can outlive a launcher that was killed.
 	s.strays = s.out.Kill || s.unclosed(s.run()) || len(s.mourned) > 0 || s.Status == nil || s.strays && !progress
-	if progress && facts.Newest(s.Status).GetStep() != facts.Newest(s.before).GetStep() {
+	if progress && facts.Newest(s.last).GetStep() != facts.Newest(s.before).GetStep() {
 		s.repeats = 0
 	} else if progress && crash {
 		s.repeats++

@@ -17,6 +17,7 @@ type custody struct {
 	heard    time.Time // the last status
 	sure     time.Time // the last time that no other allocation could have been taking the job back
 	recalled time.Time // when it last asked for the job back
+	refusal  string    // the leader's, of the last offer
 	offered  bool      // it gave the job away, and did not lose it
 	moved    bool      // the other has been seen to have it
 	halted   bool      // and the user has halted it there
@@ -82,7 +83,7 @@ func (s *supervisor) passOn() bool {
 	case heir != "" && s.unclosed(s.run()) && s.Now.Sub(s.since) < s.NodeWait && !s.stop.late(s.Observation):
 		// The two allocations share a directory, so no rank may be left.
 	case heir != "" && !s.unclosed(s.run()):
-		s.custody.to, s.custody.moved, s.custody.offered = heir, false, true
+		s.custody.to, s.custody.moved, s.custody.offered, s.custody.refusal = heir, false, true, ""
 		s.say("hand-over", "handing the job over to %s", heir)
 		s.out.HandOver = &pb.Command{Verb: pb.Command_HAND_OVER, From: s.layout.Allocation, To: heir, Id: s.Status.Epoch}
 		s.enter(away)
@@ -109,7 +110,7 @@ func (s *supervisor) followCustody() bool {
 		c.heard = s.Now
 	}
 	if s.phase != away && facts.Donates(s.Status, own) {
-		s.out.Kill, s.strays, c.moved, c.offered = true, true, false, false
+		s.out.Kill, s.strays, c.moved, c.offered, c.refusal = true, true, false, false, ""
 		s.enter(away)
 	}
 	if s.phase == away {
@@ -135,6 +136,9 @@ func (s *supervisor) lend() {
 		s.say("hand-over", "%s has the job; these nodes stay until it has resumed", c.to)
 	}
 	c.halted = c.halted || theirs && s.Status.HaltUnixMs != 0
+	if s.HandedOver != nil {
+		c.refusal = s.HandedOver.Failure
+	}
 	s.stop.follow(s.Observation)
 	pressed := len(s.Signals) > 0 || !s.stop.deadline.IsZero() && s.Now.After(s.stop.deadline.Add(-s.stop.margin()/2))
 	switch {
@@ -150,13 +154,15 @@ func (s *supervisor) lend() {
 	case s.Status == nil || theirs:
 		s.since = s.Now
 		s.recall()
+	case s.Status.Epoch > c.epoch && s.HeirFinished:
+		leave(Result{Heir: c.to, Reason: "the job has finished in " + c.to})
 	case s.Status.Epoch > c.epoch:
 		s.strays, s.out.Dismiss = true, true                                                              // the other may have launched
 		if !s.HeirRuns || s.Now.Sub(s.since) > s.NodeWait || len(s.Signals) > 0 || s.stop.due(s.Now, 0) { // the last two launch nothing
 			s.takeBack(c.to + " has not resumed the job")
 		}
-	case s.HandedOver != nil && s.HandedOver.Failure != "":
-		s.takeBack(s.HandedOver.Failure)
+	case c.refusal != "":
+		s.takeBack(c.refusal)
 	}
 }
 

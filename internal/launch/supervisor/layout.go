@@ -23,6 +23,7 @@ type layout struct {
 	Shape
 	spares  int
 	watched bool
+	given   bool // Ranks is, and does not follow the checkpoints
 
 	slots        []string
 	incarnations map[string]uint64 // of the slots' agents, at the last launch
@@ -110,6 +111,11 @@ func (l *layout) choose(status *pb.Status) error {
 		}
 	}
 	return nil
+}
+
+// miscounts reports whether a command that is taken for a rank starts several. The next `kedge run` would start it once for each of those.
+func (l *layout) miscounts(run *pb.RunStatus) bool {
+	return l.PerRank && !l.given && !l.watched && int(run.GetSize()) > l.Ranks
 }
 
 // TooManySpares refuses a job that would have no working node.

@@ -2,14 +2,14 @@ package supervisor
 
 import (
 	"cmp"
-	"slices"
-	"strings"
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/health"
 )
+
+var finished = Result{Outcome: Finished, Reason: "the job finished"}
 
 func (s *supervisor) end(r Result) {
 	s.result, s.result.Launches = r, s.launches
@@ -28,13 +28,14 @@ func (s *supervisor) settle() {
 	if s.unsettled(run) {
 		return
 	}
+	s.noteEnd()
 	switch {
 	case s.result.Outcome != Finished:
 	case s.stop.advised && !s.Watched, len(s.Signals) > 0: // either may be heard of only after the exit
 		s.result = s.stop.result()
 	case s.signalled.any:
 		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0 after a signal to its steps, so it may not have finished", Requeue: s.stop.reason == "" || s.stop.requeue}
-	case s.stop.cutShort && !s.witnessed(): // Slurm has signalled the ranks together with the agents
+	case s.stop.cutShort && !s.evidence().witnessed(): // Slurm has signalled the ranks together with the agents
 		s.result = Result{Outcome: Stopped, Reason: "the job left as it was preempted", Requeue: true}
 	default:
 		s.doubtFinish()
@@ -43,6 +44,7 @@ func (s *supervisor) settle() {
 		return
 	}
 	s.result.Launches, s.result.began = s.launches, facts.Newest(s.first).GetId()
+	s.result.earlierHalt = s.stop.earlierHalt
 	s.giveBack()
 	// An allocation too short to get anywhere would be requeued for ever.
 	if s.result.Requeue && !s.result.Starved && !s.stop.cutShort && s.Status != nil && (s.launches == 0 || facts.Newest(s.Status).GetId() <= s.result.began) {
@@ -61,13 +63,15 @@ func (s *supervisor) settle() {
 
 // unsettled reports whether there is more to hear of the job's end.
 func (s *supervisor) unsettled(run *pb.RunStatus) bool {
-	call, lost := s.lastCall(), len(s.layout.lost(s.Status))
+	call, lost := s.evidence().lastCall(), len(s.layout.lost(s.Status))
 	open := run.GetOpenAttempts() > 0 || call != nil && call.Outcome == nil
-	unheard := lost < len(s.layout.slots) && !s.witnessed()
+	unheard := lost < len(s.layout.slots) && !s.evidence().witnessed()
 	brief := s.Now.Sub(s.since) < waits.SettleWait
 	switch {
 	case s.launches == 0:
 		return false
+	case s.silence.isUnder(waits.SettleWait):
+		return true
 	case !s.clean: // an attempt that a rank left before its call stays open for a long time
 		return lost == 0 && brief && (s.Status == nil || run.GetConnected() > 0)
 	case s.layout.Scheduled && (s.Watched || !s.stop.advised) && s.Now.Sub(s.since) < waits.BlameWait: // a signal may have reached the ranks before the agents
@@ -83,7 +87,7 @@ func (s *supervisor) unsettled(run *pb.RunStatus) bool {
 // pressed reports whether the deadline ends the wait for news. A job that has finished gains nothing by that while the store
 // has all that is saved: no drain could start. With one domain that is always so, and its open save is the last drain.
 func (s *supervisor) pressed() bool {
-	stopped := s.stop.advised && !s.Watched || len(s.Signals) > 0 || s.signalled.any || s.stop.cutShort && !s.witnessed()
+	stopped := s.stop.advised && !s.Watched || len(s.Signals) > 0 || s.signalled.any || s.stop.cutShort && !s.evidence().witnessed()
 	undrained := facts.Newest(s.last) != facts.NewestDurable(s.last) || s.stop.pins+s.stop.owed > 0
 	return s.stop.late(s.Observation) && (stopped || undrained || s.outOfTime() || s.unclosed(s.last.GetRun()))
 }
@@ -107,47 +111,14 @@ func (s *supervisor) LeavesStrays() bool {
 	return !gone || s.strays && !facts.Progressed(s.before, s.Status)
 }
 
-// witnessed reports whether some agent has seen the whole of the last launch, and is heard now.
-func (s *supervisor) witnessed() bool {
-	nodes := facts.ByName(s.Status)
-	return slices.ContainsFunc(s.layout.slots, func(name string) bool {
-		return nodes[name].GetUp() && nodes[name].Hello.Incarnation == s.layout.incarnations[name]
-	})
-}
-
-// lastCall returns the last launch's last checkpoint call, or nil if it made none. It goes by
-// the nodes, since a new cluster knows nothing of a run that it did not take over.
-func (s *supervisor) lastCall() (last *pb.LastCall) {
-	before := facts.ByName(s.before)
-	var calls []*pb.LastCall
-	for _, n := range s.Status.GetNodes() {
-		switch c := n.LastCall; {
-		case c == nil || !n.Up: // a node that is down may have heard more since
-		case c.Run == s.before.GetRun().GetId() || c.Run == before[n.Hello.Name].GetLastCall().GetRun(): // from before the launch
-		case strings.HasPrefix(c.Run, runPrefix) && !strings.HasPrefix(c.Run+"+", s.runID()+"+"): // of another launch; a program that goes back adds +N
-		default:
-			calls = append(calls, c)
-		}
-	}
-	// A script's earlier runs may have used other nodes.
-	if own := slices.DeleteFunc(slices.Clone(calls), func(c *pb.LastCall) bool { return c.Run != s.ownRun }); len(own) > 0 {
-		calls = own
-	}
-	for _, c := range calls {
-		if last == nil || c.Seq > last.Seq || c.Seq == last.Seq && (last.Outcome == nil || c.Outcome.GetId() != 0) {
-			last = c
-		}
-	}
-	return last
-}
-
 // doubtFinish takes an exit status of 0 for a success only if the last checkpoint is known to be saved. The job
 // is not relaunched: if it did finish, that would write its last output twice.
 func (s *supervisor) doubtFinish() {
 	giveUp := func(why string) {
 		s.result = Result{Outcome: GaveUp, Reason: "the job exited with status 0, but " + why}
 	}
-	switch run, call := s.run(), s.lastCall(); {
+	ran, failure := s.evidence().endings()
+	switch run, call := s.run(), s.evidence().lastCall(); {
 	case s.refused():
 		s.result = refusal(run)
 	case s.misfit() != "":
@@ -156,13 +127,20 @@ func (s *supervisor) doubtFinish() {
 		giveUp("some of its ranks are still running; have its script wait for them")
 	case run.GetFailed() && !s.Watched:
 		giveUp("ranks left without kedge_close, as after an error. Look at its output; if it did finish, have every rank call kedge_close")
-	case !s.witnessed():
+	case failure.GetRestore():
+		giveUp(failure.Reason)
+	case failure != nil:
+		giveUp("in one of its runs, " + failure.Reason + ". Look at its output; a script that exits at a failure, as with set -e, is relaunched")
+	case !s.evidence().witnessed():
 		giveUp("no agent can say whether its last checkpoint was saved; `kedge list` shows what was")
+	case !ran && s.Unfinished && facts.Newest(s.Status) != nil:
+		giveUp("it never opened Kedge, and its last run had not come to its end. Look at its output; a job with nothing left to do shows that by restoring and closing")
 	case call == nil:
 	case call.Outcome == nil && s.outOfTime():
-		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0, but its last checkpoint was not saved by the deadline", Requeue: true}
+		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0, but its last checkpoint was not saved by the deadline", Requeue: true, Undecided: true}
 	case call.Outcome == nil:
 		giveUp("its last checkpoint is not saved yet; `kedge status` says why")
+		s.result.Undecided = true
 	case call.Outcome.Id == 0:
 		giveUp("its last checkpoint was skipped: " + call.Outcome.Skip.GetDetail())
 		if call.Outcome.Skip.ForWantOfRoom() {
@@ -178,4 +156,22 @@ func skips(run *pb.RunStatus) string {
 		return ""
 	}
 	return ", as each was skipped: " + run.SkipDetail
+}
+
+// noteEnd remembers whether the launch that is over has left the job unfinished. One with no run changes nothing.
+func (s *supervisor) noteEnd() {
+	if ran, failure := s.evidence().endings(); ran && s.launches > 0 {
+		run := s.run()
+		s.Unfinished = run == nil || run.Failed || run.Stop || s.unclosed(run) || failure != nil || s.signalled.any
+	}
+}
+
+func (s *supervisor) Reconsider(r *Result, status *pb.Status) {
+	if !r.Undecided || status == nil {
+		return
+	}
+	s.Status, s.last, s.result = status, status, finished
+	if s.doubtFinish(); s.result.Outcome == Finished {
+		r.Outcome, r.Reason, r.last, r.Requeue, r.Undecided = Finished, finished.Reason, s.result.last, false, false
+	}
 }

@@ -16,7 +16,7 @@ type Shortage struct {
 
 func (s *supervisor) shortage() (short Shortage) {
 	switch {
-	case s.Nodes == nil || s.stop.reason != "" || s.phase != placing && s.phase != running:
+	case s.Nodes == nil || s.stop.reason != "" || s.phase != placing && s.phase != running && (s.phase != blaming || s.Status != nil):
 		return short
 	case s.Status == nil || s.Status.TooFewNodes:
 		return Shortage{Leaderless: true}

@@ -25,7 +25,7 @@ func (s *supervisor) needsRollCall(idle []IdleNode) bool {
 func isDoubtful(run string) bool { return strings.HasPrefix(run, rankenv.DoubtfulPrefix) }
 
 // doubt is not empty once a command's save has lacked such an answer. The script may have ignored that.
-func (s *supervisor) doubt() string { return s.turnedAway(isDoubtful) }
+func (s *supervisor) doubt() string { return s.evidence().turnedAway(isDoubtful) }
 
 // noteReturns counts an idle node that has come up since the launch as one that could have its ranks.
 func (s *supervisor) noteReturns() {

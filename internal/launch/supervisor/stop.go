@@ -70,8 +70,11 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 	if s.watched {
 		s.wait = max(s.wait, 2*step)
 	}
+	if s.reason != "" && s.runID == "" && run != nil { // the stop began with no status
+		s.runID, s.lastID = run.Id, run.LastId
+	}
 	if s.reason != "" && run.GetLastId() > s.lastID {
-		s.lastID, s.script = run.LastId, s.watched || s.runID != "" && run.Id != s.runID
+		s.lastID, s.script = run.LastId, s.watched || run.Id != s.runID
 	}
 	switch {
 	case s.reason != "" && !s.forHeir:
@@ -184,8 +187,8 @@ func (s *stopper) late(o Observation) bool {
 	return len(o.Signals) > 1 || !s.deadline.IsZero() && !o.Now.Before(s.deadline.Add(-s.drainLead())) && o.Now.Sub(s.since) >= s.margin()/2
 }
 
-// overdue says why a job that was advised to stop cannot be waited for, if so.
-func (s *stopper) overdue(o Observation, run *pb.RunStatus) string {
+// overdue says why a job that was advised to stop cannot be waited for, if so. The cluster is stuck if its store has long taken no byte.
+func (s *stopper) overdue(o Observation, run *pb.RunStatus, stuck bool) string {
 	switch waited := o.Now.Sub(s.since); {
 	case len(o.Signals) > 1:
 		return "got a second signal"
@@ -195,7 +198,7 @@ func (s *stopper) overdue(o Observation, run *pb.RunStatus) string {
 		return "it has saved its last checkpoint"
 	case run.GetSavesSinceStop() >= ignoredSaves && waited >= waits.IgnoredFor:
 		return "it goes on saving checkpoints; to stop cleanly, have it call kedge_advise"
-	case run.GetWaiting() && (run.LastId > 0 || run.OpenAttempts > 0): // as for its last checkpoint to be durable
+	case run.GetWaiting() && (run.LastId > 0 || run.OpenAttempts > 0) && !stuck: // as for its last checkpoint to be durable
 	case waited >= s.wait:
 		return fmt.Sprintf("it is still running %v after the advice to stop (--stop-wait)", s.wait)
 	}

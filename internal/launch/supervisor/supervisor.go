@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/ops/health"
 )
 
 // runPrefix starts the ID of every run that a supervisor launches.
@@ -47,13 +48,14 @@ type supervisor struct {
 	before            *pb.Status // at the last launch
 	idle              []IdleNode // likewise
 	last              *pb.Status // the last that was heard
-	failed            Exit       // while blaming
-	mourned           []string   // nodes reported lost since the last launch
-	crashes, failures int        // since the last progress; failures includes lost nodes
-	repeats           int        // crashes since the job last saved another step
-	result            Result     // while settling
-	clean             bool       // the job exited by itself, with success
-	strays            bool       // ranks may have outlived their launch, and no later one is known to have restored
+	silence           silence
+	failed            Exit     // while blaming
+	mourned           []string // nodes reported lost since the last launch
+	crashes, failures int      // since the last progress; failures includes lost nodes
+	repeats           int      // crashes since the job last saved another step
+	result            Result   // while settling
+	clean             bool     // the job exited by itself, with success
+	strays            bool     // ranks may have outlived their launch, and no later one is known to have restored
 	signalled         stepSignals
 	probe             probe
 	forgone           forgone
@@ -68,7 +70,7 @@ type supervisor struct {
 func newSupervisor(c Config, shape Shape, name string, now time.Time) *supervisor {
 	return &supervisor{
 		Config: c, name: name, since: now,
-		layout:   layout{Shape: shape, spares: c.Spares, watched: c.Watched, joined: now, used: map[string]bool{}},
+		layout:   layout{Shape: shape, given: shape.Ranks > 0, spares: c.Spares, watched: c.Watched, joined: now, used: map[string]bool{}},
 		narrator: narrator{missed: map[string]bool{}, disks: map[string]bool{}},
 		pulse:    pulse{hangAfter: c.HangAfter, toTheEnd: shape.Direct && c.HangAfter > 0},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched, sameNodes: c.SameNodes},
@@ -81,6 +83,7 @@ func (s *supervisor) Decide(o Observation) Decision {
 	if o.Nodes != nil {
 		s.layout.Names = o.Nodes
 	}
+	s.silence.update(o)
 	if s.followCustody() {
 		return s.out
 	}
@@ -143,7 +146,7 @@ func (s *supervisor) run() *pb.RunStatus {
 
 func (s *supervisor) History() History {
 	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took,
-		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to}
+		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished}
 }
 
 func (s *supervisor) Calm(while time.Duration) bool {
@@ -166,7 +169,7 @@ func (s *supervisor) supervise() {
 	s.clean = s.Exit != nil && s.Exit.Failure == ""
 	switch {
 	case s.clean:
-		s.end(Result{Outcome: Finished, Reason: "the job finished"})
+		s.end(finished)
 	case s.Exit != nil:
 		s.seekBlame(*s.Exit)
 	case s.custody.lapsed(s.Now, s.Status, s.last):
@@ -181,8 +184,12 @@ func (s *supervisor) supervise() {
 
 // halt advises the job to stop, and ends it if it cannot or will not.
 func (s *supervisor) halt(run *pb.RunStatus) {
-	why := s.stop.overdue(s.Observation, run)
-	if !s.pulse.seen && s.Status != nil {
+	known := run
+	if s.Status == nil && s.last.GetRun().GetId() == s.ownRun {
+		known = s.last.Run
+	}
+	why := s.stop.overdue(s.Observation, known, s.last.GetStoreError() != "" && s.headway.Still(s.Now, s.stop.since) > s.NodeWait)
+	if !s.pulse.seen && facts.Tells(s.Status) {
 		why = "it has not called Kedge yet"
 	}
 	if lost := s.layout.lost(s.Status); len(lost) > 0 {
@@ -212,6 +219,10 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if s.unplaced(run) {
 		s.out.Kill = true
 		s.end(Result{Outcome: GaveUp, Reason: rankenv.ErrUnplaced.Error()})
+	} else if s.layout.miscounts(run) {
+		s.out.Kill = true
+		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("%s was started once for each of %s, and has opened Kedge with %d, so the same command could not resume it; "+
+			"if it starts its ranks itself, give --launcher", s.Program, health.Count(s.layout.Ranks, "rank"), run.Size)})
 	} else if s.fenced() {
 		s.out.Kill = true
 		s.replaced()
@@ -255,7 +266,7 @@ func (s *supervisor) place() {
 		s.end(Result{Outcome: GaveUp, Reason: s.Status.Fork})
 	case missing == "":
 		s.launch()
-	case waited > limit:
+	case waited > limit && !s.silence.isUnder(min(limit, waits.SettleWait)):
 		starved := s.probe.failure == "" || len(s.layout.down(s.Status)) > 0 // a probe may fail in every allocation
 		s.end(Result{Outcome: Stopped, Starved: starved, Requeue: s.launches > 0 || len(s.Removed) > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
 	case missing != s.waitingFor && s.Now.Sub(s.since) > waits.QuietWait:

@@ -46,6 +46,8 @@ type world struct {
 	recalls    []string
 	handedOver *Exit
 	summons    []time.Time
+
+	tape []frame
 }
 
 const maxFailures, nodeWait, stopWait = 3, 10 * time.Minute, 10 * time.Minute
@@ -78,7 +80,7 @@ func (w *world) step(e *Exit) {
 	if !w.silent {
 		o.Status = proto.CloneOf(w.state)
 	}
-	d := w.Decide(o)
+	d := decideOnTape(w, o)
 	require.NoError(w.t, d.Err)
 	for _, e := range d.Events {
 		w.log = append(w.log, e.Text)

@@ -13,6 +13,8 @@ const (
 	PollEvery = timing.Soon
 	// PollPerNode slows the polls of a large cluster, whose status costs its leader more.
 	PollPerNode = 100 * time.Microsecond
+	// AllAskPerNode takes its place where every node asks.
+	AllAskPerNode = 100 * PollPerNode
 	// CalmEvery is rare, since each poll interrupts the ranks beside the leader and this process.
 	CalmEvery = 5 * time.Second
 	// LookEvery spaces the looks that cost more than a poll, and that no recovery waits for.

@@ -36,6 +36,7 @@ type Config struct {
 	Heartbeat                    time.Duration // 0: by the size of the cluster
 	Interval                     time.Duration // 0: from the measured cost and failure rate
 	Log                          *slog.Logger
+	Tethered                     bool             // see pb.Hello
 	Signals                      <-chan os.Signal // that the process outlives
 
 	autoMemory bool // Memory was not given
@@ -101,7 +102,7 @@ func (c *Config) complete() error {
 
 func (c *Config) hello(control, data string) *pb.Hello {
 	return &pb.Hello{
-		Name: c.Name, Domain: c.Domain, Host: c.Host, Socket: c.Socket, Diskless: c.Diskless, Allocation: c.Allocation,
+		Name: c.Name, Domain: c.Domain, Host: c.Host, Socket: c.Socket, Diskless: c.Diskless, Allocation: c.Allocation, Tethered: c.Tethered,
 		ControlAddress: control, DataAddress: data, PlainWire: c.Wire == transfer.Plain,
 		Settings: &pb.Settings{
 			Keep: uint32(c.Keep), KeepDurable: uint32(c.KeepRule.Last), KeepRule: c.KeepRule.String(), Copies: uint32(c.Copies),

@@ -28,10 +28,12 @@ type Host struct {
 	held     *holdings.Set
 	saver    *save.Saver
 	sources  *restore.Sources
-	runs     map[string]*run // under the board's lock
-	misfit   *pb.Misfit      // likewise
-	lastCall *pb.LastCall    // likewise
-	retired  *pb.Retired     // likewise
+	runs     map[string]*run       // under the board's lock
+	misfit   *pb.Misfit            // likewise
+	lastCall *pb.LastCall          // likewise
+	opened   uint64                // likewise
+	failures []*pb.Endings_Failure // likewise
+	retired  *pb.Retired           // likewise
 }
 
 // New returns a host with no runs.
@@ -67,7 +69,7 @@ func (host *Host) Report(report *pb.Report) {
 		r.settleLastCall()
 		report.Runs = append(report.Runs, r.report())
 	}
-	report.LastCall, report.Retired = host.lastCall, host.retired
+	report.LastCall, report.Retired, report.Endings = host.lastCall, host.retired, host.endings()
 }
 
 // Obey follows the board's orders. The caller holds its lock.

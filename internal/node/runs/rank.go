@@ -51,6 +51,7 @@ type rank struct {
 	last            *attempt          // of that call
 	restore         *recovery         // while it is in a round
 	layout          snapshot.Relayout // of its run's last restore
+	unrestored      error             // why its last restore failed, unless it has gone on to take a checkpoint
 	questions       questions
 	restoreNews     sched.Signal // for the rank's waits in a round
 }
@@ -118,6 +119,7 @@ func (k *rank) advance(seq uint64) {
 func (k *rank) call(seq uint64) *attempt {
 	r := k.run
 	r.called(true)
+	k.unrestored = nil
 	k.leaveRound()
 	k.advance(seq)
 	k.calls, k.restores, k.behind = max(k.calls, seq), 0, 0

@@ -213,11 +213,12 @@ func (rd *round) report() *pb.RoundReport {
 }
 
 // Probe implements snapshot.Rank.
-func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Region, _ error) {
+func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Region, failure error) {
 	k.host.Lock()
 	defer k.host.Unlock()
 	defer func() {
 		if info.ID == 0 {
+			k.unrestored = failure
 			k.compute()
 		}
 	}()
@@ -300,7 +301,8 @@ func (k *rank) endRestore(ctx context.Context, failure error) error {
 		k.run.unsafe, k.layout = nil, snapshot.Relayout{Resharded: rd.choice.Resharded, Dropped: rd.choice.Dropped, Unloaded: rd.choice.Unloaded}
 		k.reviewOffer()
 	}
-	return rd.answer(failure, err)
+	k.unrestored = rd.answer(failure, err)
+	return k.unrestored
 }
 
 // answer is what a rank is told, given its own failure and what cut short its wait for the verdict.

@@ -28,6 +28,7 @@ type run struct {
 	id, job string
 	size    uint32
 	number  uint64
+	serial  uint64        // among this node's runs
 	orders  *pb.RunOrders // the last
 	refused error
 	unsafe  error // why the leader will not let its checkpoints push out saved work
@@ -46,30 +47,32 @@ type run struct {
 	savedSeq uint64 // the newest call that this node has seen saved
 	question uint64 // the number of the last that a rank asked
 
-	activeAt, lastCall, lastCheckpoint time.Time
+	openedAt, activeAt, lastCall, lastCheckpoint time.Time
 }
 
 // Open implements snapshot.Host.
 func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (snapshot.Rank, error) {
 	host.held.Pool.NoteRank(hello.PID)
+	lone := hello.Size == 1 && !strings.HasPrefix(hello.Run, rankenv.CommandPrefix) && rankenv.WasToStartRanks(hello.PID)
 	host.Lock()
 	defer host.Unlock()
-	if err := host.checkHello(hello); err != nil {
+	if err := host.checkHello(hello, lone); err != nil {
 		return nil, err
 	}
 	r, known := host.runs[hello.Run]
 	if !known {
 		r = &run{
-			host: host, id: hello.Run, job: hello.Job, size: hello.Size, orders: &pb.RunOrders{}, lastCheckpoint: time.Now(),
+			host: host, id: hello.Run, job: hello.Job, size: hello.Size, orders: &pb.RunOrders{}, openedAt: time.Now(), lastCheckpoint: time.Now(),
 			ranks: map[uint32]*rank{}, attempts: map[uint64]*attempt{}, rounds: map[uint64]*round{}, outcomes: map[uint64]*pb.Outcome{}, pins: map[uint64]int64{},
 		}
 		host.runs[r.id] = r
+		r.noteOpening()
 		go r.keepOffers()
 	}
 	k := &rank{host: host, run: r, id: hello.Rank, connected: true, calls: hello.Calls, publish: publish, ticket: hello.Ticket, seat: host.Sched.Seat(hello.PID), replaces: map[uint64]uint64{}}
 	k.domain = k.seat.Domain()
 	if old := r.ranks[k.id]; old != nil {
-		k.bytes, k.mode, k.replaces = old.bytes, old.mode, old.replaces
+		k.bytes, k.mode, k.replaces, k.unrestored = old.bytes, old.mode, old.replaces, old.unrestored
 		k.calls = old.calls
 		if hello.Calls == old.calls {
 			k.restores = old.restores
@@ -91,12 +94,14 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 	return k, nil
 }
 
-func (host *Host) checkHello(h snapshot.Hello) error {
+func (host *Host) checkHello(h snapshot.Hello, lone bool) error {
 	err := atlas.Fits(host.Orders, h.Job, h.Size)
 	if strings.HasPrefix(h.Run, rankenv.UnplacedPrefix) {
 		err = rankenv.ErrUnplaced
 	} else if strings.HasPrefix(h.Run, rankenv.DoubtfulPrefix) {
 		err = rankenv.ErrDoubtful
+	} else if lone {
+		err = rankenv.ErrLone
 	}
 	if err != nil {
 		host.misfit = &pb.Misfit{Run: h.Run, Reason: err.Error()}
@@ -168,6 +173,7 @@ func (r *run) retire() {
 		return
 	}
 	r.settleLastCall()
+	r.noteEnding()
 	r.host.retired = &pb.Retired{Run: r.id, Closed: uint32(closed)}
 	delete(r.host.runs, r.id)
 	r.host.Notify()
@@ -319,7 +325,7 @@ func (r *run) publish() {
 
 func (r *run) report() *pb.RunReport {
 	report := &pb.RunReport{
-		Id: r.id, Job: r.job, Size: r.size, Number: r.number,
+		Id: r.id, Job: r.job, Size: r.size, Number: r.number, OpenForMs: time.Since(r.openedAt).Milliseconds(),
 		Ranks:  ranks.Spans(slices.Collect(maps.Keys(r.ranks))),
 		Active: !r.activeAt.IsZero(), LowSeq: r.lowSeq(), StateBytes: r.stateBytes(),
 		IdleMs: time.Since(r.lastCall).Milliseconds(), MissedPins: r.missedPins(), Question: r.question, SavesSinceStop: r.advice.saves,

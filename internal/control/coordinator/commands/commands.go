@@ -62,10 +62,14 @@ func New(
 	tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks,
 	in *inspect.Inspector, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector, ha *handover.Handover, rp *status.Reporter,
 ) *Desk {
-	return &Desk{
+	d := &Desk{
 		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi, runs: ru, tasks: ts,
 		inspector: in, work: wk, attempts: at, restores: rs, collector: co, handover: ha, reporter: rp,
 	}
+	for _, e := range d.cat.Events {
+		d.heedHalt(e)
+	}
+	return d
 }
 
 // Take starts a request.
@@ -286,12 +290,24 @@ func (d *Desk) halt(supervising bool) (poll, error) {
 	default:
 		return nil, errcode.New(errcode.Invalid, "no run is going on; `kedge drain --wait` makes the newest checkpoint durable")
 	}
+	event := &pb.Event{Kind: "halt"}
 	if !supervising {
-		d.haltUnixMs = d.term.Now().UnixMilli()
+		event.Cause = byUser
+	}
+	d.term.Event(event)
+	d.heedHalt(event)
+	return answer(&pb.Answer{}), nil
+}
+
+// byUser is the cause of a halt that did not come from `kedge run`.
+const byUser = "user"
+
+// heedHalt takes a user's halt from the log, so that the next leader knows of it too.
+func (d *Desk) heedHalt(e *pb.Event) {
+	if e.Kind == "halt" && e.Cause == byUser {
+		d.haltUnixMs = e.UnixMs
 		d.handover.NoteHalt()
 	}
-	d.term.Event(&pb.Event{Kind: "halt"})
-	return answer(&pb.Answer{}), nil
 }
 
 // listOnceLookedAt answers with the checkpoints, when the files of those that are durable so far have been looked for.

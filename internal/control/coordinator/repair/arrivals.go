@@ -8,7 +8,7 @@ import (
 
 // followStaging notes which nodes are about to restore which of the donors' bundles, and reports whether any is still fetching. The job waits for those bytes.
 func (re *Repairer) followStaging() (fetching bool) {
-	if !re.cat.HasDonors() {
+	if re.sizers = re.sizingDonors(); !re.cat.HasDonors() {
 		clear(re.staged)
 		return false
 	}
@@ -21,9 +21,25 @@ func (re *Repairer) followStaging() (fetching bool) {
 	return fetching
 }
 
-// firstHolder returns the node for a bundle that only donors have, or nil. What a diskless node can spare is known only once the ranks have their memory.
+// sizingDonors returns the diskless donors, which still report the least that their ranks left them. On fewer nodes, the ranks will take more.
+func (re *Repairer) sizingDonors() (donors []*fleet.Node) {
+	if !re.cat.HasDonors() {
+		return nil
+	}
+	for _, n := range re.fleet.Heard() {
+		if n.Donor() && n.MemoryRoom() > 0 {
+			donors = append(donors, n)
+		}
+	}
+	if len(donors) > len(re.fleet.Live()) {
+		return nil
+	}
+	return donors
+}
+
+// firstHolder returns the node for a bundle that only donors have, or nil. What a diskless node can spare is known only once ranks have had their memory, here or on the donors.
 func (re *Repairer) firstHolder(b *pb.Bundle, position int) *fleet.Node {
-	sized := re.cat.HasSaved || re.cat.Run.GetRestored() != 0
+	sized := re.cat.HasSaved || re.cat.Run.GetRestored() != 0 || len(re.sizers) > 0
 	suits := func(n *fleet.Node) bool {
 		return n != nil && n.Live() && !n.DiskTrouble() && re.term.Since(n.LastFailure()) > timing.TaskRetry && (n.MemoryRoom() == 0 || sized)
 	}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"slices"
 
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
@@ -13,7 +14,7 @@ import (
 func (re *Repairer) vacancies(k *pb.Checkpoint) diskless.Vacancies[*fleet.Node] {
 	var all []diskless.Vacancy[*fleet.Node]
 	var tightest diskless.Room
-	for _, n := range re.fleet.Live() {
+	for _, n := range slices.Concat(re.fleet.Live(), re.sizers) {
 		tightest = tightest.Tighter(roomOf(n))
 	}
 	for _, n := range re.fleet.Live() {

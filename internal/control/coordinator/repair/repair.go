@@ -36,6 +36,7 @@ type Repairer struct {
 	collector *collect.Collector
 
 	staged map[uint64]*fleet.Node // by bundle, during a hand-over
+	sizers []*fleet.Node          // see sizingDonors
 }
 
 // New returns the Repairer of a new leader.

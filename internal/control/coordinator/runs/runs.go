@@ -31,6 +31,7 @@ type Runs struct {
 
 	current
 	active time.Time // when the last run to begin made its first call
+	opened time.Time // and when it opened
 
 	reported  map[string]bool // every run that a live node lists
 	vanished  int             // runs that never began, and that no node reports any more
@@ -102,8 +103,9 @@ func (ru *Runs) sightRuns() []*Sighting {
 			}
 			ru.reported[r.Id] = true
 			active := n.Reported().Add(-time.Duration(r.ActiveForMs) * time.Millisecond)
+			opened := n.Reported().Add(-time.Duration(max(r.OpenForMs, r.ActiveForMs)) * time.Millisecond) // release 0.5.0 gives only the second
 			if r.Id == current {
-				ru.parts = append(ru.parts, Part{n, r})
+				ru.parts, ru.opened = append(ru.parts, Part{n, r}), term.Earliest(ru.opened, opened)
 				if r.Active {
 					ru.active = term.Earliest(ru.active, active)
 				}
@@ -113,6 +115,7 @@ func (ru *Runs) sightRuns() []*Sighting {
 					s = &Sighting{id: r.Id, job: r.Job, size: r.Size}
 					byID[r.Id], others = s, append(others, s)
 				}
+				s.opened = term.Earliest(s.opened, opened)
 				s.number, s.active, s.alive = max(s.number, r.Number), term.Earliest(s.active, active), s.alive || r.Connected > 0
 			}
 		}

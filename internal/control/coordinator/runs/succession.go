@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/format/atlas"
@@ -24,6 +25,7 @@ type Sighting struct {
 	size    uint32
 	number  uint64    // the highest that a node remembers
 	active  time.Time // its first probe or checkpoint
+	opened  time.Time // its first kedge_open
 	alive   bool      // it has a connected rank
 }
 
@@ -36,7 +38,7 @@ func (s *Sighting) after(other *Sighting) bool {
 	if s.alive != other.alive {
 		return s.alive
 	}
-	return s.active.After(other.active)
+	return s.opened.After(other.opened)
 }
 
 // WaitingSince returns when a run first asked to begin.
@@ -84,7 +86,8 @@ func (ru *Runs) judge(s *Sighting) bool {
 	}
 	if s.number == 0 {
 		// A run that was cut off before its first answer must not fence the one that took its place.
-		if s.alive && (ru.Failed() || ru.ConnectedRanks() == 0) || !s.active.Before(ru.active) {
+		vacant := s.alive && (ru.Failed() || ru.ConnectedRanks() == 0)
+		if (vacant || !s.opened.Before(ru.opened)) && !rankenv.LaunchedBefore(s.id, ru.cat.Run.GetId()) {
 			return true
 		}
 	} else if catalog.EpochOf(s.number) < ru.cat.Epoch() && ru.cat.Run == nil && ru.cat.Next.Run <= s.number && !ru.fencedAbove(s.number) {
@@ -160,7 +163,7 @@ func (ru *Runs) Begin(s *Sighting) {
 	ru.term.Log(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: run, Resumes: ru.lineageOf(s.number)}}})
 	ru.witness.NeedConfirmation()
 	ru.term.Event(event)
-	ru.active = s.active
+	ru.active, ru.opened = s.active, s.opened
 	for _, n := range ru.fleet.All() {
 		n.Forgive()
 	}

@@ -1,0 +1,88 @@
+package supervisor
+
+import (
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+)
+
+// evidence is the nodes' word on the last launch. That may have many runs, and the leader shows only the last.
+type evidence struct {
+	before, last, now *pb.Status // now is nil if no leader has answered
+	launch, ownRun    string     // the ID that it was given, and the last that the leader has shown
+	seen              bool       // the leader has shown one
+	layout            *layout
+}
+
+func (s *supervisor) evidence() evidence {
+	return evidence{s.before, s.last, s.Status, s.runID(), s.ownRun, s.pulse.seen || s.run() != nil, &s.layout}
+}
+
+// ofThisLaunch is false for a run whose ID shows that it is another launch's. A program that goes back adds +N.
+func (e evidence) ofThisLaunch(run string) bool {
+	return run != e.before.GetRun().GetId() && (!strings.HasPrefix(run, runPrefix) || strings.HasPrefix(run+"+", e.launch+"+"))
+}
+
+// endings returns whether the last launch has had a run, and the failure of one, if any has failed.
+func (e evidence) endings() (ran bool, failure *pb.Endings_Failure) {
+	before, now := facts.ByName(e.before), facts.ByName(e.last)
+	for _, name := range e.layout.slots {
+		was, is := before[name].GetEndings().GetOpened(), now[name].GetEndings()
+		if before[name].GetHello().GetIncarnation() != now[name].GetHello().GetIncarnation() {
+			was = 0
+		}
+		ran = ran || is.GetOpened() > was
+		own := func(f *pb.Endings_Failure) bool { return f.Serial > was && e.ofThisLaunch(f.Run) }
+		// A node that is down may have heard more since.
+		if i := slices.IndexFunc(is.GetFailures(), own); i >= 0 && failure == nil && now[name].Up && !e.layout.watched {
+			failure = is.Failures[i]
+		}
+	}
+	return ran || e.seen || e.lastCall() != nil, failure
+}
+
+// witnessed reports whether some agent has seen the whole of the last launch, and is heard now.
+func (e evidence) witnessed() bool {
+	nodes := facts.ByName(e.now)
+	return slices.ContainsFunc(e.layout.slots, func(name string) bool {
+		return nodes[name].GetUp() && nodes[name].Hello.Incarnation == e.layout.incarnations[name]
+	})
+}
+
+// lastCall returns the last launch's last checkpoint call, or nil if it made none. It goes by
+// the nodes, since a new cluster knows nothing of a run that it did not take over.
+func (e evidence) lastCall() (last *pb.LastCall) {
+	before := facts.ByName(e.before)
+	var calls []*pb.LastCall
+	for _, n := range e.now.GetNodes() {
+		switch c := n.LastCall; {
+		case c == nil || !n.Up: // a node that is down may have heard more since
+		case !e.ofThisLaunch(c.Run) || c.Run == before[n.Hello.Name].GetLastCall().GetRun():
+		default:
+			calls = append(calls, c)
+		}
+	}
+	// A script's earlier runs may have used other nodes.
+	if own := slices.DeleteFunc(slices.Clone(calls), func(c *pb.LastCall) bool { return c.Run != e.ownRun }); len(own) > 0 {
+		calls = own
+	}
+	for _, c := range calls {
+		if last == nil || c.Seq > last.Seq || c.Seq == last.Seq && (last.Outcome == nil || c.Outcome.GetId() != 0) {
+			last = c
+		}
+	}
+	return last
+}
+
+// turnedAway returns why a node has refused such a run since the last launch, if one has.
+func (e evidence) turnedAway(match func(run string) bool) string {
+	before := facts.ByName(e.before)
+	for name, n := range facts.ByName(e.now) {
+		if n.Misfit != nil && match(n.Misfit.Run) && n.Misfit.Run != before[name].GetMisfit().GetRun() {
+			return n.Misfit.Reason
+		}
+	}
+	return ""
+}

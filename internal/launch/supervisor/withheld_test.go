@@ -1,0 +1,85 @@
+package supervisor
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Every scenario that a world plays to its end is played again, once for each status that mattered, with that status
+// missed and then given. A status that could not be read must change nothing of what becomes of the job.
+
+// frame is one observation, with the settings that a test may have changed before it.
+type frame struct {
+	Observation
+	config   Config
+	shape    Shape
+	eventful bool
+}
+
+func decideOnTape(w *world, o Observation) Decision {
+	f, before := frame{Observation: o, config: w.Config, shape: w.layout.Shape}, w.phase
+	d := w.Decide(o)
+	f.eventful = o.Status != nil && (w.phase != before || len(d.Events)+len(d.Commands) > 0 || d.Result != nil || o.Exit != nil)
+	if w.tape = append(w.tape, f); d.Result != nil {
+		withholdEach(w, fate(d.Result))
+	}
+	return d
+}
+
+func fate(r *Result) string {
+	if r == nil {
+		return "no end"
+	}
+	return fmt.Sprintf("status %d after %d launches, requeue %t, elsewhere %t", r.Outcome, r.Launches, r.Requeue, r.Elsewhere)
+}
+
+// withholdEach returns how many statuses it has withheld. A test that sets a supervisor's inner state cannot be played again.
+func withholdEach(w *world, want string) (withheld int) {
+	if replay(w.tape, -1) != want {
+		return 0
+	}
+	for i, f := range w.tape {
+		if f.eventful {
+			withheld++
+			require.Equal(w.t, want, replay(w.tape, i), "with status %d of %d withheld, at %v: %q", i, len(w.tape), f.Now.Sub(start), w.log)
+		}
+	}
+	return withheld
+}
+
+func replay(tape []frame, withheld int) string {
+	s := newSupervisor(tape[0].config, tape[0].shape, runPrefix+"a", start)
+	for i, f := range tape {
+		s.Config, s.layout.Shape = f.config, f.shape
+		o := f.Observation
+		if i == withheld {
+			missed := o
+			missed.Status, o.Exit, o.RolledBack, o.Probed, o.HandedOver = nil, nil, nil, nil, nil
+			if d := s.Decide(missed); d.Result != nil {
+				return fate(d.Result)
+			}
+		}
+		if d := s.Decide(o); d.Result != nil {
+			return fate(d.Result)
+		}
+	}
+	return fate(nil)
+}
+
+func TestScenariosArePlayedAgainWithEachStatusWithheld(t *testing.T) {
+	w := newWorld(t, 3, Config{Spares: 1})
+	w.save(1)
+	w.crash()
+	w.down(0)
+	w.pass(time.Second)
+	w.sent = append(w.sent, syscall.SIGUSR1)
+	w.save(2)
+	w.step(&Exit{})
+	w.pass(time.Minute)
+	w.wantEnd(Stopped, "got a signal")
+	require.GreaterOrEqual(t, withholdEach(w, fate(w.outcome)), 6)
+}

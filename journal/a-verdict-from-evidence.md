@@ -1,0 +1,42 @@
+# A verdict from evidence
+
+## Problem
+
+[Status 0 already needed word of the last checkpoint](judging-the-end-of-a-job.md). Models still got it at step 3 of 9 in three ways: after a failed restore, after a crash
+that a later step of the script hid, and from a relaunch that never opened Kedge. The leader shows only its last run, and no run at all looked like no fault.
+
+## The rule
+
+Each agent numbers the runs that it has had, and keeps the last few that failed, in `Endings`. The supervisor compares the number with the one at the launch, so it needs no run's name,
+which in a Slurm script it does not choose. The leader's events were the other source. They end with their epoch, and a short run can come and go between two looks.
+
+A failed restore is forgiven if the rank goes on to restore or to take a checkpoint, or if its program opens again, as SCR's and VeloC's do to try an older one.
+A rank that leaves without `kedge_close` is not. A script that hides such a crash and then saves more may have done one round too few, and Kedge cannot tell.
+
+A launch with no run finishes a job only if the last run came to its own end. That lets a script skip a model that is done. The notice carries this from one `kedge run` to the next.
+
+A last save that is still open when the drain must start is judged again after the drain. So is the requeue, which a halt during the drain calls off.
+
+## Withholding each status
+
+Every scenario that the supervisor's tests play to an end is now played again, once for each status that mattered, with that status missed and then given.
+The exit status, the number of launches and the requeue must not change. On 0.5.0's supervisor, 15 tests failed. Besides [a known bug](bugs/stop-unheard-by-files-script.md), they had these causes:
+
+| The missed status came | What followed |
+|---|---|
+| With a failed exit | The job was relaunched at once, even for a `--no-retry` status, and the crash was not counted. An heir that could not begin did not give the job back. |
+| As the wait for the job's end ran out | 70 in place of 75, or a requeue of an allocation that had saved nothing. |
+| As the wait for nodes ran out | A requeue that was not due. |
+| With the leader's refusal of a hand-over | The refusal was forgotten, and nobody ran the job. |
+
+Each now waits until the leader has been silent for 5 s, and an exit status that is final waits for `--node-wait`. The refusal is kept until a status comes.
+
+## What is not in the store log
+
+That a job has finished, or has left a checkpoint on its disks, is still in the notice. The store log is the leader's, and an entry for `kedge run` would have needed a new command and format.
+The faults were in how the notice was used, so those were mended: a start waits until it can be read, the last one is tried again, and a job is left on the disks only once the store has word of that.
+A halt is in the replicated log, and so outlasts a leader. One between two runs of a script does not outlast the loss of most voters before `kedge run` has looked.
+
+## Cost
+
+By reasoning: a few bytes in each node's report, and up to 5 s at the end of a job whose leader is silent. A script whose model was stopped just as it finished must open Kedge once more to get 0.
