@@ -23,5 +23,5 @@ A copy is then not noticed.
 **A `checkpoints/` that is a mount of its own.** One mark within it would make a purge of that mark look like an unmount, and stop the nodes from mending any store. So only a store that is seen to have such a mount gets marks,
 one on each side, and a missing inner one counts only while nothing is mounted there. A copy has both.
 
-**Not built.** A handle that checks the identity before every write. The leader checks its log before each of its jobs, and now before the credentials. A node's bundle is still written unchecked. In another job's store it has
+**Not built.** A handle that checks the identity before every write. The leader checks its log before each of its jobs, and now before the credentials. `kedge run` posts a notice only to a log that has had its leader's epoch. A node's bundle is still written unchecked. In another job's store it has
 no manifest, and the leader's own look keeps it from counting.

@@ -28,7 +28,11 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 			ranks = append(ranks, rank)
 		}
 	}
-	if err := vfs.MakeDir(dir, 0o700); err != nil {
+	dir, err := vfs.Abs(dir)
+	if err == nil {
+		err = vfs.MakeDir(dir, 0o700)
+	}
+	if err != nil {
 		return summary, errcode.New(errcode.Invalid, "%w; name a new or empty directory", err)
 	}
 	// Making it is exclusive, so two exports cannot share dir.

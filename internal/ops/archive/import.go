@@ -19,6 +19,7 @@ import (
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/ops/notice"
@@ -201,7 +202,9 @@ func (o ImportOptions) input() (in input, err error) {
 	case o.Dir != "" && (patterns > 0 || o.Ranks != 0):
 		return in, errcode.New(errcode.Invalid, "give either the directory of an export, or --region, --file and --ranks; quote a pattern so that it stays one word")
 	case o.Dir != "":
-		in.Summary, err = readSummary(o.Dir)
+		if o.Dir, err = vfs.Abs(o.Dir); err == nil {
+			in.Summary, err = readSummary(o.Dir)
+		}
 		if err == nil && !o.Edited {
 			err = checkSummary(o.Dir, in.Summary)
 		}

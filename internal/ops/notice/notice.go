@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/format/ledger"
@@ -45,6 +46,9 @@ func PostWith(ctx context.Context, st store.Store, last *pb.Status, n *pb.Notice
 	entry, err := ledger.Read(ctx, st)
 	if err != nil {
 		return err
+	}
+	if nonce := last.GetEpochNonce(); nonce != 0 && !slices.ContainsFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == nonce }) {
+		return errors.New("the store is no longer the one of this job's leader")
 	}
 	n.UnixMs, n.Run, n.Id = time.Now().UnixMilli(), max(entry.Run, last.GetRun().GetNumber()), max(entry.Floor, entry.ResetAt)
 	for _, k := range last.GetCheckpoints() {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -36,8 +37,11 @@ func (k keyFile) open() (dir store.Store, name string, err error) {
 	if !store.IsPath(k.path) {
 		return nil, "", errcode.New(errcode.Invalid, "the cluster's key needs a private file outside the bucket: set %s, or HOME", store.KeyFileEnv)
 	}
-	dir, err = store.Open(filepath.Dir(k.path))
-	return dir, filepath.Base(k.path), err
+	path, err := vfs.Abs(k.path)
+	if err == nil {
+		dir, err = store.Open(filepath.Dir(path))
+	}
+	return dir, filepath.Base(path), err
 }
 
 func (k keyFile) read(ctx context.Context) (cert tls.Certificate, err error) {
