@@ -27,7 +27,7 @@ Only the chosen ones were built.
 ## Limits
 
 Two ranks that load the same cells count them twice, and can so hide cells that nobody took. The pin for a late block therefore stays.
-A record of 0.5.0 or earlier does not say how many cells an array with land has. Such an array never counts as wholly loaded, so each of its blocks must be loaded before the first save.
+A record of 0.5.0 or earlier does not say how many cells an array with land has. At first such an array never counted as wholly loaded, and [a tester showed](bugs/old-land-bars-new-tile.md) that this stopped a right program. The cells of its boxes now stand in. They are too many only if a bundle had over 32 boxes.
 
 ## Cost
 

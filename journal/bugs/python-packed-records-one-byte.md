@@ -6,7 +6,7 @@ Script: `test/privileged/bindings/python-packed-records-one-byte.sh`. A model fo
 
 **Cause.** Format "B" with one dimension is taken for plain bytes without a look at `itemsize`: client/python/kedge/_types.py:22.
 
-**Fix.** A buffer with the format `B` and larger items is an array of opaque records, with any number of dimensions. A checkpoint that an earlier release made of one is refused at the load, since it has too few bytes.
+**Fix.** A buffer with the format `B` and larger items is no longer taken for plain bytes. A checkpoint that an earlier release made of one is refused at the load, since it has too few bytes.
 
 **Test.** The script, which failed before the fix.
 

@@ -97,6 +97,9 @@ def to_fill(target: Any) -> Memory:
         if target.flags.writeable:
             return of_array(target)
     elif _is_writable_buffer(target):
+        view = memoryview(target)
+        if view.format.startswith("T") and is_array(view.obj) and hides_fields(view.obj):
+            raise UnfitError("is a view of some fields, and a load would overwrite the others: give the NumPy array")
         return of_buffer(target)
     raise UnfitError(f"cannot be loaded into a read-only {type(target).__name__}: take a new value from saved[name]")
 
@@ -108,10 +111,12 @@ def fields_of(array: Any) -> list[Any]:
 
 def hides_fields(array: Any) -> bool:
     """Whether the gaps in an array's records may hold other values, as those of cells[["temp", "salt"]] do."""
-    if not array.dtype.names or array.base is None:
+    owner = array
+    while hasattr(owner.base, "dtype"):
+        owner = owner.base
+    if not array.dtype.names or (owner.base is None and owner.dtype.fields == array.dtype.fields):
         return False
-    owns_records = type(array.base) is type(array) and array.base.base is None and array.base.dtype == array.dtype
-    return not owns_records and bool(sum(field.nbytes for field in fields_of(array)) != array.nbytes)
+    return bool(sum(field.nbytes for field in fields_of(array)) != array.nbytes)
 
 
 def watch(memory: Memory, caller: FrameType, react: Callable[[], object]) -> object:

@@ -19,9 +19,7 @@ _MOST_DETAIL_BYTES = 1000  # a note has 1,023 at most
 def name_of_buffer(view: memoryview) -> str:
     """The element's type as NumPy names it, or "" for plain bytes."""
     code = view.format.lstrip("@=<>!")
-    if code == "B" and view.itemsize != 1:  # as ctypes describes unions and packed structures
-        return f"=V{view.itemsize}"
-    if code in ("B", "c") and view.ndim == 1:
+    if code in ("B", "c") and view.ndim == view.itemsize == 1:  # ctypes calls unions and packed structures B too
         return ""
     letter = next((letter for letter, codes in _LETTERS.items() if code in tuple(codes)), "V")
     return {"<": "<", ">": ">", "!": ">"}.get(view.format[0], "=") + f"{letter}{view.itemsize}"

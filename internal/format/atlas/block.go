@@ -232,8 +232,11 @@ func (b *Block) widestHalo() (width int64) {
 // but a region that is the same on every rank is passed on as it is. Integers with no unit can take dates of any.
 func alike(a, b *pb.Array) bool {
 	return a.Same == b.Same && a.Type == b.Type && slices.Equal(a.Shape, b.Shape) && (!a.Same || a.Fortran == b.Fortran) &&
-		(unit(a) == unit(b) || unit(a) == "" || unit(b) == "")
+		(unit(a) == unit(b) || !hasScale(a) || !hasScale(b))
 }
+
+// hasScale is false for integers, and for dates with no unit, as NumPy makes of an empty list.
+func hasScale(a *pb.Array) bool { return strings.Contains(unit(a), "[") }
 
 // unit returns NumPy's type of an array of dates or durations, which is stored as integers, and "" for any other.
 func unit(a *pb.Array) string {

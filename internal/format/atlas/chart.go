@@ -57,12 +57,15 @@ func (c *chart) add(array *pb.Array, part owned) (*charted, error) {
 	case known == nil:
 		known = &charted{Array: proto.CloneOf(array), first: part.owner}
 		c.arrays[array.Name] = known
-	case !alike(known.Array, array) || unit(known.Array) != unit(array):
+	case !alike(known.Array, array) || (unit(known.Array) == "") != (unit(array) == ""):
 		return nil, errcode.New(errcode.Invalid, "%s describes %q as %s, but %s as %s; describe it alike everywhere",
 			c.name(known.first), array.Name, spell(known.Array), c.name(part.owner), spell(array))
 	case known.Sum != array.Sum:
 		return nil, errcode.New(errcode.Invalid, "%q is declared the same on every rank, but %s and %s hold different bytes; make them equal, padding included, or describe it as blocks",
 			array.Name, c.name(known.first), c.name(part.owner))
+	}
+	if hasScale(array) {
+		known.Value = array.Value
 	}
 	known.Fortran, known.Halo = known.Fortran || array.Fortran, max(known.Halo, array.Halo)
 	known.parts, known.key = append(known.parts, part), binary.AppendUvarint(known.key, uint64(part.owner))

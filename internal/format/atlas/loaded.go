@@ -18,20 +18,26 @@ func Shared(a *pb.Atlas) []*pb.Array {
 // Unloaded names the shared arrays of which a run is not known to have all that was saved, given how many cells of each it loaded.
 func Unloaded(a *pb.Atlas, loaded map[string]int64) (names []string) {
 	for _, array := range Shared(a) {
-		if cells, named := loaded[array.Name]; !named || !isAll(array, cells) {
+		if cells, named := loaded[array.Name]; !named || cells < savedCells(a, array) {
 			names = append(names, array.Name)
 		}
 	}
 	return names
 }
 
-func isAll(array *pb.Array, cells int64) bool {
+func savedCells(a *pb.Atlas, array *pb.Array) (cells int64) {
 	switch {
 	case array.Same:
-		return true
-	case array.Uncovered:
-		return array.Cells > 0 && cells >= array.Cells
+		return 0
+	case !array.Uncovered:
+		whole := Whole(array.Shape)
+		return whole.Cells()
+	case array.Cells > 0:
+		return array.Cells
 	}
-	whole := Whole(array.Shape)
-	return cells >= whole.Cells()
+	// Release 0.5.0 kept no count. Its boxes have more cells than were saved only where a bundle had too many to list.
+	for _, box := range unpack(a.Tilings[array.Tiling]) {
+		cells += box.Cells()
+	}
+	return cells
 }
