@@ -95,7 +95,8 @@ static int open_call(kedge_t *k, struct attempt *a, int failure, const void *fra
     a->started += kdg_now() - waiting;
   }
   kdg_audit_call(k, a->step);
-  a->flags |= kdg_rehearse(k);
+  a->flags |= kdg_rehearse(k, kdg_flush_other_units);
+  if ((k->progress->feigns = kdg_must_feign(k) && !failure)) failure = KEDGE_SKIPPED, a->flags &= ~(unsigned)KEDGE_PIN, strcpy(why, "a rehearsal ends the run here");
   if (a->flags & KEDGE_PIN) a->flags |= KEDGE_REQUIRED;
   kdg_begin_pause(k);
   int code = start_call(k, a);
@@ -123,6 +124,7 @@ static int close_call(kedge_t *k, struct attempt *a, int code) {
   kdg_close(&a->buffer_fd);
   kdg_free_items(&a->files);
   kdg_end_pause(k, a);
+  if (k->progress->feigns && code == KEDGE_SKIPPED) return KEDGE_OK;
   if (code || !a->unrecorded) return code;
   return kdg_fail(k, KEDGE_UNRECORDED, "the pin of step %lld was taken, but the store is away; it drains once the store is back, and if this allocation "
                   "ends first, one on other nodes has no word of it; see `kedge status`", (long long)a->step);
@@ -171,5 +173,6 @@ int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
   if (code) return code;
   if (level != KEDGE_SAVED && level != KEDGE_DURABLE) return kdg_fail(k, KEDGE_EINVAL, "level %d is unknown; use KEDGE_SAVED or KEDGE_DURABLE", level);
   if (!kdg_tally(k).calls) return kdg_fail(k, KEDGE_NONE, "this rank has made no checkpoint call yet");
+  kdg_end_feint(k);
   return kdg_wait_for_call(k, level, timeout_s, info);
 }

@@ -102,6 +102,7 @@ int kedge_close(kedge_t *k) {
   if (!k) return KEDGE_OK;
   int code = KEDGE_OK;
   if (!k->forked) {
+    kdg_end_feint(k);
     int unfinished = kdg_end_loop(k);
     /* A run that was refused for not having restored leaves the outputs' names alone. */
     if (!k->broken && k->progress->started && !kdg_tally(k).unsafe) kdg_claim_outputs_at_last(k);

@@ -8,6 +8,7 @@
 
 /* How far the run has got with its probes and restores. */
 struct progress {
+  bool feigns; /* see kdg_must_feign */
   uint64_t saved_after; /* how many calls had been made at the latest probe */
   uint64_t told_sizes; /* their hash, or 0: the probed checkpoint has answered since the last call, though a probe might have replaced it */
   bool started; /* it has restored, learnt that there is nothing to restore, or checkpointed */

@@ -3,15 +3,35 @@
 
 bool kdg_rehearsing(const kedge_t *k) { return k->rehearsed && k->session->calls <= k->rehearsed; }
 
-/* Begins a checkpoint call, and returns flags to add to it. */
-unsigned kdg_rehearse(kedge_t *k) {
-  if (!kdg_rehearsing(k)) return 0;
-  if (k->session->calls < k->rehearsed) return KEDGE_REQUIRED | KEDGE_PIN;
+static bool ends_by(const char *way) {
+  const char *asked = kdg_env("KEDGE_REHEARSAL_END");
+  return asked && !strcmp(asked, way);
+}
+
+/* The rehearsal sees the file, and ends the job. Where it compares the outputs' lengths, it first waits for each rank's line. */
+static void await_end(const kedge_t *k, void flush(void)) {
   const char *cue = kdg_env("KEDGE_REHEARSAL_CUE");
-  if (!cue) return 0;
-  /* A whole interval's work is unsaved now. The rehearsal sees the file, and ends the job. */
-  int fd = open(cue, O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
-  if (fd < 0) return 0;
+  int fd = cue ? open(cue, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600) : -1;
+  if (fd < 0) return;
+  if (flush && ends_by("flush")) flush(), fflush(NULL), dprintf(fd, "%d\n", k->size);
   close(fd);
   for (;;) pause();
+}
+
+/* Whether the call that is about to begin must return as usual and never be saved, as when the node dies just after it. */
+bool kdg_must_feign(const kedge_t *k) { return k->rehearsed && k->session->calls == k->rehearsed && ends_by("feint"); }
+bool kdg_has_feigned(const kedge_t *k) { return k->rehearsed && k->session->calls > k->rehearsed && ends_by("feint"); }
+
+/* Comes before anything that would tell the program of that. */
+void kdg_end_feint(const kedge_t *k) {
+  if (kdg_has_feigned(k)) await_end(k, NULL);
+}
+
+/* Begins a checkpoint call, and returns flags to add to it. flush is for the buffers of other languages than C. */
+unsigned kdg_rehearse(kedge_t *k, void flush(void)) {
+  kdg_end_feint(k);
+  if (!kdg_rehearsing(k) || kdg_must_feign(k)) return 0;
+  if (k->session->calls < k->rehearsed) return KEDGE_REQUIRED | KEDGE_PIN;
+  await_end(k, flush); /* a whole interval's work is unsaved now */
+  return 0;
 }

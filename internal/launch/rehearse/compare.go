@@ -21,6 +21,7 @@ type comparison struct {
 	differences          []difference
 	others               int      // equal files that nobody has named
 	due                  []string // outputs that the take must have got to
+	unequal              []string // files that agree as far as they go, but have other lengths in takes that stopped at the same call
 	short, unreached     []string // outputs of which a stopped take has less, or nothing
 }
 
@@ -87,7 +88,7 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 	}
 	named := slices.Concat(r.Compare, globs(r.Watch.OutputFiles()), unbroken.protected)
 	for _, path := range unbroken.written {
-		if r.leftOut(path) {
+		if r.leftOut(path, unbroken) {
 			continue
 		}
 		how, extent, err := compareFiles(filepath.Join(unbroken.dir, path), filepath.Join(other.dir, path), stopped)
@@ -95,6 +96,9 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 		// A program may remove its older restart files.
 		if extent == absent && due && (!stopped || !r.names.InSet(path)) {
 			how = "is missing"
+		}
+		if how == "" && unbroken.flushed && other.flushed && unbroken.end() == other.end() && unbroken.size(path) != other.size(path) {
+			c.unequal = append(c.unequal, path)
 		}
 		switch {
 		case err != nil:
@@ -116,7 +120,7 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 		}
 	}
 	for _, path := range other.written {
-		if !stopped && (matches(named, path) || !r.names.InSet(path)) && !r.leftOut(path) && !slices.Contains(unbroken.written, path) {
+		if !stopped && (matches(named, path) || !r.names.InSet(path)) && !r.leftOut(path, other) && !slices.Contains(unbroken.written, path) {
 			c.differences = append(c.differences, difference{what: output(path), how: "is extra"})
 		}
 	}
@@ -124,12 +128,18 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 	return c, nil
 }
 
-// leftOut reports whether a file is not compared by its path.
-func (r *rehearsal) leftOut(path string) bool {
-	return matches(r.Ignore, path) || kedgesOwn.MatchString(path)
+func (r *rehearsal) ignores(path string) bool { return matches(r.Ignore, path) }
+
+// leftOut reports whether a file is not compared by its path. Kedge makes cuts only of the outputs that it looks after.
+func (r *rehearsal) leftOut(path string, t *take) bool {
+	whole := cutEnding.ReplaceAllString(path, "")
+	return r.ignores(path) || kedgesOwn.MatchString(path) || whole != path && (slices.Contains(t.protected, whole) || matches(globs(r.Watch.OutputFiles()), whole))
 }
 
-var kedgesOwn = regexp.MustCompile(`\.cut-\d+$|\.kedge[-/]|kedge-aside-|(^|/)\.nfs[0-9a-f]+$`)
+var (
+	cutEnding = regexp.MustCompile(`\.cut-\d+$`)
+	kedgesOwn = regexp.MustCompile(`\.kedge[-/]|kedge-aside-|(^|/)\.nfs[0-9a-f]+$`)
+)
 
 func (k checkpoint) against(twin checkpoint) (differences []difference) {
 	theirs := map[string]item{}

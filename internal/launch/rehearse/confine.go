@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // writes are Landlock's rights to change files. Version 3 is the first that has them all.
@@ -52,12 +53,14 @@ func restrict(dir, temporary, command string, first func(writable []string) erro
 	if !strings.HasPrefix(os.Getenv("TMPDIR"), temporary+"/") {
 		err = errors.Join(err, os.Setenv("TMPDIR", temporary))
 	}
-	if err = errors.Join(err, CanConfine(), os.MkdirAll(os.Getenv("TMPDIR"), 0o700)); err != nil {
+	if err = errors.Join(err, CanConfine(), vfs.MakeOwnDir(temporary, vfs.Shared)); err != nil {
+		return "", err
+	} else if err := os.MkdirAll(os.Getenv("TMPDIR"), 0o700); err != nil {
 		return "", err
 	}
 	// The rules bind one thread, which is then the one that starts the program.
 	runtime.LockOSThread()
-	writable := slices.DeleteFunc([]string{dir, temporary, "/dev", "/proc", os.Getenv("PMIX_SERVER_TMPDIR")}, func(p string) bool { return p == "" })
+	writable := slices.DeleteFunc([]string{"/dev", dir, temporary, "/proc", os.Getenv("PMIX_SERVER_TMPDIR")}, func(p string) bool { return p == "" })
 	if err := first(writable); err != nil {
 		return "", err
 	}

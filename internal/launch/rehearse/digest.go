@@ -35,6 +35,7 @@ var velocToken = regexp.MustCompile(`^([^:]+:veloc1@\d+/\d+)/[0-9a-f]+/\d+$`)
 type checkpoint struct {
 	at      string // names the same moment of the job in every run; empty if nothing does
 	label   string // of a watched set
+	step    int64
 	items   []item
 	taken   time.Time
 	lengths map[string]int64 // of the appended outputs
@@ -132,6 +133,7 @@ func (r *rehearsal) read(ctx context.Context, location string, t *take) error {
 		if c.at == "" && len(c.items) > 0 && slices.ContainsFunc(before, func(b checkpoint) bool { return slices.Equal(b.items, c.items) }) {
 			return found(BadRestart, "the job was given its set %d, but wrote an earlier one again. Have it read its restart files", t.from)
 		}
+		t.ranks = k.Ranks
 		t.checkpoints, t.portable = append(t.checkpoints, c), k.Portable() || len(r.Watch.Restart) > 0
 	}
 	return nil
@@ -139,7 +141,7 @@ func (r *rehearsal) read(ctx context.Context, location string, t *take) error {
 
 // describe returns all of a checkpoint but its items. A watched set is as old as its files, and is saved later.
 func (r *rehearsal) describe(ctx context.Context, k *reader.Checkpoint, t *take, last bool) (checkpoint, error) {
-	c := checkpoint{taken: k.Taken, lengths: map[string]int64{}}
+	c := checkpoint{step: k.Step, taken: k.Taken, lengths: map[string]int64{}}
 	var written int64
 	for rank := 0; rank < k.Ranks && len(r.Watch.Restart) > 0; rank++ {
 		var record watcherRecord

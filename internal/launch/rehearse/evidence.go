@@ -17,6 +17,7 @@ type resume struct {
 	taken    time.Time            // when that checkpoint was
 	kept     int                  // the first leg's checkpoints
 	logged   int                  // lines before the second leg
+	ranks    int                  // of its last checkpoint
 	notFirst bool                 // there was one before it
 	readSet  bool                 // a watcher saw the program read a restored file
 	cutTo    map[string]int64     // the lengths that the restore gave the protected outputs
@@ -32,8 +33,15 @@ func (t *take) wroteItself(path string) bool {
 // added is wroteItself, except for an output that only the restore has changed.
 func (t *take) added(path string) bool {
 	length, cut := t.cutTo[path]
-	info, err := os.Stat(filepath.Join(t.dir, path))
-	return t.wroteItself(path) && err == nil && (!cut || info.Size() > length)
+	return t.wroteItself(path) && (!cut || t.size(path) > length)
+}
+
+// size returns that of one of the take's files, or 0 if it has none.
+func (t *take) size(path string) int64 {
+	if info, err := os.Stat(filepath.Join(t.dir, path)); err == nil {
+		return info.Size()
+	}
+	return 0
 }
 
 var numbers = regexp.MustCompile(`[0-9]+`)
@@ -77,6 +85,14 @@ func (r *rehearsal) lacking(c comparison, resumed *take) string {
 		if slices.ContainsFunc(c.unreached, named) && !slices.ContainsFunc(c.outputs, named) {
 			return fmt.Sprintf("the resumed job was stopped before it wrote any of %q. Rehearse more checkpoints", pattern)
 		}
+	}
+	if len(c.unequal) > 0 {
+		return fmt.Sprintf("both runs stopped at the same call, but with other lengths of %s. A buffer that Kedge cannot flush, such as Python's, may be the cause, "+
+			"so rehearse without --checkpoints", some(c.unequal))
+	}
+	// A watched job's checkpoints have a rank for each watcher.
+	if r.ResumeRanks != 0 && len(r.Watch.Restart) == 0 && resumed.ranks != r.ResumeRanks {
+		return fmt.Sprintf("the resumed job saved on %d ranks, and not on %d. Leave the number of ranks out of its script, and give --ranks", resumed.ranks, r.ResumeRanks)
 	}
 	if len(c.checkpoints) == 0 && !slices.ContainsFunc(c.outputs, resumed.added) {
 		return "no later checkpoint can be compared, as when a job checkpoints by the clock, or SCR writes only to its own paths. Name the results with --compare"

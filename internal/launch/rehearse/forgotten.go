@@ -179,7 +179,7 @@ func (q *inquiry) run(ctx context.Context, putBack []audit.Suspect) (o audit.Out
 	})
 	written, err := q.written(q.work)
 	for path := range written {
-		if err == nil && !q.leftOut(path) && !slices.Contains(q.noisy, output(path)) {
+		if err == nil && !q.leftOut(path, q.unbroken) && !slices.Contains(q.noisy, output(path)) {
 			o.Results[audit.Result{Name: path, File: true}], err = sumFile(filepath.Join(q.work, path))
 		}
 	}

@@ -53,6 +53,12 @@ func readOnlyBut(writable []string) error {
 		if err := unix.MoveMount(copies[i], "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS); err != nil {
 			return fmt.Errorf("mount %s: %w", path, err)
 		}
+		// Slurm's tasks are confined one by one, and must share their memory.
+		if path == "/dev" && os.Getenv("SLURM_JOB_ID") == "" {
+			if err := ownSharedMemory(); err != nil {
+				return fmt.Errorf("give the run a %s of its own: %w", sharedMemory, err)
+			}
+		}
 	}
 	// The job gets none of the capabilities that unshare has passed on.
 	if err := unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0); err != nil {

@@ -29,7 +29,7 @@ const (
 	// usualKept is how many of its first checkpoints a job that runs to its end keeps.
 	usualKept = 10
 	maxKept   = 1000
-	// lateKill is the checkpoint that a job resumes from, if it has enough. No cycle of 2, 3, 4 or 6 intervals ends there.
+	// lateKill is the checkpoint that a job first resumes from, if it has enough.
 	lateKill = 5
 )
 
@@ -161,6 +161,9 @@ func (r *rehearsal) complete() (err error) {
 // judge always ends with an error, which is a finding if the rehearsal came to one.
 func (r *rehearsal) judge(ctx context.Context) error {
 	whole := leg{kept: cmp.Or(r.Checkpoints, usualKept), held: r.Checkpoints > 0}
+	if whole.held && len(r.Watch.Restart) == 0 {
+		whole.end = flush
+	}
 	unbroken, err := r.take(ctx, "unbroken", whole)
 	if err != nil {
 		return err
@@ -168,35 +171,67 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	if err := r.usable(unbroken); err != nil {
 		return err
 	}
-	killed := leg{kept: min((len(unbroken.checkpoints)+1)/2, lateKill), held: true}
-	r.unbroken, r.rest = unbroken, leg{kept: whole.kept - killed.kept, held: whole.held, ranks: r.ResumeRanks}
-	resumed, err := r.take(ctx, "resumed", killed, r.rest)
+	r.unbroken = unbroken
+	kills := r.kills(unbroken)
+	c, resumed, err := r.try(ctx, "resumed", whole, kills[0])
 	if err != nil {
 		return err
 	}
-	c, err := r.compare(unbroken, resumed)
-	if err != nil {
-		return err
+	verdict := r.approve(c, unbroken, resumed)
+	if f, _ := errors.AsType[*finding](verdict); f.verdict == Exact && len(kills) > 1 {
+		if _, resumed, err = r.try(ctx, "resumed-2", whole, kills[1]); err != nil {
+			return err
+		}
+		r.Say(fmt.Sprintf("a resume from step %d agrees too", resumed.from))
 	}
-	if len(c.differences) == 0 {
-		return r.approve(c, unbroken, resumed)
-	}
+	return verdict
+}
 
+// kills returns the legs that end in a kill. They keep two checkpoints in a row, of which at most one can end a cycle, as of a five-day mean.
+func (r *rehearsal) kills(unbroken *take) []leg {
+	all := unbroken.checkpoints
+	first := leg{kept: min((len(all)+1)/2, lateKill), held: true}
+	second := leg{kept: first.kept - 1, held: true}
+	if len(r.Watch.Restart) == 0 {
+		second.end = feint
+	}
+	if second.kept == 0 || all[second.kept-1].step == 0 {
+		second.kept += 2
+	}
+	if second.kept >= len(all) {
+		return []leg{first}
+	}
+	return []leg{first, second}
+}
+
+// try resumes the job after a kill, and returns no error if it then agrees with the unbroken run.
+func (r *rehearsal) try(ctx context.Context, name string, whole, killed leg) (c comparison, resumed *take, err error) {
+	r.rest = leg{kept: whole.kept - killed.kept, held: whole.held, end: whole.end, ranks: r.ResumeRanks}
+	if resumed, err = r.take(ctx, name, killed, r.rest); err == nil {
+		c, err = r.compare(r.unbroken, resumed)
+	}
+	if err == nil && len(c.differences) > 0 {
+		err = r.blame(ctx, whole, resumed, &c)
+	}
+	return c, resumed, err
+}
+
+// blame finds the cause of a difference. It returns nil, and a new comparison, if it lay only in when the runs took their last checkpoints.
+func (r *rehearsal) blame(ctx context.Context, whole leg, resumed *take, c *comparison) (err error) {
+	unbroken := r.unbroken
 	r.Say(c.String() + "; another unbroken run will tell whether the restart is the cause")
-	if err := r.control(ctx, "again", whole, unbroken, &c, "two unbroken runs differ, so no restart can be judged",
+	if err := r.control(ctx, "again", whole, unbroken, c, "two unbroken runs differ, so no restart can be judged",
 		"Look for a seed, a sum in varying order, or memory that is read before it is set, which MALLOC_PERTURB_=255 may steady. "+
 			"Leave out only what may differ, such as a timer or a file with a date in it, with --ignore"); err != nil {
 		return err
 	}
 	if unbroken.endVaries {
-		if c, err = r.compare(unbroken, resumed); err != nil {
+		if *c, err = r.compare(unbroken, resumed); err != nil || len(c.differences) == 0 {
 			return err
-		} else if len(c.differences) == 0 {
-			return r.approve(c, unbroken, resumed)
 		}
 	}
 	if whole.ranks = r.ResumeRanks; whole.ranks != 0 {
-		if err := r.control(ctx, "other-ranks", whole, unbroken, &c, "unbroken runs on the two numbers of ranks differ",
+		if err := r.control(ctx, "other-ranks", whole, unbroken, c, "unbroken runs on the two numbers of ranks differ",
 			"A sum over the ranks is the usual cause. Rehearse without --resume-ranks"); err != nil {
 			return err
 		}

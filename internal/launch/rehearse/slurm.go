@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/standin"
@@ -36,7 +37,7 @@ func (r *rehearsal) inSlurm(name, bucket string, work func(venue) error) error {
 	}
 	v.kill = func(ctx context.Context) error { return onFirstNode(ctx, r.kedge, "rehearsal", "kill", socket) }
 	v.wipe = func(ctx context.Context) error {
-		return errors.Join(onFirstNode(ctx, "rm", "-rf", "--", v.temporary), os.MkdirAll(v.temporary, 0o700))
+		return errors.Join(onFirstNode(ctx, "rm", "-rf", "--", v.temporary), vfs.MakeOwnDir(v.temporary, vfs.Private))
 	}
 	if !r.Unconfined {
 		// Slurm's tasks are no children of srun, so each has to confine itself.
@@ -57,7 +58,7 @@ func (r *rehearsal) inSlurm(name, bucket string, work func(venue) error) error {
 			r.Command[0] = "srun"
 		}
 	}
-	if err := errors.Join(os.MkdirAll(v.temporary, 0o700), setup.InitAt(context.Background(), store)); err != nil {
+	if err := errors.Join(vfs.MakeOwnDir(v.temporary, vfs.Private), setup.InitAt(context.Background(), store)); err != nil {
 		return err
 	}
 	return errors.Join(work(v), os.RemoveAll(dir), os.RemoveAll(v.temporary))

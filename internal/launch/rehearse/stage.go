@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
@@ -41,6 +42,9 @@ func newStage(ctx context.Context, parent string, patterns []string) (s *stage, 
 	}
 	if err != nil {
 		return nil, err
+	}
+	if !utf8.ValidString(typed + s.real) {
+		return nil, errcode.New(errcode.Invalid, "the working directory's path %q is not UTF-8; rename it, or rehearse in another", s.real)
 	}
 	s.mentions = regexp.MustCompile(`(^|[^\w./-]|^-\w)(?:` + regexp.QuoteMeta(typed) + "|" + regexp.QuoteMeta(s.real) + `)($|[/:,;'"\s])`)
 	paths, err := survey(s.real)
@@ -149,6 +153,22 @@ func (s *stage) fresh(ctx context.Context) error {
 		return err
 	}
 	return copyAll(ctx, s.work, s.start, paths, func(_, target string) (string, error) { return target, nil })
+}
+
+// takeStrays removes what a run has made beside or above its working directory, and returns the paths from there.
+func (s *stage) takeStrays() (paths []string) {
+	for up := ".."; strings.HasPrefix(filepath.Join(s.work, up), s.dir+"/"); up += "/.." {
+		entries, _ := os.ReadDir(filepath.Join(s.work, up)) // the next run fails if it has gone
+		for _, e := range entries {
+			path := filepath.Join(up, e.Name())
+			target, _ := os.Readlink(filepath.Join(s.work, path))
+			if target != filepath.Join(s.real, path) && !strings.HasPrefix(s.work+"/", filepath.Join(s.work, path)+"/") {
+				paths = append(paths, path)
+				_ = os.RemoveAll(filepath.Join(s.work, path)) // it is found again if it stays
+			}
+		}
+	}
+	return paths
 }
 
 // tidy leaves only the runs' files and logs.

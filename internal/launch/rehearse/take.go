@@ -23,7 +23,11 @@ import (
 	"halyard.example/kedge/internal/ops/health"
 )
 
-const cueEvery = 20 * time.Millisecond
+const (
+	cueEvery = 20 * time.Millisecond
+	// flushPatience is how long the ranks that have stopped wait for another.
+	flushPatience = 30 * time.Second
+)
 
 // StoreEnv tells the commands in a rehearsal which store is theirs.
 const StoreEnv = "KEDGE_REHEARSAL_STORE"
@@ -35,6 +39,7 @@ type take struct {
 	dir, log    string
 	resumed     bool
 	stopped     bool // before the job's end
+	flushed     bool // all of its ranks were stopped at one call, with empty buffers
 	portable    bool
 	endVaries   bool         // another unbroken run had another last checkpoint, as with ones taken by the clock
 	checkpoints []checkpoint // after from
@@ -62,11 +67,18 @@ func (t *take) outran(other *take) bool {
 		slices.ContainsFunc(t.checkpoints, func(k checkpoint) bool { return k.at != "" && k.at == other.end() })
 }
 
+// The ways in which a held leg's ranks can come to their end. client/c/session/rehearsal.c has both.
+const (
+	feint = "feint" // the next call returns unsaved, and they stop at the one after it
+	flush = "flush" // they empty their buffers first, so that their files' lengths can be compared
+)
+
 // leg is one `kedge run` of a take.
 type leg struct {
-	kept  int  // of its first checkpoints
-	held  bool // it is ended at its next checkpoint call
-	ranks int  // 0: the job's own number
+	kept  int    // of its first checkpoints
+	held  bool   // it is ended at its next checkpoint call
+	end   string // with held: feint, flush, or "" for neither
+	ranks int    // 0: the job's own number
 	env   []string
 }
 
@@ -92,6 +104,9 @@ func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, 
 	if len(legs) > 1 {
 		extent = fmt.Sprintf("with a node killed just before checkpoint %d", legs[0].kept+1)
 	}
+	if legs[0].end == feint {
+		extent = fmt.Sprintf("with a node killed before checkpoint %d is saved", legs[0].kept+1)
+	}
 	r.Say(fmt.Sprintf("running the job %s; its log is %s", extent, t.log))
 	err = r.atVenue(ctx, name, func(v venue) error {
 		for i, l := range legs {
@@ -104,6 +119,9 @@ func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, 
 	if err = errors.Join(err, os.Rename(r.work, t.dir)); err == nil {
 		t.changed, err = r.written(t.dir)
 		t.written = slices.Sorted(maps.Keys(t.changed))
+	}
+	if strays := slices.DeleteFunc(r.takeStrays(), r.ignores); err == nil && len(strays) > 0 {
+		err = found(Unproven, "the job wrote %s, and only its working directory is compared. Rehearse it from a directory that holds all of its results", some(strays))
 	}
 	return t, err
 }
@@ -187,9 +205,10 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	if !kill {
 		v.kill = nil
 	}
-	if t.stopped, err = r.launch(ctx, cmd, t.log, func() bool { return exists(cue) }, v.kill); err != nil {
+	if t.stopped, err = r.launch(ctx, cmd, t.log, func() bool { return l.cued(cue) }, v.kill); err != nil {
 		return err
 	}
+	t.flushed = allFlushed(cue)
 	switch status := cmd.ProcessState.ExitCode(); {
 	case t.stopped && kill:
 		if err := v.wipe(ctx); err != nil {
@@ -218,6 +237,19 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	}
 	r.showTail(t.log, t.logged)
 	return fmt.Errorf("kedge run ended with %v; its log is %s", cmd.ProcessState, t.log)
+}
+
+// cued reports whether the leg is to be ended now.
+func (l leg) cued(cue string) bool {
+	info, err := os.Stat(cue)
+	return err == nil && (l.end != flush || allFlushed(cue) || time.Since(info.ModTime()) > flushPatience)
+}
+
+// allFlushed reports whether every rank has put its line in a cue. Each has the number of ranks.
+func allFlushed(cue string) bool {
+	text, _ := os.ReadFile(cue) // there may be none
+	sizes := strings.Fields(string(text))
+	return len(sizes) > 0 && sizes[0] == fmt.Sprint(len(sizes))
 }
 
 // awaitCue reports whether a rank came to wait for its end.
@@ -265,7 +297,7 @@ func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 	}
 	cmd.Env = slices.Concat(cmd.Env, v.env, l.env, []string{"PWD=" + r.work, StoreEnv + "=" + v.store, fmt.Sprint("KEDGE_REHEARSAL_CALLS=", l.kept)})
 	if l.held {
-		cmd.Env = append(cmd.Env, "KEDGE_REHEARSAL_CUE="+cue)
+		cmd.Env = append(cmd.Env, "KEDGE_REHEARSAL_CUE="+cue, "KEDGE_REHEARSAL_END="+l.end)
 	}
 	cmd.Dir, cmd.SysProcAttr = r.work, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd
