@@ -120,7 +120,9 @@ func (c *Client) Close() error {
 	for name := range c.pins {
 		c.unpin(name)
 	}
-	if code != C.KEDGE_OK {
+	if code == C.KEDGE_ESYSTEM {
+		return &Error{Code(code), "an output could not be put in place; check its file system, and run the job again"}
+	} else if code != C.KEDGE_OK {
 		return &Error{Code(code), "the last checkpoint was skipped; call Wait before Close to learn why"}
 	}
 	return nil

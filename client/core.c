@@ -45,6 +45,7 @@
 #include "c/outputs/feed.c"
 #include "c/outputs/fill.c"
 #include "c/outputs/finished.c"
+#include "c/outputs/flaws.c"
 #include "c/outputs/flush.c"
 #include "c/outputs/former.c"
 #include "c/outputs/given.c"

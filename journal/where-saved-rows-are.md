@@ -41,7 +41,7 @@ So the rank looks whether any loaded object names a file stream among its symbol
 Under LLVM's library every stream is in doubt, and needs `kedge_output_flushed`.
 
 gfortran's garbled file was first thought to be too long, and a check for equal lengths was built. It did not help. A trace showed that after `ENOSPC` the library drops its buffer and seeks past the gap, so the length was exactly right (38,893 bytes), with about 4,100 zeros inside.
-The clerk now looks for such a run in a formatted unit's new bytes. An unformatted unit may hold zeros, and `SEEK_HOLE` would take ZFS's compressed zeros for a gap, so that kind is not checked.
+The clerk now looks for such a run in a formatted unit's new bytes. [An unformatted unit](bugs/unformatted-brief-full-disk.md) may hold zeros, so there it looks for a hole.
 
 ## Finished outputs
 | Where their marks could lie | Why not |
@@ -52,6 +52,8 @@ The clerk now looks for such a run in a formatted unit's new bytes. An unformatt
 
 A finished file is the user's, to compress, move or edit. So a restore brings it back only if Kedge's list of cuts has changed since and the file lacks its rows, or if a later run has left it as a link.
 The mark is taken again at the next checkpoint call, since other ranks may have added to the file after this one left. Only the first MiB of a finished file's last rows is summed in full.
+
+The first version let each run look for itself whether a finished file was still there when it was named again. But a lost run may have begun a new file at that name, or archived the old one, and `output_finished_test.go` showed both going wrong. So the first run notes what it found in the list of cuts, and later ones do as it did.
 
 An output that only lost work has written is in no checkpoint, so no rank can know of it. `kedge run` has it on its roll, but cannot tell it from a finished one by that.
 So the stamp has the ID of a checkpoint that was saved before the output began. If the launch has restored that one or an older one, and has not named the output, its rows become a cut. Without `kedge run`, or without attributes, they stay.
@@ -65,11 +67,11 @@ A spare that followed its output's rights would miss a `chmod` between two runs,
 A run's directory is closed until its file has its rights, or another user could open the empty file and read on later.
 
 ## Cost
-These are reasoned, and were not measured.
+All but Python's are reasoned, and were not measured.
 
 - A file of `--output` is stored once more, and each restore copies it once more. `kedge run` reads the last launch's part twice at its end.
 - Each checkpoint writes and frees one block beside each output, and reads 1,536 bytes at a time through a formatted unit's new rows. Both are outside the pause.
-- Python searches its objects at each save, and no longer only at the first. That search [took 320 to 450 ms with ten million objects](outputs-former-files.md).
+- Python searches its objects at each save for a binary output, and no longer only at the first. With three million objects that took 0.18 to 0.20 s of CPU in three tries, on a busy machine. A text file whose buffer nothing else refers to cannot have gained a wrapper, and takes 0.1 ms.
 - A checkpoint grows by about 64 bytes and a path for each finished output, and a restore looks each one up.
 - An output with no stamp, or another store's, makes a restore wait while the store is down.
 - Each sure look at a name costs the server one more call.

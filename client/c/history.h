@@ -26,7 +26,9 @@ int kedge_saved_description(kedge_t *k, const char *name, const char **descripti
 /* For a binding that can flush its language's buffers, before each save and at both ends of a load. flush gets each output that the program has open, by its path,
  * its name and a descriptor. It returns how long the file should be, -1 if it does not know the file, or KEDGE_COMPRESSED_FILE. Within a save this does nothing. */
 enum { KEDGE_COMPRESSED_FILE = -2 };
-#define KEDGE_FORMATTED_FILE (INT64_C(1) << 62) /* is added to the length of a formatted Fortran unit */
+/* One of these is added to the length of a Fortran unit that is not of direct access. */
+#define KEDGE_FORMATTED_FILE (INT64_C(1) << 62)
+#define KEDGE_UNFORMATTED_FILE (INT64_C(1) << 61)
 void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd));
 /* For a library that restores before its program reads anything. What that has written so far to a file of --output comes before the restore.
  * Only the first call after a restore counts. */

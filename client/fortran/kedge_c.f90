@@ -240,16 +240,16 @@ contains
     type(c_ptr), value :: path, name
     integer(c_int), value :: fd
     integer :: unit, failure
-    character(16) :: form
+    character(16) :: form, access
     bytes = -1
     if (fd == 1) flush (output_unit, iostat=failure) ! the inquiry may find standard error
     inquire (file=from_c_pointer(path), number=unit, iostat=failure)
     if (failure /= 0 .or. unit == -1) inquire (file=from_c_pointer(name), number=unit, iostat=failure)
     if (failure /= 0 .or. unit == -1) return
     flush (unit, iostat=failure)
-    if (failure == 0) inquire (unit, size=bytes, form=form, iostat=failure)
+    if (failure == 0) inquire (unit, size=bytes, form=form, access=access, iostat=failure)
     bytes = merge(max(bytes, 0_c_int64_t), huge(bytes), failure == 0)
     if (failure /= 0) return
-    if (form == 'FORMATTED') bytes = ibset(bytes, 62) ! KEDGE_FORMATTED_FILE
+    if (access /= 'DIRECT') bytes = ibset(bytes, merge(62, 61, form == 'FORMATTED')) ! as in history.h
   end function
 end module

@@ -12,4 +12,4 @@ A model found it in 0.5.0, on the real programs.
 
 **Cost.** The new bytes are read once more, outside the pause. A formatted row may not hold 1,536 zero bytes in a run.
 
-**Elsewhere.** An unformatted unit may hold zeros, and is not checked.
+**Elsewhere.** [An unformatted unit](unformatted-brief-full-disk.md) had the same gap.

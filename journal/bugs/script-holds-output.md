@@ -1,9 +1,11 @@
-# script-holds-output
+# A line of a script that holds the output goes to a former file
 
-Script: `test/privileged/outputs/script-holds-output.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
+A model found it in 0.5.0, on the real programs.
 
 **How it showed.** A script's last line goes into `NAME.kedge-old`, with no word.
 
-**Cause,** by the finder's reading. takeover.c:81 checks only at the first start.
+**Cause.** Without `kedge run`, a script on another machine that holds the file looks just like a rank on a lost node.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Still open.** A read lease would show the holder in this script, which uses one kernel, but not on another machine, so it was not built. To refuse every restore without `kedge run` would stop all jobs that launch themselves. [Earlier looks](../outputs-former-files.md) list other ways. The line is kept, in `NAME.kedge-old`.
+
+**Test.** `test/privileged/outputs/script-holds-output.sh` is expected to fail.

@@ -1,9 +1,15 @@
-# second-writer-of-output
+# A child's rows for --output were lost
 
-Script: `test/privileged/outputs/second-writer-of-output.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
+A model found it in 0.5.0, on the real programs.
 
 **How it showed.** A `popen` child's rows from before the checkpoint are lost. Status 0.
 
-**Cause,** by the finder's reading. relay.c:126 needs a write.
+**Cause.** A second writer was heard only once it had written.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Each checkpoint looks whether a descendant of the rank has itself opened the file for writing, and refuses the job if so. See [rule 4](../where-saved-rows-are.md).
+
+**Test.** `test/privileged/outputs/second-writer-of-output.sh` failed before the fix.
+
+**Cost.** A rank that has children reads `/proc` at each checkpoint, outside the pause.
+
+**Elsewhere.** A child that opens the file only when it writes is still heard only then, and only for rank 0's file.

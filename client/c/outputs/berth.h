@@ -47,6 +47,9 @@ struct heard {
   bool other_row;   /* another has written to it, and was the last to close that descriptor */
 };
 
+/* A Fortran unit. One of direct access may skip records, and counts as none. */
+enum unit { NO_UNIT, FORMATTED_UNIT, UNFORMATTED_UNIT };
+
 struct stamp {
   uint64_t epoch;
   uint64_t store;       /* a hash of its identity, or 0 if that is not known */
@@ -96,7 +99,9 @@ struct berth {
   int closes; /* see closer.c; -1 unless the rank has yet to show that it writes a file of --output */
   int writers; /* see closer.c; -1 but for rank 0's file of --output, from its restore on */
   struct heard heard; /* by that, since the last survey */
-  bool open, formatted; /* at the latest flush, the program had a descriptor for it; and that was a formatted unit's */
+  bool open;        /* the program had a descriptor for it at the latest flush */
+  enum unit unit;   /* whose that was */
+  bool makes_holes; /* its file system has been seen to store zeros so */
   bool lost; /* its directory went after it had settled */
   bool left; /* the rank has left it while it was live */
   uint64_t dropped_in; /* the first checkpoint call that lacked it, until its spare is deleted; or 0 */

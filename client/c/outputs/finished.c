@@ -119,9 +119,10 @@ static bool is_disturbed(const struct berth *b, struct mark mark) {
   struct stat info;
   struct mark now = {0};
   const char *latest = lstat(b->aside, &info) ? b->place : b->aside;
+  if (kdg_listed_finding(b->name, mark) == FOUND_GONE) return false;
   if (kdg_linked_run(b, latest, run)) return true;
   int fd = -1;
-  bool cut = !kdg_open_output(latest, &fd, &info, why) && !kdg_mark_file(b->name, fd, 0, &now, why) && now.events && now.events != mark.events && !kdg_begins_with_mark(fd, mark);
+  bool cut = !kdg_open_output(latest, &fd, &info, why) && !kdg_mark_file(b->name, fd, 0, &now, why) && now.events && now.events != mark.events && !kdg_begins_with_mark(b->name, fd, mark);
   kdg_close(&fd);
   return cut;
 }

@@ -52,16 +52,16 @@ static void flush_by_binding(void *flushing, const char *real, int fd) {
   int64_t bytes = f->flush(real, o->berth->fed ? output->name : real, fd);
   o->compressed |= bytes == KEDGE_COMPRESSED_FILE;
   if (bytes >= 0) kdg_add(&f->k->outputs->survey->flushed, name_descriptor(fd, name));
-  o->formatted |= bytes > 0 && bytes & KEDGE_FORMATTED_FILE;
+  if (bytes > 0) o->unit = bytes & KEDGE_FORMATTED_FILE ? FORMATTED_UNIT : bytes & KEDGE_UNFORMATTED_FILE ? UNFORMATTED_UNIT : NO_UNIT;
   struct stat info;
-  if (bytes > 0 && !fstat(fd, &info) && info.st_size < (bytes & ~KEDGE_FORMATTED_FILE)) f->k->outputs->survey->unwritten = o->berth->name;
+  if (bytes > 0 && !fstat(fd, &info) && info.st_size < (bytes & ~(KEDGE_FORMATTED_FILE | KEDGE_UNFORMATTED_FILE))) f->k->outputs->survey->unwritten = o->berth->name;
 }
 
 void kdg_flush_by_binding(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd)) {
   if (!k->outputs->survey) return;
   struct flushing f = list_paths(k);
   f.flush = flush;
-  FOR_OUTPUTS(o, k) o->compressed = o->formatted = false;
+  FOR_OUTPUTS(o, k) o->compressed = false, o->unit = NO_UNIT;
   kdg_free_items(&k->outputs->survey->flushed);
   kdg_visit_descriptors(flush_by_binding, &f);
   kdg_free_items(&f.paths);
@@ -138,7 +138,7 @@ static void ask_listeners(kedge_t *k) {
 
 void kdg_flush_streams(kedge_t *k) {
   struct flushing f = list_paths(k);
-  FOR_OUTPUTS(o, k) o->hoarded = o->berth->open = false, o->berth->formatted = o->formatted;
+  FOR_OUTPUTS(o, k) o->hoarded = o->berth->open = false, o->berth->unit = o->unit;
   while (!flush_free_streams(&f)) usleep(50);
   ask_listeners(k);
   kdg_visit_descriptors(judge_descriptor, &f);

@@ -8,6 +8,8 @@
 
 #include <dirent.h>
 #include <inttypes.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #define LAUNCHED "launch-"
 
@@ -41,12 +43,21 @@ int kdg_keep_former(const struct berth *b, const char *path, char *text) {
                  "and the right to write to the file", b->name, kdg_strerror(errno));
 }
 
-/* A hole moves no byte that is appended meanwhile. A file with a second name is still the output, or a cut, or the user's. */
+/* A lease shows that, but not of another machine. If it is broken meanwhile, its signal is one that is ignored by default. */
+static bool is_open_only_here(int fd) {
+  struct statfs system;
+  if (fstatfs(fd, &system)) return false;
+  uint32_t type = (uint32_t)system.f_type;
+  bool local = type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC || type == TMPFS_MAGIC || type == OVERLAYFS_SUPER_MAGIC;
+  return local && !fcntl(fd, F_SETSIG, SIGURG) && !fcntl(fd, F_SETLEASE, F_WRLCK) && !fcntl(fd, F_SETLEASE, F_UNLCK);
+}
+
+/* A reader would get zeros from a hole, but that moves no byte that is appended meanwhile. A file with a second name is still the output, or a cut, or the user's. */
 static void free_shared_start(const struct berth *b, int former, int own) {
   char why[KEDGE_ERROR_BYTES];
   struct stat info;
   int64_t shared = 0;
-  if (fstat(former, &info) || !S_ISREG(info.st_mode) || info.st_nlink != 1 || kdg_check_berth(b, why)) return;
+  if (fstat(former, &info) || !S_ISREG(info.st_mode) || info.st_nlink != 1 || !is_open_only_here(former) || kdg_check_berth(b, why)) return;
   while (kdg_are_equal(former, shared, own, shared, FREED_BLOCK)) shared += FREED_BLOCK;
   if (shared) fallocate(former, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, shared);
 }

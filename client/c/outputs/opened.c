@@ -4,6 +4,7 @@
 
 #include <dirent.h>
 #include <inttypes.h>
+#include <sys/wait.h>
 
 static bool is_opened_so(const char *process, const char *fd, enum opened how) {
   char path[PATH_MAX];
@@ -64,6 +65,35 @@ static void list_written(const char *process, struct items *written) {
   for (const char *fd; (fd = next_descriptor(fds, name));)
     if (*name == '/' && !kdg_find(written, name) && is_opened_so(process, fd, OPEN_TO_WRITE)) kdg_add(written, name);
   if (fds) closedir(fds);
+}
+
+static bool is_descendant(pid_t pid) {
+  while (pid > 0 && (pid = (pid_t)kdg_process_status(pid, "PPid:")) != getpid()) continue;
+  return pid > 0;
+}
+
+/* One that a child has inherited has the same number here. Standard error has no buffer. */
+static bool has_own_descriptor(const char *process, const char *real) {
+  char name[PATH_MAX], here[PATH_MAX];
+  struct stat file, parents;
+  DIR *fds = list_descriptors(process);
+  bool found = false;
+  for (const char *fd; !found && (fd = next_descriptor(fds, name));) {
+    if (strcmp(name, real) || !is_opened_so(process, fd, OPEN_TO_WRITE)) continue;
+    snprintf(here, sizeof here, "/proc/self/fd/%s", fd);
+    found = atoi(fd) != STDERR_FILENO && !stat(real, &file) && (stat(here, &parents) || parents.st_ino != file.st_ino || parents.st_dev != file.st_dev);
+  }
+  if (fds) closedir(fds);
+  return found;
+}
+
+bool kdg_is_open_in_child(const char *real) {
+  if (waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT)) return false; /* there is none */
+  DIR *processes = opendir("/proc");
+  bool found = false;
+  for (const struct dirent *e; processes && !found && (e = readdir(processes));) found = is_descendant(atoi(e->d_name)) && has_own_descriptor(e->d_name, real);
+  if (processes) closedir(processes);
+  return found;
 }
 
 /* It is read only once, since a launcher has many descriptors and a rank may have many outputs. */

@@ -73,6 +73,7 @@ static int add_output(kedge_t *k, const char *name, const char *directory, bool 
   struct output *o = (struct output *)item->text;
   *berth = s->berth;
   if (protected_output(k, item) && o->berth == s->berth) return kdg_forget_refusal(k, name), KEDGE_OK;
+  if (protected_output(k, item) && o->berth->t.settled && (code = kedge_unprotect(k, name))) return code;
   if ((o->berth && !kdg_enrol_output(k, o->berth->name, false)) || !kdg_enrol_output(k, s->berth->name, true)) return kdg_fail_errno(k, "remember the output");
   o->berth = s->berth, o->marked_in = kdg_tally(k).calls;
   o->berth->unvetted = !k->outputs->roll && !kdg_tally(k).calls && !kdg_restored_id(k);
@@ -264,12 +265,18 @@ int kdg_fit_outputs(kedge_t *k, bool to_saved) {
   return code;
 }
 
-/* The restore's own verdict shows that the run was current after every rank had staged. */
+/* The restore's own verdict shows that the run was current after every rank had staged. The other ranks have been told of success, and this
+ * run's files have their rows. So a takeover that fails is left to later calls, as a new output's is, and those tell of it. */
+static void take_over_at_verdict(kedge_t *k) {
+  enliven_outputs(k);
+  if (advance_outputs(k, kdg_now()) == KEDGE_ESYSTEM) kdg_claim_outputs(k);
+}
+
 static int rewind_own_outputs(kedge_t *k, bool trial) {
   struct survey *s = k->outputs->survey;
   if (!count_outputs(k)) return KEDGE_OK;
   if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
-  if (!trial) return enliven_outputs(k), advance_outputs(k, kdg_now());
+  if (!trial) return take_over_at_verdict(k), KEDGE_OK;
   kdg_flush_streams(k);
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     const struct output *o = protected_output(k, &k->outputs->list.at[i]);

@@ -32,7 +32,7 @@ struct output {
   bool flushed;       /* for --output: the rank has been seen to write it, and Kedge flushed each descriptor at the latest call that found any */
   bool declared;      /* the program has said that it flushes its C++ stream */
   bool hoarded, compressed; /* at the call in hand, it may be open as an undeclared one; or a binding has found a compressor above it */
-  bool formatted;     /* a binding has found it to be a formatted unit */
+  enum unit unit;     /* as a binding has found it */
   bool unsaved;       /* the restore that is under way has no mark for it, so its region is withdrawn meanwhile */
   uint64_t marked_in; /* the latest checkpoint call that had it, or that preceded its naming; UINT64_MAX once it is off the roll */
 };
@@ -64,6 +64,10 @@ bool kdg_has_written(const char *real); /* this process, to a file that it still
 void kdg_flush_other_printers(void);
 bool kdg_has_printer_out_of_reach(void);
 bool kdg_may_be_file_stream(FILE *stream); /* of C++ */
+/* flaws.c. The last spoils the gate if the run's file has a gap between those offsets. */
+bool kdg_is_compressed(const char *name, int fd);
+bool kdg_takes_a_write(const struct berth *b);
+void kdg_refuse_gap(struct gate *gate, struct berth *b, enum unit unit, int64_t at, int64_t end);
 /* closer.c. A listener is -1 where the system cannot tell, and then hears nothing. */
 int kdg_listen_for_closes(const char *place);
 int kdg_listen_for_writers(const char *place);

@@ -4,6 +4,8 @@
  *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
  *   moved N 0        the file itself was about to become NAME.cut-N, which is empty if it did not; a cut line follows
  *   away BYTES SUM   the file with this mark was gone, so a run began a new one
+ *   sum KEY CHAIN    the mark with this hash has this chain over all its blocks, of which its checkpoint call summed only some
+ *   again KEY FOUND  a run named the output again that was finished with this mark, and found the file (1) or not (0)
  *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
  *
  * Undoing the cuts, newest first, gives each earlier version of the file. */
@@ -49,6 +51,49 @@ int kdg_say(char *text, int code, const char *format, ...) {
 
 int kdg_output_error(char *text, const char *action, const char *path) {
   return kdg_say(text, KEDGE_ESYSTEM, "cannot %s the output \"%s\": %s", action, path, kdg_strerror(errno));
+}
+
+static int directory_bytes(const char *path) { return strrchr(path, '/') ? (int)(strrchr(path, '/') + 1 - path) : 0; }
+
+static void name_hidden_events(char events[CUT_PATH_BYTES], const char *path) {
+  snprintf(events, CUT_PATH_BYTES, "%.*s.%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+}
+
+static void name_open_events(char events[CUT_PATH_BYTES], const char *path) {
+  snprintf(events, CUT_PATH_BYTES, "%.*s%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+}
+
+static void name_events(char events[CUT_PATH_BYTES], const char *path) {
+  name_open_events(events, path);
+  if (access(events, F_OK)) name_hidden_events(events, path);
+}
+
+/* A library job leaves nothing hidden. A watched job's list stays so, since its patterns might match the other name. */
+static void show_events(const char *path, bool adding) {
+  char hidden[CUT_PATH_BYTES], shown[CUT_PATH_BYTES];
+  name_hidden_events(hidden, path), name_open_events(shown, path);
+  if (access(shown, F_OK) && rename(hidden, shown) && errno == ENOENT && adding) kdg_close(&(int){open(shown, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)});
+}
+
+/* Another user's list could say that the output was begun anew. */
+static FILE *open_events(const char *path, const char *mode) {
+  char events[CUT_PATH_BYTES];
+  struct stat info;
+  name_events(events, path);
+  int fd = open(events, (*mode == 'a' ? O_WRONLY | O_APPEND | O_CREAT : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0644);
+  if (fd < 0) return NULL;
+  FILE *file = fstat(fd, &info) ? NULL : kdg_is_own(&info, events) ? fdopen(fd, mode) : (errno = EPERM, NULL);
+  if (!file) kdg_close(&fd);
+  return file;
+}
+
+/* Adds a line, and syncs it with all else that is new in the directory. */
+static bool add_event(const char *path, const char *kind, int64_t first, uint64_t second) {
+  FILE *events = open_events(path, "ae");
+  if (!events) return false;
+  bool synced = fprintf(events, "%s %" PRId64 " %" PRIu64 "\n", kind, first, second) > 0 && !fflush(events) && !fsync(fileno(events));
+  fclose(events);
+  return synced && kdg_sync_directory(path);
 }
 
 static struct undone_cut *cut_of(const struct past *p, int version) { return &p->cuts[p->listed - version]; }
@@ -114,44 +159,40 @@ int64_t kdg_sum_further(int fd, struct mark *mark, int64_t most) {
   return mark->summed - before;
 }
 
+static int64_t key_of(struct mark mark) { return (int64_t)(kdg_sum(0, (const char *)&mark, offsetof(struct mark, held)) >> 1); }
+
+/* Returns as read_version. A run that restores again may make a mark with the same key. */
+static int has_listed_sum(const struct past *p, int version, struct mark mark) {
+  char line[128];
+  int64_t key;
+  uint64_t chain;
+  struct mark whole = mark;
+  int got = 1;
+  FILE *events = mark.sum && mark.bytes - mark.summed >= SUMMED_BLOCK ? open_events(p->name, "r") : NULL;
+  while (events && fgets(line, sizeof line, events)) {
+    if (sscanf(line, "sum %" SCNd64 " %" SCNu64, &key, &chain) != 2 || key != key_of(mark)) continue;
+    if ((got = sum_blocks(p, version, &whole, mark.bytes)) <= 0 || (got = whole.chain == chain)) break;
+  }
+  if (events) fclose(events);
+  return got;
+}
+
 /* Whether a version begins with the marked bytes. Returns as read_version. */
 static int has_mark(const struct past *p, int version, struct mark mark, bool *stream) {
   struct mark own = {0};
   int got = sample(p, version, mark.bytes, &own.sum, stream);
   if (got <= 0 || (mark.sum && own.sum != mark.sum)) return got < 0 ? got : 0;
   got = sum_blocks(p, version, &own, mark.summed);
-  return got > 0 ? own.chain == mark.chain : got;
+  return got <= 0 ? got : own.chain == mark.chain ? has_listed_sum(p, version, mark) : 0;
 }
 
-bool kdg_begins_with_mark(int fd, struct mark mark) { return has_mark(&(struct past){.fd = fd}, 0, mark, &(bool){0}) > 0; }
+bool kdg_begins_with_mark(const char *name, int fd, struct mark mark) { return has_mark(&(struct past){.fd = fd, .name = name}, 0, mark, &(bool){0}) > 0; }
 
 int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]) {
   *text = 0, *info = (struct stat){0};
   if ((*fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "open", path);
   if (fstat(*fd, info)) return kdg_output_error(text, "measure", path);
   return S_ISREG(info->st_mode) ? KEDGE_OK : kdg_say(text, KEDGE_EINVAL, "the output \"%s\" is not a plain file; do not give it as an output", path);
-}
-
-static int directory_bytes(const char *path) { return strrchr(path, '/') ? (int)(strrchr(path, '/') + 1 - path) : 0; }
-
-static void name_hidden_events(char events[CUT_PATH_BYTES], const char *path) {
-  snprintf(events, CUT_PATH_BYTES, "%.*s.%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
-}
-
-static void name_open_events(char events[CUT_PATH_BYTES], const char *path) {
-  snprintf(events, CUT_PATH_BYTES, "%.*s%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
-}
-
-static void name_events(char events[CUT_PATH_BYTES], const char *path) {
-  name_open_events(events, path);
-  if (access(events, F_OK)) name_hidden_events(events, path);
-}
-
-/* A library job leaves nothing hidden. A watched job's list stays so, since its patterns might match the other name. */
-static void show_events(const char *path, bool adding) {
-  char hidden[CUT_PATH_BYTES], shown[CUT_PATH_BYTES];
-  name_hidden_events(hidden, path), name_open_events(shown, path);
-  if (access(shown, F_OK) && rename(hidden, shown) && errno == ENOENT && adding) kdg_close(&(int){open(shown, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)});
 }
 
 int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
@@ -197,27 +238,6 @@ bool kdg_sync_file_system(const char *path) { return sync_through_directory(path
 bool kdg_sync_name(const char *path) {
   char real[PATH_MAX];
   return realpath(path, real) && kdg_sync_directory(real);
-}
-
-/* Another user's list could say that the output was begun anew. */
-static FILE *open_events(const char *path, const char *mode) {
-  char events[CUT_PATH_BYTES];
-  struct stat info;
-  name_events(events, path);
-  int fd = open(events, (*mode == 'a' ? O_WRONLY | O_APPEND | O_CREAT : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0644);
-  if (fd < 0) return NULL;
-  FILE *file = fstat(fd, &info) ? NULL : kdg_is_own(&info, events) ? fdopen(fd, mode) : (errno = EPERM, NULL);
-  if (!file) kdg_close(&fd);
-  return file;
-}
-
-/* Adds a line, and syncs it with all else that is new in the directory. */
-static bool add_event(const char *path, const char *kind, int64_t first, uint64_t second) {
-  FILE *events = open_events(path, "ae");
-  if (!events) return false;
-  bool synced = fprintf(events, "%s %" PRId64 " %" PRIu64 "\n", kind, first, second) > 0 && !fflush(events) && !fsync(fileno(events));
-  fclose(events);
-  return synced && kdg_sync_directory(path);
 }
 
 static bool has_bytes(const char *path, int64_t cut) {
@@ -438,6 +458,29 @@ int kdg_note_away(const char *name, struct mark mark, char text[KEDGE_ERROR_BYTE
   int code = read_past(name, mark, &p, text);
   free(p.cuts);
   return code ? code : note_away(name, mark, &p, text);
+}
+
+bool kdg_note_sum(const char *name, struct mark saved, struct mark whole) {
+  if (saved.summed == whole.summed) return true;
+  show_events(name, true);
+  return add_event(name, "sum", key_of(saved), whole.chain);
+}
+
+enum finding kdg_listed_finding(const char *name, struct mark finished) {
+  char line[128];
+  int64_t key;
+  int found;
+  enum finding finding = NOT_LOOKED_FOR;
+  FILE *events = open_events(name, "r");
+  while (events && fgets(line, sizeof line, events))
+    if (sscanf(line, "again %" SCNd64 " %d", &key, &found) == 2 && key == key_of(finished)) finding = found ? FOUND_AGAIN : FOUND_GONE;
+  if (events) fclose(events);
+  return finding;
+}
+
+bool kdg_list_finding(const char *name, struct mark finished, enum finding finding) {
+  show_events(name, true);
+  return add_event(name, "again", key_of(finished), finding == FOUND_AGAIN);
 }
 
 void kdg_show_cuts(const char *name) { show_events(name, false); }

@@ -34,7 +34,7 @@ int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYT
 /* The steps of kdg_mark_output. A missing file gives an fd of -1, and no error. */
 int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]);
 int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]);
-bool kdg_begins_with_mark(int fd, struct mark mark);
+bool kdg_begins_with_mark(const char *name, int fd, struct mark mark);
 /* Adds up to `most` more of the marked bytes to the chain, and returns how many. */
 int64_t kdg_sum_further(int fd, struct mark *mark, int64_t most);
 /* Syncs the directory that has the file, or the file that a link leads to. */
@@ -49,6 +49,12 @@ int kdg_rewind_file(const char *name, const char *file, struct mark mark, char t
  * The first *common bytes are that version's. KEDGE_NONE says that a run has already begun the output anew at this mark. */
 int kdg_copy_marked(const char *name, int from, struct mark mark, int to, int64_t *common, char text[KEDGE_ERROR_BYTES]);
 int kdg_note_away(const char *name, struct mark mark, char text[KEDGE_ERROR_BYTES]);
+/* Lists the chain of a mark that has been summed to its end only since a checkpoint took it. */
+bool kdg_note_sum(const char *name, struct mark saved, struct mark whole);
+/* What the first run found that named a finished output again. */
+enum finding { NOT_LOOKED_FOR, FOUND_GONE, FOUND_AGAIN };
+enum finding kdg_listed_finding(const char *name, struct mark finished);
+bool kdg_list_finding(const char *name, struct mark finished, enum finding finding);
 /* Brings a hidden list of cuts into the open. */
 void kdg_show_cuts(const char *name);
 enum {
@@ -78,6 +84,8 @@ enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_AND_WRITTEN };
 bool kdg_is_open_here(const char *real, enum opened how);
 /* Whether it is open for writing in this process, in one that started it, or in the script around `kedge run`. */
 bool kdg_is_open_in_job(const char *real);
+/* Whether a process that this one has started has itself opened it for writing. */
+bool kdg_is_open_in_child(const char *real);
 void kdg_visit_descriptors(void (*visit)(void *context, const char *real, int fd), void *context);
 /* The first number of a line of /proc/PID/status, or -1. */
 int64_t kdg_process_status(pid_t pid, const char *field);

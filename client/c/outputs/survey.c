@@ -4,8 +4,8 @@
 
 #include <sys/resource.h>
 
-/* How much a call waits to have summed. The rest is summed after it, for the next call's marks. */
-enum { SUMMED_IN_CALL = 1 << 20, SPARE_DESCRIPTORS = 96, GAP_BYTES = 1536 };
+/* How much a call waits to have summed. The rest is summed after it, and before its checkpoint can be saved. */
+enum { SUMMED_IN_CALL = 1 << 20, SPARE_DESCRIPTORS = 96 };
 
 /* An item's text. */
 struct followed {
@@ -14,9 +14,11 @@ struct followed {
   struct mark reported; /* for the handle, since mark goes on being summed */
   struct mark mark;
   int fd; /* kept, since Linux tells of a failed write only those who had the file open */
-  int64_t text_from; /* where the new bytes of a formatted unit begin, or else INT64_MAX */
+  int64_t new_from; /* where the bytes begin that the latest survey added to the mark */
+  enum unit unit;   /* through which they were written */
   bool assumed; /* the mark is of a restore by another rank, which may have found the file moved away */
-  bool spared;  /* the latest survey has marked it, and it has a spare */
+  bool marked;  /* by the latest survey */
+  bool spared;  /* and it has a spare */
   bool unsynced, unnamed; /* its bytes, and its entry in the directory, may not be on the disk */
   int former_fd;          /* the file that had the name before, until it is synced */
 };
@@ -44,34 +46,20 @@ static bool is_same_file(int fd, const struct stat *info) {
   return !fstat(fd, &held) && held.st_dev == info->st_dev && held.st_ino == info->st_ino;
 }
 
-/* An empty file's rows may all be in the compressor, so that goes by its name. */
-static bool is_compressed(const char *name, int fd) {
-  static const struct {
-    const char *magic, *ending;
-  } formats[] = {{"\x1f\x8b\x08", ".gz"}, {"BZh", ".bz2"}, {"\xfd\x37zXZ", ".xz"}, {"\x28\xb5\x2f\xfd", ".zst"}, {"\x04\x22\x4d\x18", ".lz4"}, {"PK\3\4", ".zip"}};
-  char start[8] = "";
-  const char *ending = strrchr(name, '.');
-  bool empty = pread(fd, start, sizeof start, 0) <= 0, compressed = false;
-  for (size_t i = 0; i < sizeof formats / sizeof *formats; i++)
-    compressed |= empty ? ending && !strcmp(ending, formats[i].ending) : !memcmp(start, formats[i].magic, strlen(formats[i].magic));
-  return compressed;
-}
-
 static int mark_file(const char *path, struct followed *f, int64_t *allowance, char *why) {
   struct mark before = f->mark, now;
   struct stat info;
-  f->text_from = INT64_MAX;
   int fd = -1, code = f->berth->fed ? kdg_feed_ends(f->berth, SUMMED_IN_CALL, why) : KEDGE_OK;
   if (!code) code = kdg_open_output(f->berth->file, &fd, &info, why);
   if (!code && fd < 0) code = kdg_check_berth(f->berth, why);
-  if (!code && f->berth->open && is_compressed(path, fd)) code = kdg_say(why, KEDGE_EINVAL, "the output \"%s\" " NOT_CLOSED, path);
+  if (!code && f->berth->open && kdg_is_compressed(path, fd)) code = kdg_say(why, KEDGE_EINVAL, "the output \"%s\" " NOT_CLOSED, path);
   if (!code) code = kdg_mark_file(path, fd, info.st_size, &now, why);
   if (!code && (code = judge_change(path, fd, before, &now, why)) == KEDGE_EINVAL && f->assumed) code = KEDGE_OK;
   if (code) return kdg_close(&fd), code;
   if (f->fd >= 0 && fd >= 0 && is_same_file(f->fd, &info)) kdg_close(&fd);
   else f->former_fd = f->fd, f->fd = fd, f->unnamed |= f->former_fd >= 0 || now.inode != before.inode;
   f->unsynced |= now.bytes != before.bytes;
-  if (f->berth->formatted) f->text_from = before.bytes > 0 ? before.bytes : 0;
+  f->unit = f->berth->unit, f->new_from = before.bytes > 0 ? before.bytes : 0;
   f->mark = now, f->assumed = false;
   *allowance -= kdg_sum_further(f->fd, &f->mark, *allowance);
   spare_descriptor(&f->fd);
@@ -90,30 +78,9 @@ static bool sync_withdrawn(const char *path, struct followed *f) {
   return readlink(own, moved, sizeof moved - 1) < 0 || kdg_sync_directory(moved) || errno == ENOENT || errno == ESTALE;
 }
 
-/* gfortran reports no failed write, and a unit that has been closed cannot be asked for its length. */
-static bool takes_a_write(const struct berth *b) {
-  char probe[BERTH_PATH_BYTES];
-  static const char block[4096] = {1};
-  int fd = open(kdg_name_member(b, probe), O_WRONLY | O_CLOEXEC);
-  if (fd < 0) return errno == ENOENT || errno == ESTALE; /* the next call tells of that */
-  bool written = write(fd, block, sizeof block) == sizeof block;
-  if (close(fd) || !written) return false;
-  kdg_close(&(int){open(probe, O_WRONLY | O_TRUNC | O_CLOEXEC)});
-  return true;
-}
-
-/* After a failed write gfortran drops its buffer, and goes on at the right offset. That leaves a run of about 4,000 zeros or more. */
-static bool has_no_gap(const char *path, const struct followed *f) {
-  int fd = f->text_from < f->mark.bytes ? open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
-  bool gap = false;
-  for (int64_t at = f->text_from; fd >= 0 && !gap && at + GAP_BYTES <= f->mark.bytes; at += GAP_BYTES) gap = kdg_are_zeros(fd, at, at + GAP_BYTES);
-  kdg_close(&fd);
-  return errno = ENOSPC, !gap;
-}
-
 static bool sync_file(const char *path, struct followed *f) {
   /* What was written to a file before it was withdrawn or moved away is not written again after this checkpoint. */
-  bool sound = f->listed ? takes_a_write(f->berth) && has_no_gap(path, f) : f->dropped || sync_withdrawn(path, f);
+  bool sound = f->listed ? kdg_takes_a_write(f->berth) : f->dropped || sync_withdrawn(path, f);
   if (!f->listed) f->former_fd = f->fd, f->fd = -1, f->dropped = true;
   if (!sound) return false;
   bool due = f->listed && f->mark.bytes > 0 && (f->unsynced || f->unnamed);
@@ -124,10 +91,14 @@ static bool sync_file(const char *path, struct followed *f) {
   return is_synced(f->former_fd) || errno == ESTALE || errno == ENOENT; /* another node has deleted it */
 }
 
-static void sum_rest(const struct survey *s, const char *path, struct followed *f) {
-  int fd = f->fd >= 0 ? f->fd : open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
-  while (fd >= 0 && kdg_sum_further(fd, &f->mark, SUMMED_IN_CALL) && !kdg_is_wanted(s->clerk)) continue;
-  if (fd != f->fd) kdg_close(&fd);
+static bool sum_rest(const char *path, struct followed *f) {
+  if (!f->marked || f->mark.bytes - f->mark.summed < SUMMED_BLOCK) return true;
+  int fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (fd < 0 && f->fd < 0) return errno == ENOENT; /* the program has withdrawn it since */
+  errno = ENODATA;
+  kdg_sum_further(f->fd >= 0 ? f->fd : fd, &f->mark, f->mark.bytes);
+  kdg_close(&fd);
+  return f->mark.bytes - f->mark.summed < SUMMED_BLOCK && kdg_note_sum(f->berth->name, f->reported, f->mark);
 }
 
 static int advance_berth(struct survey *s, struct berth *b, char *why) {
@@ -171,7 +142,8 @@ static void take_survey(void *survey) {
     struct berth *b = followed(i)->berth;
     int code = advance_berth(s, b, why);
     if (!code && followed(i)->listed) code = mark_file(b->name, followed(i), &allowance, why);
-    followed(i)->spared = !code && followed(i)->listed && b->t.spared;
+    followed(i)->marked = !code && followed(i)->listed;
+    followed(i)->spared = followed(i)->marked && b->t.spared;
     if (code && !s->code) s->code = code, strcpy(s->error, why);
     followed(i)->reported = followed(i)->listed ? followed(i)->mark : mark_withdrawn(followed(i), &allowance);
   }
@@ -179,11 +151,12 @@ static void take_survey(void *survey) {
   for (const struct item *i = first; i < end; i++) {
     struct followed *f = followed(i);
     if (f->listed && f->berth->fed) kdg_refuse_other_writer(&s->gate, f->berth);
-    if (!(kdg_feed_rest(f->berth) && sync_file(i->name, f) && (!f->spared || kdg_update_spare(f->berth, f->mark.bytes))) && !s->gate.spoilt) {
+    if (!(kdg_feed_rest(f->berth) && sync_file(i->name, f) && sum_rest(i->name, f) && (!f->spared || kdg_update_spare(f->berth, f->mark.bytes))) && !s->gate.spoilt) {
       snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%s), so what was written since the last checkpoint may be lost; "
                "mend its file system, and restore or run again", followed(i)->berth->name, kdg_strerror(errno));
       s->gate.spoilt = true;
     }
+    if (f->marked) kdg_refuse_gap(&s->gate, f->berth, f->unit, f->new_from, f->mark.bytes);
     kdg_close(&followed(i)->former_fd);
     if (!f->listed) f->berth->dropped_in = s->gate.seq;
   }
@@ -192,8 +165,6 @@ static void take_survey(void *survey) {
     if (!followed(i)->listed && (followed(i)->berth->t.settled || !followed(i)->berth->t.live)) kdg_leave_berth(followed(i)->berth, why);
   kdg_open_gate(&s->gate);
   delete_spent_spares(s);
-  for (const struct item *i = first; i < end; i++)
-    if (followed(i)->listed && followed(i)->mark.bytes - followed(i)->mark.summed >= SUMMED_BLOCK) sum_rest(s, i->name, followed(i));
 }
 
 void kdg_start_survey(struct survey *s) {

@@ -62,7 +62,7 @@ static void close_twins(struct twins *t) { kdg_close(&t->named.fd), kdg_close(&t
 /* A file that has been emptied keeps its stamp and its rights. One that has been made anew says nothing of who may read the saved rows. */
 static bool follow_rights(const struct berth *b, const struct twins *t, const struct version *source, int own) {
   if (t->named.fd >= 0 && kdg_has_stamp(t->named.fd)) source = &t->named;
-  return source->fd < 0 || !kdg_is_own(&source->info, b->place) || kdg_copy_rights(source->fd, own);
+  return source->fd < 0 || (kdg_is_own(&source->info, b->place) ? kdg_copy_rights : kdg_limit_rights)(source->fd, own);
 }
 
 /* What the program wrote before the restore has no place in the output. */

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
 from . import _core
 from ._errors import BY_CODE, InvalidError, ResourceError, SkippedError, UnrecordedWarning
 from ._fields import Lister
-from ._flush import flush_outputs
+from ._flush import Flusher
 from ._handle import Entry, Handle
 from ._saved import Saved
 
@@ -108,6 +108,7 @@ class Client:
         self._handle = Handle()
         self._list = Lister()
         self._loaded: Saved | None = None
+        self._flush = Flusher()
         self._lent: list[object] = []  # to a copy-on-write snapshot, which is skipped if they are freed too soon
         self._close = weakref.finalize(self, self._handle.close, self._lent)
         if comm is not None:
@@ -177,7 +178,7 @@ class Client:
             raise InvalidError(problem)
         try:
             table, owners = self._list(state)
-            flush_outputs(self._handle)
+            self._flush(self._handle)
         except Exception as error:
             self._count_call(step, flags, str(error) or repr(error))
             raise
@@ -201,7 +202,7 @@ class Client:
         The block's end waits for all ranks, and raises if the load has failed on any. An exception fails it on all.
         """
         self._require_no_load()
-        flush_outputs(self._handle)
+        self._flush(self._handle)
         info, code = _core.Info(), ctypes.c_int()
         saved = None
         try:
@@ -211,7 +212,7 @@ class Client:
                 self._handle.found(code.value)
             yield saved
             if saved:
-                flush_outputs(self._handle)  # what the block has written comes before the restore
+                self._flush(self._handle)  # what the block has written comes before the restore
         except BaseException as error:
             if self._lib.kedge_is_loading(self._handle):
                 self._lib.kedge_cancel(self._handle, _core.reason(f"the program raised {error!r} during the load"))

@@ -3,9 +3,13 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import gc
 import io
 import itertools
+import os
+import sys
+import weakref
 from collections.abc import Iterator
 
 from . import _core
@@ -13,6 +17,7 @@ from ._handle import Handle
 
 _FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _ANY_FILE = io.IOBase.__mro__[1]  # which is no abstract class, and so is quick to test for
+_TEXT_LAYERS = 3  # the text file, its buffer and its raw file
 # What the core is told of a file's length.
 _COMPRESSED_FILE, _UNKNOWN_FILE, _ANY_LENGTH, _NEVER_WRITTEN = -2, -1, 0, 2**63 - 1
 
@@ -57,26 +62,54 @@ class _Search:
         return self._found.get(fd, [])
 
 
-def flush_outputs(handle: Handle) -> None:
-    """Searches anew each time, since the program may have put another buffer over a file."""
-    search = _Search()
-    raised: list[BaseException] = []
+def _references_below(text: io.TextIOWrapper) -> tuple[int, int]:
+    return sys.getrefcount(text.buffer), sys.getrefcount(getattr(text.buffer, "raw", None))
 
-    def flush(_path: bytes, _name: bytes, fd: int) -> int:
-        try:
-            files = search.files_of(fd)
-            if any(map(_is_compressor, files)):
-                return _COMPRESSED_FILE
-            for file in files:
-                file.flush()
-        except OSError:
-            return _NEVER_WRITTEN
-        except BaseException as error:  # which cannot pass through the core
-            raised.append(error)
-            return _UNKNOWN_FILE
-        return _ANY_LENGTH if files else _UNKNOWN_FILE
 
-    _core.library().kedge_flush_outputs(handle, _core.Flush(flush))
-    search = _Search()  # the callback lives until a collection, and must keep no file open
-    if raised:
-        raise raised[0]
+@functools.cache
+def _references_when_unshared() -> tuple[int, int]:
+    with open(os.devnull, "w") as text:
+        return _references_below(text)
+
+
+class Flusher:
+    """Searches anew each time, since the program may put another buffer over a file.
+
+    It cannot have done so while only a text file refers to the layers below that.
+    """
+
+    def __init__(self) -> None:
+        self._texts: weakref.WeakValueDictionary[int, io.TextIOWrapper] = weakref.WeakValueDictionary()
+
+    def _files_of(self, fd: int, search: _Search) -> list[io.IOBase]:
+        text = self._texts.get(fd)
+        if text and _descriptor(text) == fd and _references_below(text) == _references_when_unshared():
+            return [text]
+        files = search.files_of(fd)
+        texts = [file for file in files if isinstance(file, io.TextIOWrapper)]
+        if texts and len(files) == _TEXT_LAYERS:
+            self._texts[fd] = texts[0]
+        return files
+
+    def __call__(self, handle: Handle) -> None:
+        search = _Search()
+        raised: list[BaseException] = []
+
+        def flush(_path: bytes, _name: bytes, fd: int) -> int:
+            try:
+                files = self._files_of(fd, search)
+                if any(map(_is_compressor, files)):
+                    return _COMPRESSED_FILE
+                for file in files:
+                    file.flush()
+            except OSError:
+                return _NEVER_WRITTEN
+            except BaseException as error:  # which cannot pass through the core
+                raised.append(error)
+                return _UNKNOWN_FILE
+            return _ANY_LENGTH if files else _UNKNOWN_FILE
+
+        _core.library().kedge_flush_outputs(handle, _core.Flush(flush))
+        search = _Search()  # the callback lives until a collection, and must keep no file open
+        if raised:
+            raise raised[0]

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -81,6 +82,11 @@ func (k *Keeper) Env() []string {
 // SetAside frees the outputs' names for a launch of so many ranks.
 func (k *Keeper) SetAside(ctx context.Context, ranks int, epoch Epoch) error {
 	return k.move(ctx, func() error {
+		if len(k.given) > 0 && len(k.named) == 0 {
+			if err := checkNoFilter(os.Getpid(), map[int]bool{}); err != nil {
+				return err
+			}
+		}
 		if err := k.readRoll(ctx); err != nil {
 			return err
 		}

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The disk fails as rank 0's output is cut back, which is after the other rank was told OK. The program tries its restore up to three times.
-# Wrong: rank 0's second try waits for ever for the other rank of its node.
-# Right: the program gives up with an error. CONTROL=1 has a sound disk.
+# Wrong: rank 0 fails alone, so that its second try waits for the other rank.
+# Right: both ranks' first tries succeed, and no row is lost, though the disk never mends. CONTROL=1 has a sound disk.
 . "$(dirname "$0")/../../lib/lib.sh" local
 build restore-retried-alone.c
 cluster up --nodes 1 -- --attempt-deadline 1h
@@ -10,7 +10,8 @@ echo "step 2" >>energy.txt
 sick=(strace -f -o /dev/null -P "$PWD/energy.txt.cut-1" -e inject=fsync:error=EIO); ! control || sick=()
 KEDGE_REQUIRED_TIMEOUT=2 timeout -k 5 110 mpirun -n 2 "$K" local exec --dir "$T/k" -- "${sick[@]}" ./model >log 2>&1
 grep -e ^rank -e ^gave log
-control && grep -q ^finished log && right "the job resumed"
-! control && grep -q '^gave up' log && right "the program got its error"
-grep -q '^rank 0 try 1: -' log && wrong "a second kedge_restore did not return"
-no_setup "$(cat log)"
+grep -q '^rank 0 try 1' log || no_setup "$(cat log)"
+[ "$(grep -e ^rank -e ^finished log | sort | xargs)" = "finished finished rank 0 try 1: 0 rank 1 try 1: 0" ] || wrong "the ranks did not both resume"
+grep -q 'step 2' energy.txt energy.txt.cut-* || wrong "the later row is lost"
+ranks 2 ./model >log 2>&1 && [ "$(<energy.txt)" = "step 1" ] && grep -q 'step 2' energy.txt.cut-* || wrong "a sound disk did not mend the output"
+right "the job resumed"
