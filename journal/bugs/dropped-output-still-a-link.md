@@ -12,4 +12,4 @@ A model found it in 0.5.0, on the real programs.
 
 **Cost.** A withdrawal on a file system that hangs takes that long.
 
-**Elsewhere.** `kedge_close` gave `KEDGE_OK` in the same case, and now gives `KEDGE_ESYSTEM`.
+**Elsewhere.** `kedge_close` gave `KEDGE_OK` in the same case, and now has a second thread put the outputs in place, or gives `KEDGE_ESYSTEM`. To wait for the stuck clerk was tried first, and `close-after-two-skips.sh` caught that.

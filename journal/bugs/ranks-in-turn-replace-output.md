@@ -6,9 +6,9 @@ A model found it in 0.5.0, on the real programs.
 
 **Cause.** A rank knew only of the files that it had finished itself.
 
-**Fix.** A rank that withdraws an output stamps it with its run and its count of calls. Another goes on from that file if no checkpoint call has come between, or if it has finished the file itself. Otherwise it is refused, since a resumed run could not know. See [rule 6](../where-saved-rows-are.md).
+**Fix.** A rank that withdraws an output stamps it with its run and its count of calls. Another goes on from that file if no checkpoint call has come between, or if its own mark has all of the file. Otherwise it is refused, since a resumed run could not know. See [rule 6](../where-saved-rows-are.md).
 
-**Test.** `test/privileged/outputs/ranks-in-turn-replace-output.sh` failed before the fix.
+**Test.** `test/privileged/outputs/ranks-in-turn-replace-output.sh` failed before the fix. `finished-outputs-follow-ranks.sh` adds resumes on other numbers of ranks, and caught a first version that kept the rows of a lost turn.
 
 **Cost.** Each turn copies the file.
 

@@ -55,16 +55,19 @@ int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint 
   if (!kdg_look_surely(b->place, &placed, &info) || (finished && !kdg_look_surely(b->aside, &aside, &info))) return kdg_output_error(text, "look for", b->name);
   if (kdg_linked_run(b, b->place, run) && !strcmp(run, b->run)) return KEDGE_OK;
   /* A run that was lost may have changed what has the name, so each does as the first did. */
-  enum finding now_found = placed || aside ? FOUND_AGAIN : FOUND_GONE, finding = finished ? kdg_listed_finding(b->name, *finished) : now_found;
-  if (!finding && !kdg_list_finding(b->name, *finished, finding = now_found)) return kdg_output_error(text, "note", b->name);
+  struct finding finding = finished ? kdg_listed_finding(b->name, *finished) : (struct finding){0};
+  if (finished && !finding.listed && !kdg_list_finding(b->name, *finished, finding = (struct finding){true, placed || aside, b->stamp.begun_after}))
+    return kdg_output_error(text, "note", b->name);
+  if (!finding.found) finished = NULL;
   struct stint last = kdg_last_turn(b);
-  bool by_other_rank = placed && last.course == now.course && last.rank != now.rank;
   int code = KEDGE_OK;
-  if (finding == FOUND_GONE) finished = NULL;
-  if (by_other_rank && (finished || last.calls == now.calls)) code = kdg_mark_output(b->name, WHOLE_OUTPUT, &whole, text), finished = &whole;
-  else if (by_other_rank)
-    code = kdg_say(text, KEDGE_EINVAL, "rank %d finished the output \"%s\" before another checkpoint call; have each rank that adds to it name it before that call too",
-                   (int)last.rank, b->name);
+  if (placed && last.course == now.course && last.rank != now.rank) {
+    code = kdg_mark_output(b->name, WHOLE_OUTPUT, &whole, text);
+    if (!code && last.calls != now.calls && (!finished || finished->bytes != whole.bytes))
+      code = kdg_say(text, KEDGE_EINVAL, "rank %d finished the output \"%s\" before another checkpoint call; have each rank that adds to it name it before that call too",
+                     (int)last.rank, b->name);
+    finished = &whole;
+  }
   if (code || !finished || (code = kdg_fill_berth(b, *finished, text))) return kdg_unfill_berth(b), code;
   return b->t.keeper ? KEDGE_OK : await_keeper(b, text);
 }

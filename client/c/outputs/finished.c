@@ -113,18 +113,20 @@ static bool merge_saved_finishes(const kedge_t *k, struct finishes *all) {
   return whole;
 }
 
-/* A later run has named it again and not finished it, or a restore has cut it. */
-static bool is_disturbed(const struct berth *b, struct mark mark) {
+/* Lost work has named it again, or a restore has cut it. If it was named again before the checkpoint, another rank may hold a later mark. */
+static bool is_disturbed(const struct berth *b, struct mark mark, uint64_t restored) {
   char run[RUN_DIGITS + 1], why[KEDGE_ERROR_BYTES];
   struct stat info;
   struct mark now = {0};
+  struct finding again = kdg_listed_finding(b->name, mark);
   const char *latest = lstat(b->aside, &info) ? b->place : b->aside;
-  if (kdg_listed_finding(b->name, mark) == FOUND_GONE) return false;
-  if (kdg_linked_run(b, latest, run)) return true;
+  if (again.listed && !again.found) return false;
   int fd = -1;
-  bool cut = !kdg_open_output(latest, &fd, &info, why) && !kdg_mark_file(b->name, fd, 0, &now, why) && now.events && now.events != mark.events && !kdg_begins_with_mark(b->name, fd, mark);
+  bool open = !kdg_open_output(latest, &fd, &info, why) && fd >= 0 && !kdg_mark_file(b->name, fd, 0, &now, why);
+  bool cut = open && now.events && now.events != mark.events && !kdg_begins_with_mark(b->name, fd, mark);
   kdg_close(&fd);
-  return cut;
+  bool lost = again.listed && again.after >= restored;
+  return cut || (lost && open && info.st_size != mark.bytes) || ((lost || !again.listed) && kdg_linked_run(b, latest, run));
 }
 
 /* One that the rank has named before this restore needs no guardian. */
@@ -144,7 +146,7 @@ int kdg_guard_finishes(kedge_t *k) {
   FOR_FINISHES(f, &all) {
     struct berth *b = NULL;
     bool found = !code && !f->note && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why);
-    if (found && !hand_to_own_output(k, b, f->mark) && is_disturbed(b, f->mark)) code = kdg_add_ward(k, b, f->mark);
+    if (found && !hand_to_own_output(k, b, f->mark) && is_disturbed(b, f->mark, (uint64_t)kdg_saved(k)->info.id)) code = kdg_add_ward(k, b, f->mark);
     else free(b);
   }
   free(all.bytes);

@@ -64,6 +64,7 @@ static int add_output(kedge_t *k, const char *name, const char *directory, bool 
   if (!k->outputs->survey && !(k->outputs->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
   struct survey *s = k->outputs->survey;
   if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  s->stamp = kdg_stamp_of(k);
   bool resumes = started && !kdg_is_unfilled(k, name);
   if (kdg_admit_output(s, absolute, k->run, stint_of(k), resumes ? &k->outputs->finished : NULL)) return kdg_fail(k, s->code, "%s", s->error);
   int code = kdg_note_finish(k, s->berth->name, NULL);
@@ -125,6 +126,7 @@ static int finish_output(kedge_t *k, struct berth *b) {
   int fd = -1;
   bool marked = !b->fed && !kdg_open_output(b->file, &fd, &info, why) && fd >= 0 && !kdg_mark_file(b->name, fd, info.st_size, &mark, why);
   kdg_close(&fd);
+  k->outputs->may_grow |= marked && k->size > 1;
   int code = marked && k->size > 1 && !kdg_stamp_turn(b, stint_of(k)) ? kdg_output_error(why, "stamp", b->name) : kdg_leave_berth(b, why);
   return code ? kdg_fail(k, code, "%s", why) : marked ? kdg_note_finish(k, b->name, &mark) : KEDGE_OK;
 }
@@ -181,7 +183,7 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   int code = kdg_tally(k).saved_seq ? KEDGE_OK : kdg_check_given_writers(k);
   if (code || !s) return code;
   /* To withdraw the outputs is the way to save while their file system hangs. */
-  bool any = count_outputs(k), idle = kdg_await_idle(s->clerk, any ? deadline : 0);
+  bool any = count_outputs(k) || k->outputs->may_grow, idle = kdg_await_idle(s->clerk, any ? deadline : 0);
   kdg_read_status(k);
   review_roll(k);
   if (any && idle) kdg_flush_streams(k);
@@ -190,13 +192,14 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   if (!any && (!idle || !s->files.count)) return KEDGE_OK;
   if (!idle) return no_answer(k, required);
   if ((code = kdg_check_flushed(k))) return code;
+  kdg_update_finished_marks(s, &k->outputs->finished); /* from a report that the last call did not wait for */
   kdg_unlist_files(s);
   if ((code = list_outputs(k))) return code;
   s->gate.seq = kdg_tally(k).calls, s->accepted |= kdg_tally(k).saved_seq > 0;
   pass_vouches(k, 0);
   if (kdg_tally(k).saved_seq) enliven_outputs(k);
   kdg_start_survey(s);
-  if (kdg_await_report(s->clerk, any ? deadline : k->size > 1 ? kdg_after(k->max_stall / 2) : 0)) kdg_update_finished_marks(s, &k->outputs->finished);
+  if (kdg_await_report(s->clerk, any ? deadline : 0)) kdg_update_finished_marks(s, &k->outputs->finished), k->outputs->may_grow = false;
   else if (any) return no_answer(k, required);
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     struct output *o = protected_output(k, &k->outputs->list.at[i]);
@@ -233,12 +236,12 @@ int kdg_leave_outputs(kedge_t *k) {
   }
   review_roll(k);
   kdg_leave_roll(k);
-  bool any = count_outputs(k) && s->accepted;
-  int64_t deadline = kdg_after(any ? k->required_timeout : k->max_stall);
-  bool idle = kdg_await_idle(s->clerk, deadline);
+  bool any = count_outputs(k) && s->accepted, idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));
+  int64_t deadline = kdg_after(count_outputs(k) ? k->required_timeout : k->max_stall);
   if (idle) s->saved_seq = kdg_tally(k).saved_seq;
-  int code = idle ? kdg_leave_berths(s, count_outputs(k) ? kdg_after(k->required_timeout) : deadline) : KEDGE_ETIMEOUT;
-  kdg_end_survey(s);
+  int code = idle ? kdg_leave_berths(s, deadline) : KEDGE_ETIMEOUT;
+  if (!idle && any && kdg_await_report(s->clerk, deadline)) code = kdg_end_stuck_survey(s, deadline);
+  else kdg_end_survey(s);
   k->outputs->survey = NULL;
   return code != KEDGE_ETIMEOUT ? code : any ? KEDGE_ESYSTEM : KEDGE_OK;
 }
@@ -334,6 +337,7 @@ void kdg_trust_outputs(kedge_t *k) {
   if (!k->outputs->survey) return;
   k->outputs->survey->gate.spoilt = false;
   k->outputs->survey->unwritten = NULL;
+  if (kdg_await_report(k->outputs->survey->clerk, 0)) kdg_update_finished_marks(k->outputs->survey, &(struct finishes){0}); /* they are of lost work */
   listen_to_given(k);
 }
 

@@ -17,6 +17,7 @@ struct outputs {
   struct items saved_finishes; /* the lists that the restore in hand is loading */
   uint64_t restores;           /* that have succeeded */
   uint64_t restarted;          /* the last of those after which the feeds were begun again */
+  bool may_grow;               /* the rank has finished an output since its last call, to which others may still add */
   char directory[PATH_MAX];    /* in which the handle was opened */
 };
 

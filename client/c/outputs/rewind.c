@@ -5,7 +5,7 @@
  *   moved N 0        the file itself was about to become NAME.cut-N, which is empty if it did not; a cut line follows
  *   away BYTES SUM   the file with this mark was gone, so a run began a new one
  *   sum KEY CHAIN    the mark with this hash has this chain over all its blocks, of which its checkpoint call summed only some
- *   again KEY FOUND  a run named the output again that was finished with this mark, and found the file (1) or not (0)
+ *   again KEY AFTER  a run named the output again that was finished with this mark: see struct finding
  *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
  *
  * Undoing the cuts, newest first, gives each earlier version of the file. */
@@ -466,21 +466,21 @@ bool kdg_note_sum(const char *name, struct mark saved, struct mark whole) {
   return add_event(name, "sum", key_of(saved), whole.chain);
 }
 
-enum finding kdg_listed_finding(const char *name, struct mark finished) {
+struct finding kdg_listed_finding(const char *name, struct mark finished) {
   char line[128];
   int64_t key;
-  int found;
-  enum finding finding = NOT_LOOKED_FOR;
+  uint64_t word;
+  struct finding finding = {0};
   FILE *events = open_events(name, "r");
-  while (events && fgets(line, sizeof line, events))
-    if (sscanf(line, "again %" SCNd64 " %d", &key, &found) == 2 && key == key_of(finished)) finding = found ? FOUND_AGAIN : FOUND_GONE;
+  while (events && !finding.listed && fgets(line, sizeof line, events))
+    if (sscanf(line, "again %" SCNd64 " %" SCNu64, &key, &word) == 2 && key == key_of(finished)) finding = (struct finding){true, word > 0, word - 1};
   if (events) fclose(events);
   return finding;
 }
 
-bool kdg_list_finding(const char *name, struct mark finished, enum finding finding) {
+bool kdg_list_finding(const char *name, struct mark finished, struct finding finding) {
   show_events(name, true);
-  return add_event(name, "again", key_of(finished), finding == FOUND_AGAIN);
+  return add_event(name, "again", key_of(finished), finding.found ? finding.after + 1 : 0);
 }
 
 void kdg_show_cuts(const char *name) { show_events(name, false); }

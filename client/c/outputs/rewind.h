@@ -52,9 +52,12 @@ int kdg_note_away(const char *name, struct mark mark, char text[KEDGE_ERROR_BYTE
 /* Lists the chain of a mark that has been summed to its end only since a checkpoint took it. */
 bool kdg_note_sum(const char *name, struct mark saved, struct mark whole);
 /* What the first run found that named a finished output again. */
-enum finding { NOT_LOOKED_FOR, FOUND_GONE, FOUND_AGAIN };
-enum finding kdg_listed_finding(const char *name, struct mark finished);
-bool kdg_list_finding(const char *name, struct mark finished, enum finding finding);
+struct finding {
+  bool listed, found;
+  uint64_t after; /* the ID of a checkpoint that had been saved by then. The line has 1 more, or 0 if the file had gone. */
+};
+struct finding kdg_listed_finding(const char *name, struct mark finished);
+bool kdg_list_finding(const char *name, struct mark finished, struct finding finding);
 /* Brings a hidden list of cuts into the open. */
 void kdg_show_cuts(const char *name);
 enum {

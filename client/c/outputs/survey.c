@@ -193,9 +193,10 @@ struct mark kdg_surveyed_mark(const struct survey *s, const char *path) { return
 
 void kdg_update_finished_marks(const struct survey *s, struct finishes *list) {
   FOR_ITEMS(item, &s->files) {
-    const struct followed *f = followed(item);
+    struct followed *f = followed(item);
     struct mark *mark = f->listed || !f->reported.sum ? NULL : kdg_finished_mark(list, f->berth->name);
     if (mark) *mark = f->reported;
+    if (!f->listed) f->reported.sum = 0;
   }
 }
 
@@ -238,7 +239,7 @@ static void admit_task(void *survey) {
   struct survey *s = survey;
   if ((s->code = find_berth(s)) || (s->code = check_place(s->berth, s->error)) || (s->code = kdg_join_berth(s->berth, s->error))) return;
   struct berth *b = s->berth;
-  if (s->finished) s->code = kdg_resume_berth(b, kdg_finished_mark(s->finished, b->name), s->stint, s->error);
+  if (s->finished && !b->t.live) b->stamp = s->stamp, s->code = kdg_resume_berth(b, kdg_finished_mark(s->finished, b->name), s->stint, s->error);
   if (!s->code) b->left = false, b->dropped_in = 0;
   const struct item *earlier = b->t.live ? NULL : kdg_find(&s->files, b->file);
   if (earlier && !b->t.filled) followed(earlier)->mark = (struct mark){0}; /* its directory may have been deleted */
@@ -325,3 +326,21 @@ static void free_survey(void *survey) {
 }
 
 void kdg_end_survey(struct survey *s) { kdg_dismiss(s->clerk, free_survey, s); }
+
+static void relieve_task(void *survey) {
+  struct survey *s = survey;
+  s->code = KEDGE_OK;
+  FOR_ITEMS(item, &s->files)
+    if (followed(item)->listed && !followed(item)->berth->fed && kdg_leave_berth(followed(item)->berth, s->error)) s->code = KEDGE_ESYSTEM;
+}
+
+static void end_survey_task(void *survey) { kdg_end_survey(survey); }
+
+int kdg_end_stuck_survey(struct survey *s, int64_t deadline) {
+  struct clerk *relief = kdg_new_clerk();
+  if (!relief) return kdg_end_survey(s), KEDGE_ESYSTEM;
+  kdg_assign(relief, relieve_task, s);
+  int code = kdg_await_idle(relief, deadline) ? s->code : KEDGE_ETIMEOUT;
+  kdg_dismiss(relief, end_survey_task, s);
+  return code;
+}

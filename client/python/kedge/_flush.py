@@ -29,7 +29,7 @@ def _descriptor(file: io.IOBase | None) -> int:
     return -1
 
 
-def _is_compressor(file: io.IOBase) -> bool:
+def _is_compressor(file: object) -> bool:
     """The files of gzip, bz2, lzma and zstd have this base, whose module is private."""
     return any(base.__name__ == "BaseStream" for base in type(file).__mro__)
 
@@ -57,7 +57,7 @@ class _Search:
                 break
             self._found = {}
             for file in itertools.compress(objects, map(_ANY_FILE.__subclasscheck__, map(type, objects))):
-                if isinstance(file, _FILES) or _is_compressor(file):
+                if isinstance(file, _FILES) or (isinstance(file, io.IOBase) and _is_compressor(file)):
                     self._found.setdefault(_descriptor(file), []).append(file)
         return self._found.get(fd, [])
 
