@@ -6,10 +6,10 @@ A model found it in 0.5.0, on the real programs.
 
 **Cause.** The moved job's roll still had the old path. A checkpoint measured whatever file had the name of `--output`, while the rank wrote to one that had lost it.
 
-**Fix.** The feed is tied to the file's inode, and to a note that `kedge run` deletes when it takes the file. A checkpoint fails once either has changed, and the next launch resumes from the last whole one. See [rule 4](../where-saved-rows-are.md).
+**Fix.** `kedge run` passes over a path on its roll whose output bears another store's stamp. The feed is tied to the file's inode, and to a note that `kedge run` deletes when it takes the file. A checkpoint fails once either has changed, and the next launch resumes from the last whole one. See [rule 4](../where-saved-rows-are.md).
 
 **Test.** `test/privileged/outputs/moved-job-takes-neighbours-output.sh` failed before the fix.
 
-**Cost.** The other job is launched once more.
+**Cost.** If the other job has yet to stamp its output, or its store is a copy of this one, it is launched once more.
 
 **Elsewhere.** A file from `kedge_output_path` has a private name, and its mark is checked at each call.
