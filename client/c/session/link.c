@@ -138,9 +138,17 @@ int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline) {
   return code;
 }
 
+/* Tells the next agent that this rank has closed, or its run would count as broken: see internal/node/runs/farewells.go. */
+static bool leave_word(const kedge_t *k) {
+  char path[sizeof k->session->socket + 32];
+  snprintf(path, sizeof path, "%s.closed-%d", k->session->socket, k->rank);
+  return !symlink(k->run, path);
+}
+
 /* The wait tells of a skip, and lets the same rank open again at once. */
 void kdg_say_goodbye(kedge_t *k) {
-  if (k->session->link >= 0) kdg_ask(k, &(struct message){.kind = BYE}, NULL, kdg_after((int64_t)kdg_min((uint64_t)k->max_stall, SECOND)));
+  int64_t deadline = kdg_after((int64_t)kdg_min((uint64_t)k->max_stall, SECOND));
+  if (k->session->link >= 0 && kdg_ask(k, &(struct message){.kind = BYE}, NULL, deadline) == KEDGE_ENOAGENT) leave_word(k);
   hang_up(k);
   kdg_note_void(k);
 }

@@ -46,7 +46,7 @@ func newAgent(life context.Context, c Config, shared store.Store) (*Agent, error
 	a.saver = save.New(a.held, c.Copies)
 	a.saver.IgnoreNaNs = c.IgnoreNaNs
 	a.sources = restore.New(a.held, shared, c.RestoreWait)
-	a.runs = runs.New(runs.Config{Store: c.Store, Keep: c.Keep, Interval: c.Interval}, a.held, a.saver, a.sources)
+	a.runs = runs.New(runs.Config{Store: c.Store, Socket: c.Socket, Keep: c.Keep, Interval: c.Interval}, a.held, a.saver, a.sources)
 	a.tasks = tasks.New(a.held, a.sources)
 	return a, nil
 }

@@ -17,6 +17,7 @@ import (
 // Config has the settings that hold until the leader gives others.
 type Config struct {
 	Store    string
+	Socket   string
 	Keep     int
 	Interval time.Duration
 }
@@ -38,7 +39,7 @@ type Host struct {
 
 // New returns a host with no runs.
 func New(config Config, held *holdings.Set, saver *save.Saver, sources *restore.Sources) *Host {
-	host := &Host{Board: held.Board, config: config, held: held, saver: saver, sources: sources, runs: map[string]*run{}}
+	host := &Host{Board: held.Board, config: config, held: held, saver: saver, sources: sources, runs: map[string]*run{}, retired: takeFarewells(config.Socket)}
 	held.Packing = host.packing
 	return host
 }
