@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -85,7 +84,7 @@ from --topology, or from Slurm's topology.`,
 			}
 			if c.Tethered {
 				go func() {
-					_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error ends the input too
+					launch.HoldRope(ctx, cmd.InOrStdin(), c.Store, c.Diskless)
 					end()
 				}()
 			}

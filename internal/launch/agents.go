@@ -32,7 +32,7 @@ func (c *Config) shellAgents(hosts, argv []string) ([]tethered, error) {
 		if err != nil {
 			return nil, err
 		}
-		commands = append(commands, tethered{cmd, rope, []string{host}})
+		commands = append(commands, tethered{cmd, beatOn(rope), []string{host}})
 	}
 	return commands, nil
 }

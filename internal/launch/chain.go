@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/slurm"
@@ -42,6 +43,9 @@ func (r *runner) joinChain(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	r.chain, r.predecessor = &chain{Chain: link, runner: r}, link.Predecessor()
+	if len(link.Undone) > 0 {
+		r.chain.say("the script has added the same words to " + strings.Join(link.Undone, ", ") + " again, so the job gets the values that it had in the last allocation")
+	}
 	r.TakeOver = r.TakeOver || r.predecessor != ""
 	var unwanted *Result
 	if r.predecessor != "" && slurm.FateOf(ctx, r.predecessor) != supervisor.Alive {

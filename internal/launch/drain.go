@@ -27,14 +27,16 @@ func (r *runner) tellingStatus(ctx context.Context) (*pb.Status, error) {
 		}
 		r.site.agents.revive(status, time.Now())
 		over := time.Since(began) > r.NodeWait || !r.Deadline.IsZero() && time.Now().After(r.Deadline)
-		if ctx.Err() != nil || r.starved || r.agentsEnded() || over && time.Since(began) > waits.OustWait {
+		if ctx.Err() != nil || r.starved || r.agentsEnded(status) || over && time.Since(began) > waits.OustWait {
 			return nil, cmp.Or(err, errors.New(cmp.Or(status.GetWaiting(), "the nodes are still joining")))
 		}
 	}
 }
 
 // agentsEnded reports whether a signal has ended the agents too.
-func (r *runner) agentsEnded() bool { return len(r.signalsSoFar()) > 0 && r.site.agents.gone() }
+func (r *runner) agentsEnded(status *pb.Status) bool {
+	return status == nil && len(r.signalsSoFar()) > 0 && r.site.agents.gone()
+}
 
 // awaitFirstSave gives a job's first save the time that the drain gives any later one. Until
 // that has ended, the job seems to have nothing to drain. If it fails, the job has indeed nothing.
@@ -44,7 +46,7 @@ func (r *runner) awaitFirstSave(ctx context.Context, requeue bool) {
 	defer cancel(nil)
 	if requeue {
 		go func() {
-			r.site.slurm.Limit().Await(ctx)
+			r.site.limit.Await(ctx)
 			cancel(errors.New("the allocation has ended"))
 		}()
 	}
@@ -153,10 +155,10 @@ func (r *runner) watchDrain(ctx context.Context) error {
 			return nil
 		case <-time.After(waits.LookEvery):
 		}
-		if r.agentsEnded() {
+		status, err := r.status(ctx)
+		if r.agentsEnded(status) {
 			return errAgentsEnded
 		}
-		status, err := r.status(ctx)
 		r.site.agents.revive(status, time.Now())
 		d := status.GetDrain()
 		if problem := status.GetStoreError() + status.GetWaiting(); problem != "" {

@@ -5,23 +5,36 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/store/setup"
 )
 
-// AwaitIdle is for an agent that has been asked to end, and has no `kedge run` to say when. It returns once
-// the job has no ranks and nothing to drain, or has long had no leader, as when the other agents have seen that first.
+// AwaitIdle is for an agent that is to end, and has no `kedge run` to say when. It returns once the job has no ranks and
+// nothing to drain, or has long had no leader though the store answers, as when the other agents have seen that first.
 func AwaitIdle(ctx context.Context, store string) {
 	for heard := time.Now(); ctx.Err() == nil && time.Since(heard) < waits.StillLimit; {
-		status := peek(ctx, store)
-		if status != nil {
+		status := askInTurn(ctx, store)
+		if isIdle(status) {
+			if status = statusWithin(ctx, store, timing.StoreRead); !facts.Tells(status) || isIdle(status) { // a run may have begun in the pause
+				return
+			}
+		}
+		if status != nil || isOutage(withStore(ctx, store, timing.StoreRead, setup.Check)) {
 			heard = time.Now()
 		}
-		// Every agent asks. The last pause lets the others get the same answer, and a `kedge run` its own.
-		rpc.Sleep(ctx, waits.LookEvery+time.Duration(len(status.GetNodes()))*waits.AllAskPerNode)
-		if run := status.GetRun(); facts.Tells(status) && run.GetConnected()+run.GetOpenAttempts() == 0 && !facts.Undrained(status) {
-			rpc.Sleep(ctx, waits.LookEvery)
-			return
-		}
 	}
+}
+
+// askInTurn is for a question that every agent has. The pause after it also lets the others get the same answer, and a `kedge run` its own.
+func askInTurn(ctx context.Context, store string) *pb.Status {
+	status := statusWithin(ctx, store, timing.StoreRead)
+	rpc.Sleep(ctx, 2*waits.LookEvery+time.Duration(len(status.GetNodes()))*waits.AllAskPerNode)
+	return status
+}
+
+func isIdle(status *pb.Status) bool {
+	return facts.Tells(status) && status.RanksWaiting+status.Run.GetConnected()+status.Run.GetOpenAttempts() == 0 && !facts.Undrained(status)
 }

@@ -105,6 +105,9 @@ func (s *site) join(ctx context.Context, allocation string, hosts []string, size
 	if peek(ctx, s.Store) != nil {
 		return errcode.New(errcode.Denied, "agents already serve this store, but a member of an ensemble starts its own; stop them, or give each member a store of its own")
 	}
+	if err := s.member.CheckRivals(limited, hosts, func(store string) bool { return peek(ctx, store) != nil }); err != nil {
+		return err
+	}
 	terms := ensemble.Terms{Hosts: hosts, Spares: s.Spares, Rate: s.Ensemble.Rate}
 	nodes, err := s.member.Join(limited, terms, size, func(ctx context.Context) map[string]string {
 		return s.survey(ctx, s.reserve.start, hosts)
@@ -201,7 +204,7 @@ func (r *runner) mayRequeue(ctx context.Context, reason string) bool {
 		limited, cancel := context.WithTimeout(ctx, waits.JoinWait)
 		granted, working, err := r.member.AskToRequeue(limited)
 		cancel()
-		end := r.site.slurm.Limit().End()
+		end := r.site.limit.End()
 		switch {
 		case err == nil && working == 0:
 			return granted

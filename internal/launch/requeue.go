@@ -27,7 +27,7 @@ func (r *runner) requeue(ctx context.Context, reason string) error {
 // requeueAtTerm runs beside the last drain, which may go on until Slurm kills this process. It asks
 // once Slurm has begun to end the allocation, since a requeue before that would cut the drain short.
 func (r *runner) requeueAtTerm(ctx context.Context, result Result) {
-	for r.site.slurm.Limit().Await(ctx); ctx.Err() == nil; rpc.Sleep(ctx, waits.PollEvery) {
+	for r.site.limit.Await(ctx); ctx.Err() == nil; rpc.Sleep(ctx, waits.PollEvery) {
 		if slices.Contains(r.signalsSoFar(), os.Signal(syscall.SIGTERM)) {
 			if result.HeedHalt(r.halt.Load()); result.Requeue {
 				_ = r.requeue(ctx, result.Reason) // Run tries again, and reports

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -145,16 +146,16 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		if o.Asleep = time.Since(due); o.Asleep < waits.AskTimeout+waits.LookEvery {
 			o.Asleep = 0
 		} else {
-			r.site.slurm.Limit().Reread(ctx) // Slurm moves the end of a job that it has suspended
+			r.site.limit.Reread(ctx) // Slurm moves the end of a job that it has suspended
 		}
 		if before := outlived; o.Status != nil {
 			if outlived = facts.MostSignals(o.Status); outlived > before {
-				r.site.slurm.Limit().Reread(ctx) // it may be a preemption's
+				r.site.limit.Reread(ctx) // it may be a preemption's
 			}
 		}
 		if o.Signals = r.signalsSoFar(); len(o.Signals) > signals {
 			signals = len(o.Signals)
-			r.site.slurm.Limit().Refresh() // a site may begin a preemption with the job's own --signal
+			r.site.limit.Refresh() // a site may begin a preemption with the job's own --signal
 		}
 		if r.inSlurm() && (o.Asleep > 0 || o.Status == nil && time.Since(askedSlurm) > waits.SlurmEvery) {
 			r.endIfRequeued(ctx)
@@ -173,9 +174,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			}
 		}
 		o.HeirRuns, o.HeirFinished = r.heirsFate(ctx, s.History(), o.Status)
-		o.Now, o.AllocationEnd = time.Now(), r.site.slurm.Limit().End()
+		o.Now, o.AllocationEnd = time.Now(), r.site.limit.End()
 		away = away || facts.Donates(o.Status, r.site.shape.Allocation)
-		if len(o.Signals) > 0 && r.site.agents.gone() && !away {
+		if len(o.Signals) > 0 && r.site.agents.gone() && o.Status == nil && !away {
 			return Result{}, errAgentsEnded
 		}
 		if !away {
@@ -235,7 +236,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		r.chain.heed(ctx, d)
 		if d.Kill || o.Exit != nil {
-			r.site.slurm.Limit().Refresh() // Slurm begins a preemption by signalling the steps
+			r.site.limit.Refresh() // Slurm begins a preemption by signalling the steps
 			r.end(ctx, job, o.Status, &background)
 			job, ended = nil, job
 		}
@@ -337,12 +338,15 @@ func (r *runner) emit(e Event) {
 }
 
 func (r *runner) countSignals(ctx context.Context) {
-	for n := 1; ; n++ {
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case s := <-r.Signals:
-			if n == 3 {
+			n := len(r.signalsSoFar()) + 1
+			if s == syscall.SIGHUP && n > 1 { // one hang-up brings several, and nobody is there to insist
+				continue
+			} else if n == 3 {
 				r.abort(fmt.Errorf("ended by a third signal (%v); the newest checkpoint may not be durable", s))
 			}
 			r.mu.Lock()

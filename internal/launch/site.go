@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
@@ -32,6 +33,7 @@ type site struct {
 	local      *local.Cluster    // nil on real machines
 	agents     *agents           // nil if others started them
 	slurm      *slurm.Allocation // nil outside Slurm
+	limit      *slurm.TimeLimit  // nil outside a Slurm job, whoever starts the ranks
 	reserve    *reserve          // nil outside an ensemble
 	step       *slurm.Step       // of the last launch
 	allocation string            // of the agents that it started, or would have
@@ -84,6 +86,12 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	default:
 		s.countAsPBS()
 		err = s.openAlone(ctx, emit)
+	}
+	if s.limit = s.slurm.Limit(); err == nil && s.slurm == nil && slurm.Inside() {
+		var unknown error
+		if s.limit, unknown = slurm.FollowTimeLimit(ctx, emit); unknown != nil {
+			emit(Event{Kind: "halt", Text: "the Slurm job's end is not known, and --deadline can give it: " + unknown.Error()})
+		}
 	}
 	if err == nil {
 		s.outputs, err = s.keepOutputs()
@@ -183,7 +191,11 @@ func (s *site) checkFree(status *pb.Status) error {
 
 // peek returns the status of a cluster that already serves the store, or nil.
 func peek(ctx context.Context, store string) *pb.Status {
-	ctx, cancel := context.WithTimeout(ctx, waits.PeekTimeout)
+	return statusWithin(ctx, store, waits.PeekTimeout)
+}
+
+func statusWithin(ctx context.Context, store string, limit time.Duration) *pb.Status {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	leader, err := operator.Dial(ctx, store)
 	if err != nil {

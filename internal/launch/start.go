@@ -24,6 +24,7 @@ import (
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // hostfileVariable names the file that has each rank's host.
@@ -120,12 +121,30 @@ func (s *site) startRanks(j *process.Job, p supervisor.Plan, env []string) error
 	if s.local != nil {
 		return local.StartEach(len(nodes), startRank)
 	}
-	for rank := range nodes { // on this thread, whose end would kill them
-		if err := startRank(rank); err != nil {
-			return err
+	patient := true
+	for i, wave := range waves(p.Counts) {
+		patient = patient && (i == 0 || j.AwaitShells(waits.JoinWait)) // a host that has died must not hold up every wave
+		for _, rank := range wave {                                    // on this thread, whose end would kill them
+			if err := startRank(rank); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// loginsAtOnce stays under the 10 past which sshd's default MaxStartups drops connections.
+const loginsAtOnce = 8
+
+// waves divides the ranks so that no node has more than loginsAtOnce in one.
+func waves(counts []int) [][]int {
+	all, rank := make([][]int, (slices.Max(counts)+loginsAtOnce-1)/loginsAtOnce), 0
+	for _, n := range counts {
+		for i := range n {
+			all[i/loginsAtOnce], rank = append(all[i/loginsAtOnce], rank), rank+1
+		}
+	}
+	return all
 }
 
 // onNode prepares argv to run on a node. Through a remote shell, it gets env.

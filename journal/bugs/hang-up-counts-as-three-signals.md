@@ -1,4 +1,4 @@
-# One dropped terminal counts as three signals, and saved checkpoints are abandoned
+# One hang-up counted as three signals
 
 Script: `test/privileged/launch/hang-up-counts-as-three-signals.sh`.
 
@@ -12,4 +12,6 @@ The shell sends SIGHUP to its job, the kernel does so again as the shell exits, 
 
 The script needs `sshd.sh.inc` beside it, and Debian's openssh-server, which .ci/packages lacks.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `SIGHUP` counts only as a first signal.
+
+**Cost.** None.

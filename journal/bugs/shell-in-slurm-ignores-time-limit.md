@@ -1,4 +1,4 @@
-# With `--hosts` and `--shell`, a Slurm job runs into its time limit with no drain
+# With `--shell`, Slurm's time limit was not read
 
 Script: `test/privileged/launch/shell-in-slurm-ignores-time-limit.sh`.
 
@@ -10,4 +10,6 @@ The job gets no advice to stop and no warning, and ends as TIMEOUT. Step 266 was
 
 `inSlurm` in internal/launch/inslurm.go is false with a shell, and only `slurm.Open` follows the time limit. The limit should be followed whenever `slurm.Inside()`, as it is under PBS with `--hosts`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The limit is followed in any Slurm job, whoever starts the ranks.
+
+**Cost.** One `squeue` a minute.

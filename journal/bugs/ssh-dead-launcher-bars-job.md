@@ -1,4 +1,4 @@
-# After the launcher's machine loses power, its agents keep the job from being resumed
+# The agents of a `kedge run` whose machine had died barred the job
 
 Script: `test/privileged/launch/ssh-dead-launcher-bars-job.sh`.
 
@@ -12,4 +12,6 @@ An agent learns that its launcher is gone only from the end of its input (cmd/ke
 
 The script needs `sshd.sh.inc` beside it, and Debian's openssh-server, which .ci/packages lacks.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An agent whose input has been silent for 30 s ends once the job is halted, has no ranks and has nothing to drain. Silence alone is not enough, since `kedge run` may only be suspended, and needs its agents' word for its verdict.
+
+**Cost.** Such agents ask the leader every few seconds.

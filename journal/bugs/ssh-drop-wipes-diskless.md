@@ -1,4 +1,4 @@
-# A reset of the ssh connections wipes a diskless job's saved checkpoints
+# Diskless agents ended with their ssh connections
 
 Script: `test/privileged/launch/ssh-drop-wipes-diskless.sh`.
 
@@ -12,4 +12,6 @@ cmd/kedge/agent.go:76 ends a tethered agent as soon as its input ends, and canno
 
 The script needs `sshd.sh.inc` beside it, and Debian's openssh-server, which .ci/packages lacks.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `kedge run` ends an agent behind `--shell` by a word on its input, and no longer by the input's end. A diskless one that loses its connection stays until the job has no ranks and nothing to drain, and the relaunch uses it.
+
+**Cost.** After `kedge run` is killed, its diskless agents stay until they have drained, and another run of the job is refused meanwhile. With a store that never returns, they must be ended by hand.

@@ -1,4 +1,4 @@
-# Through a real sshd, a job with many ranks on a host cannot start
+# sshd dropped the connections of a host's many ranks
 
 Script: `test/privileged/launch/ssh-many-ranks-refused.sh`.
 
@@ -12,4 +12,6 @@ Each launch loses ranks with "exit status 255", and after three Kedge gives up w
 
 The script needs `sshd.sh.inc` beside it, and Debian's openssh-server, which .ci/packages lacks.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** At most eight shells log in to a host at once. A shell reads its input only once it has logged in, so the pipe shows that.
+
+**Cost.** A host of 48 ranks takes six logins' time to start. One that dies meanwhile holds the launch up for 30 s.

@@ -1,4 +1,4 @@
-# Through a real ssh, a host that has lost power gets no agent when it is back
+# A host that had restarted never got an agent
 
 Script: `test/privileged/launch/ssh-rebooted-host-never-returns.sh`.
 
@@ -12,4 +12,6 @@ The dead host closed no connection, and nothing is ever written to an agent's in
 
 The script needs `sshd.sh.inc` beside it, and Debian's openssh-server, which .ci/packages lacks.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `kedge run` sends each remote shell of an agent an empty line every 5 s. A host that has restarted resets the connection, and its agent is then started again as after any other end.
+
+**Cost.** A packet for each host every 5 s. After a long absence, TCP may take two minutes to try again.

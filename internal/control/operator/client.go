@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -42,11 +43,12 @@ type Client struct {
 	tls     atomic.Pointer[tls.Config]
 	doubted atomic.Bool // a call to leader has timed out
 
-	mu     sync.Mutex
-	known  []string  // addresses from the last lease read
-	voters []string  // from the last status, which outdates the lease while the store is down
-	leader string    // its address, if it is known
-	idle   *rpc.Link // to it, between commands
+	mu       sync.Mutex
+	known    []string      // addresses from the last lease read
+	lookTook time.Duration // the last, while there were none
+	voters   []string      // from the last status, which outdates the lease while the store is down
+	leader   string        // its address, if it is known
+	idle     *rpc.Link     // to it, between commands
 }
 
 // Dial opens the store. The cluster need not be running yet.
@@ -270,7 +272,13 @@ func (c *Client) ask(ctx context.Context, addresses ...string) error {
 }
 
 func (c *Client) look(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	limit := lookTimeout
+	if len(c.known) == 0 { // there is no other way to a leader, so a slow store gets longer each time
+		began := time.Now()
+		limit = min(max(limit, 2*c.lookTook), timing.StoreWork)
+		defer func() { c.lookTook = time.Since(began) }()
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	errUnused := errors.New("no agent has used this store")
 	// The key may change between two allocations. One that has been purged is still that of any agents which are running.

@@ -63,9 +63,6 @@ func (m *Member) Ticket() int {
 
 // Join returns size nodes, which are now the member's alone.
 func (m *Member) Join(ctx context.Context, terms Terms, size int, survey Survey) ([]string, error) {
-	if err := m.checkRivals(ctx, terms.Hosts); err != nil {
-		return nil, err
-	}
 	m.hosts = terms.Hosts
 	err := m.log.amend(ctx, m.store, func() (e *entry, err error) {
 		if m.Ticket() == 0 {
@@ -89,8 +86,9 @@ func (m *Member) Join(ctx context.Context, terms Terms, size int, survey Survey)
 // HostsPrefix begins the name of an allocation that is only a list of hosts.
 const HostsPrefix = "hosts-"
 
-// checkRivals refuses hosts on which members work that have another list, and so another log. A scheduler keeps its own allocations apart.
-func (m *Member) checkRivals(ctx context.Context, hosts []string) error {
+// CheckRivals refuses hosts on which members work that have another list, and so another log. A scheduler keeps its own allocations apart.
+// One that was started on another machine may have died with that, and counts only if agents serve its store.
+func (m *Member) CheckRivals(ctx context.Context, hosts []string, served func(store string) bool) error {
 	if !strings.HasPrefix(m.log.allocation, HostsPrefix) {
 		return nil
 	}
@@ -102,8 +100,10 @@ func (m *Member) checkRivals(ctx context.Context, hosts []string) error {
 		} else if err := other.catchUp(ctx); err != nil {
 			return err
 		}
-		if rivals := Without(other.working(), []string{m.store}); len(rivals) > 0 && len(Without(hosts, other.terms.Hosts)) < len(hosts) {
-			return errcode.New(errcode.Invalid, "the member with the store %s has the hosts %s; give all of them the same", rivals[0], topology.Fold(other.terms.Hosts))
+		for _, rival := range Without(other.working(), []string{m.store}) {
+			if len(Without(hosts, other.terms.Hosts)) < len(hosts) && (other.seats[rival].by.isHere() || served(rival)) {
+				return errcode.New(errcode.Invalid, "the member with the store %s has the hosts %s; give all of them the same", rival, topology.Fold(other.terms.Hosts))
+			}
 		}
 	}
 	return err

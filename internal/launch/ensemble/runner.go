@@ -28,8 +28,10 @@ func newRunner() (runner, error) {
 	return runner{rand.Text(), host, space, self.ID}, errors.Join(lost, err)
 }
 
-// ended is true only on proof, which only the runner's own machine has.
-func (r runner) ended() bool {
+func (r runner) isHere() bool {
 	host, space, err := whereabouts()
-	return err == nil && r.Host == host && r.Space == space && r.Process.Ended()
+	return err == nil && r.Host == host && r.Space == space
 }
+
+// ended is true only on proof, which only the runner's own machine has.
+func (r runner) ended() bool { return r.isHere() && r.Process.Ended() }

@@ -34,6 +34,7 @@ type Job struct {
 
 	mu     sync.Mutex
 	groups map[int]bool // process groups that may have members
+	unread []*os.File   // the ropes for AwaitShells
 	killed []int        // that orphans has yet to hear of
 }
 

@@ -17,10 +17,9 @@ func hashOf(variable string) string { return fmt.Sprintf("%016x", xxh3.HashStrin
 // Listed returns a launch's variables, and one more by which LeaveOuterLaunch tells them from the user's.
 func Listed(env []string) []string {
 	var hashes []string
-	own := os.Environ()
 	for _, v := range env {
 		// KEDGE_LAUNCH stays, since it tells an inner `kedge run` which scripts are around it.
-		if strings.HasPrefix(v, "KEDGE_") && NameOf(v) != "KEDGE_LAUNCH" && !slices.Contains(own, v) {
+		if _, users := os.LookupEnv(NameOf(v)); !users && strings.HasPrefix(v, "KEDGE_") && NameOf(v) != "KEDGE_LAUNCH" {
 			hashes = append(hashes, hashOf(v))
 		}
 	}

@@ -10,12 +10,15 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/leftovers"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // A rope is the standard input of a remote shell, whose end is the only word from this process that the
@@ -122,10 +125,38 @@ func FeedTether(j *Job, in *Input, cmd *exec.Cmd, start func() error) error {
 	if err != nil {
 		return err
 	}
+	if in.file == nil && in.pipe == nil { // one rank may have more input than its shell ever reads
+		j.mu.Lock()
+		j.unread = append(j.unread, rope.(*os.File))
+		j.mu.Unlock()
+		return errors.Join(sendInput(rope, in.reader()), start())
+	}
 	go func() {
 		if err := sendInput(rope, in.reader()); err != nil {
 			j.loseInput(err)
 		}
 	}()
 	return start()
+}
+
+// AwaitShells reports whether the remote shells so far have logged in, or ended, within limit. One reads its input only once it has.
+func (j *Job) AwaitShells(limit time.Duration) bool {
+	j.mu.Lock()
+	ropes := j.unread
+	j.unread = nil
+	j.mu.Unlock()
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(waits.PollEvery / 10) {
+		if ropes = slices.DeleteFunc(ropes, isRead); len(ropes) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func isRead(rope *os.File) bool {
+	left := 0
+	if conn, err := rope.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { left, _ = unix.IoctlGetInt(int(fd), unix.TIOCINQ) }) // it is closed once its shell has ended
+	}
+	return left == 0
 }

@@ -35,7 +35,7 @@ type Allocation struct {
 	parts   []part // of the command
 	step    *Step  // of the last launch
 	turn    firststart.Turn
-	limit   *timeLimit
+	limit   *TimeLimit
 	orphans *orphans
 	witness *witness // of the last launch, if it has one
 	removed []string
@@ -65,7 +65,7 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 	if a.turn, err = askTurn(ctx, r.Watched); err != nil {
 		return nil, s, err
 	}
-	if a.limit, err = followTimeLimit(ctx, r.Emit); err != nil {
+	if a.limit, err = FollowTimeLimit(ctx, r.Emit); err != nil {
 		return nil, s, err
 	}
 	a.orphans = newOrphans(a.job, func(err error) {
@@ -106,7 +106,7 @@ func (a *Allocation) Name() string {
 func (a *Allocation) Job() Job { return a.job }
 
 // Limit returns its end.
-func (a *Allocation) Limit() *timeLimit {
+func (a *Allocation) Limit() *TimeLimit {
 	if a == nil {
 		return nil
 	}

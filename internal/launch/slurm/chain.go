@@ -29,6 +29,7 @@ type link struct {
 
 // Chain is this batch job's part in a chain, of which each job submits the next.
 type Chain struct {
+	Undone         []string // the variables that the script has extended a second time, and that have their predecessor's values again
 	own, inherited link
 	script         string
 	next           string // the successor's ID, while it may be in the queue
@@ -53,7 +54,7 @@ func OpenChain(ctx context.Context, words []string, holder func(store string) st
 	} else {
 		err = json.Unmarshal([]byte(script[at+len(linkMark):]), &c.inherited)
 		c.script, c.own.Request = script[:at], c.inherited.Request
-		undoRepeats()
+		c.Undone = undoRepeats()
 	}
 	if len(c.inherited.Words) > 0 && holder(c.inherited.Words[0]) == c.own.Follows { // an earlier `kedge run` of this script has taken over
 		c.inherited = link{}

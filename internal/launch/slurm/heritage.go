@@ -20,7 +20,7 @@ import (
 // valuesVariable has the name, length and hash of each variable that the predecessor's `kedge run` had.
 const valuesVariable, valueFormat = "KEDGE_EARLIER_VALUES", "%q %d %x\n"
 
-// separators may be left out of the first extension of an empty variable, as by ${LIST:+$LIST:}.
+// separators part the words of a list.
 const separators = " :,;"
 
 // ownVariables matches those that describe this job, and that Slurm would not replace in the next.
@@ -52,25 +52,38 @@ func describeValues(env []string) string {
 	return valuesVariable + "=" + base64.StdEncoding.EncodeToString(text)
 }
 
-// undoRepeats gives the predecessor's value to each variable of this process that has had the same extension again.
-func undoRepeats() {
+// undoRepeats gives the predecessor's value to each variable of this process that has had the same words added again, and returns their names.
+func undoRepeats() (names []string) {
 	text, _ := base64.StdEncoding.DecodeString(os.Getenv(valuesVariable)) // release 0.5.0 passed none on
 	os.Unsetenv(valuesVariable)
 	for line := range strings.Lines(string(text)) {
 		var name string
 		var length uint
 		var hash uint64
-		if _, err := fmt.Sscanf(line, valueFormat, &name, &length, &hash); err != nil {
+		if _, err := fmt.Sscanf(line, valueFormat, &name, &length, &hash); err != nil || strings.HasPrefix(name, "SLURM") {
 			continue
 		}
 		now := os.Getenv(name)
 		for end := length; end <= uint(len(now)) && length < uint(len(now)); end++ {
 			before, was, after := now[:end-length], now[end-length:end], now[end:]
-			if strings.HasPrefix(was, strings.TrimRight(before, separators)) && strings.HasSuffix(was, strings.TrimLeft(after, separators)) && xxh3.HashString(was) == hash {
+			if repeats(before, was, after) && xxh3.HashString(was) == hash {
 				os.Setenv(name, was)
+				names = append(names, name)
+				break
 			}
 		}
 	}
+	return names
+}
+
+// repeats reports whether before and after are whole words, with which a list already begins and ends.
+func repeats(before, list, after string) bool {
+	words := func(text string) []string {
+		return strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(separators, r) })
+	}
+	first, all, last := words(before), words(list), words(after)
+	return len(first)+len(last) > 0 && len(first)+len(last) <= len(all) && slices.Equal(words(before+list+after), slices.Concat(first, all, last)) &&
+		slices.Equal(all[:len(first)], first) && slices.Equal(all[len(all)-len(last):], last)
 }
 
 // submitDir returns where this job was submitted, or "" if this node has no such directory, and so no script can need it.

@@ -14,9 +14,9 @@ import (
 	"halyard.example/kedge/internal/launch/waits"
 )
 
-// timeLimit follows the end of the Slurm job, which an administrator or a
+// TimeLimit follows the end of the Slurm job, which an administrator or a
 // preemption can move. A nil one has no end.
-type timeLimit struct {
+type TimeLimit struct {
 	unix    atomic.Int64 // 0: no limit
 	granted atomic.Int64 // the same, as last read while the job ran; afterwards Slurm gives the time at which it was ended
 	stale   chan struct{}
@@ -24,8 +24,9 @@ type timeLimit struct {
 
 var errUnlisted = errors.New("squeue does not list this job, so its time limit is not known yet; --deadline can give one")
 
-func followTimeLimit(ctx context.Context, emit func(supervisor.Event)) (*timeLimit, error) {
-	l := &timeLimit{stale: make(chan struct{}, 1)}
+// FollowTimeLimit reads this job's, and goes on doing so until ctx ends.
+func FollowTimeLimit(ctx context.Context, emit func(supervisor.Event)) (*TimeLimit, error) {
+	l := &TimeLimit{stale: make(chan struct{}, 1)}
 	if err := l.read(ctx); errors.Is(err, errUnlisted) {
 		emit(supervisor.Event{Kind: "halt", Text: err.Error()})
 	} else if err != nil {
@@ -45,7 +46,7 @@ func followTimeLimit(ctx context.Context, emit func(supervisor.Event)) (*timeLim
 	return l, nil
 }
 
-func (l *timeLimit) read(ctx context.Context) error {
+func (l *TimeLimit) read(ctx context.Context) error {
 	out, err := command(ctx, "squeue", "--noheader", "--format=%e %T", "--jobs="+jobID())
 	if err != nil {
 		return err
@@ -66,7 +67,7 @@ func (l *timeLimit) read(ctx context.Context) error {
 }
 
 // End is zero if there is none.
-func (l *timeLimit) End() time.Time {
+func (l *TimeLimit) End() time.Time {
 	if l == nil || l.unix.Load() == 0 {
 		return time.Time{}
 	}
@@ -74,14 +75,14 @@ func (l *timeLimit) End() time.Time {
 }
 
 // Await returns once the end has passed, or ctx has ended.
-func (l *timeLimit) Await(ctx context.Context) {
+func (l *TimeLimit) Await(ctx context.Context) {
 	for ctx.Err() == nil && (l.End().IsZero() || time.Now().Before(l.End())) {
 		rpc.Sleep(ctx, waits.LookEvery)
 	}
 }
 
 // Reread waits a little for the end to be read again. The last answer stands if none comes.
-func (l *timeLimit) Reread(ctx context.Context) {
+func (l *TimeLimit) Reread(ctx context.Context) {
 	if l != nil {
 		ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
 		defer cancel()
@@ -90,7 +91,7 @@ func (l *timeLimit) Reread(ctx context.Context) {
 }
 
 // Refresh has the end read again now, without waiting for it.
-func (l *timeLimit) Refresh() {
+func (l *TimeLimit) Refresh() {
 	if l == nil {
 		return
 	}
