@@ -52,7 +52,7 @@ func ParseAfter(printed string) (uint64, error) {
 // stands for the process's rank. The summary has an ID if the checkpoint was saved, even beside an error.
 func SaveDir(ctx context.Context, p Process, dir string, o SaveOptions) (Summary, error) {
 	return interruptible(ctx, func() (Summary, error) {
-		d, unfit := savable(expand(dir, p.Index), o.AllowEmpty)
+		d, unfit := savable(dir, p.Index, o.AllowEmpty)
 		if o.After == nil && thisLaunch().Name == "" {
 			unfit = errcode.New(errcode.Invalid, "outside `kedge run`, a save needs --after, since nothing else shows that the script has not begun again; "+
 				`start with at=$(kedge files restore DIR), and save with at=$(kedge files save --after "$at" DIR)`)
@@ -96,8 +96,8 @@ type restartDir struct {
 	began     note
 }
 
-func savable(dir string, allowEmpty bool) (d restartDir, err error) {
-	if d.path, err = locate(dir); err != nil {
+func savable(dir string, rank int, allowEmpty bool) (d restartDir, err error) {
+	if d.path, err = locate(dir, rank); err != nil {
 		return d, err
 	} else if err := checkOnlyRestartFiles(d.path); err != nil {
 		return d, err
@@ -156,7 +156,7 @@ type Restored struct {
 func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (Restored, error) {
 	return interruptible(ctx, func() (Restored, error) {
 		r := Restored{Summary: Summary{Version: formatVersion, Ranks: p.Count}}
-		dir, unfit := replaceable(expand(dir, p.Index))
+		dir, unfit := replaceable(dir, p.Index)
 		if unfit != nil && p.Count == 1 {
 			return r, unfit
 		}
@@ -211,8 +211,8 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 }
 
 // replaceable locates dir, and makes its parent.
-func replaceable(dir string) (string, error) {
-	dir, err := locate(dir)
+func replaceable(dir string, rank int) (string, error) {
+	dir, err := locate(dir, rank)
 	if err != nil {
 		return "", err
 	}

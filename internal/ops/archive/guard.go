@@ -24,19 +24,24 @@ var magics = []string{"KEDGEBDL", "KEDGEMSG"}
 // agentsName matches what an agent makes before it has any copies: their directory, and its socket.
 var agentsName = regexp.MustCompile(`^(store-[0-9a-f]{16}|agent-[0-9a-f]{16}\.sock)$`)
 
-// locate returns the absolute path of a restart directory, which need not exist.
-func locate(dir string) (string, error) {
+// locate returns the absolute path of a rank's restart directory, which need not exist.
+func locate(dir string, rank int) (string, error) {
 	if dir == "" {
 		return "", errcode.New(errcode.Invalid, "the directory's name is empty")
 	}
-	return vfs.Real(dir)
+	for above := filepath.Dir(filepath.Clean(dir)); number.MatchString(above); above = filepath.Dir(above) {
+		if _, err := os.Lstat(above); err == nil {
+			return "", errcode.New(errcode.Invalid, "there is a directory named %s, but its %s would stand for the rank; give a path that starts below it, or rename it", above, number.FindString(above))
+		}
+	}
+	return vfs.Real(expand(dir, rank))
 }
 
 func holds(dir, path string) bool {
 	if path == "" {
 		return false
 	}
-	located, err := locate(path)
+	located, err := vfs.Real(path)
 	return err == nil && strings.HasPrefix(located+"/", strings.TrimSuffix(dir, "/")+"/")
 }
 

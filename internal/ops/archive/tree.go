@@ -58,6 +58,9 @@ func readTree(dir string) (tree, error) {
 		e := entry{Path: []byte(name), Mode: info.Mode(), Modified: info.ModTime().UnixNano()}
 		switch info.Mode().Type() {
 		case 0:
+			if !time.Unix(0, e.Modified).Equal(info.ModTime()) {
+				return errcode.New(errcode.Invalid, "%s is dated %d, which a checkpoint cannot record; give it today's date with touch", path, info.ModTime().Year())
+			}
 			stat := info.Sys().(*syscall.Stat_t)
 			e.Bytes, e.changedNs = info.Size(), stat.Ctim.Nano()
 			if inode := [2]uint64{stat.Dev, stat.Ino}; stat.Nlink > 1 {
