@@ -30,7 +30,7 @@ enum kind {
              /* if that is another, how many ARRAYS there are; text is a note; {table} */
   FETCH,     /* bytes wanted, 1 + the first that is needed, or 0 for all -> buffer ID, bytes, bytes verified, {buffer} */
              /* or -> window ID, bytes, the end of the stretch in it, 1 + its start, {window}; offsets wrap around in a window */
-  RESTORED,  /* code and text are the rank's failure; {see kdg_list_arrays and kdg_list_loaded} */
+  RESTORED,  /* whether the run keeps its work since; code and text are the rank's failure; {see kdg_list_arrays and kdg_list_loaded} */
              /* -> whether any rank was resharded, whether any dropped a block, {if resharded, a table of the arrays that are not wholly loaded} */
   CANCEL,    /* seq, step and flags of a call that may have been skipped; no reply */
   BYE,       /* the agent replies once the rank's snapshots are decided, and hangs up */

@@ -8,4 +8,6 @@ A program saves "ocean" and "ice" after each second of work. It never fails or r
 
 The cause is that `fetch_others` (client/veloc/saved.c) makes a full `kedge_restore` at each change of name, only to carry the other names along. The leader takes each one for the job's going back to that checkpoint.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The library now calls `kedge_reread`, and the ranks say so in their round's report. The timekeeper books nothing for such a round. A run's first read still counts as a resume, since the work of the launch before it is lost. Judging by whether a run restores its own newest checkpoint would be wrong: a program that goes back after a blow-up does that too, and does redo the work. The fix costs nothing.
+
+Each such read is still a restore in the events and their count, and `kedge run` still logs it as "resumed from checkpoint".

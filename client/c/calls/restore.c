@@ -231,7 +231,7 @@ static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, bool g
   int lists[] = {-1, -1}, unloaded = -1;
   if (!failure) failure = kdg_list_arrays(k, &lists[0]);
   if (!failure) failure = kdg_list_loaded(k, &lists[1]);
-  struct message done = {.kind = RESTORED, .code = failure};
+  struct message done = {.kind = RESTORED, .code = failure, .arg = {!goes_back && k->progress->started}};
   char own_error[sizeof k->error];
   strcpy(own_error, k->error);
   if (failure) strcpy(done.text, own_error);

@@ -251,7 +251,7 @@ func (w *world) restore(ctx context.Context, rank int, k snapshot.Rank) (int64, 
 	}
 	assert.True(w, bytes.Equal(state(rank, info.Step), buffer.Bytes()[:rankBytes]), "rank %d restored other bytes than those of step %d", rank, info.Step)
 	release()
-	return info.Step, k.Restored(ctx, nil)
+	return info.Step, k.Restored(ctx, false, nil)
 }
 
 func (w *world) checkpoint(ctx context.Context, rank int, k snapshot.Rank, seq uint64, step int64) error {

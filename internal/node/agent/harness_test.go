@@ -225,7 +225,7 @@ func restoreShard(ctx context.Context, k snapshot.Rank) (snapshot.Info, []byte, 
 		data = append(data, buffer.Bytes()[len(data):verified]...)
 		release()
 	}
-	return info, data, k.Restored(ctx, nil)
+	return info, data, k.Restored(ctx, false, nil)
 }
 
 // restore plays the leader for a new run of one rank. It returns the round's last report.

@@ -30,6 +30,7 @@ type round struct {
 	choice   *pb.Choice
 	chosen   func() // lets second copies and drains go on
 	restored uint32
+	reread   bool
 	arrays   []uint64         // see pb.RoundReport; replaced, never changed
 	loaded   map[string]int64 // likewise
 	err      error            // the first failure here
@@ -199,7 +200,7 @@ func (rd *round) source(rank uint32) *pb.Source {
 }
 
 func (rd *round) report() *pb.RoundReport {
-	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent, Arrays: rd.arrays, Loaded: rd.loaded}
+	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Reread: rd.reread, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent, Arrays: rd.arrays, Loaded: rd.loaded}
 	if len(rd.noRoom) > 0 {
 		report.NoRoom = board.Text(rd.noRoom[slices.Min(slices.Collect(maps.Keys(rd.noRoom)))])
 	}
@@ -271,7 +272,7 @@ func (rs *recovery) probed() snapshot.Info {
 }
 
 // Restored implements snapshot.Rank.
-func (k *rank) Restored(ctx context.Context, failure error) error {
+func (k *rank) Restored(ctx context.Context, reread bool, failure error) error {
 	k.host.Lock()
 	defer k.host.Unlock()
 	defer k.compute()
@@ -280,7 +281,7 @@ func (k *rank) Restored(ctx context.Context, failure error) error {
 		return errNoProbe
 	}
 	if rd := k.restore.round; failure == nil {
-		rd.restored++
+		rd.restored, rd.reread = rd.restored+1, reread
 		k.host.Notify()
 	} else {
 		rd.fail(errcode.New(errcode.CodeOf(failure), "rank %d: %w", k.id, failure))

@@ -309,7 +309,7 @@ func (r *fakeRank) Prefetch(_ context.Context, want int64) (Buffer, int64, func(
 
 func (*fakeRank) Slide(context.Context, int64) (*Stretch, error) { return nil, nil }
 
-func (r *fakeRank) Restored(_ context.Context, failure error) error {
+func (r *fakeRank) Restored(_ context.Context, _ bool, failure error) error {
 	r.locked(func() { r.failures, failure = append(r.failures, failure), cmp.Or(failure, r.verdict) })
 	return failure
 }

@@ -130,7 +130,8 @@ type Rank interface {
 	// Restored ends the restore of the probed checkpoint, with the rank's own
 	// failure if it had one, and blocks until every rank of the run has its bytes
 	// or one cannot. It is not called after Probe, Prefetch or Slide has failed.
-	Restored(ctx context.Context, failure error) error
+	// With reread, the run does not go back to that checkpoint.
+	Restored(ctx context.Context, reread bool, failure error) error
 	// Close comes last. Captures that are complete on the rank's side outlive it.
 	Close(clean bool)
 }

@@ -387,7 +387,7 @@ func (s *session) restored(r request) error {
 	if resharder != nil && own == nil {
 		own = noteArrays(resharder, r)
 	}
-	if err := s.rank.Restored(r.ctx, own); err != nil {
+	if err := s.rank.Restored(r.ctx, r.arg[0] != 0, own); err != nil {
 		return err
 	}
 	var layout Relayout

@@ -2,6 +2,7 @@ package timekeeper
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -15,7 +16,7 @@ func (k *Keeper) see(entry *pb.Entry) {
 	}
 	commit, skip, choice := entry.GetCommit(), entry.GetSkip(), entry.GetChoose()
 	broken := entry.GetStanding() == pb.Run_BROKEN
-	if !k.begun() || commit.GetRecord().GetRun() == 0 && skip == nil && !choice.GetRestored() && !broken {
+	if !k.begun() || commit.GetRecord().GetRun() == 0 && skip == nil && !k.goesBack(choice) && !broken {
 		return
 	}
 	k.catchUp()
@@ -35,6 +36,19 @@ func (k *Keeper) see(entry *pb.Entry) {
 		k.sheet.Move(timesheet.Work, timesheet.Checkpoints, k.wholeMs(pause+slowdown))
 		k.skipped = skip.Seq
 	}
+}
+
+// goesBack reports whether a verdict makes the run give up its work since a checkpoint.
+func (k *Keeper) goesBack(verdict *pb.Choice) bool {
+	if !verdict.GetRestored() {
+		return false
+	}
+	for _, p := range k.runs.Parts() {
+		if slices.ContainsFunc(p.Rounds, func(r *pb.RoundReport) bool { return r.Round == verdict.Round && r.Reread }) {
+			return false
+		}
+	}
+	return true
 }
 
 // open starts the sheet of a job that has none.
