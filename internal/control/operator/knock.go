@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/store"
@@ -24,6 +26,23 @@ const (
 
 // Knock tries the voters' ports.
 func Knock(ctx context.Context, st store.Store) Voters {
+	return knock(ctx, st, func(*net.TCPConn) Voters { return Listening })
+}
+
+// AnyAwake reports whether a voter's process runs. The kernel listens for one that is frozen, but does not hang up for it.
+func AnyAwake(ctx context.Context, st store.Store) bool {
+	return Listening == knock(ctx, st, func(conn *net.TCPConn) Voters {
+		_ = errors.Join(conn.SetDeadline(time.Now().Add(awakeWithin)), conn.CloseWrite()) // then the read fails too
+		if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+			return Unknown
+		}
+		return Listening
+	})
+}
+
+const awakeWithin = 10 * time.Second
+
+func knock(ctx context.Context, st store.Store, judge func(*net.TCPConn) Voters) Voters {
 	entry, unread := ledger.Read(ctx, st)
 	here, err := st.Location(ctx)
 	if unread != nil || err != nil {
@@ -38,7 +57,7 @@ func Knock(ctx context.Context, st store.Store) Voters {
 	for i, address := range lease.Addresses {
 		knocks.Go(func() {
 			if conn, err := (&net.Dialer{Timeout: pingTimeout}).DialContext(ctx, "tcp", address); err == nil {
-				found[i] = Listening
+				found[i] = judge(conn.(*net.TCPConn))
 				conn.Close()
 			} else if !errors.Is(err, syscall.ECONNREFUSED) {
 				found[i] = Unknown

@@ -26,7 +26,7 @@ func (c *Console) Rekey(ctx context.Context) error {
 	}
 	inUse := errcode.New(errcode.Unsafe, "agents are still using the store, so nothing was changed: stop them first, or copy their key from one of their nodes")
 	// Those that have lost the store keep no lease, and agents with another key could not tell them that they are replaced.
-	if operator.Knock(ctx, st) == operator.Listening {
+	if operator.AnyAwake(ctx, st) {
 		return inUse
 	}
 	if err = epoch.NewVisitor(st).Fence(ctx, rekey); errors.Is(err, ledger.ErrFenced) {
