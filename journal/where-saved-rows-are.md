@@ -37,7 +37,7 @@ To accept a resumed rank that has written no row yet opened a new hole at once, 
 
 ## Buffers that Kedge cannot reach
 An `ofstream` that has written nothing looks just like a C stream that has had no row. To refuse both wherever the C++ library is loaded would stop C programs that have it only for their MPI.
-So the rank looks whether any loaded object names a file stream among its symbols. A resumed run is also given the benefit of the doubt until the descriptor moves, since the run before it passed, and a refusal in mid-campaign would strand a sound job.
+So the rank looks whether any loaded object names a file stream among its symbols. To trust every resumed run [lost rows](bugs/relaunch-accepts-refused-ofstream.md), so an unused stream passes only where the job has been seen to write through C's.
 Under LLVM's library every stream is in doubt, and needs `kedge_output_flushed`.
 
 gfortran's garbled file was first thought to be too long, and a check for equal lengths was built. It did not help. A trace showed that after `ENOSPC` the library drops its buffer and seeks past the gap, so the length was exactly right (38,893 bytes), with about 4,100 zeros inside.
@@ -70,8 +70,8 @@ A run's directory is closed until its file has its rights, or another user could
 All but Python's are reasoned, and were not measured.
 
 - A file of `--output` is stored once more, and each restore copies it once more. `kedge run` reads the last launch's part twice at its end.
-- Each checkpoint writes and frees one block beside each output, and reads 1,536 bytes at a time through a formatted unit's new rows. Both are outside the pause.
-- Python searches its objects at each save for a binary output, and no longer only at the first. With three million objects that took 0.18 to 0.20 s of CPU in three tries, on a busy machine. A text file whose buffer nothing else refers to cannot have gained a wrapper, and takes 0.1 ms.
+- Each checkpoint writes and frees one block beside each output, and reads a formatted unit's new rows. Both are outside the pause.
+- Python searches its objects again when an output may have gained a wrapper. With three million objects that took 0.18 to 0.20 s of CPU in three tries, on a busy machine. To search at every save [was a mistake](bugs/python-searches-heap-at-each-save.md).
 - A checkpoint grows by about 64 bytes and a path for each finished output, and a restore looks each one up.
 - An output with no stamp, or another store's, makes a restore wait while the store is down.
 - Each sure look at a name costs the server one more call.

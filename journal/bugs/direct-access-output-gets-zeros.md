@@ -6,7 +6,7 @@ A model found it in 0.5.0, on the real programs.
 
 **Cause.** The new launch's file is empty, so record 11 lay after ten of zeros. The feed took those for new rows.
 
-**Fix.** A feed refuses a file that has zeros wherever the saved rows would lie, and points to `kedge_output_path`. To take the zeros for the saved rows would be a guess. Saved rows that are themselves all zeros cannot be told from a gap, and pass. See [rule 4](../where-saved-rows-are.md).
+**Fix.** A feed refuses a file that has zeros wherever the saved rows would lie, and points to `kedge_output_path`. It also needs [another sign](zero-rows-taken-for-gap.md). To take the zeros for the saved rows would be a guess. Saved rows that are themselves all zeros cannot be told from a gap, and pass. See [rule 4](../where-saved-rows-are.md).
 
 **Test.** `test/privileged/outputs/direct-access-output-gets-zeros.sh` failed before the fix.
 

@@ -10,6 +10,6 @@ A model found it in 0.5.0, on the real programs.
 
 **Test.** `test/privileged/outputs/gfortran-brief-full-disk.sh` failed before the fix.
 
-**Cost.** The new bytes are read once more, outside the pause. A formatted row may not hold 1,536 zero bytes in a run.
+**Cost.** The new bytes are read once more, outside the pause. The first version [also refused zeros that the program wrote](formatted-zeros-called-full-disk.md).
 
 **Elsewhere.** [An unformatted unit](unformatted-brief-full-disk.md) had the same gap.

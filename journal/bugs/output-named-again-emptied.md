@@ -10,6 +10,6 @@ A model found it in 0.5.0, on the real programs.
 
 **Test.** `test/privileged/outputs/output-named-again-emptied.sh` failed before the fix.
 
-**Cost.** About 64 bytes and a path in each checkpoint for each finished output, and a few look-ups at each restore. Lines that the user has added to the finished file now become a cut in an unbroken run too.
+**Cost.** About 64 bytes and a path in each checkpoint for each finished output, and a few look-ups at each restore.
 
 **Elsewhere.** A second restore in one process takes the list from its checkpoint as well.

@@ -6,10 +6,10 @@ A model found it in 0.5.0, on the real programs.
 
 **Cause.** The binding kept the result of its first search.
 
-**Fix.** It searches at each save, unless the output is a text file whose lower layers nothing else refers to. For a binary file, a count of references would miss `f = TextIOWrapper(f)`. See [rule 4](../where-saved-rows-are.md).
+**Fix.** It searches again [once a known file may have been wrapped](python-searches-heap-at-each-save.md). See [rule 4](../where-saved-rows-are.md).
 
 **Test.** `test/privileged/outputs/python-later-wrapper-unflushed.sh` failed before the fix.
 
-**Cost.** With a binary output, each save pays for the search, which took 0.2 s with three million objects.
+**Cost.** One more search for each new wrapper.
 
 **Elsewhere.** C's streams and Fortran's units were already listed at each call.

@@ -12,4 +12,4 @@ A model found it in 0.5.0, on the real programs.
 
 **Cost.** None is known.
 
-**Elsewhere.** A C stream with no row yet gets the same trust.
+**Elsewhere.** A C stream with no row yet is trusted on like evidence.

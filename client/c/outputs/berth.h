@@ -47,8 +47,8 @@ struct heard {
   bool other_row;   /* another has written to it, and was the last to close that descriptor */
 };
 
-/* A Fortran unit. One of direct access may skip records, and counts as none. */
-enum unit { NO_UNIT, FORMATTED_UNIT, UNFORMATTED_UNIT };
+/* A Fortran unit. Only one of direct access may skip records. */
+enum unit { NO_UNIT, DIRECT_UNIT, FORMATTED_UNIT, UNFORMATTED_UNIT };
 
 struct stamp {
   uint64_t epoch;
@@ -89,6 +89,7 @@ struct berth {
     struct items earlier;
     bool filled, away; /* by a restore to `mark`, which may have been told to begin anew */
     bool copied;       /* it did so from other files, which still have the rows until the run takes over */
+    bool revived;      /* the output was missing, and its spare had the rows */
     bool spared;       /* the rank keeps RUN.spare */
     struct mark mark;
     uint64_t begun_after; /* as the latest version's stamp says */
@@ -100,7 +101,9 @@ struct berth {
   int writers; /* see closer.c; -1 but for rank 0's file of --output, from its restore on */
   struct heard heard; /* by that, since the last survey */
   bool open;        /* the program had a descriptor for it at the latest flush */
+  int64_t offset;   /* where that stood */
   enum unit unit;   /* whose that was */
+  bool has_zeros;   /* the program has been seen to write some to a formatted unit */
   bool makes_holes; /* its file system has been seen to store zeros so */
   bool lost; /* its directory went after it had settled */
   bool left; /* the rank has left it while it was live */

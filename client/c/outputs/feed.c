@@ -65,9 +65,12 @@ static bool copy_fed(const struct feed *f, int64_t at, int64_t end, const char *
   return to >= 0 && !close(to) && copied;
 }
 
-/* A program that writes each record at its own offset leaves zeros in its new file, wherever the saved ones would lie. */
+/* A program that writes each record at its own offset leaves zeros in its new file, wherever the saved ones would lie.
+ * New rows may be zeros too, so there must be a hole, or another sign that it does not write in order. */
 static int check_no_gap(const struct berth *b, const struct feed *f, int64_t bytes, const char *file, char *text) {
   if (f->taken > f->skipped || f->base <= f->skipped || bytes <= f->base || !kdg_are_zeros(f->fd, f->skipped, f->base)) return KEDGE_OK;
+  off_t hole = lseek(f->fd, f->skipped, SEEK_HOLE);
+  if ((hole < 0 || hole >= f->base) && b->unit != DIRECT_UNIT && (!b->open || b->offset >= bytes)) return KEDGE_OK;
   int own = open(file, O_RDONLY | O_CLOEXEC);
   bool rows_are_zeros = kdg_are_zeros(own, f->skipped, f->base);
   kdg_close(&own);
@@ -124,7 +127,7 @@ bool kdg_feed_rest(struct berth *b) {
 static int keep_skipped(const struct berth *b, const struct feed *f, int own, char *text) {
   if (kdg_are_equal(f->fd, 0, own, 0, f->skipped)) return KEDGE_OK;
   int start = memfd_create("kedge-start", MFD_CLOEXEC);
-  int code = start < 0 || !kdg_copy_bytes(f->fd, 0, f->skipped, start, 0) ? kdg_output_error(text, "copy", b->name) : kdg_keep_rest(b->name, start, 0, 0, text);
+  int code = start < 0 || fchmod(start, 0600) || !kdg_copy_bytes(f->fd, 0, f->skipped, start, 0) ? kdg_output_error(text, "copy", b->name) : kdg_keep_rest(b->name, start, 0, 0, text);
   kdg_close(&start);
   return code;
 }

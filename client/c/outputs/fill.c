@@ -45,6 +45,15 @@ static int await_keeper(const struct berth *b, char *text) {
   return filled ? KEDGE_OK : kdg_output_error(text, "wait for another rank to fill", b->name);
 }
 
+/* `latest` is NULL if the file has gone. What another rank of this run has added is no change of the user's. */
+static int note_finding(const struct berth *b, struct mark finished, const char *latest, bool by_other_rank, struct finding *finding, char *text) {
+  struct mark now = finished;
+  int code = latest && !by_other_rank ? kdg_mark_output(latest, WHOLE_OUTPUT, &now, text) : KEDGE_OK;
+  bool changed = now.bytes != finished.bytes || now.sum != finished.sum;
+  *finding = (struct finding){true, latest != NULL, b->stamp.begun_after, changed ? now : (struct mark){0}};
+  return code || kdg_list_finding(b->name, finished, *finding) ? code : kdg_output_error(text, "note", b->name);
+}
+
 /* Only the ranks that have finished an output hold its mark, so a resumed run could not tell another rank of it. */
 int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint now, char *text) {
   char run[RUN_DIGITS + 1];
@@ -56,12 +65,12 @@ int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint 
   if (kdg_linked_run(b, b->place, run) && !strcmp(run, b->run)) return KEDGE_OK;
   /* A run that was lost may have changed what has the name, so each does as the first did. */
   struct finding finding = finished ? kdg_listed_finding(b->name, *finished) : (struct finding){0};
-  if (finished && !finding.listed && !kdg_list_finding(b->name, *finished, finding = (struct finding){true, placed || aside, b->stamp.begun_after}))
-    return kdg_output_error(text, "note", b->name);
-  if (!finding.found) finished = NULL;
   struct stint last = kdg_last_turn(b);
-  int code = KEDGE_OK;
-  if (placed && last.course == now.course && last.rank != now.rank) {
+  bool by_other_rank = placed && last.course == now.course && last.rank != now.rank;
+  int code = finished && !finding.listed ? note_finding(b, *finished, aside ? b->aside : placed ? b->place : NULL, by_other_rank, &finding, text) : KEDGE_OK;
+  if (code) return code;
+  finished = !finding.found ? NULL : finding.mark.sum ? &finding.mark : finished;
+  if (by_other_rank) {
     code = kdg_mark_output(b->name, WHOLE_OUTPUT, &whole, text);
     if (!code && last.calls != now.calls && (!finished || finished->bytes != whole.bytes))
       code = kdg_say(text, KEDGE_EINVAL, "rank %d finished the output \"%s\" before another checkpoint call; have each rank that adds to it name it before that call too",

@@ -1,7 +1,7 @@
 /* Finds what no flush tells of: a compressor that has not finished, and rows that gfortran has dropped on a full disk. */
 #include "private.h"
 
-enum { GAP_BYTES = 1536, LARGEST_RECORD = 16 << 20 /* of ZFS */ };
+enum { DISK_BLOCK = 4096, GAP_BYTES = 1536, LARGEST_RECORD = 16 << 20 /* of ZFS */ };
 
 /* An empty file's rows may all be in the compressor, so that goes by its name. */
 bool kdg_is_compressed(const char *name, int fd) {
@@ -33,16 +33,23 @@ static bool close_probe(const struct berth *b, int fd) {
 
 /* gfortran reports no failed write, and a unit that has been closed cannot be asked for its length. */
 bool kdg_takes_a_write(const struct berth *b) {
-  static const char block[4096] = {1};
+  static const char block[DISK_BLOCK] = {1};
   int fd = open_emptied_probe(b);
   if (fd < 0) return errno == ENOENT || errno == ESTALE; /* the next call tells of that */
   bool written = write(fd, block, sizeof block) == sizeof block;
   return close_probe(b, fd) && written;
 }
 
-static bool has_run_of_zeros(int fd, int64_t at, int64_t end) {
-  for (; at + GAP_BYTES <= end; at += GAP_BYTES)
-    if (kdg_are_zeros(fd, at, at + GAP_BYTES)) return true;
+/* A disk fills at the end of a block. Zeros that begin elsewhere are the program's own, as an unset string has. */
+static bool has_run_of_zeros(struct berth *b, int fd, int64_t at, int64_t end) {
+  char piece[SUMMED_BLOCK];
+  for (ssize_t got; !b->has_zeros && at < end && (got = pread(fd, piece, kdg_min((uint64_t)(end - at), sizeof piece), at)) > 0; at += got) {
+    const char *zero = memchr(piece, 0, (size_t)got);
+    if (!zero) continue;
+    int64_t start = at + (zero - piece);
+    if (start % DISK_BLOCK == 0 && kdg_are_zeros(fd, start, start + GAP_BYTES)) return true;
+    b->has_zeros = true;
+  }
   return false;
 }
 
@@ -65,8 +72,8 @@ static bool has_unwritten_part(struct berth *b, int fd, int64_t at, int64_t end)
 /* After a failed write gfortran drops its buffer, and goes on at the right offset. That leaves a gap of about 4,000 bytes or more. */
 void kdg_refuse_gap(struct gate *gate, struct berth *b, enum unit unit, int64_t at, int64_t end) {
   int64_t shift = b->fed ? b->feed.skipped - b->feed.base : 0;
-  int fd = unit && !gate->spoilt && at < end ? open(b->fed ? b->place : b->file, O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
-  bool gap = fd >= 0 && (unit == FORMATTED_UNIT ? has_run_of_zeros(fd, at + shift, end + shift) : has_unwritten_part(b, fd, at + shift, end + shift));
+  int fd = unit > DIRECT_UNIT && !gate->spoilt && at < end ? open(b->fed ? b->place : b->file, O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
+  bool gap = fd >= 0 && (has_unwritten_part(b, fd, at + shift, end + shift) || (unit == FORMATTED_UNIT && has_run_of_zeros(b, fd, at + shift, end + shift)));
   kdg_close(&fd);
   if (!gap) return;
   snprintf(gate->why, sizeof gate->why, "the output \"%.200s\" has a gap of zero bytes, as gfortran leaves when a write fails; make room on its file system, and run again. If the program %s",

@@ -52,7 +52,7 @@ static void flush_by_binding(void *flushing, const char *real, int fd) {
   int64_t bytes = f->flush(real, o->berth->fed ? output->name : real, fd);
   o->compressed |= bytes == KEDGE_COMPRESSED_FILE;
   if (bytes >= 0) kdg_add(&f->k->outputs->survey->flushed, name_descriptor(fd, name));
-  if (bytes > 0) o->unit = bytes & KEDGE_FORMATTED_FILE ? FORMATTED_UNIT : bytes & KEDGE_UNFORMATTED_FILE ? UNFORMATTED_UNIT : NO_UNIT;
+  if (bytes > 0) o->unit = bytes & KEDGE_FORMATTED_FILE ? FORMATTED_UNIT : bytes & KEDGE_UNFORMATTED_FILE ? UNFORMATTED_UNIT : DIRECT_UNIT;
   struct stat info;
   if (bytes > 0 && !fstat(fd, &info) && info.st_size < (bytes & ~(KEDGE_FORMATTED_FILE | KEDGE_UNFORMATTED_FILE))) f->k->outputs->survey->unwritten = o->berth->name;
 }
@@ -70,11 +70,11 @@ void kdg_flush_by_binding(kedge_t *k, int64_t (*flush)(const char *path, const c
 /* Any language may write to the descriptor of an unused stdout. */
 static bool is_only_buffer(FILE *stream) { return stream == stdout ? fwide(stream, 0) && !kdg_has_printer_out_of_reach() : !kdg_may_be_file_stream(stream); }
 
-/* A C stream that has had no row yet looks like a C++ one. But the run that saved the rows before it was not refused. */
+/* A C stream that has had no row yet looks like a C++ one. It is trusted only on evidence, and only while its descriptor stands still. */
 static bool may_hide_rows(const struct output *o, FILE *stream) {
   const struct tenure *t = &o->berth->t;
   if (o->declared || stream == stdout || stream == stderr) return false;
-  return !t->filled || t->mark.bytes <= 0 || lseek(fileno_unlocked(stream), 0, SEEK_CUR) > t->mark.bytes;
+  return !o->by_stdio || lseek(fileno_unlocked(stream), 0, SEEK_CUR) > (t->filled && t->mark.bytes > 0 ? t->mark.bytes : 0);
 }
 
 /* Returns false if another thread has the stream. That thread may be waiting for the list of streams, so this one cannot wait for it. */
@@ -88,8 +88,9 @@ static bool flush_stream(const struct flushing *f, FILE *stream) {
     fflush(stream), funlockfile(stream);
   }
   if (ferror_unlocked(stream)) f->k->outputs->survey->unwritten = kdg_berth_of(f->k, output)->name;
-  if (is_only_buffer(stream)) kdg_add(&f->k->outputs->survey->flushed, name);
-  else protected_output(f->k, output)->hoarded |= may_hide_rows(protected_output(f->k, output), stream);
+  struct output *o = protected_output(f->k, output);
+  if (is_only_buffer(stream)) kdg_add(&f->k->outputs->survey->flushed, name), o->by_stdio |= fwide(stream, 0) != 0;
+  else o->hoarded |= may_hide_rows(o, stream);
   return true;
 }
 
@@ -123,7 +124,9 @@ static void judge_descriptor(void *flushing, const char *real, int fd) {
   char name[DESCRIPTOR_BYTES];
   struct item *path = kdg_find(&f->paths, real);
   path->placed |= !kdg_find(&f->k->outputs->survey->flushed, name_descriptor(fd, name));
-  protected_output(f->k, output)->flushed = !path->placed, kdg_berth_of(f->k, output)->open = true;
+  protected_output(f->k, output)->flushed = !path->placed;
+  struct berth *b = kdg_berth_of(f->k, output);
+  b->offset = (int64_t)kdg_max(b->open ? (uint64_t)b->offset : 0, (uint64_t)lseek(fd, 0, SEEK_CUR)), b->open = true;
   f->printed |= fd == STDOUT_FILENO, f->unknown |= path->placed;
 }
 
@@ -154,13 +157,19 @@ static bool awaits_first_row(const struct berth *b) {
   return b->closes >= 0 && b->feed.base > 0 && !kdg_is_open_here(b->place, OPEN_TO_WRITE) && (stat(b->place, &info) || info.st_size == b->feed.skipped);
 }
 
+/* A relaunch would trust the stream again, and lose its rows. */
+static int refuse_stream(kedge_t *k, const char *name, const struct output *o) {
+  int code = kdg_fail(k, KEDGE_EINVAL, "rank %d may have the output \"%s\" open as a C++ stream, which Kedge cannot flush; flush that before each checkpoint, "
+                      "and say so once with kedge_output_flushed%s", k->rank, name, o->by_stdio ? ". Earlier checkpoints may lack its rows" : "");
+  if (o->by_stdio && k->outputs->roll) kdg_leave_refusal(o->berth->name, k->error);
+  return code;
+}
+
 int kdg_check_flushed(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->list) {
     const struct output *o = protected_output(k, item);
     if (o && o->compressed) return kdg_fail(k, KEDGE_EINVAL, "the output \"%s\" " NOT_CLOSED, item->name);
-    if (o && o->hoarded && !o->berth->fed)
-      return kdg_fail(k, KEDGE_EINVAL, "rank %d may have the output \"%s\" open as a C++ stream, which Kedge cannot flush; flush that before each checkpoint, "
-                      "and say so once with kedge_output_flushed", k->rank, item->name);
+    if (o && o->hoarded && !o->berth->fed) return refuse_stream(k, item->name, o);
     if (!o || !o->berth->fed || o->flushed || awaits_first_row(o->berth)) continue;
     return kdg_fail(k, KEDGE_EINVAL, "rank %d is not writing --output \"%s\" through an open C stream, Fortran unit or Python file, %s; have the rank write the file "
                     "itself in that way, or use only kedge_output_path. Rows that wait in srun, a pipe or another buffer would be lost", k->rank, item->name,

@@ -76,7 +76,7 @@ static int add_output(kedge_t *k, const char *name, const char *directory, bool 
   if (protected_output(k, item) && o->berth == s->berth) return kdg_forget_refusal(k, name), KEDGE_OK;
   if (protected_output(k, item) && o->berth->t.settled && (code = kedge_unprotect(k, name))) return code;
   if ((o->berth && !kdg_enrol_output(k, o->berth->name, false)) || !kdg_enrol_output(k, s->berth->name, true)) return kdg_fail_errno(k, "remember the output");
-  o->berth = s->berth, o->marked_in = kdg_tally(k).calls;
+  o->berth = s->berth, o->marked_in = kdg_tally(k).calls, o->by_stdio = k->outputs->by_stdio;
   o->berth->unvetted = !k->outputs->roll && !kdg_tally(k).calls && !kdg_restored_id(k);
   kdg_update_roll(k, 0);
   return kdg_protect_mark(k, name, o->berth, &o->mark, sizeof o->mark);
@@ -203,7 +203,7 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   else if (any) return no_answer(k, required);
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     struct output *o = protected_output(k, &k->outputs->list.at[i]);
-    if (o) o->mark = kdg_surveyed_mark(s, o->berth->file);
+    if (o) o->mark = kdg_surveyed_mark(s, o->berth->file), o->mark.held = o->by_stdio ? HELD_BY_STDIO : 0, k->outputs->by_stdio |= o->by_stdio;
   }
   if (any && s->unsettled) kdg_ask_for_vouch(k);
   *gate = &s->gate;
@@ -268,9 +268,20 @@ int kdg_fit_outputs(kedge_t *k, bool to_saved) {
   return code;
 }
 
+/* The user may have meant to begin a new file. No call fails, and few programs print the note of one that succeeds. */
+static void tell_of_revival(struct berth *b) {
+  char anew[BERTH_PATH_BYTES];
+  if (b->t.revived && !kdg_is_printed_to(b->place))
+    dprintf(STDERR_FILENO, "kedge: the output \"%s\" was missing, so its saved rows have been put back; to begin a new one instead, make the file %s before the job resumes\n",
+            b->name, kdg_name_beside(b, "anew", anew));
+  b->t.revived = false;
+}
+
 /* The restore's own verdict shows that the run was current after every rank had staged. The other ranks have been told of success, and this
  * run's files have their rows. So a takeover that fails is left to later calls, as a new output's is, and those tell of it. */
 static void take_over_at_verdict(kedge_t *k) {
+  FOR_OUTPUTS(o, k) k->outputs->by_stdio |= o->by_stdio = o->mark.held == HELD_BY_STDIO;
+  FOR_OUTPUTS(o, k) tell_of_revival(o->berth);
   enliven_outputs(k);
   if (advance_outputs(k, kdg_now()) == KEDGE_ESYSTEM) kdg_claim_outputs(k);
 }

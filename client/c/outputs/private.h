@@ -17,6 +17,7 @@ struct outputs {
   struct items saved_finishes; /* the lists that the restore in hand is loading */
   uint64_t restores;           /* that have succeeded */
   uint64_t restarted;          /* the last of those after which the feeds were begun again */
+  bool by_stdio;               /* as some output's was at a checkpoint call */
   bool may_grow;               /* the rank has finished an output since its last call, to which others may still add */
   char directory[PATH_MAX];    /* in which the handle was opened */
 };
@@ -31,6 +32,7 @@ struct output {
   struct mark mark;
   struct berth *berth;
   bool flushed;       /* for --output: the rank has been seen to write it, and Kedge flushed each descriptor at the latest call that found any */
+  bool by_stdio;      /* a C stream has been seen to write it, or an output of the rank from before it was named */
   bool declared;      /* the program has said that it flushes its C++ stream */
   bool hoarded, compressed; /* at the call in hand, it may be open as an undeclared one; or a binding has found a compressor above it */
   enum unit unit;     /* as a binding has found it */
@@ -76,6 +78,8 @@ void kdg_hear(int listener, const char *place, struct heard *heard);
 /* relay.c. The second spoils the gate if a process that the first cannot rule out, such as one outside the job, was heard to write. */
 int kdg_check_printing(kedge_t *k);
 void kdg_refuse_other_writer(struct gate *gate, struct berth *b);
+bool kdg_is_printed_to(const char *place);
+void kdg_leave_refusal(const char *name, const char *why);
 /* orphans.c. b is NULL for a mark that will not be saved. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
 uint64_t kdg_job_site(void);

@@ -96,7 +96,7 @@ static bool prints_plainly(int fd) {
 }
 
 /* The link tells `kedge run` to make no further launch. */
-static void leave_refusal(const char *name, const char *why) {
+void kdg_leave_refusal(const char *name, const char *why) {
   char link[BERTH_PATH_BYTES];
   snprintf(link, sizeof link, "%.*s/.kedge-refused-%016" PRIx64, (int)(strrchr(name, '/') - name), name, kdg_hash(0, name));
   if (!symlink(why, link)) kdg_sync_directory(link);
@@ -107,11 +107,11 @@ int kdg_check_printing(kedge_t *k) {
   if (!kdg_first_given(first) || (prints_plainly(STDOUT_FILENO) && prints_plainly(STDERR_FILENO))) return KEDGE_OK;
   int code = kdg_fail(k, KEDGE_EINVAL, "what rank %d prints passes through another process, in which rows for --output could be lost; have the rank write the file itself. "
                       "Give what it prints a file of its own, or leave that to kedge run, with no pipe, and with `kedge launch --` before a script's srun or mpirun", k->rank);
-  leave_refusal(first, k->error);
+  kdg_leave_refusal(first, k->error);
   return code;
 }
 
-static bool is_printed_to(const char *place) {
+bool kdg_is_printed_to(const char *place) {
   struct stat file, printed;
   bool same = false;
   for (int fd = STDOUT_FILENO; fd <= STDERR_FILENO; fd++)
@@ -123,10 +123,10 @@ static bool is_printed_to(const char *place) {
 void kdg_refuse_other_writer(struct gate *gate, struct berth *b) {
   struct heard heard = b->heard;
   b->heard = (struct heard){0};
-  bool written = heard.other_write && (heard.other_row || !is_printed_to(b->place));
+  bool written = heard.other_write && (heard.other_row || !kdg_is_printed_to(b->place));
   if (gate->spoilt || (!written && !kdg_is_open_in_child(b->place))) return;
   snprintf(gate->why, sizeof gate->why, "another process writes --output \"%.200s\" beside rank %d, and rows that wait in it would be lost; "
            "give it a file of its own, and have the rank write the file itself", b->name, b->rank);
-  leave_refusal(b->name, gate->why);
+  kdg_leave_refusal(b->name, gate->why);
   gate->spoilt = true;
 }

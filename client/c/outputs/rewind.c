@@ -6,6 +6,7 @@
  *   away BYTES SUM   the file with this mark was gone, so a run began a new one
  *   sum KEY CHAIN    the mark with this hash has this chain over all its blocks, of which its checkpoint call summed only some
  *   again KEY AFTER  a run named the output again that was finished with this mark: see struct finding
+ *   found BYTES SUM  the file had this mark then; the line comes before that one
  *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
  *
  * Undoing the cuts, newest first, gives each earlier version of the file. */
@@ -472,15 +473,18 @@ struct finding kdg_listed_finding(const char *name, struct mark finished) {
   uint64_t word;
   struct finding finding = {0};
   FILE *events = open_events(name, "r");
-  while (events && !finding.listed && fgets(line, sizeof line, events))
-    if (sscanf(line, "again %" SCNd64 " %" SCNu64, &key, &word) == 2 && key == key_of(finished)) finding = (struct finding){true, word > 0, word - 1};
+  while (events && !finding.listed && fgets(line, sizeof line, events)) {
+    sscanf(line, "found %" SCNd64 " %" SCNu64, &finding.mark.bytes, &finding.mark.sum);
+    if (sscanf(line, "again %" SCNd64 " %" SCNu64, &key, &word) == 2 && key == key_of(finished)) finding = (struct finding){true, word > 0, word - 1, finding.mark};
+    else if (strncmp(line, "found", 5)) finding.mark = (struct mark){0};
+  }
   if (events) fclose(events);
   return finding;
 }
 
 bool kdg_list_finding(const char *name, struct mark finished, struct finding finding) {
   show_events(name, true);
-  return add_event(name, "again", key_of(finished), finding.found ? finding.after + 1 : 0);
+  return (!finding.mark.sum || add_event(name, "found", finding.mark.bytes, finding.mark.sum)) && add_event(name, "again", key_of(finished), finding.found ? finding.after + 1 : 0);
 }
 
 void kdg_show_cuts(const char *name) { show_events(name, false); }

@@ -8,7 +8,7 @@
 
 #include "../kedge.h"
 
-enum { NO_OUTPUT = -1, WHOLE_OUTPUT = -2, SUMMED_BLOCK = 16 << 10 };
+enum { NO_OUTPUT = -1, WHOLE_OUTPUT = -2, SUMMED_BLOCK = 16 << 10, HELD_BY_STDIO = 2 };
 
 /* What a file held at a checkpoint. It is stored: see internal/format/bundle-format.md. */
 struct mark {
@@ -17,7 +17,7 @@ struct mark {
   uint64_t inode; /* which a copy of the directory changes */
   int64_t summed; /* how many of the first bytes chain covers, in whole blocks */
   uint64_t chain; /* each block's sum, seeded with that of the block before */
-  int64_t held;   /* only release 0.4.0 set and read it */
+  int64_t held;   /* HELD_BY_STDIO or 0. Release 0.4.0 set it to 1. */
   int64_t events; /* the length of its list of cuts, which tells a file that Kedge moved aside from a later one with the same bytes */
 };
 
@@ -55,6 +55,7 @@ bool kdg_note_sum(const char *name, struct mark saved, struct mark whole);
 struct finding {
   bool listed, found;
   uint64_t after; /* the ID of a checkpoint that had been saved by then. The line has 1 more, or 0 if the file had gone. */
+  struct mark mark; /* has a sum if the user had changed the file */
 };
 struct finding kdg_listed_finding(const char *name, struct mark finished);
 bool kdg_list_finding(const char *name, struct mark finished, struct finding finding);

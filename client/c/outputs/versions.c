@@ -104,6 +104,7 @@ static int copy_marked_rows(struct berth *b, const struct twins *t, bool anew, i
   kdg_read_stamp(t->named.fd, &stamp);
   b->t.copied = true, b->t.begun_after = stamp.begun_after;
   int code = copy_version(b, t, t->latest, own, text);
+  b->t.revived = !code && t->named.fd < 0 && t->spare.fd >= 0 && b->t.mark.bytes > 0;
   if (!code || copy_from_any(b, t, !anew, own, &code, text)) return KEDGE_OK;
   b->t.source = t->latest->info.st_ino, b->t.away = anew && code == KEDGE_EMISMATCH;
   return code == KEDGE_NONE || b->t.away ? KEDGE_OK : code == KEDGE_EMISMATCH ? refuse_versions(b, t, text) : code;

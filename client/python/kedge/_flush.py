@@ -3,11 +3,9 @@
 from __future__ import annotations
 
 import contextlib
-import functools
 import gc
 import io
 import itertools
-import os
 import sys
 import weakref
 from collections.abc import Iterator
@@ -17,7 +15,6 @@ from ._handle import Handle
 
 _FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _ANY_FILE = io.IOBase.__mro__[1]  # which is no abstract class, and so is quick to test for
-_TEXT_LAYERS = 3  # the text file, its buffer and its raw file
 # What the core is told of a file's length.
 _COMPRESSED_FILE, _UNKNOWN_FILE, _ANY_LENGTH, _NEVER_WRITTEN = -2, -1, 0, 2**63 - 1
 
@@ -62,36 +59,49 @@ class _Search:
         return self._found.get(fd, [])
 
 
-def _references_below(text: io.TextIOWrapper) -> tuple[int, int]:
-    return sys.getrefcount(text.buffer), sys.getrefcount(getattr(text.buffer, "raw", None))
+class _Layers:
+    """The files that were found for one descriptor. The program may put another over them at any time.
 
+    Each of Python's buffers asks the file below whether it is writable, and any other wrapper adds a reference.
+    """
 
-@functools.cache
-def _references_when_unshared() -> tuple[int, int]:
-    with open(os.devnull, "w") as text:
-        return _references_below(text)
+    def __init__(self, files: list[io.IOBase]) -> None:
+        self._files = [weakref.ref(file) for file in files]
+        self._references = 0
+        self._wrapped = False
+        for file in files:
+            vars(file)["writable"] = self._note_wrapper
+
+    def _note_wrapper(self) -> bool:
+        self._wrapped = True
+        return True
+
+    def files(self) -> list[io.IOBase]:
+        return [file for reference in self._files if (file := reference())]
+
+    def count_references(self) -> int:
+        self._references = sum(map(sys.getrefcount, self.files()))
+        return self._references
+
+    def are_all_of(self, fd: int) -> bool:
+        before = self._references
+        unchanged = not self._wrapped and 0 < self.count_references() <= before
+        return unchanged and all(_descriptor(reference()) == fd for reference in self._files)
 
 
 class Flusher:
-    """Searches anew each time, since the program may put another buffer over a file.
-
-    It cannot have done so while only a text file refers to the layers below that.
-    """
+    """Searches the interpreter's objects only for a descriptor whose files it does not know."""
 
     def __init__(self) -> None:
-        self._texts: weakref.WeakValueDictionary[int, io.TextIOWrapper] = weakref.WeakValueDictionary()
+        self._layers: dict[int, _Layers] = {}
 
     def _files_of(self, fd: int, search: _Search) -> list[io.IOBase]:
-        text = self._texts.get(fd)
-        if text and _descriptor(text) == fd and _references_below(text) == _references_when_unshared():
-            return [text]
-        files = search.files_of(fd)
-        texts = [file for file in files if isinstance(file, io.TextIOWrapper)]
-        if texts and len(files) == _TEXT_LAYERS:
-            self._texts[fd] = texts[0]
-        return files
+        if fd not in self._layers:
+            self._layers[fd] = _Layers(search.files_of(fd))
+        return self._layers[fd].files()
 
     def __call__(self, handle: Handle) -> None:
+        self._layers = {fd: layers for fd, layers in self._layers.items() if layers.are_all_of(fd)}
         search = _Search()
         raised: list[BaseException] = []
 
@@ -111,5 +121,7 @@ class Flusher:
 
         _core.library().kedge_flush_outputs(handle, _core.Flush(flush))
         search = _Search()  # the callback lives until a collection, and must keep no file open
+        for layers in self._layers.values():
+            layers.count_references()
         if raised:
             raise raised[0]

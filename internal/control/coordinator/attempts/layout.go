@@ -3,6 +3,7 @@ package attempts
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
@@ -41,9 +42,11 @@ func (at *Attempts) keepsAll(source, next *pb.Record, pieces []Piece, unloaded [
 		return nil
 	}
 	var uncovered string
+	// See client/c/outputs/finished.c.
+	finishes := slices.ContainsFunc(next.Atlas.GetArrays(), func(a *pb.Array) bool { return a.Output && strings.HasPrefix(a.Name, ".kedge-finished.") })
 	for _, saved := range source.Atlas.GetArrays() {
-		if array := atlas.Find(next.Atlas, saved.Name); array == nil && saved.Output && next.Size < source.Size {
-			continue // it may be that of a rank that has gone, and its file stays
+		if array := atlas.Find(next.Atlas, saved.Name); array == nil && saved.Output && (next.Size < source.Size || finishes) {
+			continue // it may be finished, or that of a rank that has gone, and its file stays
 		} else if array == nil && (saved.Output || slices.Contains(unloaded, saved.Name)) {
 			return &pb.Skip{Cause: "unrestored", Detail: fmt.Sprintf("no rank has the array %q, which checkpoint %d holds; "+
 				"restore and save it, or if you mean to drop it, launch with KEDGE_REPLACE=%d", saved.Name, source.Id, source.Id)}
