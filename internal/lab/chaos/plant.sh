@@ -11,7 +11,6 @@ wanted=" $* " missed=0
 
 # plant BUG SCENARIO SIGN FILES SED-SCRIPT. SIGN is the number of the promise that must break, or the first words of the
 # scenario's expectation that must fail. Any other failure may have another cause. A bug is in several files if a second guard would hide it.
-# A bug that a scenario would show only by its timing names a test of its own package instead.
 plant() {
   [[ $wanted == "  " || $wanted == *" $1 "* ]] || return 0
   rm -rf "$scratch/tree" && mkdir "$scratch/tree"
@@ -23,13 +22,9 @@ plant() {
       exit 2
     fi
   done
-  if [[ $2 == Test* ]]; then
-    go -C "$scratch/tree" test -trimpath -vet=off -run "^$2$" "./${4%/*}" >"$scratch/out" 2>&1 || true
-  else
-    go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
-    "$scratch/kedge" chaos run --dir "$scratch/runs" --checkpoints 2000 "$2" >"$scratch/out" 2>&1 || true
-  fi
-  if found=$(grep -m1 -oE "(--- FAIL: $2 |promise $3: |progress: $3 |progress: await $3[^:]*: got ).{,150}" "$scratch/out"); then
+  go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
+  "$scratch/kedge" chaos run --dir "$scratch/runs" --checkpoints 2000 "$2" >"$scratch/out" 2>&1 || true
+  if found=$(grep -m1 -oE "(promise $3: |progress: $3 |progress: await $3[^:]*: got ).{,150}" "$scratch/out"); then
     echo "caught $1 in $2: $found"
   else
     echo "MISSED $1 in $2:" && cat "$scratch/out"
@@ -83,5 +78,5 @@ plant output-begun-anew outputs 15 client/c/outputs/takeover.c 's/b->t.mark.byte
 plant one-copy-listed diskless-tight 8 internal/control/coordinator/witness/reportable.go 's/ && !k.Thinned()//'
 plant kept-has-one-copy diskless-repair "the checkpoint to outlast" internal/control/coordinator/copies/health.go 's/k.Thinned() && c.secondCopy/k.Saved() \&\& c.secondCopy/'
 plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/if len(groups) == 0 {/if true {/'
-plant sick-rack-replaced-one-by-one TestASickRackWhoseNodesAllLiveIsReplacedInOneRelaunch - internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
+plant sick-rack-replaced-one-by-one grey-loss-5-large-rack "relaunches for the sickness" internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
 exit $missed

@@ -41,6 +41,7 @@ func greyScenarios() (all []scenario) {
 		grey
 	}{
 		{"loss-5", grey{ails: loses(5), racks: one}},
+		{"loss-5-large-rack", grey{ails: loses(5), racks: one, layout: []int{4, 4, 4, 4}}},
 		{"loss-50", grey{ails: loses(50), racks: one}},
 		{"loss-in-save", grey{ails: loses(33), racks: one, phase: midSave, layout: []int{4, 4, 4, 4}}},
 		{"loss-in-drain", grey{ails: loses(33), racks: one, phase: midDrain}},
