@@ -70,6 +70,8 @@ static int set_address(kedge_t *k, const char *socket, const char *store) {
   k->session->searching = true;
   any_socket(k->session->socket);
   if (*k->session->store) sprintf(strchr(k->session->socket, '*'), "%016" PRIx64 ".sock", kdg_hash(0, k->session->store));
+  /* That file may name the store, so the agent must have read the same one. */
+  else if (kdg_env("KEDGE_CONFIG")) return make_absolute(k, k->session->server, kdg_env("KEDGE_CONFIG"), "config file");
   return KEDGE_OK;
 }
 

@@ -24,7 +24,7 @@ type ownStore struct {
 }
 
 // check reads the name of a rank's store, which may be none, and fails if that is
-// another store. It reaches for the stores only if the names differ.
+// another store. It reaches for the stores only if the names differ. A rank with none gives its config file in the server's place.
 func (s *ownStore) check(ctx context.Context, named *os.File, run string, pid int) error {
 	text, err := io.ReadAll(io.NewSectionReader(named, 0, 2*unix.PathMax))
 	if err != nil {
@@ -39,6 +39,9 @@ func (s *ownStore) check(ctx context.Context, named *os.File, run string, pid in
 		} else if job, ok := strings.CutPrefix(s.allocation, "slurm-"); ok && !inSlurmJob(pid, job) {
 			return errcode.New(errcode.Mismatch, "this rank names no store, and the agent that it found serves %s for a Slurm job that the rank is no part of; "+
 				"%s, or set KEDGE_STORE if it does belong to that job", s.name, wayOn)
+		} else if settings := server; settings != "" && !isOwnConfig(settings) {
+			return errcode.New(errcode.Mismatch, "this rank has the settings %s, and the agent that it found serves %s with others; "+
+				"set KEDGE_STORE to this job's store, so that the rank waits for its own agent", settings, s.name)
 		}
 	}
 	if name == "" || s.name == "" {
@@ -76,6 +79,13 @@ func (s *ownStore) check(ctx context.Context, named *os.File, run string, pid in
 		return errcode.New(errcode.Mismatch, "%v (they could not be compared: %v)", refusal, err)
 	}
 	return refusal
+}
+
+// isOwnConfig reports whether this process has its settings from a file. The flag --config sets the variable too.
+func isOwnConfig(path string) bool {
+	own, _ := os.Stat(os.Getenv("KEDGE_CONFIG"))
+	other, _ := os.Stat(path)
+	return os.SameFile(own, other)
 }
 
 // inSlurmJob reports whether a process is known to be of the job JOB.RESTARTS. A component of
