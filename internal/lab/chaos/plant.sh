@@ -74,7 +74,7 @@ plant stale-window smooth-windows 3 internal/node/restore/window.go 's/ && w.hal
 plant left-packed smooth-restores 3 internal/format/bundle/pack.go 's/^\tchunk := Sealed{Raw(dst)/\tif p.Proven() { return Sealed{data: dst}, nil }\n&/'
 plant rooms-leak smooth-tight 7 internal/node/tier/scratch.go 's/rooms.free = append(rooms.free, r)/_ = r/'
 plant output-not-cut outputs 15 client/c/outputs/rewind.c 's/append_version(&p, version, 0, mark.bytes, to)/append_version(\&p, version, 0, version ? mark.bytes : lseek(from, 0, SEEK_END), to)/'
-plant output-begun-anew outputs 15 client/c/outputs/takeover.c 's/b->t.mark.bytes > 0 ? kdg_copy_marked/b->t.earlier.count == 0 ? kdg_copy_marked/'
+plant output-begun-anew outputs 15 client/c/outputs/versions.c 's/b->t.mark.bytes > 0 ? kdg_copy_marked/b->t.earlier.count == 0 ? kdg_copy_marked/'
 plant one-copy-listed diskless-tight 8 internal/control/coordinator/witness/reportable.go 's/ && !k.Thinned()//'
 plant kept-has-one-copy diskless-repair "the checkpoint to outlast" internal/control/coordinator/copies/health.go 's/k.Thinned() && c.secondCopy/k.Saved() \&\& c.secondCopy/'
 plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/if len(groups) == 0 {/if true {/'
