@@ -140,6 +140,9 @@ func (p *Pool) remove(s *slab) {
 	p.slabs = slices.DeleteFunc(p.slabs, func(other *slab) bool { return other == s })
 }
 
+// slowToMap is a size from which a call would notice that its buffer has changed, since the agent and the rank then map all of it anew.
+const slowToMap = 256 << 20
+
 // fit makes s, or a new slab if s is nil, hold size bytes for rank and not many more.
 // The caller has its pages allocated.
 func (p *Pool) fit(s *slab, rank uint32, size int64) (*slab, error) {
@@ -154,6 +157,8 @@ func (p *Pool) fit(s *slab, rank uint32, size int64) (*slab, error) {
 			return s, nil
 		}
 		size = s.size()
+	} else if ample := Round(size + size/32); s.size() < size && s.size() > size-size/16 && size >= slowToMap && p.used()+ample-s.size() <= p.lasting() {
+		size = ample // for a state that creeps up
 	}
 	domain := affinity.Anywhere
 	if claim, here := p.claims[rank]; here {
