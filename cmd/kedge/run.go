@@ -15,6 +15,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/spool"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/process"
@@ -146,7 +147,7 @@ func (o *runOptions) parse() (err error) {
 	o.Rehearsal = os.Getenv(rehearse.StoreEnv) != ""
 	var file []byte
 	if o.hostfile != "" {
-		if file, err = os.ReadFile(o.hostfile); err != nil {
+		if file, err = vfs.ReadText(o.hostfile, vfs.MaxSettings); err != nil {
 			return errcode.New(errcode.Invalid, "--hostfile: %w", err)
 		}
 	}

@@ -28,7 +28,7 @@ func ParseHosts(file, list string) ([]string, error) {
 		line, _, _ = strings.Cut(line, "#")
 		line = slots.ReplaceAllString(strings.Trim(strings.ReplaceAll(line, `"`, ""), ",; \t"), "")
 		if columns := topology.Fields(line); len(columns) > 1 && (i < len(lines)-1 || strings.Contains(list, "\n")) {
-			return nil, errcode.New(errcode.Invalid, "line %d of the hosts has %q after %q; give one host or range a line, and racks in the agents' --topology file", i+1, columns[1], columns[0])
+			return nil, errcode.New(errcode.Invalid, "line %d of the hosts has %.100q after %.100q; give one host or range a line, and racks in the agents' --topology file", i+1, columns[1], columns[0])
 		}
 		names, err := topology.Expand(line)
 		if err != nil {
@@ -39,7 +39,7 @@ func ParseHosts(file, list string) ([]string, error) {
 				host, _, _ = strings.Cut(host, ":")
 			}
 			if !hostName.MatchString(host) || number.MatchString(host) {
-				return nil, errcode.New(errcode.Invalid, "%q is not a host's name; list hosts or ranges such as n[01-32], separated by commas or lines", host)
+				return nil, errcode.New(errcode.Invalid, "%.100q is not a host's name; list hosts or ranges such as n[01-32], separated by commas or lines", host)
 			}
 			if !seen[host] {
 				seen[host], hosts = true, append(hosts, host)

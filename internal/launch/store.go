@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -65,7 +63,7 @@ func (r *runner) statusOnceStoreAnswers(ctx context.Context) (*pb.Status, error)
 var errStoreSilent = errors.New("the store does not answer")
 
 func (r *runner) storeIsToBlame(ctx context.Context, err error) bool {
-	if call, ok := errors.AsType[*fs.PathError](err); ok && strings.HasPrefix(call.Path, r.Store+"/") && isOutage(err) || errors.Is(err, errStoreSilent) {
+	if store.Caused(r.Store, err) && isOutage(err) || errors.Is(err, errStoreSilent) {
 		return true
 	}
 	return isOutage(withStore(ctx, r.Store, timing.StoreRead, setup.Check))

@@ -51,7 +51,7 @@ func openBucket(name Name) (Store, error) {
 		return nil, err
 	}
 	b.client, err = minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: b.keys.signer, Secure: secure, Transport: b.transport,
+		Creds: b.keys.signer, Secure: secure, Transport: watchful{b.transport},
 		Region:     cmp.Or(name.setting(regionOption), s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
 		MaxRetries: 1, // call tries again, with new keys if there are any
 	})
@@ -109,7 +109,7 @@ func (b *bucket) entries(ctx context.Context, dir string) ([]string, error) {
 // endings returns what follows start in the keys that begin so: whole, or up to their next slash.
 func (b *bucket) endings(ctx context.Context, start string, whole bool) (names []string, err error) {
 	options := minio.ListObjectsOptions{Prefix: b.object(start), Recursive: whole, FetchOwner: new(false)}
-	err = b.call(ctx, start, usualTries, func() error {
+	err = b.call(ctx, start, usualTries, func(ctx context.Context) error {
 		names = nil
 		for object := range b.client.ListObjectsIter(ctx, b.name.bucket, options) {
 			if object.Err != nil {

@@ -28,7 +28,7 @@ func newTransport(secure bool) (*http.Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.ResponseHeaderTimeout = 0         // the callers' contexts know how long a call may take
+	transport.ResponseHeaderTimeout = 0         // watchful has that limit
 	transport.TLSHandshakeTimeout = time.Minute // all of a job's agents connect at once
 	transport.MaxIdleConnsPerHost = callsAtOnce
 	transport.DialContext = dial
@@ -36,13 +36,18 @@ func newTransport(secure bool) (*http.Transport, error) {
 }
 
 // call makes a request until it has an answer that another try would not change. The request must bear repeating after it has taken effect.
-func (b *bucket) call(ctx context.Context, key string, tries int, request func() error) error {
+func (b *bucket) call(ctx context.Context, key string, tries int, request func(context.Context) error) error {
+	limit := patienceOf(ctx)
 	for delay := firstDelay; ; delay *= 2 {
 		used := b.keys.current.Load()
-		err := request()
+		began := time.Now()
+		err := request(withPatience(ctx, limit))
 		if err == nil {
 			b.seen.Store(true)
 			return nil
+		}
+		if time.Since(began) >= limit {
+			limit *= 2
 		}
 		again, err := b.explain(ctx, key, err, used)
 		if tries--; !again || tries == 0 {
@@ -110,7 +115,7 @@ func (b *bucket) explain(ctx context.Context, key string, err error, used *crede
 	case status >= 300 && status < 500 && status != http.StatusNotFound && status != http.StatusRequestTimeout && status != http.StatusConflict && status != http.StatusTooManyRequests:
 		return false, fail(errcode.Invalid, "refuses a request", "check AWS_ENDPOINT_URL and AWS_REGION")
 	}
-	return true, fail(errcode.Unreachable, "does not answer", "check the server at "+server)
+	return true, &fs.PathError{Op: "ask for", Path: b.name.short() + "/" + key, Err: fail(errcode.Unreachable, "does not answer", "check the server at "+server)}
 }
 
 var errUploadGone = errors.New("the upload has been cleared away")

@@ -88,7 +88,7 @@ func (u *upload) openChecked(ctx context.Context) error {
 
 func (u *upload) refusesWrongSum(ctx context.Context) (refused bool, err error) {
 	options, _ := u.partOptions(strings.NewReader("a"), crcOf([]byte("a")))
-	err = u.call(ctx, u.key, usualTries, func() error {
+	err = u.call(ctx, u.key, usualTries, func(ctx context.Context) error {
 		_, err := u.client.PutObjectPart(ctx, u.name.bucket, u.object(u.key), u.id, 1, strings.NewReader("b"), 1, options)
 		code := minio.ToErrorResponse(err).Code
 		if refused = code == "BadDigest" || code == badChecksum; refused {

@@ -26,7 +26,7 @@ func (b *bucket) Delete(ctx context.Context, key string) error {
 }
 
 func (b *bucket) remove(ctx context.Context, key string) error {
-	return ignoreMissing(b.call(ctx, key, usualTries, func() error {
+	return ignoreMissing(b.call(ctx, key, usualTries, func(ctx context.Context) error {
 		return b.client.RemoveObject(ctx, b.name.bucket, b.object(key), minio.RemoveObjectOptions{})
 	}))
 }

@@ -15,6 +15,7 @@ import (
 	"gopkg.in/ini.v1"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 const (
@@ -87,7 +88,7 @@ func (k *accessKeys) take(id, secret, token string) bool {
 
 // read takes the file's keys, or says why it keeps the last ones.
 func (k *accessKeys) read() (why string) {
-	text, err := os.ReadFile(k.file)
+	text, err := vfs.ReadText(k.file, vfs.MaxSettings)
 	if err != nil {
 		return err.Error()
 	}

@@ -46,7 +46,7 @@ const noteSuffix = ".upload"
 
 func (u *upload) start(ctx context.Context) error {
 	u.noted = true
-	if err := u.call(ctx, u.key, usualTries, func() error {
+	if err := u.call(ctx, u.key, usualTries, func(ctx context.Context) error {
 		_, err := u.client.PutObject(ctx, u.name.bucket, u.object(u.note()), strings.NewReader(""), 0, "", "", writtenBy(u.writer))
 		return err
 	}); err != nil {
@@ -60,7 +60,7 @@ func (u *upload) open(ctx context.Context, byCRC bool) error {
 	if u.byCRC = byCRC; byCRC {
 		options.UserMetadata[crcAlgorithmHeader] = "CRC32C"
 	}
-	return u.call(ctx, u.key, usualTries, func() (err error) {
+	return u.call(ctx, u.key, usualTries, func(ctx context.Context) (err error) {
 		u.id, err = u.client.NewMultipartUpload(ctx, u.name.bucket, u.object(u.key), options)
 		// An upload whose ID was lost on the way can be found only through the note.
 		u.noted = u.noted && err == nil
@@ -74,7 +74,7 @@ func (u *upload) send(ctx context.Context, p *part) error {
 		if err != nil {
 			return err
 		}
-		return u.call(ctx, u.key, usualTries, func() error {
+		return u.call(ctx, u.key, usualTries, func(ctx context.Context) error {
 			_, err := u.client.PutObject(ctx, u.name.bucket, u.object(u.key), p.body(), p.length, sum, "", writtenBy(u.writer))
 			return err
 		})
@@ -86,7 +86,7 @@ func (u *upload) send(ctx context.Context, p *part) error {
 	if err != nil {
 		return err
 	}
-	return u.call(ctx, u.key, uploadTries, func() error {
+	return u.call(ctx, u.key, uploadTries, func(ctx context.Context) error {
 		return p.try(ctx, u.byCRC, func(ctx context.Context, body io.Reader) error {
 			sent, err := u.client.PutObjectPart(ctx, u.name.bucket, u.object(u.key), u.id, p.number, body, p.length, options)
 			if err == nil {
@@ -105,7 +105,7 @@ func (u *upload) complete(ctx context.Context) error {
 		return nil
 	}
 	slices.SortFunc(u.parts, func(a, b minio.CompletePart) int { return cmp.Compare(a.PartNumber, b.PartNumber) })
-	err := u.call(ctx, u.key, uploadTries, func() error {
+	err := u.call(ctx, u.key, uploadTries, func(ctx context.Context) error {
 		_, err := u.client.CompleteMultipartUpload(ctx, u.name.bucket, u.object(u.key), u.id, u.parts, minio.PutObjectOptions{})
 		return err
 	})
@@ -138,7 +138,7 @@ func (u *upload) tidy(ctx context.Context, completed bool) {
 }
 
 func (b *bucket) abort(ctx context.Context, key, id string) error {
-	return b.call(ctx, key, usualTries, func() error {
+	return b.call(ctx, key, usualTries, func(ctx context.Context) error {
 		if err := b.client.AbortMultipartUpload(ctx, b.name.bucket, b.object(key), id); minio.ToErrorResponse(err).Code != minio.NoSuchUpload {
 			return err
 		}
@@ -173,7 +173,7 @@ func (b *bucket) clearUpload(ctx context.Context, dir, note string) error {
 	key := dir + name
 	for page := (minio.ListMultipartUploadsResult{}); more; more = page.IsTruncated {
 		after := page
-		if err := b.call(ctx, key, usualTries, func() (err error) {
+		if err := b.call(ctx, key, usualTries, func(ctx context.Context) (err error) {
 			page, err = b.client.ListMultipartUploads(ctx, b.name.bucket, b.object(key), after.NextKeyMarker, after.NextUploadIDMarker, "", 0)
 			return err
 		}); err != nil {

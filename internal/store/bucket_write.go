@@ -28,7 +28,7 @@ func (b *bucket) wrote(ctx context.Context, writer, key string, empty bool) (boo
 		options.Set("Range", "bytes=0-0")
 	}
 	found := ""
-	err := b.call(ctx, key, usualTries, func() error {
+	err := b.call(ctx, key, usualTries, func(ctx context.Context) error {
 		body, _, header, err := b.client.GetObject(ctx, b.name.bucket, b.object(key), options)
 		if err == nil {
 			found = header.Get(writerHeader)
@@ -90,7 +90,7 @@ func (b *bucket) create(ctx context.Context, key string, data []byte) error {
 	writer := rand.Text()
 	options := writtenBy(writer)
 	options.SetMatchETagExcept("*")
-	err := b.call(ctx, key, usualTries, func() error {
+	err := b.call(ctx, key, usualTries, func(ctx context.Context) error {
 		_, err := b.client.PutObject(ctx, b.name.bucket, b.object(key), bytes.NewReader(data), int64(len(data)), sum, "", options)
 		return err
 	})
@@ -102,8 +102,9 @@ func (b *bucket) create(ctx context.Context, key string, data []byte) error {
 	return err
 }
 
+// Pour sets no limit on silence. Its sockets hold whole parts, so only its caller can tell whether bytes move.
 func (b *bucket) Pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error {
-	return b.write(ctx, key, limit, func(sink *partSink) error {
+	return b.write(withPatience(ctx, 0), key, limit, func(sink *partSink) error {
 		sink.tended = true
 		return fill(sink)
 	})

@@ -172,13 +172,24 @@ func (d *directory) Get(ctx context.Context, key string) ([]byte, error) {
 		file, err := d.openToRead(ctx, key)
 		if err == nil {
 			defer file.Close()
-			data, err = io.ReadAll(file)
+			data, err = readSmall(file)
 		}
 		return d.found(key, err)
 	}); err != nil {
 		return nil, err
 	}
 	return data, nil
+}
+
+func readSmall(file *vfs.File) ([]byte, error) {
+	info, err := file.Stat()
+	if err == nil {
+		err = checkSmall(file.Name(), info.Size())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(file)
 }
 
 func (d *directory) List(ctx context.Context, dir string) ([]string, error) {

@@ -2,6 +2,8 @@ package store
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"maps"
 	"net/url"
 	"os"
@@ -178,6 +180,13 @@ func ServerOf(text string) string {
 		}
 	}
 	return ""
+}
+
+// Caused reports whether an error is about a file of the store with this name.
+func Caused(text string, err error) bool {
+	name, unnamed := Parse(text)
+	call, ok := errors.AsType[*fs.PathError](err)
+	return unnamed == nil && ok && strings.HasPrefix(call.Path, cmp.Or(name.Dir, name.short())+"/")
 }
 
 // SameName reports whether two names plainly mean one store: they are equal, or lead to one place. It asks no server.

@@ -29,7 +29,7 @@ func EnsureFile(ctx context.Context, file string, fresh []byte, privacy vfs.Priv
 		err = cmp.Or(vfs.CheckOwn(real, privacy), vfs.CheckOwn(file, vfs.Shared))
 	}
 	if err == nil {
-		text, err = os.ReadFile(real)
+		text, err = vfs.ReadText(real, vfs.MaxSettings)
 	}
 	if err != nil && errcode.CodeOf(err) != errcode.Denied {
 		return "", errcode.New(errcode.Invalid, "read the secret: %w", err)

@@ -22,7 +22,7 @@ type Store interface {
 	Pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error
 	// Create is Put for a small file, except that it fails if key exists.
 	Create(ctx context.Context, key string, data []byte) error
-	// Get returns the whole of a small file.
+	// Get returns the whole of a file of at most MaxSmall bytes.
 	Get(ctx context.Context, key string) ([]byte, error)
 	// Read streams length bytes from offset, or fewer if the file ends first. A
 	// negative offset counts from the end of the file.

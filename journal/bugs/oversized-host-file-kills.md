@@ -1,4 +1,4 @@
-# oversized-host-file-kills
+# A data file that was given as `--hostfile` got the command killed
 
 Script: `test/privileged/stalls/oversized-host-file-kills.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/stalls/oversized-host-file-kills.sh`. A model found it 
 
 **Cause,** by the finder's reading. cmd/kedge/run.go:147, internal/launch/topology/topology.go:52.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `vfs.ReadText` takes at most 16 MiB of a file of settings. Errors quote at most 100 characters of a host's name.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** None.
+
+**Elsewhere.** The topology, token and credentials files use it too, and an export's lists do with 256 MiB.

@@ -1,4 +1,4 @@
-# oversized-log-entry-kills
+# A log entry of 3 GiB got its readers killed
 
 Script: `test/privileged/stalls/oversized-log-entry-kills.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/stalls/oversized-log-entry-kills.sh`. A model found it 
 
 **Cause,** by the finder's reading. internal/store/directory.go:195 and bucket_read.go:30 read without a limit.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `Get` refuses a file of over 256 MiB by its size, and such a file counts as damaged.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** One `fstat` for each `Get`.
+
+**Elsewhere.** That covers manifests, leases, the notice and the credentials.

@@ -1,4 +1,4 @@
-# s3-rotten-lease-stops-job
+# A lease that had rotted in a bucket stopped every allocation
 
 Script: `test/privileged/stalls/s3-rotten-lease-stops-job.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/stalls/s3-rotten-lease-stops-job.sh`. A model found it 
 
 **Cause,** by the finder's reading. format/ledger/lease.go:60 passes over only `vfs.Damaged` and wrong bytes. store/bucket_call.go leaves the key out of its errors.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A lease that cannot be read before and after the store has given its log counts as damaged. A bucket's error also names the object.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** If a server refuses only the lease for longer than that lasts, an agent may claim an epoch. A claim is always safe.
+
+**Elsewhere.** Log entries and manifests have their copies, and an old manifest is passed over in the same way. A rotten `identity.pem` or `certificate.pem` still stops the agents, but is now named.

@@ -1,4 +1,4 @@
-# s3-slowdown-ends-run
+# A moment of 503 ended `kedge run` before its launch
 
 Script: `test/privileged/stalls/s3-slowdown-ends-run.sh`. A model found it in 0.5.0, on the real programs. Its trigger: ordinary fault.
 
@@ -6,4 +6,10 @@ Script: `test/privileged/stalls/s3-slowdown-ends-run.sh`. A model found it in 0.
 
 **Cause,** by the finder's reading. launch/store.go:67-71 blames the store only if it is still down, or if the error is a directory's `PathError`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A bucket that does not answer gives an `fs.PathError`, as a directory does, and `store.Caused` goes by that.
+
+**Test.** The script, which fails on 0.5.0.
+
+**Cost.** None.
+
+**Elsewhere.** An error that was turned into text on its way still needs the store to be down when it is asked again.

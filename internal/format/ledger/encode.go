@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -69,7 +68,7 @@ func readTwins(ctx context.Context, st store.Store, key string, m proto.Message,
 		switch {
 		case err == nil && belongs():
 			return nil
-		case err == nil, errors.Is(err, ErrDamaged):
+		case err == nil, errors.Is(err, ErrDamaged), errors.Is(err, store.ErrOversized):
 			damaged = ErrDamaged
 		case !errors.Is(err, fs.ErrNotExist):
 			unknown = cmp.Or(unknown, err)
@@ -97,7 +96,10 @@ func mendTwins[M proto.Message](ctx context.Context, st store.Store, key string,
 
 // readBack is Get for a check, which this node's cache must not answer.
 func readBack(ctx context.Context, st store.Store, key string) ([]byte, error) {
-	stream, err := st.Read(ctx, key, 0, math.MaxInt32)
+	if _, err := st.Get(ctx, key); err != nil { // which refuses one that is too long without reading it
+		return nil, err
+	}
+	stream, err := st.Read(ctx, key, 0, store.MaxSmall)
 	if err != nil {
 		return nil, err
 	}

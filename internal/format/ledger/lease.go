@@ -63,10 +63,18 @@ func ReadLease(ctx context.Context, st store.Store, entry *pb.Ledger) (*pb.Lease
 		return lease, nil
 	}
 	data, err := st.Get(ctx, leaseKey(entry.Epoch))
+	// A bucket's server answers for an object that has rotted as it does in an outage, but then gives the log.
+	var rotten bool
+	if errcode.CodeOf(err) == errcode.Unreachable && entry.Number != 0 {
+		if _, unread := ReadEntry(ctx, st, entry.Number); unread == nil {
+			data, err = st.Get(ctx, leaseKey(entry.Epoch))
+			rotten = errcode.CodeOf(err) == errcode.Unreachable && ctx.Err() == nil
+		}
+	}
 	if err == nil {
 		err = Decode(data, lease)
 	}
-	if fault := vfs.Classify(err); fault == vfs.Missing || fault == vfs.Damaged || errors.Is(err, ErrDamaged) {
+	if fault := vfs.Classify(err); rotten || fault == vfs.Missing || fault == vfs.Damaged || errors.Is(err, ErrDamaged) {
 		return &pb.Lease{Addresses: []string{entry.Claimant}}, nil
 	}
 	return lease, err

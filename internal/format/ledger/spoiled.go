@@ -44,6 +44,6 @@ func ManifestSpoiled(ctx context.Context, st store.Store, dir string, id uint64)
 		if err == nil {
 			err = Decode(data, &pb.Record{})
 		}
-		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged)
+		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) || errors.Is(err, store.ErrOversized)
 	})
 }

@@ -19,7 +19,7 @@ func Expand(list string) ([]string, error) {
 	for _, pattern := range Fields(list) {
 		names, err := expandPattern(pattern, maxHosts-len(hosts))
 		if err != nil {
-			return nil, errcode.New(errcode.Invalid, "host list %q: %w; write names and ranges as in n[001-032,40],login1", pattern, err)
+			return nil, errcode.New(errcode.Invalid, "host list %.100q: %w; write names and ranges as in n[001-032,40],login1", pattern, err)
 		}
 		hosts = append(hosts, names...)
 	}

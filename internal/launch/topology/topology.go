@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // Domain returns node's domain: from flagValue, else from topologyFile, else
@@ -49,7 +50,7 @@ func fromSlurm(address, pattern string) string {
 }
 
 func fromFile(node, path string) (string, error) {
-	data, err := os.ReadFile(path)
+	data, err := vfs.ReadText(path, vfs.MaxSettings)
 	if err != nil {
 		return "", err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/launch/watched"
 )
@@ -74,7 +75,7 @@ func notAsExported(format string, args ...any) error {
 func checkContents(dir string, from origin) error {
 	var listed contents
 	path := filepath.Join(dir, contentsName)
-	text, err := os.ReadFile(path)
+	text, err := vfs.ReadText(path, vfs.MaxListing)
 	if err == nil {
 		err = json.Unmarshal(text, &listed)
 	}

@@ -272,7 +272,7 @@ func exportedSources(dir string) (all []source, _ error) {
 		return nil, errcode.New(errcode.Invalid, "%w; only an export of every rank can be imported", err)
 	}
 	var descriptions map[string]string
-	text, err := os.ReadFile(filepath.Join(dir, describedName))
+	text, err := vfs.ReadText(filepath.Join(dir, describedName), vfs.MaxListing)
 	if err == nil {
 		err = json.Unmarshal(text, &descriptions)
 	}
