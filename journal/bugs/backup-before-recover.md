@@ -8,7 +8,7 @@ Script: `test/privileged/store/backup-before-recover.sh`. A model found it in 0.
 
 **Fix.** `ledger.Match` fails if the store has the `job` mark and its log has no save, so agents wait for `kedge recover`. The mark is now written after the entry, so that no crash leaves that state. Also, only the epoch of a reset deletes a manifest that has no tombstone. That covers a copy which has yet to bring the mark, and a job that has saved since the reset.
 
-**Test.** The script, which fails on 0.5.0.
+**Test.** The script, which fails on 0.5.0. So does `backup-over-next-job-is-kept`, for a job that has saved since its reset.
 
 **Cost.** One more read for a claim on a job with no save.
 

@@ -8,7 +8,7 @@ Script: `test/privileged/store/failures-miscounted.sh`. A model found it in 0.5.
 
 **Fix.** A launch whose run a rollback has ended is no failure. Any other that `kedge run` reports counts once.
 
-**Test.** The script, which loads the page in Chromium, and fails on 0.5.0.
+**Test.** The script, which loads the page in Chromium, and fails on 0.5.0. `dashboard-follows-hand-over` shows that a hand-over is not counted.
 
 **Cost.** A job's timesheet can begin with a failed launch.
 

@@ -8,7 +8,7 @@ Script: `test/privileged/store/frozen-store-is-green.sh`. A model found it in 0.
 
 **Fix.** It is always a warning, and `kedge_store_up` is then 0.
 
-**Test.** The script, which loads the page in Chromium, and fails on 0.5.0.
+**Test.** The script, which loads the page in Chromium, and fails on 0.5.0. `dashboard-on-hung-file-system` has a store in a directory hang and return.
 
 **Cost.** None.
 

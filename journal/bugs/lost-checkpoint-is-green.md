@@ -8,7 +8,7 @@ Script: `test/privileged/store/lost-checkpoint-is-green.sh`. A model found it in
 
 **Fix.** Any lost checkpoint is a warning, and is drawn as a fault. With no leader, the status, the page and the metrics take losses from the store log. The first two also name pins that it lacks, and a pending rollback.
 
-**Test.** The script, which loads the page in Chromium, and fails on 0.5.0.
+**Test.** The script, which loads the page in Chromium, and fails on 0.5.0. `prometheus-alerts-of-bucket` has a real bucket and a real Prometheus.
 
 **Cost.** One `ledger.ReadView` for each look that finds no leader.
 

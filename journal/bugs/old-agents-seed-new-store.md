@@ -8,7 +8,7 @@ Script: `test/privileged/store/old-agents-seed-new-store.sh`. A model found it i
 
 **Fix.** `kedge init` makes the identity, in entry 0. The leader checks the log before it writes the credentials.
 
-**Test.** The script, which fails on 0.5.0.
+**Test.** The script, which fails on 0.5.0. So does `old-launcher-leaves-new-store-alone`, for the same mistake in the notice of `kedge run`.
 
 **Cost.** A leader whose whole log is gone no longer puts the credentials back.
 

@@ -8,7 +8,7 @@ Script: `test/privileged/store/recover-orphans-nodes-copies.sh`. A model found i
 
 **Fix.** Credentials now have a name on their certificate that no identity has. So an identity that had to be taken from them shows it, and an agent then refuses to start beside undrained copies that may be the job's. Its error gives the name to which their directory is to be renamed.
 
-**Test.** The script, which fails on 0.5.0.
+**Test.** The script, which fails on 0.5.0. `lost-identity-is-renamed` follows the error's advice.
 
 **Cost.** The operator renames a directory on each node.
 

@@ -9,7 +9,7 @@ The cause is that internal/store/setup/origin.go names a node's directory from t
 
 **Fix.** An agent refuses to start if it has a pin or later work of this store's log under another path, and the store is no longer there. Its error gives the name to which that directory is to be renamed.
 
-**Test.** The script, which fails on 0.5.0.
+**Test.** The script, which fails on 0.5.0. `copy-leaves-nodes-work-to-original` runs a copy first, and then follows the error's advice.
 
 **Cost.** The operator renames a directory on each node, unless the job was drained before the move.
 
