@@ -7,6 +7,7 @@ and the next epoch had the number of a lost one. Models showed nine bugs from th
 
 - It pins every whole checkpoint that is listed.
 - It logs a range of IDs in which leaders pin whatever the nodes bring whole. The range begins at `outdated`, so an old disk does not revive what retention is known to have deleted.
+  If neither the log nor a foreign record shows a loss, they pin only the newest, [or saves could stop for room](bugs/recover-for-nodes-stops-saves.md).
 - It goes above the minutes since 2026.
 
 With a leader, and a log that matches, it changes nothing in the store. That is its other use, for nodes that are gone. It waits out the lease before it claims, so a cluster that is merely out of reach is not fenced.

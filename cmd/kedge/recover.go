@@ -18,7 +18,7 @@ func init() {
 Agents do not start on a store whose log is missing or damaged, or is older or newer
 than its data, as in a backup. This lists every whole checkpoint again, and deletes
 nothing. The job resumes from the newest. Run it after any backup is put back, before
-the agents start. It then pins every checkpoint, also those that the nodes bring,
+the agents start. It then pins every checkpoint, and later work that the nodes bring,
 and makes later IDs rise above those that the backup does not know of.
 
 If a purge has taken all the store's files, run it with --from on one of the job's

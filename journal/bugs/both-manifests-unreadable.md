@@ -12,4 +12,4 @@ Script: `test/privileged/store/both-manifests-unreadable.sh`. A model found it i
 
 **Cost.** An error that outlasts the tries has the checkpoint listed as lost until that search.
 
-**Elsewhere.** The claim, the search, `kedge list`, `kedge recover` and the reader use it. A directory that cannot be listed still holds up a start, since it may have a later rollback.
+**Elsewhere.** The claim, the search, `kedge list`, `kedge recover` and the reader use it. See `old-directory-unreadable` for the directory.

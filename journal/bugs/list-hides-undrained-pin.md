@@ -10,6 +10,6 @@ Script: `test/privileged/store/list-hides-undrained-pin.sh`. A model found it in
 
 **Test.** The script, which fails on 0.5.0.
 
-**Cost.** `kedge verify` gives 7 until agents on the right nodes have drained the pin.
+**Cost.** With no agents, `kedge verify` gives 8 until agents on the right nodes have drained the pin.
 
 **Elsewhere.** With `--store-only` the pin gets only a remark, since the job may be draining it.

@@ -6,7 +6,7 @@ Script: `test/privileged/store/rekey-old-agents-save.sh`. A model found it in 0.
 
 **Cause,** by the finder's reading. `rekey` goes by the lease alone, and control/cluster/replaced.go:69 needs the old key.
 
-**Fix.** It refuses while a voter of the lease is awake, which it shows by hanging up on an empty connection. The first try refused any that listened, and `s3-two-keys` failed: frozen agents must not hold it up. They stop when they thaw and read the store.
+**Fix.** It refuses while a voter of the lease is awake, which it shows by giving the store's certificate. The first try refused any that listened, and `s3-two-keys` failed: frozen agents must not hold it up. They stop when they thaw and read the store.
 
 **Test.** The script, which fails on 0.5.0.
 

@@ -67,16 +67,19 @@ const FoundNote = "found by kedge recover"
 
 // PinForeign returns the change that pins what the nodes have from a lost part of the store log, or nil. The newest whole foreign
 // checkpoint may be the only copy of the user's latest work. After `kedge recover`, any other may have been a pin.
+// Pins take room until they are drained. So if nothing shows that history was lost, the newest of those stands for the rest.
 func (c History) PinForeign(whole Whole) *Change {
-	change, newest := &Change{}, true
+	change, newest, more, proven := &Change{}, true, true, c.lostHistory()
 	for _, k := range slices.Backward(c.Checkpoints) {
 		switch id := k.Record.Id; {
 		case newest && c.ofAnotherTime(k) && whole(k):
-			if newest = false; c.mayPin(k) {
+			if newest = false; !k.InStore() && c.mayPin(k) {
 				change.pin(k, &pb.PinNote{Text: fmt.Sprintf("the nodes have this, but the store is from another time, as a backup is; to go on from here, run `kedge rollback %d`", id)}, nil)
 			}
-		case c.recovered(k) && c.mayPin(k) && whole(k):
-			change.pin(k, &pb.PinNote{Text: FoundNote}, nil)
+		case c.recovered(k) && (more || k.InStore()) && whole(k):
+			if more = proven; c.mayPin(k) {
+				change.pin(k, &pb.PinNote{Text: FoundNote}, nil)
+			}
 		}
 	}
 	if change.Entries == nil {
@@ -86,11 +89,17 @@ func (c History) PinForeign(whole Whole) *Change {
 }
 
 func (c History) mayPin(k *pb.Checkpoint) bool {
-	return !k.InStore() && !c.cat().Pinned(k.Record.Id) && !c.cat().wasUnpinned(k.Record.Id)
+	return !c.cat().Pinned(k.Record.Id) && !c.cat().wasUnpinned(k.Record.Id)
 }
 
 func (c History) recovered(k *pb.Checkpoint) bool {
-	return c.Next.Recovered != nil && c.Next.Recovered.Holds(k.Record.Id) && k.Saved()
+	doubted := c.Next.Recovered
+	return k.Record.Id < doubted.GetBefore() && (k.InStore() || k.Saved() && doubted.Holds(k.Record.Id))
+}
+
+// lostHistory reports whether `kedge recover` or the nodes have shown that a part of the store log is gone.
+func (c History) lostHistory() bool {
+	return c.Next.Recovered.GetPins() || slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool { return k.Record.Foreign })
 }
 
 func (c History) ofAnotherTime(k *pb.Checkpoint) bool {

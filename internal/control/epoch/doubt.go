@@ -23,18 +23,21 @@ func (v *Visitor) Doubt(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	pinAll(claim)
+	pinAll(claim, claim.Unheard && claim.Recovered.GetPins())
 	return appendClaim(ctx, w.Store, claim)
 }
 
-// pinAll pins the checkpoints that claim lists, and has leaders pin those that the nodes bring.
-func pinAll(claim *pb.Ledger) {
+// pinAll pins the checkpoints that claim lists, and has leaders pin those that the nodes bring or mend. proven says that the log shows its loss.
+func pinAll(claim *pb.Ledger, proven bool) {
 	for _, d := range claim.Durable {
 		if !d.Lost && len(d.Bad) == 0 {
 			pin(claim, d.Id, catalog.FoundNote)
 		}
 	}
-	claim.Recovered = &pb.Gap{After: claim.Outdated, Before: claim.Epoch * ledger.EpochSpan}
+	for _, note := range claim.PinNotes {
+		note.Releasable = false // a user may have made Kedge's pin their own
+	}
+	claim.Recovered = &pb.Gap{After: claim.Outdated, Before: claim.Epoch * ledger.EpochSpan, Pins: proven}
 }
 
 func pin(entry *pb.Ledger, id uint64, note string) {

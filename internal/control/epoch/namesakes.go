@@ -21,7 +21,7 @@ func Namesakes(ctx context.Context, st store.Store) (namesakes []Namesake, err e
 	if err != nil {
 		return nil, err
 	}
-	found, _, err := (&salvage{st: st}).survey(ctx)
+	found, _, err := (&salvage{st: st, entry: entry}).survey(ctx)
 	for _, d := range found {
 		i, listed := slices.BinarySearchFunc(entry.Durable, d, byID)
 		if !listed || entry.Durable[i].Dir == d.Dir || slices.Contains(entry.Tombstones, d.Dir) {

@@ -35,7 +35,7 @@ func Refound(ctx context.Context, st store.Store, identity []byte, records []*pb
 		return nil, err
 	}
 	claim.Unheard, claim.Rebuilt, claim.RosterDoubted = true, true, claim.Epoch
-	pinAll(claim)
+	pinAll(claim, true)
 	return newest, appendClaim(ctx, st, claim)
 }
 

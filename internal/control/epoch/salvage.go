@@ -37,7 +37,7 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand, now time.Ti
 		return false, err
 	}
 	if s.astray || s.damaged {
-		pinAll(claim)
+		pinAll(claim, true)
 	}
 	claim.LastDrain, claim.Handover = max(claim.LastDrain, s.lastDrain), nil
 	// The roster went with the lost part of the log, and so may the word that the job has saved.
@@ -176,7 +176,7 @@ func (s *salvage) survey(ctx context.Context) (found []*pb.DurableEntry, dirs ma
 	dirs = map[string]bool{}
 	for _, d := range drains {
 		dirs[d.Dir], s.lastDrain = true, max(s.lastDrain, d.Number)
-		ids, err := ledger.Manifests(ctx, s.st, d.Dir)
+		ids, _, err := ledger.ManifestsBeside(ctx, s.st, s.entry, d.Dir)
 		if err != nil {
 			return nil, nil, err
 		}

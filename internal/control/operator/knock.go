@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -12,6 +11,7 @@ import (
 
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 )
 
 // Voters is what their ports tell of the voters in a store's lease. That takes no key, and no leader.
@@ -26,23 +26,24 @@ const (
 
 // Knock tries the voters' ports.
 func Knock(ctx context.Context, st store.Store) Voters {
-	return knock(ctx, st, func(*net.TCPConn) Voters { return Listening })
+	return knock(ctx, st, func(net.Conn) Voters { return Listening })
 }
 
-// AnyAwake reports whether a voter's process runs. The kernel listens for one that is frozen, but does not hang up for it.
+// AnyAwake reports whether a voter shows this store's certificate. The kernel also listens for one that is frozen, and another job may have its port.
 func AnyAwake(ctx context.Context, st store.Store) bool {
-	return Listening == knock(ctx, st, func(conn *net.TCPConn) Voters {
-		_ = errors.Join(conn.SetDeadline(time.Now().Add(awakeWithin)), conn.CloseWrite()) // then the read fails too
-		if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-			return Unknown
+	return Listening == knock(ctx, st, func(conn net.Conn) Voters {
+		ctx, cancel := context.WithTimeout(ctx, awakeWithin)
+		defer cancel()
+		if creds.Shows(ctx, st, conn) {
+			return Listening
 		}
-		return Listening
+		return Unknown
 	})
 }
 
 const awakeWithin = 10 * time.Second
 
-func knock(ctx context.Context, st store.Store, judge func(*net.TCPConn) Voters) Voters {
+func knock(ctx context.Context, st store.Store, judge func(net.Conn) Voters) Voters {
 	entry, unread := ledger.Read(ctx, st)
 	here, err := st.Location(ctx)
 	if unread != nil || err != nil {
@@ -57,7 +58,7 @@ func knock(ctx context.Context, st store.Store, judge func(*net.TCPConn) Voters)
 	for i, address := range lease.Addresses {
 		knocks.Go(func() {
 			if conn, err := (&net.Dialer{Timeout: pingTimeout}).DialContext(ctx, "tcp", address); err == nil {
-				found[i] = judge(conn.(*net.TCPConn))
+				found[i] = judge(conn)
 				conn.Close()
 			} else if !errors.Is(err, syscall.ECONNREFUSED) {
 				found[i] = Unknown

@@ -78,18 +78,24 @@ func FindManifest(ctx context.Context, st store.Store, d *pb.DurableEntry) (*pb.
 }
 
 // FindListed is FindManifest for one of log's checkpoints. No restore takes one below the floor, so that must not hold
-// up the job. It counts as missing too if it cannot be read both before and after the store has given the log.
-func FindListed(ctx context.Context, st store.Store, log *pb.Ledger, d *pb.DurableEntry) (*pb.Record, error) {
-	record, err := FindManifest(ctx, st, d)
-	if err == nil || d.Id >= log.GetFloor() {
-		return record, err
+// up the job. It counts as missing too if it alone cannot be read.
+func FindListed(ctx context.Context, st store.Store, log *pb.Ledger, d *pb.DurableEntry) (record *pb.Record, err error) {
+	read := func() (err error) {
+		record, err = FindManifest(ctx, st, d)
+		return err
 	}
+	if err = read(); err != nil && d.Id < log.GetFloor() {
+		_, err = failsAlone(ctx, st, log, read)
+	}
+	return record, err
+}
+
+// failsAlone reports whether a read that has failed does so twice more, each time after the store has given the log.
+func failsAlone(ctx context.Context, st store.Store, log *pb.Ledger, read func() error) (bool, error) {
 	for range 2 {
-		if _, err = ReadEntry(ctx, st, log.Number); err != nil {
-			return nil, err
-		} else if record, err = FindManifest(ctx, st, d); err == nil {
-			break
+		if _, err := ReadEntry(ctx, st, log.Number); err != nil || read() == nil {
+			return false, err
 		}
 	}
-	return record, ctx.Err()
+	return true, ctx.Err()
 }

@@ -50,6 +50,20 @@ func Manifests(ctx context.Context, st store.Store, dir string) (ids []uint64, e
 	return slices.Compact(ids), err
 }
 
+// ManifestsBeside is Manifests, except that an old directory which no restore needs must not hold up the job. If that alone cannot be listed, it is unread.
+func ManifestsBeside(ctx context.Context, st store.Store, log *pb.Ledger, dir string) (ids []uint64, unread bool, err error) {
+	read := func() (err error) {
+		ids, err = Manifests(ctx, st, dir)
+		return err
+	}
+	drain, _ := parseDrain(dir)
+	needed := func(d *pb.DurableEntry) bool { return d.Dir == dir && d.Id >= log.Floor }
+	if err = read(); err != nil && drain.ID < log.Floor && !slices.ContainsFunc(log.Durable, needed) {
+		unread, err = failsAlone(ctx, st, log, read)
+	}
+	return ids, unread, err
+}
+
 // FindBundles reports, for each of record's bundles, whether dir has its file.
 func FindBundles(ctx context.Context, st store.Store, dir string, record *pb.Record) ([]bool, error) {
 	listed := make([][]string, min(fans, len(record.Bundles)))
@@ -121,7 +135,7 @@ func Unlisted(ctx context.Context, st store.Store, entry *pb.Ledger) (unlisted [
 		if d.ID <= entry.ResetAt || slices.Contains(listed, d.Dir) {
 			continue
 		}
-		if ids, err := Manifests(ctx, st, d.Dir); err != nil {
+		if ids, _, err := ManifestsBeside(ctx, st, entry, d.Dir); err != nil {
 			return nil, err
 		} else if len(ids) > 0 {
 			unlisted = append(unlisted, d)

@@ -67,14 +67,17 @@ func (c *Console) printList(all []*pb.CheckpointInfo) error {
 	}
 	rows := [][]string{{"ID", "STEP", "STATE", "TAKEN", "SIZE", "IN STORE", "KEPT FOR", "NOTES"}}
 	for _, k := range all {
-		taken, inStore := "-", "-"
+		step, taken, inStore := fmt.Sprint(k.Step), "-", "-"
+		if k.State == "lost" && k.Size == 0 { // its record is not at hand
+			step = "-"
+		}
 		if k.TakenUnixMs != 0 {
 			taken = time.UnixMilli(k.TakenUnixMs).Format(time.DateTime)
 		}
 		if k.State == "durable" {
 			inStore = units.Size(k.StoredBytes).String()
 		}
-		rows = append(rows, []string{fmt.Sprint(k.Id), fmt.Sprint(k.Step), k.State, taken, units.Size(k.Bytes).String(), inStore, keptFor(k), notes(k)})
+		rows = append(rows, []string{fmt.Sprint(k.Id), step, k.State, taken, units.Size(k.Bytes).String(), inStore, keptFor(k), notes(k)})
 	}
 	if slices.ContainsFunc(all, func(k *pb.CheckpointInfo) bool { return k.Label != "" }) {
 		rows[0] = slices.Insert(rows[0], 2, "NAME")

@@ -109,6 +109,11 @@ func (c *Console) judgeEmpty(ctx context.Context) error {
 	return timedOut(ctx, err)
 }
 
+// isLost is false for a pin that was not looked for, since only the nodes can have it.
+func isLost(answer *pb.Answer, k *pb.CheckpointInfo) bool {
+	return k.State == "lost" && (k.Bundles > 0 || !slices.ContainsFunc(answer.Findings, func(f *pb.Finding) bool { return f.Id == k.Id && f.Unread }))
+}
+
 func judge(answer *pb.Answer) error {
 	var left, unread, lost int
 	for _, f := range answer.Findings {
@@ -119,7 +124,7 @@ func judge(answer *pb.Answer) error {
 		}
 	}
 	for _, k := range answer.Checkpoints {
-		if k.State == "lost" {
+		if isLost(answer, k) {
 			lost++
 		}
 	}
@@ -148,7 +153,7 @@ func verifyText(answer *pb.Answer) string {
 		out.WriteString(line("checkpoint %d, bundle %016x, in %s: %s (%s)", f.Id, f.Bundle, cmp.Or(f.Node, "the store"), f.Detail, fate))
 	}
 	for _, k := range answer.Checkpoints {
-		if k.State == "lost" {
+		if isLost(answer, k) {
 			verdicts[k.Id] = "is lost"
 		}
 		out.WriteString(line("%s %s", named(k), cmp.Or(verdicts[k.Id], "is intact")))

@@ -142,7 +142,7 @@ func isDamage(err error) bool {
 // calls read, from several goroutines, with the size of each good chunk.
 func (k *Checkpoint) Verify(ctx context.Context, st store.Store, read func(bytes int64)) ([]*pb.Finding, error) {
 	if k.flaw != "" {
-		return []*pb.Finding{{Id: k.Info.Id, Detail: k.flaw}}, nil
+		return []*pb.Finding{{Id: k.Info.Id, Detail: k.flaw, Unread: !k.InStore()}}, nil
 	}
 	findings := make([]*pb.Finding, len(k.bundles))
 	group, ctx := errgroup.WithContext(ctx)

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"path/filepath"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -209,4 +210,15 @@ func CheckCurrent(ctx context.Context, s store.Store, config *tls.Config) error 
 	default:
 		return err
 	}
+}
+
+// Shows reports whether the server on conn has the certificate of a store in a bucket. That takes no key, and proves nothing of a
+// stranger. If the store has lost its certificate, any will do.
+func Shows(ctx context.Context, s store.Store, conn net.Conn) (shows bool) {
+	public, _ := keyFile{store: s}.published(ctx)
+	_ = tls.Client(conn, &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(state tls.ConnectionState) error {
+		shows = public == nil || public.Equal(state.PeerCertificates[0])
+		return ErrOtherKey // nothing more is wanted of it
+	}}).HandshakeContext(ctx)
+	return shows
 }
