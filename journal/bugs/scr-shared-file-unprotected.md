@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-shared-file-unprotected.sh`. A model found it i
 
 **Cause,** by the finder's reading. client/scr/gather.c:130.
 
-**Fix.** The ranks [hold equal shares](../holding-every-scr-file.md) of what they wrote together.
+**Fix.** The ranks [hold equal shares](../holding-every-scr-file.md) of what they wrote together. `test/e2e/scr/scr-shared-file-is-spread.sh` checks the shares, and damages a large file in several ways.
