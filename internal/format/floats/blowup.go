@@ -29,41 +29,76 @@ func Follow(record, parent *pb.Record, standing []*pb.BlowUp) {
 	changes, gained := compare(record, parent)
 	record.BlowUps = nil
 	for _, b := range standing {
-		record.BlowUps = append(record.BlowUps, proto.CloneOf(b))
+		b = proto.CloneOf(b)
+		b.Gone = b.Gone || len(b.Before) > 0 && !slices.ContainsFunc(b.Before, func(f *pb.Floats) bool { return find(record.Floats, f.Name).GetNonfinite() > f.Nonfinite })
+		record.BlowUps = append(record.BlowUps, b)
 	}
 	var last *pb.BlowUp
-	var grows bool
 	if n := len(record.BlowUps); n > 0 {
 		last = record.BlowUps[n-1]
-		grows = slices.ContainsFunc(last.Regions, func(name string) bool { return changes[name] > 0 })
-		// NaNs do not heal, so a region whose count falls has a mask that moves.
-		if rest := slices.DeleteFunc(slices.Clone(last.Regions), func(name string) bool { return changes[name] < 0 }); len(rest) > 0 {
-			last.Regions = rest
-		} else {
-			last.Retreated = true
+		noteFalls(last, changes)
+	}
+	rise := func(regions []string) (values int64) {
+		for _, name := range regions {
+			if changes[name] > 0 || slices.Contains(gained, name) {
+				values += max(1, find(record.Floats, name).GetNonfinite()-find(parent.Floats, name).GetNonfinite())
+			}
 		}
+		return values
 	}
 	unknown := slices.DeleteFunc(slices.Clone(gained), func(name string) bool { return slices.Contains(last.GetRegions(), name) })
-	separate := last == nil || last.Retreated || last.Quiet >= settledAfter
-	switch {
-	case len(gained) > 0 && separate:
-		begin(record, parent, gained)
-	case last == nil:
-	case len(gained) > 0 || grows:
-		last.Regions, last.Quiet = append(last.Regions, unknown...), 0
-	default:
-		last.Quiet = min(last.Quiet+1, settledAfter)
+	grown := rise(last.GetRegions())
+	// A gain belongs to the last blow-up, unless that has lain still, or has only crept until now.
+	quickens := len(unknown) > 0 || grown > last.GetStride()
+	if quickens && len(gained) == 0 && !last.Retreated && last.Steady >= settledAfter { // one unbroken rise counts only once
+		gained = slices.DeleteFunc(slices.Clone(last.Regions), func(name string) bool { return changes[name] <= 0 })
 	}
-	if n := len(record.BlowUps); n > 0 {
-		for _, name := range record.BlowUps[n-1].Regions {
-			record.BlowUps[n-1].Gained += max(0, find(record.Floats, name).GetNonfinite()-find(parent.Floats, name).GetNonfinite())
+	switch {
+	case len(gained) > 0 && (last == nil || last.Retreated || last.Quiet >= settledAfter || last.Steady >= settledAfter && quickens):
+		b := begin(record, parent, gained)
+		if b.Gained = rise(gained); grown > 0 {
+			b.Stride = max(last.Stride, grown)
 		}
+	case last != nil:
+		last.Quiet, last.Steady = countIf(grown == 0 && len(gained) == 0, last.Quiet), countIf(!quickens, last.Steady)
+		last.Gained, last.Stride = last.Gained+grown+rise(unknown), max(last.Stride, grown)
+		reach(last, parent, unknown)
+	}
+}
+
+// countIf counts one more checkpoint in a row, or starts anew.
+func countIf(goesOn bool, count uint32) uint32 {
+	if !goesOn {
+		return 0
+	}
+	return min(count+1, settledAfter)
+}
+
+// reach adds regions that have gained since parent.
+func reach(b *pb.BlowUp, parent *pb.Record, regions []string) {
+	var added []*pb.Floats
+	for _, name := range regions {
+		if find(b.Before, name) == nil {
+			added = append(added, &pb.Floats{Name: name, Nonfinite: find(parent.Floats, name).GetNonfinite()})
+		}
+	}
+	b.Regions, b.Before = append(b.Regions, regions...), append(b.Before, added...)
+	slices.SortFunc(b.Before, func(x, y *pb.Floats) int { return strings.Compare(x.Name, y.Name) })
+}
+
+// noteFalls takes out of b the regions whose counts have fallen, as those of a mask that moves do.
+func noteFalls(b *pb.BlowUp, changes map[string]int64) {
+	if rest := slices.DeleteFunc(slices.Clone(b.Regions), func(name string) bool { return changes[name] < 0 }); len(rest) > 0 {
+		b.Regions = rest
+	} else {
+		b.Retreated = true
 	}
 }
 
 // begin adds a blow-up. The newest always gets a place.
-func begin(record, parent *pb.Record, regions []string) {
-	b := &pb.BlowUp{Id: record.Id, Step: record.Step, Clean: parent.Id, CleanStep: parent.Step, Regions: regions}
+func begin(record, parent *pb.Record, regions []string) *pb.BlowUp {
+	b := &pb.BlowUp{Id: record.Id, Step: record.Step, Clean: parent.Id, CleanStep: parent.Step}
+	reach(b, parent, regions)
 	for _, name := range regions {
 		if calm := find(record.Floats, name).GetCalm(); calm != 0 && calm < cmp.Or(b.Calm, parent.Id) {
 			b.Calm = calm
@@ -74,13 +109,14 @@ func begin(record, parent *pb.Record, regions []string) {
 		record.BlowUps = slices.Delete(record.BlowUps, i, i+1)
 	}
 	record.BlowUps = append(record.BlowUps, b)
+	return b
 }
 
 // yielding returns the index of the blow-up that makes room for another, or -1. Nothing tells a few harmless NaNs from the start of
-// a blow-up, so one goes only if it has retreated, or if earlier ones in the same regions have gained at least as many.
+// a blow-up, so one goes only if its NaNs have gone, or if earlier ones in the same regions have gained at least as many.
 func yielding(all []*pb.BlowUp) int {
 	for i, old := range slices.Backward(all) {
-		if len(all) >= firstBlowUps && old.Retreated {
+		if len(all) >= firstBlowUps && old.Retreated && old.Gone {
 			return i
 		}
 	}
@@ -91,10 +127,10 @@ func yielding(all []*pb.BlowUp) int {
 }
 
 func addsLittle(b *pb.BlowUp, earlier []*pb.BlowUp) bool {
-	fresh, gained := slices.Clone(b.Regions), int64(0)
+	fresh, gained := slices.Clone(b.Before), int64(0)
 	for _, old := range earlier {
-		inOld := func(name string) bool { return slices.Contains(old.Regions, name) }
-		if slices.ContainsFunc(b.Regions, inOld) {
+		inOld := func(f *pb.Floats) bool { return find(old.Before, f.Name) != nil }
+		if !old.Gone && slices.ContainsFunc(b.Before, inOld) {
 			fresh, gained = slices.DeleteFunc(fresh, inOld), gained+old.Gained
 		}
 	}

@@ -26,6 +26,7 @@ func TestWhichCheckpointsArePinned(t *testing.T) {
 		"one that lies still, and then runs":       {u: []int64{0, 1, 1, 1, 1, 1, 1, 900}, v: []int64{0, 0, 0, 0, 0, 0, 0, 900}, want: []uint64{1, 7}},
 		"a slow creep with a jump in it":           {u: []int64{0, 1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 5, 900, 900, 900, 900, 901, 901, 901, 901, 902}, want: []uint64{1, 5, 9, 13, 21, 29}},
 		"a jump within a quarter of a moving mask": {u: append(slices.Repeat([]int64{210, 200}, 20), 250, 240), want: []uint64{2, 4, 40}},
+		"a creep that turns into a blow-up":        {u: []int64{0, 1, 2, 3, 4, 5, 6, 8, 12, 20, 900}, want: []uint64{1, 7}},
 		"a new region with a mask":                 {u: []int64{0, 0, 0}, v: []int64{absent, 400, 400}},
 		"a mask that is set late":                  {u: []int64{0, 9, 9, 9, 9, 9, 9}, v: []int64{0, 0, 0, 0, 0, 0, 1}, want: []uint64{1, 6}},
 		"a mask that moves":                        {u: []int64{300, 320, 290, 290, 280, 270}, v: []int64{0, 0, 0, 0, 0, 1}, want: []uint64{1, 5}},

@@ -453,18 +453,23 @@ func (x *Floats) GetBase() uint64 {
 
 // BlowUp is a gain of NaNs or infinities, which may spread over many checkpoints.
 type BlowUp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // the first checkpoint that showed it
-	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	Clean         uint64                 `protobuf:"varint,3,opt,name=clean,proto3" json:"clean,omitempty"` // the one before, which is pinned for it
-	CleanStep     int64                  `protobuf:"varint,4,opt,name=clean_step,json=cleanStep,proto3" json:"clean_step,omitempty"`
-	Regions       []string               `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`      // in the order in which they gained, without those that have fallen since
-	Quiet         uint32                 `protobuf:"varint,6,opt,name=quiet,proto3" json:"quiet,omitempty"`         // checkpoints since it last spread
-	Retreated     bool                   `protobuf:"varint,7,opt,name=retreated,proto3" json:"retreated,omitempty"` // all its regions have fallen, as a moving mask does
-	Replaces      uint64                 `protobuf:"varint,8,opt,name=replaces,proto3" json:"replaces,omitempty"`   // an earlier one whose pin makes room for this one's
-	Calm          uint64                 `protobuf:"varint,9,opt,name=calm,proto3" json:"calm,omitempty"`           // an earlier one that is kept too, if a moving mask may have hidden the first NaNs
-	CalmStep      int64                  `protobuf:"varint,10,opt,name=calm_step,json=calmStep,proto3" json:"calm_step,omitempty"`
-	Gained        int64                  `protobuf:"varint,11,opt,name=gained,proto3" json:"gained,omitempty"` // values, while it was the newest; absent up to release 0.5.0
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // the first checkpoint that showed it
+	Step      int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Clean     uint64                 `protobuf:"varint,3,opt,name=clean,proto3" json:"clean,omitempty"` // the one before, which is pinned for it
+	CleanStep int64                  `protobuf:"varint,4,opt,name=clean_step,json=cleanStep,proto3" json:"clean_step,omitempty"`
+	Regions   []string               `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`      // in the order in which they gained, without those that have fallen since
+	Quiet     uint32                 `protobuf:"varint,6,opt,name=quiet,proto3" json:"quiet,omitempty"`         // checkpoints since it last spread
+	Retreated bool                   `protobuf:"varint,7,opt,name=retreated,proto3" json:"retreated,omitempty"` // all its regions have fallen, as a moving mask does
+	Replaces  uint64                 `protobuf:"varint,8,opt,name=replaces,proto3" json:"replaces,omitempty"`   // an earlier one whose pin makes room for this one's
+	Calm      uint64                 `protobuf:"varint,9,opt,name=calm,proto3" json:"calm,omitempty"`           // an earlier one that is kept too, if a moving mask may have hidden the first NaNs
+	CalmStep  int64                  `protobuf:"varint,10,opt,name=calm_step,json=calmStep,proto3" json:"calm_step,omitempty"`
+	// The rest is absent up to release 0.5.0.
+	Gained        int64     `protobuf:"varint,11,opt,name=gained,proto3" json:"gained,omitempty"` // values, while it was the newest
+	Stride        int64     `protobuf:"varint,12,opt,name=stride,proto3" json:"stride,omitempty"` // the most that its regions have gained at once, apart from their first gain
+	Steady        uint32    `protobuf:"varint,13,opt,name=steady,proto3" json:"steady,omitempty"` // checkpoints since it last passed that, or reached another region
+	Before        []*Floats `protobuf:"bytes,14,rep,name=before,proto3" json:"before,omitempty"`  // each region that it has reached, with its count before that; by name
+	Gone          bool      `protobuf:"varint,15,opt,name=gone,proto3" json:"gone,omitempty"`     // they have all been back at those counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +579,34 @@ func (x *BlowUp) GetGained() int64 {
 		return x.Gained
 	}
 	return 0
+}
+
+func (x *BlowUp) GetStride() int64 {
+	if x != nil {
+		return x.Stride
+	}
+	return 0
+}
+
+func (x *BlowUp) GetSteady() uint32 {
+	if x != nil {
+		return x.Steady
+	}
+	return 0
+}
+
+func (x *BlowUp) GetBefore() []*Floats {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *BlowUp) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
 }
 
 // Hold pins a checkpoint that a later one was not shown to continue or to be as good as.
@@ -2276,7 +2309,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04calm\x18\x0e \x01(\x04R\x04calm\x12\x16\n" +
 	"\x06stride\x18\x0f \x01(\x01R\x06stride\x12\x16\n" +
 	"\x06lowest\x18\x10 \x01(\x01R\x06lowest\x12\x12\n" +
-	"\x04base\x18\x11 \x01(\x04R\x04baseJ\x04\b\x04\x10\x05\"\x94\x02\n" +
+	"\x04base\x18\x11 \x01(\x04R\x04baseJ\x04\b\x04\x10\x05\"\xff\x02\n" +
 	"\x06BlowUp\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -2290,7 +2323,11 @@ const file_record_proto_rawDesc = "" +
 	"\x04calm\x18\t \x01(\x04R\x04calm\x12\x1b\n" +
 	"\tcalm_step\x18\n" +
 	" \x01(\x03R\bcalmStep\x12\x16\n" +
-	"\x06gained\x18\v \x01(\x03R\x06gained\">\n" +
+	"\x06gained\x18\v \x01(\x03R\x06gained\x12\x16\n" +
+	"\x06stride\x18\f \x01(\x03R\x06stride\x12\x16\n" +
+	"\x06steady\x18\r \x01(\rR\x06steady\x12%\n" +
+	"\x06before\x18\x0e \x03(\v2\r.kedge.FloatsR\x06before\x12\x12\n" +
+	"\x04gone\x18\x0f \x01(\bR\x04gone\">\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
@@ -2516,41 +2553,42 @@ var file_record_proto_depIdxs = []int32{
 	4,  // 1: kedge.Bundle.floats:type_name -> kedge.Floats
 	3,  // 2: kedge.Bundle.versions:type_name -> kedge.Versions
 	2,  // 3: kedge.Versions.names:type_name -> kedge.Version
-	1,  // 4: kedge.Record.bundles:type_name -> kedge.Bundle
-	16, // 5: kedge.Record.ancestry:type_name -> kedge.Epoch
-	8,  // 6: kedge.Record.joined:type_name -> kedge.Member
-	10, // 7: kedge.Record.gaps:type_name -> kedge.Gap
-	11, // 8: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
-	12, // 9: kedge.Record.missed_pins:type_name -> kedge.MissedPin
-	3,  // 10: kedge.Record.versions:type_name -> kedge.Versions
-	21, // 11: kedge.Record.atlas:type_name -> kedge.Atlas
-	4,  // 12: kedge.Record.floats:type_name -> kedge.Floats
-	5,  // 13: kedge.Record.blow_ups:type_name -> kedge.BlowUp
-	6,  // 14: kedge.Record.holds:type_name -> kedge.Hold
-	10, // 15: kedge.Notices.gaps:type_name -> kedge.Gap
-	11, // 16: kedge.Notices.pins:type_name -> kedge.PinnedCall
-	12, // 17: kedge.Notices.missed:type_name -> kedge.MissedPin
-	8,  // 18: kedge.Notices.members:type_name -> kedge.Member
-	13, // 19: kedge.Notices.flaws:type_name -> kedge.DurableEntry
-	16, // 20: kedge.Notices.epoch:type_name -> kedge.Epoch
-	8,  // 21: kedge.Ledger.roster:type_name -> kedge.Member
-	13, // 22: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	10, // 23: kedge.Ledger.gaps:type_name -> kedge.Gap
-	11, // 24: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	12, // 25: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	14, // 26: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	15, // 27: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	16, // 28: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	10, // 29: kedge.Ledger.recovered:type_name -> kedge.Gap
-	17, // 30: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	22, // 31: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
-	19, // 32: kedge.Ledger.handover:type_name -> kedge.Handover
-	22, // 33: kedge.Lease.timesheet:type_name -> kedge.Timesheet
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	4,  // 4: kedge.BlowUp.before:type_name -> kedge.Floats
+	1,  // 5: kedge.Record.bundles:type_name -> kedge.Bundle
+	16, // 6: kedge.Record.ancestry:type_name -> kedge.Epoch
+	8,  // 7: kedge.Record.joined:type_name -> kedge.Member
+	10, // 8: kedge.Record.gaps:type_name -> kedge.Gap
+	11, // 9: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
+	12, // 10: kedge.Record.missed_pins:type_name -> kedge.MissedPin
+	3,  // 11: kedge.Record.versions:type_name -> kedge.Versions
+	21, // 12: kedge.Record.atlas:type_name -> kedge.Atlas
+	4,  // 13: kedge.Record.floats:type_name -> kedge.Floats
+	5,  // 14: kedge.Record.blow_ups:type_name -> kedge.BlowUp
+	6,  // 15: kedge.Record.holds:type_name -> kedge.Hold
+	10, // 16: kedge.Notices.gaps:type_name -> kedge.Gap
+	11, // 17: kedge.Notices.pins:type_name -> kedge.PinnedCall
+	12, // 18: kedge.Notices.missed:type_name -> kedge.MissedPin
+	8,  // 19: kedge.Notices.members:type_name -> kedge.Member
+	13, // 20: kedge.Notices.flaws:type_name -> kedge.DurableEntry
+	16, // 21: kedge.Notices.epoch:type_name -> kedge.Epoch
+	8,  // 22: kedge.Ledger.roster:type_name -> kedge.Member
+	13, // 23: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	10, // 24: kedge.Ledger.gaps:type_name -> kedge.Gap
+	11, // 25: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	12, // 26: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	14, // 27: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	15, // 28: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	16, // 29: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	10, // 30: kedge.Ledger.recovered:type_name -> kedge.Gap
+	17, // 31: kedge.Ledger.patrol:type_name -> kedge.Patrol
+	22, // 32: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
+	19, // 33: kedge.Ledger.handover:type_name -> kedge.Handover
+	22, // 34: kedge.Lease.timesheet:type_name -> kedge.Timesheet
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
