@@ -1,9 +1,9 @@
-# all-voters-lose-store
+# All voters lost the store, and kept their seats
 
 Script: `test/privileged/stalls/all-voters-lose-store.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
 **How it showed.** 13 of 18 nodes have the store, and nothing becomes durable.
 
-**Cause,** by the finder's reading. Only voters are offered the lead (control/cluster/handover.go:31).
+**Cause.** The lead was offered only to voters.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A leader that cannot renew its lease also asks three other members at a time. One that can gets a seat, and then the lead.

@@ -3,7 +3,9 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/storejob"
@@ -21,14 +23,14 @@ type handover struct {
 	approved atomic.Pointer[pb.Voter]
 }
 
-// watchRenewal offers the lead to the other voters for as long as neither job nor a later renewal has succeeded.
+// watchRenewal offers the lead to other members for as long as neither job nor a later renewal has succeeded.
 func (l *leader) watchRenewal(job *storejob.Renew) {
 	if before := l.renewal.Swap(job); before != nil && before != l.renewed.Load() {
 		return // that one is watched
 	}
 	go func(last *storejob.Renew) {
 		for rpc.Sleep(l.ctx, timing.Stranded) && l.renewed.Load() == last {
-			l.offer(l.term.Voters()[1:]...)
+			l.offer(slices.Concat(l.term.Voters()[1:], l.someNonVoters())...)
 		}
 	}(l.renewed.Load())
 }
@@ -42,11 +44,34 @@ func (l *leader) offer(voters ...*pb.Voter) {
 	defer l.asking.Store(false)
 	for _, v := range voters {
 		if l.era.member.askToRenew(l.ctx, v.Address, &pb.Renewal{Stored: job.Stored, Lease: job.Lease}) {
-			l.approved.Store(v)
-			signal(l.wake)
+			l.approve(v)
 			return
 		}
 	}
+}
+
+// approve gives v the lead or, if it has no seat, one from which it can take the next offer.
+func (l *leader) approve(v *pb.Voter) {
+	if v.Id != 0 {
+		l.approved.Store(v)
+		signal(l.wake)
+	} else {
+		l.post(func(time.Time) { l.coordinator.Elect(v.Name) })
+	}
+}
+
+// someNonVoters draws a few, since each may take long to refuse.
+func (l *leader) someNonVoters() (members []*pb.Voter) {
+	const few = 3
+	voters := l.term.Voters()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name, a := range l.names { // a map's order is random
+		if len(members) < few && a.hello.Allocation == l.era.member.Hello.Allocation && !slices.ContainsFunc(voters, func(v *pb.Voter) bool { return v.Name == name }) {
+			members = append(members, &pb.Voter{Name: name, Address: a.hello.ControlAddress})
+		}
+	}
+	return members
 }
 
 func (m *member) askToRenew(ctx context.Context, address string, renewal *pb.Renewal) bool {

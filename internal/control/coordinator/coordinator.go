@@ -135,7 +135,10 @@ func (c *Coordinator) Step(now time.Time) Output {
 	if c.keeper.Step() {
 		c.storeLog.RenewNow()
 	}
-	out := Output{Answers: c.desk.Step(), Fenced: c.fenced}
+	out := Output{Fenced: c.fenced}
+	if !c.fleet.Regrouping() { // a launcher would replace the nodes that a status shows as down
+		out.Answers = c.desk.Step()
+	}
 	c.witness.StepConfirm()
 	c.witness.StepUnlogged()
 	c.storeLog.Step()

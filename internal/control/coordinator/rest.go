@@ -44,6 +44,9 @@ func (c *Coordinator) news() bool {
 	return c.headline != before
 }
 
+// Elect has a member seated that can write the store, which this leader cannot.
+func (c *Coordinator) Elect(name string) { c.roles.Elect(name) }
+
 // VotersHeard reports whether every voter has a session.
 func (c *Coordinator) VotersHeard() bool {
 	return !slices.ContainsFunc(c.roles.Voters(), func(v *pb.Voter) bool { return !c.roles.Seated(v) })

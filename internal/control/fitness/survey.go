@@ -181,15 +181,23 @@ func (s *Survey) scores() scores {
 		}
 		sc.homes = append(sc.homes, named[n.Domain])
 	}
+	outer, reaches := make([]mean, len(s.Nodes)), map[*domainScores]bool{}
 	for _, p := range s.Paths {
 		for _, m := range []*mean{&sc.all, &sc.nodes[p.From], &sc.nodes[p.To], &sc.homes[p.From].paths} {
 			m.add(p.score())
 		}
 		if sc.homes[p.To] != sc.homes[p.From] {
 			sc.homes[p.To].paths.add(p.score())
+			for _, end := range []int{p.From, p.To} {
+				outer[end].add(p.score())
+				reaches[sc.homes[end]] = true
+			}
 		}
 	}
 	for i, m := range sc.nodes {
+		if reaches[sc.homes[i]] { // paths within a domain say nothing of its uplink
+			m = outer[i]
+		}
 		if m.count > 0 {
 			sc.homes[i].nodes = append(sc.homes[i].nodes, m.value())
 		}

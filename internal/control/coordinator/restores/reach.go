@@ -19,6 +19,7 @@ import (
 // Nor is a reader's failed trial: it is made again beside a second node's, and if only that one passes, the fault is the reader's.
 type reachState struct {
 	doubtsReach bool
+	suspects    []*fleet.Node  // on which restores have failed; only they try bundles that the store has
 	cutOff      map[uint64]int // by checkpoint: the bundles that failed the latest trial
 }
 
@@ -27,9 +28,10 @@ type trials map[uint64]*batch
 
 // batch is the trials of one bundle that began together.
 type batch struct {
-	readers []*trial
-	second  *trial // by a node that neither reads nor holds the bundle; nil in the first batch, or if there is none
-	failed  int    // batches before it
+	readers  []*trial
+	second   *trial // by a node that neither reads nor holds the bundle; nil in the first batch, or if there is none
+	unplaced bool   // some of the readers have yet to come
+	failed   int    // batches before it
 }
 
 type trial struct {
@@ -64,29 +66,26 @@ func (rs *Restores) inReach(run *pb.Run, r *round) catalog.Whole {
 	return whole
 }
 
-// tryBundles counts those of k's bundles that only nodes have, and that their readers cannot get. It also reports whether more may follow.
+// tryBundles counts those of k's bundles that only nodes have, and that nobody can get. It also reports whether more may follow.
 func (rs *Restores) tryBundles(run *pb.Run, k *pb.Checkpoint, r *round) (failed int, open bool) {
 	for position, b := range k.Record.Bundles {
-		if copies.Written(k, position) {
-			continue
-		}
-		last := r.trials[b.Id]
-		if last == nil || last.readers == nil || slices.ContainsFunc(last.readers, (*trial).void) {
+		last, stored := r.trials[b.Id], copies.Written(k, position)
+		if last == nil || last.unplaced || slices.ContainsFunc(last.readers, (*trial).void) {
 			last = rs.startBatch(run, k, position, r, 0)
 		}
 		switch second := last.second; {
-		case last.readers == nil:
+		case last.unplaced:
 			open = open || rs.term.Since(r.asked) < rs.term.RestoreWait()
 		case !slices.ContainsFunc(last.readers, rs.hasFailed):
 			open = open || slices.ContainsFunc(last.readers, func(t *trial) bool { return !t.passed })
 		case second != nil && !second.void() && !rs.hasFailed(second):
 			open = true
-		case last.failed == 0 || rs.fleet.AwaitsLiving(r.asked):
+		case last.failed == 0 || !stored && rs.fleet.AwaitsLiving(r.asked):
 			open = true
 			if rs.term.Since(last.readers[0].task.Started()) >= timing.TaskRetry {
 				rs.startBatch(run, k, position, r, 1)
 			}
-		default:
+		case !stored:
 			failed++
 		}
 	}
@@ -105,10 +104,13 @@ func (rs *Restores) startBatch(run *pb.Run, k *pb.Checkpoint, position int, r *r
 		}
 	}
 	readers := rs.readersOf(run, k, b)
+	if next.unplaced = readers == nil; copies.Written(k, position) {
+		readers = slices.DeleteFunc(readers, func(n *fleet.Node) bool { return !slices.Contains(rs.suspects, n) })
+	}
 	for _, reader := range readers {
 		next.readers = append(next.readers, rs.startTrial(reader, k, position))
 	}
-	if next.failed > 0 && readers != nil {
+	if next.failed > 0 && len(readers) > 0 {
 		if others := rs.bystanders(b, readers); len(others) > 0 {
 			next.second = rs.startTrial(others[(position+next.failed)%len(others)], k, position)
 		}

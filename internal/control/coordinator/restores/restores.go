@@ -76,13 +76,14 @@ type round struct {
 
 // tally is one round as the nodes report it now.
 type tally struct {
-	restored uint32
-	tiers    *pb.TierBytes
-	failure  *pb.RoundReport
-	failedOn *fleet.Node
-	cramped  []cramped
-	entered  int  // ranks on the nodes that are in it
-	stale    bool // a node entered it under an earlier epoch's choice
+	restored  uint32
+	tiers     *pb.TierBytes
+	failure   *pb.RoundReport
+	failedOn  *fleet.Node
+	allFailed []*fleet.Node
+	cramped   []cramped
+	entered   int  // ranks on the nodes that are in it
+	stale     bool // a node entered it under an earlier epoch's choice
 }
 
 // Step picks a checkpoint for each new round, and gives each restore its verdict.
@@ -142,6 +143,9 @@ func (rs *Restores) tallyRounds(run *pb.Run) map[uint64]*tally {
 			t.tiers.Store += r.Tiers.GetStore()
 			if r.NoRoom != "" {
 				t.cramped = append(t.cramped, cramped{p.Node, r.NoRoom})
+			}
+			if r.Error != "" {
+				t.allFailed = append(t.allFailed, p.Node)
 			}
 			if r.Error != "" && (t.failure == nil || r.CorruptBundle != 0) {
 				t.failure, t.failedOn = r, p.Node
@@ -286,7 +290,9 @@ func (rs *Restores) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *ta
 	switch {
 	case t.failure != nil:
 		code := errcode.Code(t.failure.ErrorCode)
-		rs.doubtsReach = rs.doubtsReach || code == errcode.Unreachable
+		if code == errcode.Unreachable {
+			rs.doubtsReach, rs.suspects = true, append(rs.suspects, t.allFailed...)
+		}
 		if code == errcode.NoRoom {
 			room.NoteFailedRestore(t.failedOn)
 		}

@@ -21,6 +21,8 @@ type Roles struct {
 
 	voters       []*pb.Voter // as the driver last saw them, the leader first
 	wantedVoters []*pb.Voter
+	elected      string // a node that is to vote in any case
+	electedAt    time.Time
 	placedFor    uint64 // the run whose nodes the voters avoid
 
 	cramped  bool // nodes have no partners, and the run's checkpoints are saved through the store

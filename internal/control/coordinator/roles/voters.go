@@ -5,6 +5,7 @@ import (
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/placement"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -46,6 +47,9 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 	if slices.ContainsFunc(ro.wantedVoters, func(v *pb.Voter) bool { return !ro.Seated(v) && !ro.droppedOut(v) }) {
 		ro.wantedVoters = nil
 	}
+	if ro.elected != "" && ro.term.Since(ro.electedAt) > 4*timing.Stranded {
+		ro.Elect("")
+	}
 	self := ro.fleet.Self()
 	returning := slices.ContainsFunc(ro.voters, func(v *pb.Voter) bool { return !ro.Seated(v) })
 	if ro.wantedVoters != nil || self == nil || !self.Live() || returning && (!ro.fleet.Gathered() || ro.awaitsVoter()) {
@@ -62,6 +66,7 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 	if !slices.Contains(chosen, self) {
 		chosen[max(0, slices.IndexFunc(chosen, func(n *fleet.Node) bool { return n.Domain() == self.Domain() }))] = self
 	}
+	chosen = ro.withElected(chosen, self)
 	for _, n := range chosen {
 		v := &pb.Voter{Name: n.Name(), Incarnation: n.Hello().Incarnation, Address: n.Hello().ControlAddress}
 		if i := slices.IndexFunc(ro.voters, func(seat *pb.Voter) bool { return seat.Name == v.Name }); i >= 0 && !n.Live() {
@@ -70,6 +75,24 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 		ro.wantedVoters = append(ro.wantedVoters, v)
 	}
 	return ro.wantedVoters
+}
+
+// Elect keeps a seat for the named node, for long enough to take the lead.
+func (ro *Roles) Elect(name string) {
+	ro.elected, ro.electedAt, ro.wantedVoters = name, ro.term.Now(), nil
+}
+
+// withElected gives that node the seat of another, of its own domain if there is one. Beside a lone leader it gets a new seat.
+func (ro *Roles) withElected(chosen []*fleet.Node, self *fleet.Node) []*fleet.Node {
+	n := ro.fleet.Named(ro.elected)
+	if n == nil || !n.Live() || slices.Contains(chosen, n) {
+		return chosen
+	}
+	others := slices.DeleteFunc(chosen, func(m *fleet.Node) bool { return m == self })
+	if i := max(0, slices.IndexFunc(others, func(m *fleet.Node) bool { return m.Domain() == n.Domain() })); len(others) > 0 {
+		others = slices.Delete(others, i, i+1)
+	}
+	return append(others, self, n)
 }
 
 // awaitsVoter reports whether one has dropped out that is not called sick. If the leader's domain is the sick one, to fill that seat could give it the majority.

@@ -50,7 +50,7 @@ func (w *Writer) deservesLease() bool {
 	}
 	run := w.cat.Running()
 	// Either of two halves can start an epoch, so the one with none of the ranks gives way.
-	idle := len(w.runs.Parts()) == 0 && slices.ContainsFunc(w.runs.Absent(), func(p runs.Part) bool { return p.Connected > 0 })
+	idle := w.runs.ConnectedRanks() == 0 && slices.ContainsFunc(w.runs.Absent(), func(p runs.Part) bool { return p.Connected > 0 })
 	if 2*heard > expected || 2*heard == expected && !idle || run != nil && w.runs.ConnectedRanks() >= run.Size {
 		w.mostHeard, w.hopeful = 0, w.term.Now()
 	} else if heard > w.mostHeard || w.hopeful.IsZero() {

@@ -31,9 +31,17 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 			w.drainBundle(k, position, nil)
 		}
 	}
-	// A hedge spends the store's bandwidth twice, so it gets only slots that nothing else can use.
+	// A hedge spends the store's bandwidth twice, so it gets only a slot that nothing else can use, or else that of the stream which lags.
 	for _, t := range slices.Clone(w.tasks.All()) {
-		if rivals := running[t.Position]; len(rivals) == 1 && rivals[0] == t && w.tasks.SlotFree() && w.streams.Lagging(t, w.tasks.All(), w.term.Now(), 2*w.fleet.Pace().Heartbeat) {
+		rivals := running[t.Position]
+		if len(rivals) != 1 || rivals[0] != t || !w.streams.Lagging(t, w.tasks.All(), w.term.Now(), 2*w.fleet.Pace().Heartbeat) {
+			continue
+		}
+		if n := w.drainer(k, t.Bundle(), rivals); w.tasks.Busy() == w.tasks.SlotsInAll() && w.tasks.Busy() > 1 && n != nil && !w.failedLately(n) && t.Done() < t.Bundle().Bytes/2 {
+			t.Node.NoteFailure(w.term.Now())
+			w.tasks.End(t, nil)
+		}
+		if w.tasks.SlotFree() {
 			w.drainBundle(k, t.Position, rivals)
 		}
 	}
@@ -56,7 +64,7 @@ func (w *Work) drainOrder(k *pb.Checkpoint) []int {
 // drainBundle orders a holder that is not already at it to write one bundle.
 func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task) {
 	n := w.drainer(k, k.Record.Bundles[position], rivals)
-	if k.Thinned() && (len(rivals) > 0 || n != nil && w.failedLately(n)) {
+	if k.Thinned() && (len(rivals) > 0 || n != nil && w.failedLately(n)) || n != nil && w.holdersRefused(k.Record.Bundles[position]) {
 		n = w.relay(k.Record.Bundles[position], n, rivals)
 	}
 	if n == nil {
@@ -74,11 +82,13 @@ func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task)
 			w.streams = tasks.Streams{} // a store that has failed may come back at any speed
 			if report.NoRoom {
 				w.makeRoomInStore(k)
+			} else if w.term.StoreError() == "" {
+				fleet.Notes[refusal](n).at = w.term.Now()
 			}
 		default:
 			w.term.Log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: k.Record.Id, Position: uint32(position), StoredBytes: report.StoredBytes}}})
 			w.drainMoved, w.drainError, w.writers[t.Bundle().Id] = w.term.Now(), "", n
-			w.failedWrite = failedWrite{}
+			w.failedWrite, *fleet.Notes[refusal](n) = failedWrite{}, refusal{}
 			w.streams.Finished(t, w.term.Now())
 			for _, rival := range w.tasks.All() {
 				if rival.Kind == pb.Task_DRAIN && rival.Checkpoint == k && rival.Position == position {
@@ -98,9 +108,13 @@ func (w *Work) drainer(k *pb.Checkpoint, b *pb.Bundle, rivals []*tasks.Task) *fl
 	var best *fleet.Node
 	// A donor's stream ends with its release.
 	arrived := slices.ContainsFunc(w.copies.OwnHolders(b), func(h copies.Held) bool { return !w.failedLately(h.Node) })
+	crowd := w.crowdingDomain()
+	if !slices.ContainsFunc(w.copies.OwnHolders(b), func(h copies.Held) bool { return h.Node.Domain() != crowd && !w.failedLately(h.Node) }) {
+		crowd = ""
+	}
 	for _, h := range w.copies.Holders(b) {
 		n := h.Node
-		if arrived && n.Donor() || !w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].Node == n {
+		if n.Domain() == crowd || arrived && n.Donor() || !w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].Node == n {
 			continue
 		} else if n.Name() == w.copies.Drainer(k, b) && !w.failedLately(n) {
 			return n
@@ -112,7 +126,22 @@ func (w *Work) drainer(k *pb.Checkpoint, b *pb.Bundle, rivals []*tasks.Task) *fl
 	return best
 }
 
-// relay returns a node that has failed less lately than best, which may be nil, to drain a bundle that it reads from its only holder. That may have no way to the store.
+// crowdingDomain returns the domain that has all slots but one, if any. The last goes to another, or nothing would show that its path is slow.
+func (w *Work) crowdingDomain() (domain string) {
+	if busy := w.tasks.Busy(); busy < 2 || busy+1 != w.tasks.SlotsInAll() {
+		return ""
+	}
+	for _, t := range w.tasks.All() {
+		if t.Kind == pb.Task_DRAIN && !t.Ended() {
+			if domain = cmp.Or(domain, t.Node.Domain()); domain != t.Node.Domain() {
+				return ""
+			}
+		}
+	}
+	return domain
+}
+
+// relay returns a node that has failed less lately than best, which may be nil, to drain a bundle that it reads from a holder. Those may have no way to the store.
 func (w *Work) relay(b *pb.Bundle, best *fleet.Node, rivals []*tasks.Task) *fleet.Node {
 	const tries = 4
 	live := w.fleet.Live()
@@ -123,6 +152,16 @@ func (w *Work) relay(b *pb.Bundle, best *fleet.Node, rivals []*tasks.Task) *flee
 		}
 	}
 	return best
+}
+
+// refusal is when a node last could not write a bundle to a store that was neither full nor down, unless it has written one since.
+type refusal struct{ at time.Time }
+
+// holdersRefused reports whether that is so of every holder of b.
+func (w *Work) holdersRefused(b *pb.Bundle) bool {
+	return !slices.ContainsFunc(w.copies.Holders(b), func(h copies.Held) bool {
+		return w.term.Since(fleet.Notes[refusal](h.Node).at) > w.term.AttemptDeadline()
+	})
 }
 
 // failedLately reports whether a task of n failed or was overtaken within the last few drains.

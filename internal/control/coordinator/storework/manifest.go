@@ -6,6 +6,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -32,6 +33,7 @@ func (w *Work) FinishManifest(job *storejob.WriteManifest, err error) {
 		for _, position := range job.Missing {
 			if n := w.writers[k.Record.Bundles[position].Id]; n != nil {
 				n.NoteFailure(w.term.Now())
+				fleet.Notes[refusal](n).at = w.term.Now()
 				w.drainError = n.Name() + " wrote a bundle that the store does not have; check its mount of the store"
 			}
 		}

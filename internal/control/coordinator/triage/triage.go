@@ -39,6 +39,7 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, at *attempts.Attempts)
 type chart struct {
 	counted time.Time // the start of its last absence that was looked at
 	heard   bool
+	shutOut time.Time // since when it has been down, while other nodes get all of its soundings
 }
 
 func chartOf(n *fleet.Node) *chart { return fleet.Notes[chart](n) }
@@ -56,6 +57,7 @@ func (tr *Triage) Step() {
 	}
 	tr.looked = tr.term.Now()
 	tr.judgePaths()
+	tr.judgeShutOut()
 	tr.judgeOutages()
 	tr.judgeLateness()
 	tr.judgeReads()
