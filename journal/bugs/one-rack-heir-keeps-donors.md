@@ -6,6 +6,6 @@ Script: `test/privileged/copies/one-rack-heir-keeps-donors.sh`. A model found it
 
 **Cause.** They stay until each kept checkpoint is durable or in two new domains. One rack gives no second domain, and only the newest checkpoint is drained.
 
-**Fix.** While there are donors and no second domain, an idle store takes whatever the nodes keep. The first version drained abandoned checkpoints too, which the simulation refused at seed 92. Those keep the donors until the job has gone on.
+**Fix.** While there are donors and no second domain, an idle store takes whatever the nodes keep. That includes [abandoned checkpoints](one-rack-heir-left-behind.md).
 
 **Cost.** Up to `--keep` more drains after such a move.

@@ -40,7 +40,7 @@ func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 	case unsavedRollback(k):
 		return k.Dir != ""
 	case k.PassedOver:
-		return c.Pinned(k.Record.Id) || k.Saved() && !c.Abandoned()(k)
+		return c.Pinned(k.Record.Id) || k.Saved() && (c.HasDonors() || !c.Abandoned()(k))
 	case !k.Saved():
 		return k.ViaStore()
 	default:

@@ -73,13 +73,13 @@ func (r Retention) Pins(id uint64) bool {
 	return slices.ContainsFunc(r.reasons, func(why reasons) bool { return why.id == id && why.pinned })
 }
 
-// lasts reports whether a checkpoint stays for more than its drain.
-func (r Retention) lasts(id uint64) bool {
-	return !slices.Contains(r.Collect, id) && (!slices.Contains(r.reasons, reasons{id: id, draining: true}) || r.names(id))
+// Lasts reports whether a checkpoint stays for more than its drain.
+func (r Retention) Lasts(id uint64) bool {
+	return !slices.Contains(r.Collect, id) && (!slices.Contains(r.reasons, reasons{id: id, draining: true}) || r.Names(id))
 }
 
-// names reports whether a term of the rule keeps a checkpoint in the store.
-func (r Retention) names(id uint64) bool {
+// Names reports whether a term of the rule keeps a checkpoint in the store.
+func (r Retention) Names(id uint64) bool {
 	return slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
 }
 
@@ -125,7 +125,7 @@ func (c Policy) Retained(limits Limits, whole Whole) Retention {
 			draining:    id == c.Drain.Id && (held || k.InStore()) || c.cat().Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
 		}
-		stays := why != reasons{id: id} || r.names(id)
+		stays := why != reasons{id: id} || r.Names(id)
 		why.spared = !stays && slices.Contains(spared, id)
 		stays = stays || why.spared
 		if why.owed = slices.Contains(owed, id); why.owed && !stays {
@@ -182,7 +182,7 @@ func (c Policy) replaceRule(command *pb.Command, reach Reach) (*Change, error) {
 		if goes && !reach.Leads { // a leader collects once the store log has the rule
 			change.Entries = append(change.Entries, &pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 		}
-		if goes || before.lasts(id) && !after.lasts(id) {
+		if goes || before.Lasts(id) && !after.Lasts(id) {
 			steps = append(steps, k.Record.Step)
 		}
 	}

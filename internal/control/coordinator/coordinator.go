@@ -135,10 +135,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 	if c.keeper.Step() {
 		c.storeLog.RenewNow()
 	}
-	out := Output{Fenced: c.fenced}
-	if !c.fleet.Regrouping() { // a launcher would replace the nodes that a status shows as down
-		out.Answers = c.desk.Step()
-	}
+	out := Output{Answers: c.desk.Step(), Fenced: c.fenced}
 	c.witness.StepConfirm()
 	c.witness.StepUnlogged()
 	c.storeLog.Step()

@@ -54,10 +54,10 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 	if choice := entry.GetChoose(); choice != nil && cat.Round(choice.Round) == nil {
 		checkNotBuried(w, l, choice.Id, "chosen")
 	}
-	// A pin or a rollback's source that was passed over still goes to the store, but no restore may then have to reach it.
+	// A pin, a rollback's source or one that keeps the donors still goes to the store if it was passed over, but no restore may then have to reach it.
 	if k := cat.Find(entry.GetManifest()); !k.GetPassedOver() {
 		checkNotBuried(w, l, entry.GetManifest(), "made the floor")
-	} else if !cat.Pinned(k.Record.Id) && k != cat.RollbackSource() {
+	} else if !cat.Pinned(k.Record.Id) && k != cat.RollbackSource() && !cat.HasDonors() {
 		w.violate("checkpoint %d was made durable, though it was passed over and is not pinned", k.Record.Id)
 	} else {
 		w.fact(k.Record.Id).forStudy = true

@@ -198,8 +198,8 @@ func (co *Collector) ForgetAbsent() {
 	}
 	newest, _ := co.cat.Choose(co.copies.Whole)
 	for _, k := range co.cat.Checkpoints {
-		// No restore waits for an old pin, and it is whole again if its nodes ever return.
-		oldPin := co.cat.Pinned(k.Record.Id) && k.Record.Id < newest.GetRecord().GetId()
+		// No restore waits for an old pin or one of the rule's, and it is whole again if its nodes ever return.
+		oldPin := (co.cat.Pinned(k.Record.Id) || co.kept.Owes(k.Record.Id)) && k.Record.Id < newest.GetRecord().GetId()
 		awaited := k.Saved() && !k.Lost() && !k.PassedOver && !co.copies.Whole(k) && !oldPin
 		// Once they are forgotten, damage to a copy that has no twin yet would count as a loss.
 		if awaited || co.copies.IsLocal(k.Record.Id) && !co.BeyondRepair(k) && len(co.copies.HealthOf(k).Short()) > 0 {

@@ -20,10 +20,10 @@ type gate struct {
 
 // departure lasts from when a checkpoint's copies are no longer wanted until they have gone.
 type departure struct {
-	proof   *storework.Proof
-	since   time.Time
-	forRoom bool // a shortage has asked for it, since then
-	allowed bool
+	proof    *storework.Proof
+	since    time.Time
+	patience time.Duration // of a shortage with its look
+	allowed  bool
 }
 
 // waits reports whether a checkpoint's copies stay only for want of their proof.
@@ -58,18 +58,18 @@ func (g gate) guard(wanted, local map[uint64]bool) {
 }
 
 // allows moves k's departure on. Saves do not wait for a store that fails or hangs, so in a shortage an earlier look
-// will then do, but never for a pin or for the checkpoint that a restore would take.
+// will then do, but never for one that is precious.
 func (g gate) allows(k *pb.Checkpoint) bool {
 	id := k.Record.Id
 	if g.departures[id] == nil {
-		g.departures[id] = &departure{proof: g.work.NewProof(k), since: g.term.Now()}
+		g.departures[id] = &departure{proof: g.work.NewProof(k), since: g.term.Now(), patience: g.fleet.Pace().Heartbeat}
+		if g.shed[id] { // any other has had the time between two calls
+			g.departures[id].patience = timing.StoreRead
+		}
 	}
 	d := g.departures[id]
-	if g.shed[id] && !d.forRoom {
-		d.since = g.term.Now()
-	}
-	d.forRoom, d.allowed = g.shed[id], d.allowed || d.proof.Holds(g.kept.Pins(id))
-	if d.allowed || !d.forRoom || g.soon(d) {
+	d.allowed = d.allowed || d.proof.Holds(g.kept.Pins(id))
+	if d.allowed || !g.shed[id] || g.soon(d) {
 		return d.allowed
 	}
 	if g.maySpare(k) {
@@ -82,7 +82,7 @@ func (g gate) allows(k *pb.Checkpoint) bool {
 
 // soon reports whether a departure is likely to be allowed in a moment.
 func (g gate) soon(d *departure) bool {
-	return !d.allowed && g.term.StoreError() == "" && g.term.Since(d.since) < timing.StoreRead
+	return !d.allowed && g.term.StoreError() == "" && g.term.Since(d.since) < d.patience
 }
 
 // moves reports whether it is going to be, if only after a long read.
@@ -95,8 +95,17 @@ func (g gate) any(test func(*departure) bool) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(g.departures)), test)
 }
 
-// precious reports whether k's copies go only with their proof.
+// precious reports whether k's copies go only with their proof: a restore would take it, it is pinned, or the rule names it.
 func (g gate) precious(k *pb.Checkpoint) bool {
 	next, _ := g.cat.Choose(g.copies.Whole)
-	return k == next || g.kept.Pins(k.Record.Id)
+	return k == next || g.kept.Pins(k.Record.Id) || g.kept.Names(k.Record.Id)
+}
+
+// stuck reports whether k waits for a proof that no shortage can cut short.
+func (g gate) stuck(k *pb.Checkpoint) bool { return g.waits(k.Record.Id) && g.precious(k) }
+
+// takeDrainsRoom reports whether it has given up the drain of a checkpoint that nothing else keeps. The
+// nodes have room for one checkpoint beside the last saved and the next, and one that is stuck goes first.
+func (g gate) takeDrainsRoom() bool {
+	return slices.ContainsFunc(g.cat.Checkpoints, g.stuck) && !g.kept.Lasts(g.cat.Drain.Id) && g.work.LeaveDrain()
 }

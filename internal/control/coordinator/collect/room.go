@@ -149,9 +149,14 @@ func (co *Collector) relieve(local map[uint64]bool) {
 	inTheWay := func(b *pb.Bundle) bool {
 		return slices.ContainsFunc(co.copies.Of(b.Id), func(h copies.Held) bool { return !refusalsOf(h.Node).refused.Before(since) })
 	}
+	cheap := func(k *pb.Checkpoint) bool { return co.gate.waits(k.Record.Id) && !co.gate.precious(k) }
+	if !slices.ContainsFunc(co.cat.Checkpoints, cheap) && co.gate.takeDrainsRoom() {
+		co.relieved = co.term.Now()
+		return
+	}
 	for _, k := range co.cat.Checkpoints {
 		id := k.Record.Id
-		if local[id] && catalog.Secure(k) && co.maySpare(k) && (!backlog || id != co.term.LastSave().GetId()) && slices.ContainsFunc(k.Record.Bundles, inTheWay) {
+		if local[id] && catalog.Secure(k) && co.maySpare(k) && !co.gate.stuck(k) && (!backlog || id != co.term.LastSave().GetId()) && slices.ContainsFunc(k.Record.Bundles, inTheWay) {
 			co.shedCopies(k, local)
 			co.relieved = co.term.Now()
 			return
@@ -201,6 +206,10 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 	}
 	var held []*pb.Checkpoint
 	for _, k := range co.cat.Checkpoints {
+		if local[k.Record.Id] && !co.shed[k.Record.Id] && co.remnant(k) && co.cramps(k) {
+			co.shedCopies(k, local)
+			co.term.Event(&pb.Event{Kind: "lost", Id: k.Record.Id, Step: k.Record.Step, Detail: "the nodes need the room, so they drop what is left of this checkpoint, whose other holders are gone"})
+		}
 		if id := k.Record.Id; co.shed[id] && (catalog.Secure(k) || co.expendable(k)) {
 			local[id] = false
 		} else if (co.short || co.tooMany > 0) && local[id] && k.Saved() && co.copies.AnyCopy(k) {
@@ -225,6 +234,7 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 		return count < before
 	}
 	switch {
+	case short && co.gate.takeDrainsRoom():
 	case giveUp(catalog.Secure):
 	case !short:
 		return
@@ -274,7 +284,26 @@ func (co *Collector) sumOfCaps() (sum int64) {
 func (co *Collector) expendable(k *pb.Checkpoint) bool {
 	// What is missing from memory does not come back, as a disk's files may.
 	broken := k.Lost() || k.Thinned() && !co.copies.Whole(k) || co.copies.Lost(k) && !slices.ContainsFunc(co.fleet.Live(), func(n *fleet.Node) bool { return !n.Hello().Diskless })
-	return (broken || k.PassedOver && !co.witness.LeavesUnstored()) && !co.cat.Pinned(k.Record.Id)
+	return co.remnant(k) || (broken || k.PassedOver && !co.witness.LeavesUnstored()) && !co.Pinned(k.Record.Id)
+}
+
+// cramps reports whether a node with a part of k has no room for the running job's next checkpoint. By the time of a refusal, its share has gone to fill another node.
+func (co *Collector) cramps(k *pb.Checkpoint) bool {
+	return co.cat.Running() != nil && co.copies.HealthOf(k).Held() > 0 && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool {
+		return slices.ContainsFunc(co.copies.OwnHolders(b), func(h copies.Held) bool { return co.short || !fleet.Roomy(h.Node, b) })
+	})
+}
+
+// Pinned reports whether a checkpoint is, or a later epoch could find it so.
+func (co *Collector) Pinned(id uint64) bool { return co.cat.Pinned(id) || co.kept.Pins(id) }
+
+// remnant reports whether k has lost some of its holders for good before its drain, and the job has a newer checkpoint.
+func (co *Collector) remnant(k *pb.Checkpoint) bool {
+	if k.InStore() || !co.copies.Lost(k) || co.Pinned(k.Record.Id) || k.PassedOver {
+		return false
+	}
+	newest, _ := co.cat.Choose(co.copies.Whole)
+	return k.Record.Id < newest.GetRecord().GetId()
 }
 
 // giveUpUnknown passes over what the copies in doubt may be of. They go once the store log says so.

@@ -21,11 +21,6 @@ func (f *Fleet) Gathered() bool {
 	return f.term.Since(f.term.Started()) > f.ReconnectTime() || f.withoutDonors() >= int(f.term.Settings().Nodes) && !f.AwaitsNodes()
 }
 
-// Regrouping reports whether most nodes have just gone down. It is then more likely the leader that was away.
-func (f *Fleet) Regrouping() bool {
-	return 2*len(f.heard) < len(f.all) && f.term.Since(f.lastLoss) < f.ReconnectTime()
-}
-
 // WaitedSince reports whether absent nodes have had the restore wait. The time that
 // living ones need to find a new leader is no part of it.
 func (f *Fleet) WaitedSince(t time.Time) bool {

@@ -108,7 +108,7 @@ func (h *Handover) storeProven() bool {
 		if h.proofs[id] == nil {
 			h.proofs[id] = h.work.NewProof(k)
 		}
-		proven = h.proofs[id].Holds(h.cat.Pinned(id)) && proven
+		proven = h.proofs[id].Holds(h.collector.Pinned(id)) && proven
 	}
 	return proven
 }

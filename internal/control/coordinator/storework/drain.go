@@ -305,3 +305,13 @@ func (w *Work) GiveUpThinned() {
 		w.term.StepAgain()
 	}
 }
+
+// LeaveDrain gives up the drain in hand, and reports whether it could. It cannot if somebody waits for that, or only its manifest is left.
+func (w *Work) LeaveDrain() bool {
+	if k := w.cat.Find(w.cat.Drain.Id); !k.Saved() || k.ViaStore() || w.cat.Drain.Final || slices.Contains(w.manifesting, k.Record.Id) {
+		return false
+	}
+	w.setDrain(nil, false)
+	w.term.StepAgain()
+	return true
+}

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 // Proof is fresh evidence that the store has a checkpoint. The nodes' last copies of one that is kept go only on that, whatever
-// the reason for which they go. It takes a look at the directory and, for a pin, a read of each file of which a node has a copy.
+// the reason for which they go. It takes a look at the directory and, for a pin, a read of each file of which a disk has a copy.
 type Proof struct {
 	work       *Work
 	checkpoint *pb.Checkpoint
@@ -41,7 +42,7 @@ func (p *Proof) Holds(pin bool) bool {
 	if !p.listed {
 		p.listed = true
 		for position, b := range k.Record.Bundles {
-			if len(w.copies.Holders(b)) > 0 {
+			if slices.ContainsFunc(w.copies.Holders(b), func(h copies.Held) bool { return !h.Node.Hello().Diskless }) { // the next call needs a diskless node's memory
 				p.unread = append(p.unread, read{position: position})
 			}
 		}
