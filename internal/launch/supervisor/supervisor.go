@@ -219,7 +219,7 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if s.unplaced(run) {
 		s.out.Kill = true
 		s.end(Result{Outcome: GaveUp, Reason: rankenv.ErrUnplaced.Error()})
-	} else if s.layout.miscounts(run) {
+	} else if s.layout.miscounts(run) && run.Id == s.runID() { // `kedge import` names its own run, and is never resumed
 		s.out.Kill = true
 		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("%s was started once for each of %s, and has opened Kedge with %d, so the same command could not resume it; "+
 			"if it starts its ranks itself, give --launcher", s.Program, health.Count(s.layout.Ranks, "rank"), run.Size)})
