@@ -13,7 +13,8 @@ start D
 for n in a b; do
   within 120 grep -q 'rename it to' $n.log || wrong "the agent does not refuse"
   wait "${pid[$n]}"
-  mv $(sed -n "s|.*, and \([^ ]*\) has .*rename it to \([^ ]*\).*|\1 $n/\2|p" $n.log) || wrong "the directory cannot be renamed"
+  read -r from to < <(sed -n 's|.*, and \([^ ]*\) has .*rename it to \([^ ]*\).*|\1 \2|p' $n.log)
+  mv "$from" "$n/$to" || wrong "the directory cannot be renamed"
 done
 start E; up 2; play fourth "a b"
 [ "$(restored fourth)" = 20 ] || wrong "the moved store: $(cat fourth)"
