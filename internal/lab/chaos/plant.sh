@@ -53,7 +53,7 @@ plant unrestored-run-saves unrestored 12 internal/control/coordinator/attempts/c
 plant rewound-run-saves unrestored 12 internal/control/coordinator/attempts/continues.go 's/a.step < run.Verdict.Step/false/'
 plant good-run-refused kill-rank 12 internal/control/coordinator/attempts/continues.go 's/ || run.Verdict != nil//'
 plant log-trusted old-data "agents to refuse the store" "internal/format/ledger/match.go internal/format/ledger/sweep.go" 's/len(unlisted) == 0/len(unlisted) >= 0/; s/case !slices.Contains(stored.Tombstones, d.Dir):/case false:/'
-plant recovered-unpinned old-log 11 "internal/control/epoch/salvage.go internal/control/epoch/doubt.go" 's/pin([a-z]*, d.Id, catalog.FoundNote)/_ = catalog.FoundNote/'
+plant recovered-unpinned old-log 11 "internal/control/epoch/salvage.go internal/control/epoch/doubt.go" 's/pin([a-z]*, d.Id, catalog.FoundNote)/_ = catalog.FoundNote/; s/claim.Recovered = /_ = /'
 plant fork-guessed fork 4 internal/control/catalog/fork.go 's/if theirs == nil {/if true {/'
 plant members-unheard-of added-nodes 4 internal/control/coordinator/fleet/roster.go 's/if !witness.joining {/if true {/'
 plant empty-disks-vouch added-nodes 4 internal/control/coordinator/fleet/roster.go 's/m.Disk == 0 ||/true ||/'
