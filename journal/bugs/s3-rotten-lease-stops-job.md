@@ -12,4 +12,4 @@ Script: `test/privileged/stalls/s3-rotten-lease-stops-job.sh`. A model found it 
 
 **Cost.** If a server refuses only the lease for longer than that lasts, an agent may claim an epoch. A claim is always safe.
 
-**Elsewhere.** Log entries and manifests have their copies, and an old manifest is passed over in the same way. A rotten `identity.pem` or `certificate.pem` still stops the agents, but is now named.
+**Elsewhere.** Log entries and manifests have their copies, and an old manifest is passed over in the same way. A rotten `identity.pem` is written again from the log (`s3-rotten-identity-stops-job`). A rotten `certificate.pem` still stops the agents, but is now named.

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io/fs"
 
-	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/store"
 )
@@ -21,15 +20,11 @@ const identityKey = "identity.pem"
 // Identity returns bytes that differ for a new store in the same place, and outlast a change of
 // credentials. The nodes keep their copies under a name made from them. config is from Ensure.
 func Identity(ctx context.Context, s store.Store, config *tls.Config) ([]byte, error) {
-	file, err := s.Get(ctx, identityKey)
-	found := err == nil || vfs.Classify(err) == vfs.Damaged
-	if !found && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read the store's identity: %w", err)
-	}
-	rotten := err
+	file, unread := s.Get(ctx, identityKey)
+	found := !errors.Is(unread, fs.ErrNotExist)
 	entry, _, err := ledger.LastGood(ctx, s)
-	if err == nil && found && len(entry.Identity) == 0 { // nothing can stand in for it
-		err = rotten
+	if err == nil && found && len(entry.Identity) == 0 { // nothing can stand in for a file that cannot be read
+		err = unread
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the store's identity: %w", err)
