@@ -25,6 +25,8 @@ With a leader, and a log that matches, it changes nothing in the store. That is 
 It fails if a lost history has begun more epochs than minutes have passed since its own recovery, as when one backup is put back twice within a minute. Nonces then still tell the checkpoints apart, as before.
 Keeping two checkpoints under one ID was not built: the catalog, the nodes' records and the manifests are all keyed by it.
 
+To see whether long IDs break a client, a build began every job at epoch 7,900,001. It passed 33 scripts of outputs, watched sets, `kedge files`, SCR, VeloC, Fortran and Python.
+
 **What is missing stays listed.** A checkpoint is struck off only if the store has a later one than the log knows of, so that a lost entry can have deleted it. Keeping even those would list every
 checkpoint that retention had deleted as lost.
 
