@@ -41,6 +41,9 @@ func (s *site) launch(p supervisor.Plan) (*process.Job, error) {
 	}
 	if s.outputs != nil {
 		env = append(append(env, s.outputs.Env()...), launcherFiles())
+		if p.Renew {
+			env = append(env, "KEDGE_STRAY_RANKS=1") // see client/c/outputs/shield.c
+		}
 	}
 	if s.scratch != "" { // a cleaner of TMPDIR may have taken it
 		if err := vfs.MakeOwnDir(s.scratch, vfs.Private); err != nil {

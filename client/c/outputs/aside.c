@@ -45,8 +45,8 @@ static bool leads_nowhere(const struct berth *b) {
 static int move_latest(const struct berth *b, const char *to, char *unjoined, char *text) {
   char run[RUN_DIGITS + 1];
   bool placed, aside;
-  int code = look_afresh(b, &placed, &aside, text);
-  if (code || (!placed && !aside)) return code;
+  int code = kdg_unshield_feed(b, text);
+  if (code || (code = look_afresh(b, &placed, &aside, text)) || (!placed && !aside)) return code;
   /* A run makes its link only once it has kept what was aside. A link there leads nowhere once its file has been renamed into place. */
   bool spent = aside && placed && leads_nowhere(b);
   const char *latest = !aside || spent || kdg_linked_run(b, b->place, run) ? b->place : b->aside;

@@ -70,7 +70,7 @@ static bool find_place(const char *name, bool making, char place[BERTH_PATH_BYTE
     if (!realpath(*path ? path : "/", directory)) return false;
     snprintf(place, BERTH_PATH_BYTES, "%s/%.255s", directory[1] ? directory : "", slash + 1);
     if (readlink(place, target, sizeof target - 1) < 0) return errno == EINVAL || errno == ENOENT;
-    if (run_in_link(place, target)) return true;
+    if (run_in_link(place, target) || kdg_is_shield_text(target)) return true;
     snprintf(path, sizeof path, "%s/%s", *target == '/' ? "" : directory, target);
   }
   return errno = ELOOP, false;
@@ -113,15 +113,16 @@ static int check_neighbours(const struct berth *b, char *text) {
 
 int kdg_new_berth(const char *name, const char *run, int rank, struct berth **berth, char *text) {
   char place[BERTH_PATH_BYTES], path[BERTH_PATH_BYTES];
-  struct berth *b = *berth = find_place(name, rank != NO_RANK, place) ? calloc(1, sizeof *b + strlen(name) + 5 * strlen(place) + 128) : NULL;
+  struct berth *b = *berth = find_place(name, rank != NO_RANK, place) ? calloc(1, sizeof *b + strlen(name) + 6 * strlen(place) + 192) : NULL;
   if (!b) return kdg_output_error(text, "find or make the directory of", name);
-  b->rank = rank, b->feed.fd = b->closes = b->writers = -1;
+  b->rank = rank, b->feed.fd = b->closes = b->writers = b->shield = -1;
   snprintf(b->run, sizeof b->run, "%016" PRIx64, kdg_hash(0, run));
   char *end = b->paths;
   b->name = add_path(&end, name), b->place = add_path(&end, place);
   b->aside = add_path(&end, name_hidden(place, ".kedge-aside", path));
   b->home = add_path(&end, name_hidden(place, ".kedge", path));
   b->file = add_path(&end, kdg_run_file(b, b->run, path));
+  b->hidden = add_path(&end, kdg_run_entry(b, b->run, ".live", path));
   int code = check_neighbours(b, text);
   if (code) free(b), *berth = NULL;
   return code;
@@ -203,7 +204,7 @@ static bool remove_run_directory(const struct berth *b, const char *run) {
 }
 
 bool kdg_remove_run(const struct berth *b, const char *run) {
-  static const char *const endings[] = {".fed-new", ".fed", ".spare-new", ".spare", ".left", ".keeper", ".epoch"};
+  static const char *const endings[] = {".fed-new", ".fed", ".live", ".spare-new", ".spare", ".left", ".keeper", ".epoch"};
   char path[BERTH_PATH_BYTES];
   bool removed = kdg_disarm_run(b, run) && remove_run_directory(b, run);
   for (size_t i = 0; removed && i < sizeof endings / sizeof *endings; i++) removed = is_unlinked(kdg_run_entry(b, run, endings[i], path));

@@ -9,6 +9,7 @@
  *   .NAME.kedge/RUN.link1-2  links that wait to become NAME
  *   .NAME.kedge/RUN.epoch    see stamp.c, which also makes RUN.turn
  *   .NAME.kedge/RUN.fed      see feed.c
+ *   .NAME.kedge/RUN.live     see shield.c
  *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
  *   .kedge-refused-HASH      see relay.c
  *   NAME.kedge-anew          the user's word that the output is to begin anew: see versions.c
@@ -70,7 +71,7 @@ struct stint {
 struct berth {
   char *name;  /* absolute, as the program spelt it; the cuts go by it */
   char *place; /* where the user's own links lead */
-  char *aside, *home, *file;
+  char *aside, *home, *file, *hidden; /* the last is RUN.live */
   char run[RUN_DIGITS + 1];
   int rank;
   bool fed;          /* --output gives it */
@@ -90,6 +91,7 @@ struct berth {
     bool filled, away; /* by a restore to `mark`, which may have been told to begin anew */
     bool copied;       /* it did so from other files, which still have the rows until the run takes over */
     bool revived;      /* the output was missing, and its spare had the rows */
+    bool shielded;     /* see shield.c */
     bool spared;       /* the rank keeps RUN.spare */
     struct mark mark;
     uint64_t begun_after; /* as the latest version's stamp says */
@@ -97,6 +99,7 @@ struct berth {
     int64_t common; /* how many bytes they share */
   } t;
   struct feed feed;
+  int shield; /* see shield.c; the program's descriptor through which the name leads, or -1 */
   int closes; /* see closer.c; -1 unless the rank has yet to show that it writes a file of --output */
   int writers; /* see closer.c; -1 but for rank 0's file of --output, from its restore on */
   struct heard heard; /* by that, since the last survey */
@@ -110,6 +113,9 @@ struct berth {
   uint64_t dropped_in; /* the first checkpoint call that lacked it, until its spare is deleted; or 0 */
   char paths[];
 };
+
+/* The file that the program writes, as its descriptors show it. */
+static inline const char *kdg_written_file(const struct berth *b) { return !b->fed ? b->file : b->shield >= 0 ? b->hidden : b->place; }
 
 #pragma GCC visibility push(hidden)
 /* berth.c. A result's text says why it failed. */
@@ -190,6 +196,11 @@ void kdg_unfill_berth(struct berth *b);
 int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint now, char *text);
 /* For an output that begins with no restore, in a file that an earlier process with this run's ID may have used. */
 int kdg_check_not_inherited(struct berth *b, char *text);
+
+/* shield.c. The first is for the program's own thread. */
+int kdg_shield_feed(struct berth *b, char *text);
+int kdg_unshield_feed(const struct berth *b, char *text);
+bool kdg_is_shield_text(const char *target);
 
 /* feed.c */
 /* Has all that the program writes from now on follow what the run's file holds. */

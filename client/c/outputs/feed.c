@@ -35,7 +35,7 @@ static void note_former_descriptor(void *search, const char *real, int fd) {
   struct held_search *s = search;
   size_t bytes = strlen(s->b->place);
   bool former = !strncmp(real, s->b->home, strlen(s->b->home)) || (!strncmp(real, s->b->place, bytes) && !strcmp(real + bytes, " (deleted)"));
-  (void)fd, s->found |= former && kdg_is_open_here(real, OPEN_TO_WRITE);
+  (void)fd, s->found |= former && strcmp(real, s->b->hidden) && kdg_is_open_here(real, OPEN_TO_WRITE);
 }
 
 /* A node that remembers the name may have given the program an earlier file, which `kedge run` has deleted or hidden. */
@@ -57,11 +57,19 @@ int kdg_restart_feed(struct berth *b, char *text) {
   return code ? code : kdg_note_feed(b, text);
 }
 
-/* An output that has rows keeps its rights, as far as the program's file gives them too. */
+/* Whether the program or the user has closed it further than the umask does. /proc gives that in octal. */
+static bool is_closed_on_purpose(int fd) {
+  struct stat info;
+  int64_t digits = kdg_process_status(getpid(), "Umask:");
+  mode_t mask = digits < 0 ? 0 : (mode_t)(digits / 10 % 10 * 8 + digits % 10);
+  return fstat(fd, &info) || 066 & ~mask & ~info.st_mode;
+}
+
+/* An output that has rows keeps its own rights, but for those that have been taken from the program's file. */
 static bool copy_fed(const struct feed *f, int64_t at, int64_t end, const char *file) {
   int64_t to_at = f->base + at - f->skipped;
   int to = open(file, O_WRONLY | O_CLOEXEC);
-  bool copied = to >= 0 && (to_at ? kdg_limit_rights : kdg_copy_rights)(f->fd, to) && kdg_copy_bytes(f->fd, at, end, to, to_at);
+  bool copied = to >= 0 && (to_at ? !is_closed_on_purpose(f->fd) || kdg_limit_rights(f->fd, to) : kdg_copy_rights(f->fd, to)) && kdg_copy_bytes(f->fd, at, end, to, to_at);
   return to >= 0 && !close(to) && copied;
 }
 

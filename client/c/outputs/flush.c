@@ -26,7 +26,7 @@ static struct flushing list_paths(kedge_t *k) {
   struct flushing f = {.k = k};
   FOR_ITEMS(output, &k->outputs->list) {
     struct berth *b = kdg_berth_of(k, output);
-    struct item *path = b ? kdg_add(&f.paths, b->fed ? b->place : b->file) : NULL;
+    struct item *path = b ? kdg_add(&f.paths, kdg_written_file(b)) : NULL;
     if (path) path->offset = (uint64_t)(output - k->outputs->list.at);
     else if (b) k->outputs->survey->unwritten = b->name;
   }
@@ -134,7 +134,7 @@ static void ask_listeners(kedge_t *k) {
   FOR_OUTPUTS(o, k) {
     struct berth *b = o->berth;
     struct heard closes = {0};
-    kdg_hear(b->writers, b->place, &b->heard), kdg_hear(b->closes, b->place, &closes);
+    kdg_hear(b->writers, kdg_written_file(b), &b->heard), kdg_hear(b->closes, kdg_written_file(b), &closes);
     if ((o->flushed |= closes.own_close)) kdg_close(&b->closes);
   }
 }
@@ -154,7 +154,7 @@ void kdg_flush_streams(kedge_t *k) {
 /* A resumed rank may make a call before it has had a row to write. The run that saved the earlier rows was seen to write them. */
 static bool awaits_first_row(const struct berth *b) {
   struct stat info;
-  return b->closes >= 0 && b->feed.base > 0 && !kdg_is_open_here(b->place, OPEN_TO_WRITE) && (stat(b->place, &info) || info.st_size == b->feed.skipped);
+  return b->closes >= 0 && b->feed.base > 0 && !kdg_is_open_here(kdg_written_file(b), OPEN_TO_WRITE) && (stat(b->place, &info) || info.st_size == b->feed.skipped);
 }
 
 /* A relaunch would trust the stream again, and lose its rows. */
@@ -168,6 +168,7 @@ static int refuse_stream(kedge_t *k, const char *name, const struct output *o) {
 int kdg_check_flushed(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->list) {
     const struct output *o = protected_output(k, item);
+    if (o && o->exposed) return kdg_fail(k, KEDGE_ESYSTEM, "rank %d cannot hide --output \"%s\" from the ranks of a lost node; that needs hard links, and /proc", k->rank, item->name);
     if (o && o->compressed) return kdg_fail(k, KEDGE_EINVAL, "the output \"%s\" " NOT_CLOSED, item->name);
     if (o && o->hoarded && !o->berth->fed) return refuse_stream(k, item->name, o);
     if (!o || !o->berth->fed || o->flushed || awaits_first_row(o->berth)) continue;

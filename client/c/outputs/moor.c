@@ -47,7 +47,7 @@ static int give_berth_up(const struct berth *b, char *text) {
 
 static int step_off(struct berth *b, char *text) {
   char path[BERTH_PATH_BYTES], left[BERTH_PATH_BYTES];
-  if (b->fed && b->t.settled) return KEDGE_OK; /* the program may write until it exits, so `kedge run` ends this */
+  if (b->fed && b->t.settled) return b->t.shielded ? kdg_unshield_feed(b, text) : KEDGE_OK; /* the program may write until it exits, so `kedge run` ends this */
   b->left = b->t.live;
   if (unlink(kdg_name_member(b, path))) return b->t.live ? kdg_tell_of_eviction(b, text) : KEDGE_OK;
   if (!rmdir(kdg_run_entry(b, b->run, ".ranks", path))) {

@@ -15,13 +15,13 @@ void kdg_free_outputs(struct outputs *o) {
   free(o);
 }
 
-static int no_answer(kedge_t *k, bool required) {
+int kdg_no_answer(kedge_t *k, bool required) {
   return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
                   k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");
 }
 
 /* For a run that has its state. An output that the restored checkpoint holds still waits for a restore. */
-static void enliven_outputs(kedge_t *k) {
+void kdg_enliven_outputs(kedge_t *k) {
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     const struct output *o = protected_output(k, &k->outputs->list.at[i]);
     if (o && !kdg_is_unfilled(k, k->outputs->list.at[i].name)) o->berth->t.live = true;
@@ -39,23 +39,23 @@ static void pass_vouches(kedge_t *k, int64_t verdict_at) {
   for (int by = 0; by < VOUCHERS; by++) k->outputs->survey->vouched[by] = verdict_at ? verdict_at : kdg_vouched(k, by);
 }
 
-static int advance_outputs(kedge_t *k, int64_t verdict_at) {
+int kdg_advance_outputs(kedge_t *k, int64_t verdict_at) {
   struct survey *s = k->outputs->survey;
   s->accepted = true;
   pass_vouches(k, verdict_at);
   int code = kdg_advance_berths(s, kdg_after(k->required_timeout));
-  return code == KEDGE_ETIMEOUT ? no_answer(k, true) : code ? kdg_fail(k, code, "%s", s->error) : KEDGE_OK;
+  return code == KEDGE_ETIMEOUT ? kdg_no_answer(k, true) : code ? kdg_fail(k, code, "%s", s->error) : KEDGE_OK;
 }
 
 /* The program can write without the links. So while the leader is silent, they wait for a later call. */
 int kdg_claim_outputs(kedge_t *k) {
   if (!k->outputs->survey) return KEDGE_OK;
-  if (!kdg_await_idle(k->outputs->survey->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  if (!kdg_await_idle(k->outputs->survey->clerk, kdg_after(k->required_timeout))) return kdg_no_answer(k, true);
   bool silent = k->outputs->survey->unsettled && k->outputs->survey->accepted && k->outputs->survey->vouched[k->outputs->survey->awaited] == kdg_vouched(k, k->outputs->survey->awaited);
-  enliven_outputs(k);
-  int code = advance_outputs(k, 0);
+  kdg_enliven_outputs(k);
+  int code = kdg_advance_outputs(k, 0);
   if (code || !k->outputs->survey->unsettled) return code;
-  return kdg_await_vouch(k, k->outputs->survey->awaited, silent ? k->max_stall : VOUCH_PATIENCE) ? advance_outputs(k, 0) : KEDGE_OK;
+  return kdg_await_vouch(k, k->outputs->survey->awaited, silent ? k->max_stall : VOUCH_PATIENCE) ? kdg_advance_outputs(k, 0) : KEDGE_OK;
 }
 
 static int add_output(kedge_t *k, const char *name, const char *directory, bool started, struct berth **berth) {
@@ -63,7 +63,7 @@ static int add_output(kedge_t *k, const char *name, const char *directory, bool 
   snprintf(absolute, sizeof absolute, "%s%s%s", *name == '/' ? "" : directory, *name == '/' ? "" : "/", name);
   if (!k->outputs->survey && !(k->outputs->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
   struct survey *s = k->outputs->survey;
-  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return kdg_no_answer(k, true);
   s->stamp = kdg_stamp_of(k);
   bool resumes = started && !kdg_is_unfilled(k, name);
   if (kdg_admit_output(s, absolute, k->run, stint_of(k), resumes ? &k->outputs->finished : NULL)) return kdg_fail(k, s->code, "%s", s->error);
@@ -114,7 +114,7 @@ int kdg_give_output_path(kedge_t *k, const char *name, char *path, size_t size, 
 /* No later run would know of an output that was withdrawn while its rows were hidden. */
 static int await_takeover(kedge_t *k, const struct berth *b) {
   int code = kdg_claim_outputs(k);
-  if (!code && !b->t.settled && kdg_await_vouch(k, b->t.by, k->required_timeout)) code = advance_outputs(k, 0);
+  if (!code && !b->t.settled && kdg_await_vouch(k, b->t.by, k->required_timeout)) code = kdg_advance_outputs(k, 0);
   return code || b->t.settled ? code : kdg_tell_of_hidden_rows(b, KEDGE_ETIMEOUT, k->error);
 }
 
@@ -138,7 +138,7 @@ static int withdraw_output(kedge_t *k, const char *name) {
   const struct output *o = item ? (const struct output *)item->text : NULL;
   if (!o || !o->berth || o->unsaved) return KEDGE_OK;
   if (!kdg_await_report(k->outputs->survey->clerk, kdg_after(k->outputs->survey->accepted ? k->required_timeout : k->max_stall)))
-    return k->outputs->survey->accepted ? no_answer(k, true) : KEDGE_OK;
+    return k->outputs->survey->accepted ? kdg_no_answer(k, true) : KEDGE_OK;
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     const struct output *other = (const struct output *)k->outputs->list.at[i].text;
     if (other && other->berth == o->berth && protected_output(k, &k->outputs->list.at[i])) return KEDGE_OK;
@@ -153,7 +153,7 @@ int kedge_unprotect(kedge_t *k, const char *name) {
   return code ? code : withdraw_output(k, name);
 }
 
-static size_t count_outputs(const kedge_t *k) {
+size_t kdg_count_outputs(const kedge_t *k) {
   size_t count = 0;
   for (size_t i = 0; i < k->outputs->list.count; i++) count += protected_output(k, &k->outputs->list.at[i]) != NULL;
   return count;
@@ -177,33 +177,35 @@ static void review_roll(kedge_t *k) {
   kdg_update_roll(k, 0);
 }
 
+static int64_t way_of_writing(const struct output *o) { return (o->by_stdio ? HELD_BY_STDIO : 0) | (o->berth->fed && !o->berth->open ? HELD_FOR_EACH_ROW : 0); }
+
 /* Sets *gate if the snapshot may be completed only once the outputs are synced. */
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate) {
   struct survey *s = k->outputs->survey;
   int code = kdg_tally(k).saved_seq ? KEDGE_OK : kdg_check_given_writers(k);
   if (code || !s) return code;
   /* To withdraw the outputs is the way to save while their file system hangs. */
-  bool any = count_outputs(k) || k->outputs->may_grow, idle = kdg_await_idle(s->clerk, any ? deadline : 0);
+  bool any = kdg_count_outputs(k) || k->outputs->may_grow, idle = kdg_await_idle(s->clerk, any ? deadline : 0);
   kdg_read_status(k);
   review_roll(k);
   if (any && idle) kdg_flush_streams(k);
   if (s->unwritten) return kdg_fail(k, KEDGE_ESYSTEM, "some writes to the output \"%s\" have failed; make room on its file system, and run again", s->unwritten);
   if (s->gate.spoilt) return kdg_fail(k, KEDGE_ESYSTEM, "%s", s->gate.why);
   if (!any && (!idle || !s->files.count)) return KEDGE_OK;
-  if (!idle) return no_answer(k, required);
+  if (!idle) return kdg_no_answer(k, required);
   if ((code = kdg_check_flushed(k))) return code;
   kdg_update_finished_marks(s, &k->outputs->finished); /* from a report that the last call did not wait for */
   kdg_unlist_files(s);
   if ((code = list_outputs(k))) return code;
   s->gate.seq = kdg_tally(k).calls, s->accepted |= kdg_tally(k).saved_seq > 0;
   pass_vouches(k, 0);
-  if (kdg_tally(k).saved_seq) enliven_outputs(k);
+  if (kdg_tally(k).saved_seq) kdg_enliven_outputs(k);
   kdg_start_survey(s);
   if (kdg_await_report(s->clerk, any ? deadline : 0)) kdg_update_finished_marks(s, &k->outputs->finished), k->outputs->may_grow = false;
-  else if (any) return no_answer(k, required);
+  else if (any) return kdg_no_answer(k, required);
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     struct output *o = protected_output(k, &k->outputs->list.at[i]);
-    if (o) o->mark = kdg_surveyed_mark(s, o->berth->file), o->mark.held = o->by_stdio ? HELD_BY_STDIO : 0, k->outputs->by_stdio |= o->by_stdio;
+    if (o) o->mark = kdg_surveyed_mark(s, o->berth->file), o->mark.held = way_of_writing(o), k->outputs->by_stdio |= o->by_stdio;
   }
   if (any && s->unsettled) kdg_ask_for_vouch(k);
   *gate = &s->gate;
@@ -236,125 +238,12 @@ int kdg_leave_outputs(kedge_t *k) {
   }
   review_roll(k);
   kdg_leave_roll(k);
-  bool any = count_outputs(k) && s->accepted, idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));
-  int64_t deadline = kdg_after(count_outputs(k) ? k->required_timeout : k->max_stall);
+  bool any = kdg_count_outputs(k) && s->accepted, idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));
+  int64_t deadline = kdg_after(kdg_count_outputs(k) ? k->required_timeout : k->max_stall);
   if (idle) s->saved_seq = kdg_tally(k).saved_seq;
   int code = idle ? kdg_leave_berths(s, deadline) : KEDGE_ETIMEOUT;
   if (!idle && any && kdg_await_report(s->clerk, deadline)) code = kdg_end_stuck_survey(s, deadline);
   else kdg_end_survey(s);
   k->outputs->survey = NULL;
   return code != KEDGE_ETIMEOUT ? code : any ? KEDGE_ESYSTEM : KEDGE_OK;
-}
-
-/* On another number of ranks, a new rank's output begins empty. So does one that the command line has gained. */
-int kdg_fit_outputs(kedge_t *k, bool to_saved) {
-  int code = to_saved ? kdg_protect_wards(k) : (kdg_unprotect_wards(k), KEDGE_OK);
-  if (!code && to_saved) code = kdg_protect_saved_finishes(k);
-  for (size_t i = 0; !code && i < k->outputs->list.count; i++) {
-    const struct item *item = &k->outputs->list.at[i], *saved = kdg_find(&kdg_saved(k)->items, item->name);
-    struct output *o = (struct output *)item->text;
-    if (!o || (!o->unsaved && !protected_output(k, item))) continue;
-    if (o->unsaved && !to_saved) {
-      o->unsaved = false, o->mark = (struct mark){.bytes = NO_OUTPUT};
-      code = kdg_protect_mark(k, item->name, o->berth, &o->mark, sizeof o->mark);
-    } else if (!saved && to_saved && !o->unsaved && (kdg_saved(k)->ranks || o->berth->fed)) {
-      o->unsaved = true;
-      code = kedge_unprotect(k, item->name);
-    } else if (saved && (saved->bytes == offsetof(struct mark, sum) || saved->bytes == offsetof(struct mark, summed))) {
-      memset((char *)&o->mark + saved->bytes, 0, sizeof o->mark - saved->bytes);
-      code = kdg_protect_mark(k, item->name, o->berth, &o->mark, to_saved ? saved->bytes : sizeof o->mark);
-    }
-  }
-  return code;
-}
-
-/* The user may have meant to begin a new file. No call fails, and few programs print the note of one that succeeds. */
-static void tell_of_revival(struct berth *b) {
-  char anew[BERTH_PATH_BYTES];
-  if (b->t.revived && !kdg_is_printed_to(b->place))
-    dprintf(STDERR_FILENO, "kedge: the output \"%s\" was missing, so its saved rows have been put back; to begin a new one instead, make the file %s before the job resumes\n",
-            b->name, kdg_name_beside(b, "anew", anew));
-  b->t.revived = false;
-}
-
-/* The restore's own verdict shows that the run was current after every rank had staged. The other ranks have been told of success, and this
- * run's files have their rows. So a takeover that fails is left to later calls, as a new output's is, and those tell of it. */
-static void take_over_at_verdict(kedge_t *k) {
-  FOR_OUTPUTS(o, k) k->outputs->by_stdio |= o->by_stdio = o->mark.held == HELD_BY_STDIO;
-  FOR_OUTPUTS(o, k) tell_of_revival(o->berth);
-  enliven_outputs(k);
-  if (advance_outputs(k, kdg_now()) == KEDGE_ESYSTEM) kdg_claim_outputs(k);
-}
-
-static int rewind_own_outputs(kedge_t *k, bool trial) {
-  struct survey *s = k->outputs->survey;
-  if (!count_outputs(k)) return KEDGE_OK;
-  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
-  if (!trial) return take_over_at_verdict(k), KEDGE_OK;
-  kdg_flush_streams(k);
-  for (size_t i = 0; i < k->outputs->list.count; i++) {
-    const struct output *o = protected_output(k, &k->outputs->list.at[i]);
-    if (o) o->berth->stamp = kdg_stamp_of(k);
-    if (o && kdg_restore_output(s, o->berth, o->mark)) return kdg_fail(k, s->code, "%s", s->error);
-  }
-  int code = KEDGE_OK;
-  for (size_t i = 0; !code && i < k->outputs->list.count; i++) {
-    const struct berth *b = kdg_berth_of(k, &k->outputs->list.at[i]);
-    if (b) code = kdg_check_not_outranked(k, b);
-  }
-  return code;
-}
-
-int kdg_rewind_outputs(kedge_t *k, bool trial) {
-  int code = trial ? kdg_join_wards(k) : kdg_cut_orphans(k);
-  if (trial && !code) code = kdg_guard_finishes(k);
-  if (!trial) kdg_dismiss_wards(k);
-  int unadopted = trial ? KEDGE_OK : kdg_adopt_finishes(k, !code);
-  if (unadopted) return unadopted;
-  return code ? code : rewind_own_outputs(k, trial);
-}
-
-int kdg_restart_feeds(kedge_t *k) {
-  struct survey *s = k->outputs->survey;
-  if (!s || k->outputs->restarted == k->outputs->restores) return KEDGE_OK;
-  k->outputs->restarted = k->outputs->restores;
-  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
-  kdg_flush_streams(k);
-  return kdg_restart_berths(s) ? kdg_fail(k, s->code, "%s", s->error) : KEDGE_OK;
-}
-
-void kdg_discard_trial(kedge_t *k) {
-  struct survey *s = k->outputs->survey;
-  kdg_discard_finishes(k);
-  if (s && kdg_await_idle(s->clerk, 0)) kdg_unfill_berths(s, kdg_after(k->required_timeout));
-}
-
-/* A node has few listeners to give, and a script that wraps the other ranks wraps rank 0 too.
- * A file that was open at kedge_open has no listener for its closes yet. */
-static void listen_to_given(kedge_t *k) {
-  bool unproven = false;
-  FOR_OUTPUTS(o, k) unproven |= o->berth->fed && !o->flushed && o->berth->closes < 0;
-  if (unproven && kdg_await_idle(k->outputs->survey->clerk, 0)) kdg_flush_streams(k);
-  FOR_OUTPUTS(o, k) {
-    struct berth *b = o->berth;
-    if (b->fed && !o->flushed && b->closes < 0) b->closes = kdg_listen_for_closes(b->place);
-    if (b->fed && !k->rank && b->writers < 0) b->writers = kdg_listen_for_writers(b->place);
-  }
-}
-
-/* The job has gone back to a time before any sync failed. */
-void kdg_trust_outputs(kedge_t *k) {
-  k->outputs->restores++;
-  if (!k->outputs->survey) return;
-  k->outputs->survey->gate.spoilt = false;
-  k->outputs->survey->unwritten = NULL;
-  if (kdg_await_report(k->outputs->survey->clerk, 0)) kdg_update_finished_marks(k->outputs->survey, &(struct finishes){0}); /* they are of lost work */
-  listen_to_given(k);
-}
-
-/* Epochs start again in a new store, and go back with a backup. */
-int kdg_check_not_outranked(kedge_t *k, const struct berth *b) {
-  if (!b->t.outranked || kdg_vouched(k, BY_STORE) >= b->t.staged_at || kdg_await_vouch(k, BY_STORE, k->required_timeout)) return KEDGE_OK;
-  return kdg_fail(k, KEDGE_ETIMEOUT, "a later allocation may have the output \"%s\", and the store has not shown this one to be current; "
-                  "end this one if it has been replaced, or else run it again once the store is back", b->name);
 }

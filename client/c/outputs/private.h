@@ -33,6 +33,7 @@ struct output {
   struct berth *berth;
   bool flushed;       /* for --output: the rank has been seen to write it, and Kedge flushed each descriptor at the latest call that found any */
   bool by_stdio;      /* a C stream has been seen to write it, or an output of the rank from before it was named */
+  bool exposed;       /* it could not be shielded */
   bool declared;      /* the program has said that it flushes its C++ stream */
   bool hoarded, compressed; /* at the call in hand, it may be open as an undeclared one; or a binding has found a compressor above it */
   enum unit unit;     /* as a binding has found it */
@@ -56,9 +57,14 @@ static inline struct berth *kdg_berth_of(const kedge_t *k, const struct item *ou
 
 #pragma GCC visibility push(hidden)
 
-/* output.c. For a berth that a restore has filled. If it is outranked, this waits for the store to show that the run is current even so. */
-int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
+/* output.c */
 struct stamp kdg_stamp_of(kedge_t *k);
+size_t kdg_count_outputs(const kedge_t *k);
+void kdg_enliven_outputs(kedge_t *k);
+int kdg_advance_outputs(kedge_t *k, int64_t verdict_at);
+int kdg_no_answer(kedge_t *k, bool required);
+/* resume.c. For a berth that a restore has filled. If it is outranked, this waits for the store to show that the run is current even so. */
+int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
 /* flush.c. The second refuses an output that the first cannot answer for. */
 void kdg_flush_streams(kedge_t *k);
 int kdg_check_flushed(kedge_t *k);

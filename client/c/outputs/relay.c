@@ -124,7 +124,7 @@ void kdg_refuse_other_writer(struct gate *gate, struct berth *b) {
   struct heard heard = b->heard;
   b->heard = (struct heard){0};
   bool written = heard.other_write && (heard.other_row || !kdg_is_printed_to(b->place));
-  if (gate->spoilt || (!written && !kdg_is_open_in_child(b->place))) return;
+  if (gate->spoilt || (!written && !kdg_is_open_in_child(kdg_written_file(b)))) return;
   snprintf(gate->why, sizeof gate->why, "another process writes --output \"%.200s\" beside rank %d, and rows that wait in it would be lost; "
            "give it a file of its own, and have the rank write the file itself", b->name, b->rank);
   kdg_leave_refusal(b->name, gate->why);

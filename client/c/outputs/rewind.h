@@ -8,7 +8,7 @@
 
 #include "../kedge.h"
 
-enum { NO_OUTPUT = -1, WHOLE_OUTPUT = -2, SUMMED_BLOCK = 16 << 10, HELD_BY_STDIO = 2 };
+enum { NO_OUTPUT = -1, WHOLE_OUTPUT = -2, SUMMED_BLOCK = 16 << 10, HELD_BY_STDIO = 2, HELD_FOR_EACH_ROW = 4 };
 
 /* What a file held at a checkpoint. It is stored: see internal/format/bundle-format.md. */
 struct mark {
@@ -17,7 +17,7 @@ struct mark {
   uint64_t inode; /* which a copy of the directory changes */
   int64_t summed; /* how many of the first bytes chain covers, in whole blocks */
   uint64_t chain; /* each block's sum, seeded with that of the block before */
-  int64_t held;   /* HELD_BY_STDIO or 0. Release 0.4.0 set it to 1. */
+  int64_t held;   /* how the rank has been seen to write it. Release 0.4.0 set it to 1. */
   int64_t events; /* the length of its list of cuts, which tells a file that Kedge moved aside from a later one with the same bytes */
 };
 
