@@ -22,6 +22,7 @@ Script: `test/privileged/outputs/cut-fails-one-rank.sh`. A model found it in 0.5
 **Cause,** by the finder's reading. client/c/calls/restore.c:230 cuts after the verdict.
 
 **Fix.** The run's file has its rows before the verdict, so a takeover that fails after it no longer fails the restore. It is tried again at once, and then at each checkpoint call and at the close, which tell of a fault that lasts.
+The first version also had a replaced run try again, and wait 5 s for a leader that would not vouch for it. `frozen-at-each-change.sh` then took 386 s. Such a run now fails at once, as before.
 To keep the cuts before the verdict would still leave the renames after it. The older script accepted that one rank fails alone, and now demands that both resume and no row is lost.
 
 The output of a rank that has gone, or a finished one that is brought back, is still filled after the verdict, and can fail its guardian alone.

@@ -47,20 +47,26 @@ static void shield_feeds(kedge_t *k) {
 }
 
 /* The restore's own verdict shows that the run was current after every rank had staged. The other ranks have been told of success, and this
- * run's files have their rows. So a takeover that fails is left to later calls, as a new output's is, and those tell of it. */
-static void take_over_at_verdict(kedge_t *k) {
+ * run's files have their rows. So a takeover that fails is left to later calls, as a new output's is, and those tell of it.
+ * Only a run that has been replaced fails now. */
+static int take_over_at_verdict(kedge_t *k) {
   FOR_OUTPUTS(o, k) k->outputs->by_stdio |= o->by_stdio = o->mark.held & HELD_BY_STDIO;
   FOR_OUTPUTS(o, k) tell_of_revival(o->berth);
   kdg_enliven_outputs(k);
-  if (kdg_advance_outputs(k, kdg_now()) == KEDGE_ESYSTEM) kdg_claim_outputs(k);
+  if (kdg_advance_outputs(k, kdg_now()) == KEDGE_ESYSTEM) {
+    FOR_OUTPUTS(o, k)
+      if (kdg_check_berth(o->berth, k->error)) return KEDGE_ESYSTEM;
+    kdg_claim_outputs(k);
+  }
   if (kdg_env("KEDGE_STRAY_RANKS")) shield_feeds(k);
+  return KEDGE_OK;
 }
 
 static int rewind_own_outputs(kedge_t *k, bool trial) {
   struct survey *s = k->outputs->survey;
   if (!kdg_count_outputs(k)) return KEDGE_OK;
   if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return kdg_no_answer(k, true);
-  if (!trial) return take_over_at_verdict(k), KEDGE_OK;
+  if (!trial) return take_over_at_verdict(k);
   kdg_flush_streams(k);
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     const struct output *o = protected_output(k, &k->outputs->list.at[i]);
