@@ -42,6 +42,8 @@
 #include "c/outputs/aside.c"
 #include "c/outputs/berth.c"
 #include "c/outputs/closer.c"
+#include "c/outputs/errands.c"
+#include "c/outputs/events.c"
 #include "c/outputs/feed.c"
 #include "c/outputs/fill.c"
 #include "c/outputs/finished.c"

@@ -1,24 +1,14 @@
 /* Marks an appended file, and brings it back to a mark. Nothing is ever deleted: what is cut
- * from NAME goes to NAME.cut-N. The file NAME.kedge-cuts, or else .NAME.kedge-cuts, has a line for each event:
- *
- *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
- *   moved N 0        the file itself was about to become NAME.cut-N, which is empty if it did not; a cut line follows
- *   away BYTES SUM   the file with this mark was gone, so a run began a new one
- *   sum KEY CHAIN    the mark with this hash has this chain over all its blocks, of which its checkpoint call summed only some
- *   again KEY AFTER  a run named the output again that was finished with this mark: see struct finding
- *   found BYTES SUM  the file had this mark then; the line comes before that one
- *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
- *
- * Undoing the cuts, newest first, gives each earlier version of the file. */
+ * from NAME goes to NAME.cut-N, and events.c lists it. Undoing the cuts, newest first, gives each earlier version of the file. */
 #include "../base/base.h"
-#include "rewind.h"
+#include "events.h"
 #include "../base/ulimits.h"
 
 #include <inttypes.h>
 #include <stdarg.h>
 
 /* A format that is no plain stream keeps a count in its header, or an index at its end. */
-enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, OUT_OF_REACH = INT_MAX / 2, NO_CUT = -1, NO_VERSION = -1, UNREADABLE = -2, CUT_PATH_BYTES = PATH_MAX + 32 };
+enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, OUT_OF_REACH = INT_MAX / 2, NO_CUT = -1, NO_VERSION = -1, UNREADABLE = -2 };
 
 #define COPY_PATIENCE (600 * SECOND)
 
@@ -52,49 +42,6 @@ int kdg_say(char *text, int code, const char *format, ...) {
 
 int kdg_output_error(char *text, const char *action, const char *path) {
   return kdg_say(text, KEDGE_ESYSTEM, "cannot %s the output \"%s\": %s", action, path, kdg_strerror(errno));
-}
-
-static int directory_bytes(const char *path) { return strrchr(path, '/') ? (int)(strrchr(path, '/') + 1 - path) : 0; }
-
-static void name_hidden_events(char events[CUT_PATH_BYTES], const char *path) {
-  snprintf(events, CUT_PATH_BYTES, "%.*s.%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
-}
-
-static void name_open_events(char events[CUT_PATH_BYTES], const char *path) {
-  snprintf(events, CUT_PATH_BYTES, "%.*s%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
-}
-
-static void name_events(char events[CUT_PATH_BYTES], const char *path) {
-  name_open_events(events, path);
-  if (access(events, F_OK)) name_hidden_events(events, path);
-}
-
-/* A library job leaves nothing hidden. A watched job's list stays so, since its patterns might match the other name. */
-static void show_events(const char *path, bool adding) {
-  char hidden[CUT_PATH_BYTES], shown[CUT_PATH_BYTES];
-  name_hidden_events(hidden, path), name_open_events(shown, path);
-  if (access(shown, F_OK) && rename(hidden, shown) && errno == ENOENT && adding) kdg_close(&(int){open(shown, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)});
-}
-
-/* Another user's list could say that the output was begun anew. */
-static FILE *open_events(const char *path, const char *mode) {
-  char events[CUT_PATH_BYTES];
-  struct stat info;
-  name_events(events, path);
-  int fd = open(events, (*mode == 'a' ? O_WRONLY | O_APPEND | O_CREAT : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0644);
-  if (fd < 0) return NULL;
-  FILE *file = fstat(fd, &info) ? NULL : kdg_is_own(&info, events) ? fdopen(fd, mode) : (errno = EPERM, NULL);
-  if (!file) kdg_close(&fd);
-  return file;
-}
-
-/* Adds a line, and syncs it with all else that is new in the directory. */
-static bool add_event(const char *path, const char *kind, int64_t first, uint64_t second) {
-  FILE *events = open_events(path, "ae");
-  if (!events) return false;
-  bool synced = fprintf(events, "%s %" PRId64 " %" PRIu64 "\n", kind, first, second) > 0 && !fflush(events) && !fsync(fileno(events));
-  fclose(events);
-  return synced && kdg_sync_directory(path);
 }
 
 static struct undone_cut *cut_of(const struct past *p, int version) { return &p->cuts[p->listed - version]; }
@@ -160,8 +107,6 @@ int64_t kdg_sum_further(int fd, struct mark *mark, int64_t most) {
   return mark->summed - before;
 }
 
-static int64_t key_of(struct mark mark) { return (int64_t)(kdg_sum(0, (const char *)&mark, offsetof(struct mark, held)) >> 1); }
-
 /* Returns as read_version. A run that restores again may make a mark with the same key. */
 static int has_listed_sum(const struct past *p, int version, struct mark mark) {
   char line[128];
@@ -169,9 +114,9 @@ static int has_listed_sum(const struct past *p, int version, struct mark mark) {
   uint64_t chain;
   struct mark whole = mark;
   int got = 1;
-  FILE *events = mark.sum && mark.bytes - mark.summed >= SUMMED_BLOCK ? open_events(p->name, "r") : NULL;
+  FILE *events = mark.sum && mark.bytes - mark.summed >= SUMMED_BLOCK ? kdg_open_events(p->name, "r") : NULL;
   while (events && fgets(line, sizeof line, events)) {
-    if (sscanf(line, "sum %" SCNd64 " %" SCNu64, &key, &chain) != 2 || key != key_of(mark)) continue;
+    if (sscanf(line, "sum %" SCNd64 " %" SCNu64, &key, &chain) != 2 || key != kdg_key_of_mark(mark)) continue;
     if ((got = sum_blocks(p, version, &whole, mark.bytes)) <= 0 || (got = whole.chain == chain)) break;
   }
   if (events) fclose(events);
@@ -204,7 +149,7 @@ int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, ch
   if (fstat(fd, &info)) return kdg_output_error(text, "measure", path);
   *mark = (struct mark){.bytes = bytes < 0 ? info.st_size : bytes, .inode = info.st_ino};
   char events[CUT_PATH_BYTES];
-  name_events(events, path);
+  kdg_name_events(events, path);
   if (!stat(events, &info)) mark->events = info.st_size;
   else if (errno != ENOENT && errno != ENAMETOOLONG) return kdg_output_error(text, "find the cuts of", path);
   int got = sample(&(struct past){.fd = fd}, 0, mark->bytes, &mark->sum, &stream);
@@ -261,7 +206,7 @@ static int read_past(const char *path, struct mark mark, struct past *p, char *t
   uint64_t second;
   char line[128], kept[CUT_PATH_BYTES];
   int code = KEDGE_OK;
-  FILE *events = open_events(p->name = path, "re");
+  FILE *events = kdg_open_events(p->name = path, "re");
   while (!code && events && fgets(line, sizeof line, events)) {
     if (sscanf(line, "away %" SCNd64 " %" SCNu64, &first, &second) == 2)
       p->listed = 0, p->uncut = mark.bytes > 0 ? OUT_OF_REACH : 0, p->begun_anew = first == mark.bytes && second == mark.sum;
@@ -326,7 +271,7 @@ static int open_examined(const struct past *p, int version, const struct stat *i
 static int first_cut_number(const char *path) {
   int first = 1, moved;
   char line[128];
-  FILE *events = open_events(path, "re");
+  FILE *events = kdg_open_events(path, "re");
   while (events && fgets(line, sizeof line, events))
     if (sscanf(line, "moved %9d", &moved) == 1 && moved >= first) first = moved + 1;
   if (events) fclose(events);
@@ -347,8 +292,8 @@ static int cut(const char *path, const struct past *p, const struct stat *info, 
   char kept[CUT_PATH_BYTES];
   int number, fd = new_cut(path, p->fd, kept, &number);
   if (fd < 0) return kdg_output_error(text, "cut back", path);
-  bool whole = offset == NO_OUTPUT, copied = whole ? add_event(path, "moved", number, 0) && !rename(path, kept) : append_version(p, 0, offset, info->st_size, fd);
-  bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) && (whole || (!ftruncate(writer, offset) && !fsync(writer)));
+  bool whole = offset == NO_OUTPUT, copied = whole ? kdg_add_event(path, "moved", number, 0) && !rename(path, kept) : append_version(p, 0, offset, info->st_size, fd);
+  bool done = copied && kdg_add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) && (whole || (!ftruncate(writer, offset) && !fsync(writer)));
   int code = done ? KEDGE_OK : kdg_output_error(text, "cut back", path);
   if (!copied && !whole) unlink(kept); /* a line may name the other, so no later cut must get its number */
   close(fd);
@@ -363,7 +308,7 @@ static int bring_back(const char *path, const struct past *p, const struct stat 
   for (int i = 1; i <= version; i++) common = (int64_t)kdg_min((uint64_t)common, (uint64_t)cut_of(p, i)->from);
   if (info->st_size < common) return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" has been shortened; put it back, or move it away to begin a new one", path);
   if (info->st_size == bytes && common == bytes) return KEDGE_OK;
-  if (p->file != path) show_events(path, true);
+  if (p->file != path) kdg_show_events(path, true);
   int fd = open_examined(p, version, info);
   if (fd < 0) return kdg_output_error(text, "write to", path);
   int code = info->st_size > common ? cut(path, p, info, fd, common, text) : KEDGE_OK;
@@ -412,8 +357,8 @@ static int refuse_unmarked(const char *path, struct mark mark, const struct past
 
 static int note_away(const char *path, struct mark mark, const struct past *p, char *text) {
   if (mark.bytes <= 0 || p->begun_anew) return KEDGE_OK;
-  if (p->file != path) show_events(path, true);
-  return add_event(path, "away", mark.bytes, mark.sum) || errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "note", path);
+  if (p->file != path) kdg_show_events(path, true);
+  return kdg_add_event(path, "away", mark.bytes, mark.sum) || errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "note", path);
 }
 
 static int rewind_to(const char *path, struct mark mark, const struct past *p, const struct stat *info, char *text) {
@@ -461,34 +406,6 @@ int kdg_note_away(const char *name, struct mark mark, char text[KEDGE_ERROR_BYTE
   return code ? code : note_away(name, mark, &p, text);
 }
 
-bool kdg_note_sum(const char *name, struct mark saved, struct mark whole) {
-  if (saved.summed == whole.summed) return true;
-  show_events(name, true);
-  return add_event(name, "sum", key_of(saved), whole.chain);
-}
-
-struct finding kdg_listed_finding(const char *name, struct mark finished) {
-  char line[128];
-  int64_t key;
-  uint64_t word;
-  struct finding finding = {0};
-  FILE *events = open_events(name, "r");
-  while (events && !finding.listed && fgets(line, sizeof line, events)) {
-    sscanf(line, "found %" SCNd64 " %" SCNu64, &finding.mark.bytes, &finding.mark.sum);
-    if (sscanf(line, "again %" SCNd64 " %" SCNu64, &key, &word) == 2 && key == key_of(finished)) finding = (struct finding){true, word > 0, word - 1, finding.mark};
-    else if (strncmp(line, "found", 5)) finding.mark = (struct mark){0};
-  }
-  if (events) fclose(events);
-  return finding;
-}
-
-bool kdg_list_finding(const char *name, struct mark finished, struct finding finding) {
-  show_events(name, true);
-  return (!finding.mark.sum || add_event(name, "found", finding.mark.bytes, finding.mark.sum)) && add_event(name, "again", key_of(finished), finding.found ? finding.after + 1 : 0);
-}
-
-void kdg_show_cuts(const char *name) { show_events(name, false); }
-
 /* Gives an open file the name of a new cut, and returns its number, or 0 where links cannot be made. */
 static int link_cut(const char *name, int fd) {
   char own[64], kept[CUT_PATH_BYTES];
@@ -513,8 +430,8 @@ int kdg_keep_rest(const char *name, int fd, int64_t offset, unsigned how, char t
     kdg_close(&to);
   }
   if (code) return code;
-  if (how & KEEP_LISTED) show_events(name, true);
-  bool named = how & KEEP_LISTED ? add_event(name, "cut", number, (uint64_t)offset) : kdg_sync_directory(name);
+  if (how & KEEP_LISTED) kdg_show_events(name, true);
+  bool named = how & KEEP_LISTED ? kdg_add_event(name, "cut", number, (uint64_t)offset) : kdg_sync_directory(name);
   return named ? KEDGE_OK : kdg_output_error(text, "cut back", name);
 }
 
@@ -557,7 +474,7 @@ static int64_t last_copier(const char *real, bool *finished) {
   int64_t launch = 0;
   int done = 0;
   char line[128];
-  FILE *events = open_events(real, "re");
+  FILE *events = kdg_open_events(real, "re");
   while (events && fgets(line, sizeof line, events)) sscanf(line, "copy %" SCNd64 " %d", &launch, &done);
   if (events) fclose(events);
   *finished = done;
@@ -588,7 +505,7 @@ static bool copy_once(const char *real, const struct past *p, const struct stat 
   if (!done) {
     name_copy(stale, real, last);
     if (last != launch) unlink(stale); /* of a restore that was cut short */
-    renamed = add_event(real, "copy", launch, 0) && append_version(p, 0, 0, info->st_size, fd) && add_event(real, "copy", launch, 1) && !rename(copy, real);
+    renamed = kdg_add_event(real, "copy", launch, 0) && append_version(p, 0, 0, info->st_size, fd) && kdg_add_event(real, "copy", launch, 1) && !rename(copy, real);
     done = renamed && kdg_sync_directory(real);
   }
   int error = errno;

@@ -7,24 +7,6 @@
 /* How much a call waits to have summed. The rest is summed after it, and before its checkpoint can be saved. */
 enum { SUMMED_IN_CALL = 1 << 20, SPARE_DESCRIPTORS = 96 };
 
-/* An item's text. */
-struct followed {
-  bool listed, dropped; /* the handle wants it marked; or it did not, and the clerk has let go of it */
-  struct berth *berth;
-  struct mark reported; /* for the handle, since mark goes on being summed */
-  struct mark mark;
-  int fd; /* kept, since Linux tells of a failed write only those who had the file open */
-  int64_t new_from; /* where the bytes begin that the latest survey added to the mark */
-  enum unit unit;   /* through which they were written */
-  bool assumed; /* the mark is of a restore by another rank, which may have found the file moved away */
-  bool marked;  /* by the latest survey */
-  bool spared;  /* and it has a spare */
-  bool unsynced, unnamed; /* its bytes, and its entry in the directory, may not be on the disk */
-  int former_fd;          /* the file that had the name before, until it is synced */
-};
-
-static struct followed *followed(const struct item *item) { return (struct followed *)item->text; }
-
 /* A file that has lost rows is refused now, and not by the restore that needs them. */
 static int judge_change(const char *path, int fd, struct mark before, struct mark *now, char *why) {
   struct mark again = *now;
@@ -91,6 +73,23 @@ static bool sync_file(const char *path, struct followed *f) {
   return is_synced(f->former_fd) || errno == ESTALE || errno == ENOENT; /* another node has deleted it */
 }
 
+static void tell_of_failed_sync(struct survey *s, const struct followed *f) {
+  if (s->gate.spoilt) return;
+  snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%s), so what was written since the last checkpoint may be lost; "
+           "mend its file system, and restore or run again", f->berth->name, kdg_strerror(errno));
+  s->gate.spoilt = true;
+}
+
+/* The program may withdraw a file and move it before any survey, and then do the same with another of that name. */
+void kdg_hold_file(struct survey *s, struct followed *f) {
+  struct stat info;
+  if (f->fd >= 0 && !stat(f->berth->file, &info) && is_same_file(f->fd, &info)) return;
+  if (f->fd >= 0 && !(sync_withdrawn(f->berth->file, f) && is_synced(f->fd)) && errno != ESTALE && errno != ENOENT) tell_of_failed_sync(s, f);
+  kdg_close(&f->fd);
+  f->fd = open(f->berth->file, O_RDONLY | O_CLOEXEC | O_NONBLOCK), f->unnamed = true;
+  spare_descriptor(&f->fd);
+}
+
 static bool sum_rest(const char *path, struct followed *f) {
   if (!f->marked || f->mark.bytes - f->mark.summed < SUMMED_BLOCK) return true;
   int fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
@@ -101,7 +100,7 @@ static bool sum_rest(const char *path, struct followed *f) {
   return f->mark.bytes - f->mark.summed < SUMMED_BLOCK && kdg_note_sum(f->berth->name, f->reported, f->mark);
 }
 
-static int advance_berth(struct survey *s, struct berth *b, char *why) {
+int kdg_advance_berth(struct survey *s, struct berth *b, char *why) {
   if (!b->t.live || b->t.settled) return KEDGE_OK;
   b->stamp = s->stamp;
   int code = KEDGE_OK;
@@ -113,7 +112,7 @@ static int advance_berth(struct survey *s, struct berth *b, char *why) {
 }
 
 /* An output that a saved checkpoint lacks is the user's own file again. */
-static void delete_spent_spares(const struct survey *s) {
+void kdg_delete_spent_spares(const struct survey *s) {
   char spare[BERTH_PATH_BYTES];
   for (size_t i = 0; i < s->berths.count; i++) {
     struct berth *b = (struct berth *)s->berths.at[i].text;
@@ -140,7 +139,7 @@ static void take_survey(void *survey) {
   int64_t allowance = SUMMED_IN_CALL;
   for (const struct item *i = first; i < end; i++) {
     struct berth *b = followed(i)->berth;
-    int code = advance_berth(s, b, why);
+    int code = kdg_advance_berth(s, b, why);
     if (!code && followed(i)->listed) code = mark_file(b->name, followed(i), &allowance, why);
     followed(i)->marked = !code && followed(i)->listed;
     followed(i)->spared = followed(i)->marked && b->t.spared;
@@ -151,11 +150,7 @@ static void take_survey(void *survey) {
   for (const struct item *i = first; i < end; i++) {
     struct followed *f = followed(i);
     if (f->listed && f->berth->fed) kdg_refuse_other_writer(&s->gate, f->berth);
-    if (!(kdg_feed_rest(f->berth) && sync_file(i->name, f) && sum_rest(i->name, f) && (!f->spared || kdg_update_spare(f->berth, f->mark.bytes))) && !s->gate.spoilt) {
-      snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%s), so what was written since the last checkpoint may be lost; "
-               "mend its file system, and restore or run again", followed(i)->berth->name, kdg_strerror(errno));
-      s->gate.spoilt = true;
-    }
+    if (!(kdg_feed_rest(f->berth) && sync_file(i->name, f) && sum_rest(i->name, f) && (!f->spared || kdg_update_spare(f->berth, f->mark.bytes)))) tell_of_failed_sync(s, f);
     if (f->marked) kdg_refuse_gap(&s->gate, f->berth, f->unit, f->new_from, f->mark.bytes);
     kdg_close(&followed(i)->former_fd);
     if (!f->listed) f->berth->dropped_in = s->gate.seq;
@@ -164,7 +159,7 @@ static void take_survey(void *survey) {
   for (const struct item *i = first; i < end; i++)
     if (!followed(i)->listed && (followed(i)->berth->t.settled || !followed(i)->berth->t.live)) kdg_leave_berth(followed(i)->berth, why);
   kdg_open_gate(&s->gate);
-  delete_spent_spares(s);
+  kdg_delete_spent_spares(s);
 }
 
 void kdg_start_survey(struct survey *s) {
@@ -201,147 +196,3 @@ void kdg_update_finished_marks(const struct survey *s, struct finishes *list) {
 }
 
 bool kdg_is_listed(const struct survey *s, const char *path) { return kdg_find(&s->files, path) && followed(kdg_find(&s->files, path))->listed; }
-
-static int run_task(struct survey *s, void (*task)(void *), int64_t deadline) {
-  s->code = KEDGE_OK;
-  kdg_assign(s->clerk, task, s);
-  return kdg_await_idle(s->clerk, deadline) ? s->code : KEDGE_ETIMEOUT;
-}
-
-/* Two spellings of one name share a berth. */
-static int find_berth(struct survey *s) {
-  int code = kdg_new_berth(s->name, s->run, (int)s->stint.rank, &s->berth, s->error);
-  if (code) return code;
-  struct item *item = kdg_add(&s->berths, s->berth->file);
-  if (!item || item->text) free(s->berth);
-  if (!item) return kdg_output_error(s->error, "remember", s->name);
-  if (item->text) s->berth = (struct berth *)item->text;
-  else item->text = (char *)s->berth;
-  return KEDGE_OK;
-}
-
-/* Refuses now what a checkpoint would. */
-static int check_place(const struct berth *b, char *why) {
-  struct stat info;
-  bool found = !b->t.joined && !lstat(b->place, &info);
-  if (found && S_ISDIR(info.st_mode)) kdg_look_surely(b->place, &found, &info);
-  return found && kdg_mark_output(b->name, WHOLE_OUTPUT, &(struct mark){0}, why) == KEDGE_EINVAL ? KEDGE_EINVAL : KEDGE_OK;
-}
-
-/* The program may withdraw the file and move it before any survey. */
-static void hold_file(struct followed *f) {
-  if (f->fd >= 0) return;
-  f->fd = open(f->berth->file, O_RDONLY | O_CLOEXEC | O_NONBLOCK), f->unnamed = true;
-  spare_descriptor(&f->fd);
-}
-
-static void admit_task(void *survey) {
-  struct survey *s = survey;
-  if ((s->code = find_berth(s)) || (s->code = check_place(s->berth, s->error)) || (s->code = kdg_join_berth(s->berth, s->error))) return;
-  struct berth *b = s->berth;
-  if (s->finished && !b->t.live) b->stamp = s->stamp, s->code = kdg_resume_berth(b, kdg_finished_mark(s->finished, b->name), s->stint, s->error);
-  if (!s->code) b->left = false, b->dropped_in = 0;
-  const struct item *earlier = b->t.live ? NULL : kdg_find(&s->files, b->file);
-  if (earlier && !b->t.filled) followed(earlier)->mark = (struct mark){0}; /* its directory may have been deleted */
-  if (!s->code && !kdg_list_file(s, b->file)) s->code = kdg_output_error(s->error, "remember", b->name);
-  if (!s->code) hold_file(followed(kdg_find(&s->files, b->file)));
-}
-
-int kdg_admit_output(struct survey *s, const char *name, const char *run, struct stint now, const struct finishes *finished) {
-  s->name = name, s->run = run, s->stint = now, s->finished = finished;
-  return run_task(s, admit_task, NEVER);
-}
-
-static void restore_task(void *survey) {
-  struct survey *s = survey;
-  struct followed *f = followed(kdg_find(&s->files, s->berth->file));
-  kdg_close(&f->fd);
-  *f = (struct followed){.berth = s->berth, .listed = true, .fd = -1, .former_fd = -1, .unsynced = true, .unnamed = true};
-  s->code = kdg_fill_berth(s->berth, s->mark, s->error);
-  hold_file(f);
-  /* The sums go on from the mark's, if the next survey finds the file to begin so. Another rank may still be filling it. */
-  struct stat info;
-  f->assumed = !s->berth->t.keeper;
-  if (!s->code && !stat(s->berth->file, &info) && (f->assumed || info.st_size == s->mark.bytes)) f->mark = s->mark, f->mark.inode = info.st_ino;
-}
-
-int kdg_restore_output(struct survey *s, struct berth *b, struct mark mark) {
-  s->berth = b, s->mark = mark;
-  return run_task(s, restore_task, NEVER);
-}
-
-static void advance_task(void *survey) {
-  struct survey *s = survey;
-  s->unsettled = false;
-  for (size_t i = 0; !s->code && i < s->files.count; i++) s->code = advance_berth(s, followed(&s->files.at[i])->berth, s->error);
-}
-
-int kdg_advance_berths(struct survey *s, int64_t deadline) { return run_task(s, advance_task, deadline); }
-
-static void restart_task(void *survey) {
-  struct survey *s = survey;
-  FOR_ITEMS(item, &s->files)
-    if (!s->code && followed(item)->berth->fed && followed(item)->berth->t.live) s->code = kdg_restart_feed(followed(item)->berth, s->error);
-}
-
-int kdg_restart_berths(struct survey *s) { return run_task(s, restart_task, NEVER); }
-
-static void unfill_task(void *survey) {
-  const struct survey *s = survey;
-  FOR_ITEMS(item, &s->files) {
-    kdg_unfill_berth(followed(item)->berth);
-    if (!followed(item)->berth->t.live && !followed(item)->berth->t.filled) followed(item)->mark = (struct mark){0};
-  }
-}
-
-void kdg_unfill_berths(struct survey *s, int64_t deadline) { run_task(s, unfill_task, deadline); }
-
-/* `kedge run` finds out for itself whatever stops this last feed. */
-static void leave_task(void *survey) {
-  struct survey *s = survey;
-  FOR_ITEMS(item, &s->berths) {
-    char why[KEDGE_ERROR_BYTES];
-    struct berth *b = (struct berth *)item->text;
-    b->open = false;
-    if (b->fed && b->t.settled && !kdg_feed_ends(b, 0, why)) kdg_feed_rest(b);
-    if (kdg_leave_berth(b, s->error)) s->code = KEDGE_ESYSTEM;
-  }
-  delete_spent_spares(s);
-}
-
-int kdg_leave_berths(struct survey *s, int64_t deadline) { return run_task(s, leave_task, deadline); }
-
-struct survey *kdg_new_survey(void) {
-  struct survey *s = calloc(1, sizeof *s);
-  if (s && !(s->clerk = kdg_new_clerk())) return free(s), NULL;
-  return s;
-}
-
-static void free_survey(void *survey) {
-  struct survey *s = survey;
-  for (size_t i = 0; i < s->files.count; i++) kdg_close(&followed(&s->files.at[i])->fd);
-  leave_task(s);
-  kdg_free_items(&s->files);
-  kdg_free_items(&s->berths);
-  free(s);
-}
-
-void kdg_end_survey(struct survey *s) { kdg_dismiss(s->clerk, free_survey, s); }
-
-static void relieve_task(void *survey) {
-  struct survey *s = survey;
-  s->code = KEDGE_OK;
-  FOR_ITEMS(item, &s->files)
-    if (followed(item)->listed && !followed(item)->berth->fed && kdg_leave_berth(followed(item)->berth, s->error)) s->code = KEDGE_ESYSTEM;
-}
-
-static void end_survey_task(void *survey) { kdg_end_survey(survey); }
-
-int kdg_end_stuck_survey(struct survey *s, int64_t deadline) {
-  struct clerk *relief = kdg_new_clerk();
-  if (!relief) return kdg_end_survey(s), KEDGE_ESYSTEM;
-  kdg_assign(relief, relieve_task, s);
-  int code = kdg_await_idle(relief, deadline) ? s->code : KEDGE_ETIMEOUT;
-  kdg_dismiss(relief, end_survey_task, s);
-  return code;
-}

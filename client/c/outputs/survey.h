@@ -34,7 +34,30 @@ struct survey {
   enum voucher awaited;      /* the last of those for whom one waits */
 };
 
+/* The text of an item of `files`. */
+struct followed {
+  bool listed, dropped; /* the handle wants it marked; or it did not, and the clerk has let go of it */
+  struct berth *berth;
+  struct mark reported; /* for the handle, since mark goes on being summed */
+  struct mark mark;
+  int fd; /* kept, since Linux tells of a failed write only those who had the file open */
+  int64_t new_from; /* where the bytes begin that the latest survey added to the mark */
+  enum unit unit;   /* through which they were written */
+  bool assumed; /* the mark is of a restore by another rank, which may have found the file moved away */
+  bool marked;  /* by the latest survey */
+  bool spared;  /* and it has a spare */
+  bool unsynced, unnamed; /* its bytes, and its entry in the directory, may not be on the disk */
+  int former_fd;          /* the file that had the name before, until it is synced */
+};
+
+static inline struct followed *followed(const struct item *item) { return (struct followed *)item->text; }
+
 #pragma GCC visibility push(hidden)
+/* For the clerk itself. */
+void kdg_hold_file(struct survey *s, struct followed *f);
+int kdg_advance_berth(struct survey *s, struct berth *b, char *why);
+void kdg_delete_spent_spares(const struct survey *s);
+
 struct mark *kdg_finished_mark(const struct finishes *list, const char *name); /* or NULL */
 struct survey *kdg_new_survey(void); /* NULL with errno set */
 void kdg_end_survey(struct survey *s);

@@ -1,0 +1,85 @@
+/* An output's list of cuts. The file NAME.kedge-cuts, or else .NAME.kedge-cuts, has a line for each event:
+ *
+ *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
+ *   moved N 0        the file itself was about to become NAME.cut-N, which is empty if it did not; a cut line follows
+ *   away BYTES SUM   the file with this mark was gone, so a run began a new one
+ *   sum KEY CHAIN    the mark with this hash has this chain over all its blocks, of which its checkpoint call summed only some
+ *   again KEY AFTER  a run named the output again that was finished with this mark: see struct finding
+ *   found BYTES SUM  the file had this mark then; the line comes before that one
+ *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
+ */
+#include "../base/base.h"
+#include "events.h"
+
+#include <inttypes.h>
+
+static void name_hidden_events(char events[CUT_PATH_BYTES], const char *path) {
+  snprintf(events, CUT_PATH_BYTES, "%.*s.%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+}
+
+static void name_open_events(char events[CUT_PATH_BYTES], const char *path) {
+  snprintf(events, CUT_PATH_BYTES, "%.*s%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+}
+
+void kdg_name_events(char events[CUT_PATH_BYTES], const char *path) {
+  name_open_events(events, path);
+  if (access(events, F_OK)) name_hidden_events(events, path);
+}
+
+/* A library job leaves nothing hidden. A watched job's list stays so, since its patterns might match the other name. */
+void kdg_show_events(const char *path, bool adding) {
+  char hidden[CUT_PATH_BYTES], shown[CUT_PATH_BYTES];
+  name_hidden_events(hidden, path), name_open_events(shown, path);
+  if (access(shown, F_OK) && rename(hidden, shown) && errno == ENOENT && adding) kdg_close(&(int){open(shown, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)});
+}
+
+/* Another user's list could say that the output was begun anew. */
+FILE *kdg_open_events(const char *path, const char *mode) {
+  char events[CUT_PATH_BYTES];
+  struct stat info;
+  kdg_name_events(events, path);
+  int fd = open(events, (*mode == 'a' ? O_WRONLY | O_APPEND | O_CREAT : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0644);
+  if (fd < 0) return NULL;
+  FILE *file = fstat(fd, &info) ? NULL : kdg_is_own(&info, events) ? fdopen(fd, mode) : (errno = EPERM, NULL);
+  if (!file) kdg_close(&fd);
+  return file;
+}
+
+/* Adds a line, and syncs it with all else that is new in the directory. */
+bool kdg_add_event(const char *path, const char *kind, int64_t first, uint64_t second) {
+  FILE *events = kdg_open_events(path, "ae");
+  if (!events) return false;
+  bool synced = fprintf(events, "%s %" PRId64 " %" PRIu64 "\n", kind, first, second) > 0 && !fflush(events) && !fsync(fileno(events));
+  fclose(events);
+  return synced && kdg_sync_directory(path);
+}
+
+int64_t kdg_key_of_mark(struct mark mark) { return (int64_t)(kdg_sum(0, (const char *)&mark, offsetof(struct mark, held)) >> 1); }
+
+bool kdg_note_sum(const char *name, struct mark saved, struct mark whole) {
+  if (saved.summed == whole.summed) return true;
+  kdg_show_events(name, true);
+  return kdg_add_event(name, "sum", kdg_key_of_mark(saved), whole.chain);
+}
+
+struct finding kdg_listed_finding(const char *name, struct mark finished) {
+  char line[128];
+  int64_t key;
+  uint64_t word;
+  struct finding finding = {0};
+  FILE *events = kdg_open_events(name, "r");
+  while (events && !finding.listed && fgets(line, sizeof line, events)) {
+    sscanf(line, "found %" SCNd64 " %" SCNu64, &finding.mark.bytes, &finding.mark.sum);
+    if (sscanf(line, "again %" SCNd64 " %" SCNu64, &key, &word) == 2 && key == kdg_key_of_mark(finished)) finding = (struct finding){true, word > 0, word - 1, finding.mark};
+    else if (strncmp(line, "found", 5)) finding.mark = (struct mark){0};
+  }
+  if (events) fclose(events);
+  return finding;
+}
+
+bool kdg_list_finding(const char *name, struct mark finished, struct finding finding) {
+  kdg_show_events(name, true);
+  return (!finding.mark.sum || kdg_add_event(name, "found", finding.mark.bytes, finding.mark.sum)) && kdg_add_event(name, "again", kdg_key_of_mark(finished), finding.found ? finding.after + 1 : 0);
+}
+
+void kdg_show_cuts(const char *name) { kdg_show_events(name, false); }
