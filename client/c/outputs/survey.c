@@ -75,7 +75,7 @@ static bool sync_file(const char *path, struct followed *f) {
 
 static void tell_of_failed_sync(struct survey *s, const struct followed *f) {
   if (s->gate.spoilt) return;
-  snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%s), so what was written since the last checkpoint may be lost; "
+  snprintf(s->gate.why, sizeof s->gate.why, "cannot sync the output \"%.200s\" (%.120s), so what was written since the last checkpoint may be lost; "
            "mend its file system, and restore or run again", f->berth->name, kdg_strerror(errno));
   s->gate.spoilt = true;
 }

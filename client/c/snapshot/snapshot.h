@@ -31,7 +31,7 @@ struct gate {
   uint64_t seq;       /* of the call whose outputs are synced */
   struct view view;   /* while HANDED_OVER */
   atomic_bool spoilt; /* a sync has failed since the last restore. Linux says so once, and may have dropped the bytes. */
-  char why[448];
+  char why[sizeof((struct table *)0)->why];
 };
 enum { SYNCED, SYNCING, HANDED_OVER };
 

@@ -4,15 +4,19 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// checkNoFilter refuses a process that reads what this one prints, since rows for --output could wait there, and die with the allocation.
-// It allows whatever started this one, such as sshd, and tee and cat, which hold nothing back.
-func checkNoFilter(pid int, seen map[int]bool) error {
+// plainFilters write only to files that they keep open. A shell or an interpreter may open an output at any time.
+var plainFilters = strings.Fields("tee cat grep less more head tail cut tr sort uniq wc ts pv logger gzip bzip2 xz zstd")
+
+// checkNoFilter refuses a process that reads what this one prints and may put it in an output, since rows could wait there,
+// and die with the allocation. It allows whatever started this one, such as sshd.
+func checkNoFilter(pid int, outputs []string, seen map[int]bool) error {
 	seen[pid] = true
 	for _, fd := range []int{1, 2} {
 		pipe, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, fd))
@@ -23,10 +27,10 @@ func checkNoFilter(pid int, seen map[int]bool) error {
 			if seen[reader] || isAncestor(reader) {
 				continue
 			}
-			if name := statusOf(reader, "Name"); name != "tee" && name != "cat" && name != "" {
-				return errcode.New(errcode.Invalid, "what kedge run prints passes through %q, in which rows for --output could be lost; send it to a file or to tee, and filter that", name)
+			if name := statusOf(reader, "Name"); name != "" && (!slices.Contains(plainFilters, name) || holdsAny(reader, outputs)) {
+				return errcode.New(errcode.Invalid, "what kedge run prints passes through %q, in which rows for --output could be lost; send it to a file of its own, and filter that", name)
 			}
-			if err := checkNoFilter(reader, seen); err != nil {
+			if err := checkNoFilter(reader, outputs, seen); err != nil {
 				return err
 			}
 		}
@@ -44,6 +48,14 @@ func readersOf(pipe string) (pids []int) {
 		}
 	}
 	return pids
+}
+
+func holdsAny(pid int, outputs []string) bool {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	return slices.ContainsFunc(descriptors, func(descriptor string) bool {
+		file, _ := os.Readlink(descriptor)
+		return slices.Contains(outputs, file)
+	})
 }
 
 func isAncestor(pid int) bool {
