@@ -13,7 +13,7 @@ which in a Slurm script it does not choose. The leader's events were the other s
 A failed restore is forgiven if the rank goes on to restore or to take a checkpoint, or if its program opens again, as SCR's and VeloC's do to try an older one.
 A rank that leaves without `kedge_close` is not. A script that hides such a crash and then saves more may have done one round too few, and Kedge cannot tell.
 
-A launch with no run finishes a job only if the last run came to its own end. That lets a script skip a model that is done. The notice carries this from one `kedge run` to the next.
+A launch that neither restores nor saves finishes a job only if the last run came to its own end. That lets a script skip a model that is done. The notice carries this from one `kedge run` to the next.
 
 A last save that is still open when the drain must start is judged again after the drain. So is the requeue, which a halt during the drain calls off.
 
@@ -39,4 +39,4 @@ A halt is in the replicated log, and so outlasts a leader. One between two runs 
 
 ## Cost
 
-By reasoning: a few bytes in each node's report, and up to 5 s at the end of a job whose leader is silent. A script whose model was stopped just as it finished must open Kedge once more to get 0.
+By reasoning: a few bytes in each node's report, and up to 5 s at the end of a job whose leader is silent. A script whose model was stopped just as it finished must restore once more to get 0.

@@ -15,10 +15,10 @@ func (c *Config) takeFromPBS(ctx context.Context, emit func(Event)) (err error) 
 	if pbs.NodeFile() == "" || slurm.Inside() || c.LocalDir != "" || c.Rehearsal {
 		return nil
 	}
-	if c.Deadline.IsZero() {
-		if c.Deadline, err = pbs.End(ctx); err != nil {
-			emit(Event{Kind: "halt", Text: "the PBS job's end is not known, and --deadline can give it: " + err.Error()})
-		}
+	if end, err := pbs.End(ctx); err != nil && c.Deadline.IsZero() {
+		emit(Event{Kind: "halt", Text: "the PBS job's end is not known, and --deadline can give it: " + err.Error()})
+	} else if c.Deadline.IsZero() || !end.IsZero() && end.Before(c.Deadline) {
+		c.Deadline = end
 	}
 	if len(c.Hosts) > 0 {
 		return nil

@@ -22,17 +22,18 @@ import (
 
 // post is what `kedge status` is to say of the job.
 type post struct {
-	state, reason           string
-	last                    *pb.Status
-	strays, closed, offered bool // as in pb.Notice
-	left                    *pb.Left
-	written                 chan struct{} // if set, is closed once the store has it
+	state, reason   string
+	last            *pb.Status
+	strays, offered bool // as in pb.Notice
+	left            *pb.Left
+	written         chan struct{} // if set, is closed once the store has it
 }
 
 // poster writes posts to the store in order, and never holds up a relaunch: a newer one replaces one that waits.
 type poster struct {
 	next            chan post
 	startUp         atomic.Int64 // as in pb.Notice
+	closed          atomic.Bool  // likewise
 	latest          post
 	done, abandoned chan struct{}
 }
@@ -63,7 +64,7 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waits.PostTimeout)
 			n := &pb.Notice{State: due.state, Reason: strings.ToValidUTF8(due.reason, "?"), RanksStay: ranksStay(), Strays: due.strays,
-				StartUpMs: p.startUp.Load(), Left: due.left, Closed: due.closed, Offered: due.offered}
+				StartUpMs: p.startUp.Load(), Left: due.left, Closed: p.closed.Load(), Offered: due.offered}
 			if n.Left == nil && facts.NewestDurable(due.last).GetId() < before.GetLeft().GetId() {
 				n.Left = before.Left
 			}
@@ -90,6 +91,13 @@ func (p *poster) post(next post) {
 // timeStartUp repeats the latest post, if a start-up has just been timed.
 func (p *poster) timeStartUp(took time.Duration) {
 	if ms := took.Milliseconds(); ms > 0 && p.startUp.Swap(ms) != ms {
+		p.post(p.latest)
+	}
+}
+
+// noteClosed repeats the latest post if that has changed, since this process may not live to write a last one.
+func (p *poster) noteClosed(closed bool) {
+	if p.closed.Swap(closed) != closed && p.latest.state == notice.Running {
 		p.post(p.latest)
 	}
 }
@@ -130,7 +138,7 @@ func (c *Config) lastRun(ctx context.Context) (n *pb.Notice, leftRunning bool, e
 
 // lastPost describes the end of a job.
 func lastPost(r Result, err error, last *pb.Status, s supervisor.Supervisor) post {
-	p := post{reason: r.Reason, last: last, strays: s.LeavesStrays(), closed: !s.History().Unfinished, left: r.Left}
+	p := post{reason: r.Reason, last: last, strays: s.LeavesStrays(), left: r.Left}
 	switch {
 	case err != nil && errcode.CodeOf(err) != errcode.Unsafe: // status tells of missed pins for as long as they stand
 		p.state, p.reason = notice.GaveUp, err.Error()

@@ -198,6 +198,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		r.site.reserve.order(ctx, o, d.Shortage, &background)
 		r.site.heard.Store(s.History().Last)
 		r.poster.timeStartUp(s.History().StartUp)
+		r.poster.noteClosed(!s.History().Unfinished)
 		for _, e := range d.Events {
 			r.emit(e)
 			if e.Kind == "launch" {

@@ -276,7 +276,7 @@ func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []strin
 		var more []string
 		args, more, err = s.slurm.Place(hosts, s.scratch)
 		env = append(env, more...)
-	case s.mustUseStep():
+	case s.mustUseStep() && (s.Ranks != 1 || s.reserve != nil || len(s.Hosts) > 0): // or else the command may be the one rank, beside an agent
 		env = append(env, "KEDGE_RUN="+rankenv.UnplacedPrefix+p.Run)
 	}
 	return args, env, err

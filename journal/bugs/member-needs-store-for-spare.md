@@ -6,4 +6,4 @@ Script: `test/privileged/launch/member-needs-store-for-spare.sh`. A model found 
 
 **Cause,** by the finder's reading. `claim` in reserve.go.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** None, and the script is expected to fail. Only the shared directory keeps two members from one spare. A lock on the first node would do for members that all run there, but they need not, and its claims would have to be merged into the log afterwards. That was not built. Nothing is lost meanwhile.

@@ -10,4 +10,4 @@ Script: `test/privileged/launch/pbs-loses-wall-time.sh`. A model found it in 0.5
 
 **Cost.** None.
 
-**Elsewhere.** If `qstat` itself fails, the job still runs with no deadline, and the log says so.
+**Elsewhere.** A `--deadline` after the wall time also hid it, and now the earlier counts. If `qstat` itself fails, the job still runs with no deadline, and the log says so.

@@ -6,4 +6,4 @@ Script: `test/privileged/launch/signal-to-step-called-finished.sh`. A model foun
 
 **Cause,** by the finder's reading. supervisor/signalled.go:11 hears only the agents.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** None, and the script is expected to fail. Slurm delivers such a signal only to the step's tasks, so neither the agents nor the witness step have it, and the model's calls are those of one that has finished. Two ways were weighed and not built. A parent of Kedge's for each task would see it, but would come between srun and the program, for `--multi-prog`, `--bcast` and debuggers. A call by which a program declares its end would be exact, but no existing program makes it.

@@ -2,6 +2,7 @@ package launch_test
 
 import (
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -143,10 +144,10 @@ func TestTheSameNodesResumeFromTheirDisks(t *testing.T) {
 func TestAJobThatItsHeirFinishesWithNoRestoreIsNotRunAgain(t *testing.T) {
 	t.Parallel()
 	m := newMachine(t)
-	done := testenv.Compile(t, "cc", "testdata/done.c")
-	a := m.run("--hosts a[1-2]", model(t))
-	a.awaitSave(1)
-	m.run("--take-over --hosts b[1-2]", []string{done}).wantExit(0)
+	ended := filepath.Join(t.TempDir(), "ended")
+	a := m.run("--hosts a[1-2] --ranks 1 --stop-wait 1s", append([]string{"sh", "-c", `"$@" && touch "$0" && exec sleep 1000`, ended}, model(t, "--steps=40")...))
+	a.await("the model's end", func() bool { _, err := os.Stat(ended); return err == nil })
+	m.run("--take-over --hosts b[1-2]", []string{"true"}).wantExit(0)
 	a.wantExit(75)
 	require.Contains(t, a.said(), "handed over: ")
 }

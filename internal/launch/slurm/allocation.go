@@ -78,7 +78,7 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 		r.Emit(supervisor.Event{Kind: "agents", Text: "another `kedge run` has the job's first nodes; with --ensemble, they would not take the same spare either"})
 	}
 	a.NoteRemoved()
-	a.unguard = a.guard(r.Kedge, shapeOf(a.job, nil).Names)
+	a.unguard = a.guard(r.Kedge, shapeOf(a.job, nil).Names, r.Member)
 	return a, s, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strconv"
@@ -21,18 +22,24 @@ import (
 const lastBeat = "end"
 
 // mostGuards are spread evenly over a larger job's nodes. Each costs a step, and a process beside the ranks.
-const mostGuards = 8
+// The members of an ensemble guard the same node, so each has fewer, on nodes that it draws.
+const mostGuards, mostOfAMember = 8, 2
 
 // guard has other nodes requeue the job if this one dies. With --no-kill,
 // Slurm 22.05 keeps a job whose script has gone with its node, idle, in its allocation.
 // Each is a step of its own, so that a dead one cannot hold up the other's input. One that ends is replaced.
-func (a *Allocation) guard(kedge string, hosts []string) (release func()) {
+func (a *Allocation) guard(kedge string, hosts []string, member bool) (release func()) {
 	first := os.Getenv("SLURMD_NODENAME")
 	if !slices.Contains(hosts, first) {
 		return func() {} // not a batch job, so Slurm could not start it again
 	}
 	idle := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == first || slices.Contains(a.removed, host) })
-	posts := make([]string, min(len(idle), mostGuards))
+	most := mostGuards
+	if member {
+		most = mostOfAMember
+		rand.Shuffle(len(idle), func(i, j int) { idle[i], idle[j] = idle[j], idle[i] })
+	}
+	posts := make([]string, min(len(idle), most))
 	for i := range posts {
 		posts[i] = idle[(i+1)*len(idle)/len(posts)-1]
 	}

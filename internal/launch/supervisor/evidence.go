@@ -12,12 +12,12 @@ import (
 type evidence struct {
 	before, last, now *pb.Status // now is nil if no leader has answered
 	launch, ownRun    string     // the ID that it was given, and the last that the leader has shown
-	seen              bool       // the leader has shown one
+	resumed           bool       // the leader has shown a restore
 	layout            *layout
 }
 
 func (s *supervisor) evidence() evidence {
-	return evidence{s.before, s.last, s.Status, s.runID(), s.ownRun, s.pulse.seen || s.run() != nil, &s.layout}
+	return evidence{s.before, s.last, s.Status, s.runID(), s.ownRun, s.narrator.resumed != 0, &s.layout}
 }
 
 // ofThisLaunch is false for a run whose ID shows that it is another launch's. A program that goes back adds +N.
@@ -25,7 +25,7 @@ func (e evidence) ofThisLaunch(run string) bool {
 	return run != e.before.GetRun().GetId() && (!strings.HasPrefix(run, runPrefix) || strings.HasPrefix(run+"+", e.launch+"+"))
 }
 
-// endings returns whether the last launch has had a run, and the failure of one, if any has failed.
+// endings returns whether the last launch has restored or taken a checkpoint, and the failure of any of its runs.
 func (e evidence) endings() (ran bool, failure *pb.Endings_Failure) {
 	before, now := facts.ByName(e.before), facts.ByName(e.last)
 	for _, name := range e.layout.slots {
@@ -33,14 +33,13 @@ func (e evidence) endings() (ran bool, failure *pb.Endings_Failure) {
 		if before[name].GetHello().GetIncarnation() != now[name].GetHello().GetIncarnation() {
 			was = 0
 		}
-		ran = ran || is.GetOpened() > was
 		own := func(f *pb.Endings_Failure) bool { return f.Serial > was && e.ofThisLaunch(f.Run) }
 		// A node that is down may have heard more since.
 		if i := slices.IndexFunc(is.GetFailures(), own); i >= 0 && failure == nil && now[name].Up && !e.layout.watched {
 			failure = is.Failures[i]
 		}
 	}
-	return ran || e.seen || e.lastCall() != nil, failure
+	return e.layout.watched || e.resumed || e.lastCall() != nil, failure
 }
 
 // witnessed reports whether some agent has seen the whole of the last launch, and is heard now.

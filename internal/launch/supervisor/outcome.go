@@ -134,7 +134,7 @@ func (s *supervisor) doubtFinish() {
 	case !s.evidence().witnessed():
 		giveUp("no agent can say whether its last checkpoint was saved; `kedge list` shows what was")
 	case !ran && s.Unfinished && facts.Newest(s.Status) != nil:
-		giveUp("it never opened Kedge, and its last run had not come to its end. Look at its output; a job with nothing left to do shows that by restoring and closing")
+		giveUp("it neither restored nor took a checkpoint, and its last run had not come to its end. Look at its output; a job with nothing left to do shows that by restoring and closing")
 	case call == nil:
 	case call.Outcome == nil && s.outOfTime():
 		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0, but its last checkpoint was not saved by the deadline", Requeue: true, Undecided: true}
@@ -158,11 +158,12 @@ func skips(run *pb.RunStatus) string {
 	return ", as each was skipped: " + run.SkipDetail
 }
 
-// noteEnd remembers whether the launch that is over has left the job unfinished. One with no run changes nothing.
+// noteEnd remembers whether the job would be unfinished if the launch ended now. One that has not resumed it changes nothing.
 func (s *supervisor) noteEnd() {
 	if ran, failure := s.evidence().endings(); ran && s.launches > 0 {
 		run := s.run()
-		s.Unfinished = run == nil || run.Failed || run.Stop || s.unclosed(run) || failure != nil || s.signalled.any
+		crashed := s.failed.Failure != "" && (s.layout.Direct || s.layout.PerRank) // a script may fail after its model's end
+		s.Unfinished = crashed || run == nil || run.Failed || run.Stop || s.unclosed(run) || failure != nil || s.signalled.any
 	}
 }
 

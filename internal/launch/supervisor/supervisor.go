@@ -49,7 +49,7 @@ type supervisor struct {
 	idle              []IdleNode // likewise
 	last              *pb.Status // the last that was heard
 	silence           silence
-	failed            Exit     // while blaming
+	failed            Exit     // the last launch, if it has by itself
 	mourned           []string // nodes reported lost since the last launch
 	crashes, failures int      // since the last progress; failures includes lost nodes
 	repeats           int      // crashes since the job last saved another step
@@ -165,6 +165,9 @@ func (s *supervisor) supervise() {
 	s.pulse.update(s.Observation, run)
 	if !s.Watched { // its files are restored before its program starts
 		s.startUp.update(s.Now, run)
+	}
+	if s.Status != nil {
+		s.noteEnd()
 	}
 	s.clean = s.Exit != nil && s.Exit.Failure == ""
 	switch {
@@ -327,7 +330,7 @@ func (s *supervisor) launch() {
 	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays}
 	p.RollCall = s.needsRollCall(p.Idle)
 	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, slices.Clone(p.Idle), "", p.Run
-	s.narrator.resumed, s.signalled = 0, stepSignals{}
+	s.narrator.resumed, s.signalled, s.failed = 0, stepSignals{}, Exit{}
 	s.custody.sure = s.Now
 	s.pulse.start(s.Now)
 	s.startUp.launch(s.Now)
