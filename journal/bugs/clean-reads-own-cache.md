@@ -12,7 +12,7 @@ internal/store/directory_read.go:36 bypasses the cache only for reads of 256 KiB
 
 **Fix.** Every `Read` of a directory store is direct, whatever its length. The check of a manifest or a log entry uses it too.
 
-**Test.** The script, which fails on 0.5.0.
+**Test.** The script, which fails on 0.5.0. Its set-up once failed under load, when `debugfs` did not find the block. That was not reproduced. The tool reads the mounted device and not its journal, so the script now asks the kernel.
 
 **Cost.** Small reads of one file, as by the Python reader, no longer share a cache. That is reasoned, and not measured.
 

@@ -71,8 +71,10 @@ func (k *rank) startPrefetch(source *pb.Source) {
 		defer host.Unlock()
 		rs.ended = true
 		if k.restore == rs && err != nil {
-			rs.err = err
-			rd.fail(err)
+			// A rank whose blocks have changed never asks for the shard that it saved.
+			if rs.err = err; errcode.CodeOf(err) != errcode.NoRoom || rs.shard == nil {
+				rd.fail(err)
+			}
 		}
 		k.restoreNews.Fire()
 	}()
@@ -185,6 +187,9 @@ func (k *rank) awaitBytes(ctx context.Context, there func(*recovery) bool) (*rec
 		rs.round.fail(errcode.New(errcode.Timeout, "rank %d stopped waiting for its shard", k.id))
 		_ = k.endRestore(ctx, nil)
 		return nil, err
+	}
+	if rs.err != nil {
+		rs.round.fail(rs.err)
 	}
 	if rs.round.verdict() != nil || rs.err != nil {
 		return nil, k.endRestore(ctx, rs.err)

@@ -20,6 +20,8 @@ import (
 const (
 	// No chunk counts as smaller than bestRatio allows, since what is read ahead takes a whole chunk's room.
 	bestRatio = 4
+	// So many chunks may be read ahead however small they are. Of more, the window must hold their rooms at bestRatio.
+	leastAhead = 64
 	// readPatience is how long the disk may take over a chunk, before the reader looks for it elsewhere too.
 	readPatience = 3 * time.Second
 	// The store is given what it takes in answerTime, however short the beats are. Otherwise it would idle for each of its round trips.
@@ -137,6 +139,9 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	if round.Period = d.period; len(d.ahead) == 0 && d.file.end-d.file.handed <= next {
 		round.Period = sched.Beat(sched.Patience(min(d.period, lastBeat), d.began))
 	}
+	if d.crowded() && d.file.end-d.file.handed < next { // small chunks need many rounds to feed the store
+		round.Period = min(round.Period, sched.Beat(lastBeat))
+	}
 	if starved {
 		round.Period = sched.Beat(0)
 	}
@@ -175,7 +180,7 @@ func (d *drain) readAhead(bytes int64) (jobs []func() error) {
 	for _, a := range d.ahead {
 		bytes -= d.expected(a.ref)
 	}
-	for ; bytes > 0 && len(d.todo) > 0; d.todo = d.todo[1:] {
+	for ; bytes > 0 && len(d.todo) > 0 && (!fromDisk || !d.crowded()); d.todo = d.todo[1:] {
 		a := &ahead{ref: d.todo[0], release: func() {}, asked: time.Now()}
 		if d.ahead, bytes = append(d.ahead, a), bytes-d.expected(a.ref); fromDisk {
 			jobs = append(jobs, func() error {
@@ -188,6 +193,11 @@ func (d *drain) readAhead(bytes int64) (jobs []func() error) {
 		}
 	}
 	return jobs
+}
+
+// crowded reports whether the chunks ahead have all the rooms that a drain may take.
+func (d *drain) crowded() bool {
+	return int64(len(d.ahead)) >= max(leastAhead, d.set.Sched.Need(d.x.Bytes()).Window()*bestRatio/bundle.ChunkBytes)
 }
 
 // expected guesses a chunk's size in the store from those so far.

@@ -27,6 +27,9 @@ var fileName = regexp.MustCompile(`^([0-9a-f]{16})-[0-9a-f]{8}\.(bundle|part)$`)
 // recordsShare is the part of a given cap, as one in so many, that bundles leave to the commit records and other small files.
 const recordsShare = 256
 
+// smallFile is what one of those takes at least. Where bundles are tiny, that comes to more than their share.
+const smallFile = 4 << 10
+
 // Disk is a node's directory. Each store that it was used with has a home
 // in it, so several jobs can use it at once, and none sees another's bundles.
 type Disk struct {
@@ -51,6 +54,7 @@ type Disk struct {
 	needed      map[string]time.Time // when a Look last failed to free each of the other homes' files; trimming guards it
 	mu          sync.Mutex
 	used, limit int64 // reusable files are not in used: they are deleted when their room is needed
+	stored      int64 // finished files
 	space       space
 	reusables   []reusable
 	litter      []litter
@@ -148,6 +152,7 @@ func (d *Disk) Mount(identity string) (*Contents, error) {
 		id := layout.Index.ID
 		files[id] = append(files[id], &Stored{Layout: layout, disk: d, path: path, bytes: size, marked: marked[e.Name()]})
 		d.adopt(size)
+		d.count(1)
 	}
 	for _, id := range slices.Sorted(maps.Keys(files)) {
 		file, damage := settle(files[id])
@@ -167,6 +172,15 @@ func (d *Disk) adopt(bytes int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.used += bytes
+}
+
+// count takes in that finished files have come or gone. Each may have a record, and a home has two files of its own.
+func (d *Disk) count(more int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.stored += more; !d.automatic {
+		d.limit = d.capacity - max(d.capacity/recordsShare, (d.stored+2)*smallFile)
+	}
 }
 
 // Capacity is the most that the cap can ever be.

@@ -265,6 +265,7 @@ func (f *File) Commit(ctx context.Context, index *bundle.Index) (*Stored, error)
 		return nil, f.fail(err)
 	}
 	f.disk.noteResult(f.began, nil)
+	f.disk.count(1)
 	f.disk.free(f.reserved - size)
 	return &Stored{Layout: layout, disk: f.disk, path: f.stem + ".bundle", bytes: size}, nil
 }

@@ -129,6 +129,7 @@ func (s *Stored) Remove() (err error) {
 	for _, twin := range s.twins {
 		err = errors.Join(err, twin.Remove())
 	}
+	d.count(-1)
 	d.free(s.bytes)
 	return err
 }

@@ -15,7 +15,8 @@ play first n0 10 durable || no_setup "$(cat first)"
 file=$(find "$S/checkpoints" -name '*.bundle')
 byte=$(($(stat -c %s "$file") - ${BACK:-100}))
 sync -f "$file"
-block=$(debugfs -R "bmap ${file#"$T/shared"} $((byte / 4096))" device 2>/dev/null)
+# The kernel is asked, by FIBMAP, since the device may have the file's map only in its journal.
+block=$(python3 -S -c "import fcntl,struct,sys; print(*struct.unpack('i', fcntl.ioctl(open(sys.argv[1]), 1, struct.pack('i', $((byte / 4096))))))" "$file")
 ((block > 0)) || no_setup "the byte's block is not known"
 flip device $((block * 4096 + byte % 4096))
 ! control || dd if="$file" iflag=nocache count=0 status=none
