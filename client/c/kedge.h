@@ -102,7 +102,7 @@ typedef struct {
 int kedge_open(kedge_t **k, const kedge_options_t *options);
 /* Finishes the rank's copies and the syncs of its outputs, and frees the handle. NULL is allowed. It gives
  * KEDGE_SKIPPED if the last checkpoint call seemed to succeed, and has since been skipped or lost its agent,
- * and KEDGE_ESYSTEM if an output could not be put in place. */
+ * and KEDGE_ESYSTEM if an output could not be put in place. kedge_error(NULL) then says why. */
 int kedge_close(kedge_t *k);
 const char *kedge_error(const kedge_t *k);
 

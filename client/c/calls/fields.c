@@ -84,9 +84,16 @@ static int copy_field(kedge_t *k, struct item *r, const kedge_field_t *field, st
   return strcmp(r->text ? r->text : "", d->text) ? runs_differ(k, field->name) : KEDGE_OK;
 }
 
+/* Python makes such an array anew with the value that it belongs to. */
+static bool is_part(const kedge_t *k, const char *name) {
+  const struct item *saved = kdg_find_saved(k, name);
+  return saved && !strncmp(kdg_value(saved->text, "value=").text, "part", 4);
+}
+
 static int fill_field(kedge_t *k, struct item *r, const kedge_field_t *field, const struct description *d, const struct strided *memory) {
   int code = enter_field(k, &r, field->name, d);
   if (!code) code = kdg_load_field(k, &k->fields->fetched, r, memory);
+  if (code != KEDGE_EINVAL && code != KEDGE_EMISMATCH && !is_part(k, field->name) && !kdg_add(&k->fields->torn, field->name)) code = kdg_fail_errno(k, "list the field");
   if (!code && !memory->levels) r->address = (uintptr_t)memory->first, kdg_want_huge_pages(k, r);
   return code;
 }
@@ -216,13 +223,25 @@ static int begin_load(kedge_t *k) {
   return KEDGE_OK;
 }
 
+/* The run would otherwise go on with some of the checkpoint that an earlier load failed on. */
+static int check_torn(kedge_t *k) {
+  struct list names = {0};
+  FOR_ITEMS(torn, &k->fields->torn)
+    if (!kdg_find(kdg_regions(k), torn->name) && !kdg_find(&k->fields->dropped, torn->name) && !kdg_find_saved(k, torn->name)) kdg_list(&names, torn->name);
+  if (!names.count) return KEDGE_OK;
+  return kdg_fail(k, KEDGE_EUNSAFE, "a load that failed has written %s, which checkpoint %lld lacks; start the program again, or set each anew and call kedge_drop",
+                  names.text, (long long)kdg_saved(k)->info.id);
+}
+
 static int end_load(kedge_t *k, kedge_info_t *info) {
   struct fields *f = k->fields;
+  if (!f->failure) kdg_fail_loop(k, check_torn(k));
   int code = kdg_end_load(k, &f->fetched, info, kdg_fail_loop(k, KEDGE_OK));
   /* Any field may be torn after a failure, so the next load must take them all again. */
   f->loaded_id = code ? 0 : kdg_saved(k)->info.id;
   forget_fields_before(k, code ? UINT64_MAX : 1);
   for (size_t i = 0; !code && i < f->dropped.count; i++) kdg_waive(k, f->dropped.at[i].name);
+  if (!code) kdg_free_items(&f->torn);
   kdg_free_items(&f->dropped);
   kdg_free_items(&f->arrays);
   kdg_expect(k);
@@ -249,6 +268,7 @@ int kedge_drop(kedge_t *k, const char *name) {
   const struct item *region = kdg_find(kdg_regions(k), name);
   if (region && !region->pass && (code = kedge_unprotect(k, name))) return code;
   if (kedge_is_loading(k)) return kdg_add(&k->fields->dropped, name) ? KEDGE_OK : kdg_fail_loop(k, kdg_fail_errno(k, "drop the field"));
+  if (k->fields) kdg_remove(&k->fields->torn, name);
   kdg_waive(k, name);
   kdg_forget_path(k, name);
   return KEDGE_OK;

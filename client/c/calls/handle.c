@@ -1,5 +1,5 @@
 /* A handle's life, from open to close, and across fork. */
-#include "private.h"
+#include "loop.h"
 
 static pthread_mutex_t handles_lock = PTHREAD_MUTEX_INITIALIZER;
 static kedge_t *handles;
@@ -35,11 +35,16 @@ __attribute__((destructor)) static void finish_at_exit(void) {
   unlock_handles();
 }
 
+static void free_fields(struct fields *f) {
+  if (f) kdg_free_items(&f->torn);
+  free(f);
+}
+
 static void free_handle(kedge_t *k) {
   kdg_free_outputs(k->outputs);
   kdg_free_files(k->files);
   kdg_free_regions(k->regions);
-  free(k->fields);
+  free_fields(k->fields);
   free(k->progress);
   free(k->session);
   free(k->copier);
@@ -98,6 +103,8 @@ int kedge_abandon(kedge_t *k, int code, const char *message) {
   return k->broken = kdg_fail(k, code < 0 ? code : KEDGE_EINVAL, "%s", text);
 }
 
+static _Thread_local char close_error[KEDGE_ERROR_BYTES];
+
 int kedge_close(kedge_t *k) {
   if (!k) return KEDGE_OK;
   int code = KEDGE_OK;
@@ -110,15 +117,16 @@ int kedge_close(kedge_t *k) {
     code = kdg_leave_outputs(k);
     if (!code) code = unfinished;
     if (kdg_tally(k).calls) kdg_end_run(k);
-    if (!code && !k->broken && kdg_has_untold_skip(k)) code = KEDGE_SKIPPED;
+    if (!code && !k->broken && kdg_has_untold_skip(k)) code = kdg_fail(k, KEDGE_SKIPPED, "the last checkpoint was skipped: %.500s", kdg_latest_skip(k));
     lock_handles();
     kedge_t **link = &handles;
     while (*link != k) link = &(*link)->next;
     *link = k->next;
     unlock_handles();
   }
+  strcpy(close_error, code ? k->error : "");
   free_handle(k);
   return code;
 }
 
-const char *kedge_error(const kedge_t *k) { return k ? k->error : "there is no handle: kedge_open was not called, or ran out of memory"; }
+const char *kedge_error(const kedge_t *k) { return k ? k->error : *close_error ? close_error : "there is no handle: kedge_open was not called, or ran out of memory"; }

@@ -18,6 +18,7 @@ struct fields {
   char error[KEDGE_ERROR_BYTES];
   char stray[MAX_NAME + 1]; /* a field that was named outside any loop */
   struct items arrays;      /* the global ones of which this load's shard has blocks under other names */
+  struct items torn;        /* the fields that loads have written since the last that succeeded */
   struct items dropped;     /* the names given to kedge_drop in this load */
   struct attempt attempt;
   struct fetched fetched;

@@ -66,16 +66,26 @@ static void tag_node(void) {
   snprintf(node_tag, sizeof node_tag, "%016" PRIx64 "-%016" PRIx64, kdg_hash(0, host), kdg_hash(0, boot));
 }
 
+/* Another user may have taken a name first. */
+static int make_home(kedge_t *k, char home[PATH_MAX / 2]) {
+  struct stat info;
+  int end = snprintf(home, PATH_MAX / 2, "%s/kedge-%u", staging(), (unsigned)geteuid());
+  if (*staging() != '/' || end + 2 >= PATH_MAX / 2)
+    return kdg_fail(k, KEDGE_EINVAL, "KEDGE_STAGING is \"%.255s\"; give an absolute path of under 2,000 bytes", staging());
+  for (int i = 0; i < 8 && (!i || info.st_uid != geteuid()); i++) {
+    if (i) sprintf(home + end, "-%d", i);
+    if ((mkdir(home, 0700) && errno != EEXIST) || lstat(home, &info)) return file_error(k, "create", home);
+  }
+  if (S_ISDIR(info.st_mode) && info.st_uid == geteuid() && !(info.st_mode & 077)) return KEDGE_OK;
+  return kdg_fail(k, KEDGE_EDENIED, "%s is not this user's directory with mode 0700; have it removed", home);
+}
+
 static int new_folder(kedge_t *k, struct folder *folder) {
   static pthread_once_t tagged = PTHREAD_ONCE_INIT;
   pthread_once(&tagged, tag_node);
   char home[PATH_MAX / 2];
-  struct stat info;
-  if (*staging() != '/' || (size_t)snprintf(home, sizeof home, "%s/kedge-%u", staging(), (unsigned)geteuid()) >= sizeof home)
-    return kdg_fail(k, KEDGE_EINVAL, "KEDGE_STAGING is \"%.255s\"; give an absolute path of under 2,000 bytes", staging());
-  if ((mkdir(home, 0700) && errno != EEXIST) || lstat(home, &info)) return file_error(k, "create", home);
-  if (!S_ISDIR(info.st_mode) || info.st_uid != geteuid() || info.st_mode & 077)
-    return kdg_fail(k, KEDGE_EDENIED, "%s is not this user's directory with mode 0700; have it removed", home);
+  int code = make_home(k, home);
+  if (code) return code;
   /* An agent may delete the new directory before it is locked. */
   for (int tries = 0; tries < 16; tries++) {
     snprintf(folder->path, sizeof folder->path, "%s/files-%s-%016" PRIx64, home, node_tag, kdg_random());

@@ -39,9 +39,9 @@ static int by_overlap(const void *a, const void *b) {
 
 /* Finds a region with a page, such as a guard page, that may not be read or written. */
 static int check_permissions(kedge_t *k, bool writing) {
-  bool news = writing;
-  for (size_t i = 0; !news && i < k->regions->list.count; i++) news = !k->regions->list.at[i].placed && !k->regions->list.at[i].pass;
-  FILE *maps = news ? fopen("/proc/self/maps", "re") : NULL;
+  bool any = false;
+  FOR_ITEMS(r, &k->regions->list) any |= !r->pass;
+  FILE *maps = any ? fopen("/proc/self/maps", "re") : NULL;
   if (!maps) return KEDGE_OK;
   struct range *barred = NULL;
   size_t count = 0, capacity = 0;

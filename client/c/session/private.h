@@ -28,6 +28,7 @@ struct session {
   bool pinning; /* the latest call had KEDGE_PIN */
   int64_t own_skips, skips_at_own;
   char skip_reason[512];
+  bool asked_after_feint; /* for its status; see kdg_must_feign */
   char hold[HOLD_BYTES]; /* the reason that kedge_hold was last given, before call hold_seq */
   uint64_t hold_seq;
 };

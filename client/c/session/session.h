@@ -49,6 +49,7 @@ void kdg_give_up(kedge_t *k, const struct attempt *a, const char *cause);
 int kdg_wait_for_call(kedge_t *k, int level, double timeout_s, kedge_info_t *info);
 const char *kdg_skip_of_call(const kedge_t *k); /* why this rank has skipped the latest, or NULL */
 bool kdg_has_untold_skip(const kedge_t *k);
+const char *kdg_latest_skip(const kedge_t *k); /* its reason */
 bool kdg_is_moot(kedge_t *k, uint64_t seq);
 
 /* history.c. As kedge_hold, before the call with that number. */

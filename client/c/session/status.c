@@ -61,11 +61,17 @@ void kdg_note_saved(kedge_t *k) {
   if (k->session->doubted == k->session->calls) k->session->own_skips--, k->session->doubted = 0;
 }
 
+const char *kdg_latest_skip(const kedge_t *k) {
+  const struct session *s = k->session;
+  return s->own_skips && s->published.skips <= s->skips_at_own ? s->skip_reason : s->published.skip_reason;
+}
+
 int kedge_status(kedge_t *k, kedge_status_t *status) {
   if (status) memset(status, 0, sizeof *status);
   int code = kdg_usable(k);
   if (code) return code;
   if (!status) return kdg_fail(k, KEDGE_EINVAL, "kedge_status needs somewhere to put the status");
+  if (k->session->asked_after_feint) kdg_end_feint(k); /* the program may be waiting for that call */
   kdg_note_void(k);
   if (kdg_is_cut_off(k)) kdg_note_loss(k);
   kdg_read_status(k);
@@ -78,7 +84,7 @@ int kedge_status(kedge_t *k, kedge_status_t *status) {
   status->stall_s = (double)latest.stall / SECOND;
   strcpy(status->mode, latest.mode);
   strcpy(status->mode_reason, latest.reason);
-  bool own_is_latest = k->session->own_skips && p->skips <= k->session->skips_at_own;
-  memcpy(status->skip_reason, own_is_latest ? k->session->skip_reason : p->skip_reason, sizeof status->skip_reason - 1);
+  if (kdg_has_feigned(k)) status->skips = 0, k->session->asked_after_feint = true;
+  else memcpy(status->skip_reason, kdg_latest_skip(k), sizeof status->skip_reason - 1);
   return KEDGE_OK;
 }

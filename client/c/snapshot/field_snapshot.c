@@ -24,7 +24,7 @@ static void copy_around(const struct snapshot *s, const struct item *field, cons
 /* A span is where the field lay when it was listed. If it has moved, nobody may read that place, so the span's chunks are finished without it. */
 static bool guard_field(kedge_t *k, const struct item *field, const struct strided *memory, const struct span *span) {
   if (!memory->levels && (uintptr_t)memory->first == field->address && kdg_guard_span(k, span)) return true;
-  kdg_secure(k, span->offset, span->bytes, (struct range){0, 0});
+  if (kdg_is_open(k)) kdg_secure(k, span->offset, span->bytes, (struct range){0, 0}); /* one that is voided has unmapped its spans */
   return false;
 }
 

@@ -84,10 +84,17 @@ func tagOf(text []byte) string {
 // The home may be shared, with locks that other nodes do not see. A rank in a container has this
 // node's boot ID, and a directory from before a reboot has its name.
 func sweep() {
-	if vfs.CheckOwn(filesHome(), vfs.Private) != nil {
+	sweepHome(filesHome())
+	for i := 1; i < 8; i++ { // for a rank that found the earlier names taken
+		sweepHome(fmt.Sprint(filesHome(), "-", i))
+	}
+}
+
+func sweepHome(home string) {
+	if vfs.CheckOwn(home, vfs.Private) != nil {
 		return
 	}
-	entries, _ := os.ReadDir(filesHome()) // the next sweep tries again
+	entries, _ := os.ReadDir(home) // the next sweep tries again
 	if len(entries) == 0 {
 		return
 	}
@@ -98,10 +105,10 @@ func sweep() {
 		if !e.IsDir() || parts == nil || parts[2] != "" && parts[2] != tagOf([]byte(host)) && parts[3] != tagOf(boot) {
 			continue
 		}
-		path := filepath.Join(filesHome(), e.Name())
+		path := filepath.Join(home, e.Name())
 		if dir, err := os.Open(path); err == nil {
 			// After the rename, a rank that is alive after all cannot miss the loss.
-			doomed := filepath.Join(filesHome(), fmt.Sprintf("%s%016x", parts[1], rand.Uint64()))
+			doomed := filepath.Join(home, fmt.Sprintf("%s%016x", parts[1], rand.Uint64()))
 			if unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil && os.Rename(path, doomed) == nil {
 				os.RemoveAll(doomed)
 			}
