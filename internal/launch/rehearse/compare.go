@@ -133,7 +133,9 @@ func (r *rehearsal) ignores(path string) bool { return matches(r.Ignore, path) }
 // leftOut reports whether a file is not compared by its path. Kedge makes cuts only of the outputs that it looks after.
 func (r *rehearsal) leftOut(path string, t *take) bool {
 	whole := cutEnding.ReplaceAllString(path, "")
-	return r.ignores(path) || kedgesOwn.MatchString(path) || whole != path && (slices.Contains(t.protected, whole) || matches(globs(r.Watch.OutputFiles()), whole))
+	dir, base := filepath.Split(filepath.Join(t.dir, whole))
+	listed := exists(dir+base+".kedge-cuts") || exists(dir+"."+base+".kedge-cuts")
+	return r.ignores(path) || kedgesOwn.MatchString(path) || whole != path && (listed || slices.Contains(t.protected, whole) || matches(globs(r.Watch.OutputFiles()), whole))
 }
 
 var (

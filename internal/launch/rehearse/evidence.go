@@ -90,8 +90,8 @@ func (r *rehearsal) lacking(c comparison, resumed *take) string {
 		return fmt.Sprintf("both runs stopped at the same call, but with other lengths of %s. A buffer that Kedge cannot flush, such as Python's, may be the cause, "+
 			"so rehearse without --checkpoints", some(c.unequal))
 	}
-	// A watched job's checkpoints have a rank for each watcher.
-	if r.ResumeRanks != 0 && len(r.Watch.Restart) == 0 && resumed.ranks != r.ResumeRanks {
+	// A watched job's checkpoints have a rank for each watcher, and any job's may leave some ranks out.
+	if r.ResumeRanks != 0 && len(r.Watch.Restart) == 0 && resumed.ranks != r.ResumeRanks && resumed.ranks == r.unbroken.ranks {
 		return fmt.Sprintf("the resumed job saved on %d ranks, and not on %d. Leave the number of ranks out of its script, and give --ranks", resumed.ranks, r.ResumeRanks)
 	}
 	if len(c.checkpoints) == 0 && !slices.ContainsFunc(c.outputs, resumed.added) {
