@@ -67,7 +67,7 @@ plant command-unlogged no-agents 8 internal/control/epoch/visit.go 's/v.commit(c
 plant halos-ignored reshard 3 internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
 plant field-half-guarded by-value-overwritten 3 client/c/snapshot/guard.c 's/{span->address, span->address + span->bytes}, true/{span->address, span->address + span->bytes \/ 8192 * 4096}, true/'
 plant half-chunk-revisited by-value-reshard 3 internal/node/restore/recent.go 's/copy(memory, chunk)/copy(memory, chunk[:len(chunk)\/2])/'
-plant rule-forgotten thinning-steps 8 internal/control/coordinator/collect/keep.go 's/co.cat.Rule().Union(co.fleet.AskedRule())/co.fleet.AskedRule()/'
+plant rule-forgotten thinning-steps 8 internal/control/coordinator/collect/keep.go 's/co.cat.Rule().Union(co.fleet.AskedRule())/co.fleet.AskedRule()/; s/co.rule().Union(policy.LoggedRule())/co.rule()/'
 plant clock-runs-fast thinning-time 8 internal/control/coordinator/attempts/commit.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
 plant closed-is-complete watch 14 internal/launch/watched/rule.go 's/c.proof, later.p. = unfinished, count/later[p] = count/'
 plant stale-window smooth-windows 3 internal/node/restore/window.go 's/ && w.halves\[w.wanted%2\] == w.wanted//'
