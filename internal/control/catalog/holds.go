@@ -51,10 +51,20 @@ func (c Catalog) PinHeld() *Change {
 	return nil
 }
 
+// heldOnlyFor reports whether nothing has pinned a checkpoint but a hold with this reason.
+func (c Catalog) heldOnlyFor(id uint64, reason string) bool {
+	note := noteOf(c.Next, id)
+	return note.GetHeldBy() != 0 && note.BlowUp == 0 && note.Text == reason
+}
+
 // pinAll pins what one record holds. Only the last note says that this is done, since the cluster may end after any entry.
 func (c Catalog) pinAll(change *Change, holds []*pb.Hold) {
 	for i, h := range holds {
-		note := c.Policy().usersNote(h.Id, fmt.Sprintf("%.*s", longestNote, h.Reason))
+		why := h.Reason
+		if c.Policy().usersPin(h.Id) && !c.heldOnlyFor(h.Id, why) {
+			why = cmp.Or(PinNote(c.Next, h.Id), "it was pinned") + "; then " + why
+		}
+		note := c.Policy().usersNote(h.Id, fmt.Sprintf("%.*s", longestNote, why))
 		if i == len(holds)-1 {
 			note.HeldBy = h.By
 		}

@@ -35,7 +35,7 @@ func pinAll(claim *pb.Ledger, proven bool) {
 		}
 	}
 	for _, note := range claim.PinNotes {
-		note.Releasable = false // a user may have made Kedge's pin their own
+		note.Releasable, note.HeldBy = false, 0 // a user may have made Kedge's pin their own
 	}
 	claim.Recovered = &pb.Gap{After: claim.Outdated, Before: claim.Epoch * ledger.EpochSpan, Pins: proven}
 }

@@ -128,7 +128,7 @@ type Command struct {
 	AssumeDead    []string               `protobuf:"bytes,4,rep,name=assume_dead,json=assumeDead,proto3" json:"assume_dead,omitempty"` // nodes or domains, for PLAN_RESTORE
 	Brief         bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                            // STATUS without events
 	Step          *int64                 `protobuf:"varint,8,opt,name=step,proto3,oneof" json:"step,omitempty"`                        // ROLLBACK with no id: to the newest checkpoint of this step
-	Note          string                 `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`                               // PIN: why it is kept
+	Note          string                 `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`                               // PIN: why it is kept. UNPIN: only if nothing has pinned it but a Hold with this reason.
 	PinNewer      bool                   `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"`     // ROLLBACK: pin what it leaves
 	Rule          string                 `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`                              // KEEP
 	Yes           bool                   `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                               // KEEP: even if that deletes checkpoints

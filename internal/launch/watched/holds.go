@@ -49,9 +49,9 @@ func thinHolds(ctx context.Context, store string, began int64) error {
 			}
 		}
 	}
-	for id := range lasted {
+	for id, sets := range lasted {
 		if id != longest && err == nil {
-			_, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_UNPIN, Id: id})
+			_, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_UNPIN, Id: id, Note: fmt.Sprintf(passingHold, sets)})
 		}
 	}
 	return err
