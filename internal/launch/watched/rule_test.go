@@ -22,14 +22,17 @@ import (
 const seeds = 60
 
 func TestNoLaunchStartsFromATornSet(t *testing.T) {
-	resumed := 0
-	for seed := range uint64(seeds) {
-		j := newTrial(t, seed)
-		require.Empty(t, j.run(), "seed %d, %+v", seed, j.habits)
-		resumed += j.resumed
+	for _, diesAtSave := range []bool{false, true} {
+		resumed := 0
+		for seed := range uint64(seeds) {
+			j := newTrial(t, seed)
+			j.diesAtSave = diesAtSave
+			require.Empty(t, j.run(), "seed %d, %+v, dies at each save: %v", seed, j.habits, diesAtSave)
+			resumed += j.resumed
+		}
+		t.Log(resumed, "launches resumed from a checkpoint")
+		require.Greater(t, resumed, seeds)
 	}
-	t.Log(resumed, "launches resumed from a checkpoint")
-	require.Greater(t, resumed, seeds)
 }
 
 // In this trial, the job's first two finished sets are each met when the program has purged the same one of their files.
