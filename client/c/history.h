@@ -47,6 +47,8 @@ void kedge_discard_files(kedge_t *k);
 int kedge_run_size(const kedge_t *k);
 /* The job's store, or "" if its name is too long for the agent to tell. */
 const char *kedge_store_name(const kedge_t *k);
+/* Gives an open, private file the group, mode and ACL of another, or fewer rights. Returns 0, or -1 with errno. */
+int kedge_copy_rights(int from, int to);
 /* Starts a thread with no signals, whose stack has room beside the program's thread-local data. Returns 0 or an errno. */
 int kedge_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, const char *name);
 

@@ -98,6 +98,10 @@ bool dropin_make_private_parents(const char *path);
 void dropin_remove_tree(const char *path);
 /* Replaces `to` by a new file. */
 bool dropin_copy(const char *from, const char *to, mode_t mode);
+/* The same, with the source's rights. A directory is made empty. */
+bool dropin_copy_like(const char *from, const char *to, bool is_directory);
+/* Gives a private file or directory the rights of another, or fewer. */
+bool dropin_copy_rights(const char *from, const char *to);
 /* Replaces path durably and all at once. Writers that may meet have different marks. */
 bool dropin_write_file(const char *path, unsigned mark, const char *text, size_t bytes);
 /* Copies bytes from one offset to another. The flags are added to those for opening `to`. */

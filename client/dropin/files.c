@@ -14,6 +14,7 @@
 #include <unistd.h>
 
 #include "dropin.h"
+#include "history.h"
 
 #define FOR_EACH_PARENT(dir, path) \
   for (const char *slash = (path); (slash = strchr(slash + 1, '/')) && snprintf(dir, sizeof dir, "%.*s", (int)(slash - (path)), (path));)
@@ -86,6 +87,22 @@ bool dropin_copy(const char *from, const char *to, mode_t mode) {
   return sent == 0;
 }
 
+bool dropin_copy_like(const char *from, const char *to, bool is_directory) {
+  return (is_directory ? mkdir(to, 0700) == 0 || dropin_fail("create %s: %m", to) : dropin_copy(from, to, 0600)) && dropin_copy_rights(from, to);
+}
+
+bool dropin_copy_rights(const char *from, const char *to) {
+  struct stat source, made;
+  int in = open(from, O_RDONLY | O_CLOEXEC), out = open(to, O_RDONLY | O_CLOEXEC);
+  bool ok = in >= 0 && out >= 0 && kedge_copy_rights(in, out) == 0;
+  if (ok && fstat(in, &source) == 0 && S_ISDIR(source.st_mode) && fstat(out, &made) == 0)
+    fchmod(out, made.st_mode | 0700 | (source.st_mode & (S_ISGID | S_ISVTX))); /* some file systems give all their files one mode */
+  if (!ok) dropin_fail("give %s the rights of %s: %m", to, from);
+  if (in >= 0) close(in);
+  if (out >= 0) close(out);
+  return ok;
+}
+
 bool dropin_copy_range(const char *from, int64_t from_at, const char *to, int flags, int64_t to_at, int64_t bytes) {
   int in = open(from, O_RDONLY | O_CLOEXEC), out = in < 0 ? -1 : open(to, O_WRONLY | O_CLOEXEC | flags, 0600);
   bool ok = out >= 0 && lseek(out, to_at, SEEK_SET) >= 0;
@@ -112,7 +129,7 @@ bool dropin_move(const char *from, const char *to) {
   snprintf(partial, sizeof partial, "%.*s.kedge-moving-%llx", (int)(basename(to) - to), to, (unsigned long long)hash_of(from));
   unlink(partial);
   bool ok = S_ISLNK(info.st_mode) ? readlink(from, text, sizeof text - 1) > 0 && symlink(text, partial) == 0
-                                  : dropin_copy(from, partial, info.st_mode) && dropin_sync(partial);
+                                  : dropin_copy_like(from, partial, false) && dropin_sync(partial);
   /* A later run deletes the source, which must stop a copy as it would a rename. */
   ok = ok && dropin_set_mtime(partial, dropin_mtime_ns(&info)) && lstat(from, &info) == 0 && rename(partial, to) == 0;
   int error = errno;

@@ -90,20 +90,25 @@ static bool leads_to_store(const char *link) {
   return false;
 }
 
+bool is_kedges(const char *path, mode_t mode) {
+  char store[PATH_MAX];
+  return !strncmp(basename(path), ".kedge-", strlen(".kedge-")) || (S_ISLNK(mode) && leads_to_store(path)) ||
+         (S_ISDIR(mode) && getenv("KEDGE_STORE") && realpath(getenv("KEDGE_STORE"), store) && !strcmp(path, store));
+}
+
+bool holds_job(const char *real) { return is_at_or_above(real, ".") || is_at_or_above(real, prefix()); }
+
 static bool sweep(const struct dataset *d, const char *routed, const struct list *paths, bool all) {
-  char own[SCR_MAX_FILENAME], root[PATH_MAX], store[PATH_MAX];
-  if (!getenv("KEDGE_STORE") || !realpath(getenv("KEDGE_STORE"), store)) *store = 0;
+  char own[SCR_MAX_FILENAME], root[PATH_MAX];
   if (!own_path(routed, own)) return false;
   if (!realpath(own, root)) return errno == ENOENT || dropin_fail("look at %s: %m", own);
-  /* The job's own directory has its input, and much else that no checkpoint replaces. */
-  if (is_at_or_above(root, ".") || is_at_or_above(root, prefix())) return true;
+  if (holds_job(root)) return true;
   FTS *walk = fts_open((char *[]){root, NULL}, FTS_PHYSICAL | FTS_NOCHDIR, NULL);
   bool ok = walk || dropin_fail("read %s: %m", root);
   for (FTSENT *entry; ok && (entry = fts_read(walk));) {
     char key[KEY_BYTES + PATH_MAX];
     snprintf(key, sizeof key, "%s%s", routed, entry->fts_path + strlen(root));
-    bool is_store = entry->fts_info == FTS_SL ? leads_to_store(entry->fts_path) : !strcmp(entry->fts_path, store);
-    if (is_store || !strncmp(entry->fts_name, ".kedge-", strlen(".kedge-"))) fts_set(walk, entry, FTS_SKIP);
+    if (is_kedges(entry->fts_path, entry->fts_info == FTS_NS ? 0 : entry->fts_statp->st_mode)) fts_set(walk, entry, FTS_SKIP);
     else if (!list_find(paths, hash_of(key), sizeof(uint64_t))) ok = sweep_entry(d, key, entry, all);
   }
   if (walk) fts_close(walk);

@@ -113,19 +113,6 @@ static bool prepare_own_path(struct dataset *d, const char *key) {
   return d->where != IN_PLACE || output_announce(d, key);
 }
 
-/* The real library would give the program the file itself, to add to. Of several ranks, the first to have a copy gives it the name. */
-static bool seed(const struct dataset *d, const struct file *f, const char *staged) {
-  char own[SCR_MAX_FILENAME], dir[SCR_MAX_FILENAME], partial[PATH_MAX];
-  struct stat info;
-  if (!own_path(f->key, own) || !staging_dir(d, f, 0, dir)) return false;
-  if (stat(own, &info) != 0) return errno == ENOENT || dropin_fail("look at %s: %m", own);
-  if (!S_ISREG(info.st_mode) || access(staged, F_OK) == 0) return true;
-  snprintf(partial, sizeof partial, "%s.%d", dir, dropin.rank);
-  bool ok = dropin_copy(own, partial, info.st_mode | 0600) && (link(partial, staged) == 0 || errno == EEXIST || dropin_fail("create %s: %m", staged));
-  unlink(partial);
-  return ok;
-}
-
 bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]) {
   char key[KEY_BYTES];
   if (!key_of(name, key)) return false;

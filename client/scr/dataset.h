@@ -1,7 +1,8 @@
 /* An SCR dataset, and how it lies in a Kedge checkpoint and in the prefix.
  *
  * A file's key is "prefix/" and its path below SCR_PREFIX, so that the directory can move between
- * runs, or "root/" and its absolute path. The region "scr1" is a row of strings that each end in a
+ * runs, or "root/" and its absolute path. If the ranks' prefixes differ, "upN/" stands for the directory
+ * that holds them all, N levels above the first rank's. The region "scr1" is a row of strings that each end in a
  * zero byte: "held" or "in-place", the dataset's name, and then any of
  *
  *   KEY                                        a path that this rank routed

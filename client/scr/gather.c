@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <fts.h>
+#include <inttypes.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
@@ -55,11 +56,30 @@ static bool sync_routed(const char *path, const struct stat *info) {
   return ok;
 }
 
+/* A link to a path that was routed must lead to that file's own path, as it would with the real library. */
+static bool redirect_link(const struct dataset *d, const char *link, struct stat *info) {
+  char text[PATH_MAX] = "", staging[48];
+  int length = snprintf(staging, sizeof staging, "/.kedge-new/%" PRIx64 "/", d->token);
+  char *from = readlink(link, text, sizeof text - 1) > 0 ? strstr(text, staging) : NULL;
+  if (!from) return true;
+  const char *rest = strchrnul(from + length, '/');
+  memmove(from, rest, strlen(rest) + 1);
+  return (unlink(link) == 0 && symlink(text, link) == 0 && lstat(link, info) == 0) || dropin_fail("link %s to %s: %m", link, text);
+}
+
+/* Each routed path is staged apart, so such a link leads nowhere until both are in place. */
+static bool links_to_neighbour(const struct dataset *d, const char *key, const char *link) {
+  char target[2 * KEY_BYTES] = "";
+  int length = snprintf(target, KEY_BYTES, "%.*s/", routed_file(key).base, key);
+  return readlink(link, target + length, KEY_BYTES - 1) > 0 && strcmp(target, key) && dataset_has_key(d, target);
+}
+
 static bool check_routed(const struct dataset *d) {
   char path[SCR_MAX_FILENAME];
   struct stat info;
   FOR_EACH_STRING(key, d->keys) {
     if (!dataset_written_path(d, key, path)) return false;
+    if (d->where == STAGED && links_to_neighbour(d, key, path)) continue;
     if (stat(path, &info) != 0)
       return dropin_fail("%s was routed for %s, but not written; open the path that SCR_Route_file returns", basename(path), d->name);
     if (d->where != IN_KEDGE && !sync_routed(path, &info)) return false;
@@ -71,6 +91,7 @@ static bool list_entry(struct dataset *d, struct file f, const FTSENT *entry, bo
   if (entry->fts_info == FTS_DP) return true;
   if (!written && (entry->fts_errno == ENOENT || entry->fts_errno == ENOTDIR)) return true;
   if (entry->fts_errno) return dropin_fail("read %s: %s", entry->fts_path, strerror(entry->fts_errno));
+  if (written && d->where == STAGED && S_ISLNK(entry->fts_statp->st_mode) && !redirect_link(d, entry->fts_path, entry->fts_statp)) return false;
   f.mode = entry->fts_statp->st_mode, f.bytes = entry->fts_statp->st_size, f.mtime_ns = dropin_mtime_ns(entry->fts_statp);
   if (d->where == IN_KEDGE && S_ISDIR(f.mode) && !dataset_has_key(d, f.key) && !routed_directory_above(d, f.key))
     return true; /* Kedge made it */

@@ -119,7 +119,20 @@ bool takeover_route(const char *key, const char *path);
 /* Collective: ends such a restart, which the program may have failed to read. */
 bool takeover_finish(bool read);
 
+/* seed.c */
+
+/* Makes a routed path's staged one a copy of what is at its own. */
+bool seed(const struct dataset *d, const struct file *routed, const char *staged);
+/* Whether a file is still the copy that was made with its directory. */
+bool is_only_seeded(const struct dataset *d, const struct file *f);
+void seed_discard(const struct dataset *d, const struct file *f);
+
 /* aside.c */
+
+/* Whether an entry of a routed directory is the store, or Kedge's own. Its parents' path must be real. */
+bool is_kedges(const char *path, mode_t mode);
+/* The job's own directory has its input, and much else that no checkpoint replaces. */
+bool holds_job(const char *real);
 
 /* Collective: they go before and after the next two. The second reports what was set aside. */
 void aside_begin(void);

@@ -9,6 +9,7 @@
 static char prefix_dir[SCR_MAX_FILENAME]; /* empty for the root */
 static char own_dir[SCR_MAX_FILENAME], first_dir[SCR_MAX_FILENAME]; /* the two that it can be */
 static char real_dir[SCR_MAX_FILENAME];
+static int common_up, up_now; /* how many levels above the first rank's prefix the directory is that holds every rank's */
 static uint64_t prefix_hash, hash_of_store, job_hash;
 
 static bool too_long(const char *name) {
@@ -57,10 +58,20 @@ static int prefix_length(char *path) {
 
 bool root_key_of(const char *name, char key[KEY_BYTES]) { return absolute(name, stpcpy(key, "root")); }
 
+/* How many bytes of dir name the directory so many levels above it. */
+static int length_above(const char *dir, int up) {
+  int length = (int)strlen(dir);
+  while (up > 0 && length > 0) up -= dir[--length] == '/';
+  return length;
+}
+
+static bool is_in(const char *path, const char *dir, int length) { return !strncmp(path, dir, length) && (path[length] == '/' || !path[length]); }
+
 bool key_of(const char *name, char key[KEY_BYTES]) {
   char path[SCR_MAX_FILENAME];
   if (!absolute(name, path)) return false;
-  int length = prefix_length(path);
+  int length = prefix_length(path), common = length_above(prefix_dir, up_now);
+  if (length < 0 && up_now && common && is_in(path, prefix_dir, common) && path[common]) return snprintf(key, KEY_BYTES, "up%d%s", up_now, path + common) > 0;
   snprintf(key, KEY_BYTES, "%s%s", length < 0 ? "root" : "prefix", path + (length < 0 ? 0 : length));
   return true;
 }
@@ -69,7 +80,8 @@ bool is_below_prefix(const char *key) { return *key == 'p'; }
 
 bool own_path(const char *key, char path[SCR_MAX_FILENAME]) {
   const char *rest = key + strcspn(key, "/");
-  return snprintf(path, SCR_MAX_FILENAME, "%s%s", is_below_prefix(key) ? prefix_dir : "", rest) < SCR_MAX_FILENAME || too_long(rest);
+  int length = *key == 'r' ? 0 : length_above(prefix_dir, *key == 'u' ? atoi(key + 2) : 0);
+  return snprintf(path, SCR_MAX_FILENAME, "%.*s%s", length, prefix_dir, rest) < SCR_MAX_FILENAME || too_long(rest);
 }
 
 void identify_prefix(void) {
@@ -83,9 +95,12 @@ void identify_prefix(void) {
   strcpy(own_dir, prefix_dir);
   MPI_Bcast(prefix_dir, sizeof prefix_dir, MPI_CHAR, 0, dropin.comm);
   strcpy(first_dir, prefix_dir);
+  for (up_now = 0; !is_in(own_dir, first_dir, length_above(first_dir, up_now));) up_now++;
+  MPI_Allreduce(&up_now, &common_up, 1, MPI_INT, MPI_MAX, dropin.comm);
+  up_now = common_up;
 }
 
-void use_own_prefix(bool own) { strcpy(prefix_dir, own ? own_dir : first_dir); }
+void use_own_prefix(bool own) { strcpy(prefix_dir, own ? own_dir : first_dir), up_now = own ? 0 : common_up; }
 
 const char *real_prefix(void) { return real_dir; }
 

@@ -48,6 +48,7 @@ static bool move_file(const struct dataset *d, const struct file *f, struct move
   if (!own_path(f->key, own) || !staged_path(d, f, staged) || !parents_add(parents, own)) return false;
   if (S_ISDIR(f->mode)) return make_directory(f, own);
   if (move.moved == STAGED_FILES && !exists(staged)) return true;
+  if (is_only_seeded(d, f) && exists(own)) return true; /* it may be open, as a log is */
   enum finding found = move.careful ? examine_bytes(d, f) : MISSING;
   /* The program has asked to replace a file, but not the user's link to one. */
   if (!S_ISLNK(f->mode) && readlink(own, (char[1]){0}, 1) > 0) found = FOREIGN;
@@ -199,9 +200,17 @@ static bool begin_copy(const struct dataset *d, const struct file *f, bool at_en
   return made || dropin_fail("create %s: %m", staged);
 }
 
+/* Where the checkpoint does not say whom a mode speaks of, the user's own file that is being replaced may. */
+static bool grant(const struct dataset *d, const struct file *f, const char *staged) {
+  char own[SCR_MAX_FILENAME];
+  struct stat old;
+  bool stands_in = d->rights == ANY_GROUP && own_path(f->key, own) && lstat(own, &old) == 0 && S_ISREG(f->mode) && old.st_mode == f->mode && old.st_uid == geteuid();
+  return stands_in ? dropin_copy_rights(own, staged) : rights_grant(d, f->mode, staged);
+}
+
 static bool finish_copy(const struct dataset *d, const struct file *f) {
   char staged[SCR_MAX_FILENAME];
-  return staged_path(d, f, staged) && (S_ISLNK(f->mode) || rights_grant(d, f->mode, staged)) && dropin_set_mtime(staged, f->mtime_ns) &&
+  return staged_path(d, f, staged) && (S_ISLNK(f->mode) || grant(d, f, staged)) && dropin_set_mtime(staged, f->mtime_ns) &&
          (!S_ISREG(f->mode) || dropin_sync(staged));
 }
 
@@ -245,6 +254,7 @@ bool dataset_publish(struct dataset *d, bool at_end) {
 static void discard_slot(const struct dataset *d, const struct file *f) {
   char dir[SCR_MAX_FILENAME];
   if (staging_dir(d, f, 0, dir)) dropin_remove_tree(dir);
+  seed_discard(d, f);
   for (int up = 1; up <= 2 && staging_dir(d, f, up, dir) && rmdir(dir) == 0;) up++;
 }
 

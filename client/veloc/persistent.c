@@ -76,16 +76,33 @@ static bool kept_path(const char *path, const struct stat *info, char kept[PATH_
   return print_path(kept, "%s.kedge-kept-%lld", path, (long long)dropin_mtime_ns(info));
 }
 
-/* The run may be about to replace a change that it has not read. */
+/* Whether another process has routed the same path for this name. Their files and notes then race. */
+static bool is_routed_by_another(const char *name, const char *path) {
+  size_t length = strlen(name);
+  DIR *dir = opendir(directory);
+  bool found = false;
+  for (struct dirent *e; dir && !found && (e = readdir(dir));) {
+    char target[PATH_MAX] = "";
+    unsigned id;
+    found = !strncmp(e->d_name, name, length) && sscanf(e->d_name + length, "-%u-", &id) == 1 && id != own_id &&
+            readlinkat(dirfd(dir), e->d_name, target, sizeof target - 1) > 0 && !strcmp(target, path);
+  }
+  if (dir) closedir(dir);
+  return found;
+}
+
+/* The run may be about to replace a change that it has not read. Where the note may be another process's, only its first version is in doubt. */
 static bool keep_unread_change(void) {
   char kept[PATH_MAX];
   struct stat info;
   struct writer last = writer_of(directory, flush.writer.path);
   struct entry *edit = entries_find(&understood, flush.writer.name);
   if (edit && edit->id) return edit->id = false, true;
+  if (!edit && !entries_note(&understood, flush.writer.name, false)) return false;
   if (last.state < PLACED || stat(last.path, &info) != 0 || writer_has_stamp(&last, &info)) return true;
+  if (edit && is_routed_by_another(flush.writer.name, last.path)) return true;
   if (!kept_path(last.path, &info, kept)) return false;
-  if (!dropin_copy(last.path, kept, info.st_mode) || !dropin_sync(kept)) return false;
+  if (!dropin_copy_like(last.path, kept, false) || !dropin_sync(kept)) return false;
   dropin_fail("%s has a change that this run did not read, which is kept as %s", last.path, kept);
   return true;
 }
@@ -330,21 +347,6 @@ static bool is_edit_without_note(const struct writer *w, const char *name, int v
   char partial[PATH_MAX];
   return !strcmp(w->path, routed) && newest_listed(name, INT_MAX, ALL) == version &&
          print_path(partial, "%s" PARTIAL "%u", w->path, own_id) && access(partial, F_OK) != 0;
-}
-
-/* Whether another process has routed the same path for this name. Their files and notes then race. */
-static bool is_routed_by_another(const char *name, const char *path) {
-  size_t length = strlen(name);
-  DIR *dir = opendir(directory);
-  bool found = false;
-  for (struct dirent *e; dir && !found && (e = readdir(dir));) {
-    char target[PATH_MAX] = "";
-    unsigned id;
-    found = !strncmp(e->d_name, name, length) && sscanf(e->d_name + length, "-%u-", &id) == 1 && id != own_id &&
-            readlinkat(dirfd(dir), e->d_name, target, sizeof target - 1) > 0 && !strcmp(target, path);
-  }
-  if (dir) closedir(dir);
-  return found;
 }
 
 bool persistent_is_edited(const char *name, int version, uint64_t token, const char *asked, const char *held, char path[PATH_MAX]) {

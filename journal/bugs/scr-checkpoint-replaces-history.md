@@ -6,4 +6,4 @@ Script: `test/privileged/scr/scr-checkpoint-replaces-history.sh`. A model found 
 
 **Cause,** by the finder's reading. Every checkpoint is staged in an empty file (client/scr/scr.c:154) and renamed over the old (client/scr/place.c:55).
 
-**Fix.** Unless `SCR_CACHE_BYPASS` is 0, such a dataset's staged file begins as a copy of the one at its own path. That costs a copy of each file whose name is used again. A plain checkpoint, and a routed directory, still begin empty.
+**Fix.** Unless `SCR_CACHE_BYPASS` is 0, such a dataset's staged file begins as a copy of the one at its own path. That costs a copy of each file whose name is used again. A plain checkpoint still begins empty. A routed directory [came later](scr-history-in-directory-lost.md).

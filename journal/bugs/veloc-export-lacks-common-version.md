@@ -8,4 +8,4 @@ A job saves "ocean" and "ice" at step 10, and stops after "ocean" of step 20. `k
 
 The cause is that `Export` (internal/ops/archive/export.go) writes one checkpoint, and knows nothing of the ends of rounds that retention, pins and drains keep beside it (internal/control/catalog/rounds.go).
 
-**Fix.** The export has each kept end of a round as another export in `earlier-VERSION`, and an import into an empty store commits those first. Such an export is that much larger. A note alone would not have saved the user who archives by script.
+**Fix.** The export has each kept end of a round as another export in `earlier-ID`, and an import commits those first. Such an export is that much larger. A note alone would not have saved the user who archives by script.

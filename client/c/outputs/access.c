@@ -1,5 +1,6 @@
 /* Makes Kedge's files and directories beside the user's. None is open to anyone who could not read its source. */
 #include "../base/base.h"
+#include "../history.h"
 #include "rewind.h"
 
 #include <sys/xattr.h>
@@ -71,3 +72,5 @@ bool kdg_make_own_directory(const char *path, mode_t mode) {
   if (info.st_mode & 022) chmod(path, info.st_mode & 07755); /* release 0.5.0 left that to the umask */
   return true;
 }
+
+int kedge_copy_rights(int from, int to) { return kdg_copy_rights(from, to) ? 0 : -1; }

@@ -2,9 +2,7 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,6 +11,8 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/reader"
 )
 
@@ -24,49 +24,76 @@ const earlierPrefix = "earlier-"
 // carried finds the other names in a label such as "ice (with ocean 40, log 3)".
 var carried = regexp.MustCompile(`(?:\(with|,) ([\w.]+) (\d+)`)
 
-func versionsOf(c *reader.Checkpoint) map[string]int64 {
-	own, _, _ := strings.Cut(c.Label, " (with ")
-	versions := map[string]int64{own: c.Step}
-	for _, found := range carried.FindAllStringSubmatch(c.Label[len(own):], -1) {
+func versionsOf(label string, step int64) map[string]int64 {
+	own, _, _ := strings.Cut(label, " (with ")
+	versions := map[string]int64{own: step}
+	for _, found := range carried.FindAllStringSubmatch(label[len(own):], -1) {
 		versions[found[1]], _ = strconv.ParseInt(found[2], 10, 64) // no checkpoint has a step that does not fit
 	}
 	return versions
 }
 
-// ExportEarlier adds to the export of c, in dir, each kept checkpoint in which names that differ in c have one version.
+// ExportEarlier adds to the export of c, in dir, for each two names that differ in c, the last kept checkpoint in which they have one version.
 func ExportEarlier(ctx context.Context, location string, c *reader.Checkpoint, dir string) (added []Summary, err error) {
-	now := versionsOf(c)
-	for _, version := range slices.Compact(slices.Sorted(maps.Values(now))) {
-		if version == slices.Max(slices.Collect(maps.Values(now))) {
-			break
-		}
-		end, err := reader.OpenStep(ctx, location, version)
-		if errors.Is(err, reader.ErrNotFound) {
-			continue
-		} else if err != nil {
-			return added, fmt.Errorf("the export lacks version %d, which a restart may need: %w", version, err)
-		}
-		defer end.Close()
-		for name, then := range versionsOf(end) {
-			if then == version && now[name] > version {
-				summary, err := Export(ctx, end, nil, filepath.Join(dir, fmt.Sprintf("%s%010d", earlierPrefix, version)))
-				if err != nil {
-					return added, err
-				}
-				added = append(added, summary)
-				break
+	var apart [][2]string
+	now := versionsOf(c.Label, c.Step)
+	for a := range now {
+		for b := range now {
+			if now[a] < now[b] {
+				apart = append(apart, [2]string{a, b})
 			}
 		}
+	}
+	if apart == nil {
+		return nil, nil
+	}
+	st, err := store.Open(location)
+	if err != nil {
+		return nil, err
+	}
+	defer st.Close()
+	log, err := ledger.Read(ctx, st)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range slices.Backward(log.Durable) {
+		if d.Id >= c.ID || d.Lost || d.PassedOver && !c.PassedOver && !log.Rejoined()(d.Id) || len(apart) == 0 {
+			continue
+		}
+		record, err := ledger.FindListed(ctx, st, log, d)
+		if err != nil {
+			return added, err
+		}
+		then, pairs := versionsOf(record.GetLabel(), record.GetStep()), len(apart)
+		apart = slices.DeleteFunc(apart, func(names [2]string) bool {
+			a, hasA := then[names[0]]
+			b, hasB := then[names[1]]
+			return hasA && hasB && a == b
+		})
+		if len(apart) == pairs {
+			continue
+		}
+		summary, err := exportByID(ctx, location, d.Id, filepath.Join(dir, fmt.Sprintf("%s%020d", earlierPrefix, d.Id)))
+		if err != nil {
+			return added, fmt.Errorf("the export lacks checkpoint %d, which a restart may need: %w", d.Id, err)
+		}
+		added = append(added, summary)
 	}
 	return added, nil
 }
 
-// ImportAll is Import, after that of the earlier checkpoints in an export. A store that has checkpoints gets only the last.
+func exportByID(ctx context.Context, location string, id uint64, dir string) (Summary, error) {
+	c, err := reader.Open(ctx, location, id)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer c.Close()
+	return Export(ctx, c, nil, dir)
+}
+
+// ImportAll is Import, after that of the earlier checkpoints in an export.
 func ImportAll(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 	entries, _ := os.ReadDir(o.Dir) // Import says what is wrong with it
-	if o.Force {
-		entries = nil
-	}
 	for _, e := range entries {
 		if !strings.HasPrefix(e.Name(), earlierPrefix) {
 			continue
@@ -74,7 +101,7 @@ func ImportAll(ctx context.Context, p Process, o ImportOptions) (Summary, error)
 		earlier, itsRun := o, p
 		earlier.Dir, earlier.Step, itsRun.run = filepath.Join(o.Dir, e.Name()), nil, p.run+"+"+e.Name()[len(earlierPrefix):]
 		if p.Count > 1 {
-			return Summary{}, errcode.New(errcode.Invalid, "the export has several checkpoints, which only one process can import at once; import %s first, and then the next with --force", earlier.Dir)
+			return Summary{}, errcode.New(errcode.Invalid, "the export has several checkpoints, which only one process can import at once; move %s out of it, import that, and then the rest with --force", earlier.Dir)
 		} else if _, err := Import(ctx, itsRun, earlier); err != nil {
 			return Summary{}, err
 		}

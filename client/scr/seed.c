@@ -1,0 +1,82 @@
+/* The real library gives a program its output's own path, to add to. So a checkpoint that is an output too begins as a copy of what is there. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fts.h>
+#include <inttypes.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+#include "own.h"
+
+/* A name in the directory where a routed path is copied, beside the one where it is staged. */
+static bool work_path(const struct dataset *d, const struct file *f, const char *name, char path[PATH_MAX]) {
+  char dir[SCR_MAX_FILENAME];
+  return staging_dir(d, f, 0, dir) && snprintf(path, PATH_MAX, "%s.seed/%s", dir, name) > 0;
+}
+
+static bool mark(const char *path) { return mkdir(path, 0700) == 0 || dropin_fail("create %s: %m", path); }
+
+static bool mark_of(const struct dataset *d, const struct file *f, char path[PATH_MAX]) {
+  char name[64];
+  snprintf(name, sizeof name, "%" PRIx64 "-%" PRIx64 "-%" PRIx64, hash_of(f->key), f->bytes, f->mtime_ns);
+  return work_path(d, f, name, path);
+}
+
+static bool copy_entry(const struct dataset *d, struct file f, const FTSENT *entry, const char *to) {
+  char text[PATH_MAX] = "";
+  f.bytes = entry->fts_statp->st_size, f.mtime_ns = dropin_mtime_ns(entry->fts_statp);
+  if (entry->fts_info == FTS_SL) return (readlink(entry->fts_path, text, sizeof text - 1) > 0 && symlink(text, to) == 0) || dropin_fail("create %s: %m", to);
+  if (entry->fts_info != FTS_D && entry->fts_info != FTS_F) return true;
+  return dropin_copy_like(entry->fts_path, to, entry->fts_info == FTS_D) &&
+         (entry->fts_info == FTS_D || entry->fts_level == 0 || (dropin_set_mtime(to, f.mtime_ns) && mark_of(d, &f, text) && mark(text)));
+}
+
+static bool copy_tree(const struct dataset *d, const struct file *routed, char *root, const char *copy) {
+  FTS *walk = fts_open((char *[]){root, NULL}, FTS_PHYSICAL | FTS_NOCHDIR, NULL);
+  bool ok = walk || dropin_fail("read %s: %m", root);
+  for (FTSENT *entry; ok && (entry = fts_read(walk));) {
+    char key[KEY_BYTES + PATH_MAX], to[2 * PATH_MAX];
+    struct file f = *routed;
+    snprintf(key, sizeof key, "%s%s", routed->key, entry->fts_path + strlen(root));
+    snprintf(to, sizeof to, "%s%s", copy, entry->fts_path + strlen(root));
+    f.key = key;
+    if (entry->fts_errno) ok = dropin_fail("read %s: %s", entry->fts_path, strerror(entry->fts_errno));
+    else if (entry->fts_level > 0 && is_kedges(entry->fts_path, entry->fts_statp->st_mode)) fts_set(walk, entry, FTS_SKIP);
+    else ok = copy_entry(d, f, entry, to);
+  }
+  if (walk) fts_close(walk);
+  return ok;
+}
+
+/* Of several ranks that route one path, the first copies it, and the others wait. */
+bool seed(const struct dataset *d, const struct file *routed, const char *staged) {
+  char own[SCR_MAX_FILENAME], root[PATH_MAX], work[PATH_MAX], copy[PATH_MAX], done[PATH_MAX];
+  struct stat info;
+  if (!own_path(routed->key, own)) return false;
+  if (!realpath(own, root) || stat(root, &info) != 0) return errno == ENOENT || dropin_fail("look at %s: %m", own);
+  if (!S_ISREG(info.st_mode) && (!S_ISDIR(info.st_mode) || holds_job(root))) return true;
+  if (!work_path(d, routed, "", work) || !work_path(d, routed, "copy", copy) || !work_path(d, routed, "done", done)) return false;
+  if (mkdir(work, 0700) == 0) {
+    bool ok = copy_tree(d, routed, root, copy) && (rename(copy, staged) == 0 || dropin_fail("create %s: %m", staged)) && mark(done);
+    if (!ok) dropin_remove_tree(work); /* which needs no room */
+    return ok;
+  } else if (errno != EEXIST) {
+    return dropin_fail("create %s: %m", work);
+  }
+  while (access(done, F_OK) != 0) {
+    if (access(work, F_OK) != 0) return dropin_fail("another rank could not copy %s", own);
+    usleep(10000);
+  }
+  return true;
+}
+
+bool is_only_seeded(const struct dataset *d, const struct file *f) {
+  char path[PATH_MAX];
+  return d->seeded && S_ISREG(f->mode) && mark_of(d, f, path) && access(path, F_OK) == 0;
+}
+
+void seed_discard(const struct dataset *d, const struct file *f) {
+  char work[PATH_MAX];
+  if (d->seeded && work_path(d, f, "", work)) dropin_remove_tree(work);
+}
