@@ -6,4 +6,4 @@ Script: `test/privileged/files/files-two-ranks-one-directory.sh`. A model found 
 
 **Cause,** by the finder's reading. Nothing checks that the ranks' directories differ (internal/ops/archive/files.go:193). The note has no rank.
 
-**Fix.** Each process enters its rank beside the directory before the restore, and looks afterwards. If there are two, both fail and nothing is replaced.
+**Fix.** Each process enters its rank beside the directory before the restore, and looks afterwards. If there are two [whose parts differ](files-shared-directory-refused-late.md), both fail and nothing is replaced.

@@ -37,6 +37,16 @@ func Of(path string, info fs.FileInfo) (h *Holders, err error) {
 	return h, err
 }
 
+// Like returns the holders of the user's own file at path, if that has the given mode. They stand in for those that a checkpoint lacks.
+func Like(path string, mode fs.FileMode) *Holders {
+	if info, err := os.Lstat(path); err == nil && info.Mode() == mode && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
+		if h, err := Of(path, info); err == nil {
+			return h
+		}
+	}
+	return nil
+}
+
 func hasNone(err error) bool { return errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) }
 
 func readACL(path, name string) (acl []byte, err error) {
@@ -76,15 +86,19 @@ func Grant(root *os.Root, name string, mode fs.FileMode, h *Holders) error {
 		}
 	}
 	mode &= fs.ModePerm | fs.ModeSetgid | fs.ModeSticky
+	dropped := fs.ModeSetgid
+	if info, err := f.Stat(); err == nil {
+		dropped &^= info.Mode() // a directory that has inherited it keeps later files in its parent's group
+	}
 	carried := h != nil && h.Reader == os.Geteuid() && f.Chown(-1, h.Group) == nil
 	if carried && h.Default != nil {
 		_ = unix.Fsetxattr(fd, defaultACL, h.Default, 0) // without it, the umask decides
 	}
 	if h != nil && h.ACL != nil && (!carried || unix.Fsetxattr(fd, accessACL, h.ACL, 0) != nil) {
-		mode &^= fs.ModeSetgid | 0o077 // an ACL can shut anybody out
+		mode &^= dropped | 0o077 // an ACL can shut anybody out
 	} else if !carried {
 		common := mode >> 3 & mode & 0o007 // members of the group may now be among the others, and the reverse
-		mode = mode&^(fs.ModeSetgid|0o077) | common<<3 | common
+		mode = mode&^(dropped|0o077) | common<<3 | common
 	}
 	return f.Chmod(mode)
 }

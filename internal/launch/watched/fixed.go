@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -96,7 +95,9 @@ func (s *Session) saveVersion(ctx context.Context, ended bool) error {
 	}
 	f.suspected = time.Time{}
 	c := set{proof: marked, own: true, step: max(s.step, 0) + max(most-f.counted, 1)}
-	c.key = byStep.key(fmt.Sprint(c.step))
+	if c.key = byStep.key(fmt.Sprint(c.step)); ended {
+		c.proof = exited
+	}
 	s.ledger.meet(set{key: c.key, label: fmt.Sprint(c.step)}, true)
 	against, err := s.save(ctx, c)
 	if against.why != "" {
@@ -113,8 +114,8 @@ func (s *Session) judgeVersion(ctx context.Context, c set, files [][]slice) (obj
 		return changedMeanwhile, nil
 	}
 	s.fixed.candidateAt = slices.Concat(files...)[0].At
-	if has, had := filled(slices.Concat(files...)), filled(slices.Concat(slices.Collect(maps.Values(s.whole))...)); has < had && !s.hasCommand() {
-		return objection{why: fmt.Sprintf("it has the values of %d variables, and not of %d as the last had; if whole sets differ so, give a command as --check", has, had), kind: short}, nil
+	if against := s.judgeValues(c, s.shapeOf(c.key, files), s.whole); against.why != "" {
+		return against, nil
 	}
 	reports, err := s.askAll(ctx, check)
 	if err != nil || s.whole == nil || slices.ContainsFunc(reports, func(r report) bool { return r.Checker != "" }) {

@@ -141,7 +141,7 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 			return objection{}, err
 		}
 	}
-	if err := cmp.Or(s.askForReaders(ctx), s.input.checkRemade(&s.ledger, s.naming)); err != nil {
+	if err := cmp.Or(s.askForReaders(ctx), s.input.checkRemade(&s.ledger, s.naming, s.readSet)); err != nil {
 		return objection{}, err
 	}
 	before, against, err := s.inspect(ctx, c.key, nil)

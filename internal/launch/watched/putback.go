@@ -180,6 +180,10 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	if r.Notes, err = w.restoreOutputs(marks, key, covered); err != nil {
 		return r, err
 	}
+	w.replaced = map[string]*rights.Holders{}
+	for _, s := range o.Slices {
+		w.replaced[s.Path] = rights.Like(s.Path, s.Mode)
+	}
 	moved, err := w.moveAside(stale)
 	r.Notes = append(r.Notes, moved...)
 	for _, s := range o.Slices {
@@ -279,7 +283,7 @@ func (w *watcher) publish(s slice) error {
 		if s.isLink() {
 			target, err := root.ReadFile(at)
 			return cmp.Or(err, root.Remove(at), root.Symlink(string(target), name))
-		} else if err := cmp.Or(rights.Grant(root, at, s.Mode.Perm(), s.Holders), root.Chtimes(at, time.Time{}, time.Unix(0, s.ModifiedNs))); err != nil {
+		} else if err := cmp.Or(rights.Grant(root, at, s.Mode.Perm(), cmp.Or(s.Holders, w.replaced[s.Path])), root.Chtimes(at, time.Time{}, time.Unix(0, s.ModifiedNs))); err != nil {
 			return err
 		}
 		return root.Rename(at, name)

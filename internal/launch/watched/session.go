@@ -188,7 +188,7 @@ func (s *Session) Leave(told <-chan struct{}) {
 	if s.deafen(); s.step < 0 && s.part(census, told) { // a job that has saved has no notes
 		s.part(leave, nil)
 	}
-	if s.input != nil && s.input.Read == "" && s.readSet != "" {
+	if s.step < 0 && s.input != nil && s.input.Read == "" && s.readSet != "" {
 		s.input.Read = s.readSet
 		if err := recordInput(context.Background(), s.Files, s.input); err != nil {
 			s.Say(err.Error())
@@ -288,9 +288,17 @@ func (s *Session) resume(ctx context.Context, fetched []report) error {
 	if err := s.putBack(ctx, fetched, ""); err != nil || s.naming == byRename {
 		return err
 	}
+	if slices.ContainsFunc(slices.Concat(files...), slice.isLink) { // 0.5.0 saved as links some that now count as directories
+		_, err := s.look(ctx)
+		if now, unweighed := s.weigh(ctx, key); err != nil || unweighed != nil {
+			return cmp.Or(err, unweighed)
+		} else if now.files() > 0 {
+			s.whole = now
+		}
+	}
 	for i, p := range s.restart[:s.watches] {
 		ofPattern := func(q part) bool { return q.Pattern == i }
-		if slices.ContainsFunc(s.whole.parts(), ofPattern) || slices.Contains(saved.Patterns.Restart, s.Restart[i]) {
+		if slices.ContainsFunc(s.shapeOf(key, files).parts(), ofPattern) || slices.Contains(saved.Patterns.Restart, s.Restart[i]) {
 			continue
 		}
 		_, err := s.look(ctx)

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rights"
@@ -34,6 +35,7 @@ type restoredOutput struct {
 	real    string   // the file, with no links
 	first   string   // the label of the first record that was cut
 	further []string // the keys of those after it
+	held    *os.File // so that no new file gets its inode's number
 }
 
 // spareOf returns the name of the spare copy of an output that is no link.
@@ -117,7 +119,10 @@ func (t *trials) keepSpares() (notes []string, err error) {
 			delete(t.restored, path)
 			continue
 		}
-		t.node.marks[path], t.node.marked[path] = o.mark, stampOf(path)
+		if o.held, err = os.OpenFile(o.real, unix.O_PATH, 0); err != nil {
+			return notes, err
+		}
+		t.restored[path], t.node.marks[path], t.node.marked[path] = o, o.mark, stampOf(path)
 		if err := t.copySpare(o); err != nil {
 			return notes, fmt.Errorf("keep a copy of the saved rows of %s: %w; make room for %d bytes beside it", path, err, o.Bytes)
 		}
@@ -168,6 +173,8 @@ func (t *trials) judgeRestored() (notes []string, err error) {
 				return nil, err
 			}
 			notes = append(append(notes, "found that the job has moved or replaced "+path+", and kept a copy of its saved rows"), moved...)
+			o.held.Close()
+			delete(t.node.marks, path)
 			delete(t.restored, path)
 			continue
 		}
@@ -182,6 +189,7 @@ func (t *trials) judgeRestored() (notes []string, err error) {
 				"have the mark match a label in the sets' units, or run again if you have made it write less often", path, o.first, label)
 		} else if label != "" {
 			os.Remove(spareOf(o.real)) // or the next launch replaces it
+			o.held.Close()
 			delete(t.restored, path)
 		}
 	}
@@ -194,6 +202,7 @@ func (t *trials) dropSpares() {
 		if o.describes(path) {
 			os.Remove(spareOf(o.real))
 		}
+		o.held.Close()
 	}
 	t.restored = nil
 }

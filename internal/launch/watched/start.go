@@ -156,10 +156,10 @@ func (s *Session) judgeInput(ctx context.Context, start, lower set) (string, err
 		return "", err
 	} else if s.Checker == "" {
 		less, _ := s.differences(own, earlier)
-		return torn(less), nil
+		return torn(cmp.Or(less, s.unfilled(own, earlier))), nil
 	}
 	against, err := s.judgeByCheck(ctx, own, earlier, "the set "+lower.label)
-	return torn(against.why), err
+	return torn(cmp.Or(against.why, s.unfilled(own, earlier))), err
 }
 
 // weigh returns the shape of a set that was there before the launch, or nil if it cannot be told.
@@ -184,8 +184,9 @@ func (s *Session) settle(ctx context.Context, start set, certain bool) error {
 }
 
 // checkRemade comes before a job's first save. It fails if the launch has gone on without a set that an earlier one may have started from.
-func (in *input) checkRemade(l *ledger, by naming) error {
-	if in == nil || in.Read == "" || slices.Min(l.keys()) <= by.key(in.Read) {
+// A launch that has read its own first set too shows only a habit, such as taking checksums.
+func (in *input) checkRemade(l *ledger, by naming, read string) error {
+	if in == nil || in.Read == "" || read != "" && by.key(read) == slices.Min(l.keys()) || slices.Min(l.keys()) <= by.key(in.Read) {
 		return nil
 	}
 	return errcode.New(errcode.Unsafe, "an earlier launch read the set %s, which is now in a %s* directory, and this one has gone on without it; "+

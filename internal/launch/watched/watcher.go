@@ -28,18 +28,19 @@ type watcher struct {
 	shared     []string
 	news       chan struct{} // a file has been renamed
 	lister     *lister
-	poll       <-chan time.Time     // nil until the program may start
-	told       time.Time            // of the lister's last change that the Session knows of
-	renames    *renames             // to a fixed name
-	overlaps   *overlaps            // nil for a fixed name, or if markers say when a resumed job's sets are finished
-	present    stamp                // of the file with that name, at the last poll
-	readers    events               // of the restored files
-	saved      *record              // that was restored
-	given      map[identity]bool    // those of its files that are watched for a reader
-	first      []*firststart.Keeper // of the start notes, until a set is saved
-	signing    chan struct{}        // is full while a watcher that leaves is ending those
-	begunAnew  []string             // the outputs that an earlier launch wrote over, while there is no checkpoint
-	brought    string               // a restart file that the user has brought to any node, while there is none
+	poll       <-chan time.Time           // nil until the program may start
+	told       time.Time                  // of the lister's last change that the Session knows of
+	renames    *renames                   // to a fixed name
+	overlaps   *overlaps                  // nil for a fixed name, or if markers say when a resumed job's sets are finished
+	present    stamp                      // of the file with that name, at the last poll
+	readers    events                     // of the restored files
+	saved      *record                    // that was restored
+	replaced   map[string]*rights.Holders // of the files that were in its way, since 0.5.0 saved none
+	given      map[identity]bool          // those of its files that are watched for a reader
+	first      []*firststart.Keeper       // of the start notes, until a set is saved
+	signing    chan struct{}              // is full while a watcher that leaves is ending those
+	begunAnew  []string                   // the outputs that an earlier launch wrote over, while there is no checkpoint
+	brought    string                     // a restart file that the user has brought to any node, while there is none
 	trials     trials
 	observing  bool           // the program may have started
 	sizeLimits map[int64]bool // of its processes
@@ -184,7 +185,8 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case observe:
 		return w.observe(o.Key, o.Paths)
 	case list:
-		return w.list(o.Ended)
+		r, err = w.list(o.Ended)
+		r.ReadSet = w.overlaps.firstRead()
 	case recall:
 		r.Read = w.sawReader()
 	case inspect:

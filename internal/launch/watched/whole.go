@@ -50,8 +50,8 @@ func (sh shape) files() (count int) {
 	return count
 }
 
-func filled(files []slice) (variables int) {
-	for _, f := range files {
+func (sh shape) filled() (variables int) {
+	for _, f := range slices.Concat(slices.Collect(maps.Values(sh))...) {
 		variables += f.Filled
 	}
 	return variables
@@ -82,11 +82,33 @@ func (s *Session) differences(own, like shape) (less, more string) {
 				note(f.Bytes-had, fmt.Sprintf("%s has %d bytes, and not %d", f.Path, f.Bytes, had))
 			}
 		}
-		if has, had := filled(own[p]), filled(like[p]); has < had {
-			note(-1, fmt.Sprintf("%s has the values of %d variables, and not of %d", s.title(p), has, had))
-		}
 	}
 	return less, more
+}
+
+// unfilled says how a set has the values of fewer NetCDF variables than another.
+func (s *Session) unfilled(own, like shape) string {
+	if has, had := own.filled(), like.filled(); has < had && !s.hasCommand() {
+		return fmt.Sprintf("it has the values of %d variables, and an earlier set of %d", has, had)
+	}
+	return ""
+}
+
+// judgeValues tells a writer that died from a field that has come to be masked everywhere. That lasts, or the program exits with 0.
+func (s *Session) judgeValues(c set, own, like shape) objection {
+	why := s.unfilled(own, like)
+	if why != "" && own.bytes() < like.bytes() {
+		return objection{why: why + "; if whole sets differ so, give a command as --check", kind: short}
+	} else if why == "" || c.proof == exited {
+		return objection{}
+	}
+	s.ledger.entries[c.key].shape = own
+	for key, e := range s.ledger.entries {
+		if key != c.key && e.shape != nil && e.shape.filled() == own.filled() {
+			return objection{}
+		}
+	}
+	return objection{why: why + ", so only another like it can show that it is whole", kind: harmless}
 }
 
 func (s *Session) title(p part) string {
@@ -129,6 +151,11 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 	if like == nil {
 		s.ledger.entries[c.key].shape = own
 		like, whose = s.ledger.largestBefore(c.key, s.Checker != ""), "an earlier set"
+	}
+	if less, _ := s.differences(own, like); less == "" {
+		if against := s.judgeValues(c, own, like); against.why != "" {
+			return against, nil
+		}
 	}
 	if s.Checker != "" {
 		return s.judgeByCheck(ctx, own, like, whose)

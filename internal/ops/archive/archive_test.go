@@ -32,7 +32,7 @@ func TestNamesFromACheckpointStayInside(t *testing.T) {
 		{Path: []byte("link"), Mode: fs.ModeSymlink, Target: []byte(outside)},
 		{Path: []byte("link/made"), Mode: fs.ModeDir},
 	}}
-	require.Error(t, through.apply(t.TempDir()))
+	require.Error(t, through.apply(t.TempDir(), t.TempDir()))
 	require.NoDirExists(t, filepath.Join(outside, "made"))
 }
 

@@ -9,4 +9,6 @@ const (
 	listEvery = 200 * time.Millisecond
 	// maxStall can be long, since no computation waits for these saves.
 	maxStall = time.Minute
+	// stakeWait lets the slowest process that shares a directory read its whole part. The others look for its word every stakePoll.
+	stakeWait, stakePoll = 10 * time.Minute, 50 * time.Millisecond
 )

@@ -19,7 +19,6 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/rights"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -166,9 +165,9 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 		}
 		defer k.Close()
 		var fresh string
-		alone := func() error { return nil }
+		var staked stake
 		if _, err = k.Probe(); unfit == nil && (err == nil || errors.Is(err, client.ErrLost)) {
-			if alone, unfit = p.stake(dir); unfit == nil {
+			if staked, unfit = p.stake(dir); unfit == nil {
 				fresh, unfit = p.claim(ctx, dir)
 			}
 		}
@@ -182,8 +181,12 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 		for errors.Is(err, client.ErrLost) { // each time, one more checkpoint is ruled out
 			info, entries, described, err = restore(k)
 		}
-		if unfit = cmp.Or(alone(), unfit); unfit != nil {
+		leads, unlike := staked.settle(ctx, func() string { return sumOfPart(k, entries, described) })
+		if err = cmp.Or(err, unlike); unfit != nil {
 			return r, unfit
+		} else if !leads && err == nil {
+			r.ID, r.Step = info.ID, info.Step
+			return r, nil
 		} else if errors.Is(err, client.ErrNone) || errors.Is(err, client.ErrReplaced) && p.overtaken(ctx) {
 			r.Old, err = startAlike(ctx, dir, k.Store(), o.AsIs)
 			return r, err
@@ -191,7 +194,7 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 			fresh, err = p.claim(ctx, dir)
 		}
 		if err == nil {
-			r.Bytes, err = build(k, fresh, entries, described)
+			r.Bytes, err = build(k, fresh, dir, entries, described)
 		}
 		if err == nil {
 			r.Old, err = replace(dir, fresh)
@@ -223,27 +226,6 @@ func replaceable(dir string, rank int) (string, error) {
 		return "", err
 	}
 	return dir, vfs.MakeDir(filepath.Dir(dir), 0o700)
-}
-
-// stake finds out whether another process of the run has the same directory, since each would replace it with its own part.
-// Each adds its rank to a directory beside it. Once all have taken part in the restore, alone says whether that has just one.
-func (p Process) stake(dir string) (alone func() error, err error) {
-	path := filepath.Join(filepath.Dir(dir), fmt.Sprintf(".%s.stake-%08x", filepath.Base(dir), uint32(xxh3.HashString(p.run))))
-	own := filepath.Join(path, strconv.Itoa(p.Index))
-	if p.Count == 1 {
-		return func() error { return nil }, nil
-	} else if err := os.MkdirAll(own, rights.PrivateDir); err != nil {
-		return func() error { return err }, err
-	}
-	return func() error {
-		ranks, err := os.ReadDir(path)
-		taken := path + "." + strconv.Itoa(p.Index)
-		// Only one can take it away, and that one has seen it whole.
-		if err = cmp.Or(err, os.Rename(path, taken), os.RemoveAll(taken)); len(ranks) > 1 || errors.Is(err, os.ErrNotExist) {
-			return errcode.New(errcode.Mismatch, "several processes would restore their own parts to the one directory %s; put %%d in its name, or use storage that each has to itself", dir)
-		}
-		return err
-	}, nil
 }
 
 // claim makes the directory that will take dir's place. It moves away that of an earlier run's
@@ -296,8 +278,8 @@ func restore(k *client.Client) (info client.Info, files []client.Entry, describe
 	return info, files, described, err
 }
 
-// build fills the new directory dir.
-func build(k *client.Client, dir string, files []client.Entry, described []byte) (bytes int64, err error) {
+// build fills the new directory dir, which is to take the place of old.
+func build(k *client.Client, dir, old string, files []client.Entry, described []byte) (bytes int64, err error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return 0, err
@@ -322,7 +304,7 @@ func build(k *client.Client, dir string, files []client.Entry, described []byte)
 		if err := json.Unmarshal(described, &t); err != nil {
 			return 0, err
 		}
-		if err := t.apply(dir); err != nil {
+		if err := t.apply(dir, old); err != nil {
 			return 0, err
 		}
 	}

@@ -95,8 +95,8 @@ func (t tree) files(dir, prefix string) (sources []source) {
 	return sources
 }
 
-// apply gives dir, which holds the tree's files, all the rest.
-func (t tree) apply(dir string) error {
+// apply gives dir, which holds the tree's files, all the rest. It is to take the place of old.
+func (t tree) apply(dir, old string) error {
 	if t.Version != formatVersion {
 		return errcode.New(errcode.Invalid, "the directory was saved in version %d of the format; use a newer kedge", t.Version)
 	}
@@ -127,6 +127,9 @@ func (t tree) apply(dir string) error {
 		if name := string(e.Path); e.Mode.Type() == fs.ModeSymlink {
 			err = setLinkTime(root, name, e.Modified)
 		} else {
+			if e.Holders == nil {
+				e.Holders = rights.Like(filepath.Join(old, name), e.Mode)
+			}
 			err = errors.Join(root.Chtimes(name, time.Time{}, time.Unix(0, e.Modified)), rights.Grant(root, name, e.Mode, e.Holders))
 		}
 		if err != nil {
