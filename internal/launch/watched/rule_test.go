@@ -129,7 +129,7 @@ func (j *trial) run() string {
 	for launch := 1; ; launch++ {
 		ordersLeft := 20 + j.rand.IntN(70)
 		if launch > kills {
-			ordersLeft = math.MaxInt
+			ordersLeft, j.diesAtSave = math.MaxInt, false
 		}
 		from, flaw, err := j.launch(fmt.Sprint("trial-", launch), ordersLeft)
 		if flaw != "" || from == modelSteps {
