@@ -37,5 +37,5 @@ ranks 3 ../model || no_setup "the run"
 for file in out/{log,first,ranks/{0,1,2}}; do
   [ "$(xargs <$file)" = "1 2 3" ] || wrong "$file has the rows: $(xargs <$file)"
 done
-[ ! -e .kedge-new ] && [ ! -e .kedge-kept ] || wrong "copies are left: $(find .kedge-new .kedge-kept | xargs)"
+[ ! -e .kedge-new ] && [ ! -e .kedge-kept ] || wrong "copies are left: $(find .kedge-new .kedge-kept)"
 right "every file has every row"
