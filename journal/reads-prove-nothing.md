@@ -21,3 +21,7 @@ So a program that starts over, reads its set anyway, and is relaunched again, ca
 The library cannot unpin, so it needs better evidence. `fanotify` tells an ordinary user whether a read was the process's own, since Linux 5.13.
 Where it is missing, the rank's count of bytes read must have grown by half of its largest file. That is weaker, since a program that starts over reads its inputs.
 A program whose files are read by a child, or only by other ranks, now gets a pin for each launch, unless it calls `SCR_Current`.
+
+## The watcher's own read
+
+The watcher reads a fixed name to learn its step. At first it did so in the order in which all nodes begin to listen for readers. With two watchers on one host, one took the other's read for the program's, and a pin that should have stayed was released. `TestARunThatDoesNotReadItsSetCannotPushItOut` showed that under load. The step is now read in an earlier order.

@@ -9,6 +9,10 @@
 
 #include "dataset.h"
 
+#ifndef FAN_REPORT_FID /* in the headers of Linux before 5.1 */
+#define FAN_REPORT_FID 0x200
+#endif
+
 static int opens = -1, reads = -1;
 static bool blind;
 

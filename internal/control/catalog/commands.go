@@ -72,7 +72,7 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	}
 	k, err := c.Named(command, reach)
 	switch {
-	case command.Verb == pb.Command_UNPIN && command.Note != "" && !c.heldOnlyFor(command.Id, command.Note):
+	case command.Verb == pb.Command_UNPIN && command.Note != "" && !c.Policy().heldOnlyFor(command.Id, command.Note):
 		change.Entries = append(change.Entries, Mark())
 	case command.Verb == pb.Command_UNPIN && (err == nil || c.Pinned(command.Id) || slices.Contains(c.Next.Unpinned, command.Id)):
 		change.add(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: command.Id}}, &pb.Event{Kind: "unpin", Id: command.Id})

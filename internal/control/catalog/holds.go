@@ -52,7 +52,7 @@ func (c Catalog) PinHeld() *Change {
 }
 
 // heldOnlyFor reports whether nothing has pinned a checkpoint but a hold with this reason.
-func (c Catalog) heldOnlyFor(id uint64, reason string) bool {
+func (c Policy) heldOnlyFor(id uint64, reason string) bool {
 	note := noteOf(c.Next, id)
 	return note.GetHeldBy() != 0 && note.BlowUp == 0 && note.Text == reason
 }
@@ -61,7 +61,7 @@ func (c Catalog) heldOnlyFor(id uint64, reason string) bool {
 func (c Catalog) pinAll(change *Change, holds []*pb.Hold) {
 	for i, h := range holds {
 		why := h.Reason
-		if c.Policy().usersPin(h.Id) && !c.heldOnlyFor(h.Id, why) {
+		if c.Policy().usersPin(h.Id) && !c.Policy().heldOnlyFor(h.Id, why) {
 			why = cmp.Or(PinNote(c.Next, h.Id), "it was pinned") + "; then " + why
 		}
 		note := c.Policy().usersNote(h.Id, fmt.Sprintf("%.*s", longestNote, why))

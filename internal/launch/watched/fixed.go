@@ -23,7 +23,6 @@ type version struct {
 	Present stamp // of the file, if it is in the node's care
 	Renamed stamp // of the last file that was renamed to it on this node
 	Renames int64
-	At      moment // observe: of the file that is present
 }
 
 // moment is the step that a file records, in a known format.
@@ -54,16 +53,16 @@ func (f fixed) isSuspect() bool { return !f.suspected.IsZero() }
 func (m matcher) fixedName() string { return filepath.Clean(m.restart[0].text) }
 
 // present returns the stamp of the one file that has the fixed name.
-func (s *Session) present(reports []report) (found stamp, at moment, err error) {
+func (s *Session) present(reports []report) (found stamp, err error) {
 	for _, r := range reports {
 		if r.Version.Present == (stamp{}) {
 			continue
 		} else if found != (stamp{}) {
-			return found, at, errcode.New(errcode.Invalid, "several nodes have a %s of their own, and nothing says which versions belong together; %s", s.fixedName(), useLabels)
+			return found, errcode.New(errcode.Invalid, "several nodes have a %s of their own, and nothing says which versions belong together; %s", s.fixedName(), useLabels)
 		}
-		found, at = r.Version.Present, r.Version.At
+		found = r.Version.Present
 	}
-	return found, at, nil
+	return found, nil
 }
 
 func (s *Session) saveVersion(ctx context.Context, ended bool) error {
@@ -76,7 +75,7 @@ func (s *Session) saveVersion(ctx context.Context, ended bool) error {
 	for _, r := range reports {
 		most, all = max(most, r.Version.Renames), all+r.Version.Renames
 	}
-	f.candidate, _, err = s.present(reports)
+	f.candidate, err = s.present(reports)
 	if ended && f.candidate == (stamp{}) && all > f.total {
 		return errcode.New(errcode.Unsafe, "the program exited with 0, but its last %s was removed before it could be saved; have the job leave that file, and copy it instead", s.fixedName())
 	} else if err != nil || f.candidate == f.saved || f.candidate == (stamp{}) {

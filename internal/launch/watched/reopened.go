@@ -40,10 +40,11 @@ func (c savedSet) check(final bool) error {
 
 // checkLeftAlone takes a restored slice that differs from its file. It fails if the launch that saved the set wrote there afterwards,
 // and ended before that was noticed. Nobody else has had a turn if that launch was the one before this.
+// A node that has taken another's place has a file of its own under a local name.
 func (w *watcher) checkLeftAlone(s slice) error {
 	count, _ := strconv.Atoi(strings.TrimPrefix(w.Run, w.ownLaunches()))
 	if now := stampOf(s.Path); w.matcher.naming != byRename && w.saved.Run == fmt.Sprint(w.ownLaunches(), count-1) &&
-		!s.isLink() && !s.Linked && now.Bytes >= s.Bytes && now.ModifiedNs > s.ModifiedNs {
+		(s.Shared || w.saved.Host == w.Host) && !s.isLink() && !s.Linked && now.Bytes >= s.Bytes && now.ModifiedNs > s.ModifiedNs {
 		return errChanged(s.Path)
 	}
 	return nil

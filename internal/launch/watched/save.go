@@ -33,6 +33,7 @@ type record struct {
 	Dirs       []string      `json:"dirs,omitempty"`    // the set's directories in this node's care
 	Began      int64         `json:"began,omitempty"`   // the step that the launch was given
 	Run        string        `json:"run,omitempty"`     // the launch
+	Host       string        `json:"host,omitempty"`    // the node that saved this part
 	Foreign    bool          `json:"foreign,omitempty"` // the job did not write the set, so --prune leaves it
 	Marks      marks         `json:"lengths"`
 	Superseded []string      `json:"superseded,omitempty"` // the labels of the sets that --prune may not yet have deleted
@@ -126,7 +127,7 @@ func (w *watcher) discard() {
 func (w *watcher) commit(o order) (report, error) {
 	defer w.discard()
 	saved := record{Version: recordVersion, Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Step: o.Step, Label: o.Label,
-		Slices: w.staged.slices, Dirs: w.inspected.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Marks: w.marks, Superseded: o.Superseded}
+		Slices: w.staged.slices, Dirs: w.inspected.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: w.marks, Superseded: o.Superseded}
 	saved.Model.Read = o.Read
 	text, err := json.Marshal(saved)
 	if err == nil {

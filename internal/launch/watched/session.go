@@ -238,7 +238,7 @@ func (s *Session) carer(node int, path string) int {
 func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	job := ownerOf(s.Store, s.Restart)
 	_, err = s.ask(ctx, func(i int) order {
-		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job, s.Turn}}
+		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job, s.Turn, s.Nodes[i].Name}}
 	})
 	if err != nil {
 		return nil, err
@@ -261,13 +261,20 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	} else if label, floor, err = s.start(ctx, fetched); s.naming == byStep {
 		step, _ = strconv.ParseInt(label, 10, 64) // 0 for none
 	}
+	if err == nil && s.naming == byRename { // before any node would take this read for the program's
+		var weighed []report
+		weighed, err = s.askAll(ctx, weigh)
+		for _, f := range slices.Concat(filesIn(weighed)...) {
+			s.fixed.savedAt = f.At
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	samples := s.sampleRestored(fetched)
 	observing, err := s.ask(ctx, func(i int) order { return order{Verb: observe, Key: floor, Paths: samples[i]} })
 	if err == nil {
-		s.fixed.saved, s.fixed.savedAt, err = s.present(observing)
+		s.fixed.saved, err = s.present(observing)
 	}
 	if saved.Step < 0 && s.fixed.saved != (stamp{}) {
 		s.sayStart("named " + s.fixedName())

@@ -156,10 +156,10 @@ func (s *Session) judgeInput(ctx context.Context, start, lower set) (string, err
 		return "", err
 	} else if s.Checker == "" {
 		less, _ := s.differences(own, earlier)
-		return torn(cmp.Or(less, s.unfilled(own, earlier))), nil
+		return torn(cmp.Or(less, unfilled(s.Patterns, own, earlier))), nil
 	}
 	against, err := s.judgeByCheck(ctx, own, earlier, "the set "+lower.label)
-	return torn(cmp.Or(against.why, s.unfilled(own, earlier))), err
+	return torn(cmp.Or(against.why, unfilled(s.Patterns, own, earlier))), err
 }
 
 // weigh returns the shape of a set that was there before the launch, or nil if it cannot be told.

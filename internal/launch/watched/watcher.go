@@ -226,7 +226,6 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 }
 
 func (w *watcher) observe(floor string, restored []string) (r report, err error) {
-	at := w.momentOf() // before a read would count as the program's
 	w.observing = true
 	w.removeSigns()
 	sizes, err := w.ownOutputs()
@@ -246,7 +245,6 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 		}
 	} else if w.renames, err = hearRenames(w.matcher.fixedName(), w.news); err == nil {
 		r.Version, err = w.version()
-		r.Version.At = at
 	}
 	if err == nil && len(l.own) > 0 {
 		_, err = w.lookAround()

@@ -87,8 +87,8 @@ func (s *Session) differences(own, like shape) (less, more string) {
 }
 
 // unfilled says how a set has the values of fewer NetCDF variables than another.
-func (s *Session) unfilled(own, like shape) string {
-	if has, had := own.filled(), like.filled(); has < had && !s.hasCommand() {
+func unfilled(p Patterns, own, like shape) string {
+	if has, had := own.filled(), like.filled(); has < had && !p.hasCommand() {
 		return fmt.Sprintf("it has the values of %d variables, and an earlier set of %d", has, had)
 	}
 	return ""
@@ -96,7 +96,7 @@ func (s *Session) unfilled(own, like shape) string {
 
 // judgeValues tells a writer that died from a field that has come to be masked everywhere. That lasts, or the program exits with 0.
 func (s *Session) judgeValues(c set, own, like shape) objection {
-	why := s.unfilled(own, like)
+	why := unfilled(s.Patterns, own, like)
 	if why != "" && own.bytes() < like.bytes() {
 		return objection{why: why + "; if whole sets differ so, give a command as --check", kind: short}
 	} else if why == "" || c.proof == exited {

@@ -75,6 +75,7 @@ type greeting struct {
 	NodeWait           time.Duration
 	Owner              owner
 	Turn               firststart.Turn
+	Host               string
 }
 
 // report is a watcher's answer to an order, or else only its news.
