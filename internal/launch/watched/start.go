@@ -186,7 +186,7 @@ func (s *Session) settle(ctx context.Context, start set, certain bool) error {
 // checkRemade comes before a job's first save. It fails if the launch has gone on without a set that an earlier one may have started from.
 // A launch that has read its own first set too shows only a habit, such as taking checksums.
 func (in *input) checkRemade(l *ledger, by naming, read string) error {
-	if in == nil || in.Read == "" || read != "" && by.key(read) == slices.Min(l.keys()) || slices.Min(l.keys()) <= by.key(in.Read) {
+	if in == nil || in.Read == "" || read != "" && by.key(read) <= slices.Min(l.keys()) || slices.Min(l.keys()) <= by.key(in.Read) {
 		return nil
 	}
 	return errcode.New(errcode.Unsafe, "an earlier launch read the set %s, which is now in a %s* directory, and this one has gone on without it; "+
