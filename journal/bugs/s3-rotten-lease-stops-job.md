@@ -6,10 +6,10 @@ Script: `test/privileged/stalls/s3-rotten-lease-stops-job.sh`. A model found it 
 
 **Cause,** by the finder's reading. format/ledger/lease.go:60 passes over only `vfs.Damaged` and wrong bytes. store/bucket_call.go leaves the key out of its errors.
 
-**Fix.** A lease that cannot be read before and after the store has given its log counts as damaged. A bucket's error also names the object.
+**Fix.** The error names the object, and `kedge recover` deletes a lease that alone cannot be read (`s3-rotten-lease-is-recovered`). The first fix had agents pass it over by themselves, [which let a rival in](throttled-lease-admits-rival.md).
 
 **Test.** The script, which fails on 0.5.0.
 
-**Cost.** If a server refuses only the lease for longer than that lasts, an agent may claim an epoch. A claim is always safe.
+**Cost.** It takes that command.
 
 **Elsewhere.** Log entries and manifests have their copies, and an old manifest is passed over in the same way. A rotten `identity.pem` is written again from the log (`s3-rotten-identity-stops-job`). A rotten `certificate.pem` still stops the agents, but is now named.

@@ -63,19 +63,30 @@ func ReadLease(ctx context.Context, st store.Store, entry *pb.Ledger) (*pb.Lease
 		return lease, nil
 	}
 	data, err := st.Get(ctx, leaseKey(entry.Epoch))
-	// A bucket's server answers for an object that has rotted as it does in an outage, but then gives the log.
-	var rotten bool
-	if errcode.CodeOf(err) == errcode.Unreachable && entry.Number != 0 {
-		if _, unread := ReadEntry(ctx, st, entry.Number); unread == nil {
-			data, err = st.Get(ctx, leaseKey(entry.Epoch))
-			rotten = errcode.CodeOf(err) == errcode.Unreachable && ctx.Err() == nil
-		}
-	}
 	if err == nil {
 		err = Decode(data, lease)
 	}
-	if fault := vfs.Classify(err); rotten || fault == vfs.Missing || fault == vfs.Damaged || errors.Is(err, ErrDamaged) {
+	if fault := vfs.Classify(err); fault == vfs.Missing || fault == vfs.Damaged || errors.Is(err, ErrDamaged) {
 		return &pb.Lease{Addresses: []string{entry.Claimant}}, nil
 	}
+	if errcode.CodeOf(err) == errcode.Unreachable {
+		err = fmt.Errorf("%w; if only the lease fails, `kedge recover` deletes it", err)
+	}
 	return lease, err
+}
+
+// DropUnreadLease deletes entry's lease if that alone cannot be read. A leader writes it again. It takes an operator's
+// word, since a bucket's server answers for an object that has rotted just as for one that it throttles.
+func DropUnreadLease(ctx context.Context, st store.Store, entry *pb.Ledger) error {
+	read := func() error {
+		_, err := ReadLease(ctx, st, entry)
+		return err
+	}
+	if entry.GetNumber() == 0 || read() == nil {
+		return nil
+	}
+	if alone, err := failsAlone(ctx, st, entry, read); !alone || err != nil {
+		return err
+	}
+	return st.Delete(ctx, leaseKey(entry.Epoch))
 }

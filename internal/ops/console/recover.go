@@ -26,6 +26,9 @@ func (c *Console) Recover(ctx context.Context) error {
 		return err
 	}
 	before, _, _ := ledger.LastGood(limited, c.client.Store()) // Salvage deals with a log that cannot be read
+	if err := ledger.DropUnreadLease(limited, c.client.Store(), before); err != nil {
+		return timedOut(limited, err)
+	}
 	salvaged, err := epoch.Salvage(limited, c.client.Store(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), time.Now(), sync.OnceValue(func() bool {
 		ctx, cancel := context.WithTimeout(limited, glanceTimeout)
 		defer cancel()
