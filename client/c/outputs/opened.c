@@ -72,26 +72,18 @@ static bool is_descendant(pid_t pid) {
   return pid > 0;
 }
 
-/* One that a child has inherited has the same number here. Standard error has no buffer. */
-static bool has_own_descriptor(const char *process, const char *real) {
-  char name[PATH_MAX], here[PATH_MAX];
-  struct stat file, parents;
-  DIR *fds = list_descriptors(process);
-  bool found = false;
-  for (const char *fd; !found && (fd = next_descriptor(fds, name));) {
-    if (strcmp(name, real) || !is_opened_so(process, fd, OPEN_TO_WRITE)) continue;
-    snprintf(here, sizeof here, "/proc/self/fd/%s", fd);
-    found = atoi(fd) != STDERR_FILENO && !stat(real, &file) && (stat(here, &parents) || parents.st_ino != file.st_ino || parents.st_dev != file.st_dev);
-  }
-  if (fds) closedir(fds);
-  return found;
+static bool prints_to(const char *process, const char *real) {
+  char path[PATH_MAX], name[PATH_MAX] = "";
+  snprintf(path, sizeof path, "/proc/%s/fd/1", process);
+  return readlink(path, name, sizeof name - 1) > 0 && !strcmp(name, real);
 }
 
+/* Any other descriptor may be one that the child has inherited, and never uses. */
 bool kdg_is_open_in_child(const char *real) {
-  if (waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT)) return false; /* there is none */
+  if (waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT) || prints_to("self", real)) return false; /* the first fails if there is no child */
   DIR *processes = opendir("/proc");
   bool found = false;
-  for (const struct dirent *e; processes && !found && (e = readdir(processes));) found = is_descendant(atoi(e->d_name)) && has_own_descriptor(e->d_name, real);
+  for (const struct dirent *e; processes && !found && (e = readdir(processes));) found = is_descendant(atoi(e->d_name)) && prints_to(e->d_name, real);
   if (processes) closedir(processes);
   return found;
 }

@@ -202,7 +202,7 @@ class Client:
         The block's end waits for all ranks, and raises if the load has failed on any. An exception fails it on all.
         """
         self._require_no_load()
-        self._flush(self._handle)
+        Flusher()(self._handle)  # the program may yet open its files anew
         info, code = _core.Info(), ctypes.c_int()
         saved = None
         try:
@@ -212,7 +212,7 @@ class Client:
                 self._handle.found(code.value)
             yield saved
             if saved:
-                self._flush(self._handle)  # what the block has written comes before the restore
+                Flusher()(self._handle)  # what the block has written comes before the restore
         except BaseException as error:
             if self._lib.kedge_is_loading(self._handle):
                 self._lib.kedge_cancel(self._handle, _core.reason(f"the program raised {error!r} during the load"))

@@ -63,6 +63,7 @@ class _Layers:
     """The files that were found for one descriptor. The program may put another over them at any time.
 
     Each of Python's buffers asks the file below whether it is writable, and any other wrapper adds a reference.
+    A file that takes the place of one, as a new sys.stdout does, removes a reference.
     """
 
     def __init__(self, files: list[io.IOBase]) -> None:
@@ -85,7 +86,7 @@ class _Layers:
 
     def are_all_of(self, fd: int) -> bool:
         before = self._references
-        unchanged = not self._wrapped and 0 < self.count_references() <= before
+        unchanged = not self._wrapped and 0 < self.count_references() == before
         return unchanged and all(_descriptor(reference()) == fd for reference in self._files)
 
 

@@ -14,9 +14,9 @@ import (
 // plainFilters write only to files that they keep open. A shell or an interpreter may open an output at any time.
 var plainFilters = strings.Fields("tee cat grep less more head tail cut tr sort uniq wc ts pv logger gzip bzip2 xz zstd")
 
-// checkNoFilter refuses a process that reads what this one prints and may put it in an output, since rows could wait there,
-// and die with the allocation. It allows whatever started this one, such as sshd.
-func checkNoFilter(pid int, outputs []string, seen map[int]bool) error {
+// checkNoFilter refuses a process that reads what this one prints, if it has an output open, or may open one for lines that a filter
+// before it holds back. Those would die with the allocation. It allows whatever started this one, such as sshd.
+func checkNoFilter(pid int, heldBack bool, outputs []string, seen map[int]bool) error {
 	seen[pid] = true
 	for _, fd := range []int{1, 2} {
 		pipe, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, fd))
@@ -27,10 +27,11 @@ func checkNoFilter(pid int, outputs []string, seen map[int]bool) error {
 			if seen[reader] || isAncestor(reader) {
 				continue
 			}
-			if name := statusOf(reader, "Name"); name != "" && (!slices.Contains(plainFilters, name) || holdsAny(reader, outputs)) {
+			name := statusOf(reader, "Name")
+			if name != "" && (heldBack && !slices.Contains(plainFilters, name) || holdsAny(reader, outputs)) {
 				return errcode.New(errcode.Invalid, "what kedge run prints passes through %q, in which rows for --output could be lost; send it to a file of its own, and filter that", name)
 			}
-			if err := checkNoFilter(reader, outputs, seen); err != nil {
+			if err := checkNoFilter(reader, heldBack || name != "tee" && name != "cat", outputs, seen); err != nil {
 				return err
 			}
 		}

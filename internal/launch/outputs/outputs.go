@@ -83,7 +83,7 @@ func (k *Keeper) Env() []string {
 func (k *Keeper) SetAside(ctx context.Context, ranks int, epoch Epoch) error {
 	return k.move(ctx, func() error {
 		if len(k.given) > 0 && len(k.named) == 0 {
-			if err := checkNoFilter(os.Getpid(), valuesOf(k.Env(), realPrefix), map[int]bool{}); err != nil {
+			if err := checkNoFilter(os.Getpid(), false, valuesOf(k.Env(), realPrefix), map[int]bool{}); err != nil {
 				return err
 			}
 		}
