@@ -1,6 +1,6 @@
 # A directory that 0.5.0 saved with `kedge files` comes back without its group's rights and setgid bit
 
-Script: `test/upgrade/watch/old-files-lose-group-rights.sh`.
+Scripts: `test/upgrade/watch/old-files-lose-group-rights.sh`, and `test/upgrade/watch/old-watched-set-keeps-group.sh` for a watched set.
 
 A model found it. The class is PROMISE, with a side of SECURITY, and the trigger is plain use: an upgrade. Release 0.5.0 did not have it; 83fad7f2 and 056503b9 brought it.
 
