@@ -85,15 +85,15 @@ func FindListed(ctx context.Context, st store.Store, log *pb.Ledger, d *pb.Durab
 		return err
 	}
 	if err = read(); err != nil && d.Id < log.GetFloor() {
-		_, err = failsAlone(ctx, st, log, read)
+		_, err = failsAlone(ctx, st, read)
 	}
 	return record, err
 }
 
 // failsAlone reports whether a read that has failed does so twice more, each time after the store has given the log.
-func failsAlone(ctx context.Context, st store.Store, log *pb.Ledger, read func() error) (bool, error) {
+func failsAlone(ctx context.Context, st store.Store, read func() error) (bool, error) {
 	for range 2 {
-		if _, err := ReadEntry(ctx, st, log.Number); err != nil || read() == nil {
+		if _, _, err := LastGood(ctx, st); err != nil || read() == nil {
 			return false, err
 		}
 	}
