@@ -79,7 +79,7 @@ func (c *Console) Recover(ctx context.Context) error {
 		c.remark("agents are running, so nothing was pinned; if a backup has just been put back, stop them and recover again")
 	}
 	if slices.ContainsFunc(answer.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.PinNote == catalog.FoundNote }) {
-		c.remark("a backup cannot show what was pinned after it, so all is pinned now; unpin what is `%s` once you do not need it", catalog.FoundNote)
+		c.remark("a backup cannot show what was pinned after it, so all that the store has is pinned now; unpin what is `%s` once you do not need it", catalog.FoundNote)
 	}
 	c.nameGivenUp(answer.Checkpoints)
 	return c.printList(answer.Checkpoints)
