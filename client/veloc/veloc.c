@@ -327,7 +327,8 @@ static const struct declared *place_of(const struct entry *saved) {
   return NULL;
 }
 
-/* Restores straight into the program's memory if it may and can, or else into state.copies for it to pick from. */
+/* Restores straight into the program's memory if it may and can, or else into state.copies for it to pick from.
+ * An inherited version is older than the checkpoint that carries it, so it says nothing of where the outputs belong. */
 static bool restore_regions(struct entries *saved, bool in_place) {
   bool ok = true;
   for (size_t i = 0; in_place && ok && i < saved->count; i++) {
@@ -338,7 +339,7 @@ static bool restore_regions(struct entries *saved, bool in_place) {
   ok = ok && (in_place || copies_reserve(&state.copies, saved));
   ok = dropin_ok(entries_protect(!ok ? &(struct entries){0} : in_place ? saved : &state.copies)) && ok;
   /* Even after a failure here, since the other ranks wait for this one. */
-  return entries_restore(dropin_restore) == KEDGE_OK && ok;
+  return entries_restore(saved_is_inherited() ? dropin_reread : dropin_restore) == KEDGE_OK && ok;
 }
 
 /* A program need not restart from each name that it writes. */
