@@ -53,7 +53,7 @@ The clerk now looks for such a run in a formatted unit's new bytes. [An unformat
 A finished file is the user's, to compress, move or edit. So a restore brings it back only if Kedge's list of cuts has changed since and the file lacks its rows, or if a later run has left it as a link.
 The mark is taken again at the next checkpoint call, since other ranks may have added to the file after this one left. Only the first MiB of a finished file's last rows is summed in full.
 
-The first version let each run look for itself whether a finished file was still there when it was named again. But a lost run may have begun a new file at that name, or archived the old one, and `output_finished_test.go` showed both going wrong. So the first run notes what it found in the list of cuts, and later ones do as it did.
+The first version let each run look for itself whether a finished file was still there when it was named again. But a lost run may have begun a new file at that name, or archived the old one, and `output_finished_test.go` showed both going wrong. So the first run notes what it found in `NAME.kedge-marks`, and later ones do as it did.
 
 An output that only lost work has written is in no checkpoint, so no rank can know of it. `kedge run` has it on its roll, but cannot tell it from a finished one by that.
 So the stamp has the ID of a checkpoint that was saved before the output began. If the launch has restored that one or an older one, and has not named the output, its rows become a cut. Without `kedge run`, or without attributes, they stay.

@@ -10,6 +10,6 @@ A model that tried to break [the rules for outputs](../where-saved-rows-are.md) 
 
 **Test.** `test/privileged/outputs/archived-month-comes-back.sh` failed before the fix.
 
-**Cost.** A line in the list of cuts each time.
+**Cost.** A line in `NAME.kedge-marks` each time.
 
 **Elsewhere.** The same note serves a file that a lost run archived after going on with it.

@@ -10,6 +10,6 @@ A model that tried to break [the rules for outputs](../where-saved-rows-are.md) 
 
 **Test.** `test/privileged/outputs/archived-name-strands-job.sh` failed before the fix.
 
-**Cost.** A line in the list of cuts each time.
+**Cost.** A line in `NAME.kedge-marks` each time.
 
 **Elsewhere.** It also serves a file that is moved only after later checkpoints.

@@ -10,6 +10,6 @@ A model that tried to break [the rules for outputs](../where-saved-rows-are.md) 
 
 **Test.** `test/privileged/outputs/footer-cut-when-named-again.sh` failed before the fix.
 
-**Cost.** A line in the list of cuts.
+**Cost.** A line in `NAME.kedge-marks`.
 
 **Elsewhere.** If another rank of the run finished it last, before the latest checkpoint call, a file of another length is refused.

@@ -6,7 +6,7 @@ A model found it in 0.5.0, on the real programs.
 
 **Cause.** A checkpoint call sums only 1 MiB, and the rest reached only the next checkpoint.
 
-**Fix.** The clerk sums the rest before the checkpoint can be saved, and adds that sum to `NAME.kedge-cuts` under a hash of the mark. To sum it all in the call would lengthen the pause, and [the snapshot cannot be changed afterwards](../the-clerk.md). A user who deletes that list is back to the check of the last 16 KiB. See [rule 4](../where-saved-rows-are.md).
+**Fix.** The clerk sums the rest before the checkpoint can be saved, and adds that sum to `NAME.kedge-sums` under a hash of the mark. To sum it all in the call would lengthen the pause, and [the snapshot cannot be changed afterwards](../the-clerk.md). A user who deletes that list is back to the check of the last 16 KiB. See [rule 4](../where-saved-rows-are.md).
 
 **Test.** `test/privileged/outputs/output-middle-unchecked.sh` failed before the fix.
 

@@ -12,4 +12,4 @@ A model that tried to break a fix found it, on the real programs. No release had
 
 **Cost.** One more search after a load.
 
-**Elsewhere.** A second file that is opened on a known descriptor after the first save, and that replaces no reference, is still missed, as in 0.5.0.
+**Elsewhere.** A second file that is opened on a known descriptor after the first save [needed another fix](python-second-file-loses-rows.md).

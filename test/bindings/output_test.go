@@ -122,7 +122,7 @@ func (r *outputRun) save() *outputRun {
 
 func (r *outputRun) end() { require.NoError(r.t, r.Close()) }
 
-// files returns the text of all in the output's directory but its list of cuts, its former files, and a spare that equals it.
+// files returns the text of all in the output's directory but its lists of cuts and marks, its former files, and a spare that equals it.
 // Whatever is not a plain file has its type instead.
 func (j outputJob) files() map[string]string {
 	entries, err := os.ReadDir(filepath.Dir(j.name))
@@ -137,6 +137,7 @@ func (j outputJob) files() map[string]string {
 		files[e.Name()] = string(text)
 	}
 	delete(files, "out.kedge-cuts")
+	delete(files, "out.kedge-marks")
 	delete(files, "out.kedge-old")
 	if files["out.kedge-spare"] == files["out"] {
 		delete(files, "out.kedge-spare")

@@ -11,6 +11,7 @@
  *   .NAME.kedge/RUN.fed      see feed.c
  *   .NAME.kedge/RUN.live     see shield.c
  *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
+ *   NAME.kedge-sums, -marks  see events.c
  *   .kedge-refused-HASH      see relay.c
  *   NAME.kedge-anew          the user's word that the output is to begin anew: see versions.c
  *   NAME.kedge-old/          see former.c

@@ -3,10 +3,13 @@
  *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
  *   moved N 0        the file itself was about to become NAME.cut-N, which is empty if it did not; a cut line follows
  *   away BYTES SUM   the file with this mark was gone, so a run began a new one
+ *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
+ *
+ * Users delete that with the cuts. So sums go to NAME.kedge-sums, which lasts as long as the spare, and the rest to NAME.kedge-marks:
+ *
  *   sum KEY CHAIN    the mark with this hash has this chain over all its blocks, of which its checkpoint call summed only some
  *   again KEY AFTER  a run named the output again that was finished with this mark: see struct finding
  *   found BYTES SUM  the file had this mark then; the line comes before that one
- *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
  */
 #include "../base/base.h"
 #include "events.h"
@@ -34,10 +37,8 @@ void kdg_show_events(const char *path, bool adding) {
 }
 
 /* Another user's list could say that the output was begun anew. */
-FILE *kdg_open_events(const char *path, const char *mode) {
-  char events[CUT_PATH_BYTES];
+static FILE *open_own_list(const char *events, const char *mode) {
   struct stat info;
-  kdg_name_events(events, path);
   int fd = open(events, (*mode == 'a' ? O_WRONLY | O_APPEND | O_CREAT : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0644);
   if (fd < 0) return NULL;
   FILE *file = fstat(fd, &info) ? NULL : kdg_is_own(&info, events) ? fdopen(fd, mode) : (errno = EPERM, NULL);
@@ -45,9 +46,26 @@ FILE *kdg_open_events(const char *path, const char *mode) {
   return file;
 }
 
+FILE *kdg_open_events(const char *path, const char *mode) {
+  char events[CUT_PATH_BYTES];
+  kdg_name_events(events, path);
+  return open_own_list(events, mode);
+}
+
+static const char *name_marks(char marks[CUT_PATH_BYTES], const char *path, const char *list) {
+  snprintf(marks, CUT_PATH_BYTES, "%.*s%.240s.kedge-%s", directory_bytes(path), path, path + directory_bytes(path), list);
+  return marks;
+}
+
+FILE *kdg_open_marks(const char *path, const char *list, const char *mode) {
+  char marks[CUT_PATH_BYTES];
+  return open_own_list(name_marks(marks, path, list), mode);
+}
+
+void kdg_delete_sums(const char *name) { unlink(name_marks((char[CUT_PATH_BYTES]){0}, name, "sums")); }
+
 /* Adds a line, and syncs it with all else that is new in the directory. */
-bool kdg_add_event(const char *path, const char *kind, int64_t first, uint64_t second) {
-  FILE *events = kdg_open_events(path, "ae");
+static bool add_synced_line(FILE *events, const char *path, const char *kind, int64_t first, uint64_t second) {
   if (!events) return false;
   bool synced = fprintf(events, "%s %" PRId64 " %" PRIu64 "\n", kind, first, second) > 0 && !fflush(events) && !fsync(fileno(events));
   fclose(events);
@@ -56,10 +74,13 @@ bool kdg_add_event(const char *path, const char *kind, int64_t first, uint64_t s
 
 int64_t kdg_key_of_mark(struct mark mark) { return (int64_t)(kdg_sum(0, (const char *)&mark, offsetof(struct mark, held)) >> 1); }
 
+bool kdg_add_event(const char *path, const char *kind, int64_t first, uint64_t second) { return add_synced_line(kdg_open_events(path, "a"), path, kind, first, second); }
+
+static bool add_to_marks(const char *path, const char *kind, int64_t first, uint64_t second) { return add_synced_line(kdg_open_marks(path, "marks", "a"), path, kind, first, second); }
+
 bool kdg_note_sum(const char *name, struct mark saved, struct mark whole) {
   if (saved.summed == whole.summed) return true;
-  kdg_show_events(name, true);
-  return kdg_add_event(name, "sum", kdg_key_of_mark(saved), whole.chain);
+  return add_synced_line(kdg_open_marks(name, "sums", "a"), name, "sum", kdg_key_of_mark(saved), whole.chain);
 }
 
 struct finding kdg_listed_finding(const char *name, struct mark finished) {
@@ -67,7 +88,7 @@ struct finding kdg_listed_finding(const char *name, struct mark finished) {
   int64_t key;
   uint64_t word;
   struct finding finding = {0};
-  FILE *events = kdg_open_events(name, "r");
+  FILE *events = kdg_open_marks(name, "marks", "r");
   while (events && !finding.listed && fgets(line, sizeof line, events)) {
     sscanf(line, "found %" SCNd64 " %" SCNu64, &finding.mark.bytes, &finding.mark.sum);
     if (sscanf(line, "again %" SCNd64 " %" SCNu64, &key, &word) == 2 && key == kdg_key_of_mark(finished)) finding = (struct finding){true, word > 0, word - 1, finding.mark};
@@ -78,8 +99,7 @@ struct finding kdg_listed_finding(const char *name, struct mark finished) {
 }
 
 bool kdg_list_finding(const char *name, struct mark finished, struct finding finding) {
-  kdg_show_events(name, true);
-  return (!finding.mark.sum || kdg_add_event(name, "found", finding.mark.bytes, finding.mark.sum)) && kdg_add_event(name, "again", kdg_key_of_mark(finished), finding.found ? finding.after + 1 : 0);
+  return (!finding.mark.sum || add_to_marks(name, "found", finding.mark.bytes, finding.mark.sum)) && add_to_marks(name, "again", kdg_key_of_mark(finished), finding.found ? finding.after + 1 : 0);
 }
 
 void kdg_show_cuts(const char *name) { kdg_show_events(name, false); }

@@ -114,7 +114,7 @@ static int has_listed_sum(const struct past *p, int version, struct mark mark) {
   uint64_t chain;
   struct mark whole = mark;
   int got = 1;
-  FILE *events = mark.sum && mark.bytes - mark.summed >= SUMMED_BLOCK ? kdg_open_events(p->name, "r") : NULL;
+  FILE *events = mark.sum && mark.bytes - mark.summed >= SUMMED_BLOCK ? kdg_open_marks(p->name, "sums", "r") : NULL;
   while (events && fgets(line, sizeof line, events)) {
     if (sscanf(line, "sum %" SCNd64 " %" SCNu64, &key, &chain) != 2 || key != kdg_key_of_mark(mark)) continue;
     if ((got = sum_blocks(p, version, &whole, mark.bytes)) <= 0 || (got = whole.chain == chain)) break;

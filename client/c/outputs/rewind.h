@@ -51,6 +51,7 @@ int kdg_copy_marked(const char *name, int from, struct mark mark, int to, int64_
 int kdg_note_away(const char *name, struct mark mark, char text[KEDGE_ERROR_BYTES]);
 /* Lists the chain of a mark that has been summed to its end only since a checkpoint took it. */
 bool kdg_note_sum(const char *name, struct mark saved, struct mark whole);
+void kdg_delete_sums(const char *name);
 /* What the first run found that named a finished output again. */
 struct finding {
   bool listed, found;

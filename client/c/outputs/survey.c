@@ -116,7 +116,7 @@ void kdg_delete_spent_spares(const struct survey *s) {
   char spare[BERTH_PATH_BYTES];
   for (size_t i = 0; i < s->berths.count; i++) {
     struct berth *b = (struct berth *)s->berths.at[i].text;
-    if (b->left && b->dropped_in && b->dropped_in <= s->saved_seq) unlink(kdg_name_left_spare(b, spare)), b->dropped_in = 0;
+    if (b->left && b->dropped_in && b->dropped_in <= s->saved_seq) unlink(kdg_name_left_spare(b, spare)), kdg_delete_sums(b->name), b->dropped_in = 0;
   }
 }
 

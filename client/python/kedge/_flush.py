@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
+import functools
 import gc
 import io
 import itertools
@@ -59,6 +61,19 @@ class _Search:
         return self._found.get(fd, [])
 
 
+@functools.cache
+def _openings() -> collections.Counter[int]:
+    """Counts, from its first call on, the files that the program opens on each descriptor that it already has."""
+    counts: collections.Counter[int] = collections.Counter()
+
+    def count(event: str, arguments: tuple[object, ...]) -> None:
+        if event == "open" and arguments and isinstance(arguments[0], int):
+            counts[arguments[0]] += 1
+
+    sys.addaudithook(count)
+    return counts
+
+
 class _Layers:
     """The files that were found for one descriptor. The program may put another over them at any time.
 
@@ -66,7 +81,8 @@ class _Layers:
     A file that takes the place of one, as a new sys.stdout does, removes a reference.
     """
 
-    def __init__(self, files: list[io.IOBase]) -> None:
+    def __init__(self, fd: int, files: list[io.IOBase]) -> None:
+        self._opened = _openings()[fd]
         self._files = [weakref.ref(file) for file in files]
         self._references = 0
         self._wrapped = False
@@ -86,7 +102,7 @@ class _Layers:
 
     def are_all_of(self, fd: int) -> bool:
         before = self._references
-        unchanged = not self._wrapped and 0 < self.count_references() == before
+        unchanged = not self._wrapped and self._opened == _openings()[fd] and 0 < self.count_references() == before
         return unchanged and all(_descriptor(reference()) == fd for reference in self._files)
 
 
@@ -98,7 +114,7 @@ class Flusher:
 
     def _files_of(self, fd: int, search: _Search) -> list[io.IOBase]:
         if fd not in self._layers:
-            self._layers[fd] = _Layers(search.files_of(fd))
+            self._layers[fd] = _Layers(fd, search.files_of(fd))
         return self._layers[fd].files()
 
     def __call__(self, handle: Handle) -> None:
