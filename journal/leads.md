@@ -120,4 +120,24 @@ Models found these. None has a test that is expected to fail.
 
 - The independent record of 893e90d7 raised one alarm in 267 faults: while one rack flapped, a node of a healthy rack was replaced. The machine was overloaded. The cause was not traced.
 - When racks of four and two nodes lose each other, and the smaller has the lead and the spares, nothing was saved for about 90 s. A thin rack with one large shard is never blamed.
-- The planted bugs `field-half-guarded`, `kept-has-one-copy` and `sick-rack-replaced-one-by-one` were each missed in one of two runs, which fails CI. Their scenarios probably depend on timing. The causes were not traced.
+
+## Found since release 0.5.0
+
+Models noted these while they fixed bugs, or tried to break the fixes. None has a script yet.
+
+- A hand-over did not begin in 5.5 minutes, while the status said OK. It seems to wait for earlier, dead donors, and each new leader begins that wait again.
+- In a directory, a lease that gives `EIO` counts as standing still, which may let a second allocation in. A throttled lease may mislead `kedge rekey` and commands that run without agents.
+- Diskless donors seem to be released before a pin is read back.
+- With most nodes gone and a checkpoint undrained, `kedge run` says "stopped, to be resumed", but exits with 1, 7 or 8.
+- A `--node-wait` of 8 s ended the survivors' drain while they still waited for absent nodes.
+- `kedge run` took 31 s to exit after a last drain of 3 MiB to MinIO.
+- In Slurm, `sh -c "./model; true"` logs two ranks, runs one, and gives 0.
+- If `qstat` fails, a PBS job runs with no deadline.
+- A rehearsal's second resume is not asked for the evidence that the first must give.
+- While a file of `--output` is hidden from a lost node, the rank's children and `tail -f` cannot open it.
+
+Models that had not written the changes found that these tests cover less than they did:
+
+- `old-log-revives-abandoned` now runs `kedge recover`, and `foreign-takes-late-own-id` no longer does.
+- `cut-fails-one-rank` no longer has one rank retry alone.
+- `old-directory-unreadable` falls back on `kedge recover` if its unpin fails.

@@ -1,0 +1,20 @@
+# What the fixes after 0.5.0 cost
+
+Each fix's own file says what it costs, mostly by reasoning. This is a measurement of them all together, on the path that every job takes.
+
+Release 0.5.0 and commit 2816d3f8 took turns, three times each, on an idle machine with 32 cores. Shards averaged 64 MiB, and were up to 75% from that. Every restored byte was checked.
+
+    kedge bench job kedge --nodes 4 --ranks-per-node 4 --window 2s --drain 15MB/s --barriers 1ms
+
+| | 0.5.0 | 2816d3f8 |
+|---|---|---|
+| First pause, ms | 28.1, 30.8, 34.3 | 31.3, 30.1, 28.2 |
+| Later pauses, ms | 25.0, 26.4, 31.8 | 24.6, 29.3, 27.6 |
+| Until saved, s | 0.42, 0.40, 0.47 | 0.39, 0.48, 0.45 |
+| Agents' CPU, s/GiB | 1.92, 1.49, 1.68 | 1.47, 1.62, 1.61 |
+| The job's loss for each checkpoint, ms | 241, 203, 226 | 206, 214, 214 |
+| Restore, s | 0.10, 0.08, 0.07 | 0.07, 0.07, 0.08 |
+
+The ranges overlap in every row. Windows of 2 s are too short to give the runtime lost, which ranged from -1.0 to 1.7%.
+
+This job has no outputs, pins or watched files, and uses neither SCR nor VeloC. Those are where the fixes add copies and reads, and they have not been timed.
