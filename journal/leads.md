@@ -140,4 +140,3 @@ Models that had not written the changes found that these tests cover less than t
 
 - `old-log-revives-abandoned` now runs `kedge recover`, and `foreign-takes-late-own-id` no longer does.
 - `cut-fails-one-rank` no longer has one rank retry alone.
-- `old-directory-unreadable` falls back on `kedge recover` if its unpin fails.

@@ -10,7 +10,7 @@ play first "n0 n1" p10 durable 20 durable 30 durable && op clean || no_setup "$(
 stop n0 n1
 sick=("$S"/checkpoints/"$(saved_id first 10)"-*); ! control || sick=("${sick[0]}"/manifest-*)
 for file in "${sick[@]}"; do rm -r "$file"; ln -s "$file" "$file"; done
-op unpin "$(saved_id first 10)" >said 2>&1 || op recover; cat said
+op unpin "$(saved_id first 10)" >said 2>&1 || wrong "the unpin failed: $(cat said)"; cat said
 agent n0 r0 two --nodes 2; agent n1 r1 two --nodes 2
 launch second "n0 n1"
 within 60 said second restored && right "$(head -n 1 second)"
