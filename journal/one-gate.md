@@ -40,3 +40,4 @@ These are reasoned, and not measured.
 - Each pin is read once from the store. For 80 TB at 40 GB/s that is 33 minutes of the store's time, by which later drains are delayed, and the pin takes its room on the nodes meanwhile. A hand-over keeps the old nodes for it, unless the new ones get copies first.
 - During an outage, up to `--keep` durable checkpoints stay on the nodes until room is needed.
 - A rule in steps that outruns the store now fills the nodes' disks, up to its own count, and calls are then skipped. So more work is at risk than when the oldest was dropped.
+- A required call then waits for a drain, which at 80 TB is up to 33 minutes. The leader sends a beat while that drain moves, and each time-out that has seen one starts again. A flag would have held the rank for ever under a frozen agent. A stop already waits for a rank that waits for Kedge, and its lead counts each owed drain.

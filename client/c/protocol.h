@@ -99,6 +99,7 @@ struct status_page {
   struct published now;
   _Atomic(uint64_t) saved_seq, skipped_seq; /* of the run's latest calls that the agent knows to be so */
   _Atomic(uint64_t) settled_seq;            /* no call up to this one still waits for a shard */
+  _Atomic(uint64_t) room_beat;              /* rises while a drain is making room for a required call */
   _Atomic(uint64_t) store;                  /* a hash of the store's identity, once the run has a number */
 };
 

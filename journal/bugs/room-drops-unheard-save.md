@@ -1,9 +1,11 @@
-# room-drops-unheard-save
+# A skipped call gave up a newer checkpoint
 
 Script: `test/privileged/copies/room-drops-unheard-save.sh`. A model found it in 0.5.0, on the real programs. Its trigger: unusual.
 
 **How it showed.** An allocation with no keeper skips one call for room, and saves nothing. When all nodes are back, eight saved checkpoints are passed over.
 
-**Cause,** by the finder's reading. control/coordinator/collect/room.go:254.
+**Cause.** At the first shortage, the leader passed over whatever the copies in doubt might be of, though nothing had replaced them.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The next call goes from its buffers to the store, and the copies go with that save. They go before it only if that call finds no room either, as on diskless nodes.
+
+**Cost.** That first save takes as long as a drain.

@@ -7,4 +7,4 @@ Kedge promises that a checkpoint stops being called durable once one of its file
 `kedge list` calls step 10 only saved, and `kedge_wait` for durability no longer succeeds. But `kedge_status` still gives the program step 10 as durable.
 The cause is that `learn` in internal/node/runs/run.go only ever raises `status.Durable`, though the leader takes the outcome's durability back.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The agent takes the word back when the leader does. The library had a guard of its own against a fall, for an agent that has restarted, and now applies it only until that agent has heard of the run's saves.

@@ -16,8 +16,10 @@ void kdg_read_status(kedge_t *k) {
     if (sequence % 2 || sequence != k->session->status_page->sequence) continue;
     if (!now.run_number) now.run_number = k->session->published.run_number;
     /* A restarted agent starts from nothing, but what was saved stays so. */
-    if (now.saved_id < k->session->published.saved_id) now.saved_id = k->session->published.saved_id, now.saved_step = k->session->published.saved_step;
-    if (now.durable_id < k->session->published.durable_id) now.durable_id = k->session->published.durable_id, now.durable_step = k->session->published.durable_step;
+    if (now.saved_id < k->session->published.saved_id) {
+      now.saved_id = k->session->published.saved_id, now.saved_step = k->session->published.saved_step;
+      if (now.durable_id < k->session->published.durable_id) now.durable_id = k->session->published.durable_id, now.durable_step = k->session->published.durable_step;
+    }
     k->session->published = now;
     return;
   }

@@ -43,12 +43,26 @@ bool kdg_post_call(kedge_t *k, struct attempt *a, const struct message *begin, i
   return true;
 }
 
+static uint64_t room_beat(const kedge_t *k) { return k->session->status_page ? k->session->status_page->room_beat : 0; }
+
+/* A required call's time starts again for as long as a drain is making room for it. */
+static int await_buffer(kedge_t *k, struct attempt *a, struct message *m) {
+  for (const uint64_t id = m->id;; m->id = id) {
+    uint64_t beat = room_beat(k);
+    int code = kdg_await(k, m, &a->buffer_fd, a->deadline);
+    if (!(a->flags & KEDGE_REQUIRED) || room_beat(k) == beat) return code;
+    a->deadline = kdg_after(k->required_timeout);
+    if (code != KEDGE_ETIMEOUT) return code;
+    k->error[0] = 0;
+  }
+}
+
 /* Replaces the request in m with the reply that names the buffer. */
 int kdg_ask_for_buffer(kedge_t *k, struct attempt *a, struct message *m, int files) {
   int code = kdg_tell(k, m, (int[]){a->table_fd, files}, files < 0 ? 1 : 2);
   kdg_close(&a->table_fd);
   a->announced = !code;
-  if (!code) code = kdg_await(k, m, &a->buffer_fd, a->deadline);
+  if (!code) code = await_buffer(k, a, m);
   k->session->unsafe = code == KEDGE_SKIPPED && m->arg[0];
   a->unrecorded = !code && m->arg[2] && !kdg_rehearsing(k); /* a rehearsal waits for its own pins */
   if (code == KEDGE_ETIMEOUT && a->announced && a->flags & KEDGE_REQUIRED)

@@ -107,6 +107,10 @@ func TestCopiesOfWhichOnlyAnEarlierAllocationKnowsStayUntilTheJobSaves(t *testin
 func TestUnknownCopiesGoForRoomOnlyOnceTheStoreLogHasPassedThemOver(t *testing.T) {
 	s, unknown := overlap(t)
 	run, _ := s.resume("run2")
+	s.capture(run, partnersAreFull)
+	s.pass(time.Minute)
+	require.Empty(t, s.obeyDrops(), "the next call tries the store first")
+	require.True(t, s.sent["a"].Orders.PastDisk)
 	s.storeDown = true
 	s.capture(run, partnersAreFull)
 	s.pass(time.Minute)

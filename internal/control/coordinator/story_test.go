@@ -390,6 +390,9 @@ func TestCopiesThatAnAbsentNodeMayVouchForStayUntilTheirRoomIsNeeded(t *testing.
 	require.Empty(t, s.sent["a"].Orders.Drop)
 	run.Attempts = []*pb.AttemptReport{{Seq: 1, Skip: &pb.Skip{Cause: "disk", Shortage: pb.Skip_DISK}}}
 	s.pass(10 * time.Second)
+	require.Empty(t, s.sent["a"].Orders.Drop, "the next call tries the store first")
+	s.capture(run, partnersAreFull)
+	s.pass(10 * time.Second)
 	require.Equal(t, []uint64{7}, s.sent["a"].Orders.Drop)
 }
 

@@ -1982,8 +1982,9 @@ type Orders struct {
 	// Holdings that must stay even after the next checkpoint is saved. A diskless node takes
 	// no checkpoint that would, with these, leave it no room for a restore.
 	Lasting       []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
-	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"` // holdings that stay only for their drain, and so give way to ranks that need their memory
-	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`         // with which to exchange soundings; only names, and addresses where the leader knows them
+	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`           // holdings that stay only for their drain, and so give way to ranks that need their memory
+	PastDisk      bool     `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"` // a new bundle for which the disk has no room goes to the store from its buffers
+	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`                   // with which to exchange soundings; only names, and addresses where the leader knows them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2144,6 +2145,13 @@ func (x *Orders) GetThinned() []uint64 {
 	return nil
 }
 
+func (x *Orders) GetPastDisk() bool {
+	if x != nil {
+		return x.PastDisk
+	}
+	return false
+}
+
 func (x *Orders) GetSounded() []*Peer {
 	if x != nil {
 		return x.Sounded
@@ -2255,6 +2263,7 @@ type RunOrders struct {
 	Stop           bool                   `protobuf:"varint,8,opt,name=stop,proto3" json:"stop,omitempty"`                                                   // advice: take a last checkpoint and exit
 	Vouched        uint64                 `protobuf:"varint,20,opt,name=vouched,proto3" json:"vouched,omitempty"`                                            // a question of the report, after which the run was shown to be the current one
 	VouchedByStore uint64                 `protobuf:"varint,30,opt,name=vouched_by_store,json=vouchedByStore,proto3" json:"vouched_by_store,omitempty"`      // such a question, after which the store also showed that no later allocation had begun
+	RoomBeat       int64                  `protobuf:"varint,22,opt,name=room_beat,json=roomBeat,proto3" json:"room_beat,omitempty"`                          // rises while a required call waits for room that a drain is making; else 0
 	OwedPins       []uint64               `protobuf:"varint,21,rep,packed,name=owed_pins,json=owedPins,proto3" json:"owed_pins,omitempty"`                   // the open attempts with KEDGE_PIN of which every later epoch of these nodes will learn
 	UnrecordedPins []uint64               `protobuf:"varint,70,rep,packed,name=unrecorded_pins,json=unrecordedPins,proto3" json:"unrecorded_pins,omitempty"` // those of them that the store log lacked at that moment
 	unknownFields  protoimpl.UnknownFields
@@ -2357,6 +2366,13 @@ func (x *RunOrders) GetVouched() uint64 {
 func (x *RunOrders) GetVouchedByStore() uint64 {
 	if x != nil {
 		return x.VouchedByStore
+	}
+	return 0
+}
+
+func (x *RunOrders) GetRoomBeat() int64 {
+	if x != nil {
+		return x.RoomBeat
 	}
 	return 0
 }
@@ -2822,6 +2838,7 @@ type TaskReport struct {
 	Corrupt       bool                   `protobuf:"varint,5,opt,name=corrupt,proto3" json:"corrupt,omitempty"`                            // with error: a CHECK found damage, or no source had a good copy of one chunk
 	StoredBytes   int64                  `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // DRAIN: the size of the file written
 	NoRoom        bool                   `protobuf:"varint,7,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                // with error: there was no room for what it wrote
+	Unreadable    bool                   `protobuf:"varint,8,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                      // with error: a CHECK_STORE could read the store, but not this file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2901,6 +2918,13 @@ func (x *TaskReport) GetStoredBytes() int64 {
 func (x *TaskReport) GetNoRoom() bool {
 	if x != nil {
 		return x.NoRoom
+	}
+	return false
+}
+
+func (x *TaskReport) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
 	}
 	return false
 }
@@ -3093,7 +3117,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xd3\x04\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xf0\x04\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -3116,7 +3140,8 @@ const file_node_proto_rawDesc = "" +
 	"\vdispensable\x18\r \x03(\x06R\vdispensable\x12)\n" +
 	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighbors\x12\x18\n" +
 	"\alasting\x18Z \x03(\x06R\alasting\x12\x18\n" +
-	"\athinned\x18[ \x03(\x06R\athinned\x12&\n" +
+	"\athinned\x18[ \x03(\x06R\athinned\x12\x1b\n" +
+	"\tpast_disk\x18  \x01(\bR\bpastDisk\x12&\n" +
 	"\asounded\x18\x8c\x01 \x03(\v2\v.kedge.PeerR\asoundedJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -3125,7 +3150,7 @@ const file_node_proto_rawDesc = "" +
 	"\bdiskless\x18\x04 \x01(\bR\bdiskless\x12\x1b\n" +
 	"\tin_memory\x18\x05 \x01(\bR\binMemory\x12\x12\n" +
 	"\x04disk\x18\x06 \x01(\x06R\x04disk\x12,\n" +
-	"\tdisk_site\x18\a \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\"\x84\x03\n" +
+	"\tdisk_site\x18\a \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\"\xa1\x03\n" +
 	"\tRunOrders\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -3138,6 +3163,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04stop\x18\b \x01(\bR\x04stop\x12\x18\n" +
 	"\avouched\x18\x14 \x01(\x04R\avouched\x12(\n" +
 	"\x10vouched_by_store\x18\x1e \x01(\x04R\x0evouchedByStore\x12\x1b\n" +
+	"\troom_beat\x18\x16 \x01(\x03R\broomBeat\x12\x1b\n" +
 	"\towed_pins\x18\x15 \x03(\x04R\bowedPins\x12'\n" +
 	"\x0funrecorded_pins\x18F \x03(\x04R\x0eunrecordedPins\"\x8e\x01\n" +
 	"\aOutcome\x12\x10\n" +
@@ -3184,7 +3210,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05FETCH\x10\x02\x12\t\n" +
 	"\x05CHECK\x10\x03\x12\x0f\n" +
 	"\vCHECK_STORE\x10\x04\x12\t\n" +
-	"\x05STAGE\x10\x05\"\xbb\x01\n" +
+	"\x05STAGE\x10\x05\"\xdb\x01\n" +
 	"\n" +
 	"TaskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -3194,7 +3220,10 @@ const file_node_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
 	"\acorrupt\x18\x05 \x01(\bR\acorrupt\x12!\n" +
 	"\fstored_bytes\x18\x06 \x01(\x03R\vstoredBytes\x12\x17\n" +
-	"\ano_room\x18\a \x01(\bR\x06noRoom*W\n" +
+	"\ano_room\x18\a \x01(\bR\x06noRoom\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\b \x01(\bR\n" +
+	"unreadable*W\n" +
 	"\aSeating\x12\f\n" +
 	"\bNO_RANKS\x10\x00\x12\x0e\n" +
 	"\n" +

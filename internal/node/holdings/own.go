@@ -90,7 +90,7 @@ func (o *Own) Admit(buffer *tier.Buffer, rank uint32, bytes int64) (_ *tier.Buff
 		o.toDisk.mu.Lock()
 		err = o.toDisk.reserve(rank, bytes, bytes)
 		o.toDisk.mu.Unlock()
-		if err != nil && set.Caps.Disk != 0 && set.Disk.Trouble() == nil {
+		if err != nil && set.Caps.Disk != 0 && set.Disk.Trouble() == nil && !set.Orders.PastDisk {
 			set.noteRefusal(&set.ownRefusals, err)
 			return nil, err
 		} else if err != nil { // one disk that others have filled, or that frees nothing, must not stop the whole job

@@ -180,7 +180,7 @@ func (r *run) retire() {
 }
 
 func (r *run) obey(orders *pb.RunOrders) {
-	r.orders = orders
+	r.orders, r.status.RoomBeat = orders, max(r.status.RoomBeat, uint64(orders.RoomBeat))
 	if orders.Number != 0 && orders.Number != r.number {
 		r.number = orders.Number
 		r.host.Notify()
@@ -234,6 +234,8 @@ func (r *run) learn(o *pb.Outcome) {
 		}
 		if o.Durable && o.Id > r.status.Durable.ID {
 			r.status.Durable = info
+		} else if !o.Durable && o.Id == r.status.Durable.ID { // the store has lost a file of it
+			r.status.Durable = r.newestDurable()
 		}
 	case o.Skip != nil && known == nil:
 		r.outcomes[o.Seq] = o
@@ -247,6 +249,16 @@ func (r *run) learn(o *pb.Outcome) {
 			r.misdescribed = errcode.New(errcode.Invalid, "%s", o.Skip.Detail)
 		}
 	}
+}
+
+// newestDurable goes by the latest orders alone.
+func (r *run) newestDurable() (newest snapshot.Info) {
+	for _, o := range r.orders.Outcomes {
+		if o.Durable {
+			newest = snapshot.Info{ID: o.Id, Step: o.Step}
+		}
+	}
+	return newest
 }
 
 // mournUnlisted ends the wait for the drain of a rank's last checkpoint, if the leader has

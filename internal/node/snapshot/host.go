@@ -55,6 +55,7 @@ type Status struct {
 	Skips                uint64    // of the run's attempts, whichever node caused them
 	SavedSeq, SkippedSeq uint64    // of the run's latest calls that are known to be so
 	SettledSeq           uint64    // no call up to this one still waits for a shard
+	RoomBeat             uint64    // rises while a drain is making room for a required call
 	SkipReason           string    // the latest
 	Due                  time.Time // advice: checkpoint from then on
 	Stop                 bool      // advice: take a last checkpoint and exit

@@ -32,6 +32,7 @@ type (
 		Saved_seq   atomic.Uint64
 		Skipped_seq atomic.Uint64
 		Settled_seq atomic.Uint64
+		Room_beat   atomic.Uint64
 		Store       atomic.Uint64
 	}
 	header struct {

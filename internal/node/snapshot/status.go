@@ -61,6 +61,7 @@ func (p *statusPage) publish(s Status) {
 	p.shared.Skipped_seq.Store(s.SkippedSeq)
 	p.shared.Saved_seq.Store(s.SavedSeq)
 	p.shared.Settled_seq.Store(s.SettledSeq)
+	p.shared.Room_beat.Store(s.RoomBeat)
 }
 
 func (p *statusPage) close() {

@@ -115,6 +115,7 @@ func (t *task) report() *pb.TaskReport {
 	if t.err != nil {
 		_, lost := errors.AsType[*restore.LostError](t.err)
 		report.Error, report.Corrupt = board.Text(t.err), lost || errors.Is(t.err, bundle.ErrCorrupt)
+		report.Unreadable = errors.Is(t.err, restore.ErrUnreadable)
 		report.NoRoom = errcode.CodeOf(t.err) == errcode.NoRoom || errors.Is(t.err, tier.ErrFull)
 	}
 	return report

@@ -66,6 +66,7 @@ type calls struct {
 	timelines map[uint64]*timeline // by seq
 	missed    map[uint64]bool      // the seqs of skipped pins
 	saves     term.Motion
+	roomBeat  int64
 
 	crawls     map[*fleet.Node]crawl
 	crawlsFrom uint64 // the first seq that counts for those
@@ -84,6 +85,8 @@ type Room interface {
 	NoteShortage(a *Attempt, skip *pb.Skip)
 	// FullFor returns the node that has left a piece nowhere to go since the given time, or nil.
 	FullFor(p Piece, since time.Time) *fleet.Node
+	// Waiting counts the checkpoints that stay on the nodes only because the store owes them to the rule.
+	Waiting() int
 }
 
 // LeaveToStore gives up on the partners' copies of the open attempts.
@@ -150,6 +153,7 @@ type timeline struct {
 	costly     bool      // a later call was skipped while it was open
 	blamed     time.Time // when its laggards were last counted for that
 	oldest     time.Time // when it became the oldest that is open
+	drained    time.Time // when the drain for which it waits last moved
 	searched   time.Time // for nodes that crawl
 	ready      map[*fleet.Node]time.Duration
 	done       map[*fleet.Node]time.Duration // like ready, but also while an earlier attempt is open

@@ -16,7 +16,7 @@ import (
 
 // stepAttempts skips the attempts that cannot commit and commits, in order, those that can.
 func (at *Attempts) stepAttempts(room Room) {
-	at.attempts = nil
+	at.attempts, at.roomBeat = nil, 0
 	run := at.cat.Running()
 	if run == nil {
 		return
@@ -63,7 +63,7 @@ func (at *Attempts) stepAttempts(room Room) {
 }
 
 func (at *Attempts) skip(a *Attempt, room Room) {
-	outcome := &pb.Outcome{Seq: a.seq, Step: a.step, Skip: at.blame(a, a.skip).Of(a.pin)}
+	outcome := &pb.Outcome{Seq: a.seq, Step: a.step, Skip: at.blame(a, withRule(a.skip, room.Waiting())).Of(a.pin)}
 	at.term.Log(&pb.Entry{Op: &pb.Entry_Skip{Skip: outcome}})
 	// In a backlog, an outcome can be forgotten before its nodes hear it, and is then logged again.
 	if t := a.times; !t.skipped {
@@ -190,6 +190,7 @@ func (at *Attempts) tryCommit(run *pb.Run, a *Attempt, room Room) bool {
 		}
 		return committed
 	}
+	at.followRoom(a, room)
 	a.skip = at.overdue(a, t, ready, room)
 	return false
 }

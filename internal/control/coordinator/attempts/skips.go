@@ -11,7 +11,7 @@ import (
 // overdue returns a skip if a is past its deadline, and waits for a node whose bytes do not move.
 func (at *Attempts) overdue(a *Attempt, t *timeline, ready int, room Room) *pb.Skip {
 	limit := at.term.AttemptDeadline()
-	if at.term.Since(t.called) <= limit {
+	if min(at.term.Since(t.called), at.term.Since(t.drained)) <= limit {
 		return nil
 	}
 	waited := at.WaitingFor(a)

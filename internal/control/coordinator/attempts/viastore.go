@@ -24,7 +24,7 @@ func (at *Attempts) needsStore(a *Attempt) bool {
 // walledIn reports whether a's bundles have stood still for half of --attempt-deadline without reaching another domain, whose nodes may
 // answer the leader and nobody else. Unless that is so for most, their own nodes get the blame first, since spares may replace those.
 func (at *Attempts) walledIn(a *Attempt) bool {
-	if at.term.StoreError() != "" || at.term.Since(a.times.stirred) <= at.term.ConfiguredDeadline()/2 || !at.Held(a) {
+	if at.term.StoreError() != "" || min(at.term.Since(a.times.stirred), at.term.Since(a.times.drained)) <= at.term.ConfiguredDeadline()/2 || !at.Held(a) {
 		return false
 	}
 	short := slices.DeleteFunc(slices.Clone(a.pieces), func(p Piece) bool { return p.Bundle == nil || at.copies.RedundantWith(p.Bundle, p.Node, true) })

@@ -77,3 +77,6 @@ func (co *Collector) Explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
 	}
 	info.Owed = !k.Durable() && co.kept.Owes(k.Record.Id)
 }
+
+// Waiting implements attempts.Room.
+func (co *Collector) Waiting() int { return co.kept.Waiting }

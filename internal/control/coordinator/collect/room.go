@@ -16,7 +16,7 @@ import (
 
 // When a node turns away a bundle that has nowhere else to go, the leader at once gives up its copies of a checkpoint that the store has. If a call is skipped or stands
 // still even so, that is a shortage. The leader then gives up what costs least, a step for each: copies of what
-// the store has, and then copies that no record accounts for. Unless a drain is about to free some room, it goes on to what is lost or passed
+// the store has, and then, if the store cannot take the call in their place, copies that no record accounts for. Unless a drain is about to free some room, it goes on to what is lost or passed
 // over, and to the second domain. The copies of pins, of the last saved and of those that the rule names go only if the store has them.
 type roomState struct {
 	short        bool             // a call has found no room, and nothing has been done about it
@@ -29,6 +29,7 @@ type roomState struct {
 	tooMany      int              // checkpoints with which the nodes have no room for one more; 0 if that is not known
 	shed         map[uint64]bool  // the checkpoints whose copies were given up
 	unrestored   uint64           // the checkpoint that a node last had no memory to restore
+	pastDisk     bool             // the run has turned to the store, for the sake of copies in doubt
 	tight        bool             // see catalog.Limits
 	thinned      call             // as of the last Review
 	crampedBy    []*pb.Checkpoint // whose copies the nodes had to keep when the run turned to the store
@@ -239,7 +240,7 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 	case !short:
 		return
 	case co.inDoubt && slices.ContainsFunc(co.fleet.Live(), co.HoldsUnknown):
-		co.giveUpUnknown()
+		co.spareUnknown()
 	case co.cat.Drain.Id != 0 && co.storeMoves(), co.gate.any(co.gate.moves):
 		return
 	case giveUp(co.expendable):
@@ -267,6 +268,9 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 func (co *Collector) forgetShortage() {
 	const retry = 12 * time.Hour // finding the shortage again costs a few skips
 	freed := co.roles.Cramped() && len(co.crampedBy) > 0 && !slices.ContainsFunc(co.crampedBy, co.copies.AnyCopy)
+	if co.pastDisk && !co.inDoubt && !slices.ContainsFunc(co.fleet.Live(), co.HoldsUnneeded) {
+		co.pastDisk, freed = false, true
+	}
 	if (co.roles.Cramped() || co.tooMany > 0) && (freed || co.term.Since(co.eased) > retry || co.sumOfCaps() > co.caps+co.caps/8) {
 		co.roles.Cramp(false)
 		co.copies.Invalidate()
@@ -305,6 +309,24 @@ func (co *Collector) remnant(k *pb.Checkpoint) bool {
 	newest, _ := co.cat.Choose(co.copies.Whole)
 	return k.Record.Id < newest.GetRecord().GetId()
 }
+
+// spareUnknown has the next call saved through the store, since the copies in doubt may be of the job's newest checkpoint. They go only if that finds no room either.
+func (co *Collector) spareUnknown() {
+	if co.term.StoreError() != "" { // which could neither take a call nor log that they go
+		return
+	} else if co.pastDisk {
+		co.giveUpUnknown()
+		return
+	}
+	co.pastDisk, co.crampedBy = true, nil
+	co.roles.Cramp(true)
+	co.copies.Invalidate()
+	co.attempts.LeaveToStore()
+	co.term.Event(&pb.Event{Kind: "keep", Detail: "copies from an earlier allocation fill the nodes, and may be of a newer checkpoint, so the next one is saved through the store"})
+}
+
+// PastDisk is for pb.Orders.
+func (co *Collector) PastDisk() bool { return co.pastDisk && co.roles.Cramped() }
 
 // giveUpUnknown passes over what the copies in doubt may be of. They go once the store log says so.
 func (co *Collector) giveUpUnknown() {

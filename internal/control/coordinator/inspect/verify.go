@@ -220,7 +220,9 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 				in.copies.NoteRotten(k.checkpoint, b.Id, t.Started())
 			}
 		default:
-			finding.Detail = "it could not be read: " + report.Error
+			if finding.Detail = "it could not be read: " + report.Error; report.Unreadable { // a restore reads it again, since a part of the store may only be away
+				in.copies.NoteFlaws(k.checkpoint, []uint32{uint32(k.position)}, false, report.Error)
+			}
 		}
 		finding.Unread, v.findings = !v.damaged[finding], append(v.findings, finding)
 	}

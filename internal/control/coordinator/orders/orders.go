@@ -32,6 +32,7 @@ func (se *Sender) shareOrders() *sharedOrders {
 	}
 	s.shelf = sync.OnceValue(se.readShelf)
 	saved := se.runs.SavedJob()
+	orders.PastDisk = se.collector.PastDisk()
 	orders.Job, orders.Size, orders.Undescribed = saved.Job, saved.Size, saved.Undescribed
 	if se.fleet.Domains() > 1 || se.roles.OneDomain() {
 		orders.Domains = uint32(se.fleet.Domains())
@@ -52,7 +53,7 @@ func (se *Sender) shareOrders() *sharedOrders {
 
 func (se *Sender) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 	unsaved := se.witness.FirstUnsavedSeq()
-	orders := &pb.RunOrders{Id: run.Id, Number: run.Number, SettledSeq: min(run.SettledSeq, unsaved-1), Stop: run.Stop}
+	orders := &pb.RunOrders{Id: run.Id, Number: run.Number, SettledSeq: min(run.SettledSeq, unsaved-1), Stop: run.Stop, RoomBeat: se.attempts.RoomBeat()}
 	orders.OwedPins, orders.UnrecordedPins = se.attempts.OwedPins(attempts.DebtOnNodes, attempts.DebtStored), se.attempts.OwedPins(attempts.DebtOnNodes)
 	lineage := &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq, Continues: run.Continues, Stop: run.Stop}
 	for _, o := range run.Outcomes {
@@ -80,7 +81,7 @@ func (se *Sender) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fleet.Node, *pb.Down)) *pb.Down {
 	all, each := shared.down, shared.down.Orders
 	orders := &pb.Orders{
-		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains,
+		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains, PastDisk: each.PastDisk,
 		DamageSeen: se.copies.DamageSeen(n), StoreGranted: se.tasks.IsGranted(n), StoreReads: se.tasks.StoreReads(n), Neighbors: se.roles.Neighbors(n),
 	}
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
@@ -125,7 +126,7 @@ func (se *Sender) runOrders(n *fleet.Node, r *pb.RunReport, shared *sharedOrders
 	if shared.run.GetId() != r.Id {
 		return nil
 	}
-	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.run.Outcomes, SettledSeq: shared.run.SettledSeq, Stop: run.Stop}
+	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.run.Outcomes, SettledSeq: shared.run.SettledSeq, Stop: run.Stop, RoomBeat: shared.run.RoomBeat}
 	o.Vouched, o.VouchedByStore = se.runs.VouchedFor(n)
 	o.OwedPins, o.UnrecordedPins = shared.run.OwedPins, shared.run.UnrecordedPins
 	for _, round := range r.Rounds {

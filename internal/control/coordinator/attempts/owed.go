@@ -1,0 +1,41 @@
+package attempts
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// The rule's checkpoints are never dropped for room. Once they fill the nodes, plain calls are skipped, and a required one waits for as long as their drain moves.
+
+// awaitsDrain reports whether a is such a call.
+func (at *Attempts) awaitsDrain(a *Attempt, room Room) bool {
+	return a.required && room.Waiting() > 0 && at.term.StoreError() == "" && at.work.DrainError() == "" && at.term.Since(at.work.DrainMoved()) < at.term.AttemptDeadline() &&
+		len(at.runs.MissingNodes()) == 0 && slices.ContainsFunc(a.pieces, func(p Piece) bool { return room.FullFor(p, a.times.called) != nil })
+}
+
+// followRoom counts the drain's progress as that of the call which waits for it.
+func (at *Attempts) followRoom(a *Attempt, room Room) {
+	if moved := at.work.DrainMoved(); at.awaitsDrain(a, room) {
+		at.roomBeat, a.times.drained = moved.Truncate(at.fleet.Pace().Report()).Unix(), moved
+		if moved.After(at.saves.At()) {
+			at.saves.Add(1, moved)
+		}
+	}
+}
+
+// RoomBeat is for pb.RunOrders.
+func (at *Attempts) RoomBeat() int64 { return at.roomBeat }
+
+// withRule adds to a skip for want of room what the rule has to do with it.
+func withRule(skip *pb.Skip, waiting int) *pb.Skip {
+	if waiting == 0 || skip.Shortage == pb.Skip_NONE && skip.Cause != "partner" {
+		return skip
+	}
+	skip = proto.CloneOf(skip)
+	skip.Detail += fmt.Sprintf("; the store has yet to take %d of the rule's checkpoints, and `kedge keep` can shorten the rule", waiting)
+	return skip
+}
