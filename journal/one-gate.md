@@ -41,3 +41,7 @@ These are reasoned, and not measured.
 - During an outage, up to `--keep` durable checkpoints stay on the nodes until room is needed.
 - A rule in steps that outruns the store now fills the nodes' disks, up to its own count, and calls are then skipped. So more work is at risk than when the oldest was dropped.
 - A required call then waits for a drain, which at 80 TB is up to 33 minutes. The leader sends a beat while that drain moves, and each time-out that has seen one starts again. A flag would have held the rank for ever under a frozen agent. A stop already waits for a rank that waits for Kedge, and its lead counts each owed drain.
+
+## Later leads
+
+Models that tested the gate found three by reading. A whole checkpoint could be taken for a mere relic, and so left out of a hand-over; it no longer is. A command with no agents could mark undrained checkpoints as outdated; only a leader does now. And `kedge drain --wait` did not wait for the absent holders of the rule's checkpoints. It now waits as for a pin's, though it then still succeeds without them.

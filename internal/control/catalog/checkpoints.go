@@ -189,7 +189,8 @@ func (c editor) upkeep(change *pb.Upkeep) {
 func (c editor) collect(id uint64) {
 	i, _ := c.cat().position(id)
 	c.NextChanged = c.NextChanged || c.Checkpoints[i].Dir != ""
-	if alive(c.Checkpoints[i]) && !slices.ContainsFunc(c.Checkpoints[:i], func(k *pb.Checkpoint) bool { return !k.Durable() && !c.cat().Pinned(k.Record.Id) }) {
+	// A command with no agents cannot know what the nodes keep.
+	if c.Recalled && alive(c.Checkpoints[i]) && !slices.ContainsFunc(c.Checkpoints[:i], func(k *pb.Checkpoint) bool { return !k.Durable() && !c.cat().Pinned(k.Record.Id) }) {
 		c.Next.Outdated = max(c.Next.Outdated, id)
 	}
 	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)

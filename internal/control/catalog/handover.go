@@ -32,14 +32,14 @@ func (c History) unbrought() []uint64 {
 
 // Usable reports whether a restore or a rollback could take k, given its copies. One that was passed over counts for as long as it is kept.
 func (c History) Usable(k *pb.Checkpoint) bool {
-	return k.Saved() && !k.Lost() && !k.Thinned() && !c.cat().Relic(k)
+	return k.Saved() && !k.Lost() && !k.Thinned()
 }
 
 // OnNodesOnly returns the saved checkpoints that the store lacks, with those of which only the last hand-over has told.
 func (c History) OnNodesOnly() []uint64 {
 	ids := c.unbrought()
 	for _, k := range c.Checkpoints {
-		if c.Usable(k) && !k.InStore() {
+		if c.Usable(k) && !k.InStore() && !c.cat().Relic(k) {
 			ids = append(ids, k.Record.Id)
 		}
 	}

@@ -147,3 +147,22 @@ func TestDrainWaitsUntilTheStoreLogListsWhatTheRuleIsOwed(t *testing.T) {
 	require.Empty(t, s.answers[1].Error)
 	require.Len(t, s.c.cat.Checkpoints, 3)
 }
+
+func TestDrainWaitsForTheHoldersOfWhatTheRuleIsOwed(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c", "d", "e")
+	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_KEEP, Rule: "2,1steps:5"}).Error)
+	run := s.launch("run1")
+	s.save(run, 3, 4)
+	s.save(run, 0, 1)
+	run.Connected = 0
+	s.c.Disconnect(4, s.now)
+	s.c.Disconnect(5, s.now)
+	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	s.finishTasks(succeed)
+	require.True(t, s.c.cat.Find(s.c.cat.LastId).Durable())
+	s.pass(5 * time.Second)
+	require.Nil(t, s.answers[1])
+	s.pass(s.c.term.RestoreWait())
+	require.NotNil(t, s.answers[1])
+}

@@ -46,7 +46,7 @@ func (d *Desk) drain(r *request) poll {
 		stranded, coming := d.strandedPins(pins, asked)
 		var err error
 		switch fate := d.fateOf(newest, asked); {
-		case coming || fate == storeAwaits || d.attempts.MissesUntold() || slices.ContainsFunc(owed, d.onItsWay):
+		case coming || fate == storeAwaits || d.attempts.MissesUntold() || slices.ContainsFunc(owed, func(id uint64) bool { return d.onItsWay(id, asked) }):
 			return nil
 		case len(stranded) > 0:
 			err = errcode.New(errcode.Lost, "pinned checkpoints %v are not in the store, and no whole copy of them is in reach; "+
@@ -130,10 +130,11 @@ func (d *Desk) unlisted() (ids []uint64) {
 	return ids
 }
 
-// onItsWay reports whether an owed checkpoint has yet to become durable, and still can.
-func (d *Desk) onItsWay(id uint64) bool {
+// onItsWay reports whether an owed checkpoint has yet to become durable, and still can. Its holders get the wait that a pin's do.
+func (d *Desk) onItsWay(id uint64, asked time.Time) bool {
 	k := d.cat.Find(id)
-	return k.InStore() && !k.Durable() || d.cat.Drainable(k) && d.copies.Whole(k) && slices.Contains(d.cat.Policy().Owed(d.copies.Whole), id)
+	awaited := d.fleet.AwaitsNodes() && !d.fleet.WaitedSince(asked)
+	return k.InStore() && !k.Durable() || d.cat.Drainable(k) && (d.copies.Whole(k) || awaited) && slices.Contains(d.cat.Policy().Owed(d.copies.Whole), id)
 }
 
 // strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.

@@ -93,7 +93,7 @@ func (h *Handover) patience() (wait time.Duration, needed bool) {
 // atStake reports whether k is kept, and would be lost with the nodes' copies.
 func (h *Handover) atStake(k *pb.Checkpoint) bool {
 	stays := h.copies.IsLocal(k.Record.Id) || !h.copies.Retaining()
-	return stays && !catalog.Secure(k) && h.cat.History().Usable(k)
+	return stays && !catalog.Secure(k) && h.cat.History().Usable(k) && (!h.cat.Relic(k) || h.copies.Whole(k))
 }
 
 // storeProven reports whether the store is shown to have each kept checkpoint of which the donors have the nodes' last copies.
