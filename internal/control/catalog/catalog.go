@@ -143,6 +143,10 @@ func (c editor) apply(entry *pb.Entry) {
 		c.Cession = op.Cede
 	case *pb.Entry_ReleaseDonors:
 		c.Next.Handover, c.NextChanged = nil, true
+	case *pb.Entry_MissDonors:
+		c.Next.MissedDonors = slices.Clone(c.Next.Handover.Donors)
+	case *pb.Entry_RecallDonors:
+		c.recallDonors()
 	case *pb.Entry_Recalled:
 		c.Recalled = true
 	case *pb.Entry_DoubtRoster:

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -54,4 +55,13 @@ func (c editor) disownRoster() {
 	if c.NewAllocation && c.Next.Handover != nil {
 		c.Next.RosterAllocation = "the first nodes of " + c.Next.Allocation
 	}
+}
+
+// recallDonors takes up again a hand-over that had ended without some of its donors.
+func (c editor) recallDonors() {
+	next := c.Next
+	next.Handover = cmp.Or(next.Handover, &pb.Handover{})
+	next.Handover.Donors = slices.Compact(slices.Sorted(slices.Values(append(next.Handover.Donors, next.MissedDonors...))))
+	next.Handover.Donors = slices.DeleteFunc(next.Handover.Donors, func(a string) bool { return a == next.Allocation })
+	next.MissedDonors, c.NextChanged = nil, true
 }

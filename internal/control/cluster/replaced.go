@@ -25,7 +25,7 @@ func (m *member) tellReplaced(ctx context.Context, entry *pb.Ledger) {
 		if e.Nonce == 0 || e.Number >= entry.Epoch {
 			continue
 		}
-		word := &pb.Replaced{Epoch: e, Allocation: entry.Allocation, Donors: entry.Handover.GetDonors()}
+		word := &pb.Replaced{Epoch: e, Allocation: entry.Allocation, Donors: slices.Concat(entry.Handover.GetDonors(), entry.MissedDonors)}
 		go m.insist(ctx, func(try context.Context) bool {
 			lease, err := ledger.ReadLease(try, m.Store, &pb.Ledger{Epoch: e.Number})
 			for _, address := range slices.DeleteFunc(lease.GetAddresses(), func(a string) bool { return a == "" }) {

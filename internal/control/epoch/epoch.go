@@ -131,6 +131,8 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 		}
 	}
 	switch {
+	case w.role == lateDonor && now.Sub(w.stillSince) > w.lasts()+w.Leeway:
+		return View{}, ErrReleased
 	case w.entry.Vacant:
 	case w.role != stranger:
 		if w.role == heir && !alive && now.Sub(w.stillSince) > w.lasts()+w.Leeway {

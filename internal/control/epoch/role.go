@@ -16,10 +16,11 @@ import (
 type role int
 
 const (
-	stranger role = iota
-	owner         // the epoch is its allocation's
-	heir          // it waits for the job to be handed over
-	donor         // its allocation has had the job, and may have copies that are still needed
+	stranger  role = iota
+	owner          // the epoch is its allocation's
+	heir           // it waits for the job to be handed over
+	donor          // its allocation has had the job, and may have copies that are still needed
+	lateDonor      // likewise, but the hand-over has ended without it, so it may not take the job back
 )
 
 var (
@@ -36,7 +37,9 @@ func (w *Watcher) takeRole() error {
 		w.role, w.TakeOver = owner, false
 	case here && slices.Contains(w.entry.Handover.GetDonors(), w.Hello.Allocation):
 		w.role, w.TakeOver = donor, false
-	case w.role == donor:
+	case here && w.role != stranger && w.role != heir && slices.Contains(w.entry.MissedDonors, w.Hello.Allocation):
+		w.role = lateDonor
+	case w.role == donor, w.role == lateDonor:
 		return ErrReleased
 	case here && w.TakeOver:
 		w.role = heir
@@ -61,6 +64,8 @@ func (w *Watcher) mayClaim(ctx context.Context, still time.Duration) bool {
 	switch {
 	case w.role == owner:
 		return w.claimsAtOnce() || w.lapsed(ctx, still, true)
+	case w.role == lateDonor:
+		return false
 	case w.entry.Handover != nil:
 		if w.role != donor {
 			lease *= 2

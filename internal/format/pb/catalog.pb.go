@@ -1168,6 +1168,8 @@ type Entry struct {
 	//	*Entry_Standing
 	//	*Entry_Cede
 	//	*Entry_ReleaseDonors
+	//	*Entry_MissDonors
+	//	*Entry_RecallDonors
 	Op            isEntry_Op `protobuf_oneof:"op"`
 	Idle          []string   `protobuf:"bytes,62,rep,name=idle,proto3" json:"idle,omitempty"`         // with standing: as in Run
 	Command       uint64     `protobuf:"fixed64,61,opt,name=command,proto3" json:"command,omitempty"` // with a reset or a rollback's commit: the command's nonce
@@ -1536,6 +1538,24 @@ func (x *Entry) GetReleaseDonors() bool {
 	return false
 }
 
+func (x *Entry) GetMissDonors() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_MissDonors); ok {
+			return x.MissDonors
+		}
+	}
+	return false
+}
+
+func (x *Entry) GetRecallDonors() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_RecallDonors); ok {
+			return x.RecallDonors
+		}
+	}
+	return false
+}
+
 func (x *Entry) GetIdle() []string {
 	if x != nil {
 		return x.Idle
@@ -1698,6 +1718,14 @@ type Entry_ReleaseDonors struct {
 	ReleaseDonors bool `protobuf:"varint,141,opt,name=release_donors,json=releaseDonors,proto3,oneof"`
 }
 
+type Entry_MissDonors struct {
+	MissDonors bool `protobuf:"varint,142,opt,name=miss_donors,json=missDonors,proto3,oneof"` // some that the job needs are being given up
+}
+
+type Entry_RecallDonors struct {
+	RecallDonors bool `protobuf:"varint,143,opt,name=recall_donors,json=recallDonors,proto3,oneof"` // one of those is back
+}
+
 func (*Entry_Barrier) isEntry_Op() {}
 
 func (*Entry_Members_) isEntry_Op() {}
@@ -1769,6 +1797,10 @@ func (*Entry_Standing) isEntry_Op() {}
 func (*Entry_Cede) isEntry_Op() {}
 
 func (*Entry_ReleaseDonors) isEntry_Op() {}
+
+func (*Entry_MissDonors) isEntry_Op() {}
+
+func (*Entry_RecallDonors) isEntry_Op() {}
 
 // Health is the evidence against it.
 type Checkpoint_Health struct {
@@ -2388,7 +2420,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xab\x0f\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xf7\x0f\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -2426,7 +2458,10 @@ const file_catalog_proto_rawDesc = "" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetH\x00R\ttimesheet\x121\n" +
 	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x12%\n" +
 	"\x04cede\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionH\x00R\x04cede\x12(\n" +
-	"\x0erelease_donors\x18\x8d\x01 \x01(\bH\x00R\rreleaseDonors\x12\x12\n" +
+	"\x0erelease_donors\x18\x8d\x01 \x01(\bH\x00R\rreleaseDonors\x12\"\n" +
+	"\vmiss_donors\x18\x8e\x01 \x01(\bH\x00R\n" +
+	"missDonors\x12&\n" +
+	"\rrecall_donors\x18\x8f\x01 \x01(\bH\x00R\frecallDonors\x12\x12\n" +
 	"\x04idle\x18> \x03(\tR\x04idle\x12\x18\n" +
 	"\acommand\x18= \x01(\x06R\acommand\x1ab\n" +
 	"\aMembers\x12!\n" +
@@ -2615,6 +2650,8 @@ func file_catalog_proto_init() {
 		(*Entry_Standing)(nil),
 		(*Entry_Cede)(nil),
 		(*Entry_ReleaseDonors)(nil),
+		(*Entry_MissDonors)(nil),
+		(*Entry_RecallDonors)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1740,9 +1740,10 @@ type Ledger struct {
 	Recovered        *Gap                   `protobuf:"bytes,180,opt,name=recovered,proto3" json:"recovered,omitempty"`                                    // `kedge recover` has run, and a lost part of the log may have pinned any checkpoint in this range
 	EarlierResetAt   uint64                 `protobuf:"varint,181,opt,name=earlier_reset_at,json=earlierResetAt,proto3" json:"earlier_reset_at,omitempty"` // reset_at, as it was before the job that the last reset ended; absent up to release 0.5.0
 	Patrol           *Patrol                `protobuf:"bytes,70,opt,name=patrol,proto3" json:"patrol,omitempty"`
-	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"` // the lease of the epoch may have a later one; absent up to release 0.4.0
-	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"`   // set while one is under way
-	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`       // no agent leads this epoch: it was claimed only to fence the last one
+	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                           // the lease of the epoch may have a later one; absent up to release 0.4.0
+	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"`                             // set while one is under way
+	MissedDonors     []string               `protobuf:"bytes,141,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"` // allocations that were away at their release, with checkpoints that the job lacked; absent up to release 0.5.0
+	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                                 // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2099,6 +2100,13 @@ func (x *Ledger) GetHandover() *Handover {
 	return nil
 }
 
+func (x *Ledger) GetMissedDonors() []string {
+	if x != nil {
+		return x.MissedDonors
+	}
+	return nil
+}
+
 func (x *Ledger) GetVacant() bool {
 	if x != nil {
 		return x.Vacant
@@ -2433,7 +2441,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xef\v\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x95\f\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2492,7 +2500,8 @@ const file_record_proto_rawDesc = "" +
 	"\x10earlier_reset_at\x18\xb5\x01 \x01(\x04R\x0eearlierResetAt\x12%\n" +
 	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12/\n" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12,\n" +
-	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12\x16\n" +
+	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12$\n" +
+	"\rmissed_donors\x18\x8d\x01 \x03(\tR\fmissedDonors\x12\x16\n" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x16\n" +

@@ -67,6 +67,7 @@ type Status struct {
 	Allocation      string                 `protobuf:"bytes,140,opt,name=allocation,proto3" json:"allocation,omitempty"`                                       // that has the job
 	Successors      []*Successor           `protobuf:"bytes,141,rep,name=successors,proto3" json:"successors,omitempty"`                                       // by name
 	Handover        *HandoverStatus        `protobuf:"bytes,142,opt,name=handover,proto3" json:"handover,omitempty"`                                           // set until the store log has released the donors
+	MissedDonors    []string               `protobuf:"bytes,149,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"`               // as in Ledger
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -391,6 +392,13 @@ func (x *Status) GetSuccessors() []*Successor {
 func (x *Status) GetHandover() *HandoverStatus {
 	if x != nil {
 		return x.Handover
+	}
+	return nil
+}
+
+func (x *Status) GetMissedDonors() []string {
+	if x != nil {
+		return x.MissedDonors
 	}
 	return nil
 }
@@ -1483,7 +1491,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\x96\f\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xbc\f\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1542,7 +1550,8 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18\x8d\x01 \x03(\v2\x10.kedge.SuccessorR\n" +
 	"successors\x122\n" +
-	"\bhandover\x18\x8e\x01 \x01(\v2\x15.kedge.HandoverStatusR\bhandoverB\x0e\n" +
+	"\bhandover\x18\x8e\x01 \x01(\v2\x15.kedge.HandoverStatusR\bhandover\x12$\n" +
+	"\rmissed_donors\x18\x95\x01 \x03(\tR\fmissedDonorsB\x0e\n" +
 	"\f_memory_modeB\x13\n" +
 	"\x11_store_free_bytesJ\x04\bP\x10Q\"e\n" +
 	"\tSuccessor\x12\x1e\n" +

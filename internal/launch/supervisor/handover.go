@@ -1,7 +1,9 @@
 package supervisor
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,6 +18,7 @@ type custody struct {
 	epoch    uint64    // the last in which this one is known to have had the job
 	heard    time.Time // the last status
 	sure     time.Time // the last time that no other allocation could have been taking the job back
+	missed   time.Time // when it first saw that the hand-over had ended without its nodes
 	recalled time.Time // when it last asked for the job back
 	refusal  string    // the leader's, of the last offer
 	offered  bool      // it gave the job away, and did not lose it
@@ -141,7 +144,12 @@ func (s *supervisor) lend() {
 	}
 	s.stop.follow(s.Observation)
 	pressed := len(s.Signals) > 0 || !s.stop.deadline.IsZero() && s.Now.After(s.stop.deadline.Add(-s.stop.margin()/2))
+	missed := theirs && slices.Contains(s.Status.MissedDonors, own)
+	if missed {
+		c.missed = cmp.Or(c.missed, s.Now)
+	}
 	switch {
+	case missed && !pressed && s.Now.Sub(c.missed) < waits.JoinWait: // its agents are about to be donors again
 	case theirs && c.halted && !facts.Donates(s.Status, own):
 		leave(Result{Heir: c.to, Reason: "the job has ended or was halted in " + c.to})
 	case theirs && (!facts.Donates(s.Status, own) || pressed && s.Status.Handover.Secured):

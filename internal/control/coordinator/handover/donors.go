@@ -15,6 +15,7 @@ import (
 )
 
 // A donor that may have the only copy of something is waited for this many times --restore-wait. The job runs meanwhile, but cannot save without the store.
+// If it comes back later, the hand-over is taken up again.
 const lastHope = 20
 
 // stepDonors releases the donors once the job runs here and owes them nothing. Until it has resumed, they can take it back.
@@ -24,9 +25,13 @@ func (h *Handover) stepDonors() {
 		if !needed && h.cat.Next.Handover.Newest != 0 {
 			h.fleet.ExpectNoOutsiders()
 		}
-		h.fleet.Forget(func(n *fleet.Node) bool {
+		overdue := func(n *fleet.Node) bool {
 			return n.Outsider() && min(h.term.Since(n.Changed()), h.term.Since(h.term.Started())) > patience
-		})
+		}
+		if patience > h.term.RestoreWait() && needed && slices.ContainsFunc(h.fleet.Absent(), overdue) {
+			h.term.Log(&pb.Entry{Op: &pb.Entry_MissDonors{MissDonors: true}})
+		}
+		h.fleet.Forget(overdue)
 	}
 	if !h.resumed() && !h.halted || h.cat.Cession != nil || h.dependence() != "" {
 		h.closeProofs()
@@ -122,7 +127,7 @@ func (h *Handover) closeProofs() {
 
 // dependence says why the donors may still be needed, or is empty.
 func (h *Handover) dependence() string {
-	if !h.cat.Recalled || !h.fleet.Gathered() || h.cat.Next.RosterAllocation != h.cat.Next.Allocation {
+	if !h.cat.Recalled || !h.fleet.Gathered() || h.cat.Next.RosterAllocation != h.cat.Next.Allocation || h.term.Since(h.recalled) < h.term.RestoreWait()+h.fleet.ReconnectTime() {
 		return "the nodes are still joining"
 	}
 	if away := slices.DeleteFunc(h.fleet.Absent(), func(n *fleet.Node) bool { return !n.Outsider() }); len(away) > 0 {

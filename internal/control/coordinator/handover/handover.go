@@ -33,9 +33,10 @@ type Handover struct {
 	collector *collect.Collector
 
 	lobby
-	proofs map[uint64]*storework.Proof // by checkpoint, once nothing else keeps the donors
-	ceding bool                        // the store is being told
-	halted bool                        // by its user, so the job goes neither on to a successor nor back to the donors
+	proofs   map[uint64]*storework.Proof // by checkpoint, once nothing else keeps the donors
+	recalled time.Time                   // when a donor that had been given up came back
+	ceding   bool                        // the store is being told
+	halted   bool                        // by its user, so the job goes neither on to a successor nor back to the donors
 }
 
 // New returns the Handover of a new leader.
@@ -60,6 +61,7 @@ func (h *Handover) NoteHalt() { h.halted = true }
 // Describe adds the hand-over to a status. It takes the time at which a `kedge run` last supervised the job.
 func (h *Handover) Describe(s *pb.Status, supervised time.Time) {
 	s.Allocation, s.Successors = h.cat.Stored.Allocation, h.successors()
+	s.MissedDonors = h.cat.Stored.MissedDonors
 	stored := h.cat.Stored.Handover
 	if stored == nil {
 		return

@@ -49,6 +49,11 @@ func (h *Handover) Receive(session uint64, first *pb.Up) bool {
 	case first.Successor:
 		maps.DeleteFunc(h.waiting, func(_ uint64, other *pb.Hello) bool { return other.Name == first.Hello.Name })
 		h.waiting[session] = first.Hello
+	case slices.Contains(h.cat.Next.MissedDonors, allocation) && h.cat.Cession == nil:
+		h.recalled = h.term.Now()
+		h.term.Log(&pb.Entry{Op: &pb.Entry_RecallDonors{RecallDonors: true}})
+		h.tell("allocation " + allocation + " is back, and may have checkpoints that the job lacks")
+		return false
 	default:
 		h.dismiss(session)
 	}

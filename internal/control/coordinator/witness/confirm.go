@@ -103,8 +103,11 @@ func (w *Witness) mostOfRoster(test func(*fleet.Node) bool) bool {
 		roster := catalog.Present(entry.Roster)
 		return 2*w.fleet.CountOf(roster, test) > len(roster)
 	}
-	return catalog.NodesMayConfirm(w.cat.Stored) && most(w.cat.Stored) && (w.cat.Pending == nil || most(w.cat.Pending))
+	return catalog.NodesMayConfirm(w.cat.Stored) && !w.recallsDonors() && most(w.cat.Stored) && (w.cat.Pending == nil || most(w.cat.Pending))
 }
+
+// recallsDonors reports whether the store log may name donors again, unknown to this leader.
+func (w *Witness) recallsDonors() bool { return w.cat.HasDonors() && w.cat.Stored.Handover == nil }
 
 func (w *Witness) confirm(version uint64) {
 	if version <= w.confirmed {
