@@ -71,7 +71,7 @@ plant witnessed-pins-ignored control/coordinator/witness/notices.go 's/all = app
 plant witnessed-gaps-ignored control/coordinator/witness/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Pins: kept.Pins, Missed: kept.Missed})/' TestAGapThatOneNodeStillKeepsOutlivesTheCluster
 plant job-mark-deleted format/ledger/jobmark.go 's/ && entry.ResetAt != 0 {/ || entry.Floor != 0 {/'
 plant one-witness control/coordinator/witness/notices.go 's/w.mostOfRoster(keepsAll)/w.fleet.CountOf(w.cat.Members, keepsAll) > 0/'
-plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/'
+plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/' TestARunThatOutlivesItsEpochStillPassesOver
 plant replaced-run-resumes control/coordinator/runs/succession.go 's/case ru.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
 plant saved-before-durable control/catalog/viastore.go 's/return k.ViaStore() && /return false \&\& /'
 plant rescued-too-soon control/coordinator/attempts/viastore.go 's/return at.Stranded(k) && !slices/return at.Stranded(k) || false \&\& !slices/' TestALentCopyIsNoDomainAndTheStoreStandsInOnceNoPeerCan
@@ -90,7 +90,7 @@ plant pin-never-owed control/coordinator/attempts/unsaved_pins.go 's/a.step); en
 plant owed-newest-takes-pins-turn control/catalog/policy.go 's/drain.PinTurn = k != pinned ||/drain.PinTurn = false \&\& k != pinned ||/' TestStories/owed-newest-starves-pins
 plant waits-starve-pins control/coordinator/storework/drain.go 's/ && !w.keepsItsTurn(k, urgent)//' TestStories/occasional-wait-starves-pins
 plant copies-of-damaged-released control/catalog/retain.go 's/why.restoring || !Secure(k)/why.restoring || !k.Durable()/' TestStories/store-damage-released
-plant damage-dies-with-leader control/coordinator/coordinator.go 's/^\tc.term = /\tfor _, k := range cat.Checkpoints { k.Health.Bad = nil }\n&/' TestStories/store-damage-forgotten
+plant damage-dies-with-leader control/coordinator/coordinator.go 's/^\tc.term = /\tfor _, k := range cat.Checkpoints { k.Health.Bad = nil }\n&/' TestStories/unpinned-damage-forgotten
 plant copies-go-unlooked control/coordinator/storework/proof.go 's/if !w.LookedAt(k, p.asked) || /if /'
 plant unpin-ahead-of-log control/coordinator/collect/keep.go 's/Pins: policy.PinsInDoubt(), //'
 plant kept-is-thinned control/catalog/thinned.go 's/!slices.Contains(r.reasons, reasons{id: k.Record.Id, draining: true})/false/'
