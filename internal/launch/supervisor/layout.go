@@ -35,6 +35,8 @@ type layout struct {
 	epoch                uint64
 	regroupedBy          time.Time
 	regrouping           bool
+	scatteredAt          time.Time // when nodes of several domains had last just gone down
+	scattered            bool      // and they may yet return
 
 	mostUp int
 	joined time.Time // when mostUp last rose
@@ -152,6 +154,24 @@ func (l *layout) observe(now time.Time, status *pb.Status) {
 		l.regroupedBy = soon
 	}
 	l.leader, l.epoch, l.regrouping = status.Leader, status.Epoch, now.Before(l.regroupedBy)
+	if !l.regrouping && justScattered(status) {
+		l.scatteredAt = now
+	}
+	l.scattered = now.Sub(l.scatteredAt) < waits.ScatterGrace
+}
+
+// justScattered reports whether nodes of several domains went down together a moment ago.
+// It is then more likely the leader that was away.
+func justScattered(status *pb.Status) bool {
+	const several, together = 3, time.Second
+	latest := map[string]int64{} // by domain
+	for _, n := range status.Nodes {
+		if ago, seen := latest[n.Hello.GetDomain()]; !n.Up && n.DownForMs < waits.RegroupWait.Milliseconds() && (!seen || n.DownForMs < ago) {
+			latest[n.Hello.GetDomain()] = n.DownForMs
+		}
+	}
+	agos := slices.Sorted(maps.Values(latest))
+	return len(agos) >= several && agos[several-1]-agos[0] <= together.Milliseconds()
 }
 
 // down returns the slots' nodes that are not up, whether or not they count as dead yet.

@@ -75,6 +75,8 @@ func (l *layout) grace(n *pb.NodeStatus) time.Duration {
 		return waits.MinSilence
 	case n.Heard || n.SickDomain:
 		return waits.SickGrace
+	case l.scattered:
+		return waits.ScatterGrace
 	}
 	return waits.DownGrace
 }

@@ -236,6 +236,19 @@ func TestANewLeaderDoesNotCostAHealthyJob(t *testing.T) {
 	require.Zero(t, w.kills, w.log)
 }
 
+func TestNodesOfSeveralRacksThatGoDownTogetherMayReturn(t *testing.T) {
+	w := newWorld(t, 12, Config{Spares: 4})
+	for _, node := range []int{0, 4, 6} {
+		w.down(node)
+	}
+	w.pass(waits.ScatterGrace / 3)
+	w.state.Nodes[0].Up, w.state.Nodes[4].Up = true, true
+	w.pass(waits.ScatterGrace / 3)
+	require.Zero(t, w.kills, w.log)
+	w.pass(waits.ScatterGrace / 2)
+	require.NotZero(t, w.kills, w.log)
+}
+
 func TestAfterTheLeadersDeathOnlyItsRanksMove(t *testing.T) {
 	w := newWorld(t, 7, Config{Spares: 3})
 	w.state.Leader = "n4"

@@ -40,6 +40,8 @@ const (
 	RegroupWait = AskTimeout
 	// StragglerWait is what the rest get, once most have.
 	StragglerWait = RegroupWait / 4
+	// ScatterGrace lets the agents of a running job return to a leader that was cut off, or elect another.
+	ScatterGrace = 3 * RegroupWait
 )
 
 // Telling a hang from a long step.
