@@ -306,9 +306,10 @@ func (w *Work) GiveUpThinned() {
 	}
 }
 
-// LeaveDrain gives up the drain in hand, and reports whether it could. It cannot if somebody waits for that, or only its manifest is left.
+// LeaveDrain gives up the drain in hand, and reports whether it could. It cannot if somebody waits for that and the store works, or if only its manifest is left.
 func (w *Work) LeaveDrain() bool {
-	if k := w.cat.Find(w.cat.Drain.Id); !k.Saved() || k.ViaStore() || w.cat.Drain.Final || slices.Contains(w.manifesting, k.Record.Id) {
+	awaited := w.cat.Drain.Final && w.term.StoreError() == ""
+	if k := w.cat.Find(w.cat.Drain.Id); !k.Saved() || k.ViaStore() || awaited || slices.Contains(w.manifesting, k.Record.Id) {
 		return false
 	}
 	w.setDrain(nil, false)
