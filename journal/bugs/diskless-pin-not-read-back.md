@@ -1,0 +1,13 @@
+# Diskless nodes drop a pin's good copies without reading it back
+
+Script: `test/privileged/copies/diskless-pin-not-read-back.sh`.
+
+A model found it, on the real programs. The class is LOSS. The trigger is one rotten byte in the store's file of a durable pin, while diskless nodes with ample memory still hold it. 0.5.0 loses it too. 846e4a67 made the exception, and its message does not mention it.
+
+Promise 2 says, with no exception: "Before the nodes are told to drop their copies of a checkpoint that is kept, Kedge looks for its files once more, and reads a pin back."
+
+The nodes have 1 GiB for a state of 2 MiB. Two saves later they drop the pin unread, and `kedge verify` finds it lost. With disks it is mended.
+
+The cause is the `!Diskless` test in Proof.Holds, internal/control/coordinator/storework/proof.go. It applies whether or not memory is short, and by the code also to the release of diskless donors, where no call needs the memory. Skip the read only in a shortage, or say so in promise 2.
+
+**Fix.** None has been tried yet, and the script is expected to fail.
