@@ -127,6 +127,7 @@ Models noted these while they fixed bugs, or tried to break the fixes. None has 
 
 - A hand-over did not begin in 5.5 minutes, while the status said OK. It seems to wait for earlier, dead donors, and each new leader begins that wait again.
 - In a directory, a lease that gives `EIO` counts as standing still, which may let a second allocation in. A throttled lease may mislead `kedge rekey` and commands that run without agents.
+- A job that polls for durability starves a pin's read-back. Of 75 calls, 35 were skipped, against 17 with 0.5.0.
 - Diskless donors seem to be released before a pin is read back.
 - With most nodes gone and a checkpoint undrained, `kedge run` says "stopped, to be resumed", but exits with 1, 7 or 8.
 - A `--node-wait` of 8 s ended the survivors' drain while they still waited for absent nodes.
@@ -140,3 +141,5 @@ Models that had not written the changes found that these tests cover less than t
 
 - `old-log-revives-abandoned` now runs `kedge recover`, and `foreign-takes-late-own-id` no longer does.
 - `cut-fails-one-rank` no longer has one rank retry alone.
+- The simulation's `checkDecision` allows any passed-over checkpoint to be drained while there are donors.
+- Two tests of `floats` no longer check a limit on the pins for NaNs.

@@ -10,4 +10,4 @@ The nodes have 1 GiB for a state of 2 MiB. Two saves later they drop the pin unr
 
 The cause is the `!Diskless` test in Proof.Holds, internal/control/coordinator/storework/proof.go. It applies whether or not memory is short, and by the code also to the release of diskless donors, where no call needs the memory. Skip the read only in a shortage, or say so in promise 2.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Reading back whenever `MemoryRoom` allows was tried, and taken out again. That is a cap, so it cannot tell whether the nodes can afford the wait. The script is expected to fail.

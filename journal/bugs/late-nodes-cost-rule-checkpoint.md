@@ -10,4 +10,4 @@ The other nodes drop their parts of steps 10 and 20, although no call was skippe
 
 The cause is in internal/control/coordinator/collect. ForgetAbsent now forgets the holders of an owed checkpoint, saying that it "is whole again if its nodes ever return". That makes copies.Lost true, so `remnant` and `cramps` in room.go delete the rest at once. `cramps` needs no shortage: it holds when a node has under three bundles free, which is usual on the 8 states of memory.md, or has DiskTrouble.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Having `cramps` wait for a real shortage was tried. The checkpoints still went, so it was taken out again. The script is expected to fail.

@@ -6,4 +6,4 @@ Script: `test/privileged/copies/old-disk-images-hide-save.sh`. A model found it 
 
 **Cause,** by the finder's reading. control/coordinator/fleet/roster.go:40 trusts a disk by its ID, which an image keeps.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Always doubting the roster was tried, and taken out again. It costs `--restore-wait` at each restart, and an existing test failed. The script is expected to fail.

@@ -6,4 +6,4 @@ Script: `test/privileged/copies/pin-while-store-away.sh`. A model found it in 0.
 
 **Cause,** by the finder's reading. control/coordinator/witness/confirm.go:93 lets the nodes stand in for the store, for pins too.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** None was built. Withholding "saved" until the store has the pin conflicts with `unrecorded-pin-drains`, and with saving through an outage. The script is expected to fail.
