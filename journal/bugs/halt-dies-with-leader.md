@@ -6,4 +6,6 @@ Script: `test/privileged/launch/halt-dies-with-leader.sh`. A model found it in 0
 
 **Cause,** by the finder's reading. control/coordinator/commands/commands.go:282-289.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The halt was only in the leader's memory. It is now an event in the replicated log, which each new leader reads. One between two runs of a script still does not outlast the loss of most voters before `kedge run` has looked. See [the rule](../a-verdict-from-evidence.md).
+
+**Test.** The script failed before the fix.

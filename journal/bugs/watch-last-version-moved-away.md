@@ -6,4 +6,8 @@ Script: `test/privileged/watch/watch-last-version-moved-away.sh`. A model found 
 
 **Cause,** by the finder's reading. A missing file hides a rename that was heard (watched/fixed.go:58).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The renames are counted even if the file has gone. If the program has ended, and more were heard than saved, the job ends with 70 and says to copy the file.
+
+**Test.** The script failed before the fix.
+
+**Cost.** A script that moves its last file at once must copy it instead.
