@@ -9,3 +9,5 @@ Script: `test/privileged/copies/ninth-owed-dropped.sh`. A model found it in 0.5.
 **Fix.** The estimate is gone, with the limit of eight. See [one-gate.md](../one-gate.md). `TestAllThatTheRuleNamesWaitForTheStore` replaces a test that demanded the limit.
 
 **Cost.** Calls are skipped when the disks are really full.
+
+`required-call-waits-for-rule.sh` checks what happens once the rule's checkpoints fill the disks. Plain calls are skipped, and required ones wait for the drain.

@@ -9,3 +9,5 @@ Script: `test/privileged/copies/room-drops-unheard-save.sh`. A model found it in
 **Fix.** The next call goes from its buffers to the store, and the copies go with that save. They go before it only if that call finds no room either, as on diskless nodes.
 
 **Cost.** That first save takes as long as a drain.
+
+`save-goes-past-unknown-copies.sh` checks that the first save then goes through the store, and that nothing is given up before it.

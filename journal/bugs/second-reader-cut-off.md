@@ -13,3 +13,5 @@ Script: `second-reader-cut-off.sh`. A model that tested the leader and the nodes
 **Cost.** More trials after a failed restore, if the ranks are placed anew.
 
 **Not covered.** With another number of ranks, the readers are estimated by scaling the ranks.
+
+**Since 0.5.0.** Falling back for one reader's fault gave up a saved checkpoint, so that node is now named instead. The script still demanded a resume on it. It passed whenever the repair had put a copy on the only bystander, and so failed in one run of nine. It now follows the error's advice, and then demands step 200. With no bystander the job still falls back; see the [leads](../leads.md).
