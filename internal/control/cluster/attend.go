@@ -22,6 +22,7 @@ type attendant struct {
 	pulse pulse
 	outbox
 	hungUp   atomic.Bool
+	heardAt  atomic.Pointer[time.Time]
 	copyPace atomic.Uint32 // as bits, which sort as the floats do
 }
 
@@ -35,6 +36,7 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 	}
 	id, a := l.serial.Add(1), &attendant{hello: first.Hello, stop: stop, outbox: outbox{link: link}}
 	a.pulse = pulse{pace: l.pace, overdue: l.noteOverdue, stop: stop}
+	a.heardAt.Store(&received)
 	link.Tell(l.era.member.Clock)
 	a.heartbeat.Store(l.heartbeat())
 	if refusal := l.admit(id, a, first, received); refusal != "" {
@@ -77,6 +79,7 @@ func (l *leader) listen(ctx context.Context, id uint64, a *attendant) {
 }
 
 func (l *leader) hear(id uint64, a *attendant, up *pb.Up) {
+	a.heardAt.Store(new(time.Now()))
 	if up.Answer {
 		a.copyPace.Store(math.Float32bits(up.CopyPace))
 	}
@@ -126,6 +129,17 @@ func (l *leader) dismiss(id uint64, a *attendant) {
 		delete(l.names, a.hello.Name)
 	}
 	l.postLocked(func(now time.Time) { l.coordinator.Disconnect(id, now) })
+}
+
+// allHeardLocked returns a time at or after which each node that has a session has spoken.
+func (l *leader) allHeardLocked() time.Time {
+	oldest := time.Now()
+	for _, a := range l.sessions {
+		if at := *a.heardAt.Load(); at.Before(oldest) {
+			oldest = at
+		}
+	}
+	return oldest
 }
 
 // noteOverdue counts the nodes that owe an answer. While there are any, Raft and the lease must speak for the leader.

@@ -81,6 +81,7 @@ func (l *leader) do(ctx context.Context, link *rpc.Link, command *pb.Command) *p
 	id, answer := l.serial.Add(1), make(chan *pb.Answer, 1)
 	l.mu.Lock()
 	l.requests[id] = answer
+	allHeard := l.allHeardLocked()
 	l.postLocked(func(time.Time) { l.coordinator.Command(id, command) })
 	l.mu.Unlock()
 	defer func() {
@@ -92,6 +93,9 @@ func (l *leader) do(ctx context.Context, link *rpc.Link, command *pb.Command) *p
 	for link.Send(&pb.News{HeartbeatMs: l.pace().Heartbeat.Milliseconds()}) == nil {
 		select {
 		case a := <-answer:
+			if a.GetStatus() != nil {
+				a.Status.UnheardMs = time.Since(allHeard).Milliseconds()
+			}
 			return a
 		case <-ctx.Done():
 			return nil

@@ -54,6 +54,7 @@ type Status struct {
 	FirstSave       bool                   `protobuf:"varint,51,opt,name=first_save,json=firstSave,proto3" json:"first_save,omitempty"`                        // the job's first checkpoint is listed once the store log has heard of it
 	RanksWaiting    uint32                 `protobuf:"varint,52,opt,name=ranks_waiting,json=ranksWaiting,proto3" json:"ranks_waiting,omitempty"`               // connected and active, in runs that have not begun in this epoch
 	UnansweredMs    int64                  `protobuf:"varint,53,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`               // for this long, some node has owed the leader an answer
+	UnheardMs       int64                  `protobuf:"varint,55,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`                        // every node that is up has been heard from within this time
 	Fork            string                 `protobuf:"bytes,91,opt,name=fork,proto3" json:"fork,omitempty"`                                                    // asks the operator to choose between the store's history and the nodes'; restores fail until then
 	EpochNonce      uint64                 `protobuf:"fixed64,92,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`                    // tells two epochs of one number apart, as after a backup is put back
 	RollingBack     bool                   `protobuf:"varint,90,opt,name=rolling_back,json=rollingBack,proto3" json:"rolling_back,omitempty"`                  // a rollback has yet to take effect, and no restore begins before then
@@ -301,6 +302,13 @@ func (x *Status) GetRanksWaiting() uint32 {
 func (x *Status) GetUnansweredMs() int64 {
 	if x != nil {
 		return x.UnansweredMs
+	}
+	return 0
+}
+
+func (x *Status) GetUnheardMs() int64 {
+	if x != nil {
+		return x.UnheardMs
 	}
 	return 0
 }
@@ -1491,7 +1499,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xbc\f\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xdb\f\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1528,7 +1536,9 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"first_save\x183 \x01(\bR\tfirstSave\x12#\n" +
 	"\rranks_waiting\x184 \x01(\rR\franksWaiting\x12#\n" +
-	"\runanswered_ms\x185 \x01(\x03R\funansweredMs\x12\x12\n" +
+	"\runanswered_ms\x185 \x01(\x03R\funansweredMs\x12\x1d\n" +
+	"\n" +
+	"unheard_ms\x187 \x01(\x03R\tunheardMs\x12\x12\n" +
 	"\x04fork\x18[ \x01(\tR\x04fork\x12\x1f\n" +
 	"\vepoch_nonce\x18\\ \x01(\x06R\n" +
 	"epochNonce\x12!\n" +

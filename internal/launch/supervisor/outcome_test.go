@@ -232,3 +232,15 @@ func TestASickDiskIsNamedOnceAndItsSpareGoesLast(t *testing.T) {
 	w.wantSaid(1, "without the disk of n1: a write has hung")
 	w.wantSaid(1, "the disk of n1 works again")
 }
+
+func TestACrashIsFinalOnlyOnceEveryNodeHasSpoken(t *testing.T) {
+	for _, c := range []Config{{NoRetry: []int{1}, Spares: 1}, {MaxFailures: 1, Spares: 1}} {
+		w := newWorld(t, 3, c)
+		w.state.UnheardMs = 2000
+		w.crash()
+		w.down(0)
+		w.state.UnheardMs = 0
+		w.pass(time.Second)
+		w.wantOn("n2 n1")
+	}
+}
