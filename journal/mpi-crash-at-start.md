@@ -6,7 +6,11 @@ A test in `test/slurm` failed now and then, since a rank of its plain MPI progra
 The core file has the rank in `MPI_Init`, waiting for the exchange of addresses. Its TCP transport had received a message, and called that kind's handler, which was not registered yet.
 So another rank had left `MPI_Init` and sent. Why the barrier at the end of `MPI_Init` had not held that one was not found.
 
-**What the tests do.** `testdata/start.c` keeps each rank in `MPI_Init` until all have finished it, by a count in a file. No assertion or limit changed.
+**What the tests do.** `testdata/start.c` keeps each rank in `MPI_Init` until all have finished it, by a read lock for each on one directory. No assertion or limit changed.
 The same loop then made 414 starts with no crash, which is too few to prove it.
 
-**Not covered.** The programs in a rehearsal cannot write that file, and the script tests do not use it.
+**Rehearsals.** The ranks at first counted themselves in a file, which a rehearsal does not let them write. `TestRehearsalWithNoNamespace` then failed once: one task ended with 139, and the others could not connect to it.
+The first guess was that the rehearsal's kill had crashed it. But that kills only an agent, once a rank has come to a checkpoint call, and the status of that run is not read.
+So it was most likely this crash, though no core file was kept. The guess did lead to [a real bug](bugs/crash-outruns-news-of-death.md).
+
+**Not covered.** The script tests do not use it.
