@@ -69,12 +69,32 @@ func (r *rehearsal) leftOver(resumed *take, outputs []string) []string {
 	})
 }
 
+// wentOnAs is for sets with no label, whose steps count the program's renames. A backup reads a set too, so a read
+// proves nothing. One that starts over has other sets at the same counts, and as many too many as it was given.
+func (t *take) wentOnAs(unbroken *take) bool {
+	for _, c := range t.checkpoints {
+		same := func(other checkpoint) bool { return other.step == c.step && slices.Equal(other.items, c.items) }
+		if len(c.items) > 0 && slices.ContainsFunc(unbroken.checkpoints, same) {
+			return true
+		}
+	}
+	if t.stopped || unbroken.stopped || len(t.checkpoints) == 0 {
+		return false
+	}
+	surplus := t.checkpoints[len(t.checkpoints)-1].step - unbroken.checkpoints[len(unbroken.checkpoints)-1].step
+	return 2*surplus <= t.from // sets that are written by the clock vary in number
+}
+
 // lacking says what keeps a comparison with no differences from proving the restart, or returns "".
 func (r *rehearsal) lacking(c comparison, resumed *take) string {
 	// `kedge run` refuses a program that writes a set with an earlier step or time, so that needs no witness.
 	if len(r.Watch.Restart) > 0 && !resumed.readSet && (!r.names.Labelled() || !resumed.notFirst) {
 		return "the resumed job was not seen to read its restart files, and one that starts over ends with the right results too. " +
 			"Have it read them; if it maps them, have it open them for reading only"
+	}
+	if len(r.Watch.Restart) > 0 && !r.names.Labelled() && !resumed.wentOnAs(r.unbroken) {
+		return fmt.Sprintf("the sets of the resumed job do not show that it went on from set %d, and did not start over. "+
+			"Have it read its restart file, and write one at fixed steps. If the file has a date in it, rehearse without --checkpoints", resumed.from)
 	}
 	if left := slices.Concat(r.leftOver(resumed, c.due), slices.DeleteFunc(slices.Clone(c.short), resumed.added)); len(left) > 0 {
 		return fmt.Sprintf("the resumed job did not write %s, which the job writes after step %d when it is not broken. "+

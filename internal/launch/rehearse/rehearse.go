@@ -179,8 +179,10 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	}
 	verdict := r.approve(c, unbroken, resumed)
 	if f, _ := errors.AsType[*finding](verdict); f.verdict == Exact && len(kills) > 1 {
-		if _, resumed, err = r.try(ctx, "resumed-2", whole, kills[1]); err != nil {
+		if c, resumed, err = r.try(ctx, "resumed-2", whole, kills[1]); err != nil {
 			return err
+		} else if why := r.lacking(c, resumed); why != "" {
+			return found(Unproven, "%s", why)
 		}
 		r.Say(fmt.Sprintf("a resume from step %d agrees too", resumed.from))
 	}
