@@ -31,6 +31,7 @@
 #include "c/session/status.c"
 #include "c/session/tally.c"
 #include "c/session/vouch.c"
+#include "c/session/witness.c"
 #include "c/regions/array.c"
 #include "c/regions/files.c"
 #include "c/regions/filled.c"

@@ -33,7 +33,7 @@ enum kind {
   RESTORED,  /* whether the run keeps its work since; code and text are the rank's failure; {see kdg_list_arrays and kdg_list_loaded} */
              /* -> whether any rank was resharded, whether any dropped a block, {if resharded, a table of the arrays that are not wholly loaded} */
   CANCEL,    /* seq, step and flags of a call that may have been skipped; no reply */
-  BYE,       /* the agent replies once the rank's snapshots are decided, and hangs up */
+  BYE,       /* whether the rank's Slurm step has had a signal; the agent replies once the rank's snapshots are decided, and hangs up */
   /* From the agent, with the request's ID. */
   REPLY,
   BUSY, /* every second until the reply */

@@ -17,11 +17,16 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "../kedge.h"
 #include "../protocol.h"
 #include "stream.h"
+
+#ifndef SYS_close_range
+#define SYS_close_range 436
+#endif
 
 #define SECOND INT64_C(1000000000)
 #define MILLISECOND INT64_C(1000000)

@@ -7,14 +7,9 @@
 #include <link.h>
 #include <sched.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
 #include <time.h>
 
 #include "../history.h"
-
-#ifndef SYS_close_range
-#define SYS_close_range 436
-#endif
 
 enum { STACK_BYTES = 1 << 20, RANGE_UNSHARE = 2, HIGH_DESCRIPTOR = 4096, OWN_DESCRIPTORS = 256 };
 

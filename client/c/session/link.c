@@ -128,6 +128,7 @@ static int await_welcome(kedge_t *k, int64_t deadline) {
 int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline) {
   if (k->session->link >= 0 && kdg_is_cut_off(k)) disconnect(k);
   int code = KEDGE_OK;
+  if (k->session->link < 0) kdg_post_witness(k);
   if (k->session->link < 0 && !(code = kdg_reach(k, patience))) code = greet(k);
   if (!code && k->session->hello_id) {
     code = await_welcome(k, deadline);
@@ -147,8 +148,9 @@ static bool leave_word(const kedge_t *k) {
 
 /* The wait tells of a skip, and lets the same rank open again at once. */
 void kdg_say_goodbye(kedge_t *k) {
+  struct message m = {.kind = BYE, .arg = {k->session->link >= 0 && kdg_step_was_signalled()}};
   int64_t deadline = kdg_after((int64_t)kdg_min((uint64_t)k->max_stall, SECOND));
-  if (k->session->link >= 0 && kdg_ask(k, &(struct message){.kind = BYE}, NULL, deadline) == KEDGE_ENOAGENT) leave_word(k);
+  if (k->session->link >= 0 && kdg_ask(k, &m, NULL, deadline) == KEDGE_ENOAGENT) leave_word(k);
   hang_up(k);
   kdg_note_void(k);
 }

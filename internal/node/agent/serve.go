@@ -36,7 +36,8 @@ func Run(ctx context.Context, config Config) error {
 	go a.countSignals()
 	group.Go(func() error { return a.Sched.Run(life, a.Log) })
 	group.Go(func() error {
-		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Allocation: config.Allocation, Store: config.Store, StoreStamp: &a.StoreStamp, Log: config.Log}, a.runs)
+		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Allocation: config.Allocation, Store: config.Store, StoreStamp: &a.StoreStamp, Log: config.Log,
+			Signalled: func() { a.countSignal(false) }}, a.runs)
 	})
 	group.Go(func() error { return a.serve(cluster.Run) })
 	if err := group.Wait(); errors.Is(err, epoch.ErrReleased) {

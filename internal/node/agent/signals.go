@@ -21,14 +21,18 @@ func (a *Agent) countSignals() {
 		case <-a.Life.Done():
 			return
 		case signal := <-a.config.Signals:
-			a.Lock()
-			a.signals = &pb.Signals{All: a.signals.GetAll() + 1, Fatal: a.signals.GetFatal()}
-			if slices.Contains(Endings, signal) {
-				a.signals.Fatal++
-			}
-			a.Notify()
-			a.Unlock()
+			a.countSignal(slices.Contains(Endings, signal))
 			a.Log.Info("going on after a signal", "signal", signal.String())
 		}
 	}
+}
+
+func (a *Agent) countSignal(fatal bool) {
+	a.Lock()
+	defer a.Unlock()
+	a.signals = &pb.Signals{All: a.signals.GetAll() + 1, Fatal: a.signals.GetFatal()}
+	if fatal {
+		a.signals.Fatal++
+	}
+	a.Notify()
 }

@@ -23,17 +23,19 @@ type Config struct {
 	Allocation string         // the agent's
 	Socket     string         // SocketFor(Store) if empty
 	Log        *slog.Logger   // slog.Default if nil
+	Signalled  func()         // hears of a rank that closes after a signal to its Slurm step; may be nil
 }
 
 type server struct {
-	host     Host
-	store    ownStore
-	stamp    *atomic.Uint64
-	readRank func(pid int, to []byte, from uintptr) error
-	log      *slog.Logger
-	tasks    sync.WaitGroup
-	copiers  chan struct{} // a token for each chunk that is being copied
-	sweeps   chan struct{}
+	host      Host
+	store     ownStore
+	stamp     *atomic.Uint64
+	readRank  func(pid int, to []byte, from uintptr) error
+	log       *slog.Logger
+	signalled func()
+	tasks     sync.WaitGroup
+	copiers   chan struct{} // a token for each chunk that is being copied
+	sweeps    chan struct{}
 }
 
 // Serve answers this node's ranks until ctx ends, and then returns nil. By then
@@ -50,11 +52,12 @@ func serve(ctx context.Context, config Config, host Host, readRank func(int, []b
 		return err
 	}
 	s := &server{
-		host:     host,
-		store:    ownStore{name: storeName(config.Store), allocation: config.Allocation},
-		stamp:    cmp.Or(config.StoreStamp, new(atomic.Uint64)),
-		readRank: readRank,
-		log:      cmp.Or(config.Log, slog.Default()),
+		host:      host,
+		store:     ownStore{name: storeName(config.Store), allocation: config.Allocation},
+		stamp:     cmp.Or(config.StoreStamp, new(atomic.Uint64)),
+		readRank:  readRank,
+		signalled: config.Signalled,
+		log:       cmp.Or(config.Log, slog.Default()),
 		// One processor stays free for admissions and heartbeats.
 		copiers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
 		sweeps:  make(chan struct{}, 1),

@@ -121,6 +121,8 @@ func (s *session) run() {
 	for r := range requests {
 		if clean, lastID = r.kind == kindBye, r.id; !clean {
 			s.answer(connected, r)
+		} else if r.arg[0] != 0 && s.signalled != nil {
+			s.signalled()
 		}
 		r.close()
 	}
