@@ -36,14 +36,14 @@ func (s *supervisor) blame() {
 	case len(lost) > 0:
 		s.fail(describeLoss(lost), false)
 	case s.silence.isUnder(waits.SettleWait):
-	case s.silence.isUnder(s.NodeWait) && s.stop.reason == "" && s.failedForGood(): // it stands, unless a node was lost
+	case s.silence.isUnder(s.NodeWait) && s.stop.reason == "" && s.failed.isFinal(s.NoRetry): // it stands, unless a node was lost
 	case s.Status == nil:
 		s.fail(s.failed.Failure+", and the cluster does not answer", false)
 	case s.rival(s.Status.Run):
 		s.say("failure", "%s", s.failed.Failure)
 		s.replaced()
 	case s.Now.Sub(s.since) < waits.BlameWait || len(s.layout.down(s.Status)) > 0:
-	case !s.nodesOutlivedJob() && (s.failedForGood() || s.crashes > 0 || s.MaxFailures == 1): // only a first relaunch is worth a guess
+	case !allSpokeSince(s.Observation, s.since) && (s.failed.isFinal(s.NoRetry) || s.crashes > 0 || s.MaxFailures == 1): // only a first relaunch is worth a guess
 	case s.signalled.fatal: // as if it had ended the agents too
 		s.fail(s.failed.Failure+", after a signal to the job's steps", false)
 	case s.Status.Fork != "":
@@ -67,14 +67,12 @@ func (s *supervisor) blame() {
 	}
 }
 
-func (s *supervisor) failedForGood() bool {
-	return s.failed.Final || slices.Contains(s.NoRetry, s.failed.Code)
-}
+func (e Exit) isFinal(noRetry []int) bool { return e.Final || slices.Contains(noRetry, e.Code) }
 
-// nodesOutlivedJob reports whether each node that is up has spoken since the job's end. One that
+// allSpokeSince reports whether each node that is up has been heard from since then. One that
 // has died in silence is listed as up for seconds, and its ranks' peers may crash much sooner.
-func (s *supervisor) nodesOutlivedJob() bool {
-	return time.Duration(s.Status.GetUnheardMs())*time.Millisecond <= s.Now.Sub(s.since)
+func allSpokeSince(o Observation, since time.Time) bool {
+	return time.Duration(o.Status.GetUnheardMs())*time.Millisecond <= o.Now.Sub(since)
 }
 
 // fenced reports whether the job goes on with a run that has ended. If a command ended it, that may

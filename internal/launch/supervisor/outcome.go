@@ -78,7 +78,7 @@ func (s *supervisor) unsettled(run *pb.RunStatus) bool {
 		return true
 	case brief && len(s.layout.down(s.Status)) > lost: // it may yet count as lost
 		return true
-	case brief && !s.Watched && (run == nil || run.Failed) && !s.nodesOutlivedJob(): // a script may hide what a node's death has caused
+	case brief && !s.Watched && (run == nil || run.Failed) && !allSpokeSince(s.Observation, s.since): // a script may hide what a node's death has caused
 		return true
 	case (unheard || (open || s.unclosed(run)) && lost == 0) && !s.pressed() && s.headway.Still(s.Now, s.since) < s.NodeWait:
 		return true
