@@ -110,7 +110,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.repairer = repair.New(c.term, c.fleet, c.roles, c.copies, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector)
 	c.keeper = timekeeper.New(c.term, c.fleet, c.runs, c.restores)
 	c.handover = handover.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.work, c.attempts, c.collector)
-	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.witness, c.runs, c.work, c.collector, c.keeper)
+	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.witness, c.runs, c.copies, c.work, c.collector, c.keeper)
 	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.tasks, c.attempts, c.restores, c.collector)
 	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores, c.collector, c.keeper, c.storeLog)
 	c.desk = commands.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.handover, c.reporter)

@@ -28,7 +28,7 @@ func (w *Writer) stepLease() {
 	case w.renewing || !w.renewalDue():
 	case worthy, !slices.Equal(addresses, w.published), w.term.StoreError() != "":
 		w.beat++
-		lease := &pb.Lease{Term: w.term.Config().Term, Beat: w.beat, Addresses: addresses, Idle: w.fleet.IdleHalf(), Allocation: w.cat.Stored.Allocation}
+		lease := &pb.Lease{Term: w.term.Config().Term, Beat: w.beat, Addresses: addresses, Idle: w.fleet.IdleHalf() && !w.drainsPin(), Allocation: w.cat.Stored.Allocation}
 		lease.Timesheet = w.keeper.Sheet()
 		if len(w.renewals) > 0 {
 			// The quickest, since one that spanned an outage or a freeze says nothing of the store's speed.
@@ -42,7 +42,7 @@ func (w *Writer) stepLease() {
 }
 
 // deservesLease is false once the leader has long heard too few nodes to start an epoch, and has no run to
-// serve. The others may be alive beyond a cut in the network, and they wait for as long as the lease moves.
+// serve or pin to drain. The others may be alive beyond a cut in the network, and they wait for as long as the lease moves.
 func (w *Writer) deservesLease() bool {
 	heard, expected := w.fleet.Attendance()
 	if stored := w.cat.Stored; stored.RosterAllocation != stored.Allocation {
@@ -51,7 +51,7 @@ func (w *Writer) deservesLease() bool {
 	run := w.cat.Running()
 	// Either of two halves can start an epoch, so the one with none of the ranks gives way.
 	idle := w.runs.ConnectedRanks() == 0 && slices.ContainsFunc(w.runs.Absent(), func(p runs.Part) bool { return p.Connected > 0 })
-	if 2*heard > expected || 2*heard == expected && !idle || run != nil && w.runs.ConnectedRanks() >= run.Size {
+	if 2*heard > expected || 2*heard == expected && !idle || run != nil && w.runs.ConnectedRanks() >= run.Size || w.drainsPin() {
 		w.mostHeard, w.hopeful = 0, w.term.Now()
 	} else if heard > w.mostHeard || w.hopeful.IsZero() {
 		w.mostHeard, w.hopeful = heard, w.term.Now()
@@ -62,6 +62,13 @@ func (w *Writer) deservesLease() bool {
 		fruitless++
 	}
 	return w.term.Since(w.hopeful) < time.Duration(1+max(1, fruitless))*w.fleet.Pace().Lease()+w.fleet.Leeway()
+}
+
+// drainsPin reports whether these nodes can bring a pin to the store. Those beyond a cut may be unable to, so they wait for it.
+func (w *Writer) drainsPin() bool {
+	return w.cat.Active && slices.ContainsFunc(w.cat.Checkpoints, func(k *pb.Checkpoint) bool {
+		return k.Saved() && !k.Durable() && w.cat.Pinned(k.Record.Id) && w.copies.Whole(k)
+	})
 }
 
 // renewalDue is false for long while every node that the store lists has its leader, and so does not read the lease.

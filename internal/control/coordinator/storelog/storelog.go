@@ -7,6 +7,7 @@ import (
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/roles"
 	"halyard.example/kedge/internal/control/coordinator/runs"
@@ -28,6 +29,7 @@ type Writer struct {
 	roles     *roles.Roles
 	witness   *witness.Witness
 	runs      *runs.Runs
+	copies    *copies.Copies
 	work      *storework.Work
 	collector *collect.Collector
 	keeper    *timekeeper.Keeper
@@ -41,10 +43,10 @@ type Writer struct {
 }
 
 // New returns the Writer of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, wi *witness.Witness, ru *runs.Runs, wk *storework.Work, co *collect.Collector, tk *timekeeper.Keeper) *Writer {
+func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, wi *witness.Witness, ru *runs.Runs, cp *copies.Copies, wk *storework.Work, co *collect.Collector, tk *timekeeper.Keeper) *Writer {
 	return &Writer{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro,
-		witness: wi, runs: ru, work: wk, collector: co, keeper: tk,
+		witness: wi, runs: ru, copies: cp, work: wk, collector: co, keeper: tk,
 		troubled: inheritedTrouble(tm.Catalog().Events, tm.Now()),
 	}
 }
