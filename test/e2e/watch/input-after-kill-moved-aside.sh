@@ -8,10 +8,10 @@
 cluster up --nodes 2 --racks 2 --plain-store
 mkdir job; cd job || exit 2
 run() { timeout -k 10 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' -- sh -c "$1"; }
-# The program kills the watcher of this cluster, which lives for as long as the program does.
+# The program kills the watcher of this cluster, which lives for as long as the program does. It may be ended at once for that.
 cat >../killer.sh <<'M'
 for p in /proc/[0-9]*; do
-  [ "$(readlink "$p/cwd")" = "$PWD" ] && ls -l "$p/fd" | grep -q kedge-first && kill -9 "${p#/proc/}" && touch ../killed
+  [ "$(readlink "$p/cwd")" = "$PWD" ] && ls -l "$p/fd" | grep -q kedge-first && touch ../killed && kill -9 "${p#/proc/}"
 done 2>/dev/null
 M
 [ -z "$CONTROL" ] || echo 'touch ../killed' >../killer.sh
