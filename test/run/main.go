@@ -74,7 +74,7 @@ func runAll(paths []string, release string, jobs int, stall time.Duration, verbo
 				fmt.Print(indented(got.output, math.MaxInt))
 			}
 			if !passed {
-				failed = append(failed, "--- FAIL: "+line+"\n"+indented(got.output, repeatedLines))
+				failed = append(failed, "--- FAIL: "+line+": "+strings.TrimSpace(indented(got.output, 1))+"\n"+indented(got.output, repeatedLines))
 			}
 			return nil
 		})
