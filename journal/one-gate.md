@@ -18,7 +18,15 @@ Models that tested 0.5.0 showed 15 ways to lose a checkpoint that Kedge had said
 3. **The rule's checkpoints are never dropped for room.** When the disks are really full, new calls are skipped.
 4. **A kept checkpoint's copies go only with a `storework.Proof`.** That is a look at its directory which began after they ceased to be wanted. For a pin it is also a read of each file of which a node has a copy, and then another look. Retention, a shortage and the release of donors all ask for one. Whatever it finds makes the checkpoint insecure, and the existing repair writes the file again.
 
-One exception remains. In a real shortage while the store fails or hangs, the earlier look will do, so that saves go on. That never covers a pin, one that the rule names, or the checkpoint that a restore would take. Such a one takes [the drain's room](bugs/outage-after-pin-stops-saves.md), which the first version forgot. Diskless nodes [cannot wait](bugs/diskless-squeeze-passes-gate.md) for a read.
+One exception remains. In a real shortage while the store fails or hangs, the earlier look will do, so that saves go on. That never covers a pin, one that the rule names, or the checkpoint that a restore would take. Such a one takes [the drain's room](bugs/outage-after-pin-stops-saves.md), which the first version forgot.
+
+## One copy is enough to wait with
+
+The first gate kept both copies while it waited, and so needed room that the manual had never asked for. Two such checkpoints [stopped saves in an outage](bugs/outage-after-rule-and-pin-stops-saves.md), and diskless nodes were [excepted](bugs/diskless-pin-not-read-back.md) altogether.
+
+The copies wait only to mend the store from, and one can do that. With the store's file there are still two. So in a shortage, and always on diskless nodes, the second copy goes at once. The order that the thinned drain uses says which, so no two drops can cross. A loss now takes a bad file and the loss of that bundle's one holder during the wait.
+
+To give up the older of the last two saved checkpoints would have made the same room. But that is committed work which the store lacks.
 
 ## Options
 
@@ -30,7 +38,7 @@ These were weighed by reading, and only the chosen ones were built.
 | Should a checkpoint that waits for its proof count as local? | Yes, or keep only its bundles. | Yes, so that its record stays too. Repair skips it, or one old copy would be spread again. |
 | Drop an owed checkpoint after a real refusal? | A finder's suggestion. | No. It still trades a saved checkpoint for one that is not yet saved. |
 | Read every kept checkpoint back? | | No. The store would do twice the work for each drain. |
-| Who gets the store's slots? | | Reads of pins take at most half during a drain, and none during one that somebody waits for. |
+| Who gets the store's slots? | | Reads of pins take at most half during a drain, and none during one that an operator or the job's end waits for. |
 
 ## Cost
 

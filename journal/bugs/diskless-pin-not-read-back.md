@@ -10,4 +10,8 @@ The nodes have 1 GiB for a state of 2 MiB. Two saves later they drop the pin unr
 
 The cause is the `!Diskless` test in Proof.Holds, internal/control/coordinator/storework/proof.go. It applies whether or not memory is short, and by the code also to the release of diskless donors, where no call needs the memory. Skip the read only in a shortage, or say so in promise 2.
 
-**Fix.** Reading back whenever `MemoryRoom` allows was tried, and taken out again. That is a cap, so it cannot tell whether the nodes can afford the wait. The script is expected to fail.
+**Tried.** Reading back whenever `MemoryRoom` allows. That is a cap, so it cannot tell whether the nodes can afford the wait.
+
+**Fix.** The exception is gone, for donors too. The pin waits with [one copy](../one-gate.md#one-copy-is-enough-to-wait-with), in the memory that the manual already allows for the drain's one copy.
+
+**Cost.** While a pin is read back, a drain that outlasts the interval is given up. Nodes with less than 2.65 states skip calls meanwhile, as they do during a drain.

@@ -10,4 +10,10 @@ Both agents drop their good copies, and `kedge verify` then finds the pin lost. 
 
 The cause is that `secureCalls` in internal/control/coordinator/collect marks every durable checkpoint's copies as `Cached`, with no proof. `ReturnMemory` in internal/node/holdings/lent.go drops those by itself. diskless.go and move.go beside it use the same leave.
 
-**Tried.** The gate first read pins back on diskless nodes too, when the leader dropped them. `diskless/pin.sh` then had a call skipped for the memory that the pin still took. A squeeze leaves even less time, since the kernel would kill the ranks. What is left to try is to read such a pin back before it is called durable, which would not find rot that comes later.
+**Tried.** The gate first read pins back on diskless nodes with both copies kept. `diskless/pin.sh` then had a call skipped for that memory. To read a pin back before it is called durable was weighed, but would not find rot that comes later.
+
+**Fix.** The last copy in memory of a pin, or of a checkpoint that the rule names, no longer gets leave to go. The leader lists it as *unproven*. A node that needs its memory drops the other copies, and reports this one as in the way. The leader then sends it through [the gate](../one-gate.md). All four places at which a node dropped such a copy now ask, two of them on nodes with sick disks.
+
+**Cost.** That one copy's memory comes back only after the read-back, or after an outage. Ranks that grow into it meanwhile can be killed, as they can before the pin is durable. A job that saves through the store skips its plain calls for that time.
+
+**Not covered.** A node with a sick disk only borrows the job's memory, and gives it back unasked when the ranks grow.

@@ -10,4 +10,6 @@ The other nodes drop their parts of steps 10 and 20, although no call was skippe
 
 The cause is in internal/control/coordinator/collect. ForgetAbsent now forgets the holders of an owed checkpoint, saying that it "is whole again if its nodes ever return". That makes copies.Lost true, so `remnant` and `cramps` in room.go delete the rest at once. `cramps` needs no shortage: it holds when a node has under three bundles free, which is usual on the 8 states of memory.md, or has DiskTrouble.
 
-**Fix.** Having `cramps` wait for a real shortage was tried. The checkpoints still went, so it was taken out again. The script is expected to fail.
+**Tried.** Having `cramps` wait for a real shortage. The checkpoints still went.
+
+**Fix.** What is left of such a checkpoint goes only when a call has really found no room, after the copies that the store has, and one checkpoint at a time. The estimate of room remains for one case: the job has left most of the checkpoint's holders behind, as in [another allocation](owed-fragments-take-room.md). There only a few nodes are full, so their share of each call fills the others before any call is refused.

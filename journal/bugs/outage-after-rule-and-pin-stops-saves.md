@@ -8,4 +8,6 @@ The promise is that saves go on while the store is down, on 8 states of disk. Th
 
 The cause is in internal/control/coordinator/collect/gate.go. Both are `stuck`, and takeDrainsRoom pays for only one. Promise 7 prefers the skip, so this may be a trade to document. Proving a precious checkpoint as soon as it is durable would narrow it.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** When room is short, a checkpoint that only waits for its proof keeps [one copy](../one-gate.md#one-copy-is-enough-to-wait-with) of each bundle. The drain's room then holds two of them.
+
+**Cost.** Three at once still need more than eight states, and calls are then skipped.

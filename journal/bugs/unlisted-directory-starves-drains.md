@@ -10,4 +10,8 @@ In 50 calls, 26 drains begin and none ends. 0.5.0 makes steps 26 and 35 durable 
 
 The cause is takeDrainsRoom in internal/control/coordinator/collect/gate.go. The stuck checkpoint always goes first, with no limit, even when its proof makes no progress and the drain does. So the work at risk grows for as long as that one directory is away.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A drain whose bytes the store is taking no longer yields to a proof that fails or has long stood still. If neither gets on, as in an outage, the drain yields as before.
+
+**Cost.** On eight states of disk, calls are skipped during each such drain, for as long as the directory is away. The other choices were to drop the only good copies of a checkpoint that the rule names, or to make nothing durable.
+
+**Elsewhere.** The opposite starvation was there too. A job that asked after each call whether it was durable made every drain final, and a final drain left no slot for a pin's read-back, nor gave up its room. Now only a drain that an operator or the job's end waits for goes first.

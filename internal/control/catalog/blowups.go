@@ -27,8 +27,7 @@ func (c Catalog) CompareFloats(record *pb.Record) {
 	}
 	// A job that is rolled back and blows up again needs no second pin of the same data.
 	for _, k := range c.Checkpoints {
-		same := k.Record.RunId == parent.Record.RunId && k.Record.Seq == parent.Record.Seq
-		if n := len(record.BlowUps); n > 0 && record.BlowUps[n-1].Id == record.Id && same && alive(k) && c.Pinned(k.Record.Id) {
+		if n := len(record.BlowUps); n > 0 && record.BlowUps[n-1].Id == record.Id && SameData(k, parent) && alive(k) && c.Pinned(k.Record.Id) {
 			record.BlowUps[n-1].Clean = k.Record.Id
 		}
 	}

@@ -52,8 +52,7 @@ func (c Catalog) pinsStep(k *pb.Checkpoint, step int64) bool {
 
 // ofThisRun reports whether the current run took k, or restored its state.
 func (c Catalog) ofThisRun(k *pb.Checkpoint) bool {
-	restored := c.Find(c.Run.Restored).GetRecord()
-	return k.Record.Run == c.Run.Origin || restored != nil && k.Record.RunId == restored.RunId && k.Record.Seq == restored.Seq
+	return k.Record.Run == c.Run.Origin || SameData(k, c.Find(c.Run.Restored))
 }
 
 // Owe returns the entry that records a pinned call of the current run before it is saved, or nil if none is needed.

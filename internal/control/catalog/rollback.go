@@ -20,6 +20,12 @@ const leftNote = "left by a rollback"
 // IsRollback reports whether k is a rollback's copy of another checkpoint.
 func IsRollback(k *pb.Checkpoint) bool { return k.Record.Run == 0 && k.Record.Parent != 0 }
 
+// SameData reports whether two checkpoints are of one call, as a rollback and its source are. Their bundles tell, since a run's ID may come again in another allocation.
+func SameData(k, other *pb.Checkpoint) bool {
+	ours, theirs := k.GetRecord().GetBundles(), other.GetRecord().GetBundles()
+	return len(ours) > 0 && len(theirs) > 0 && ours[0].Id == theirs[0].Id && k.Record.RunId == other.Record.RunId && k.Record.Seq == other.Record.Seq
+}
+
 // RollingBack reports whether a rollback has yet to take effect. No restore may choose meanwhile.
 func (c Catalog) RollingBack() bool { return slices.ContainsFunc(c.Checkpoints, unsavedRollback) }
 

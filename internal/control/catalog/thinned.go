@@ -18,7 +18,7 @@ func (c Policy) Thinning(r Retention) *pb.Entry {
 	}
 	// A rollback has its source's bundles.
 	if slices.ContainsFunc(c.Checkpoints, func(other *pb.Checkpoint) bool {
-		return other != k && r.Local[other.Record.Id] && (IsRollback(k) || IsRollback(other)) && other.Record.RunId == k.Record.RunId && other.Record.Seq == k.Record.Seq
+		return other != k && r.Local[other.Record.Id] && SameData(k, other)
 	}) {
 		return nil
 	}

@@ -1622,6 +1622,7 @@ type Holding struct {
 	Synced        bool                   `protobuf:"varint,5,opt,name=synced,proto3" json:"synced,omitempty"` // on this node's disk, data and directory entry
 	InMemory      bool                   `protobuf:"varint,6,opt,name=in_memory,json=inMemory,proto3" json:"in_memory,omitempty"`
 	Lent          bool                   `protobuf:"varint,7,opt,name=lent,proto3" json:"lent,omitempty"`                                   // in memory that the job may take back at any time, so it can be read but counts for no domain
+	InTheWay      bool                   `protobuf:"varint,8,opt,name=in_the_way,json=inTheWay,proto3" json:"in_the_way,omitempty"`         // it is unproven, and the node needs its memory
 	PackedBytes   int64                  `protobuf:"varint,90,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"` // of its chunks, if it is in memory only
 	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`                           // if the agent found it on the disk, since its record may be of an earlier release
 	unknownFields protoimpl.UnknownFields
@@ -1703,6 +1704,13 @@ func (x *Holding) GetInMemory() bool {
 func (x *Holding) GetLent() bool {
 	if x != nil {
 		return x.Lent
+	}
+	return false
+}
+
+func (x *Holding) GetInTheWay() bool {
+	if x != nil {
+		return x.InTheWay
 	}
 	return false
 }
@@ -1983,6 +1991,7 @@ type Orders struct {
 	// no checkpoint that would, with these, leave it no room for a restore.
 	Lasting       []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
 	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`           // holdings that stay only for their drain, and so give way to ranks that need their memory
+	Unproven      []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`         // holdings in memory that would be dispensable, but are the last until the store's files are checked
 	PastDisk      bool     `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"` // a new bundle for which the disk has no room goes to the store from its buffers
 	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`                   // with which to exchange soundings; only names, and addresses where the leader knows them
 	unknownFields protoimpl.UnknownFields
@@ -2141,6 +2150,13 @@ func (x *Orders) GetLasting() []uint64 {
 func (x *Orders) GetThinned() []uint64 {
 	if x != nil {
 		return x.Thinned
+	}
+	return nil
+}
+
+func (x *Orders) GetUnproven() []uint64 {
+	if x != nil {
+		return x.Unproven
 	}
 	return nil
 }
@@ -3084,7 +3100,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
 	"\x04peer\x18\x03 \x01(\x03R\x04peer\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x03R\x05store\"\xf2\x01\n" +
+	"\x05store\x18\x04 \x01(\x03R\x05store\"\x90\x02\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x10\n" +
@@ -3092,7 +3108,9 @@ const file_node_proto_rawDesc = "" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06synced\x18\x05 \x01(\bR\x06synced\x12\x1b\n" +
 	"\tin_memory\x18\x06 \x01(\bR\binMemory\x12\x12\n" +
-	"\x04lent\x18\a \x01(\bR\x04lent\x12!\n" +
+	"\x04lent\x18\a \x01(\bR\x04lent\x12\x1c\n" +
+	"\n" +
+	"in_the_way\x18\b \x01(\bR\binTheWay\x12!\n" +
 	"\fpacked_bytes\x18Z \x01(\x03R\vpackedBytes\x12+\n" +
 	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\"d\n" +
 	"\x06Damage\x12\x16\n" +
@@ -3117,7 +3135,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xf0\x04\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\x8c\x05\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -3140,7 +3158,8 @@ const file_node_proto_rawDesc = "" +
 	"\vdispensable\x18\r \x03(\x06R\vdispensable\x12)\n" +
 	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighbors\x12\x18\n" +
 	"\alasting\x18Z \x03(\x06R\alasting\x12\x18\n" +
-	"\athinned\x18[ \x03(\x06R\athinned\x12\x1b\n" +
+	"\athinned\x18[ \x03(\x06R\athinned\x12\x1a\n" +
+	"\bunproven\x18! \x03(\x06R\bunproven\x12\x1b\n" +
 	"\tpast_disk\x18  \x01(\bR\bpastDisk\x12&\n" +
 	"\asounded\x18\x8c\x01 \x03(\v2\v.kedge.PeerR\asoundedJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
 	"\x04Peer\x12\x12\n" +

@@ -20,6 +20,7 @@ type Holding struct {
 	packed   int64        // the bytes of its chunks, unless it is a file
 	versions *pb.Versions // see pb.Holding
 	listed   *pb.Holding  // as the last report had it; the board's lock guards it
+	inTheWay bool         // see pb.Holding; that lock guards it too
 }
 
 func KeyOf(x *bundle.Index, rank uint32) tier.Key { return tier.Key{Bundle: x.ID, Rank: rank} }

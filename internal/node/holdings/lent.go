@@ -19,6 +19,8 @@ func (set *Set) ReturnMemory() {
 		if set.lent(h) || h.File == nil && (slices.Contains(set.Orders.Dispensable, id) || slices.Contains(set.Orders.Thinned, id)) {
 			set.Log.Info("gave the job the memory of a copy that no saved checkpoint counts on", "bundle", Name(id))
 			set.Drop(id)
+		} else if h.File == nil {
+			set.askToDrop(id)
 		}
 	}
 }

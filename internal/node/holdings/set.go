@@ -153,10 +153,10 @@ func (set *Set) Report(report *pb.Report) {
 
 // list returns the same message for as long as it is true, which a session need not look into.
 func (set *Set) list(h *Holding) *pb.Holding {
-	if inMemory := h.File == nil || set.InBuffers(h.Index); h.listed == nil || h.listed.InMemory != inMemory {
+	if inMemory := h.File == nil || set.InBuffers(h.Index); h.listed == nil || h.listed.InMemory != inMemory || h.listed.InTheWay != h.inTheWay {
 		h.listed = &pb.Holding{
 			Bundle: h.Index.ID, Root: h.root, Run: h.Index.Run, Seq: h.Index.Seq,
-			Synced: h.File != nil, InMemory: inMemory, Lent: set.lent(h), Versions: h.versions, PackedBytes: h.packed,
+			Synced: h.File != nil, InMemory: inMemory, Lent: set.lent(h), InTheWay: h.inTheWay, Versions: h.versions, PackedBytes: h.packed,
 		}
 	}
 	return h.listed
@@ -184,9 +184,22 @@ func (set *Set) dropStored() {
 			kept += h.Index.Bytes()
 		}
 	}
-	for _, id := range set.Orders.Dispensable {
-		if h := set.all[id]; h != nil && h.Kept != nil && set.Caps.frugal() && kept > smallBundle {
+	if !set.Caps.frugal() || kept <= smallBundle {
+		return
+	}
+	for id, h := range set.all {
+		if h.Kept != nil && slices.Contains(set.Orders.Dispensable, id) {
 			set.Drop(id)
+		} else if h.Kept != nil {
+			set.askToDrop(id)
 		}
+	}
+}
+
+// askToDrop tells the leader that a copy is in the way, if only a check of the store's files keeps it. The leader then has them checked.
+func (set *Set) askToDrop(id uint64) {
+	if h := set.all[id]; h != nil && !h.inTheWay && slices.Contains(set.Orders.Unproven, id) {
+		h.inTheWay = true
+		set.Notify()
 	}
 }

@@ -21,7 +21,7 @@ type Copy struct {
 }
 
 // Cached is a copy that its node may drop, should it need the room.
-type Cached struct{ Holding *pb.Holding }
+type Cached Copy
 
 // Thinned is a copy that stays only for its drain. Its node may drop it, should the ranks need the memory.
 type Thinned struct{ Holding *pb.Holding }
@@ -61,12 +61,12 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 	case Copy:
 		ok = co.garbage(it.Holding) || co.crowdsOut(it.Node, it.Holding) || co.copies.IsSurplus(it.Node, it.Holding.Bundle)
 	case Cached:
-		ok = co.secure[call{it.Holding.Run, it.Holding.Seq}]
+		ok = co.stored(it.Holding) && !co.Unproven(it.Node, it.Holding)
 	case Thinned:
 		ok = co.thinned != call{} && co.thinned == call{it.Holding.Run, it.Holding.Seq}
 	case Donated:
 		b := co.copies.CommittedBundle(it.Holding.Bundle)
-		ok = co.garbage(it.Holding) || co.secure[call{it.Holding.Run, it.Holding.Seq}] || b != nil && co.copies.RedundantWith(b, nil, false)
+		ok = co.garbage(it.Holding) || co.stored(it.Holding) || b != nil && co.copies.RedundantWith(b, nil, false)
 	case Record:
 		k := co.cat.Find(it.ID)
 		ok = co.copies.Retaining() && (k == nil && !it.Node.HasUnjudged(it.ID) || !co.RecordStays(k) || it.Node.HasAnother(k))
@@ -135,6 +135,11 @@ func (d Dispensable) sweep() *storejob.Sweep {
 		panic(noLeave)
 	}
 	return &storejob.Sweep{Stored: d.cat.Stored, LastDrain: d.cat.Serial, InUse: d.cat.DirsInUse()}
+}
+
+// stored reports whether the store has a copy's bundle, as of the last Review. An open call may have the run ID and number of an earlier allocation's.
+func (co *Collector) stored(h *pb.Holding) bool {
+	return co.secure[call{h.Run, h.Seq}] && co.copies.CommittedBundle(h.Bundle) != nil
 }
 
 // secureCalls returns the checkpoints that the store has. What retention has released is dropped by then.

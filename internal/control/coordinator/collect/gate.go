@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -23,6 +25,7 @@ type departure struct {
 	proof    *storework.Proof
 	since    time.Time
 	patience time.Duration // of a shortage with its look
+	pared    bool          // one copy of each bundle is left meanwhile
 	allowed  bool
 }
 
@@ -55,6 +58,37 @@ func (g gate) guard(wanted, local map[uint64]bool) {
 			local[k.Record.Id] = !g.allows(k)
 		}
 	}
+	// Memory has no slack, so there a shortage would show only as a skipped call.
+	if slices.ContainsFunc(g.cat.Checkpoints, func(k *pb.Checkpoint) bool { return g.stuck(k) && g.inMemory(k) }) {
+		if g.pare(); g.cat.Find(g.cat.Drain.Id).Thinned() {
+			g.takeDrainsRoom()
+		}
+	}
+}
+
+// care returns the checkpoints whose last copies no node may drop by itself.
+func (g gate) care() map[uint64]copies.Care {
+	care := map[uint64]copies.Care{}
+	for _, k := range g.cat.Checkpoints {
+		switch id := k.Record.Id; {
+		case !catalog.Secure(k) || g.copies.Retaining() && !g.copies.IsLocal(id) && !g.cat.HasDonors():
+		case g.waits(id) && g.departures[id].pared && !g.wantedCall(k):
+			care[id] = copies.Pared
+		case g.Pinned(id) || g.kept.Names(id):
+			care[id] = copies.Guarded
+		}
+	}
+	return care
+}
+
+// Unproven reports whether n may not drop a copy in memory, although the store has it, as of the last Review.
+func (co *Collector) Unproven(n *fleet.Node, h *pb.Holding) bool {
+	return co.stored(h) && co.copies.IsLast(n, h.Bundle)
+}
+
+// wantedCall reports whether retention wants k's bundles on the nodes, for its own sake or for a rollback's.
+func (g gate) wantedCall(k *pb.Checkpoint) bool {
+	return slices.ContainsFunc(g.cat.Checkpoints, func(other *pb.Checkpoint) bool { return g.kept.Local[other.Record.Id] && catalog.SameData(k, other) })
 }
 
 // allows moves k's departure on. Saves do not wait for a store that fails or hangs, so in a shortage an earlier look
@@ -104,8 +138,28 @@ func (g gate) precious(k *pb.Checkpoint) bool {
 // stuck reports whether k waits for a proof that no shortage can cut short.
 func (g gate) stuck(k *pb.Checkpoint) bool { return g.waits(k.Record.Id) && g.precious(k) }
 
-// takeDrainsRoom reports whether it has given up the drain of a checkpoint that nothing else keeps. The
-// nodes have room for one checkpoint beside the last saved and the next, and one that is stuck goes first.
+// payForStuck reports whether it has found room for the checkpoints that are stuck. The nodes have room for
+// one checkpoint beside the last saved and the next. That is the drain's, and holds two that have one copy each.
+func (g gate) payForStuck() bool {
+	took := g.takeDrainsRoom()
+	return g.pare() || took
+}
+
+// pare reports whether it has given up the second copies of a checkpoint that is stuck. With the store's, two are left.
+func (g gate) pare() (some bool) {
+	for _, k := range g.cat.Checkpoints {
+		if d := g.departures[k.Record.Id]; g.stuck(k) && !d.pared && !g.wantedCall(k) {
+			d.pared, some = true, true
+		}
+	}
+	return some
+}
+
+// takeDrainsRoom reports whether it has given up the drain of a checkpoint that nothing else keeps.
+// One that gets on does not yield to proofs that fail, or nothing would become durable for as long as they do.
 func (g gate) takeDrainsRoom() bool {
-	return slices.ContainsFunc(g.cat.Checkpoints, g.stuck) && !g.kept.Lasts(g.cat.Drain.Id) && g.work.LeaveDrain()
+	goesFirst := func(k *pb.Checkpoint) bool {
+		return g.stuck(k) && (!g.departures[k.Record.Id].proof.Fails() || !g.work.DrainGetsOn())
+	}
+	return slices.ContainsFunc(g.cat.Checkpoints, goesFirst) && !g.kept.Lasts(g.cat.Drain.Id) && g.work.LeaveDrain()
 }

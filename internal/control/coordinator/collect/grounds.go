@@ -55,6 +55,7 @@ func (co *Collector) reviewCalls() {
 		}
 	}
 	co.secure, co.lasting, co.thinned = secure, lasting, thinned
+	co.copies.SetCare(co.gate.care())
 }
 
 // Lasts reports whether a copy is of one of catalog.Lasting's checkpoints, as of the last Review.

@@ -151,7 +151,7 @@ func (co *Collector) relieve(local map[uint64]bool) {
 		return slices.ContainsFunc(co.copies.Of(b.Id), func(h copies.Held) bool { return !refusalsOf(h.Node).refused.Before(since) })
 	}
 	cheap := func(k *pb.Checkpoint) bool { return co.gate.waits(k.Record.Id) && !co.gate.precious(k) }
-	if !slices.ContainsFunc(co.cat.Checkpoints, cheap) && co.gate.takeDrainsRoom() {
+	if !slices.ContainsFunc(co.cat.Checkpoints, cheap) && co.gate.payForStuck() {
 		co.relieved = co.term.Now()
 		return
 	}
@@ -167,6 +167,8 @@ func (co *Collector) relieve(local map[uint64]bool) {
 		co.tight, co.relieved = true, co.term.Now()
 		co.term.StepAgain()
 		co.term.Event(&pb.Event{Kind: "keep", Detail: "the nodes lack room, so in the middle of a round of names they keep only its newest checkpoint, which carries the others' versions"})
+	} else if !backlog && co.shedOldestRemnant(local, inTheWay) {
+		co.relieved = co.term.Now()
 	}
 }
 
@@ -208,8 +210,10 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 	var held []*pb.Checkpoint
 	for _, k := range co.cat.Checkpoints {
 		if local[k.Record.Id] && !co.shed[k.Record.Id] && co.remnant(k) && co.cramps(k) {
+			co.shedRemnant(k, local)
+		}
+		if id := k.Record.Id; local[id] && !co.shed[id] && catalog.Secure(k) && co.copies.HealthOf(k).InTheWay() > 0 && co.maySpare(k) {
 			co.shedCopies(k, local)
-			co.term.Event(&pb.Event{Kind: "lost", Id: k.Record.Id, Step: k.Record.Step, Detail: "the nodes need the room, so they drop what is left of this checkpoint, whose other holders are gone"})
 		}
 		if id := k.Record.Id; co.shed[id] && (catalog.Secure(k) || co.expendable(k)) {
 			local[id] = false
@@ -235,10 +239,11 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 		return count < before
 	}
 	switch {
-	case short && co.gate.takeDrainsRoom():
+	case short && co.gate.payForStuck():
 	case giveUp(catalog.Secure):
 	case !short:
 		return
+	case co.shedOldestRemnant(local, func(b *pb.Bundle) bool { return len(co.copies.OwnHolders(b)) > 0 }):
 	case co.inDoubt && slices.ContainsFunc(co.fleet.Live(), co.HoldsUnknown):
 		co.spareUnknown()
 	case co.cat.Drain.Id != 0 && co.storeMoves(), co.gate.any(co.gate.moves):
@@ -291,24 +296,8 @@ func (co *Collector) expendable(k *pb.Checkpoint) bool {
 	return co.remnant(k) || (broken || k.PassedOver && !co.witness.LeavesUnstored()) && !co.Pinned(k.Record.Id)
 }
 
-// cramps reports whether a node with a part of k has no room for the running job's next checkpoint. By the time of a refusal, its share has gone to fill another node.
-func (co *Collector) cramps(k *pb.Checkpoint) bool {
-	return co.cat.Running() != nil && co.copies.HealthOf(k).Held() > 0 && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool {
-		return slices.ContainsFunc(co.copies.OwnHolders(b), func(h copies.Held) bool { return co.short || !fleet.Roomy(h.Node, b) })
-	})
-}
-
 // Pinned reports whether a checkpoint is, or a later epoch could find it so.
 func (co *Collector) Pinned(id uint64) bool { return co.cat.Pinned(id) || co.kept.Pins(id) }
-
-// remnant reports whether k has lost some of its holders for good before its drain, and the job has a newer checkpoint.
-func (co *Collector) remnant(k *pb.Checkpoint) bool {
-	if k.InStore() || !co.copies.Lost(k) || co.Pinned(k.Record.Id) || k.PassedOver {
-		return false
-	}
-	newest, _ := co.cat.Choose(co.copies.Whole)
-	return k.Record.Id < newest.GetRecord().GetId()
-}
 
 // spareUnknown has the next call saved through the store, since the copies in doubt may be of the job's newest checkpoint. They go only if that finds no room either.
 func (co *Collector) spareUnknown() {
@@ -342,13 +331,16 @@ func (co *Collector) BeyondRepair(k *pb.Checkpoint) bool {
 	return co.gate.waits(k.Record.Id) || co.expendable(k) && !co.copies.Whole(k)
 }
 
+// inMemory reports whether a diskless node has a part of k.
+func (co *Collector) inMemory(k *pb.Checkpoint) bool {
+	return slices.ContainsFunc(co.fleet.Live(), func(n *fleet.Node) bool { return n.Hello().Diskless }) && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool {
+		return slices.ContainsFunc(co.copies.Of(b.Id), func(h copies.Held) bool { return h.Node.Hello().Diskless })
+	})
+}
+
 // thinDrain leaves one copy of a checkpoint that stays only for its drain, if it takes a diskless node's memory.
 func (co *Collector) thinDrain() {
-	inMemory := func(b *pb.Bundle) bool {
-		return slices.ContainsFunc(co.copies.Of(b.Id), func(h copies.Held) bool { return h.Node.Hello().Diskless })
-	}
-	if entry := co.cat.Policy().Thinning(co.kept); entry != nil && co.fleet.Gathered() && slices.ContainsFunc(co.fleet.Live(), func(n *fleet.Node) bool { return n.Hello().Diskless }) &&
-		slices.ContainsFunc(co.cat.Find(co.cat.Drain.Id).Record.Bundles, inMemory) {
+	if entry := co.cat.Policy().Thinning(co.kept); entry != nil && co.fleet.Gathered() && co.inMemory(co.cat.Find(co.cat.Drain.Id)) {
 		co.term.Log(entry)
 	}
 	if mode := co.attempts.MemoryMode(); mode == need.ThroughStore || mode == need.BetweenDrains && (co.restores.UnderWay() || co.cat.Running().GetStop()) {

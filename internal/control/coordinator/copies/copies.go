@@ -55,7 +55,7 @@ type Copies struct {
 func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles) *Copies {
 	c := &Copies{cat: tm.Catalog(), term: tm, fleet: fl, roles: ro}
 	c.copies, c.damaged, c.rotten, c.movedBundles = map[uint64][]Held{}, map[Place]string{}, map[uint64][]string{}, map[uint64]bool{}
-	c.survey = survey{listed: listing{}, findings: map[uint64]*finding{}, committed: map[uint64][]use{}, surplusAt: map[Place]int{}, due: map[uint64]bool{}, relist: true}
+	c.survey = survey{listed: listing{}, findings: map[uint64]*finding{}, committed: map[uint64][]use{}, surplusAt: map[Place]int{}, lastAt: map[Place]int{}, due: map[uint64]bool{}, relist: true}
 	c.staying, c.needed = listing{}, map[uint64]int{}
 	c.term.Watch(c.follow)
 	return c
@@ -76,7 +76,7 @@ func (c *Copies) TakeChanges(n *fleet.Node, changed *pb.UpChanges) {
 			c.copies[h.Bundle] = slices.Insert(list, i, Held{n, h})
 			delete(c.rotten, h.Bundle)
 		}
-		if !found || list[i].Synced != h.Synced || list[i].Lent != h.Lent || !bytes.Equal(list[i].Root, h.Root) {
+		if !found || list[i].Synced != h.Synced || list[i].Lent != h.Lent || list[i].InTheWay != h.InTheWay || !bytes.Equal(list[i].Root, h.Root) {
 			c.noteMoved(h.Bundle)
 		}
 		if found {

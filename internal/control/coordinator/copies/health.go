@@ -13,6 +13,7 @@ type Health struct {
 	unreachable int   // with no source that could serve them
 	unsynced    int   // with a copy that has yet to reach its node's disk
 	held        int   // with a live copy that is no donor's
+	inTheWay    int   // with a copy whose memory its node needs
 	bytes       int64
 }
 
@@ -24,6 +25,9 @@ func (h *Health) Unreachable() int { return h.unreachable }
 
 // Held counts the bundles that a live node of this allocation has.
 func (h *Health) Held() int { return h.held }
+
+// InTheWay counts the bundles with a copy whose memory its node needs.
+func (h *Health) InTheWay() int { return h.inTheWay }
 
 // Unsynced counts the bundles with a copy that has yet to reach its node's disk.
 func (h *Health) Unsynced() int { return h.unsynced }
@@ -44,14 +48,21 @@ func (c *Copies) HealthOf(k *pb.Checkpoint) *Health {
 
 // examine looks at every copy of k.
 func (c *Copies) examine(k *pb.Checkpoint) *finding {
-	f := &finding{}
+	f, care := &finding{}, c.care[k.Record.Id]
+	pared := care == Pared && catalog.Secure(k)
 	c.examined += len(k.Record.Bundles)
 	for i, b := range k.Record.Bundles {
 		f.bytes += b.Bytes
 		for _, copy := range c.copies[b.Id] {
-			if k.Thinned() && c.secondCopy(copy.Node, k, b) || !k.Thinned() && c.surplus(copy.Node, c.newestUse(b.Id)) {
-				f.surplus = append(f.surplus, Place{Bundle: b.Id, Node: copy.Node.Name()})
+			at, single := Place{Bundle: b.Id, Node: copy.Node.Name()}, pared || k.Thinned() && copy.Node.Hello().Diskless
+			if single && c.secondCopy(copy.Node, k, b) || !pared && !k.Thinned() && c.surplus(copy.Node, c.newestUse(b.Id)) {
+				f.surplus = append(f.surplus, at)
+			} else if care != 0 && c.lastInMemory(copy.Node, k, b) {
+				f.last = append(f.last, at)
 			}
+		}
+		if slices.ContainsFunc(c.copies[b.Id], func(h Held) bool { return h.InTheWay }) {
+			f.inTheWay++
 		}
 		if slices.ContainsFunc(c.copies[b.Id], awaitsDisk) {
 			f.unsynced++
@@ -62,7 +73,7 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 		}
 		if !live && (!Written(k, i) || catalog.IsBad(k, i)) || c.IsRotten(k, i) {
 			f.unreachable++
-		} else if live && !k.Lost() && !k.Thinned() && !c.redundant(b) && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
+		} else if live && !k.Lost() && !k.Thinned() && !pared && !c.redundant(b) && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
 			f.short = append(f.short, i)
 		}
 	}

@@ -60,11 +60,12 @@ func (c *Copies) Drainer(k *pb.Checkpoint, b *pb.Bundle) string {
 	return c.drainers.Of(k.Record, b, int(c.term.Settings().Copies))
 }
 
-// secondCopy reports whether n has in memory a copy of b that comes after another good one. The order is fixed, so no two drops can cross.
+// secondCopy reports whether n's copy of b comes after another that is as good. The order is fixed, so no two drops can cross.
 func (c *Copies) secondCopy(n *fleet.Node, k *pb.Checkpoint, b *pb.Bundle) bool {
 	order := append([]string{c.Drainer(k, b)}, b.Holders...)
 	place := func(n *fleet.Node) uint { return uint(slices.Index(order, n.Name())) } // strangers last
-	return n.Hello().Diskless && slices.ContainsFunc(c.OwnHolders(b), func(h Held) bool {
-		return cmp.Or(cmp.Compare(place(h.Node), place(n)), cmp.Compare(h.Node.Name(), n.Name())) < 0 && !h.Lent && !c.IsDamaged(b.Id, h.Node.Name())
+	return slices.ContainsFunc(c.OwnHolders(b), func(h Held) bool {
+		return cmp.Or(cmp.Compare(place(h.Node), place(n)), cmp.Compare(h.Node.Name(), n.Name())) < 0 &&
+			(h.Synced || !h.Lent && n.Hello().Diskless) && !c.IsDamaged(b.Id, h.Node.Name())
 	})
 }

@@ -15,6 +15,8 @@ type survey struct {
 	findings  map[uint64]*finding // by checkpoint
 	committed map[uint64][]use    // by bundle, the newest checkpoint's last
 	surplusAt map[Place]int       // how many checkpoints find that copy one too many
+	lastAt    map[Place]int       // and how many find it their last
+	care      map[uint64]Care     // by checkpoint
 	basis     basis
 	examined  int
 
@@ -26,7 +28,7 @@ type survey struct {
 // finding is how one checkpoint stands.
 type finding struct {
 	Health
-	surplus []Place
+	surplus, last []Place
 }
 
 // use is a bundle as one checkpoint has it. A rollback shares its source's.
@@ -130,25 +132,35 @@ func (c *Copies) Survey() {
 			continue
 		}
 		c.findings[id] = c.examine(c.cat.Find(id))
-		for _, at := range c.findings[id].surplus {
-			c.surplusAt[at]++
-			n := c.fleet.Named(at.Node)
-			n.TouchCopy(at.Bundle)
-			n.Touch()
-		}
+		c.mark(c.surplusAt, c.findings[id].surplus)
+		c.mark(c.lastAt, c.findings[id].last)
 	}
 	clear(c.due)
 }
 
 func (c *Copies) dropFinding(id uint64) {
 	if f := c.findings[id]; f != nil {
-		for _, at := range f.surplus {
-			countDown(c.surplusAt, at)
-			if n := c.fleet.Named(at.Node); n != nil {
-				n.Touch()
-			}
-		}
+		c.unmark(c.surplusAt, f.surplus)
+		c.unmark(c.lastAt, f.last)
 		delete(c.findings, id)
+	}
+}
+
+func (c *Copies) mark(counts map[Place]int, places []Place) {
+	for _, at := range places {
+		counts[at]++
+		n := c.fleet.Named(at.Node)
+		n.TouchCopy(at.Bundle)
+		n.Touch()
+	}
+}
+
+func (c *Copies) unmark(counts map[Place]int, places []Place) {
+	for _, at := range places {
+		countDown(counts, at)
+		if n := c.fleet.Named(at.Node); n != nil {
+			n.Touch()
+		}
 	}
 }
 

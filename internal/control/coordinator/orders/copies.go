@@ -12,8 +12,10 @@ func (se *Sender) judgeCopy(n *fleet.Node, h *pb.Holding, down *pb.Down) {
 	se.judged++
 	if leave, ok := se.collector.Dispensable(collect.Copy{Node: n, Holding: h}); ok {
 		leave.Order(down)
-	} else if leave, ok := se.collector.Dispensable(collect.Cached{Holding: h}); ok {
+	} else if leave, ok := se.collector.Dispensable(collect.Cached{Node: n, Holding: h}); ok {
 		leave.Order(down)
+	} else if se.collector.Unproven(n, h) {
+		down.Orders.Unproven = append(down.Orders.Unproven, h.Bundle)
 	} else if leave, ok := se.collector.Dispensable(collect.Thinned{Holding: h}); ok {
 		leave.Order(down)
 	} else if n.Hello().Diskless && se.collector.Lasts(h) {
@@ -38,7 +40,7 @@ func (se *Sender) judgeTouched(n *fleet.Node, down *pb.Down) {
 	for _, bundle := range touched {
 		if h := n.Holding(bundle); h != nil {
 			se.judgeCopy(n, h, down)
-			if !se.copies.IsNeeded(bundle) || se.copies.CommittedBundle(bundle) == nil || changes.Has(orders.Drop, bundle) || changes.Has(orders.Thinned, bundle) {
+			if !se.copies.IsNeeded(bundle) || se.copies.CommittedBundle(bundle) == nil || changes.Has(orders.Drop, bundle) || changes.Has(orders.Thinned, bundle) || changes.Has(orders.Unproven, bundle) {
 				n.TouchCopy(bundle)
 			}
 		}

@@ -19,7 +19,7 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 		if t.Kind == pb.Task_DRAIN && t.Checkpoint == k && !t.Ended() {
 			running[t.Position] = append(running[t.Position], t)
 			if t.Moved().After(w.drainMoved) && t.Done() > 0 {
-				w.drainMoved = t.Moved()
+				w.drainMoved, w.drainWrote = t.Moved(), t.Moved()
 			}
 			if w.failedWrite.refutedBy(t, w.drainError) {
 				w.drainError = ""
@@ -87,7 +87,7 @@ func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task)
 			}
 		default:
 			w.term.Log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: k.Record.Id, Position: uint32(position), StoredBytes: report.StoredBytes}}})
-			w.drainMoved, w.drainError, w.writers[t.Bundle().Id] = w.term.Now(), "", n
+			w.drainMoved, w.drainWrote, w.drainError, w.writers[t.Bundle().Id] = w.term.Now(), w.term.Now(), "", n
 			w.failedWrite, *fleet.Notes[refusal](n) = failedWrite{}, refusal{}
 			w.streams.Finished(t, w.term.Now())
 			for _, rival := range w.tasks.All() {

@@ -15,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/coordinator/witness"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -43,6 +44,7 @@ type Work struct {
 	inspector *inspect.Inspector
 
 	drainMoved  time.Time
+	drainWrote  time.Time // likewise, but zero until its first byte
 	drainError  string
 	failedWrite failedWrite
 	stoodStill  time.Duration // how long, in all, drains that were writing stood still before they were left, since one last ended
@@ -77,6 +79,11 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi 
 
 // DrainMoved returns when the drain in hand last made progress.
 func (w *Work) DrainMoved() time.Time { return w.drainMoved }
+
+// DrainGetsOn reports whether the store is taking its bytes.
+func (w *Work) DrainGetsOn() bool {
+	return w.drainError == "" && w.term.Since(w.drainWrote) < timing.TaskStall
+}
 
 // DrainError says why it fails, or is empty.
 func (w *Work) DrainError() string { return w.drainError }
@@ -198,6 +205,11 @@ func (w *Work) hurried(urgent *pb.Checkpoint) bool {
 	return w.cat.Run.GetStop() || w.runs.ConnectedRanks() == 0 || urgent != nil && w.cannotWait(urgent)
 }
 
+// drainHurries reports whether the drain in hand is one that the job's end or an operator waits for. Ranks that go on may ask after every checkpoint.
+func (w *Work) drainHurries() bool {
+	return w.cat.Drain.Final && w.hurried(w.cat.Find(w.cat.Drain.Id))
+}
+
 // MustDrain reports whether a checkpoint is pinned or owed, so that a newer one is no substitute.
 func (w *Work) MustDrain(id uint64) bool {
 	return w.cat.Pinned(id) || slices.Contains(w.cat.Policy().Owed(w.copies.Whole), id)
@@ -276,7 +288,7 @@ func (w *Work) setDrain(k *pb.Checkpoint, final bool) {
 		if k != nil {
 			drain.StartedUnixMs = w.term.Now().UnixMilli()
 		}
-		w.drainMoved = w.term.Now()
+		w.drainMoved, w.drainWrote = w.term.Now(), time.Time{}
 		w.stalls.begin(w.term.Now())
 		clear(w.writers)
 	}
@@ -306,9 +318,9 @@ func (w *Work) GiveUpThinned() {
 	}
 }
 
-// LeaveDrain gives up the drain in hand, and reports whether it could. It cannot if somebody waits for that and the store works, or if only its manifest is left.
+// LeaveDrain gives up the drain in hand, and reports whether it could. It cannot if that is in a hurry and the store works, or if only its manifest is left.
 func (w *Work) LeaveDrain() bool {
-	awaited := w.cat.Drain.Final && w.term.StoreError() == ""
+	awaited := w.drainHurries() && w.term.StoreError() == ""
 	if k := w.cat.Find(w.cat.Drain.Id); !k.Saved() || k.ViaStore() || awaited || slices.Contains(w.manifesting, k.Record.Id) {
 		return false
 	}

@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 // Proof is fresh evidence that the store has a checkpoint. The nodes' last copies of one that is kept go only on that, whatever
-// the reason for which they go. It takes a look at the directory and, for a pin, a read of each file of which a disk has a copy.
+// the reason for which they go. It takes a look at the directory and, for a pin, a read of each file of which a node has a copy.
 type Proof struct {
 	work       *Work
 	checkpoint *pb.Checkpoint
@@ -21,6 +20,7 @@ type Proof struct {
 	unread     []read
 	reading    []*tasks.Task
 	lastRead   time.Time
+	failed     time.Time // when a read last did
 }
 
 // read is one file that has yet to verify.
@@ -42,12 +42,13 @@ func (p *Proof) Holds(pin bool) bool {
 	if !p.listed {
 		p.listed = true
 		for position, b := range k.Record.Bundles {
-			if slices.ContainsFunc(w.copies.Holders(b), func(h copies.Held) bool { return !h.Node.Hello().Diskless }) { // the next call needs a diskless node's memory
+			if len(w.copies.Holders(b)) > 0 {
 				p.unread = append(p.unread, read{position: position})
 			}
 		}
 	}
-	p.unread = slices.DeleteFunc(p.unread, p.start)
+	slots := p.slots()
+	p.unread = slices.DeleteFunc(p.unread, func(r read) bool { return w.readingBack < slots && p.start(r) })
 	// The reads may take an hour, in which the first files could go.
 	return len(p.unread)+len(p.reading) == 0 && w.LookedAt(k, p.lastRead)
 }
@@ -63,12 +64,18 @@ func (p *Proof) Moved() time.Time {
 	return moved
 }
 
-// slots returns how many of the store's the reads may take. A drain keeps half, and one that somebody waits for keeps all.
+// Fails reports whether the proof has failed since it last made progress, or has long stood still.
+func (p *Proof) Fails() bool {
+	moved := p.Moved()
+	return !p.work.lookOf(p.checkpoint).failed.Before(moved) || p.failed.After(p.lastRead) || p.work.term.Since(moved) > p.work.term.AttemptDeadline()
+}
+
+// slots returns how many of the store's the reads may take. A drain keeps half, and one that is in a hurry keeps all.
 func (p *Proof) slots() int {
-	switch drain, all := p.work.cat.Drain, p.work.tasks.SlotsInAll(); {
-	case drain.Id == 0:
+	switch all := p.work.tasks.SlotsInAll(); {
+	case p.work.cat.Drain.Id == 0:
 		return all
-	case drain.Final:
+	case p.work.drainHurries():
 		return 0
 	default:
 		return (all + 1) / 2
@@ -78,7 +85,7 @@ func (p *Proof) slots() int {
 // start reports whether it could order a read. Each try has another node, since one may have lost its mount.
 func (p *Proof) start(r read) bool {
 	w, k, live := p.work, p.checkpoint, p.work.fleet.Live()
-	if !w.tasks.SlotFree() || w.readingBack >= p.slots() || len(live) == 0 || w.term.StoreError() != "" {
+	if !w.tasks.SlotFree() || len(live) == 0 || w.term.StoreError() != "" {
 		return false
 	}
 	n := live[(r.position+r.failures)%len(live)]
@@ -93,6 +100,7 @@ func (p *Proof) start(r read) bool {
 			p.lastRead = w.term.Now()
 			return
 		}
+		p.failed = w.term.Now()
 		if p.unread = append(p.unread, read{r.position, r.failures + 1}); report.GetCorrupt() {
 			w.copies.NoteFlaws(k, []uint32{uint32(r.position)}, false, report.Error)
 		}

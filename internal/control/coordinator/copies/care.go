@@ -1,0 +1,39 @@
+package copies
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Care says how the nodes keep a durable checkpoint whose last copies go only once the store's files have been checked.
+type Care int
+
+const (
+	// Guarded lets a node that needs the memory drop any copy but the last.
+	Guarded Care = iota + 1
+	// Pared has them drop all but the last at once.
+	Pared
+)
+
+// SetCare takes in which checkpoints need it.
+func (c *Copies) SetCare(care map[uint64]Care) {
+	for id := range c.listed {
+		if care[id] != c.care[id] {
+			c.due[id] = true
+		}
+	}
+	c.care = care
+	c.Survey()
+}
+
+// IsLast reports whether n's copy is in memory, and was the one that has to stay at the last Survey.
+func (c *Copies) IsLast(n *fleet.Node, bundle uint64) bool {
+	return c.lastAt[Place{Bundle: bundle, Node: n.Name()}] > 0
+}
+
+func (c *Copies) lastInMemory(n *fleet.Node, k *pb.Checkpoint, b *pb.Bundle) bool {
+	onDisk := func(h Held) bool { return h.Synced && (h.Node == n || !c.IsDamaged(b.Id, h.Node.Name())) }
+	return !slices.ContainsFunc(c.Holders(b), onDisk) && !c.secondCopy(n, k, b)
+}
