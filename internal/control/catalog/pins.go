@@ -92,3 +92,24 @@ func (c editor) setNote(note *pb.PinNote) {
 	}
 	c.Next.LastBlowUp, c.Next.LastHold, c.NextChanged = max(c.Next.LastBlowUp, note.BlowUp), max(c.Next.LastHold, note.HeldBy), true
 }
+
+// UndrainedPins returns the users' pins that the store lacks, and whose own records do not say that they are pinned.
+func (c History) UndrainedPins() (ids []uint64) {
+	for _, k := range c.Checkpoints {
+		if !k.InStore() && !k.Record.Pin && c.cat().Policy().usersPin(k.Record.Id) {
+			ids = append(ids, k.Record.Id)
+		}
+	}
+	return ids
+}
+
+// PinAgain returns the change that pins one of those, if the store log has lost its pin, or else nil.
+func (c History) PinAgain(id uint64) *Change {
+	k := c.cat().Find(id)
+	if Unread(k) || !c.mayPin(k) {
+		return nil
+	}
+	change := &Change{}
+	change.pin(k, &pb.PinNote{Text: "the nodes know of this pin, which the store log has lost"}, nil)
+	return change
+}

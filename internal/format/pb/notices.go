@@ -14,7 +14,7 @@ func (x *Ledger) Notices() *Notices {
 
 // Upgraded returns a copy in which the pins that release 0.1.0 stored as gaps are pins.
 func (x *Notices) Upgraded() *Notices {
-	upgraded := &Notices{Missed: slices.Clone(x.GetMissed()), Members: x.GetMembers(), Flaws: x.GetFlaws(), Epoch: x.GetEpoch()}
+	upgraded := &Notices{Missed: slices.Clone(x.GetMissed()), Members: x.GetMembers(), Flaws: x.GetFlaws(), UndrainedPins: x.GetUndrainedPins(), Epoch: x.GetEpoch()}
 	for _, g := range x.GetGaps() {
 		if g.After == g.Before {
 			upgraded.Pins = append(upgraded.Pins, &PinnedCall{Id: g.Before, RunId: g.OldPinRunId, Seq: g.OldPinSeq})
@@ -28,5 +28,5 @@ func (x *Notices) Upgraded() *Notices {
 
 // Len counts them all.
 func (x *Notices) Len() int {
-	return len(x.GetGaps()) + len(x.GetPins()) + len(x.GetMissed()) + len(x.GetMembers()) + len(x.GetFlaws())
+	return len(x.GetGaps()) + len(x.GetPins()) + len(x.GetMissed()) + len(x.GetMembers()) + len(x.GetFlaws()) + len(x.GetUndrainedPins())
 }

@@ -998,9 +998,10 @@ type Notices struct {
 	Gaps          []*Gap                 `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	Pins          []*PinnedCall          `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
 	Missed        []*MissedPin           `protobuf:"bytes,3,rep,name=missed,proto3" json:"missed,omitempty"`
-	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"` // that the store log's roster lacks, by name
-	Flaws         []*DurableEntry        `protobuf:"bytes,6,rep,name=flaws,proto3" json:"flaws,omitempty"`     // the id, dir and bad of those in which more was found bad than the store log says; absent up to release 0.5.0
-	Epoch         *Epoch                 `protobuf:"bytes,4,opt,name=epoch,proto3" json:"epoch,omitempty"`     // the last that had a node keep them; absent before release 0.4.0
+	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`                                          // that the store log's roster lacks, by name
+	Flaws         []*DurableEntry        `protobuf:"bytes,6,rep,name=flaws,proto3" json:"flaws,omitempty"`                                              // the id, dir and bad of those in which more was found bad than the store log says; absent up to release 0.5.0
+	UndrainedPins []uint64               `protobuf:"varint,7,rep,packed,name=undrained_pins,json=undrainedPins,proto3" json:"undrained_pins,omitempty"` // that only the store log tells of, which a backup could undo; absent up to release 0.5.0
+	Epoch         *Epoch                 `protobuf:"bytes,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                                              // the last that had a node keep them; absent before release 0.4.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1067,13 @@ func (x *Notices) GetMembers() []*Member {
 func (x *Notices) GetFlaws() []*DurableEntry {
 	if x != nil {
 		return x.Flaws
+	}
+	return nil
+}
+
+func (x *Notices) GetUndrainedPins() []uint64 {
+	if x != nil {
+		return x.UndrainedPins
 	}
 	return nil
 }
@@ -2378,14 +2386,15 @@ const file_record_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
 	"\aearlier\x18\x03 \x01(\bR\aearlier\x12\x12\n" +
-	"\x04disk\x18\x04 \x01(\x06R\x04disk\"\xf2\x01\n" +
+	"\x04disk\x18\x04 \x01(\x06R\x04disk\"\x99\x02\n" +
 	"\aNotices\x12\x1e\n" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.kedge.PinnedCallR\x04pins\x12(\n" +
 	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\x12'\n" +
 	"\amembers\x18\x05 \x03(\v2\r.kedge.MemberR\amembers\x12)\n" +
-	"\x05flaws\x18\x06 \x03(\v2\x13.kedge.DurableEntryR\x05flaws\x12\"\n" +
+	"\x05flaws\x18\x06 \x03(\v2\x13.kedge.DurableEntryR\x05flaws\x12%\n" +
+	"\x0eundrained_pins\x18\a \x03(\x04R\rundrainedPins\x12\"\n" +
 	"\x05epoch\x18\x04 \x01(\v2\f.kedge.EpochR\x05epoch\"\xa6\x01\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +

@@ -225,11 +225,13 @@ func (d *Desk) start(r *request) (poll, error) {
 	return nil, errcode.New(errcode.Invalid, "the leader does not know command %v; use the same release of kedge everywhere", command.Verb)
 }
 
-// onceStored answers, with checkpoint id if there is one, when the store log has everything so far.
+// onceStored answers, with checkpoint id if there is one, when the store log has everything so far. It gives the nodes a moment to hear of its pin.
 func (d *Desk) onceStored(id uint64) poll {
-	version := d.cat.Version
+	version, stored := d.cat.Version, time.Time{}
 	return func() *pb.Answer {
 		if !d.cat.Flushed(version) {
+			return nil
+		} else if stored = term.Earliest(stored, d.term.Now()); !d.witness.PinRecorded(id) && d.term.Since(stored) < d.fleet.ReconnectTime() {
 			return nil
 		}
 		return d.describeOne(id)

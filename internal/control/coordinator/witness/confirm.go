@@ -39,6 +39,7 @@ type Witness struct {
 
 	noticeState
 	flawState
+	pinState
 }
 
 // New returns the Witness of a new leader.

@@ -68,8 +68,9 @@ func (r *rosters) unlogged(cat catalog.Catalog) []*pb.Member {
 	return r.answer
 }
 
-// StepUnlogged has the nodes keep the names that the store log lacks, if they are to confirm in its place, and the flaws.
+// StepUnlogged has the nodes keep the names that the store log lacks, if they are to confirm in its place, the flaws and the pins.
 func (w *Witness) StepUnlogged() {
 	w.unlogged.update(w.rosters.unlogged(w.cat), w.nodesStandIn(), w.fleet.Heard())
 	w.stepFlaws()
+	w.stepPins()
 }

@@ -33,6 +33,7 @@ func (n *noticeState) NodesKnow() bool { return n.nodesKnow }
 func (w *Witness) LearnNotices() {
 	var all []*pb.Notices
 	for _, n := range w.fleet.Heard() {
+		w.learnPins(n.Up().Notices) // a foreign epoch's too, since one pin too many loses nothing
 		if kept := w.cat.History().Believed(n.Up().Notices); kept.Len() > 0 {
 			all = append(all, kept)
 			w.learnFlaws(kept)
@@ -100,7 +101,7 @@ func (w *Witness) NoticesFor(n *fleet.Node) *pb.Notices {
 		return nil
 	}
 	notices := catalog.Unknown(w.cat.Stored, w.cat.History().Believed(n.Up().Notices), w.noticesDue())
-	if notices.Members, notices.Flaws = w.unlogged.dueFrom(n.Up().Notices), w.flaws; notices.Len() > 0 {
+	if notices.Members, notices.Flaws, notices.UndrainedPins = w.unlogged.dueFrom(n.Up().Notices), w.flaws, w.pins; notices.Len() > 0 {
 		notices.Epoch = &pb.Epoch{Number: w.cat.Epoch(), Nonce: w.cat.Stored.Nonce}
 	}
 	return notices
