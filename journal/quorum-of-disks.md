@@ -35,4 +35,4 @@ and three planted bugs that were missed showed the simulation's. It now makes th
 ## Cost and limits
 
 After more than half of an allocation's disks are lost, or most diskless agents restart, each new cluster waits out `--restore-wait` until the job has saved.
-A disk that is put back to an older image keeps its ID, and is not covered. Dropping the `joined` field of 0.4.0 was [a mistake](bugs/upgrade-forgets-added-nodes.md).
+A disk that is put back to an older image keeps its ID, and was [covered only later](bugs/old-disk-images-hide-save.md). Dropping the `joined` field of 0.4.0 was [a mistake](bugs/upgrade-forgets-added-nodes.md).

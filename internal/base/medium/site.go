@@ -18,6 +18,7 @@ import (
 type Site struct {
 	Mount uint64 // tells this kernel's mount of the file system from every other
 	Path  string // from the mount point
+	Stay  uint64 // changes with a reboot, with a new mount, and if the directory is made anew
 
 	mountPoint string
 	device     uint64
@@ -40,6 +41,9 @@ func SiteOf(dir, name string) (site Site, err error) {
 		return site, &os.PathError{Op: "stat", Path: dir, Err: err}
 	}
 	site = Site{Mount: xxh3.Hash(fmt.Append(boot, stat.Dev)), mountPoint: filepath.Join("/", unescape(mountAbove(dir).MountPoint)), device: stat.Dev}
+	var made unix.Statx_t // what a kernel or a file system cannot tell stays 0
+	_ = unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME|unix.STATX_MNT_ID|unix.STATX_MNT_ID_UNIQUE, &made)
+	site.Stay = xxh3.Hash(fmt.Append(nil, site.Mount, made.Mnt_id, stat.Ino, made.Btime))
 	site.Path, err = filepath.Rel(site.mountPoint, filepath.Join(dir, name))
 	return site, err
 }

@@ -79,7 +79,7 @@ func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 		c.Next.UnpinnedUpTo = claim.Unpinned[0] // release 0.3.0 did not say what it had forgotten
 	}
 	for i, m := range c.Members {
-		c.Members[i] = &pb.Member{Name: m.Name, Domain: m.Domain, Disk: m.Disk, Earlier: m.Earlier || c.NewAllocation}
+		c.Members[i] = &pb.Member{Name: m.Name, Domain: m.Domain, Disk: m.Disk, DiskStay: m.DiskStay, Earlier: m.Earlier || c.NewAllocation}
 	}
 	for _, d := range claim.Durable {
 		record, found := manifests[d.Id]

@@ -346,7 +346,8 @@ func (x *Hello) GetTethered() bool {
 type DiskSite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mount         uint64                 `protobuf:"fixed64,1,opt,name=mount,proto3" json:"mount,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"` // from the mount point
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`   // from the mount point
+	Stay          uint64                 `protobuf:"fixed64,3,opt,name=stay,proto3" json:"stay,omitempty"` // changes whenever the directory may have been put back from an image or a copy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +394,13 @@ func (x *DiskSite) GetPath() []byte {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *DiskSite) GetStay() uint64 {
+	if x != nil {
+		return x.Stay
+	}
+	return 0
 }
 
 // Settings apply to the whole job. The leader's hold, except that keep and
@@ -2969,10 +2977,11 @@ const file_node_proto_rawDesc = "" +
 	"plain_wire\x18\v \x01(\bR\tplainWire\x12\x12\n" +
 	"\x04disk\x18\f \x01(\x06R\x04disk\x12,\n" +
 	"\tdisk_site\x18\r \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\x12\x1b\n" +
-	"\btethered\x18\xaa\x01 \x01(\bR\btethered\"4\n" +
+	"\btethered\x18\xaa\x01 \x01(\bR\btethered\"H\n" +
 	"\bDiskSite\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xf4\x02\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
+	"\x04stay\x18\x03 \x01(\x06R\x04stay\"\xf4\x02\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04keep\x18\x01 \x01(\rR\x04keep\x12!\n" +
 	"\fkeep_durable\x18\x02 \x01(\rR\vkeepDurable\x12\x16\n" +

@@ -927,8 +927,9 @@ type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Domain        string                 `protobuf:"bytes,2,opt,name=domain,proto3" json:"domain,omitempty"`
-	Earlier       bool                   `protobuf:"varint,3,opt,name=earlier,proto3" json:"earlier,omitempty"` // of an earlier allocation: it may bring copies, but no majority counts it
-	Disk          uint64                 `protobuf:"fixed64,4,opt,name=disk,proto3" json:"disk,omitempty"`      // as in Hello; absent up to release 0.4.0
+	Earlier       bool                   `protobuf:"varint,3,opt,name=earlier,proto3" json:"earlier,omitempty"`                    // of an earlier allocation: it may bring copies, but no majority counts it
+	Disk          uint64                 `protobuf:"fixed64,4,opt,name=disk,proto3" json:"disk,omitempty"`                         // as in Hello; absent up to release 0.4.0
+	DiskStay      uint64                 `protobuf:"fixed64,5,opt,name=disk_stay,json=diskStay,proto3" json:"disk_stay,omitempty"` // as in DiskSite; absent up to release 0.5.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +988,13 @@ func (x *Member) GetEarlier() bool {
 func (x *Member) GetDisk() uint64 {
 	if x != nil {
 		return x.Disk
+	}
+	return 0
+}
+
+func (x *Member) GetDiskStay() uint64 {
+	if x != nil {
+		return x.DiskStay
 	}
 	return 0
 }
@@ -2381,12 +2389,13 @@ const file_record_proto_rawDesc = "" +
 	"\bblow_ups\x18  \x03(\v2\r.kedge.BlowUpR\ablowUps\x12!\n" +
 	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holdsB\n" +
 	"\n" +
-	"\b_work_msJ\x04\b?\x10@\"b\n" +
+	"\b_work_msJ\x04\b?\x10@\"\x7f\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
 	"\aearlier\x18\x03 \x01(\bR\aearlier\x12\x12\n" +
-	"\x04disk\x18\x04 \x01(\x06R\x04disk\"\x99\x02\n" +
+	"\x04disk\x18\x04 \x01(\x06R\x04disk\x12\x1b\n" +
+	"\tdisk_stay\x18\x05 \x01(\x06R\bdiskStay\"\x99\x02\n" +
 	"\aNotices\x12\x1e\n" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12%\n" +

@@ -30,7 +30,7 @@ func (d *distinctDisk) begin(records string, refuse context.CancelCauseFunc) (*p
 		return nil, errcode.New(errcode.Invalid, "cannot use --dir: %w", err)
 	}
 	*d = distinctDisk{site: site, tried: map[uint64]bool{}, refuse: refuse}
-	return &pb.DiskSite{Mount: site.Mount, Path: []byte(site.Path)}, nil
+	return &pb.DiskSite{Mount: site.Mount, Path: []byte(site.Path), Stay: site.Stay}, nil
 }
 
 // check never waits for the disk. Nodes on one mount are one machine playing several, as in a local cluster.

@@ -37,14 +37,17 @@ func (f *Fleet) learnMembers() {
 }
 
 // disksVouch reports whether half of the roster that this epoch found are back with the disks that it names. Release 0.4.0 named none.
+// One that has been out of place may be an older image, so it counts only once no other node can come.
 func (f *Fleet) disksVouch() bool {
-	back := 0
+	back, stayed := 0, 0
 	for _, m := range f.cat.Electorate {
 		if n := f.nodes[m.Name]; n != nil && n.Live() && (m.Disk == 0 || m.Disk == n.hello.Disk) {
-			back++
+			if back++; m.DiskStay == 0 || m.DiskStay == n.hello.DiskSite.GetStay() {
+				stayed++
+			}
 		}
 	}
-	return 2*back >= len(f.cat.Electorate)
+	return 2*stayed >= len(f.cat.Electorate) || 2*back >= len(f.cat.Electorate) && f.AllAnnouncedCame()
 }
 
 // doubtRoster comes before the epoch's first log entry, which names the new disks, and so must carry the doubt to later epochs.
