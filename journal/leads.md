@@ -126,10 +126,8 @@ Models found these. None has a test that is expected to fail.
 Models noted these while they fixed bugs, or tried to break the fixes. None has a script yet.
 
 - A hand-over did not begin in 5.5 minutes, while the status said OK. It seems to wait for earlier, dead donors, and each new leader begins that wait again.
-- In a directory, a lease that gives `EIO` counts as standing still, which may let a second allocation in. A throttled lease may mislead `kedge rekey` and commands that run without agents.
-- A job that polls for durability starves a pin's read-back. Of 75 calls, 35 were skipped, against 17 with 0.5.0.
+- A throttled lease may mislead `kedge rekey` and commands that run without agents.
 - If every other node holds or reads a bundle, none can show that one reader is at fault. The job then falls back after the whole wait, against promise 4. `second-reader-cut-off.sh` mostly takes that path. A reader that has passed its trial could be the witness.
-- Diskless donors seem to be released before a pin is read back.
 - With most nodes gone and a checkpoint undrained, `kedge run` says "stopped, to be resumed", but exits with 1, 7 or 8.
 - A `--node-wait` of 8 s ended the survivors' drain while they still waited for absent nodes.
 - `kedge run` took 31 s to exit after a last drain of 3 MiB to MinIO.

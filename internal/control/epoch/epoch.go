@@ -201,7 +201,11 @@ func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
 		}
 		w.entry = entry
 	}
-	lease, err := ledger.ReadLease(ctx, w.Store, w.entry)
+	read := ledger.ReadLease
+	if w.Hello != nil && w.entry.Allocation != w.Hello.Allocation { // its claim would end a job whose work it does not have
+		read = ledger.SeeLease
+	}
+	lease, err := read(ctx, w.Store, w.entry)
 	if err != nil {
 		return false, err
 	}

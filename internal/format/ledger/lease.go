@@ -58,6 +58,19 @@ func LastLeased(ctx context.Context, st store.Store) (last uint64, err error) {
 // ReadLease returns the lease of entry's epoch. While there is no good one, the
 // agent that claimed the epoch is the only address known. An epoch that a command claimed has none.
 func ReadLease(ctx context.Context, st store.Store, entry *pb.Ledger) (*pb.Lease, error) {
+	lease, err := SeeLease(ctx, st, entry)
+	if vfs.Classify(err) == vfs.Damaged {
+		return claimantsLease(entry), nil
+	}
+	return lease, err
+}
+
+func claimantsLease(entry *pb.Ledger) *pb.Lease {
+	return &pb.Lease{Addresses: []string{entry.Claimant}}
+}
+
+// SeeLease is ReadLease, but fails for one that gives an I/O error. That may be the reader's own, while the lease moves.
+func SeeLease(ctx context.Context, st store.Store, entry *pb.Ledger) (*pb.Lease, error) {
 	lease := &pb.Lease{}
 	if entry.Vacant {
 		return lease, nil
@@ -66,10 +79,10 @@ func ReadLease(ctx context.Context, st store.Store, entry *pb.Ledger) (*pb.Lease
 	if err == nil {
 		err = Decode(data, lease)
 	}
-	if fault := vfs.Classify(err); fault == vfs.Missing || fault == vfs.Damaged || errors.Is(err, ErrDamaged) {
-		return &pb.Lease{Addresses: []string{entry.Claimant}}, nil
+	if vfs.Classify(err) == vfs.Missing || errors.Is(err, ErrDamaged) {
+		return claimantsLease(entry), nil
 	}
-	if errcode.CodeOf(err) == errcode.Unreachable {
+	if errcode.CodeOf(err) == errcode.Unreachable || vfs.Classify(err) == vfs.Damaged {
 		err = fmt.Errorf("%w; if only the lease fails, `kedge recover` deletes it", err)
 	}
 	return lease, err
@@ -79,7 +92,7 @@ func ReadLease(ctx context.Context, st store.Store, entry *pb.Ledger) (*pb.Lease
 // word, since a bucket's server answers for an object that has rotted just as for one that it throttles.
 func DropUnreadLease(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 	read := func() error {
-		_, err := ReadLease(ctx, st, entry)
+		_, err := SeeLease(ctx, st, entry)
 		return err
 	}
 	if entry.GetNumber() == 0 || read() == nil {
