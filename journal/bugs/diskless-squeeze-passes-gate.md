@@ -12,8 +12,8 @@ The cause is that `secureCalls` in internal/control/coordinator/collect marks ev
 
 **Tried.** The gate first read pins back on diskless nodes with both copies kept. `diskless/pin.sh` then had a call skipped for that memory. To read a pin back before it is called durable was weighed, but would not find rot that comes later.
 
-**Fix.** The last copy in memory of a pin, or of a checkpoint that the rule names, no longer gets leave to go. The leader lists it as *unproven*. A node that needs its memory drops the other copies, and reports this one as in the way. The leader then sends it through [the gate](../one-gate.md). All four places at which a node dropped such a copy now ask, two of them on nodes with sick disks.
+**Fix.** The last copy in memory of a pin, or of a checkpoint that the rule names, no longer gives way to the ranks unasked. The leader lists it as *unproven*. A node that needs its memory drops the other copies, and reports this one as in the way. The leader then sends it through [the gate](../one-gate.md).
 
-**Cost.** That one copy's memory comes back only after the read-back, or after an outage. Ranks that grow into it meanwhile can be killed, as they can before the pin is durable. A job that saves through the store skips its plain calls for that time.
+**Cost.** That one copy's memory comes back only after the read-back, or after an outage. Ranks that grow into it meanwhile can be killed, as they can before the pin is durable.
 
-**Not covered.** A node with a sick disk only borrows the job's memory, and gives it back unasked when the ranks grow.
+**Not covered.** A copy that has no room outside the ranks' buffers still goes as soon as the drain has checked and written it. The first version made that wait too, and `diskless/through-the-store.sh` lost the call after its pin. A node with a sick disk only borrows the job's memory, and gives it back unasked when the ranks grow.

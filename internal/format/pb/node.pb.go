@@ -1999,7 +1999,7 @@ type Orders struct {
 	// no checkpoint that would, with these, leave it no room for a restore.
 	Lasting       []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
 	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`           // holdings that stay only for their drain, and so give way to ranks that need their memory
-	Unproven      []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`         // holdings in memory that would be dispensable, but are the last until the store's files are checked
+	Unproven      []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`         // those of dispensable that give way to growing ranks only once the store's files have been checked
 	PastDisk      bool     `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"` // a new bundle for which the disk has no room goes to the store from its buffers
 	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`                   // with which to exchange soundings; only names, and addresses where the leader knows them
 	unknownFields protoimpl.UnknownFields

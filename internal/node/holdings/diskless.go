@@ -218,8 +218,6 @@ func (set *Set) awaitMemory(l *lodger, gone func() bool, promise func() error) (
 			}
 			if promised = promise() == nil; !promised && slices.Contains(set.Orders.Dispensable, l.id) {
 				set.Drop(l.id)
-			} else if !promised {
-				set.askToDrop(l.id)
 			}
 			if l.stuck == promised {
 				l.stuck = !promised

@@ -16,12 +16,20 @@ func (set *Set) ReturnMemory() {
 	set.Lock()
 	defer set.Unlock()
 	for id, h := range set.all {
-		if set.lent(h) || h.File == nil && (slices.Contains(set.Orders.Dispensable, id) || slices.Contains(set.Orders.Thinned, id)) {
+		if !set.lent(h) && slices.Contains(set.Orders.Unproven, id) {
+			set.askToDrop(h)
+		} else if set.lent(h) || h.File == nil && (slices.Contains(set.Orders.Dispensable, id) || slices.Contains(set.Orders.Thinned, id)) {
 			set.Log.Info("gave the job the memory of a copy that no saved checkpoint counts on", "bundle", Name(id))
 			set.Drop(id)
-		} else if h.File == nil {
-			set.askToDrop(id)
 		}
+	}
+}
+
+// askToDrop tells the leader that a copy is in the way. It orders the drop once the store's files have been checked.
+func (set *Set) askToDrop(h *Holding) {
+	if !h.inTheWay {
+		h.inTheWay = true
+		set.Notify()
 	}
 }
 

@@ -61,8 +61,6 @@ func (o *Own) moveToDisk() {
 		}
 		if set.Lock(); o.GivenUp() {
 			continue
-		} else if stays {
-			set.askToDrop(o.id)
 		}
 		switch {
 		// A node with neither disk nor memory for it must not keep its ranks from their buffers, once the store has the bundle.

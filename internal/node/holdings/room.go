@@ -80,7 +80,7 @@ func (set *Set) noteRefusal(r *refusals, err error) {
 // CanMakeRoom reports whether copies that the store has take the room that a shard has lacked. The caller holds the board's lock.
 func (set *Set) CanMakeRoom(full error) bool {
 	room, capped := errors.AsType[*NoRoom](full)
-	return capped && (room.Tier == "disk" || set.Disk == nil) && len(set.Orders.Dispensable)+len(set.Orders.Unproven) > 0
+	return capped && (room.Tier == "disk" || set.Disk == nil) && len(set.Orders.Dispensable) > 0
 }
 
 func MemoryAdvice(why error) string {

@@ -184,22 +184,9 @@ func (set *Set) dropStored() {
 			kept += h.Index.Bytes()
 		}
 	}
-	if !set.Caps.frugal() || kept <= smallBundle {
-		return
-	}
-	for id, h := range set.all {
-		if h.Kept != nil && slices.Contains(set.Orders.Dispensable, id) {
+	for _, id := range set.Orders.Dispensable {
+		if h := set.all[id]; h != nil && h.Kept != nil && set.Caps.frugal() && kept > smallBundle {
 			set.Drop(id)
-		} else if h.Kept != nil {
-			set.askToDrop(id)
 		}
-	}
-}
-
-// askToDrop tells the leader that a copy is in the way, if only a check of the store's files keeps it. The leader then has them checked.
-func (set *Set) askToDrop(id uint64) {
-	if h := set.all[id]; h != nil && !h.inTheWay && slices.Contains(set.Orders.Unproven, id) {
-		h.inTheWay = true
-		set.Notify()
 	}
 }

@@ -21,7 +21,7 @@ type Copy struct {
 }
 
 // Cached is a copy that its node may drop, should it need the room.
-type Cached Copy
+type Cached struct{ Holding *pb.Holding }
 
 // Thinned is a copy that stays only for its drain. Its node may drop it, should the ranks need the memory.
 type Thinned struct{ Holding *pb.Holding }
@@ -61,7 +61,7 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 	case Copy:
 		ok = co.garbage(it.Holding) || co.crowdsOut(it.Node, it.Holding) || co.copies.IsSurplus(it.Node, it.Holding.Bundle)
 	case Cached:
-		ok = co.stored(it.Holding) && !co.Unproven(it.Node, it.Holding)
+		ok = co.stored(it.Holding)
 	case Thinned:
 		ok = co.thinned != call{} && co.thinned == call{it.Holding.Run, it.Holding.Seq}
 	case Donated:

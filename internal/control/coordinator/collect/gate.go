@@ -7,7 +7,6 @@ import (
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/copies"
-	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -66,7 +65,7 @@ func (g gate) guard(wanted, local map[uint64]bool) {
 	}
 }
 
-// care returns the checkpoints whose last copies no node may drop by itself.
+// care returns the checkpoints whose last copies stay even if the ranks grow.
 func (g gate) care() map[uint64]copies.Care {
 	care := map[uint64]copies.Care{}
 	for _, k := range g.cat.Checkpoints {
@@ -79,11 +78,6 @@ func (g gate) care() map[uint64]copies.Care {
 		}
 	}
 	return care
-}
-
-// Unproven reports whether n may not drop a copy in memory, although the store has it, as of the last Review.
-func (co *Collector) Unproven(n *fleet.Node, h *pb.Holding) bool {
-	return co.stored(h) && co.copies.IsLast(n, h.Bundle)
 }
 
 // wantedCall reports whether retention wants k's bundles on the nodes, for its own sake or for a rollback's.

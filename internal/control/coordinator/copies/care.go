@@ -34,6 +34,6 @@ func (c *Copies) IsLast(n *fleet.Node, bundle uint64) bool {
 }
 
 func (c *Copies) lastInMemory(n *fleet.Node, k *pb.Checkpoint, b *pb.Bundle) bool {
-	onDisk := func(h Held) bool { return h.Synced && (h.Node == n || !c.IsDamaged(b.Id, h.Node.Name())) }
-	return !slices.ContainsFunc(c.Holders(b), onDisk) && !c.secondCopy(n, k, b)
+	onDisk := func(h Held) bool { return h.Synced && !c.IsDamaged(b.Id, h.Node.Name()) }
+	return n.Hello().Diskless && !slices.ContainsFunc(c.Holders(b), onDisk) && !c.secondCopy(n, k, b)
 }

@@ -12,10 +12,10 @@ func (se *Sender) judgeCopy(n *fleet.Node, h *pb.Holding, down *pb.Down) {
 	se.judged++
 	if leave, ok := se.collector.Dispensable(collect.Copy{Node: n, Holding: h}); ok {
 		leave.Order(down)
-	} else if leave, ok := se.collector.Dispensable(collect.Cached{Node: n, Holding: h}); ok {
-		leave.Order(down)
-	} else if se.collector.Unproven(n, h) {
-		down.Orders.Unproven = append(down.Orders.Unproven, h.Bundle)
+	} else if leave, ok := se.collector.Dispensable(collect.Cached{Holding: h}); ok {
+		if leave.Order(down); se.copies.IsLast(n, h.Bundle) {
+			down.Orders.Unproven = append(down.Orders.Unproven, h.Bundle)
+		}
 	} else if leave, ok := se.collector.Dispensable(collect.Thinned{Holding: h}); ok {
 		leave.Order(down)
 	} else if n.Hello().Diskless && se.collector.Lasts(h) {
