@@ -1,7 +1,7 @@
 #!/bin/bash
 # Step 100 is durable, and step 200 is saved from two ranks on node a. Then a dies, and the ranks resume on two nodes. The second cannot reach the copy's holder.
-# Wrong: only the first rank's node tries the holder, so step 200 passes each trial and each restore of it fails, though step 100 is in the store.
-# Right (promise 4): the job resumes within three tries. If an error names the cut-off node, the job leaves it, and must then get step 200.
+# Wrong: only the first rank's node tries the holder, so step 200 passes each trial and each restore of it fails, or the job falls back to step 100.
+# Right (promise 4): the job resumes from step 200 within three tries. If an error names the cut-off node, the job leaves it.
 # CONTROL=1 cuts off the first rank's node instead.
 . "$(dirname "$0")/../../lib/lib.sh" own-network agents
 start() { local n; for n in a b c d; do agent $n "r$n" "$1" --nodes 4 --restore-wait 2s "${@:2}"; done; up 4; }
@@ -20,11 +20,10 @@ nft "add rule inet t out meta skgid 4242 tcp dport { $ports } drop" || no_setup 
 K=$T/grouped agent e ra B --nodes 4 --restore-wait 2s --drain-rate 1KB/s; up 5
 stop a
 hosts="$reader e"; [ -z "$CONTROL" ] || hosts="e $reader"
-wanted="restored step [12]00 "
 for try in 1 2 3; do
-    play "after$try" "$hosts" && { cat "$T/after$try"; [ "$(grep -c "$wanted" "$T/after$try")" = 2 ]; exit; }
+    play "after$try" "$hosts" && { cat "$T/after$try"; [ "$(grep -c "restored step 200 " "$T/after$try")" = 2 ]; exit; }
     echo "try $try, at $SECONDS s: $(cat "$T/after$try")"
-    grep -q ": e cannot read the newest checkpoint" "$T/after$try" && hosts="$reader $reader" wanted="restored step 200 "
+    grep -q ": e cannot read the newest checkpoint" "$T/after$try" && hosts="$reader $reader"
 done
 op list
 exit 1

@@ -29,7 +29,7 @@ type trials map[uint64]*batch
 // batch is the trials of one bundle that began together.
 type batch struct {
 	readers  []*trial
-	second   *trial // by a node that neither reads nor holds the bundle; nil in the first batch, or if there is none
+	second   *trial // by a witness, which may be one of the readers; nil in the first batch, or if there is none
 	unplaced bool   // some of the readers have yet to come
 	failed   int    // batches before it
 }
@@ -95,10 +95,12 @@ func (rs *Restores) tryBundles(run *pb.Run, k *pb.Checkpoint, r *round) (failed 
 // startBatch replaces a bundle's trials, and counts so many more failures.
 func (rs *Restores) startBatch(run *pb.Run, k *pb.Checkpoint, position int, r *round, failed int) *batch {
 	b, next := k.Record.Bundles[position], &batch{failed: failed}
+	passed := map[*fleet.Node]bool{}
 	if last := r.trials[b.Id]; last != nil {
 		next.failed += last.failed
 		for _, t := range append(last.readers, last.second) {
 			if t != nil {
+				passed[t.task.Node] = t.passed
 				rs.tasks.End(t.task, nil)
 			}
 		}
@@ -111,16 +113,23 @@ func (rs *Restores) startBatch(run *pb.Run, k *pb.Checkpoint, position int, r *r
 		next.readers = append(next.readers, rs.startTrial(reader, k, position))
 	}
 	if next.failed > 0 && len(readers) > 0 {
-		if others := rs.bystanders(b, readers); len(others) > 0 {
-			next.second = rs.startTrial(others[(position+next.failed)%len(others)], k, position)
+		doubted := slices.DeleteFunc(slices.Clone(readers), func(n *fleet.Node) bool { return passed[n] })
+		if others := rs.witnesses(b, doubted); len(others) > 0 {
+			witness := others[(position+next.failed)%len(others)]
+			if i := slices.Index(readers, witness); i >= 0 {
+				next.second = next.readers[i]
+			} else {
+				next.second = rs.startTrial(witness, k, position)
+			}
 		}
 	}
 	r.trials[b.Id] = next
 	return next
 }
 
-// bystanders returns the nodes that can best show whether b is in reach. One beside a holder may lie behind the same cut, and so may one beside a reader.
-func (rs *Restores) bystanders(b *pb.Bundle, readers []*fleet.Node) []*fleet.Node {
+// witnesses returns the nodes that can best show whether it is these readers' fault that they cannot get b.
+// One beside a holder may lie behind the same cut, and so may one beside a reader.
+func (rs *Restores) witnesses(b *pb.Bundle, readers []*fleet.Node) []*fleet.Node {
 	var holders []*fleet.Node
 	for _, h := range rs.copies.Holders(b) {
 		holders = append(holders, h.Node)
