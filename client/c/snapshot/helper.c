@@ -35,14 +35,16 @@ static void hear_agent(kedge_t *k, struct chores *c) {
   }
 }
 
+static void ask_for_buffers(kedge_t *k, struct chores *c) {
+  if (k->copier->prepare_at > kdg_now()) return;
+  k->copier->prepare_at = NEVER;
+  c->asked_bytes = k->copier->region_bytes + k->copier->file_bytes;
+  if (c->asked_bytes) kdg_send(k->copier->side, &(struct message){.kind = PREPARE, .arg = {c->asked_bytes}}, NULL, 0);
+  c->prepared = false;
+}
+
 /* Returns whether there may be more to do. */
-static bool prepare_step(kedge_t *k, struct chores *c) {
-  if (k->copier->prepare_at <= kdg_now()) {
-    k->copier->prepare_at = NEVER;
-    c->asked_bytes = k->copier->region_bytes + k->copier->file_bytes;
-    if (c->asked_bytes) kdg_send(k->copier->side, &(struct message){.kind = PREPARE, .arg = {c->asked_bytes}}, NULL, 0);
-    c->prepared = false;
-  }
+static bool map_step(kedge_t *k, struct chores *c) {
   for (struct mapping *m = k->copier->mappings; m < k->copier->mappings + MAPPINGS; m++) {
     while (m->wanted.start < m->wanted.end && m->populated[m->wanted.start / CHUNK]) m->wanted.start += CHUNK;
     if (m->wanted.start < m->wanted.end) return kdg_populate(m, m->wanted.start, 1), true;
@@ -89,7 +91,10 @@ static void *help(void *handle) {
     bool resting = !k->copier->snapshot.view.table && !k->copier->calling, busy = k->copier->snapshot.finishing;
     if (busy) kdg_finish_step(k);
     if (k->copier->ended) k->copier->ended = false, kdg_send(k->copier->side, &(struct message){.kind = ENDED}, NULL, 0);
-    if (resting) busy = prepare_step(k, &chores);
+    if (resting && k->copier->side < 0) kdg_unmap_all(k); /* no agent could give that memory back to the job */
+    if (resting) ask_for_buffers(k, &chores);
+    /* A call may be waiting for the room of the buffers that are held. */
+    if (resting || (chores.prepared && !kdg_is_open(k))) busy = map_step(k, &chores);
     struct pollfd fds[] = {{k->copier->wake, POLLIN, 0}, {k->copier->uffd, POLLIN, 0}, {k->copier->side, POLLIN, 0}, {resting ? k->copier->collapse[0] : -1, POLLIN, 0}};
     pthread_mutex_unlock(&k->copier->lock);
 
