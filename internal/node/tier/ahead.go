@@ -13,7 +13,7 @@ func (p *Pool) StageAhead(key Key, bytes int64) (*Buffer, error) {
 	p.measure()
 	room := p.affordable() - p.committed()
 	for _, s := range p.slabs {
-		if s.pins > 0 || p.whose(s, key.Rank) == others {
+		if s.pins > 0 || p.whose(s, key.Rank, bytes) == others {
 			room -= s.size()
 		}
 	}

@@ -26,8 +26,7 @@ func (p *Pool) Offer(rank uint32, bytes int64, ticket Ticket, show func(*Buffer)
 	}
 	slices.SortStableFunc(fit, byWorth)
 	for _, s := range fit {
-		// Take would shrink one that is too large, and the other ranks may need what that frees.
-		if wasteful := s.size() > size+size/16 && p.used()+p.claimed() > p.limit(); !wasteful {
+		if !p.wastes(s, size) {
 			s.offer.Store(&ticket)
 			show(p.pin(s))
 			return

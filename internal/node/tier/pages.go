@@ -51,7 +51,13 @@ func (t *touching) ended() bool {
 	}
 }
 
-func (t *touching) failed() bool { return t.ended() && t.err != nil }
+// failed is true as soon as an allocation is abandoned.
+func (t *touching) failed() bool {
+	if t.ended() {
+		return t.err != nil
+	}
+	return t.abandoned.Load()
+}
 
 var errAbandoned = errors.New("the job needed the memory of a buffer")
 

@@ -22,15 +22,18 @@ func byWorth(a, b *slab) int {
 const (
 	ownReady = iota
 	ownUnready
+	ownUnfit // it has to be grown, or allocated anew
 	stray    // of a rank that has gone
 	ownGuess // it has a shard that was read ahead, of which any rank may want cells
 	others   // of a rank that is here, or that it was staged for
 )
 
-func (p *Pool) whose(s *slab, rank uint32) int {
+func (p *Pool) whose(s *slab, rank uint32, size int64) int {
 	switch {
 	case s.rank == rank && s.guessed:
 		return ownGuess
+	case s.rank == rank && (s.size() < size || s.touched.failed()):
+		return ownUnfit
 	case s.rank == rank && s.ready():
 		return ownReady
 	case s.rank == rank:
@@ -42,9 +45,9 @@ func (p *Pool) whose(s *slab, rank uint32) int {
 }
 
 // idleFor returns the buffers that nobody pins, in the order in which rank should get them.
-func (p *Pool) idleFor(rank uint32) []*slab {
+func (p *Pool) idleFor(rank uint32, size int64) []*slab {
 	idle := slices.DeleteFunc(slices.Clone(p.slabs), func(s *slab) bool { return s.pins > 0 })
-	slices.SortStableFunc(idle, func(a, b *slab) int { return cmp.Or(p.whose(a, rank)-p.whose(b, rank), byWorth(a, b)) })
+	slices.SortStableFunc(idle, func(a, b *slab) int { return cmp.Or(p.whose(a, rank, size)-p.whose(b, rank, size), byWorth(a, b)) })
 	return idle
 }
 
@@ -94,6 +97,9 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 	} else if !found {
 		return nil, p.full(ceiling, limit)
 	}
+	if s != nil && s.holds > 0 && !staged && p.wastes(s, size) {
+		return nil, ErrFull // until it can be shrunk, or the other ranks would wait for that room in vain
+	}
 	if s != nil {
 		// Before it is resized, or a reader would take what is left for the whole shard.
 		p.unlabel(s)
@@ -109,11 +115,16 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 	return b, nil
 }
 
+// wastes reports whether s is too large for size bytes, while the other ranks may need the rest.
+func (p *Pool) wastes(s *slab, size int64) bool {
+	return s.size() > size+size/16 && p.used()+p.claimed() > p.limit()
+}
+
 // choose returns the buffer to reuse, or nil for a new one, once it has made room for size bytes. If it cannot, it closes nothing.
 func (p *Pool) choose(rank uint32, size, limit int64) (chosen *slab, found bool) {
-	idle := p.idleFor(rank)
+	idle := p.idleFor(rank, size)
 	room := limit - p.buffered() - p.committed()
-	if len(idle) > 0 && (p.whose(idle[0], rank) < ownGuess || room < size) {
+	if len(idle) > 0 && (p.whose(idle[0], rank, size) < ownGuess || room < size) {
 		chosen, idle = idle[0], idle[1:]
 		size -= chosen.size()
 	}
