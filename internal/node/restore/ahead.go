@@ -22,10 +22,31 @@ const aheadChunks, aheadEach = 32, 8
 // Their restore verifies them again, and fetches what is missing.
 func (r *Reader) ReadAhead(ctx context.Context, wanted []*pb.Span) error {
 	src := r.src
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	src.Lock()
 	r.known = src.Known(r.Bundle)
-	src.ahead[string(r.Bundle.Root)] = r.known
+	src.ahead[string(r.Bundle.Root)], src.guessing[r] = r.known, cancel
 	src.Unlock()
+	err := r.shardsAhead(ctx, wanted)
+	src.Lock()
+	delete(src.guessing, r)
+	src.Unlock()
+	if errors.Is(context.Cause(ctx), tier.ErrFull) {
+		return nil
+	}
+	return err
+}
+
+// YieldMemory ends all reading ahead. The caller holds the board's lock.
+func (src *Sources) YieldMemory() {
+	for _, cancel := range src.guessing {
+		cancel(tier.ErrFull)
+	}
+}
+
+func (r *Reader) shardsAhead(ctx context.Context, wanted []*pb.Span) error {
+	src := r.src
 	defer r.known.forgetLayout() // the file may be written anew before the ranks come
 	if err := r.ReadIndex(ctx); err != nil {
 		return err

@@ -2,6 +2,7 @@
 package restore
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -41,8 +42,9 @@ type Sources struct {
 
 	// The board's lock guards what follows.
 	storeWants int
-	filling    map[tier.Key]bool // shards on their way into memory
-	ahead      map[string]*Known // of the bundles that were read ahead, by root
+	filling    map[tier.Key]bool                   // shards on their way into memory
+	ahead      map[string]*Known                   // of the bundles that were read ahead, by root
+	guessing   map[*Reader]context.CancelCauseFunc // those that read ahead now
 }
 
 // New returns the sources of the node that has held.
@@ -50,7 +52,7 @@ func New(held *holdings.Set, shared store.Store, patience time.Duration) *Source
 	return &Sources{
 		Board: held.Board, Store: shared, Patience: patience, HedgeDelay: hedgeDelay, held: held,
 		prefetching: semaphore.NewWeighted(int64(PrefetchShards)), streaming: semaphore.NewWeighted(allStreams),
-		filling: map[tier.Key]bool{}, ahead: map[string]*Known{},
+		filling: map[tier.Key]bool{}, ahead: map[string]*Known{}, guessing: map[*Reader]context.CancelCauseFunc{},
 	}
 }
 

@@ -81,7 +81,7 @@ func (at *attempt) GiveUp(cause, detail string) bool {
 	host := at.run.host
 	host.Log.Warn("skipping a checkpoint", "run", at.run.id, "seq", at.seq, "cause", cause, "detail", detail)
 	at.skip = &pb.Skip{Cause: cause, Detail: strings.ToValidUTF8(detail, "?"), Node: host.Name}
-	if errcode.CodeOf(at.err) != errcode.NoRoom { // which no deletion can mend
+	if _, hopeless := at.run.checkLimits(at.run.share()); hopeless == nil && errcode.CodeOf(at.err) != errcode.NoRoom { // which no deletion can mend
 		at.skip.Shortage = host.shortage(cause)
 	}
 	at.end()

@@ -12,13 +12,30 @@ import (
 	"halyard.example/kedge/internal/node/tier"
 )
 
-// share describes the part of the run that is on this node.
+// share describes the part of the run that is on this node. Its ranks' sizes may be those of different calls.
 func (r *run) share() need.Job {
+	return r.sum(func(k *rank) (int64, bool) { return k.bytes, true })
+}
+
+// shareIn describes what the ranks here have brought to one call so far.
+func (r *run) shareIn(seq uint64) need.Job {
+	return r.sum(func(k *rank) (int64, bool) { return k.brought.bytes, k.brought.seq == seq })
+}
+
+// brought is the size that a rank has in a call.
+type brought struct {
+	seq   uint64
+	bytes int64
+}
+
+func (r *run) sum(size func(*rank) (bytes int64, counts bool)) need.Job {
 	host := r.host
 	job := need.Job{Ranks: len(r.ranks), Keep: int(host.keep()), Copies: int(host.saver.Copies()), Diskless: host.held.Disk == nil}
 	for _, k := range r.ranks {
-		job.State += tier.Round(k.bytes)
-		job.Regions, job.RegionText = job.Regions+k.regions, job.RegionText+k.text
+		if bytes, counts := size(k); counts {
+			job.State += tier.Round(bytes)
+			job.Regions, job.RegionText = job.Regions+k.regions, job.RegionText+k.text
+		}
 	}
 	return job
 }
@@ -28,9 +45,9 @@ func (k *rank) AdmitList(regions, textBytes int64) error {
 	host := k.host
 	host.Lock()
 	defer host.Unlock()
-	k.regions, k.text = regions, textBytes
+	k.regions, k.text, k.brought = regions, textBytes, brought{seq: k.calls + 1}
 	lists := k.run.share().Lists()
-	if _, err := k.run.checkLimits(); err != nil && lists > 0 {
+	if _, err := k.run.checkLimits(k.run.shareIn(k.brought.seq)); err != nil && lists > 0 {
 		k.run.reviewOffers()
 		return err
 	}
@@ -38,10 +55,10 @@ func (k *rank) AdmitList(regions, textBytes int64) error {
 	return nil
 }
 
-// checkLimits fails if the node can never hold the checkpoints that it has to.
-func (r *run) checkLimits() (cause string, err error) {
+// checkLimits fails if the node can never hold the checkpoints of that much. Its advice is for all of the node's ranks.
+func (r *run) checkLimits(known need.Job) (cause string, err error) {
 	host, job := r.host, r.share()
-	room := need.Of(job)
+	least, room := need.Of(known), need.Of(job)
 	tooSmall := func(flag string, given bool, limit, wanted int64, what string) (string, error) {
 		subject, advice := "--"+flag, "set it to"
 		if !given {
@@ -56,11 +73,11 @@ func (r *run) checkLimits() (cause string, err error) {
 	if job.Lists() > 0 {
 		what = fmt.Sprintf("the lists of %d regions, and %s", job.Regions, what)
 	}
-	if room.LeastBuffers > host.held.Caps.Memory {
-		return tooSmall("memory", !host.held.Caps.AutoMemory, host.held.Caps.Memory, room.LeastBuffers, what)
+	if least.LeastBuffers > host.held.Caps.Memory {
+		return tooSmall("memory", !host.held.Caps.AutoMemory, host.held.Caps.Memory, max(least.LeastBuffers, room.LeastBuffers), what)
 	}
-	if !job.Diskless && room.Disk > host.held.Disk.Capacity() {
-		return tooSmall("disk", host.held.Caps.Disk != 0, host.held.Disk.Capacity(), room.Disk, kept)
+	if !job.Diskless && least.Disk > host.held.Disk.Capacity() {
+		return tooSmall("disk", host.held.Caps.Disk != 0, host.held.Disk.Capacity(), max(least.Disk, room.Disk), kept)
 	}
 	return "", nil
 }
@@ -94,12 +111,17 @@ func (host *Host) shortage(cause string) pb.Skip_Shortage {
 	return pb.Skip_NONE
 }
 
-// YieldMemory skips the open attempts, since a checkpoint is worth less than the rank that the kernel would kill for it.
+// YieldMemory lets go of all that no rank is waiting for. It also skips the open attempts,
+// since a checkpoint is worth less than the rank that the kernel would kill for it.
 func (host *Host) YieldMemory(why *tier.Shortage) {
 	defer host.held.ReturnMemory()
 	host.Lock()
 	defer host.Unlock()
+	host.sources.YieldMemory()
 	for _, r := range host.runs {
+		for _, k := range r.ranks {
+			k.yieldPrefetch()
+		}
 		for _, at := range r.attempts {
 			if len(at.drafts) > 0 {
 				at.GiveUp("memory", fmt.Sprintf("node %s gave a snapshot's memory back to the job: %v; %s", host.Name, why, holdings.MemoryAdvice(why)))

@@ -41,7 +41,7 @@ func (k *rank) offer(admitting bool) {
 
 // admitting says that one more call from every rank would find room on the disk and in the backlog.
 func (r *run) admitting() bool {
-	if _, err := r.checkLimits(); err != nil || r.refusing() {
+	if _, err := r.checkLimits(r.share()); err != nil || r.refusing() {
 		return false
 	}
 	open := 0

@@ -46,9 +46,26 @@ func (f *front) reach(want int64) int64 {
 	return f.bytes()
 }
 
-func (k *rank) startPrefetch(source *pb.Source) {
-	host, rs := k.host, k.restore
-	rd := rs.round
+// yieldPrefetch lets go of a shard for which the rank has yet to ask. It is fetched again when it does.
+func (k *rank) yieldPrefetch() {
+	if rs := k.restore; rs != nil && rs.told && rs.cancel != nil && rs.copied == nil && rs.err == nil {
+		rs.stop()
+		k.restore = &recovery{round: rs.round, shard: rs.shard, arrays: rs.arrays, told: true}
+	}
+}
+
+func (rs *recovery) yielded() bool { return rs.told && rs.shard != nil && rs.cancel == nil }
+
+// startPrefetch does so once the leader has named the shard's source, unless it has been done.
+func (k *rank) startPrefetch(rs *recovery) {
+	host, rd := k.host, rs.round
+	if k.restore != rs || rs.cancel != nil || rs.wished || rd.verdict() != nil {
+		return
+	}
+	source := rd.source(k.id)
+	if source == nil {
+		return
+	}
 	id := source.Bundle.Id
 	if rd.known[id] == nil {
 		rd.known[id] = host.sources.Known(source.Bundle)
@@ -183,7 +200,10 @@ func (k *rank) awaitBytes(ctx context.Context, there func(*recovery) bool) (*rec
 		rs.copied = k.host.Sched.Restoring.Hold()
 		rs.round.reviewWishes()
 	}
-	if err := k.awaitRound(ctx, func() bool { return there(rs) || rs.round.verdict() != nil || rs.ended }); err != nil {
+	if err := k.awaitRound(ctx, func() bool {
+		k.startPrefetch(rs)
+		return there(rs) || rs.round.verdict() != nil || rs.ended
+	}); err != nil {
 		rs.round.fail(errcode.New(errcode.Timeout, "rank %d stopped waiting for its shard", k.id))
 		_ = k.endRestore(ctx, nil)
 		return nil, err

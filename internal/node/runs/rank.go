@@ -38,7 +38,8 @@ type rank struct {
 	connected, died bool
 	domain          int // NUMA
 	bytes           int64
-	regions, text   int64 // see need.Job
+	brought         brought // to its latest call
+	regions, text   int64   // see need.Job
 	mode            mode
 	calls           uint64        // its highest seq
 	restores        uint64        // and failed probes, since that call
@@ -228,7 +229,7 @@ func (k *rank) awaitBuffer(ctx context.Context, bytes int64) {
 	}
 }
 
-func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Capture, error) {
+func (k *rank) begin(ctx context.Context, request snapshot.Request) (c snapshot.Capture, err error) {
 	host, r := k.host, k.run
 	host.Lock()
 	defer host.Unlock()
@@ -241,6 +242,14 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 	if request.Pin {
 		r.notePin(request.Seq, request.Step)
 	}
+	k.brought = brought{request.Seq, request.Bytes}
+	flag, never := r.checkLimits(r.shareIn(request.Seq))
+	defer func() {
+		// The call may have been skipped for a passing lack of room, before enough ranks had come to show more.
+		if _, skipped := errors.AsType[*snapshot.Skipped](err); skipped && never != nil {
+			err = never
+		}
+	}()
 	at := k.call(request.Seq)
 	if at == nil {
 		if r.refused == nil && (r.outcome(request.Seq).Id != 0 || k.impostor()) {
@@ -269,11 +278,10 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 		at.err, r.misdescribed = r.misdescribed, nil
 		at.Fail("rank", "%v", at.err)
 	}
-	if cause, err := r.checkLimits(); err != nil && at.skip == nil {
-		at.err = err
-		at.Fail(cause, "%v", err)
+	if never != nil && at.skip == nil {
+		at.err = never
+		at.Fail(flag, "%v", never)
 	}
-	var c snapshot.Capture
 	var full error
 	admitted := func() bool {
 		if at.skip != nil {

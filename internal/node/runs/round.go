@@ -44,7 +44,7 @@ type round struct {
 // recovery is one rank's part in a round. Its shard is prefetched in the background from the probe on.
 type recovery struct {
 	round  *round
-	cancel context.CancelFunc // nil until the prefetch starts
+	cancel context.CancelFunc // nil until the prefetch starts, and once it has yielded its memory
 	shard  *bundle.Shard      // once the index is read
 	buffer *tier.Buffer       // once there is one, until the rank has copied it
 	arrays []*pb.Array        // that any rank can load, once the probe is answered
@@ -52,6 +52,7 @@ type recovery struct {
 	window *restore.Window // in place of those two, while it is open
 	slid   bool            // the rank has had its shard through that
 	err    error
+	told   bool   // the probe has been answered
 	wished bool   // for other blocks than the rank saved
 	ended  bool   // the prefetch has
 	copied func() // set once the rank has begun to copy; it ends the restore's precedence
@@ -60,7 +61,7 @@ type recovery struct {
 // isBusy reports whether a restore is under way, or may be about to be. A rank
 // that has probed and does other work is not.
 func (rs *recovery) isBusy() bool {
-	return rs != nil && (rs.round.choice == nil || rs.round.choice.Id != 0 && !rs.ended && rs.window == nil || rs.copied != nil)
+	return rs != nil && (rs.round.choice == nil || rs.round.choice.Id != 0 && !rs.ended && rs.window == nil && !rs.yielded() || rs.copied != nil)
 }
 
 // restoring reports whether the rank is in a round that may give it a checkpoint.
@@ -241,9 +242,7 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 		if rd.choice != nil {
 			k.behind = 0 // any other tries were its own, while the rest waited here
 		}
-		if source := rd.source(k.id); source != nil && rs.cancel == nil && rd.verdict() == nil {
-			k.startPrefetch(source)
-		}
+		k.startPrefetch(rs)
 		return rd.verdict() != nil || rd.choice != nil && rd.choice.Id == 0 || rd.otherSize() != 0 || rs.shard != nil || rs.err != nil
 	})
 	switch {
@@ -267,7 +266,7 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 // probed keeps the list of arrays, since a verdict would take it from the choice.
 func (rs *recovery) probed() snapshot.Info {
 	rd, c := rs.round, rs.round.choice
-	rs.arrays = atlas.Shared(c.Route.GetAtlas())
+	rs.arrays, rs.told = atlas.Shared(c.Route.GetAtlas()), true
 	return snapshot.Info{ID: c.Id, Step: c.Step, Note: c.Note, OtherSize: rd.otherSize(), Arrays: uint32(len(rs.arrays))}
 }
 
