@@ -62,10 +62,19 @@ func openBucket(name Name) (Store, error) {
 }
 
 func (b *bucket) Properties() Properties {
-	return Properties{KeyFile: b.keyFile, Uploads: b, AtOnce: callsAtOnce, Exclusive: "make a conditional write", Otherwise: useAnotherServer}
+	return Properties{KeyFile: b.keyFile, Uploads: b, Beside: b.beside, AtOnce: callsAtOnce, Exclusive: "make a conditional write", Otherwise: useAnotherServer}
 }
 
 func (b *bucket) Location(context.Context) (string, error) { return b.location, nil }
+
+func (b *bucket) beside(location string) (Store, error) {
+	name, err := Parse(location[:max(0, strings.LastIndex(location, "@"))])
+	name.options = b.name.options
+	if there, _ := name.location(); err != nil || there != location {
+		return nil, errcode.New(errcode.Invalid, "%s is not on the server of %s", location, b.location)
+	}
+	return openBucket(name)
+}
 
 func (b *bucket) Close() error {
 	b.transport.CloseIdleConnections()

@@ -15,6 +15,8 @@ type Properties struct {
 	Volume Volume
 	// Uploads is nil if what a dead writer leaves is a file that its owner can see.
 	Uploads Uploads
+	// Beside opens the store at another Location on the same server, with the same settings. It is nil if there is no server.
+	Beside func(location string) (Store, error)
 	// AtOnce is how many calls Each makes side by side. With 0 it makes them in order, on its own goroutine.
 	AtOnce int
 	// Exclusive names what Create does, after the words "a store must be able to".

@@ -1,4 +1,4 @@
-# A store that is moved to another prefix or bucket loses the saves that only the nodes have
+# A store that was moved to another prefix lost the nodes' saves
 
 Script: `test/privileged/store/moved-bucket-orphans-copies.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/moved-bucket-orphans-copies.sh`.
 
 **Suggested fix.** Look under the old prefix with the present settings, if it is on the same server. If the original cannot be seen there, refuse as for a directory.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An agent looks for the original under its old prefix, with the present settings, if that is on the same server. It sends nothing to another server. An original that it cannot see counts as gone, as for a directory.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** A copy on another server is refused on nodes that have undrained checkpoints of the original, until those are drained or moved out of `--dir`.

@@ -1,4 +1,4 @@
-# A store that is moved, with a link left at its old path, loses the saves that only the nodes have
+# A store that was moved, with a link left behind, lost the nodes' saves
 
 Script: `test/privileged/store/moved-store-behind-link.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/moved-store-behind-link.sh`.
 
 **Suggested fix.** Count the old store as gone if its path now leads to the present location, by `Location` or `os.SameFile`. The latter also covers a bind mount.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An old path that leads to the present store is no original, so the agents refuse as after any move. That covers a bind mount too.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

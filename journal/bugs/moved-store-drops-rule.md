@@ -1,4 +1,4 @@
-# Moving a store silently drops the checkpoints that its rule names and that still wait on the nodes
+# Moving a store dropped the waiting checkpoints that its rule named
 
 Script: `test/privileged/store/moved-store-drops-rule.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/moved-store-drops-rule.sh`.
 
 **Suggested fix.** Also count a record that the log does not list, that was not passed over, and that a term in steps of the rule names.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Under a rule with a term in steps, any record of the job that the log does not list counts as awaited. The log has no steps, so asking just which ones the rule names would have taken a second copy of retention.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** The refusal can come for a checkpoint that the rule does not name. Its way on loses nothing.

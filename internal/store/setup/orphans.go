@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
 )
@@ -39,7 +40,7 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes []st
 					"If that job is over, delete that directory on each node", origin.Location, home)
 			}
 		case bytes.Equal(theirs.Identity, origin.Identity):
-			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return awaits(log, r) }) && theirs.isGone(ctx) {
+			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return awaits(log, r) }) && theirs.isGone(ctx, st, origin.Location) {
 				return errcode.New(errcode.Invalid, "the store %s was at %s, and %s has checkpoints that had yet to reach it. If the job is to go on from them, "+
 					rename, origin.Location, theirs.Location, home, origin.Name())
 			}
@@ -51,26 +52,32 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes []st
 	return nil
 }
 
-// awaits reports whether a record is of one of log's epochs, and is a pin or later work that the store lacks.
+// awaits reports whether a record is of one of log's epochs, and the store may be owed it: as later work, as a pin, or by its rule.
 func awaits(log *pb.Ledger, r *pb.Record) bool {
 	own := slices.ContainsFunc(log.Epochs, func(e *pb.Epoch) bool { return e.Nonce == r.EpochNonce })
 	pinned := slices.Contains(log.Pins, r.Id) || r.Pin && !slices.Contains(log.Unpinned, r.Id)
-	return own && r.Id > log.ResetAt && (r.Id > log.Floor || pinned && !ledger.Lists(log, r.Id))
+	ruled := slices.ContainsFunc(retention.Stored(log.KeepRule).Terms, func(t retention.Term) bool { return t.Steps > 0 })
+	return own && r.Id > log.ResetAt && (r.Id > log.Floor || (pinned || ruled) && !ledger.Lists(log, r.Id))
 }
 
-// isGone tells a store that has moved from one that was copied, whose original keeps the nodes' copies. A bucket cannot be moved.
-func (o Origin) isGone(ctx context.Context) bool {
+// isGone tells a store that has moved from one that was copied, whose original keeps the nodes' copies.
+// The store is now at here. An original that cannot be seen may be gone.
+func (o Origin) isGone(ctx context.Context, now store.Store, here string) bool {
+	open := store.Open
 	if !store.IsPath(o.Location) {
-		return false
+		open = now.Properties().Beside
 	}
-	st, err := store.Open(o.Location)
+	if open == nil || store.SameName(o.Location, here) { // a link was left at the old place
+		return true
+	}
+	st, err := open(o.Location)
 	if err != nil {
 		return true
 	}
 	defer st.Close()
 	ctx, cancel := context.WithTimeout(ctx, originalWithin)
 	defer cancel()
-	log, _, _ := ledger.LastGood(ctx, st) // one that cannot be read may be gone
+	log, _, _ := ledger.LastGood(ctx, st)
 	return !bytes.Equal(log.GetIdentity(), o.Identity)
 }
 
