@@ -6,6 +6,17 @@ A model found it in 0.5.0, on the real programs.
 
 **Cause.** Without `kedge run`, a script on another machine that holds the file looks just like a rank on a lost node.
 
-**Still open.** A read lease would show the holder in this script, which uses one kernel, but not on another machine, so it was not built. To finish the second run in the old inode would serve the script. But it would also serve a rank that has closed Kedge and frozen before its last line, which holds the same inode in the same way, and promise 15 shuts that out. To refuse every restore without `kedge run` would stop all jobs that launch themselves. [Earlier looks](../outputs-former-files.md) list other ways. The line is kept, in `NAME.kedge-old`.
+**Fix.** A finished output has no ranks to shut out, so whoever can still write to it would lose lines. Without `kedge run`, a restore now asks the kernel for a read lease on it, and is refused if some process has it open for writing. That sees through containers. On a network file system a refused lease may have other reasons, so there the holder must also show in `/proc`. Before, only the rank's ancestors were seen, which misses even the batch script on its own node under `srun`.
 
-**Test.** `test/privileged/outputs/script-holds-output.sh` is expected to fail.
+| Another way | Why not |
+|---|---|
+| Finish the second run in the old inode | It would also serve a rank that has closed Kedge and frozen before its last line, and change a user's hard link. |
+| Refuse every restore without `kedge run` | It would stop all jobs that launch themselves, which the manual shows. |
+
+[Earlier looks](../outputs-former-files.md) list more.
+
+**Test.** `test/privileged/outputs/script-holds-output.sh` failed before the fix. It uses one kernel.
+
+**Cost** (reasoned). One lease for each output at a start by hand, and a pass over `/proc` where leases are not granted. A rank that has closed Kedge, and is frozen on this machine with the file open, must be ended first.
+
+**What remains.** A script on a machine with none of the output's ranks is still not seen. Until it writes, which is after Kedge's last process has gone, the run is the same as one with no holder. Its line is kept, in `NAME.kedge-old`.

@@ -155,6 +155,8 @@ bool kdg_update_spare(const struct berth *b, int64_t bytes);
 int kdg_leave_spare(const struct berth *b, char *text);
 
 /* former.c */
+/* Whether the kernel says that some process could write to the output, which no run has. */
+bool kdg_is_finished_file_held(const struct berth *b);
 /* For a file that is about to lose the name `path`. */
 int kdg_keep_former(const struct berth *b, const char *path, char *text);
 /* Frees the room of the rows that the run's file has too. It comes before any is added, since the latest may still have readers. */

@@ -43,13 +43,22 @@ int kdg_keep_former(const struct berth *b, const char *path, char *text) {
                  "and the right to write to the file", b->name, kdg_strerror(errno));
 }
 
-/* A lease shows that, but not of another machine. If it is broken meanwhile, its signal is one that is ignored by default. */
-static bool is_open_only_here(int fd) {
+/* A lease is refused while the file is open elsewhere on this machine, or with F_RDLCK while it is so for writing. NFS and SMB also refuse for
+ * other reasons. If it is broken meanwhile, its signal is one that is ignored by default. */
+static bool grants_lease(int fd, int kind) { return !fcntl(fd, F_SETSIG, SIGURG) && !fcntl(fd, F_SETLEASE, kind) && !fcntl(fd, F_SETLEASE, F_UNLCK); }
+
+static bool is_local(int fd) {
   struct statfs system;
-  if (fstatfs(fd, &system)) return false;
-  uint32_t type = (uint32_t)system.f_type;
-  bool local = type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC || type == TMPFS_MAGIC || type == OVERLAYFS_SUPER_MAGIC;
-  return local && !fcntl(fd, F_SETSIG, SIGURG) && !fcntl(fd, F_SETLEASE, F_WRLCK) && !fcntl(fd, F_SETLEASE, F_UNLCK);
+  uint32_t type = fstatfs(fd, &system) ? 0 : (uint32_t)system.f_type;
+  return type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC || type == TMPFS_MAGIC || type == OVERLAYFS_SUPER_MAGIC;
+}
+
+/* A file that is not at its name is a run's that has not closed, whose ranks must be shut out and not waited for. */
+bool kdg_is_finished_file_held(const struct berth *b) {
+  int fd = b->rank == NO_RANK || kdg_env("KEDGE_OUTPUT_ROLL") ? -1 : open(b->place, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
+  bool held = fd >= 0 && !grants_lease(fd, F_RDLCK) && ((errno == EAGAIN && is_local(fd)) || kdg_is_open_in_sight(b->place));
+  kdg_close(&fd);
+  return held;
 }
 
 /* A reader would get zeros from a hole, but that moves no byte that is appended meanwhile. A file with a second name is still the output, or a cut, or the user's. */
@@ -57,7 +66,7 @@ static void free_shared_start(const struct berth *b, int former, int own) {
   char why[KEDGE_ERROR_BYTES];
   struct stat info;
   int64_t shared = 0;
-  if (fstat(former, &info) || !S_ISREG(info.st_mode) || info.st_nlink != 1 || !is_open_only_here(former) || kdg_check_berth(b, why)) return;
+  if (fstat(former, &info) || !S_ISREG(info.st_mode) || info.st_nlink != 1 || !is_local(former) || !grants_lease(former, F_WRLCK) || kdg_check_berth(b, why)) return;
   while (kdg_are_equal(former, shared, own, shared, FREED_BLOCK)) shared += FREED_BLOCK;
   if (shared) fallocate(former, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, shared);
 }

@@ -32,13 +32,23 @@ static const char *next_descriptor(DIR *fds, char real[PATH_MAX]) {
   return e ? e->d_name : NULL;
 }
 
-bool kdg_is_open_here(const char *real, enum opened how) {
+static bool is_open_in(const char *process, const char *real, enum opened how) {
   char name[PATH_MAX];
-  DIR *fds = list_descriptors("self");
+  DIR *fds = list_descriptors(process);
   bool open = false;
-  for (const char *fd; !open && (fd = next_descriptor(fds, name));) open = !strcmp(name, real) && is_opened_so("self", fd, how);
+  for (const char *fd; !open && (fd = next_descriptor(fds, name));) open = !strcmp(name, real) && is_opened_so(process, fd, how);
   if (fds) closedir(fds);
   return open;
+}
+
+bool kdg_is_open_here(const char *real, enum opened how) { return is_open_in("self", real, how); }
+
+bool kdg_is_open_in_sight(const char *real) {
+  DIR *processes = opendir("/proc");
+  bool found = false;
+  for (const struct dirent *e; processes && !found && (e = readdir(processes));) found = atoi(e->d_name) && is_open_in(e->d_name, real, OPEN_TO_WRITE);
+  if (processes) closedir(processes);
+  return found;
 }
 
 void kdg_visit_descriptors(void (*visit)(void *context, const char *real, int fd), void *context) {

@@ -89,6 +89,7 @@ enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_AND_WRITTEN };
 bool kdg_is_open_here(const char *real, enum opened how);
 /* Whether it is open for writing in this process, in one that started it, or in the script around `kedge run`. */
 bool kdg_is_open_in_job(const char *real);
+bool kdg_is_open_in_sight(const char *real); /* the same, for any process that /proc shows */
 /* Whether a process that this one has started has it as standard output, though this one does not. */
 bool kdg_is_open_in_child(const char *real);
 void kdg_visit_descriptors(void (*visit)(void *context, const char *real, int fd), void *context);

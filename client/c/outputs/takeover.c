@@ -56,7 +56,7 @@ static bool leads_to_held_file(const struct berth *b, const char *name) {
 
 /* What was written through such a descriptor would be lost. */
 int kdg_check_not_held(const struct berth *b, char *text) {
-  if (!leads_to_held_file(b, b->place) && !leads_to_held_file(b, b->aside)) return KEDGE_OK;
+  if (!leads_to_held_file(b, b->place) && !leads_to_held_file(b, b->aside) && !kdg_is_finished_file_held(b)) return KEDGE_OK;
   return kdg_say(text, KEDGE_EINVAL, "the program or its script has opened the output \"%s\" by that name, so what it writes would be lost; %s. "
                  "A script must open the file anew for each line", b->name,
                  b->rank == NO_RANK ? "have the rank write the file itself" : "open the path that kedge_output_path gives, or leave the file to `kedge run --output`");
