@@ -14,6 +14,8 @@ Script: `test/privileged/launch/stop-overwrites-users-file.sh`.
 
 **Release 0.5.0.** It does not have the bug, since the name is new.
 
-**Suggested fix.** Give the files that are new in this release names that no user would choose, such as `.kedge-stopped`.
+**Fix.** The file is `.kedge-stopped`, and [the watcher's](watch-overwrites-users-input.md) was renamed too. No release wrote the other name, so nothing reads it.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -11,7 +11,7 @@ import (
 
 // No `kedge files` lives as long as its launch, so its note cannot say when that ended. A `kedge run` that stops with no checkpoint says so in the store.
 
-const stopKey = "stopped"
+const stopKey = ".kedge-stopped"
 
 type stop struct {
 	Launcher string `json:"launcher"`
