@@ -9,7 +9,7 @@ Testers, which were models, showed seven ways in which a job with no checkpoint 
 | Move the notes into the store whole | They tell the job's writes from the user's by each file system's own clock, once a second. The store has neither those clocks nor room for a write from every node. |
 | Refuse whenever a note is missing | Every spare would end a job that has no input at all. |
 
-Chosen: the store's file `input` has the starting set's label and number of files, and the notes only say who made a change.
+Chosen: the store's file `.kedge-input` has the starting set's label and number of files, and the notes only say who made a change.
 
 - A later launch of the same `kedge run` starts from that label, and moves later ones aside. If the set is not there, the job is refused.
 - Another run must find the same set, unless a note shows that the user has brought files.

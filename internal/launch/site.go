@@ -49,6 +49,7 @@ type site struct {
 	stayed       uint64 // what its stayingScript gave
 	lastSet      atomic.Pointer[watchedSet]
 	localOutputs atomic.Bool // a watched job appends to files on its nodes
+	roster       roster
 }
 
 // openSite fills in what c leaves to the site: the store and spares.

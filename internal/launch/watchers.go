@@ -37,15 +37,32 @@ type watchedSet struct {
 	written time.Time
 }
 
+// roster has the names of the nodes that have run the program.
+type roster []string
+
+// note takes a launch, and reports whether it lacks a node that may still have ranks.
+func (r *roster) note(p supervisor.Plan) bool {
+	if len(*r) == 0 && p.Renew {
+		*r = roster{""} // for those of an earlier `kedge run`
+	}
+	for _, node := range p.Nodes {
+		*r = append(*r, node.Name)
+	}
+	slices.Sort(*r)
+	*r = slices.Compact(*r)
+	return len(*r) > len(p.Nodes)
+}
+
 // launchWatched returns a job that puts the checkpoint back, runs the program, and saves its sets.
 func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
+	lostNodes := s.roster.note(p)
 	return process.Go(func(ctx context.Context, done func(supervisor.Exit)) {
 		// A child gets its parent-death signal when the thread that started it ends.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		w := &watchers{Job: process.New(process.Options{Gentle: true, Orphaned: s.slurm.Adopter()})}
 		defer w.stop()
-		e := s.runWatched(ctx, w, p, env)
+		e := s.runWatched(ctx, w, p, env, lostNodes)
 		// A relaunch need not wait for watchers that only read. With a node lost, they take seconds to end.
 		if e.Failure == "" || !w.reading {
 			w.stop()
@@ -54,7 +71,7 @@ func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
 	})
 }
 
-func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, env []string) supervisor.Exit {
+func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, env []string, lostNodes bool) supervisor.Exit {
 	failed := func(err error) supervisor.Exit {
 		final := slices.Contains([]errcode.Code{errcode.Invalid, errcode.Mismatch, errcode.Unsafe}, errcode.CodeOf(err))
 		return supervisor.Exit{Failure: "--watch: " + err.Error(), Code: -1, Final: final}
@@ -73,7 +90,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	defer files.Close()
 	lookouts := s.postLookouts(ctx, p, env)
 	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.Run, Store: s.Store, Files: files, Ranks: len(p.ByRank()),
-		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.slurm.Turn(),
+		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.slurm.Turn(), LostNodes: lostNodes,
 		Saving: func(step int64, written time.Time) { s.lastSet.Store(&watchedSet{step, written}) },
 		Say:    func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
 	if err != nil {
@@ -94,10 +111,10 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	defer program.End()
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
-	finished := make(chan struct{})
+	finished := make(chan []uint64, 1)
 	go func() {
 		if <-program.Exited(); program.Exit().Failure == "" {
-			close(finished)
+			finished <- program.SizeLimits()
 		} else {
 			abandon()
 		}

@@ -14,6 +14,10 @@ Script: `test/privileged/watch/watch-overwrites-users-input.sh`.
 
 **Release 0.5.0.** It does not have the bug, since the name is new.
 
-**Suggested fix.** Give the files that are new in this release names that no user would choose, such as `.kedge-input`.
+**Fix.** The file is `.kedge-input`. No release wrote the other name, so nothing reads it.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.
+
+**Elsewhere.** The other new names of the watcher, the outputs and the drop-ins have `kedge` in them, or lie in a directory that has.

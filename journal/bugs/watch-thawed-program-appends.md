@@ -6,4 +6,21 @@ Script: `test/privileged/watch/watch-thawed-program-appends.sh`. A model found i
 
 **Cause,** by the finder's reading. Nothing keeps an old launch from a name (watched/fence.go guards only the watcher).
 
-**Still open.** The program opens the output by name before any process of Kedge's runs again. Only a mount namespace for each launch could take that name away, and Kedge does not start a watched script's ranks itself. It was not built.
+**Fix.** The program opens the output before any process of Kedge's runs again, so the row cannot be kept out. But the live rank writes the same labels, so a stray record makes the labels fall, or gives one of them a record too many. Once a `kedge run` has given a node up, either ends the launch before that row is saved, and the next launch cuts it (`watched/intruders.go`). The rows after the last set are searched at the exit too.
+
+How many records a label should have is counted before each cut, from 1 MiB before the mark to the end. If the counts vary, only falls are looked for. That includes what ended the last launch, so a program that changes its own rhythm is not launched again and again.
+
+| Another way | Why not |
+|---|---|
+| A mount namespace for each launch | Kedge does not start a script's ranks, and many sites forbid user namespaces. |
+| Make the name a link through each live node's `/dev/shm` | No login node could read the output, and a crash would leave a link to nothing. |
+| Take the stray row out of the live file | The program is appending to it, and may hold it open. |
+| Count in every launch | LAMMPS prints a step twice between two `run` commands, and would be launched again with no fault at all. |
+
+The first version ended with 70, since `findCuts` took the new error for a file that could not be read just then.
+
+**Test.** The script, which failed before the fix.
+
+**Cost** (reasoned). A stray row costs the work since the last checkpoint. After the loss of a node, so does a program's own first repeat, and one whose own records fall uses up `--max-failures`.
+
+**What remains.** A stray line that is no record, or a record with the newest label in an output whose counts vary or are not yet known, is the same as the live program's. A row that comes after `kedge run` has ended is cut by the next restore, if there is one.

@@ -33,6 +33,7 @@ type cut struct {
 type cursor struct {
 	mark               // of the bytes before it
 	key, newest string // of the search, and of the last record passed
+	count       int    // of the records with that key
 	beside      beside
 }
 
@@ -73,18 +74,25 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	at, o := known.from(path, key), w.matcher.output[w.matcher.outputOf(path)]
 	var wrong error
 	var next string
+	before, count := at.newest, at.count
 	// A line that only looks like a later record is given away by those after it, so the search goes on to the end.
 	end, err := o.scan(io.NewSectionReader(f, 0, info.Size()), at.Bytes, func(offset int64, label, printed string) bool {
 		found := w.matcher.naming.key(label)
+		fell := found < before
+		if count++; found != before {
+			before, count = found, 1
+		}
 		switch {
 		case offset < known.launched:
 		case len(found) != len(key):
 			wrong = errcode.New(errcode.Invalid, "%s has a record with the label %s, which is of another kind than the sets'; correct the mark %q", path, label, o.mark)
-		case found < max(at.newest, w.lister.start), c.Proven && found <= key:
-			wrong = errcode.New(errcode.Unsafe, "the records of %s fall back to %s at byte %d; %s, or narrow the mark %q", path, label, offset, resumeAdvice, o.mark)
+		case found < max(at.newest, w.lister.start), c.Proven && found <= key, fell && w.LostNodes:
+			wrong = errDisorder(w.LostNodes, "the records of %s fall back to %s at byte %d; %s, or narrow the mark %q", path, label, offset, resumeAdvice, o.mark)
+		case count > cmp.Or(w.rhythms[path], count):
+			wrong = errDisorder(w.LostNodes, "%s has more records of %s than of earlier labels", path, label)
 		case found <= key:
 			at.beside.pass(printed, found == at.newest)
-			at.newest = found
+			at.newest, at.count = found, count
 		}
 		if found > key && !c.Proven {
 			c.Offset, c.Proven, next = offset, true, printed
@@ -122,7 +130,7 @@ func (w *watcher) findCuts(key string) (r report, err error) {
 	r.Cuts = map[string]cut{}
 	for path := range paths {
 		c, err := w.findCut(path, key)
-		if code := errcode.CodeOf(err); err != nil && (code == errcode.Invalid || code == errcode.Unsafe) {
+		if code := errcode.CodeOf(err); err != nil && (code == errcode.Invalid || code == errcode.Unsafe || errors.Is(err, errIntruder)) {
 			return r, err
 		} else if err == nil {
 			r.Cuts[path] = c

@@ -75,7 +75,10 @@ func (s *Session) saveVersion(ctx context.Context, ended bool) error {
 	for _, r := range reports {
 		most, all = max(most, r.Version.Renames), all+r.Version.Renames
 	}
-	f.candidate, err = s.present(reports)
+	last := f.candidate
+	if f.candidate, err = s.present(reports); f.candidate != last {
+		s.stumps.cramped = objection{}
+	}
 	if ended && f.candidate == (stamp{}) && all > f.total {
 		return errcode.New(errcode.Unsafe, "the program exited with 0, but its last %s was removed before it could be saved; have the job leave that file, and copy it instead", s.fixedName())
 	} else if err != nil || f.candidate == f.saved || f.candidate == (stamp{}) {
@@ -117,8 +120,10 @@ func (s *Session) judgeVersion(ctx context.Context, c set, files [][]slice) (obj
 		return against, nil
 	}
 	reports, err := s.askAll(ctx, check)
-	if err != nil || s.whole == nil || slices.ContainsFunc(reports, func(r report) bool { return r.Checker != "" }) {
+	if err != nil || slices.ContainsFunc(reports, func(r report) bool { return r.Checker != "" }) {
 		return s.objections(reports), err
+	} else if s.whole == nil {
+		return s.stumps.cramped, nil
 	}
 	return s.judgeBySizes(ctx, fmt.Sprint(c.step), s.shapeOf(c.key, files), s.whole, "the last whole set")
 }

@@ -11,9 +11,9 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// Follow saves the sets that the program finishes. Once finished is closed, which
-// says that it exited with success, Follow saves the last one and returns.
-func (s *Session) Follow(ctx context.Context, finished <-chan struct{}) error {
+// Follow saves the sets that the program finishes. Once it has exited with success, finished
+// gives the limits on the size of files that its processes ended with. Follow then saves the last one and returns.
+func (s *Session) Follow(ctx context.Context, finished <-chan []uint64) error {
 	var soon, retry <-chan time.Time
 	for stirred := time.Now(); ; {
 		if s.stirred && soon == nil {
@@ -22,7 +22,8 @@ func (s *Session) Follow(ctx context.Context, finished <-chan struct{}) error {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-finished:
+		case limits := <-finished:
+			s.stumps.limits.add(limits...)
 			return s.finish(ctx)
 		case <-s.strays.due:
 			s.sayStrays()
@@ -141,7 +142,7 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 			return objection{}, err
 		}
 	}
-	if err := cmp.Or(s.askForReaders(ctx), s.input.checkRemade(&s.ledger, s.naming, s.readSet)); err != nil {
+	if err := s.askForReaders(ctx); err != nil {
 		return objection{}, err
 	}
 	before, against, err := s.inspect(ctx, c.key, nil)
@@ -153,11 +154,11 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 	} else if c.step == 0 && len(s.output) > 0 && c.proof != exited {
 		return objection{why: "a script takes step 0 for the start, and would append that step's output again", kind: harmless}, nil
 	}
-	var writtenNs int64
-	for _, f := range slices.Concat(before...) {
-		writtenNs = max(writtenNs, f.ModifiedNs)
+	own := s.shapeOf(c.key, before)
+	if err := s.input.checkRemade(ctx, s, own); err != nil {
+		return against, err
 	}
-	lengths, against, err := s.lengths(ctx, c, writtenNs)
+	lengths, against, err := s.lengths(ctx, c, writtenNs(before))
 	if err != nil || against.why != "" {
 		return against, err
 	}
@@ -176,7 +177,14 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 		_, err := s.askAll(ctx, discard)
 		return against, err
 	}
-	return s.commit(ctx, c, s.shapeOf(c.key, before))
+	return s.commit(ctx, c, own)
+}
+
+func writtenNs(files [][]slice) (newest int64) {
+	for _, f := range slices.Concat(files...) {
+		newest = max(newest, f.ModifiedNs)
+	}
+	return newest
 }
 
 func (s *Session) commit(ctx context.Context, c set, own shape) (objection, error) {
@@ -232,7 +240,7 @@ func (s *Session) inspect(ctx context.Context, key string, lengths []map[string]
 		}
 		return order{Verb: reinspect, Key: key, Ended: s.ended, Lengths: lengths[i]}
 	})
-	return filesIn(reports), s.objections(reports), err
+	return filesIn(reports), cmp.Or(s.objections(reports), s.stumps.judge(s.matcher, reports)), err
 }
 
 func filesIn(reports []report) (files [][]slice) {

@@ -17,7 +17,7 @@ import (
 
 // inputKey is the file in the store that says what the job starts from while it has no checkpoint. Unlike the
 // start notes, it outlasts a node, a directory that is cleaned, and a reset.
-const inputKey = "input"
+const inputKey = ".kedge-input"
 
 // input describes the starting set. Its bytes are not kept, since the user may correct them between runs.
 type input struct {
@@ -26,8 +26,16 @@ type input struct {
 	Floor    string   `json:"floor,omitempty"` // that label, or else the highest of an input that is no set
 	Files    int      `json:"files,omitempty"` // with the floor's label
 	Launcher string   `json:"launcher"`        // the `kedge run` that last started from it
-	// Read is the label of a set that came during a launch, and that the program read. Its script may have brought that as input.
-	Read string `json:"read,omitempty"`
+	Aside    bool     `json:"aside,omitempty"` // it came during a launch, so each later one takes it back from a kedge-aside directory
+	doubtedSet
+}
+
+// doubtedSet came during a launch, and the program read it. Its script may have brought that as input.
+type doubtedSet struct {
+	Read      string `json:"read,omitempty"`       // its label
+	WrittenNs int64  `json:"written_ns,omitempty"` // of its newest file, if each was read after it was last written
+	Old       bool   `json:"old,omitempty"`        // it was written before that launch
+	Logged    bool   `json:"logged,omitempty"`     // that launch had added a record up to this label to an output
 }
 
 func (in input) String() string {

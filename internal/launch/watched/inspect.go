@@ -48,9 +48,9 @@ func (w *watcher) inspect(key string, ended bool) (r report, err error) {
 	} else if early := w.lister.sequence.arrived(true); early != "" {
 		return report{Against: early + " has appeared with a new time, so the job may have started over"}, nil
 	}
-	noteSizeLimits(w.sizeLimits, append(processes, fmt.Sprint("/proc/", os.Getpid()))) // a program that has exited had the watcher's own
-	if i := slices.IndexFunc(r.Files, func(f slice) bool { return w.sizeLimits[f.Bytes] }); i >= 0 {
-		return report{Against: fmt.Sprintf("%s ends at the program's limit on the size of files; raise `ulimit -f`", r.Files[i].Path), Kind: short}, nil
+	w.sizeLimits.note(processes)
+	if r.SizeLimits = w.sizeLimits; len(w.first) > 0 {
+		r.Full = where(w.lister.own, func(dir string) bool { return isFull(w.sign(dir)) })
 	}
 	return r, err
 }

@@ -27,6 +27,7 @@ type overlaps struct {
 	missed  map[part]bool              // the queue has overflowed since the part began a set
 	opened  string                     // the highest key that the watcher itself may have opened
 	read    name                       // of the first set that this node's processes have read
+	unread  map[string]bool            // the sets' files that they have not read since they wrote them
 }
 
 const overlapEvents = unix.IN_CREATE | unix.IN_OPEN | unix.IN_CLOSE | unix.IN_MOVE | unix.IN_DELETE | unix.IN_ONLYDIR
@@ -39,7 +40,7 @@ func hearOverlaps(m matcher, floor string, cares func(dir string) bool) (*overla
 		return nil, err
 	}
 	o := &overlaps{matcher: m, events: queue, floor: floor, dirs: map[int32]string{}, newest: map[part]string{},
-		created: map[string]bool{}, late: map[part]map[string]string{}, missed: map[part]bool{}}
+		created: map[string]bool{}, late: map[part]map[string]string{}, missed: map[part]bool{}, unread: map[string]bool{}}
 	for _, p := range m.restart {
 		if err := o.join(p.dir); err != nil {
 			queue.Close()
@@ -150,10 +151,17 @@ func (o *overlaps) catchUp() {
 			}
 			o.meet(path, false) // another node may have made it
 		default:
-			if delete(o.created, path); mask&unix.IN_CLOSE_WRITE != 0 {
-				o.held(path)
-			} else if n, _ := o.parse(path); mask == unix.IN_CLOSE_NOWRITE && o.read.key == "" && n.whole && n.key > max(o.floor, o.opened) {
-				o.read = n
+			delete(o.created, path)
+			switch n, _ := o.parse(path); {
+			case mask&unix.IN_CLOSE_WRITE != 0:
+				if o.held(path); n.whole && !n.marker {
+					o.unread[path] = true
+				}
+			case mask != unix.IN_CLOSE_NOWRITE:
+				delete(o.unread, path)
+			case n.whole && n.key > max(o.floor, o.opened):
+				delete(o.unread, path)
+				o.read = cmp.Or(o.read, n)
 			}
 		}
 	})
@@ -168,6 +176,18 @@ func (o *overlaps) firstRead() string {
 	defer o.mu.Unlock()
 	o.catchUp()
 	return o.read.label
+}
+
+// unconfirmedSets has the keys of the sets that are so.
+func (o *overlaps) unconfirmedSets() map[string]int64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	sets := map[string]int64{}
+	for path := range o.unread {
+		n, _ := o.parse(path)
+		sets[n.key] = unconfirmed
+	}
+	return sets
 }
 
 // doubt says why a set may have been closed by a death. It is also told which files of any set are open for writing now.
@@ -218,6 +238,7 @@ func (o *overlaps) release(floor string) {
 	o.floor = floor
 	isPast := func(path string) bool { n, _ := o.parse(path); return n.key != "" && n.key <= floor }
 	maps.DeleteFunc(o.created, func(path string, _ bool) bool { return isPast(path) })
+	maps.DeleteFunc(o.unread, func(path string, _ bool) bool { return isPast(path) })
 	for watch, dir := range o.dirs {
 		if isPast(dir) {
 			o.events.remove(watch)

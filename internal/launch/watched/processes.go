@@ -81,16 +81,6 @@ func worldOf(processes []string) (found world) {
 	return found
 }
 
-// noteSizeLimits remembers the sizes beyond which the processes can write no file.
-func noteSizeLimits(limits map[int64]bool, processes []string) {
-	for _, process := range processes {
-		var limit unix.Rlimit
-		if pid, err := strconv.Atoi(filepath.Base(process)); err == nil && unix.Prlimit(pid, unix.RLIMIT_FSIZE, nil, &limit) == nil && limit.Cur > 0 {
-			limits[int64(limit.Cur)] = true
-		}
-	}
-}
-
 // ownLaunches starts the name of each launch of this watcher's `kedge run`.
 func (w *watcher) ownLaunches() string { return w.Run[:strings.LastIndex(w.Run, "-")+1] }
 

@@ -211,6 +211,9 @@ func (w *watcher) takeCare(shared []string) {
 }
 
 func (w *watcher) restoreOutputs(all marks, key string, covered func(path string) bool) (notes []string, err error) {
+	if w.LostNodes {
+		w.rhythms.note(w, all)
+	}
 	if w.trials = (trials{node: w}); w.saved != nil {
 		notes, err = w.trials.mendOutputs(all, key)
 	}

@@ -33,6 +33,7 @@ type Config struct {
 	// Elsewhere, if set, fails if the program has written its files on other nodes than these. It is told the directories that these share.
 	Elsewhere func(ctx context.Context, shared []string) error
 	Turn      firststart.Turn
+	LostNodes bool // ranks of an earlier launch may live on where no watcher can end them
 }
 
 // Node is where a watcher runs, as Serve under that name. Nodes may share a Link.
@@ -69,6 +70,7 @@ type Session struct {
 	prunable        []string    // the labels of that checkpoint, and of the sets before it that may be left
 	input           *input      // until the job has a checkpoint
 	readSet         string      // as in a report
+	stumps          stumps
 	ledger          ledger
 	fixed           fixed
 	bare            map[located]bareLines
@@ -185,38 +187,39 @@ func (s *Session) hear(a arrival) error {
 // Leave has the start notes say that the launch has ended, but only if every node says in time that the program has gone.
 // The end of its launcher does not show that: ranks outlive one that is killed, or cut off from them.
 func (s *Session) Leave(told <-chan struct{}) {
-	if s.deafen(); s.step < 0 && s.part(census, told) { // a job that has saved has no notes
+	if s.deafen(); s.step >= 0 { // a job that has saved has no notes
+		return
+	}
+	answers := s.part(census, told)
+	if answers != nil {
 		s.part(leave, nil)
 	}
-	if s.step < 0 && s.input != nil && s.input.Read == "" && s.readSet != "" {
-		s.input.Read = s.readSet
-		if err := recordInput(context.Background(), s.Files, s.input); err != nil {
-			s.Say(err.Error())
-		}
+	if err := s.input.recordRead(s, answers); err != nil {
+		s.Say(err.Error())
 	}
 }
 
-// part reports whether every node has obeyed. Once hurry is closed, they have only until partWait has passed.
-func (s *Session) part(v verb, hurry <-chan struct{}) bool {
+// part returns nil unless every node has obeyed. Once hurry is closed, they have only until partWait has passed.
+func (s *Session) part(v verb, hurry <-chan struct{}) (answers []report) {
 	go s.send(slices.Repeat([]order{{Verb: v}}, len(s.Nodes)))
 	var hurried <-chan struct{}
 	soon, late := time.After(partWait), time.After(noteWait)
-	for waiting := len(s.Nodes); waiting > 0; {
+	for len(answers) < len(s.Nodes) {
 		select {
 		case r := <-s.parting:
 			s.readSet = cmp.Or(s.readSet, r.ReadSet)
-			if waiting--; r.Failed+r.Against != "" {
-				return false
+			if answers = append(answers, r); r.Failed+r.Against != "" {
+				return nil
 			}
 		case <-soon:
 			hurried = hurry
 		case <-hurried:
-			return false
+			return nil
 		case <-late:
-			return false
+			return nil
 		}
 	}
-	return true
+	return answers
 }
 
 // HasLocalOutputs reports whether some output is on the nodes' own storage. It is known once the session has restored.
@@ -238,7 +241,7 @@ func (s *Session) carer(node int, path string) int {
 func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	job := ownerOf(s.Store, s.Restart)
 	_, err = s.ask(ctx, func(i int) order {
-		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job, s.Turn, s.Nodes[i].Name}}
+		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job, s.Turn, s.Nodes[i].Name, s.LostNodes}}
 	})
 	if err != nil {
 		return nil, err

@@ -185,7 +185,7 @@ func (t *trials) judgeRestored() (notes []string, err error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		} else if slices.Contains(o.further, t.node.matcher.naming.key(label)) {
-			return nil, errcode.New(errcode.Unsafe, "the restore cut %s at its record of %s, but the program went on with that of %s, and the rows between are now only in a cut; "+
+			return nil, errDisorder(t.node.LostNodes, "the restore cut %s at its record of %s, but the program went on with that of %s, and the rows between are now only in a cut; "+
 				"have the mark match a label in the sets' units, or run again if you have made it write less often", path, o.first, label)
 		} else if label != "" {
 			os.Remove(spareOf(o.real)) // or the next launch replaces it

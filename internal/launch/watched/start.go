@@ -51,6 +51,10 @@ func (s *Session) start(ctx context.Context, fetched []report) (label, floor str
 
 func (s *Session) findStart(ctx context.Context) (label, floor string, err error) {
 	before, err := recordedInput(ctx, s.Files, s.Patterns)
+	aside := before != nil && before.Aside && s.StartFrom == ""
+	if aside {
+		_, err = s.ask(ctx, func(int) order { return order{Verb: retrieve, Key: s.naming.key(before.Label), Certain: true} })
+	}
 	if err != nil {
 		return "", "", err
 	}
@@ -60,7 +64,7 @@ func (s *Session) findStart(ctx context.Context) (label, floor string, err error
 		return "", "", err
 	}
 	start, lower := s.highest(sets)
-	now := input{Restart: sorted(s.Restart), Floor: start.label, Launcher: s.Turn.Launcher}
+	now := input{Restart: sorted(s.Restart), Floor: start.label, Launcher: s.Turn.Launcher, Aside: aside}
 	for _, count := range start.files {
 		now.Files += count
 	}
@@ -69,7 +73,7 @@ func (s *Session) findStart(ctx context.Context) (label, floor string, err error
 	}
 	known := before != nil && before.Floor == now.Floor && before.Label == now.Label && before.Files <= now.Files
 	if known && s.StartFrom == "" {
-		now.Read = before.Read
+		now.doubtedSet = before.doubtedSet
 	}
 	s.input = &now
 	var why string
@@ -80,7 +84,7 @@ func (s *Session) findStart(ctx context.Context) (label, floor string, err error
 		why = now.Label + " is there; move it away"
 	case s.StartFrom != noInput && s.StartFrom != "" && (now.Label == "" || s.naming.key(now.Label) != s.naming.key(s.StartFrom)):
 		why = "there is no whole set " + s.StartFrom + "; bring it"
-	case s.StartFrom == "" && !known && start.key != "":
+	case s.StartFrom == "" && (!known || aside) && start.key != "":
 		why, err = s.judgeInput(ctx, start, lower)
 	}
 	if why != "" {
@@ -181,16 +185,6 @@ func (s *Session) settle(ctx context.Context, start set, certain bool) error {
 		s.whole, err = s.weigh(ctx, start.key)
 	}
 	return err
-}
-
-// checkRemade comes before a job's first save. It fails if the launch has gone on without a set that an earlier one may have started from.
-// A launch that has read its own first set too shows only a habit, such as taking checksums.
-func (in *input) checkRemade(l *ledger, by naming, read string) error {
-	if in == nil || in.Read == "" || read != "" && by.key(read) <= slices.Min(l.keys()) || slices.Min(l.keys()) <= by.key(in.Read) {
-		return nil
-	}
-	return errcode.New(errcode.Unsafe, "an earlier launch read the set %s, which is now in a %s* directory, and this one has gone on without it; "+
-		"if that is the job's input, bring it before the run, or else %s", in.Read, asidePrefix, startAdvice)
 }
 
 func (s *Session) sayStart(which string) {

@@ -42,11 +42,12 @@ type watcher struct {
 	begunAnew  []string                   // the outputs that an earlier launch wrote over, while there is no checkpoint
 	brought    string                     // a restart file that the user has brought to any node, while there is none
 	trials     trials
-	observing  bool           // the program may have started
-	sizeLimits map[int64]bool // of its processes
+	observing  bool       // the program may have started
+	sizeLimits sizeLimits // of its processes
 	inspected  inspection
 	verdicts   map[string]verdict  // by key
 	searches   map[string]searches // by output
+	rhythms    rhythms             // by output, after the loss of a node
 	staged     staging
 	last       savedSet
 	marks      map[string]mark // of the outputs in this node's care, at the last set
@@ -71,7 +72,7 @@ type keeper interface {
 }
 
 func newWatcher() *watcher {
-	w := &watcher{news: make(chan struct{}, 1), signing: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}, sizeLimits: map[int64]bool{}}
+	w := &watcher{news: make(chan struct{}, 1), signing: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}, rhythms: rhythms{}}
 	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
 	w.processes = func() []string { return processesOf(w.Run) }
 	w.vacate = w.awaitLeavers
@@ -148,7 +149,9 @@ func (w *watcher) close() {
 // lookAround tells the Session when to look at the sets. It rests at least four times as long as it works.
 func (w *watcher) lookAround() (r report, err error) {
 	began := time.Now()
-	err = w.lister.list()
+	if err = w.lister.list(); len(w.first) > 0 {
+		w.sizeLimits.note(w.processes())
+	}
 	if w.matcher.naming == byRename {
 		if now := stampOf(w.matcher.fixedName()); now != w.present {
 			w.present, w.lister.changed = now, began
@@ -180,6 +183,8 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		return w.takeStock(o.Shared)
 	case weigh:
 		return w.weigh(o.Key)
+	case retrieve:
+		return w.lister.retrieve(o.Key, o.Certain, w.checkCurrent)
 	case settle:
 		return w.settle(o.Key, o.Certain)
 	case observe:
@@ -218,7 +223,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		if !w.programGone() {
 			r.Against = "the program still runs"
 		}
-		r.ReadSet = w.overlaps.firstRead()
+		w.testify(&r)
 	case leave:
 		w.endFirst(true)
 	}
@@ -229,7 +234,13 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	w.observing = true
 	w.removeSigns()
 	sizes, err := w.ownOutputs()
-	if err = cmp.Or(err, w.readClocks(), w.dropRestored(), w.awaitReader(restored)); err != nil {
+	w.lister.beganNs = map[string]int64{}
+	for _, dir := range w.lister.own {
+		if err == nil {
+			w.lister.beganNs[dir], err = probe(w.sign(dir), 0)
+		}
+	}
+	if err = cmp.Or(err, w.dropRestored(), w.awaitReader(restored)); err != nil {
 		return r, err
 	}
 	for path, bytes := range sizes {
@@ -250,18 +261,6 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 		_, err = w.lookAround()
 	}
 	return r, err
-}
-
-// readClocks notes the time in each directory in this node's care, since a file server has a clock of its own.
-func (w *watcher) readClocks() (err error) {
-	w.lister.beganNs = map[string]int64{}
-	for _, dir := range w.lister.own {
-		probe := w.sign(dir) + ".clock"
-		err = cmp.Or(err, os.WriteFile(probe, nil, rights.PrivateFile))
-		w.lister.beganNs[dir] = stampOf(probe).ModifiedNs
-		os.Remove(probe) // the next launch clears what is left
-	}
-	return err
 }
 
 // list takes ended once the program has exited with 0.
@@ -285,7 +284,9 @@ func (w *watcher) list(ended bool) (r report, err error) {
 		if w.Done == "" { // which lets a program finish a set late
 			r.Behind = cmp.Or(r.Behind, q.fallen)
 		}
-		r.Notes, err = w.trials.judgeRestored()
+		if r.Notes, err = w.trials.judgeRestored(); err == nil && w.LostNodes && l.floor != "" {
+			_, err = w.findCuts(l.floor) // no save may follow the last rows
+		}
 		w.trials.dropSpares()
 	}
 	return r, cmp.Or(err, w.last.check(ended && q.top == l.floor))

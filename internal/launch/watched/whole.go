@@ -164,7 +164,7 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 	} else if like == nil && !s.ledger.isNewest(c.key) {
 		return objection{why: "no other set has its sizes", kind: harmless}, nil
 	} else if like == nil {
-		return objection{}, nil
+		return s.stumps.cramped, nil
 	}
 	return s.judgeBySizes(ctx, c.label, own, like, whose)
 }

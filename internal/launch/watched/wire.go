@@ -30,6 +30,7 @@ const (
 	fill                  // write the slices of the files that are missing
 	publish               // give those files their names
 	weigh                 // with no checkpoint: describe a set that is there
+	retrieve              // or one that has been put aside
 	settle                // and put aside what is later than the starting set
 	observe               // start to watch
 	list                  // say which sets there are
@@ -53,7 +54,7 @@ type order struct {
 	Greeting   greeting         // begin
 	Shared     []string         // takeStock and prepare: the directories that every node sees
 	Brought    string           // prepare: as in any node's report
-	Certain    bool             // settle: the job is known to start from that set
+	Certain    bool             // settle and retrieve: the job is known to start from that set
 	Foreign    bool             // commit: the launch has only brought the set in
 	Began      int64            // commit: the step that the launch was given
 	Key        string           // of the set that the order is about
@@ -76,6 +77,7 @@ type greeting struct {
 	Owner              owner
 	Turn               firststart.Turn
 	Host               string
+	LostNodes          bool
 }
 
 // report is a watcher's answer to an order, or else only its news.
@@ -92,7 +94,7 @@ type report struct {
 	Sees      []string // fetch: the directories in which it found the first node's sign
 	Saved     *record  // fetch: nil if the job has no checkpoint
 	Differing []string // fetch: files that are not in place as they were saved
-	Brought   string   // takeStock: a restart file that the user has brought since the last run
+	Brought   string   // takeStock: a restart file that the user has brought since the last run; census: ReadSet, if it has an old time
 
 	Sets    map[string]listed // list: by key
 	Version version           // observe and list: of a fixed name
@@ -101,11 +103,16 @@ type report struct {
 	World   world             // list: until the launch has saved
 	Read    bool              // recall
 	ReadSet string            // census: the label of a set that came during the launch, and that the program read
-	Files   []slice           // weigh and the inspections: those in its care, whole
-	Checker string            // check: the one that ran
-	Cuts    map[string]cut    // search: of the outputs in its care
-	Newest  string            // lookOut: a file
-	Age     time.Duration     // of its last change
+
+	WrittenNs    map[string]int64 // census: the time of each set, by key
+	FirstRecords []string         // census: the key of the launch's first record in each output
+	SizeLimits   []uint64         // the inspections: of files, that the program's processes have had
+	Full         []string         // and the directories that have no room, until the job has saved
+	Files        []slice          // weigh and the inspections: those in its care, whole
+	Checker      string           // check: the one that ran
+	Cuts         map[string]cut   // search: of the outputs in its care
+	Newest       string           // lookOut: a file
+	Age          time.Duration    // of its last change
 
 	Against string // why the set cannot be saved now
 	Kind    kind   // of that
