@@ -21,6 +21,8 @@ int kedge_label(kedge_t *k, const char *label);
 void kedge_hold(kedge_t *k, const char *reason);
 /* kedge_skip in place of a checkpoint call with this step and these flags, so that a missed pin is remembered. */
 int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why);
+/* For a binding whose programs may move their arrays after any save, straight after kedge_open. Only KEDGE_SNAPSHOT=cow then gives cow. */
+void kedge_prefer_copy(kedge_t *k, const char *reason);
 /* The description of a region in the checkpoint that a restore would take, or "". It probes if needed, so a restore must follow on all ranks. */
 int kedge_saved_description(kedge_t *k, const char *name, const char **description);
 /* For a binding that can flush its language's buffers, before each save and at both ends of a load. flush gets each output that the program has open, by its path,

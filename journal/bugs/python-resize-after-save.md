@@ -4,6 +4,8 @@ Script: `test/privileged/bindings/python-resize-after-save.sh`. A model found it
 
 **How it showed.** `x.resize(n)` after a save raises ValueError and ends the job, though the manual says "you may resize them".
 
-**Cause,** by the finder's reading. The client keeps a reference under copy-on-write: client/python/kedge/_client.py:193.
+**Cause.** Under copy-on-write the client holds each array until it is copied, and NumPy resizes no array that has another reference, even a weak one. Without the reference, the resize or a `del` would void the snapshot.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Python takes plain copies unless the program or `KEDGE_SNAPSHOT` asks for `cow`. To copy only the arrays that own their memory would not do, since a view holds its owner.
+
+**Cost.** Where copy-on-write was allowed, a Python save now pauses for a copy. [An earlier measure](../python-by-value.md#the-pause) gave 13.6 ms against 2.5 ms, for 96 MiB a rank.

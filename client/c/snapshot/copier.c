@@ -1,5 +1,6 @@
 /* The life of the snapshots' state, and what it tells of the latest one. */
 #include "private.h"
+#include "../history.h"
 
 struct copier *kdg_new_copier(void) {
   struct copier *c = calloc(1, sizeof *c);
@@ -17,6 +18,15 @@ int kdg_start_copier(kedge_t *k) {
   k->copier->mode = k->copier->uffd < 0 ? COPY : COW;
   strcpy(k->copier->mode_reason, k->copier->uffd < 0 ? k->copier->no_cow : "no checkpoint has been taken yet");
   return kdg_start_helper(k);
+}
+
+void kedge_prefer_copy(kedge_t *k, const char *reason) {
+  if (k->wanted != AUTO) return;
+  kdg_lock(k);
+  kdg_drop_guard(k, reason);
+  k->copier->mode = COPY;
+  strcpy(k->copier->mode_reason, k->copier->no_cow);
+  kdg_unlock(k);
 }
 
 void kdg_close_copier(kedge_t *k) {

@@ -133,6 +133,7 @@ class Client:
             self._close()
             code, message = failures[0]
             raise BY_CODE[code](message)
+        self._lib.kedge_prefer_copy(self._handle, b"Python may resize its arrays, and KEDGE_SNAPSHOT is not cow")
 
     def __enter__(self) -> Client:
         return self

@@ -110,6 +110,8 @@ def library() -> ctypes.CDLL:
     handle = c_void_p
     lib.kedge_open.argtypes = (POINTER(handle), POINTER(Options))
     lib.kedge_close.argtypes = (handle,)
+    lib.kedge_prefer_copy.argtypes = (handle, c_char_p)
+    lib.kedge_prefer_copy.restype = None
     lib.kedge_error.argtypes = (handle,)
     lib.kedge_error.restype = c_char_p
     lib.kedge_layout_changed.argtypes = (handle, POINTER(c_int))
