@@ -4,6 +4,18 @@ Script: `test/privileged/bindings/corruption-before-hash.sh`. A model found it i
 
 **How it showed.** A rank's stray write, after its call has returned, lands in the snapshot's buffer. The restore succeeds with wrong bytes. The script aims the write, and pauses the agent.
 
-**Cause,** by the finder's reading. client/c/snapshot/buffers.c:24 leaves the buffer writable, and only the agent hashes.
+**Cause.** The rank kept every buffer mapped writable, and only the agent hashes. Until it has, a wild pointer can change the snapshot.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Buffers, and the side buffers of a table, are mapped read-only. Every write asks `kdg_writable` for its place, and whoever lets go of the copier's lock makes the buffers read-only again.
+A save by value is one call, so its buffer stays writable until its loop ends. A stray write now kills the rank at the faulty instruction. Under `cow` and `deferred`, a chunk is writable after the call only while the rank copies it.
+
+| Way | Verdict |
+|---|---|
+| Hash in the rank | It adds a hash to each pause, changes the protocol, and misses a field's end that is written after its chunk. Not built. |
+| Write through the buffer's descriptor | `ulimit -f` would apply, and each buffer would keep a descriptor. Not built. |
+| Make the whole buffer writable for the whole snapshot | It leaves `cow` and `deferred` open for as long as their copy takes. Not built. |
+| Make chunks writable as they are needed | Chosen. |
+
+**Cost,** by reasoning: two `mprotect` calls for a plain copy, each of which visits the buffer's page table, and two for each chunk that the rank copies after a call.
+
+**Elsewhere.** The buffers of a restore are never writable now. The table's header, entries and states stay writable while a snapshot is open, since both sides write there. They hold none of the state's bytes.

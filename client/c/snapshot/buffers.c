@@ -1,5 +1,6 @@
 /* Mappings of the agent's buffers. They are kept, because to fill the page table
- * of a buffer on small pages costs as much as to copy into it. */
+ * of a buffer on small pages costs as much as to copy into it. They are read-only
+ * except while Kedge writes, since the agent would take a program's stray write for part of the snapshot. */
 #include "private.h"
 
 static void unmap(struct mapping *m) {
@@ -14,14 +15,14 @@ void kdg_unmap_all(kedge_t *k) {
 /* The buffer starts on a block, so that its huge pages are mapped whole. The
  * notes come first, in shared memory, which is never write-protected. */
 static bool map(struct mapping *m, uint64_t id, uint64_t bytes, int fd) {
-  uint64_t notes = kdg_up(bytes / CHUNK + 1, kdg_page()), total = notes + BLOCK + kdg_up(bytes, kdg_page());
+  uint64_t chunks = bytes / CHUNK + 1, notes = kdg_up(2 * chunks, kdg_page()), total = notes + BLOCK + kdg_up(bytes, kdg_page());
   char *start = mmap(NULL, total, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED) return false;
   char *base = kdg_pointer(kdg_up((uintptr_t)start + notes, BLOCK));
-  *m = (struct mapping){.id = id, .bytes = bytes, .base = base, .populated = (unsigned char *)start};
+  *m = (struct mapping){.id = id, .bytes = bytes, .base = base, .populated = (unsigned char *)start, .writable = (unsigned char *)start + chunks};
   m->reserved = (struct range){(uintptr_t)start, (uintptr_t)start + total};
   if (mmap(start, notes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED ||
-      (bytes && mmap(base, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED))
+      (bytes && mmap(base, bytes, PROT_READ, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED))
     return unmap(m), false;
   madvise(start, total, MADV_DONTFORK);
   madvise(start, total, MADV_DONTDUMP);
@@ -50,7 +51,28 @@ struct mapping *kdg_map(kedge_t *k, const struct message *message, int fd) {
   return map(oldest, id, bytes, fd) ? kdg_mapped(k, id) : NULL;
 }
 
-/* A read maps shared memory writable too, and many pages to a fault. Linux 5.14 can be asked for them all. */
+/* Lets this process write to some bytes of a buffer, until kdg_bar_buffers. */
+bool kdg_unbar(struct mapping *m, uint64_t offset, uint64_t bytes) {
+  uint64_t start = kdg_down(offset, CHUNK), end = kdg_up(offset + bytes, CHUNK);
+  if (!bytes || !memchr(m->writable + start / CHUNK, 0, (end - start) / CHUNK)) return true;
+  m->unbarred = (struct range){m->unbarred.end ? kdg_min(m->unbarred.start, start) : start, kdg_max(m->unbarred.end, end)};
+  if (mprotect(m->base + start, kdg_min(end, m->bytes) - start, PROT_READ | PROT_WRITE)) return false;
+  memset(m->writable + start / CHUNK, 1, (end - start) / CHUNK);
+  return true;
+}
+
+/* A save by value is one call from its first field to its last, and keeps its buffer writable meanwhile. */
+void kdg_bar_buffers(kedge_t *k) {
+  if (kdg_is_open(k) && k->copier->snapshot.view.table->phase == PENDING) return;
+  for (struct mapping *m = k->copier->mappings; m < k->copier->mappings + MAPPINGS; m++) {
+    struct range r = m->unbarred;
+    if (!r.end) continue;
+    memset(m->writable + r.start / CHUNK, 0, (r.end - r.start) / CHUNK);
+    if (!mprotect(m->base + r.start, kdg_min(r.end, m->bytes) - r.start, PROT_READ)) m->unbarred = (struct range){0, 0};
+  }
+}
+
+/* A read maps shared memory for later writes too, and many pages to a fault. Linux 5.14 can be asked for them all. */
 static void read_pages(char *start, uint64_t bytes) {
   if (!madvise(start, bytes, MADV_POPULATE_READ) || errno != EINVAL) return;
   for (uint64_t at = 0; at < bytes; at += kdg_page()) (void)((volatile char *)start)[at];
@@ -79,7 +101,7 @@ static bool populate(struct mapping *m, enum readiness wanted, uint64_t offset, 
       if (!m->allocated && at + BLOCK <= m->bytes) allocate_huge(m->base + at);
       read_pages(m->base + at, kdg_min(CHUNK, m->bytes - at));
     }
-    if (wanted == PAGES_DIRTY) dirty_pages(m->base + at, kdg_min(CHUNK, m->bytes - at));
+    if (wanted == PAGES_DIRTY && kdg_unbar(m, at, 1)) dirty_pages(m->base + at, kdg_min(CHUNK, m->bytes - at));
     m->populated[at / CHUNK] = wanted;
   }
   return true;

@@ -51,12 +51,19 @@ static bool map_chunk(kedge_t *k, uint32_t chunk) {
   return mapped;
 }
 
+/* Where to write these bytes of the shard, or NULL if the snapshot is void. */
+char *kdg_writable(kedge_t *k, uint64_t offset, uint64_t bytes) {
+  if (kdg_is_open(k) && !kdg_unbar(k->copier->snapshot.buffer, offset, bytes)) kdg_forgo(k, NOT_WRITABLE);
+  return kdg_is_open(k) ? k->copier->snapshot.buffer->base + offset : NULL;
+}
+
 /* Copies a chunk, unless someone has claimed it. */
 bool kdg_copy_if_free(kedge_t *k, uint32_t chunk, struct range trusted) {
   struct snapshot *s = &k->copier->snapshot;
   uint32_t expected = FREE;
   if (!atomic_compare_exchange_strong(&s->view.states[chunk], &expected, RANK)) return false;
-  if (map_chunk(k, chunk) && read_chunk(k, chunk, s->buffer->base + (uint64_t)chunk * CHUNK, trusted)) s->view.states[chunk] = DONE;
+  char *to = map_chunk(k, chunk) ? kdg_writable(k, (uint64_t)chunk * CHUNK, 1) : NULL;
+  if (to && read_chunk(k, chunk, to, trusted)) s->view.states[chunk] = DONE;
   return true;
 }
 
@@ -67,7 +74,10 @@ static void steal(kedge_t *k, uint32_t chunk, uint32_t state, struct range trust
   struct view *v = &k->copier->snapshot.view;
   uint32_t worker = (state - AGENT) % WORKERS;
   char *side_buffer = (char *)v->table + v->bytes - (size_t)(WORKERS - worker) * CHUNK;
-  if (read_chunk(k, chunk, side_buffer, trusted)) atomic_compare_exchange_strong(&v->states[chunk], &state, STOLEN + worker);
+  if (mprotect(side_buffer, CHUNK, PROT_READ | PROT_WRITE)) kdg_forgo(k, NOT_WRITABLE);
+  if (!kdg_is_open(k) || !read_chunk(k, chunk, side_buffer, trusted)) return;
+  mprotect(side_buffer, CHUNK, PROT_READ);
+  atomic_compare_exchange_strong(&v->states[chunk], &state, STOLEN + worker);
 }
 
 /* Returns once these bytes of the shard no longer depend on the rank's memory. */
@@ -75,7 +85,9 @@ void kdg_secure(kedge_t *k, uint64_t offset, uint64_t bytes, struct range truste
   if (!kdg_is_open(k) || !bytes) return;
   struct view *v = &k->copier->snapshot.view;
   uint32_t first = (uint32_t)(offset / CHUNK), last = (uint32_t)((offset + bytes - 1) / CHUNK);
-  if (!kdg_is_secure(&k->copier->snapshot, offset, bytes)) v->table->hint = first + 1;
+  if (kdg_is_secure(&k->copier->snapshot, offset, bytes)) return;
+  v->table->hint = first + 1;
+  kdg_writable(k, offset, bytes); /* one system call for all the chunks */
   for (uint32_t c = first; c <= last && kdg_is_open(k); c++) kdg_copy_if_free(k, c, trusted);
   int64_t deadline = kdg_after(WORKER_PATIENCE);
   for (uint32_t c = first; c <= last && kdg_is_open(k);) {

@@ -6,19 +6,20 @@ static const struct span *span_of(const struct view *v, const struct item *field
   return span < v->spans + v->table->spans && span->offset < field->offset + field->bytes ? span : NULL;
 }
 
-static void copy_part(const struct snapshot *s, const struct item *field, const struct strided *memory, struct range offsets) {
-  kdg_gather(memory, offsets.start - field->offset, offsets.end - offsets.start, s->buffer->base + offsets.start);
+static void copy_part(kedge_t *k, const struct item *field, const struct strided *memory, struct range offsets) {
+  char *to = kdg_writable(k, offsets.start, offsets.end - offsets.start);
+  if (to) kdg_gather(memory, offsets.start - field->offset, offsets.end - offsets.start, to);
 }
 
 /* Copies what no later fault or worker will: the field's ends, and its part of any chunk that a neighbour has had finished. */
-static void copy_around(const struct snapshot *s, const struct item *field, const struct strided *memory, const struct span *span) {
-  uint64_t end = span->offset + span->bytes;
-  copy_part(s, field, memory, (struct range){field->offset, span->offset});
-  for (uint64_t at = span->offset, next; at < end; at = next) {
+static void copy_around(kedge_t *k, const struct item *field, const struct strided *memory, struct span span) {
+  uint64_t end = span.offset + span.bytes;
+  copy_part(k, field, memory, (struct range){field->offset, span.offset});
+  for (uint64_t at = span.offset, next; kdg_is_open(k) && at < end; at = next) {
     next = kdg_min(kdg_down(at, CHUNK) + CHUNK, end);
-    if (kdg_is_secure(s, at, 1)) copy_part(s, field, memory, (struct range){at, next});
+    if (kdg_is_secure(&k->copier->snapshot, at, 1)) copy_part(k, field, memory, (struct range){at, next});
   }
-  copy_part(s, field, memory, (struct range){end, field->offset + field->bytes});
+  copy_part(k, field, memory, (struct range){end, field->offset + field->bytes});
 }
 
 /* A span is where the field lay when it was listed. If it has moved, nobody may read that place, so the span's chunks are finished without it. */
@@ -34,8 +35,8 @@ void kdg_snapshot_field(kedge_t *k, const struct item *field, const struct strid
   kdg_lock(k);
   const struct span *span = kdg_is_open(k) ? span_of(&s->view, field) : NULL;
   bool guarded = span && guard_field(k, field, memory, span);
-  char *copy = kdg_is_open(k) && !guarded ? s->buffer->base + field->offset : NULL;
-  if (guarded) copy_around(s, field, memory, span);
+  char *copy = guarded ? NULL : kdg_writable(k, field->offset, field->bytes);
+  if (guarded) copy_around(k, field, memory, *span);
   if (sum) *sum = kdg_sum_runs(memory, copy);
   else if (copy) kdg_gather(memory, 0, memory->bytes, copy);
   kdg_unlock(k);

@@ -157,6 +157,7 @@ static void on_fault(kedge_t *k, uint64_t address) {
     bool overtaken = !kdg_is_secure(s, offset, bytes);
     kdg_secure(k, offset, bytes, trusted);
     if (overtaken) kdg_read_ahead(k, offset + bytes, end, trusted);
+    kdg_bar_buffers(k);
     if (is_guarded(k)) lift_around(k, span, address / BLOCK);
     k->copier->stall += kdg_now() - start;
     break;

@@ -96,6 +96,7 @@ static void *help(void *handle) {
     /* A call may be waiting for the room of the buffers that are held. */
     if (resting || (chores.prepared && !kdg_is_open(k))) busy = map_step(k, &chores);
     struct pollfd fds[] = {{k->copier->wake, POLLIN, 0}, {k->copier->uffd, POLLIN, 0}, {k->copier->side, POLLIN, 0}, {resting ? k->copier->collapse[0] : -1, POLLIN, 0}};
+    kdg_bar_buffers(k);
     pthread_mutex_unlock(&k->copier->lock);
 
     if (resting && !busy) busy = collapse_step(k, &chores.collapsing);

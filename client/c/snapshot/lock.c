@@ -13,6 +13,7 @@ void kdg_lock(kedge_t *k) {
 
 void kdg_unlock(kedge_t *k) {
   sigset_t old = k->copier->signals;
+  kdg_bar_buffers(k);
   pthread_mutex_unlock(&k->copier->lock);
   pthread_sigmask(SIG_SETMASK, &old, NULL);
 }

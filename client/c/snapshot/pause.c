@@ -71,11 +71,13 @@ int kdg_map_pages(kedge_t *k, struct attempt *a) {
 static void copy_the_rest(kedge_t *k, const struct attempt *a) {
   FOR_ITEMS(r, a->regions) {
     struct range parts[2];
-    if (r->pass) continue;
+    if (r->pass || !kdg_is_open(k)) continue;
     const struct span *span = k->copier->snapshot.view.spans + kdg_span_after(&k->copier->snapshot.view, r->offset);
     parts_without_span(&k->copier->snapshot.view, r, &span, parts);
-    for (const struct range *p = parts; p < parts + 2; p++)
-      if (p->end > p->start) kdg_stream(k->copier->snapshot.buffer->base + r->offset + p->start, kdg_pointer(r->address + p->start), p->end - p->start);
+    for (const struct range *p = parts; p < parts + 2; p++) {
+      char *to = p->end > p->start ? kdg_writable(k, r->offset + p->start, p->end - p->start) : NULL;
+      if (to) kdg_stream(to, kdg_pointer(r->address + p->start), p->end - p->start);
+    }
   }
 }
 
@@ -86,8 +88,9 @@ void kdg_open_snapshot(kedge_t *k, const struct attempt *a) {
   s->seq = a->seq, s->mode = k->copier->mode;
   s->patience = a->flags & KEDGE_REQUIRED || a->deadline == NEVER ? NEVER : a->deadline - kdg_now();
   k->copier->draft.view.table = NULL;
+  if (s->mode == COPY) kdg_writable(k, 0, s->view.table->bytes);
   copy_the_rest(k, a);
-  if (a->by_value) kdg_guard_nothing_yet(k);
+  if (a->by_value && kdg_is_open(k)) kdg_guard_nothing_yet(k);
   if (a->by_value && s->mode == COPY) kdg_send_notice(k);
 }
 

@@ -99,6 +99,9 @@ struct mapping *kdg_mapped(kedge_t *k, uint64_t id);
 #define PAGES_NOT_READY "the pages of its buffer were not ready within KEDGE_MAX_STALL; checkpoint less often, or in C and Go protect the regions earlier"
 bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t deadline);
 void kdg_unmap_all(kedge_t *k);
+#define NOT_WRITABLE "its buffer could not be made writable; raise vm.max_map_count"
+bool kdg_unbar(struct mapping *m, uint64_t offset, uint64_t bytes);
+void kdg_bar_buffers(kedge_t *k);
 
 /* snapshot.c */
 void kdg_open_guard(kedge_t *k);
@@ -107,6 +110,7 @@ void kdg_end_snapshot(kedge_t *k, enum phase phase);
 void kdg_void(kedge_t *k, const char *why);
 
 /* chunks.c. `trusted` is memory that no other thread can be unmapping. */
+char *kdg_writable(kedge_t *k, uint64_t offset, uint64_t bytes);
 bool kdg_copy_if_free(kedge_t *k, uint32_t chunk, struct range trusted);
 void kdg_secure(kedge_t *k, uint64_t offset, uint64_t bytes, struct range trusted);
 void kdg_read_ahead(kedge_t *k, uint64_t offset, uint64_t end, struct range trusted);

@@ -19,6 +19,8 @@ struct mapping {
   uint64_t id, bytes;
   char *base;               /* NULL if the slot is free */
   unsigned char *populated; /* for each chunk: its page table is filled */
+  unsigned char *writable;  /* for each chunk */
+  struct range unbarred;    /* offsets that cover those chunks */
   bool allocated;           /* the agent has said that all its pages exist */
   struct range reserved;    /* all that is to be unmapped */
   struct range wanted;      /* offsets that the helper has yet to populate */

@@ -60,6 +60,7 @@ int kdg_new_table(kedge_t *k, struct snapshot *s, struct attempt *a, const struc
     base = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
   if (base == MAP_FAILED) return kdg_fail_errno(k, "make the snapshot's table");
   madvise(base, bytes, MADV_DONTFORK);
+  mprotect(base + kdg_up(end, kdg_page()), (size_t)WORKERS * CHUNK, PROT_READ); /* as in buffers.c */
   s->view = (struct view){.table = memcpy(base, &header, sizeof header), .bytes = bytes};
   s->first_block = (uint32_t *)(base + notes);
   s->lifted = (unsigned char *)(s->first_block + count);
