@@ -1,8 +1,13 @@
 /* Finds regions that cannot hold the program's state, although their memory is mapped. No check here can find every one. */
 #include "private.h"
 
+#include <time.h>
+
 /* glibc maps each larger allocation by itself, so freeing one leaves a hole that kdg_check_regions finds. */
 enum { LARGEST_ON_HEAP = 32 << 20, PROBES = 4, PROBED_IN_PAUSE = 64 };
+
+/* A probe takes microseconds, unless the kernel or the allocator fills what it hands out, as after mlockall. */
+#define PROBING_IN_PAUSE (20 * MILLISECOND)
 
 #define TEMPORARY "unprotect a region before it ends"
 
@@ -67,17 +72,24 @@ static int refuse_freed(kedge_t *k, const struct item *r) {
   return kdg_refuse(k, r->name, KEDGE_EINVAL); /* a later call may find the memory in other use */
 }
 
+/* By this clock, a busy machine has as many regions probed as an idle one. */
+static int64_t thread_time(void) {
+  struct timespec t;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t);
+  return t.tv_sec * SECOND + t.tv_nsec;
+}
+
 /* A pause has time to probe only some of the regions, so they take turns. */
 int kdg_check_heap(kedge_t *k, bool pausing) {
   uint64_t start = heap_start(), end = (uintptr_t)sbrk(0);
   struct probes last = {0};
+  int64_t began = thread_time();
   for (size_t looked = 0, probed = 0; looked < k->regions->list.count && (!pausing || probed < PROBED_IN_PAUSE); looked++) {
     const struct item *r = &k->regions->list.at[k->regions->next_probed++ % k->regions->list.count];
     if (r->pass || !r->bytes || r->bytes > LARGEST_ON_HEAP || r->address < start || r->address >= end) continue;
     probed++;
-    if (!is_free(r, &last)) continue;
-    k->regions->next_probed--;
-    return refuse_freed(k, r);
+    if (is_free(r, &last)) return k->regions->next_probed--, refuse_freed(k, r);
+    if (pausing && thread_time() - began > PROBING_IN_PAUSE) break;
   }
   return KEDGE_OK;
 }
