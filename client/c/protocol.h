@@ -28,6 +28,7 @@ enum kind {
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
   PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step, the saved number of ranks */
              /* if that is another, how many ARRAYS there are; text is a note; {table} */
+             /* a failure has the ID and step too, if the round had chosen a checkpoint */
   FETCH,     /* bytes wanted, 1 + the first that is needed, or 0 for all -> buffer ID, bytes, bytes verified, {buffer} */
              /* or -> window ID, bytes, the end of the stretch in it, 1 + its start, {window}; offsets wrap around in a window */
   RESTORED,  /* whether the run keeps its work since; code and text are the rank's failure; {see kdg_list_arrays and kdg_list_loaded} */

@@ -212,6 +212,8 @@ static int list_saved_arrays(kedge_t *k) {
 static int begin_load(kedge_t *k) {
   struct fields *f = k->fields;
   int code = kdg_begin_load(k, &f->fetched);
+  /* Other ranks may be in the routine already, and its collective calls must stay matched. */
+  if (f->fetched.late) return begin_turn(f, LOADING), kdg_fail_loop(k, code), KEDGE_OK;
   if (code) return code == KEDGE_NONE && *f->stray ? check_stray(k) : code;
   /* Loads of one checkpoint add up, until the run has gone on from it. */
   f->fetched.anew = f->loaded_id != kdg_saved(k)->info.id || k->progress->restored_after != kdg_tally(k).calls;
@@ -236,7 +238,8 @@ static int check_torn(kedge_t *k) {
 static int end_load(kedge_t *k, kedge_info_t *info) {
   struct fields *f = k->fields;
   if (!f->failure) kdg_fail_loop(k, check_torn(k));
-  int code = kdg_end_load(k, &f->fetched, info, kdg_fail_loop(k, KEDGE_OK));
+  int code = kdg_fail_loop(k, KEDGE_OK);
+  if (!f->fetched.late) code = kdg_end_load(k, &f->fetched, info, code);
   /* Any field may be torn after a failure, so the next load must take them all again. */
   f->loaded_id = code ? 0 : kdg_saved(k)->info.id;
   forget_fields_before(k, code ? UINT64_MAX : 1);
@@ -256,7 +259,7 @@ int kedge_loading(kedge_t *k, kedge_info_t *info, int *result) {
   if (!code) code = kdg_check_no_loop(k, "kedge_loading");
   if (!code) code = begin_load(k);
   if (code) return end_loop(result, code);
-  if (info) *info = kdg_saved(k)->info;
+  if (info) *info = k->progress->chosen;
   if (result) *result = KEDGE_EINVAL; /* for a program that leaves the loop */
   return 1;
 }

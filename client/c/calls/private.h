@@ -11,6 +11,7 @@ struct progress {
   bool feigns; /* see kdg_must_feign */
   uint64_t saved_after; /* how many calls had been made at the latest probe */
   uint64_t told_sizes; /* their hash, or 0: the probed checkpoint has answered since the last call, though a probe might have replaced it */
+  kedge_info_t chosen; /* by the latest probe's round, even if the probe failed; or zeros */
   bool started; /* it has restored, learnt that there is nothing to restore, or checkpointed */
   bool unrestored; /* before that, a probe or restore failed */
   bool torn; /* the restore that is under way has written to a region */
@@ -28,6 +29,7 @@ struct fetched {
   bool anew;      /* earlier restores of this checkpoint do not count */
   bool has_files; /* they are in place */
   bool moved;     /* the rank has asked for other blocks than it saved, and so has given its shard up */
+  bool late;      /* the restore had failed before this rank's probe was answered */
   bool ended;     /* by the agent, which expects no RESTORED */
 };
 

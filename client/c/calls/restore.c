@@ -19,6 +19,8 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   struct message m = {.kind = PROBE, .arg = {kdg_region_bytes(k)}};
   int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
   if (!code) code = kdg_ask(k, &m, &fd, NEVER);
+  bool answered = m.kind == REPLY && m.code == code && code <= KEDGE_OK;
+  k->progress->chosen = answered ? (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]} : (kedge_info_t){0};
   if (code == KEDGE_NONE && fd >= 0) { /* the buffer of the first snapshot */
     kdg_lock(k);
     kdg_map(k, &m, fd);
@@ -65,9 +67,15 @@ static bool may_probe(kedge_t *k) {
   return false;
 }
 
+/* A load that had failed before it began has no entries, and its failure says why. */
+static int check_entries(kedge_t *k) {
+  int code = kdg_usable(k);
+  return code || !kedge_is_loading(k) || kdg_saved(k)->view.table ? code : kdg_fail_loop(k, KEDGE_OK);
+}
+
 /* A checkpoint call may have made another the newest. */
 static int have_entries(kedge_t *k) {
-  int code = kdg_usable(k);
+  int code = check_entries(k);
   if (code || (kdg_saved(k)->view.table && (k->progress->saved_after == kdg_tally(k).calls || k->progress->told_sizes))) return code;
   if (!kdg_saved(k)->view.table || may_probe(k)) return kedge_probe(k, NULL);
   k->progress->told_sizes = kdg_hash_of_sizes(k);
@@ -88,7 +96,7 @@ int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
 }
 
 int kedge_saved_description(kedge_t *k, const char *name, const char **description) {
-  int code = kdg_usable(k);
+  int code = check_entries(k);
   if (!code && !(kdg_saved(k)->view.table && k->progress->saved_after == kdg_tally(k).calls)) {
     uint64_t told = k->progress->told_sizes; /* the program has not asked for this probe */
     code = kedge_probe(k, NULL);
@@ -198,7 +206,7 @@ static int begin_restore(kedge_t *k, struct fetched *s) {
   *s = (struct fetched){.fd = -1};
   int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
   k->progress->told_sizes = 0;
-  if (!code && !kdg_is_probed(k)) code = probe(k, NULL);
+  if (!code && !kdg_is_probed(k) && (code = probe(k, NULL))) s->late = k->progress->chosen.id;
   if (code) return code;
   kdg_set_probed(k, false);
   kdg_drop_restored_files(k);
