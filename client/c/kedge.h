@@ -114,7 +114,7 @@ int kedge_protect(kedge_t *k, const char *name, void *ptr, size_t bytes);
 /* The same for an array, which is restored only into one of the same type, shape
  * and order. The type is named as in NumPy: "f8", "i4", "u1", "c16", or "V24" for
  * a struct of 24 bytes. A leading < or > gives a byte order other than the host's.
- * "q16" is IEEE's quadruple precision, which NumPy lacks, and "q32" a complex of it. */
+ * "q16" is IEEE's quadruple precision, "q32" a complex of it, and "w16" an integer of 16 bytes. NumPy lacks those. */
 int kedge_protect_array(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order);
 /* The same for a block of a global array of 1 to 8 dimensions; shape includes its halo.
  * If every region is protected by this call or the next, the checkpoint can be restored

@@ -140,12 +140,12 @@ static int pass_field(kedge_t *k, char letter, int most_dimensions, const struct
   }
 #define SPECIFIC(suffix, letter) BOUNDED(suffix, letter, CFI_MAX_RANK)
 
-/* The letters are stored, so they may not change. A type that NumPy lacks is V, which is known by its size alone. */
+/* The letters are stored, so they may not change. A logical that NumPy lacks is V, which is known by its size alone. */
 SPECIFIC(integer1, 'i')
 SPECIFIC(integer2, 'i')
 SPECIFIC(integer4, 'i')
 SPECIFIC(integer8, 'i')
-SPECIFIC(integer16, 'V')
+SPECIFIC(integer16, 'w')
 SPECIFIC(real4, 'f')
 SPECIFIC(real8, 'f')
 SPECIFIC(real10, 'f')

@@ -4,6 +4,9 @@ Script: `test/privileged/bindings/many-same-fields-never-save.sh`. A model found
 
 **How it showed.** With 5,000 `same` fields nothing is saved. The manual allows 65,536, and says that over 4,096 only fixes the count of ranks.
 
-**Cause,** by the finder's reading. internal/format/atlas/chart.go:55.
+**Cause.** An atlas lists at most 4,096 arrays, since every node's report has it, and the chart refused one more.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An atlas with more lists none, and binds the checkpoint to its layout, as too many outputs do. To list the first 4,096 would give readers arrays that lack other bundles' blocks.
+A node still checks all of its own ranks. Between nodes, two digests stand for the arrays that are the same on every rank. See `TestTooManyArraysBindTheLayout`.
+
+**Cost.** Readers must take such a checkpoint rank by rank. Blocks of different nodes are not checked for overlap, and nodes with different sets of names are not compared. Each rank gets back just what it saved, so neither can give a wrong restore.

@@ -40,11 +40,12 @@ static void put_line(struct description *d, const char *key, const char *value) 
 static int64_t describe_type(struct description *d, const char *type) {
   if (!kdg_is_name(type, MAX_TYPE)) return -1;
   char order = strchr("<>|=", *type) ? *type++ : '=', kind = *type, *fields;
-  if (!kind || !strchr("biufcqSUV", kind) || type[1] < '0' || type[1] > '9') return -1;
+  if (!kind || !strchr("biufcqwSUV", kind) || type[1] < '0' || type[1] > '9') return -1;
   int64_t size = strtoll(type + 1, &fields, 10);
   if (size > INT32_MAX || (*fields && *fields != ' ')) return -1;
-  /* NumPy has no name for these, so to a reader or a restore they are plain values. */
+  /* NumPy has no name for these, so to a reader they are plain values. */
   if (kind == 'q') return size == 16 || size == 32 ? put_text(d, "type=|V"), put_number(d, size), put_text(d, "\nfloats=binary128\n"), size : -1;
+  if (kind == 'w') return size == 16 ? put_text(d, "type=|V16\nfloats=none\n"), size : -1;
   if (kind == 'S' || kind == 'V' || (size == 1 && kind != 'U')) order = '|';
   else if (order == '=' || order == '|') order = __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__ ? '<' : '>';
   put_text(d, "type="), put_letter(d, order), put_letter(d, kind), put_number(d, size), put_line(d, "", fields);
@@ -170,6 +171,11 @@ void kdg_sum_same(kedge_t *k) {
   }
 }
 
+/* Plain values may be floats or not. Releases before 0.4 saved quadruple precision as such. */
+static bool floats_differ(const struct item *a, const struct item *b) {
+  return kdg_value(a->text, "floats=").bytes && kdg_value(b->text, "floats=").bytes && kdg_differ(a, b, "floats=");
+}
+
 /* Fails unless the region's bytes mean what the saved ones do. Plain bytes, on
  * either side, go with anything of their size. Other keys are left to others. */
 int kdg_check_meaning(kedge_t *k, const struct item *region, const struct item *saved) {
@@ -180,6 +186,9 @@ int kdg_check_meaning(kedge_t *k, const struct item *region, const struct item *
       return kdg_fail(k, KEDGE_EMISMATCH, "region \"%s\" of rank %d has %s(%.*s), but was saved with %s(%.*s); restore into an array like the saved one, and convert that",
                       region->name, k->rank, keys[i], own.bytes, own.text, keys[i], other.bytes, other.text);
   }
+  if (floats_differ(region, saved))
+    return kdg_fail(k, KEDGE_EMISMATCH, "region \"%s\" of rank %d has another type than was saved: one is an integer of 16 bytes, and the other a real; "
+                    "restore into an array like the saved one, and convert that", region->name, k->rank);
   if (region->bytes == saved->bytes) return KEDGE_OK;
   return kdg_fail(k, KEDGE_EMISMATCH, "region \"%s\" of rank %d has %zu bytes, but %zu were saved; size it with kedge_saved_size", region->name,
                   k->rank, (size_t)region->bytes, (size_t)saved->bytes);

@@ -231,3 +231,56 @@ func TestOutputsAreArraysUntilTheyAreTheRanksOwn(t *testing.T) {
 		}
 	}
 }
+
+func oneRankEach(regions ...[]bundle.Region) *checkpoint {
+	c := &checkpoint{}
+	for rank, own := range regions {
+		c.indexes = append(c.indexes, &bundle.Index{Shards: []bundle.Shard{{Rank: uint32(rank), Bytes: 16, Regions: own}}})
+	}
+	return c
+}
+
+func TestTooManyArraysBindTheLayout(t *testing.T) {
+	counters := func(from, to, sum int) (regions []bundle.Region) {
+		for i := from; i < to; i++ {
+			regions = append(regions, bundle.Region{Name: fmt.Sprint("n", i), Bytes: 8, Description: fmt.Sprintf("type=<i8\nshape=\norder=C\nsame=%x\n", sum)})
+			sum = 1
+		}
+		return regions
+	}
+	for _, c := range []*checkpoint{
+		oneRankEach(counters(0, 5000, 1), counters(0, 5000, 1)),
+		oneRankEach(counters(0, 9, 1), counters(0, 5000, 1)),
+		oneRankEach(counters(0, 3000, 1), counters(3000, 6000, 1), counters(0, 9, 1)),
+	} {
+		a, err := c.atlas()
+		require.NoError(t, err)
+		require.Empty(t, a.Arrays)
+		require.NotEmpty(t, a.Undescribed)
+	}
+	a, err := oneRankEach(counters(0, MaxArrays, 1), counters(0, MaxArrays, 1)).atlas()
+	require.NoError(t, err)
+	require.True(t, Portable(a))
+	_, err = oneRankEach(counters(0, 5000, 1), counters(0, 5000, 2)).atlas()
+	require.ErrorContains(t, err, "hold different bytes")
+}
+
+func TestIntegersAndQuadruplePrecisionDiffer(t *testing.T) {
+	sum := func(floats string) []bundle.Region {
+		return []bundle.Region{{Name: "sum", Bytes: 16, Description: "type=|V16\n" + floats + "shape=\norder=C\nsame=1\n"}}
+	}
+	quad, integer, plain := sum("floats=binary128\n"), sum("floats=none\n"), sum("")
+	_, err := oneRankEach(quad, integer).atlas()
+	require.ErrorContains(t, err, "describe it alike")
+	saved := oneRankEach(quad)
+	a, err := saved.atlas()
+	require.NoError(t, err)
+	b, _ := Parse(plain[0])
+	require.NoError(t, Accepts(a, b))
+	b, _ = Parse(integer[0])
+	require.ErrorContains(t, Accepts(a, b), "was saved as")
+
+	a.Arrays[0].Floats = "" // as release 0.5.0 recorded it
+	_, err = NewPlan(a, []*Target{b.Target(nil)}).Reads(saved.indexes[0])
+	require.ErrorContains(t, err, "was saved as")
+}

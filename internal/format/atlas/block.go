@@ -22,6 +22,7 @@ const maxArrayBytes = 1 << 56
 type Block struct {
 	Array   string
 	Type    string  // empty for plain bytes
+	Floats  string  // whether a type that NumPy lacks is one of floats, if that is known
 	Shape   []int64 // of the global array
 	Fortran bool
 	Same    bool   // the region is the whole array, on each rank that has it
@@ -39,13 +40,15 @@ type Block struct {
 }
 
 // description is the values of the keys that concern arrays.
-type description struct{ kind, shape, order, array, global, offset, halo, same, output, directory, site, value string }
+type description struct{ kind, floats, shape, order, array, global, offset, halo, same, output, directory, site, value string }
 
 func split(text string) (d description) {
 	for line := range strings.SplitSeq(text, "\n") {
 		switch key, value, _ := strings.Cut(line, "="); key {
 		case "type":
 			d.kind = value
+		case "floats":
+			d.floats = value
 		case "shape":
 			d.shape = value
 		case "order":
@@ -106,7 +109,7 @@ func Alone(r bundle.Region) *Block {
 }
 
 func (d description) alone(r bundle.Region) *Block {
-	b := &Block{Array: r.Name, Offset: r.Offset, Type: d.kind, Value: d.value, Fortran: d.order == "F", Element: 1, Shape: []int64{r.Bytes}}
+	b := &Block{Array: r.Name, Offset: r.Offset, Type: d.kind, Floats: d.floats, Value: d.value, Fortran: d.order == "F", Element: 1, Shape: []int64{r.Bytes}}
 	if d.kind != "" {
 		b.Element, b.Shape = ElementBytes(d.kind), numbers(d.shape)
 	}
@@ -186,7 +189,7 @@ func size(element int64, shape []int64) (bytes int64, ok bool) {
 // Describe returns the array that b is a block of.
 func (b *Block) Describe() *pb.Array {
 	bytes, _ := size(ElementBytes(b.Type), b.Shape)
-	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output, Directory: b.Directory, Site: b.Site, Value: b.Value, Halo: b.widestHalo()}
+	return &pb.Array{Name: b.Array, Type: b.Type, Floats: b.Floats, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output, Directory: b.Directory, Site: b.Site, Value: b.Value, Halo: b.widestHalo()}
 }
 
 // Outline describes a whole array to a rank of another layout: as a region that is the same on every rank, or as
@@ -202,6 +205,9 @@ func Outline(a *pb.Array) bundle.Region {
 			order = "F"
 		}
 		fmt.Fprintf(&text, "type=%s\nshape=%s\norder=%s\n", a.Type, strings.Join(extents, ","), order)
+	}
+	if a.Floats != "" {
+		fmt.Fprintf(&text, "floats=%s\n", a.Floats)
 	}
 	if a.Value != "" {
 		fmt.Fprintf(&text, "value=%s\n", a.Value)
@@ -232,8 +238,11 @@ func (b *Block) widestHalo() (width int64) {
 // but a region that is the same on every rank is passed on as it is. Integers with no unit can take dates of any.
 func alike(a, b *pb.Array) bool {
 	return a.Same == b.Same && a.Type == b.Type && slices.Equal(a.Shape, b.Shape) && (!a.Same || a.Fortran == b.Fortran) &&
-		(unit(a) == unit(b) || !hasScale(a) || !hasScale(b))
+		(unit(a) == unit(b) || !hasScale(a) || !hasScale(b)) && floatsAlike(a.Floats, b.Floats)
 }
+
+// floatsAlike lets plain values go with either kind. Releases before 0.4.0 saved quadruple precision as such.
+func floatsAlike(a, b string) bool { return a == b || a == "" || b == "" }
 
 // hasScale is false for integers, and for dates with no unit, as NumPy makes of an empty list.
 func hasScale(a *pb.Array) bool { return strings.Contains(unit(a), "[") }
@@ -250,6 +259,9 @@ func unit(a *pb.Array) string {
 // spell says what an array is, for a message.
 func spell(a *pb.Array) string {
 	kind := cmp.Or(unit(a), a.Type)
+	if a.Floats != "" {
+		kind += " with floats=" + a.Floats
+	}
 	switch {
 	case a.Type == "":
 		return fmt.Sprintf("%d bytes that are the same on every rank", a.Bytes)

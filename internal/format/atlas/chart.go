@@ -16,7 +16,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// MaxArrays bounds a checkpoint's arrays, since each is listed in reports and records.
+// MaxArrays bounds the arrays that reports and records list. A checkpoint with more lists none, and is bound to its layout.
 const MaxArrays = 4096
 
 // chart gathers the parts of arrays, from ranks or from bundles, and refuses those that disagree.
@@ -52,8 +52,6 @@ func (c *chart) add(array *pb.Array, part owned) (*charted, error) {
 	case array.Output && c.ownOutputs:
 		c.undescribed = cmp.Or(c.undescribed, array.Name)
 		return &charted{}, nil
-	case known == nil && len(c.arrays) == MaxArrays:
-		return nil, errcode.New(errcode.Invalid, "a checkpoint can have %d described arrays at most; give the blocks of one array one array name", MaxArrays)
 	case known == nil:
 		known = &charted{Array: proto.CloneOf(array), first: part.owner}
 		c.arrays[array.Name] = known
@@ -103,6 +101,9 @@ func (c *chart) finish(tile func(*charted) (*pb.Tiling, error)) (*pb.Atlas, erro
 			tilings[string(a.key)], all.Tilings = index, append(all.Tilings, tiling)
 		}
 		a.Tiling, all.Arrays = index, append(all.Arrays, a.Array)
+	}
+	if len(all.Arrays) > MaxArrays {
+		return crowded(all), nil
 	}
 	return all, nil
 }
@@ -190,6 +191,9 @@ func Join(bundles []*pb.Atlas, name func(position uint32) string, earlier *pb.At
 	c := &chart{arrays: map[string]*charted{}, name: name}
 	for position, b := range bundles {
 		c.undescribed, c.outputs = cmp.Or(c.undescribed, b.GetUndescribed()), c.outputs || b.GetOutputs()
+		if len(c.arrays) > MaxArrays {
+			continue
+		}
 		for _, array := range b.GetArrays() {
 			a, err := c.add(array, owned{uint32(position), func() []Box { return unpack(b.Tilings[array.Tiling]) }})
 			if err != nil {
@@ -220,6 +224,9 @@ func Join(bundles []*pb.Atlas, name func(position uint32) string, earlier *pb.At
 		}
 		return tiling, c.checkApart(a, boxes, owners)
 	})
+	if err == nil && slices.ContainsFunc(bundles, func(b *pb.Atlas) bool { return b.GetCrowd() != nil }) {
+		return crowded(all), compareCrowds(bundles, name)
+	}
 	for _, a := range all.GetArrays() {
 		if !a.Same {
 			whole := Whole(a.Shape)

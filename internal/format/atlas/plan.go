@@ -1,11 +1,13 @@
 package atlas
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/part"
 	"halyard.example/kedge/internal/format/pb"
@@ -18,6 +20,7 @@ type Target struct {
 	// Memory is what the window's offset counts in. It may be set after the planning.
 	Memory *[]byte
 
+	floats  string
 	sources []Box // the cells that are filled
 
 	// For a block. See halo.go.
@@ -38,6 +41,7 @@ type wanted struct {
 	saved   *pb.Array
 	targets []*Target
 	tree    *tree
+	floats  string // of any target that says
 }
 
 // NewPlan takes targets whose arrays the saved atlas has.
@@ -52,7 +56,7 @@ func NewPlan(saved *pb.Atlas, targets []*Target) *Plan {
 	for _, w := range p.arrays {
 		boxes := make([]Box, len(w.targets))
 		for i, t := range w.targets {
-			boxes[i] = t.Window.Box
+			boxes[i], w.floats = t.Window.Box, cmp.Or(w.floats, t.floats)
 		}
 		w.tree = newTree(boxes)
 	}
@@ -139,6 +143,9 @@ func (p *Plan) eachBlock(x *bundle.Index, visit func(*bundle.Shard, *wanted, *Bl
 			if !alike(w.saved, b.Describe()) {
 				return fmt.Errorf("region %q of rank %d is not what the commit record says", r.Name, s.Rank)
 			}
+			if !floatsAlike(w.floats, b.Floats) { // which the records of releases 0.4.0 and 0.5.0 do not show
+				return errcode.New(errcode.Mismatch, "%q has floats=%s, but was saved as %s; restore into an array like the saved one, and convert that", b.Array, w.floats, spell(b.Describe()))
+			}
 			p.mu.Lock()
 			visit(s, w, b)
 			p.mu.Unlock()
@@ -188,7 +195,7 @@ func (t *Target) lacks(within *Box) int64 {
 
 // Target returns the block's memory as a target.
 func (b *Block) Target(memory *[]byte) *Target {
-	t := &Target{Array: b.Array, Window: b.Window(), Memory: memory}
+	t := &Target{Array: b.Array, Window: b.Window(), Memory: memory, floats: b.Floats}
 	if b.Same {
 		t.Window.Box = Box{}
 	} else {

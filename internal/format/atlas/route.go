@@ -32,7 +32,8 @@ func SizeError(job string, saved, size uint32, undescribed string) error {
 		what = fmt.Sprintf("its region or file %q does", undescribed)
 	}
 	return errcode.New(errcode.Mismatch, "job %q was saved with %d ranks, not %d, and %s not have a place in a global array; launch %d. "+
-		"A checkpoint in which every region is a block, or the same on every rank, resumes on any number; to divide this one by hand, use `kedge export` and `kedge import`", job, saved, size, what, saved)
+		"A checkpoint in which every region is a block, or the same on every rank, resumes on any number, unless it has over %d arrays; "+
+		"to divide this one by hand, use `kedge export` and `kedge import`", job, saved, size, what, saved, MaxArrays)
 }
 
 // Find returns the array with this name, or nil.
@@ -47,6 +48,8 @@ func Find(a *pb.Atlas, name string) *pb.Array {
 func Accepts(saved *pb.Atlas, b *Block) error {
 	array := Find(saved, b.Array)
 	switch {
+	case saved.GetCrowd() != nil:
+		return errcode.New(errcode.Mismatch, "%q lies elsewhere than it did in the checkpoint, which has over %d arrays; restore on the saved layout, merge some, and save again", b.Array, MaxArrays)
 	case saved.GetUndescribed() != "":
 		return errcode.New(errcode.Mismatch, "%q lies elsewhere than it did in the checkpoint, whose region or file %q does not say where in a global array it lies; "+
 			"restore on the saved layout, describe every region, and save again", b.Array, saved.Undescribed)
@@ -93,10 +96,21 @@ func Wish(blocks []*Block) (*pb.Atlas, error) {
 type Router struct {
 	saved *pb.Atlas
 	trees map[uint32]*tree // by tiling
+	// unlisted is the number of bundles, if any of them may have blocks with no interior that the atlas leaves out.
+	unlisted int
 }
 
 // NewRouter takes a record's atlas.
-func NewRouter(saved *pb.Atlas) *Router { return &Router{saved, map[uint32]*tree{}} }
+func NewRouter(saved *pb.Atlas) *Router { return &Router{saved: saved, trees: map[uint32]*tree{}} }
+
+// NewHaloRouter is NewRouter for wishes with halos. A record from before release 0.4.0 does not list the blocks that are all halo.
+func NewHaloRouter(record *pb.Record) *Router {
+	r := NewRouter(record.Atlas)
+	if record.EpochNonce == 0 {
+		r.unlisted = len(record.Bundles)
+	}
+	return r
+}
 
 // Route returns the positions of the bundles that a wish needs, in order. Of those that have an
 // array that is the same on every rank it takes one, by seed unless one is needed anyway.
@@ -106,7 +120,7 @@ func (r *Router) Route(wish *pb.Atlas, seed uint64) []int {
 	var choices [][]uint32
 	for _, wanted := range wish.GetArrays() {
 		saved := Find(r.saved, wanted.Name)
-		pair := [3]int64{int64(wanted.Tiling), int64(saved.GetTiling()), saved.GetHalo() * min(wanted.Halo, 1)}
+		pair := [3]int64{int64(wanted.Tiling), int64(saved.GetTiling()), (1 + saved.GetHalo()) * min(wanted.Halo, 1)}
 		if saved == nil || done[pair] {
 			continue
 		}
@@ -117,6 +131,7 @@ func (r *Router) Route(wish *pb.Atlas, seed uint64) []int {
 		}
 		for _, box := range unpack(wish.Tilings[wanted.Tiling]) {
 			if wanted.Halo > 0 { // a halo may take cells from a saved one
+				r.findUnlisted(saved, &box, needed)
 				box.widen(saved.Halo)
 			}
 			r.find(saved, &box, needed)
@@ -138,6 +153,16 @@ func (r *Router) Holding(array *pb.Array, box Box) []int {
 	needed := map[int]bool{}
 	r.find(array, &box, needed)
 	return slices.Sorted(maps.Keys(needed))
+}
+
+// findUnlisted adds every bundle that may have an unlisted block, if the box has cells that no saved interior is known to have.
+func (r *Router) findUnlisted(array *pb.Array, box *Box, needed map[int]bool) {
+	whole := Whole(array.Shape)
+	if within := box.Shared(&whole); array.Uncovered || within.Cells() < box.Cells() {
+		for position := range r.unlisted {
+			needed[position] = true
+		}
+	}
 }
 
 func (r *Router) find(array *pb.Array, box *Box, needed map[int]bool) {

@@ -31,6 +31,7 @@ type Atlas struct {
 	Tilings       []*Tiling              `protobuf:"bytes,2,rep,name=tilings,proto3" json:"tilings,omitempty"`
 	Undescribed   string                 `protobuf:"bytes,3,opt,name=undescribed,proto3" json:"undescribed,omitempty"` // a region or file that is no part of an array, and so binds the checkpoint to its layout
 	Outputs       bool                   `protobuf:"varint,20,opt,name=outputs,proto3" json:"outputs,omitempty"`       // some rank has an output, even if arrays leaves it out; absent up to release 0.4.0
+	Crowd         *Crowd                 `protobuf:"bytes,21,opt,name=crowd,proto3" json:"crowd,omitempty"`            // in place of arrays and tilings, if there are too many; undescribed is then one of them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +94,66 @@ func (x *Atlas) GetOutputs() bool {
 	return false
 }
 
+func (x *Atlas) GetCrowd() *Crowd {
+	if x != nil {
+		return x.Crowd
+	}
+	return nil
+}
+
+// Crowd stands for the arrays that are the same on every rank, so that bundles which have the same ones can be compared.
+type Crowd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         uint64                 `protobuf:"fixed64,1,opt,name=names,proto3" json:"names,omitempty"` // a digest of their names
+	Sums          uint64                 `protobuf:"fixed64,2,opt,name=sums,proto3" json:"sums,omitempty"`   // and one of their names with their sums
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Crowd) Reset() {
+	*x = Crowd{}
+	mi := &file_atlas_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Crowd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Crowd) ProtoMessage() {}
+
+func (x *Crowd) ProtoReflect() protoreflect.Message {
+	mi := &file_atlas_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Crowd.ProtoReflect.Descriptor instead.
+func (*Crowd) Descriptor() ([]byte, []int) {
+	return file_atlas_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Crowd) GetNames() uint64 {
+	if x != nil {
+		return x.Names
+	}
+	return 0
+}
+
+func (x *Crowd) GetSums() uint64 {
+	if x != nil {
+		return x.Sums
+	}
+	return 0
+}
+
 type Array struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -110,13 +171,14 @@ type Array struct {
 	Directory     string                 `protobuf:"bytes,13,opt,name=directory,proto3" json:"directory,omitempty"` // with output: as in a description
 	Site          string                 `protobuf:"bytes,14,opt,name=site,proto3" json:"site,omitempty"`           // likewise
 	Cells         int64                  `protobuf:"varint,15,opt,name=cells,proto3" json:"cells,omitempty"`        // with uncovered: how many are in a block; absent up to release 0.5.0
+	Floats        string                 `protobuf:"bytes,16,opt,name=floats,proto3" json:"floats,omitempty"`       // as in a description; absent up to release 0.5.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Array) Reset() {
 	*x = Array{}
-	mi := &file_atlas_proto_msgTypes[1]
+	mi := &file_atlas_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -128,7 +190,7 @@ func (x *Array) String() string {
 func (*Array) ProtoMessage() {}
 
 func (x *Array) ProtoReflect() protoreflect.Message {
-	mi := &file_atlas_proto_msgTypes[1]
+	mi := &file_atlas_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -141,7 +203,7 @@ func (x *Array) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Array.ProtoReflect.Descriptor instead.
 func (*Array) Descriptor() ([]byte, []int) {
-	return file_atlas_proto_rawDescGZIP(), []int{1}
+	return file_atlas_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Array) GetName() string {
@@ -249,6 +311,13 @@ func (x *Array) GetCells() int64 {
 	return 0
 }
 
+func (x *Array) GetFloats() string {
+	if x != nil {
+		return x.Floats
+	}
+	return ""
+}
+
 // Tiling is boxes that cover the blocks of an array, with the blocks of one bundle merged. For
 // an array that is the same on every rank, it has one box of no dimensions for each bundle.
 type Tiling struct {
@@ -263,7 +332,7 @@ type Tiling struct {
 
 func (x *Tiling) Reset() {
 	*x = Tiling{}
-	mi := &file_atlas_proto_msgTypes[2]
+	mi := &file_atlas_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +344,7 @@ func (x *Tiling) String() string {
 func (*Tiling) ProtoMessage() {}
 
 func (x *Tiling) ProtoReflect() protoreflect.Message {
-	mi := &file_atlas_proto_msgTypes[2]
+	mi := &file_atlas_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +357,7 @@ func (x *Tiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tiling.ProtoReflect.Descriptor instead.
 func (*Tiling) Descriptor() ([]byte, []int) {
-	return file_atlas_proto_rawDescGZIP(), []int{2}
+	return file_atlas_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tiling) GetDimensions() uint32 {
@@ -330,7 +399,7 @@ type Wish struct {
 
 func (x *Wish) Reset() {
 	*x = Wish{}
-	mi := &file_atlas_proto_msgTypes[3]
+	mi := &file_atlas_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +411,7 @@ func (x *Wish) String() string {
 func (*Wish) ProtoMessage() {}
 
 func (x *Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_atlas_proto_msgTypes[3]
+	mi := &file_atlas_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +424,7 @@ func (x *Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wish.ProtoReflect.Descriptor instead.
 func (*Wish) Descriptor() ([]byte, []int) {
-	return file_atlas_proto_rawDescGZIP(), []int{3}
+	return file_atlas_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Wish) GetSerial() uint32 {
@@ -376,12 +445,16 @@ var File_atlas_proto protoreflect.FileDescriptor
 
 const file_atlas_proto_rawDesc = "" +
 	"\n" +
-	"\vatlas.proto\x12\x05kedge\"\x92\x01\n" +
+	"\vatlas.proto\x12\x05kedge\"\xb6\x01\n" +
 	"\x05Atlas\x12$\n" +
 	"\x06arrays\x18\x01 \x03(\v2\f.kedge.ArrayR\x06arrays\x12'\n" +
 	"\atilings\x18\x02 \x03(\v2\r.kedge.TilingR\atilings\x12 \n" +
 	"\vundescribed\x18\x03 \x01(\tR\vundescribed\x12\x18\n" +
-	"\aoutputs\x18\x14 \x01(\bR\aoutputs\"\xdb\x02\n" +
+	"\aoutputs\x18\x14 \x01(\bR\aoutputs\x12\"\n" +
+	"\x05crowd\x18\x15 \x01(\v2\f.kedge.CrowdR\x05crowd\"1\n" +
+	"\x05Crowd\x12\x14\n" +
+	"\x05names\x18\x01 \x01(\x06R\x05names\x12\x12\n" +
+	"\x04sums\x18\x02 \x01(\x06R\x04sums\"\xf3\x02\n" +
 	"\x05Array\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
@@ -398,7 +471,8 @@ const file_atlas_proto_rawDesc = "" +
 	"\x05value\x18\f \x01(\tR\x05value\x12\x1c\n" +
 	"\tdirectory\x18\r \x01(\tR\tdirectory\x12\x12\n" +
 	"\x04site\x18\x0e \x01(\tR\x04site\x12\x14\n" +
-	"\x05cells\x18\x0f \x01(\x03R\x05cells\"p\n" +
+	"\x05cells\x18\x0f \x01(\x03R\x05cells\x12\x16\n" +
+	"\x06floats\x18\x10 \x01(\tR\x06floats\"p\n" +
 	"\x06Tiling\x12\x1e\n" +
 	"\n" +
 	"dimensions\x18\x01 \x01(\rR\n" +
@@ -422,22 +496,24 @@ func file_atlas_proto_rawDescGZIP() []byte {
 	return file_atlas_proto_rawDescData
 }
 
-var file_atlas_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_atlas_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_atlas_proto_goTypes = []any{
 	(*Atlas)(nil),  // 0: kedge.Atlas
-	(*Array)(nil),  // 1: kedge.Array
-	(*Tiling)(nil), // 2: kedge.Tiling
-	(*Wish)(nil),   // 3: kedge.Wish
+	(*Crowd)(nil),  // 1: kedge.Crowd
+	(*Array)(nil),  // 2: kedge.Array
+	(*Tiling)(nil), // 3: kedge.Tiling
+	(*Wish)(nil),   // 4: kedge.Wish
 }
 var file_atlas_proto_depIdxs = []int32{
-	1, // 0: kedge.Atlas.arrays:type_name -> kedge.Array
-	2, // 1: kedge.Atlas.tilings:type_name -> kedge.Tiling
-	0, // 2: kedge.Wish.atlas:type_name -> kedge.Atlas
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: kedge.Atlas.arrays:type_name -> kedge.Array
+	3, // 1: kedge.Atlas.tilings:type_name -> kedge.Tiling
+	1, // 2: kedge.Atlas.crowd:type_name -> kedge.Crowd
+	0, // 3: kedge.Wish.atlas:type_name -> kedge.Atlas
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_atlas_proto_init() }
@@ -451,7 +527,7 @@ func file_atlas_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_atlas_proto_rawDesc), len(file_atlas_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

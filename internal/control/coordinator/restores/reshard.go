@@ -43,7 +43,7 @@ func (rs *Restores) stepReshard(run *pb.Run, choice *pb.Choice, r *resharding) {
 				continue
 			}
 			if r.router == nil {
-				*r = resharding{atlas.NewRouter(k.Record.Atlas), map[*fleet.Node]route{}, map[int]*fetch{}, map[*fleet.Node]int{}}
+				*r = resharding{atlas.NewHaloRouter(k.Record), map[*fleet.Node]route{}, map[int]*fetch{}, map[*fleet.Node]int{}}
 				rs.adoptReadAhead(k, r)
 			}
 			positions := r.router.Route(report.Wish.Atlas, p.Node.Hello().Incarnation)
@@ -96,7 +96,7 @@ func (rs *Restores) routeFor(n *fleet.Node, k *pb.Checkpoint, r *resharding) *pb
 		}
 		return nil
 	}
-	answer := &pb.Route{Size: record.Size, Serial: own.serial, Atlas: &pb.Atlas{Arrays: record.Atlas.GetArrays(), Undescribed: record.Atlas.GetUndescribed()}}
+	answer := &pb.Route{Size: record.Size, Serial: own.serial, Atlas: &pb.Atlas{Arrays: record.Atlas.GetArrays(), Undescribed: record.Atlas.GetUndescribed(), Crowd: record.Atlas.GetCrowd()}}
 	for _, position := range own.positions {
 		answer.Sources = append(answer.Sources, rs.copies.Source(k, position))
 		if f := r.fetches[position]; f != nil && f.task != nil {
