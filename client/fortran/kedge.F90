@@ -7,7 +7,8 @@ module kedge
   private
 
   public :: kedge_info_t, kedge_open, kedge_open_mpi, kedge_close, kedge_error
-  public :: kedge_field, kedge_texts, kedge_saving, kedge_loading, kedge_is_loading, kedge_has, kedge_old_bytes
+  public :: kedge_field, kedge_field_any_rank, kedge_texts
+  public :: kedge_saving, kedge_loading, kedge_is_loading, kedge_has, kedge_old_bytes
   public :: kedge_layout_changed, kedge_uncovered
   public :: kedge_drop, kedge_cancel, kedge_skip, kedge_wait
   public :: kedge_status, kedge_advise, kedge_advise_mpi
@@ -44,8 +45,14 @@ module kedge
     character(:), allocatable :: mode, mode_reason, skip_reason
   end type
 
-  interface kedge_field
+  interface kedge_field_any_rank
 #include "specifics.inc"
+  end interface
+
+  interface kedge_field
+#define BY_RANK
+#include "specifics.inc"
+#undef BY_RANK
   end interface
 
   interface
@@ -114,6 +121,7 @@ contains
   subroutine kedge_close(k, ierr)
     type(kedge_t), intent(inout) :: k
     integer, intent(out) :: ierr
+    call c_fit_stack(k%core, .false._c_bool)
     ierr = c_close(k%core)
     k%core = c_null_ptr
   end subroutine
@@ -134,6 +142,7 @@ contains
     if (present(flags)) bits = flags
     call c_flush_outputs(k%core, c_funloc(flush_unit))
     saving_64 = c_saving(k%core, step, bits, ierr) /= 0
+    call c_fit_stack(k%core, logical(saving_64, c_bool))
   end function
 
   logical function saving_32(k, step, ierr, flags)
@@ -150,6 +159,7 @@ contains
     integer, intent(out) :: ierr
     call c_flush_outputs(k%core, c_funloc(flush_unit))
     kedge_loading = c_loading(k%core, info, ierr) /= 0
+    call c_fit_stack(k%core, logical(kedge_loading, c_bool))
   end function
 
   pure logical function kedge_is_loading(k)

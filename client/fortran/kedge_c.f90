@@ -32,6 +32,11 @@ module kedge_c
   end type
 
   interface
+    subroutine c_fit_stack(k, looping) bind(c, name='kedge_fit_stack')
+      import
+      type(c_ptr), value :: k
+      logical(c_bool), value :: looping
+    end subroutine
     integer(c_int) function c_open(k, options) bind(c, name='kedge_open')
       import
       type(c_ptr), intent(out) :: k

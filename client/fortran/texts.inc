@@ -3,5 +3,6 @@
 #define NAME kedge_texts
 #define LABEL 'kedge_field_texts'
 #define TYPE character(len=*, kind=c_char)
+#define TEXT
 #define WHOLE
 #include "field.inc"
