@@ -72,6 +72,7 @@
 #include "c/calls/fields.c"
 #include "c/calls/handle.c"
 #include "c/calls/loop.c"
+#include "c/calls/packed.c"
 #include "c/calls/reshard.c"
 #include "c/calls/restore.c"
 #include "c/calls/writing.c"

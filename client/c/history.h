@@ -23,6 +23,17 @@ void kedge_hold(kedge_t *k, const char *reason);
 int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why);
 /* For a binding whose programs may move their arrays after any save, straight after kedge_open. Only KEDGE_SNAPSHOT=cow then gives cow. */
 void kedge_prefer_copy(kedge_t *k, const char *reason);
+/* Fields, from a binding in which a kedge_field_t is slow to make. Each has four texts, which end in NULs and may be empty: its name, type, note
+ * and array. Its numbers are its address, dimensions, order and these flags, its shape, any strides, and the four lists of any block. */
+enum { KEDGE_PACKED_SAME = 1, KEDGE_PACKED_STRIDES = 2, KEDGE_PACKED_BLOCK = 4, KEDGE_PACKED_ARRAY = 8 };
+typedef struct {
+  const int64_t *numbers;
+  const char *texts;
+  size_t count;
+} kedge_packed_t;
+/* kedge_fields and kedge_save_fields for those. The pause includes the time for which the binding has held the program already. */
+int kedge_packed_fields(kedge_t *k, const kedge_packed_t *fields);
+int kedge_save_packed(kedge_t *k, int64_t step, unsigned flags, const kedge_packed_t *fields, int64_t paused_ns);
 /* The description of a region in the checkpoint that a restore would take, or "". It probes if needed, so a restore must follow on all ranks. */
 int kedge_saved_description(kedge_t *k, const char *name, const char **description);
 /* For a binding that can flush its language's buffers, before each save and at both ends of a load. flush gets each output that the program has open, by its path,

@@ -4,6 +4,10 @@ Script: `test/privileged/bindings/python-column-major-view-pause.sh`. A model fo
 
 **How it showed.** `u[1:-1, 1:-1]` of 800 MB in Fortran's order pauses for 1.2 to 1.7 s at every save. A copy takes 0.08 s, and the same view in C's order 0.05 s.
 
-**Cause,** by the finder's reading. A view that is not dense is stored in C's order, and so transposed by element: client/python/kedge/_memory.py:64.
+**Cause.** A view with gaps was always stored in C's order, and the core gathered it one element at a time, with a cache miss for each.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A view is stored in Fortran's order if its first axis has a smaller stride than its last. Where neither order fits, as after `transpose(0, 2, 1)`, the core gathers in tiles of 32 by 32.
+The script's pause is now 0.15 s, beside a copy of 0.08 s. `test_views_with_their_axes_in_any_order_come_back` checks the cells.
+
+**What is left.** A view that is declared `Same` stays in C's order, and is gathered as before. Other ranks may hold copies of it in that order, and their saves would be refused.
+**Cost.** `saved[name]` gives such a view back in Fortran's order.

@@ -46,7 +46,37 @@ static void move_range(enum direction way, const struct strided *s, uint64_t off
   }
 }
 
-void kdg_gather(const struct strided *from, uint64_t offset, uint64_t bytes, char *to) { move_range(GATHER, from, offset, bytes, to); }
+enum { CACHE_LINE = 64, TILE = 32 };
+
+/* The level along which the runs lie closest together in memory. */
+static int closest_level(const struct strided *s) {
+  int closest = 0;
+  for (int i = 1; i < s->levels; i++)
+    if (s->stride[i] && llabs(s->stride[i]) < llabs(s->stride[closest])) closest = i;
+  return closest;
+}
+
+/* Transposes the planes of the first level and another in square tiles, so that each line of the cache is fetched once. */
+static void gather_tiles(const struct strided *s, int across, char *dense) {
+  int64_t spacing[MAX_DIMENSIONS] = {(int64_t)s->run}, columns = s->count[0], rows = s->count[across];
+  for (int i = 1; i < s->levels; i++) spacing[i] = spacing[i - 1] * s->count[i - 1];
+  for (int64_t plane = 0; plane < (int64_t)(s->bytes / s->run) / columns / rows; plane++) {
+    char *from = s->first, *to = dense;
+    for (int64_t i = 1, rest = plane; i < s->levels; i++)
+      if (i != across) from += rest % s->count[i] * s->stride[i], to += rest % s->count[i] * spacing[i], rest /= s->count[i];
+    for (int64_t top = 0; top < rows; top += TILE)
+      for (int64_t left = 0; left < columns; left += TILE)
+        for (int64_t row = top; row < rows && row < top + TILE; row++)
+          move_row(GATHER, from + row * s->stride[across] + left * s->stride[0], s->stride[0], to + row * spacing[across] + left * spacing[0], s->run,
+                   kdg_min(TILE, (uint64_t)(columns - left)));
+  }
+}
+
+void kdg_gather(const struct strided *from, uint64_t offset, uint64_t bytes, char *to) {
+  int across = bytes == from->bytes && from->run < CACHE_LINE ? closest_level(from) : 0;
+  if (across) gather_tiles(from, across, to);
+  else move_range(GATHER, from, offset, bytes, to);
+}
 
 void kdg_scatter(enum half half, const struct strided *to, uint64_t offset, uint64_t bytes, const char *from) {
   move_range(half == VALUES ? SCATTER_VALUES : SCATTER_ZEROS, to, offset, bytes, (char *)from);

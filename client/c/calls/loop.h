@@ -1,4 +1,4 @@
-/* The state of a save or a load by value, for loop.c and fields.c alone. */
+/* The state of a save or a load by value, for this directory alone. */
 #ifndef KEDGE_LOOP_H
 #define KEDGE_LOOP_H
 

@@ -1,6 +1,6 @@
 """Checkpoints of NumPy arrays and plain values. See docs/reference/python.md, and data.md there for reading them."""
 
-from ._client import Advice, Client, Communicator, Info, Level, Status
+from ._client import Advice, Client, Info, Level, Status
 from ._errors import (
     DeniedError,
     Error,
@@ -20,6 +20,7 @@ from ._errors import (
 )
 from ._handle import Entry
 from ._place import Block, Same
+from ._ranks import Communicator
 from ._reader import Array, Checkpoint, open
 from ._saved import Saved
 

@@ -7,17 +7,18 @@ import ctypes
 import enum
 import operator
 import os
+import time
 import warnings
 import weakref
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
-from . import _core
+from . import _core, _fields
 from ._errors import BY_CODE, InvalidError, ResourceError, SkippedError, UnrecordedWarning
-from ._fields import Lister
 from ._flush import Flusher
 from ._handle import Entry, Handle
+from ._ranks import Communicator, together
 from ._saved import Saved
 
 # The calls of release 0.4.0 and before, and what takes their place.
@@ -36,17 +37,6 @@ _CLOSING = {
     InvalidError.code: "the client was closed during a load; close it after the `with` block",
     ResourceError.code: "an output could not be put in place; call drop with its name before close to learn why",
 }
-
-
-class Communicator(Protocol):
-    """What Kedge uses of an mpi4py communicator."""
-
-    @property
-    def rank(self) -> int: ...
-    @property
-    def size(self) -> int: ...
-    def bcast(self, obj: Any, root: int = 0) -> Any: ...
-    def allreduce(self, sendobj: Any) -> Any: ...
 
 
 class Level(enum.IntEnum):
@@ -106,7 +96,6 @@ class Client:
         self._lib = _core.library()
         self._comm = comm
         self._handle = Handle()
-        self._list = Lister()
         self._loaded: Saved | None = None
         self._flush = Flusher()
         self._lent: list[object] = []  # to a copy-on-write snapshot, which is skipped if they are freed too soon
@@ -171,6 +160,7 @@ class Client:
         A pin that is taken while the store is away gives an UnrecordedWarning.
         With replace, it may push out saved work that this run does not continue.
         """
+        began = time.monotonic_ns()
         self._require_no_load()
         flags = bool(pin) * _core.PIN | bool(required) * _core.REQUIRED | bool(replace) * _core.REPLACE
         if not hasattr(step, "__index__") or not -(2**63) <= (step := operator.index(step)) < 2**63:
@@ -178,12 +168,13 @@ class Client:
             self._count_call(0, 0, problem)
             raise InvalidError(problem)
         try:
-            table, owners = self._list(state)
+            fields = _fields.of_state(state)
+            packed = fields.pack()
             self._flush(self._handle)
-        except Exception as error:
+        except BaseException as error:
             self._count_call(step, flags, str(error) or repr(error))
             raise
-        code = self._lib.kedge_save_fields(self._handle, step, flags, table, len(owners))
+        code = self._lib.kedge_save_packed(self._handle, step, flags, packed, time.monotonic_ns() - began)
         if code == SkippedError.code and not required:
             return False
         unrecorded = UnrecordedWarning(self._handle.message()) if code == UnrecordedWarning.code else None
@@ -191,7 +182,7 @@ class Client:
             self._handle.check(code)
         status = _core.Status()
         self._lib.kedge_status(self._handle, status)
-        self._lent[:] = () if status.mode == b"copy" else owners
+        self._lent[:] = () if status.mode == b"copy" else fields.owners.values()
         if unrecorded:
             warnings.warn(unrecorded, stacklevel=2)
         return True
@@ -201,6 +192,7 @@ class Client:
         """Gives the checkpoint to resume from, or None if the job has none yet. Every rank must load.
 
         The block's end waits for all ranks, and raises if the load has failed on any. An exception fails it on all.
+        With no checkpoint, the ranks agree through their communicator, if the client has one.
         """
         self._require_no_load()
         Flusher()(self._handle)  # the program may yet open its files anew
@@ -211,7 +203,8 @@ class Client:
                 saved = self._loaded = Saved(self._handle, info.id, info.step)
             else:
                 self._handle.found(code.value)
-            yield saved
+            with contextlib.nullcontext() if saved or self._comm is None else together(self._comm):
+                yield saved
             if saved:
                 Flusher()(self._handle)  # what the block has written comes before the restore
         except BaseException as error:

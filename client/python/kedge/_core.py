@@ -12,7 +12,8 @@ from ._errors import InvalidError, ResourceError
 
 PIN, REQUIRED, REPLACE = 2, 4, 8
 CHECKPOINT_NOW, STOP_NOW = 1, 2
-SAVED_ORDER = 0
+SAVED_ORDER, C_ORDER, F_ORDER = 0, ord("C"), ord("F")
+SAME, STRIDES, BLOCK, ARRAY = 1, 2, 4, 8
 RUN_BYTES = 256
 PATH_BYTES = 4096
 
@@ -32,29 +33,8 @@ class Options(ctypes.Structure):
     )
 
 
-class Block(ctypes.Structure):
-    _fields_ = (
-        ("global_shape", POINTER(c_int64)),
-        ("offset", POINTER(c_int64)),
-        ("halo", POINTER(c_int64)),
-        ("halo_after", POINTER(c_int64)),
-        ("array", c_char_p),
-    )
-
-
-class Field(ctypes.Structure):
-    _fields_ = (
-        ("name", c_char_p),
-        ("ptr", c_void_p),
-        ("type", c_char_p),
-        ("dimensions", c_int64),
-        ("shape", POINTER(c_int64)),
-        ("strides", POINTER(c_int64)),
-        ("order", c_int64),
-        ("block", POINTER(Block)),
-        ("same", c_int64),
-        ("note", c_char_p),
-    )
+class Packed(ctypes.Structure):
+    _fields_ = (("numbers", c_char_p), ("texts", c_char_p), ("count", c_size_t))
 
 
 class Info(ctypes.Structure):
@@ -116,10 +96,10 @@ def library() -> ctypes.CDLL:
     lib.kedge_error.restype = c_char_p
     lib.kedge_layout_changed.argtypes = (handle, POINTER(c_int))
     lib.kedge_uncovered.argtypes = (handle, c_char_p, POINTER(c_int64))
-    lib.kedge_save_fields.argtypes = (handle, c_int64, c_uint, c_void_p, c_size_t)
+    lib.kedge_save_packed.argtypes = (handle, c_int64, c_uint, POINTER(Packed), c_int64)
     lib.kedge_loading.argtypes = (handle, POINTER(Info), POINTER(c_int))
     lib.kedge_is_loading.argtypes = (handle,)
-    lib.kedge_fields.argtypes = (handle, POINTER(Field), c_size_t)
+    lib.kedge_packed_fields.argtypes = (handle, POINTER(Packed))
     lib.kedge_cancel.argtypes = (handle, c_char_p)
     lib.kedge_drop.argtypes = (handle, c_char_p)
     lib.kedge_output_flushed.argtypes = (handle, c_char_p)

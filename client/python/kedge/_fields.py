@@ -1,35 +1,54 @@
-"""Makes the core's kedge_field_t from values."""
+"""Makes the core's kedge_packed_t from values."""
 
 from __future__ import annotations
 
-import ctypes
-from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
+import contextlib
+import os
+import struct
+from collections.abc import Mapping
+from typing import Any
 
 from . import _core, _values
 from ._errors import InvalidError, UnfitError
-from ._memory import Memory
+from ._memory import Memory, leans_to_fortran
 from ._place import Block, Place, Same, place_of
 
 
-def field(name: str, memory: Memory, note: str, place: Place | None, same: bool) -> _core.Field:
-    kind = memory.type
-    if place and note and not note.startswith("array"):
-        raise UnfitError("needs to be an array to be a block")
-    if not kind and (same or place):  # which need a type
-        kind, note = "u1", "bytearray" if same else ""
-    return _core.Field(
-        _core.text(name),
-        memory.address,
-        kind.encode() or None,
-        len(memory.shape),
-        _integers(memory.shape),
-        _integers(memory.strides) if memory.strides else None,
-        ord("F" if memory.fortran else "C"),
-        ctypes.pointer(_block(place, len(memory.shape))) if place else None,
-        same,
-        note.encode() or None,
-    )
+class Fields:
+    """A list of fields. It makes no ctypes object for each, which would take far longer than a small array's copy."""
+
+    def __init__(self) -> None:
+        self.owners: dict[str, object] = {}  # of each field's memory
+        self._numbers: list[bytes] = []
+        self._texts: list[str] = []
+
+    def add(self, name: str, memory: Memory, note: str, place: Place | None, same: bool, order: int) -> None:
+        owner, address, kind, shape, strides, _ = memory
+        if name in self.owners:
+            raise InvalidError(f'"{name}" is named twice, once as an array inside another value; rename it')
+        if place and note and not note.startswith("array"):
+            raise UnfitError("needs to be an array to be a block")
+        if not kind and (same or place):  # which need a type
+            kind, note = "u1", "bytearray" if same else ""
+        dimensions, lists, array = len(shape), shape + strides, None
+        has = (_core.SAME if same else 0) | (_core.STRIDES if strides else 0)
+        if place:
+            global_shape, offset, before, after, array = place
+            if not dimensions == len(global_shape) == len(offset) == len(before) == len(after):
+                raise UnfitError(
+                    f"has {dimensions} dimensions, so global_shape, offset and halo each need as many entries"
+                )
+            lists += global_shape + offset + before + after
+            has |= _core.BLOCK if array is None else _core.BLOCK | _core.ARRAY
+        try:
+            self._numbers.append(struct.pack(f"{4 + len(lists)}q", address, dimensions, order, has, *lists))
+        except struct.error:
+            raise UnfitError("has a place that does not fit in 64 bits") from None
+        self._texts += name, kind, note, array or ""
+        self.owners[name] = owner
+
+    def pack(self) -> _core.Packed:
+        return _core.Packed(b"".join(self._numbers), _join(self._texts), len(self.owners))
 
 
 def unwrap(value: Any) -> tuple[Any, Place | None, bool]:
@@ -41,54 +60,27 @@ def unwrap(value: Any) -> tuple[Any, Place | None, bool]:
     return (value.data, None, True) if isinstance(value, Same) else (value.data, place_of(value), False)
 
 
-class Listing(NamedTuple):
-    """The arguments of kedge_save_fields, and what owns the memory that they point to."""
-
-    table: bytes
-    owners: list[object]
-
-
-class Lister:
-    """Lists the fields of each save. A structure is slow to make, so one whose every argument is as in the last save
-    is used again, with the new address. A listing is valid until the next."""
-
-    def __init__(self) -> None:
-        self._made: dict[str, tuple[object, _core.Field]] = {}
-
-    def __call__(self, state: Mapping[str, object]) -> Listing:
-        if not isinstance(state, Mapping):
-            raise InvalidError(f'the state is a {type(state).__name__}; give a dict, as in save(step, {{"u": u}})')
-        earlier, fields, owners = self._made, [], []
-        made = self._made = {}
-        for name, wrapped in state.items():
-            try:
-                if not isinstance(name, str):
-                    raise UnfitError("is no name: use a string")
-                value, place, same = unwrap(wrapped)
-                for part, memory, note in _values.split(name, value, place is not None):
-                    if part in made:  # which alone keeps each structure's names and shapes alive
-                        raise InvalidError(f'"{part}" is named twice, once as an array inside another value; rename it')
-                    arguments = memory.type, memory.shape, memory.strides, memory.fortran, note, place, same
-                    last = earlier.get(part)
-                    if not last or last[0] != arguments:
-                        last = arguments, field(part, memory, note, place, same)
-                    _, structure = made[part] = last
-                    structure.ptr = memory.address
-                    fields.append(structure)
-                    owners.append(memory.owner)
-            except UnfitError as problem:
-                raise InvalidError(f'"{name}" {problem}') from None
-        return Listing(b"".join(fields), owners)
+def of_state(state: Mapping[str, object]) -> Fields:
+    if not isinstance(state, Mapping):
+        raise InvalidError(f'the state is a {type(state).__name__}; give a dict, as in save(step, {{"u": u}})')
+    fields = Fields()
+    for name, wrapped in state.items():
+        try:
+            if not isinstance(name, str):
+                raise UnfitError("is no name: use a string")
+            value, place, same = unwrap(wrapped)
+            for part, memory, note in _values.split(name, value, place is not None):
+                # All ranks must store a Same in one order, and the others may have copies of this view in C's.
+                fortran = memory.fortran or (not same and leans_to_fortran(memory))
+                fields.add(part, memory, note, place, same, _core.F_ORDER if fortran else _core.C_ORDER)
+        except UnfitError as problem:
+            raise InvalidError(f'"{name}" {problem}') from None
+    return fields
 
 
-def _block(place: Place, dimensions: int) -> _core.Block:
-    lists = place[:4]
-    if any(len(numbers) != dimensions for numbers in lists):
-        raise UnfitError(f"has {dimensions} dimensions, so global_shape, offset and halo each need as many entries")
-    if any(abs(number) >= 2**63 for numbers in lists for number in numbers):
-        raise UnfitError("has a place that does not fit in 64 bits")
-    return _core.Block(*map(_integers, lists), None if place.array is None else _core.text(place.array))
-
-
-def _integers(numbers: Sequence[int]) -> ctypes.Array[ctypes.c_int64]:
-    return (ctypes.c_int64 * len(numbers))(*numbers)
+def _join(texts: list[str]) -> bytes:
+    with contextlib.suppress(UnicodeError, TypeError):
+        joined = os.fsencode("\0".join(texts))
+        if joined.count(0) < len(texts):
+            return joined
+    return b"\0".join(map(_core.text, texts))  # which says what is wrong

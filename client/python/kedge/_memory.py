@@ -61,7 +61,17 @@ def is_array(value: object) -> bool:
 
 
 def of_array(array: Any) -> Memory:
-    return Memory(array, array.ctypes.data, _types.spell(array.dtype)[0], array.shape, array.strides, array.flags.fnc)
+    # PyArray_DATA, whose place is part of NumPy's ABI. array.ctypes takes several times as long as a small copy.
+    address = c_void_p.from_address(id(array) + object.__basicsize__).value or 0
+    return Memory(array, address, _types.spell(array.dtype)[0], array.shape, array.strides, array.flags.fnc)
+
+
+def leans_to_fortran(memory: Memory) -> bool:
+    """Whether neighbours along the first axis lie closer together than those along the last, gaps or not."""
+    strides = memory.strides
+    if 1 in memory.shape:
+        strides = tuple(stride for stride, extent in zip(strides, memory.shape) if extent > 1)
+    return len(strides) > 1 and 0 < abs(strides[0]) < abs(strides[-1])
 
 
 def address_of(data: bytes) -> int:

@@ -157,10 +157,11 @@ class Saved(Mapping[str, Any]):
         return memory
 
     def _fill(self, name: str, memory: Memory, place: Place | None = None, same: bool = False) -> None:
-        field = _fields.field(name, memory, "", place, same)
-        if self._form(name).type:  # plain bytes, which are all that release 0.1.0 saved, lie in the array's own order
-            field.order = _core.SAVED_ORDER
-        self._handle.check(self._lib.kedge_fields(self._handle, field, 1))
+        # Plain bytes, which are all that release 0.1.0 saved, lie in the array's own order.
+        own_order = _core.F_ORDER if memory.fortran else _core.C_ORDER
+        fields = _fields.Fields()
+        fields.add(name, memory, "", place, same, _core.SAVED_ORDER if self._form(name).type else own_order)
+        self._handle.check(self._lib.kedge_packed_fields(self._handle, fields.pack()))
 
     def _refuse_copy(self, name: str) -> None:
         if not self._ended:

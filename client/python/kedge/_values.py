@@ -22,8 +22,9 @@ TYPE_PART = "/$type"
 def split(name: str, value: Any, is_block: bool) -> list[tuple[str, Memory, str]]:
     """The name, memory and note of each field that holds the value."""
     if _memory.is_array(value):
-        parts = [(name, _memory.of_array(value), _note(value))]
-        if _types.spell(value.dtype)[1] is None and not is_block:
+        detail = _types.spell(value.dtype)[1]
+        parts = [(name, _memory.of_array(value), f"array {detail}" if detail else "" if value.ndim else "array")]
+        if detail is None and not is_block:
             parts.append((name + TYPE_PART, _memory.of_bytes(_types.detail_of(value.dtype).encode()), "part"))
         return parts
     kind, numpy = type(value), sys.modules.get("numpy")
@@ -44,11 +45,6 @@ def split(name: str, value: Any, is_block: bool) -> list[tuple[str, Memory, str]
     if isinstance(value, bytes):
         raise UnfitError(f"is a {kind.__name__}, which is more than its bytes: give bytes() of it")
     return [(name, _memory.of_buffer(value), "")]
-
-
-def _note(array: Any) -> str:
-    detail = _types.spell(array.dtype)[1]
-    return f"array {detail}" if detail else "" if array.ndim else "array"
 
 
 def _full_note(word: str, value: Any) -> str:

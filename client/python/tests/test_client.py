@@ -3,6 +3,7 @@
 import array
 import ctypes
 import functools
+import itertools
 import mmap
 import os
 import re
@@ -197,6 +198,18 @@ def test_lets_go_of_an_array_once_it_is_copied(connect, snapshot, then):
         del u
         then(k)
         assert alive() is None
+
+
+@pytest.mark.parametrize("dtype", ["u1", "f4", "f8", "c16"])
+def test_views_with_their_axes_in_any_order_come_back(k, dtype):
+    u = np.arange(35 * 3 * 70 * 37).astype(dtype).reshape(35, 3, 70, 37)
+    views = {f"{axes}": u.transpose(axes)[1:, ::-1] for axes in itertools.permutations(range(4))}
+    k.save(1, {**views, **{f"same {name}": kedge.Same(view) for name, view in views.items()}}, required=True)
+    k.wait()
+    with k.load() as saved:
+        for name, view in views.items():
+            assert np.array_equal(saved[name], view)
+            assert np.array_equal(saved[f"same {name}"], view)
 
 
 def test_a_checkpoint_with_no_values_is_still_one(connect, save):
