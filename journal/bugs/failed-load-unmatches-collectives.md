@@ -4,6 +4,9 @@ Script: `test/privileged/bindings/failed-load-unmatches-collectives.sh`. A model
 
 **How it showed.** A failed load runs the routine on early ranks and not on late ones. With an `MPI_Allreduce` in it, the second load never ends.
 
-**Cause,** by the finder's reading. A probe after the verdict fails at once, and the loop is then not entered: `begin_load` in client/c/calls/fields.c, `Probe` in internal/node/runs/round.go.
+**Cause.** A probe that came after the round's verdict failed at once, and the loop was then not entered.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The agent's failure says which checkpoint the round had chosen. If there was one, the routine runs with every field failing, as in a failed save. A round that fails before its choice runs it on no rank.
+To run it after any failure would unmatch a first run on which one rank has lost its agent.
+
+**What is left.** Such a late rank has no list of fields, so `kedge_has` is false there. Python still raises before its block, since a failed field leaves the block on the other ranks too. **Cost.** None.

@@ -258,7 +258,8 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 	case rd.verdict() == nil && rd.otherSize() != 0:
 		return rs.probed(), outlines(rd.choice.Route.Atlas.GetArrays()), nil
 	case rd.verdict() != nil || rs.shard == nil:
-		return snapshot.Info{}, nil, k.endRestore(ctx, rs.err)
+		chosen := snapshot.Info{ID: rd.choice.GetId(), Step: rd.choice.GetStep()}
+		return snapshot.Info{}, nil, &snapshot.FailedChoice{Info: chosen, Err: k.endRestore(ctx, rs.err)}
 	}
 	return rs.probed(), slices.Clone(rs.shard.Regions), nil
 }

@@ -131,9 +131,21 @@ func sendBuffer(conn *net.UnixConn, m message, b Buffer) {
 	send(conn, m, b.Fd())
 }
 
+// FailedChoice is the failure of a probe. Unless its ID is 0, other ranks may have begun to load that checkpoint.
+type FailedChoice struct {
+	Info
+	Err error
+}
+
+func (f *FailedChoice) Error() string { return f.Err.Error() }
+func (f *FailedChoice) Unwrap() error { return f.Err }
+
 // failure is the reply that carries err.
 func failure(id uint64, err error) message {
 	m := message{kind: kindReply, id: id, code: int64(errcode.CodeOf(err)), text: [3]string{rlimit.Name(err).Error()}}
+	if chosen, ok := errors.AsType[*FailedChoice](err); ok {
+		m.arg[0], m.arg[1] = chosen.ID, uint64(chosen.Step)
+	}
 	if skipped, ok := errors.AsType[*Skipped](err); ok {
 		m.code = codeSkipped
 		// No later call can do better, so kedge_wait is an error, as it is for the ranks that called in time.
