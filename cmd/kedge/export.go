@@ -70,19 +70,19 @@ func (o *exportOptions) run(cmd *cobra.Command, args []string) (err error) {
 	if out == "-" {
 		return c.Copy(cmd.Context(), os.Stdout, o.ranks[0], o.region, o.offset, o.length)
 	}
-	summary, err := archive.Export(cmd.Context(), c, o.ranks, out)
+	var summary archive.Summary
+	var earlier []archive.Summary
+	if len(o.ranks) == 0 {
+		summary, earlier, err = archive.ExportAll(cmd.Context(), o.store, c, out)
+	} else {
+		summary, err = archive.Export(cmd.Context(), c, o.ranks, out)
+	}
 	if err != nil {
 		return err
 	}
 	text := fmt.Sprintf("exported %v to %s", summary, out)
-	if len(o.ranks) == 0 {
-		earlier, err := archive.ExportEarlier(cmd.Context(), o.store, c, out)
-		if err != nil {
-			return err
-		}
-		for _, end := range earlier {
-			text += fmt.Sprintf(", with %v, whose version its names share", end)
-		}
+	for _, end := range earlier {
+		text += fmt.Sprintf(", with %v, whose version its names share", end)
 	}
 	return printMoved(o.json, summary, text)
 }

@@ -22,6 +22,11 @@ import (
 // Export writes the given ranks of c, or all, under dir, which must be new or
 // empty. A file has its name there only once it is whole, verified and synced.
 func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) (Summary, error) {
+	return export(ctx, c, ranks, dir, func(*Summary) error { return nil })
+}
+
+// export calls complete before it writes the summary, which marks an export as whole.
+func export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string, complete func(*Summary) error) (Summary, error) {
 	summary := Summary{Version: formatVersion, ID: c.ID, Step: c.Step, Job: c.Job, Ranks: c.Ranks, Label: c.Label, Listed: true, TakenUnixMs: c.Taken.UnixMilli()}
 	if ranks = slices.Compact(slices.Sorted(slices.Values(ranks))); len(ranks) == 0 {
 		for rank := range c.Ranks {
@@ -70,6 +75,9 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 		return summary, err
 	}
 	summary.Bytes = bytes.Load()
+	if err := complete(&summary); err != nil {
+		return summary, err
+	}
 	return summary, publish(ctx, unfinished, dir, ranks, summary)
 }
 

@@ -30,15 +30,16 @@ const (
 
 // Summary describes a checkpoint that was moved in or out.
 type Summary struct {
-	Version     int    `json:"version"`
-	ID          uint64 `json:"id"`
-	Step        int64  `json:"step"`
-	Job         string `json:"job,omitempty"`
-	Ranks       int    `json:"ranks"`
-	Bytes       int64  `json:"bytes"`                   // that this process moved
-	Label       string `json:"label,omitempty"`         // by which SCR or VeloC knows it
-	Listed      bool   `json:"listed,omitempty"`        // each rank of the export has its contents
-	TakenUnixMs int64  `json:"taken_unix_ms,omitempty"` // of an export
+	Version     int      `json:"version"`
+	ID          uint64   `json:"id"`
+	Step        int64    `json:"step"`
+	Job         string   `json:"job,omitempty"`
+	Ranks       int      `json:"ranks"`
+	Bytes       int64    `json:"bytes"`                   // that this process moved
+	Label       string   `json:"label,omitempty"`         // by which SCR or VeloC knows it
+	Listed      bool     `json:"listed,omitempty"`        // each rank of the export has its contents
+	TakenUnixMs int64    `json:"taken_unix_ms,omitempty"` // of an export
+	Earlier     []uint64 `json:"earlier,omitempty"`       // the IDs of the exports inside an export
 }
 
 func rankDir(rank int) string { return fmt.Sprint("rank", rank) }

@@ -33,8 +33,22 @@ func versionsOf(label string, step int64) map[string]int64 {
 	return versions
 }
 
-// ExportEarlier adds to the export of c, in dir, for each two names that differ in c, the last kept checkpoint in which they have one version.
-func ExportEarlier(ctx context.Context, location string, c *reader.Checkpoint, dir string) (added []Summary, err error) {
+func earlierDir(id uint64) string { return fmt.Sprintf("%s%020d", earlierPrefix, id) }
+
+// ExportAll is Export of every rank, with the earlier checkpoints that a restart may need.
+func ExportAll(ctx context.Context, location string, c *reader.Checkpoint, dir string) (summary Summary, earlier []Summary, err error) {
+	summary, err = export(ctx, c, nil, dir, func(s *Summary) (err error) {
+		earlier, err = exportEarlier(ctx, location, c, dir)
+		for _, e := range earlier {
+			s.Earlier = append(s.Earlier, e.ID)
+		}
+		return err
+	})
+	return summary, earlier, err
+}
+
+// exportEarlier adds to the export of c, in dir, for each two names that differ in c, the last kept checkpoint in which they have one version.
+func exportEarlier(ctx context.Context, location string, c *reader.Checkpoint, dir string) (added []Summary, err error) {
 	var apart [][2]string
 	now := versionsOf(c.Label, c.Step)
 	for a := range now {
@@ -73,7 +87,7 @@ func ExportEarlier(ctx context.Context, location string, c *reader.Checkpoint, d
 		if len(apart) == pairs {
 			continue
 		}
-		summary, err := exportByID(ctx, location, d.Id, filepath.Join(dir, fmt.Sprintf("%s%020d", earlierPrefix, d.Id)))
+		summary, err := exportByID(ctx, location, d.Id, filepath.Join(dir, earlierDir(d.Id)))
 		if err != nil {
 			return added, fmt.Errorf("the export lacks checkpoint %d, which a restart may need: %w", d.Id, err)
 		}
@@ -94,6 +108,17 @@ func exportByID(ctx context.Context, location string, id uint64, dir string) (Su
 // ImportAll is Import, after that of the earlier checkpoints in an export.
 func ImportAll(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 	entries, _ := os.ReadDir(o.Dir) // Import says what is wrong with it
+	if oneByOne := p.Count > 1 && o.Force; o.Dir != "" && !o.Edited && !oneByOne {
+		summary, err := readSummary(o.Dir)
+		if err != nil {
+			return Summary{}, err
+		}
+		for _, id := range summary.Earlier {
+			if _, err := os.Stat(filepath.Join(o.Dir, earlierDir(id), summaryName)); err != nil {
+				return Summary{}, notAsExported("the export lacks an earlier checkpoint that a restart may need: %v", err)
+			}
+		}
+	}
 	for _, e := range entries {
 		if !strings.HasPrefix(e.Name(), earlierPrefix) {
 			continue
