@@ -12,3 +12,5 @@ of the saved sets, ends the job with 70, unless [it may only have been packed an
 **Test.** The script.
 
 **Cost.** One more listing at the end. Until then the second phase runs unprotected, and a crash goes back to the first phase's last set.
+
+**Open again.** The script used to run the job a second time after a status of 70, which hid that the first run still fails. It now asks for 0 at once, and is expected to fail.

@@ -14,7 +14,7 @@ control && { [ "$(steps durable)" = "2 6 8" ]; exit; }
 cp -a "$S"/checkpoints/"$pin"-* grace
 find "$S"/checkpoints/"$pin"-* -type f -delete; : >"$newest"
 honest() { test -s "$newest" && [ "$(steps durable)" = "6 8" ] && ! op status | grep -q ^OK; }
-within 120 honest; told=$?
+within 60 honest; told=$?
 op status | head -3; op list
 [ $told = 0 ] || wrong "a minute after the purge, the pin is still called durable, or the newest checkpoint is not mended"
 op verify --store-only "$(id_of 8)" || wrong "the mended checkpoint is not whole"

@@ -12,6 +12,5 @@ M
 job() { run --watch 'set.{step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log; }
 job
 [ -e ../saved ] || no_setup "no set was saved"
-[ $rc = 70 ] && job
 [ $rc = 0 ] && right "the job finished"
-wrong "the job ends with status $rc, twice"
+wrong "the job ends with status $rc"

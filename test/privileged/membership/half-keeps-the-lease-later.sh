@@ -23,6 +23,6 @@ nft "add table inet t; add chain inet t out { type filter hook output priority 0
      add rule inet t out ct mark 3 drop" || no_setup nft
 [ -n "$CONTROL" ] || sleep 10
 launch second "$c $e" 2; began=$SECONDS
-within 90 said second "saved step 2" && right "saved after $((SECONDS - began)) s"
+within 22 said second "saved step 2" && right "saved after $((SECONDS - began)) s"
 cat "$T/second"; op status --timeout 3s; tail -n 4 "$T/$c.log"
 wrong "the job, whole in two racks and with half of the nodes, has not even restored since the cut"

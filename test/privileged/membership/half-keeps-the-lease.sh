@@ -23,6 +23,6 @@ nft "add table inet t; add chain inet t out { type filter hook output priority 0
      add rule inet t out ct mark 3 drop" || no_setup nft
 [ -z "$CONTROL" ] || stop "$a" "$b"
 touch "$T/cut"; began=$SECONDS
-within 90 said first "saved step 2" && right "saved after $((SECONDS - began)) s"
+within 30 said first "saved step 2" && right "saved after $((SECONDS - began)) s"
 cat "$T/first"; op status --timeout 3s; tail -n 4 "$T/$c.log"
 wrong "the job, whole in two racks and with half of the nodes, has saved nothing since the cut"

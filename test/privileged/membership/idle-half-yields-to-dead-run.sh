@@ -25,6 +25,6 @@ nft "add table inet t; add chain inet t out { type filter hook output priority 0
 crash
 within 12 grep -qs leading "$T/$c.log" "$T/$e.log" # if they claim at all
 launch second "$a $b $a $b" 2; began=$SECONDS
-within 90 said second "saved step 2" && right "saved after $((SECONDS - began)) s"
+within 20 said second "saved step 2" && right "saved after $((SECONDS - began)) s"
 cat "$T/second"; op status --timeout 3s
 wrong "the job, whole in two racks and with half of the nodes, has not even restored since the cut"

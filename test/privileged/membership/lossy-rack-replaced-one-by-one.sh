@@ -7,4 +7,5 @@
 if control; then lose 1 100; else lose 1 10; fi
 within 120 holds status "sum(n['connected'] for n in j['nodes'] if n['up'] and n['hello']['domain'] != 'rack1') == 6" || wrong "the job stays on rack1: $(tail -5 log)"
 saves_on || wrong "nothing more is saved: $(tail -5 log)"
+(($(grep -c " launch [0-9]*: " log) <= 3)) || wrong "it took more than two relaunches: $(grep kedge log)"
 right "$(grep kedge log)"

@@ -24,4 +24,4 @@ fi
 sleep 2; began=$SECONDS; touch $T/go; ended; rc=$?
 grep '^rank 0' $T/said; op status --timeout 5s | head -5
 echo "with the spares' rack gone, step 20 was $([ $rc = 0 ] || echo "not ")saved after $((SECONDS - began)) s"
-[ $rc = 0 ] || exit 1
+((rc == 0 && SECONDS - began <= 60)) || exit 1

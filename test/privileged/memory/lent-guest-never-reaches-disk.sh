@@ -10,5 +10,5 @@ launch job "n0 n1" 1 "await$T/go" 2
 within 120 said job "saved step 1" || no_setup "the first save: $(cat "$T/job")"
 [ -n "$CONTROL" ] || fsfreeze -f "$T/n0" || no_setup "the disk cannot be frozen"
 touch "$T/go"; sleep 10; fsfreeze -u "$T/n0"
-within 90 said job "saved step 2" && exit 0
+within 30 said job "saved step 2" && exit 0
 op status; wrong "30 s after the disk came back, step 2 is not saved"
