@@ -11,3 +11,5 @@ With calls 3 s apart, 7 of 10 are skipped with "no room in disk". With calls 12 
 The cause is in internal/control/coordinator/collect/gate.go. `allows` restarts a departure's 10 s when a shortage asks for it, though its look has hung since long before. Meanwhile `soon` makes `makeRoom` forget the shortage.
 
 **Fix.** A look that began before the shortage gets a heartbeat, and not 10 s more.
+
+**A second cause.** The script later failed once on a busy machine, with one call skipped. Room was made only when a call had been turned away, and a plain call waits half a second at most. Now the leader gives up the same room up to 10 s before the next call is due, if the copies that stay leave no room for it. That touches only copies that wait for their proofs, and the drain that would yield to them.

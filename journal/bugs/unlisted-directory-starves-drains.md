@@ -14,4 +14,4 @@ The cause is takeDrainsRoom in internal/control/coordinator/collect/gate.go. The
 
 **Cost.** On eight states of disk, calls are skipped during each such drain, for as long as the directory is away. The other choices were to drop the only good copies of a checkpoint that the rule names, or to make nothing durable.
 
-**Elsewhere.** The opposite starvation was there too. A job that asked after each call whether it was durable made every drain final, and a final drain left no slot for a pin's read-back, nor gave up its room. Now only a drain that an operator or the job's end waits for goes first.
+**Elsewhere.** The [opposite starvation](polls-starve-read-back.md) was there too.

@@ -104,6 +104,7 @@ func (co *Collector) Step() {
 	co.makeRoom(local)
 	co.gate.guard(retention.Local, local)
 	co.copies.KeepOnly(local, co.lackedByStore())
+	co.gate.makeWay()
 	co.inDoubt, co.missingPins, co.mayBePins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins(), co.cat.History().PinsUnknown() && !co.unknownShed
 }
 

@@ -129,6 +129,9 @@ func (g gate) precious(k *pb.Checkpoint) bool {
 	return k == next || g.kept.Pins(k.Record.Id) || g.kept.Names(k.Record.Id)
 }
 
+// cheap reports whether k waits for a proof that a shortage can cut short.
+func (g gate) cheap(k *pb.Checkpoint) bool { return g.waits(k.Record.Id) && !g.precious(k) }
+
 // stuck reports whether k waits for a proof that no shortage can cut short.
 func (g gate) stuck(k *pb.Checkpoint) bool { return g.waits(k.Record.Id) && g.precious(k) }
 

@@ -150,8 +150,7 @@ func (co *Collector) relieve(local map[uint64]bool) {
 	inTheWay := func(b *pb.Bundle) bool {
 		return slices.ContainsFunc(co.copies.Of(b.Id), func(h copies.Held) bool { return !refusalsOf(h.Node).refused.Before(since) })
 	}
-	cheap := func(k *pb.Checkpoint) bool { return co.gate.waits(k.Record.Id) && !co.gate.precious(k) }
-	if !slices.ContainsFunc(co.cat.Checkpoints, cheap) && co.gate.payForStuck() {
+	if !slices.ContainsFunc(co.cat.Checkpoints, co.gate.cheap) && co.gate.payForStuck() {
 		co.relieved = co.term.Now()
 		return
 	}

@@ -1,0 +1,54 @@
+package collect
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/coordinator/runs"
+)
+
+// lead is how long before a call is due the gate gives up room for it. A plain call waits only a moment for the leader.
+const lead = 10 * time.Second
+
+// makeWay does for the next call what its refusal would, if copies that wait for their proofs have its room.
+// It goes by what stays on the nodes as of this step.
+func (g gate) makeWay() {
+	if !g.any(func(d *departure) bool { return !d.allowed }) || g.any(g.soon) || !g.callIsDue() || !slices.ContainsFunc(g.runs.Parts(), g.lacksDisk) {
+		return
+	}
+	if i := slices.IndexFunc(g.cat.Checkpoints, g.cheap); i >= 0 && !g.shed[g.cat.Checkpoints[i].Record.Id] && g.maySpare(g.cat.Checkpoints[i]) {
+		g.shedCopies(g.cat.Checkpoints[i], map[uint64]bool{})
+		g.term.StepAgain()
+	} else if i < 0 {
+		g.payForStuck()
+	}
+}
+
+// callIsDue reports whether the run has saved all its calls, and would soon make another at the pace of the last two.
+func (g gate) callIsDue() bool {
+	all := g.cat.Checkpoints
+	if len(all) < 2 || len(g.attempts.Open()) > 0 || g.runs.ConnectedRanks() == 0 || !all[len(all)-1].Saved() {
+		return false
+	}
+	before, last := all[len(all)-2].Record, all[len(all)-1].Record
+	if before.Run != g.cat.Running().GetOrigin() || last.Seq <= before.Seq || g.cat.Withheld(last.Id) {
+		return false
+	}
+	due := time.UnixMilli(last.TakenUnixMs + (last.TakenUnixMs-before.TakenUnixMs)/int64(last.Seq-before.Seq))
+	return g.term.Since(due) > -lead
+}
+
+// lacksDisk reports whether the copies that stay on a node leave no room for one more checkpoint.
+func (g gate) lacksDisk(p runs.Part) bool {
+	report := p.Node.Up().GetReport()
+	room := report.GetUsage().GetDiskCap() - int64(g.fleet.CopiesWanted())*p.StateBytes
+	if report.GetUsage().GetDiskCap() == 0 || report.Usage.DiskUsed <= room {
+		return false
+	}
+	for _, h := range report.Holdings { // the usage counts those that are on their way out too
+		if b := g.copies.CommittedBundle(h.Bundle); b != nil && g.stays(h) && !g.copies.IsSurplus(p.Node, h.Bundle) {
+			room -= b.Bytes
+		}
+	}
+	return room < 0
+}
