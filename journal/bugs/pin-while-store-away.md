@@ -6,4 +6,11 @@ Script: `test/privileged/copies/pin-while-store-away.sh`. A model found it in 0.
 
 **Cause,** by the finder's reading. control/coordinator/witness/confirm.go:93 lets the nodes stand in for the store, for pins too.
 
-**Fix.** None was built. Withholding "saved" until the store has the pin conflicts with `unrecorded-pin-drains`, and with saving through an outage. The script is expected to fail.
+**Why the next allocation cannot be told.** Take two runs. In both, the store goes away after step 10, and all nodes die before it is back. One pins step 20 meanwhile, and the other does not. They leave the same bytes in the store, and the next allocation has nothing else. So it cannot list the pin, and could refuse only by refusing after every crash. No user could declare the difference either, short of reading the job's log, which has `KEDGE_UNRECORDED`.
+
+**What is left** is not to call such a pin saved. Two ways were weighed, by reading:
+
+- `kedge_wait` could wait for the store. That stalls a job for the whole outage, and `unrecorded-pin-drains` forbids it.
+- It could return `KEDGE_UNRECORDED`, as the call before it did. That would pass the script. But it keeps no byte more, tells the job nothing new, and ends any program that takes all but `KEDGE_OK` from a wait for a failure.
+
+**Fix.** None was built, and the script is expected to fail.

@@ -6,6 +6,6 @@ Script: `test/privileged/copies/unread-lease-admits-rival.sh`. A model suspected
 
 **Cause.** `ReadLease` took an I/O error for a damaged file, and gave a lease that names only the claimant and never moves. But on a shared file system the error may be the reader's own.
 
-**Fix.** For another allocation the error is now an error, and it waits. The epoch's own agents and commands go on as before, since their claims lose nothing.
+**Fix.** For another allocation the error is now an error, and it waits. So it is for a command that would change the store without agents. The epoch's own agents go on as before, since their claims lose nothing.
 
 **Cost.** If the lease of a job that has ended really lies on a bad sector, the next allocation needs `kedge recover`. The message says so.

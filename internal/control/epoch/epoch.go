@@ -201,9 +201,9 @@ func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
 		}
 		w.entry = entry
 	}
-	read := ledger.ReadLease
-	if w.Hello != nil && w.entry.Allocation != w.Hello.Allocation { // its claim would end a job whose work it does not have
-		read = ledger.SeeLease
+	read := ledger.SeeLease
+	if w.Hello != nil && w.entry.Allocation == w.Hello.Allocation { // its claim waits for the nodes that have the job's work
+		read = ledger.ReadLease
 	}
 	lease, err := read(ctx, w.Store, w.entry)
 	if err != nil {
