@@ -24,7 +24,7 @@ One exception remains. In a real shortage while the store fails or hangs, the ea
 
 The first gate kept both copies while it waited, and so needed room that the manual had never asked for. Two such checkpoints [stopped saves in an outage](bugs/outage-after-rule-and-pin-stops-saves.md), and diskless nodes were [excepted](bugs/diskless-pin-not-read-back.md) altogether.
 
-The copies wait only to mend the store from, and one can do that. With the store's file there are still two. So in a shortage, and always on diskless nodes, the second copy goes at once. The order that the thinned drain uses says which, so no two drops can cross. A loss now takes a bad file and the loss of that bundle's one holder during the wait.
+The copies wait only to mend the store from, and one can do that. With the store's file there are still two. So when the next call needs the room, the second copy goes. The first version dropped it at once on any diskless node, even before the look, and seed 1241 of the simulation caught that. The order that the thinned drain uses says which, so no two drops can cross. A loss now takes a bad file and the loss of that bundle's one holder during the wait.
 
 To give up the older of the last two saved checkpoints would have made the same room. But that is committed work which the store lacks.
 

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/runs"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // lead is how long before a call is due the gate gives up room for it. A plain call waits only a moment for the leader.
@@ -13,6 +15,11 @@ const lead = 10 * time.Second
 // makeWay does for the next call what its refusal would, if copies that wait for their proofs have its room.
 // It goes by what stays on the nodes as of this step.
 func (g gate) makeWay() {
+	if slices.ContainsFunc(g.cat.Checkpoints, g.fillsMemory) {
+		if g.pare(); g.cat.Find(g.cat.Drain.Id).Thinned() {
+			g.takeDrainsRoom()
+		}
+	}
 	if !g.any(func(d *departure) bool { return !d.allowed }) || g.any(g.soon) || !g.callIsDue() || !slices.ContainsFunc(g.runs.Parts(), g.lacksDisk) {
 		return
 	}
@@ -22,6 +29,19 @@ func (g gate) makeWay() {
 	} else if i < 0 {
 		g.payForStuck()
 	}
+}
+
+// fillsMemory reports whether k is stuck for more than a moment on a diskless node that could not take another checkpoint beside it.
+func (g gate) fillsMemory(k *pb.Checkpoint) bool {
+	if d := g.departures[k.Record.Id]; !g.stuck(k) || g.soon(d) && !d.proof.Reading() {
+		return false
+	}
+	return slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool {
+		return slices.ContainsFunc(g.copies.OwnHolders(b), func(h copies.Held) bool {
+			free := h.Node.MemoryRoom() - h.Node.Up().GetReport().GetUsage().GetMemoryUsed()
+			return h.Node.Hello().Diskless && free < int64(1+g.fleet.CopiesWanted())*b.Bytes // the buffers may have been given back
+		})
+	})
 }
 
 // callIsDue reports whether the run has saved all its calls, and would soon make another at the pace of the last two.

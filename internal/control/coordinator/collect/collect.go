@@ -175,6 +175,9 @@ func (co *Collector) garbage(h *pb.Holding) bool {
 	if co.cat.Run == nil && co.cat.Released == 0 || co.mayBePin(h) || co.runs.IsReported(h.Run) {
 		return false
 	}
+	if co.cat.Run != nil && co.witness.RunConfirmed() && co.copies.CommittedBundle(h.Bundle) != nil { // it is no stray
+		return true
+	}
 	due, seen := co.strays[h.Run]
 	if !seen {
 		due = co.term.Now().Add(timing.Stray)

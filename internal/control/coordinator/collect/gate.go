@@ -57,12 +57,6 @@ func (g gate) guard(wanted, local map[uint64]bool) {
 			local[k.Record.Id] = !g.allows(k)
 		}
 	}
-	// Memory has no slack, so there a shortage would show only as a skipped call.
-	if slices.ContainsFunc(g.cat.Checkpoints, func(k *pb.Checkpoint) bool { return g.stuck(k) && g.inMemory(k) }) {
-		if g.pare(); g.cat.Find(g.cat.Drain.Id).Thinned() {
-			g.takeDrainsRoom()
-		}
-	}
 }
 
 // care returns the checkpoints whose last copies stay even if the ranks grow.

@@ -53,6 +53,9 @@ func (p *Proof) Holds(pin bool) bool {
 	return len(p.unread)+len(p.reading) == 0 && w.LookedAt(k, p.lastRead)
 }
 
+// Reading reports whether the first look has found a pin's files.
+func (p *Proof) Reading() bool { return p.listed }
+
 // Moved returns when the proof last made progress.
 func (p *Proof) Moved() time.Time {
 	moved := cmp.Or(p.lastRead, p.asked)
