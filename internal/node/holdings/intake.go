@@ -49,7 +49,9 @@ var ErrGivenUp = errors.New("the copy was given up")
 // Receive implements transfer.Holder. A node whose disk is in trouble does without it.
 func (set *Set) Receive(ctx context.Context, offer transfer.Offer) (_ transfer.Receiver, err error) {
 	var in *Intake
-	if set.Disk != nil {
+	if set.Disk != nil && offer.Hedge && set.lacksSlack() {
+		return nil, transfer.ErrNoSlack
+	} else if set.Disk != nil {
 		in = set.newIntake(offer.Bundle, set.Disk.Trouble())
 	} else if in, err = set.receiveInMemory(ctx, offer); err != nil {
 		return nil, err

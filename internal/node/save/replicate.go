@@ -166,7 +166,7 @@ func (rp *replication) update(change func()) {
 // offer waits for the seal if the peer has no disk, since that reserves the packed size.
 func (d *Draft) offer(ctx context.Context, to *steer.Push) (transfer.Offer, error) {
 	if !to.Peer.Diskless {
-		return transfer.Offer{Bundle: d.ID()}, nil
+		return transfer.Offer{Bundle: d.ID(), Hedge: to.Optional}, nil
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/tier"
+	"halyard.example/kedge/internal/node/transfer"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	retryDelay = 200 * time.Millisecond
 	// fullPatience is how long an attempt may look hopeless. Partners are full until they hear of a drop.
 	fullPatience = time.Second
+	// slackPatience is how long a copy waits for its own partner, before it takes room that another cannot spare.
+	slackPatience = 5 * time.Second
 	// diskStall is how long this node's disk may write nothing before another must sync the bundle.
 	diskStall = time.Second
 	// maxHedges bounds the pushes beyond those needed.
@@ -58,6 +61,9 @@ type Push struct {
 	Whole   bool  // the partner lists it
 	SyncErr error // why the partner's copy will stay in memory
 	Err     error // why it has ended
+
+	// Optional lets the partner refuse it with transfer.ErrNoSlack, since the usual one may be slow or full only for a moment. This never changes.
+	Optional bool
 
 	started   time.Time
 	delivered bool
@@ -262,8 +268,10 @@ func (rp *Replication) start(peer *pb.Peer) {
 			p.rivals[rival], p.Hedge = rival.Sent, true
 		}
 	}
+	usual := rp.view.Partners[:min(len(rp.view.Partners), max(1, rp.view.Copies-1))]
+	p.Optional = (p.Hedge || slices.ContainsFunc(usual, rp.isFull)) && !slices.Contains(usual, peer) && !rp.standsIn && rp.view.Now.Sub(rp.began) < slackPatience
 	rp.pushes, rp.plan.Start, rp.plan.Next = append(rp.pushes, p), append(rp.plan.Start, p), steerInterval
-	if rp.failures[peer.Name].count == 0 {
+	if rp.failures[peer.Name].at.IsZero() {
 		rp.history = append(rp.history, p)
 	}
 }
@@ -274,7 +282,9 @@ func (rp *Replication) cancel(p *Push) {
 
 func (rp *Replication) removeFailed() {
 	rp.pushes = slices.DeleteFunc(rp.pushes, func(p *Push) bool {
-		if p.Err != nil && !errors.Is(p.Err, context.Canceled) {
+		if errors.Is(p.Err, transfer.ErrNoSlack) { // no fault, but it needs a rest
+			rp.failures[p.Peer.Name] = failure{rp.failures[p.Peer.Name].count, rp.view.Now, p.Err}
+		} else if p.Err != nil && !errors.Is(p.Err, context.Canceled) {
 			f := failure{rp.failures[p.Peer.Name].count + 1, rp.view.Now, p.Err}
 			if rp.failures[p.Peer.Name] = f; f.count == 1 {
 				rp.plan.Failed = append(rp.plan.Failed, p)
@@ -282,6 +292,10 @@ func (rp *Replication) removeFailed() {
 		}
 		return p.Err != nil
 	})
+}
+
+func (rp *Replication) isFull(peer *pb.Peer) bool {
+	return errors.Is(rp.failures[peer.Name].err, tier.ErrFull)
 }
 
 type failure struct {
@@ -339,7 +353,7 @@ func (rp *Replication) hopeless(nobodySyncs bool) (cause, detail string) {
 		}
 	}
 	allFull := len(partners) > 0 &&
-		!slices.ContainsFunc(partners, func(p *pb.Peer) bool { return !errors.Is(rp.failures[p.Name].err, tier.ErrFull) })
+		!slices.ContainsFunc(partners, func(p *pb.Peer) bool { return !rp.isFull(p) })
 	// A partner that is full says so at once, so a retry that lasts has found room.
 	accepted := slices.ContainsFunc(rp.pushes, func(p *Push) bool { return p.Whole || rp.view.Now.Sub(p.started) > fullPatience/2 })
 	if !allFull || accepted || v.Required {

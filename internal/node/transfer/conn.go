@@ -54,10 +54,11 @@ const (
 	replyMissing
 	replyCorrupt
 	replyFull
+	replyNoSlack
 )
 
 // replyErrors are the errors that keep their meaning across a connection.
-var replyErrors = map[kind]error{replyMissing: ErrMissing, replyCorrupt: bundle.ErrCorrupt, replyFull: tier.ErrFull}
+var replyErrors = map[kind]error{replyMissing: ErrMissing, replyCorrupt: bundle.ErrCorrupt, replyFull: tier.ErrFull, replyNoSlack: ErrNoSlack}
 
 type remoteError struct {
 	text string

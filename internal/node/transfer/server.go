@@ -17,7 +17,7 @@ import (
 )
 
 // Holder is the agent, as its peers see it. Its errors keep their meaning at
-// the peer if they are ErrMissing, bundle.ErrCorrupt or tier.ErrFull.
+// the peer if they are ErrMissing, ErrNoSlack, bundle.ErrCorrupt or tier.ErrFull.
 type Holder interface {
 	// Receive starts a copy of a bundle. It may wait for room that is about to come.
 	Receive(ctx context.Context, offer Offer) (Receiver, error)
