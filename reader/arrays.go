@@ -161,7 +161,10 @@ func (c *Checkpoint) ReadSlice(ctx context.Context, rank int, name string, slice
 
 func (s Slice) target(array *pb.Array, dst []byte) (*atlas.Target, error) {
 	if len(array.Shape) > atlas.MaxDims {
-		return nil, errcode.New(errcode.Invalid, "%q has over %d dimensions, so it cannot be sliced; `kedge export` gives its bytes", array.Name, atlas.MaxDims)
+		if s.Ranges == nil && s.Fortran == array.Fortran && int64(len(dst)) == array.Bytes {
+			return &atlas.Target{Array: array.Name, Window: &atlas.Window{}, Memory: &dst}, nil
+		}
+		return nil, errcode.New(errcode.Invalid, "%q has over %d dimensions, so it cannot be sliced; read all of it, in its own order", array.Name, atlas.MaxDims)
 	} else if s.Ranges != nil && len(s.Ranges) != len(array.Shape) {
 		return nil, errcode.New(errcode.Invalid, "%q has %d dimensions, not %d", array.Name, len(array.Shape), len(s.Ranges))
 	}

@@ -17,6 +17,7 @@ from ._values import TYPE_PART, Form
 
 # A mapping holds a file descriptor, and a program may keep thousands of small slices.
 _LEAST_MAPPED_BYTES = 32 << 20
+_MOST_SLICED_DIMENSIONS = 8  # an array with more is no block, and is read whole
 
 
 def open(store: str | os.PathLike[str], *, id: int | None = None, step: int | None = None) -> Checkpoint:
@@ -83,8 +84,8 @@ class Checkpoint(Mapping[str, "Array"]):
 class Array:
     """An array in the store. Indexing reads only the chunks that it needs, and gives a NumPy array.
 
-    Cells that are in no block are NaN, or zero if the type has no NaN. A record with an array of records that may be
-    padded is read as opaque bytes, for `.view(dtype)`.
+    Cells that are in no block are NaN or NaT, or zero if the type has neither. A record with an array of records that
+    may be padded is read as opaque bytes, for `.view(dtype)`.
     """
 
     def __init__(self, request: dict[str, Any], entry: dict[str, Any]) -> None:
@@ -113,7 +114,9 @@ class Array:
         return self._form.from_bytes(bytearray(self._read({}, self.nbytes)), lambda part: others()[part].value())
 
     def tobytes(self) -> bytes:
-        """All of the array, in C's order. It does not need NumPy, and leaves zeros where there is no block."""
+        """All of the array, in C's order. It leaves zeros where there is no block. Up to 8 dimensions need no NumPy."""
+        if self.ndim > _MOST_SLICED_DIMENSIONS and self._fortran:
+            return bytes(self[...].tobytes())
         return bytes(self._read({}, self.nbytes))
 
     def __getitem__(self, key: Any) -> Any:
@@ -121,13 +124,17 @@ class Array:
 
         from ._index import split
 
+        order: Any = "F" if self._fortran else "C"
+        if self.ndim > _MOST_SLICED_DIMENSIONS:
+            data = self._read({"fortran": self._fortran}, self.nbytes)
+            return numpy.ndarray(self.shape, self.dtype, data, order=order)[key]
         ranges, rest = split(key, self.shape)
         shape, dtype = [len(r) for r in ranges], self.dtype
         blank = _blank(numpy.zeros(1, dtype)).tobytes() if self._uncovered else b""
         picked = [{"start": r.start, "count": len(r), "step": r.step} for r in ranges]
         request = {"ranges": picked, "fortran": self._fortran, "blank": list(blank)}
         data = self._read(request, math.prod(shape) * dtype.itemsize)
-        return numpy.ndarray(shape, dtype, data, order="F" if self._fortran else "C")[rest]
+        return numpy.ndarray(shape, dtype, data, order=order)[rest]
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
         return self[...].astype(dtype or self.dtype, copy=False)
@@ -154,9 +161,11 @@ class Array:
 
 
 def _blank(cells: Any) -> Any:
-    """Sets every float in a NumPy array to NaN, also in records, and returns the array."""
+    """Sets every float in a NumPy array to NaN and every time to NaT, also in records, and returns the array."""
     for name in cells.dtype.names or ():
         _blank(cells[name])
     if cells.dtype.kind in "fc":
         cells[...] = math.nan
+    elif cells.dtype.kind in "Mm":
+        cells[...] = "NaT"
     return cells

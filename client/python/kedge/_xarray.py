@@ -33,19 +33,23 @@ class _Variable(BackendArray):
 
     def __getitem__(self, key: Any) -> Any:
         if isinstance(key, indexing.VectorizedIndexer):  # which comes with no slices
-            return self._adapt(key)
+            return self._adapt(key, numpy.broadcast_shapes(*(part.shape for part in key.tuple)))
         # The adapter of xarray 2023.01 takes the wrong cells for a falling slice.
-        parts, turns = list(key.tuple), []
+        parts, turns, shape = list(key.tuple), [], []
         for axis, part in enumerate(parts):
             if isinstance(part, slice):
                 picked, turn = rising(part, self.shape[axis])
                 parts[axis] = slice(picked.start, picked.stop, picked.step)
                 turns.append(turn)
+                shape.append(len(picked))
             elif numpy.ndim(part):
                 turns.append(slice(None))
-        return self._adapt(type(key)(tuple(parts)))[(*turns, ...)]
+                shape.append(len(part))
+        return self._adapt(type(key)(tuple(parts)), shape)[(*turns, ...)]
 
-    def _adapt(self, key: Any) -> Any:
+    def _adapt(self, key: Any, shape: Sequence[int]) -> Any:
+        if 0 in shape:  # the adapter looks for the least of an empty list
+            return numpy.empty(shape, self.dtype)
         return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.BASIC, self._read)
 
     def _read(self, key: tuple[Any, ...]) -> Any:
