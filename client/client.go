@@ -114,16 +114,16 @@ func Open(o Options) (*Client, error) {
 
 // Close finishes the rank's copies and lets go of its regions.
 func (c *Client) Close() error {
+	runtime.LockOSThread() // which keeps the message
+	defer runtime.UnlockOSThread()
 	code := C.kedge_close(c.k)
 	c.k = nil
 	defer clients.Delete(c)
 	for name := range c.pins {
 		c.unpin(name)
 	}
-	if code == C.KEDGE_ESYSTEM {
-		return &Error{Code(code), "an output could not be put in place; check its file system, and run the job again"}
-	} else if code != C.KEDGE_OK {
-		return &Error{Code(code), "the last checkpoint was skipped; call Wait before Close to learn why"}
+	if code != C.KEDGE_OK {
+		return &Error{Code(code), C.GoString(C.kedge_error(nil))}
 	}
 	return nil
 }

@@ -48,10 +48,10 @@ static void move_range(enum direction way, const struct strided *s, uint64_t off
 
 enum { CACHE_LINE = 64, TILE = 32 };
 
-/* The level along which the runs lie closest together in memory. */
+/* The level along which the runs lie closest together in memory, or 0 if they are long enough for that not to matter. */
 static int closest_level(const struct strided *s) {
   int closest = 0;
-  for (int i = 1; i < s->levels; i++)
+  for (int i = 1; s->run < CACHE_LINE && i < s->levels; i++)
     if (s->stride[i] && llabs(s->stride[i]) < llabs(s->stride[closest])) closest = i;
   return closest;
 }
@@ -73,7 +73,7 @@ static void gather_tiles(const struct strided *s, int across, char *dense) {
 }
 
 void kdg_gather(const struct strided *from, uint64_t offset, uint64_t bytes, char *to) {
-  int across = bytes == from->bytes && from->run < CACHE_LINE ? closest_level(from) : 0;
+  int across = bytes == from->bytes ? closest_level(from) : 0;
   if (across) gather_tiles(from, across, to);
   else move_range(GATHER, from, offset, bytes, to);
 }
@@ -82,11 +82,38 @@ void kdg_scatter(enum half half, const struct strided *to, uint64_t offset, uint
   move_range(half == VALUES ? SCATTER_VALUES : SCATTER_ZEROS, to, offset, bytes, (char *)from);
 }
 
+/* Sums an array that needs tiles, a slab of them at a time. Returns false if there is no memory for one. */
+static bool sum_slabs(const struct strided *s, int across, char *copy, struct lanes *lanes) {
+  struct strided slab = *s;
+  uint64_t row = s->run, rows = (uint64_t)s->count[across], left = 0;
+  for (int i = 0; i < across; i++) row *= (uint64_t)s->count[i];
+  size_t room = row * kdg_min(TILE, rows) + sizeof *lanes;
+  char *to = copy ? copy : mmap(NULL, room, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (to == MAP_FAILED) return false;
+  slab.levels = across + 1;
+  for (uint64_t at = 0; at < s->bytes; at += slab.bytes) {
+    uint64_t number = at / row;
+    slab.count[across] = (int64_t)kdg_min(TILE, rows - number % rows), slab.bytes = row * (uint64_t)slab.count[across], slab.first = s->first;
+    for (int i = across; i < s->levels; number /= (uint64_t)s->count[i++]) slab.first += (int64_t)(number % (uint64_t)s->count[i]) * s->stride[i];
+    gather_tiles(&slab, across, to + left);
+    uint64_t whole = kdg_down(left + slab.bytes, sizeof *lanes);
+    kdg_add_to_sum(lanes, to, whole);
+    left += slab.bytes - whole;
+    if (copy) to += whole;
+    else memmove(to, to + whole, left);
+  }
+  kdg_add_to_sum(lanes, to, left);
+  if (!copy) munmap(to, room);
+  return true;
+}
+
 /* kdg_sum of the dense form. Each piece is summed while it is in the cache, so the array is read once. */
 uint64_t kdg_sum_runs(const struct strided *from, char *copy) {
   char piece[128 * sizeof(struct lanes)];
   struct lanes lanes = kdg_begin_sum(0);
   if (!from->levels && !copy) return kdg_add_to_sum(&lanes, from->first, from->bytes), kdg_end_sum(&lanes);
+  int across = from->bytes > CHUNK ? closest_level(from) : 0;
+  if (across && sum_slabs(from, across, copy, &lanes)) return kdg_end_sum(&lanes);
   for (uint64_t at = 0; at < from->bytes; at += sizeof piece) {
     uint64_t bytes = kdg_min(sizeof piece, from->bytes - at);
     char *to = copy ? copy + at : piece;

@@ -1,6 +1,8 @@
 /* What a checkpoint call does for its snapshot, from the draft to the copy. */
 #include "private.h"
 
+#define MAX_SHARD ((uint64_t)1 << 44) /* maxBytes of internal/node/snapshot */
+
 static uint64_t place(const struct items *items, uint64_t offset) {
   FOR_ITEMS(item, items) {
     item->offset = offset, item->placed = true;
@@ -13,7 +15,9 @@ static uint64_t place(const struct items *items, uint64_t offset) {
 int kdg_draft_snapshot(kedge_t *k, struct attempt *a, struct gate *gate) {
   struct snapshot *draft = &k->copier->draft;
   draft->gate = gate;
-  k->copier->file_bytes = place(&a->files, place(a->regions, 0)) - k->copier->region_bytes;
+  uint64_t bytes = place(&a->files, place(a->regions, 0));
+  if (bytes > MAX_SHARD) return kdg_fail(k, KEDGE_EINVAL, "rank %d has %llu bytes, and can save 16 TiB at most; check its sizes", k->rank, (unsigned long long)bytes);
+  k->copier->file_bytes = bytes - k->copier->region_bytes;
   struct span *spans = NULL;
   size_t count = 0;
   int code = kdg_plan(k, a, &spans, &count);

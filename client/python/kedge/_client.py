@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from . import _core, _fields
-from ._errors import BY_CODE, InvalidError, ResourceError, SkippedError, UnrecordedWarning
+from ._errors import BY_CODE, InvalidError, SkippedError, UnrecordedWarning
 from ._flush import Flusher
 from ._handle import Entry, Handle
 from ._ranks import Communicator, together
@@ -29,13 +29,6 @@ _REMOVED = {
     "unprotect": "leave the value out of the next save, and call `k.drop(name)` if it was saved and is not loaded",
     "protect_output": "call `k.output_path(name)`, and open the path that it returns",
     "before_write": "delete the call, since a value may change as soon as `save` has returned",
-}
-
-# The core's own message goes with its handle.
-_CLOSING = {
-    SkippedError.code: "the last checkpoint was skipped; call wait before close to learn why",
-    InvalidError.code: "the client was closed during a load; close it after the `with` block",
-    ResourceError.code: "an output could not be put in place; call drop with its name before close to learn why",
 }
 
 
@@ -136,7 +129,7 @@ class Client:
     def close(self) -> None:
         """Finishes this rank's copies, and puts its outputs in place."""
         if code := self._close():
-            raise BY_CODE[code](_CLOSING.get(code, _CLOSING[SkippedError.code]))
+            raise BY_CODE[code](self._lib.kedge_error(None).decode(errors="replace"))
 
     if not TYPE_CHECKING:  # or a type checker would accept any name
 

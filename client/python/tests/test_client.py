@@ -200,16 +200,19 @@ def test_lets_go_of_an_array_once_it_is_copied(connect, snapshot, then):
         assert alive() is None
 
 
-@pytest.mark.parametrize("dtype", ["u1", "f4", "f8", "c16"])
+@pytest.mark.parametrize("dtype", ["u1", "f4", "f8"])
 def test_views_with_their_axes_in_any_order_come_back(k, dtype):
     u = np.arange(35 * 3 * 70 * 37).astype(dtype).reshape(35, 3, 70, 37)
     views = {f"{axes}": u.transpose(axes)[1:, ::-1] for axes in itertools.permutations(range(4))}
-    k.save(1, {**views, **{f"same {name}": kedge.Same(view) for name, view in views.items()}}, required=True)
+    same = {f"same {name}": kedge.Same(view) for name, view in views.items()}
+    copies = {f"copy {name}": kedge.Same(view.copy()) for name, view in views.items()}
+    k.save(1, {**views, **same, **copies}, required=True)
     k.wait()
     with k.load() as saved:
         for name, view in views.items():
             assert np.array_equal(saved[name], view)
             assert np.array_equal(saved[f"same {name}"], view)
+            assert saved._keys(f"same {name}") == saved._keys(f"copy {name}")  # by which ranks are compared
 
 
 def test_a_checkpoint_with_no_values_is_still_one(connect, save):

@@ -1,0 +1,24 @@
+# Leads about the bindings and the readers
+
+A model went through these.
+
+| Lead | Outcome |
+|---|---|
+| Dates in no block read as 1970. | Shown and [fixed](bugs/reader-fills-dates-with-1970.md). |
+| An interrupt in Python's `save` is not counted. | Shown on 0.5.0 and [fixed](bugs/python-interrupt-uncounted.md). |
+| The reader refuses nine dimensions. | Shown and [fixed](bugs/reader-refuses-nine-dimensions.md). |
+| Empty selections in xarray raise. | Shown and [fixed](bugs/xarray-empty-selection-raises.md). |
+| A region of over 16 TiB is called malformed. | Shown and [fixed](bugs/huge-region-called-malformed.md). |
+| Go's `Close` gives the wrong reason. | Go and Python now give the core's own message. |
+| A load leaves cells out, and the next save has that array as `Same`. | Tried: the save is refused, and names the array. |
+| A staged file is written in the same tick. | The script staged-same-tick covers it. |
+| A derived type's addresses are saved. | `TestFortranRefusesExpressionsAndDerivedTypes` shows that no derived type compiles. |
+| A `Same` view whose axes are not in C's order pauses for too long. | Shown, and [only shortened](bugs/python-column-major-view-pause.md): 0.85 to 1.34 s for 800 MB, where the bound is about 0.66 s. |
+| Python loads into a copy that has a name. | Not tried again. Kedge sees the same calls from a right program that loads through a scratch array. |
+| `Same` of equal dicts in different orders is refused. | Left. A dict's order is part of what comes back, so one rank's cannot stand for another's. |
+| An `array.array` comes back as a NumPy array. | Left, and the manual now says so. `saved.into` fills the original. |
+| `character(kind=4)` and `logical(16)` have no `kedge_field`. | Not tried. By the code, the call does not compile, so nothing is lost. |
+| `to_xarray` leaves out default logicals and `real(16)`. | Left. They are stored as opaque values, which indexing the checkpoint gives. |
+| gfortran gives a program's own dummy a wrong descriptor. | The forms were run again with 12.2 and 16.2. Kedge saves what the program itself reads there, or refuses. |
+| Copy-on-write uses up a process's mappings. | Not tried. By the code it takes over 30,000 regions of 2 MiB each, and a guard that the kernel refuses falls back to a copy. |
+| A field on an OpenMP worker's stack is guarded, and a later call faults under the lock. | Not tried again. It needs a boundary of 2 MiB within the frames of that call. |
