@@ -1,4 +1,4 @@
-# With no agents, a rollback that times out leaves its pins and no rollback
+# With no agents, a rollback that timed out left its pins and no rollback
 
 Script: `test/privileged/store/timed-out-rollback-leaves-pins.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/timed-out-rollback-leaves-pins.sh`.
 
 **Suggested fix.** Put the pins in the record's `Holds` here too, or in the log entry that follows the manifest.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The pins are always in the rollback's record, so the case for a command with no leader is gone. Such a command pins what saved records hold, both before it decides and after a rollback, by the leader's own function.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

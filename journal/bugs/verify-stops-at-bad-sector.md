@@ -1,4 +1,4 @@
-# With no agents, one unreadable file makes `kedge verify` hide the damage that it has found
+# With no agents, one unreadable file made `kedge verify` hide the damage that it had found
 
 Script: `test/privileged/store/verify-stops-at-bad-sector.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/verify-stops-at-bad-sector.sh`.
 
 **Suggested fix.** Make a failed read a finding with `Unread` set, as the leader does, and go on. Log only the findings that are damage.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A failed read is a finding that is marked as unread, as it is under a leader, and the command goes on. Only damage is logged.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** If the store goes down meanwhile, each checkpoint is tried in turn before the command fails.

@@ -77,12 +77,9 @@ func (c Catalog) rollback(source *pb.Checkpoint, command *pb.Command, reach Reac
 	c.InheritHolds(record)
 	leaves, note := c.leftFor(source), fmt.Sprint(leftNote, " to step ", record.Step)
 	for _, k := range c.Checkpoints {
-		switch left := k.Record.Id; {
-		case !command.PinNewer || !leaves(k) || c.Policy().usersPin(left) || !reach.Visible(k) || reach.Lost(k):
-		case reach.Leads: // the rollback may wait for long, and its pins come only with it
+		// The rollback may wait for long, or fail, and its pins come only with it.
+		if left := k.Record.Id; command.PinNewer && leaves(k) && !c.Policy().usersPin(left) && reach.Visible(k) && !reach.Lost(k) {
 			record.Holds = append(record.Holds, &pb.Hold{Id: left, By: change.ID, Reason: note})
-		default:
-			change.pin(k, c.Policy().usersNote(left, note), nil)
 		}
 	}
 	change.add(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true, PinNewer: command.PinNewer}}, Command: command.Nonce},

@@ -79,6 +79,9 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := pinHeld(ctx, st, cat); err != nil { // this is written only with the command
+		return 0, err
+	}
 	var unread error
 	change, err := cat.Decide(command, catalog.Reach{
 		Visible: (*pb.Checkpoint).Durable, Lost: (*pb.Checkpoint).Lost,
@@ -103,6 +106,9 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	case command.Verb == pb.Command_ROLLBACK && k != nil && !k.Saved():
 		if err = ledger.WriteManifest(ctx, st, k.Dir, k.Record); err == nil {
 			err = flush(ctx, st, cat, &pb.Entry{Op: &pb.Entry_Manifest{Manifest: change.ID}})
+		}
+		if err == nil {
+			err = pinHeld(ctx, st, cat)
 		}
 		if err != nil {
 			err = fmt.Errorf("the rollback may still take effect, so give it again, or see whether `kedge list` calls it pending: %w", err)
@@ -168,6 +174,16 @@ func (v *Visitor) commit(ctx context.Context, cat catalog.Catalog, entries []*pb
 		return err
 	}
 	return flush(ctx, v.watcher.Store, cat, append(entries, &pb.Entry{Op: &pb.Entry_Activate{Activate: true}})...)
+}
+
+// pinHeld pins what saved records hold, as a leader would.
+func pinHeld(ctx context.Context, st store.Store, cat catalog.Catalog) error {
+	for change := cat.PinHeld(); change != nil; change = cat.PinHeld() {
+		if err := flush(ctx, st, cat, change.Entries...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // flush applies entries, and writes the store log entries that follow from them.

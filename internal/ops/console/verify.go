@@ -58,17 +58,22 @@ func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id 
 	var damage []*pb.Finding
 	for _, k := range all {
 		findings, err := k.Verify(ctx, c.client.Store(), func(bytes int64) { done.Add(bytes) })
-		if err != nil {
-			return nil, err
+		if ctx.Err() != nil {
+			return nil, cmp.Or(err, ctx.Err())
+		} else if err != nil {
+			findings = append(findings, &pb.Finding{Id: k.Info.Id, Detail: err.Error(), Unread: true})
 		}
 		answer.Findings = append(answer.Findings, findings...)
 		if len(findings) == 0 && k.Info.State == "lost" {
 			k.Info.State, found = "durable", append(found, k.Info.Id)
 		} else if k.Info.State != "lost" {
-			damage = append(damage, findings...)
+			damage = append(damage, slices.DeleteFunc(findings, (*pb.Finding).GetUnread)...)
 		}
 	}
 	twins, err := stored.VerifyTwins(ctx, c.client.Store(), all)
+	if err != nil && len(answer.Findings) > 0 {
+		twins, err = append(twins, &pb.Finding{Detail: err.Error(), Unread: true}), nil
+	}
 	if answer.Findings = append(answer.Findings, twins...); write {
 		c.logFindings(ctx, found, damage)
 	}

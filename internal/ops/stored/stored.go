@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/ledger"
@@ -138,7 +139,7 @@ func isDamage(err error) bool {
 	return errors.Is(err, ledger.ErrDamaged) || errors.Is(err, bundle.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
 }
 
-// Verify reads every chunk of k, and returns a finding for each damaged file. It
+// Verify reads every chunk of k, and returns a finding for each file that is damaged or cannot be read. It
 // calls read, from several goroutines, with the size of each good chunk.
 func (k *Checkpoint) Verify(ctx context.Context, st store.Store, read func(bytes int64)) ([]*pb.Finding, error) {
 	if k.flaw != "" {
@@ -151,8 +152,8 @@ func (k *Checkpoint) Verify(ctx context.Context, st store.Store, read func(bytes
 		group.Go(func() error {
 			key := ledger.BundleKey(k.dir, i, b.Id)
 			err := ledger.VerifyBundle(bundle.InStore(ctx, st, key), b, max(1, runtime.GOMAXPROCS(0)/bundlesAtOnce), read)
-			if isDamage(err) {
-				findings[i] = &pb.Finding{Id: k.Info.Id, Bundle: b.Id, Detail: err.Error()}
+			if isDamage(err) || vfs.Classify(err) == vfs.Damaged || errors.Is(err, fs.ErrPermission) {
+				findings[i] = &pb.Finding{Id: k.Info.Id, Bundle: b.Id, Detail: err.Error(), Unread: !isDamage(err)}
 			} else if err != nil {
 				return fmt.Errorf("read %s: %w", key, err)
 			}
