@@ -1,0 +1,19 @@
+# After a rollback is undone, the rule's waiting checkpoints are deleted for room during an outage of the store
+
+Script: `test/privileged/copies/undone-rollback-drops-owed.sh`.
+
+**Found by** a model, as a tester.
+
+The class is LOSS, and the trigger is unusual: a rollback that is undone while the rule's checkpoints wait for a slow store, and then an outage of the store.
+
+Promise 7 says that lack of room never costs a checkpoint that the rule names. It lets those go that were passed over, but the job descends from these again, and `kedge list` shows them as "owed to the store".
+
+Steps 20 and 30 wait on the nodes. The operator rolls back to step 10, and then forward to step 40. While the store is away, the nodes drop steps 20 and 30 to save later calls. After `kedge drain --wait` has succeeded, the store has every tenth step but those two. Without the rollbacks, calls are skipped and both survive.
+
+The cause is `expendable` in `collect/room.go`. It tests `k.PassedOver`, which stays set when the job returns to a line, whereas `owedBy` and `Drainable` use `Abandoned`.
+
+OLDRESULT
+
+A suggested fix is to have `expendable` leave out a whole checkpoint for which `co.kept.Owes` is true.
+
+**Fix.** None has been tried yet, and the script is expected to fail.
