@@ -12,7 +12,7 @@ Steps 20 and 30 wait on the nodes. The operator rolls back to step 10, and then 
 
 The cause is `expendable` in `collect/room.go`. It tests `k.PassedOver`, which stays set when the job returns to a line, whereas `owedBy` and `Drainable` use `Abandoned`.
 
-OLDRESULT
+Release 0.5.0 was not tried.
 
 A suggested fix is to have `expendable` leave out a whole checkpoint for which `co.kept.Owes` is true.
 

@@ -12,7 +12,7 @@ The rule is `2,100steps:2`, which keeps steps 100 and 200, and step 150 is a pin
 
 The cause is in `catalog/terms.go`. An unread checkpoint has a record with step 0 and clock 0. The first loop of `line.firsts` allows for that, but the second does not: once `periods == term.Count`, it leaves out whatever fails `samePeriod(counted, k)`. `FindListed` now makes an old checkpoint unread for any error, and not only for a missing file.
 
-OLDRESULT
+Release 0.5.0 was not tried.
 
 A suggested fix is to keep an unread checkpoint in the second loop too, at least if it comes directly before the oldest counted one.
 

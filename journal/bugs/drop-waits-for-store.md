@@ -1,0 +1,19 @@
+# A job that names a finished output again stands still while the store is down, and then fails
+
+Script: `test/privileged/outputs/drop-waits-for-store.sh`.
+
+**Found by** a model, as a tester.
+
+**Class:** HANG. The trigger is an ordinary fault: the store is down.
+
+**Promise:** The promises say that with two domains or more, saves and restores go on while the store is down. They list what waits for the store, and a drop is not among those.
+
+**How it shows:** At each step a model names its output, adds a row, drops it, and saves, as the manual now allows. The store is killed once step 1 is durable. The next `drop` waits for all of `KEDGE_REQUIRED_TIMEOUT`, which is 10 minutes by default, and fails with "this run could not take the output over". Nothing more is saved.
+
+**Cause:** `kdg_stage_berth` in client/c/outputs/takeover.c needs the word of the store whenever any file has the name, even one that this very run has finished. `await_takeover` in output.c then waits for that word.
+
+**Release 0.5.0:** It has this bug too.
+
+**Suggested fix:** Let the leader vouch for the takeover of a file that this run has itself finished, or that has the stamp of this epoch.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

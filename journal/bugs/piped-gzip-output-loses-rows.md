@@ -1,0 +1,19 @@
+# Checkpoints are saved while a compressed output is open in a child gzip, and its rows are lost
+
+Script: `test/privileged/outputs/piped-gzip-output-loses-rows.sh`.
+
+**Found by** a model, as a tester.
+
+**Class:** LOSS. The trigger is an ordinary fault, in a program that compresses through `popen`. That program breaks the rule to close such an output, which Kedge says that it enforces.
+
+**Promise:** Promise 15 covers the rows. The changelog says that a checkpoint is refused while a compressed output is open.
+
+**How it shows:** A C model writes `energy.txt.gz` through `popen("gzip >>PATH", "w")`, and flushes that stream before each checkpoint. The steps 1 to 3 are saved. The rank and its gzip are killed in step 4. The job resumes and ends with 0. The steps 1 to 3 are in no file.
+
+**Cause:** `mark_file` in client/c/outputs/survey.c asks `kdg_is_compressed` only if `berth->open` is set, and that counts only the descriptors of the rank itself. `kdg_is_open_in_child` would find the gzip, but it is used only for files of `--output`.
+
+**Release 0.5.0:** It has this bug too.
+
+**Suggested fix:** Call `kdg_is_open_in_child` for every output, and refuse the checkpoint if a child prints to the file.
+
+**Fix.** None has been tried yet, and the script is expected to fail.
