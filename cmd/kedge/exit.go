@@ -39,9 +39,9 @@ var exits = []struct {
 	{int(rehearse.BadRestart), 0, "`kedge rehearse`: the restart is bad"},
 	{int(rehearse.NotReproducible), 0, "`kedge rehearse`: the job is not reproducible by itself"},
 	{int(rehearse.Unproven), 0, "`kedge rehearse`: nothing was proven"},
-	{int(launch.GaveUp), 0, "`kedge run`: the job kept failing, was taken over, or ended without saving its last checkpoint"},
+	{int(launch.GaveUp), 0, "`kedge run`: the job kept failing, was ended by another run or a command, or ended without saving its last checkpoint"},
 	{int(launch.Stopped), 0, "`kedge run`: the job stopped, and the same command resumes it"},
-	{exitInterrupted, 0, "interrupted by SIGINT or SIGTERM"},
+	{exitInterrupted, 0, "interrupted by SIGINT or SIGTERM, at which `kedge run` stops the job instead"},
 }
 
 // exitStatus maps an error to its status. An interrupt makes a wait fail as if

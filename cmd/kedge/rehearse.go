@@ -21,14 +21,14 @@ func rehearseCommand() *cobra.Command {
 		Short: "Prove that a job resumes exactly after a node is killed",
 		Long: `Prove that a job resumes exactly after a node is killed.
 
-It runs COMMAND unbroken, then again with a killed node, and compares the later
-checkpoints and every file that it wrote. If they differ, another unbroken run tells a
+It runs COMMAND unbroken, then again with a killed node, and compares the first and
+last checkpoints and every file that it wrote. If they differ, another unbroken run tells a
 bad restart from a job that is not reproducible. After a bad restart, short trials name
 the variables that were not saved. COMMAND is as for "kedge run". It runs on the nodes
 of the Slurm job, or else on this machine.
 
 Each run has its own store and a copy of the working directory, and cannot write
-elsewhere. Kedge's settings for the real job are not used.
+elsewhere, except through ssh, sbatch or the full path of srun. Kedge's settings for the real job are not used.
 
 Exit status: 0 if the restart is exact, 20 if it is bad, 21 if the job is not
 reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`,

@@ -13,7 +13,7 @@ func init() {
 	addConsoleCommand(&cobra.Command{
 		Use:   "unpin {ID | --missed}",
 		Short: "Let a pinned checkpoint be deleted",
-		Long: `Let a pinned checkpoint be deleted. Unless it is among the newest, that happens at once. It needs no agents.
+		Long: `Let a pinned checkpoint be deleted. Unless --keep or the store's rule keeps it, that happens at once. It needs no agents.
 
 After a KEDGE_PIN was skipped, kedge run does not exit with 0 until that step is pinned, or given up with --missed.`,
 		Example: "  kedge unpin --store /scratch/job1 1000000042",
