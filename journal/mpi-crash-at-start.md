@@ -10,7 +10,7 @@ So another rank had left `MPI_Init` and sent. Why the barrier at the end of `MPI
 The same loop then made 414 starts with no crash, which is too few to prove it.
 
 **Rehearsals.** The ranks at first counted themselves in a file, which a rehearsal does not let them write. `TestRehearsalWithNoNamespace` then failed once: one task ended with 139, and the others could not connect to it.
-The first guess was that the rehearsal's kill had crashed it. But that kills only an agent, once a rank has come to a checkpoint call, and the status of that run is not read.
+The first guess was that the rehearsal's kill had crashed it. But its log shows that the job failed before any kill.
 So it was most likely this crash, though no core file was kept. The guess did lead to [a real bug](bugs/crash-outruns-news-of-death.md).
 
 **Not covered.** The script tests do not use it.

@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -45,7 +46,11 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 		})
 	}
 	if !result.Ousted && !errors.Is(context.Cause(ctx), errReplaced) && (h.Launches > 0 || r.waited || h.Last.GetFork() != "") {
-		r.poster.post(lastPost(result, err, r.last, s))
+		last := lastPost(result, err, r.last, s)
+		if last.state == notice.Finished && r.verb == "import" {
+			last.state, last.reason = notice.Stopped, "a checkpoint was imported"
+		}
+		r.poster.post(last)
 	}
 	return result, err
 }

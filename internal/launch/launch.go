@@ -186,5 +186,5 @@ func (c *Config) complete() (err error) {
 func (c *Config) supervision() supervisor.Config {
 	return supervisor.Config{Program: c.Command[0], Watched: c.watching(), Spares: c.ownSpares(), MaxFailures: c.MaxFailures, FallBack: c.FallBack,
 		NoRetry: c.NoRetry, NodeWait: c.NodeWait, HangAfter: c.HangAfter, StopWait: c.StopWait, Deadline: c.Deadline,
-		SameNodes: c.SameNodes, Chain: c.Chain, ChainAhead: c.ChainAhead}
+		SameNodes: c.SameNodes, Chain: c.Chain, ChainAhead: c.ChainAhead, Lenient: hidesFailures(c.Command)}
 }

@@ -35,6 +35,7 @@ type poster struct {
 	startUp         atomic.Int64 // as in pb.Notice
 	closed          atomic.Bool  // likewise
 	latest          post
+	mute            bool // it writes nothing
 	done, abandoned chan struct{}
 }
 
@@ -80,6 +81,9 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 }
 
 func (p *poster) post(next post) {
+	if p.mute {
+		return
+	}
 	select {
 	case <-p.next:
 	default:
@@ -96,8 +100,10 @@ func (p *poster) timeStartUp(took time.Duration) {
 }
 
 // noteClosed repeats the latest post if that has changed, since this process may not live to write a last one.
-func (p *poster) noteClosed(closed bool) {
-	if p.closed.Swap(closed) != closed && p.latest.state == notice.Running {
+func (p *poster) noteClosed(closed bool, last *pb.Status) {
+	further := closed && facts.Newest(last).GetId() > facts.Newest(p.latest.last).GetId()
+	if (p.closed.Swap(closed) != closed || further) && p.latest.state == notice.Running {
+		p.latest.last = last
 		p.post(p.latest)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,7 @@ var errAgentsEnded = errcode.New(errcode.NoAgent, "the agents were ended togethe
 type runner struct {
 	Config
 	name string // its supervisor's ID
+	verb string // of a command that is Kedge itself
 	site *site
 	poller
 	poster *poster
@@ -88,7 +90,13 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	}
 	defer r.poster.close()
 	config := r.supervision()
-	config.Left, config.Unfinished = before.GetLeft(), before != nil && before.State != notice.Finished && !before.Closed
+	r.verb = r.site.ownVerb()
+	config.Errand = slices.Contains(errands, r.verb)
+	r.poster.mute = config.Errand
+	if before != nil {
+		config.Left, config.EndedAt, config.Interrupted = before.Left, &before.Id, before.State != notice.Finished
+		config.Unfinished = config.Interrupted && !before.Closed
+	}
 	r.name = strings.ToLower(rand.Text()[:10])
 	s := supervisor.New(config, r.site.shape, r.name, strays, time.Now())
 	result, err := r.supervise(ctx, s)
@@ -198,7 +206,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		r.site.reserve.order(ctx, o, d.Shortage, &background)
 		r.site.heard.Store(s.History().Last)
 		r.poster.timeStartUp(s.History().StartUp)
-		r.poster.noteClosed(!s.History().Unfinished)
+		r.poster.noteClosed(!s.History().Unfinished && r.verb != "import", r.last)
 		for _, e := range d.Events {
 			r.emit(e)
 			if e.Kind == "launch" {

@@ -1,4 +1,4 @@
-# An operator's command that succeeds under `kedge run` now gives 70, and marks the job as given up
+# An operator's command under `kedge run` gave 70
 
 Script: `test/privileged/launch/command-under-run-gets-70.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/command-under-run-gets-70.sh`.
 
 **Suggested fix.** If the command is `kedge` itself with an operator's verb, give its status, and leave the notice of the job as it was.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A command that is `kedge` itself with an operator's verb, alone or under a launcher, is no run of the job. It needs no restore for status 0, and leaves the notice as it was.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** Inside a script such a command is not recognised, and still gives 70 in an unfinished job.

@@ -1,4 +1,4 @@
-# A later program of a script erases the crash of its model, and `kedge run` exits with 0
+# A script's later program erased the crash of its model
 
 Script: `test/privileged/launch/reader-hides-early-crash.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/reader-hides-early-crash.sh`.
 
 **Suggested fix.** Forget a death only if the rank that returns is the same process, as by a random token of its handle.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An agent keeps the process IDs with each failure, and only one of those processes can make up for it.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None. An agent that cannot see its ranks' process IDs forgives as before.

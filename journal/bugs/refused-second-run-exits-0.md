@@ -1,4 +1,4 @@
-# `kedge run` exits with 0 although its agent refused the script's last run
+# Status 0, though the agent had refused a script's last run
 
 Script: `test/privileged/launch/refused-second-run-exits-0.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/refused-second-run-exits-0.sh`.
 
 **Suggested fix.** Have the node list a refused open among its `Endings`, as it does a failed restore.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An agent lists a refused first `kedge_open` among its `Endings`. Like a failed restore, it is forgiven if the same process opens again.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

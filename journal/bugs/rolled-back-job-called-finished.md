@@ -1,4 +1,4 @@
-# A finished job that was rolled back is called finished again, though its model never started
+# A job that was rolled back was called finished
 
 Script: `test/privileged/launch/rolled-back-job-called-finished.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/rolled-back-job-called-finished.sh`.
 
 **Suggested fix.** Count the job as unfinished if its newest checkpoint is later than the ID in the notice, and do not let an import mark it as finished.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The last `kedge run`'s word holds only for the checkpoints that it knew. With a newer one, as a rollback makes, the job is unfinished. An import leaves the job as stopped.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# A script that was stopped between two rounds is called finished when its model next fails to start
+# A script that was stopped between two rounds was called finished
 
 Script: `test/privileged/launch/stopped-script-called-finished.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/stopped-script-called-finished.sh`.
 
 **Suggested fix.** Count a job as unfinished whenever `kedge run` itself ended its command, whatever its last run did.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** To the agents, this is the same as [a script that skips a model which is done](done-model-skipped-gets-70.md): a run closes, the script is cut short, and the next launch has no run. Calling every such job unfinished would bring that bug back. What differs is whether the script's status means anything. So after a command was cut short, a shell script without `-e` cannot finish the job with no run. Kedge looks for that option on the command line, in the first line, and in a `set`.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** A script without `-e` that has nothing left to do gets 70, and is told to add it. One that has it and still hides a failure, as by `|| true` or a pipe, is believed, and so is a driver in another language.

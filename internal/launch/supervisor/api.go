@@ -35,6 +35,10 @@ type Config struct {
 	ChainAhead                    time.Duration
 	Left                          *pb.Left // by the last `kedge run`
 	Unfinished                    bool     // as in its History
+	Interrupted                   bool     // the last `kedge run` did not finish, though its last run may have
+	EndedAt                       *uint64  // the newest checkpoint that it knew of, if there was one
+	Lenient                       bool     // the command may exit with 0 although its model could not start
+	Errand                        bool     // the command is an operator's, and does not run the job
 }
 
 // New returns a job's supervisor, which must have an ID of its own. With strays, an earlier `kedge run` may have left ranks behind.

@@ -135,8 +135,11 @@ func (s *supervisor) doubtFinish() {
 		giveUp("in one of its runs, " + failure.Reason + ". Look at its output; a script that exits at a failure, as with set -e, is relaunched")
 	case !s.evidence().witnessed():
 		giveUp("no agent can say whether its last checkpoint was saved; `kedge list` shows what was")
+	case s.Errand:
 	case !ran && s.Unfinished && facts.Newest(s.Status) != nil:
 		giveUp("it neither restored nor took a checkpoint, and its last run had not come to its end. Look at its output; a job with nothing left to do shows that by restoring and closing")
+	case !ran && s.Lenient && (s.Interrupted || s.launches > 1) && facts.Newest(s.Status) != nil:
+		giveUp("it neither restored nor took a checkpoint, and its script, which was cut short before, would hide a failure. Look at its output; if nothing is left to do, put set -e in the script")
 	case call == nil:
 	case call.Outcome == nil && s.outOfTime():
 		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0, but its last checkpoint was not saved by the deadline", Requeue: true, Undecided: true}

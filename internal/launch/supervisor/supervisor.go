@@ -326,6 +326,7 @@ func (s *supervisor) mourn() {
 func (s *supervisor) launch() {
 	if s.launches++; s.launches == 1 {
 		s.first = s.Status
+		s.Unfinished = s.Unfinished || s.EndedAt != nil && facts.Newest(s.Status).GetId() > *s.EndedAt // as after a rollback
 	}
 	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays}
 	p.RollCall = s.needsRollCall(p.Idle)

@@ -3,11 +3,12 @@ package runs
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/snapshot"
 )
 
 // rememberedFailures leaves room for the runs of an earlier launch that fail after the current one's.
@@ -31,27 +32,53 @@ func (r *run) failure() *pb.Endings_Failure {
 	return f
 }
 
-// noteOpening numbers a new run. It has not failed after all if its ranks had only lost their connections,
-// or if its program opens again to try another checkpoint, which adds +N to the ID.
-func (r *run) noteOpening() {
-	program := func(id string) string { name, _, _ := strings.Cut(id, "+"); return name }
-	r.host.opened++
-	r.serial = r.host.opened
-	r.host.failures = slices.DeleteFunc(r.host.failures, func(f *pb.Endings_Failure) bool {
-		return f.Run == r.id || f.Restore && program(f.Run) == program(r.id)
-	})
+// ending is a failure, and the processes that may yet make up for it.
+type ending struct {
+	*pb.Endings_Failure
+	pids []int
+}
+
+// noteOpening forgives a process that had only lost its connection, or that opens again after a refusal or a failed restore,
+// as to try another checkpoint. A script's later programs may have the same run ID, and make up for nothing.
+func (r *run) noteOpening(hello snapshot.Hello) {
+	host := r.host
+	if r.serial == 0 {
+		host.opened++
+		r.serial = host.opened
+	}
+	host.failures = slices.DeleteFunc(host.failures, func(e ending) bool { return slices.Contains(e.pids, hello.PID) && (e.Run == r.id || e.Restore) })
+	if pid, had := r.pids[hello.Rank]; had && pid != hello.PID {
+		r.noteEnding()
+	}
+	r.pids[hello.Rank] = hello.PID
+}
+
+// noteRefusal keeps the failure of a process that has not got as far as a run.
+func (host *Host) noteRefusal(hello snapshot.Hello, why error) {
+	if hello.Calls == 0 && hello.RunNumber == 0 {
+		host.opened++
+		host.remember(&pb.Endings_Failure{Serial: host.opened, Run: hello.Run, Restore: true, Reason: "its ranks were refused: " + board.Text(why)}, hello.PID)
+		host.Notify()
+	}
 }
 
 // noteEnding keeps the failure of a run that is being forgotten.
 func (r *run) noteEnding() {
-	if f, host := r.failure(), r.host; f != nil {
-		host.failures = append(host.failures, f)
-		host.failures = host.failures[max(len(host.failures)-rememberedFailures, 0):]
+	if f := r.failure(); f != nil {
+		r.host.remember(f, slices.Collect(maps.Values(r.pids))...)
 	}
 }
 
+func (host *Host) remember(f *pb.Endings_Failure, pids ...int) {
+	host.failures = append(host.failures, ending{f, pids})
+	host.failures = host.failures[max(len(host.failures)-rememberedFailures, 0):]
+}
+
 func (host *Host) endings() *pb.Endings {
-	e := &pb.Endings{Opened: host.opened, Failures: slices.Clone(host.failures)}
+	e := &pb.Endings{Opened: host.opened}
+	for _, kept := range host.failures {
+		e.Failures = append(e.Failures, kept.Endings_Failure)
+	}
 	for _, r := range host.runs {
 		if f := r.failure(); f != nil {
 			e.Failures = append(e.Failures, f)

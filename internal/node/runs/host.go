@@ -29,12 +29,12 @@ type Host struct {
 	held     *holdings.Set
 	saver    *save.Saver
 	sources  *restore.Sources
-	runs     map[string]*run       // under the board's lock
-	misfit   *pb.Misfit            // likewise
-	lastCall *pb.LastCall          // likewise
-	opened   uint64                // likewise
-	failures []*pb.Endings_Failure // likewise
-	retired  *pb.Retired           // likewise
+	runs     map[string]*run // under the board's lock
+	misfit   *pb.Misfit      // likewise
+	lastCall *pb.LastCall    // likewise
+	opened   uint64          // likewise
+	failures []ending        // likewise
+	retired  *pb.Retired     // likewise
 }
 
 // New returns a host with no runs.

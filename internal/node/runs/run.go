@@ -36,6 +36,7 @@ type run struct {
 	misdescribed error
 
 	ranks    map[uint32]*rank // each that opened here, by its latest connection
+	pids     map[uint32]int   // likewise
 	attempts map[uint64]*attempt
 	rounds   map[uint64]*round
 	outcomes map[uint64]*pb.Outcome
@@ -57,18 +58,20 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 	host.Lock()
 	defer host.Unlock()
 	if err := host.checkHello(hello, lone); err != nil {
+		host.noteRefusal(hello, err)
 		return nil, err
 	}
 	r, known := host.runs[hello.Run]
 	if !known {
 		r = &run{
 			host: host, id: hello.Run, job: hello.Job, size: hello.Size, orders: &pb.RunOrders{}, openedAt: time.Now(), lastCheckpoint: time.Now(),
-			ranks: map[uint32]*rank{}, attempts: map[uint64]*attempt{}, rounds: map[uint64]*round{}, outcomes: map[uint64]*pb.Outcome{}, pins: map[uint64]int64{},
+			ranks: map[uint32]*rank{}, pids: map[uint32]int{},
+			attempts: map[uint64]*attempt{}, rounds: map[uint64]*round{}, outcomes: map[uint64]*pb.Outcome{}, pins: map[uint64]int64{},
 		}
 		host.runs[r.id] = r
-		r.noteOpening()
 		go r.keepOffers()
 	}
+	r.noteOpening(hello)
 	k := &rank{host: host, run: r, id: hello.Rank, connected: true, calls: hello.Calls, publish: publish, ticket: hello.Ticket, seat: host.Sched.Seat(hello.PID), replaces: map[uint64]uint64{}}
 	k.domain = k.seat.Domain()
 	if old := r.ranks[k.id]; old != nil {
