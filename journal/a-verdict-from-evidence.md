@@ -35,7 +35,11 @@ Each now waits until the leader has been silent for 5 s, and an exit status that
 
 That a job has finished, or has left a checkpoint on its disks, is still in the notice. The store log is the leader's, and an entry for `kedge run` would have needed a new command and format.
 The faults were in how the notice was used, so those were mended: a start waits until it can be read, the last one is tried again, and a job is left on the disks only once the store has word of that.
-A halt is in the replicated log, and so outlasts a leader. One between two runs of a script does not outlast the loss of most voters before `kedge run` has looked.
+
+A log entry for the finish was weighed again. The next launch would have to take it back before any run begins, and so wait for the store, or else the log and the notice would both answer one question.
+So the notice got the two things that the log would have given it: [it is written before status 0](bugs/finish-not-recorded.md), and an ousted `kedge run` may not replace it. That check comes just before the write, and is not atomic with it.
+
+A halt [is in the store log](bugs/halt-dies-with-leader.md).
 
 ## Cost
 

@@ -18,7 +18,7 @@ func init() {
 		Use: "tether COMMAND...", Hidden: true, Args: cobra.MinimumNArgs(1), DisableFlagParsing: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
-			ctx, cancel := launch.WhileAgentLives(ctx)
+			ctx, cancel := launch.WhileAgentLives(ctx, os.Getenv("KEDGE_SOCKET"))
 			status, err := process.Tether(ctx, args, os.Stdin)
 			cancel()
 			if stop(); status != 0 {

@@ -2,7 +2,6 @@ package launch
 
 import (
 	"context"
-	"os"
 
 	"halyard.example/kedge/internal/base/proc"
 	"halyard.example/kedge/internal/base/tick"
@@ -11,12 +10,12 @@ import (
 	"halyard.example/kedge/internal/launch/waits"
 )
 
-// WhileAgentLives is for a rank's tether. A launch that loses an agent is always ended, but a `kedge run` that is frozen cannot do
+// WhileAgentLives is for a rank's tether or a watcher. A launch that loses an agent is always ended, but a `kedge run` that is frozen cannot do
 // that, and another allocation launches OustWait after the agents have gone. So the context ends by itself, well before then.
-func WhileAgentLives(ctx context.Context) (context.Context, context.CancelFunc) {
+func WhileAgentLives(ctx context.Context, socket string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		pid, _ := process.AgentAt(os.Getenv("KEDGE_SOCKET"))
+		pid, _ := process.AgentAt(socket)
 		agent, err := proc.Find(pid)
 		if err != nil {
 			return // one that cannot be seen from here may well live
@@ -28,4 +27,13 @@ func WhileAgentLives(ctx context.Context) (context.Context, context.CancelFunc) 
 		cancel()
 	}()
 	return ctx, cancel
+}
+
+// EndWithAgent does that for what a launcher has started on this node, which has no tether.
+func EndWithAgent(ctx context.Context, socket, launch string) {
+	lives, cancel := WhileAgentLives(ctx, socket)
+	defer cancel()
+	if <-lives.Done(); ctx.Err() == nil && launch != "" {
+		process.EndLaunch(launch)
+	}
 }

@@ -37,6 +37,7 @@ type poster struct {
 	latest          post
 	mute            bool // it writes nothing
 	done, abandoned chan struct{}
+	refused         atomic.Bool // the last write, for a reason that will not pass
 }
 
 func startPoster(ctx context.Context, location string, before *pb.Notice, ranksStay func() uint64) (*poster, error) {
@@ -69,7 +70,9 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 			if n.Left == nil && facts.NewestDurable(due.last).GetId() < before.GetLeft().GetId() {
 				n.Left = before.Left
 			}
-			if retry = nil; notice.PostWith(ctx, st, due.last, n) != nil {
+			err := notice.PostWith(ctx, st, due.last, n)
+			p.refused.Store(err != nil && (!isOutage(err) || errcode.CodeOf(err) == errcode.NoRoom))
+			if retry = nil; err != nil && !errors.Is(err, notice.ErrOusted) {
 				retry = time.After(waits.PostRetry)
 			} else if due.written != nil {
 				close(due.written)
@@ -108,13 +111,24 @@ func (p *poster) noteClosed(closed bool, last *pb.Status) {
 	}
 }
 
-// close gives the last post a moment to be written.
-func (p *poster) close() {
+// closePoster gives the last post a moment to be written. That the job has finished is waited for as a
+// drain is, since an allocation that waits for the job would otherwise run it again.
+func (r *runner) closePoster(ctx context.Context) {
+	p, signals := r.poster, len(r.signalsSoFar())
 	close(p.next)
 	defer close(p.abandoned)
-	select {
-	case <-p.done:
-	case <-time.After(waits.PostTimeout):
+	for began, told := time.Now(), false; ; told = true {
+		select {
+		case <-p.done:
+			return
+		case <-time.After(waits.PostTimeout):
+		}
+		over := time.Since(began) > r.NodeWait || !r.Deadline.IsZero() && time.Now().After(r.Deadline)
+		if p.latest.state != notice.Finished || p.refused.Load() || over || ctx.Err() != nil || len(r.signalsSoFar()) > signals {
+			return
+		} else if !told {
+			r.emit(Event{Kind: "wait", Text: "waiting for the store to record that the job has finished"})
+		}
 	}
 }
 

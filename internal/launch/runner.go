@@ -88,7 +88,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if r.poster, err = startPoster(ctx, r.Store, before, r.site.stayingScript); err != nil {
 		return Result{}, err
 	}
-	defer r.poster.close()
+	defer r.closePoster(ctx)
 	config := r.supervision()
 	r.verb = r.site.ownVerb()
 	config.Errand = slices.Contains(errands, r.verb)

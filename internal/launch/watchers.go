@@ -185,7 +185,7 @@ func (s *site) watcherName(node *pb.Hello) string {
 
 func (s *site) watcherCommand(nodes []*pb.Hello, env []string) (*exec.Cmd, func() error, error) {
 	if !s.inSlurm() {
-		return s.onNode(nodes[0], env, []string{s.Kedge, "watcher", s.watcherName(nodes[0])})
+		return s.onNode(nodes[0], env, []string{s.Kedge, "watcher", s.watcherName(nodes[0]), nodes[0].Socket})
 	}
 	hosts := facts.HostsOf(nodes)
 	cmd := s.slurm.Job().OwnSrun(context.Background(), "kedge-watcher", hosts, "--kill-on-bad-exit=1", "--nodelist="+strings.Join(hosts, ","),

@@ -10,4 +10,4 @@ Script: `test/privileged/launch/frozen-launcher-two-models.sh`. A model found it
 
 **Cost.** Each tether reads one file in `/proc` a second.
 
-**Elsewhere.** Ranks that mpirun starts have no tether, and still go on. In Slurm an heir waits for the old job's end.
+**Elsewhere.** Ranks that mpirun or a script starts have no tether, and went on in the same way (`test/privileged/launch/frozen-launcher-two-scripts.sh`). Their node's watcher now ends them. Ranks that call Kedge are shut out by the library. In Slurm an heir waits for the old job's end.

@@ -1,4 +1,4 @@
-# A job of `kedge files` that finishes well gets 70 if one rank's first restore comes late
+# A job of `kedge files` got 70 if one rank's first restore came late
 
 Script: `test/privileged/store/late-files-restore-gets-70.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/late-files-restore-gets-70.sh`.
 
 **Suggested fix.** Do not count a restore that was refused as replaced while the job had no checkpoint, or drop the failure when the same launch's next command opens on that node.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A command's restore that is refused as replaced, while the job has no checkpoint, is no failure to the agent either. The first save needs that rank, so the job can have none until its run has ended.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

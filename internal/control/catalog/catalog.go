@@ -144,7 +144,7 @@ func (c editor) apply(entry *pb.Entry) {
 	case *pb.Entry_ReleaseDonors:
 		c.Next.Handover, c.NextChanged = nil, true
 	case *pb.Entry_MissDonors:
-		c.Next.MissedDonors = slices.Clone(c.Next.Handover.Donors)
+		c.Next.MissedDonors = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Next.MissedDonors, c.Next.Handover.Donors))))
 	case *pb.Entry_RecallDonors:
 		c.recallDonors()
 	case *pb.Entry_Recalled:
@@ -212,12 +212,20 @@ func (c editor) apply(entry *pb.Entry) {
 	case *pb.Entry_ResetJob:
 		c.reset(entry.Command)
 	case *pb.Entry_Event:
-		c.note(op.Event)
+		if c.note(op.Event); IsUsersHalt(op.Event) {
+			c.Next.Halts, c.NextChanged = c.Next.Halts+1, true
+		}
 	case *pb.Entry_Timesheet:
 		c.Next.Timesheet = op.Timesheet // it goes with the next entry, and is worth none of its own
 	}
 	c.numberNextLedger()
 }
+
+// ByUser is the cause of a halt that did not come from `kedge run`.
+const ByUser = "user"
+
+// IsUsersHalt reports whether e is such a halt.
+func IsUsersHalt(e *pb.Event) bool { return e.Kind == "halt" && e.Cause == ByUser }
 
 func (c editor) reset(command uint64) {
 	for len(c.Checkpoints) > 0 {

@@ -1759,6 +1759,7 @@ type Ledger struct {
 	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                           // the lease of the epoch may have a later one; absent up to release 0.4.0
 	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"`                             // set while one is under way
 	MissedDonors     []string               `protobuf:"bytes,141,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"` // allocations that were away at their release, with checkpoints that the job lacked; absent up to release 0.5.0
+	Halts            uint64                 `protobuf:"varint,190,opt,name=halts,proto3" json:"halts,omitempty"`                                  // how often a user has halted the job; absent up to release 0.5.0
 	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                                 // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2123,6 +2124,13 @@ func (x *Ledger) GetMissedDonors() []string {
 	return nil
 }
 
+func (x *Ledger) GetHalts() uint64 {
+	if x != nil {
+		return x.Halts
+	}
+	return 0
+}
+
 func (x *Ledger) GetVacant() bool {
 	if x != nil {
 		return x.Vacant
@@ -2459,7 +2467,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x95\f\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xac\f\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2519,7 +2527,8 @@ const file_record_proto_rawDesc = "" +
 	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12/\n" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12,\n" +
 	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12$\n" +
-	"\rmissed_donors\x18\x8d\x01 \x03(\tR\fmissedDonors\x12\x16\n" +
+	"\rmissed_donors\x18\x8d\x01 \x03(\tR\fmissedDonors\x12\x15\n" +
+	"\x05halts\x18\xbe\x01 \x01(\x04R\x05halts\x12\x16\n" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x16\n" +

@@ -49,6 +49,7 @@ type Status struct {
 	FencedRuns      []string               `protobuf:"bytes,41,rep,name=fenced_runs,json=fencedRuns,proto3" json:"fenced_runs,omitempty"`                      // that still have ranks, but can save nothing more
 	Outputs         bool                   `protobuf:"varint,120,opt,name=outputs,proto3" json:"outputs,omitempty"`                                            // the newest saved checkpoint has some
 	HaltUnixMs      int64                  `protobuf:"varint,70,opt,name=halt_unix_ms,json=haltUnixMs,proto3" json:"halt_unix_ms,omitempty"`                   // when this leader last took a HALT that no rank could hear
+	Halts           uint64                 `protobuf:"varint,71,opt,name=halts,proto3" json:"halts,omitempty"`                                                 // as in Ledger, so it outlasts an epoch
 	Gathering       bool                   `protobuf:"varint,50,opt,name=gathering,proto3" json:"gathering,omitempty"`                                         // the leader is new, and may not have heard from all nodes that are up
 	TooFewNodes     bool                   `protobuf:"varint,54,opt,name=too_few_nodes,json=tooFewNodes,proto3" json:"too_few_nodes,omitempty"`                // the cluster cannot serve unless more of them return
 	FirstSave       bool                   `protobuf:"varint,51,opt,name=first_save,json=firstSave,proto3" json:"first_save,omitempty"`                        // the job's first checkpoint is listed once the store log has heard of it
@@ -267,6 +268,13 @@ func (x *Status) GetOutputs() bool {
 func (x *Status) GetHaltUnixMs() int64 {
 	if x != nil {
 		return x.HaltUnixMs
+	}
+	return 0
+}
+
+func (x *Status) GetHalts() uint64 {
+	if x != nil {
+		return x.Halts
 	}
 	return 0
 }
@@ -1499,7 +1507,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xdb\f\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xf1\f\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1530,7 +1538,8 @@ const file_status_proto_rawDesc = "" +
 	"fencedRuns\x12\x18\n" +
 	"\aoutputs\x18x \x01(\bR\aoutputs\x12 \n" +
 	"\fhalt_unix_ms\x18F \x01(\x03R\n" +
-	"haltUnixMs\x12\x1c\n" +
+	"haltUnixMs\x12\x14\n" +
+	"\x05halts\x18G \x01(\x04R\x05halts\x12\x1c\n" +
 	"\tgathering\x182 \x01(\bR\tgathering\x12\"\n" +
 	"\rtoo_few_nodes\x186 \x01(\bR\vtooFewNodes\x12\x1d\n" +
 	"\n" +

@@ -70,6 +70,9 @@ func marked(mark string) func(leftovers.Process) bool {
 	}
 }
 
+// EndLaunch kills a launch's processes on this machine.
+func EndLaunch(mark string) { leftovers.End(marked(mark), waits.TermGrace) }
+
 // Sweep is a sweeper's process. It ends the launch if its news ends before it is dismissed.
 func Sweep(mark string, news io.Reader) {
 	groups, isMarked := map[int]bool{}, marked(mark)

@@ -27,6 +27,7 @@ type stopper struct {
 	sameNodes      bool // its last checkpoint may stay on the nodes' disks
 
 	earlierHalt   *int64     // in the first status, and so meant for another supervisor
+	earlierHalts  *uint64    // likewise
 	allocationEnd *time.Time // as last seen
 	cutShort      bool       // that has moved earlier, as by a preemption
 
@@ -66,6 +67,9 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 	if o.Status != nil && s.earlierHalt == nil {
 		s.earlierHalt = &halt
 	}
+	if o.Status != nil && s.earlierHalts == nil {
+		s.earlierHalts = new(o.Status.Halts)
+	}
 	s.advised = s.advised || run.GetStop()
 	if s.watched {
 		s.wait = max(s.wait, 2*step)
@@ -82,7 +86,7 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 	case len(o.Signals) > 0:
 		// Schedulers warn of a time limit with SIGUSR1.
 		s.reason, s.requeue = fmt.Sprintf("got a signal (%v)", o.Signals[0]), o.Signals[0] == syscall.SIGUSR1
-	case run.GetStop() && !s.forHeir || halt != 0 && halt != *s.earlierHalt:
+	case run.GetStop() && !s.forHeir || halt != 0 && halt != *s.earlierHalt || o.Status != nil && o.Status.Halts > *s.earlierHalts:
 		s.reason, s.requeue = haltReason, false
 	case s.due(o.Now, step):
 		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.Now).Round(time.Second))

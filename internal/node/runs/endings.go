@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -18,7 +21,7 @@ const rememberedFailures = 4
 func (r *run) failure() *pb.Endings_Failure {
 	var first *rank
 	for _, k := range r.ranks {
-		if !k.connected && (k.died || k.unrestored != nil) && (first == nil || k.id < first.id) {
+		if !k.connected && (k.died || k.unrestored != nil && !k.overtaken()) && (first == nil || k.id < first.id) {
 			first = k
 		}
 	}
@@ -30,6 +33,11 @@ func (r *run) failure() *pb.Endings_Failure {
 		f.Restore, f.Reason = true, "its restore failed: "+board.Text(first.unrestored)
 	}
 	return f
+}
+
+// overtaken reports whether a command's other ranks have found no checkpoint, and gone on to their next. It then finds none either.
+func (k *rank) overtaken() bool {
+	return strings.HasPrefix(k.run.id, rankenv.CommandPrefix) && k.host.Orders.Job == "" && errcode.CodeOf(k.unrestored) == errcode.Replaced
 }
 
 // ending is a failure, and the processes that may yet make up for it.

@@ -33,6 +33,9 @@ var States = []string{Running, Waiting, Finished, Stopped, OutOfNodes, GaveUp}
 
 const key = "notice"
 
+// ErrOusted keeps a `kedge run` that wakes late from replacing its successor's word.
+var ErrOusted = errors.New("another allocation has had the job since")
+
 // Post replaces the store's notice. last is the newest status that the caller has, or nil.
 func Post(ctx context.Context, st store.Store, last *pb.Status, state, reason string) error {
 	return PostWith(ctx, st, last, &pb.Notice{State: state, Reason: reason})
@@ -49,6 +52,9 @@ func PostWith(ctx context.Context, st store.Store, last *pb.Status, n *pb.Notice
 	}
 	if nonce := last.GetEpochNonce(); nonce != 0 && !slices.ContainsFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == nonce }) {
 		return errors.New("the store is no longer the one of this job's leader")
+	}
+	if last != nil && entry.Epoch > last.Epoch && !entry.Vacant && entry.Allocation != last.Allocation {
+		return ErrOusted
 	}
 	n.UnixMs, n.Run, n.Id = time.Now().UnixMilli(), max(entry.Run, last.GetRun().GetNumber()), max(entry.Floor, entry.ResetAt)
 	for _, k := range last.GetCheckpoints() {

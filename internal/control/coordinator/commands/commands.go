@@ -121,7 +121,7 @@ func (d *Desk) DrainWishes() (wishes []storework.Wish) {
 // fullStatus adds what only the requests know.
 func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s := d.reporter.Status(brief)
-	s.HaltUnixMs = d.haltUnixMs
+	s.HaltUnixMs, s.Halts = d.haltUnixMs, d.cat.Next.Halts
 	s.Supervised = d.term.Since(d.supervised) < supervisedFor
 	d.handover.Describe(s, d.supervised)
 	for _, r := range d.requests {
@@ -294,19 +294,18 @@ func (d *Desk) halt(supervising bool) (poll, error) {
 	}
 	event := &pb.Event{Kind: "halt"}
 	if !supervising {
-		event.Cause = byUser
+		event.Cause = catalog.ByUser
 	}
 	d.term.Event(event)
-	d.heedHalt(event)
-	return answer(&pb.Answer{}), nil
+	if d.heedHalt(event); supervising {
+		return answer(&pb.Answer{}), nil
+	}
+	return d.onceStoredOr(&pb.Answer{}), nil // a job can be halted while its store is down
 }
-
-// byUser is the cause of a halt that did not come from `kedge run`.
-const byUser = "user"
 
 // heedHalt takes a user's halt from the log, so that the next leader knows of it too.
 func (d *Desk) heedHalt(e *pb.Event) {
-	if e.Kind == "halt" && e.Cause == byUser {
+	if catalog.IsUsersHalt(e) {
 		d.haltUnixMs = e.UnixMs
 		d.handover.NoteHalt()
 	}
