@@ -70,7 +70,7 @@ func (c *checkpoint) restore(t *testing.T, random *rand.Rand, saved *pb.Atlas, w
 		require.NoError(t, Accepts(saved, b))
 		blocks, targets = append(blocks, b), append(targets, b.Target(&memory))
 	}
-	wish, err := Wish(blocks)
+	wish, err := Wish(slices.Values(blocks))
 	require.NoError(t, err)
 	plan := NewPlan(saved, targets)
 	positions := NewRouter(saved).Route(wish, 0)

@@ -1,9 +1,12 @@
 package atlas
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 	"unsafe"
+
+	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
@@ -84,12 +87,8 @@ func (l *Lookup) Excerpt(p *Plan) *bundle.Index {
 	return x
 }
 
-// Need is equal for blocks that have their cells in the same bundles.
-type Need struct {
-	tiling           uint32
-	halo             int64
-	interior, extent Box
-}
+// Need is a digest that is equal for blocks that have their cells in the same bundles.
+type Need xxh3.Uint128
 
 // NeedOf returns false if the saved atlas, which may be nil, does not accept the block.
 func NeedOf(saved *pb.Atlas, b *Block) (Need, bool) {
@@ -97,8 +96,9 @@ func NeedOf(saved *pb.Atlas, b *Block) (Need, bool) {
 		return Need{}, false
 	}
 	array := Find(saved, b.Array)
-	if b.Same {
-		return Need{tiling: array.Tiling}, true
+	key := binary.AppendUvarint(nil, uint64(array.Tiling))
+	if !b.Same {
+		key = appendBox(appendBox(binary.AppendVarint(key, array.Halo), &b.Interior), &b.Extent)
 	}
-	return Need{array.Tiling, array.Halo, b.Interior, b.Extent}, true
+	return Need(xxh3.Hash128(key)), true
 }

@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -62,10 +63,10 @@ func Accepts(saved *pb.Atlas, b *Block) error {
 }
 
 // Wish returns boxes that cover the blocks, with their halos. The saved atlas must accept each.
-func Wish(blocks []*Block) (*pb.Atlas, error) {
+func Wish(blocks iter.Seq[*Block]) (*pb.Atlas, error) {
 	c := rankChart()
 	var halo int64
-	for _, b := range blocks {
+	for b := range blocks {
 		if b.Same {
 			b = &Block{Array: b.Array, Same: true} // its name is all that matters
 		}

@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,7 +60,7 @@ func (o ocean) wish(t testing.TB, node int) (wish *pb.Atlas, targets []*Target) 
 			blocks, targets = append(blocks, b), append(targets, b.Target(nil))
 		}
 	}
-	wish, err := Wish(blocks)
+	wish, err := Wish(slices.Values(blocks))
 	require.NoError(t, err)
 	return wish, targets
 }

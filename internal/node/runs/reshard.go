@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -19,19 +18,13 @@ import (
 	"halyard.example/kedge/internal/node/tier"
 )
 
-const (
-	// bundlesAtOnce is how many bundles a node takes cells from at a time, and cellWorkers is shared among them.
-	bundlesAtOnce, cellWorkers = 4, 8
-	// roundWorkers bounds the workers of all gatherings together. A visit that reads an index counts for cellWorkers.
-	roundWorkers = bundlesAtOnce * cellWorkers
-	// reportedHashes bounds a report. It is two for each array of a checkpoint that can be resharded.
-	reportedHashes = 2 * atlas.MaxArrays
-)
+// reportedHashes bounds a report. It is two for each array of a checkpoint that can be resharded.
+const reportedHashes = 2 * atlas.MaxArrays
 
 // resharding is the part of a round that gives ranks other blocks than they saved.
 type resharding struct {
 	waiting  []*wish             // for the other ranks
-	blocks   []*atlas.Block      // that the leader has been asked about
+	blocks   []*snapshot.Region  // that the leader has been asked about
 	needs    map[atlas.Need]bool // of those
 	sent     *pb.Wish
 	life     context.Context // of the gatherings, or nil before the first
@@ -44,11 +37,10 @@ type resharding struct {
 type wish struct {
 	rank     *rank
 	recovery *recovery
-	blocks   []*atlas.Block
-	buffer   *tier.Buffer // the gathering's own pin
+	blocks   []snapshot.Region // they take several times the room once parsed
+	buffer   *tier.Buffer      // the gathering's own pin
 	bytes    int64
-	memory   []byte
-	targets  []*atlas.Target
+	filled   []snapshot.Filled // by block
 }
 
 // otherSize returns the number of ranks that saved the round's checkpoint, if that is not the run's, or else 0.
@@ -141,30 +133,28 @@ func (k *rank) Reshard(ctx context.Context, regions []snapshot.Region, bytes int
 		return nil, k.endRestore(ctx, rs.err)
 	}
 	rs.shard = &bundle.Shard{Rank: k.id, Bytes: bytes}
-	k.host.Unlock()
-	defer k.host.Lock()
-	filled := make([]snapshot.Filled, len(w.blocks))
-	for i, b := range w.blocks {
-		filled[i].Patches, filled[i].Uncovered = b.Filled(w.targets[i])
-	}
-	return filled, nil
+	return w.filled, nil
 }
 
 func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int64) (*wish, error) {
-	w := &wish{rank: k, recovery: k.restore, bytes: bytes}
+	w := &wish{rank: k, recovery: k.restore, blocks: regions, bytes: bytes, filled: make([]snapshot.Filled, len(regions))}
 	for _, r := range regions {
-		b, err := atlas.Parse(r)
-		if b == nil {
+		if b, err := atlas.Parse(r); b == nil {
 			return nil, errcode.New(errcode.Invalid, "region %q of rank %d is no block (%v); give its global shape and offset", r.Name, k.id, err)
 		}
-		w.blocks, w.targets = append(w.blocks, b), append(w.targets, b.Target(&w.memory))
 	}
 	buffer, err := k.host.sources.TakeBuffer(ctx, k.id, bytes, k.restore.round.noRoomFor(k.id))
 	if err != nil {
 		return nil, err
 	}
-	w.buffer, w.recovery.buffer, w.memory = buffer, buffer.Pin(), buffer.Bytes()
+	w.buffer, w.recovery.buffer = buffer, buffer.Pin()
 	return w, nil
+}
+
+// blockOf parses a region that newWish has checked.
+func blockOf(r *snapshot.Region) *atlas.Block {
+	b, _ := atlas.Parse(*r)
+	return b
 }
 
 // reviewWishes sends the waiting wishes once every rank here has said what it wants.
@@ -188,7 +178,13 @@ func (rd *round) sendWishes() {
 	if r.addNeeds(rd.choice.GetRoute().GetAtlas(), wishes) || r.sent == nil {
 		// A random start keeps the answer to an earlier agent's wish from passing for this one's.
 		r.sent = &pb.Wish{Serial: cmp.Or(r.sent.GetSerial(), rand.Uint32N(1<<31)) + 1}
-		r.sent.Atlas, err = atlas.Wish(r.blocks)
+		r.sent.Atlas, err = atlas.Wish(func(yield func(*atlas.Block) bool) {
+			for _, region := range r.blocks {
+				if !yield(blockOf(region)) {
+					return
+				}
+			}
+		})
 		host.Notify()
 	}
 	if r.workers == nil {
@@ -223,10 +219,10 @@ func (r *resharding) addNeeds(saved *pb.Atlas, wishes []*wish) bool {
 		r.needs = map[atlas.Need]bool{}
 	}
 	for _, w := range wishes {
-		for _, b := range w.blocks {
-			need, known := atlas.NeedOf(saved, b)
+		for i := range w.blocks {
+			need, known := atlas.NeedOf(saved, blockOf(&w.blocks[i]))
 			if !known || !r.needs[need] {
-				r.blocks = append(r.blocks, b)
+				r.blocks = append(r.blocks, &w.blocks[i])
 			}
 			if known {
 				r.needs[need] = true
@@ -246,112 +242,4 @@ func (r *resharding) stop() {
 	}
 	r.revisits.Close()
 	r.waiting, r.revisits, r.life = nil, nil, nil
-}
-
-// gather fills the wishes' buffers, once the leader has answered.
-func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish, revisits *restore.Revisits) error {
-	host := rd.run.host
-	host.Lock()
-	err := host.Await(ctx, func() bool {
-		answered := rd.choice.GetRoute().GetSerial()
-		return serial <= answered && answered <= rd.resharding.sent.Serial
-	})
-	route := rd.choice.GetRoute()
-	host.Unlock()
-	if err != nil {
-		return err
-	}
-	var targets []*atlas.Target
-	for _, w := range wishes {
-		for _, b := range w.blocks {
-			if err := atlas.Accepts(route.Atlas, b); err != nil {
-				return err
-			}
-		}
-		// A page that is written before its allocation stays a small one.
-		if err := w.buffer.Allocated(ctx); err != nil {
-			return errcode.New(errcode.NoRoom, "node %s cannot restore rank %d: %w; give the job more memory, or more nodes", host.Name, w.rank.id, err)
-		}
-		targets = append(targets, w.targets...)
-	}
-	plan := atlas.NewPlan(route.Atlas, targets)
-	if plan.HasHalos() {
-		// Not all indexes can be kept, since a node may take cells from thousands of bundles.
-		err := rd.eachSource(ctx, route, revisits, func(ctx context.Context, r *restore.Reader) error {
-			index, err := revisits.ReadIndex(ctx, r, plan)
-			if err != nil {
-				return err
-			}
-			return plan.Survey(index)
-		})
-		if err != nil {
-			return err
-		}
-		plan.Settle()
-	}
-	err = rd.eachSource(ctx, route, revisits, func(ctx context.Context, r *restore.Reader) error {
-		index, err := revisits.ReadIndex(ctx, r, plan)
-		if err != nil {
-			return err
-		}
-		reads, err := plan.Reads(index)
-		if err != nil {
-			return err
-		} else if revisits != nil && wishes[0].bytes < bundle.ChunkBytes {
-			return revisits.ReadCells(ctx, r, reads)
-		}
-		return r.ReadCells(ctx, reads)
-	})
-	if err != nil {
-		return err
-	}
-	return plan.Complete()
-}
-
-// eachSource visits a route's bundles, a few at a time.
-func (rd *round) eachSource(ctx context.Context, route *pb.Route, revisits *restore.Revisits, visit func(context.Context, *restore.Reader) error) error {
-	turns := make(chan struct{}, bundlesAtOnce)
-	workers := cellWorkers / max(1, min(bundlesAtOnce, len(route.Sources)))
-	group, ctx := errgroup.WithContext(ctx)
-	for _, source := range route.Sources {
-		group.Go(func() error {
-			reader, err := rd.awaitSource(ctx, source)
-			if err != nil {
-				return err
-			}
-			turns <- struct{}{}
-			defer func() { <-turns }()
-			defer reader.Close()
-			weight := int64(cellWorkers)
-			if revisits.HasIndex(reader) {
-				weight = int64(workers)
-			}
-			if err := rd.resharding.workers.Acquire(ctx, weight); err != nil {
-				return err
-			}
-			defer rd.resharding.workers.Release(weight)
-			defer rd.run.host.Sched.Restoring.Hold()()
-			reader.Workers = workers
-			return visit(ctx, reader)
-		})
-	}
-	return group.Wait()
-}
-
-// awaitSource returns a reader of a bundle, once no node is fetching that from the store for all.
-func (rd *round) awaitSource(ctx context.Context, source *pb.Source) (*restore.Reader, error) {
-	host, id := rd.run.host, source.Bundle.Id
-	host.Lock()
-	defer host.Unlock()
-	if err := host.Await(ctx, func() bool { return !slices.Contains(rd.choice.GetRoute().GetFetching(), id) }); err != nil {
-		return nil, err
-	}
-	return host.sources.NewReader(host.sources.Known(source.Bundle), &rd.tiers, func() *pb.Source {
-		for _, newer := range rd.choice.GetRoute().GetSources() {
-			if newer.Bundle.Id == id {
-				source = newer
-			}
-		}
-		return source
-	}), nil
 }
