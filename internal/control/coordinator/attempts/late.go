@@ -43,9 +43,12 @@ func (at *Attempts) noteLate(t *timeline) {
 		margin = 4 * at.fleet.Pace().Lag
 	}
 	limit := at.lateAfter(t.ready, 2, margin)
+	median := middle(slices.Collect(maps.Values(t.ready)))
 	for n, took := range t.ready {
-		if n.CountLate(); limit == nil || took <= limit(n) {
+		save := timedSave{took, median, n.StateBytes(), t.progress[n] - n.StateBytes()}
+		if n.CountLate(); limit == nil || took <= limit(n) && !at.slowerThanUsual(n, save) {
 			n.Forgive()
+			at.noteTimely(n, save)
 		}
 	}
 }
