@@ -19,7 +19,7 @@ domains, none outlived a leader, and all went by time, which a starved process t
 
 ## Who is blamed
 A domain or node is sick only if its paths are four times worse than all the others. So a general loss blames nobody, and a sick leader is found like any other node: its
-followers' paths to each other are clear. With two domains there are no other paths, and only single nodes can be blamed.
+followers' paths to each other are clear. With two domains there are no other paths, so [the smaller is blamed](bugs/two-racks-one-lossy.md) for a lossy link.
 Of two racks that have only lost each other, nothing shows which is at fault. The one that is down or has fewer ranks is called sick, and the other may not lead.
 
 The record is in the catalog. Only changes of state are logged, and each leader times the rests by its own clock. A rest is 20 s and doubles each time, and 5 minutes after lateness, which an idle node cannot refute.
@@ -69,7 +69,7 @@ In 50 scripts and the launcher's and agent's Go tests, at that load, only the ra
 - A rack that took the leader with it was back before the next leader called the roll, so its outage never counted, and it was handed the lead again.
 
 ## Not solved
-- A lossy leader now and then costs more than 15 s, and a thin rack in which only one node crawls is blamed late or never. [A later test](sick-racks-under-test.md) has the figures.
+- A lossy leader now and then costs more than 15 s. In a thin rack in which only one node crawls, [that node](bugs/thin-rack-one-large-shard.md) is blamed after three saves, and the rack is not. [A later test](sick-racks-under-test.md) has the figures.
 - Two racks that crawl with each other's copies take until a later checkpoint to be told apart.
 - Soundings take the network of the control port. Loss on a separate fabric for copies shows only as lateness.
 - The leeway that a lossy leader has raised fades only over minutes, so the next silent death is found later.

@@ -163,7 +163,7 @@ func (r *Record) set(a *pb.Ailment) {
 		clear(r.parted)
 		for other := range maps.Values(r.ailments) {
 			for _, domain := range other.Apart {
-				r.parted[domain] = true
+				r.parted[domain] = r.parted[domain] || other.Cause != pb.Ailment_LOSS
 			}
 		}
 	}
@@ -180,6 +180,8 @@ func Explain(a *pb.Ailment) string {
 	switch {
 	case a == nil:
 		return ""
+	case a.Cause == pb.Ailment_LOSS && len(a.Apart) > 0:
+		return a.Name + " loses packets on its link with " + a.Apart[0]
 	case a.Cause == pb.Ailment_LOSS:
 		return a.Name + " loses packets"
 	case a.Cause == pb.Ailment_CUT:

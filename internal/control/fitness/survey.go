@@ -70,7 +70,7 @@ func (m mean) value() float64         { return m.sum / max(1, m.count) }
 // Diagnose returns the few domains and nodes that account for the bad paths, and none if the others are much the same.
 func (r *Record) Diagnose(s Survey) (findings []Finding) {
 	s.Paths = s.telling()
-	for _, next := range []func(*Record) *Finding{s.cutDomain, s.lossyDomain, s.lossyNode} {
+	for _, next := range []func(*Record) *Finding{s.cutDomain, s.lossyLink, s.lossyDomain, s.lossyNode} {
 		for f := next(r); f != nil; f = next(r) {
 			findings = append(findings, *f)
 			blamed := func(n Node) bool { return f.Subject == Subject{n.Domain, true} || f.Subject == Subject{Name: n.Name} }
@@ -216,6 +216,40 @@ func sickens(score, least float64, already bool, others mean) bool {
 		least = sureScore
 	}
 	return others.count > 0 && score >= max(least, standsOut*others.value())
+}
+
+// lossyLink is for just two domains, which have no other paths to stand out from. As with a cut,
+// nothing shows which is at fault. It takes the smaller, so that most of the voters can be well.
+func (s *Survey) lossyLink(r *Record) *Finding {
+	sc := s.scores()
+	ends := slices.DeleteFunc(slices.Clone(sc.domains), func(d *domainScores) bool { return len(d.nodes) == 0 })
+	if len(ends) != 2 {
+		return nil
+	}
+	size, working := map[*domainScores]int{}, map[*domainScores]int{}
+	for i, n := range s.Nodes {
+		if size[sc.homes[i]]++; n.Works {
+			working[sc.homes[i]]++
+		}
+	}
+	sick := func(d *domainScores) bool { return r.IsSick(Subject{d.name, true}) }
+	slices.SortFunc(ends, func(a, b *domainScores) int {
+		return cmp.Or(falseFirst(sick(b), sick(a)), size[a]-size[b], working[a]-working[b], cmp.Compare(b.name, a.name))
+	})
+	var inner mean
+	for _, p := range s.Paths {
+		if sc.homes[p.From] == sc.homes[p.To] {
+			inner.add(p.score())
+		}
+	}
+	least := float64(sureScore)
+	if sick(ends[0]) {
+		least = lingeringScore
+	}
+	if min(ends[0].usual(), ends[1].usual()) < max(least, standsOut*inner.value()) {
+		return nil
+	}
+	return &Finding{Subject{ends[0].name, true}, pb.Ailment_LOSS, []string{ends[1].name}}
 }
 
 func (s *Survey) lossyDomain(r *Record) *Finding { return s.lossyAmong(r, 1) }

@@ -16,10 +16,13 @@ import (
 // committed on its owners' copies alone, drained, and saved with its manifest. No rank
 // hears of it until it is durable. One goes at a time, and later calls stay open meanwhile.
 func (at *Attempts) needsStore(a *Attempt) bool {
-	return at.roles.OneDomain() || a.times.storeOnly || at.walledIn(a) || slices.ContainsFunc(a.pieces, func(p Piece) bool {
+	return at.roles.OneDomain() || a.times.storeOnly || at.lossy() || at.walledIn(a) || slices.ContainsFunc(a.pieces, func(p Piece) bool {
 		return p.Stranded && p.Bundle != nil && !at.copies.Safe(p.Node, p.Bundle) && at.copies.RedundantWith(p.Bundle, p.Node, true)
 	})
 }
+
+// lossy reports whether the store should race the copies, since those may take very long.
+func (at *Attempts) lossy() bool { return at.roles.OnlyLossyLinks() && at.term.StoreError() == "" }
 
 // walledIn reports whether a's bundles have stood still for half of --attempt-deadline without reaching another domain, whose nodes may
 // answer the leader and nobody else. Unless that is so for most, their own nodes get the blame first, since spares may replace those.
@@ -38,6 +41,8 @@ func (at *Attempts) whyViaStore(a *Attempt) string {
 		return "with no room for a second copy"
 	} else if at.roles.OneDomain() {
 		return "with agents in one domain"
+	} else if at.lossy() {
+		return "while the other domains lose packets"
 	} else if at.walledIn(a) {
 		return "while no other domain takes copies"
 	}

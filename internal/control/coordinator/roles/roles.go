@@ -28,6 +28,7 @@ type Roles struct {
 	cramped  bool // nodes have no partners, and the run's checkpoints are saved through the store
 	trying   bool // they would be if it worked, and none has been committed in two domains since
 	unpaired bool // like cramped, for want of memory
+	lossy    bool // every copy to a second domain crosses a link that loses packets
 }
 
 // New returns the Roles of a new leader.
@@ -113,6 +114,9 @@ func (ro *Roles) OneDomain() bool {
 	}
 	return ro.term.Since(ro.term.Started()) > 2*ro.fleet.ReconnectTime()
 }
+
+// OnlyLossyLinks reports whether there are several domains, but all nodes outside one lose packets.
+func (ro *Roles) OnlyLossyLinks() bool { return ro.lossy }
 
 // NoRoomForPartners reports whether checkpoints are saved through the store, though there are several domains.
 func (ro *Roles) NoRoomForPartners() bool { return ro.cramped || ro.unpaired }
