@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -33,6 +34,16 @@ func newTransport(secure bool) (*http.Transport, error) {
 	transport.MaxIdleConnsPerHost = callsAtOnce
 	transport.DialContext = dial
 	return transport, nil
+}
+
+// refusePage fails an answer of success that is a web page, as from a proxy during maintenance. No bucket has seen that request.
+func refusePage(response *http.Response, err error) (*http.Response, error) {
+	if err != nil || response.StatusCode >= http.StatusMultipleChoices || response.ContentLength == 0 ||
+		!strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") || response.Header.Get("X-Amz-Request-Id") != "" {
+		return response, err
+	}
+	response.Body.Close()
+	return nil, errors.New("a web page came in place of its answer")
 }
 
 // call makes a request until it has an answer that another try would not change. The request must bear repeating after it has taken effect.

@@ -31,7 +31,7 @@ type watchful struct{ *http.Transport }
 func (w watchful) RoundTrip(request *http.Request) (*http.Response, error) {
 	limit := patienceOf(request.Context())
 	if limit == 0 {
-		return w.Transport.RoundTrip(request)
+		return refusePage(w.Transport.RoundTrip(request))
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	timer := time.AfterFunc(limit, func() {
@@ -42,7 +42,7 @@ func (w watchful) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request = request.WithContext(ctx); request.Body != nil && request.Body != http.NoBody {
 		request.Body = sentBody{request.Body, timer, limit}
 	}
-	response, err := w.Transport.RoundTrip(request)
+	response, err := refusePage(w.Transport.RoundTrip(request))
 	if err != nil {
 		cancel(nil)
 		return nil, err
