@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -23,8 +24,9 @@ type session struct {
 	page       *statusPage
 	ended      chan struct{} // the rank has ended a snapshot
 
-	captures []*capture // that may still be undecided
-	layout   *layout    // of the latest
+	begun    atomic.Uint64 // calls; the rank ends its last snapshot before each
+	captures []*capture    // that may still be undecided
+	layout   *layout       // of the latest
 	letGo    func()
 }
 
@@ -229,6 +231,7 @@ func (s *session) skip(r request, why *Skipped) {
 // begin answers only a rank that is waiting for a buffer.
 func (s *session) begin(connected context.Context, r request) error {
 	seq, took := r.arg[0], r.has(flagTookTicket)
+	s.begun.Add(1)
 	defer s.page.shared.Heard.Store(seq)
 	c := &capture{session: s, seq: seq, lazy: r.text[0] != "copy", decided: make(chan struct{})}
 	if took {

@@ -94,14 +94,15 @@ func (refused) Complete(_, _ time.Duration) {}
 func (refused) Void(*Skipped)               {}
 func (refused) Release()                    {}
 
-// strand keeps a taken buffer that came without a table. Nothing then tells
-// when the rank stops writing to it, but the end of its process.
+// strand keeps a taken buffer that came without a table. Nothing then tells when the
+// rank stops writing to it, but its next checkpoint call or the end of its process.
 func (s *session) strand(offer Offer) {
 	if offer == nil {
 		return
 	}
+	calls := s.begun.Load()
 	s.tasks.Go(func() {
-		for !(proc.ID{PID: s.pid}).Ended() && s.alive.Err() == nil {
+		for s.begun.Load() == calls && !(proc.ID{PID: s.pid}).Ended() && s.alive.Err() == nil {
 			time.Sleep(longestPoll)
 		}
 		offer.Release()
