@@ -64,6 +64,11 @@ func TestSkipsAreCountedAgainstTheirCause(t *testing.T) {
 		t.pass(time.Second)
 		replicate(2)
 	}
+	fullDisk := func(t *team) {
+		t.call()
+		attempts := t.ups[1].Report.Runs[0].Attempts
+		attempts[len(attempts)-1].Skip = &pb.Skip{Cause: "disk", Shortage: pb.Skip_DISK}
+	}
 	for name, c := range map[string]struct {
 		round func(*team)
 		want  []uint32
@@ -77,9 +82,14 @@ func TestSkipsAreCountedAgainstTheirCause(t *testing.T) {
 			t.pass(10 * time.Second)
 			replicate(2)
 		}, []uint32{0, 0, 0}},
-		"one with no room":     {func(t *team) { t.call(1) }, []uint32{0, 3, 0}},
-		"the largest has none": {func(t *team) { t.ups[1].Report.Runs[0].StateBytes = 2; t.call(1) }, []uint32{0, 0, 0}},
-		"all with no room":     {func(t *team) { t.call(0, 1, 2) }, []uint32{0, 0, 0}},
+		"one with no room":           {func(t *team) { t.call(1) }, []uint32{0, 3, 0}},
+		"the largest has none":       {func(t *team) { t.ups[1].Report.Runs[0].StateBytes = 2; t.call(1) }, []uint32{0, 0, 0}},
+		"all with no room":           {func(t *team) { t.call(0, 1, 2) }, []uint32{0, 0, 0}},
+		"one of equal disks is full": {fullDisk, []uint32{0, 0, 0}},
+		"a smaller disk is full": {func(t *team) {
+			t.ups[0].Report.Usage = &pb.Usage{DiskCap: 1 << 30}
+			fullDisk(t)
+		}, []uint32{0, 3, 0}},
 		"one that stands still": {func(t *team) {
 			if t.seq == 0 {
 				t.call()(0, 1)

@@ -2,6 +2,7 @@ package pb
 
 import (
 	"slices"
+	"strings"
 )
 
 // PinMissed starts the reason for the skip of a call with KEDGE_PIN. The next checkpoint
@@ -15,6 +16,9 @@ func (s *Skip) Of(pin bool) *Skip {
 	}
 	return &Skip{Cause: s.Cause, Detail: PinMissed + s.Detail, Node: s.Node, Shortage: s.Shortage, Pin: true}
 }
+
+// Reason returns the detail as it holds for any call.
+func (s *Skip) Reason() string { return strings.TrimPrefix(s.Detail, PinMissed) }
 
 // ForWantOfRoom reports whether the call found no buffer, no room or no partner in time.
 func (s *Skip) ForWantOfRoom() bool {

@@ -247,9 +247,9 @@ func (r *run) learn(o *pb.Outcome) {
 		r.status.SkipReason = o.Skip.Detail
 		switch o.Skip.Cause {
 		case "unrestored":
-			r.unsafe = errcode.New(errcode.Unsafe, "%s", o.Skip.Detail)
+			r.unsafe = errcode.New(errcode.Unsafe, "%s", o.Skip.Reason())
 		case "layout":
-			r.misdescribed = errcode.New(errcode.Invalid, "%s", o.Skip.Detail)
+			r.misdescribed = errcode.New(errcode.Invalid, "%s", o.Skip.Reason())
 		}
 	}
 }

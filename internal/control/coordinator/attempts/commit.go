@@ -69,7 +69,7 @@ func (at *Attempts) skip(a *Attempt, room Room) {
 	if t := a.times; !t.skipped {
 		t.skipped = true
 		at.announceSkip(outcome, a.pin)
-		at.noteSkipped(a, outcome.Skip)
+		at.noteSkipped(a, outcome.Skip, room)
 		room.NoteShortage(a, outcome.Skip)
 	}
 }

@@ -55,12 +55,14 @@ func (at *Attempts) noteLate(t *timeline) {
 
 // noteSkipped counts a skip against its cause. While an earlier call is open, any node may run
 // out of room first, so the cause is whoever holds that call up.
-func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip) {
+func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip, room Room) {
 	if !skip.ForWantOfRoom() {
 		return
 	}
 	if len(at.attempts) == 0 {
-		at.noteLoneSkip(a, at.fleet.Named(skip.Node))
+		if n := at.fleet.Named(skip.Node); skip.Shortage != pb.Skip_DISK || at.hasWorseDisk(n) {
+			at.noteLoneSkip(a, n)
+		}
 		return
 	}
 	t := at.timelines[at.attempts[0].seq]
@@ -69,12 +71,22 @@ func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip) {
 	if limit == nil || at.term.Since(t.blamed) < lateMargin {
 		return
 	}
+	cramped := map[*fleet.Node]bool{}
+	for _, p := range at.attempts[0].pieces {
+		cramped[p.Node] = cramped[p.Node] || room.FullFor(p, t.called) != nil
+	}
 	for _, n := range at.WaitingFor(at.attempts[0]) {
-		if at.term.Since(t.called) > limit(n) {
+		if at.term.Since(t.called) > limit(n) && (!cramped[n] || n.DiskTrouble()) {
 			n.CountLate()
 			t.blamed = at.term.Now()
 		}
 	}
+}
+
+// hasWorseDisk reports whether another node's would hold more. If not, what the job keeps would fill a spare's too.
+func (at *Attempts) hasWorseDisk(n *fleet.Node) bool {
+	room := func(n *fleet.Node) int64 { return n.Up().GetReport().GetUsage().GetDiskCap() }
+	return n != nil && (n.DiskTrouble() || slices.ContainsFunc(at.fleet.Live(), func(m *fleet.Node) bool { return room(m)-room(n) > n.StateBytes() }))
 }
 
 // noteLoneSkip counts a skip against a node that had no room, though it waited for nobody and the others had some.
