@@ -17,4 +17,4 @@ Script: `second-reader-cut-off.sh`. A model that tested the leader and the nodes
 **Since 0.5.0.** Falling back for one reader's fault gave up a saved checkpoint, so that node is now named instead. The script still demanded a resume on it. It passed whenever the repair had put a copy on the only bystander, and so failed in one run of nine. It now follows the error's advice, and then demands step 200.
 
 **With no bystander.** If every other node held or read the bundle, no second trial was made, and the job fell back after the whole wait. The script mostly took that path. The witness may now be a reader that passed its last trial, and the script demands step 200 in every case. It took 59 s to restore step 100, and now takes 12 s to restore step 200.
-A holder is no witness, since it reads its own copy. So if all other nodes are holders, a deaf reader looks just like holders that are walled in, and the job falls back after the wait.
+If all other nodes are holders, [one of those](only-holders-beside-deaf-reader.md) is the witness.

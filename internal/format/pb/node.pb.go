@@ -2777,6 +2777,7 @@ type Task struct {
 	StoreKey      string                 `protobuf:"bytes,4,opt,name=store_key,json=storeKey,proto3" json:"store_key,omitempty"`
 	BytesPerS     int64                  `protobuf:"varint,5,opt,name=bytes_per_s,json=bytesPerS,proto3" json:"bytes_per_s,omitempty"` // 0: no cap; may change while the task runs
 	Ranks         []*Span                `protobuf:"bytes,6,rep,name=ranks,proto3" json:"ranks,omitempty"`
+	FromOthers    bool                   `protobuf:"varint,7,opt,name=from_others,json=fromOthers,proto3" json:"from_others,omitempty"` // STAGE with no ranks: leave this node's own copy out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2851,6 +2852,13 @@ func (x *Task) GetRanks() []*Span {
 		return x.Ranks
 	}
 	return nil
+}
+
+func (x *Task) GetFromOthers() bool {
+	if x != nil {
+		return x.FromOthers
+	}
+	return false
 }
 
 type TaskReport struct {
@@ -3224,14 +3232,16 @@ const file_node_proto_rawDesc = "" +
 	"\x06Source\x12%\n" +
 	"\x06bundle\x18\x01 \x01(\v2\r.kedge.BundleR\x06bundle\x12%\n" +
 	"\aholders\x18\x02 \x03(\v2\v.kedge.PeerR\aholders\x12\x1b\n" +
-	"\tstore_key\x18\x03 \x01(\tR\bstoreKey\"\x9e\x02\n" +
+	"\tstore_key\x18\x03 \x01(\tR\bstoreKey\"\xbf\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.kedge.Task.KindR\x04kind\x12%\n" +
 	"\x06source\x18\x03 \x01(\v2\r.kedge.SourceR\x06source\x12\x1b\n" +
 	"\tstore_key\x18\x04 \x01(\tR\bstoreKey\x12\x1e\n" +
 	"\vbytes_per_s\x18\x05 \x01(\x03R\tbytesPerS\x12!\n" +
-	"\x05ranks\x18\x06 \x03(\v2\v.kedge.SpanR\x05ranks\"Y\n" +
+	"\x05ranks\x18\x06 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x1f\n" +
+	"\vfrom_others\x18\a \x01(\bR\n" +
+	"fromOthers\"Y\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\t\n" +

@@ -38,6 +38,8 @@ type Order struct {
 	Deliver func(bundle.Ref, []byte) error
 	// Sealed, if it is set in place of those two, is lent each chunk in the form in which it was found.
 	Sealed func(bundle.Ref, bundle.Sealed) error
+	// FromOthers leaves this node's own tiers out.
+	FromOthers bool
 	// skipBuffers is for an empty destination, which is where the first look would be.
 	skipBuffers bool
 }
@@ -61,7 +63,7 @@ func (r *Reader) Read(ctx context.Context, o *Order) error {
 				err = r.pass(ctx, t, o, origins)
 			}
 		}
-		if !o.skipBuffers {
+		if !o.skipBuffers && !o.FromOthers {
 			pass(r.buffers(o))
 		}
 		o.skipBuffers = false
@@ -75,6 +77,9 @@ func (r *Reader) Read(ctx context.Context, o *Order) error {
 			holders = slices.Concat(holders[first:], holders[:first])
 		}
 		h := r.src.held.Get(r.Bundle.Id)
+		if o.FromOthers {
+			h = nil
+		}
 		if h != nil && t.source.StoreKey != "" {
 			pass(hedged(r.held(h, transfer.CrawlRate, storeHedges*r.src.HedgeDelay), holders)...)
 		} else if h != nil {

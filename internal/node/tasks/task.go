@@ -84,7 +84,7 @@ func (t *task) perform(ctx context.Context, order *pb.Task) error {
 	switch order.Kind {
 	case pb.Task_STAGE:
 		if len(order.Ranks) == 0 {
-			return t.sample(ctx)
+			return t.sample(ctx, order.FromOthers)
 		}
 		return t.reader.ReadAhead(ctx, order.Ranks)
 	case pb.Task_DRAIN:
@@ -122,13 +122,13 @@ func (t *task) report() *pb.TaskReport {
 }
 
 // sample shows that the bundle can be read.
-func (t *task) sample(ctx context.Context) error {
+func (t *task) sample(ctx context.Context, fromOthers bool) error {
 	r := t.reader
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
 	const samples = 4 // some may be all zeros, or be here already
-	refs, order := r.Index.Refs(), &restore.Order{}
+	refs, order := r.Index.Refs(), &restore.Order{FromOthers: fromOthers}
 	for i := 0; i < len(refs); i += len(refs)/samples + 1 {
 		order.Refs = append(order.Refs, refs[i])
 	}

@@ -110,17 +110,13 @@ func (rs *Restores) startBatch(run *pb.Run, k *pb.Checkpoint, position int, r *r
 		readers = slices.DeleteFunc(readers, func(n *fleet.Node) bool { return !slices.Contains(rs.suspects, n) })
 	}
 	for _, reader := range readers {
-		next.readers = append(next.readers, rs.startTrial(reader, k, position))
+		next.readers = append(next.readers, rs.startTrial(reader, k, position, false))
 	}
 	if next.failed > 0 && len(readers) > 0 {
 		doubted := slices.DeleteFunc(slices.Clone(readers), func(n *fleet.Node) bool { return passed[n] })
 		if others := rs.witnesses(b, doubted); len(others) > 0 {
 			witness := others[(position+next.failed)%len(others)]
-			if i := slices.Index(readers, witness); i >= 0 {
-				next.second = next.readers[i]
-			} else {
-				next.second = rs.startTrial(witness, k, position)
-			}
+			next.second = rs.startTrial(witness, k, position, true)
 		}
 	}
 	r.trials[b.Id] = next
@@ -135,6 +131,11 @@ func (rs *Restores) witnesses(b *pb.Bundle, readers []*fleet.Node) []*fleet.Node
 		holders = append(holders, h.Node)
 	}
 	best := slices.DeleteFunc(slices.Clone(rs.fleet.Live()), func(n *fleet.Node) bool { return slices.Contains(holders, n) || slices.Contains(readers, n) })
+	if len(best) == 0 && len(holders) > 1 { // one that is alone in its domain can read from the others
+		return slices.DeleteFunc(slices.Clone(holders), func(n *fleet.Node) bool {
+			return slices.Contains(readers, n) || slices.ContainsFunc(holders, func(m *fleet.Node) bool { return m != n && m.Domain() == n.Domain() })
+		})
+	}
 	for _, party := range [][]*fleet.Node{holders, readers} {
 		apart := slices.DeleteFunc(slices.Clone(best), func(n *fleet.Node) bool {
 			return slices.ContainsFunc(party, func(m *fleet.Node) bool { return m.Domain() == n.Domain() })
@@ -195,8 +196,8 @@ func (rs *Restores) readersOf(run *pb.Run, k *pb.Checkpoint, b *pb.Bundle) (node
 	return nodes
 }
 
-func (rs *Restores) startTrial(reader *fleet.Node, k *pb.Checkpoint, position int) *trial {
-	t := &trial{task: &tasks.Task{Kind: pb.Task_STAGE, Node: reader, Checkpoint: k, Position: position}}
+func (rs *Restores) startTrial(reader *fleet.Node, k *pb.Checkpoint, position int, fromOthers bool) *trial {
+	t := &trial{task: &tasks.Task{Kind: pb.Task_STAGE, Node: reader, Checkpoint: k, Position: position, FromOthers: fromOthers}}
 	t.task.Finish = func(report *pb.TaskReport) {
 		if report != nil { // damage is for the restore to find
 			t.passed = report.Error == "" || report.Corrupt

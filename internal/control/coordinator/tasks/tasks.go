@@ -25,6 +25,7 @@ type Task struct {
 	Checkpoint *pb.Checkpoint
 	Position   int
 	Ranks      []*pb.Span
+	FromOthers bool // see pb.Task
 	Repairs    bool // it makes a missing copy
 	// Finish gets the final report, or nil if the task was cancelled or its node was lost.
 	Finish func(*pb.TaskReport)
@@ -182,7 +183,7 @@ func (ts *Tasks) Rested(n *fleet.Node, kind pb.Task_Kind, most int) bool {
 
 // Order returns what a task's node is told.
 func (ts *Tasks) Order(t *Task) *pb.Task {
-	order := &pb.Task{Id: t.id, Kind: t.Kind, Source: ts.copies.Source(t.Checkpoint, t.Position), Ranks: t.Ranks}
+	order := &pb.Task{Id: t.id, Kind: t.Kind, Source: ts.copies.Source(t.Checkpoint, t.Position), Ranks: t.Ranks, FromOthers: t.FromOthers}
 	if t.usesSlot() {
 		order.StoreKey = ledger.BundleKey(t.Checkpoint.Dir, t.Position, t.Bundle().Id)
 	}
