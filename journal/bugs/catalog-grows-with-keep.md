@@ -8,3 +8,6 @@ By arithmetic, a few more kept checkpoints use that up, and a thousand take giga
 **Cause.** The leader holds each record twice, once as a voter, and also a message for each copy and three maps by bundle. [Sharing](../a-leaders-memory.md) removed only the ranks and the holders' names.
 
 **A way to fix it.** A bundle's ID and root are 40 random bytes, which alone come to 328 MB at both limits. So no packing is enough: the records of old checkpoints must leave the leader's memory, and be read when they are needed.
+
+**Weighed again, and not built.** The script allows under 1 MB for 78 more checkpoints of 256 nodes, so no partial saving passes it. About 55 files read a record's bundles as plain memory. They include retention, the gate before a copy goes, and the choice of a restore, and the leader's logic does no I/O.
+Each would need a state of "not read yet", and one that took that for "no bundles" would call a checkpoint whole or delete its copies. That risks a loss to cure an excess of memory, so it needs a design of its own, with a summary of each old record that those rules can go by.

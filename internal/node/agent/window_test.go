@@ -23,6 +23,7 @@ type busyShard struct {
 	fields []client.Field
 	source *pb.Source
 	pin    *tier.Window
+	before func(*client.Client) // a load, if it is not nil
 }
 
 func (s *busyShard) connect(t *testing.T, run string) *client.Client {
@@ -63,7 +64,12 @@ func (s *busyShard) load(t *testing.T, saved []client.Field) (report *pb.RoundRe
 	c := s.connect(t, run)
 	defer c.Close()
 	var rank sync.WaitGroup
-	rank.Go(func() { _, err = c.LoadFields(fields) })
+	rank.Go(func() {
+		if s.before != nil {
+			s.before(c)
+		}
+		_, err = c.LoadFields(fields)
+	})
 	s.until(t, "the end of a restore", func(r *pb.Report) bool {
 		obey(&pb.Choice{Id: 7, Step: 10, Sources: []*pb.Source{s.source}})
 		for _, r := range r.Runs {
@@ -126,5 +132,21 @@ func TestAWindowGivesNoDamagedChunk(t *testing.T) {
 	for _, fields := range [][]client.Field{s.fields, s.fields[len(s.fields)-1:]} {
 		_, err = s.load(t, fields)
 		require.ErrorIs(t, err, client.ErrLost)
+	}
+}
+
+func TestAShardThatYieldedItsMemoryAfterTheProbeIsFetchedAgain(t *testing.T) {
+	s := newBusyShard(t)
+	for _, evicted := range []bool{false, true, true} {
+		var probed error
+		s.before = func(c *client.Client) {
+			_, probed = c.Probe()
+			if s.runs.YieldMemory(&tier.Shortage{}); evicted {
+				s.evict(s.source.Bundle.Id)
+			}
+		}
+		_, err := s.load(t, s.fields)
+		require.NoError(t, probed)
+		require.NoError(t, err)
 	}
 }
