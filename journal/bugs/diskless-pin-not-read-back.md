@@ -15,3 +15,5 @@ The cause is the `!Diskless` test in Proof.Holds, internal/control/coordinator/s
 **Fix.** The exception is gone, for donors too. The pin waits with [one copy](../one-gate.md#one-copy-is-enough-to-wait-with), in the memory that the manual already allows for the drain's one copy.
 
 **Cost.** While a pin is read back on nodes with no memory to spare, a drain that outlasts the interval is given up. Nodes with less than 2.65 states skip calls meanwhile, as they do during a drain.
+
+`diskless/store-down-after-pin.sh` checks that 2.65 states are still enough to save and restore through an outage.

@@ -17,7 +17,7 @@ int main(int argc, char **argv) {
     setvbuf(stdout, NULL, _IOLBF, 0);
     if (kedge_open(&k, NULL) || kedge_protect(k, "s", s, n) || kedge_restore(k, NULL) < 0) return 1;
     for (size_t i = 0; i < n; i += 1 << 20) if (getrandom(s + i, 1 << 20, 0) < 0) return 1;
-    if (kedge_checkpoint(k, 1, KEDGE_PIN) || kedge_wait(k, KEDGE_DURABLE, 60, NULL)) return puts(kedge_error(k)), 1;
+    if (kedge_checkpoint(k, 1, KEDGE_PIN) < 0 || kedge_wait(k, KEDGE_DURABLE, 60, NULL)) return puts(kedge_error(k)), 1;
     puts("durable");
     while (access("go", F_OK)) usleep(5000);
     for (int mib = 64 + 16; mib <= atoi(argv[1]); mib += 16) more = malloc(16 << 20), memset(more, 1, 16 << 20), usleep(100000);

@@ -13,7 +13,7 @@ play first "n0 n1 n2 n3" 1 10 20 30 || no_setup "$(cat first)"
 await holds list "j[-1]['state'] == 'durable'"
 op list; id=$(saved_id first 20)
 newest=$(basename "$(ls -t n0/*/bundles/*.bundle | head -n 1)")
-away=($(ls n?/*/bundles/"${newest:0:16}"* | cut -d/ -f1))
+away=($(ls n?/*/bundles/"${newest:0:16}"*.bundle | cut -d/ -f1))
 [ ${#away[@]} = 2 ] || no_setup "holders: ${away[*]}"
 stop "${away[@]}"; start s6 s7
 nodes="n0 n1 n2 n3"; nodes=${nodes/${away[0]}/s6}; nodes=${nodes/${away[1]}/s7}

@@ -38,6 +38,7 @@ type Collector struct {
 
 	inDoubt     bool             // no copy is dropped that is not accounted for
 	collected   map[call]bool    // by this leader, of earlier runs or before the epoch had saved
+	expired     map[uint64]bool  // the bundles that the nodes then had of earlier epochs' ones
 	secure      map[call]bool    // as of the last Review
 	lasting     map[call]bool    // likewise
 	missingPins []*pb.PinnedCall // whose copies stay, though they are of no checkpoint here
@@ -60,6 +61,7 @@ func New(
 		witness: wi, runs: ru, work: wk, attempts: at, restores: rs,
 	}
 	co.collected, co.strays, co.sweepDue = map[call]bool{}, map[string]time.Time{}, true
+	co.expired = map[uint64]bool{}
 	co.gate = gate{co, map[uint64]*departure{}}
 	co.term.ForEachRun(func() { co.roomState = roomState{shed: map[uint64]bool{}} })
 	return co
@@ -92,6 +94,11 @@ func (co *Collector) Step() {
 		}
 		if !co.cat.HasSaved || co.cat.Run.GetId() != k.Record.RunId {
 			co.collected[callOf(k)] = true
+		}
+		for _, b := range k.Record.Bundles {
+			if catalog.EpochOf(id) < co.cat.Epoch() && len(co.copies.Of(b.Id)) > 0 {
+				co.expired[b.Id] = true
+			}
 		}
 		if k.Dir != "" {
 			co.sweepDue = true
@@ -166,7 +173,7 @@ func (co *Collector) garbage(h *pb.Holding) bool {
 		return false
 	}
 	if run := co.cat.Running(); run.GetId() == h.Run {
-		return h.Seq <= run.SettledSeq || co.cat.Outcome(h.Seq) != nil
+		return h.Seq <= run.SettledSeq || co.cat.Outcome(h.Seq) != nil || co.expired[h.Bundle] || co.copies.CommittedBundle(h.Bundle) != nil // an earlier run may have had the ID
 	}
 	if co.cat.Ended(h.Run) {
 		return co.witness.RunConfirmed() // until then, a later epoch may be saving the very run that this one has ended
