@@ -21,4 +21,4 @@ A model went through these.
 | `to_xarray` leaves out default logicals and `real(16)`. | Left. They are stored as opaque values, which indexing the checkpoint gives. |
 | gfortran gives a program's own dummy a wrong descriptor. | The forms were run again with 12.2 and 16.2. Kedge saves what the program itself reads there, or refuses. |
 | Copy-on-write uses up a process's mappings. | Not tried. By the code it takes over 30,000 regions of 2 MiB each, and a guard that the kernel refuses falls back to a copy. |
-| A field on an OpenMP worker's stack is guarded, and a later call faults under the lock. | Not tried again. It needs a boundary of 2 MiB within the frames of that call. |
+| A field on an OpenMP worker's stack is guarded, and a later call faults under the lock. | Shown and [fixed](bugs/guarded-worker-stack-hangs.md). |

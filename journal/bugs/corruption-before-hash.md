@@ -17,5 +17,7 @@ A save by value is one call, so its buffer stays writable until its loop ends. A
 | Make chunks writable as they are needed | Chosen. |
 
 **Cost,** by reasoning: two `mprotect` calls for a plain copy, each of which visits the buffer's page table, and two for each chunk that the rank copies after a call.
+On a busy machine with small pages, eight alternating runs of plain copies of 512 MiB mostly took 26 to 45 ms of the thread's time, before and after.
+Two of the new runs had a stretch of calls at 70 to 90 ms, and 0.5.0 only single ones. They had no more page faults where those were counted, and the cause was not found.
 
 **Elsewhere.** The buffers of a restore are never writable now. The table's header, entries and states stay writable while a snapshot is open, since both sides write there. They hold none of the state's bytes.

@@ -66,7 +66,9 @@ static int list_field(kedge_t *k, struct item *r, const kedge_field_t *field, st
   if (r && r->pass == k->fields->pass) return kdg_fail(k, KEDGE_EINVAL, "field \"%s\" is named twice; give each array a name of its own", r->name);
   if (field->same) set_sum(d, kdg_sum_runs(memory, NULL));
   int code = enter_field(k, &r, field->name, d);
-  if (!code) r->address = memory->levels ? 0 : (uintptr_t)memory->first, kdg_audit_field(k, r, memory);
+  /* This thread's later calls would fault on a guard of its stack, while they hold the lock. */
+  bool guardable = !memory->levels && !kdg_is_on_own_stack((uintptr_t)memory->first);
+  if (!code) r->address = guardable ? (uintptr_t)memory->first : 0, kdg_audit_field(k, r, memory);
   return code;
 }
 

@@ -24,6 +24,11 @@ static struct range stack_of(const void *call) {
   return (uintptr_t)call < bottom || (uintptr_t)call >= top ? (struct range){0, 0} : (struct range){bottom, top};
 }
 
+bool kdg_is_on_own_stack(uint64_t address) {
+  const void *call = __builtin_frame_address(0);
+  return address >= (uintptr_t)call && address < stack_of(call).end;
+}
+
 /* Whatever lies on this thread's stack below the call into Kedge belongs to a function that has returned. */
 int kdg_check_frames(kedge_t *k, const void *call) {
   struct range stack = stack_of(call);

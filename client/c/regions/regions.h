@@ -27,6 +27,7 @@ struct regions *kdg_new_regions(void);
 void kdg_free_regions(struct regions *r);
 
 /* lifetime.c */
+bool kdg_is_on_own_stack(uint64_t address);
 int kdg_check_frames(kedge_t *k, const void *call);
 int kdg_check_heap(kedge_t *k, bool pausing);
 
