@@ -1,5 +1,5 @@
 #!/bin/bash
-# A job takes over a campaign with SCR_CURRENT. That checkpoint has the files "state" and "extra". The job's next has only "state".
+# With SCR_CACHE_BYPASS=0, a job takes over a campaign with SCR_CURRENT. That checkpoint has the files "state" and "extra". The job's next has only "state".
 # A restart routes "extra" to learn whether its checkpoint has that. Only this release is involved.
 # Wrong: it is given the file of the checkpoint that was taken over. Right (promise 3): the route fails. With CONTROL=1 Kedge writes the first checkpoint too.
 . "$(dirname "$0")/../../lib/lib.sh" local
@@ -36,6 +36,7 @@ int main(int argc, char **argv) {
   fflush(stdout), MPI_Finalize(), _exit(0); /* a crash */
 }
 C
+export SCR_CACHE_BYPASS=0
 run() { ranks 1 ../model "$@" >../log 2>&1 || no_setup "$(cat ../log)"; }
 build "$T/model.c"
 cluster up --nodes 2 --racks 2 --plain-store
