@@ -1,4 +1,4 @@
-# A backup that is put back at another path hides the nodes' later work, pins too
+# A backup that was put back at another path hid the nodes' later work
 
 Script: `test/privileged/store/backup-elsewhere-hides-nodes-work.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/backup-elsewhere-hides-nodes-work.sh`.
 
 **Suggested fix.** If the identity is the same and the old place is gone, also count records of epochs that the log has never heard of.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Records of unknown epochs count too, if the log was last used at their place, or if they lie in the range that `kedge recover` has doubted. To count all of them would have let the remains of a deleted copy bar the original job.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# `kedge doctor` passes a moved store that the agent then refuses
+# `kedge doctor` passed a moved store that the agent then refused
 
 Script: `test/privileged/store/doctor-passes-moved-store.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/doctor-passes-moved-store.sh`.
 
 **Suggested fix.** Have doctor and the agent call one function, with the homes that are found under `--dir`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Doctor calls the agent's own check on the directories under `--dir`. It leaves out a store so old that its log has no identity, since settling that takes a write.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -9,9 +9,9 @@ import (
 	"halyard.example/kedge/internal/base/vfs"
 )
 
-// Undrained returns this user's homes, other than that of the given store, with a bundle that their own store is not known to have.
-func (d *Disk) Undrained(identity string) []string {
-	return slices.DeleteFunc(d.otherHomes(), func(home string) bool {
+// Undrained returns this user's homes in root, other than that of the given store, with a bundle that their own store is not known to have.
+func Undrained(root, identity string) []string {
+	return slices.DeleteFunc((&Disk{root: root}).otherHomes(), func(home string) bool {
 		if filepath.Base(home) == homePrefix+identity || vfs.CheckOwn(home, vfs.Private) != nil {
 			return true
 		}

@@ -21,6 +21,7 @@ import (
 	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
@@ -135,7 +136,7 @@ func (c Config) admission(ctx context.Context) []Finding {
 	st, err := store.Open(c.Store)
 	if err == nil {
 		defer st.Close()
-		_, err = setup.CheckForAgent(ctx, st)
+		err = c.checkAsAgent(ctx, st)
 	}
 	if err != nil {
 		return []Finding{fail("store", err.Error(), "no agent starts until that is mended")}
@@ -146,6 +147,19 @@ func (c Config) admission(ctx context.Context) []Finding {
 		return []Finding{fail("store key", err.Error(), "no agent starts until that is mended")}
 	}
 	return nil
+}
+
+func (c Config) checkAsAgent(ctx context.Context, st store.Store) error {
+	location, err := setup.CheckForAgent(ctx, st)
+	if err != nil || c.Diskless {
+		return err
+	}
+	log, _, err := ledger.LastGood(ctx, st)
+	if err != nil || log.Number > 0 && len(log.Identity) == 0 { // only an agent settles an old store's identity
+		return err
+	}
+	origin := setup.Origin{Location: location, Identity: log.Identity}
+	return setup.CheckOrphans(ctx, st, origin, tier.Undrained(c.Dir, origin.Name()))
 }
 
 // staging only warns, because a job that protects memory and writes no files needs no room there.

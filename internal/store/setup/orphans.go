@@ -40,7 +40,7 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes []st
 					"If that job is over, delete that directory on each node", origin.Location, home)
 			}
 		case bytes.Equal(theirs.Identity, origin.Identity):
-			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return awaits(log, r) }) && theirs.isGone(ctx, st, origin.Location) {
+			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return theirs.awaits(log, r) }) && theirs.isGone(ctx, st, origin.Location) {
 				return errcode.New(errcode.Invalid, "the store %s was at %s, and %s has checkpoints that had yet to reach it. If the job is to go on from them, "+
 					rename, origin.Location, theirs.Location, home, origin.Name())
 			}
@@ -52,9 +52,10 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes []st
 	return nil
 }
 
-// awaits reports whether a record is of one of log's epochs, and the store may be owed it: as later work, as a pin, or by its rule.
-func awaits(log *pb.Ledger, r *pb.Record) bool {
-	own := slices.ContainsFunc(log.Epochs, func(e *pb.Epoch) bool { return e.Nonce == r.EpochNonce })
+// awaits reports whether a record is of log's job, and the store may be owed it: as later work, as a pin, or by its rule.
+func (o Origin) awaits(log *pb.Ledger, r *pb.Record) bool {
+	// A backup lists none of the later epochs. Any others are those of a copy, which has the same identity.
+	own := slices.ContainsFunc(log.Epochs, func(e *pb.Epoch) bool { return e.Nonce == r.EpochNonce }) || log.Location == o.Location || r.Id < log.Recovered.GetBefore()
 	pinned := slices.Contains(log.Pins, r.Id) || r.Pin && !slices.Contains(log.Unpinned, r.Id)
 	ruled := slices.ContainsFunc(retention.Stored(log.KeepRule).Terms, func(t retention.Term) bool { return t.Steps > 0 })
 	return own && r.Id > log.ResetAt && (r.Id > log.Floor || (pinned || ruled) && !ledger.Lists(log, r.Id))
