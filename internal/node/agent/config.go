@@ -92,7 +92,7 @@ func (c *Config) complete() error {
 		return err
 	}
 	if c.Dir == "" && !c.Diskless {
-		c.Dir = vfs.UserDir("/var/tmp", vfs.Shared) // which lasts through a reboot
+		c.Dir = DefaultDir()
 	}
 	if c.Memory == 0 {
 		c.Memory, c.autoMemory = tier.MemoryLimit(), true
@@ -113,3 +113,6 @@ func (c *Config) hello(control, data string) *pb.Hello {
 		},
 	}
 }
+
+// DefaultDir returns this user's directory in a place that lasts through a reboot.
+func DefaultDir() string { return vfs.UserDir("/var/tmp", vfs.Shared) }
