@@ -125,8 +125,9 @@ int kedge_protect_block(kedge_t *k, const char *name, void *ptr, const char *typ
 int kedge_protect_same(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order);
 /* Gives the path of this run's own file for the appended output `name`, which is a link to that file until kedge_close
  * or kedge_unprotect renames it into place. Call it before kedge_restore, which leaves in the file what it held at the
- * checkpoint; with no checkpoint it is empty. What else was there is kept as NAME.cut-N. Open the path after the restore,
- * and only append to it. See docs/reference/outputs.md. */
+ * checkpoint. One that the checkpoint lacks may be named later, and begins empty. What else was there is kept as NAME.cut-N,
+ * but a job's first start without `kedge run` refuses such a file. Open the path after the restore, and only append to it.
+ * See docs/reference/outputs.md. */
 int kedge_output_path(kedge_t *k, const char *name, char *path, size_t size);
 /* Declares that the program flushes its C++ stream for this output before each checkpoint. Such a stream is otherwise refused. */
 int kedge_output_flushed(kedge_t *k, const char *name);

@@ -16,4 +16,4 @@ Script: `test/privileged/launch/second-recover-repeats-ids.sh`.
 
 **Suggested fix.** Let a command that gives out no ID, such as a pin, an unpin or `kedge keep`, stay in a vacant epoch.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** None has been built, and the script is expected to fail. A finer clock does not fit into the 23 bits of an epoch. A command that stayed in a vacant epoch could no longer be told from its rival by the log's claims, so that needs a design of its own.
