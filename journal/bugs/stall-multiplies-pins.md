@@ -14,3 +14,5 @@ a drain later, and pins that miss the deadline are lost, which is worse than an 
 
 **The first script is gone.** It depended on the machine's speed, and failed at a load of 185. `TestAStallOfTheStoreDoesNotStopAJobEarly/pins` plays its figures on a clock of its own, and fails if pins go by the stalled drain's time.
 `TestTheLeaderReportsAStallUntilItBecomesUsual` has the leader's half.
+
+**The second script failed once in six runs,** on a busy machine. By its log, a write had timed out 5 s before the stall ended. The next try fills the socket's buffers, which counts as progress, so the stall was in two parts, and only the longer was left out of the rate. The drains that wait now go by a rate only once it rests on two advances besides the longest. That believes a slow store one status later. `TestTheEndOfAStallIsNotCountedForEveryWaitingDrain` plays such figures, and failed before. To leave out the two longest waits would also have delayed the stop for the drain itself, which `slow-after-outage-overruns` needs in time.

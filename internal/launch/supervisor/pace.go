@@ -18,6 +18,7 @@ type drainPace struct {
 	from    advance // where the rate is measured from
 	all     advance // up to the last byte that moved
 	longest advance // between two statuses
+	count   int     // of the advances
 	failed  bool    // the store has, since the last status. Progress may have fallen and risen again unseen.
 }
 
@@ -38,7 +39,7 @@ func (p *drainPace) project(d *pb.DrainStatus) (takes, unstalled time.Duration) 
 		if took := now.took - p.all.took; took > p.longest.took {
 			p.longest = advance{now.bytes - p.all.bytes, took}
 		}
-		p.all = now
+		p.all, p.count = now, p.count+1
 	}
 	// The rate of a drain's first moments says little. After a failure the old rate says less, so the new one is believed sooner.
 	least := d.Bytes / 10
@@ -50,5 +51,9 @@ func (p *drainPace) project(d *pb.DrainStatus) (takes, unstalled time.Duration) 
 		return 0, 0
 	}
 	perByte := float64(steady.took) / float64(steady.bytes)
-	return age + time.Duration(perByte*float64(d.Bytes-d.BytesDone)), time.Duration(perByte * float64(d.Bytes))
+	takes = age + time.Duration(perByte*float64(d.Bytes-d.BytesDone))
+	if p.count < 3 { // a second try splits a stall, and its other part must not count for each drain that waits
+		return takes, 0
+	}
+	return takes, time.Duration(perByte * float64(d.Bytes))
 }

@@ -60,3 +60,18 @@ func TestAStoreThatReturnsSlowStopsTheJobInTime(t *testing.T) {
 		require.GreaterOrEqual(t, s.deadline.Sub(s.since), chunks*slow, "the outage came after %d chunks", before)
 	}
 }
+
+// A write times out in a stall, and its next try fills the socket's buffers. That splits the stall in two.
+func TestTheEndOfAStallIsNotCountedForEveryWaitingDrain(t *testing.T) {
+	var p drainPace
+	see := func(age, mb, still int64) time.Duration {
+		_, unstalled := p.project(&pb.DrainStatus{Id: 1, Bytes: 80e6, BytesDone: mb * 1e6, BytesPerS: mb * 1e6 / age, StillMs: still * 1000})
+		return unstalled
+	}
+	see(32, 4, 31)
+	p.failed = true
+	see(35, 4, 34)
+	see(37, 6, 0)
+	require.Less(t, see(42, 14, 0), 20*time.Second)
+	require.InDelta(t, 15, see(47, 54, 0).Seconds(), 5)
+}
