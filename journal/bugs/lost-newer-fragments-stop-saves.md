@@ -14,6 +14,6 @@ The cause is in `collect/room.go`. `remnant` covers only a checkpoint that is ol
 
 Release 0.5.0 does not have it: the script passes there. It is a regression.
 
-A suggested fix is to let a shortage take the same steps as for unknown copies: first a save past the disk and through the store, and then the unpinned checkpoints that are newer than `Run.Chosen`. The first step would also mend returned-pins-stop-saves, and the case in which the old nodes return after the restore, so that the rule's checkpoints are whole but cannot be drained.
+**Fix.** When the store is idle and the nodes are full of checkpoints that it cannot take, the job saves through the store, and a shard now needs no room on its own disk for that. Nothing is deleted for room. Retention drops the fragments once the job has gone on, and saves then return to the nodes. To delete them at once was weighed, but their holders may return, and it would do nothing for pins.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** Those first saves each take a drain.

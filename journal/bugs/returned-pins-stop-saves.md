@@ -14,6 +14,4 @@ The cause is that `Catalog.Drainable` refuses every checkpoint that is newer tha
 
 Release 0.5.0 has it too.
 
-A suggested fix is to set `pastDisk` also when the room is taken by checkpoints that are newer than `Run.Chosen`. The first save then goes through the store and passes them over, and the pins drain.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It is that of [lost-newer-fragments-stop-saves](lost-newer-fragments-stop-saves.md). The first save passes the pins over, and they are then drained.

@@ -14,6 +14,4 @@ The cause is `expendable` in `collect/room.go`. It tests `k.PassedOver`, which s
 
 Release 0.5.0 was not tried.
 
-A suggested fix is to have `expendable` leave out a whole checkpoint for which `co.kept.Owes` is true.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A checkpoint that the rule is owed does not count as passed over when room is made. If its holders are gone, it goes as any other remnant does.

@@ -14,6 +14,6 @@ The cause is in `catalog/terms.go`. An unread checkpoint has a record with step 
 
 Release 0.5.0 was not tried.
 
-A suggested fix is to keep an unread checkpoint in the second loop too, at least if it comes directly before the oldest counted one.
+**Fix.** An unread checkpoint counts as one of the oldest period, unless one of an earlier period comes after it.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** One that is really gone stays listed as lost until the rule has moved on by a period.

@@ -62,10 +62,12 @@ func (l line) firsts(term retention.Term, mostAbandoned int, counts, abandoned f
 			passed = k
 		}
 	}
-	periods, left := 0, 0
+	periods, left, earlier := 0, 0, false
 	for _, k := range slices.Backward(all) {
 		// The oldest period may have an earlier one that does not count yet, as between its manifest and its log entry.
-		if periods == term.Count && (abandoned(k.Checkpoint) || !samePeriod(counted, k)) {
+		// An unread one may be that, unless one of an earlier period comes after it.
+		if periods == term.Count && (abandoned(k.Checkpoint) || !samePeriod(counted, k) && (earlier || !Unread(k.Checkpoint))) {
+			earlier = earlier || !abandoned(k.Checkpoint)
 			continue
 		}
 		if abandoned(k.Checkpoint) {

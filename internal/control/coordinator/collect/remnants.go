@@ -13,7 +13,7 @@ import (
 
 // remnant reports whether k has lost some of its holders before its drain, and the job has a newer checkpoint.
 func (co *Collector) remnant(k *pb.Checkpoint) bool {
-	if k.InStore() || !co.copies.Lost(k) || co.Pinned(k.Record.Id) || k.PassedOver {
+	if k.InStore() || !co.copies.Lost(k) || co.Pinned(k.Record.Id) || co.leftBehind(k) {
 		return false
 	}
 	newest, _ := co.cat.Choose(co.copies.Whole)

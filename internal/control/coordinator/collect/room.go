@@ -252,8 +252,9 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 	case co.term.StoreError() == "" && slices.ContainsFunc(co.fleet.Live(), func(n *fleet.Node) bool { return slices.ContainsFunc(n.Up().Report.GetHoldings(), co.mayBePin) }):
 		co.unknownShed = true
 		co.term.Event(&pb.Event{Kind: "lost", Detail: "the job has no room, so the nodes drop copies from an earlier allocation whose record no node has brought; a rollback may have meant to pin them"})
-	// With an idle store, what the nodes hold is older than the newest durable checkpoint, and only new saves will free it.
-	case (len(held) == 0 || co.cat.Drain.Id == 0 && co.cat.Policy().NextDrain(co.copies.Whole) == nil) && co.term.StoreError() == "" && co.partnersFull && !co.roles.NoRoomForPartners():
+	// With an idle store, what the nodes hold is older than the newest durable checkpoint or cannot be drained, and only new saves will free it.
+	case (len(held) == 0 || co.cat.Drain.Id == 0 && co.cat.Policy().NextDrain(co.copies.Whole) == nil) && co.term.StoreError() == "" && !co.roles.NoRoomForPartners() &&
+		(co.partnersFull || slices.ContainsFunc(held, co.beyondDrain)):
 		co.roles.Cramp(true)
 		co.copies.Invalidate()
 		co.crampedBy, co.tooMany = held, 0
@@ -292,7 +293,17 @@ func (co *Collector) sumOfCaps() (sum int64) {
 func (co *Collector) expendable(k *pb.Checkpoint) bool {
 	// What is missing from memory does not come back, as a disk's files may.
 	broken := k.Lost() || k.Thinned() && !co.copies.Whole(k) || co.copies.Lost(k) && !slices.ContainsFunc(co.fleet.Live(), func(n *fleet.Node) bool { return !n.Hello().Diskless })
-	return co.remnant(k) || (broken || k.PassedOver && !co.witness.LeavesUnstored()) && !co.Pinned(k.Record.Id)
+	return co.remnant(k) || (broken || co.leftBehind(k) && !co.witness.LeavesUnstored()) && !co.Pinned(k.Record.Id)
+}
+
+// beyondDrain reports whether k takes room on disks that no drain can free as things stand.
+func (co *Collector) beyondDrain(k *pb.Checkpoint) bool {
+	return !k.InStore() && (!co.cat.Drainable(k) || !co.copies.Whole(k)) && !co.inMemory(k)
+}
+
+// leftBehind reports whether k was passed over, and no rollback has brought it back under the rule.
+func (co *Collector) leftBehind(k *pb.Checkpoint) bool {
+	return k.PassedOver && !co.kept.Owes(k.Record.Id)
 }
 
 // Pinned reports whether a checkpoint is, or a later epoch could find it so.
@@ -313,8 +324,10 @@ func (co *Collector) spareUnknown() {
 	co.term.Event(&pb.Event{Kind: "keep", Detail: "copies from an earlier allocation fill the nodes, and may be of a newer checkpoint, so the next one is saved through the store"})
 }
 
-// PastDisk is for pb.Orders.
-func (co *Collector) PastDisk() bool { return co.pastDisk && co.roles.Cramped() }
+// PastDisk is for pb.Orders. Copies that no drain can free may leave a node no room even for its own shard.
+func (co *Collector) PastDisk() bool {
+	return (co.pastDisk || len(co.crampedBy) > 0) && co.roles.Cramped()
+}
 
 // giveUpUnknown passes over what the copies in doubt may be of. They go once the store log says so.
 func (co *Collector) giveUpUnknown() {
