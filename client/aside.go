@@ -55,6 +55,21 @@ func CutAbandonedOutput(name, run string, restored uint64) error {
 	return errorOf(C.kdg_cut_abandoned(s.add(name), s.add(run), C.uint64_t(restored), &text[0]), &text[0])
 }
 
+// ShelterOutput gives an output that is aside a name in dir too, if it can be linked there.
+func ShelterOutput(name, dir string) {
+	var s cStrings
+	defer s.free()
+	C.kdg_shelter(s.add(name), s.add(dir))
+}
+
+// UnshelterOutput takes that name away. If it is the last, the file becomes the output's spare.
+func UnshelterOutput(name, dir string) error {
+	var s cStrings
+	defer s.free()
+	var text [C.KEDGE_ERROR_BYTES]C.char
+	return errorOf(C.kdg_unshelter(s.add(name), s.add(dir), &text[0]), &text[0])
+}
+
 // IsStrangers reports whether a file belongs to another user, even on a mount that shows this one under another ID.
 func IsStrangers(path string) bool {
 	var s cStrings

@@ -2,6 +2,7 @@
 #include "berth.h"
 
 #include <dirent.h>
+#include <inttypes.h>
 
 #include "aside.h"
 
@@ -159,6 +160,32 @@ uint64_t kdg_output_epoch(const char *name, uint64_t store, bool *foreign) {
 int kdg_cut_abandoned(const char *name, const char *run, uint64_t restored, char text[KEDGE_ERROR_BYTES]) {
   struct berth *b;
   int code = kdg_new_berth(name, run, NO_RANK, &b, text) ? KEDGE_OK : cut_if_begun_since(b, restored, text);
+  free(b);
+  return code;
+}
+
+static const char *name_sheltered(const char *name, const char *directory, char entry[BERTH_PATH_BYTES]) {
+  return snprintf(entry, BERTH_PATH_BYTES, "%s/%016" PRIx64, directory, kdg_hash(0, name)), entry;
+}
+
+void kdg_shelter(const char *name, const char *directory) {
+  char entry[BERTH_PATH_BYTES], spare[BERTH_PATH_BYTES], why[KEDGE_ERROR_BYTES];
+  struct berth *b;
+  if (kdg_new_berth(name, "", NO_RANK, &b, why)) return;
+  const char *rows = access(b->aside, F_OK) ? kdg_name_left_spare(b, spare) : b->aside;
+  if (kdg_make_own_directory(directory, 0700) && !linkat(AT_FDCWD, rows, AT_FDCWD, name_sheltered(name, directory, entry), AT_SYMLINK_FOLLOW)) kdg_sync_directory(entry);
+  free(b);
+}
+
+int kdg_unshelter(const char *name, const char *directory, char text[KEDGE_ERROR_BYTES]) {
+  char entry[BERTH_PATH_BYTES], spare[BERTH_PATH_BYTES];
+  struct berth *b;
+  struct stat info;
+  int code = kdg_new_berth(name, "", NO_RANK, &b, text);
+  if (code) return code;
+  bool kept = !lstat(name_sheltered(name, directory, entry), &info) &&
+              (info.st_nlink > 1 || (!chmod(entry, 0600) && (link(entry, kdg_name_left_spare(b, spare)) ? errno == EEXIST : kdg_sync_directory(spare))));
+  code = kept && !unlink(entry) ? KEDGE_OK : kdg_output_error(text, "put back", name);
   free(b);
   return code;
 }

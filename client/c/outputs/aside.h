@@ -20,6 +20,9 @@ int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]);
 int kdg_put_back_finished(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]);
 /* Empties an output that is aside, if the run has not named it, and it was begun after the checkpoint that the run has restored. */
 int kdg_cut_abandoned(const char *name, const char *run, uint64_t restored, char text[KEDGE_ERROR_BYTES]);
+/* See client/aside.go. The entry in the directory is the hash of the name. */
+void kdg_shelter(const char *name, const char *directory);
+int kdg_unshelter(const char *name, const char *directory, char text[KEDGE_ERROR_BYTES]);
 /* For a finished output that no checkpoint has. */
 int kdg_delete_spare(const char *name, char text[KEDGE_ERROR_BYTES]);
 /* Whether a file exists, and belongs to another user. */

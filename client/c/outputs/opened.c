@@ -15,7 +15,7 @@ static bool is_opened_so(const char *process, const char *fd, enum opened how) {
   FILE *info = fopen(path, "re");
   bool writes = info && fscanf(info, "pos: %lld flags: %o", &offset, &flags) == 2 && (flags & O_ACCMODE) != O_RDONLY;
   if (info) fclose(info);
-  return writes && (how == OPEN_TO_OVERWRITE ? !(flags & O_APPEND) : how == OPEN_AND_WRITTEN ? offset > 0 : true);
+  return writes && (how == OPEN_TO_OVERWRITE ? !(flags & O_APPEND) : how == OPEN_AND_WRITTEN ? offset > 0 : how != OPEN_UNTIL_EXEC || flags & O_CLOEXEC);
 }
 
 static DIR *list_descriptors(const char *process) {
@@ -88,12 +88,36 @@ static bool prints_to(const char *process, const char *real) {
   return readlink(path, name, sizeof name - 1) > 0 && !strcmp(name, real);
 }
 
-/* Any other descriptor may be one that the child has inherited, and never uses. */
+bool kdg_is_printed_to(const char *place) {
+  struct stat file, printed;
+  bool same = false;
+  for (int fd = STDOUT_FILENO; fd <= STDERR_FILENO; fd++)
+    same |= !fstat(fd, &printed) && !stat(place, &file) && file.st_dev == printed.st_dev && file.st_ino == printed.st_ino;
+  return same;
+}
+
+/* The flag says that a process has only been forked. One that is between two programs has no arguments. */
+static bool has_run_a_program(const char *process) {
+  enum { PF_FORKNOEXEC = 0x40 };
+  char path[PATH_MAX], line[512] = "";
+  unsigned flags = PF_FORKNOEXEC;
+  snprintf(path, sizeof path, "/proc/%s/stat", process);
+  int fd = open(path, O_RDONLY | O_CLOEXEC);
+  if (read(fd, line, sizeof line - 1) > 0 && strrchr(line, ')')) sscanf(strrchr(line, ')'), ") %*c %*d %*d %*d %*d %*d %u", &flags);
+  kdg_close(&fd);
+  snprintf(path, sizeof path, "/proc/%s/cmdline", process);
+  bool has = !(flags & PF_FORKNOEXEC) && read(fd = open(path, O_RDONLY | O_CLOEXEC), line, 1) == 1;
+  kdg_close(&fd);
+  return has;
+}
+
+/* A descriptor that outlives an exec may be one that the child has inherited, and never uses. A shell keeps copies of those that it prints to. */
 bool kdg_is_open_in_child(const char *real) {
   if (waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT) || prints_to("self", real)) return false; /* the first fails if there is no child */
   DIR *processes = opendir("/proc");
-  bool found = false;
-  for (const struct dirent *e; processes && !found && (e = readdir(processes));) found = is_descendant(atoi(e->d_name)) && prints_to(e->d_name, real);
+  bool found = false, printed = kdg_is_printed_to(real);
+  for (const struct dirent *e; processes && !found && (e = readdir(processes));)
+    found = is_descendant(atoi(e->d_name)) && (prints_to(e->d_name, real) || (!printed && has_run_a_program(e->d_name) && is_open_in(e->d_name, real, OPEN_UNTIL_EXEC)));
   if (processes) closedir(processes);
   return found;
 }

@@ -77,14 +77,9 @@ bool kdg_may_be_file_stream(FILE *stream); /* of C++ */
 bool kdg_is_compressed(const char *name, int fd);
 bool kdg_takes_a_write(const struct berth *b);
 void kdg_refuse_gap(struct gate *gate, struct berth *b, enum unit unit, int64_t at, int64_t end);
-/* closer.c. A listener is -1 where the system cannot tell, and then hears nothing. */
-int kdg_listen_for_closes(const char *place);
-int kdg_listen_for_writers(const char *place);
-void kdg_hear(int listener, const char *place, struct heard *heard);
 /* relay.c. The second spoils the gate if a process that the first cannot rule out, such as one outside the job, was heard to write. */
 int kdg_check_printing(kedge_t *k);
 void kdg_refuse_other_writer(struct gate *gate, struct berth *b);
-bool kdg_is_printed_to(const char *place);
 void kdg_leave_refusal(const char *name, const char *why);
 /* orphans.c. b is NULL for a mark that will not be saved. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);

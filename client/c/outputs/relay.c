@@ -111,14 +111,6 @@ int kdg_check_printing(kedge_t *k) {
   return code;
 }
 
-bool kdg_is_printed_to(const char *place) {
-  struct stat file, printed;
-  bool same = false;
-  for (int fd = STDOUT_FILENO; fd <= STDERR_FILENO; fd++)
-    same |= !fstat(fd, &printed) && !stat(place, &file) && file.st_dev == printed.st_dev && file.st_ino == printed.st_ino;
-  return same;
-}
-
 /* A command that the rank runs prints through the rank's own descriptor, and so does not close the file. */
 void kdg_refuse_other_writer(struct gate *gate, struct berth *b) {
   struct heard heard = b->heard;

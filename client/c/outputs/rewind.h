@@ -85,13 +85,14 @@ bool kdg_make_own_directory(const char *path, mode_t mode); /* in which nobody e
 bool kdg_is_own(const struct stat *info, const char *beside); /* any name in that file's directory */
 
 /* opened.c. Whether the program has such a descriptor for a file, whose path has no links. It asks no file system. */
-enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_AND_WRITTEN };
+enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_AND_WRITTEN, OPEN_UNTIL_EXEC };
 bool kdg_is_open_here(const char *real, enum opened how);
 /* Whether it is open for writing in this process, in one that started it, or in the script around `kedge run`. */
 bool kdg_is_open_in_job(const char *real);
 bool kdg_is_open_in_sight(const char *real); /* the same, for any process that /proc shows */
-/* Whether a process that this one has started has it as standard output, though this one does not. */
+/* Whether a process that this one has started has itself opened it for writing. */
 bool kdg_is_open_in_child(const char *real);
+bool kdg_is_printed_to(const char *place); /* by this process */
 void kdg_visit_descriptors(void (*visit)(void *context, const char *real, int fd), void *context);
 /* The first number of a line of /proc/PID/status, or -1. */
 int64_t kdg_process_status(pid_t pid, const char *field);

@@ -39,10 +39,11 @@ type Keeper struct {
 	failure atomic.Pointer[error] // the latest of the move in hand
 	job     atomic.Pointer[job]
 
-	mu    sync.Mutex          // is held while files move
-	stamp uint64              // the store's, or 0 until it has been read
-	named map[string]bool     // each output that was set aside, and whether the command line gives it
-	taken map[string]struct{} // those that a launch has taken over; a rank that died may have left its empty file beside one
+	mu        sync.Mutex          // is held while files move
+	stamp     uint64              // the store's, or 0 until it has been read
+	runBefore string              // the latest when the shelter was filled
+	named     map[string]bool     // each output that was set aside, and whether the command line gives it
+	taken     map[string]struct{} // those that a launch has taken over; a rank that died may have left its empty file beside one
 }
 
 // Epoch is the latest that the allocation is known to have led. No output is moved while a later one may have any.
@@ -101,7 +102,13 @@ func (k *Keeper) SetAside(ctx context.Context, ranks int, epoch Epoch) error {
 		if err := k.takeRefusal(ctx); err != nil {
 			return err
 		}
-		return k.each(ctx, func(name string) error { return client.SetOutputAside(name, k.named[name]) })
+		if err := k.emptyShelter(ctx, false); err != nil {
+			return err
+		}
+		if err := k.each(ctx, func(name string) error { return client.SetOutputAside(name, k.named[name]) }); err != nil {
+			return err
+		}
+		return k.shelterAll(ctx)
 	})
 }
 
@@ -122,7 +129,7 @@ func (k *Keeper) checkEpoch(ctx context.Context, epoch Epoch) error {
 // ReturnUnused puts back the outputs that the launch has not taken over, and forgets them. Call it once the launch has saved.
 func (k *Keeper) ReturnUnused(ctx context.Context) error {
 	return k.move(ctx, func() error {
-		if err := k.cutAbandoned(ctx, k.latestRun().GetId()); err != nil {
+		if err := errors.Join(k.emptyShelter(ctx, true), k.cutAbandoned(ctx, k.latestRun().GetId())); err != nil {
 			return err
 		}
 		var unused []string
@@ -157,7 +164,7 @@ func (k *Keeper) PutInPlace(ctx context.Context, run string, epoch Epoch) error 
 		if err := k.checkEpoch(ctx, epoch); err != nil {
 			return err
 		}
-		return errors.Join(k.takeRefusal(ctx), k.cutAbandoned(ctx, run), k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) }))
+		return errors.Join(k.takeRefusal(ctx), k.emptyShelter(ctx, false), k.cutAbandoned(ctx, run), k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) }))
 	})
 }
 

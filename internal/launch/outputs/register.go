@@ -67,12 +67,16 @@ func (g *register) read() ([]string, error) {
 	return names, nil
 }
 
+func (g *register) isNeeded() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.needed
+}
+
 // update needs the errand's token, and gives it back.
 func (g *register) update() {
 	defer func() { <-g.errand }()
-	g.mu.Lock()
-	needed := g.needed
-	g.mu.Unlock()
+	needed := g.isNeeded()
 	names, err := g.read()
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A watched program steps by 0.02, writes a set at each whole time, and logs one row just after each, all with one decimal. It crashes once.
-# The known issues list this among the mistakes that Kedge cannot notice.
 # Wrong: the row of the time 2.02 reads like the set's label, so it is kept and written again. The job ends with 0.
 # Right (promises 14 and 15): no row comes twice, or the job is refused with nothing saved. CONTROL=1 prints two decimals.
 . "$(dirname "$0")/../../lib/lib.sh" run
