@@ -125,6 +125,8 @@ bool takeover_finish(bool read);
 bool seed(const struct dataset *d, const struct file *routed, const char *staged);
 /* Whether a file is still the copy that was made with its directory. */
 bool is_only_seeded(const struct dataset *d, const struct file *f);
+/* Collective: unlists the copies in a routed directory of what a path below it has been routed for too. */
+bool seed_drop_outdone(struct dataset *d);
 void seed_discard(const struct dataset *d, const struct file *f);
 
 /* aside.c */

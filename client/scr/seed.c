@@ -80,3 +80,51 @@ void seed_discard(const struct dataset *d, const struct file *f) {
   char work[PATH_MAX];
   if (d->seeded && work_path(d, f, "", work)) dropin_remove_tree(work);
 }
+
+/* One of the staged files that would go to a path. */
+struct claim {
+  uint64_t path, slot;
+  uint64_t depth; /* of its routed path, or WRITTEN */
+};
+#define WRITTEN UINT64_MAX
+
+static bool is_seeded_link(const struct dataset *d, const struct file *f) {
+  char staged[SCR_MAX_FILENAME], own[SCR_MAX_FILENAME], text[PATH_MAX] = "", old[PATH_MAX] = "";
+  return S_ISLNK(f->mode) && staged_path(d, f, staged) && own_path(f->key, own) && readlink(staged, text, sizeof text - 1) > 0 &&
+         readlink(own, old, sizeof old - 1) > 0 && !strcmp(text, old);
+}
+
+static struct claim claim_of(const struct dataset *d, const struct file *f) {
+  return (struct claim){hash_of(f->key), f->slot, is_only_seeded(d, f) || is_seeded_link(d, f) ? (uint64_t)f->base : WRITTEN};
+}
+
+static bool is_outdone(const struct list *all, struct claim own) {
+  const struct claim *first = (struct claim *)all->at, *end = (struct claim *)(all->at + all->bytes), *c = list_find(all, own.path, sizeof own);
+  while (c > first && c[-1].path == own.path) c--;
+  for (; c < end && c->path == own.path; c++)
+    if (c->slot != own.slot && c->depth >= own.depth) return true;
+  return false;
+}
+
+bool seed_drop_outdone(struct dataset *d) {
+  char staged[SCR_MAX_FILENAME];
+  struct list mine = {0}, all = {0};
+  struct dataset kept = {0};
+  bool ok = true, has_directory = false;
+  FOR_EACH_FILE(f, d) has_directory |= S_ISDIR(f.mode);
+  if (!on_any_rank(has_directory)) return true;
+  FOR_EACH_FILE(f, d) ok = ok && (S_ISDIR(f.mode) || list_add(&mine, (struct claim[]){claim_of(d, &f)}, sizeof(struct claim)));
+  ok = dropin_everywhere(ok) && list_share(&mine, &all, true);
+  list_sort(&all, sizeof(struct claim));
+  const struct claim *next = (struct claim *)mine.at;
+  FOR_EACH_FILE(f, d) {
+    const struct claim *own = ok && !S_ISDIR(f.mode) ? next++ : NULL;
+    if (!own || !is_outdone(&all, *own)) ok = ok && dataset_add_file(&kept, &f);
+    else if (own->depth == WRITTEN) ok = dropin_fail("%s is reached through two routed paths of %s; write it only through the one that was routed for it", basename(f.key), d->name);
+    else ok = staged_path(d, &f, staged) && (unlink(staged) == 0 || dropin_fail("delete %s: %m", staged));
+  }
+  struct strings listed = d->files;
+  d->files = kept.files, kept.files = listed;
+  dataset_clear(&kept), list_clear(&mine), list_clear(&all);
+  return dropin_everywhere(ok);
+}

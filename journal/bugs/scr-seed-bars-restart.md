@@ -14,6 +14,10 @@ Script: `test/privileged/scr/scr-seed-bars-restart.sh`.
 
 **Release 0.5.0:** It does not have this bug. Both ranks start at step 3.
 
-**Suggested fix:** When a dataset is gathered, leave out each file that is only seeded if any rank lists the same key from another slot.
+**Fix.** [Each path is listed once](scr-seed-saves-old-step.md).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** See there.
+
+**Elsewhere.** No release seeded a dataset, so no stored checkpoint has a key twice for this reason.

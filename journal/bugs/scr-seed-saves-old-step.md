@@ -14,6 +14,10 @@ Script: `test/privileged/scr/scr-seed-saves-old-step.sh`.
 
 **Release 0.5.0:** It does not have this bug. Both ranks start at step 3.
 
-**Suggested fix:** When a dataset is gathered, leave out each file that is only seeded if any rank lists the same key from another slot. That also mends scr-seed-bars-restart.
+**Fix.** When a seeded dataset with a directory is gathered, the ranks share what each has staged for each path. A copy that was only seeded gives way to a file that was written, or that a deeper route has. A path that two routes have both written makes the dataset invalid.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** Each rank holds 24 bytes for each of such a dataset's files while it is gathered (reasoned).
+
+**Elsewhere.** The rule also covers links, files beside a routed one, and one routed directory in another. It mends [the failed restart](scr-seed-bars-restart.md) too.
