@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/cut-lies-beside-public-link.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Suggested fix:** Give a cut the mode 0600 if it lies in another directory than the file that it was cut from.
+**Fix.** A cut of an output whose name is the user's link is a copy with mode 0600, and never the file itself.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** Colleagues cannot read such cuts.
+
+**Elsewhere.** A watched output is cut by the same code. Spares and runs' files lie beside the file that the link leads to. [A link in a watched set](watched-link-put-back-in-public.md) had the same mistake.

@@ -14,6 +14,16 @@ Script: `test/privileged/outputs/finished-output-emptied-on-new-rank.sh`.
 
 **Release 0.5.0:** It gives the same wrong output.
 
-**Suggested fix:** If a rank has no mark for a file that has the stamp of this store and was begun before the restored checkpoint, refuse the call, or look the mark up in the lists of the other ranks.
+**Fix.** Before the verdict, each rank stamps the files that its list has as finished with the new run's number. A rank with no mark that names such a file is refused, as it is in an unbroken run, and is told to leave it to that rank or to move it away.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+| Another way | Why not |
+|---|---|
+| Go by when the file's stamp says that it was begun | A month that lost work began before a save was confirmed would look older than the checkpoint, and strand the job. |
+| Give every rank all lists | They would have to stay in each rank's checkpoints, which grows with the square of the ranks. |
+| Let the new rank go on from the file | The first rank would keep a stale mark, and a later restore could cut the file to it. |
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** One attribute is set for each finished output at a restore (reasoned). A model whose writer changes with the layout must keep the output named, or move it.
+
+**Elsewhere.** Without extended attributes, or once the user has changed the saved rows, the file still begins anew, and its rows are kept as a cut. So does one that the new rank names before its restore.

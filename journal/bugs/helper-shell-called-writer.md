@@ -10,6 +10,6 @@ A model that tried to break a fix found it, on the real programs. No release had
 
 **Test.** `test/privileged/outputs/helper-shell-called-writer.sh` failed before the fix.
 
-**Cost.** A child that opens the file under another number is heard only once it writes, as in 0.5.0.
+**Cost.** A child that opens the file under another number, and [not to close on exec](second-writer-of-output.md), is heard only once it writes, as in 0.5.0.
 
 **Elsewhere.** [Forked workers](forked-pool-called-writer.md) were refused in the same way.

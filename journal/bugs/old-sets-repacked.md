@@ -16,3 +16,11 @@ All sets before the newest now count.
 
 **Cost.** The last checkpoint holds two sets. A second phase that renames its files into place runs unprotected until it ends. Status 70 remains for files that
 are written over in place, for a launch that writes no new set, and for sets in directories on a file system that gives no times of birth.
+
+## After 0.5.0
+
+That release saved no second set, so the job ended with 70 again. `test/e2e/watch/old-sets-repacked.sh` showed it.
+
+**Fix.** An earlier set's file that has come to begin as a packer's does, and did not before, has been packed. A second phase writes the format of the first. A size would not do, since sets may vary.
+
+**What remains.** `h5repack`, or a second `gzip`, keeps the format, and so makes the same writes as a second phase. That job still ends with 70, with its last set durable. Pack after `kedge run`.

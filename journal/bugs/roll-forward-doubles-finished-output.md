@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/roll-forward-doubles-finished-output.sh`.
 
 **Release 0.5.0:** It fails too, in another way: the output has only the steps 4 to 6.
 
-**Suggested fix:** Treat a finished output as disturbed if its list of cuts has grown and its length differs from the mark. Leave the inode and the chain out of the key of an "again" line.
+**Fix.** If no run has named the output again from this mark, a restore also brings it back when the list of cuts has grown and its length differs. The inode stays in the key, since it tells two months with the same bytes apart.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** A line that the user adds to a finished output goes to a cut, if Kedge has cut that file since the checkpoint.
+
+**Elsewhere.** The key also had the running sum, which a later checkpoint of the same file may have taken further. By the code, that hid the line of any finished output of over 16 KiB from the earlier checkpoint. The key now leaves it out.

@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/rollback-leaves-finished-output-uncut.sh`.
 
 **Release 0.5.0:** It gives the same wrong output.
 
-**Suggested fix:** Compare with the ID that the data was first saved under, as by keeping the newest saved ID in the list of finished outputs. `cut_if_begun_since` in aside.c makes the same comparison.
+**Fix.** To name an output again takes its mark off the rank's list. So if only one rank has finished it, and the checkpoint has the mark, any naming from that mark came later, whatever the IDs say. The mark now records that its rank was alone. That also covers a naming before the save was confirmed.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.
+
+**Elsewhere.** An output that several ranks have finished still goes by the IDs, since one of them may hold a stale mark. After a rollback it is cut only when it is named again. The same goes for a job of several ranks without extended attributes. `cut_if_begun_since` is unchanged.

@@ -14,6 +14,10 @@ Script: `test/privileged/watch/watched-link-put-back-in-public.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Suggested fix:** Put back a slice that is marked `Linked` with only the bits of its owner.
+**Fix.** A file that was reached through a link comes back with only its owner's rights.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** Colleagues cannot read such a copy.
+
+**Elsewhere.** A checkpoint of 0.5.0 does not say which of its files were links. SCR and `kedge files` save a link as a link.

@@ -93,6 +93,7 @@ struct berth {
     bool filled, away; /* by a restore to `mark`, which may have been told to begin anew */
     bool copied;       /* it did so from other files, which still have the rows until the run takes over */
     bool revived;      /* the output was missing, and its spare had the rows */
+    bool in_turn;      /* the file goes on from where another rank has finished it */
     bool shielded;     /* see shield.c */
     bool spared;       /* the rank keeps RUN.spare */
     struct mark mark;
@@ -174,6 +175,12 @@ struct claims kdg_read_claims(const struct berth *b, uint64_t store);
 /* The first notes that a rank withdraws the output, and the second tells that to one which names it next. */
 bool kdg_stamp_turn(const struct berth *b, struct stint now);
 struct stint kdg_last_turn(const struct berth *b);
+/* Whether more ranks than one have finished a file, and so hold its mark. */
+bool kdg_stamp_shared(const struct berth *b);
+bool kdg_is_unshared(int fd);
+/* Whether some rank's part of the checkpoint that a course began with has the file as finished. */
+void kdg_stamp_kept(const char *path, uint64_t course);
+bool kdg_is_kept(const char *path, uint64_t course);
 
 /* versions.c */
 /* Makes the run's file what b->t.mark describes, or fails. It changes no other run's. */

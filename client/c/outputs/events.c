@@ -83,6 +83,9 @@ bool kdg_note_sum(const char *name, struct mark saved, struct mark whole) {
   return add_synced_line(kdg_open_marks(name, "sums", "a"), name, "sum", kdg_key_of_mark(saved), whole.chain);
 }
 
+/* A later checkpoint may have summed more of the same file. */
+static int64_t key_of_finish(struct mark mark) { return kdg_key_of_mark((struct mark){.bytes = mark.bytes, .sum = mark.sum, .inode = mark.inode}); }
+
 struct finding kdg_listed_finding(const char *name, struct mark finished) {
   char line[128];
   int64_t key;
@@ -91,7 +94,7 @@ struct finding kdg_listed_finding(const char *name, struct mark finished) {
   FILE *events = kdg_open_marks(name, "marks", "r");
   while (events && !finding.listed && fgets(line, sizeof line, events)) {
     sscanf(line, "found %" SCNd64 " %" SCNu64, &finding.mark.bytes, &finding.mark.sum);
-    if (sscanf(line, "again %" SCNd64 " %" SCNu64, &key, &word) == 2 && key == kdg_key_of_mark(finished)) finding = (struct finding){true, word > 0, word - 1, finding.mark};
+    if (sscanf(line, "again %" SCNd64 " %" SCNu64, &key, &word) == 2 && key == key_of_finish(finished)) finding = (struct finding){true, word > 0, word - 1, finding.mark};
     else if (strncmp(line, "found", 5)) finding.mark = (struct mark){0};
   }
   if (events) fclose(events);
@@ -99,7 +102,7 @@ struct finding kdg_listed_finding(const char *name, struct mark finished) {
 }
 
 bool kdg_list_finding(const char *name, struct mark finished, struct finding finding) {
-  return (!finding.mark.sum || add_to_marks(name, "found", finding.mark.bytes, finding.mark.sum)) && add_to_marks(name, "again", kdg_key_of_mark(finished), finding.found ? finding.after + 1 : 0);
+  return (!finding.mark.sum || add_to_marks(name, "found", finding.mark.bytes, finding.mark.sum)) && add_to_marks(name, "again", key_of_finish(finished), finding.found ? finding.after + 1 : 0);
 }
 
 void kdg_show_cuts(const char *name) { kdg_show_events(name, false); }

@@ -96,12 +96,15 @@ static bool merge_finishes(const kedge_t *k, const struct item *saved, struct fi
   const struct finishes list = {saved->text, saved->bytes};
   const struct finish *origin = next_finish(&list, NULL);
   bool whole = true;
+  uint64_t merged = all->size;
   FOR_FINISHES(f, &list) {
     size_t above = strlen(origin->name);
     bool stayed = !strcmp(origin->name, k->outputs->directory) || (origin->note && origin->note == kdg_job_site());
     bool came = !stayed && above && !strcmp(saved->name, name_own_list(k, name)) && !strncmp(f->name, origin->name, above) && f->name[above] == '/';
     snprintf(moved, sizeof moved, "%s%s", came ? k->outputs->directory : "", f->name + (came ? above : 0));
-    whole = whole && append_finish(all, moved, f->mark, f->note || !(stayed || came));
+    struct mark *known = kdg_finished_mark(&(struct finishes){all->bytes, merged}, moved); /* from another rank that has added to it */
+    if (known && known->bytes < f->mark.bytes) *known = f->mark;
+    whole = whole && (known || append_finish(all, moved, f->mark, f->note || !(stayed || came)));
   }
   return whole;
 }
@@ -113,19 +116,18 @@ static bool merge_saved_finishes(const kedge_t *k, struct finishes *all) {
   return whole;
 }
 
-/* Lost work has named it again, or a restore has cut it. If it was named again before the checkpoint, another rank may hold a later mark. */
-static bool is_disturbed(const struct berth *b, struct mark mark, uint64_t restored) {
+/* Lost work has named it again, or a restore has cut it. If several ranks have finished it, and one has named it again
+ * before the checkpoint, that one holds a later mark. */
+static bool is_disturbed(const struct berth *b, struct mark mark, struct finding again, uint64_t restored) {
   char run[RUN_DIGITS + 1], why[KEDGE_ERROR_BYTES];
   struct stat info;
   struct mark now = {0};
-  struct finding again = kdg_listed_finding(b->name, mark);
   const char *latest = lstat(b->aside, &info) ? b->place : b->aside;
-  if (again.listed && !again.found) return false;
   int fd = -1;
   bool open = !kdg_open_output(latest, &fd, &info, why) && fd >= 0 && !kdg_mark_file(b->name, fd, 0, &now, why);
-  bool cut = open && now.events && now.events != mark.events && !kdg_begins_with_mark(b->name, fd, mark);
+  bool lost = again.listed && (mark.held & HELD_ALONE || again.after >= restored);
+  bool cut = open && now.events && now.events != mark.events && ((!again.listed && info.st_size != mark.bytes) || !kdg_begins_with_mark(b->name, fd, mark));
   kdg_close(&fd);
-  bool lost = again.listed && again.after >= restored;
   return cut || (lost && open && info.st_size != mark.bytes) || ((lost || !again.listed) && kdg_linked_run(b, latest, run));
 }
 
@@ -139,6 +141,23 @@ static bool hand_to_own_output(kedge_t *k, const struct berth *b, struct mark ma
   return own;
 }
 
+/* Takes b. The stamps come before the verdict, so that no other rank can name the output first. */
+static int guard_finish(kedge_t *k, struct berth *b, struct mark mark) {
+  char file[BERTH_PATH_BYTES], why[KEDGE_ERROR_BYTES];
+  struct mark now;
+  uint64_t course = kdg_stint_of(k).course + 1;
+  struct finding again = kdg_listed_finding(b->name, mark);
+  if (again.listed && !again.found) return free(b), KEDGE_OK;
+  const char *names[] = {b->aside, b->place};
+  for (size_t i = 0; i < sizeof names / sizeof *names; i++)
+    if (!kdg_mark_output(names[i], mark.bytes, &now, why) && now.sum == mark.sum) kdg_stamp_kept(names[i], course);
+  if (!is_disturbed(b, mark, again, (uint64_t)kdg_saved(k)->info.id)) return free(b), KEDGE_OK;
+  kdg_run_file(b, b->run, file);
+  int code = kdg_add_ward(k, b, mark);
+  kdg_stamp_kept(file, course);
+  return code;
+}
+
 int kdg_guard_finishes(kedge_t *k) {
   char why[KEDGE_ERROR_BYTES];
   struct finishes all;
@@ -146,7 +165,7 @@ int kdg_guard_finishes(kedge_t *k) {
   FOR_FINISHES(f, &all) {
     struct berth *b = NULL;
     bool found = !code && !f->note && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why);
-    if (found && !hand_to_own_output(k, b, f->mark) && is_disturbed(b, f->mark, (uint64_t)kdg_saved(k)->info.id)) code = kdg_add_ward(k, b, f->mark);
+    if (found && !hand_to_own_output(k, b, f->mark)) code = guard_finish(k, b, f->mark);
     else free(b);
   }
   free(all.bytes);

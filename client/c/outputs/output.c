@@ -32,7 +32,7 @@ struct stamp kdg_stamp_of(kedge_t *k) {
   return (struct stamp){kdg_run_epoch(k), kdg_store_id(k), kdg_max((uint64_t)kdg_saved(k)->info.id, kdg_newest_saved(k))};
 }
 
-static struct stint stint_of(const kedge_t *k) { return (struct stint){kdg_hash(0, k->run) + k->outputs->restores, kdg_tally(k).calls, (uint64_t)k->rank}; }
+struct stint kdg_stint_of(const kedge_t *k) { return (struct stint){kdg_hash(0, k->run) + k->outputs->restores, kdg_tally(k).calls, (uint64_t)k->rank}; }
 
 static void pass_vouches(kedge_t *k, int64_t verdict_at) {
   k->outputs->survey->stamp = kdg_stamp_of(k), k->outputs->survey->saved_seq = kdg_tally(k).saved_seq;
@@ -66,7 +66,7 @@ static int add_output(kedge_t *k, const char *name, const char *directory, bool 
   if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return kdg_no_answer(k, true);
   s->stamp = kdg_stamp_of(k);
   bool resumes = started && !kdg_is_unfilled(k, name);
-  if (kdg_admit_output(s, absolute, k->run, stint_of(k), resumes ? &k->outputs->finished : NULL)) return kdg_fail(k, s->code, "%s", s->error);
+  if (kdg_admit_output(s, absolute, k->run, kdg_stint_of(k), resumes ? &k->outputs->finished : NULL)) return kdg_fail(k, s->code, "%s", s->error);
   int code = kdg_note_finish(k, s->berth->name, NULL);
   if (code) return code;
   struct item *item = kdg_add(&k->outputs->list, name);
@@ -127,7 +127,9 @@ static int finish_output(kedge_t *k, struct berth *b) {
   bool marked = !b->fed && !kdg_open_output(b->file, &fd, &info, why) && fd >= 0 && !kdg_mark_file(b->name, fd, info.st_size, &mark, why);
   kdg_close(&fd);
   k->outputs->may_grow |= marked && k->size > 1;
-  int code = marked && k->size > 1 && !kdg_stamp_turn(b, stint_of(k)) ? kdg_output_error(why, "stamp", b->name) : kdg_leave_berth(b, why);
+  mark.held = k->size == 1 ? HELD_ALONE : 0;
+  bool stamped = !marked || k->size == 1 || (kdg_stamp_turn(b, kdg_stint_of(k)) && ((b->t.keeper && !b->t.in_turn) || kdg_stamp_shared(b)));
+  int code = !stamped ? kdg_output_error(why, "stamp", b->name) : kdg_leave_berth(b, why);
   return code ? kdg_fail(k, code, "%s", why) : marked ? kdg_note_finish(k, b->name, &mark) : KEDGE_OK;
 }
 

@@ -59,6 +59,7 @@ static inline struct berth *kdg_berth_of(const kedge_t *k, const struct item *ou
 
 /* output.c */
 struct stamp kdg_stamp_of(kedge_t *k);
+struct stint kdg_stint_of(const kedge_t *k);
 size_t kdg_count_outputs(const kedge_t *k);
 void kdg_enliven_outputs(kedge_t *k);
 int kdg_advance_outputs(kedge_t *k, int64_t verdict_at);

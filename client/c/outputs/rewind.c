@@ -278,11 +278,18 @@ static int first_cut_number(const char *path) {
   return first;
 }
 
+/* Only the directory that such a link leads to may have kept others out, and the cuts lie beside the link. */
+static bool is_users_link(const char *name) {
+  char target[PATH_MAX] = "";
+  const char *slash = readlink(name, target, sizeof target - 1) > 0 ? strchr(target, '/') : NULL, *home = strstr(target, ".kedge/");
+  return *target && !(home && home + strlen(".kedge") == slash);
+}
+
 /* Creates the first free PATH.cut-N. */
 static int new_cut(const char *path, int source, char kept[CUT_PATH_BYTES], int *number) {
   for (*number = first_cut_number(path);; ++*number) {
     snprintf(kept, CUT_PATH_BYTES, "%s.cut-%d", path, *number);
-    int fd = kdg_create_like(kept, source);
+    int fd = kdg_create_like(kept, is_users_link(path) ? -1 : source);
     if (fd >= 0 || errno != EEXIST) return fd;
   }
 }
@@ -422,7 +429,7 @@ int kdg_keep_rest(const char *name, int fd, int64_t offset, unsigned how, char t
   struct stat info;
   if (fstat(fd, &info)) return kdg_output_error(text, "measure", name);
   if (info.st_size <= offset) return KEDGE_OK;
-  int number = offset || !(how & KEEP_ITSELF) ? 0 : link_cut(name, fd), code = KEDGE_OK;
+  int number = offset || !(how & KEEP_ITSELF) || is_users_link(name) ? 0 : link_cut(name, fd), code = KEDGE_OK;
   if (!number) {
     int to = new_cut(name, fd, kept, &number);
     if (to < 0 || !kdg_copy_bytes(fd, offset, info.st_size, to, 0) || fsync(to)) code = kdg_output_error(text, "cut back", name);

@@ -8,6 +8,8 @@
 
 #define EPOCH_ATTRIBUTE "user.kedge.epoch"
 #define TURN_ATTRIBUTE "user.kedge.turn"
+#define SHARED_ATTRIBUTE "user.kedge.shared"
+#define KEPT_ATTRIBUTE "user.kedge.kept"
 #define THREE_NUMBERS "%" PRIu64 " %" PRIu64 " %" PRIu64
 
 enum { STAMP_BYTES = 72 };
@@ -95,4 +97,19 @@ struct stint kdg_last_turn(const struct berth *b) {
   if (!stamped && errno == ENOTSUP && kdg_look_surely(kdg_run_entry(b, b->run, ".turn", path), &found, &(struct stat){0}) && found) stamped = readlink(path, text, sizeof text - 1) > 0;
   if (stamped) sscanf(text, THREE_NUMBERS, &last.course, &last.calls, &last.rank);
   return last;
+}
+
+bool kdg_stamp_shared(const struct berth *b) { return !setxattr(b->file, SHARED_ATTRIBUTE, "1", 1, 0) || errno == ENOTSUP || errno == ENOENT; }
+
+bool kdg_is_unshared(int fd) { return fgetxattr(fd, SHARED_ATTRIBUTE, NULL, 0) < 0 && errno == ENODATA; }
+
+/* It fails without attributes, or if the user has made the file read-only. */
+void kdg_stamp_kept(const char *path, uint64_t course) {
+  char text[STAMP_BYTES];
+  setxattr(path, KEPT_ATTRIBUTE, text, (size_t)snprintf(text, sizeof text, "%" PRIu64, course), 0);
+}
+
+bool kdg_is_kept(const char *path, uint64_t course) {
+  char text[STAMP_BYTES] = "";
+  return getxattr(path, KEPT_ATTRIBUTE, text, sizeof text - 1) > 0 && strtoull(text, NULL, 10) == course;
 }

@@ -128,6 +128,7 @@ static struct mark mark_withdrawn(const struct followed *f, int64_t *allowance) 
   int fd = -1;
   bool marked = f->berth->left && !f->dropped && !kdg_open_output(f->berth->place, &fd, &info, why) && !kdg_mark_file(f->berth->name, fd, info.st_size, &now, why);
   if (marked && !judge_change(f->berth->name, fd, f->mark, &now, why)) *allowance -= kdg_sum_further(fd, &now, *allowance);
+  now.held = kdg_is_unshared(fd) ? HELD_ALONE : 0;
   kdg_close(&fd);
   return marked ? now : (struct mark){0};
 }
@@ -190,7 +191,7 @@ void kdg_update_finished_marks(const struct survey *s, struct finishes *list) {
   FOR_ITEMS(item, &s->files) {
     struct followed *f = followed(item);
     struct mark *mark = f->listed || !f->reported.sum ? NULL : kdg_finished_mark(list, f->berth->name);
-    if (mark) *mark = f->reported;
+    if (mark) f->reported.held |= mark->held, *mark = f->reported;
     if (!f->listed) f->reported.sum = 0;
   }
 }

@@ -282,11 +282,14 @@ func (w *watcher) fill(paths []string) error {
 // publish syncs nothing: every launch compares the files with the checkpoint again.
 func (w *watcher) publish(s slice) error {
 	return w.matcher.inUnlocked(s.Path, func(root *os.Root, name string) error {
-		at := w.unfinished(name)
+		at, mode, holders := w.unfinished(name), s.Mode.Perm(), cmp.Or(s.Holders, w.replaced[s.Path])
+		if s.Linked { // only the directory that it lay in may have kept others out
+			mode, holders = mode&private, nil
+		}
 		if s.isLink() {
 			target, err := root.ReadFile(at)
 			return cmp.Or(err, root.Remove(at), root.Symlink(string(target), name))
-		} else if err := cmp.Or(rights.Grant(root, at, s.Mode.Perm(), cmp.Or(s.Holders, w.replaced[s.Path])), root.Chtimes(at, time.Time{}, time.Unix(0, s.ModifiedNs))); err != nil {
+		} else if err := cmp.Or(rights.Grant(root, at, mode, holders), root.Chtimes(at, time.Time{}, time.Unix(0, s.ModifiedNs))); err != nil {
 			return err
 		}
 		return root.Rename(at, name)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/complete"
 )
 
 // sequence catches a program that breaks its contract, by labels that fall or by names that it uses again. No set is
@@ -30,7 +31,8 @@ type sequence struct {
 type witness struct {
 	path string
 	stamp
-	sum uint64
+	sum    uint64
+	packed bool
 }
 
 // witnessed is such a file. It may be an old set that is being unpacked, and will get its old time back.
@@ -53,7 +55,7 @@ const resumeAdvice = "have its script start from $KEDGE_RESTORED_STEP or $KEDGE_
 func witnessOf(path string) witness {
 	w := witness{path: path, stamp: stampOf(path)}
 	m, _, _ := markOf(path, w.Bytes) // one that cannot be read is known by its size
-	w.sum = m.Sum
+	w.sum, w.packed = m.Sum, complete.IsPacked(path)
 	return w
 }
 
@@ -157,7 +159,7 @@ func (q *sequence) hearWitnesses(fresh bool, floor string) error {
 			delete(q.witnesses, key)
 		} else if fresh {
 			q.touched = is.path
-		} else if is.Bytes == was.Bytes && is.sum == was.sum {
+		} else if is.Bytes == was.Bytes && is.sum == was.sum || is.packed && !was.packed {
 			continue
 		} else if key < max(floor, q.finished) {
 			q.behind = is.path

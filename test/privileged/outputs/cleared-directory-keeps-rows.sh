@@ -11,4 +11,4 @@ job
 reached 2.0.start || no_setup "no second launch"
 CLEAR=true job; status=$?
 [ $status = 0 ] && is_whole 20 out/rows.0 && [ "$(ls -A)" = out ] && right "each step is there once"
-wrong "status $status, with $(ls -A | xargs), and the output has: $(xargs <out/rows.0)"
+wrong "status $status, with $(ls -Am), and the output has: $(xargs <out/rows.0)"
