@@ -90,9 +90,17 @@ static bool leads_to_store(const char *link) {
   return false;
 }
 
+/* A file of `kedge run --output`, or one that is kept beside it: see client/c/outputs/berth.h. */
+static bool is_of_an_output(const char *path) {
+  char home[PATH_MAX + 16];
+  const char *base = basename(path), *end = strstr(base, ".cut-") ?: strchr(base, 0);
+  snprintf(home, sizeof home, "%.*s.%.*s.kedge", (int)(base - path), path, (int)(end - base), base);
+  return getenv("KEDGE_OUTPUT_0") && (strstr(base, ".kedge") || access(home, F_OK) == 0);
+}
+
 bool is_kedges(const char *path, mode_t mode) {
   char store[PATH_MAX];
-  return !strncmp(basename(path), ".kedge-", strlen(".kedge-")) || (S_ISLNK(mode) && leads_to_store(path)) ||
+  return !strncmp(basename(path), ".kedge-", strlen(".kedge-")) || is_of_an_output(path) || (S_ISLNK(mode) && leads_to_store(path)) ||
          (S_ISDIR(mode) && getenv("KEDGE_STORE") && realpath(getenv("KEDGE_STORE"), store) && !strcmp(path, store));
 }
 

@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/copied-job-cuts-finished-output.sh`.
 
 **Release 0.5.0:** It does not have this bug.
 
-**Suggested fix:** If both sites are known and differ, mark every name that has not come along as one that may belong to another job. Without `kedge run`, use the place of the store in the same way.
+**Fix.** The list records the store's name too. In the same directory with another store, its files may be another job's, so a restore leaves them alone.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** After a store has been moved, a finished output is cut only when the job names it again.
+
+**Elsewhere.** That works without `kedge run` too. The branch's own file has a name that the checkpoint lacks, so it begins empty, as the manual says.

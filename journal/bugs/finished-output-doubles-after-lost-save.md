@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/finished-output-doubles-after-lost-save.sh`.
 
 **Release 0.5.0:** It fails too, in another way: the output has only the records 3 and 5.
 
-**Suggested fix:** Make the key of an "again" line from the length and the sum alone.
+**Fix.** The key [leaves the running sum out](roll-forward-doubles-finished-output.md).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.
+
+**Elsewhere.** The lines of `NAME.kedge-sums` need the sum in their key, and keep it.

@@ -14,6 +14,10 @@ Script: `test/privileged/scr/scr-seed-takes-given-output.sh`.
 
 **Release 0.5.0:** It fails sooner, in the first run, so the script gives 2 there.
 
-**Suggested fix:** Have `is_kedges` pass over every file of `--output`, and over the files that Kedge keeps beside an output.
+**Fix.** With `--output`, a file that has a directory of runs beside it, its cuts, and any name with `.kedge` are neither seeded nor swept.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** One more look-up for each file of a routed directory, in a job with `--output`.
+
+**Elsewhere.** The sweep of a plain checkpoint's directory uses the same test.

@@ -14,6 +14,10 @@ Script: `test/privileged/watch/watch-archived-output-bars-resume.sh`.
 
 **Release 0.5.0:** It does not have this bug.
 
-**Suggested fix:** Make no spare of a file that the user cannot write to, since the program cannot empty it either.
+**Fix.** An output in a directory that the user cannot write in gets no spare.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** If the program empties such a file, it is ended, but the rows are not kept.
+
+**Elsewhere.** The trial of such an output needs no spare to end.

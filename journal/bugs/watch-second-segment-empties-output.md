@@ -14,6 +14,10 @@ Script: `test/privileged/watch/watch-second-segment-empties-output.sh`.
 
 **Release 0.5.0:** It has this bug too, but its manual did not make that promise.
 
-**Suggested fix:** Return `errRewritten` for a known inode whose bytes no longer match its last mark, whatever its length. Say in the manual that rows are kept only when the program resumes.
+**Fix.** A file that was made before its last mark, and no longer begins with it, ends the job whatever its length. The time of birth keeps a rotated log that gets the old inode's number from passing for it.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** A script that copies a log and then empties it is ended too, and must move it instead.
+
+**Elsewhere.** The rows are still gone, as they would be without Kedge, and the manual now promises them only at a resume. To keep them would take a lasting second copy of every watched output. On a file system with no times of birth, only a file that has grown past its mark again is noticed.

@@ -3,9 +3,10 @@
  * Such a file is the user's again, to move or to change. A restore only undoes what Kedge itself has done to it since. */
 #include "private.h"
 
+#include "../history.h"
 #include "aside.h"
 
-/* A list is a series of these: see internal/format/bundle-format.md. The first has no mark, and names the directory in which the rank opened Kedge. */
+/* A list is a series of these: see internal/format/bundle-format.md. The first has a hash of the store's name for its sum, and names the directory in which the rank opened Kedge. */
 struct finish {
   struct mark mark;
   uint64_t note; /* the first's is the job's site. Another's is 1 if the file may be that of a job of which this is a copy. */
@@ -39,7 +40,7 @@ static bool append_finish(struct finishes *list, const char *name, struct mark m
 
 static bool begin_finishes(const kedge_t *k, struct finishes *list) {
   *list = (struct finishes){0};
-  return append_finish(list, k->outputs->directory, (struct mark){.bytes = NO_OUTPUT}, kdg_job_site());
+  return append_finish(list, k->outputs->directory, (struct mark){.bytes = NO_OUTPUT, .sum = kdg_hash(0, kedge_store_name(k))}, kdg_job_site());
 }
 
 enum { LIST_NAME_BYTES = 48 };
@@ -99,8 +100,9 @@ static bool merge_finishes(const kedge_t *k, const struct item *saved, struct fi
   uint64_t merged = all->size;
   FOR_FINISHES(f, &list) {
     size_t above = strlen(origin->name);
-    bool stayed = !strcmp(origin->name, k->outputs->directory) || (origin->note && origin->note == kdg_job_site());
-    bool came = !stayed && above && !strcmp(saved->name, name_own_list(k, name)) && !strncmp(f->name, origin->name, above) && f->name[above] == '/';
+    bool here = !strcmp(origin->name, k->outputs->directory);
+    bool stayed = (here && origin->mark.sum == kdg_hash(0, kedge_store_name(k))) || (origin->note && origin->note == kdg_job_site());
+    bool came = !stayed && !here && above && !strcmp(saved->name, name_own_list(k, name)) && !strncmp(f->name, origin->name, above) && f->name[above] == '/';
     snprintf(moved, sizeof moved, "%s%s", came ? k->outputs->directory : "", f->name + (came ? above : 0));
     struct mark *known = kdg_finished_mark(&(struct finishes){all->bytes, merged}, moved); /* from another rank that has added to it */
     if (known && known->bytes < f->mark.bytes) *known = f->mark;

@@ -118,7 +118,7 @@ func (w *watcher) markOutputs(lengths map[string]int64) (against string, err err
 			return path + " has gone", nil
 		case known && uncuttable != nil && old.Bytes != bytes:
 			return "", uncuttable
-		case known && old.Bytes <= bytes && !old.describes(path):
+		case known && (old.Bytes <= bytes || bornNs(path) <= w.marked[path].ModifiedNs) && !old.describes(path): // a new file may get the number of a deleted one
 			return "", errRewritten(path)
 		case known && old.Bytes <= bytes:
 			r := w.recounts[path]

@@ -107,16 +107,6 @@ func (o *overlaps) held(path string) {
 	}
 }
 
-// age is the time since a directory was made, or else last changed.
-func age(dir string) time.Duration {
-	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME|unix.STATX_MTIME, &stat) != nil {
-		return 0
-	}
-	made := cmp.Or(stat.Btime, stat.Mtime)
-	return time.Since(time.Unix(made.Sec, int64(made.Nsec)))
-}
-
 func (o *overlaps) catchUp() {
 	// The files of a directory that is joined late may have been open until now.
 	var unheard []string
@@ -138,7 +128,7 @@ func (o *overlaps) catchUp() {
 		case !known || name == "":
 		case mask&(unix.IN_CREATE|unix.IN_MOVED_TO) != 0:
 			if o.meet(path, isDir) {
-				if o.survey(path); mask == unix.IN_CREATE|unix.IN_ISDIR && age(path) > lateJoin {
+				if o.survey(path); mask == unix.IN_CREATE|unix.IN_ISDIR && time.Since(time.Unix(0, bornNs(path))) > lateJoin {
 					unheard = append(unheard, path)
 				}
 			} else if mask == unix.IN_CREATE && o.isRestart(path) {

@@ -121,7 +121,9 @@ func (t *trials) keepSpares() (notes []string, err error) {
 			return notes, err
 		}
 		t.restored[path], t.node.marks[path], t.node.marked[path] = o, o.mark, stampOf(path)
-		if err := t.copySpare(o); err != nil {
+		if unix.Access(filepath.Dir(o.real), unix.W_OK) != nil {
+			continue // it is in an archive
+		} else if err := t.copySpare(o); err != nil {
 			return notes, fmt.Errorf("keep a copy of the saved rows of %s: %w; make room for %d bytes beside it", path, err, o.Bytes)
 		}
 	}
@@ -166,7 +168,7 @@ func (t *trials) judgeRestored() (notes []string, err error) {
 				return nil, errcode.New(errcode.Unsafe, "the program did not keep the saved rows of %s when it resumed, and the next launch puts them back; "+
 					"have it append to that file, or leave it out of --output", path)
 			}
-			moved, err := t.node.moveAside(map[string][]string{"": {spareOf(o.real)}})
+			moved, err := t.node.moveAside(map[string][]string{"": where([]string{spareOf(o.real)}, exists)})
 			if err != nil {
 				return nil, err
 			}

@@ -18,7 +18,7 @@ type recount struct {
 }
 
 func errRewritten(path string) error {
-	return errcode.New(errcode.Invalid, "the program has rewritten earlier bytes of %s, so a restore could not cut it back; leave it out of --output", path)
+	return errcode.New(errcode.Invalid, "the program has emptied or rewritten earlier bytes of %s, so a restore could not cut it back; have it append, or leave it out of --output", path)
 }
 
 // carry returns the running sum of old as the file now has it. It refuses a file that is changed for each
