@@ -26,4 +26,4 @@ Script: `test/privileged/outputs/finished-output-emptied-on-new-rank.sh`.
 
 **Cost.** One attribute is set for each finished output at a restore (reasoned). A model whose writer changes with the layout must keep the output named, or move it.
 
-**Elsewhere.** Without extended attributes, or once the user has changed the saved rows, the file still begins anew, and its rows are kept as a cut. So does one that the new rank names before its restore.
+**Elsewhere.** Without extended attributes, or once the user has changed the saved rows, the file still begins anew, and its rows are kept as a cut. One that the new rank names before the restore [goes on](returning-rank-loses-history.md).

@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/named-again-keeps-every-copy.sh`.
 
 **Release 0.5.0:** It leaves as many copies.
 
-**Suggested fix:** Keep no former file if the file is one that this job has finished, and has not changed since. Release the entries of an output when it leaves the roll.
+**Fix.** No former file is kept of one that this run has finished, and that nobody has changed.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** A script that opens the file between a drop and the next naming, against the manual, and first writes to it afterwards, loses that line.
+
+**Elsewhere.** Each naming still copies the whole file twice, so a large output should stay named.

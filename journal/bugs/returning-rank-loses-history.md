@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/returning-rank-loses-history.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Suggested fix:** Have the guardian note such an output as finished, and let a rank that names it find that mark. finished-output-emptied-on-new-rank needs the same look-up.
+**Fix.** The guardian lists such an output as finished. On another number of ranks, a rank that names an output with no mark reads all the lists, and takes the mark if the file is still there. After the verdict, the first holder finds the run's file or its stamp, and drops its entry.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** At such a restore, each new rank reads every rank's list (reasoned). It keeps none of them.
+
+**Elsewhere.** That also serves a finished output whose new rank names it before the restore. One that it names afterwards is [refused](finished-output-emptied-on-new-rank.md).

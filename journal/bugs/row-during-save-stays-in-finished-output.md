@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/row-during-save-stays-in-finished-output.sh`.
 
 **Release 0.5.0:** It gives the same wrong output.
 
-**Suggested fix:** Record which rank named the file again. A rank that has a finished mark in the restored checkpoint cannot have named that file again before the checkpoint, so its own "again" line always means lost work. That also mends rollback-leaves-finished-output-uncut.
+**Fix.** [The same as for a rollback](rollback-leaves-finished-output-uncut.md): no IDs are compared for an output that one rank has finished.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.
+
+**Elsewhere.** See there for an output that several ranks have finished.

@@ -93,6 +93,7 @@ struct berth {
     bool filled, away; /* by a restore to `mark`, which may have been told to begin anew */
     bool copied;       /* it did so from other files, which still have the rows until the run takes over */
     bool revived;      /* the output was missing, and its spare had the rows */
+    bool continued;    /* the file goes on from one that this run has finished, and nobody has changed */
     bool in_turn;      /* the file goes on from where another rank has finished it */
     bool shielded;     /* see shield.c */
     bool spared;       /* the rank keeps RUN.spare */

@@ -80,6 +80,7 @@ int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint 
                      (int)last.rank, b->name);
     finished = &whole, b->t.in_turn = true;
   }
+  b->t.continued = finished && !finding.mark.sum && (b->left || by_other_rank);
   if (code || !finished || (code = kdg_fill_berth(b, *finished, text))) return kdg_unfill_berth(b), code;
   return b->t.keeper ? KEDGE_OK : await_keeper(b, text);
 }

@@ -70,12 +70,16 @@ int kdg_note_finish(kedge_t *k, const char *name, const struct mark *mark) {
   return replace_finishes(k, list, whole);
 }
 
-/* On fewer ranks, each also takes the lists of some that have gone. */
+static bool is_own_share(const kedge_t *k, const struct item *list) { return atoi(list->name + strlen(FINISHED_PREFIX)) % k->size == k->rank; }
+
+/* On fewer ranks, each also takes the lists of some that have gone. On any other number, one that names an output with no mark reads them all. */
 int kdg_protect_saved_finishes(kedge_t *k) {
   char name[LIST_NAME_BYTES];
   int code = kdg_find(kdg_regions(k), name_own_list(k, name)) ? kdg_unprotect(k, name) : KEDGE_OK;
+  bool seeking = false;
+  FOR_OUTPUTS(o, k) seeking |= kdg_saved(k)->ranks && !kdg_find(&kdg_saved(k)->items, o_item->name);
   FOR_ITEMS(saved, &kdg_saved(k)->items) {
-    if (code || !kdg_is_finished_list(saved) || atoi(saved->name + strlen(FINISHED_PREFIX)) % k->size != k->rank) continue;
+    if (code || !kdg_is_finished_list(saved) || !(seeking || is_own_share(k, saved))) continue;
     struct item *list = kdg_add(&k->outputs->saved_finishes, saved->name);
     if (!list || !(list->text = calloc(1, saved->bytes))) return kdg_fail_errno(k, "list the finished outputs");
     code = kdg_protect_mark(k, saved->name, NULL, (struct mark *)list->text, list->bytes = saved->bytes);
@@ -113,8 +117,9 @@ static bool merge_finishes(const kedge_t *k, const struct item *saved, struct fi
 
 static bool merge_saved_finishes(const kedge_t *k, struct finishes *all) {
   *all = (struct finishes){0};
-  bool whole = !k->outputs->saved_finishes.count || begin_finishes(k, all);
-  FOR_ITEMS(saved, &k->outputs->saved_finishes) whole = whole && merge_finishes(k, saved, all);
+  bool whole = true;
+  FOR_ITEMS(saved, &k->outputs->saved_finishes)
+    if (is_own_share(k, saved)) whole = whole && (all->size || begin_finishes(k, all)) && merge_finishes(k, saved, all);
   return whole;
 }
 
@@ -133,14 +138,41 @@ static bool is_disturbed(const struct berth *b, struct mark mark, struct finding
   return cut || (lost && open && info.st_size != mark.bytes) || ((lost || !again.listed) && kdg_linked_run(b, latest, run));
 }
 
+/* The line tells any other rank with that mark that it is no longer the latest. */
+static void take_mark(const kedge_t *k, struct output *o, struct mark mark) {
+  o->mark = mark;
+  if (!(mark.held & HELD_ALONE) && !kdg_listed_finding(o->berth->name, mark).listed)
+    kdg_list_finding(o->berth->name, mark, (struct finding){.found = true, .after = (uint64_t)kdg_saved(k)->info.id}); /* the copy that follows would fail too */
+}
+
 /* One that the rank has named before this restore needs no guardian. */
 static bool hand_to_own_output(kedge_t *k, const struct berth *b, struct mark mark) {
   bool own = false;
   FOR_OUTPUTS(o, k) {
     if (strcmp(o->berth->place, b->place)) continue;
-    if (own = true, o->mark.bytes == NO_OUTPUT) o->mark = mark;
+    if (own = true, o->mark.bytes == NO_OUTPUT) take_mark(k, o, mark);
   }
   return own;
+}
+
+/* The user may have moved the file away, which then begins anew. */
+static void take_others_mark(const kedge_t *k, struct output *o) {
+  if (!k->outputs->saved_finishes.count || (access(o->berth->aside, F_OK) && (o->berth->fed || access(o->berth->place, F_OK)))) return;
+  FOR_ITEMS(saved, &k->outputs->saved_finishes) {
+    const struct mark *mark = kdg_finished_mark(&(struct finishes){saved->text, saved->bytes}, o->berth->name);
+    if (mark && mark->bytes > o->mark.bytes) take_mark(k, o, *mark);
+  }
+}
+
+/* Whether some rank has named it before this restore. Another may have finished it again already. */
+static bool is_taken(const kedge_t *k, const struct finish *f) {
+  char why[KEDGE_ERROR_BYTES];
+  struct berth *b = NULL;
+  bool taken = kdg_saved(k)->ranks && f->mark.held & HELD_ALONE && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why) &&
+               (!access(b->file, F_OK) || kdg_last_turn(b).course == kdg_stint_of(k).course + 1);
+  free(b);
+  FOR_OUTPUTS(o, k) taken |= !strcmp(o->berth->name, f->name);
+  return taken;
 }
 
 /* Takes b. The stamps come before the verdict, so that no other rank can name the output first. */
@@ -166,19 +198,23 @@ int kdg_guard_finishes(kedge_t *k) {
   int code = merge_saved_finishes(k, &all) ? KEDGE_OK : kdg_fail_errno(k, "list the finished outputs");
   FOR_FINISHES(f, &all) {
     struct berth *b = NULL;
-    bool found = !code && !f->note && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why);
-    if (found && !hand_to_own_output(k, b, f->mark)) code = guard_finish(k, b, f->mark);
+    bool found = !code && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why);
+    if (found && !hand_to_own_output(k, b, f->mark) && !f->note) code = guard_finish(k, b, f->mark);
     else free(b);
   }
   free(all.bytes);
+  FOR_OUTPUTS(o, k)
+    if (o->mark.bytes == NO_OUTPUT) take_others_mark(k, o);
   return code;
 }
 
 /* `kedge run` hides an output until it has seen a checkpoint without it. The marks take in the cuts so far, which no later restore need undo. */
 int kdg_adopt_finishes(kedge_t *k, bool undone) {
   char why[KEDGE_ERROR_BYTES];
-  struct finishes all;
-  bool whole = merge_saved_finishes(k, &all);
+  struct finishes saved, all = {0};
+  bool whole = merge_saved_finishes(k, &saved) && (!saved.size || begin_finishes(k, &all));
+  FOR_FINISHES(f, &saved) whole = whole && ((undone && is_taken(k, f)) || append_finish(&all, f->name, f->mark, f->note));
+  free(saved.bytes);
   FOR_FINISHES(f, &all) {
     struct mark now;
     if (!undone || f->note) continue;

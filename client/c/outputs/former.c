@@ -38,6 +38,7 @@ int kdg_keep_former(const struct berth *b, const char *path, char *text) {
   bool launched = kdg_env("KEDGE_OUTPUT_ROLL");
   if (launched && path != b->place) return KEDGE_OK;
   if ((launched ? lstat : stat)(path, &info)) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "look for", b->name);
+  if (b->t.continued && info.st_ino == b->t.source && info.st_size == b->t.common) return KEDGE_OK; /* a program may name it again at every step */
   if (!S_ISREG(info.st_mode) || leads_to(b->file, &info) || link_former(kdg_name_beside(b, "old", directory), launched ? LAUNCHED : "", path, &info)) return KEDGE_OK;
   return kdg_say(text, KEDGE_ESYSTEM, "cannot keep the former file of the output \"%s\", which a script may have open: %s; that needs room, hard links, "
                  "and the right to write to the file", b->name, kdg_strerror(errno));

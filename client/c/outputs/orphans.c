@@ -10,6 +10,7 @@
 struct ward {
   struct mark mark;
   struct berth *berth; /* NULL if no file was found */
+  bool orphaned;       /* it was live at the checkpoint, and no rank has been seen to own it */
   bool doubtful;       /* that file may be another job's, or this job's may lie elsewhere */
 };
 
@@ -73,7 +74,7 @@ int kdg_protect_wards(kedge_t *k) {
     if (!is_guardian(k, saved) || saved->bytes > sizeof(struct mark)) continue;
     struct item *item = kdg_add(&k->outputs->wards, saved->name);
     if (!item || !(item->text = calloc(1, sizeof(struct ward)))) return kdg_remove(&k->outputs->wards, saved->name), kdg_fail_errno(k, "list the saved outputs");
-    item->placed = kdg_is_unfilled(k, saved->name);
+    item->placed = kdg_is_unfilled(k, saved->name), ward(item)->orphaned = true;
     code = kdg_protect_mark(k, saved->name, NULL, &ward(item)->mark, saved->bytes);
   }
   return code;
@@ -185,7 +186,7 @@ static int leave_if_owned(struct ward *w, char *why) {
   bool owned;
   if (!kdg_look_surely(kdg_run_entry(b, b->run, ".keeper", path), &owned, &info) || (!owned && !kdg_look_surely(kdg_run_entry(b, b->run, ".left", path), &owned, &info)))
     return kdg_output_error(why, "look for the rank of", b->name);
-  return owned ? (b->t.settled = true, kdg_leave_berth(b, why)) : KEDGE_OK;
+  return owned ? (b->t.settled = true, w->orphaned = false, kdg_leave_berth(b, why)) : KEDGE_OK;
 }
 
 static int fill_ward(struct ward *w, char *why) { return kdg_fill_berth(w->berth, w->mark, why); }
@@ -229,6 +230,21 @@ int kdg_cut_orphans(kedge_t *k) {
   if (!kdg_await_vouch(k, BY_LEADER, k->required_timeout))
     return kdg_fail(k, KEDGE_ETIMEOUT, "the leader did not let rank %d cut back the outputs of the ranks that have gone; run the job again", k->rank);
   return for_wards(k, finish_ward, &any);
+}
+
+/* So that a rank which comes back can go on with its own. */
+int kdg_finish_orphans(kedge_t *k) {
+  char why[KEDGE_ERROR_BYTES];
+  int code = KEDGE_OK;
+  FOR_ITEMS(item, &k->outputs->wards) {
+    struct ward *w = ward(item);
+    struct mark now;
+    if (code || !w->orphaned || !w->berth || w->mark.bytes <= 0 || kdg_mark_output(w->berth->name, w->mark.bytes, &now, why) || !now.sum) continue;
+    w->mark.sum = now.sum, w->mark.events = now.events, w->mark.held |= HELD_ALONE;
+    kdg_stamp_kept(w->berth->place, kdg_stint_of(k).course + 1);
+    code = kdg_note_finish(k, w->berth->name, &w->mark);
+  }
+  return code;
 }
 
 void kdg_dismiss_wards(kedge_t *k) {

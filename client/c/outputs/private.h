@@ -98,6 +98,7 @@ void kdg_unprotect_wards(kedge_t *k);
 int kdg_join_wards(kedge_t *k);
 int kdg_add_ward(kedge_t *k, struct berth *b, struct mark mark); /* takes b */
 int kdg_cut_orphans(kedge_t *k); /* after the verdict */
+int kdg_finish_orphans(kedge_t *k); /* after kdg_adopt_finishes */
 void kdg_dismiss_wards(kedge_t *k);
 
 /* finished.c. The first takes NULL for an output that is named again. A restore calls the next two, and then one of the last two. */

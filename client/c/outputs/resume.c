@@ -84,8 +84,9 @@ static int rewind_own_outputs(kedge_t *k, bool trial) {
 int kdg_rewind_outputs(kedge_t *k, bool trial) {
   int code = trial ? kdg_join_wards(k) : kdg_cut_orphans(k);
   if (trial && !code) code = kdg_guard_finishes(k);
-  if (!trial) kdg_dismiss_wards(k);
   int unadopted = trial ? KEDGE_OK : kdg_adopt_finishes(k, !code);
+  if (!trial && !code && !unadopted) code = kdg_finish_orphans(k);
+  if (!trial) kdg_dismiss_wards(k);
   if (unadopted) return unadopted;
   return code ? code : rewind_own_outputs(k, trial);
 }
