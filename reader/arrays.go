@@ -28,10 +28,12 @@ type Array struct {
 	// Value says what the bytes stand for, if the program saved something other than an array.
 	// internal/format/bundle-format.md lists the words.
 	Value string `json:"value"`
+	// Output says that it is Kedge's own record of the job's outputs, and no part of the program's state.
+	Output bool `json:"output,omitempty"`
 }
 
 func arrayOf(a *pb.Array) Array {
-	return Array{a.Name, cmp.Or(a.Type, "|u1"), append([]int64{}, a.Shape...), a.Fortran, a.Bytes, a.Same, a.Uncovered, a.Value}
+	return Array{a.Name, cmp.Or(a.Type, "|u1"), append([]int64{}, a.Shape...), a.Fortran, a.Bytes, a.Same, a.Uncovered, a.Value, a.Output}
 }
 
 // Range is Count indexes of one dimension, from Start and Step apart.
@@ -66,7 +68,10 @@ func (r Region) stored() bundle.Region {
 
 // Array returns the region as an array of its own, with any halo.
 func (r Region) Array() Array {
-	return arrayOf(atlas.Alone(r.stored()).Describe())
+	array := arrayOf(atlas.Alone(r.stored()).Describe())
+	block, _ := atlas.Parse(r.stored())
+	array.Output = block != nil && block.Output
+	return array
 }
 
 // ReadArray fills dst with a slice of a global array. It reads only the chunks that

@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/drop-waits-for-store.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Suggested fix:** Let the leader vouch for the takeover of a file that this run has itself finished, or that has the stamp of this epoch.
+**Fix.** Every takeover now goes by the rule that a restore's had: it needs the store only if some version has a later epoch's stamp, another store's, or none.
+To excuse only what this very run has finished would still stop a job that was launched again during the outage.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** A replaced allocation that is cut off from the store can now add to a finished output until its successor names that, as it could already cut a live one by restoring. The successor then goes on from its own mark.
+Without extended attributes no finished file has a stamp, so such a drop still waits.

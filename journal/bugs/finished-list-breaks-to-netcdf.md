@@ -14,6 +14,4 @@ Script: `test/privileged/outputs/finished-list-breaks-to-netcdf.sh`.
 
 **Release 0.5.0:** It does not have this bug.
 
-**Suggested fix:** Leave the regions that are described with `output=1` out of the dataset, as `Saved` does.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The reader says which arrays are the marks of outputs, and `to_xarray` leaves those out, for one rank's regions too. **Cost.** None.

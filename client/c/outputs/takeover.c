@@ -97,8 +97,8 @@ int kdg_stage_berth(struct berth *b, char *text) {
     return kdg_say(text, KEDGE_ESYSTEM, "cannot make a link for the output \"%s\": %s; an output needs a file system with room, and with symbolic links", b->name, kdg_strerror(errno));
   /* A leader that is cut off from a newer allocation would still call this run current. */
   if (b->lost && b->t.earlier.count) return kdg_say(text, KEDGE_EUNSAFE, "another run has taken the output \"%s\" over; end this one", b->name);
-  b->t.by = b->t.keeper && !b->t.settled && !is_vacant(b) ? BY_STORE : BY_LEADER;
-  b->t.outranked = b->t.by == BY_STORE && kdg_read_claims(b, b->stamp.store).latest > b->stamp.epoch;
+  b->t.outranked = b->t.keeper && !b->t.settled && !is_vacant(b) && kdg_read_claims(b, b->stamp.store).latest > b->stamp.epoch;
+  b->t.by = b->t.outranked ? BY_STORE : BY_LEADER;
   b->t.staged_at = kdg_now();
   return KEDGE_OK;
 }

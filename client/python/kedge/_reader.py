@@ -98,6 +98,7 @@ class Array:
         self._form = Form(self.type, entry["value"])
         self._fortran: bool = entry["fortran"]
         self._uncovered: bool = entry["uncovered"]
+        self._output: bool = entry.get("output", False)
 
     @property
     def dtype(self) -> Any:

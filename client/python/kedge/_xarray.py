@@ -69,6 +69,8 @@ def dataset_of(checkpoint: Checkpoint, dims: Mapping[str, Sequence[str]]) -> Any
         raise InvalidError(f"dims names {unknown}, but the checkpoint has only {list(checkpoint)}")
     variables = {}
     for name, array in checkpoint.items():
+        if array._output:
+            continue
         # Arrays share a dimension if it has the same place and extent in both.
         names = dims.get(name, [f"dim{axis}_{extent}" for axis, extent in enumerate(array.shape)])
         for field in array.dtype.names or [None]:
