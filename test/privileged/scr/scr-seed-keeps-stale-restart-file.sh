@@ -1,0 +1,37 @@
+#!/bin/bash
+# An SCR dataset is both a checkpoint and an output, and routes the directory restart/. The model writes a file there for each iceberg,
+# and at a restart it reads all that it finds. It has three at step 1, and one at step 2. There is no fault.
+# Wrong: the directory begins as a copy of the last one, so the restart from step 2 also reads two files of step 1.
+# Right (promise 3; "A routed directory is replaced as a whole"): as in 0.5.0, it finds only what step 2 wrote. With CONTROL=1 the dataset is only a checkpoint.
+. "$(dirname "$0")/../../lib/lib.sh" run
+export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_ess_singleton_isolated=1 OMPI_MCA_btl=self
+cat >../model.c <<'C'
+#include <mpi.h>
+#include <scr.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+int main(int argc, char **argv) {
+  char path[SCR_MAX_FILENAME], command[3 * SCR_MAX_FILENAME];
+  int have;
+  MPI_Init(&argc, &argv);
+  if (SCR_Init() || SCR_Have_restart(&have, NULL)) return 3;
+  if (have) {
+    if (SCR_Start_restart(NULL) || SCR_Route_file("restart", path)) return 4;
+    sprintf(command, "cat %s/berg.* >../read", path);
+    if (SCR_Complete_restart(!system(command))) return 5;
+  }
+  for (int step = 1; !have && step <= 2; step++) {
+    if (SCR_Start_output(NULL, SCR_FLAG_CHECKPOINT | (getenv("CONTROL") ? 0 : SCR_FLAG_OUTPUT)) || SCR_Route_file("restart", path)) return 6;
+    sprintf(command, "mkdir -p %s && for n in $(seq %d); do echo %d >%s/berg.$n; done", path, step == 1 ? 3 : 1, step, path);
+    if (SCR_Complete_output(!system(command))) return 7;
+  }
+  int failed = SCR_Finalize();
+  MPI_Finalize();
+  return failed;
+}
+C
+build "$T/model.c"
+run --ranks 1 -- ../model && run --ranks 1 -- ../model || no_setup "the job"
+[ "$(xargs <../read)" = 2 ] && right "the restart reads only the file of step 2"
+wrong "the restart from step 2 reads files of the steps $(xargs <../read)"
