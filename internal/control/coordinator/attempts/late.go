@@ -53,6 +53,22 @@ func (at *Attempts) noteLate(t *timeline) {
 	}
 }
 
+// noteUnsent counts each while in which a few nodes' copies do not move at all, though every rank has called and there is room.
+// A job that waits for that save makes no further call that could count.
+func (at *Attempts) noteUnsent(a *Attempt, room Room) {
+	t, while := a.times, 2*max(lateMargin, at.fleet.ReconnectTime())
+	if min(at.term.Since(t.stirred), at.term.Since(t.blamed), at.term.Since(t.oldest)) < while || !at.Held(a) || at.needsStore(a) {
+		return
+	}
+	unsent := at.unsent(a)
+	for _, p := range unsent {
+		if 2*len(unsent) < len(a.pieces) && room.FullFor(p, t.called) == nil {
+			p.Node.CountLate()
+			t.blamed = at.term.Now()
+		}
+	}
+}
+
 // noteSkipped counts a skip against its cause. While an earlier call is open, any node may run
 // out of room first, so the cause is whoever holds that call up.
 func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip, room Room) {

@@ -30,10 +30,15 @@ func (at *Attempts) walledIn(a *Attempt) bool {
 	if at.term.StoreError() != "" || min(at.term.Since(a.times.stirred), at.term.Since(a.times.drained)) <= at.term.ConfiguredDeadline()/2 || !at.Held(a) {
 		return false
 	}
-	short := slices.DeleteFunc(slices.Clone(a.pieces), func(p Piece) bool { return p.Bundle == nil || at.copies.RedundantWith(p.Bundle, p.Node, true) })
+	short := at.unsent(a)
 	// A verdict outlasts the count, which a sick leader takes along as it yields.
 	blameless := func(p Piece) bool { return p.Node.Lateness() < fitness.LateLimit && !at.fleet.Sick(p.Node) }
 	return 2*len(short) > len(a.pieces) || len(short) > 0 && !slices.ContainsFunc(short, blameless)
+}
+
+// unsent returns a's sealed pieces that have yet to reach enough domains.
+func (at *Attempts) unsent(a *Attempt) []Piece {
+	return slices.DeleteFunc(slices.Clone(a.pieces), func(p Piece) bool { return p.Bundle == nil || at.copies.RedundantWith(p.Bundle, p.Node, true) })
 }
 
 func (at *Attempts) whyViaStore(a *Attempt) string {
