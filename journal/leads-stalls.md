@@ -8,9 +8,11 @@ A model tried these on the real programs, unless the line says otherwise. One th
 | A proxy's maintenance page is believed. | It showed, for writes too, and is [fixed](bugs/maintenance-page-believed.md). |
 | A table that the agent cannot open pins its buffer. | It showed, and is [fixed](bugs/unopened-table-pins-buffer.md). |
 | Full disks make healthy nodes sick. | It showed, and is [fixed](bugs/full-disks-evict-healthy.md). |
-| With one domain, a node that loses the store stops the saves. | It did not show. With that node's mount failing, three more saves took 1 s. A mount that hangs was not tried. |
+| With one domain, a node that loses the store stops the saves. | It did not show. With that node's mount failing, three more saves took 1 s. With it hanging, they took 33 s. |
 | A blip of the leader's rack loses work if the spares can take the whole job. | It did not show in five cuts of 1.5 to 8 s. Both relaunches resumed from the last saved step. |
 | A rack that drops only large packets is found late. | It showed, and is [fixed](bugs/rack-drops-large-packets.md). |
 | A restore on another layout can get an abandoned buffer. | By the code, [the pin's fix](bugs/pin-gets-abandoned-buffer.md) covers it. It was not run. |
 | A restore from N rows to N columns plans N squared moves. | By the code, it still does within [one batch](bugs/reshard-tiles-memory.md). It was not run. |
 | One lost answer ends the care of the credentials. | By the code, each request to a bucket now has a limit on its silence. It was not run. |
+| On another layout, a cut-off reader fails every restore. | It showed, and is [fixed](bugs/reshard-reader-cut-off.md). |
+| With two racks, a flapping rack of spares is never called sick. | It now is, by [the rule for a lossy link](bugs/two-racks-one-lossy.md). The first four of eight flaps still cost a relaunch each. |

@@ -1426,14 +1426,15 @@ func (x *Skip) GetPin() bool {
 // A round is one choice of checkpoint. A rank is in round
 // (its checkpoint calls so far << 20) + (its restores and failed probes since the last of them).
 type RoundReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Restored      uint32                 `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`                                 // ranks here that hold their verified bytes
-	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`                                        // a rank here cannot be restored
-	CorruptBundle uint64                 `protobuf:"fixed64,4,opt,name=corrupt_bundle,json=corruptBundle,proto3" json:"corrupt_bundle,omitempty"` // with error: every source answered, and none had a good copy of one chunk
-	Tiers         *TierBytes             `protobuf:"bytes,5,opt,name=tiers,proto3" json:"tiers,omitempty"`
-	ErrorCode     int32                  `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // a errcode.Code
-	Wish          *Wish                  `protobuf:"bytes,30,opt,name=wish,proto3" json:"wish,omitempty"`                            // set once a rank here asks for other blocks than it saved
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Round           uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Restored        uint32                 `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`                                 // ranks here that hold their verified bytes
+	Error           string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`                                        // a rank here cannot be restored
+	CorruptBundle   uint64                 `protobuf:"fixed64,4,opt,name=corrupt_bundle,json=corruptBundle,proto3" json:"corrupt_bundle,omitempty"` // with error: every source answered, and none had a good copy of one chunk
+	Tiers           *TierBytes             `protobuf:"bytes,5,opt,name=tiers,proto3" json:"tiers,omitempty"`
+	ErrorCode       int32                  `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`                    // a errcode.Code
+	UnreachedBundle uint64                 `protobuf:"fixed64,7,opt,name=unreached_bundle,json=unreachedBundle,proto3" json:"unreached_bundle,omitempty"` // with error: nothing of it came for the restore wait
+	Wish            *Wish                  `protobuf:"bytes,30,opt,name=wish,proto3" json:"wish,omitempty"`                                               // set once a rank here asks for other blocks than it saved
 	// Hashes of arrays' names, sorted. An even one says that a rank here has restored a block
 	// of the array, and the same one plus 1 that a rank here lacks a block that it saved.
 	Arrays        []uint64         `protobuf:"fixed64,31,rep,packed,name=arrays,proto3" json:"arrays,omitempty"`
@@ -1512,6 +1513,13 @@ func (x *RoundReport) GetTiers() *TierBytes {
 func (x *RoundReport) GetErrorCode() int32 {
 	if x != nil {
 		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *RoundReport) GetUnreachedBundle() uint64 {
+	if x != nil {
+		return x.UnreachedBundle
 	}
 	return 0
 }
@@ -3096,7 +3104,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEMORY\x10\x01\x12\b\n" +
-	"\x04DISK\x10\x02\"\xa0\x03\n" +
+	"\x04DISK\x10\x02\"\xcb\x03\n" +
 	"\vRoundReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\rR\brestored\x12\x14\n" +
@@ -3104,7 +3112,8 @@ const file_node_proto_rawDesc = "" +
 	"\x0ecorrupt_bundle\x18\x04 \x01(\x06R\rcorruptBundle\x12&\n" +
 	"\x05tiers\x18\x05 \x01(\v2\x10.kedge.TierBytesR\x05tiers\x12\x1d\n" +
 	"\n" +
-	"error_code\x18\x06 \x01(\x05R\terrorCode\x12\x1f\n" +
+	"error_code\x18\x06 \x01(\x05R\terrorCode\x12)\n" +
+	"\x10unreached_bundle\x18\a \x01(\x06R\x0funreachedBundle\x12\x1f\n" +
 	"\x04wish\x18\x1e \x01(\v2\v.kedge.WishR\x04wish\x12\x16\n" +
 	"\x06arrays\x18\x1f \x03(\x06R\x06arrays\x126\n" +
 	"\x06loaded\x18  \x03(\v2\x1e.kedge.RoundReport.LoadedEntryR\x06loaded\x12\x17\n" +

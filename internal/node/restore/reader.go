@@ -76,6 +76,14 @@ type LostError struct {
 
 func (e *LostError) Unwrap() error { return e.error }
 
+// UnreachedError means that nothing came for the restore wait.
+type UnreachedError struct {
+	Bundle uint64
+	error
+}
+
+func (e *UnreachedError) Unwrap() error { return e.error }
+
 // try is one look at every source. The answers are those of sources that failed, by name.
 type try struct {
 	source  *pb.Source
@@ -140,8 +148,8 @@ func (r *Reader) persist(ctx context.Context, look func(*try) (done bool, err er
 				return &LostError{r.Bundle.Id, errcode.New(errcode.Lost, "no copy of bundle %s verifies (%s)", holdings.Name(r.Bundle.Id), why)}
 			}
 		case stuck+time.Since(began) > src.Patience:
-			return errcode.New(errcode.Unreachable, "node %s has not been able to read bundle %s for %v (%s): bring those back, and try again",
-				src.Name, holdings.Name(r.Bundle.Id), src.Patience, why)
+			return &UnreachedError{r.Bundle.Id, errcode.New(errcode.Unreachable, "node %s has not been able to read bundle %s for %v (%s): bring those back, and try again",
+				src.Name, holdings.Name(r.Bundle.Id), src.Patience, why)}
 		default:
 			finals, stuck = 0, stuck+time.Since(began)+retryDelay
 			r.wantStore(false)

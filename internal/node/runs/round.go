@@ -209,6 +209,8 @@ func (rd *round) report() *pb.RoundReport {
 		report.Error, report.ErrorCode = board.Text(rd.err), int32(errcode.CodeOf(rd.err))
 		if lost, ok := errors.AsType[*restore.LostError](rd.err); ok {
 			report.CorruptBundle = lost.Bundle
+		} else if unreached, ok := errors.AsType[*restore.UnreachedError](rd.err); ok {
+			report.UnreachedBundle = unreached.Bundle
 		}
 	}
 	return report

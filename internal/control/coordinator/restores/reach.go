@@ -19,8 +19,14 @@ import (
 // Nor is a reader's failed trial: it is made again beside a second node's, and if only that one passes, the fault is the reader's.
 type reachState struct {
 	doubtsReach bool
-	suspects    []*fleet.Node  // on which restores have failed; only they try bundles that the store has
+	suspects    []suspect      // only they try bundles that the store has
 	cutOff      map[uint64]int // by checkpoint: the bundles that failed the latest trial
+}
+
+// suspect is a node on which a restore has failed.
+type suspect struct {
+	node      *fleet.Node
+	unreached uint64 // the bundle, or 0
 }
 
 // trials are the latest of one round, by bundle.
@@ -106,8 +112,20 @@ func (rs *Restores) startBatch(run *pb.Run, k *pb.Checkpoint, position int, r *r
 		}
 	}
 	readers := rs.readersOf(run, k, b)
-	if next.unplaced = readers == nil; copies.Written(k, position) {
-		readers = slices.DeleteFunc(readers, func(n *fleet.Node) bool { return !slices.Contains(rs.suspects, n) })
+	missed := slices.ContainsFunc(rs.suspects, func(s suspect) bool { return s.unreached == b.Id })
+	if next.unplaced = readers == nil || missed && rs.runs.ConnectedRanks() < run.Size; next.unplaced {
+		r.trials[b.Id] = next
+		return next
+	}
+	if copies.Written(k, position) {
+		readers = slices.DeleteFunc(readers, func(n *fleet.Node) bool {
+			return !slices.ContainsFunc(rs.suspects, func(s suspect) bool { return s.node == n })
+		})
+	}
+	for _, s := range rs.suspects { // on another layout, any node may need any bundle
+		if s.unreached == b.Id && s.node.Live() && s.node.Run(run.Id) != nil && !slices.Contains(readers, s.node) {
+			readers = append(readers, s.node)
+		}
 	}
 	for _, reader := range readers {
 		next.readers = append(next.readers, rs.startTrial(reader, k, position, false))

@@ -80,7 +80,7 @@ type tally struct {
 	tiers     *pb.TierBytes
 	failure   *pb.RoundReport
 	failedOn  *fleet.Node
-	allFailed []*fleet.Node
+	allFailed []suspect
 	cramped   []cramped
 	entered   int  // ranks on the nodes that are in it
 	stale     bool // a node entered it under an earlier epoch's choice
@@ -145,7 +145,7 @@ func (rs *Restores) tallyRounds(run *pb.Run) map[uint64]*tally {
 				t.cramped = append(t.cramped, cramped{p.Node, r.NoRoom})
 			}
 			if r.Error != "" {
-				t.allFailed = append(t.allFailed, p.Node)
+				t.allFailed = append(t.allFailed, suspect{p.Node, r.UnreachedBundle})
 			}
 			if r.Error != "" && (t.failure == nil || r.CorruptBundle != 0) {
 				t.failure, t.failedOn = r, p.Node
