@@ -49,7 +49,7 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi 
 		copies: cp, witness: wi, runs: ru, work: wk,
 	}
 	at.term.ForEachRun(func() {
-		at.calls = calls{timelines: map[uint64]*timeline{}, missed: map[uint64]bool{}, crawls: map[*fleet.Node]crawl{}, timely: map[*fleet.Node][]timedSave{}}
+		at.calls = calls{timelines: map[uint64]*timeline{}, missed: map[uint64]bool{}, crawls: map[*fleet.Node]crawl{}, paces: paces{}}
 	})
 	at.term.Watch(func(entry *pb.Entry) {
 		if k := at.cat.Find(entry.GetManifest()); k != nil && !k.Saved() {
@@ -68,7 +68,7 @@ type calls struct {
 	saves     term.Motion
 	roomBeat  int64
 
-	timely     map[*fleet.Node][]timedSave // each node's latest that were not late
+	paces      paces
 	crawls     map[*fleet.Node]crawl
 	crawlsFrom uint64 // the first seq that counts for those
 	lastOldest uint64 // the seq of the last attempt to be the oldest

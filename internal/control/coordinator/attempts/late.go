@@ -46,9 +46,9 @@ func (at *Attempts) noteLate(t *timeline) {
 	median := middle(slices.Collect(maps.Values(t.ready)))
 	for n, took := range t.ready {
 		save := timedSave{took, median, n.StateBytes(), t.progress[n] - n.StateBytes()}
-		if n.CountLate(); limit == nil || took <= limit(n) && !at.slowerThanUsual(n, save) {
+		if n.CountLate(); limit == nil || took <= limit(n) && !at.paces.slowerThanUsual(n, save) {
 			n.Forgive()
-			at.noteTimely(n, save)
+			at.paces.noteTimely(n, save)
 		}
 	}
 }
@@ -76,7 +76,7 @@ func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip, room Room) {
 		return
 	}
 	if len(at.attempts) == 0 {
-		if n := at.fleet.Named(skip.Node); skip.Shortage != pb.Skip_DISK || at.hasWorseDisk(n) {
+		if n := at.fleet.Named(skip.Node); skip.Shortage != pb.Skip_DISK || hasWorseDisk(n, at.fleet.Live()) {
 			at.noteLoneSkip(a, n)
 		}
 		return
@@ -100,9 +100,9 @@ func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip, room Room) {
 }
 
 // hasWorseDisk reports whether another node's would hold more. If not, what the job keeps would fill a spare's too.
-func (at *Attempts) hasWorseDisk(n *fleet.Node) bool {
+func hasWorseDisk(n *fleet.Node, others []*fleet.Node) bool {
 	room := func(n *fleet.Node) int64 { return n.Up().GetReport().GetUsage().GetDiskCap() }
-	return n != nil && (n.DiskTrouble() || slices.ContainsFunc(at.fleet.Live(), func(m *fleet.Node) bool { return room(m)-room(n) > n.StateBytes() }))
+	return n != nil && (n.DiskTrouble() || slices.ContainsFunc(others, func(m *fleet.Node) bool { return room(m)-room(n) > n.StateBytes() }))
 }
 
 // noteLoneSkip counts a skip against a node that had no room, though it waited for nobody and the others had some.

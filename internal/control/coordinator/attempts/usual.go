@@ -17,17 +17,19 @@ type timedSave struct {
 	state, moved int64         // the bytes that it had, and that it wrote and sent
 }
 
-func (at *Attempts) noteTimely(n *fleet.Node, save timedSave) {
-	saves := at.timely[n]
-	at.timely[n] = append(slices.Delete(saves, 0, len(saves)/timelySaves), save)
+// paces has each node's latest saves that were not late.
+type paces map[*fleet.Node][]timedSave
+
+func (p paces) noteTimely(n *fleet.Node, save timedSave) {
+	p[n] = append(slices.Delete(p[n], 0, len(p[n])/timelySaves), save)
 }
 
 // slowerThanUsual allows for a state that has grown or packs less well, and for a slowdown that the others share.
-func (at *Attempts) slowerThanUsual(n *fleet.Node, now timedSave) bool {
+func (p paces) slowerThanUsual(n *fleet.Node, now timedSave) bool {
 	const noise = time.Second
 	growth := func(from, to int64) float64 { return max(1, float64(to)/float64(max(1, from))) }
 	var expected []float64
-	for _, then := range at.timely[n] {
+	for _, then := range p[n] {
 		bytes := max(growth(then.state, now.state), growth(then.moved, now.moved))
 		expected = append(expected, then.took.Seconds()*bytes*growth(int64(then.median+noise), int64(now.median+noise)))
 	}
