@@ -75,6 +75,9 @@ func notAsExported(format string, args ...any) error {
 func checkContents(dir string, from origin) error {
 	var listed contents
 	path := filepath.Join(dir, contentsName)
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return notAsExported("%s is not a plain file", path)
+	}
 	text, err := vfs.ReadText(path, vfs.MaxListing)
 	if err == nil {
 		err = json.Unmarshal(text, &listed)

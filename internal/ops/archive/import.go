@@ -205,6 +205,9 @@ func (o ImportOptions) input() (in input, err error) {
 		if o.Dir, err = vfs.Abs(o.Dir); err == nil {
 			in.Summary, err = readSummary(o.Dir)
 		}
+		if _, missing := os.Lstat(filepath.Join(o.Dir, rankDir(0), contentsName)); missing == nil && in.ID != 0 {
+			in.Listed = true // whatever a damaged summary says
+		}
 		if err == nil && !o.Edited {
 			err = checkSummary(o.Dir, in.Summary)
 		}
