@@ -219,7 +219,8 @@ func (s *site) placeLocally(p supervisor.Plan, env []string) ([]string, error) {
 // startRanksThrough has Open MPI put each rank's command at the end of a shell script. It would split a command of its own at spaces.
 func (s *site) startRanksThrough(script string, env []string) ([]string, error) {
 	wrapper := filepath.Join(s.scratch, "exec")
-	env = append(env, "OMPI_MCA_orte_fork_agent=/bin/sh "+wrapper, "PRTE_MCA_odls_base_exec_agent=/bin/sh "+wrapper)
+	const agent = `/bin/sh -c .${IFS}"$KEDGE_WRAPPER" sh`
+	env = append(env, "KEDGE_WRAPPER="+wrapper, "OMPI_MCA_orte_fork_agent="+agent, "PRTE_MCA_odls_base_exec_agent="+agent)
 	return env, os.WriteFile(wrapper, []byte("#!/bin/sh\n"+script+" \"$@\"\n"), 0o600)
 }
 

@@ -12,4 +12,4 @@ A model found it in 0.5.0, on the real programs.
 
 **Cost.** `kedge run --output ... | grep x | awk` is refused though it may be harmless, since Kedge cannot tell what a program of that kind will open.
 
-**Elsewhere.** A lone loop or `awk` that writes the output, against the manual, is noticed only once it has written, and only on rank 0's node. A filter on another machine, as after ssh, cannot be seen.
+**Elsewhere.** A lone loop or `awk` that writes the output, against the manual, is noticed only once it has written, and only on rank 0's node. A filter on another machine, as after ssh, cannot be seen. Until it writes, such a loop is the same as one that only prints, and its lines are in no file that Kedge could keep.

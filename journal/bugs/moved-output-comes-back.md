@@ -8,6 +8,8 @@ A model found it on the real programs. No release had it.
 
 **Fix.** The rank says so on standard error, and names `NAME.kedge-anew`. To fail instead would stop a model that archives its own months and is killed. See [rule 2](../where-saved-rows-are.md).
 
+Nor can the restore fail only after a clean end. A script that deletes the old file before each `kedge run` leaves the same directory as one that archives it, and promise 15 gives the first its rows back. Only the user can tell them apart, by that file.
+
 **Test.** `test/privileged/outputs/moved-output-comes-back.sh` failed before the fix.
 
 **Cost.** The job still ends with 0, so a script of 0.5.0 that joins the parts gets those rows twice until it is changed.
