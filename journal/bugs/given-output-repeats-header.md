@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/given-output-repeats-header.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Suggested fix:** If a resumed launch had written nothing before its restore, and its file begins with the first line of the output, warn or refuse. At least say in the manual that such a model needs `kedge_output_path`.
+**Fix.** The restore fills an empty file that the rank has open only with `O_APPEND`, in place, and moves the descriptors and C streams to its end. So the model sees the size and offset of an unbroken run. `closed-pipe-is-accepted.sh` also tries C's `ftell`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Not chosen.** To drop or refuse a first line that equals the output's would hit a model that prints a banner at each launch, or whose rows are alike.
+
+**What is left.** A Fortran unit remembers its own offset, and would overwrite the rows. Standard output may be shared with other processes. A file that is more open than the output may have a reader already. None of those is filled, and a header that goes by its size comes again there.
+
+**Cost,** by reasoning: one more copy of the output at such a restore.

@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/piped-gzip-output-loses-rows.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Suggested fix:** Call `kdg_is_open_in_child` for every output, and refuse the checkpoint if a child prints to the file.
+**Fix.** A checkpoint is refused while a descendant of the rank reads a pipe of its own, and writes an output. That is one which prints to the file, has it among its arguments and open for writing, or is a shell that was told `>PATH` and has yet to open it.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Not chosen.** `kdg_is_open_in_child` runs after the call has returned. It would refuse a program that rightly opens and closes such a pipe in each step, which `closed-pipe-is-accepted.sh` tries.
+
+**Cost,** by reasoning: a rank with children reads their entries in `/proc` in each pause. A kernel without `CONFIG_PROC_CHILDREN` shows none, and a filter behind a named pipe is not found.

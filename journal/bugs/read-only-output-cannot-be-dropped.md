@@ -14,6 +14,6 @@ Script: `test/privileged/outputs/read-only-output-cannot-be-dropped.sh`.
 
 **Release 0.5.0:** It does not have this bug.
 
-**Suggested fix:** Use the link after EACCES too, both in `kdg_stamp_turn` and in `kdg_last_turn`.
+**Fix.** If the mode bars a stamp of the run's file, Kedge gives its owner the right to write for that one call. That serves all three stamps. To use the link would have served only one, and left it beside the output for good.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** A crash just then leaves the file writable.

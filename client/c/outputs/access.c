@@ -35,6 +35,23 @@ bool kdg_copy_rights(int from, int to) {
   return !fchmod(to, mode | 0600);
 }
 
+static bool have_one_acl(int a, int b) {
+  char *acls = malloc(2 * XATTR_SIZE_MAX);
+  bool same = acls;
+  for (size_t i = 0; same && i < sizeof ACL_ATTRIBUTES / sizeof *ACL_ATTRIBUTES; i++) {
+    ssize_t bytes = fgetxattr(a, ACL_ATTRIBUTES[i], acls, XATTR_SIZE_MAX);
+    same = bytes == fgetxattr(b, ACL_ATTRIBUTES[i], acls + XATTR_SIZE_MAX, XATTR_SIZE_MAX) && (bytes < 0 ? lacks_attribute() : !memcmp(acls, acls + XATTR_SIZE_MAX, (size_t)bytes));
+  }
+  free(acls);
+  return same;
+}
+
+bool kdg_is_as_closed(int fd, int model) {
+  struct stat own, other;
+  if (fstat(fd, &own) || fstat(model, &other)) return false;
+  return !(own.st_mode & 044) || (!(own.st_mode & 044 & ~other.st_mode) && (own.st_gid == other.st_gid || (other.st_mode & 044) == 044) && have_one_acl(fd, model));
+}
+
 bool kdg_limit_rights(int from, int to) {
   struct stat source, own;
   if (fstat(from, &source) || fstat(to, &own)) return false;

@@ -45,12 +45,28 @@ static bool holds_former_file(const struct berth *b) {
   return search.found;
 }
 
+/* For a file that the program has open only to append. It is opened before that is checked, so that a stale rank cannot fill a later launch's.
+ * Anyone whom its rights admit may have it open already. */
+static int seed_open_file(struct berth *b, char *text) {
+  struct stat own, info;
+  int from = open(b->file, O_RDONLY | O_CLOEXEC), to = open(b->place, O_WRONLY | O_CLOEXEC | O_NONBLOCK), code = KEDGE_OK;
+  bool fit = !fstat(from, &own) && !fstat(to, &info) && (!info.st_size || b->feed.seeded) && kdg_is_open_here(b->place, OPEN_TO_WRITE) &&
+             !kdg_is_open_here(b->place, OPEN_TO_OVERWRITE) && !kdg_is_printed_to(b->place) && kdg_is_as_closed(to, from);
+  if (fit && (ftruncate(to, own.st_size) || !kdg_copy_bytes(from, 0, own.st_size, to, 0) || fsync(to))) code = kdg_output_error(text, "give the program", b->name);
+  kdg_close(&from), kdg_close(&to);
+  kdg_hear(b->closes, b->place, &(struct heard){0}); /* that close was not the program's */
+  b->feed.seeded |= fit;
+  return code;
+}
+
 /* The copy comes by way of the run's own directory, so that a stale rank cannot bring one. */
 int kdg_seed_feed(struct berth *b, char *text) {
   char copy[BERTH_PATH_BYTES];
   struct stat info;
   bool found;
-  if (b->t.live || b->t.away || b->t.mark.bytes <= 0 || !(b->t.mark.held & HELD_FOR_EACH_ROW) || kdg_is_open_here(b->place, OPEN_AT_ALL)) return KEDGE_OK;
+  if (b->t.live || b->t.away || b->t.mark.bytes <= 0) return KEDGE_OK;
+  if (kdg_is_open_here(b->place, OPEN_TO_WRITE)) return seed_open_file(b, text);
+  if (!(b->t.mark.held & HELD_FOR_EACH_ROW) || kdg_is_open_here(b->place, OPEN_AT_ALL)) return KEDGE_OK;
   if (!kdg_look_surely(b->place, &found, &info)) return kdg_output_error(text, "look for", b->name);
   if (found && info.st_size && !b->feed.seeded) return KEDGE_OK;
   unlink(kdg_run_entry(b, b->run, ".ranks/seed", copy));

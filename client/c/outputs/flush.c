@@ -151,6 +151,23 @@ void kdg_flush_streams(kedge_t *k) {
   kdg_free_items(&f.paths);
 }
 
+static void seek_if_seeded(void *flushing, const char *real, int fd) {
+  const struct flushing *f = flushing;
+  const struct item *output = output_at(f, real, fd);
+  if (!output || !kdg_berth_of(f->k, output)->feed.seeded || !(fcntl(fd, F_GETFL) & O_APPEND)) return;
+  lseek(fd, 0, SEEK_END);
+  lock_streams();
+  for (struct stream_cursor *at = first_stream(); at != end_of_streams(); at = next_stream(at))
+    if (fileno_unlocked(stream_at(at)) == fd && !ftrylockfile(stream_at(at))) fseek(stream_at(at), 0, SEEK_END), funlockfile(stream_at(at));
+  unlock_streams();
+}
+
+void kdg_seek_past_seeds(kedge_t *k) {
+  struct flushing f = list_paths(k);
+  kdg_visit_descriptors(seek_if_seeded, &f);
+  kdg_free_items(&f.paths);
+}
+
 /* A resumed rank may make a call before it has had a row to write. The run that saved the earlier rows was seen to write them. */
 static bool awaits_first_row(const struct berth *b) {
   struct stat info;
@@ -165,6 +182,16 @@ static int refuse_stream(kedge_t *k, const char *name, const struct output *o) {
   return code;
 }
 
+/* Only the call itself can tell, since the program may open such a pipe again as soon as that returns. relay.c judges the files of --output. */
+static int check_not_piped(kedge_t *k) {
+  struct flushing f = list_paths(k);
+  const struct item *path = kdg_find_piped(&f.paths), *output = path ? &k->outputs->list.at[path->offset] : NULL;
+  kdg_free_items(&f.paths);
+  if (!output || kdg_berth_of(k, output)->fed) return KEDGE_OK;
+  return kdg_fail(k, KEDGE_EINVAL, "rank %d writes the output \"%s\" through a pipe, and rows that wait in the other process would be lost; "
+                  "close the pipe before each checkpoint, and wait for that process", k->rank, output->name);
+}
+
 int kdg_check_flushed(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->list) {
     const struct output *o = protected_output(k, item);
@@ -176,7 +203,7 @@ int kdg_check_flushed(kedge_t *k) {
                     "itself in that way, or use only kedge_output_path. Rows that wait in srun, a pipe or another buffer would be lost", k->rank, item->name,
                     o->berth->closes < 0 && !kdg_is_open_here(o->berth->place, OPEN_TO_WRITE) ? "and fanotify cannot show here who closes it" : "nor closing it after each row");
   }
-  return KEDGE_OK;
+  return check_not_piped(k);
 }
 
 int kedge_output_flushed(kedge_t *k, const char *name) {

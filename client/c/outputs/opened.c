@@ -77,6 +77,8 @@ static void list_written(const char *process, struct items *written) {
   if (fds) closedir(fds);
 }
 
+static bool has_child(void) { return !waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT); }
+
 static bool is_descendant(pid_t pid) {
   while (pid > 0 && (pid = (pid_t)kdg_process_status(pid, "PPid:")) != getpid()) continue;
   return pid > 0;
@@ -113,7 +115,7 @@ static bool has_run_a_program(const char *process) {
 
 /* A descriptor that outlives an exec may be one that the child has inherited, and never uses. A shell keeps copies of those that it prints to. */
 bool kdg_is_open_in_child(const char *real) {
-  if (waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT) || prints_to("self", real)) return false; /* the first fails if there is no child */
+  if (!has_child() || prints_to("self", real)) return false;
   DIR *processes = opendir("/proc");
   bool found = false, printed = kdg_is_printed_to(real);
   for (const struct dirent *e; processes && !found && (e = readdir(processes));)
@@ -121,6 +123,50 @@ bool kdg_is_open_in_child(const char *real) {
   if (processes) closedir(processes);
   return found;
 }
+
+static bool reads_own_pipe(const char *process) {
+  char path[PATH_MAX], its[64] = "", ours[64] = "";
+  snprintf(path, sizeof path, "/proc/%s/fd/0", process);
+  return readlink(path, its, sizeof its - 1) > 0 && !strncmp(its, "pipe:", 5) && (readlink("/proc/self/fd/0", ours, sizeof ours - 1) < 0 || strcmp(its, ours));
+}
+
+/* popen returns a moment before its shell has its arguments, and long before that has opened the file. */
+static bool is_told_to_write(const char *process, const char *real, int64_t deadline) {
+  char path[PATH_MAX], words[2 * PATH_MAX];
+  ssize_t bytes;
+  snprintf(path, sizeof path, "/proc/%s/cmdline", process);
+  do {
+    int fd = open(path, O_RDONLY | O_CLOEXEC);
+    if (!(bytes = read(fd, words, sizeof words))) usleep(100);
+    kdg_close(&fd);
+  } while (!bytes && kdg_now() < deadline && reads_own_pipe(process));
+  const char *at = bytes > 0 ? memmem(words, (size_t)bytes, real, strlen(real)) : NULL;
+  while (at && at > words && memchr(" '\"", at[-1], 3)) at--;
+  return at && ((at > words && at[-1] == '>') || is_open_in(process, real, OPEN_TO_WRITE));
+}
+
+static const struct item *find_filtered(const char *process, const struct items *files, int64_t deadline) {
+  char path[PATH_MAX], child[16];
+  snprintf(path, sizeof path, "/proc/%s/task", process);
+  DIR *threads = opendir(path);
+  const struct item *found = NULL;
+  for (const struct dirent *e; threads && !found && (e = readdir(threads));) {
+    snprintf(path, sizeof path, "/proc/%s/task/%s/children", process, e->d_name);
+    FILE *children = fopen(path, "re");
+    while (children && !found && fscanf(children, "%15s", child) == 1) {
+      for (size_t i = reads_own_pipe(child) ? files->count : 0; !found && i--;) {
+        const char *real = files->at[i].name;
+        if (is_told_to_write(child, real, deadline) || (prints_to(child, real) && !prints_to("self", real))) found = &files->at[i];
+      }
+      if (!found) found = find_filtered(child, files, deadline);
+    }
+    if (children) fclose(children);
+  }
+  if (threads) closedir(threads);
+  return found;
+}
+
+const struct item *kdg_find_piped(const struct items *files) { return has_child() ? find_filtered("self", files, kdg_after(SECOND / 10)) : NULL; }
 
 /* It is read only once, since a launcher has many descriptors and a rank may have many outputs. */
 static struct items written_by_ancestors;

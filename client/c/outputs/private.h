@@ -69,6 +69,7 @@ int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
 /* flush.c. The second refuses an output that the first cannot answer for. */
 void kdg_flush_streams(kedge_t *k);
 int kdg_check_flushed(kedge_t *k);
+void kdg_seek_past_seeds(kedge_t *k); /* so that ftell gives what it would in an unbroken run */
 bool kdg_has_written(const char *real); /* this process, to a file that it still has open */
 /* runtimes.c. The printers are those of standard output. One that is out of reach is flushed only by its own binding. */
 void kdg_flush_other_printers(void);

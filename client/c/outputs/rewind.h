@@ -80,6 +80,7 @@ int kdg_output_error(char *text, const char *action, const char *path);
 /* access.c. The first makes a file that does not exist, with the group, mode and ACL of an open one, or with -1 for its owner alone. */
 int kdg_create_like(const char *path, int source);
 bool kdg_copy_rights(int from, int to);
+bool kdg_is_as_closed(int fd, int model); /* nobody can read it who cannot read the model */
 bool kdg_limit_rights(int from, int to); /* takes away the mode's bits that `from` lacks */
 bool kdg_make_own_directory(const char *path, mode_t mode); /* in which nobody else can write; it may exist */
 bool kdg_is_own(const struct stat *info, const char *beside); /* any name in that file's directory */
@@ -92,6 +93,9 @@ bool kdg_is_open_in_job(const char *real);
 bool kdg_is_open_in_sight(const char *real); /* the same, for any process that /proc shows */
 /* Whether a process that this one has started has itself opened it for writing. */
 bool kdg_is_open_in_child(const char *real);
+struct items;
+/* One of these files that a descendant writes while it reads a pipe, or NULL. It is quick enough for a pause. */
+const struct item *kdg_find_piped(const struct items *files);
 bool kdg_is_printed_to(const char *place); /* by this process */
 void kdg_visit_descriptors(void (*visit)(void *context, const char *real, int fd), void *context);
 /* The first number of a line of /proc/PID/status, or -1. */

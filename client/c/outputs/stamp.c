@@ -21,11 +21,20 @@ static struct stamp parse_stamp(const char *text) {
   return s;
 }
 
+/* As setxattr, which needs the right to write. The program may have taken that from its file. */
+static int set_attribute(const struct berth *b, const char *name, const char *text) {
+  struct stat info;
+  int failed = setxattr(b->file, name, text, strlen(text), 0);
+  if (!failed || errno != EACCES || stat(b->file, &info) || chmod(b->file, info.st_mode | S_IWUSR)) return failed;
+  failed = setxattr(b->file, name, text, strlen(text), 0);
+  return chmod(b->file, info.st_mode & ~(mode_t)S_IWUSR) ? -1 : failed;
+}
+
 bool kdg_stamp_run(const struct berth *b) {
   char path[BERTH_PATH_BYTES], text[STAMP_BYTES];
   snprintf(text, sizeof text, THREE_NUMBERS, b->stamp.epoch, b->stamp.store, b->t.filled && b->t.mark.bytes != NO_OUTPUT ? b->t.begun_after : b->stamp.begun_after);
   if (symlink(text, kdg_run_entry(b, b->run, ".epoch", path)) && errno != EEXIST) return false;
-  return !b->t.keeper || !setxattr(b->file, EPOCH_ATTRIBUTE, text, strlen(text), 0) || errno == ENOTSUP || errno == ENOENT; /* a later step tells of an eviction */
+  return !b->t.keeper || !set_attribute(b, EPOCH_ATTRIBUTE, text) || errno == ENOTSUP || errno == ENOENT; /* a later step tells of an eviction */
 }
 
 bool kdg_read_stamp(int fd, struct stamp *stamp) {
@@ -85,7 +94,7 @@ struct claims kdg_read_claims(const struct berth *b, uint64_t store) {
 bool kdg_stamp_turn(const struct berth *b, struct stint now) {
   char path[BERTH_PATH_BYTES], text[STAMP_BYTES];
   snprintf(text, sizeof text, THREE_NUMBERS, now.course, now.calls, now.rank);
-  if (!setxattr(b->file, TURN_ATTRIBUTE, text, strlen(text), 0) || errno == ENOENT) return true;
+  if (!set_attribute(b, TURN_ATTRIBUTE, text) || errno == ENOENT) return true;
   return errno == ENOTSUP && (unlink(kdg_run_entry(b, b->run, ".turn", path)), !symlink(text, path) || errno == EEXIST);
 }
 
@@ -99,7 +108,7 @@ struct stint kdg_last_turn(const struct berth *b) {
   return last;
 }
 
-bool kdg_stamp_shared(const struct berth *b) { return !setxattr(b->file, SHARED_ATTRIBUTE, "1", 1, 0) || errno == ENOTSUP || errno == ENOENT; }
+bool kdg_stamp_shared(const struct berth *b) { return !set_attribute(b, SHARED_ATTRIBUTE, "1") || errno == ENOTSUP || errno == ENOENT; }
 
 bool kdg_is_unshared(int fd) { return fgetxattr(fd, SHARED_ATTRIBUTE, NULL, 0) < 0 && errno == ENODATA; }
 
