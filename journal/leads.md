@@ -8,7 +8,9 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 ### The leader and the nodes
 
-- A lossy leader now and then costs more than 15 s, and a thin rack in which only one node crawls is replaced late or never. [sick-racks.md](sick-racks.md) has those and the other gaps.
+[Another file](leads-stalls.md) has those that were tried since release 0.5.0.
+
+- A lossy leader now and then costs more than 15 s. [sick-racks.md](sick-racks.md) has that and the other gaps.
 - When two racks lose each other and the leader has its majority in the smaller one, the larger stays down for as long as that lasts. Whether `kedge run` copes was not tried.
   A job under `kedge run` once stood still for 75 s, when one rack had just thawed and the leader's was then cut off. The leader kept its lease with 3 of 9 nodes up.
 - Saving resumes only 10 to 14 s after a leader of 8,192 emulated nodes freezes. [a-leaders-memory.md](a-leaders-memory.md) has a trace.
@@ -100,7 +102,7 @@ Those about backups, lost logs and rollbacks are in [a file of their own](bugs/r
 
 ## Not tried
 
-A halt that races a leader's death, resharding on a sick node, a real sshd and real NFS.
+A halt that races a leader's death, a real sshd and real NFS.
 
 ## Memory and pauses that were not tried
 
@@ -119,7 +121,7 @@ A halt that races a leader's death, resharding on a sick node, a real sshd and r
 Models found these. None has a test that is expected to fail.
 
 - The independent record of 893e90d7 raised one alarm in 267 faults: while one rack flapped, a node of a healthy rack was replaced. The machine was overloaded. The cause was not traced.
-- When racks of four and two nodes lose each other, and the smaller has the lead and the spares, nothing was saved for about 90 s. A thin rack with one large shard is never blamed.
+- When racks of four and two nodes lose each other, and the smaller has the lead and the spares, nothing was saved for about 90 s.
 
 ## Found since release 0.5.0
 
@@ -127,7 +129,6 @@ Models noted these while they fixed bugs, or tried to break the fixes. None has 
 
 - A hand-over did not begin in 5.5 minutes, while the status said OK. It seems to wait for earlier, dead donors, and each new leader begins that wait again.
 - A throttled lease may mislead `kedge rekey` and commands that run without agents.
-- If every other node holds or reads a bundle, none can show that one reader is at fault. The job then falls back after the whole wait, against promise 4. `second-reader-cut-off.sh` mostly takes that path. A reader that has passed its trial could be the witness.
 - With most nodes gone and a checkpoint undrained, `kedge run` says "stopped, to be resumed", but exits with 1, 7 or 8.
 - A `--node-wait` of 8 s ended the survivors' drain while they still waited for absent nodes.
 - `kedge run` took 31 s to exit after a last drain of 3 MiB to MinIO.
