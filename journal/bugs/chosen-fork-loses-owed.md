@@ -14,6 +14,6 @@ The cause is that `adopt` marks a foreign record `PassedOver` with no gap. `Cata
 
 Release 0.5.0 has it too.
 
-A suggested fix is to have a rollback to a foreign checkpoint take its foreign ancestors back as well, for example by logging a gap over them that the rollback's own gap makes void.
+**Fix.** The gap of a rollback to a foreign checkpoint lists that one's foreign ancestors, and `Rejoined` takes them back. So they return in the same log entry as the rollback, and leave again if it is undone. A void gap over their IDs was weighed, but the store's own side may have IDs in that range.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Not covered.** An ancestor whose record comes only after the rollback stays abandoned.

@@ -18,6 +18,7 @@ func (c editor) commit(op *pb.Entry_Commit, command uint64) {
 	k.Record.Ancestry = ancestry(c.Stored)
 	gap := &pb.Gap{After: k.Record.Parent, Before: c.LastId, Command: command, Pins: op.PinNewer}
 	if source := c.cat().Find(op.CopyOf); source != nil {
+		gap.Ancestors = c.cat().History().foreignAncestors(source)
 		c.beginRollback(k, source)
 	} else {
 		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false

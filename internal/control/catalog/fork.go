@@ -51,6 +51,25 @@ func (c History) turnedFrom(record *pb.Record) bool {
 	return EpochOf(latest) > c.partedIn(record)
 }
 
+// foreignAncestors returns the foreign checkpoints from which source descends. Their log is gone, and with it its gaps. But only
+// a pin outlasts the records that went past it, so any other that none of those passes over is an ancestor.
+func (c History) foreignAncestors(source *pb.Checkpoint) (ids []uint64) {
+	if !c.ofAnotherTime(source) {
+		return nil
+	}
+	child := source.Record
+	for _, k := range slices.Backward(c.Checkpoints) {
+		r := k.Record
+		if r.Id > child.Parent || !c.ofAnotherTime(k) || neverHad(child, r) {
+			continue
+		}
+		if r.Id == child.Parent || r.Step < child.Step && (!r.Pin && !c.cat().Pinned(r.Id) || r.Run != 0 && r.Run == child.Run) {
+			ids, child = append(ids, r.Id), r
+		}
+	}
+	return ids
+}
+
 // partedIn returns the last epoch that a foreign record's history may share with the log's.
 func (c History) partedIn(record *pb.Record) uint64 {
 	epochs := append(slices.Clone(record.Ancestry), &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce})
