@@ -15,17 +15,17 @@ const lead = 10 * time.Second
 // makeWay does for the next call what its refusal would, if copies that wait for their proofs have its room.
 // It goes by what stays on the nodes as of this step.
 func (g gate) makeWay() {
-	if slices.ContainsFunc(g.cat.Checkpoints, g.fillsMemory) {
-		if g.pare(); g.cat.Find(g.cat.Drain.Id).Thinned() {
+	if slices.ContainsFunc(g.co.cat.Checkpoints, g.fillsMemory) {
+		if g.pare(); g.co.cat.Find(g.co.cat.Drain.Id).Thinned() {
 			g.takeDrainsRoom()
 		}
 	}
-	if !g.any(func(d *departure) bool { return !d.allowed }) || g.any(g.soon) || !g.callIsDue() || !slices.ContainsFunc(g.runs.Parts(), g.lacksDisk) {
+	if !g.any(func(d *departure) bool { return !d.allowed }) || g.any(g.soon) || !g.callIsDue() || !slices.ContainsFunc(g.co.runs.Parts(), g.lacksDisk) {
 		return
 	}
-	if i := slices.IndexFunc(g.cat.Checkpoints, g.cheap); i >= 0 && !g.shed[g.cat.Checkpoints[i].Record.Id] && g.maySpare(g.cat.Checkpoints[i]) {
-		g.shedCopies(g.cat.Checkpoints[i], map[uint64]bool{})
-		g.term.StepAgain()
+	if i := slices.IndexFunc(g.co.cat.Checkpoints, g.cheap); i >= 0 && !g.co.shed[g.co.cat.Checkpoints[i].Record.Id] && g.co.maySpare(g.co.cat.Checkpoints[i]) {
+		g.co.shedCopies(g.co.cat.Checkpoints[i], map[uint64]bool{})
+		g.co.term.StepAgain()
 	} else if i < 0 {
 		g.payForStuck()
 	}
@@ -37,36 +37,36 @@ func (g gate) fillsMemory(k *pb.Checkpoint) bool {
 		return false
 	}
 	return slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool {
-		return slices.ContainsFunc(g.copies.OwnHolders(b), func(h copies.Held) bool {
+		return slices.ContainsFunc(g.co.copies.OwnHolders(b), func(h copies.Held) bool {
 			free := h.Node.MemoryRoom() - h.Node.Up().GetReport().GetUsage().GetMemoryUsed()
-			return h.Node.Hello().Diskless && free < int64(1+g.fleet.CopiesWanted())*b.Bytes // the buffers may have been given back
+			return h.Node.Hello().Diskless && free < int64(1+g.co.fleet.CopiesWanted())*b.Bytes // the buffers may have been given back
 		})
 	})
 }
 
 // callIsDue reports whether the run has saved all its calls, and would soon make another at the pace of the last two.
 func (g gate) callIsDue() bool {
-	all := g.cat.Checkpoints
-	if len(all) < 2 || len(g.attempts.Open()) > 0 || g.runs.ConnectedRanks() == 0 || !all[len(all)-1].Saved() {
+	all := g.co.cat.Checkpoints
+	if len(all) < 2 || len(g.co.attempts.Open()) > 0 || g.co.runs.ConnectedRanks() == 0 || !all[len(all)-1].Saved() {
 		return false
 	}
 	before, last := all[len(all)-2].Record, all[len(all)-1].Record
-	if before.Run != g.cat.Running().GetOrigin() || last.Seq <= before.Seq || g.cat.Withheld(last.Id) {
+	if before.Run != g.co.cat.Running().GetOrigin() || last.Seq <= before.Seq || g.co.cat.Withheld(last.Id) {
 		return false
 	}
 	due := time.UnixMilli(last.TakenUnixMs + (last.TakenUnixMs-before.TakenUnixMs)/int64(last.Seq-before.Seq))
-	return g.term.Since(due) > -lead
+	return g.co.term.Since(due) > -lead
 }
 
 // lacksDisk reports whether the copies that stay on a node leave no room for one more checkpoint.
 func (g gate) lacksDisk(p runs.Part) bool {
 	report := p.Node.Up().GetReport()
-	room := report.GetUsage().GetDiskCap() - int64(g.fleet.CopiesWanted())*p.StateBytes
+	room := report.GetUsage().GetDiskCap() - int64(g.co.fleet.CopiesWanted())*p.StateBytes
 	if report.GetUsage().GetDiskCap() == 0 || report.Usage.DiskUsed <= room {
 		return false
 	}
 	for _, h := range report.Holdings { // the usage counts those that are on their way out too
-		if b := g.copies.CommittedBundle(h.Bundle); b != nil && g.stays(h) && !g.copies.IsSurplus(p.Node, h.Bundle) {
+		if b := g.co.copies.CommittedBundle(h.Bundle); b != nil && g.co.stays(h) && !g.co.copies.IsSurplus(p.Node, h.Bundle) {
 			room -= b.Bytes
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // gate keeps the nodes' copies of a checkpoint that stays in the store, until a storework.Proof shows that the store still has it.
 // A purge, or rot, may have left them as the only good ones.
 type gate struct {
-	*Collector
+	co         *Collector
 	departures map[uint64]*departure // by checkpoint
 }
 
@@ -44,15 +44,15 @@ func (g gate) guard(wanted, local map[uint64]bool) {
 		id := k.GetRecord().GetId()
 		_, kept := local[id]
 		// `kedge clean` has read back what it released.
-		return kept && catalog.Secure(k) && (!wanted[id] || g.shed[id]) && id > g.cat.Released && g.copies.HealthOf(k).Held() > 0
+		return kept && catalog.Secure(k) && (!wanted[id] || g.co.shed[id]) && id > g.co.cat.Released && g.co.copies.HealthOf(k).Held() > 0
 	}
 	for _, id := range slices.Sorted(maps.Keys(g.departures)) {
-		if !leaves(g.cat.Find(id)) {
+		if !leaves(g.co.cat.Find(id)) {
 			g.departures[id].proof.Close()
 			delete(g.departures, id)
 		}
 	}
-	for _, k := range g.cat.Checkpoints {
+	for _, k := range g.co.cat.Checkpoints {
 		if leaves(k) {
 			local[k.Record.Id] = !g.allows(k)
 		}
@@ -62,12 +62,12 @@ func (g gate) guard(wanted, local map[uint64]bool) {
 // care returns the checkpoints whose last copies stay even if the ranks grow.
 func (g gate) care() map[uint64]copies.Care {
 	care := map[uint64]copies.Care{}
-	for _, k := range g.cat.Checkpoints {
+	for _, k := range g.co.cat.Checkpoints {
 		switch id := k.Record.Id; {
-		case !catalog.Secure(k) || g.copies.Retaining() && !g.copies.IsLocal(id) && !g.cat.HasDonors():
+		case !catalog.Secure(k) || g.co.copies.Retaining() && !g.co.copies.IsLocal(id) && !g.co.cat.HasDonors():
 		case g.waits(id) && g.departures[id].pared && !g.wantedCall(k):
 			care[id] = copies.Pared
-		case g.Pinned(id) || g.kept.Names(id):
+		case g.co.Pinned(id) || g.co.kept.Names(id):
 			care[id] = copies.Guarded
 		}
 	}
@@ -76,7 +76,7 @@ func (g gate) care() map[uint64]copies.Care {
 
 // wantedCall reports whether retention wants k's bundles on the nodes, for its own sake or for a rollback's.
 func (g gate) wantedCall(k *pb.Checkpoint) bool {
-	return slices.ContainsFunc(g.cat.Checkpoints, func(other *pb.Checkpoint) bool { return g.kept.Local[other.Record.Id] && catalog.SameData(k, other) })
+	return slices.ContainsFunc(g.co.cat.Checkpoints, func(other *pb.Checkpoint) bool { return g.co.kept.Local[other.Record.Id] && catalog.SameData(k, other) })
 }
 
 // allows moves k's departure on. Saves do not wait for a store that fails or hangs, so in a shortage an earlier look
@@ -84,32 +84,32 @@ func (g gate) wantedCall(k *pb.Checkpoint) bool {
 func (g gate) allows(k *pb.Checkpoint) bool {
 	id := k.Record.Id
 	if g.departures[id] == nil {
-		g.departures[id] = &departure{proof: g.work.NewProof(k), since: g.term.Now(), patience: g.fleet.Pace().Heartbeat}
-		if g.shed[id] { // any other has had the time between two calls
+		g.departures[id] = &departure{proof: g.co.work.NewProof(k), since: g.co.term.Now(), patience: g.co.fleet.Pace().Heartbeat}
+		if g.co.shed[id] { // any other has had the time between two calls
 			g.departures[id].patience = timing.StoreRead
 		}
 	}
 	d := g.departures[id]
-	d.allowed = d.allowed || d.proof.Holds(g.kept.Pins(id))
-	if d.allowed || !g.shed[id] || g.soon(d) {
+	d.allowed = d.allowed || d.proof.Holds(g.co.kept.Pins(id))
+	if d.allowed || !g.co.shed[id] || g.soon(d) {
 		return d.allowed
 	}
-	if g.maySpare(k) {
+	if g.co.maySpare(k) {
 		d.allowed = !g.precious(k)
 	} else {
-		delete(g.shed, id)
+		delete(g.co.shed, id)
 	}
 	return d.allowed
 }
 
 // soon reports whether a departure is likely to be allowed in a moment.
 func (g gate) soon(d *departure) bool {
-	return !d.allowed && g.term.StoreError() == "" && g.term.Since(d.since) < d.patience
+	return !d.allowed && g.co.term.StoreError() == "" && g.co.term.Since(d.since) < d.patience
 }
 
 // moves reports whether it is going to be, if only after a long read.
 func (g gate) moves(d *departure) bool {
-	return !d.allowed && g.term.StoreError() == "" && g.term.Since(d.proof.Moved()) < g.term.AttemptDeadline()
+	return !d.allowed && g.co.term.StoreError() == "" && g.co.term.Since(d.proof.Moved()) < g.co.term.AttemptDeadline()
 }
 
 // any reports whether a departure passes the test.
@@ -119,8 +119,8 @@ func (g gate) any(test func(*departure) bool) bool {
 
 // precious reports whether k's copies go only with their proof: a restore would take it, it is pinned, or the rule names it.
 func (g gate) precious(k *pb.Checkpoint) bool {
-	next, _ := g.cat.Choose(g.copies.Whole)
-	return k == next || g.kept.Pins(k.Record.Id) || g.kept.Names(k.Record.Id)
+	next, _ := g.co.cat.Choose(g.co.copies.Whole)
+	return k == next || g.co.kept.Pins(k.Record.Id) || g.co.kept.Names(k.Record.Id)
 }
 
 // cheap reports whether k waits for a proof that a shortage can cut short.
@@ -138,7 +138,7 @@ func (g gate) payForStuck() bool {
 
 // pare reports whether it has given up the second copies of a checkpoint that is stuck. With the store's, two are left.
 func (g gate) pare() (some bool) {
-	for _, k := range g.cat.Checkpoints {
+	for _, k := range g.co.cat.Checkpoints {
 		if d := g.departures[k.Record.Id]; g.stuck(k) && !d.pared && !g.wantedCall(k) {
 			d.pared, some = true, true
 		}
@@ -150,7 +150,7 @@ func (g gate) pare() (some bool) {
 // One that gets on does not yield to proofs that fail, or nothing would become durable for as long as they do.
 func (g gate) takeDrainsRoom() bool {
 	goesFirst := func(k *pb.Checkpoint) bool {
-		return g.stuck(k) && (!g.departures[k.Record.Id].proof.Fails() || !g.work.DrainGetsOn())
+		return g.stuck(k) && (!g.departures[k.Record.Id].proof.Fails() || !g.co.work.DrainGetsOn())
 	}
-	return slices.ContainsFunc(g.cat.Checkpoints, goesFirst) && !g.kept.Lasts(g.cat.Drain.Id) && g.work.LeaveDrain()
+	return slices.ContainsFunc(g.co.cat.Checkpoints, goesFirst) && !g.co.kept.Lasts(g.co.cat.Drain.Id) && g.co.work.LeaveDrain()
 }
