@@ -157,10 +157,34 @@ func (d *directory) createFile(path string) (file *vfs.File, err error) {
 			return nil, err
 		}
 	}
-	if err == nil {
+	if err != nil {
+		return nil, err
+	} else if strings.Contains(key, "/") { // its directory is closed
 		vfs.Restrict(path, 0o600)
+	} else if info, err := file.Stat(); err != nil || info.Mode()&0o077 != 0 {
+		file.Close()
+		return replaceUnseen(path)
 	}
-	return file, err
+	return file, nil
+}
+
+// replaceUnseen replaces an empty file that an inherited ACL has opened to others, since a chmod would not close their descriptors.
+func replaceUnseen(path string) (*vfs.File, error) {
+	dir, inner := path+".d", path+".d/file"
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	vfs.Restrict(dir, 0o700)
+	file, err := os.OpenFile(inner, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	vfs.Restrict(inner, 0o600)
+	if err := cmp.Or(file.Close(), os.Rename(inner, path)); err != nil {
+		return nil, err
+	}
+	return vfs.OpenFile(path, os.O_WRONLY, 0)
 }
 
 // makeBelowRoot makes dir and its parents, but never the root.

@@ -1,4 +1,4 @@
-# Under an inherited ACL, the file that gets the cluster's key is briefly open to the group
+# Under an inherited ACL, the file that got the cluster's key was briefly open to the group
 
 Script: `test/privileged/store/acl-window.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/acl-window.sh`.
 
 **Suggested fix.** Make the temporary file of a secret inside a directory that is already closed, such as `log`, and link it into place.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** If a new file at the top of the store comes out open to others, it is replaced, while still empty, by one that was made inside a closed directory. To make every such file there would undo the choice of brick on which an exclusive link depends in GlusterFS.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** About eight more calls for each such file, on those file systems only.

@@ -1,4 +1,4 @@
-# After a lost log, `kedge recover` silently leaves out whole pins that have another job's name
+# After a lost log, `kedge recover` left out whole pins that had another job's name
 
 Script: `test/privileged/store/recover-omits-other-jobs-pins.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/recover-omits-other-jobs-pins.sh`.
 
 **Suggested fix.** List such a checkpoint as passed over and pinned, as is done when the log knows of the reset.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** They are listed as passed over and pinned, just as when the log knows of the reset.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

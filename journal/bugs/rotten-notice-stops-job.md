@@ -1,4 +1,4 @@
-# One unreadable `notice` object keeps every `kedge run` from launching the job
+# One unreadable `notice` object kept every `kedge run` from launching the job
 
 Script: `test/privileged/store/rotten-notice-stops-job.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/rotten-notice-stops-job.sh`.
 
 **Suggested fix.** If the notice alone fails while the log can be read, as `failsAlone` tests for manifests, treat it as damaged.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A notice that fails twice more while the log can be read counts as damaged, by the test that manifests and leases use.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

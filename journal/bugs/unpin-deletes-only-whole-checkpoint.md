@@ -1,4 +1,4 @@
-# With no agents, an unpin deletes the only whole checkpoint if the newer one was cut short
+# With no agents, an unpin deleted the only whole checkpoint if the newer one was cut short
 
 Script: `test/privileged/store/unpin-deletes-only-whole-checkpoint.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/store/unpin-deletes-only-whole-checkpoint.sh`.
 
 **Suggested fix.** Give `dispensable` the same test of wholeness that `Visitor.Do` gives to `kedge keep`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An unpin asks retention with the same look at the files as `kedge keep`. A checkpoint that cannot be looked at does not count as whole.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** With no agents, an unpin reads the end of each kept file.

@@ -152,8 +152,8 @@ func (c Policy) Retained(limits Limits, whole Whole) Retention {
 }
 
 // InStore is Retained for one who has only the store, by the settings that its log has.
-func (c Policy) InStore() Retention {
-	return c.Retained(Limits{Saved: int(c.Next.Keep), Durable: c.cat().Rule()}, (*pb.Checkpoint).Durable)
+func (c Policy) InStore(whole Whole) Retention {
+	return c.Retained(Limits{Saved: int(c.Next.Keep), Durable: c.cat().Rule()}, func(k *pb.Checkpoint) bool { return k.Durable() && whole(k) })
 }
 
 // alive reports whether the job may go on from k.

@@ -258,12 +258,13 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 		return nil // a part of an old one, which is listed if the rest comes
 	}
 	newer := func(other *pb.DurableEntry) bool { return other.Id > d.Id && !other.PassedOver }
+	reset := d.Id <= entry.ResetAt
 	switch {
 	case record.Foreign && entry.Job != "":
 	case d.Id > max(entry.Floor, entry.ResetAt) && !slices.ContainsFunc(entry.Durable, newer):
 		entry.Job, entry.Size = record.Job, record.Size
-	case record.Job != entry.Job && entry.Job != "" && d.Id > entry.ResetAt:
-		return nil // from before a reset that the log has lost
+	case record.Job != entry.Job && entry.Job != "":
+		reset = true // even if the log has lost that
 	}
 	if !d.Lost {
 		_, _ = ledger.MendManifest(ctx, s.st, d.Dir, record) // one copy will do, if the store is full
@@ -271,7 +272,7 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	for _, b := range record.Bundles {
 		d.StoredBytes += b.Bytes // at most
 	}
-	d.PassedOver = record.Foreign || catalog.InGap(entry.Gaps, d.Id) || d.Id <= entry.ResetAt
+	d.PassedOver = record.Foreign || catalog.InGap(entry.Gaps, d.Id) || reset
 	i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
 	entry.Durable = slices.Insert(entry.Durable, i, d)
 	if !record.Foreign {

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -83,15 +84,16 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 		return 0, err
 	}
 	var unread error
-	change, err := cat.Decide(command, catalog.Reach{
-		Visible: (*pb.Checkpoint).Durable, Lost: (*pb.Checkpoint).Lost,
-		Whole: func(k *pb.Checkpoint) bool {
+	found := map[uint64]bool{}
+	whole := func(k *pb.Checkpoint) bool {
+		if _, looked := found[k.Record.Id]; !looked {
 			spoiled, err := ledger.SpoiledBundles(ctx, st, k.Dir, k.Record)
-			if err != nil {
-				unread = err
-			}
-			return !k.Lost() && len(k.Health.Bad) == 0 && len(spoiled) == 0
-		},
+			found[k.Record.Id], unread = err == nil && len(spoiled) == 0, cmp.Or(unread, err)
+		}
+		return found[k.Record.Id] && !k.Lost() && len(k.Health.Bad) == 0
+	}
+	change, err := cat.Decide(command, catalog.Reach{
+		Visible: (*pb.Checkpoint).Durable, Lost: (*pb.Checkpoint).Lost, Whole: whole,
 		Where: " in the store, and one that only the nodes have needs running agents, as under `kedge run`",
 	})
 	if unread != nil {
@@ -113,7 +115,7 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 		if err != nil {
 			err = fmt.Errorf("the rollback may still take effect, so give it again, or see whether `kedge list` calls it pending: %w", err)
 		}
-	case command.Verb == pb.Command_UNPIN && dispensable(cat, change.ID):
+	case command.Verb == pb.Command_UNPIN && dispensable(cat, change.ID, whole):
 		err = flush(ctx, st, cat, &pb.Entry{Op: &pb.Entry_Collect{Collect: change.ID}})
 	}
 	if err != nil {
@@ -200,7 +202,7 @@ func flush(ctx context.Context, st store.Store, cat catalog.Catalog, entries ...
 	return nil
 }
 
-// dispensable reports whether the last agents would have deleted checkpoint id, as far as the log tells.
-func dispensable(cat catalog.Catalog, id uint64) bool {
-	return cat.Next.Keep != 0 && slices.Contains(cat.Policy().InStore().Collect, id)
+// dispensable reports whether the last agents would have deleted checkpoint id.
+func dispensable(cat catalog.Catalog, id uint64, whole catalog.Whole) bool {
+	return cat.Next.Keep != 0 && slices.Contains(cat.Policy().InStore(whole).Collect, id)
 }

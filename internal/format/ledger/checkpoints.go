@@ -85,13 +85,13 @@ func FindListed(ctx context.Context, st store.Store, log *pb.Ledger, d *pb.Durab
 		return err
 	}
 	if err = read(); err != nil && d.Id < log.GetFloor() {
-		_, err = failsAlone(ctx, st, read)
+		_, err = FailsAlone(ctx, st, read)
 	}
 	return record, err
 }
 
-// failsAlone reports whether a read that has failed does so twice more, each time after the store has given the log.
-func failsAlone(ctx context.Context, st store.Store, read func() error) (bool, error) {
+// FailsAlone reports whether a read that has failed does so twice more, each time after the store has given the log.
+func FailsAlone(ctx context.Context, st store.Store, read func() error) (bool, error) {
 	for range 2 {
 		if _, _, err := LastGood(ctx, st); err != nil || read() == nil {
 			return false, err

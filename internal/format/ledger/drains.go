@@ -59,7 +59,7 @@ func ManifestsBeside(ctx context.Context, st store.Store, log *pb.Ledger, dir st
 	drain, _ := parseDrain(dir)
 	needed := func(d *pb.DurableEntry) bool { return d.Dir == dir && d.Id >= log.Floor }
 	if err = read(); err != nil && drain.ID < log.Floor && !slices.ContainsFunc(log.Durable, needed) {
-		unread, err = failsAlone(ctx, st, read)
+		unread, err = FailsAlone(ctx, st, read)
 	}
 	return ids, unread, err
 }

@@ -98,7 +98,7 @@ func DropUnreadLease(ctx context.Context, st store.Store, entry *pb.Ledger) erro
 	if entry.GetNumber() == 0 || read() == nil {
 		return nil
 	}
-	if alone, err := failsAlone(ctx, st, read); !alone || err != nil {
+	if alone, err := FailsAlone(ctx, st, read); !alone || err != nil {
 		return err
 	}
 	return st.Delete(ctx, leaseKey(entry.Epoch))

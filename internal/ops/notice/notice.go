@@ -69,6 +69,9 @@ func Last(ctx context.Context, st store.Store) (*pb.Notice, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil //nolint:nilnil // most jobs that `kedge run` did not launch have none
 	} else if err != nil {
+		if alone, _ := ledger.FailsAlone(ctx, st, func() error { _, err := st.Get(ctx, key); return err }); alone && ctx.Err() == nil {
+			err = fmt.Errorf("the notice of `kedge run` is %w: %w", ledger.ErrDamaged, err)
+		}
 		return nil, err
 	}
 	n := &pb.Notice{}

@@ -99,7 +99,7 @@ func Read(ctx context.Context, st store.Store) (Listing, error) {
 		all = append(all, k)
 	}
 	cat := catalog.New(entry, manifests)
-	kept := cat.Policy().InStore()
+	kept := cat.Policy().InStore((*pb.Checkpoint).Durable)
 	for _, k := range all {
 		if k.Info.BlowUps = cat.BlowUps(cat.Find(k.Info.Id).Record); entry.KeepRule != "" {
 			k.Info.KeptFor = kept.Why(k.Info.Id)
