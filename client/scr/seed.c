@@ -58,7 +58,10 @@ bool seed(const struct dataset *d, const struct file *routed, const char *staged
   if (!S_ISREG(info.st_mode) && (!S_ISDIR(info.st_mode) || holds_job(root))) return true;
   if (!work_path(d, routed, "", work) || !work_path(d, routed, "copy", copy) || !work_path(d, routed, "done", done)) return false;
   if (mkdir(work, 0700) == 0) {
-    bool ok = copy_tree(d, routed, root, copy) && (rename(copy, staged) == 0 || dropin_fail("create %s: %m", staged)) && mark(done);
+    /* The copy takes the link's place, and only the directory that it lay in may have kept others out. */
+    bool exposed = S_ISREG(info.st_mode) && readlink(own, (char[1]){0}, 1) > 0;
+    bool ok = copy_tree(d, routed, root, copy) && (!exposed || chmod(copy, 0600) == 0 || dropin_fail("set the mode of %s: %m", copy)) &&
+              (rename(copy, staged) == 0 || dropin_fail("create %s: %m", staged)) && mark(done);
     if (!ok) dropin_remove_tree(work); /* which needs no room */
     return ok;
   } else if (errno != EEXIST) {

@@ -14,6 +14,10 @@ Script: `test/privileged/files/files-read-only-first-round-strands-job.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Suggested fix:** Open the directory for the rename, as `unlocked` does in internal/launch/watched/aside.go.
+**Fix.** `moveOut` opens the directories for the rename, with the watcher's function, which is now `vfs.Unlocked`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.
+
+**Elsewhere.** `--delete` and watched sets were mended before.

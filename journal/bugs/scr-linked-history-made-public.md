@@ -14,6 +14,10 @@ Script: `test/privileged/scr/scr-linked-history-made-public.sh`.
 
 **Release 0.5.0:** It replaces the link too, but does not expose the earlier rows.
 
-**Suggested fix:** Stage and place a seeded file at its real path, so that the link stays, as it does with the real library.
+**Fix.** The copy of a file that a link leads to has mode 0600.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** Colleagues cannot read it. The link is still set aside, as in 0.5.0, so its target gets no new rows. To write through it would let a link decide where a restart writes.
+
+**Elsewhere.** A routed directory that is a link keeps its files behind that link.

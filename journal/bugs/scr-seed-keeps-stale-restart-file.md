@@ -14,6 +14,13 @@ Script: `test/privileged/scr/scr-seed-keeps-stale-restart-file.sh`.
 
 **Release 0.5.0:** It gives only the file of step 2.
 
-**Suggested fix:** Say once in the log of the job when a checkpoint keeps files that it did not write. Warn in the changelog that a program which reads a whole directory must now clear it, since the note there speaks only of size.
+**Still open.** A model that writes again only the tiles that have changed, or its mesh only if that is missing, makes the same calls and leaves the same directory. It needs the untouched files, and the real library gives them to it. These ways were weighed, and none was built.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+| Way | Why not |
+|---|---|
+| Leave untouched files out of the checkpoint, or hide them at a restart | That model would lose part of its state. |
+| Do so only beside a rewritten file with a like name | That is a guess, and wrong for the tiles. |
+| Begin the directory empty, as 0.5.0 did | That [destroys a history](scr-history-in-directory-lost.md). |
+| Refuse a dataset that rewrites one file and leaves another | The real library allows it. |
+
+The user can declare it. With `SCR_CACHE_BYPASS=0`, or without `SCR_FLAG_OUTPUT`, the directory begins empty.

@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/shared-output-cut-to-early-leavers-mark.sh`.
 
 **Release 0.5.0:** It fails too, and gives only step 1.
 
-**Suggested fix:** Take the longest of the marks that a checkpoint has for one file. A rank that is not the keeper should check its own mark against the result.
+**Fix.** If the output is still the run's at a rank's next checkpoint call, its mark says that others have it, and no restore goes by that mark. So the guardians cannot race. Where lists are merged, the longer mark wins.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.
+
+**Elsewhere.** That also keeps [the rule for a roll forward](roll-forward-doubles-finished-output.md) from cutting the other ranks' later rows.

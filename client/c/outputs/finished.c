@@ -109,7 +109,7 @@ static bool merge_finishes(const kedge_t *k, const struct item *saved, struct fi
     bool came = !stayed && !here && above && !strcmp(saved->name, name_own_list(k, name)) && !strncmp(f->name, origin->name, above) && f->name[above] == '/';
     snprintf(moved, sizeof moved, "%s%s", came ? k->outputs->directory : "", f->name + (came ? above : 0));
     struct mark *known = kdg_finished_mark(&(struct finishes){all->bytes, merged}, moved); /* from another rank that has added to it */
-    if (known && known->bytes < f->mark.bytes) *known = f->mark;
+    if (known && (known->bytes < f->mark.bytes || known->held & HELD_BY_OTHERS)) *known = f->mark;
     whole = whole && (known || append_finish(all, moved, f->mark, f->note || !(stayed || came)));
   }
   return whole;
@@ -198,7 +198,7 @@ int kdg_guard_finishes(kedge_t *k) {
   int code = merge_saved_finishes(k, &all) ? KEDGE_OK : kdg_fail_errno(k, "list the finished outputs");
   FOR_FINISHES(f, &all) {
     struct berth *b = NULL;
-    bool found = !code && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why);
+    bool found = !code && !(f->mark.held & HELD_BY_OTHERS) && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why);
     if (found && !hand_to_own_output(k, b, f->mark) && !f->note) code = guard_finish(k, b, f->mark);
     else free(b);
   }

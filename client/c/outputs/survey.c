@@ -128,7 +128,7 @@ static struct mark mark_withdrawn(const struct followed *f, int64_t *allowance) 
   int fd = -1;
   bool marked = f->berth->left && !f->dropped && !kdg_open_output(f->berth->place, &fd, &info, why) && !kdg_mark_file(f->berth->name, fd, info.st_size, &now, why);
   if (marked && !judge_change(f->berth->name, fd, f->mark, &now, why)) *allowance -= kdg_sum_further(fd, &now, *allowance);
-  now.held = kdg_is_unshared(fd) ? HELD_ALONE : 0;
+  now.held = kdg_linked_run(f->berth, f->berth->place, (char[RUN_DIGITS + 1]){0}) ? HELD_BY_OTHERS : kdg_is_unshared(fd) ? HELD_ALONE : 0;
   kdg_close(&fd);
   return marked ? now : (struct mark){0};
 }

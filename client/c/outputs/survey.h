@@ -4,6 +4,9 @@
 
 #include "berth.h"
 
+/* In the mark of a withdrawn output: other ranks still had it, so theirs is the later one. */
+enum { HELD_BY_OTHERS = 16 };
+
 /* See finished.c. */
 struct finishes {
   char *bytes;

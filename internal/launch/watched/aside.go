@@ -2,14 +2,14 @@ package watched
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 const asidePrefix = "kedge-aside-"
@@ -29,7 +29,7 @@ func (w *watcher) moveAside(stale map[string][]string) (notes []string, err erro
 		made[dir] = true
 		if err = cmp.Or(os.MkdirAll(filepath.Dir(to), private), w.checkCurrent()); err != nil {
 			break
-		} else if err = unlocked(func() error { return os.Rename(path, to) }, filepath.Dir(path), path); err != nil {
+		} else if err = vfs.Unlocked(func() error { return os.Rename(path, to) }, filepath.Dir(path), path); err != nil {
 			break
 		}
 	}
@@ -48,32 +48,11 @@ func (o owner) closedName(base string) string {
 	return ""
 }
 
-// unlocked makes a change even if the program has made some of the directories read-only. They keep their modes.
-func unlocked(change func() error, dirs ...string) error {
-	const ownerWrites = 0o200
-	if err := change(); !errors.Is(err, fs.ErrPermission) {
-		return err
-	}
-	for _, path := range dirs {
-		info, err := os.Lstat(path)
-		if err != nil || !info.IsDir() || info.Mode()&ownerWrites != 0 {
-			continue
-		}
-		// Where this fails, the change says what is wrong. The descriptor follows a directory to its new name.
-		if dir, err := os.Open(path); err == nil {
-			defer dir.Close()
-			defer func() { _ = dir.Chmod(info.Mode()) }()
-			_ = dir.Chmod(info.Mode() | ownerWrites)
-		}
-	}
-	return change()
-}
-
 // inUnlocked is inTarget for a change to a directory.
 func (m matcher) inUnlocked(path string, do func(root *os.Root, name string) error) error {
 	var dirs []string
 	for dir, top := filepath.Dir(path), m.dirOf(path); dir != top && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
 		dirs = append(dirs, dir)
 	}
-	return unlocked(func() error { return m.inTarget(path, do) }, dirs...)
+	return vfs.Unlocked(func() error { return m.inTarget(path, do) }, dirs...)
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // A script may bring the job's input during a launch, and only once. If that launch saves nothing, the next moves the input aside as
@@ -99,7 +100,7 @@ func (l *lister) retrieve(key string, move bool, checkCurrent func() error) (r r
 				n, _ := l.parse(home)
 				if found = found || n.key == key; n.key == key && move && !exists(home) {
 					if err = cmp.Or(err, checkCurrent()); err == nil {
-						err = cmp.Or(os.MkdirAll(filepath.Dir(home), private), unlocked(func() error { return os.Rename(path, home) }, path))
+						err = cmp.Or(os.MkdirAll(filepath.Dir(home), private), vfs.Unlocked(func() error { return os.Rename(path, home) }, path))
 					}
 				} else if now := stampOf(path); n.key == key && !n.marker && !e.IsDir() {
 					r.Files = append(r.Files, slice{Path: home, Bytes: now.Bytes, ModifiedNs: now.ModifiedNs})

@@ -28,7 +28,7 @@ func (l *lister) prune(labels []string) (err error) {
 		if isDir {
 			dirs = append(dirs, path)
 		} else if !n.marker || !n.inside {
-			if failed := unlocked(func() error { return os.Remove(path) }, filepath.Dir(path)); !errors.Is(failed, fs.ErrNotExist) {
+			if failed := vfs.Unlocked(func() error { return os.Remove(path) }, filepath.Dir(path)); !errors.Is(failed, fs.ErrNotExist) {
 				err = cmp.Or(err, failed)
 			}
 		}

@@ -18,6 +18,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/store"
@@ -179,8 +180,8 @@ func moveOut(dir string, names []string) (old string, err error) {
 		return "", err
 	}
 	for _, name := range names {
-		to := filepath.Join(old, name)
-		if err := cmp.Or(os.MkdirAll(filepath.Dir(to), 0o700), os.Rename(filepath.Join(dir, name), to)); err != nil {
+		from, to := filepath.Join(dir, name), filepath.Join(old, name)
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(to), 0o700), vfs.Unlocked(func() error { return os.Rename(from, to) }, filepath.Dir(from), from)); err != nil {
 			return old, err
 		}
 	}
