@@ -16,3 +16,6 @@ A model tried these on the real programs, unless the line says otherwise. One th
 | One lost answer ends the care of the credentials. | By the code, each request to a bucket now has a limit on its silence. It was not run. |
 | On another layout, a cut-off reader fails every restore. | It showed, and is [fixed](bugs/reshard-reader-cut-off.md). |
 | With two racks, a flapping rack of spares is never called sick. | It now is, by [the rule for a lossy link](bugs/two-racks-one-lossy.md). The first four of eight flaps still cost a relaunch each. |
+| A node is blamed for its diskless partner's late call. | It showed, and is [fixed](bugs/late-partner-blames-node.md). |
+| Resets stop a diskless job's saves. | It did not show. With 56 resets in a minute, every 5 s had three saves or more. |
+| An idle leader that stands still for 0.8 s at a time keeps the lead. | It does. The job saved 26 times in 33 s, where its pace allows about 100. That was left, since a healthy leader on a busy machine looks the same. |

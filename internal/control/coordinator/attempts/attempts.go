@@ -149,13 +149,14 @@ type timeline struct {
 	slowdownUs int64
 	skipped    bool
 	debt       debt
-	storeOnly  bool      // partners are told to drop their copies, so those do not count
-	stranded   bool      // it was committed without copies that may yet come
-	costly     bool      // a later call was skipped while it was open
-	blamed     time.Time // when its laggards were last counted for that
-	oldest     time.Time // when it became the oldest that is open
-	drained    time.Time // when the drain for which it waits last moved
-	searched   time.Time // for nodes that crawl
+	storeOnly  bool                          // partners are told to drop their copies, so those do not count
+	stranded   bool                          // it was committed without copies that may yet come
+	costly     bool                          // a later call was skipped while it was open
+	blamed     time.Time                     // when its laggards were last counted for that
+	oldest     time.Time                     // when it became the oldest that is open
+	drained    time.Time                     // when the drain for which it waits last moved
+	searched   time.Time                     // for nodes that crawl
+	sealed     map[*fleet.Node]time.Duration // since the call
 	ready      map[*fleet.Node]time.Duration
 	done       map[*fleet.Node]time.Duration // like ready, but also while an earlier attempt is open
 	served     map[*fleet.Node]time.Duration // the part of that after the node was done with the attempt before

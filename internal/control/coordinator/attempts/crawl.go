@@ -22,7 +22,13 @@ type crawl struct {
 
 // timePieces notes which nodes are done with a, even while it waits for an earlier attempt.
 func (at *Attempts) timePieces(a *Attempt) {
+	if a.times.sealed == nil {
+		a.times.sealed = map[*fleet.Node]time.Duration{}
+	}
 	for _, p := range a.pieces {
+		if _, known := a.times.sealed[p.Node]; !known && p.Bundle != nil {
+			a.times.sealed[p.Node] = at.term.Since(a.times.called)
+		}
 		if _, known := a.times.done[p.Node]; !known && at.copies.Safe(p.Node, p.Bundle) {
 			a.times.done[p.Node], a.times.served[p.Node] = at.term.Since(a.times.called), at.serving(a, p.Node)
 			fleet.Notes[lastDone](p.Node).at = at.term.Now()

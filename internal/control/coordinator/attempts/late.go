@@ -36,6 +36,22 @@ func (at *Attempts) lateAfter(ready map[*fleet.Node]time.Duration, parts int, ma
 	}
 }
 
+// waitForPartners returns for how much of took n was sealed, and a diskless partner was not. That one takes copies only after its own snapshot.
+func (t *timeline) waitForPartners(n *fleet.Node, partners []*fleet.Node, took time.Duration) (wait time.Duration) {
+	sealed := func(n *fleet.Node) time.Duration {
+		if when, known := t.sealed[n]; known {
+			return min(when, took)
+		}
+		return took
+	}
+	for _, p := range partners {
+		if p.Hello().Diskless && p.StateBytes() > 0 {
+			wait = max(wait, sealed(p)-sealed(n))
+		}
+	}
+	return wait
+}
+
 // noteLate counts the commits in a row that each node has held up. A short delay counts if it cost a checkpoint.
 func (at *Attempts) noteLate(t *timeline) {
 	margin := lateMargin
@@ -45,6 +61,7 @@ func (at *Attempts) noteLate(t *timeline) {
 	limit := at.lateAfter(t.ready, 2, margin)
 	median := middle(slices.Collect(maps.Values(t.ready)))
 	for n, took := range t.ready {
+		took -= t.waitForPartners(n, at.roles.FirstPartners(n), took)
 		save := timedSave{took, median, n.StateBytes(), t.progress[n] - n.StateBytes()}
 		if n.CountLate(); limit == nil || took <= limit(n) && !at.paces.slowerThanUsual(n, save) {
 			n.Forgive()
@@ -92,7 +109,8 @@ func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip, room Room) {
 		cramped[p.Node] = cramped[p.Node] || room.FullFor(p, t.called) != nil
 	}
 	for _, n := range at.WaitingFor(at.attempts[0]) {
-		if at.term.Since(t.called) > limit(n) && (!cramped[n] || n.DiskTrouble()) {
+		took := at.term.Since(t.called)
+		if took-t.waitForPartners(n, at.roles.FirstPartners(n), took) > limit(n) && (!cramped[n] || n.DiskTrouble()) {
 			n.CountLate()
 			t.blamed = at.term.Now()
 		}

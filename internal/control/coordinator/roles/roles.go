@@ -2,6 +2,7 @@
 package roles
 
 import (
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
@@ -65,6 +66,12 @@ func roleOf(n *fleet.Node) *role { return fleet.Notes[role](n) }
 
 // Partners returns the nodes to which n sends its copies, those for hedges last.
 func (ro *Roles) Partners(n *fleet.Node) []*fleet.Node { return roleOf(n).partners }
+
+// FirstPartners returns a copy of that list, without those for hedges.
+func (ro *Roles) FirstPartners(n *fleet.Node) []*fleet.Node {
+	partners := ro.Partners(n)
+	return slices.Clone(partners[:min(len(partners), ro.fleet.CopiesWanted()-1)])
+}
 
 // Sounded returns the nodes with which n exchanges soundings. Some may be down.
 func (ro *Roles) Sounded(n *fleet.Node) []*fleet.Node { return roleOf(n).sounded }

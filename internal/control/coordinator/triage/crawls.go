@@ -47,22 +47,16 @@ func (tr *Triage) unprovenPartners(working []*fleet.Node) func(*fleet.Node) []*f
 		if tr.attempts.Lags(n) {
 			word = -1
 		}
-		for _, end := range append(tr.partners(n), n) {
+		for _, end := range append(tr.roles.FirstPartners(n), n) {
 			all[end.Domain()] += word
 			from[[2]string{n.Domain(), end.Domain()}] += word
 		}
 	}
 	return func(n *fleet.Node) []*fleet.Node {
-		return slices.DeleteFunc(tr.partners(n), func(p *fleet.Node) bool {
+		return slices.DeleteFunc(tr.roles.FirstPartners(n), func(p *fleet.Node) bool {
 			return all[p.Domain()] > from[[2]string{n.Domain(), p.Domain()}] && !tr.fleet.Sick(p) && !p.Afflicted()
 		})
 	}
-}
-
-// partners leaves out those for hedges.
-func (tr *Triage) partners(n *fleet.Node) []*fleet.Node {
-	partners := tr.roles.Partners(n)
-	return slices.Clone(partners[:min(len(partners), tr.fleet.CopiesWanted()-1)])
 }
 
 func domainOf(n *fleet.Node) fitness.Subject { return fitness.Subject{Name: n.Domain(), Domain: true} }
