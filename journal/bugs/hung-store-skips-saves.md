@@ -13,3 +13,5 @@ The cause is in internal/control/coordinator/collect/gate.go. `allows` restarts 
 **Fix.** A look that began before the shortage gets a heartbeat, and not 10 s more.
 
 **A second cause.** The script later failed once on a busy machine, with one call skipped. Room was made only when a call had been turned away, and a plain call waits half a second at most. Now the leader gives up the same room up to 10 s before the next call is due, if the copies that stay leave no room for it. That touches only copies that wait for their proofs, and the drain that would yield to them.
+
+**The same on diskless nodes.** `diskless/store-down.sh` lost a call in 3 of 32 runs. While the older checkpoint waited for its look, the newer lay in the buffers, and the next call took new ones up to the memory's limit. Now the leader says that room is coming for as long as it waits, so the call waits too. If the look fails or is late and memory is short, the copies go at once.

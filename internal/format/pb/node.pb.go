@@ -2006,10 +2006,11 @@ type Orders struct {
 	// Holdings that must stay even after the next checkpoint is saved. A diskless node takes
 	// no checkpoint that would, with these, leave it no room for a restore.
 	Lasting       []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
-	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`           // holdings that stay only for their drain, and so give way to ranks that need their memory
-	Unproven      []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`         // those of dispensable that give way to growing ranks only once the store's files have been checked
-	PastDisk      bool     `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"` // a new bundle for which the disk has no room goes to the store from its buffers
-	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`                   // with which to exchange soundings; only names, and addresses where the leader knows them
+	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`              // holdings that stay only for their drain, and so give way to ranks that need their memory
+	Unproven      []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`            // those of dispensable that give way to growing ranks only once the store's files have been checked
+	RoomComes     bool     `protobuf:"varint,34,opt,name=room_comes,json=roomComes,proto3" json:"room_comes,omitempty"` // copies in memory wait only for a look at the store, so a diskless node needs no new buffers
+	PastDisk      bool     `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"`    // a new bundle for which the disk has no room goes to the store from its buffers
+	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`                      // with which to exchange soundings; only names, and addresses where the leader knows them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2175,6 +2176,13 @@ func (x *Orders) GetUnproven() []uint64 {
 		return x.Unproven
 	}
 	return nil
+}
+
+func (x *Orders) GetRoomComes() bool {
+	if x != nil {
+		return x.RoomComes
+	}
+	return false
 }
 
 func (x *Orders) GetPastDisk() bool {
@@ -3161,7 +3169,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\x8c\x05\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xab\x05\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -3185,7 +3193,9 @@ const file_node_proto_rawDesc = "" +
 	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighbors\x12\x18\n" +
 	"\alasting\x18Z \x03(\x06R\alasting\x12\x18\n" +
 	"\athinned\x18[ \x03(\x06R\athinned\x12\x1a\n" +
-	"\bunproven\x18! \x03(\x06R\bunproven\x12\x1b\n" +
+	"\bunproven\x18! \x03(\x06R\bunproven\x12\x1d\n" +
+	"\n" +
+	"room_comes\x18\" \x01(\bR\troomComes\x12\x1b\n" +
 	"\tpast_disk\x18  \x01(\bR\bpastDisk\x12&\n" +
 	"\asounded\x18\x8c\x01 \x03(\v2\v.kedge.PeerR\asoundedJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
 	"\x04Peer\x12\x12\n" +

@@ -219,8 +219,8 @@ func (set *Set) awaitMemory(l *lodger, gone func() bool, promise func() error) (
 			if promised = promise() == nil; !promised && slices.Contains(set.Orders.Dispensable, l.id) {
 				set.Drop(l.id)
 			}
-			if l.stuck == promised {
-				l.stuck = !promised
+			if stuck := !promised && !set.Orders.RoomComes; l.stuck != stuck {
+				l.stuck = stuck
 				set.Wake.Fire()
 			}
 			return promised || gone()

@@ -15,25 +15,45 @@ const lead = 10 * time.Second
 // makeWay does for the next call what its refusal would, if copies that wait for their proofs have its room.
 // It goes by what stays on the nodes as of this step.
 func (g gate) makeWay() {
-	if slices.ContainsFunc(g.co.cat.Checkpoints, g.fillsMemory) {
-		if g.pare(); g.co.cat.Find(g.co.cat.Drain.Id).Thinned() {
+	for _, k := range g.co.cat.Checkpoints {
+		if !g.fillsMemory(k) {
+			continue
+		} else if g.cheap(k) {
+			g.shedCheap(k)
+		} else if g.pare(); g.co.cat.Find(g.co.cat.Drain.Id).Thinned() {
 			g.takeDrainsRoom()
 		}
 	}
 	if !g.any(func(d *departure) bool { return !d.allowed }) || g.any(g.soon) || !g.callIsDue() || !slices.ContainsFunc(g.co.runs.Parts(), g.lacksDisk) {
 		return
 	}
-	if i := slices.IndexFunc(g.co.cat.Checkpoints, g.cheap); i >= 0 && !g.co.shed[g.co.cat.Checkpoints[i].Record.Id] && g.co.maySpare(g.co.cat.Checkpoints[i]) {
-		g.co.shedCopies(g.co.cat.Checkpoints[i], map[uint64]bool{})
-		g.co.term.StepAgain()
-	} else if i < 0 {
+	if i := slices.IndexFunc(g.co.cat.Checkpoints, g.cheap); i >= 0 {
+		g.shedCheap(g.co.cat.Checkpoints[i])
+	} else {
 		g.payForStuck()
 	}
 }
 
-// fillsMemory reports whether k is stuck for more than a moment on a diskless node that could not take another checkpoint beside it.
+func (g gate) shedCheap(k *pb.Checkpoint) {
+	if !g.co.shed[k.Record.Id] && g.co.maySpare(k) {
+		g.co.shedCopies(k, map[uint64]bool{})
+		g.co.term.StepAgain()
+	}
+}
+
+// RoomComes is for pb.Orders.
+func (co *Collector) RoomComes() bool {
+	for id, d := range co.gate.departures {
+		if k := co.cat.Find(id); k != nil && (co.gate.soon(d) || co.shed[id] && co.gate.cheap(k)) && co.inMemory(k) {
+			return true
+		}
+	}
+	return false
+}
+
+// fillsMemory reports whether k waits for more than a moment on a diskless node that could not take another checkpoint beside it.
 func (g gate) fillsMemory(k *pb.Checkpoint) bool {
-	if d := g.departures[k.Record.Id]; !g.stuck(k) || g.soon(d) && !d.proof.Reading() {
+	if d := g.departures[k.Record.Id]; !g.waits(k.Record.Id) || g.soon(d) && !d.proof.Reading() {
 		return false
 	}
 	return slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool {

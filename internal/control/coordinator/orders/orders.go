@@ -32,7 +32,7 @@ func (se *Sender) shareOrders() *sharedOrders {
 	}
 	s.shelf = sync.OnceValue(se.readShelf)
 	saved := se.runs.SavedJob()
-	orders.PastDisk = se.collector.PastDisk()
+	orders.PastDisk, orders.RoomComes = se.collector.PastDisk(), se.collector.RoomComes()
 	orders.Job, orders.Size, orders.Undescribed = saved.Job, saved.Size, saved.Undescribed
 	if se.fleet.Domains() > 1 || se.roles.OneDomain() {
 		orders.Domains = uint32(se.fleet.Domains())
@@ -81,7 +81,7 @@ func (se *Sender) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fleet.Node, *pb.Down)) *pb.Down {
 	all, each := shared.down, shared.down.Orders
 	orders := &pb.Orders{
-		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains, PastDisk: each.PastDisk,
+		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains, PastDisk: each.PastDisk, RoomComes: each.RoomComes,
 		DamageSeen: se.copies.DamageSeen(n), StoreGranted: se.tasks.IsGranted(n), StoreReads: se.tasks.StoreReads(n), Neighbors: se.roles.Neighbors(n),
 	}
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
