@@ -14,6 +14,6 @@ The cause is `leftToPin` in `catalog/rollback.go`. It asks only whether the firs
 
 Release 0.5.0 has it too.
 
-A suggested fix is to ask, for each gap with `Pins` that holds the checkpoint, whether the job descended from it just before that gap. `Rejoined` over the earlier gaps tells that.
+**Fix.** Each gap with `Pins` counts if the job descended from the checkpoint just before it, which the earlier gaps tell.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Elsewhere.** The same test now decides whether such a rollback pins again what was once unpinned.

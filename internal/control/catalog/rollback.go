@@ -116,13 +116,14 @@ func (c Catalog) leftToPin(k *pb.Checkpoint) bool {
 	if !k.PassedOver || c.Policy().usersPin(id) || c.wasUnpinned(id) && !slices.Contains(c.Next.Repin, id) {
 		return false
 	}
-	var first *pb.Gap // to pass it over
-	for _, g := range c.Next.Gaps {
-		if g.Holds(id) && (first == nil || g.Before < first.Before) {
-			first = g
-		}
-	}
-	return first.GetPins()
+	return slices.ContainsFunc(c.Next.Gaps, func(g *pb.Gap) bool {
+		return g.Pins && g.Holds(id) && descends(slices.DeleteFunc(slices.Clone(c.Next.Gaps), func(other *pb.Gap) bool { return other.Before >= g.Before }), id)
+	})
+}
+
+// descends reports whether a job with these gaps descends from checkpoint id.
+func descends(gaps []*pb.Gap, id uint64) bool {
+	return !InGap(gaps, id) || (&pb.Ledger{Gaps: gaps}).Rejoined()(id)
 }
 
 // PinsUnknown reports whether a rollback was to pin what it left, and the nodes have not been cleaned since. They may have copies of that, and no record.
