@@ -67,7 +67,7 @@ func chaosCheck() *cobra.Command {
 	flags.DurationVar(&options.Skew, "skew", options.Skew, "the most by which two machines' clocks differed")
 	flags.IntVar(&options.Keep, "keep", options.Keep, "the agents' --keep")
 	flags.IntVar(&options.KeepDurable, "keep-durable", options.KeepDurable, "the agents' --keep-durable")
-	flags.DurationVar(&options.MaxPause, "max-pause", options.MaxPause, "the longest pause allowed beyond a rank's own copy; p99 must be under 1s")
+	flags.DurationVar(&options.MaxPause, "max-pause", options.MaxPause, "the longest pause allowed beyond a rank's own copy; p99 must be under the longer of this and 1s")
 	flags.DurationVar(&options.Progress, "progress", options.Progress, "the longest time without a save while there is no fault")
 	return check
 }

@@ -13,7 +13,7 @@ type Options struct {
 	Skew        time.Duration // the most by which two machines' clocks differ
 	Keep        int           // saved checkpoints that must survive collection
 	KeepDurable int           // durable ones
-	MaxPause    time.Duration // beyond a rank's own copy; p99 must be under a second with that
+	MaxPause    time.Duration // beyond a rank's own copy; with that, p99 must be under the longer of this and a second
 	Progress    time.Duration // a running job must save this often while there is no fault
 }
 

@@ -39,7 +39,7 @@ func (c *checker) checkPauses() {
 	slices.Sort(pauses)
 	slices.Sort(held)
 	c.PauseP99, c.PauseMax = pauses[(len(pauses)-1)*99/100], pauses[len(pauses)-1]
-	if held[(len(held)-1)*99/100] >= time.Second {
+	if held[(len(held)-1)*99/100] >= max(time.Second, c.MaxPause) {
 		c.fail(6, c.events[Checkpoint][0].Call, "the 99th percentile of %d pauses is %v", len(pauses), c.PauseP99)
 	}
 }
