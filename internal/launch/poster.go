@@ -32,8 +32,9 @@ type post struct {
 // poster writes posts to the store in order, and never holds up a relaunch: a newer one replaces one that waits.
 type poster struct {
 	next            chan post
-	startUp         atomic.Int64 // as in pb.Notice
-	closed          atomic.Bool  // likewise
+	startUp         atomic.Int64               // as in pb.Notice
+	closed          atomic.Bool                // likewise
+	reached         atomic.Pointer[pb.Outcome] // likewise
 	latest          post
 	mute            bool // it writes nothing
 	done, abandoned chan struct{}
@@ -66,7 +67,7 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waits.PostTimeout)
 			n := &pb.Notice{State: due.state, Reason: strings.ToValidUTF8(due.reason, "?"), RanksStay: ranksStay(), Strays: due.strays,
-				StartUpMs: p.startUp.Load(), Left: due.left, Closed: p.closed.Load(), Offered: due.offered}
+				StartUpMs: p.startUp.Load(), Left: due.left, Closed: p.closed.Load(), Reached: p.reached.Load(), Offered: due.offered}
 			if n.Left == nil && facts.NewestDurable(due.last).GetId() < before.GetLeft().GetId() {
 				n.Left = before.Left
 			}

@@ -95,7 +95,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	r.poster.mute = config.Errand
 	if before != nil {
 		config.Left, config.EndedAt, config.Interrupted = before.Left, &before.Id, before.State != notice.Finished
-		config.Unfinished = config.Interrupted && !before.Closed
+		config.Unfinished, config.Reached = config.Interrupted && !before.Closed, before.Reached
 	}
 	r.name = strings.ToLower(rand.Text()[:10])
 	s := supervisor.New(config, r.site.shape, r.name, strays, time.Now())
@@ -206,6 +206,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		r.site.reserve.order(ctx, o, d.Shortage, &background)
 		r.site.heard.Store(s.History().Last)
 		r.poster.timeStartUp(s.History().StartUp)
+		r.poster.reached.Store(s.History().Reached)
 		r.poster.noteClosed(!s.History().Unfinished && r.verb != "import", r.last)
 		for _, e := range d.Events {
 			r.emit(e)

@@ -1,4 +1,4 @@
-# A node that dies after the model has finished makes a job of per-rank scripts fail with 70, every time it is run
+# A node that died after the model's end made the job fail for good
 
 Script: `test/privileged/launch/node-lost-after-model-gets-70.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/node-lost-after-model-gets-70.sh`.
 
 **Suggested fix.** Once all of a run's ranks have closed, do not let the loss of a node make the job unfinished again.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A command that fails together with a node is no longer taken for a crash of the model. Whether the ranks had closed decides, as it does for a script.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# `kedge run` gives 70 for a last checkpoint that was saved, if the script's next program opens during that save
+# A last checkpoint that was saved was reported as skipped
 
 Script: `test/privileged/launch/reader-after-model-gets-70.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/reader-after-model-gets-70.sh`.
 
 **Suggested fix.** Send a run its last outcomes together with its refusal. Or have `doubtFinish` look for a checkpoint of that run and call before it believes such a skip.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The status names the call that made the newest saved checkpoint. `kedge run` believes that over a node's word of a skip.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# A halted job is called finished if a later program of its script opens Kedge before `kedge run` has looked
+# A halted job was called finished once a later program had opened Kedge
 
 Script: `test/privileged/launch/reader-hides-halt.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/reader-hides-halt.sh`.
 
 **Suggested fix.** Have the leader or the nodes keep, for the whole launch, whether any run was advised to stop. More simply, never call a job finished after a user's halt during its launch.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The status says when a user's halt last reached some ranks, whichever run it shows. After one, an exit with 0 is a stop. To count every halt would also stop a script that finished without ever hearing it.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# `kedge run` exits with 0 although the job's last checkpoint never reached the store
+# Status 0, though the job's last checkpoint never reached the store
 
 Script: `test/privileged/launch/undrained-end-called-finished.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/undrained-end-called-finished.sh`.
 
 **Suggested fix.** Record the last checkpoint together with `Closed`, and use it as `Result.last` for a launch that neither restored nor saved.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The notice carries the newest checkpoint of the last run, through every launch that has no run. Such a launch gets 0 only if that checkpoint is durable. This script has no `-e`, so [another rule](stopped-script-called-finished.md) now stops it first. `test/privileged/launch/undrained-end-of-strict-script.sh` gets as far as this one.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

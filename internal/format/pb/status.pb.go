@@ -49,6 +49,8 @@ type Status struct {
 	FencedRuns      []string               `protobuf:"bytes,41,rep,name=fenced_runs,json=fencedRuns,proto3" json:"fenced_runs,omitempty"`                      // that still have ranks, but can save nothing more
 	Outputs         bool                   `protobuf:"varint,120,opt,name=outputs,proto3" json:"outputs,omitempty"`                                            // the newest saved checkpoint has some
 	HaltUnixMs      int64                  `protobuf:"varint,70,opt,name=halt_unix_ms,json=haltUnixMs,proto3" json:"halt_unix_ms,omitempty"`                   // when this leader last took a HALT that no rank could hear
+	HeardHaltUnixMs int64                  `protobuf:"varint,72,opt,name=heard_halt_unix_ms,json=heardHaltUnixMs,proto3" json:"heard_halt_unix_ms,omitempty"`  // when it last took one that ranks could
+	NewestCall      *LastCall              `protobuf:"bytes,73,opt,name=newest_call,json=newestCall,proto3" json:"newest_call,omitempty"`                      // the one that made the newest saved checkpoint
 	Halts           uint64                 `protobuf:"varint,71,opt,name=halts,proto3" json:"halts,omitempty"`                                                 // as in Ledger, so it outlasts an epoch
 	Gathering       bool                   `protobuf:"varint,50,opt,name=gathering,proto3" json:"gathering,omitempty"`                                         // the leader is new, and may not have heard from all nodes that are up
 	TooFewNodes     bool                   `protobuf:"varint,54,opt,name=too_few_nodes,json=tooFewNodes,proto3" json:"too_few_nodes,omitempty"`                // the cluster cannot serve unless more of them return
@@ -270,6 +272,20 @@ func (x *Status) GetHaltUnixMs() int64 {
 		return x.HaltUnixMs
 	}
 	return 0
+}
+
+func (x *Status) GetHeardHaltUnixMs() int64 {
+	if x != nil {
+		return x.HeardHaltUnixMs
+	}
+	return 0
+}
+
+func (x *Status) GetNewestCall() *LastCall {
+	if x != nil {
+		return x.NewestCall
+	}
+	return nil
 }
 
 func (x *Status) GetHalts() uint64 {
@@ -578,6 +594,7 @@ type Notice struct {
 	StartUpMs     int64                  `protobuf:"varint,20,opt,name=start_up_ms,json=startUpMs,proto3" json:"start_up_ms,omitempty"` // from a launch until the ranks asked for their state, when they last restored one
 	Left          *Left                  `protobuf:"bytes,150,opt,name=left,proto3" json:"left,omitempty"`
 	Closed        bool                   `protobuf:"varint,170,opt,name=closed,proto3" json:"closed,omitempty"`   // the last run came to its own end, so the job may have nothing left to do
+	Reached       *Outcome               `protobuf:"bytes,172,opt,name=reached,proto3" json:"reached,omitempty"`  // the newest checkpoint after the last run
 	Offered       bool                   `protobuf:"varint,171,opt,name=offered,proto3" json:"offered,omitempty"` // it has stopped only for a hand-over, and the store log says whether that was made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -681,6 +698,13 @@ func (x *Notice) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *Notice) GetReached() *Outcome {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
 }
 
 func (x *Notice) GetOffered() bool {
@@ -1507,7 +1531,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xf1\f\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xd0\r\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1538,7 +1562,10 @@ const file_status_proto_rawDesc = "" +
 	"fencedRuns\x12\x18\n" +
 	"\aoutputs\x18x \x01(\bR\aoutputs\x12 \n" +
 	"\fhalt_unix_ms\x18F \x01(\x03R\n" +
-	"haltUnixMs\x12\x14\n" +
+	"haltUnixMs\x12+\n" +
+	"\x12heard_halt_unix_ms\x18H \x01(\x03R\x0fheardHaltUnixMs\x120\n" +
+	"\vnewest_call\x18I \x01(\v2\x0f.kedge.LastCallR\n" +
+	"newestCall\x12\x14\n" +
 	"\x05halts\x18G \x01(\x04R\x05halts\x12\x1c\n" +
 	"\tgathering\x182 \x01(\bR\tgathering\x12\"\n" +
 	"\rtoo_few_nodes\x186 \x01(\bR\vtooFewNodes\x12\x1d\n" +
@@ -1585,7 +1612,7 @@ const file_status_proto_rawDesc = "" +
 	"\asecured\x18\x03 \x01(\bR\asecured\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x18\n" +
 	"\aunasked\x18\x05 \x01(\bR\aunasked\x12#\n" +
-	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\"\xa4\x02\n" +
+	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\"\xcf\x02\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1597,7 +1624,8 @@ const file_status_proto_rawDesc = "" +
 	"\x06strays\x18\a \x01(\bR\x06strays\x12\x1e\n" +
 	"\vstart_up_ms\x18\x14 \x01(\x03R\tstartUpMs\x12 \n" +
 	"\x04left\x18\x96\x01 \x01(\v2\v.kedge.LeftR\x04left\x12\x17\n" +
-	"\x06closed\x18\xaa\x01 \x01(\bR\x06closed\x12\x19\n" +
+	"\x06closed\x18\xaa\x01 \x01(\bR\x06closed\x12)\n" +
+	"\areached\x18\xac\x01 \x01(\v2\x0e.kedge.OutcomeR\areached\x12\x19\n" +
 	"\aoffered\x18\xab\x01 \x01(\bR\aofferedJ\x04\b<\x10A\"@\n" +
 	"\x04Left\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1726,16 +1754,17 @@ var file_status_proto_goTypes = []any{
 	(*CheckpointInfo)(nil), // 11: kedge.CheckpointInfo
 	(*Settings)(nil),       // 12: kedge.Settings
 	(*MissedPin)(nil),      // 13: kedge.MissedPin
-	(*Timesheet)(nil),      // 14: kedge.Timesheet
-	(*Hello)(nil),          // 15: kedge.Hello
-	(*Usage)(nil),          // 16: kedge.Usage
-	(*Span)(nil),           // 17: kedge.Span
-	(*ModeCount)(nil),      // 18: kedge.ModeCount
-	(*Misfit)(nil),         // 19: kedge.Misfit
-	(*LastCall)(nil),       // 20: kedge.LastCall
-	(*Signals)(nil),        // 21: kedge.Signals
-	(*Endings)(nil),        // 22: kedge.Endings
-	(*TierBytes)(nil),      // 23: kedge.TierBytes
+	(*LastCall)(nil),       // 14: kedge.LastCall
+	(*Timesheet)(nil),      // 15: kedge.Timesheet
+	(*Hello)(nil),          // 16: kedge.Hello
+	(*Outcome)(nil),        // 17: kedge.Outcome
+	(*Usage)(nil),          // 18: kedge.Usage
+	(*Span)(nil),           // 19: kedge.Span
+	(*ModeCount)(nil),      // 20: kedge.ModeCount
+	(*Misfit)(nil),         // 21: kedge.Misfit
+	(*Signals)(nil),        // 22: kedge.Signals
+	(*Endings)(nil),        // 23: kedge.Endings
+	(*TierBytes)(nil),      // 24: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
 	5,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
@@ -1747,26 +1776,28 @@ var file_status_proto_depIdxs = []int32{
 	12, // 6: kedge.Status.settings:type_name -> kedge.Settings
 	3,  // 7: kedge.Status.notice:type_name -> kedge.Notice
 	13, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	14, // 9: kedge.Status.timesheet:type_name -> kedge.Timesheet
-	1,  // 10: kedge.Status.successors:type_name -> kedge.Successor
-	2,  // 11: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	15, // 12: kedge.Successor.nodes:type_name -> kedge.Hello
-	4,  // 13: kedge.Notice.left:type_name -> kedge.Left
-	15, // 14: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	16, // 15: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	17, // 16: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	18, // 17: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	19, // 18: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	20, // 19: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	21, // 20: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	22, // 21: kedge.NodeStatus.endings:type_name -> kedge.Endings
-	10, // 22: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	23, // 23: kedge.Event.tiers:type_name -> kedge.TierBytes
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
+	15, // 10: kedge.Status.timesheet:type_name -> kedge.Timesheet
+	1,  // 11: kedge.Status.successors:type_name -> kedge.Successor
+	2,  // 12: kedge.Status.handover:type_name -> kedge.HandoverStatus
+	16, // 13: kedge.Successor.nodes:type_name -> kedge.Hello
+	4,  // 14: kedge.Notice.left:type_name -> kedge.Left
+	17, // 15: kedge.Notice.reached:type_name -> kedge.Outcome
+	16, // 16: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	18, // 17: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	19, // 18: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	20, // 19: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	21, // 20: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	14, // 21: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	22, // 22: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	23, // 23: kedge.NodeStatus.endings:type_name -> kedge.Endings
+	10, // 24: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	24, // 25: kedge.Event.tiers:type_name -> kedge.TierBytes
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }

@@ -33,12 +33,13 @@ type Config struct {
 	Deadline                      time.Time
 	SameNodes, Chain              bool
 	ChainAhead                    time.Duration
-	Left                          *pb.Left // by the last `kedge run`
-	Unfinished                    bool     // as in its History
-	Interrupted                   bool     // the last `kedge run` did not finish, though its last run may have
-	EndedAt                       *uint64  // the newest checkpoint that it knew of, if there was one
-	Lenient                       bool     // the command may exit with 0 although its model could not start
-	Errand                        bool     // the command is an operator's, and does not run the job
+	Left                          *pb.Left    // by the last `kedge run`
+	Unfinished                    bool        // as in its History
+	Interrupted                   bool        // the last `kedge run` did not finish, though its last run may have
+	EndedAt                       *uint64     // the newest checkpoint that it knew of, if there was one
+	Reached                       *pb.Outcome // as in its History
+	Lenient                       bool        // the command may exit with 0 although its model could not start
+	Errand                        bool        // the command is an operator's, and does not run the job
 }
 
 // New returns a job's supervisor, which must have an ID of its own. With strays, an earlier `kedge run` may have left ranks behind.
@@ -58,6 +59,7 @@ type History struct {
 	StartUp    time.Duration // from a launch until the ranks asked for their state, when they last restored one; 0 for a watched job
 	Serving    bool          // the cluster was, at the last observation
 	Unfinished bool          // the job's last run was cut short or stopped
+	Reached    *pb.Outcome   // the newest checkpoint after that run
 	Heir       string        // the allocation that has been offered the job, or has it
 }
 

@@ -72,6 +72,10 @@ func (e evidence) lastCall() (last *pb.LastCall) {
 			last = c
 		}
 	}
+	// A run that is replaced before it hears of an outcome takes the call for skipped.
+	if saved := e.now.GetNewestCall(); last.GetOutcome().GetSkip() != nil && saved.GetRun() == last.Run && saved.GetSeq() == last.Seq {
+		return saved
+	}
 	return last
 }
 

@@ -140,6 +140,8 @@ func (s *supervisor) doubtFinish() {
 		giveUp("it neither restored nor took a checkpoint, and its last run had not come to its end. Look at its output; a job with nothing left to do shows that by restoring and closing")
 	case !ran && s.Lenient && (s.Interrupted || s.launches > 1) && facts.Newest(s.Status) != nil:
 		giveUp("it neither restored nor took a checkpoint, and its script, which was cut short before, would hide a failure. Look at its output; if nothing is left to do, put set -e in the script")
+	case !ran && facts.Newest(s.Status) != nil: // an earlier run has done the work, which these nodes may lack
+		s.result.last = s.Reached
 	case call == nil:
 	case call.Outcome == nil && s.outOfTime():
 		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0, but its last checkpoint was not saved by the deadline", Requeue: true, Undecided: true}
@@ -168,6 +170,10 @@ func (s *supervisor) noteEnd() {
 	if ran, failure := s.evidence().endings(); ran && s.launches > 0 {
 		run := s.run()
 		crashed := s.failed.Failure != "" && (s.layout.Direct || s.layout.PerRank) // a script may fail after its model's end
+		crashed = crashed && len(s.layout.lost(s.Status)) == 0
+		if c := facts.Newest(s.Status); c.GetId() > s.Reached.GetId() || c != nil && run.GetRestoredId() == c.Id && run.LastId == 0 {
+			s.Reached = &pb.Outcome{Id: c.Id, Step: c.Step}
+		}
 		s.Unfinished = crashed || run == nil || run.Failed || run.Stop || s.unclosed(run) || failure != nil || s.signalled.any
 	}
 }

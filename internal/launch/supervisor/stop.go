@@ -70,7 +70,7 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 	if o.Status != nil && s.earlierHalts == nil {
 		s.earlierHalts = new(o.Status.Halts)
 	}
-	s.advised = s.advised || run.GetStop()
+	s.advised = s.advised || run.GetStop() || o.Status != nil && o.Status.HeardHaltUnixMs > *s.earlierHalt // a script may have begun another run
 	if s.watched {
 		s.wait = max(s.wait, 2*step)
 	}

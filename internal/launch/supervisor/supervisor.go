@@ -146,7 +146,7 @@ func (s *supervisor) run() *pb.RunStatus {
 
 func (s *supervisor) History() History {
 	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took,
-		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished}
+		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished, Reached: s.Reached}
 }
 
 func (s *supervisor) Calm(while time.Duration) bool {

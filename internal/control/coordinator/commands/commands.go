@@ -52,9 +52,10 @@ type Desk struct {
 	handover  *handover.Handover
 	reporter  *status.Reporter
 
-	requests   []*request
-	supervised time.Time // when a `kedge run` last asked for the status
-	haltUnixMs int64
+	requests        []*request
+	supervised      time.Time // when a `kedge run` last asked for the status
+	haltUnixMs      int64
+	heardHaltUnixMs int64
 }
 
 // New returns the Desk of a new leader.
@@ -121,7 +122,10 @@ func (d *Desk) DrainWishes() (wishes []storework.Wish) {
 // fullStatus adds what only the requests know.
 func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s := d.reporter.Status(brief)
-	s.HaltUnixMs, s.Halts = d.haltUnixMs, d.cat.Next.Halts
+	s.HaltUnixMs, s.HeardHaltUnixMs, s.Halts = d.haltUnixMs, d.heardHaltUnixMs, d.cat.Next.Halts
+	if r := d.runs.NewestSaved(); r != nil {
+		s.NewestCall = &pb.LastCall{Run: r.RunId, Seq: r.Seq, Outcome: &pb.Outcome{Seq: r.Seq, Step: r.Step, Id: r.Id}}
+	}
 	s.Supervised = d.term.Since(d.supervised) < supervisedFor
 	d.handover.Describe(s, d.supervised)
 	for _, r := range d.requests {
@@ -284,15 +288,16 @@ const supervisedFor = 10 * time.Second
 
 // halt notes the time, so that a `kedge run` can tell a user's command from its own.
 func (d *Desk) halt(supervising bool) (poll, error) {
+	event := &pb.Event{Kind: "halt"}
 	switch {
 	case d.cat.Running() != nil && d.runs.ConnectedRanks() > 0:
+		event.Detail = "run " + d.cat.Run.Id + " is advised to stop"
 		d.term.Log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
 	case d.term.Since(d.supervised) < supervisedFor: // as between the runs of its script
 	case d.cat.HasDonors(): // the `kedge run` that has just got the job has yet to ask
 	default:
 		return nil, errcode.New(errcode.Invalid, "no run is going on; `kedge drain --wait` makes the newest checkpoint durable")
 	}
-	event := &pb.Event{Kind: "halt"}
 	if !supervising {
 		event.Cause = catalog.ByUser
 	}
@@ -306,7 +311,9 @@ func (d *Desk) halt(supervising bool) (poll, error) {
 // heedHalt takes a user's halt from the log, so that the next leader knows of it too.
 func (d *Desk) heedHalt(e *pb.Event) {
 	if catalog.IsUsersHalt(e) {
-		d.haltUnixMs = e.UnixMs
+		if d.haltUnixMs = e.UnixMs; e.Detail != "" {
+			d.heardHaltUnixMs = e.UnixMs
+		}
 		d.handover.NoteHalt()
 	}
 }
