@@ -31,6 +31,10 @@ The exit status, the number of launches and the requeue must not change. On 0.5.
 
 Each now waits until the leader has been silent for 5 s, and an exit status that is final waits for `--node-wait`. The refusal is kept until a status comes.
 
+A count then showed that only 36 of 102 tests were played again: most leave their job running, and one was passed over in silence. Now every scenario with a job is, and its phase, nodes and count of crashes must not change either.
+That found one more fault, in two tests. One missed status set the clock of a hang back to zero, so a job whose leader changes more often than `--hang-after` would never be called hung. A silence of under 5 s now only stops that clock.
+The lobby's tests, and the few that hand a supervisor single observations, are not played again.
+
 ## What is not in the store log
 
 That a job has finished, or has left a checkpoint on its disks, is still in the notice. The store log is the leader's, and an entry for `kedge run` would have needed a new command and format.

@@ -50,7 +50,7 @@ type Status struct {
 	Outputs         bool                   `protobuf:"varint,120,opt,name=outputs,proto3" json:"outputs,omitempty"`                                            // the newest saved checkpoint has some
 	HaltUnixMs      int64                  `protobuf:"varint,70,opt,name=halt_unix_ms,json=haltUnixMs,proto3" json:"halt_unix_ms,omitempty"`                   // when this leader last took a HALT that no rank could hear
 	HeardHaltUnixMs int64                  `protobuf:"varint,72,opt,name=heard_halt_unix_ms,json=heardHaltUnixMs,proto3" json:"heard_halt_unix_ms,omitempty"`  // when it last took one that ranks could
-	NewestCall      *LastCall              `protobuf:"bytes,73,opt,name=newest_call,json=newestCall,proto3" json:"newest_call,omitempty"`                      // the one that made the newest saved checkpoint
+	NewestCall      *LastCall              `protobuf:"bytes,73,opt,name=newest_call,json=newestCall,proto3" json:"newest_call,omitempty"`                      // the one that made the last of checkpoints, unless that is lost; it has no outcome
 	Halts           uint64                 `protobuf:"varint,71,opt,name=halts,proto3" json:"halts,omitempty"`                                                 // as in Ledger, so it outlasts an epoch
 	Gathering       bool                   `protobuf:"varint,50,opt,name=gathering,proto3" json:"gathering,omitempty"`                                         // the leader is new, and may not have heard from all nodes that are up
 	TooFewNodes     bool                   `protobuf:"varint,54,opt,name=too_few_nodes,json=tooFewNodes,proto3" json:"too_few_nodes,omitempty"`                // the cluster cannot serve unless more of them return

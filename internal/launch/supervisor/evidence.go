@@ -74,7 +74,8 @@ func (e evidence) lastCall() (last *pb.LastCall) {
 	}
 	// A run that is replaced before it hears of an outcome takes the call for skipped.
 	if saved := e.now.GetNewestCall(); last.GetOutcome().GetSkip() != nil && saved.GetRun() == last.Run && saved.GetSeq() == last.Seq {
-		return saved
+		c := e.now.Checkpoints[len(e.now.Checkpoints)-1]
+		return &pb.LastCall{Run: last.Run, Seq: last.Seq, Outcome: &pb.Outcome{Seq: last.Seq, Step: c.Step, Id: c.Id}}
 	}
 	return last
 }

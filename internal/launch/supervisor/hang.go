@@ -27,6 +27,7 @@ type pulse struct {
 	saves   int
 	lastID  uint64
 
+	unanswered  silence
 	suspended   int
 	suspendedAt time.Time
 
@@ -51,8 +52,14 @@ func (p *pulse) update(o Observation, run *pb.RunStatus) {
 	if o.Suspended != p.suspended {
 		p.suspended, p.suspendedAt = o.Suspended, now
 	}
-	if status == nil || status.Waiting != "" {
-		p.heard = now // ranks may be waiting for the cluster
+	// Ranks may be waiting for the cluster. A status that was only missed stops the clock, and does not set it back.
+	if !p.unanswered.since.IsZero() {
+		p.heard = p.heard.Add(min(now.Sub(p.unanswered.now), now.Sub(p.heard)))
+	}
+	if p.unanswered.update(o); p.unanswered.isUnder(waits.SettleWait) {
+		return
+	} else if status == nil || status.Waiting != "" {
+		p.heard = now
 		return
 	}
 	idleMs, died := int64(math.MaxInt64), false

@@ -123,8 +123,9 @@ func (d *Desk) DrainWishes() (wishes []storework.Wish) {
 func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s := d.reporter.Status(brief)
 	s.HaltUnixMs, s.HeardHaltUnixMs, s.Halts = d.haltUnixMs, d.heardHaltUnixMs, d.cat.Next.Halts
-	if r := d.runs.NewestSaved(); r != nil {
-		s.NewestCall = &pb.LastCall{Run: r.RunId, Seq: r.Seq, Outcome: &pb.Outcome{Seq: r.Seq, Step: r.Step, Id: r.Id}}
+	if n := len(s.Checkpoints); n > 0 && s.Checkpoints[n-1].State != "lost" {
+		r := d.cat.Find(s.Checkpoints[n-1].Id).GetRecord()
+		s.NewestCall = &pb.LastCall{Run: r.GetRunId(), Seq: r.GetSeq()}
 	}
 	s.Supervised = d.term.Since(d.supervised) < supervisedFor
 	d.handover.Describe(s, d.supervised)
