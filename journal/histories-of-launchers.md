@@ -11,6 +11,6 @@ To teach the suite's runner about agents that it does not own would have changed
 | `chain-history.sh` | Three hand-overs in Slurm, and a node's death between them. | 5 runs, 99 saves |
 | `watched-hand-over-history.sh` | A donor dies in one hand-over, and an heir in the next. | 4 runs, 12 listed sets |
 
-They found no bug. One violation was the script's own: it recorded a list after the agents had ended, which shows only the store.
+One run in seven of the last found [a stall](bugs/failing-drain-stalls-heir.md). The only violation was the script's own: it recorded a list after the agents had ended, which shows only the store.
 
 **Not judged.** Pauses and pace, since these scripts share their machine. The faults are fixed kills, with no freezes, cuts or damage.

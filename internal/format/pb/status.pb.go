@@ -30,6 +30,7 @@ type Status struct {
 	NowUnixMs       int64                  `protobuf:"varint,3,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	Waiting         string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"` // why the cluster cannot serve yet; empty when it can
 	StoreError      string                 `protobuf:"bytes,5,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
+	OnlyDrainFails  bool                   `protobuf:"varint,74,opt,name=only_drain_fails,json=onlyDrainFails,proto3" json:"only_drain_fails,omitempty"` // that error is of a checkpoint's file, and the leader's own work in the store succeeds
 	Job             string                 `protobuf:"bytes,6,opt,name=job,proto3" json:"job,omitempty"`
 	Nodes           []*NodeStatus          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Checkpoints     []*CheckpointInfo      `protobuf:"bytes,8,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
@@ -139,6 +140,13 @@ func (x *Status) GetStoreError() string {
 		return x.StoreError
 	}
 	return ""
+}
+
+func (x *Status) GetOnlyDrainFails() bool {
+	if x != nil {
+		return x.OnlyDrainFails
+	}
+	return false
 }
 
 func (x *Status) GetJob() string {
@@ -1531,14 +1539,15 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xd0\r\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xfa\r\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x03 \x01(\x03R\tnowUnixMs\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x1f\n" +
 	"\vstore_error\x18\x05 \x01(\tR\n" +
-	"storeError\x12\x10\n" +
+	"storeError\x12(\n" +
+	"\x10only_drain_fails\x18J \x01(\bR\x0eonlyDrainFails\x12\x10\n" +
 	"\x03job\x18\x06 \x01(\tR\x03job\x12'\n" +
 	"\x05nodes\x18\a \x03(\v2\x11.kedge.NodeStatusR\x05nodes\x127\n" +
 	"\vcheckpoints\x18\b \x03(\v2\x15.kedge.CheckpointInfoR\vcheckpoints\x12\"\n" +

@@ -16,6 +16,11 @@ func Donates(status *pb.Status, allocation string) bool {
 	return !HeldBy(status, allocation) && slices.Contains(status.GetHandover().GetDonors(), allocation)
 }
 
+// StoreIsDown reports whether the leader may be unable to renew its lease.
+func StoreIsDown(status *pb.Status) bool {
+	return status.GetStoreError() != "" && !status.OnlyDrainFails || status.GetStoreSilentMs() > 0
+}
+
 // ReadySuccessor returns the allocation that has asked for the job, if any.
 func ReadySuccessor(status *pb.Status) string {
 	for _, s := range status.GetSuccessors() {

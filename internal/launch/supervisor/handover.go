@@ -31,7 +31,7 @@ type custody struct {
 
 // shaky reports whether the allocation that the job came from may be taking it back unseen, as it does when the lease stands still.
 func shaky(now, last *pb.Status) bool {
-	return last.GetHandover() != nil && (now == nil || now.StoreError != "" || now.StoreSilentMs > 0)
+	return last.GetHandover() != nil && (now == nil || facts.StoreIsDown(now))
 }
 
 // lapsed reports whether that has lasted for nearly as long as the other waits.
@@ -45,7 +45,7 @@ func (c *custody) lapsed(at time.Time, now, last *pb.Status) bool {
 // heir returns the allocation that is ready for the job, if the job can go to it.
 func (s *supervisor) heir() string {
 	st := s.Status
-	if s.launches == 0 || !facts.HeldBy(st, s.layout.Allocation) || st.Waiting+st.StoreError != "" || len(st.Handover.GetDonors()) > 0 {
+	if s.launches == 0 || !facts.HeldBy(st, s.layout.Allocation) || st.Waiting != "" || st.StoreError != "" && !st.OnlyDrainFails || len(st.Handover.GetDonors()) > 0 {
 		return ""
 	}
 	return facts.ReadySuccessor(st)

@@ -99,6 +99,7 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 		StoreError: cmp.Or(rp.term.StoreError(), rp.work.DrainError()), PatrolWaitMs: rp.work.PatrolWait().Milliseconds(), Job: rp.cat.Next.Job, Checkpoints: rp.List(),
 		Run: rp.runStatus(), Drain: rp.work.DrainStatus(), Totals: proto.CloneOf(rp.cat.Totals), Settings: rp.term.Settings(), IntervalMs: rp.attempts.Interval().Milliseconds(),
 	}
+	s.OnlyDrainFails = s.StoreError != rp.term.StoreError()
 	s.Timesheet, s.StoreSilentMs = rp.keeper.Sheet(), rp.storeLog.Silence().Milliseconds()
 	s.TooFewNodes = rp.fleet.Blocker() != ""
 	if s.Waiting == "" && !rp.cat.Recalled {
