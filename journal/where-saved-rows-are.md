@@ -37,7 +37,7 @@ To accept a resumed rank that has written no row yet opened a new hole at once, 
 
 ## Buffers that Kedge cannot reach
 An `ofstream` that has written nothing looks just like a C stream that has had no row. To refuse both wherever the C++ library is loaded would stop C programs that have it only for their MPI.
-So the rank looks whether any loaded object names a file stream among its symbols. To trust every resumed run [lost rows](bugs/relaunch-accepts-refused-ofstream.md), so an unused stream passes only where the job has been seen to write through C's.
+So the rank looks whether any loaded object names a file stream among its symbols. To trust every resumed run [lost rows](bugs/relaunch-accepts-refused-ofstream.md), and so did trust in a job that had been seen to write through C's. So the rank [looks for the object](bugs/later-ofstream-passes-for-c-stream.md) that would own the stream.
 Under LLVM's library every stream is in doubt, and needs `kedge_output_flushed`.
 
 gfortran's garbled file was first thought to be too long, and a check for equal lengths was built. It did not help. A trace showed that after `ENOSPC` the library drops its buffer and seeks past the gap, so the length was exactly right (38,893 bytes), with about 4,100 zeros inside.

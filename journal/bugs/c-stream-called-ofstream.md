@@ -14,6 +14,4 @@ Script: `test/privileged/outputs/c-stream-called-ofstream.sh`.
 
 **Release 0.5.0:** It finishes with the right output.
 
-**Suggested fix:** Offer a setting that stands for `kedge_output_flushed`, so that a program which was built for 0.5.0 can still run.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Kedge now [looks for the C++ object](later-ofstream-passes-for-c-stream.md) that would own the stream. Under LLVM's library, every stream still needs the declaration.

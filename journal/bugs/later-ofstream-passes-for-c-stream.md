@@ -14,6 +14,12 @@ Script: `test/privileged/outputs/later-ofstream-passes-for-c-stream.sh`.
 
 **Release 0.5.0:** It loses those rows too, but did not promise a refusal.
 
-**Suggested fix:** Do not save inherited trust in the mark, and let it lapse if the stream still has no orientation a call later, unless the program declares it.
+**Fix.** No stream is trusted for another's sake any more. An unused `FILE` in a program with C++ file streams is C's only if no `basic_filebuf` in the process's private memory points to it.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+| Way | Verdict |
+|---|---|
+| Let trust lapse after one call | That call's rows are still lost, and a C stream with rare rows is refused. |
+| Refuse every unused stream | It [strands a job](empty-c-stream-strands-job.md) at its second month, and [refuses a program of 0.5.0](c-stream-called-ofstream.md). |
+| Look for the owner | Chosen. The layout is part of libstdc++'s ABI. Memory that cannot be searched, or a chance likeness, gives a refusal and no loss. |
+
+**Cost,** by reasoning: the first call that finds such a stream unused reads all of the rank's private memory that is in use, but for its regions. A declared stream is never searched for.

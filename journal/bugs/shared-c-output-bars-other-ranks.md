@@ -14,6 +14,4 @@ Script: `test/privileged/outputs/shared-c-output-bars-other-ranks.sh`.
 
 **Release 0.5.0:** It does not have this bug.
 
-**Suggested fix:** Keep the way of writing out of the bytes that are compared, for example in the description of the region.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The flag has gone, with [the trust](later-ofstream-passes-for-c-stream.md) that it carried. A live mark's only other flag is for files of `--output`, each of which has one rank. **Cost.** None.

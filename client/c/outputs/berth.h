@@ -27,6 +27,9 @@ enum { RUN_DIGITS = 16, NO_RANK = -1, BERTH_PATH_BYTES = PATH_MAX + 512 };
 /* How long a file system's client may go on denying a name that its server has. */
 #define CACHE_PATIENCE (120 * SECOND)
 
+/* The mode of a new file of --output, until its first rows bring the rights of the program's file. Only its owner can read it. */
+enum { AWAITS_RIGHTS = 0601 };
+
 #define ANY_EPOCH UINT64_MAX
 
 #define NOT_APPENDED "has been emptied, moved or rewritten; open its path only to append, as with \"a\" or position='append'"
@@ -92,6 +95,7 @@ struct berth {
     struct items earlier;
     bool filled, away; /* by a restore to `mark`, which may have been told to begin anew */
     bool copied;       /* it did so from other files, which still have the rows until the run takes over */
+    bool has_rights;   /* the run's file has taken those of the output */
     bool revived;      /* the output was missing, and its spare had the rows */
     bool continued;    /* the file goes on from one that this run has finished, and nobody has changed */
     bool in_turn;      /* the file goes on from where another rank has finished it */
@@ -224,6 +228,8 @@ int kdg_seed_feed(struct berth *b, char *text);
 /* Has all that the program writes from now on follow what the run's file holds. */
 int kdg_restart_feed(struct berth *b, char *text);
 int kdg_note_feed(struct berth *b, char *text);
+/* Closes the program's file to those who cannot read the output. */
+void kdg_close_feed(const struct berth *b);
 /* Together these bring the run's file up to date. The first is brief, and copies all that a checkpoint call reads. */
 int kdg_feed_ends(struct berth *b, int64_t first_bytes, char *text);
 bool kdg_feed_rest(struct berth *b);

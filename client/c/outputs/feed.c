@@ -108,11 +108,22 @@ static bool is_closed_on_purpose(int fd) {
   return fstat(fd, &info) || 066 & ~mask & ~info.st_mode;
 }
 
-/* An output that has rows keeps its own rights, but for those that have been taken from the program's file. */
+static bool awaits_rights(int fd) {
+  struct stat info;
+  return !fstat(fd, &info) && (info.st_mode & 0777) == AWAITS_RIGHTS;
+}
+
+void kdg_close_feed(const struct berth *b) {
+  int own = open(b->file, O_RDONLY | O_CLOEXEC), fd = open(b->place, O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW);
+  if (own >= 0 && fd >= 0 && !awaits_rights(own) && !kdg_is_as_closed(fd, own)) (is_closed_on_purpose(fd) ? kdg_limit_rights : kdg_copy_rights)(own, fd);
+  kdg_close(&own), kdg_close(&fd);
+}
+
+/* An output keeps its own rights, but for those that have been taken from the program's file. */
 static bool copy_fed(const struct feed *f, int64_t at, int64_t end, const char *file) {
   int64_t to_at = f->base + at - f->skipped;
   int to = open(file, O_WRONLY | O_CLOEXEC);
-  bool copied = to >= 0 && (to_at ? !is_closed_on_purpose(f->fd) || kdg_limit_rights(f->fd, to) : kdg_copy_rights(f->fd, to)) && kdg_copy_bytes(f->fd, at, end, to, to_at);
+  bool copied = to >= 0 && (!awaits_rights(to) ? !is_closed_on_purpose(f->fd) || kdg_limit_rights(f->fd, to) : kdg_copy_rights(f->fd, to)) && kdg_copy_bytes(f->fd, at, end, to, to_at);
   return to >= 0 && !close(to) && copied;
 }
 

@@ -68,14 +68,7 @@ void kdg_flush_by_binding(kedge_t *k, int64_t (*flush)(const char *path, const c
 }
 
 /* Any language may write to the descriptor of an unused stdout. */
-static bool is_only_buffer(FILE *stream) { return stream == stdout ? fwide(stream, 0) && !kdg_has_printer_out_of_reach() : !kdg_may_be_file_stream(stream); }
-
-/* A C stream that has had no row yet looks like a C++ one. It is trusted only on evidence, and only while its descriptor stands still. */
-static bool may_hide_rows(const struct output *o, FILE *stream) {
-  const struct tenure *t = &o->berth->t;
-  if (o->declared || stream == stdout || stream == stderr) return false;
-  return !o->by_stdio || lseek(fileno_unlocked(stream), 0, SEEK_CUR) > (t->filled && t->mark.bytes > 0 ? t->mark.bytes : 0);
-}
+static bool is_only_buffer(const kedge_t *k, FILE *stream) { return stream == stdout ? fwide(stream, 0) && !kdg_has_printer_out_of_reach() : !kdg_may_be_file_stream(k, stream); }
 
 /* Returns false if another thread has the stream. That thread may be waiting for the list of streams, so this one cannot wait for it. */
 static bool flush_stream(const struct flushing *f, FILE *stream) {
@@ -89,8 +82,9 @@ static bool flush_stream(const struct flushing *f, FILE *stream) {
   }
   if (ferror_unlocked(stream)) f->k->outputs->survey->unwritten = kdg_berth_of(f->k, output)->name;
   struct output *o = protected_output(f->k, output);
-  if (is_only_buffer(stream)) kdg_add(&f->k->outputs->survey->flushed, name), o->by_stdio |= fwide(stream, 0) != 0;
-  else o->hoarded |= may_hide_rows(o, stream);
+  bool vouched = o->declared && !o->berth->fed && stream != stdout;
+  if (vouched || is_only_buffer(f->k, stream)) kdg_add(&f->k->outputs->survey->flushed, name);
+  else o->hoarded |= stream != stdout && stream != stderr;
   return true;
 }
 
@@ -103,14 +97,14 @@ static bool flush_free_streams(const struct flushing *f) {
 }
 
 /* An offset misses the rows in a stream's buffer, and counts a stream that has only been opened at the file's end. */
-bool kdg_has_written(const char *real) {
+bool kdg_has_written(const kedge_t *k, const char *real) {
   bool used = false, idle = false;
   lock_streams();
   for (struct stream_cursor *at = first_stream(); at != end_of_streams(); at = next_stream(at)) {
     char name[DESCRIPTOR_BYTES], its[PATH_MAX] = "";
     FILE *stream = stream_at(at);
     if (!__fwritable(stream) || readlink(name_descriptor(fileno_unlocked(stream), name), its, sizeof its - 1) < 0 || strcmp(its, real)) continue;
-    used |= fwide(stream, 0) && __fwriting(stream), idle |= !fwide(stream, 0) && is_only_buffer(stream);
+    used |= fwide(stream, 0) && __fwriting(stream), idle |= !fwide(stream, 0) && is_only_buffer(k, stream);
   }
   unlock_streams();
   return used || (!idle && kdg_is_open_here(real, OPEN_AND_WRITTEN));
@@ -174,12 +168,9 @@ static bool awaits_first_row(const struct berth *b) {
   return b->closes >= 0 && b->feed.base > 0 && !kdg_is_open_here(kdg_written_file(b), OPEN_TO_WRITE) && (stat(b->place, &info) || info.st_size == b->feed.skipped);
 }
 
-/* A relaunch would trust the stream again, and lose its rows. */
-static int refuse_stream(kedge_t *k, const char *name, const struct output *o) {
-  int code = kdg_fail(k, KEDGE_EINVAL, "rank %d may have the output \"%s\" open as a C++ stream, which Kedge cannot flush; flush that before each checkpoint, "
-                      "and say so once with kedge_output_flushed%s", k->rank, name, o->by_stdio ? ". Earlier checkpoints may lack its rows" : "");
-  if (o->by_stdio && k->outputs->roll) kdg_leave_refusal(o->berth->name, k->error);
-  return code;
+static int refuse_stream(kedge_t *k, const char *name) {
+  return kdg_fail(k, KEDGE_EINVAL, "rank %d may have the output \"%s\" open as a C++ stream, which Kedge cannot flush; flush that before each checkpoint, "
+                  "and say so once with kedge_output_flushed", k->rank, name);
 }
 
 /* Only the call itself can tell, since the program may open such a pipe again as soon as that returns. relay.c judges the files of --output. */
@@ -197,7 +188,7 @@ int kdg_check_flushed(kedge_t *k) {
     const struct output *o = protected_output(k, item);
     if (o && o->exposed) return kdg_fail(k, KEDGE_ESYSTEM, "rank %d cannot hide --output \"%s\" from the ranks of a lost node; that needs hard links, and /proc", k->rank, item->name);
     if (o && o->compressed) return kdg_fail(k, KEDGE_EINVAL, "the output \"%s\" " NOT_CLOSED, item->name);
-    if (o && o->hoarded && !o->berth->fed) return refuse_stream(k, item->name, o);
+    if (o && o->hoarded && !o->berth->fed) return refuse_stream(k, item->name);
     if (!o || !o->berth->fed || o->flushed || awaits_first_row(o->berth)) continue;
     return kdg_fail(k, KEDGE_EINVAL, "rank %d is not writing --output \"%s\" through an open C stream, Fortran unit or Python file, %s; have the rank write the file "
                     "itself in that way, or use only kedge_output_path. Rows that wait in srun, a pipe or another buffer would be lost", k->rank, item->name,

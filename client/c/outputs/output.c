@@ -76,7 +76,7 @@ static int add_output(kedge_t *k, const char *name, const char *directory, bool 
   if (protected_output(k, item) && o->berth == s->berth) return kdg_forget_refusal(k, name), KEDGE_OK;
   if (protected_output(k, item) && o->berth->t.settled && (code = kedge_unprotect(k, name))) return code;
   if ((o->berth && !kdg_enrol_output(k, o->berth->name, false)) || !kdg_enrol_output(k, s->berth->name, true)) return kdg_fail_errno(k, "remember the output");
-  o->berth = s->berth, o->marked_in = kdg_tally(k).calls, o->by_stdio = k->outputs->by_stdio;
+  o->berth = s->berth, o->marked_in = kdg_tally(k).calls;
   o->berth->unvetted = !k->outputs->roll && !kdg_tally(k).calls && !kdg_restored_id(k);
   kdg_update_roll(k, 0);
   return kdg_protect_mark(k, name, o->berth, &o->mark, sizeof o->mark);
@@ -179,7 +179,7 @@ static void review_roll(kedge_t *k) {
   kdg_update_roll(k, 0);
 }
 
-static int64_t way_of_writing(const struct output *o) { return (o->by_stdio ? HELD_BY_STDIO : 0) | (o->berth->fed && !o->berth->open ? HELD_FOR_EACH_ROW : 0); }
+static int64_t way_of_writing(const struct output *o) { return o->berth->fed && !o->berth->open ? HELD_FOR_EACH_ROW : 0; }
 
 /* Sets *gate if the snapshot may be completed only once the outputs are synced. */
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate) {
@@ -207,7 +207,7 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   else if (any) return kdg_no_answer(k, required);
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     struct output *o = protected_output(k, &k->outputs->list.at[i]);
-    if (o) o->mark = kdg_surveyed_mark(s, o->berth->file), o->mark.held = way_of_writing(o), k->outputs->by_stdio |= o->by_stdio;
+    if (o) o->mark = kdg_surveyed_mark(s, o->berth->file), o->mark.held = way_of_writing(o);
   }
   if (any && s->unsettled) kdg_ask_for_vouch(k);
   *gate = &s->gate;

@@ -17,7 +17,6 @@ struct outputs {
   struct items saved_finishes; /* the lists that the restore in hand is loading */
   uint64_t restores;           /* that have succeeded */
   uint64_t restarted;          /* the last of those after which the feeds were begun again */
-  bool by_stdio;               /* as some output's was at a checkpoint call */
   bool may_grow;               /* the rank has finished an output since its last call, to which others may still add */
   char directory[PATH_MAX];    /* in which the handle was opened */
 };
@@ -32,7 +31,6 @@ struct output {
   struct mark mark;
   struct berth *berth;
   bool flushed;       /* for --output: the rank has been seen to write it, and Kedge flushed each descriptor at the latest call that found any */
-  bool by_stdio;      /* a C stream has been seen to write it, or an output of the rank from before it was named */
   bool exposed;       /* it could not be shielded */
   bool declared;      /* the program has said that it flushes its C++ stream */
   bool hoarded, compressed; /* at the call in hand, it may be open as an undeclared one; or a binding has found a compressor above it */
@@ -70,11 +68,13 @@ int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
 void kdg_flush_streams(kedge_t *k);
 int kdg_check_flushed(kedge_t *k);
 void kdg_seek_past_seeds(kedge_t *k); /* so that ftell gives what it would in an unbroken run */
-bool kdg_has_written(const char *real); /* this process, to a file that it still has open */
+bool kdg_has_written(const kedge_t *k, const char *real); /* this process, to a file that it still has open */
 /* runtimes.c. The printers are those of standard output. One that is out of reach is flushed only by its own binding. */
 void kdg_flush_other_printers(void);
 bool kdg_has_printer_out_of_reach(void);
-bool kdg_may_be_file_stream(FILE *stream); /* of C++ */
+bool kdg_may_be_file_stream(const kedge_t *k, FILE *stream); /* of C++ */
+/* filebuf.c */
+bool kdg_may_have_filebuf(const kedge_t *k, FILE *stream);
 /* flaws.c. The last spoils the gate if the run's file has a gap between those offsets. */
 bool kdg_is_compressed(const char *name, int fd);
 bool kdg_takes_a_write(const struct berth *b);

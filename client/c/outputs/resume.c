@@ -50,7 +50,6 @@ static void shield_feeds(kedge_t *k) {
  * run's files have their rows. So a takeover that fails is left to later calls, as a new output's is, and those tell of it.
  * Only a run that has been replaced fails now. */
 static int take_over_at_verdict(kedge_t *k) {
-  FOR_OUTPUTS(o, k) k->outputs->by_stdio |= o->by_stdio = o->mark.held & HELD_BY_STDIO;
   FOR_OUTPUTS(o, k) tell_of_revival(o->berth);
   kdg_enliven_outputs(k);
   if (kdg_advance_outputs(k, kdg_now()) == KEDGE_ESYSTEM) {

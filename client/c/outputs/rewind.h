@@ -8,7 +8,7 @@
 
 #include "../kedge.h"
 
-enum { NO_OUTPUT = -1, WHOLE_OUTPUT = -2, SUMMED_BLOCK = 16 << 10, HELD_BY_STDIO = 2, HELD_FOR_EACH_ROW = 4, HELD_ALONE = 8 };
+enum { NO_OUTPUT = -1, WHOLE_OUTPUT = -2, SUMMED_BLOCK = 16 << 10, HELD_FOR_EACH_ROW = 4, HELD_ALONE = 8 };
 
 /* What a file held at a checkpoint. It is stored: see internal/format/bundle-format.md. */
 struct mark {

@@ -3,6 +3,7 @@
 
 #include <dlfcn.h>
 #include <link.h>
+#include <stdio_ext.h>
 #include <wchar.h>
 
 /* A program that lacks these has no library that a weak symbol would miss. */
@@ -91,9 +92,16 @@ static int uses_file_streams(struct dl_phdr_info *object, size_t size, void *own
   return uses && !is_named(object, size, own_library);
 }
 
-/* Such a stream has a FILE too, and a buffer of its own above it. GNU's never writes through the FILE, and LLVM's does. */
-bool kdg_may_be_file_stream(FILE *stream) {
+/* Such a stream has a FILE too, and a buffer of its own above it. GNU's never writes through the FILE, and LLVM's does.
+ * One that proves to be C's is given its buffer, so that it is not searched for again. */
+bool kdg_may_be_file_stream(const kedge_t *k, FILE *stream) {
   if (llvm_stream || dl_iterate_phdr(is_named, "/libc++.so")) return true;
-  if (fwide(stream, 0)) return false;
-  return dl_iterate_phdr(is_named, "/libstdc++.so") ? dl_iterate_phdr(uses_file_streams, "/libstdc++.so") : gnu_file_stream != NULL;
+  if (fwide(stream, 0) || __fbufsize(stream)) return false;
+  if (dl_iterate_phdr(is_named, "/libstdc++.so") ? !dl_iterate_phdr(uses_file_streams, "/libstdc++.so") : !gnu_file_stream) return false;
+  if (stream == stderr || kdg_may_have_filebuf(k, stream)) return true;
+  if (ftrylockfile(stream)) return false;
+  bool by_line = __flbf(stream);
+  if (!__fbufsize(stream) && !setvbuf(stream, NULL, _IOFBF, 0) && by_line) setvbuf(stream, NULL, _IOLBF, 0);
+  funlockfile(stream);
+  return false;
 }

@@ -114,12 +114,12 @@ static bool for_earlier_runs(const struct berth *b, bool (*action)(const struct 
   return true;
 }
 
-/* Nobody else can open the run's file until it has its rights. A file of --output gets those with its first rows. */
+/* Nobody else can open the run's file until it has its rights. A new file of --output gets those with its first rows. */
 static bool open_run_directory(const struct berth *b) {
   char directory[BERTH_PATH_BYTES];
   struct stat home;
   if (stat(b->home, &home)) return false;
-  if (!b->fed || b->feed.base || !chmod(b->file, 0600)) chmod(kdg_run_entry(b, b->run, "", directory), home.st_mode & 07755);
+  if (!b->fed || b->feed.base || b->t.has_rights || !chmod(b->file, AWAITS_RIGHTS)) chmod(kdg_run_entry(b, b->run, "", directory), home.st_mode & 07755);
   return true;
 }
 
@@ -147,6 +147,7 @@ static int replace_earlier_runs(struct berth *b, char *text) {
   if (!code && b->fed) code = kdg_note_feed(b, text);
   if (!code && !b->t.spared) code = kdg_renew_spare(b, text);
   if (code) return code;
+  if (b->fed && b->t.has_rights) kdg_close_feed(b);
   kdg_show_cuts(b->name);
   bool done = open_run_directory(b) && publish_link(b, ".link1") && kdg_sync_directory(b->place) && remove_neighbours(b) &&
               for_earlier_runs(b, remove_earlier_run) && publish_link(b, ".link2");
