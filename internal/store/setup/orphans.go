@@ -30,7 +30,7 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes []st
 	if err != nil {
 		return err
 	}
-	const rename = "rename it to store-%s on each node; if not, delete it or move it out of --dir"
+	const rename = "rename it to store-%s on each node, after moving away any directory of that name; if not, delete it or move it out of --dir"
 	for _, home := range homes {
 		switch theirs := OriginOf(home); {
 		case !marked && !ledger.HasSaved(log):
