@@ -1,0 +1,19 @@
+# New rows of --output are dropped if they equal the saved ones, and the model opens its file with "w"
+
+Script: `test/privileged/outputs/equal-rows-pass-for-seed.sh`.
+
+**Found by** a model that tested a fix.
+
+**Class:** LOSS. The trigger is unusual. A model reopens its file for each row, and empties it at its first. Its rows have no step number and are all alike, as for a dry gauge, and it resumes from its first checkpoint. There is no fault.
+
+**Promise:** 15 allows a program to empty its file on opening it after a restore, and outputs.md says that the output has each step once.
+
+**How it shows:** Eight steps leave four rows, with no cut, and the job ends with 0. If only the second half of the rows are alike, as with rain at step 1 alone, every launch is refused with "has been emptied, moved or rewritten since the restore", and the job can never go on.
+
+**Cause:** `forget_dropped_seed` in client/c/outputs/feed.c can tell that the program has emptied the seeded file only by its content. When the new rows match the seed, they are skipped as if they were the seed.
+
+**Regression:** Yes, from 7fdde9d8. Release 0.5.0 passes.
+
+**Suggested fix:** Do not go by content alone. For example, allocate a block past the seed's end with `FALLOC_FL_KEEP_SIZE`, or keep a private, written mapping of the seed's first page: a truncation drops either. Otherwise document the limit.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,19 @@
+# A resumed launch that loads again twice adds its whole file of --output to the output once more
+
+Script: `test/privileged/outputs/seeded-output-doubles-after-retries.sh`.
+
+**Found by** a model that tested a fix.
+
+**Class:** WRONG. The trigger is plain: a model goes back to its last checkpoint when a step blows up, and does so twice in a launch that was resumed. There is no fault.
+
+**Promise:** 15, and outputs.md: the output has each step once.
+
+**How it shows:** The job ends with 0. The output should have the rows 1 to 8, and has `1 2 3 4 1 2 3 nan 3 4 5 nan 5 6 7 8`. Later checkpoints mark these rows as saved.
+
+**Cause:** `kdg_restart_feed` in client/c/outputs/feed.c carries `seeded` over every later restore. By the second of those, the program's file has abandoned rows in its middle, so it no longer begins with the run's file. `forget_dropped_seed` concludes that the program has begun its file anew, sets `skipped` and `taken` to 0, and all of the file is copied behind the saved rows.
+
+**Regression:** Yes. Release 0.5.0 passes. Seeding came with 7fdde9d8, and for open files with 352ffdb6.
+
+**Suggested fix:** Clear `seeded` in a restore of a live berth, once the program has written anything since the seed. It is needed only until the program's first row.
+
+**Fix.** None has been tried yet, and the script is expected to fail.
