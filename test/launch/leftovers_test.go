@@ -15,12 +15,13 @@ import (
 
 // A wrapper starts two models, one in a session of its own, and one with no environment. They hold a lock for as long as
 // either lives. Neither may outlive its launch, whether the wrapper fails or `kedge run` is killed.
+// kill-at-start-leaves-child.sh has a kill that comes before the wrapper is branded.
 func TestNoProcessOutlivesItsLaunch(t *testing.T) {
 	t.Parallel()
 	const wrapper = `cd "$0"; exec 9>lock; flock 9
 		setsid sh -c 'touch a; exec sleep 1000' >/dev/null 2>&1 &
 		env -i PATH="$PATH" sh -c 'touch b; exec sleep 1000' >/dev/null 2>&1 &
-		until [ -e a -a -e b ]; do sleep 0.01; done; echo started >&2
+		until [ -e a -a -e b ] && { [ -z "$KEDGE_LAUNCHED" ] || grep -q 'locks  *[0-9]' /proc/$$/limits; }; do sleep 0.01; done; echo started >&2
 		until [ -e fail ]; do sleep 0.01; done; exit 3`
 	for _, where := range []string{"here", "over a shell"} {
 		for _, how := range []string{"fails", "is killed"} {

@@ -83,13 +83,13 @@ func (j *Job) Add(name string, cmd *exec.Cmd, start func() error) error {
 		return fmt.Errorf("start %s: %w", name, err)
 	}
 	pid := cmd.Process.Pid
-	if j.sweeper != nil {
-		brand(pid, j.sweeper.mark)
-	}
 	j.mu.Lock()
 	j.groups[pid] = true
 	j.sweeper.tell(pid)
 	j.mu.Unlock()
+	if j.sweeper != nil {
+		brand(pid, j.sweeper.mark)
+	}
 	j.alive.Go(func() {
 		j.noteSizeLimit(pid)
 		if err := cmd.Wait(); !cmd.ProcessState.Success() {
