@@ -1,0 +1,19 @@
+# A model that trims its file of --output after the load, by a rename, can never save again
+
+Script: `test/privileged/outputs/trimmed-seed-stops-saves.sh`.
+
+**Found by** a model that tested a fix.
+
+**Class:** PROMISE. The trigger is plain. The model has kept its own restart code, which drops later rows from its table if that exists, by way of a temporary file. It reopens the table for each row.
+
+**Promise:** 15 lets a program empty or delete its file as it starts. outputs.md does say that a job fails if the launch's file has been rewritten, but this model touches the file only because Kedge now puts it there.
+
+**How it shows:** The first run works. In each resumed launch, the first save fails with "has been emptied, moved or rewritten since the restore", and the job ends with 70.
+
+**Cause:** `kdg_seed_feed` gives the model the saved rows. The model's copy has the same bytes, so `forget_dropped_seed` keeps `seen`. But it has another inode, so `is_fed_file` fails.
+
+**Regression:** Yes, from 7fdde9d8. Release 0.5.0 passes.
+
+**Suggested fix:** In `forget_dropped_seed`, if nothing has been taken yet and the file still begins with the seed, accept its new inode. `has_only_grown` checks the bytes anyway.
+
+**Fix.** None has been tried yet, and the script is expected to fail.
