@@ -8,6 +8,6 @@ Script: `test/privileged/launch/failing-drain-stalls-heir.sh`. A model found it 
 
 **Fix.** The status says when only the drain fails. That neither holds an heir back, nor keeps a job from being handed over.
 
-**Test.** The script, which failed before the fix.
+**Test.** The script, which failed before the fix. The recorded runs are `watched-hand-over-history.sh`, which found it, `chain-history.sh` and `ensemble-history.sh`.
 
 **Cost.** None.
