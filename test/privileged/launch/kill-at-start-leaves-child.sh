@@ -1,5 +1,5 @@
 #!/bin/bash
-# A script starts its model with no environment. `kedge run` is slow to note that it has started the script, and is killed in that moment.
+# A script starts its model from a subshell, with no environment. `kedge run` is slow to note that it has started the script, and is killed in that moment.
 # Wrong: the model lives on. Right: it ends with its launch. With CONTROL=1 the kill comes a little later.
 # Needs: strace.
 # Takes about 45 s.
@@ -11,9 +11,9 @@ if [ "$KEDGE_LAUNCH" = 1 ]; then
   exit 1
 fi
 exec 9>lock; flock 9
-env -i PATH="$PATH" sh -c 'touch started; exec sleep 1000' >/dev/null 2>&1 &
+(env -i PATH="$PATH" sh -c 'touch started; exec sleep 1000' >/dev/null 2>&1 &)
 until grep -q 'locks  *[0-9]' /proc/$$/limits; do sleep 0.05; done
-touch noted; wait
+touch noted; sleep 1000
 M
 run -- sh model.sh &
 await test -e pid
