@@ -1,0 +1,25 @@
+#!/bin/bash
+# A script with `set -e` runs a model in three rounds, and logs it through `tee`. `kedge halt` stops it after the first round, so the job is unfinished.
+# In the next allocation the model cannot start, as when a library is missing. The pipe hides that from `set -e`.
+# Wrong: `kedge run` exits with 0 and says that the job finished, at step 10 of 30.
+# Right (run.md): 70, since it "neither restored nor saved in a job that is unfinished". With CONTROL=1 the script also sets pipefail.
+. "$(dirname "$0")/../../lib/lib.sh" run
+build_rank
+{ control && echo 'set -eo pipefail' || echo 'set -e'; } >rounds.sh
+cat >>rounds.sh <<'END'
+for round in 1 2 3; do
+  KEDGE_RUN=round$round.$RANDOM ../rank +10 | tee -a model.log
+  if [ -e first ]; then touch busy; sleep 1000; fi
+done
+END
+touch first
+run --stop-wait 2s -- bash rounds.sh & launcher=$!
+await test -e busy
+await op halt
+wait $launcher; status=$?
+[ $status = 75 ] || no_setup "status $status after the halt"
+
+rm first; mv ../rank ../rank.away
+run -- bash rounds.sh; status=$?
+[ $status != 0 ] || wrong "status 0 for a job that was stopped at step $(steps durable) of 30, and whose model has not started since"
+right "status $status"
