@@ -1,4 +1,4 @@
-# A backup that is put back at another path hides the nodes' later work, if that was durable
+# A backup at another path hid the nodes' later work, if that was durable
 
 Script: `test/privileged/store/backup-elsewhere-hides-durable-work.sh`.
 
@@ -16,4 +16,8 @@ It is no regression. The fixes in 0f44a37c and 7abd1bb3 do not cover it.
 
 A small fix is to give `CheckOrphans` every directory with bundles for the case of the same identity. `awaits` already compares the records with the log.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** For a store of the same identity, the check takes every directory that has bundles. Whether they were durable speaks of the lost store.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

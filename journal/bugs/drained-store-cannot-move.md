@@ -1,4 +1,4 @@
-# Agents refuse a store that was drained before its move, if its rule has a spacing in steps
+# Agents refused a store that was drained before its move, if its rule had a spacing in steps
 
 Script: `test/privileged/store/drained-store-cannot-move.sh`.
 
@@ -16,4 +16,8 @@ It is a regression, from 0f44a37c (the fix of moved-store-drops-rule).
 
 A small fix is to count a record below the floor only if, for some term, the log lists no earlier or equal step of the same period, and that period is among the term's last ones.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The agent reads the listed manifests, and counts a record only if a term could name it beside those. The first fix had saved that reading, which was a wrong economy.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** An agent that has copies for another place of this store may read each manifest once as it starts.

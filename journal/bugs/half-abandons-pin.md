@@ -8,7 +8,7 @@ Script: `test/privileged/membership/half-abandons-pin.sh`. A model found it, sin
 
 **A wrong guess.** The first suspect was the earlier fix in `kedge run`, which forgets that it restarted an agent if a stale status calls the node up. The log of a failing run had no regrouping at all, so that change was dropped.
 
-**Fix.** A leader keeps the lease, and does not call it idle, while a pin is whole on its nodes and not yet durable.
+**Fix.** A leader keeps the lease, and does not call it idle, while a pin is whole on its nodes and not yet durable, and [the drain gets on](idle-half-with-pin-stops-job.md).
 
 **Test.** The script launches the job on the empty node, which makes the trigger certain. Afterwards `regroup-abandons-pin` passed 12 of 12 repeats.
 

@@ -1,4 +1,4 @@
-# An idle half keeps the lease for a pin that it cannot drain, and the job saves nothing
+# An idle half kept the lease for a pin that it could not drain
 
 Script: `test/privileged/membership/idle-half-with-pin-stops-job.sh`.
 
@@ -16,4 +16,8 @@ It is a regression, from 7692a305.
 
 A small fix is to require in `drainsPin` that the drain has no error and has moved within the attempt deadline. It could also leave out a pin each of whose bundles has a holder among the absent nodes that had ranks.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It keeps the lease only while the drain has no error, and has begun or moved within 30 s. A drain that is only slow still holds the other half up, since the leader cannot know that those nodes have kept their disks.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

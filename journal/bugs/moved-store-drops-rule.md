@@ -20,4 +20,4 @@ Script: `test/privileged/store/moved-store-drops-rule.sh`.
 
 **Test.** The script, which failed before the fix.
 
-**Cost.** The refusal can come for a checkpoint that the rule does not name. Its way on loses nothing.
+**Cost.** That refused stores which had been drained, so [it was made exact](drained-store-cannot-move.md).

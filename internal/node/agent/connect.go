@@ -73,7 +73,7 @@ func (a *Agent) identify(ctx context.Context, st store.Store) (known knownStore,
 	if known.Identity, err = creds.Identity(ctx, st, known.credentials); err != nil || a.held.Disk == nil {
 		return known, err
 	}
-	return known, setup.CheckOrphans(ctx, st, known.Origin, tier.Undrained(a.held.Caps.Dir, known.Name()))
+	return known, setup.CheckOrphans(ctx, st, known.Origin, tier.OtherHomes(a.held.Caps.Dir, known.Name()))
 }
 
 // mount takes up the copies that this node has for the store.

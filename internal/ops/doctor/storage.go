@@ -159,7 +159,7 @@ func (c Config) checkAsAgent(ctx context.Context, st store.Store) error {
 		return err
 	}
 	origin := setup.Origin{Location: location, Identity: log.Identity}
-	return setup.CheckOrphans(ctx, st, origin, tier.Undrained(cmp.Or(c.Dir, agent.DefaultDir()), origin.Name()))
+	return setup.CheckOrphans(ctx, st, origin, tier.OtherHomes(cmp.Or(c.Dir, agent.DefaultDir()), origin.Name()))
 }
 
 // staging only warns, because a job that protects memory and writes no files needs no room there.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -17,8 +19,8 @@ import (
 )
 
 // CheckOrphans lets no job go on without work that this node has filed under another name than origin's.
-// homes are the node's other directories that have copies which were not drained.
-func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes []string) error {
+// homes are the node's other directories that have copies, each with whether some were not drained.
+func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes map[string]bool) error {
 	if len(homes) == 0 {
 		return nil
 	}
@@ -31,20 +33,28 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes []st
 		return err
 	}
 	const rename = "rename it to store-%s on each node, after moving away any directory of that name; if not, delete it or move it out of --dir"
-	for _, home := range homes {
+	listed := sync.OnceValue(func() (records []*pb.Record) {
+		for _, d := range log.Durable {
+			if r, _ := ledger.FindManifest(ctx, st, d); r != nil && !d.Lost && !d.PassedOver { // one that cannot be read stands in for none
+				records = append(records, r)
+			}
+		}
+		return records
+	})
+	for _, home := range slices.Sorted(maps.Keys(homes)) {
 		switch theirs := OriginOf(home); {
 		case !marked && !ledger.HasSaved(log):
-			if theirs.Location == origin.Location {
+			if homes[home] && theirs.Location == origin.Location {
 				return errcode.New(errcode.Invalid, "this node has copies for an earlier store at %s, which may be the only ones of that job's last checkpoint. "+
 					"To go on with that job, mount its store or put it back; if it is gone, move the new store away and run `kedge recover --from` on %s. "+
 					"If that job is over, delete that directory on each node", origin.Location, home)
 			}
 		case bytes.Equal(theirs.Identity, origin.Identity):
-			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return theirs.awaits(log, r) }) && theirs.isGone(ctx, st, origin.Location) {
+			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return theirs.awaits(log, listed, r) }) && theirs.isGone(ctx, st, origin.Location) {
 				return errcode.New(errcode.Invalid, "the store %s was at %s, and %s has checkpoints that had yet to reach it. If the job is to go on from them, "+
 					rename, origin.Location, theirs.Location, home, origin.Name())
 			}
-		case creds.IsMakeshift(origin.Identity) && (theirs.Location == origin.Location || theirs.Location == ""): // release 0.3.0 noted none
+		case homes[home] && creds.IsMakeshift(origin.Identity) && (theirs.Location == origin.Location || theirs.Location == ""): // release 0.3.0 noted none
 			return errcode.New(errcode.Invalid, "the store %s has lost its identity, and %s may have later work of its job. If that is this job's, "+
 				rename, origin.Location, home, origin.Name())
 		}
@@ -53,12 +63,25 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes []st
 }
 
 // awaits reports whether a record is of log's job, and the store may be owed it: as later work, as a pin, or by its rule.
-func (o Origin) awaits(log *pb.Ledger, r *pb.Record) bool {
+func (o Origin) awaits(log *pb.Ledger, listed func() []*pb.Record, r *pb.Record) bool {
 	// A backup lists none of the later epochs. Any others are those of a copy, which has the same identity.
 	own := slices.ContainsFunc(log.Epochs, func(e *pb.Epoch) bool { return e.Nonce == r.EpochNonce }) || log.Location == o.Location || r.Id < log.Recovered.GetBefore()
 	pinned := slices.Contains(log.Pins, r.Id) || r.Pin && !slices.Contains(log.Unpinned, r.Id)
-	ruled := slices.ContainsFunc(retention.Stored(log.KeepRule).Terms, func(t retention.Term) bool { return t.Steps > 0 })
-	return own && r.Id > log.ResetAt && (r.Id > log.Floor || (pinned || ruled) && !ledger.Lists(log, r.Id))
+	ruled := func(t retention.Term) bool { return t.Steps > 0 && leavesRoom(t, listed(), r) }
+	return own && r.Id > log.ResetAt && (r.Id > log.Floor || !ledger.Lists(log, r.Id) && (pinned || slices.ContainsFunc(retention.Stored(log.KeepRule).Terms, ruled)))
+}
+
+// leavesRoom reports whether a term could name r beside the listed ones.
+func leavesRoom(t retention.Term, listed []*pb.Record, r *pb.Record) bool {
+	own, later := t.Period(r.ClockMs, r.Step), map[int64]bool{}
+	for _, other := range listed {
+		if period := t.Period(other.ClockMs, other.Step); period == own && other.Id < r.Id {
+			return false
+		} else if period != own && other.Id > r.Id {
+			later[period] = true
+		}
+	}
+	return len(later) < t.Count
 }
 
 // isGone tells a store that has moved from one that was copied, whose original keeps the nodes' copies.

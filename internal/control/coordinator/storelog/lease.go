@@ -66,7 +66,8 @@ func (w *Writer) deservesLease() bool {
 
 // drainsPin reports whether these nodes can bring a pin to the store. Those beyond a cut may be unable to, so they wait for it.
 func (w *Writer) drainsPin() bool {
-	return w.cat.Active && slices.ContainsFunc(w.cat.Checkpoints, func(k *pb.Checkpoint) bool {
+	getsOn := w.work.DrainError() == "" && w.term.Since(w.work.DrainMoved()) < timing.TaskStall
+	return w.cat.Active && getsOn && slices.ContainsFunc(w.cat.Checkpoints, func(k *pb.Checkpoint) bool {
 		return k.Saved() && !k.Durable() && w.cat.Pinned(k.Record.Id) && w.copies.Whole(k)
 	})
 }
