@@ -1,4 +1,4 @@
-# With no agents, an unpin counts a file that it cannot read as whole, and deletes the only good checkpoint
+# With no agents, an unpin counted a file that it could not read as whole
 
 Script: `test/privileged/store/unpin-trusts-unreadable-file.sh`.
 
@@ -16,4 +16,8 @@ It is no regression. The fix in 4a98ddb1 does not cover it.
 
 A small fix is to have `SpoiledBundles` return such an error. `whole` already counts a checkpoint with an error as not whole.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** For a command with no agents, a checkpoint is whole only if the end of each file has been read. `SpoiledBundles` is unchanged, since those who mark files as bad need the opposite proof.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -87,8 +87,8 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	found := map[uint64]bool{}
 	whole := func(k *pb.Checkpoint) bool {
 		if _, looked := found[k.Record.Id]; !looked {
-			spoiled, err := ledger.SpoiledBundles(ctx, st, k.Dir, k.Record)
-			found[k.Record.Id], unread = err == nil && len(spoiled) == 0, cmp.Or(unread, err)
+			missing, err := ledger.MissingBundles(ctx, st, k.Dir, k.Record)
+			found[k.Record.Id], unread = err == nil && len(missing) == 0 && ledger.AllEnd(ctx, st, k.Dir, k.Record), cmp.Or(unread, err, ctx.Err())
 		}
 		return found[k.Record.Id] && !k.Lost() && len(k.Health.Bad) == 0
 	}

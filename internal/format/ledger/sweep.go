@@ -83,14 +83,15 @@ func newestWhole(ctx context.Context, st store.Store, stored *pb.Ledger, doubted
 	for _, d := range slices.Backward(stored.Durable) {
 		if record, err := ReadManifest(ctx, st, d); err != nil {
 			continue
-		} else if lacking, err := MissingBundles(ctx, st, d.Dir, record); err == nil && len(lacking) == 0 && (!slices.Contains(doubted, d.Dir) || allEnd(ctx, st, d.Dir, record)) {
+		} else if lacking, err := MissingBundles(ctx, st, d.Dir, record); err == nil && len(lacking) == 0 && (!slices.Contains(doubted, d.Dir) || AllEnd(ctx, st, d.Dir, record)) {
 			return d.Id
 		}
 	}
 	return 0
 }
 
-func allEnd(ctx context.Context, st store.Store, dir string, record *pb.Record) bool {
+// AllEnd reports whether the end of each of record's files can be read, and is right.
+func AllEnd(ctx context.Context, st store.Store, dir string, record *pb.Record) bool {
 	return store.Each(st, len(record.Bundles), func(position int) error {
 		return bundle.CheckEnd(bundle.InStore(ctx, st, BundleKey(dir, position, record.Bundles[position].Id)))
 	}) == nil
