@@ -17,4 +17,4 @@ Script: `test/privileged/outputs/given-output-forgets-private-mode.sh`.
 **Fix.** A run's file that has taken the rights of an existing output keeps them, rows or not. Only one with no forerunner takes those of the program's file. Until then it has the mode 0601, so that a relaunch can tell it from a file that its owner closed.
 The takeover also closes the launch's own file to whoever cannot read the output.
 
-**What is left.** A launch's file has the umask's mode until the restore, or throughout if the program makes it later. **Cost.** An output that the program never makes is left empty, with that odd mode.
+**What is left.** A launch's file has the umask's mode until the restore, or until a checkpoint if the program makes it later. **Cost.** An output that the program never makes is left empty, with that odd mode.

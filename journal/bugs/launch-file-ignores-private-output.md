@@ -14,6 +14,6 @@ Script: `test/privileged/outputs/launch-file-ignores-private-output.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Suggested fix:** Narrow the rights of the file of the launch to those of the output, at the restore and at each checkpoint.
+**Fix.** The takeover gives the launch's file the output's rights. A file that the program makes later gets them at the next checkpoint: `late-launch-file-stays-public.sh`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**What is left.** Until then it has the umask's mode, and whoever has opened it meanwhile can read on. To make the file for the program would fail one that insists on a new file. **Cost.** A few system calls at those two points.

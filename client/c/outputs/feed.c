@@ -164,6 +164,7 @@ static int measure_feed(struct berth *b, char *text) {
 int kdg_feed_ends(struct berth *b, int64_t first_bytes, char *text) {
   struct feed *f = &b->feed;
   if (!b->t.live) return kdg_say(text, KEDGE_EUNSAFE, "--output \"%s\" needs one process that restores, writes the file, and checkpoints; this one has not restored", b->name);
+  if (b->t.has_rights && b->t.settled && f->seen.bytes <= 0) kdg_close_feed(b); /* the program may have made it since the restore */
   int code = measure_feed(b, text);
   int64_t end = f->seen.bytes, head = f->taken + first_bytes + FED_END_BYTES, tail = end - FED_END_BYTES;
   bool copied = code || end <= f->taken || (head < tail ? copy_fed(f, f->taken, head, b->file) && copy_fed(f, tail, end, b->file) : copy_fed(f, f->taken, end, b->file));
