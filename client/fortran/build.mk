@@ -6,7 +6,7 @@ endif
 
 FORTRAN     := $(OBJ)/client/fortran
 LIBFORTRAN  := $(BUILD)/lib/libkedge_fortran
-FORTRAN_OBJ := $(addprefix $(FORTRAN)/,kedge_c.o kedge.o forward.o descriptor.o ranks.o stack.o communicator.o)
+FORTRAN_OBJ := $(addprefix $(FORTRAN)/,kedge_c.o kedge.o forward.o descriptor.o stack.o communicator.o)
 # flang reads the modules that a module uses.
 FORTRAN_MOD := $(BUILD)/include/kedge.mod $(BUILD)/include/kedge_c.mod
 
@@ -44,7 +44,7 @@ $(FORTRAN)/forward.o: $(FORTRAN)/kedge.o
 $(FORTRAN)/%.o: client/fortran/%.F90 $(wildcard client/fortran/*.inc) $(FORTRAN)/kedge_c.o
 	$(FC) -fPIC -J$(@D) $(FC_WARN) $(FFLAGS) -c -o $@ $<
 
-$(FORTRAN)/%.o: client/fortran/%.c client/fortran/gfortran.h $(CORE_HEADERS) $(FORTRAN)/ISO_Fortran_binding.h
+$(FORTRAN)/%.o: client/fortran/%.c $(CORE_HEADERS) $(FORTRAN)/ISO_Fortran_binding.h
 	$(MPICC) -std=gnu11 -fPIC -I$(BUILD)/include -I$(@D) $(C_WARN) $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
 
 $(FORTRAN_MOD): $(FORTRAN)/kedge.o

@@ -4,8 +4,6 @@
 #include <stdio.h>
 #include <string.h>
 
-#include "gfortran.h"
-
 /* type(kedge_t) of kedge.F90. */
 typedef struct {
   kedge_t *core;
@@ -56,17 +54,10 @@ static const char *spell_type(char letter, size_t bytes, char type[TYPE_BYTES]) 
   return first;
 }
 
-/* Under gfortran, an array of text is allocatable, and so an extent of -1 is that of an empty one. */
-static int may_lack_size(const CFI_cdesc_t *array) {
-#ifdef CFI_type_kind_shift
-  if (array->type == CFI_type_char) return 0;
-#endif
-  return array->rank > 0;
-}
-
 static void measure(struct field *f, const CFI_cdesc_t *array) {
   if (!array->base_addr) f->problem = "is not allocated; allocate it first";
-  else if (may_lack_size(array) && array->dim[array->rank - 1].extent == -1) f->problem = "is an assumed-size array; pass a section with an upper bound, such as a(1:n)";
+  else if (array->rank > 0 && array->dim[array->rank - 1].extent == -1)
+    f->problem = "is an assumed-size array, or an empty one such as a(2:0), which gfortran describes alike; pass a section such as a(i:max(j, i - 1))";
   for (int i = 0; i < array->rank; i++) f->shape[i] = array->dim[i].extent > 0 ? array->dim[i].extent : 0, f->strides[i] = array->dim[i].sm;
 }
 
@@ -100,6 +91,16 @@ static void refuse(kedge_t *k, const char *name, const char *problem) {
   snprintf(why, sizeof why, "field \"%.255s\" %s", name, problem);
   kedge_cancel(k, why);
 }
+
+/* The start of gfortran's own descriptor, which is part of the ABI of libgfortran.so.5. */
+struct gfortran_array {
+  const void *first;
+  ptrdiff_t offset, element_bytes;
+  int version;
+  signed char rank, type;
+  short attribute;
+  ptrdiff_t span; /* the unit of its strides, in bytes */
+};
 
 /* Only forward.F90 calls this. A span of more than one element marks a pointer to a part of each record. gfortran begins
  * a section of such a pointer at the wrong address, and describes it just as it does a whole pointer.

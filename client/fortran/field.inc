@@ -1,12 +1,5 @@
-! The specific procedures of kedge_field for one type. descriptor.c does their work.
+! One specific procedure of kedge_field, for arrays and scalars of one type. descriptor.c does its work.
 #define ARGUMENTS k, name, array, global_shape, offset, halo, halo_after, array_name, same, ierr
-#if defined(__GFORTRAN__) && !defined(TEXT) && (defined(BY_RANK) || defined(FORWARD))
-#include "ranks.inc"
-#elif defined(BY_RANK)
-procedure NAME
-#endif
-#ifndef BY_RANK
-#define SHAPE (..)
 #if defined(FORWARD)
 subroutine NAME(ARGUMENTS)
   use, intrinsic :: iso_c_binding
@@ -49,9 +42,6 @@ subroutine NAME(ARGUMENTS) &
 #include "arguments.inc"
 #endif
 end subroutine
-#undef SHAPE
-#endif
-#undef TEXT
 #undef NAME
 #undef LABEL
 #undef TYPE

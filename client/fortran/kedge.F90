@@ -7,8 +7,7 @@ module kedge
   private
 
   public :: kedge_info_t, kedge_open, kedge_open_mpi, kedge_close, kedge_error
-  public :: kedge_field, kedge_field_any_rank, kedge_texts
-  public :: kedge_saving, kedge_loading, kedge_is_loading, kedge_has, kedge_old_bytes
+  public :: kedge_field, kedge_texts, kedge_saving, kedge_loading, kedge_is_loading, kedge_has, kedge_old_bytes
   public :: kedge_layout_changed, kedge_uncovered
   public :: kedge_drop, kedge_cancel, kedge_skip, kedge_wait
   public :: kedge_status, kedge_advise, kedge_advise_mpi
@@ -45,14 +44,8 @@ module kedge
     character(:), allocatable :: mode, mode_reason, skip_reason
   end type
 
-  interface kedge_field_any_rank
-#include "specifics.inc"
-  end interface
-
   interface kedge_field
-#define BY_RANK
 #include "specifics.inc"
-#undef BY_RANK
   end interface
 
   interface

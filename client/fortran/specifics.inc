@@ -62,7 +62,6 @@
 #define NAME kedge_field_character
 #define LABEL 'kedge_field_character'
 #define TYPE character(len=*, kind=c_char)
-#define TEXT
 #include "field.inc"
 #if defined(__GFC_REAL_10__) || defined(__x86_64__)
 #define NAME kedge_field_real10

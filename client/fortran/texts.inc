@@ -3,6 +3,5 @@
 #define NAME kedge_texts
 #define LABEL 'kedge_field_texts'
 #define TYPE character(len=*, kind=c_char)
-#define TEXT
 #define WHOLE
 #include "field.inc"

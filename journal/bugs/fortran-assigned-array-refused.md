@@ -14,6 +14,4 @@ Script: `test/privileged/bindings/fortran-assigned-array-refused.sh`.
 
 **Regression:** Yes, from a4099b0c. Release 0.5.0 passes.
 
-**Suggested fix:** In `mend` of client/fortran/ranks.c, take a span for unset if no record could have it: if the array is dense with lower bounds of 1, and the span is over some limit such as 1 MiB, or would put the last element in unmapped memory. That covers leftover addresses and reals, but not small integers. To cover all, go back to the dummy of any rank.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `kedge_field` has its dummy of any rank again, which reopens [fortran-empty-array-refused](fortran-empty-array-refused.md).

@@ -6,10 +6,10 @@ Script: `test/privileged/bindings/fortran-empty-array-refused.sh`. A model found
 
 **Cause.** For a dummy of any rank, gfortran marks an assumed size by an extent of -1, and also leaves that extent in `x(2:0)`. In 12.2's dump of the caller, the two descriptors are equal in every field but the address.
 
-**Fix.** Under gfortran, `kedge_field` has a procedure for each rank, with an assumed shape. An assumed-size array does not compile for those, so -1 means empty.
-They are written in C, which mends the extent and passes the descriptor on to the old procedure, since Fortran would drop [the span](gfortran-misplaces-sections.md). `TestAnEmptyFortranArrayIsNoAssumedSize` has more forms.
+**Tried, and taken back.** `kedge_field` got a procedure for each rank, with an assumed shape, for which an assumed-size array does not compile. The script then passed, and so did all known forms of argument, with 12.2 and 16.2.
+But for such a dummy 12.2 passes an array's own descriptor, whose span may be unset, so [arrays made by assignment were refused](fortran-assigned-array-refused.md). Nothing tells a leftover span from a pointer's.
+It also stopped programs from passing on their own dummies of any rank.
 
 **Not chosen.** To take -1 for empty would save nothing of an assumed-size array, with no error. To take it so only for a field that once had a size would be a guess, and would still refuse a rank that starts empty.
 
-**Cost.** Fortran allows no generic name to have both kinds of procedure. So a program that passes on its own dummy of any rank must now call `kedge_field_any_rank`, which is the old interface, and still refuses an extent of -1.
-Programs that are linked already keep the old procedures.
+**Open.** The message now names this case, and `a(i:max(j, i - 1))` as the way on. The script is expected to fail.

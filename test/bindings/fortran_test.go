@@ -79,19 +79,6 @@ func TestFortranComponentsOfRecords(t *testing.T) {
 	})
 }
 
-func TestAnEmptyFortranArrayIsNoAssumedSize(t *testing.T) {
-	eachCompiler(t, func(t *testing.T, c compiler) {
-		program := c.build(t, "-O2", testdata("empty.F90"))
-		out := testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 2}).Dir(), 1, program))
-		require.Equal(t, strings.Fields("1 9 24  2 9 24  3 9 24"), strings.Fields(out))
-		if c.command == "gfortran" { // for flang, both names have the procedures that TestFortran tries
-			out, err := c.try(t, "contains\nsubroutine s(a)\nreal a(5, *)\ncall kedge_field(k, 'a', a)\nend subroutine")
-			require.Error(t, err)
-			require.Regexp(t, `(?i)no specific subroutine`, out)
-		}
-	})
-}
-
 func TestEachFormOfFortranArgumentIsExactOrRefused(t *testing.T) {
 	eachCompiler(t, func(t *testing.T, c compiler) {
 		if c.command == "gfortran" {

@@ -94,7 +94,7 @@ contains
 
   subroutine assumed_size(a)
     real, intent(inout) :: a(5, *)
-    call kedge_field_any_rank(k, 'x', a, ierr=ierr); call expect(KEDGE_EINVAL, 'assumed-size')
+    call kedge_field(k, 'x', a, ierr=ierr); call expect(KEDGE_EINVAL, 'assumed-size')
   end subroutine
 
   subroutine refusals()
