@@ -14,6 +14,4 @@ Script: `test/privileged/bindings/many-arrays-hide-anothers-value.sh`.
 
 **Regression:** Yes, from d4a2d8ef. Release 0.5.0 refuses the first save.
 
-**Suggested fix:** A crowded atlas can serve only ranks that all have the same `Same` names, so refuse the save if they differ. Within a node that is known, and between nodes `Crowd.Names` shows it.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Over 4,096 arrays are saved only if every rank has each of them, blocks too, so a rank's own list is the job's. **Cost.** Any other such job is refused at its first save, as in 0.5.0.

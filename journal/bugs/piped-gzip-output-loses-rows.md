@@ -14,8 +14,8 @@ Script: `test/privileged/outputs/piped-gzip-output-loses-rows.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Fix.** A checkpoint is refused while a descendant of the rank reads a pipe of its own, and writes an output. That is one which prints to the file, has it among its arguments and open for writing, or is a shell that was told `>PATH` and has yet to open it.
+**Fix.** A checkpoint is refused while a descendant of the rank reads a pipe of its own, and writes an output. That is one which prints to the file, or is a shell that was told `>PATH` and has yet to open it.
 
 **Not chosen.** `kdg_is_open_in_child` runs after the call has returned. It would refuse a program that rightly opens and closes such a pipe in each step, which `closed-pipe-is-accepted.sh` tries.
 
-**Cost,** by reasoning: a rank with children reads their entries in `/proc` in each pause. A kernel without `CONFIG_PROC_CHILDREN` shows none, and a filter behind a named pipe is not found.
+**Cost,** by reasoning: a rank with children reads their entries in `/proc` in each pause. A kernel without `CONFIG_PROC_CHILDREN` shows none, and a filter that lies behind a named pipe, or [opens the file itself](piped-reader-stops-saves.md), is not found.

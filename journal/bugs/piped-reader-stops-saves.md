@@ -14,6 +14,6 @@ Script: `test/privileged/outputs/piped-reader-stops-saves.sh`.
 
 **Regression:** Yes, from 352ffdb6. Release 0.5.0 passes.
 
-**Suggested fix:** Pass over a child's descriptor if the rank has the same file under the same number, or if `kcmp` says that they share it.
+**Fix.** Only a child's standard output counts, or a shell's `>PATH`. To compare its other descriptors with the rank's would fail once the rank has closed its own.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** A filter that opens the output itself, as `tee -a PATH` does, is not refused. It was not in 0.5.0 either.

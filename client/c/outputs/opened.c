@@ -142,7 +142,7 @@ static bool is_told_to_write(const char *process, const char *real, int64_t dead
   } while (!bytes && kdg_now() < deadline && reads_own_pipe(process));
   const char *at = bytes > 0 ? memmem(words, (size_t)bytes, real, strlen(real)) : NULL;
   while (at && at > words && memchr(" '\"", at[-1], 3)) at--;
-  return at && ((at > words && at[-1] == '>') || is_open_in(process, real, OPEN_TO_WRITE));
+  return at && at > words && at[-1] == '>';
 }
 
 static const struct item *find_filtered(const char *process, const struct items *files, int64_t deadline) {

@@ -249,16 +249,19 @@ func TestTooManyArraysBindTheLayout(t *testing.T) {
 		return regions
 	}
 	for _, c := range []*checkpoint{
-		oneRankEach(counters(0, 5000, 1), counters(0, 5000, 1)),
+		oneRankEach(counters(0, 5001, 1), counters(0, 5000, 1)),
 		oneRankEach(counters(0, 9, 1), counters(0, 5000, 1)),
 		oneRankEach(counters(0, 3000, 1), counters(3000, 6000, 1), counters(0, 9, 1)),
+		{indexes: []*bundle.Index{{Shards: []bundle.Shard{{Regions: counters(0, 5001, 1)}, {Rank: 1, Regions: counters(0, 5000, 1)}}}}},
 	} {
-		a, err := c.atlas()
-		require.NoError(t, err)
-		require.Empty(t, a.Arrays)
-		require.NotEmpty(t, a.Undescribed)
+		_, err := c.atlas()
+		require.ErrorIs(t, err, errUnevenCrowd)
 	}
-	a, err := oneRankEach(counters(0, MaxArrays, 1), counters(0, MaxArrays, 1)).atlas()
+	a, err := oneRankEach(counters(0, 5000, 1), counters(0, 5000, 1)).atlas()
+	require.NoError(t, err)
+	require.Empty(t, a.Arrays)
+	require.NotEmpty(t, a.Undescribed)
+	a, err = oneRankEach(counters(0, MaxArrays, 1), counters(0, MaxArrays, 1)).atlas()
 	require.NoError(t, err)
 	require.True(t, Portable(a))
 	_, err = oneRankEach(counters(0, 5000, 1), counters(0, 5000, 2)).atlas()

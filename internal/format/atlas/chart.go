@@ -173,7 +173,7 @@ func Of(shards []bundle.Shard) (*pb.Atlas, error) {
 			}
 		}
 	}
-	return c.finish(func(a *charted) (*pb.Tiling, error) {
+	all, err := c.finish(func(a *charted) (*pb.Tiling, error) {
 		if a.Same {
 			return pack(&pb.Tiling{}, 0, []Box{{}}), nil
 		}
@@ -183,6 +183,10 @@ func Of(shards []bundle.Shard) (*pb.Atlas, error) {
 		}
 		return pack(&pb.Tiling{}, 0, merge(boxes)), nil
 	})
+	if all.GetCrowd() != nil {
+		err = c.checkEven(len(shards))
+	}
+	return all, err
 }
 
 // Join returns a checkpoint's atlas from those of its bundles, which name describes by position. It
@@ -224,7 +228,7 @@ func Join(bundles []*pb.Atlas, name func(position uint32) string, earlier *pb.At
 		}
 		return tiling, c.checkApart(a, boxes, owners)
 	})
-	if err == nil && slices.ContainsFunc(bundles, func(b *pb.Atlas) bool { return b.GetCrowd() != nil }) {
+	if all.GetCrowd() != nil || err == nil && slices.ContainsFunc(bundles, func(b *pb.Atlas) bool { return b.GetCrowd() != nil }) {
 		return crowded(all), compareCrowds(bundles, name)
 	}
 	for _, a := range all.GetArrays() {

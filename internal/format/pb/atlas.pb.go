@@ -101,7 +101,7 @@ func (x *Atlas) GetCrowd() *Crowd {
 	return nil
 }
 
-// Crowd stands for the arrays that are the same on every rank, so that bundles which have the same ones can be compared.
+// Crowd stands for a bundle's arrays, so that bundles can be compared.
 type Crowd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         uint64                 `protobuf:"fixed64,1,opt,name=names,proto3" json:"names,omitempty"` // a digest of their names
