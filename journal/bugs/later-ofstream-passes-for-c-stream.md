@@ -22,4 +22,6 @@ Script: `test/privileged/outputs/later-ofstream-passes-for-c-stream.sh`.
 | Refuse every unused stream | It [strands a job](empty-c-stream-strands-job.md) at its second month, and [refuses a program of 0.5.0](c-stream-called-ofstream.md). |
 | Look for the owner | Chosen. The layout is part of libstdc++'s ABI. Memory that cannot be searched, or a chance likeness, gives a refusal and no loss. |
 
-**Cost,** by reasoning: the first call that finds such a stream unused reads all of the rank's private memory that is in use, but for its regions. A declared stream is never searched for.
+**Cost.** The first call that finds such a stream unused reads all of the rank's private memory that is in use, but for its regions and dense fields. A declared stream is never searched for.
+At first it read the fields too. With one of 2 GiB, on a busy machine, three such calls then took 1.27 to 1.40 s of the thread's time, and other calls about 0.4 s. They now take 0.42 to 0.54 s.
+Other memory still costs about 0.45 s for each GiB, with no bound. To stop at a bound would refuse a large job at its second month.

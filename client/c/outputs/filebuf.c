@@ -25,6 +25,7 @@ static bool is_writing_filebuf(uint64_t address) {
 
 struct filebuf_search {
   const struct items *regions; /* which hold no objects, and most of the memory */
+  bool fields_too;             /* they have just been listed, so their addresses hold */
   FILE *stream, **words;
   int pagemap;
 };
@@ -42,7 +43,7 @@ static bool piece_has_filebuf(const struct filebuf_search *s, uint64_t at, uint6
   const uint64_t present_or_swapped = UINT64_C(3) << 62, page = kdg_page();
   uint64_t states[SEARCHED_PAGES];
   FOR_ITEMS(r, s->regions)
-    if (!r->pass && r->address <= at && at + count * page <= r->address + r->bytes) return false;
+    if ((!r->pass || s->fields_too) && r->address && r->address <= at && at + count * page <= r->address + r->bytes) return false;
   if (pread(s->pagemap, states, count * sizeof *states, (off_t)(at / page * sizeof *states)) != (ssize_t)(count * sizeof *states)) return true;
   for (uint64_t first = 0, end = 0; first < count; first = ++end) {
     while (end < count && states[end] & present_or_swapped) end++;
@@ -52,7 +53,7 @@ static bool piece_has_filebuf(const struct filebuf_search *s, uint64_t at, uint6
 }
 
 bool kdg_may_have_filebuf(const kedge_t *k, FILE *stream) {
-  struct filebuf_search s = {kdg_regions(k), stream, malloc(SEARCHED_PAGES * kdg_page()), open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)};
+  struct filebuf_search s = {kdg_regions(k), kdg_is_pausing(k), stream, malloc(SEARCHED_PAGES * kdg_page()), open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)};
   FILE *maps = fopen("/proc/self/maps", "re");
   char *line = NULL, *rest;
   size_t capacity = 0;
