@@ -19,3 +19,5 @@ A model tried these on the real programs, unless the line says otherwise. One th
 | A node is blamed for its diskless partner's late call. | It showed, and is [fixed](bugs/late-partner-blames-node.md). |
 | Resets stop a diskless job's saves. | It did not show. With 56 resets in a minute, every 5 s had three saves or more. |
 | An idle leader that stands still for 0.8 s at a time keeps the lead. | It does. The job saved 26 times in 33 s, where its pace allows about 100. That was left, since a healthy leader on a busy machine looks the same. |
+| Of two racks that lose each other, the smaller keeps the lead. | It did not show under `kedge run`. With racks of four and two, ten more were saved after 15 s. |
+| Saves nearly stop at 33% loss with too few spares. | They do. In 100 s, two racks saved 15 times through the store, and four racks saved 7 times. Both named the rack. It was left, as [the earlier trials](sick-racks-under-test.md) found that it needs another transport. |
