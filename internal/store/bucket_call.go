@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"strings"
@@ -36,14 +37,24 @@ func newTransport(secure bool) (*http.Transport, error) {
 	return transport, nil
 }
 
-// refusePage fails an answer of success that is a web page, as from a proxy during maintenance. No bucket has seen that request.
+// refusePage fails an answer of success that no bucket has given, as from a proxy during maintenance.
 func refusePage(response *http.Response, err error) (*http.Response, error) {
-	if err != nil || response.StatusCode >= http.StatusMultipleChoices || response.ContentLength == 0 ||
-		!strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") || response.Header.Get("X-Amz-Request-Id") != "" {
+	if err != nil || response.StatusCode >= http.StatusMultipleChoices || !isPage(response) {
 		return response, err
 	}
 	response.Body.Close()
 	return nil, errors.New("a web page came in place of its answer")
+}
+
+func isPage(response *http.Response) bool {
+	if response.Header.Get("X-Amz-Request-Id") != "" {
+		return false
+	}
+	if response.Request.Method == http.MethodPut { // a bucket answers with a tag, and no body
+		n, _ := io.CopyN(io.Discard, response.Body, 1)
+		return n > 0 || response.Header.Get("ETag") == "" && !response.Request.URL.Query().Has("partNumber") // an upload's end checks its parts
+	}
+	return response.ContentLength != 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html")
 }
 
 // call makes a request until it has an answer that another try would not change. The request must bear repeating after it has taken effect.

@@ -7,7 +7,7 @@ Script: `test/privileged/stalls/maintenance-page-believed.sh`. A model had seen 
 **Cause.** Any status of success counted as the bucket's.
 
 **Fix.** Every request passes one place, which fails a success that has a body of `text/html` and no `X-Amz-Request-Id`. It is then tried again, as in any outage.
-To demand that header of every answer was not built, since it might refuse a server that works today. A proxy that answers 200 with no body, or with another type, is still believed.
+To demand that header of every answer was not built, since it might refuse a server that works today. [A later fix](maintenance-text-believed.md) covers other types.
 
 **Test.** The script, which failed before the fix.
 

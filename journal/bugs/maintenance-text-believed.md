@@ -1,4 +1,4 @@
-# A proxy's notice in plain text is taken for a bucket's answer, and an unwritten checkpoint is called durable
+# A proxy's notice in plain text was taken for a bucket's answer
 
 Script: `test/privileged/stalls/maintenance-text-believed.sh`.
 
@@ -16,4 +16,9 @@ It is no regression. The fix in 0dd116b4 does not cover it.
 
 A small fix is to refuse any answer of success to a plain PUT that has a body and no `X-Amz-Request-Id`, whatever its type, since a bucket answers those with no body.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Unless it has `X-Amz-Request-Id`, the answer to a write must have no body, whatever its type. That of a whole object must also have an `ETag`, which refuses an empty 200.
+A first version refused plain text for reads too, and a part with no tag. Two cases of `TestMinIO` failed, since their proxies give such answers. So a notice that is not HTML can still make a read look corrupt.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** A server that sends neither header for a write is now refused. None is known.
