@@ -21,3 +21,12 @@ A model tried these on the real programs, unless the line says otherwise. One th
 | An idle leader that stands still for 0.8 s at a time keeps the lead. | It does. The job saved 26 times in 33 s, where its pace allows about 100. That was left, since a healthy leader on a busy machine looks the same. |
 | Of two racks that lose each other, the smaller keeps the lead. | It did not show under `kedge run`. With racks of four and two, ten more were saved after 15 s. |
 | Saves nearly stop at 33% loss with too few spares. | They do. In 100 s, two racks saved 15 times through the store, and four racks saved 7 times. Both named the rack. It was left, as [the earlier trials](sick-racks-under-test.md) found that it needs another transport. |
+| Commands keep a successor from starting. | It showed, and is [fixed](bugs/commands-keep-successor-out.md). |
+
+## Stricter forms of some tests
+
+Each of these held in one run. None is in the CI, since its verdict would depend on the machine's speed or on which packets are lost.
+
+- `spare-rack-cut-off` with four working nodes saved again after 39 s, of the 60 allowed.
+- With two racks, of which the one with most voters lost 33%, 20 more checkpoints were saved in 38 s, and the votes moved.
+- `million-regions-memory` with the advised 944 MiB and a spare saved a durable checkpoint. The peaks were 861 and 809 MiB, and 93 on the spare, where 1,336 are allowed.

@@ -17,3 +17,5 @@ Script: `test/privileged/launch/second-recover-repeats-ids.sh`.
 **Suggested fix.** Let a command that gives out no ID, such as a pin, an unpin or `kedge keep`, stay in a vacant epoch.
 
 **Fix.** None has been built, and the script is expected to fail. A finer clock does not fit into the 23 bits of an epoch. A command that stayed in a vacant epoch could no longer be told from its rival by the log's claims, so that needs a design of its own.
+
+Another model weighed a claim that keeps the vacant epoch's number, and has a nonce of its own. `Append` would still fence a rival by that nonce. But a number would then name several epochs, in the log's list and in each record's ancestry, which decide whose history a checkpoint is. It was not built. It would not end the bug either, since a few starts of the agents in one minute outrun the clock too.

@@ -93,7 +93,7 @@ var ErrNotOurs = errors.New("the store is in use")
 
 // Look reads the store, and claims an epoch if the last one's lease has lapsed.
 func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
-	before, holder := w.lease, w.entry.GetAllocation()
+	before, last := w.lease, w.entry
 	moved, err := w.read(ctx)
 	if err != nil {
 		w.Forget()
@@ -107,8 +107,8 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	ours := w.role == owner
 	// Either of two halves can start an epoch, so an idle one gives way.
 	yielded := ours && before.GetIdle() && w.lease.Idle && w.Needed != nil && w.Needed()
-	// A command's claim is no sign of life, and must not keep the donors from taking the job back.
-	visited := w.role == donor && w.entry.Vacant && w.entry.Allocation == holder
+	// A command's claim is no sign of life, and must not keep agents from taking the job.
+	visited := (w.role == donor || last.GetVacant()) && w.entry.Vacant && w.entry.Allocation == last.GetAllocation()
 	if moved && !yielded && !visited || w.stillSince.IsZero() {
 		seen := now
 		if w.Now != nil {
