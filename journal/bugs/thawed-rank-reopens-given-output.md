@@ -6,7 +6,7 @@ A model found it in 0.5.0, on the real programs.
 
 **Cause.** A model that opens the file for each row does so by its public name, and that was the live file of whichever launch was current.
 
-**Fix.** While `kedge run` fears stray ranks, the restore of such a model hides the launch's file, and makes the name a link to `/proc/self/task/PID/fd/N`. That leads to the file only from the rank itself. `kedge_close` or `kedge run` puts the file back. The mark says whether the model writes in this way, so no other is affected.
+**Fix.** While `kedge run` fears stray ranks, the restore of such a model hides the launch's file, and makes the name a link to `/proc/self/task/PID/fd/N`. That leads to the file only from the rank itself. `kedge_close` or `kedge run` puts the file back. The mark says whether the model writes in this way, so no other is affected. A launch with no checkpoint does the same for a file that the model has begun and closed.
 
 | Another way | Why not |
 |---|---|
@@ -16,8 +16,8 @@ A model found it in 0.5.0, on the real programs.
 | Stop the old rank | That was [the fence](../fence.md), which had over twenty bugs. |
 | Refuse this way of writing | The manual allows it. |
 
-**Test.** `test/privileged/outputs/thawed-rank-reopens-given-output.sh` failed before the fix. `shielded-output-survives-kills.sh` kills launches that have the link.
+**Test.** `test/privileged/outputs/thawed-rank-reopens-given-output.sh` failed before the fix. `shielded-output-survives-kills.sh` kills launches that have the link. `test/privileged/outputs/thawed-rank-writes-to-cold-launch.sh` failed until launches with no checkpoint were covered.
 
 **Cost.** In such a launch, nothing but the rank can open the file by its name until Kedge is closed. `.NAME.kedge-aside` has the saved rows.
 
-**Elsewhere.** A stray rank can still add rows in a launch that has no checkpoint to restore, or one of 0.5.0, and once the program has closed Kedge. So it can if its node remembers the name from between the new launch's start and its restore. None of these costs a saved row.
+**Elsewhere.** A stray rank can still add rows before such a launch finds that it has no checkpoint, to a file that it begins only later, after a checkpoint of 0.5.0, and once the program has closed Kedge. So it can if its node remembers the name from between the new launch's start and its restore. None of these costs a saved row.

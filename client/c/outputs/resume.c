@@ -119,6 +119,19 @@ static void listen_to_given(kedge_t *k) {
   }
 }
 
+/* With no checkpoint to tell, a file that the program has begun and closed is taken for one that it opens for each row. */
+static void shield_new_feeds(kedge_t *k) {
+  char why[KEDGE_ERROR_BYTES];
+  FOR_OUTPUTS(o, k) {
+    struct berth *b = o->berth;
+    bool due = b->fed && b->t.settled && !b->t.filled && b->shield < 0 && !access(b->place, F_OK) && !kdg_is_open_here(b->place, OPEN_AT_ALL);
+    if (!due) continue;
+    struct heard before = {0};
+    kdg_hear(b->closes, b->place, &before), o->flushed |= before.own_close;
+    if (!kdg_shield_feed(b, why)) kdg_close(&b->closes), kdg_close(&b->writers);
+  }
+}
+
 /* The job has gone back to a time before any sync failed. */
 void kdg_trust_outputs(kedge_t *k) {
   k->outputs->restores++;
@@ -126,6 +139,7 @@ void kdg_trust_outputs(kedge_t *k) {
   k->outputs->survey->gate.spoilt = false;
   k->outputs->survey->unwritten = NULL;
   if (kdg_await_report(k->outputs->survey->clerk, 0)) kdg_update_finished_marks(k->outputs->survey, &(struct finishes){0}); /* they are of lost work */
+  if (kdg_env("KEDGE_STRAY_RANKS") && kdg_await_idle(k->outputs->survey->clerk, 0)) shield_new_feeds(k);
   listen_to_given(k);
 }
 
