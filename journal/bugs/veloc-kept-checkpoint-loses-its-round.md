@@ -14,6 +14,10 @@ Script: `test/privileged/veloc/veloc-kept-checkpoint-loses-its-round.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Suggested fix:** Add the ends of all of the last saved and last durable checkpoints, or count whole rounds towards those numbers.
+**Fix.** Each of the last saved and last durable checkpoints now keeps the ends of its round that are in the store.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** The store has one more checkpoint for a program of two names.
+
+**Elsewhere.** An end that never reached the store is still kept only for the newest checkpoint, since the nodes would need room for it. A rollback to an older checkpoint that needs it fails at the restart, and can be undone.

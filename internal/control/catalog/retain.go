@@ -114,7 +114,7 @@ func (c Policy) Retained(limits Limits, whole Whole) Retention {
 	if limits.Tight {
 		carried = c.Carried(whole)
 	}
-	source := c.cat().RollbackSource()
+	source, rounds := c.cat().RollbackSource(), c.rounds()
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
 		held := id > c.Released
@@ -124,6 +124,13 @@ func (c Policy) Retained(limits Limits, whole Whole) Retention {
 			pinned:      c.cat().Pinned(id) || slices.Contains(limits.Pins, id),
 			draining:    id == c.Drain.Id && (held || k.InStore()) || c.cat().Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
+		}
+		if (why.lastSaved || why.lastDurable) && alive(k) && len(namesOf(k)) > 1 {
+			for _, end := range rounds.before(k) {
+				if end.InStore() {
+					roundEnds = append(roundEnds, end.Record.Id)
+				}
+			}
 		}
 		stays := why != reasons{id: id} || r.Names(id)
 		why.spared = !stays && slices.Contains(spared, id)
