@@ -17,3 +17,12 @@ A model went through these. SCR 4fca9d45 and VeloC 7e9b3bd were read, and not ru
 | A rollback leaves an output that only later work began, and that no rank names. | By the code it does, since `cut_if_begun_since` compares IDs. Not tried. |
 
 These were not tried: anything on real NFS or Lustre, a skewed clock at a requeue, a rare file under a built-in check, two VeloC components, a crash between SCR's two rollbacks, the records of edits under a power cut, and host files of many huge ranges.
+
+## What Kedge cannot notice
+
+| Mistake | The right run that looks the same | Why nothing helps |
+|---|---|---|
+| Rows wait in the program's own buffer, such as Go's `bufio.Writer`. | A program that writes straight to its descriptor, and has had no new row. | The rows are in no file to keep. To refuse a plain descriptor would stop programs that the manual shows, and a declaration can be as false as the missing flush. |
+| A loop on another machine appends what `kedge run` prints to an output. | A terminal at the far end of the same ssh. | The same, and a refusal would stop every job that is started over ssh. |
+
+A lone record with a rounded time was on this list, and [is now noticed](bugs/watch-lone-record-rounded.md).

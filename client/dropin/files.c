@@ -103,6 +103,15 @@ bool dropin_copy_rights(const char *from, const char *to) {
   return ok;
 }
 
+bool dropin_inherit_rights(const char *replaced, const char *path) {
+  struct stat old, own, now;
+  if (lstat(replaced, &old) != 0 || !S_ISREG(old.st_mode) || lstat(path, &own) != 0 || !S_ISREG(own.st_mode) || old.st_uid != own.st_uid) return true;
+  if (!(old.st_mode & S_IRUSR) || !(own.st_mode & S_IRUSR)) return chmod(path, own.st_mode & 0700) == 0 || dropin_fail("set the mode of %s: %m", path);
+  if (!dropin_copy_rights(replaced, path)) return false;
+  if (stat(path, &now) == 0) chmod(path, own.st_mode & (now.st_mode | 07700) & 07777); /* some file systems give all their files one mode */
+  return true;
+}
+
 bool dropin_copy_range(const char *from, int64_t from_at, const char *to, int flags, int64_t to_at, int64_t bytes) {
   int in = open(from, O_RDONLY | O_CLOEXEC), out = in < 0 ? -1 : open(to, O_WRONLY | O_CLOEXEC | flags, 0600);
   bool ok = out >= 0 && lseek(out, to_at, SEEK_SET) >= 0;

@@ -126,7 +126,7 @@ static bool move_to_original(enum writer_state state) {
   if (!writer_is_due(directory, own_id, &flush.writer)) return dropin_fail("another run has taken %s over, so this one leaves it alone", original);
   bool is_noted = writer_of(directory, original).state != NOT_NOTED;
   flush.moved = true;
-  bool ok = remove_old_link() && keep_unread_change() && keep_stranger(is_noted) && note_flush(PLACING) &&
+  bool ok = dropin_inherit_rights(original, flush.partial) && remove_old_link() && keep_unread_change() && keep_stranger(is_noted) && note_flush(PLACING) &&
             (rename(flush.partial, original) == 0 || dropin_fail("write %s: %m", original)) &&
             writer_link(directory, &flush.writer, flush.link) && dropin_sync(original) &&
             parents_add(&parents, original) && parents_add(&parents, flush.link);

@@ -14,6 +14,10 @@ Script: `test/privileged/scr/scr-next-checkpoint-undoes-chmod.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Suggested fix:** Before the rename, narrow the rights of the staged file to those of the file that it replaces. By the code, `move_to_original` in client/veloc/persistent.c needs the same.
+**Fix.** A file that is to replace one of the user's gets that one's group and ACL, and no bit of mode that either lacks. SCR does so before it records the mode, so a file that is put back after a purge is closed too.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** A few more calls to the file system for each file that is replaced (reasoned).
+
+**Elsewhere.** SCR's flush and restart, and VeloC's copy to the original path, use the same function. Only the checkpoint has a script.
