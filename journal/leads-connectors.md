@@ -4,7 +4,7 @@ A model went through these. SCR 4fca9d45 and VeloC 7e9b3bd were read, and not ru
 
 | Lead | Outcome |
 |---|---|
-| A header for an empty file comes at each launch. | Shown and [fixed](bugs/header-for-empty-file-comes-twice.md). |
+| A header for an empty file comes at each launch. | Shown. [A fix was undone](bugs/header-for-empty-file-comes-twice.md). |
 | A rank that comes back loses its history. | Shown and [fixed](bugs/returning-rank-loses-history.md). |
 | A watched output is emptied in mid-launch. | Shown, and [the job is ended](bugs/watch-second-segment-empties-output.md). |
 | An export with a flipped key, or a FIFO, is not checked. | Shown and [fixed](bugs/import-misses-its-checksums.md). |

@@ -5,7 +5,7 @@ A model went through these.
 | Lead | Outcome |
 |---|---|
 | A C program flushes a zlib stream before each checkpoint. | Tried: the checkpoint is refused, for both kinds of output. |
-| A header that goes by the file's size comes again. | [Fixed](bugs/given-output-repeats-header.md) for C and Python, and [open](bugs/fortran-unit-repeats-header.md) for a Fortran unit. |
+| A header that goes by the file's size comes again. | Shown. [A fix was undone](bugs/given-output-repeats-header.md). |
 | An old allocation cuts the output of a new store's job, or a copy with no attributes. | The scripts old-allocation-cuts-new-stores-output and old-allocation-cuts-copied-output pass. An old listing from NFS was not tried. |
 | A returning rank's history becomes a cut. | It has the script returning-rank-loses-history. |
 | `kedge_close` succeeds when its outputs time out. | By the code, it now gives `KEDGE_ESYSTEM` unless all were withdrawn. |

@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/equal-rows-pass-for-seed.sh`.
 
 **Regression:** Yes, from 7fdde9d8. Release 0.5.0 passes.
 
-**Suggested fix:** Do not go by content alone. For example, allocate a block past the seed's end with `FALLOC_FL_KEEP_SIZE`, or keep a private, written mapping of the seed's first page: a truncation drops either. Otherwise document the limit.
+**Fix.** A restore [no longer fills the launch's file](header-for-empty-file-comes-twice.md).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before that.
+
+**Cost.** A header that goes by the file's size comes again at each launch, as in 0.5.0.

@@ -1,10 +1,10 @@
 # A Fortran unit of --output gets its header again at each launch
 
-Script: `test/privileged/outputs/fortran-unit-repeats-header.sh`. A model found it while fixing [the same for C and Python](given-output-repeats-header.md).
+Script: `test/privileged/outputs/fortran-unit-repeats-header.sh`. A model found it while trying to fix [the same for C and Python](given-output-repeats-header.md).
 
 **How it shows.** A model opens its table before the load, and writes the header if `INQUIRE` gives the size 0. After a resume the table has two headers. No row is lost.
 
-**Cause.** Each launch's file begins empty, and only a file that is open with `O_APPEND` is filled.
+**Cause.** Each launch's file begins empty.
 
 **Why it is open.** These were weighed, and none was built.
 

@@ -14,10 +14,6 @@ Script: `test/privileged/outputs/given-output-repeats-header.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Fix.** The restore fills an empty file that the rank has open only with `O_APPEND`, in place, and moves the descriptors and C streams to its end. So the model sees the size and offset of an unbroken run. `closed-pipe-is-accepted.sh` also tries C's `ftell`.
+**Still open.** For a while the restore filled an empty file that the rank had open only with `O_APPEND`, and moved the descriptors and C streams to its end. That [lost rows, and was undone](header-for-empty-file-comes-twice.md).
 
-**Not chosen.** To drop or refuse a first line that equals the output's would hit a model that prints a banner at each launch, or whose rows are alike.
-
-**What is left.** A Fortran unit remembers its own offset, and would overwrite the rows. Standard output may be shared with other processes. A file that is more open than the output may have a reader already. None of those is filled, and a header that goes by its size comes again there.
-
-**Cost,** by reasoning: one more copy of the output at such a restore.
+To drop or refuse a first line that equals the output's would hit a model that prints a banner at each launch, or whose rows are alike.

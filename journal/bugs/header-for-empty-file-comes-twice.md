@@ -1,4 +1,4 @@
-# A header that is written to an empty file of --output came at each launch
+# A header that is written to an empty file of --output comes at each launch
 
 A model found it, on the real programs.
 
@@ -6,12 +6,15 @@ A model found it, on the real programs.
 
 **Cause.** Each launch's file began empty, and all that the model wrote after its restore was added to the saved rows.
 
-**Fix.** If the checkpoint says that the file was closed at the call, and the launch's is empty and closed, the restore puts a copy of the saved rows there. A model may still begin the file anew with its first row, as it could before. Kedge takes that to have happened only if both ends of the copy have gone.
+**Tried, and undone.** The restore put a copy of the saved rows into an empty file that the model reopened for each row, and later also into one that it had open to append. That gave one header. A model that tested it found four regressions within half an hour:
 
-To drop a first line that equals the output's would be a guess, since each frame of a trajectory begins alike.
+- [New rows were lost](equal-rows-pass-for-seed.md) if the model emptied the file, and they equalled the saved ones.
+- [A model that trims its own table](trimmed-seed-stops-saves.md) could never save.
+- [Two more loads in one launch](seeded-output-doubles-after-retries.md) doubled the output.
+- [A rank that only opened the file](late-opener-called-writer.md) was refused as its writer.
 
-**Test.** `test/privileged/outputs/header-for-empty-file-comes-twice.sh` failed before the fix.
+The last three could be mended. The first cannot by the file alone, since a model that trims its table in place also empties it and writes the same bytes, and those must not count again. A lost row is worse than a second header.
 
-**Cost.** One more copy of such an output at each restore, which lasts for the launch (reasoned).
+**Still open.** To drop or refuse a first line that equals the output's would be a guess, since each frame of a trajectory begins alike. One way is left to try: seed the file, fail the launch if the model does anything but append to it, and give that job no seed again. It needs a sure sign of truncation on every file system, even after the rank has exited.
 
-**Elsewhere.** A model that keeps the file open, and asks for its length after the restore, still sees an empty one. Kedge cannot fill a file under a descriptor that may not append. `kedge_output_path` serves that model.
+**Test.** `test/privileged/outputs/header-for-empty-file-comes-twice.sh` is expected to fail.

@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/late-opener-called-writer.sh`.
 
 **Regression:** Yes, from 352ffdb6. Release 0.5.0 passes.
 
-**Suggested fix:** Seed the file only after the verdict, when all ranks have reached their load, and restart the feed then.
+**Fix.** A restore [no longer fills the launch's file](header-for-empty-file-comes-twice.md).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before that.
+
+**Cost.** A header that goes by the file's size comes again at each launch, as in 0.5.0.

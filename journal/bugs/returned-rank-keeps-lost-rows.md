@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/returned-rank-keeps-lost-rows.sh`.
 
 **Regression:** No. It is a gap in 19f0cddd, and release 0.5.0 does worse.
 
-**Suggested fix:** List the finding in `take_mark` for a mark with `HELD_ALONE` too.
+**Fix.** `take_mark` lists the naming for every mark.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** One synced line for each such output.
+
+**Elsewhere.** A rank that names its own finished output before the restore takes the same path.

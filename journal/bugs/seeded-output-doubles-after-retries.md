@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/seeded-output-doubles-after-retries.sh`.
 
 **Regression:** Yes. Release 0.5.0 passes. Seeding came with 7fdde9d8, and for open files with 352ffdb6.
 
-**Suggested fix:** Clear `seeded` in a restore of a live berth, once the program has written anything since the seed. It is needed only until the program's first row.
+**Fix.** A restore [no longer fills the launch's file](header-for-empty-file-comes-twice.md).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before that.
+
+**Cost.** A header that goes by the file's size comes again at each launch, as in 0.5.0.

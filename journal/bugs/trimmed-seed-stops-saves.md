@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/trimmed-seed-stops-saves.sh`.
 
 **Regression:** Yes, from 7fdde9d8. Release 0.5.0 passes.
 
-**Suggested fix:** In `forget_dropped_seed`, if nothing has been taken yet and the file still begins with the seed, accept its new inode. `has_only_grown` checks the bytes anyway.
+**Fix.** A restore [no longer fills the launch's file](header-for-empty-file-comes-twice.md).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before that.
+
+**Cost.** A header that goes by the file's size comes again at each launch, as in 0.5.0.

@@ -40,7 +40,6 @@ struct feed {
   int64_t base, skipped; /* the run's file has at `base` what the program's has at `skipped` */
   int64_t taken;         /* how far the program's file has been copied */
   uint64_t skipped_sum;  /* of all the bytes before `skipped`; 0 in a note of release 0.5.0 */
-  int seeded;           /* the restore has put the saved rows in the program's file */
   struct mark seen;      /* the program's file, when it was last measured */
   bool running;          /* its note has been made */
   int fd;                /* of that file, while a copy is unfinished */
@@ -213,18 +212,12 @@ int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint 
 /* For an output that begins with no restore, in a file that an earlier process with this run's ID may have used. */
 int kdg_check_not_inherited(struct berth *b, char *text);
 
-/* closer.c. A listener is -1 where the system cannot tell, and then hears nothing. */
-int kdg_listen_for_closes(const char *place);
-int kdg_listen_for_writers(const char *place);
-void kdg_hear(int listener, const char *place, struct heard *heard);
 /* shield.c. The first is for the program's own thread. */
 int kdg_shield_feed(struct berth *b, char *text);
 int kdg_unshield_feed(const struct berth *b, char *text);
 bool kdg_is_shield_text(const char *target);
 
 /* feed.c */
-/* Gives the saved rows to a program that opens its file for each row, if that is empty, since it may look whether a header is due. */
-int kdg_seed_feed(struct berth *b, char *text);
 /* Has all that the program writes from now on follow what the run's file holds. */
 int kdg_restart_feed(struct berth *b, char *text);
 int kdg_note_feed(struct berth *b, char *text);

@@ -1,7 +1,7 @@
 /* An output of `kedge run --output`, which the program opens by its public name, and may empty as it starts.
  *
- * Kedge never changes that file once the program has restored. What it gains after the restore is copied to the run's file, at each checkpoint
- * and once the program has gone. The text of the link RUN.fed has the first five numbers of struct feed. */
+ * Kedge never changes that file under the program. What it gains after the restore is copied to the run's file, at each checkpoint
+ * and once the program has gone. The text of the link RUN.fed has the first four numbers of struct feed. */
 #include "berth.h"
 
 #include <inttypes.h>
@@ -10,7 +10,7 @@ enum { FED_END_BYTES = 64 << 10, NOTE_BYTES = 96 };
 
 int kdg_note_feed(struct berth *b, char *text) {
   char numbers[NOTE_BYTES], note[BERTH_PATH_BYTES], next[BERTH_PATH_BYTES];
-  snprintf(numbers, sizeof numbers, "%" PRId64 " %" PRId64 " %" PRId64 " %" PRIu64 " %d", b->feed.base, b->feed.skipped, b->feed.taken, b->feed.skipped_sum, b->feed.seeded);
+  snprintf(numbers, sizeof numbers, "%" PRId64 " %" PRId64 " %" PRId64 " %" PRIu64, b->feed.base, b->feed.skipped, b->feed.taken, b->feed.skipped_sum);
   unlink(kdg_run_entry(b, b->run, ".fed-new", next));
   if (symlink(numbers, next) || rename(next, kdg_run_entry(b, b->run, ".fed", note))) return kdg_output_error(text, "note", b->name);
   b->feed.running = true;
@@ -45,48 +45,6 @@ static bool holds_former_file(const struct berth *b) {
   return search.found;
 }
 
-/* For a file that the program has open only to append. It is opened before that is checked, so that a stale rank cannot fill a later launch's.
- * Anyone whom its rights admit may have it open already. */
-static int seed_open_file(struct berth *b, char *text) {
-  struct stat own, info;
-  int from = open(b->file, O_RDONLY | O_CLOEXEC), to = open(b->place, O_WRONLY | O_CLOEXEC | O_NONBLOCK), code = KEDGE_OK;
-  bool fit = !fstat(from, &own) && !fstat(to, &info) && (!info.st_size || b->feed.seeded) && kdg_is_open_here(b->place, OPEN_TO_WRITE) &&
-             !kdg_is_open_here(b->place, OPEN_TO_OVERWRITE) && !kdg_is_printed_to(b->place) && kdg_is_as_closed(to, from);
-  if (fit && (ftruncate(to, own.st_size) || !kdg_copy_bytes(from, 0, own.st_size, to, 0) || fsync(to))) code = kdg_output_error(text, "give the program", b->name);
-  kdg_close(&from), kdg_close(&to);
-  kdg_hear(b->closes, b->place, &(struct heard){0}); /* that close was not the program's */
-  b->feed.seeded |= fit;
-  return code;
-}
-
-/* The copy comes by way of the run's own directory, so that a stale rank cannot bring one. */
-int kdg_seed_feed(struct berth *b, char *text) {
-  char copy[BERTH_PATH_BYTES];
-  struct stat info;
-  bool found;
-  if (b->t.live || b->t.away || b->t.mark.bytes <= 0) return KEDGE_OK;
-  if (kdg_is_open_here(b->place, OPEN_TO_WRITE)) return seed_open_file(b, text);
-  if (!(b->t.mark.held & HELD_FOR_EACH_ROW) || kdg_is_open_here(b->place, OPEN_AT_ALL)) return KEDGE_OK;
-  if (!kdg_look_surely(b->place, &found, &info)) return kdg_output_error(text, "look for", b->name);
-  if (found && info.st_size && !b->feed.seeded) return KEDGE_OK;
-  unlink(kdg_run_entry(b, b->run, ".ranks/seed", copy));
-  int from = open(b->file, O_RDONLY | O_CLOEXEC), to = from < 0 || fstat(from, &info) ? -1 : kdg_create_like(copy, from), code = KEDGE_OK;
-  if (to < 0 || !kdg_copy_bytes(from, 0, info.st_size, to, 0) || fsync(to) || rename(copy, b->place)) code = kdg_output_error(text, "give the program", b->name), unlink(copy);
-  kdg_close(&from), kdg_close(&to);
-  kdg_hear(b->closes, b->place, &(struct heard){0}); /* that close was not the program's */
-  b->feed.seeded = !code;
-  return code;
-}
-
-/* Such a program may also begin its file anew with its first row. One that has left either end of the saved rows has not. */
-static void forget_dropped_seed(struct feed *f, const char *file) {
-  int own = f->seeded && f->taken == f->skipped ? open(file, O_RDONLY | O_CLOEXEC) : -1;
-  int64_t end = (int64_t)kdg_min((uint64_t)f->base, 2 * FED_END_BYTES);
-  if (own >= 0 && !kdg_are_equal(f->fd, 0, own, 0, end) && !kdg_are_equal(f->fd, f->base - (end + 1) / 2, own, f->base - (end + 1) / 2, (end + 1) / 2))
-    *f = (struct feed){.base = f->base, .running = f->running, .fd = f->fd};
-  kdg_close(&own);
-}
-
 int kdg_restart_feed(struct berth *b, char *text) {
   struct stat own, info;
   struct mark seen;
@@ -94,8 +52,7 @@ int kdg_restart_feed(struct berth *b, char *text) {
   if (holds_former_file(b)) return kdg_say(text, KEDGE_ESYSTEM, "the file that this rank has open for --output \"%s\" no longer has that name; run the job again", b->name);
   int fd = -1, code = kdg_open_output(b->place, &fd, &info, text);
   if (!code) code = kdg_mark_file(b->name, fd, info.st_size, &seen, text);
-  if (!code) b->feed = (struct feed){.base = own.st_size, .skipped = info.st_size, .taken = info.st_size, .skipped_sum = sum_of_start(b, fd, info.st_size),
-                                     .seeded = b->feed.seeded, .seen = seen, .fd = -1};
+  if (!code) b->feed = (struct feed){.base = own.st_size, .skipped = info.st_size, .taken = info.st_size, .skipped_sum = sum_of_start(b, fd, info.st_size), .seen = seen, .fd = -1};
   kdg_close(&fd);
   return code ? code : kdg_note_feed(b, text);
 }
@@ -153,7 +110,6 @@ static int measure_feed(struct berth *b, char *text) {
   struct stat info;
   struct mark before = {0};
   int code = kdg_open_output(b->place, &f->fd, &info, text);
-  if (!code && f->fd >= 0) forget_dropped_seed(f, b->file);
   if (!code && f->seen.bytes > 0 && info.st_size >= f->seen.bytes) code = kdg_mark_file(b->name, f->fd, f->seen.bytes, &before, text);
   if (!code && (!is_fed_file(b, &info) || (f->seen.bytes > 0 && before.sum != f->seen.sum)))
     return kdg_say(text, KEDGE_EINVAL, "the output \"%s\" has been emptied, moved or rewritten since the restore; from then on, only append to it", b->name);
@@ -222,10 +178,8 @@ int kdg_finish_feed(const struct berth *b, char *text) {
   struct stat info;
   if (!kdg_linked_run(b, b->aside, run)) return KEDGE_OK;
   if (readlink(kdg_run_entry(b, run, ".fed", note), numbers, sizeof numbers - 1) < 0) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "read the note of", b->name);
-  bool sound = sscanf(numbers, "%" SCNd64 " %" SCNd64 " %" SCNd64 " %" SCNu64 " %d", &f.base, &f.skipped, &f.taken, &f.skipped_sum, &f.seeded) >= 3 &&
-               f.base >= 0 && f.skipped >= 0 && f.taken >= f.skipped;
+  bool sound = sscanf(numbers, "%" SCNd64 " %" SCNd64 " %" SCNd64 " %" SCNu64, &f.base, &f.skipped, &f.taken, &f.skipped_sum) >= 3 && f.base >= 0 && f.skipped >= 0 && f.taken >= f.skipped;
   int code = kdg_open_output(b->place, &f.fd, &info, text);
-  if (!code && sound && f.fd >= 0) forget_dropped_seed(&f, kdg_run_file(b, run, file));
   bool joining = !code && sound && (f.fd >= 0 || f.taken);
   if (joining) code = join_feed(b, &f, info.st_size, kdg_run_file(b, run, file), text);
   kdg_close(&f.fd);

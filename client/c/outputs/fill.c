@@ -30,7 +30,6 @@ int kdg_fill_berth(struct berth *b, struct mark mark, char *text) {
   if (b->t.keeper && b->t.live && b->feed.running) code = end_feed(b, text);
   if (!code && b->t.keeper && !(code = kdg_fill_from_versions(b, text))) code = kdg_renew_spare(b, text);
   if (!code && !b->t.settled && !kdg_stamp_run(b)) code = kdg_output_error(text, "stamp", b->name);
-  if (!code && b->fed) code = kdg_seed_feed(b, text);
   return code || !b->fed ? code : kdg_restart_feed(b, text);
 }
 

@@ -138,10 +138,10 @@ static bool is_disturbed(const struct berth *b, struct mark mark, struct finding
   return cut || (lost && open && info.st_size != mark.bytes) || ((lost || !again.listed) && kdg_linked_run(b, latest, run));
 }
 
-/* The line tells any other rank with that mark that it is no longer the latest. */
+/* The line tells any other rank with that mark that it is no longer the latest, and a later restore that lost work may follow it. */
 static void take_mark(const kedge_t *k, struct output *o, struct mark mark) {
   o->mark = mark;
-  if (!(mark.held & HELD_ALONE) && !kdg_listed_finding(o->berth->name, mark).listed)
+  if (!kdg_listed_finding(o->berth->name, mark).listed)
     kdg_list_finding(o->berth->name, mark, (struct finding){.found = true, .after = (uint64_t)kdg_saved(k)->info.id}); /* the copy that follows would fail too */
 }
 

@@ -145,23 +145,6 @@ void kdg_flush_streams(kedge_t *k) {
   kdg_free_items(&f.paths);
 }
 
-static void seek_if_seeded(void *flushing, const char *real, int fd) {
-  const struct flushing *f = flushing;
-  const struct item *output = output_at(f, real, fd);
-  if (!output || !kdg_berth_of(f->k, output)->feed.seeded || !(fcntl(fd, F_GETFL) & O_APPEND)) return;
-  lseek(fd, 0, SEEK_END);
-  lock_streams();
-  for (struct stream_cursor *at = first_stream(); at != end_of_streams(); at = next_stream(at))
-    if (fileno_unlocked(stream_at(at)) == fd && !ftrylockfile(stream_at(at))) fseek(stream_at(at), 0, SEEK_END), funlockfile(stream_at(at));
-  unlock_streams();
-}
-
-void kdg_seek_past_seeds(kedge_t *k) {
-  struct flushing f = list_paths(k);
-  kdg_visit_descriptors(seek_if_seeded, &f);
-  kdg_free_items(&f.paths);
-}
-
 /* A resumed rank may make a call before it has had a row to write. The run that saved the earlier rows was seen to write them. */
 static bool awaits_first_row(const struct berth *b) {
   struct stat info;

@@ -67,7 +67,6 @@ int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
 /* flush.c. The second refuses an output that the first cannot answer for. */
 void kdg_flush_streams(kedge_t *k);
 int kdg_check_flushed(kedge_t *k);
-void kdg_seek_past_seeds(kedge_t *k); /* so that ftell gives what it would in an unbroken run */
 bool kdg_has_written(const kedge_t *k, const char *real); /* this process, to a file that it still has open */
 /* runtimes.c. The printers are those of standard output. One that is out of reach is flushed only by its own binding. */
 void kdg_flush_other_printers(void);
@@ -79,6 +78,10 @@ bool kdg_may_have_filebuf(const kedge_t *k, FILE *stream);
 bool kdg_is_compressed(const char *name, int fd);
 bool kdg_takes_a_write(const struct berth *b);
 void kdg_refuse_gap(struct gate *gate, struct berth *b, enum unit unit, int64_t at, int64_t end);
+/* closer.c. A listener is -1 where the system cannot tell, and then hears nothing. */
+int kdg_listen_for_closes(const char *place);
+int kdg_listen_for_writers(const char *place);
+void kdg_hear(int listener, const char *place, struct heard *heard);
 /* relay.c. The second spoils the gate if a process that the first cannot rule out, such as one outside the job, was heard to write. */
 int kdg_check_printing(kedge_t *k);
 void kdg_refuse_other_writer(struct gate *gate, struct berth *b);

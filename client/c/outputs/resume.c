@@ -72,7 +72,6 @@ static int rewind_own_outputs(kedge_t *k, bool trial) {
     if (o) o->berth->stamp = kdg_stamp_of(k);
     if (o && kdg_restore_output(s, o->berth, o->mark)) return kdg_fail(k, s->code, "%s", s->error);
   }
-  kdg_seek_past_seeds(k);
   int code = KEDGE_OK;
   for (size_t i = 0; !code && i < k->outputs->list.count; i++) {
     const struct berth *b = kdg_berth_of(k, &k->outputs->list.at[i]);

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A C model pipes each row through a gzip that it closes before the checkpoint, and keeps another pipe open to a viewer. It also has a table of
-# --output open, and writes its header if ftell gives 0. The job runs to step 3, and is extended to step 6.
+# --output open, and writes its header at step 1. The job runs to step 3, and is extended to step 6.
 # Wrong: a checkpoint is refused for a pipe that holds no rows, or the header comes twice.
 # Right: both outputs are those of an unbroken run. CONTROL=1 leaves the first run out.
 . "$(dirname "$0")/../../lib/lib.sh" run
@@ -21,7 +21,7 @@ int main(int argc, char **argv) {
   for (int step = from.step + 1; step <= atoi(argv[1]); step++) {
     FILE *rows = popen(command, "w");
     fprintf(rows, "%d\n", step), pclose(rows);
-    fprintf(table, "%s%d\n", ftell(table) ? "" : "step\n", step);
+    fprintf(table, "%s%d\n", step > 1 ? "" : "step\n", step);
     if (kedge_checkpoint(k, step, KEDGE_REQUIRED)) return puts(kedge_error(k)), 4;
   }
   return pclose(viewer) || kedge_close(k);

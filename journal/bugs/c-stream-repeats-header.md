@@ -1,0 +1,5 @@
+# A C stream of --output gets its header again at each launch
+
+Script: `test/privileged/outputs/c-stream-repeats-header.sh`. A model wrote it as part of `closed-pipe-is-accepted.sh`.
+
+It is [the same bug as Python's](given-output-repeats-header.md), by `ftell`, and is open for the same reason.
