@@ -14,6 +14,8 @@ Script: `test/privileged/watch/watch-early-crash-with-buffered-log.sh`.
 
 **Regression:** Yes, from 64311486. Release 0.5.0 finishes.
 
-**Suggested fix:** Accept the habit when the first launch had flushed no record at all, since that says nothing of where it started. Refuse only if its first record was later than the doubted set, or this launch's first record is.
+**Fix.** The records no longer count. A job with `--output` goes on if it reads its own sets, as before, unless the lost set came with an old time.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** Such a job is again not told of [an input that its script copied in once](watch-checksum-hides-lost-input.md).

@@ -14,6 +14,8 @@ Script: `test/privileged/watch/watch-halted-trial-becomes-input.sh`.
 
 **Regression:** Yes, from 64311486. Release 0.5.0 gives 60.
 
-**Suggested fix:** Test `hasHabit` first, unless the set is `Old`. Go back by oneself only within the `kedge run` that recorded the doubt, and refuse in a later one.
+**Fix.** The job goes back to a set, or takes one out of `kedge-aside-*`, only within the `kedge run` that doubted it, where the user has had no turn. A later run goes on if it reads its own sets or has lower labels, and is refused otherwise.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** A job that has gone back, and is stopped before its first save, is refused until its input is named.

@@ -6,4 +6,4 @@ Script: `test/privileged/watch/watch-lone-record-rounded.sh`. A model found it i
 
 **Cause,** by the finder's reading. watched/digits.go:26.
 
-**Fix.** Before a restart, this program writes just what `watch-logs-after-its-set` does, whose row must stay. But a resumed launch shows the difference, by writing a record with that label again. That launch is ended before it saves, and the next cuts the record too. So such a program pays a second launch, and its work up to a save, for each resume. At first the bytes had to be the same too, which `test/privileged/watch/watch-rounded-record-differs.sh` showed to be too little. A program that echoes its starting time looks the same, and its echo then takes the saved record's place, which goes to a cut. The script could pass by chance, since its wait did not always last until the save. Now it does.
+**Fix.** Before a restart, this program writes just what `watch-logs-after-its-set` does, whose row must stay. But a resumed launch shows the difference, by writing the same bytes again. That launch is ended before it saves, and the next cuts the record too. So such a program pays a second launch, and its work up to a save, for each resume. A record that comes again [with other bytes](watch-rounded-record-differs.md) is not seen. The script could pass by chance, since its wait did not always last until the save. Now it does.

@@ -14,6 +14,8 @@ Script: `test/privileged/watch/watch-own-record-called-stray.sh`.
 
 **Regression:** Yes, from 64311486. Release 0.5.0 finishes in its second launch.
 
-**Suggested fix:** Do not count `errIntruder` towards `--max-failures` the first time. Apply the rhythm only to the labels just after the last record that the lost launch wrote, since a stray goes on from there.
+**Fix.** A stray rank goes on from the last record that was there before the cut. So records are counted only up to the first label after that one. A stray that wakes later makes the labels fall.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** A program whose first repeat comes at just those labels is still launched once more.

@@ -14,6 +14,8 @@ Script: `test/privileged/watch/watch-reset-job-takes-old-set.sh`.
 
 **Regression:** Yes, from 64311486. Release 0.5.0 gives 60.
 
-**Suggested fix:** Drop the doubt at the first save. Test `hasHabit` before the case that goes back, unless the set is `Old`. Go back by oneself only within the `kedge run` that recorded the doubt, and refuse in a later one.
+**Fix.** [No later run goes back](watch-halted-trial-becomes-input.md), and the first save clears the doubt.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** One more write to the store, for a job that had a doubt.

@@ -14,6 +14,8 @@ Script: `test/privileged/watch/watch-resume-row-costs-saved-row.sh`.
 
 **Regression:** Yes, from 7fdde9d8, the fix of watch-rounded-record-differs. Release 0.5.0 keeps every row.
 
-**Suggested fix:** Cut a saved row only if the new one has the same bytes, or if the checkpoint shows that the row was written after the set. Otherwise keep both and say so, or end the job with 70.
+**Fix.** A saved record is again cut only if the new one has the same bytes.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** [One with other bytes](watch-rounded-record-differs.md) comes twice.

@@ -8,7 +8,7 @@ Script: `test/privileged/watch/watch-thawed-program-appends.sh`. A model found i
 
 **Fix.** The program opens the output before any process of Kedge's runs again, so the row cannot be kept out. But the live rank writes the same labels, so a stray record makes the labels fall, or gives one of them a record too many. Once a `kedge run` has given a node up, either ends the launch before that row is saved, and the next launch cuts it (`watched/intruders.go`). The rows after the last set are searched at the exit too.
 
-How many records a label should have is counted before each cut, from 1 MiB before the mark to the end. If the counts vary, only falls are looked for. That includes what ended the last launch, so a program that changes its own rhythm is not launched again and again.
+How many records a label should have is counted before each cut, from 1 MiB before the mark to the end. If the counts vary, or [the launch has passed the lost one](watch-own-record-called-stray.md), only falls are looked for. That includes what ended the last launch, so a program that changes its own rhythm is not launched again and again.
 
 | Another way | Why not |
 |---|---|

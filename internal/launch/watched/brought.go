@@ -37,10 +37,6 @@ func (w *watcher) testify(r *report) {
 			r.WrittenNs[key] = max(r.WrittenNs[key], stampOf(path).ModifiedNs)
 		}
 	}
-	outputs, _ := w.ownOutputs() // one that cannot be read shows nothing
-	for path := range outputs {
-		_, _ = w.eachRecord(path, w.searches[path].launched, func(key, _ string) bool { r.FirstRecords = append(r.FirstRecords, key); return false })
-	}
 }
 
 // recordRead takes the census of a launch that has saved nothing, or nil if some node has not answered.
@@ -52,14 +48,13 @@ func (in *input) recordRead(s *Session, census []report) error {
 	for _, r := range census {
 		in.Old = in.Old || r.Brought == s.readSet
 		in.WrittenNs = max(in.WrittenNs, r.WrittenNs[key])
-		in.Logged = in.Logged || len(r.FirstRecords) > 0 && slices.Min(r.FirstRecords) <= key
 	}
 	in.Read = s.readSet
 	return recordInput(context.Background(), s.Files, in)
 }
 
 // checkRemade takes the job's first whole set. It fails if the launch has gone on without a set that an earlier one may have started from.
-// If that set is whole too, it is right to start from it whoever made it, unless outputs lack the rows before it.
+// If that set is whole too, and of this `kedge run`, it is right to start from it whoever made it, unless outputs lack the rows before it.
 func (in *input) checkRemade(ctx context.Context, s *Session, whole shape) error {
 	if in == nil || in.Read == "" || in.Read == s.readSet || s.ledger.entries[s.naming.key(in.Read)] != nil {
 		return nil
@@ -77,7 +72,7 @@ func (in *input) checkRemade(ctx context.Context, s *Session, whole shape) error
 		s.input = nil
 		return cmp.Or(recordInput(ctx, s.Files, &input{Restart: in.Restart, Label: in.Read, Floor: in.Read, Files: aside.files(), Launcher: in.Launcher, Aside: true}),
 			fmt.Errorf("this launch has gone on without the set %s, which may be the job's input, so the next starts from that", in.Read))
-	case !in.Old && (!isWhole || in.Logged) && (hasHabit || first < key):
+	case !in.Old && (hasHabit || first < key):
 		return nil
 	}
 	return errcode.New(errcode.Unsafe, "an earlier launch read the set %s, which is now in a %s* directory, and this one has gone on without it; "+

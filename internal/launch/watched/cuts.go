@@ -74,13 +74,14 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	at, o := known.from(path, key), w.matcher.output[w.matcher.outputOf(path)]
 	var wrong error
 	var next string
-	before, count := at.newest, at.count
+	usual, before, count := w.rhythms[path], at.newest, at.count
+	inReach := before <= usual.newest
 	// A line that only looks like a later record is given away by those after it, so the search goes on to the end.
 	end, err := o.scan(io.NewSectionReader(f, 0, info.Size()), at.Bytes, func(offset int64, label, printed string) bool {
 		found := w.matcher.naming.key(label)
 		fell := found < before
 		if count++; found != before {
-			before, count = found, 1
+			before, count, inReach = found, 1, before <= usual.newest
 		}
 		switch {
 		case offset < known.launched:
@@ -88,7 +89,7 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 			wrong = errcode.New(errcode.Invalid, "%s has a record with the label %s, which is of another kind than the sets'; correct the mark %q", path, label, o.mark)
 		case found < max(at.newest, w.lister.start), c.Proven && found <= key, fell && w.LostNodes:
 			wrong = errDisorder(w.LostNodes, "the records of %s fall back to %s at byte %d; %s, or narrow the mark %q", path, label, offset, resumeAdvice, o.mark)
-		case count > cmp.Or(w.rhythms[path], count):
+		case inReach && count > cmp.Or(usual.records, count):
 			wrong = errDisorder(w.LostNodes, "%s has more records of %s than of earlier labels", path, label)
 		case found <= key:
 			at.beside.pass(printed, found == at.newest)

@@ -219,6 +219,10 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if s.step, s.whole, s.prunable = c.step, own, nil; c.own {
 		s.prunable = []string{c.label}
 	}
+	if in := s.input; in != nil && in.Read != "" {
+		in.doubtedSet = doubtedSet{}
+		_ = recordInput(ctx, s.Files, in) // or a start after a reset may be refused
+	}
 	s.input = nil
 	s.ledger.saved(c.key)
 	_, err = s.ask(ctx, func(int) order { return order{Verb: release, Key: c.key, Superseded: o.Superseded} })

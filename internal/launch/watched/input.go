@@ -35,7 +35,6 @@ type doubtedSet struct {
 	Read      string `json:"read,omitempty"`       // its label
 	WrittenNs int64  `json:"written_ns,omitempty"` // of its newest file, if each was read after it was last written
 	Old       bool   `json:"old,omitempty"`        // it was written before that launch
-	Logged    bool   `json:"logged,omitempty"`     // that launch had added a record up to this label to an output
 }
 
 func (in input) String() string {

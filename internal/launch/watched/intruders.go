@@ -12,7 +12,12 @@ import (
 // once too often. The launch is ended before it saves such a row, and the next cuts it.
 
 // rhythms says how many records each output has for a label, if that is always the same.
-type rhythms map[string]int
+type rhythms map[string]rhythm
+
+type rhythm struct {
+	records int
+	newest  string // the key of the last record, from which a stray rank would go on
+}
 
 // note comes before the outputs are cut.
 // What has ended one launch is seen here by the next, so a program that has only changed its own rhythm goes on.
@@ -33,7 +38,7 @@ func (r rhythms) note(w *watcher, all marks) {
 			counts = counts[min(2, len(counts)-1):] // a broken line, and a label that began earlier
 		}
 		if n := len(counts); n == 1 || n > 1 && slices.Min(counts[:n-1]) == slices.Max(counts) {
-			r[path] = slices.Max(counts)
+			r[path] = rhythm{slices.Max(counts), last}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package watched
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -84,25 +85,26 @@ func (t *trials) mendOutputs(all marks, key string) (notes []string, err error) 
 	return notes, nil
 }
 
-// repeated reports whether the record that ends at a mark has the set's time, and so has the next. A launch has then shown that
-// the program writes it again, as it does a later step whose time is rounded. It returns where that record begins.
+// repeated reports whether the record that ends at a mark has the set's time, and comes again straight after it. A launch has then
+// shown that it is of a later step, whose time is rounded. It returns where that record begins.
 func (t *trials) repeated(path string, end int64, key string) (from int64, is bool) {
 	const longest = 1 << 20
-	m, before := t.node.matcher, false
 	f, _, err := open(path)
 	if err != nil {
 		return 0, false
 	}
 	defer f.Close()
-	_, _ = m.output[m.outputOf(path)].scan(f, max(end-longest, 0), func(offset int64, label, _ string) bool {
-		if has := m.naming == byTime && m.naming.key(label) == key; offset < end {
-			from, before = offset, has
-		} else {
-			is = before && has
-		}
-		return offset < end
+	m := t.node.matcher
+	_, err = m.output[m.outputOf(path)].scan(io.NewSectionReader(f, 0, end), max(end-longest, 0), func(offset int64, label, _ string) bool {
+		from, is = offset, m.naming == byTime && m.naming.key(label) == key
+		return true
 	})
-	return from, is
+	if err != nil || !is {
+		return 0, false
+	}
+	both := make([]byte, 2*(end-from))
+	_, err = f.ReadAt(both, from)
+	return from, err == nil && bytes.Equal(both[:end-from], both[end-from:])
 }
 
 // keepSpares follows the rewind. From then on, the launch's marks go on from the checkpoint's.

@@ -51,14 +51,14 @@ func (s *Session) start(ctx context.Context, fetched []report) (label, floor str
 
 func (s *Session) findStart(ctx context.Context) (label, floor string, err error) {
 	before, err := recordedInput(ctx, s.Files, s.Patterns)
-	aside := before != nil && before.Aside && s.StartFrom == ""
+	relaunch := before != nil && before.Launcher == s.Turn.Launcher
+	aside := relaunch && before.Aside && s.StartFrom == ""
 	if aside {
 		_, err = s.ask(ctx, func(int) order { return order{Verb: retrieve, Key: s.naming.key(before.Label), Certain: true} })
 	}
 	if err != nil {
 		return "", "", err
 	}
-	relaunch := before != nil && before.Launcher == s.Turn.Launcher
 	sets, err := s.candidates(ctx, before, relaunch)
 	if err != nil {
 		return "", "", err
@@ -73,7 +73,9 @@ func (s *Session) findStart(ctx context.Context) (label, floor string, err error
 	}
 	known := before != nil && before.Floor == now.Floor && before.Label == now.Label && before.Files <= now.Files
 	if known && s.StartFrom == "" {
-		now.doubtedSet = before.doubtedSet
+		if now.doubtedSet = before.doubtedSet; !relaunch {
+			now.WrittenNs = unconfirmed // the user may have changed the model since
+		}
 	}
 	s.input = &now
 	var why string

@@ -104,15 +104,14 @@ type report struct {
 	Read    bool              // recall
 	ReadSet string            // census: the label of a set that came during the launch, and that the program read
 
-	WrittenNs    map[string]int64 // census: the time of each set, by key
-	FirstRecords []string         // census: the key of the launch's first record in each output
-	SizeLimits   []uint64         // the inspections: of files, that the program's processes have had
-	Full         []string         // and the directories that have no room, until the job has saved
-	Files        []slice          // weigh and the inspections: those in its care, whole
-	Checker      string           // check: the one that ran
-	Cuts         map[string]cut   // search: of the outputs in its care
-	Newest       string           // lookOut: a file
-	Age          time.Duration    // of its last change
+	WrittenNs  map[string]int64 // census: the time of each set, by key
+	SizeLimits []uint64         // the inspections: of files, that the program's processes have had
+	Full       []string         // and the directories that have no room, until the job has saved
+	Files      []slice          // weigh and the inspections: those in its care, whole
+	Checker    string           // check: the one that ran
+	Cuts       map[string]cut   // search: of the outputs in its care
+	Newest     string           // lookOut: a file
+	Age        time.Duration    // of its last change
 
 	Against string // why the set cannot be saved now
 	Kind    kind   // of that

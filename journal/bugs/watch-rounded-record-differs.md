@@ -1,0 +1,7 @@
+# A rounded record that comes again with other bytes is kept twice
+
+Script: `test/privileged/watch/watch-rounded-record-differs.sh`. A model found it, on the real programs. It is [the lone rounded record](watch-lone-record-rounded.md), with the launch's number in each row.
+
+**Tried, and undone.** Any first record with the set's label was taken for the saved one, written again. But a model that logs a note as it resumes does the same, and [lost a saved row](watch-resume-row-costs-saved-row.md).
+
+**Still open.** The two write the same labels in the same order, so a refusal would stop that model too. Keeping both records loses nothing.
