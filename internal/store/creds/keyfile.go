@@ -111,7 +111,9 @@ func (k keyFile) create(ctx context.Context) error {
 
 func (k keyFile) published(ctx context.Context) (*x509.Certificate, error) {
 	file, err := k.store.Get(ctx, certificateKey)
-	if err != nil {
+	if errcode.CodeOf(err) == errcode.Unreachable { // as a server also says of an object that has rotted
+		return nil, fmt.Errorf("read credentials: %w; if only %s fails, stop the agents and run `kedge rekey`", err, certificateKey)
+	} else if err != nil {
 		return nil, fmt.Errorf("read credentials: %w", err)
 	}
 	if block, _ := pem.Decode(file); block != nil && signsItself(block.Bytes) {
