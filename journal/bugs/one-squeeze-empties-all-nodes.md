@@ -14,6 +14,4 @@ The cause is in `makeRoom` in internal/control/coordinator/collect/room.go. If a
 
 It is a regression, from dbd0c9ff and 9e45e7ed.
 
-A small fix is to run the proof for a copy that is in the way without shedding the checkpoint, and then to lift its care. The node that needs the memory then drops only its own copy. That also mends probed-pin-gets-rank-killed.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A copy that is in the way gets a proof of its own, after which only such copies go.

@@ -14,6 +14,4 @@ The cause, from reading the code, is that the copy is listed as unproven, so `Re
 
 It is no regression, since the probe's own buffer killed the rank before. The fix in fa36f5f0 is undone for this case by dbd0c9ff and 9e45e7ed.
 
-A small fix is to run the proof for a copy that is in the way whether or not the checkpoint may be shed, and then to lift its care, so that the node drops its own copy as it does any other.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** It is that of [one-squeeze-empties-all-nodes](one-squeeze-empties-all-nodes.md). That proof does not wait for a restore, which can read another copy or the store.

@@ -14,6 +14,4 @@ The cause is `UndrainedPins` in internal/control/catalog/pins.go. It leaves out 
 
 It is no regression. The fix in a12e3685 does not cover it.
 
-A small fix is to have the nodes keep word of a user's pin for as long as they keep its record.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Once the nodes have word of a pin, they keep it for as long as they have its copies.

@@ -16,4 +16,4 @@ The cause is `more = proven` in PinForeign, internal/control/catalog/fork.go. A 
 
 An ID counts only once its record is there, so a stale list cannot add a pin that would be missing for ever. To keep the number of the last log entry instead was weighed, but every node would then write for every entry.
 
-**Cost.** One small write on each node at such a pin, and one when it is durable.
+**Cost.** One small write on each node at such a pin, and one when its copies go.

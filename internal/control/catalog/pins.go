@@ -93,10 +93,10 @@ func (c editor) setNote(note *pb.PinNote) {
 	c.Next.LastBlowUp, c.Next.LastHold, c.NextChanged = max(c.Next.LastBlowUp, note.BlowUp), max(c.Next.LastHold, note.HeldBy), true
 }
 
-// UndrainedPins returns the users' pins that the store lacks, and whose own records do not say that they are pinned.
-func (c History) UndrainedPins() (ids []uint64) {
+// UndrainedPins returns the users' pins whose own records do not say that they are pinned, if the store lacks them or did so lately.
+func (c History) UndrainedPins(lately func(*pb.Checkpoint) bool) (ids []uint64) {
 	for _, k := range c.Checkpoints {
-		if !k.InStore() && !k.Record.Pin && c.cat().Policy().usersPin(k.Record.Id) {
+		if !k.Record.Pin && (!k.InStore() || lately(k)) && c.cat().Policy().usersPin(k.Record.Id) {
 			ids = append(ids, k.Record.Id)
 		}
 	}

@@ -8,6 +8,7 @@
 sed 's/usleep(5000)) memset/usleep(10000)) memset/' "$ROOT/test/privileged/stalls/scratch-user.c" >slow.c
 build "$T/slow.c" grows
 limit 1100M
+export PATIENT_IN=$memory
 rule=2,1000steps:20; ! control || rule=2
 flags=(--nodes 2 --diskless --keep 1 --keep-durable "$rule" --restore-wait 5s)
 GOMAXPROCS=4 agent n0 r0 A "${flags[@]}"; confine "${pid[n0]}"; agent n1 r1 A "${flags[@]}"; up 2

@@ -62,7 +62,7 @@ func New(
 	}
 	co.collected, co.strays, co.sweepDue = map[call]bool{}, map[string]time.Time{}, true
 	co.expired = map[uint64]bool{}
-	co.gate = gate{co, map[uint64]*departure{}}
+	co.gate = gate{co, map[uint64]*departure{}, map[uint64]*departure{}}
 	co.term.ForEachRun(func() { co.roomState = roomState{shed: map[uint64]bool{}} })
 	return co
 }
@@ -112,6 +112,7 @@ func (co *Collector) Step() {
 	co.gate.guard(retention.Local, local)
 	co.copies.KeepOnly(local, co.lackedByStore())
 	co.gate.makeWay()
+	co.gate.followSqueezes()
 	co.inDoubt, co.missingPins, co.mayBePins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins(), co.cat.History().PinsUnknown() && !co.unknownShed
 }
 

@@ -17,6 +17,7 @@ import (
 type gate struct {
 	co         *Collector
 	departures map[uint64]*departure // by checkpoint
+	squeezes   map[uint64]*departure // likewise, of only those copies whose memory the ranks need
 }
 
 // departure lasts from when a checkpoint's copies are no longer wanted until they have gone.
@@ -59,12 +60,37 @@ func (g gate) guard(wanted, local map[uint64]bool) {
 	}
 }
 
+// followSqueezes gathers a proof for each checkpoint that has a copy in the way. The other nodes keep theirs.
+func (g gate) followSqueezes() {
+	squeezed := func(k *pb.Checkpoint) bool {
+		return catalog.Secure(k) && g.departures[k.Record.Id] == nil && g.co.copies.HealthOf(k).InTheWay() > 0
+	}
+	for _, id := range slices.Sorted(maps.Keys(g.squeezes)) {
+		if !squeezed(g.co.cat.Find(id)) {
+			g.squeezes[id].proof.Close()
+			delete(g.squeezes, id)
+		}
+	}
+	for _, k := range g.co.cat.Checkpoints {
+		if !squeezed(k) {
+			continue
+		} else if g.squeezes[k.Record.Id] == nil {
+			g.squeezes[k.Record.Id] = &departure{proof: g.co.work.NewProof(k)}
+		}
+		pins := func(other *pb.Checkpoint) bool { return catalog.SameData(k, other) && g.co.Pinned(other.Record.Id) }
+		d := g.squeezes[k.Record.Id]
+		d.allowed = d.allowed || d.proof.Holds(slices.ContainsFunc(g.co.cat.Checkpoints, pins))
+	}
+}
+
 // care returns the checkpoints whose last copies stay even if the ranks grow.
 func (g gate) care() map[uint64]copies.Care {
 	care := map[uint64]copies.Care{}
 	for _, k := range g.co.cat.Checkpoints {
 		switch id := k.Record.Id; {
 		case !catalog.Secure(k) || g.co.copies.Retaining() && !g.co.copies.IsLocal(id) && !g.co.cat.HasDonors():
+		case g.squeezes[id] != nil && g.squeezes[id].allowed:
+			care[id] = copies.Checked
 		case g.waits(id) && g.departures[id].pared && !g.wantedCall(k):
 			care[id] = copies.Pared
 		case g.co.Pinned(id) || g.co.kept.Names(id):

@@ -211,9 +211,6 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 		if local[k.Record.Id] && !co.shed[k.Record.Id] && co.remnant(k) && co.cramps(k) {
 			co.shedRemnant(k, local)
 		}
-		if id := k.Record.Id; local[id] && !co.shed[id] && catalog.Secure(k) && co.copies.HealthOf(k).InTheWay() > 0 && co.maySpare(k) {
-			co.shedCopies(k, local)
-		}
 		if id := k.Record.Id; co.shed[id] && (catalog.Secure(k) || co.expendable(k)) {
 			local[id] = false
 		} else if (co.short || co.tooMany > 0) && local[id] && k.Saved() && co.copies.AnyCopy(k) {

@@ -15,6 +15,8 @@ const (
 	Guarded Care = iota + 1
 	// Pared has them drop all but the last at once.
 	Pared
+	// Checked is Guarded, and has them drop those that are in the way.
+	Checked
 )
 
 // SetCare takes in which checkpoints need it.

@@ -55,7 +55,7 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 		f.bytes += b.Bytes
 		for _, copy := range c.copies[b.Id] {
 			at, single := Place{Bundle: b.Id, Node: copy.Node.Name()}, pared || k.Thinned() && copy.Node.Hello().Diskless
-			if single && c.secondCopy(copy.Node, k, b) || !pared && !k.Thinned() && c.surplus(copy.Node, c.newestUse(b.Id)) {
+			if care == Checked && copy.InTheWay || single && c.secondCopy(copy.Node, k, b) || !pared && !k.Thinned() && c.surplus(copy.Node, c.newestUse(b.Id)) {
 				f.surplus = append(f.surplus, at)
 			} else if care != 0 && c.lastInMemory(copy.Node, k, b) {
 				f.last = append(f.last, at)
