@@ -7,14 +7,13 @@
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts confined
 sed 's/usleep(5000)) memset/usleep(10000)) memset/' "$ROOT/test/privileged/stalls/scratch-user.c" >slow.c
 build "$T/slow.c" grows
-limit 1100M
+limit 2G # with less, the save would go through the store, and might leave no second copy
 export PATIENT_IN=$memory
 rule=2,1000steps:20; ! control || rule=2
 flags=(--nodes 2 --diskless --keep 1 --keep-durable "$rule" --restore-wait 5s)
 GOMAXPROCS=4 agent n0 r0 A "${flags[@]}"; confine "${pid[n0]}"; agent n1 r1 A "${flags[@]}"; up 2
 model() ( confine "$BASHPID"; as_rank 0 1 "$1" ./grows "${@:2}" >"$1" 2>&1 )
-model first restore save scratch700 || no_setup "the first run: $(cat first)"
-await holds status "not any(int(n.get('usage', {}).get('memory_used', 0)) > 200 << 20 for n in j['nodes'] if n['hello']['name'] == 'n0')"
+model first restore save scratch1600 || no_setup "the first run: $(cat first)" # which fits only once n0 has dropped its copy
 mv "$S" away
 model second restore || wrong "the second node never lacked memory, and the job cannot resume: $(cat second)"
 right "the job resumed without the store"
