@@ -12,6 +12,7 @@ import (
 // log never had. Only the operator knows which history is wanted, so no restore chooses until the job has been rolled back or reset.
 
 // Fork returns the newest whole foreign checkpoint that the job has not turned away from, if any, and the newer ones that are not whole.
+// A rollback may have no copies of its own. Its source then stands for it, unless a restore would take that anyway.
 func (c History) Fork(whole Whole) (theirs *pb.Checkpoint, away []*pb.Checkpoint) {
 	for _, k := range slices.Backward(c.Checkpoints) {
 		switch {
@@ -20,6 +21,12 @@ func (c History) Fork(whole Whole) (theirs *pb.Checkpoint, away []*pb.Checkpoint
 			return k, away
 		default:
 			away = append(away, k)
+		}
+	}
+	if i := slices.IndexFunc(away, IsRollback); i >= 0 {
+		ours, _ := c.cat().Choose(whole)
+		if source := c.cat().Find(away[i].Record.Parent); SameData(source, away[i]) && whole(source) && !SameData(source, ours) {
+			return source, away
 		}
 	}
 	return nil, away
