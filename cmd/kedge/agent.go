@@ -18,7 +18,9 @@ import (
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/node/agent"
+	"halyard.example/kedge/internal/node/briefing"
 )
 
 // intervalFlag is a duration, or auto for 0.
@@ -41,7 +43,7 @@ func (f *intervalFlag) Set(text string) error {
 }
 
 func init() {
-	c, surveyed := agent.Defaults(), false
+	c, surveyed, seat := agent.Defaults(), false, ""
 	cmd := &cobra.Command{
 		Use:   "agent --store PATH_OR_URL",
 		Short: "Run this node's agent",
@@ -82,9 +84,19 @@ from --topology, or from Slurm's topology.`,
 					end()
 				})
 			}
+			if seat != "" {
+				held, err := ensemble.TakeSeat(seat, c.Name)
+				if err != nil {
+					return err
+				}
+				defer held.Close()
+				if c.Briefing, err = briefing.NewAsker(); err != nil {
+					return err
+				}
+			}
 			if c.Tethered {
 				go func() {
-					launch.HoldRope(ctx, cmd.InOrStdin(), c.Store, c.Diskless)
+					launch.HoldRope(ctx, cmd.InOrStdin(), c.Store, c.Diskless, c.Briefing)
 					end()
 				}()
 			}
@@ -124,5 +136,7 @@ from --topology, or from Slurm's topology.`,
 	_ = f.MarkHidden("tethered")
 	f.BoolVar(&surveyed, "say-domain", false, "print the domain of --name, and exit")
 	_ = f.MarkHidden("say-domain")
+	f.StringVar(&seat, "spare-of", "", "the ensemble whose spare this node was, and of which it serves only one member")
+	_ = f.MarkHidden("spare-of")
 	root.AddCommand(cmd)
 }

@@ -48,6 +48,7 @@ type agents struct {
 	mu       sync.Mutex
 	running  map[*exec.Cmd]tethered
 	revivals map[string]revival
+	spares   map[string]*reserve // the hosts that an ensemble has given later
 }
 
 type revival struct {
@@ -56,7 +57,7 @@ type revival struct {
 }
 
 func startAgents(c *Config, hosts, argv []string, prepare agentStarter) (*agents, error) {
-	a := &agents{config: c, argv: argv, prepare: prepare, running: map[*exec.Cmd]tethered{}, revivals: map[string]revival{}}
+	a := &agents{config: c, argv: argv, prepare: prepare, running: map[*exec.Cmd]tethered{}, revivals: map[string]revival{}, spares: map[string]*reserve{}}
 	for _, host := range hosts {
 		a.revivals[host] = revival{time.Now().Add(waits.JoinWait), waits.FirstRevival}
 	}
@@ -67,7 +68,11 @@ func startAgents(c *Config, hosts, argv []string, prepare agentStarter) (*agents
 
 // start needs a.mu.
 func (a *agents) start(hosts []string) error {
-	commands, err := a.prepare(hosts, a.argv)
+	argv, from := a.argv, a.spares[hosts[0]]
+	if from != nil && len(hosts) == 1 {
+		argv = append(slices.Clip(argv), "--spare-of", from.ensemble)
+	}
+	commands, err := a.prepare(hosts, argv)
 	if err != nil {
 		return err
 	}
@@ -79,7 +84,7 @@ func (a *agents) start(hosts []string) error {
 			return errcode.New(errcode.Invalid, "start the agents: %w", err)
 		}
 		a.running[t.Cmd] = t
-		a.ended.Go(func() { a.relay(log) })
+		a.ended.Go(func() { a.relay(log, t.rope, from) })
 		a.ended.Go(func() {
 			// The leader sees the agent go. It has said why, unless the Go runtime found no memory.
 			if err := t.Wait(); err != nil && t.ProcessState.Exited() {
@@ -99,7 +104,7 @@ func (a *agents) start(hosts []string) error {
 }
 
 // relay shows the agents' errors, and whatever is not a line of their log.
-func (a *agents) relay(log io.Reader) {
+func (a *agents) relay(log io.Reader, rope io.Writer, from *reserve) {
 	lines := bufio.NewReader(log)
 	for {
 		line, err := lines.ReadBytes('\n')
@@ -108,9 +113,14 @@ func (a *agents) relay(log io.Reader) {
 		}
 		// A full disk under the log is no reason to end the job.
 		_, _ = a.config.AgentLog.Write(line)
-		var entry struct{ Level string }
+		var entry struct {
+			Level       string
+			BriefingKey string `json:"briefing_key"`
+		}
 		if json.Unmarshal(line, &entry) != nil || entry.Level == "ERROR" {
 			fmt.Fprintf(a.config.Log, "agents: %s", line)
+		} else if entry.BriefingKey != "" && from != nil {
+			go from.brief(rope, entry.BriefingKey) // the shell may be frozen
 		}
 	}
 }

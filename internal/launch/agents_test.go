@@ -24,3 +24,5 @@ func TestAgentsAreAskedToEndBeforeTheyAreSignalled(t *testing.T) {
 	a.stop()
 	require.Equal(t, syscall.SIGUSR1, agent.ProcessState.Sys().(syscall.WaitStatus).Signal())
 }
+
+func (closer) Write(p []byte) (int, error) { return len(p), nil }

@@ -118,7 +118,7 @@ func (s *site) join(ctx context.Context, allocation string, hosts []string, size
 	if terms.Rate > 0 {
 		s.AgentFlags = append(slices.Clip(s.AgentFlags), fmt.Sprintf("--drain-rate=%dB/s", terms.Share(size)))
 	}
-	s.reserve.size = size
+	s.reserve.size, s.reserve.all, s.reserve.ensemble = size, hosts, allocation
 	return s.reserve.found(ctx, nodes)
 }
 

@@ -16,7 +16,7 @@ import (
 // passes on a signal as it is, but both pass on the end of input, also when this process is killed.
 type tethered struct {
 	*exec.Cmd
-	rope  io.Closer
+	rope  io.WriteCloser
 	hosts []string
 }
 

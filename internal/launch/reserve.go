@@ -26,11 +26,14 @@ type reserve struct {
 	allocation   string       // begins the names of its agents' allocations
 	start, probe agentStarter // probe is for one host, from any goroutine
 	size         int
+	ensemble     string   // the name of its allocation
+	all          []string // and its hosts
+	provisions
 
-	nodes     atomic.Pointer[[]string] // those with agents, in the allocation's order
-	spent     []string                 // claimed, and given up for dead
-	awaited   map[string]time.Time     // agents that have yet to join, and when they were started
-	recruits  []string                 // spares claimed since the last founding, which have never joined
+	nodes atomic.Pointer[[]string] // those with agents, in the allocation's order
+	holdings
+	awaited   map[string]time.Time // agents that have yet to join, and when they were started
+	recruits  []string             // spares claimed since the last founding, which have never joined
 	foundings int
 
 	leaderless time.Time     // since when
@@ -43,12 +46,21 @@ type reserve struct {
 	trouble    string        // as last reported
 }
 
+// holdings are the nodes that an errand must know of, besides those with agents.
+type holdings struct {
+	spent    []string // claimed, and given up for dead
+	borrowed []string // those with agents that the ensemble's log does not give to this member
+	refused  []string // borrowed in vain
+	unfit    []string // as in ensemble.Need
+}
+
 // delivery is what an errand to the ensemble's place has brought.
 type delivery struct {
-	nodes  []string // that should have agents; nil if nothing changes
-	anew   bool     // too few of the old ones are left to form a cluster, or too few reach it
-	silent []string // spares that turned out to be dead
-	err    error
+	nodes             []string // that should have agents; nil if nothing changes
+	anew              bool     // too few of the old ones are left to form a cluster, or too few reach it
+	silent            []string // spares that turned out to be dead
+	borrowed, settled []string // that it has newly borrowed, and that the log now gives it
+	err               error
 }
 
 // hosts returns the nodes on which the job has agents.
@@ -83,6 +95,7 @@ func (r *reserve) deliver(ctx context.Context, o *supervisor.Observation) (err e
 	select {
 	case d := <-r.errand:
 		r.errand, r.rested, r.spent = nil, o.Now.Add(waits.RetryEvery), append(r.spent, d.silent...)
+		r.borrowed = ensemble.Without(slices.Concat(r.borrowed, d.borrowed), d.settled)
 		err = r.use(ctx, d, o)
 	default:
 	}
@@ -108,7 +121,7 @@ func (r *reserve) use(ctx context.Context, d delivery, o *supervisor.Observation
 	if !d.anew {
 		r.expect(d.nodes, fresh)
 		r.recruits = append(r.recruits, fresh...)
-		return r.site.agents.add(fresh)
+		return r.site.agents.add(fresh, r)
 	}
 	if r.walledIn {
 		r.site.emit(Event{Kind: "agents", Text: "going on without " + facts.List(lost) + ", which the other nodes and the spares do not reach"})
@@ -137,13 +150,18 @@ func (r *reserve) order(ctx context.Context, o supervisor.Observation, short sup
 	lacking, stranded := short.Spares-len(r.awaited), short.Leaderless && o.Now.Sub(r.leaderless) > 2*waits.AskTimeout
 	r.recruits = slices.DeleteFunc(r.recruits, func(node string) bool { return status[node].GetUp() })
 	overdue := ensemble.Without(r.recruits, slices.Collect(maps.Keys(r.awaited)))
-	walledIn := lacking > 0 && len(overdue) > 0 && o.Status.GetRun().GetConnected() == 0
-	r.walledIn = walledIn
-	if r.errand != nil || o.Now.Before(r.rested) || lacking <= 0 && !stranded {
+	if r.errand == nil && len(ensemble.Without(overdue, r.borrowed)) < len(overdue) {
+		r.giveBack(overdue)
 		return
 	}
-	errand, spent := make(chan delivery, 1), slices.Clone(r.spent)
-	unfit := ensemble.Without(short.Unfit, slices.Collect(maps.Keys(r.awaited)))
+	walledIn := lacking > 0 && len(overdue) > 0 && o.Status.GetRun().GetConnected() == 0
+	r.walledIn = walledIn
+	unsettled := ensemble.Without(r.borrowed, r.recruits)
+	if r.errand != nil || o.Now.Before(r.rested) || lacking <= 0 && !stranded && (len(unsettled) == 0 || o.Status == nil || facts.StoreIsDown(o.Status)) {
+		return
+	}
+	errand, h := make(chan delivery, 1), r.holdings
+	h.unfit = ensemble.Without(short.Unfit, slices.Collect(maps.Keys(r.awaited)))
 	agents, allocation := r.site.agents, r.site.allocation
 	r.errand = errand
 	background.Go(func() {
@@ -151,21 +169,24 @@ func (r *reserve) order(ctx context.Context, o supervisor.Observation, short sup
 		defer cancel()
 		var d delivery
 		if stranded {
-			d = r.rebuild(ctx, o, allocation, spent)
+			d = r.rebuild(ctx, o, allocation, h)
 		} else if walledIn {
 			d = r.regroup(ctx, o, agents)
 		}
-		if !stranded && !d.anew {
-			d = r.claim(ctx, len(o.Nodes)+lacking, spent, unfit)
+		if !stranded && lacking <= 0 {
+			d = r.settle(ctx, unsettled)
+		} else if !stranded && !d.anew {
+			d = r.claimOrBorrow(ctx, o.Nodes, lacking, h)
 		}
 		errand <- d
 	})
 }
 
 // claim delivers at least n nodes besides the spent ones, or none.
-func (r *reserve) claim(ctx context.Context, n int, spent, unfit []string) delivery {
-	held, err := r.site.member.Claim(ctx, ensemble.Need{Total: n + len(spent), Unfit: slices.Concat(spent, unfit)})
-	if held = ensemble.Without(held, spent); err != nil || len(held) < n {
+func (r *reserve) claim(ctx context.Context, n int, h holdings) delivery {
+	logged, err := r.site.member.Claim(ctx, ensemble.Need{Total: n + len(h.spent), Unfit: slices.Concat(h.spent, h.unfit), Borrowed: h.borrowed})
+	held := ensemble.Without(r.inOrder(slices.Concat(logged, h.borrowed)), h.spent)
+	if err != nil || len(held) < n {
 		return delivery{err: err}
 	}
 	return delivery{nodes: held}
@@ -173,7 +194,7 @@ func (r *reserve) claim(ctx context.Context, n int, spent, unfit []string) deliv
 
 // rebuild delivers a whole set of nodes, if most of the member's run no command. All
 // of the new set must, which tells dead nodes from a scheduler or a network that is away.
-func (r *reserve) rebuild(ctx context.Context, o supervisor.Observation, allocation string, spent []string) delivery {
+func (r *reserve) rebuild(ctx context.Context, o supervisor.Observation, allocation string, h holdings) delivery {
 	nodes, before, began := o.Nodes, r.pulse(ctx), time.Now()
 	dead := r.silentOf(ctx, nodes)
 	if 2*len(dead) <= len(nodes) {
@@ -201,7 +222,7 @@ func (r *reserve) rebuild(ctx context.Context, o supervisor.Observation, allocat
 	} else if len(dead) < len(nodes) && time.Since(r.stillSince) < waits.JoinWait { // a survivor that has an agent claims the lease sooner
 		return delivery{}
 	}
-	d := r.claim(ctx, r.size, slices.Concat(spent, dead), nil)
+	d := r.claim(ctx, r.size, holdings{spent: slices.Concat(h.spent, dead), borrowed: h.borrowed})
 	if silent := r.silentOf(ctx, d.nodes); len(silent) > 0 {
 		return delivery{silent: ensemble.Without(silent, nodes)}
 	}
@@ -256,11 +277,11 @@ func (r *reserve) silentOf(ctx context.Context, nodes []string) []string {
 }
 
 // add starts agents on more hosts. Each gets a command of its own, since any may be dead.
-func (a *agents) add(hosts []string) error {
+func (a *agents) add(hosts []string, from *reserve) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, host := range hosts {
-		a.revivals[host] = revival{time.Now().Add(waits.JoinWait), waits.FirstRevival}
+		a.revivals[host], a.spares[host] = revival{time.Now().Add(waits.JoinWait), waits.FirstRevival}, from
 		if err := a.start([]string{host}); err != nil {
 			return err
 		}

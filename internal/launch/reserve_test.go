@@ -45,10 +45,10 @@ func cutOffMember(t *testing.T) {
 		return all
 	}
 	for _, beats = range []uint64{1, 0} { // a short stall proves no death
-		require.ErrorIs(t, r.rebuild(ctx, supervisor.Observation{Nodes: nodes}, "job", nil).err, errCutOff)
+		require.ErrorIs(t, r.rebuild(ctx, supervisor.Observation{Nodes: nodes}, "job", holdings{}).err, errCutOff)
 		require.Len(t, held(), 1)
 	}
 	time.Sleep(waits.JoinWait)
-	require.NoError(t, r.rebuild(ctx, supervisor.Observation{Nodes: nodes}, "job", nil).err)
+	require.NoError(t, r.rebuild(ctx, supervisor.Observation{Nodes: nodes}, "job", holdings{}).err)
 	require.Len(t, held(), 2)
 }

@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/node/briefing"
 )
 
 // A remote shell's connection can end while both its ends live, and can stay when one has died. So an agent's rope carries
@@ -43,15 +44,17 @@ func (r beatingRope) Close() error {
 
 // HoldRope returns when an agent of `kedge run` is to end. That is at the end of a rope with no beats, and at the word. If the
 // connection is lost, copies in memory are first drained. If it falls silent, `kedge run` may only be suspended, so the user must halt the job.
-func HoldRope(ctx context.Context, rope io.Reader, store string, diskless bool) {
+func HoldRope(ctx context.Context, rope io.Reader, store string, diskless bool, asker *briefing.Asker) {
 	held, release := context.WithCancel(ctx)
 	defer release()
 	var beat atomic.Pointer[time.Time] // the last
 	go func() {
 		defer release()
-		for lines := bufio.NewScanner(rope); lines.Scan(); beat.Store(new(time.Now())) {
+		for lines := bufio.NewScanner(rope); lines.Scan(); {
 			if lines.Text() == dismissal {
 				return
+			} else if !asker.Hear(lines.Text()) {
+				beat.Store(new(time.Now()))
 			}
 		}
 		if beat.Load() != nil && diskless {

@@ -260,7 +260,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			return *cmp.Or(d.Result, &Result{}), d.Err
 		}
 		if d.Launch != nil {
-			unused.reset()
+			if unused.reset(); d.Launch.Number == 1 {
+				r.site.reserve.provide(ctx, &background)
+			}
 			if result, err := r.setOutputsAside(ctx, *d.Launch, o.Status); result != nil || err != nil {
 				return *cmp.Or(result, &Result{}), err
 			}

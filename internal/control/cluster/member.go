@@ -71,6 +71,9 @@ func Run(ctx context.Context, config Config, node Node) error {
 	m.told.Store(new(timing.Of(int(config.Hello.Settings.GetNodes()), config.Hello.Settings)))
 	running, stop := context.WithCancelCause(ctx)
 	service := &service{member: m, stop: stop}
+	if config.View.Entry != nil {
+		m.join(running, config.View)
+	}
 
 	var parts sync.WaitGroup
 	parts.Go(func() { stop(rpc.Serve(running, config.Listener, config.TLS, service.serve)) })

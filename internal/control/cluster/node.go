@@ -9,6 +9,7 @@ import (
 	"net"
 
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -32,6 +33,7 @@ type Config struct {
 	Store    store.Store
 	TLS      *tls.Config // for both ends of a connection
 	Identity []byte      // of the store, as creds.Identity gave it at the start
+	View     epoch.View  // if set, the epoch to join without a look at the store
 	TakeOver bool        // as in epoch.Watcher
 	Dir      string      // where commit records are kept; empty on a diskless node
 	Clock    *tick.Clock // which it keeps with the leader's, and which the others follow while it leads; nil for tick.Job

@@ -99,7 +99,7 @@ func (w *world) join(name string, size int) (*Member, []string) {
 }
 
 func (w *world) claim(m *Member, total int, unfit ...string) []string {
-	nodes, err := m.Claim(w.Context(), Need{total, unfit})
+	nodes, err := m.Claim(w.Context(), Need{Total: total, Unfit: unfit})
 	require.NoError(w, err)
 	return nodes
 }

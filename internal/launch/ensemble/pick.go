@@ -7,8 +7,9 @@ import (
 
 // Need is a member's call for nodes.
 type Need struct {
-	Total int      // how many it must have claimed in all
-	Unfit []string // those that it has, and cannot use
+	Total    int      // how many it must have claimed in all
+	Unfit    []string // those that it has, and cannot use
+	Borrowed []string // those that count as its own, whatever the log says
 }
 
 // How much a member wants a free node, most first.
@@ -24,7 +25,7 @@ const (
 // No domain gets more than its quota of a member's nodes while another has any. It draws on the domains with the most
 // free nodes, which leaves later members a choice, and exposes each member to few.
 func (s *state) pick(store string, need Need) []string {
-	held, free := s.nodesOf(store), s.nodesOf("")
+	held, free := append(Without(s.nodesOf(store), need.Borrowed), need.Borrowed...), Without(s.nodesOf(""), need.Borrowed)
 	lacking := need.Total - len(held)
 	if lacking <= 0 || lacking > len(free) {
 		return nil

@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/node/briefing"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/node/transfer"
@@ -36,6 +37,7 @@ type Config struct {
 	Heartbeat                    time.Duration // 0: by the size of the cluster
 	Interval                     time.Duration // 0: from the measured cost and failure rate
 	Log                          *slog.Logger
+	Briefing                     *briefing.Asker  // set for a spare of an ensemble, which may start while the store is down
 	Tethered                     bool             // see pb.Hello
 	Signals                      <-chan os.Signal // that the process outlives
 

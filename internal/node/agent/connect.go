@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/briefing"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
@@ -27,10 +30,34 @@ type knownStore struct {
 	credentials *tls.Config
 	isNew       bool // no agent had claimed it
 	setup.Origin
+	view epoch.View // if the store itself has not been read
 }
 
 // connect waits for the store, and takes up the bundles that the disk has for it. It also returns the directory for commit records.
 func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
+	reading, stop := context.WithCancel(ctx)
+	told := make(chan *briefing.Briefing, 1)
+	go func() {
+		defer close(told)
+		if a.config.Briefing != nil {
+			told <- a.config.Briefing.Ask(reading, a.Log)
+			stop()
+		}
+	}()
+	known, err := a.awaitStore(reading)
+	stop()
+	if b := <-told; err != nil && b != nil {
+		known = knownStore{Origin: b.Origin, view: epoch.View{Entry: &pb.Ledger{Epoch: b.Epoch, Nonce: b.Nonce}, Addresses: b.Addresses}}
+		known.credentials, err = b.Credentials.Unpack()
+	}
+	if err != nil {
+		return known, "", err
+	}
+	records, err := a.mount(known)
+	return known, records, err
+}
+
+func (a *Agent) awaitStore(ctx context.Context) (knownStore, error) {
 	var warned time.Time
 	warn := func(err error) {
 		if time.Since(warned) > storeWarnInterval {
@@ -41,17 +68,16 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 	for st := (&patientStore{a.store, storeCallTimeout, warn}); ; {
 		known, err := a.identify(ctx, st)
 		if err == nil {
-			records, err := a.mount(known)
-			return known, records, err
+			return known, nil
 		}
 		if code := errcode.CodeOf(err); code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom || code == errcode.Unsafe {
-			return known, "", err
+			return known, err
 		}
 		warn(err)
 		select {
 		case <-time.After(storeRetryDelay):
 		case <-ctx.Done():
-			return known, "", ctx.Err()
+			return known, ctx.Err()
 		}
 	}
 }

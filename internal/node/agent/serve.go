@@ -96,7 +96,8 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	}()
 	a.Log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory,
 		"wire", c.Wire.String(), "cipher", mtls.Cipher())
-	err = join(membership, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Identity: known.Identity, Compare: a.saver.Habits.Compare, TakeOver: c.TakeOver, Dir: records, Log: a.Log}, a)
+	err = join(membership, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Identity: known.Identity, View: known.view,
+		Compare: a.saver.Habits.Compare, TakeOver: c.TakeOver, Dir: records, Log: a.Log}, a)
 	if membership.Err() != nil && a.Life.Err() == nil {
 		return context.Cause(membership)
 	}
