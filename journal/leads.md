@@ -127,14 +127,12 @@ Models found these. None has a test that is expected to fail.
 
 Models noted these while they fixed bugs, or tried to break the fixes. None has a script yet.
 
-- A hand-over did not begin in 5.5 minutes, while the status said OK. It seems to wait for earlier, dead donors, and each new leader begins that wait again.
 - A throttled lease may mislead `kedge rekey` and commands that run without agents.
 - With most nodes gone and a checkpoint undrained, `kedge run` says "stopped, to be resumed", but exits with 1, 7 or 8.
 - A `--node-wait` of 8 s ended the survivors' drain while they still waited for absent nodes.
 - `kedge run` took 31 s to exit after a last drain of 3 MiB to MinIO.
 - In Slurm, `sh -c "./model; true"` logs two ranks, runs one, and gives 0.
 - If `qstat` fails, a PBS job runs with no deadline.
-- A rehearsal's second resume is not asked for the evidence that the first must give.
 - While a file of `--output` is hidden from a lost node, the rank's children and `tail -f` cannot open it.
 
 Models that had not written the changes found that these tests cover less than they did:

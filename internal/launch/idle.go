@@ -28,6 +28,23 @@ func AwaitIdle(ctx context.Context, store string) {
 	}
 }
 
+// DrainOrphaned is the last drain of a job whose `kedge run` has died with its node. It waits only while bytes move.
+func DrainOrphaned(ctx context.Context, store string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		var headway facts.Headway
+		for began := time.Now(); rpc.Sleep(ctx, waits.LookEvery); {
+			status := statusWithin(ctx, store, waits.OustWait)
+			if headway.Update(time.Now(), status); status == nil || status.TooFewNodes || headway.Still(time.Now(), began) > waits.StillLimit {
+				return
+			}
+		}
+	}()
+	_ = ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}) // the job is requeued either way
+}
+
 // askInTurn is for a question that every agent has. The pause after it also lets the others get the same answer, and a `kedge run` its own.
 func askInTurn(ctx context.Context, store string) *pb.Status {
 	status := statusWithin(ctx, store, timing.StoreRead)

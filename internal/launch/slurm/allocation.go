@@ -17,6 +17,8 @@ import (
 
 // Request is the job that `kedge run` has been given.
 type Request struct {
+	DrainedStore string // to which the guards drain if this node dies; empty if the next allocation has the same nodes
+
 	Launcher      mpi.Launcher
 	Args          []string // the launcher's
 	Ranks, Spares int
@@ -78,7 +80,7 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 		r.Emit(supervisor.Event{Kind: "agents", Text: "another `kedge run` has the job's first nodes; with --ensemble, they would not take the same spare either"})
 	}
 	a.NoteRemoved()
-	a.unguard = a.guard(r.Kedge, shapeOf(a.job, nil).Names, r.Member)
+	a.unguard = a.guard(r, shapeOf(a.job, nil).Names)
 	return a, s, nil
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/launch/waits"
 )
@@ -28,14 +29,14 @@ const mostGuards, mostOfAMember = 8, 2
 // guard has other nodes requeue the job if this one dies. With --no-kill,
 // Slurm 22.05 keeps a job whose script has gone with its node, idle, in its allocation.
 // Each is a step of its own, so that a dead one cannot hold up the other's input. One that ends is replaced.
-func (a *Allocation) guard(kedge string, hosts []string, member bool) (release func()) {
+func (a *Allocation) guard(r Request, hosts []string) (release func()) {
 	first := os.Getenv("SLURMD_NODENAME")
 	if !slices.Contains(hosts, first) {
 		return func() {} // not a batch job, so Slurm could not start it again
 	}
 	idle := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == first || slices.Contains(a.removed, host) })
 	most := mostGuards
-	if member {
+	if r.Member {
 		most = mostOfAMember
 		rand.Shuffle(len(idle), func(i, j int) { idle[i], idle[j] = idle[j], idle[i] })
 	}
@@ -59,7 +60,7 @@ func (a *Allocation) guard(kedge string, hosts []string, member bool) (release f
 		guards.Go(func() {
 			for pause := time.Duration(0); ctx.Err() == nil; host = next(host) {
 				began := time.Now()
-				_ = a.job.stand(ctx, kedge, host, first) // its node may die like any other
+				_ = a.job.stand(ctx, host, r.Kedge, "guard", "--", first, r.DrainedStore) // its node may die like any other
 				if time.Since(began) > waits.LastRevival {
 					pause = 0
 				}
@@ -75,10 +76,10 @@ func (a *Allocation) guard(kedge string, hosts []string, member bool) (release f
 }
 
 // stand runs one guard, until it is released or has gone.
-func (job Job) stand(ctx context.Context, kedge, host, first string) error {
+func (job Job) stand(ctx context.Context, host string, argv ...string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cmd := job.OwnSrun(ctx, "kedge-guard", []string{host}, kedge, "guard", first)
+	cmd := job.OwnSrun(ctx, "kedge-guard", []string{host}, argv...)
 	beats, err := cmd.StdinPipe()
 	if err != nil {
 		return err
@@ -108,11 +109,31 @@ func beat(ctx context.Context, w io.Writer) {
 // Guard requeues this Slurm job once the node first has gone. That takes two
 // witnesses: its beats have stopped, and Slurm has taken it out of the job.
 // Silence alone may be a stalled srun, or the guard's own node cut off.
-func Guard(ctx context.Context, first string, beats io.Reader) error {
-	return guardFor(ctx, first, beats, waits.GuardSilence)
+// It first calls drain, since the next allocation may have other nodes.
+func Guard(ctx context.Context, first string, beats io.Reader, drain func(context.Context)) error {
+	return guardFor(ctx, first, beats, waits.GuardSilence, func(ctx context.Context) error {
+		beforeLimit(ctx, drain)
+		return vacate(ctx)
+	})
 }
 
-func guardFor(ctx context.Context, first string, beats io.Reader, silence time.Duration) error {
+// beforeLimit ends work while there is still time to requeue the job.
+func beforeLimit(ctx context.Context, work func(context.Context)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	limit, err := FollowTimeLimit(ctx, func(supervisor.Event) {})
+	if err != nil {
+		return
+	}
+	go func() {
+		defer cancel()
+		for (limit.End().IsZero() || time.Until(limit.End()) > waits.MaxMargin) && rpc.Sleep(ctx, waits.LookEvery) {
+		}
+	}()
+	work(ctx)
+}
+
+func guardFor(ctx context.Context, first string, beats io.Reader, silence time.Duration, vacate func(context.Context) error) error {
 	ctx, released := context.WithCancel(ctx)
 	defer released()
 	heard := make(chan struct{}, 1)

@@ -36,7 +36,7 @@ func TestSilenceAloneRequeuesNothing(t *testing.T) {
 			t.Setenv("SLURM_JOB_ID", "7")
 			t.Setenv("SLURM_RESTART_COUNT", "1")
 			t.Setenv("SLURMD_NODENAME", "n3")
-			require.NoError(t, guardFor(t.Context(), "n0", strings.NewReader("\n"), time.Millisecond))
+			require.NoError(t, guardFor(t.Context(), "n0", strings.NewReader("\n"), time.Millisecond, vacate))
 
 			left, err := os.ReadFile("answers")
 			require.NoError(t, err)
@@ -50,7 +50,7 @@ func TestSilenceAloneRequeuesNothing(t *testing.T) {
 func TestTheLastBeatReleasesAGuard(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(t, guardFor(ctx, "n0", strings.NewReader("\n\n"+lastBeat+"\n"), time.Hour))
+	require.NoError(t, guardFor(ctx, "n0", strings.NewReader("\n\n"+lastBeat+"\n"), time.Hour, vacate))
 	require.NoError(t, ctx.Err())
 }
 
