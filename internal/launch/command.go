@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 
 	"halyard.example/kedge/internal/launch/mpi"
@@ -27,23 +26,28 @@ func (s *site) ownVerb() string {
 	return command[1]
 }
 
+const anyShell = `\A(#! *)?(\S*/)?(env +(-S *)?)?(ba|da|k|z|t?c)?sh`
+
 var (
-	shellCall = regexp.MustCompile(`^(#! *)?(\S*/)?(env +(-S *)?)?(ba|da|k|z|t?c)?sh\s`)
+	shellCall = regexp.MustCompile(anyShell + `\s`)
 	// errexit matches -e among a shell's own options, or those of its command set.
-	errexit = regexp.MustCompile(`(\A.{0,40}?sh|(?m:^|[;&] *)[ \t]*set)( +[-+]\w*o +\w+| +[-+]+\w+)* +(-[a-zA-Z]*e|-\w*o +errexit)`)
+	errexit   = regexp.MustCompile(`(` + anyShell + `|(?m:^|[;&] *)[ \t]*set)( +[-+]\w*o +\w+| +[-+]+\w+)* +(-[a-zA-Z]*e|-\w*o +errexit)`)
+	noErrexit = regexp.MustCompile(`\bset +\+([a-zA-Z]*e|o +errexit)`)
+	pipe      = regexp.MustCompile(`(?m)^[^#\n]*[^|#\n]\|[^|]`)
 )
 
-// hidesFailures reports whether a command is a shell script without -e, whose status is only that of its last line.
+// hidesFailures reports whether a command is a shell script that may go on after a program of its own has failed.
 func hidesFailures(command []string) bool {
-	line := strings.Join(command, " ") + "\n"
-	if !shellCall.MatchString(line) {
+	text := strings.Join(command, " ") + "\n"
+	if shellCall.MatchString(text) {
+		for _, word := range command[1:] {
+			text += word + "\n" + headOf(word) + "\n"
+		}
+	} else {
 		path, _ := exec.LookPath(command[0]) // it has been found before
-		text := headOf(path)
-		return strings.HasPrefix(text, "#!") && shellCall.MatchString(text) && !errexit.MatchString(text)
+		text = headOf(path)
 	}
-	return !errexit.MatchString(line) && !slices.ContainsFunc(command[1:], func(word string) bool {
-		return errexit.MatchString(word) || errexit.MatchString("\n"+headOf(word)) // a shell ignores the first line's options
-	})
+	return shellCall.MatchString(text) && (!errexit.MatchString(text) || noErrexit.MatchString(text) || pipe.MatchString(text) && !strings.Contains(text, "pipefail"))
 }
 
 // headOf returns the beginning of a regular file, or "".

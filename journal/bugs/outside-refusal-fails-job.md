@@ -1,4 +1,4 @@
-# A job that finished gets 70 because its agent refused some other program
+# A job got 70 because its agent had refused some other program
 
 Script: `test/privileged/launch/outside-refusal-fails-job.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/outside-refusal-fails-job.sh`.
 
 **Suggested fix:** Do not remember a refusal while another run has connected ranks on the node, or forget it when a run that was opened before it takes a later checkpoint.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A refusal counts only if the process has `KEDGE_LAUNCH`, as all that a `kedge run` starts do.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** One read in `/proc` for each rank that opens. A refused rank whose environment the agent cannot see does not count.

@@ -1,4 +1,4 @@
-# With `set -e` and `| tee`, a stopped job whose model cannot start is called finished
+# A pipe hid from `set -e` that the model could not start
 
 Script: `test/privileged/launch/pipe-hides-model-that-cannot-start.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/pipe-hides-model-that-cannot-start.sh`.
 
 **Suggested fix:** Take a script for lenient if it has `set +e`, or a pipe and no `pipefail`. Have the manual and the message ask for `set -eo pipefail`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A script is believed only if it has `pipefail` or no pipe, and no `set +e`. A rule that reads no script was looked for. To the agents this run is the same as [one that must get 0](node-lost-after-model-gets-70.md), so such a rule needs a way for a script to declare its end, which no script has today.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** This still reads text, and can be misled: by `|| true`, by a script that another calls, or by one behind `srun`, `env` or `timeout`.

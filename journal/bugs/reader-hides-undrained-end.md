@@ -1,4 +1,4 @@
-# A plotter that restores an older checkpoint hides that the job's last one never reached the store
+# A plotter hid that the job's last checkpoint never reached the store
 
 Script: `test/privileged/launch/reader-hides-undrained-end.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/reader-hides-undrained-end.sh`.
 
 **Suggested fix:** Set `result.last` to `Reached` whenever the launch made no checkpoint call, and never lower `Reached` for a run that only restored.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Once a run has come to its own end, its last checkpoint must be durable after any launch that takes none, even one that restores.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** If that checkpoint is lost for good, the job gets 0 only by saving again.

@@ -1,4 +1,4 @@
-# A script's own option is taken for the shell's -e, so a stopped job is called finished
+# A script's own option was taken for the shell's -e
 
 Script: `test/privileged/launch/script-option-taken-for-errexit.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/script-option-taken-for-errexit.sh`.
 
 **Suggested fix:** Anchor that part to the shell's own name, with the prefix of `shellCall`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Only the options that follow the shell's own name count.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -20,4 +20,4 @@ Script: `test/privileged/launch/stopped-script-called-finished.sh`.
 
 **Test.** The script, which failed before the fix.
 
-**Cost.** A script without `-e` that has nothing left to do gets 70, and is told to add it. One that has it and still hides a failure, as by `|| true` or a pipe, is believed, and so is a driver in another language.
+**Cost.** A script without `-e` that has nothing left to do gets 70, and is told to add it. One that has it and still hides a failure, as by `|| true`, is believed, and so is a driver in another language.

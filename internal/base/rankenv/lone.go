@@ -19,6 +19,15 @@ func StartsRanks(parent int) string { return fmt.Sprint("KEDGE_SCRIPT_OF=", pare
 // WasToStartRanks reports whether a process is such a command itself, and not one that it has started.
 func WasToStartRanks(pid int) bool {
 	p, err := proc.Find(pid)
-	env, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid)) // one that cannot be seen is in a container, so something has started it
-	return err == nil && slices.Contains(strings.Split(string(env), "\x00"), StartsRanks(p.Parent))
+	return err == nil && slices.Contains(environOf(pid), StartsRanks(p.Parent)) // one that cannot be seen is in a container, so something has started it
+}
+
+// WasLaunched reports whether a process is known to come from a `kedge run`.
+func WasLaunched(pid int) bool {
+	return slices.ContainsFunc(environOf(pid), func(v string) bool { return strings.HasPrefix(v, "KEDGE_LAUNCH=") })
+}
+
+func environOf(pid int) []string {
+	env, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid)) // it may not be seen from here
+	return strings.Split(string(env), "\x00")
 }

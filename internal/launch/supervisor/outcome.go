@@ -139,8 +139,8 @@ func (s *supervisor) doubtFinish() {
 	case !ran && s.Unfinished && facts.Newest(s.Status) != nil:
 		giveUp("it neither restored nor took a checkpoint, and its last run had not come to its end. Look at its output; a job with nothing left to do shows that by restoring and closing")
 	case !ran && s.Lenient && (s.Interrupted || s.launches > 1) && facts.Newest(s.Status) != nil:
-		giveUp("it neither restored nor took a checkpoint, and its script, which was cut short before, would hide a failure. Look at its output; if nothing is left to do, put set -e in the script")
-	case !ran && facts.Newest(s.Status) != nil: // an earlier run has done the work, which these nodes may lack
+		giveUp("it neither restored nor took a checkpoint, and its script, which was cut short before, would hide a failure. Look at its output; if nothing is left to do, have it stop at any failure, as with set -eo pipefail")
+	case call == nil && !s.Watched && facts.Newest(s.Status) != nil: // an earlier run has done the work, which these nodes may lack
 		s.result.last = s.Reached
 	case call == nil:
 	case call.Outcome == nil && s.outOfTime():
@@ -171,7 +171,7 @@ func (s *supervisor) noteEnd() {
 		run := s.run()
 		crashed := s.failed.Failure != "" && (s.layout.Direct || s.layout.PerRank) // a script may fail after its model's end
 		crashed = crashed && len(s.layout.lost(s.Status)) == 0
-		if c := facts.Newest(s.Status); c.GetId() > s.Reached.GetId() || c != nil && run.GetRestoredId() == c.Id && run.LastId == 0 {
+		if c := facts.Newest(s.Status); c.GetId() > s.Reached.GetId() {
 			s.Reached = &pb.Outcome{Id: c.Id, Step: c.Step}
 		}
 		s.Unfinished = crashed || run == nil || run.Failed || run.Stop || s.unclosed(run) || failure != nil || s.signalled.any

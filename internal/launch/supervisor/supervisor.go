@@ -328,6 +328,9 @@ func (s *supervisor) launch() {
 		s.first = s.Status
 		s.Unfinished = s.Unfinished || s.EndedAt != nil && facts.Newest(s.Status).GetId() > *s.EndedAt // as after a rollback
 	}
+	if s.Unfinished { // it has no last checkpoint yet
+		s.Reached = nil
+	}
 	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays}
 	p.RollCall = s.needsRollCall(p.Idle)
 	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, slices.Clone(p.Idle), "", p.Run

@@ -55,10 +55,13 @@ type run struct {
 func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (snapshot.Rank, error) {
 	host.held.Pool.NoteRank(hello.PID)
 	lone := hello.Size == 1 && !strings.HasPrefix(hello.Run, rankenv.CommandPrefix) && rankenv.WasToStartRanks(hello.PID)
+	launched := rankenv.WasLaunched(hello.PID)
 	host.Lock()
 	defer host.Unlock()
 	if err := host.checkHello(hello, lone); err != nil {
-		host.noteRefusal(hello, err)
+		if launched {
+			host.noteRefusal(hello, err)
+		}
 		return nil, err
 	}
 	r, known := host.runs[hello.Run]
