@@ -16,4 +16,4 @@ It is a regression, from 0f44a37c.
 
 A small fix is to say in the error that the original could not be looked at, and that draining it ends the refusal, and to give this limit in the manual.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The script is expected to fail. An agent of a directory has no settings for the bucket, so it cannot tell this from a move, where going on loses saved work. The refusal stays, since that was worse, and it now first names the way on for a copy. A fix would have the nodes note the bucket's settings.

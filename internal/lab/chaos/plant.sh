@@ -55,8 +55,8 @@ plant good-run-refused kill-rank 12 internal/control/coordinator/attempts/contin
 plant log-trusted old-data "agents to refuse the store" "internal/format/ledger/match.go internal/format/ledger/sweep.go" 's/len(unlisted) == 0/len(unlisted) >= 0/; s/case !slices.Contains(stored.Tombstones, d.Dir):/case false:/'
 plant recovered-unpinned old-log 11 "internal/control/epoch/salvage.go internal/control/epoch/doubt.go" 's/pin([a-z]*, d.Id, catalog.FoundNote)/_ = catalog.FoundNote/; s/claim.Recovered = /_ = /'
 plant fork-guessed fork 4 internal/control/catalog/fork.go 's/if theirs == nil {/if true {/'
-plant members-unheard-of added-nodes 4 internal/control/coordinator/fleet/roster.go 's/if !witness.joining {/if true {/'
-plant empty-disks-vouch added-nodes 4 internal/control/coordinator/fleet/roster.go 's/m.Disk == 0 ||/true ||/'
+plant members-unheard-of added-nodes 4 internal/control/coordinator/fleet/roster.go 's/if !witness.joining {/if true {/; s/m.DiskStay == 0 ||/true ||/'
+plant empty-disks-vouch added-nodes 4 internal/control/coordinator/fleet/roster.go 's/m.Disk == 0 ||/true ||/; s/m.DiskStay == 0 ||/true ||/'
 plant lost-for-good late-file 2 "internal/control/coordinator/inspect/search.go internal/control/coordinator/copies/damage.go" 's/[a-z.]*NoteFound(k.Record)/_ = k/'
 plant pins-left-behind stranded-pins 13 internal/control/coordinator/commands/drain.go 's/case len(stranded) > 0:/case len(stranded) < 0:/'
 # A pin whose loss the checker lets pass shows when the scenario rolls back to it.

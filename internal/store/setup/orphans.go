@@ -51,7 +51,8 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes map[
 			}
 		case bytes.Equal(theirs.Identity, origin.Identity):
 			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return theirs.awaits(log, listed, r) }) && theirs.isGone(ctx, st, origin.Location) {
-				return errcode.New(errcode.Invalid, "the store %s was at %s, and %s has checkpoints that had yet to reach it. If the job is to go on from them, "+
+				return errcode.New(errcode.Invalid, "the store %s was at %s, and %s has checkpoints that had yet to reach it. "+
+					"If this store is only a copy, drain the original first, or give another --dir. If the job is to go on from that directory, "+
 					rename, origin.Location, theirs.Location, home, origin.Name())
 			}
 		case homes[home] && creds.IsMakeshift(origin.Identity) && (theirs.Location == origin.Location || theirs.Location == ""): // release 0.3.0 noted none
