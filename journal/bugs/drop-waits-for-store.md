@@ -17,5 +17,5 @@ Script: `test/privileged/outputs/drop-waits-for-store.sh`.
 **Fix.** Every takeover now goes by the rule that a restore's had: it needs the store only if some version has a later epoch's stamp, another store's, or none.
 To excuse only what this very run has finished would still stop a job that was launched again during the outage.
 
-**Cost.** A replaced allocation that is cut off from the store can now add to a finished output until its successor names that, as it could already cut a live one by restoring. The successor then goes on from its own mark.
+**Cost.** A replaced allocation that is cut off from the store can now add to a finished output until its successor [has restored](replaced-allocation-adds-to-finished-output.md), as it could already cut a live one by restoring. The successor then goes on from its own mark.
 Without extended attributes no finished file has a stamp, so such a drop still waits.

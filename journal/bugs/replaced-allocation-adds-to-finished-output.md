@@ -14,6 +14,6 @@ Script: `test/privileged/outputs/replaced-allocation-adds-to-finished-output.sh`
 
 **Regression:** Yes, from f81358f4. Release 0.5.0 passes.
 
-**Suggested fix:** `guard_finish` already sets an attribute on each finished output at a restore. Put the epoch in it too, and count that in `add_claim_of_finished_file`.
+**Fix.** A restore raises the epoch in the stamp of each output that its checkpoint has finished, so the old allocation needs the store's word.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost,** by reasoning: a new allocation sets one more attribute on each finished output. One that only lost work has finished keeps its stamp.

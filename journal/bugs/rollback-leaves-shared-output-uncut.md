@@ -16,4 +16,4 @@ Script: `test/privileged/outputs/rollback-leaves-shared-output-uncut.sh`.
 
 **Suggested fix:** Compare `again.after` with the ID of the checkpoint whose data the restored one has. Otherwise list it as a known issue.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** None has been built. A probe's reply does not say whose data a checkpoint has, so the suggested fix changes the leader, the agent and the rank's protocol. The script is expected to fail.

@@ -172,6 +172,7 @@ int kdg_release_formers(const struct berth *b, char *text);
 
 /* stamp.c */
 bool kdg_stamp_run(const struct berth *b);
+void kdg_raise_stamp(const char *file, struct stamp run); /* so that no earlier epoch adds to an output that it has finished */
 bool kdg_has_stamp(int fd);
 bool kdg_copy_stamp(int from, int to);
 bool kdg_read_stamp(int fd, struct stamp *stamp);

@@ -181,6 +181,7 @@ static int guard_finish(kedge_t *k, struct berth *b, struct mark mark) {
   struct mark now;
   uint64_t course = kdg_stint_of(k).course + 1;
   struct finding again = kdg_listed_finding(b->name, mark);
+  kdg_raise_stamp(b->aside, kdg_stamp_of(k)), kdg_raise_stamp(b->place, kdg_stamp_of(k));
   if (again.listed && !again.found) return free(b), KEDGE_OK;
   const char *names[] = {b->aside, b->place};
   for (size_t i = 0; i < sizeof names / sizeof *names; i++)

@@ -22,19 +22,28 @@ static struct stamp parse_stamp(const char *text) {
 }
 
 /* As setxattr, which needs the right to write. The program may have taken that from its file. */
-static int set_attribute(const struct berth *b, const char *name, const char *text) {
+static int set_attribute(const char *file, const char *name, const char *text) {
   struct stat info;
-  int failed = setxattr(b->file, name, text, strlen(text), 0);
-  if (!failed || errno != EACCES || stat(b->file, &info) || chmod(b->file, info.st_mode | S_IWUSR)) return failed;
-  failed = setxattr(b->file, name, text, strlen(text), 0);
-  return chmod(b->file, info.st_mode & ~(mode_t)S_IWUSR) ? -1 : failed;
+  int failed = setxattr(file, name, text, strlen(text), 0);
+  if (!failed || errno != EACCES || stat(file, &info) || chmod(file, info.st_mode | S_IWUSR)) return failed;
+  failed = setxattr(file, name, text, strlen(text), 0);
+  return chmod(file, info.st_mode & ~(mode_t)S_IWUSR) ? -1 : failed;
 }
 
 bool kdg_stamp_run(const struct berth *b) {
   char path[BERTH_PATH_BYTES], text[STAMP_BYTES];
   snprintf(text, sizeof text, THREE_NUMBERS, b->stamp.epoch, b->stamp.store, b->t.filled && b->t.mark.bytes != NO_OUTPUT ? b->t.begun_after : b->stamp.begun_after);
   if (symlink(text, kdg_run_entry(b, b->run, ".epoch", path)) && errno != EEXIST) return false;
-  return !b->t.keeper || !set_attribute(b, EPOCH_ATTRIBUTE, text) || errno == ENOTSUP || errno == ENOENT; /* a later step tells of an eviction */
+  return !b->t.keeper || !set_attribute(b->file, EPOCH_ATTRIBUTE, text) || errno == ENOTSUP || errno == ENOENT; /* a later step tells of an eviction */
+}
+
+void kdg_raise_stamp(const char *file, struct stamp run) {
+  char text[STAMP_BYTES] = "";
+  if (getxattr(file, EPOCH_ATTRIBUTE, text, sizeof text - 1) < 0) return;
+  struct stamp old = parse_stamp(text);
+  if (old.store != run.store || old.epoch >= run.epoch) return;
+  snprintf(text, sizeof text, THREE_NUMBERS, run.epoch, old.store, old.begun_after);
+  set_attribute(file, EPOCH_ATTRIBUTE, text);
 }
 
 bool kdg_read_stamp(int fd, struct stamp *stamp) {
@@ -94,7 +103,7 @@ struct claims kdg_read_claims(const struct berth *b, uint64_t store) {
 bool kdg_stamp_turn(const struct berth *b, struct stint now) {
   char path[BERTH_PATH_BYTES], text[STAMP_BYTES];
   snprintf(text, sizeof text, THREE_NUMBERS, now.course, now.calls, now.rank);
-  if (!set_attribute(b, TURN_ATTRIBUTE, text) || errno == ENOENT) return true;
+  if (!set_attribute(b->file, TURN_ATTRIBUTE, text) || errno == ENOENT) return true;
   return errno == ENOTSUP && (unlink(kdg_run_entry(b, b->run, ".turn", path)), !symlink(text, path) || errno == EEXIST);
 }
 
@@ -108,7 +117,7 @@ struct stint kdg_last_turn(const struct berth *b) {
   return last;
 }
 
-bool kdg_stamp_shared(const struct berth *b) { return !set_attribute(b, SHARED_ATTRIBUTE, "1") || errno == ENOTSUP || errno == ENOENT; }
+bool kdg_stamp_shared(const struct berth *b) { return !set_attribute(b->file, SHARED_ATTRIBUTE, "1") || errno == ENOTSUP || errno == ENOENT; }
 
 bool kdg_is_unshared(int fd) { return fgetxattr(fd, SHARED_ATTRIBUTE, NULL, 0) < 0 && errno == ENODATA; }
 
