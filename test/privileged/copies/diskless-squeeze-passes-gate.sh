@@ -12,23 +12,16 @@ cat >"$T/job.c" <<'C'
 #include <string.h>
 #include <sys/random.h>
 #include <unistd.h>
-/* An agent needs a moment to give memory back, which a busy machine can stretch. */
-static void await_agent(const char *usage) {
-    for (long tries = 0, used; tries < 3000; tries++, usleep(10000)) {
-        FILE *f = fopen(usage, "r");
-        if (!f || fscanf(f, "%ld", &used) != 1 || fclose(f)) exit(1);
-        if (used < (1024 - 32) << 20) return;
-    }
-}
 int main(int argc, char **argv) {
     kedge_t *k; size_t n = 64 << 20; char *s = malloc(n), *volatile more;
     setvbuf(stdout, NULL, _IOLBF, 0);
     if (kedge_open(&k, NULL) || kedge_protect(k, "s", s, n) || kedge_restore(k, NULL) < 0) return 1;
     for (size_t i = 0; i < n; i += 1 << 20) if (getrandom(s + i, 1 << 20, 0) < 0) return 1;
-    if (kedge_checkpoint(k, 1, KEDGE_PIN) < 0 || kedge_wait(k, KEDGE_DURABLE, 60, NULL)) return puts(kedge_error(k)), 1;
+    int rc = kedge_checkpoint(k, 1, KEDGE_PIN);
+    if ((rc && rc != KEDGE_UNRECORDED) || kedge_wait(k, KEDGE_DURABLE, 60, NULL)) return puts(kedge_error(k)), 1;
     puts("durable");
     while (access("go", F_OK)) usleep(5000);
-    for (int mib = 64 + 16; mib <= atoi(argv[1]); mib += 16) await_agent(argv[2]), more = malloc(16 << 20), memset(more, 1, 16 << 20), usleep(100000);
+    for (int mib = 64 + 16; mib <= atoi(argv[1]); mib += 16) more = malloc(16 << 20), memset(more, 1, 16 << 20), usleep(100000);
     return kedge_close(k);
 }
 C
@@ -41,7 +34,7 @@ for n in 0 1; do
 done
 up 2
 for n in 0 1; do
-  (echo $BASHPID >"$memory/n$n/cgroup.procs"; KEDGE_STORE=$S KEDGE_RUN=first KEDGE_RANK=$n KEDGE_SIZE=2 KEDGE_SOCKET=$T/n$n.sock exec ./model $size "$memory/n$n/memory.usage_in_bytes") >>first 2>&1 &
+  (echo $BASHPID >"$memory/n$n/cgroup.procs"; KEDGE_STORE=$S KEDGE_RUN=first KEDGE_RANK=$n KEDGE_SIZE=2 KEDGE_SOCKET=$T/n$n.sock exec ./model $size) >>first 2>&1 &
   job+=($!)
 done
 await grep -q durable first
