@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/cleared-directory-shelters-empty-file.sh`.
 
 **Regression:** No. It is a gap in the shelter of 7fdde9d8, and release 0.5.0 loses the rows too.
 
-**Suggested fix:** Shelter the spare if what is aside has no stamp, or is shorter than the spare.
+**Fix.** The shelter takes the spare if one has been left, unless a run that did not close has the output.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

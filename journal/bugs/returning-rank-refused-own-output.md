@@ -14,6 +14,4 @@ Script: `test/privileged/outputs/returning-rank-refused-own-output.sh`.
 
 **Regression:** The refusal is new since release 0.5.0. It took the place of an output that began empty.
 
-**Suggested fix:** Say in the manual and in the message that such a rank must name the output before the restore on the new number.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Still open.** No fix was built. The rank that holds the mark would have to drop it, or a later restore would cut the file back, and ranks hear nothing of each other between checkpoints. The manual and the message now name the way on, which is to name the output before the restore.

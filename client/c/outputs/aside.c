@@ -172,7 +172,8 @@ void kdg_shelter(const char *name, const char *directory) {
   char entry[BERTH_PATH_BYTES], spare[BERTH_PATH_BYTES], why[KEDGE_ERROR_BYTES];
   struct berth *b;
   if (kdg_new_berth(name, "", NO_RANK, &b, why)) return;
-  const char *rows = access(b->aside, F_OK) ? kdg_name_left_spare(b, spare) : b->aside;
+  /* A plain file that is aside may be only what a launch made as it started. */
+  const char *rows = kdg_linked_run(b, b->aside, (char[RUN_DIGITS + 1]){0}) || access(kdg_name_left_spare(b, spare), F_OK) ? b->aside : spare;
   if (kdg_make_own_directory(directory, 0700) && !linkat(AT_FDCWD, rows, AT_FDCWD, name_sheltered(name, directory, entry), AT_SYMLINK_FOLLOW)) kdg_sync_directory(entry);
   free(b);
 }

@@ -64,7 +64,8 @@ int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint 
   if (!kdg_look_surely(b->place, &placed, &info) || (finished && !kdg_look_surely(b->aside, &aside, &info))) return kdg_output_error(text, "look for", b->name);
   if (kdg_linked_run(b, b->place, run) && !strcmp(run, b->run)) return KEDGE_OK;
   if (!finished && (kdg_is_kept(b->aside, now.course) || kdg_is_kept(b->place, now.course)))
-    return kdg_say(text, KEDGE_EINVAL, "another rank had finished the output \"%s\" at the checkpoint; have that rank name it, or move the file away to begin a new one", b->name);
+    return kdg_say(text, KEDGE_EINVAL, "another rank had finished the output \"%s\" at the checkpoint; have that rank name it, "
+                   "name it before the first restore on a new number of ranks, or move the file away to begin a new one", b->name);
   /* A run that was lost may have changed what has the name, so each does as the first did. */
   struct finding finding = finished ? kdg_listed_finding(b->name, *finished) : (struct finding){0};
   struct stint last = kdg_last_turn(b);
