@@ -141,3 +141,17 @@ Models that had not written the changes found that these tests cover less than t
 - `cut-fails-one-rank` no longer has one rank retry alone.
 - The simulation's `checkDecision` allows any passed-over checkpoint to be drained while there are donors.
 - Two tests of `floats` no longer check a limit on the pins for NaNs.
+
+Later testers, also models, left these without a script:
+
+- In a versioned MinIO bucket, each batch of 40 saves was slower than the last: 6 s, 13 s and 21 s. `kedge doctor` does not warn of versioning.
+- New agents accept a library of 0.5.0, although two messages have gained a field.
+- Each rank's list of finished outputs may count towards the 4,096 arrays, and so bind a large job to its layout.
+- In Python, a late rank skips the block of a failed load, so a collective call in its `finally` hangs. `Same` refuses equal dicts whose keys are in another order.
+- `cells(2:0)%salt` is refused as not allocated.
+- The shelter does not help a launch that moves an output's directory away.
+- On a full disk, a watched job's two empty first sets vouched for each other, once.
+- A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
+- A pin that is unpinned, backed up and pinned again is probably not learnt back from the nodes.
+- A deleted checkpoint was listed and drained again after a node returned with an old image of its disk.
+- `diskless/pin.sh` failed once in CI, as its first drain ended, and its message was lost. Over 140 repeats passed. A call that came while copies waited for their look at the store would fit, and that has been fixed.
