@@ -18,3 +18,18 @@ Release 0.5.0 and commit 2816d3f8 took turns, three times each, on an idle machi
 The ranges overlap in every row. Windows of 2 s are too short to give the runtime lost, which ranged from -1.0 to 1.7%.
 
 This job has no outputs, pins or watched files, and uses neither SCR nor VeloC. Those are where the fixes add copies and reads, and they have not been timed.
+
+## With read-only buffers
+
+Commit 1d28e53e changes the protection of its buffers in each pause. It was measured in the same way.
+
+| | 0.5.0 | 1d28e53e |
+|---|---|---|
+| First pause, ms | 25.3, 26.1, 25.4 | 25.9, 24.0, 22.4 |
+| Later pauses, ms | 26.4, 24.0, 24.4 | 24.1, 26.8, 21.4 |
+| Until saved, s | 0.43, 0.37, 0.34 | 0.37, 0.42, 0.36 |
+| Agents' CPU, s/GiB | 2.00, 1.45, 1.45 | 1.43, 1.56, 1.40 |
+| The job's loss for each checkpoint, ms | 225, 204, 168 | 200, 200, 169 |
+| Restore, s | 0.09, 0.07, 0.07 | 0.07, 0.07, 0.07 |
+
+The ranges overlap again.
