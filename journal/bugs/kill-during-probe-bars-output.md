@@ -14,6 +14,4 @@ Script: `test/privileged/outputs/kill-during-probe-bars-output.sh`.
 
 **Regression:** No, release 0.5.0 has it on fewer ranks. But each restore that must cut a finished output back now passes there too, on any layout.
 
-**Suggested fix:** Have `is_unlinked` in berth.c try `rmdir` after `EISDIR`. That also covers the tests of `RUN.fed` and `RUN.live`. `remove_earlier_run` needs the same for `RUN.turn`.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A run's entries are removed whether they are files or empty directories. **Cost.** None.

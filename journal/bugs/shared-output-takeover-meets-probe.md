@@ -14,6 +14,4 @@ Script: `test/privileged/outputs/shared-output-takeover-meets-probe.sh`.
 
 **Regression:** Release 0.5.0 passes this script.
 
-**Suggested fix:** Try `rmdir` after `EISDIR`, in `remove_neighbour` and in `kdg_disarm_run`.
-
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The keeper, and any later run, remove such a directory too. By rename(2), a user other than root cannot move it, so it is then removed in place. The script runs only as root. **Cost.** None.

@@ -173,7 +173,8 @@ int kdg_join_berth(struct berth *b, char *text) {
   return kdg_say(text, KEDGE_ESYSTEM, "cannot make this run's file for the output \"%s\": %s; an output needs a directory that you can write in", b->name, kdg_strerror(errno));
 }
 
-static bool is_unlinked(const char *path) { return !unlink(path) || errno == ENOENT; }
+/* The name may have a directory that kdg_look_surely has left. */
+static bool is_unlinked(const char *path) { return !remove(path) || errno == ENOENT; }
 
 bool kdg_disarm_run(const struct berth *b, const char *run) {
   char path[BERTH_PATH_BYTES];
@@ -182,7 +183,8 @@ bool kdg_disarm_run(const struct berth *b, const char *run) {
   for (int tries = 0; rmdir(path) && errno != ENOENT; usleep(tries++ ? 10000 : 0)) {
     DIR *ranks = (errno == ENOTEMPTY || errno == EEXIST) && tries < REMOVAL_TRIES ? opendir(path) : NULL;
     if (!ranks) return errno == ENOENT;
-    for (const struct dirent *e; (e = readdir(ranks));) unlinkat(dirfd(ranks), e->d_name, 0);
+    for (const struct dirent *e; (e = readdir(ranks));)
+      if (unlinkat(dirfd(ranks), e->d_name, 0) && errno == EISDIR) unlinkat(dirfd(ranks), e->d_name, AT_REMOVEDIR);
     closedir(ranks);
   }
   return true;

@@ -105,7 +105,7 @@ int kdg_stage_berth(struct berth *b, char *text) {
 
 static bool remove_earlier_run(const struct berth *b, const char *run) {
   char turn[BERTH_PATH_BYTES];
-  return kdg_remove_run(b, run) && (!unlink(kdg_run_entry(b, run, ".turn", turn)) || errno == ENOENT);
+  return kdg_remove_run(b, run) && (!remove(kdg_run_entry(b, run, ".turn", turn)) || errno == ENOENT);
 }
 
 static bool for_earlier_runs(const struct berth *b, bool (*action)(const struct berth *, const char *)) {
@@ -131,7 +131,8 @@ static bool publish_link(const struct berth *b, const char *ending) {
 /* By way of the run's own directory, so that a stale rank cannot. */
 static bool remove_neighbour(const struct berth *b, const char *neighbour) {
   char path[BERTH_PATH_BYTES];
-  return rename(neighbour, kdg_run_entry(b, b->run, ".ranks/aside", path)) ? errno == ENOENT : !unlink(path);
+  if (!rename(neighbour, kdg_run_entry(b, b->run, ".ranks/aside", path))) return !remove(path);
+  return (errno == EACCES && !rmdir(neighbour)) || errno == ENOENT; /* only root can move the directory of kdg_look_surely */
 }
 
 static bool remove_neighbours(const struct berth *b) {
