@@ -1,11 +1,13 @@
 package launch
 
 import (
+	"cmp"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"halyard.example/kedge/internal/launch/mpi"
@@ -14,22 +16,49 @@ import (
 // errands are the commands of Kedge's that an operator may give to `kedge run` for the sake of its agents. They are no run of the job.
 var errands = strings.Fields("clean doctor drain events export keep list pin recover reset restore-plan rollback show status unpin verify")
 
-// ownVerb returns the first argument of a command that is Kedge itself, or "".
-func (s *site) ownVerb() string {
-	command := s.Command
+// ownVerb returns the verb of a command that is Kedge itself, or that of the last of a shell's errands if it has no other commands. Otherwise it is empty.
+func (s *site) ownVerb() (verb string) {
 	if s.launcher > mpi.Script {
-		command = s.launcher.Programs(command[1:])[0].Command
+		return s.verbOf(s.launcher.Programs(s.Command[1:])[0].Command)
 	}
-	if len(command) < 2 || filepath.Base(command[0]) != filepath.Base(s.Kedge) {
-		return ""
+	for _, command := range inlineCommands(s.Command) {
+		if verb = s.verbOf(command); !slices.Contains(errands, verb) {
+			return ""
+		}
 	}
-	return command[1]
+	return cmp.Or(verb, s.verbOf(s.Command))
+}
+
+func (s *site) verbOf(command []string) string {
+	for i := 1; i < len(command) && filepath.Base(command[0]) == filepath.Base(s.Kedge); i++ {
+		if !strings.HasPrefix(command[i], "-") {
+			return command[i]
+		} else if !strings.Contains(command[i], "=") {
+			i++ // the flag's value
+		}
+	}
+	return ""
+}
+
+// inlineCommands returns the words of each command in the text of an `sh -c`. It ignores quotes.
+func inlineCommands(command []string) (all [][]string) {
+	c := slices.IndexFunc(command, inlineOption.MatchString)
+	if c < 1 || c+1 == len(command) || !shellCall.MatchString(command[0]+" ") || !strings.HasPrefix(command[1], "-") {
+		return nil
+	}
+	for text := range strings.FieldsFuncSeq(command[c+1], func(r rune) bool { return strings.ContainsRune(";&|\n", r) }) {
+		if words := strings.Fields(text); len(words) > 0 {
+			all = append(all, words)
+		}
+	}
+	return all
 }
 
 const anyShell = `\A(#! *)?(\S*/)?(env +(-S *)?)?(ba|da|k|z|t?c)?sh`
 
 var (
-	shellCall = regexp.MustCompile(anyShell + `\s`)
+	shellCall    = regexp.MustCompile(anyShell + `\s`)
+	inlineOption = regexp.MustCompile(`^-[a-z]*c[a-z]*$`)
 	// errexit matches -e among a shell's own options, or those of its command set.
 	errexit   = regexp.MustCompile(`(` + anyShell + `|(?m:^|[;&] *)[ \t]*set)( +[-+]\w*o +\w+| +[-+]+\w+)* +(-[a-zA-Z]*e|-\w*o +errexit)`)
 	noErrexit = regexp.MustCompile(`\bset +\+([a-zA-Z]*e|o +errexit)`)
@@ -38,6 +67,9 @@ var (
 
 // hidesFailures reports whether a command is a shell script that may go on after a program of its own has failed.
 func hidesFailures(command []string) bool {
+	if all := inlineCommands(command); len(all) > 0 && len(all[len(all)-1]) > 1 && all[len(all)-1][0] == "exec" { // the shell only prepares for that
+		return hidesFailures(all[len(all)-1][1:])
+	}
 	text := strings.Join(command, " ") + "\n"
 	if shellCall.MatchString(text) {
 		for _, word := range command[1:] {

@@ -16,4 +16,4 @@ Script: `test/privileged/launch/early-signal-to-step-called-finished.sh`.
 
 **Suggested fix:** Start the witness as the library is loaded, or say in the manual that only a signal after `kedge_open` is seen.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Still open.** To start the witness as the library is loaded would narrow this. The rank is not known then, and every program that links the library would get one, Kedge's own commands too. It was weighed, and not built.

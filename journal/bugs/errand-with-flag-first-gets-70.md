@@ -1,4 +1,4 @@
-# An operator's command under `kedge run` gets 70 if a flag comes before its verb, or a shell gives it
+# An operator's command got 70 with a flag before its verb, or in `sh -c`
 
 Script: `test/privileged/launch/errand-with-flag-first-gets-70.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/errand-with-flag-first-gets-70.sh`.
 
 **Suggested fix:** Skip flags when looking for the verb. Have the message say that an operator's command must be given to `kedge run` alone.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Flags before the verb are skipped. An `sh -c` counts if all of its commands are an operator's.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

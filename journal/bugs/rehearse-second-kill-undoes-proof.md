@@ -1,4 +1,4 @@
-# A rehearsal's second resume turns a proven restart into NOTHING PROVEN
+# A rehearsal's second resume undid what the first had proven
 
 Script: `test/privileged/rehearse/rehearse-second-kill-undoes-proof.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/rehearse/rehearse-second-kill-undoes-proof.sh`.
 
 **Suggested fix:** Apply only the tests for a fixed name to the second resume, or let it inherit `notFirst` from the first.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The second resume inherits the first one's proof that a job with labels does not start over.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

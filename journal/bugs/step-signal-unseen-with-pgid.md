@@ -16,4 +16,4 @@ Script: `test/privileged/launch/step-signal-unseen-with-pgid.sh`.
 
 **Suggested fix:** Leave the witness in the rank's group, or name this limit in the manual.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Still open.** To leave the witness in the rank's group would end this. But a program that signals its own group would then never be called finished, under any way of tracking. It was weighed, and not built.

@@ -1,4 +1,4 @@
-# A finished job is told to put `set -e` in a script that has it
+# A script with `set -e` got 70 behind `bash -c`
 
 Script: `test/privileged/launch/strict-script-behind-shell-gets-70.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/strict-script-behind-shell-gets-70.sh`.
 
 **Suggested fix:** Judge the script that the last command of `-c` names. At least, have the message say that the outer shell needs -e too.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** If the text of `-c` ends with an `exec`, that command is judged in its place. The message names the outermost shell.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** A model that runs before that `exec` is believed too.

@@ -1,4 +1,4 @@
-# A watched job whose last set never reached the store is cut back, and called finished
+# A watched job was called finished without its last set
 
 Script: `test/privileged/watch/watch-undrained-end-called-finished.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/watch/watch-undrained-end-called-finished.sh`.
 
 **Suggested fix:** It is that of reader-hides-undrained-end: use `Reached` whenever the launch made no checkpoint call.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The rule of [reader-hides-undrained-end](reader-hides-undrained-end.md) now holds for a watched job whose program has exited with 0.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** If that set is lost for good, the job gets 0 only by writing another.

@@ -179,9 +179,12 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	}
 	verdict := r.approve(c, unbroken, resumed)
 	if f, _ := errors.AsType[*finding](verdict); f.verdict == Exact && len(kills) > 1 {
+		first := resumed
 		if c, resumed, err = r.try(ctx, "resumed-2", whole, kills[1]); err != nil {
 			return err
-		} else if why := r.lacking(c, resumed); why != "" {
+		}
+		resumed.notFirst = resumed.notFirst || first.notFirst // one resume shows that a job does not start over
+		if why := r.lacking(c, resumed); why != "" {
 			return found(Unproven, "%s", why)
 		}
 		r.Say(fmt.Sprintf("a resume from step %d agrees too", resumed.from))

@@ -139,8 +139,8 @@ func (s *supervisor) doubtFinish() {
 	case !ran && s.Unfinished && facts.Newest(s.Status) != nil:
 		giveUp("it neither restored nor took a checkpoint, and its last run had not come to its end. Look at its output; a job with nothing left to do shows that by restoring and closing")
 	case !ran && s.Lenient && (s.Interrupted || s.launches > 1) && facts.Newest(s.Status) != nil:
-		giveUp("it neither restored nor took a checkpoint, and its script, which was cut short before, would hide a failure. Look at its output; if nothing is left to do, have it stop at any failure, as with set -eo pipefail")
-	case call == nil && !s.Watched && facts.Newest(s.Status) != nil: // an earlier run has done the work, which these nodes may lack
+		giveUp("it neither restored nor took a checkpoint, and its script, which was cut short before, would hide a failure. Look at its output; if nothing is left to do, have its outermost shell stop at any failure, as with set -eo pipefail")
+	case call == nil && facts.Newest(s.Status) != nil: // an earlier run has done the work, which these nodes may lack
 		s.result.last = s.Reached
 	case call == nil:
 	case call.Outcome == nil && s.outOfTime():
@@ -175,6 +175,9 @@ func (s *supervisor) noteEnd() {
 			s.Reached = &pb.Outcome{Id: c.Id, Step: c.Step}
 		}
 		s.Unfinished = crashed || run == nil || run.Failed || run.Stop || s.unclosed(run) || failure != nil || s.signalled.any
+		if s.Watched { // its watchers' end says nothing of the program's
+			s.Unfinished = !s.clean || s.signalled.any
+		}
 	}
 }
 
