@@ -67,7 +67,7 @@ func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
 		case holder == "" || holder == r.site.allocation:
 		case slices.Contains(entry.Handover.GetDonors(), r.site.allocation) && !r.hasFinished(ctx):
 		case away:
-			return &pb.Status{Epoch: entry.Epoch, Allocation: holder}, nil
+			return &pb.Status{Epoch: entry.Epoch, Allocation: holder, MissedDonors: entry.MissedDonors}, nil
 		case entry.Epoch > uint64(r.tenure): // its agents would be started again, and find the store free
 			r.withdraw()
 			return nil, errReplaced
