@@ -131,8 +131,10 @@ func (l *layout) lost(status *pb.Status) []string {
 	return l.filter(func(name string) bool {
 		n := nodes[name]
 		incarnation, launched := l.incarnations[name]
-		// A new leader lists a node only once it has heard of it.
-		return n != nil && (l.dead(n) || n.Up && launched && n.Hello.Incarnation != incarnation)
+		if n == nil { // a new leader lists a node only once it has heard of it, which may be never
+			return launched && facts.Tells(status) && !l.regrouping
+		}
+		return l.dead(n) || n.Up && launched && n.Hello.Incarnation != incarnation
 	})
 }
 

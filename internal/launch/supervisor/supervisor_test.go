@@ -200,6 +200,16 @@ func TestASpareTakesOnlyTheDeadNodesRanks(t *testing.T) {
 	require.NotEqual(t, first, w.plan.Run)
 }
 
+// A node that dies before the store log has it is unknown to the next epoch.
+func TestANodeThatNoLeaderListsIsLost(t *testing.T) {
+	w := newWorld(t, 4, Config{Spares: 1})
+	w.wantOn("n0 n1 n2")
+	w.state.Nodes = slices.Delete(w.state.Nodes, 2, 3)
+	w.step(&Exit{Failure: "killed", Code: -1})
+	w.pass(time.Minute)
+	w.wantOn("n0 n1 n3")
+}
+
 func TestANodeLostBetweenLaunchesIsNamedOnce(t *testing.T) {
 	w := newWorld(t, 4, Config{Spares: 1})
 	w.down(0)
