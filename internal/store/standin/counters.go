@@ -17,7 +17,7 @@ import (
 const countersPath = "_counters"
 
 // Counters tell what a store's servers have done since they started. The bytes are those
-// of *.bundle files, without leases, log entries and manifests.
+// of *.bundle files, without leases, log entries, manifests and the looks at a file's end.
 type Counters struct {
 	BytesRead    int64            `json:"bytes_read"`
 	BytesWritten int64            `json:"bytes_written"`

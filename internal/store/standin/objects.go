@@ -103,6 +103,9 @@ func (s *Server) receive(x exchange, draft string, offset int64) (claimed int64,
 	return room.taken, err
 }
 
+// endMarkBytes is what a leader reads of a bundle, at any time, to see that it was not cut short.
+const endMarkBytes = 8
+
 func bundleCounter(key string, counter *int64) *int64 {
 	if strings.HasSuffix(key, ".bundle") {
 		return counter
@@ -150,6 +153,9 @@ func (s *Server) get(x exchange) error {
 	header.Set("Content-Length", strconv.FormatInt(length, 10))
 	x.w.WriteHeader(status)
 	body := &transfer{ctx: x.Context(), throttle: &s.throttle, count: bundleCounter(x.key, &s.throttle.counters.BytesRead)}
+	if isRange && length <= endMarkBytes {
+		body.count = nil
+	}
 	defer body.end()
 	if x.Method == http.MethodGet && body.send(x.w, file, length) != nil {
 		panic(http.ErrAbortHandler) // it is too late for a status

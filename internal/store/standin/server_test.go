@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
 	"halyard.example/kedge/internal/store/storetest"
@@ -269,4 +270,14 @@ func TestCountersLeaveOutSmallFiles(t *testing.T) {
 	require.Equal(t, []int64{1 << 20, 1000, 4}, []int64{counters.BytesWritten, counters.BytesRead, counters.Operations})
 	require.Equal(t, map[string]int64{"PutObject": 2, "GetObject": 2}, counters.ByName)
 	require.Positive(t, counters.Busy)
+}
+
+func TestALookAtABundlesEndIsNoRead(t *testing.T) {
+	server := serve(t, Config{Dir: t.TempDir()})
+	s := server.open(t)
+	require.NoError(t, s.Put(t.Context(), "d/1.bundle", bytes.NewReader(noise(1000))))
+	require.ErrorIs(t, bundle.CheckEnd(bundle.InStore(t.Context(), s, "d/1.bundle")), bundle.ErrCorrupt)
+	counters, err := ReadCounters(t.Context(), server.url)
+	require.NoError(t, err)
+	require.Zero(t, counters.BytesRead)
 }
