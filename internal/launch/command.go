@@ -46,7 +46,7 @@ func inlineCommands(command []string) (all [][]string) {
 	if c < 1 || c+1 == len(command) || !shellCall.MatchString(command[0]+" ") || !strings.HasPrefix(command[1], "-") {
 		return nil
 	}
-	for text := range strings.FieldsFuncSeq(command[c+1], func(r rune) bool { return strings.ContainsRune(";&|\n", r) }) {
+	for text := range strings.FieldsFuncSeq(strings.NewReplacer(">&", ">", "&>", ">").Replace(command[c+1]), func(r rune) bool { return strings.ContainsRune(";&|\n", r) }) {
 		if words := strings.Fields(text); len(words) > 0 {
 			all = append(all, words)
 		}
@@ -67,7 +67,7 @@ var (
 
 // hidesFailures reports whether a command is a shell script that may go on after a program of its own has failed.
 func hidesFailures(command []string) bool {
-	if all := inlineCommands(command); len(all) > 0 && len(all[len(all)-1]) > 1 && all[len(all)-1][0] == "exec" { // the shell only prepares for that
+	if all := inlineCommands(command); len(all) > 0 && len(all[len(all)-1]) > 1 && all[len(all)-1][0] == "exec" && !slices.ContainsFunc(all[:len(all)-1], mayRunModel) {
 		return hidesFailures(all[len(all)-1][1:])
 	}
 	text := strings.Join(command, " ") + "\n"
@@ -80,6 +80,11 @@ func hidesFailures(command []string) bool {
 		text = headOf(path)
 	}
 	return shellCall.MatchString(text) && (!errexit.MatchString(text) || noErrexit.MatchString(text) || pipe.MatchString(text) && !strings.Contains(text, "pipefail"))
+}
+
+// mayRunModel is false for a shell's command that only prepares for the next.
+func mayRunModel(command []string) bool {
+	return !slices.Contains(strings.Fields("cd export ulimit umask module source ."), command[0])
 }
 
 // headOf returns the beginning of a regular file, or "".

@@ -1,0 +1,19 @@
+# One guard that is briefly cut off requeues the job in the middle of the drain
+
+Script: `test/privileged/launch/one-guard-cuts-drain-short.sh`.
+
+**Found by** a model that tested a fix.
+
+**Class:** PROMISE. The trigger is two ordinary faults: the first node dies, and another node is off the network for 25 s.
+
+**Promise:** run.md: if the first node is given up, "Kedge drains what the others hold, and requeues the job".
+
+**How it shows:** The leader stays up. The job is requeued when the other node comes back, and the store has step 1, though step 3 was saved.
+
+**Cause:** `DrainOrphaned` (launch/idle.go) gives up after one status that does not come within `OustWait`, or one broken command. Any one of up to eight guards then requeues the job for all.
+
+**Regression:** No. It is a gap in 512a5930; release 0.5.0 does not drain at all.
+
+**Suggested fix:** Treat a missing status as no headway, so that it ends the drain only after `StillLimit`, and give the command again if its connection breaks. Before the requeue, once Slurm answers again, look once more whether the drain gets on.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

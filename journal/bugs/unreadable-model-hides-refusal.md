@@ -1,0 +1,19 @@
+# The refusal of a model whose environment cannot be read is forgotten
+
+Script: `test/privileged/launch/unreadable-model-hides-refusal.sh`.
+
+**Found by** a model that tested a fix.
+
+**Class:** WRONG, and minor. The trigger is unusual: a program of mode 711, and a script with no `set -e`.
+
+**Promise:** R1: `kedge run` exits with 0 only if the job finished.
+
+**How it shows:** The second run of the script is refused at step 10 of 30, and the status is 0. With mode 755 it is 70. The journal names this as a cost of outside-refusal-fails-job, but the known issues do not list it.
+
+**Cause:** `WasLaunched` (base/rankenv/lone.go) is false if `/proc/PID/environ` cannot be read.
+
+**Regression:** Yes, from c0539ea3, whose parent gives 70. Release 0.5.0 fails too.
+
+**Suggested fix:** Drop a refusal only if the environment was read, and lacks `KEDGE_LAUNCH`.
+
+**Fix.** None has been tried yet, and the script is expected to fail.
