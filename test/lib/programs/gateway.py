@@ -8,6 +8,7 @@ NAME.log gets a line for each request. These files set its faults:
   NAME.holds    the third and later parts of an upload hang
 """
 
+import hashlib
 import http.client
 import http.server
 import sys
@@ -67,7 +68,7 @@ class Gateway(http.server.BaseHTTPRequestHandler):
             self.note("lost")
             self.close_connection = True
         elif reply.status == 412 and fault("ignores").exists():
-            self.answer(200, [], b"")
+            self.answer(200, [("ETag", f'"{hashlib.md5(body).hexdigest()}"')], b"")
         else:
             self.answer(reply.status, reply.getheaders(), reply.read())
         server.close()

@@ -14,7 +14,7 @@ END
 chmod +x job.sh
 command=(bash -c 'ulimit -c 0; exec ./job.sh'); control && command=(./job.sh)
 run --launcher --ranks 1 -- "${command[@]}"; status=$?
-[ -e done ] || no_setup "the model did not finish"
+[ -e ./done ] || no_setup "the model did not finish"
 run --launcher --ranks 1 -- "${command[@]}"; again=$?
 [ $status$again = 00 ] || wrong "statuses $status and $again for a job that finished, and whose script has set -e"
 right "status 0"

@@ -21,4 +21,4 @@ run --ranks 1 -- python3 ../model.py 4 "${wet[@]}" || no_setup "the first run"
 run --ranks 1 -- python3 ../model.py 8 "${wet[@]}"; status=$?
 [ $status = 0 ] || no_setup "the job gave $status"
 [ "$(wc -l <rain.txt)" = 8 ] && right "each step has its row"
-wrong "status 0, and eight steps have left the rows $(xargs <rain.txt), beside $(ls | xargs)"
+wrong "status 0, and eight steps have left the rows $(xargs <rain.txt), beside $(echo ./*)"
