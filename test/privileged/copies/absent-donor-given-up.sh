@@ -4,6 +4,7 @@
 # Wrong: they have been given up by then. The kept checkpoints stay lost, although their holders are back.
 # Right (promise 16): no kept checkpoint is lost once they are back.
 # With CONTROL=1 they wake once the job has resumed.
+# Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network run
 unset KEDGE_SOCKET
 run_limit=200 run_flags=(--store "$S" --shell "$K local shell --dir $T/hosts" --ranks 1 --take-over --agent "--keep 4 --restore-wait 2s")

@@ -5,6 +5,7 @@
 #   its next save passes the saved one over for good.
 # Right (promises 1 and 4): the job resumes from step 20, or stops without saving.
 # With CONTROL=1 the spare's link is up.
+# Takes about 90 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks
 build_rank

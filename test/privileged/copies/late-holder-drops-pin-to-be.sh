@@ -4,6 +4,7 @@
 # Wrong: the first nodes drop their copies of step 20, so the checkpoint that --pin-newer was to keep is gone, and nothing says so.
 # Right (promises 11 and 13): step 20 is pinned and becomes durable, or `kedge drain --wait` fails.
 # With CONTROL=1 all nodes join before the job resumes.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=64 GOMAXPROCS=1
 all=$(echo n{0..27})

@@ -4,6 +4,7 @@
 # Wrong: the first launch fails, and a later one passes step 20 over, long before the 20 times that a living holder is to get.
 # Right (promises 1 and 4): the job resumes from step 20.
 # With CONTROL=1 the link is down for half of --restore-wait.
+# Takes about 80 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network agents
 nodes="n0 n1 n2 n3 n4"
 start() { for n in $nodes; do agent "$n" "r$n" "$@" --nodes 5 --restore-wait 6s; done; up 5; }

@@ -5,6 +5,7 @@
 # Wrong: step 1 waits for its look for ever, and each drain is given up for its room after two calls. Nothing becomes durable again.
 # Right (the brief's lagging drain): later checkpoints become durable, as in 0.5.0.
 # With CONTROL=1 the directory can be listed.
+# Takes about 90 s.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=8192 TRY=60
 for n in 0 1; do agent n$n r$n A --nodes 2 --disk 72MiB --drain-rate 2MB/s --keep-durable 2,1000steps:5; done; up 2

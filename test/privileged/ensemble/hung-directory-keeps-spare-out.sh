@@ -3,6 +3,7 @@
 # Wrong: the member borrows no spare, since its store is not down, and stands still.
 # Right (ensemble.md): "While the directory is out of reach, a member takes a spare that was free". With CONTROL=1 the store is on the file system that hangs, too.
 # Needs: fuse3 libfuse3-dev gcc.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts members
 imitate_hosts
 echo 'c1 north' >>racks.txt

@@ -3,6 +3,7 @@
 # Wrong: the spare's agent finds no store and exits before it has asked for a briefing, so the member stands still for as long as the outage lasts.
 # Right (ensemble.md): it resumes during the outage. With CONTROL=1 the file system stays mounted, and gives errors.
 # Needs: fuse3 libfuse3-dev gcc.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts members
 imitate_hosts
 echo 'c1 north' >>racks.txt

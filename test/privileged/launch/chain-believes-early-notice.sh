@@ -4,6 +4,7 @@
 # Wrong: the successor quits, and nothing is queued. Right (promise 16): it goes on, as it does if the job dies a moment earlier.
 # CONTROL=1: the job is killed before it has stopped.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+# Takes about 110 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm served
 RACK=1 start_slurm 4
 export KEDGE_KEY_FILE=$T/key.pem KEDGE_AGENT_MEMORY=128MiB

@@ -4,6 +4,7 @@
 # Wrong: `kedge run` gives up with 70, since "its last checkpoint is not saved yet", and then says that this checkpoint is durable.
 # Right: 0, or at worst 75. CONTROL=1 has a far deadline.
 # Needs: iproute2 util-linux gcc.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network members
 imitate_hosts
 build_rank; new_store

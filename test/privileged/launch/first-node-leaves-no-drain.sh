@@ -3,6 +3,7 @@
 # Wrong: the job is requeued at once, though the other nodes have all of step 3. A next allocation on other nodes has only step 1.
 # Right: step 3 is durable when the job is requeued. With CONTROL=1 the node dies only then.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+# Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job
 build_rank

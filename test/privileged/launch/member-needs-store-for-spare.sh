@@ -3,6 +3,7 @@
 # Wrong: the member cannot claim the spare, and stands still for as long as the outage lasts, or stops after --node-wait.
 # Right: it resumes during the outage. CONTROL=1 runs the same job outside an ensemble.
 # Needs: fuse3 libfuse3-dev gcc.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts members
 imitate_hosts
 echo 'c1 north' >>racks.txt

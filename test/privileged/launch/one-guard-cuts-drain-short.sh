@@ -3,6 +3,7 @@
 # Wrong: that node's guard hears no leader, and requeues the job as soon as it is back, though the drain is getting on. The store has only step 1.
 # Right (run.md): "Kedge drains what the others hold, and requeues the job". With CONTROL=1 no node is cut off.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+# Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job
 build_rank

@@ -3,6 +3,7 @@
 # From then on, the store takes a second for each request.
 # Wrong: the old allocation never gets the job back, and nobody runs it. Right (promise 16): it relaunches the job.
 # CONTROL=1: the store stays quick.
+# Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh"
 need ruled
 mkdir job; build hand-over-rows.c job/model; cd job || exit

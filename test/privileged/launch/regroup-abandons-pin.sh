@@ -4,6 +4,7 @@
 # Wrong: the member takes that node for a holder of every copy, and ends the agent that has the only one. The pin never reaches the store.
 # Right (promise 13): the pin becomes durable. With CONTROL=1 the node keeps its disk.
 # Needs: nftables util-linux gcc.
+# Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network members
 imitate_hosts
 build_rank

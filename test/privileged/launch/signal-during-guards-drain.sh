@@ -3,6 +3,7 @@
 # Wrong: every guard ends with no requeue, and nothing replaces it. The job sits idle in its allocation.
 # Right (run.md): the job is requeued. With CONTROL=1 no signal comes.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+# Takes about 170 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job
 build_rank

@@ -2,6 +2,7 @@
 # A job's output is on GlusterFS, with its default settings. `kedge run` and the rank have a client each. The rank is killed twice, and its third launch soon finishes.
 # Wrong: as in short-launch-unnames-output, `kedge run` makes the finished output a cut, leaves nothing at its name, and exits with 0.
 # Right (promise 15): each step once, in each of twenty allocations. CONTROL=1 has no kills.
+# Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" netfs run
 . "$HERE/diarist.sh.inc"
 . "$ROOT/test/privileged/netstore/glusterfs.sh"

@@ -4,6 +4,7 @@
 # until its drain ends, though step 100 is in the store.
 # Right (promise 4: the newest checkpoint "that is whole and can be reached within --restore-wait"): the job resumes from step 100, or from 200.
 # CONTROL=1: the partner dies too.
+# Takes about 100 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 C=$T S=$T/store
 build steps.c steps

@@ -5,6 +5,7 @@
 # Right (run.md: `--requeue` requeues "unless the allocation saved nothing and was not preempted, or you have cancelled the job"): the job is requeued.
 # CONTROL=1 has a store that is fast enough.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+# Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job
 sed -e 's|^int main.*|#include <signal.h>\nstatic volatile sig_atomic_t term;\nstatic void on(int s) { term = s; }\n& signal(SIGTERM, on);|' \

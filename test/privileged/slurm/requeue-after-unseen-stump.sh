@@ -3,6 +3,7 @@
 # Wrong: the job stops since nobody saw who wrote that file, or it starts from it.
 # Right (watch.md, "Before each launch"): the file is moved aside, and the job finishes by itself. With CONTROL=1 the rank writes nothing.
 # Needs: slurm-wlm munge iproute2 util-linux gcc.
+# Takes about 80 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job
 start_slurm 3

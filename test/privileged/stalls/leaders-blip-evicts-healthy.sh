@@ -4,6 +4,7 @@
 # Wrong: the leader commits that every other node is down. `kedge run` ends the job, and gives healthy nodes' ranks to the rack that flapped.
 # Right (operate.md: it is what "comes and goes" that is replaced): no node of another rack loses its rank.
 # With CONTROL=1 a rack without the lead loses its uplink.
+# Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks
 job_on 4,4,4,4,4 4
