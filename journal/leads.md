@@ -140,6 +140,8 @@ Models that had not written the changes found that these tests cover less than t
 - `old-log-revives-abandoned` now runs `kedge recover`, and `foreign-takes-late-own-id` no longer does.
 - `cut-fails-one-rank` no longer has one rank retry alone.
 - The simulation's `checkDecision` allows any passed-over checkpoint to be drained while there are donors.
+- The two plants of `added-nodes` also remove the doubt of remounted disks, which would hide them. A scenario whose disks stay in place would not need that.
+- `probed-pin-gets-rank-killed` and `one-squeeze-empties-all-nodes` wait for the agent, so they do not show how fast memory comes back.
 - Two tests of `floats` no longer check a limit on the pins for NaNs.
 
 Later testers, also models, left these without a script:
@@ -153,6 +155,8 @@ Later testers, also models, left these without a script:
 - On a full disk, a watched job's two empty first sets vouched for each other, once.
 - A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
 - A pin that is unpinned, backed up and pinned again is probably not learnt back from the nodes.
+- A guard does not ask Slurm again after its drain, so one that thaws late might requeue the next allocation. Borrowing may try each spare of a dead rack for 30 s.
+- A spare's briefing keeps the cluster's key from a listener, but not from someone who can rewrite srun's streams.
 - A deleted checkpoint was listed and drained again after a node returned with an old image of its disk.
 - `diskless/pin.sh` failed once in CI, as its first drain ended, and its message was lost. Over 140 repeats passed. A call that came while copies waited for their look at the store would fit, and that has been fixed.
 

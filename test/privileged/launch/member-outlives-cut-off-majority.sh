@@ -3,7 +3,7 @@
 # Wrong: it does not wait for them. It starts agents on spares, which the old ones keep out of the store, and it does not finish once the two return.
 # Right (ensemble.md: "it waits for them"): it finishes with 0. CONTROL=1 cuts off one node.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
-# Takes about 100 s.
+# Takes about 200 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm members
 RACK=1 start_slurm 6
 new_members 1 one
