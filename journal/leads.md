@@ -166,9 +166,8 @@ With 2,000 seeds, the simulation fails at 11, all beyond the 40 that CI runs. An
 
 | Test and seeds | What happens |
 |---|---|
-| `TestHandOversLoseNothing` 123, 501, 846 | Absent donors that have the only copy, once of a pin, are released after one `--restore-wait`, since the next allocation is ready. That is the price of [absent-donor-blocks-hand-over](bugs/absent-donor-blocks-hand-over.md). They can still bring it if they wake, but the checker asks for the whole wait. |
-| 217, 228 | Donors are released while a checkpoint is short of copies. In 217, the other domains have just proved to have no room. Seed 228 fails on 5086448f too. |
+| `TestHandOversLoseNothing` 217, 228 | Donors are released while a checkpoint is short of copies. In 217, the other domains have just proved to have no room. Seed 228 fails on 5086448f too. |
 | 145, 375, 545, 975 | A resume takes a whole `--restore-wait` with no fault. In 145, the new leader's own node is reported up only after that. |
 | `TestPromisesHoldUnderFaults` 451 | While the store is read-only, the gate makes way for the next call by dropping a durable checkpoint's copies with no look. One of its files had been purged, and no call had yet lacked room. |
 
-Seed 482 released its donors too soon as well, but passes on 4d93bde6.
+Seeds 123, 501 and 846 failed for [a fix that was taken back](bugs/absent-donor-blocks-hand-over.md). Seed 482 released its donors too soon as well, but passes on 4d93bde6.

@@ -6,9 +6,7 @@ Script: `test/privileged/copies/absent-donor-blocks-hand-over.sh`. A model saw i
 
 **Cause.** A job is not handed on while it has donors, and such a donor stays for 20 times `--restore-wait`. Each new leader begins that wait again. By default it is as long as a successor waits.
 
-**Fix.** Once the job has resumed and a successor is ready, the donors get one `--restore-wait`. They are then listed as missed, so whichever allocation has the job takes them back when they wake. The script checks that too.
+**Tried, and taken back.** Once the job had resumed and a successor was ready, the donors got one `--restore-wait`, and were then listed as missed. The script passed, and they brought their checkpoints when they woke. But that weakened promise 16, and the simulation refused it in 3 of 2,000 seeds, once for a pin. The script is expected to fail.
 To carry them along as donors of the next epoch was weighed. Two allocations could then take the job back, which nothing tests.
-
-**Cost.** None in data, since no restore waits for them by then. With no successor, each leader still begins the long wait again, and the job cannot save without the store meanwhile.
 
 **Elsewhere.** A second missed allocation replaced the first in that list. It is now added to it.

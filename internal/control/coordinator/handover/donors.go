@@ -25,14 +25,10 @@ func (h *Handover) stepDonors() {
 		if !needed && h.cat.Next.Handover.Newest != 0 {
 			h.fleet.ExpectNoOutsiders()
 		}
-		missed := needed && patience > h.term.RestoreWait()
-		if missed && h.resumed() && h.ready(h.offer.allocation) { // the job can go on only without them, and its next allocation takes them back as well
-			patience = h.term.RestoreWait()
-		}
 		overdue := func(n *fleet.Node) bool {
 			return n.Outsider() && min(h.term.Since(n.Changed()), h.term.Since(h.term.Started())) > patience
 		}
-		if missed && slices.ContainsFunc(h.fleet.Absent(), overdue) {
+		if patience > h.term.RestoreWait() && needed && slices.ContainsFunc(h.fleet.Absent(), overdue) {
 			h.term.Log(&pb.Entry{Op: &pb.Entry_MissDonors{MissDonors: true}})
 		}
 		h.fleet.Forget(overdue)
