@@ -258,16 +258,37 @@ func (r *recordingRank) checkpoint(step int64) error {
 	r.say(calling, client.Info{Step: step}, "")
 	e = r.record.Begin(e)
 	clock := r.threads.start()
+	over := r.tellOfStall(e, clock)
 	err := r.save(e.Step, flags)
 	r.model.advance(step + 1)
 	// The record's own writes are no part of the pause.
 	took, starved := clock.stop()
+	over()
 	e.Return, e.Starved, e.Work = e.Call.Add(took), starved, r.work
 	r.record.Write(r.result(e, err))
 	if errors.Is(err, client.ErrUnrecorded) {
 		return nil
 	}
 	return err
+}
+
+// tellOfStall records how long a call has lasted, again and again until it is over, since the rank may be killed in it.
+func (r *recordingRank) tellOfStall(e history.Event, clock stopwatch) (over func()) {
+	done := make(chan struct{})
+	go func() {
+		for wait := history.Defaults.MaxPause; ; wait = 50 * time.Millisecond {
+			select {
+			case <-done:
+				return
+			case <-time.After(wait):
+			}
+			if took, starved, known := clock.soFar(); known {
+				e.Lasted, e.Starved, e.Work = took, starved, r.work
+				r.record.Write(e)
+			}
+		}
+	}()
+	return func() { done <- struct{}{} }
 }
 
 // listen waits so long for the outcome of the checkpoint of step.

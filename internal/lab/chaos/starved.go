@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,7 +15,7 @@ import (
 type threads struct{ own, helper string }
 
 func findThreads() threads {
-	t := threads{own: "/proc/thread-self/schedstat"}
+	t := threads{own: fmt.Sprintf("/proc/self/task/%d/schedstat", unix.Gettid())}
 	tasks, _ := filepath.Glob("/proc/self/task/*")
 	for _, task := range tasks {
 		if name, _ := os.ReadFile(task + "/comm"); string(name) == "kedge-helper\n" {
@@ -61,6 +62,19 @@ func (s stopwatch) stop() (took, starved time.Duration) {
 	took = time.Since(s.began)
 	helper := s.helper.since(s.threads.helper)
 	return took, starvedOf(took, own, helper, max(0, processTime()-s.process-own.ran-helper.ran))
+}
+
+// soFar is stop for another thread to call. The kernel counts a wait for a core only at its end, so nothing is known while either thread is runnable.
+func (s stopwatch) soFar() (took, starved time.Duration, known bool) {
+	took = time.Since(s.began)
+	known = !runnable(s.threads.own) && !runnable(s.threads.helper)
+	_, starved = s.stop()
+	return took, starved, known
+}
+
+func runnable(schedstat string) bool {
+	stat, _ := os.ReadFile(filepath.Join(filepath.Dir(schedstat), "stat"))
+	return bytes.Contains(stat, []byte(") R "))
 }
 
 // starvedOf counts the helper's wait only for as long as the rank slept, since that is when it had a core to give.

@@ -165,6 +165,7 @@ func TestGoodHistoriesPass(t *testing.T) {
 		"an unpin that may have worked":          three().add(Event{Op: Pin, ID: 2}).add(Event{Op: Unpin, ID: 2, Error: "timeout"}).list(one, two, last),
 		"a stall, and a wait for a core":         three().call(4).edit(func(e *Event) { e.Return += 9e5; e.Starved = 400 * time.Millisecond }),
 		"a killed rank that is slow to go":       three().call(4).lasting().both(Event{Op: Exit}).edit(func(e *Event) { e.Return += 9e6 }),
+		"a killed rank that had no core":         three().call(4).lasting().edit(func(e *Event) { e.Lasted, e.Starved = 2*time.Second, 1600*time.Millisecond }).wait(3 * time.Second).both(Event{Op: Exit}),
 		"a frozen rank's long pause":             three().harm(StopRank, "b").lasting().call(4).edit(func(e *Event) { e.Return += 9e6 }),
 		"no saves during a fault":                three().harm(Cut, "a").lasting().wait(time.Hour).call(4),
 		"one domain, and the store":              newStory().inOneDomain().fresh("r").save(1).drain(1).save(2).drain(2).harm(Wipe, "a", "b", "c").resume("s", "r", 2),
@@ -227,6 +228,7 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"a pause of two stalls", 6, three().call(4).edit(func(e *Event) { e.Return += 1e6; e.Starved = 100 * time.Millisecond })},
 		{"a long pause", 6, three().call(4).edit(func(e *Event) { e.Return += 9e6 })},
 		{"a call that hangs", 6, three().call(4).lasting().wait(time.Second * 9).both(Event{Op: Exit})},
+		{"a call that sleeps until its rank is killed", 6, three().call(4).lasting().edit(func(e *Event) { e.Lasted = 700 * time.Millisecond }).wait(time.Second).both(Event{Op: Exit})},
 		{"a skip with no reason", 7, three().call(4).edit(func(e *Event) { e.Code = Skipped })},
 		{"skipped and saved", 7, three().both(Event{Op: Skip, Step: 3, Error: "no room"})},
 		{"too much memory beside the buffers", 7, three().add(Event{Op: Sample, Node: "a", Usage: &Usage{Peak: 440 << 20, MemoryCap: 50 << 20}})},
@@ -278,7 +280,9 @@ func TestFiles(t *testing.T) {
 	require.Equal(t, first.offset, second.offset, "a machine has one clock")
 	probe := first.Begin(Event{Op: Probe, Run: "r"})
 	second.Begin(Event{Op: Probe, Run: "r", Rank: 1})
-	probe.ID = 7
+	probe.Lasted = time.Second
+	first.Write(probe)
+	probe.ID, probe.Lasted = 7, 0
 	_, err = first.file.WriteString(`{"op":"checkpoint","digest":"8c`)
 	require.NoError(t, err)
 	first.End(probe)

@@ -132,6 +132,7 @@ type Event struct {
 	// Of a Checkpoint: how long the rank, or the helper that it slept for, had to wait for a core, and how long a step and a copy of its state take it.
 	Starved  time.Duration `json:"starved,omitempty"`
 	Work     time.Duration `json:"work,omitempty"`
+	Lasted   time.Duration `json:"lasted,omitempty"` // so far, if it has not returned
 	Every    time.Duration `json:"every,omitempty"`
 	Harm     Harm          `json:"harm,omitempty"`
 	Diskless bool          `json:"diskless,omitempty"`

@@ -111,8 +111,9 @@ func Read(paths ...string) ([]Event, error) {
 				key.id = e.ID
 			}
 			if i, ok := begun[key]; ok {
-				events[i] = e
-				delete(begun, key)
+				if events[i] = e; e.Lasted == 0 {
+					delete(begun, key)
+				}
 				return
 			}
 			if e.Return == 0 {

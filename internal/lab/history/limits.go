@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// unknownStarvation is allowed to a call whose rank was killed in it, and so could not say how long it had waited for a core.
+// unknownStarvation is allowed to a call whose rank was killed in it, for the time of which the rank has told nothing.
+// A rank tells of a call that sleeps, so this excuses only one that runs or waits for a core.
 const unknownStarvation = 5 * time.Second
 
 // checkPauses judges promise 6. A pause runs from the call until the rank has
@@ -20,7 +21,10 @@ func (c *checker) checkPauses() {
 		r := c.runs[e.Run]
 		end, starved := e.Return, e.Starved
 		if exit := r.exits[e.Rank]; end == 0 && exit != nil {
-			end, starved = exit.Call, unknownStarvation
+			end = max(exit.Call, e.Call.Add(e.Lasted))
+			starved += min(unknownStarvation, end.Sub(e.Call)-e.Lasted)
+		} else if e.Lasted > 0 {
+			end = e.Call.Add(e.Lasted)
 		}
 		if end == 0 || e.Pinned || slices.ContainsFunc(stops, func(f *Event) bool {
 			return f.Node == r.nodes[e.Rank] && !c.before(end, f.Call) && !c.before(f.end(), e.Call)
