@@ -121,7 +121,7 @@ static int pass_field(kedge_t *k, char letter, int most_dimensions, const struct
   f.problem = is_readable(c->name, c->array) ? NULL : "comes from another compiler than libkedge_fortran; build Kedge with the program's FC";
   if (!f.problem) {
     f.core.ptr = c->array->base_addr, f.core.dimensions = c->array->rank;
-    f.core.type = spell_type(letter, c->array->elem_len, f.type);
+    f.core.type = spell_type(letter, c->array->elem_len / (letter == 'U' ? 4 : 1), f.type);
     f.core.same = c->same && *c->same;
     place(&f, c);
     measure(&f, c->array);
@@ -159,5 +159,7 @@ SPECIFIC(logical1, 'b')
 SPECIFIC(logical2, 'V')
 SPECIFIC(logical4, 'V')
 SPECIFIC(logical8, 'V')
+SPECIFIC(logical16, 'w')
 SPECIFIC(texts, 'S')
 BOUNDED(character, 'S', 0) /* see texts.inc */
+BOUNDED(character4, 'U', 0)

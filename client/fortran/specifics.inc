@@ -63,6 +63,16 @@
 #define LABEL 'kedge_field_character'
 #define TYPE character(len=*, kind=c_char)
 #include "field.inc"
+#ifdef __GFORTRAN__
+#define NAME kedge_field_logical16
+#define LABEL 'kedge_field_logical16'
+#define TYPE logical(16)
+#include "field.inc"
+#define NAME kedge_field_character4
+#define LABEL 'kedge_field_character4'
+#define TYPE character(len=*, kind=4)
+#include "field.inc"
+#endif
 #if defined(__GFC_REAL_10__) || defined(__x86_64__)
 #define NAME kedge_field_real10
 #define LABEL 'kedge_field_real10'
