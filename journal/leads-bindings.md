@@ -13,11 +13,12 @@ A model went through these.
 | A load leaves cells out, and the next save has that array as `Same`. | Tried: the save is refused, and names the array. |
 | A staged file is written in the same tick. | The script staged-same-tick covers it. |
 | A derived type's addresses are saved. | `TestFortranRefusesExpressionsAndDerivedTypes` shows that no derived type compiles. |
-| A `Same` view whose axes are not in C's order pauses for too long. | Shown, and [only shortened](bugs/python-column-major-view-pause.md): 0.85 to 1.34 s for 800 MB, where the bound is about 0.66 s. |
+| A `Same` view whose axes are not in C's order pauses for too long. | Shown, and [open](bugs/python-same-view-pause.md). |
+| The search for an output's file or stream lengthens a pause. | Shown, and open for [Python](bugs/python-output-pause.md) and [C++](bugs/unused-stream-pause.md). |
 | Python loads into a copy that has a name. | Not tried again. Kedge sees the same calls from a right program that loads through a scratch array. |
 | `Same` of equal dicts in different orders is refused. | Left. A dict's order is part of what comes back, so one rank's cannot stand for another's. |
 | An `array.array` comes back as a NumPy array. | Left, and the manual now says so. `saved.into` fills the original. |
-| `character(kind=4)` and `logical(16)` have no `kedge_field`. | Not tried. By the code, the call does not compile, so nothing is lost. |
+| `character(kind=4)` and `logical(16)` have no `kedge_field`. | Shown and [fixed](bugs/fortran-wide-kinds-lack-field.md). |
 | `to_xarray` leaves out default logicals and `real(16)`. | Left. They are stored as opaque values, which indexing the checkpoint gives. |
 | gfortran gives a program's own dummy a wrong descriptor. | The forms were run again with 12.2 and 16.2. Kedge saves what the program itself reads there, or refuses. |
 | Copy-on-write uses up a process's mappings. | Not tried. By the code it takes over 30,000 regions of 2 MiB each, and a guard that the kernel refuses falls back to a copy. |

@@ -1,0 +1,15 @@
+# A transposed `Same` view pauses a save for too long
+
+Script: `test/privileged/bindings/python-same-view-pause.sh`. A model found it as it tested [another fix](python-column-major-view-pause.md). Its trigger is plain use, but it takes hundreds of megabytes that are the same on every rank.
+
+**How it showed.** `Same(u[1:-1, 1:-1])` of 800 MB in Fortran's order paused for 1.71 s on a busy machine. The same view in C's order took 0.59 s, and a copy 0.10 s.
+
+**Cause.** All ranks must store a `Same` in one order, and others may hold copies of the view in C's. So it is transposed, once for the sum in its description and once for its copy.
+
+| Tried | Outcome |
+|---|---|
+| Store it by its strides | It was taken back, since it refused a job whose other ranks have such copies. |
+| Transpose in slabs of tiles | It was kept. The pause fell from 4.2 s to 1.3 s. |
+| Sum only while copying | It was not built. The descriptions go into the snapshot's table before the copy begins, and one transposition would still cost about five copies. |
+
+**Open.** A sum that ignores the order would let each rank store its own, but changes the format, and a restore would have to transpose. The script is expected to fail.
