@@ -21,5 +21,5 @@ A model went through these.
 | `character(kind=4)` and `logical(16)` have no `kedge_field`. | Shown and [fixed](bugs/fortran-wide-kinds-lack-field.md). |
 | `to_xarray` leaves out default logicals and `real(16)`. | Left. They are stored as opaque values, which indexing the checkpoint gives. |
 | gfortran gives a program's own dummy a wrong descriptor. | The forms were run again with 12.2 and 16.2. Kedge saves what the program itself reads there, or refuses. |
-| Copy-on-write uses up a process's mappings. | Not tried. By the code it takes over 30,000 regions of 2 MiB each, and a guard that the kernel refuses falls back to a copy. |
+| Copy-on-write uses up a process's mappings. | Shown and [fixed](bugs/cow-exhausts-mappings.md). |
 | A field on an OpenMP worker's stack is guarded, and a later call faults under the lock. | Shown and [fixed](bugs/guarded-worker-stack-hangs.md). |

@@ -5,6 +5,8 @@
 
 /* Anything smaller is quicker to copy than to protect. */
 enum { LEAST_GUARDED = 128 << 10 };
+/* Each guard can split a mapping twice, and the program needs the rest of the kernel's usual 65,530. Further regions are copied. */
+enum { MOST_GUARDS = 8192 };
 
 /* PAGEMAP_SCAN's arguments, from Linux 6.7's linux/fs.h. */
 struct page_scan {
@@ -90,7 +92,7 @@ static bool plan_cow(kedge_t *k, const struct attempt *a, struct span *spans, si
   size_t ranges = 0;
   safe = kdg_cow_is_safe(&memory, &ranges, k->copier->mode_reason);
   int pagemap = open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
-  for (struct item *region = a->regions->at; safe && region < a->regions->at + a->regions->count; region++) {
+  for (struct item *region = a->regions->at; safe && *count < MOST_GUARDS && region < a->regions->at + a->regions->count; region++) {
     struct range r = bytes_to_guard(a, region) < least ? (struct range){0, 0} : guardable(region, memory, ranges);
     if (r.end - r.start < least) continue;
     if (!is_mostly_huge(pagemap, r)) {
