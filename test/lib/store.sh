@@ -29,3 +29,8 @@ choose() {
 }
 # flip FILE OFFSET: inverts one byte. A negative offset counts from the end.
 flip() { python3 -S -c "import sys; f=open(sys.argv[1],'r+b'); n=int(sys.argv[2]); f.seek(n, 2*(n<0)); b=f.read(1); f.seek(-1,1); f.write(bytes([b[0]^255])); f.close()" "$@"; }
+# logged_as_lost: prints the steps that the store log calls lost, and not only the listing's own look at the files.
+logged_as_lost() {
+  op list --json --store-only 2>/dev/null |
+    python3 -S -c "import json,sys; print(*[c['step'] for c in json.load(sys.stdin) if c['state']=='lost' and not c.get('bundles_unreachable')])"
+}

@@ -27,8 +27,9 @@ func (c *Console) List(ctx context.Context, storeOnly bool) error {
 }
 
 func (c *Console) list(ctx context.Context, storeOnly bool) (*pb.Answer, error) {
-	return c.doOrRead(ctx, &pb.Command{Verb: pb.Command_LIST}, storeOnly, func(_ context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
-		return infos(all), nil
+	return c.doOrRead(ctx, &pb.Command{Verb: pb.Command_LIST}, storeOnly, func(ctx context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
+		all, err := stored.Confirm(ctx, c.client.Store(), all)
+		return infos(all), err
 	})
 }
 

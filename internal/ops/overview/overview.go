@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -113,9 +114,12 @@ func (m *Member) askStore(ctx context.Context) error {
 		m.State, m.Problem = told.State, told.Reason
 	}
 	all, err := stored.List(ctx, st)
-	for _, k := range all {
-		if info := k.Info; info.State == "durable" && !info.PassedOver {
+	for _, k := range slices.Backward(all) {
+		if _, err := stored.Confirm(ctx, st, []*stored.Checkpoint{k}); err != nil {
+			return err
+		} else if info := k.Info; info.State == "durable" && !info.PassedOver {
 			m.Durable = &info.Step
+			break
 		}
 	}
 	return err

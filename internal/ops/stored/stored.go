@@ -135,6 +135,27 @@ func (k *Checkpoint) Look(ctx context.Context, st store.Store) (findings []*pb.F
 	return findings, err
 }
 
+// Confirm calls those checkpoints lost that the log takes for durable, though a file is gone. It lists the files, and reads none.
+func Confirm(ctx context.Context, st store.Store, all []*Checkpoint) ([]*Checkpoint, error) {
+	var lacking []*Checkpoint
+	for _, k := range all {
+		if k.Info.State != "durable" {
+			continue
+		}
+		missing, err := ledger.MissingBundles(ctx, st, k.dir, k.record)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		} else if err == nil && len(missing) > 0 { // as for a leader, a directory that cannot be read proves nothing
+			k.Info.State, k.Info.BundlesUnreachable, lacking = "lost", uint32(len(missing)), append(lacking, k)
+		}
+	}
+	if len(lacking) == 0 {
+		return all, nil
+	}
+	retired, err := Retired(ctx, st, lacking)
+	return slices.DeleteFunc(all, func(k *Checkpoint) bool { return slices.Contains(retired, k.Info.Id) }), err
+}
+
 func isDamage(err error) bool {
 	return errors.Is(err, ledger.ErrDamaged) || errors.Is(err, bundle.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
 }

@@ -11,10 +11,11 @@ files() { [ "$(find "$S/checkpoints" -name '*.bundle' | wc -l)" = 2 ]; }
 [ -n "$CONTROL" ] || rm "$S"/checkpoints/*/*/*.bundle
 { op drain --wait --timeout 120s; echo $? >"$T/status"; } & drain=$!
 if [ -z "$CONTROL" ]; then
-    within 120 stored lost || no_setup "the purge was not logged"
+    logged() { [ -n "$(logged_as_lost)" ]; }
+    within 120 logged || no_setup "the purge was not logged"
     top=$(find "$S/log" -name '????????????' -printf '%f\n' | sort | tail -1)
     next=$S/log/$(printf %012d $((10#$top + 1)))
-    mkdir "$next" && stored lost || no_setup "the mending came first"
+    mkdir "$next" && logged || no_setup "the mending came first"
     within 120 files
     within 10 test -s "$T/status" || rmdir "$next" # it waits for the log, as it should
 fi

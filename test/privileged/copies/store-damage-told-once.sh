@@ -14,7 +14,7 @@ at_exit 'umount -l "$S/log"'
 mount --bind -o ro "$S/log" "$S/log" || no_setup "no mount"
 op verify --timeout 20s; [ $? = 7 ] || right "verify gives no verdict that the store lacks"
 op list
-! control || { umount "$S/log"; await eval '[ "$(steps lost --store-only)" = 10 ]'; }
+! control || { umount "$S/log"; await eval '[ "$(logged_as_lost)" = 10 ]'; }
 stop "$leader"
 control || umount "$S/log"
 node "$leader"; up 2

@@ -16,7 +16,7 @@ dashboard
 agrees() { load; [ "$(verdict | grep -c "^warning.*lost: $id")" = $lost ] || wrong "$1, $lost are lost, and the page says: $(verdict)"; }
 agrees "after verify"
 [ "$(marks)" = $((4 - lost)) ] || wrong "$(marks) checkpoints are drawn as durable"
-logged() { [ "$(steps lost --store-only | wc -w)" = $lost ]; }
+logged() { [ "$(logged_as_lost | wc -w)" = $lost ]; }
 await logged
 stop n0 n1; agrees "with no agents"
 start B; await measures 'kedge_up 1'; agrees "in the next allocation"

@@ -19,7 +19,7 @@ await has 'kedge_health{level="ok"} == 1'
 file=$(s3_request GET "bucket?prefix=job" | grep -oE "job/checkpoints/$(saved_id first 10)-[0-9]+/00/[0-9a-f]+\.bundle")
 s3_request DELETE "bucket/$file" && ! op verify || no_setup "nothing is lost"
 within 120 has 'ALERTS{alertname="KedgeCheckpointLost",alertstate="firing"}' || wrong "no alert fires"
-logged() { [ "$(steps lost --store-only)" = 10 ]; }
+logged() { [ "$(logged_as_lost)" = 10 ]; }
 await logged
 stop n0 n1
 within 120 shows 'kept checkpoint lost' && within 120 measures 'kedge_lost_checkpoints 1' || wrong "with no agents, the page says: $(verdict)"
