@@ -22,6 +22,7 @@ const useAnotherServer = "put the store on a server that honours If-None-Match a
 type bucket struct {
 	name      Name
 	location  string
+	way       string
 	keyFile   string
 	client    *minio.Core
 	transport *http.Transport
@@ -46,6 +47,7 @@ func openBucket(name Name) (Store, error) {
 	if b.keys, err = findKeys(name); err != nil {
 		return nil, err
 	}
+	b.way = wayTo(name, b.keys)
 	secure := endpoint.Scheme == "https"
 	if b.transport, err = newTransport(secure); err != nil {
 		return nil, err
@@ -62,7 +64,7 @@ func openBucket(name Name) (Store, error) {
 }
 
 func (b *bucket) Properties() Properties {
-	return Properties{KeyFile: b.keyFile, Uploads: b, Beside: b.beside, AtOnce: callsAtOnce, Exclusive: "make a conditional write", Otherwise: useAnotherServer}
+	return Properties{KeyFile: b.keyFile, Uploads: b, Beside: b.beside, Way: b.way, AtOnce: callsAtOnce, Exclusive: "make a conditional write", Otherwise: useAnotherServer}
 }
 
 func (b *bucket) Location(context.Context) (string, error) { return b.location, nil }

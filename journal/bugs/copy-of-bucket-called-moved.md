@@ -1,4 +1,4 @@
-# Agents take a bucket's copy in a directory for a move, and refuse to start
+# Agents took a bucket's copy in a directory for a move, and refused to start
 
 Script: `test/privileged/store/copy-of-bucket-called-moved.sh`.
 
@@ -16,4 +16,8 @@ It is a regression, from 0f44a37c.
 
 A small fix is to say in the error that the original could not be looked at, and that draining it ends the refusal, and to give this limit in the manual.
 
-**Fix.** The script is expected to fail. An agent of a directory has no settings for the bucket, so it cannot tell this from a move, where going on loses saved work. The refusal stays, since that was worse, and it now first names the way on for a copy. A fix would have the nodes note the bucket's settings.
+**Fix.** A node notes its bucket's settings beside the copies, with no secret. An agent looks for the original with those, so a copy on another server starts too. Keys from the environment are used only if their ID has the hash that was noted, so that no server is sent another's. The old address may lead to this very store, as a gateway to the directory does, so the original counts only if its log differs.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** The refusal stays where the agents lack the original's keys, where the two logs are still the same, and for copies that 0.5.0 left. Those cannot be told from a move.

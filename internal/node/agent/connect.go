@@ -89,6 +89,7 @@ func (a *Agent) identify(ctx context.Context, st store.Store) (known knownStore,
 	if err := setup.CheckForSeveralNodes(known.Location); err != nil && a.config.Nodes > 1 {
 		return known, err
 	}
+	known.Way = st.Properties().Way
 	top, err := ledger.Top(ctx, st)
 	if known.isNew = top == 0; err != nil {
 		return known, err

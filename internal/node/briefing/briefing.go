@@ -45,6 +45,7 @@ func Read(ctx context.Context, st store.Store) (b Briefing, err error) {
 	if b.Identity, err = creds.Identity(ctx, st, credentials); err != nil {
 		return b, err
 	}
+	b.Way = st.Properties().Way
 	b.Credentials, err = creds.Pack(credentials)
 	return b, err
 }

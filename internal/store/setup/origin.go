@@ -16,12 +16,14 @@ import (
 const (
 	locationName = "store" // release 0.4.0 wrote more after a NUL
 	identityName = "identity"
+	wayName      = "way"
 )
 
 // Origin is the store that a node's copies belong to.
 type Origin struct {
 	Location string
 	Identity []byte
+	Way      string // as in store.Properties
 }
 
 // Name differs for a copy of the store, and for a new store in the same place.
@@ -41,7 +43,8 @@ func (o Origin) Stamp() uint64 {
 
 // Note writes o into the node's directory for it.
 func (o Origin) Note(home string) error {
-	return errors.Join(note(filepath.Join(home, locationName), []byte(o.Location)), note(filepath.Join(home, identityName), o.Identity))
+	return errors.Join(note(filepath.Join(home, locationName), []byte(o.Location)), note(filepath.Join(home, identityName), o.Identity),
+		note(filepath.Join(home, wayName), []byte(o.Way)))
 }
 
 func note(path string, data []byte) error {
@@ -59,5 +62,6 @@ func OriginOf(home string) Origin {
 	location, _ := os.ReadFile(filepath.Join(home, locationName))
 	location, _, _ = bytes.Cut(location, []byte{0})
 	identity, _ := os.ReadFile(filepath.Join(home, identityName))
-	return Origin{string(location), identity}
+	way, _ := os.ReadFile(filepath.Join(home, wayName))
+	return Origin{string(location), identity, string(way)}
 }

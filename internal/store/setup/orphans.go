@@ -3,6 +3,7 @@ package setup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -50,7 +51,7 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes map[
 					"If that job is over, delete that directory on each node", origin.Location, home)
 			}
 		case bytes.Equal(theirs.Identity, origin.Identity):
-			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return theirs.awaits(log, listed, r) }) && theirs.isGone(ctx, st, origin.Location) {
+			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return theirs.awaits(log, listed, r) }) && theirs.isGone(ctx, st, log, origin.Location) {
 				return errcode.New(errcode.Invalid, "the store %s was at %s, and %s has checkpoints that had yet to reach it. "+
 					"If this store is only a copy, drain the original first, or give another --dir. If the job is to go on from that directory, "+
 					rename, origin.Location, theirs.Location, home, origin.Name())
@@ -87,23 +88,37 @@ func leavesRoom(t retention.Term, listed []*pb.Record, r *pb.Record) bool {
 
 // isGone tells a store that has moved from one that was copied, whose original keeps the nodes' copies.
 // The store is now at here. An original that cannot be seen may be gone.
-func (o Origin) isGone(ctx context.Context, now store.Store, here string) bool {
-	open := store.Open
-	if !store.IsPath(o.Location) {
-		open = now.Properties().Beside
-	}
-	if open == nil || store.SameName(o.Location, here) { // a link was left at the old place
+func (o Origin) isGone(ctx context.Context, now store.Store, log *pb.Ledger, here string) bool {
+	switch beside := now.Properties().Beside; {
+	case store.SameName(o.Location, here): // a link was left at the old place
 		return true
+	case store.IsPath(o.Location):
+		return o.logAt(ctx, store.Open, o.Location) == nil
+	case beside != nil && o.logAt(ctx, beside, o.Location) != nil:
+		return false
 	}
-	st, err := open(o.Location)
+	// The old way may lead to this very store, through a gateway or another address. Only logs that differ rule that out.
+	original := o.logAt(ctx, store.OpenByWay, o.Way)
+	if original == nil || original.Number < log.Number {
+		return original == nil
+	}
+	own, err := ledger.ReadEntry(ctx, now, original.Number)
+	return !errors.Is(err, fs.ErrNotExist) && (err != nil || own.Nonce == original.Nonce)
+}
+
+// logAt returns nil unless a store with o's identity is seen at that place.
+func (o Origin) logAt(ctx context.Context, open func(string) (store.Store, error), place string) *pb.Ledger {
+	st, err := open(place)
 	if err != nil {
-		return true
+		return nil
 	}
 	defer st.Close()
 	ctx, cancel := context.WithTimeout(ctx, originalWithin)
 	defer cancel()
-	log, _, _ := ledger.LastGood(ctx, st)
-	return !bytes.Equal(log.GetIdentity(), o.Identity)
+	if log, _, _ := ledger.LastGood(ctx, st); bytes.Equal(log.GetIdentity(), o.Identity) {
+		return log
+	}
+	return nil
 }
 
 // originalWithin bounds the look at a store's old place, whose file system may be why it has moved.
