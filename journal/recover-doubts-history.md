@@ -22,7 +22,7 @@ With a leader, and a log that matches, it changes nothing in the store. That is 
 | Seconds | The 23 bits last 97 days. |
 | **Minutes, in this command only** | Chosen. They last until 2041, and a clock beyond that or before 2026 is ignored. |
 
-It fails if a lost history has begun more epochs than minutes have passed since its own recovery, as when one backup is put back twice within a minute. Nonces then still tell the checkpoints apart, as before.
+It fails if a lost history has begun more epochs than minutes have passed since its own recovery, as when one backup is put back twice within a minute. [Epochs also keep pace with the clock](epochs-and-the-clock.md) without this command. Nonces still tell the checkpoints apart, as before.
 Keeping two checkpoints under one ID was not built: the catalog, the nodes' records and the manifests are all keyed by it.
 
 To see whether long IDs break a client, a build began every job at epoch 7,900,001. It passed 33 scripts of outputs, watched sets, `kedge files`, SCR, VeloC, Fortran and Python.

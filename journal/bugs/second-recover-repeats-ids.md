@@ -1,4 +1,4 @@
-# IDs fall after a second `kedge recover`, since each unpin has put the job a minute ahead of the clock
+# IDs fell after a second `kedge recover`, since each unpin had put the job a minute ahead of the clock
 
 Script: `test/privileged/launch/second-recover-repeats-ids.sh`.
 
@@ -16,6 +16,8 @@ Script: `test/privileged/launch/second-recover-repeats-ids.sh`.
 
 **Suggested fix.** Let a command that gives out no ID, such as a pin, an unpin or `kedge keep`, stay in a vacant epoch.
 
-**Fix.** None has been built, and the script is expected to fail. A finer clock does not fit into the 23 bits of an epoch. A command that stayed in a vacant epoch could no longer be told from its rival by the log's claims, so that needs a design of its own.
+**Fix.** A command that gives out no ID takes the number of a vacant epoch again, if that has given out none either. It is still a claim with a nonce of its own, so it fences its rivals as before. This had been turned down, since one number then names several epochs. But the log and the records look epochs up by nonce, and none of these has a record. [Another file](../epochs-and-the-clock.md) has the rest, and what is left.
 
-Another model weighed a claim that keeps the vacant epoch's number, and has a nonce of its own. `Append` would still fence a rival by that nonce. But a number would then name several epochs, in the log's list and in each record's ancestry, which decide whose history a checkpoint is. It was not built. It would not end the bug either, since a few starts of the agents in one minute outrun the clock too.
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

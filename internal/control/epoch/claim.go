@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,10 +19,10 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-func (w *Watcher) claim(ctx context.Context) (View, error) {
+func (w *Watcher) claim(ctx context.Context, now time.Time) (View, error) {
 	var claim *pb.Ledger
 	err := briefly(ctx, func(ctx context.Context) (err error) {
-		if claim, err = nextClaim(ctx, w.Store, w.entry, w.Rand); err != nil {
+		if claim, err = nextClaim(ctx, w.Store, w.entry, numbering{now: now}, w.Rand); err != nil {
 			return err
 		}
 		w.keepDonors(claim)
@@ -53,14 +54,14 @@ func (w *Watcher) claim(ctx context.Context) (View, error) {
 }
 
 // nextClaim returns the claim that follows entry, unless entry does not match the store's data.
-func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *rand.Rand) (*pb.Ledger, error) {
+func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, how numbering, random *rand.Rand) (*pb.Ledger, error) {
 	var claim *pb.Ledger
 	var err error
 	unread := together(st, func() error {
 		err = ledger.Match(ctx, st, entry)
 		return err
 	}, func() (err error) {
-		claim, err = successor(ctx, st, entry, entry.Number+1, 0, random)
+		claim, err = successor(ctx, st, entry, entry.Number+1, how, random)
 		return err
 	})
 	if errcode.CodeOf(err) == errcode.Unsafe {
@@ -76,9 +77,9 @@ func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *ra
 	return claim, takeOldPinNotes(ctx, st, claim)
 }
 
-// successor returns a vacant claim that follows entry, for an epoch later than after. Any entry between the two may have been a
+// successor returns a vacant claim that follows entry. Any entry between the two may have been a
 // claim as well, and a log that is out of date may not know of every epoch, whose IDs must not come again.
-func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number, after uint64, random *rand.Rand) (*pb.Ledger, error) {
+func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uint64, how numbering, random *rand.Rand) (*pb.Ledger, error) {
 	var last uint64
 	var lease *pb.Lease
 	if err := together(st, func() (err error) {
@@ -99,7 +100,13 @@ func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number, af
 		claim.Epoch++
 	}
 	claim.Number, claim.Nonce, claim.Claimant, claim.Vacant = number, random.Uint64(), "", true
-	claim.Epoch = max(claim.Epoch, max(after, last, catalog.EpochOf(entry.Floor))+1)
+	if how.noIDs && unspent(entry) {
+		claim.Epoch--
+	}
+	if least := max(how.after, last, catalog.EpochOf(entry.Floor)) + 1; least > claim.Epoch {
+		claim.Epoch, claim.PacedFromMinute = least, 0
+	}
+	keepPace(claim, how.now)
 	catalog.ListEpoch(claim)
 	return claim, nil
 }
@@ -148,7 +155,7 @@ func vacate(ctx context.Context, st store.Store, own, after uint64, amend func(c
 	} else if entry.Epoch != own {
 		return ledger.ErrFenced
 	}
-	claim, err := successor(ctx, st, entry, entry.Number+1, after, newRand())
+	claim, err := successor(ctx, st, entry, entry.Number+1, numbering{after: after}, newRand())
 	if err != nil {
 		return err
 	}

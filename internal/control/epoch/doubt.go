@@ -19,7 +19,7 @@ func (v *Visitor) Doubt(ctx context.Context, now time.Time) error {
 		return err
 	}
 	w := &v.watcher
-	claim, err := successor(ctx, w.Store, w.entry, w.entry.Number+1, epochAt(now), newRand())
+	claim, err := successor(ctx, w.Store, w.entry, w.entry.Number+1, numbering{after: epochAt(now), now: now}, newRand())
 	if err != nil {
 		return err
 	}
@@ -48,15 +48,4 @@ func pin(entry *pb.Ledger, id uint64, note string) {
 	if note != "" {
 		entry.PinNotes = append(entry.PinNotes, &pb.PinNote{Id: id, Text: note})
 	}
-}
-
-// lastClockEpoch comes in 2041. It leaves 388,000 of the 2^23 epochs for a job whose clock was wrong.
-const lastClockEpoch = 8_000_000
-
-// epochAt returns the minutes since 2026, or 0 for a clock that cannot be right. A job begins epochs far more seldom, so none has used this one yet.
-func epochAt(now time.Time) uint64 {
-	if minutes := now.Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) / time.Minute; minutes > 0 && minutes <= lastClockEpoch {
-		return uint64(minutes)
-	}
-	return 0
 }

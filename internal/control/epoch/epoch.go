@@ -127,7 +127,7 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 			if w.Claiming != nil {
 				w.Claiming()
 			}
-			return w.claim(ctx)
+			return w.claim(ctx, now)
 		}
 	}
 	switch {

@@ -30,7 +30,8 @@ func Refound(ctx context.Context, st store.Store, identity []byte, records []*pb
 	if err != nil {
 		return nil, err
 	}
-	claim, err := successor(ctx, st, s.entry, 1, max(last, epochAt(time.Now())), newRand())
+	now := time.Now()
+	claim, err := successor(ctx, st, s.entry, 1, numbering{after: max(last, epochAt(now)), now: now}, newRand())
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand, now time.Ti
 	if err := s.rebuild(ctx); err != nil || !s.damaged && !s.refused && proto.Equal(s.entry, good) {
 		return false, err
 	}
-	claim, err := successor(ctx, st, s.entry, top+1, max(s.lastEpoch, epochAt(now)), random)
+	claim, err := successor(ctx, st, s.entry, top+1, numbering{after: max(s.lastEpoch, epochAt(now)), now: now}, random)
 	if err != nil {
 		return false, err
 	}

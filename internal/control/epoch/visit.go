@@ -20,6 +20,8 @@ const lookEvery = 250 * time.Millisecond
 // Visitor carries out a command on the store alone. It claims an epoch for that, as an agent
 // would, so a cluster that is alive after all is fenced and starts again from what the command wrote.
 type Visitor struct {
+	Now time.Time // if set, the IDs that it gives out keep pace with the clock
+
 	watcher Watcher
 	skipped time.Time // the watcher's stillSince, for as long as the lease need not be waited out
 }
@@ -76,7 +78,11 @@ func (v *Visitor) awaitLapse(ctx context.Context) error {
 // It fails with ledger.ErrFenced if agents start meanwhile.
 func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	st := v.watcher.Store
-	cat, err := v.open(ctx)
+	how := numbering{noIDs: true}
+	if command.Verb == pb.Command_ROLLBACK || command.Verb == pb.Command_RESET {
+		how = numbering{now: v.Now}
+	}
+	cat, err := v.open(ctx, how)
 	if err != nil {
 		return 0, err
 	}
@@ -92,8 +98,9 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 		}
 		return found[k.Record.Id] && !k.Lost() && len(k.Health.Bad) == 0
 	}
+	lost := func(k *pb.Checkpoint) bool { return k.Lost() || command.Verb == pb.Command_PIN && !whole(k) }
 	change, err := cat.Decide(command, catalog.Reach{
-		Visible: (*pb.Checkpoint).Durable, Lost: (*pb.Checkpoint).Lost, Whole: whole,
+		Visible: (*pb.Checkpoint).Durable, Lost: lost, Whole: whole,
 		Where: " in the store, and one that only the nodes have needs running agents, as under `kedge run`",
 	})
 	if unread != nil {
@@ -134,7 +141,7 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 
 // Verified logs that lost checkpoints have proved whole, and that other bundles have not, so that the next agents mend those.
 func (v *Visitor) Verified(ctx context.Context, found []uint64, damage []*pb.Finding) error {
-	cat, err := v.open(ctx)
+	cat, err := v.open(ctx, numbering{noIDs: true})
 	if err != nil {
 		return err
 	}
@@ -153,17 +160,17 @@ func (v *Visitor) Verified(ctx context.Context, found []uint64, damage []*pb.Fin
 }
 
 // open returns the catalog of an epoch that is not claimed yet, so a command that is refused writes nothing.
-func (v *Visitor) open(ctx context.Context) (catalog.Catalog, error) {
+func (v *Visitor) open(ctx context.Context, how numbering) (catalog.Catalog, error) {
 	if err := v.awaitLapse(ctx); err != nil {
 		return catalog.Catalog{}, err
 	}
-	return v.next(ctx)
+	return v.next(ctx, how)
 }
 
 // next is open, once no lease is in the way.
-func (v *Visitor) next(ctx context.Context) (catalog.Catalog, error) {
+func (v *Visitor) next(ctx context.Context, how numbering) (catalog.Catalog, error) {
 	w := &v.watcher
-	claim, err := nextClaim(ctx, w.Store, w.entry, newRand())
+	claim, err := nextClaim(ctx, w.Store, w.entry, how, newRand())
 	if err != nil {
 		return catalog.Catalog{}, err
 	}

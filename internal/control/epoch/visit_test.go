@@ -220,7 +220,7 @@ func TestAClaimTakesInThePinNotesOfRelease04Once(t *testing.T) {
 		require.NoError(t, j.store.Put(t.Context(), "unheard-pins/"+step, strings.NewReader("")))
 	}
 	missed := func() []*pb.MissedPin {
-		cat, err := NewVisitor(j.store).open(t.Context())
+		cat, err := NewVisitor(j.store).open(t.Context(), numbering{})
 		require.NoError(t, err)
 		return cat.MissedPins()
 	}

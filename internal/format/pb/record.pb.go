@@ -1746,23 +1746,25 @@ type Ledger struct {
 	PinNotes         []*PinNote             `protobuf:"bytes,23,rep,name=pin_notes,json=pinNotes,proto3" json:"pin_notes,omitempty"`
 	Keep             uint32                 `protobuf:"varint,24,opt,name=keep,proto3" json:"keep,omitempty"` // the agents' --keep, for commands that run without them
 	KeepDurable      uint32                 `protobuf:"varint,25,opt,name=keep_durable,json=keepDurable,proto3" json:"keep_durable,omitempty"`
-	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                       // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
-	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"`              // the newest for which a checkpoint was pinned
-	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`                      // the highest Hold.by for which a checkpoint was pinned
-	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                                  // the nonces of the last few commands that reset the job
-	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                       // the certificate of identity.pem, from which a purged one is put back
-	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                       // tells the claimant's kernel and network from all others, for as long as that kernel runs
-	Outdated         uint64                 `protobuf:"varint,71,opt,name=outdated,proto3" json:"outdated,omitempty"`                                      // the newest checkpoint of the job's own line that was deleted when all those kept before it were durable; it goes with the next entry
-	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                        // since the last save, nodes have left the roster that may keep records of which the others know nothing
-	Rebuilt          bool                   `protobuf:"varint,66,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`                                        // unheard is set only because `kedge recover` has rebuilt the log
-	RosterDoubted    uint64                 `protobuf:"varint,67,opt,name=roster_doubted,json=rosterDoubted,proto3" json:"roster_doubted,omitempty"`       // the first epoch since the last save that could not rule out members of which it knew nothing
-	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`             // in its allocation it has never had as many nodes as --nodes, so the rest may have come while the log could not be written
-	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                                   // durable and not pinned at the last rollback; they stay until the job has saved again
-	Repin            []uint64               `protobuf:"varint,72,rep,packed,name=repin,proto3" json:"repin,omitempty"`                                     // those of unpinned that a later rollback was to pin; absent up to release 0.5.0
-	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`        // the highest ID that unpinned has had to forget
-	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                           // the last few that this log has had, oldest first
-	Recovered        *Gap                   `protobuf:"bytes,180,opt,name=recovered,proto3" json:"recovered,omitempty"`                                    // `kedge recover` has run, and a lost part of the log may have pinned any checkpoint in this range
-	EarlierResetAt   uint64                 `protobuf:"varint,181,opt,name=earlier_reset_at,json=earlierResetAt,proto3" json:"earlier_reset_at,omitempty"` // reset_at, as it was before the job that the last reset ended; absent up to release 0.5.0
+	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                          // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
+	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"`                 // the newest for which a checkpoint was pinned
+	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`                         // the highest Hold.by for which a checkpoint was pinned
+	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                                     // the nonces of the last few commands that reset the job
+	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                          // the certificate of identity.pem, from which a purged one is put back
+	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                          // tells the claimant's kernel and network from all others, for as long as that kernel runs
+	Outdated         uint64                 `protobuf:"varint,71,opt,name=outdated,proto3" json:"outdated,omitempty"`                                         // the newest checkpoint of the job's own line that was deleted when all those kept before it were durable; it goes with the next entry
+	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                           // since the last save, nodes have left the roster that may keep records of which the others know nothing
+	Rebuilt          bool                   `protobuf:"varint,66,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`                                           // unheard is set only because `kedge recover` has rebuilt the log
+	RosterDoubted    uint64                 `protobuf:"varint,67,opt,name=roster_doubted,json=rosterDoubted,proto3" json:"roster_doubted,omitempty"`          // the first epoch since the last save that could not rule out members of which it knew nothing
+	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`                // in its allocation it has never had as many nodes as --nodes, so the rest may have come while the log could not be written
+	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                                      // durable and not pinned at the last rollback; they stay until the job has saved again
+	Repin            []uint64               `protobuf:"varint,72,rep,packed,name=repin,proto3" json:"repin,omitempty"`                                        // those of unpinned that a later rollback was to pin; absent up to release 0.5.0
+	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`           // the highest ID that unpinned has had to forget
+	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                              // the last few that this log has had, oldest first
+	Recovered        *Gap                   `protobuf:"bytes,180,opt,name=recovered,proto3" json:"recovered,omitempty"`                                       // `kedge recover` has run, and a lost part of the log may have pinned any checkpoint in this range
+	EarlierResetAt   uint64                 `protobuf:"varint,181,opt,name=earlier_reset_at,json=earlierResetAt,proto3" json:"earlier_reset_at,omitempty"`    // reset_at, as it was before the job that the last reset ended; absent up to release 0.5.0
+	PacedFromEpoch   uint64                 `protobuf:"varint,170,opt,name=paced_from_epoch,json=pacedFromEpoch,proto3" json:"paced_from_epoch,omitempty"`    // later epochs rise from it by at least one in ten minutes; absent up to release 0.5.0
+	PacedFromMinute  uint64                 `protobuf:"varint,171,opt,name=paced_from_minute,json=pacedFromMinute,proto3" json:"paced_from_minute,omitempty"` // when that epoch began, in minutes since 2026; 0 if that is not known
 	Patrol           *Patrol                `protobuf:"bytes,70,opt,name=patrol,proto3" json:"patrol,omitempty"`
 	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                           // the lease of the epoch may have a later one; absent up to release 0.4.0
 	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"`                             // set while one is under way
@@ -2100,6 +2102,20 @@ func (x *Ledger) GetRecovered() *Gap {
 func (x *Ledger) GetEarlierResetAt() uint64 {
 	if x != nil {
 		return x.EarlierResetAt
+	}
+	return 0
+}
+
+func (x *Ledger) GetPacedFromEpoch() uint64 {
+	if x != nil {
+		return x.PacedFromEpoch
+	}
+	return 0
+}
+
+func (x *Ledger) GetPacedFromMinute() uint64 {
+	if x != nil {
+		return x.PacedFromMinute
 	}
 	return 0
 }
@@ -2476,7 +2492,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xac\f\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x84\r\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2532,7 +2548,9 @@ const file_record_proto_rawDesc = "" +
 	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12)\n" +
 	"\trecovered\x18\xb4\x01 \x01(\v2\n" +
 	".kedge.GapR\trecovered\x12)\n" +
-	"\x10earlier_reset_at\x18\xb5\x01 \x01(\x04R\x0eearlierResetAt\x12%\n" +
+	"\x10earlier_reset_at\x18\xb5\x01 \x01(\x04R\x0eearlierResetAt\x12)\n" +
+	"\x10paced_from_epoch\x18\xaa\x01 \x01(\x04R\x0epacedFromEpoch\x12+\n" +
+	"\x11paced_from_minute\x18\xab\x01 \x01(\x04R\x0fpacedFromMinute\x12%\n" +
 	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12/\n" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12,\n" +
 	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12$\n" +

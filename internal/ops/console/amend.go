@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
@@ -22,6 +23,7 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 	operator.Stamp(command)
 	for ended := c.ended; ; ended = false {
 		visitor := epoch.NewVisitor(c.client.Store())
+		visitor.Now = time.Now()
 		glance, stop := context.WithTimeout(ctx, glanceTimeout)
 		vacant, _ := visitor.Look(glance) // a leader can be reached while the store is down
 		stop()

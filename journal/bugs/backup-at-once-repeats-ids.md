@@ -1,0 +1,11 @@
+# IDs come again if a backup is put back within ten minutes of a start of the agents, and nobody runs `kedge recover`
+
+Script: `test/e2e/backup/backup-at-once-repeats-ids.sh`.
+
+**Found by** a model, from a limit in the manual. Release 0.5.0 has it too, however much time has passed.
+
+**How it shows.** On a node with an empty disk, step 30 gets the ID that the lost step 20 had. Nonces still tell the two apart.
+
+**Cause.** Only the clock tells this run from the one that saved step 20, and epochs follow it in steps of ten minutes.
+
+**Fix.** None is complete, and the script is expected to fail. [The pace of the epochs](../epochs-and-the-clock.md) ended the case in which time has passed. A pace of seconds would use up the epochs in 97 days.
