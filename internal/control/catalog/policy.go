@@ -48,6 +48,11 @@ func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 	}
 }
 
+// DrainsForDonors reports whether a checkpoint that is Drainable would not be so without donors.
+func (c Catalog) DrainsForDonors(k *pb.Checkpoint) bool {
+	return c.Abandoned()(k) && !c.Pinned(k.Record.Id) && k != c.RollbackSource() && !unsavedRollback(k)
+}
+
 // NextDrain returns the checkpoint to drain next, or nil: the newest, taking
 // turns with the oldest that is pinned or owed. The end of a round goes before a checkpoint that needs it.
 func (c Policy) NextDrain(whole Whole) *pb.Checkpoint {

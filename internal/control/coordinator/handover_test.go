@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/timesheet"
@@ -128,4 +129,50 @@ func TestAHandOverThatTheStoreHoldsUpIsNoTimeInTheQueue(t *testing.T) {
 	require.NotZero(t, s.c.cat.Drain.Id, "the drain goes on before the new launcher is heard")
 	supervise(s, &pb.Launcher{AgeMs: time.Hour.Milliseconds()}, time.Second)
 	require.LessOrEqual(t, s.c.keeper.Sheet().SpentMs[timesheet.Queue], queued)
+}
+
+// halfDrained leaves a job that was halted on new nodes of one domain. The drain of its older checkpoint is going to stop at the manifest.
+func halfDrained(t *testing.T) (s *story, older *pb.Checkpoint) {
+	s = offered(t)
+	require.Empty(t, handOver(s).Error)
+	arrive(s)
+	s.ups[1].Hello.Domain = s.ups[0].Hello.Domain
+	s.lead(s.c.cat)
+	older = s.c.cat.Checkpoints[0]
+	s.holds = func(job storejob.Job) bool {
+		manifest, ok := job.(*storejob.WriteManifest)
+		return ok && manifest.Record.Id == older.Record.Id
+	}
+	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_HALT}).Error)
+	return s, older
+}
+
+func failFetches(t *tasks.Task) *pb.TaskReport {
+	if t.Kind == pb.Task_FETCH {
+		return &pb.TaskReport{Error: "no room"}
+	}
+	return &pb.TaskReport{}
+}
+
+func TestTheFilesOfAnUnfinishedDrainReleaseNoDonor(t *testing.T) {
+	s, older := halfDrained(t)
+	s.finishTasks(failFetches)
+	require.Equal(t, []bool{true}, older.Written)
+	require.True(t, s.c.cat.HasDonors())
+	s.release()
+	s.finishTasks(failFetches)
+	require.True(t, older.Durable())
+	require.False(t, s.c.cat.HasDonors())
+}
+
+func TestCleanEndsADrainForTheDonorsBeforeItsCheckpointGoes(t *testing.T) {
+	s, older := halfDrained(t)
+	s.finishTasks(failFetches)
+	s.c.Command(70, &pb.Command{Verb: pb.Command_CLEAN})
+	s.finishTasks(failFetches)
+	require.Equal(t, older.Record.Id, s.c.cat.Drain.Id)
+	require.NotNil(t, s.c.cat.Find(older.Record.Id))
+	s.release()
+	s.finishTasks(failFetches)
+	require.Empty(t, s.answers[70].Error)
 }

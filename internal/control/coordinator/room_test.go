@@ -239,9 +239,12 @@ func TestCopiesGoForRoomOnlyAfterALookAtTheStore(t *testing.T) {
 	}
 }
 
-func TestAStoreThatCannotBeLookedAtDoesNotKeepTheNodesFull(t *testing.T) {
-	for _, hangs := range []bool{false, true} {
+func TestOnlyCopiesInMemoryGoIfTheStoreCannotBeLookedAt(t *testing.T) {
+	for _, c := range []struct{ hangs, diskless bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		s, run := threeDrained(t)
+		if c.diskless {
+			s.loseDisks()
+		}
 		run.Connected = 1
 		s.obeyDrops()
 		s.storeDown = true
@@ -249,14 +252,44 @@ func TestAStoreThatCannotBeLookedAtDoesNotKeepTheNodesFull(t *testing.T) {
 		s.pass(2 * time.Second)
 		s.capture(run, partnersAreFull) // for the same want of room, so it costs nothing more
 		require.Empty(t, s.obeyDrops())
-		if hangs {
+		if c.hangs {
 			s.pass(timing.StoreRead)
 		} else {
 			s.c.term.NoteStoreFailed(errors.New("it is down"))
 			s.pass(time.Second)
 		}
-		require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.obeyDrops())
+		if c.diskless {
+			require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.obeyDrops())
+		} else {
+			s.pass(time.Minute)
+			require.Empty(t, s.obeyDrops())
+		}
 	}
+}
+
+// loseDisks makes the nodes diskless, under a new leader.
+func (s *story) loseDisks() {
+	for _, up := range s.ups {
+		up.Hello.Diskless, up.Report.Tasks = true, nil
+	}
+	s.lead(s.c.cat)
+	s.pass(5 * time.Second)
+}
+
+func TestAStoreThatTakesNoWritesIsLookedAtBeforeCopiesGo(t *testing.T) {
+	s, run := threeDrained(t)
+	s.loseDisks()
+	run.Connected = 1
+	s.obeyDrops()
+	k := s.c.cat.Checkpoints[0]
+	s.holds = func(job storejob.Job) bool { return !is[*storejob.Look](job) }
+	s.purge(k, "00/*")
+	s.c.term.NoteStoreFailed(errors.New("it is read-only"))
+	s.capture(run, partnersAreFull)
+	for range 5 {
+		require.NotContains(t, s.obeyDrops(), k.Record.Bundles[0].Id)
+	}
+	require.NotEmpty(t, k.Health.Bad)
 }
 
 func TestTheNewestCopiesStayIfTheLookFindsTheStoreDown(t *testing.T) {

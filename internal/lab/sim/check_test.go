@@ -26,6 +26,7 @@ type fact struct {
 	passed   bool  // a run went on from an older one, or an operator asked to drop it
 	revived  bool  // pinned when only the nodes still had it, and not drained again yet
 	forStudy bool  // a pin that was drained after it was passed over
+	donated  bool  // it depended on donors when its manifest had been written
 	buriedBy *fact // a rank has heard of this checkpoint of that run
 	lastAway time.Time
 

@@ -57,7 +57,7 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 	// A pin, a rollback's source or one that keeps the donors still goes to the store if it was passed over, but no restore may then have to reach it.
 	if k := cat.Find(entry.GetManifest()); !k.GetPassedOver() {
 		checkNotBuried(w, l, entry.GetManifest(), "made the floor")
-	} else if !cat.Pinned(k.Record.Id) && k != cat.RollbackSource() && !cat.HasDonors() {
+	} else if !cat.Pinned(k.Record.Id) && k != cat.RollbackSource() && (!cat.HasDonors() || !w.fact(k.Record.Id).donated) {
 		w.violate("checkpoint %d was made durable, though it was passed over and is not pinned", k.Record.Id)
 	} else {
 		w.fact(k.Record.Id).forStudy = true

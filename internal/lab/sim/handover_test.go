@@ -5,22 +5,34 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 )
+
+// ownDomains is domains without the donors.
+func (l *leader) ownDomains(test func(*pb.Up) bool) int {
+	found := map[string]bool{}
+	for n, up := range l.heard {
+		if l.allocations[n] == l.group.cat.Stored.Allocation && test(up) {
+			found[n.domain] = true
+		}
+	}
+	return len(found)
+}
+
+// noteDonated takes in, as a drain ends, whether the new nodes lack good copies of its checkpoint.
+func (w *world) noteDonated(l *leader, job storejob.Job) {
+	if written, ok := job.(*storejob.WriteManifest); ok {
+		w.fact(written.Record.Id).donated = slices.ContainsFunc(written.Record.Bundles, func(b *pb.Bundle) bool {
+			return w.harmed[b.Id] || l.ownDomains(owns(b)) < int(w.settings.Copies)
+		})
+	}
+}
 
 // checkRelease holds the release of the donors to what their leader knew of its own nodes.
 func checkRelease(w *world, l *leader) {
 	w.chain.releases++
 	cat := l.group.cat
-	own := func(test func(*pb.Up) bool) int {
-		domains := map[string]bool{}
-		for n, up := range l.heard {
-			if l.allocations[n] == cat.Stored.Allocation && test(up) {
-				domains[n.domain] = true
-			}
-		}
-		return len(domains)
-	}
 	for _, f := range w.facts {
 		k := cat.Find(f.id)
 		// One that was passed over is kept for a while too, so that a rollback can be undone.
@@ -29,7 +41,7 @@ func checkRelease(w *world, l *leader) {
 		if !left && !slices.Contains(w.needing(f.call.bundles[0]), f) || f.expired || catalog.Secure(k) || cat.Epoch() != w.ledger().Epoch {
 			continue
 		}
-		if own(keeps(f.id)) < 2 || slices.ContainsFunc(f.record.Bundles, func(b *pb.Bundle) bool { return own(owns(b)) < 2 }) {
+		if l.ownDomains(keeps(f.id)) < 2 || slices.ContainsFunc(f.record.Bundles, func(b *pb.Bundle) bool { return l.ownDomains(owns(b)) < 2 }) {
 			w.violate("the donors were released, though checkpoint %d (pinned: %v) is neither durable nor in two new domains", f.id, f.pinned)
 		}
 	}

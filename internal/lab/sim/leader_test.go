@@ -237,7 +237,7 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 		stored := l.c.Stored()
 		l.jobs = append(l.jobs, w.spawn(l.node, func(st store.Store) {
 			err := storejob.Run(context.Background(), st, stored, job)
-			l.inbox = append(l.inbox, func() { l.c.Finish(job, err, w.now) })
+			l.inbox = append(l.inbox, func() { w.noteDonated(l, job); l.c.Finish(job, err, w.now) })
 		}))
 	}
 	if w.chain != nil {

@@ -65,6 +65,7 @@ type process struct {
 	epoch, term       uint64
 	waiting, released bool
 	left              bool // it saw that its epoch is fenced
+	seeking           int  // ticks without a session
 	leader            *leader
 	session           *session
 	sent              *pb.Up
@@ -140,6 +141,9 @@ func (w *world) stepNode(n *node) {
 	}
 }
 
+// longestSearch is how many ticks an agent guesses at its leader if there are no faults. A real one reads the address in the lease.
+const longestSearch = 60
+
 func (w *world) seekLeader(n *node) {
 	if n.look == nil && w.rand.IntN(4) == 0 {
 		n.look = w.spawn(n, func(st store.Store) {
@@ -161,12 +165,15 @@ func (w *world) seekLeader(n *node) {
 	}
 	// Any agent that believes it leads will do, a deposed one too.
 	l := w.nodes[w.rand.IntN(len(w.nodes))].leader
+	if n.seeking++; n.seeking > longestSearch && w.chain != nil && w.chain.calm && len(w.groups) > 0 {
+		l = w.groups[len(w.groups)-1].leader.node.leader
+	}
 	if l == nil || n.left || l.group.cat.Epoch() != n.epoch || l.term < n.term || !w.linked(n, l.node) ||
 		slices.ContainsFunc(l.sessions, func(s *session) bool { return s.node == n }) {
 		return
 	}
 	w.serial++
-	n.session, n.term, n.confirm = &session{id: w.serial, node: n, leader: l}, l.term, 0
+	n.session, n.term, n.confirm, n.seeking = &session{id: w.serial, node: n, leader: l}, l.term, 0, 0
 	l.sessions = append(l.sessions, n.session)
 	n.sent = w.report(n)
 	first := w.withAges(n, n.sent)

@@ -27,7 +27,7 @@ func (g gate) makeWay() {
 	if !g.any(func(d *departure) bool { return !d.allowed }) || g.any(g.soon) || !g.callIsDue() || !slices.ContainsFunc(g.co.runs.Parts(), g.lacksDisk) {
 		return
 	}
-	if i := slices.IndexFunc(g.co.cat.Checkpoints, g.cheap); i >= 0 {
+	if i := slices.IndexFunc(g.co.cat.Checkpoints, g.cheap); i >= 0 { // it is on diskless nodes too
 		g.shedCheap(g.co.cat.Checkpoints[i])
 	} else {
 		g.payForStuck()
@@ -58,8 +58,9 @@ func (g gate) fillsMemory(k *pb.Checkpoint) bool {
 	}
 	return slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool {
 		return slices.ContainsFunc(g.co.copies.OwnHolders(b), func(h copies.Held) bool {
-			free := h.Node.MemoryRoom() - h.Node.Up().GetReport().GetUsage().GetMemoryUsed()
-			return h.Node.Hello().Diskless && free < int64(1+g.co.fleet.CopiesWanted())*b.Bytes // the buffers may have been given back
+			usage := h.Node.Up().GetReport().GetUsage()
+			free := h.Node.MemoryRoom() - usage.GetMemoryUsed()
+			return h.Node.Hello().Diskless && usage.GetMemoryCap() > 0 && free < int64(1+g.co.fleet.CopiesWanted())*b.Bytes // the buffers may have been given back
 		})
 	})
 }

@@ -105,8 +105,8 @@ func (g gate) wantedCall(k *pb.Checkpoint) bool {
 	return slices.ContainsFunc(g.co.cat.Checkpoints, func(other *pb.Checkpoint) bool { return g.co.kept.Local[other.Record.Id] && catalog.SameData(k, other) })
 }
 
-// allows moves k's departure on. Saves do not wait for a store that fails or hangs, so in a shortage an earlier look
-// will then do, but never for one that is precious.
+// allows moves k's departure on. Saves do not wait for a store that fails or hangs, so in a shortage of memory an
+// earlier look will then do, but never for one that is precious.
 func (g gate) allows(k *pb.Checkpoint) bool {
 	id := k.Record.Id
 	if g.departures[id] == nil {
@@ -128,9 +128,10 @@ func (g gate) allows(k *pb.Checkpoint) bool {
 	return d.allowed
 }
 
-// soon reports whether a departure is likely to be allowed in a moment.
+// soon reports whether a departure is likely to be allowed in a moment. A store that takes no writes may still answer a look.
 func (g gate) soon(d *departure) bool {
-	return !d.allowed && g.co.term.StoreError() == "" && g.co.term.Since(d.since) < d.patience
+	waited := g.co.term.Since(d.since)
+	return !d.allowed && waited < d.patience && (g.co.term.StoreError() == "" || !d.proof.Fails() && waited < g.co.fleet.Pace().Heartbeat)
 }
 
 // moves reports whether it is going to be, if only after a long read.
@@ -143,10 +144,10 @@ func (g gate) any(test func(*departure) bool) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(g.departures)), test)
 }
 
-// precious reports whether k's copies go only with their proof: a restore would take it, it is pinned, or the rule names it.
+// precious reports whether k's copies go only with their proof: a restore would take it, it is pinned, the rule names it, or they are all on disks.
 func (g gate) precious(k *pb.Checkpoint) bool {
 	next, _ := g.co.cat.Choose(g.co.copies.Whole)
-	return k == next || g.co.kept.Pins(k.Record.Id) || g.co.kept.Names(k.Record.Id)
+	return k == next || g.co.kept.Pins(k.Record.Id) || g.co.kept.Names(k.Record.Id) || !g.co.inMemory(k)
 }
 
 // cheap reports whether k waits for a proof that a shortage can cut short.

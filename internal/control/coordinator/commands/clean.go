@@ -67,6 +67,9 @@ func (d *Desk) clean(r *request) poll {
 			}
 			return nil
 		}
+		if d.cat.Drain.Id != 0 && !d.work.LeaveDrain() { // of an older checkpoint, for the donors' sake
+			return nil
+		}
 		d.runs.EndCurrent()
 		d.term.Log(&pb.Entry{Op: &pb.Entry_Release{Release: newest.Record.Id}})
 		released = true

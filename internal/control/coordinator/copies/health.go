@@ -10,6 +10,7 @@ import (
 // Health is how a checkpoint's bundles stand.
 type Health struct {
 	short       []int // positions of those with a live copy, but too few good ones
+	exposed     int   // with too few good copies in this allocation, whether or not a repair can help
 	unreachable int   // with no source that could serve them
 	unsynced    int   // with a copy that has yet to reach its node's disk
 	held        int   // with a live copy that is no donor's
@@ -19,6 +20,9 @@ type Health struct {
 
 // Short returns the positions of the bundles that have a live copy, but too few good ones.
 func (h *Health) Short() []int { return h.short }
+
+// Exposed counts the bundles with too few good copies in this allocation. Those that are not Short rest on their files in the store.
+func (h *Health) Exposed() int { return h.exposed }
 
 // Unreachable counts the bundles that no source could serve.
 func (h *Health) Unreachable() int { return h.unreachable }
@@ -67,13 +71,16 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 		if slices.ContainsFunc(c.copies[b.Id], awaitsDisk) {
 			f.unsynced++
 		}
-		live := len(c.Holders(b)) > 0
+		live, redundant := len(c.Holders(b)) > 0, c.redundant(b)
+		if !redundant {
+			f.exposed++
+		}
 		if len(c.OwnHolders(b)) > 0 {
 			f.held++
 		}
 		if !live && (!Written(k, i) || catalog.IsBad(k, i)) || c.IsRotten(k, i) {
 			f.unreachable++
-		} else if live && !k.Lost() && !k.Thinned() && !pared && !c.redundant(b) && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
+		} else if live && !k.Lost() && !k.Thinned() && !pared && !redundant && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
 			f.short = append(f.short, i)
 		}
 	}

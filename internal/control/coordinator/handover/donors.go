@@ -134,9 +134,15 @@ func (h *Handover) dependence() string {
 		return fleet.Names(away) + " may have copies that the job needs"
 	}
 	for _, k := range slices.Backward(h.cat.Checkpoints) {
-		if h.atStake(k) && (len(h.copies.HealthOf(k).Short()) > 0 || h.copies.Whole(k) && !h.witness.Recorded(k)) && !h.copies.Lost(k) && !h.collector.BeyondRepair(k) {
+		if h.atStake(k) && h.unsettled(k) && !h.copies.Lost(k) && !h.collector.BeyondRepair(k) {
 			return fmt.Sprintf("checkpoint %d (step %d) is neither durable nor in enough of the new domains", k.Record.Id, k.Record.Step)
 		}
 	}
 	return ""
+}
+
+// unsettled reports whether k has yet to reach enough new domains. A file of an unfinished drain is none.
+func (h *Handover) unsettled(k *pb.Checkpoint) bool {
+	health := h.copies.HealthOf(k)
+	return len(health.Short()) > 0 || h.copies.Whole(k) && (health.Exposed() > 0 && !k.Durable() || !h.witness.Recorded(k))
 }

@@ -139,19 +139,6 @@ func (w *Work) StepDrain(wishes []Wish, sweepsBehind bool) {
 	}
 }
 
-// keepsDonors returns a checkpoint for which only the store can take the donors' place, since the new nodes have no second domain for it. It may be nil.
-func (w *Work) keepsDonors() *pb.Checkpoint {
-	if !w.cat.HasDonors() || !w.roles.OneDomain() {
-		return nil
-	}
-	for _, k := range slices.Backward(w.cat.Checkpoints) {
-		if w.copies.IsLocal(k.Record.Id) && w.cat.Drainable(k) && w.copies.Whole(k) {
-			return k
-		}
-	}
-	return nil
-}
-
 // DrainedBytes returns how much of k the store has taken, and its size.
 func (w *Work) DrainedBytes(k *pb.Checkpoint) (done, all int64) {
 	partial := map[int]int64{}
@@ -174,7 +161,7 @@ func (w *Work) DrainedBytes(k *pb.Checkpoint) (done, all int64) {
 // finishUnlogged ends the drains of earlier epochs that have all their bundles. They do not wait their turn, since a newer one's may take an hour.
 func (w *Work) finishUnlogged() {
 	for _, k := range w.cat.Checkpoints {
-		if w.cat.Unlogged(k) && w.cat.Announced(k) && w.copies.Whole(k) {
+		if w.cat.Unlogged(k) && w.mayFinish(k) && w.cat.Announced(k) && w.copies.Whole(k) {
 			w.writeManifest(k)
 		}
 	}
@@ -229,7 +216,7 @@ func (w *Work) urgentDrain() *pb.Checkpoint {
 	for _, wish := range w.wishes {
 		id = max(id, wish.ID)
 	}
-	if k := w.cat.Find(id); w.cat.Drainable(k) && w.copies.Whole(k) {
+	if k := w.cat.Find(id); w.mayFinish(k) && w.copies.Whole(k) {
 		return k
 	}
 	return nil
@@ -253,7 +240,7 @@ func (w *Work) giveUp(k, urgent *pb.Checkpoint) bool {
 	switch {
 	case slices.Contains(w.manifesting, k.Record.Id):
 		return false
-	case !w.cat.Drainable(k):
+	case !w.mayFinish(k):
 		return true
 	case urgent != nil && urgent != k && !w.cat.Drain.Final && !w.keepsItsTurn(k, urgent):
 		return true

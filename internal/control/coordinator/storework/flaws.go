@@ -51,15 +51,23 @@ func (w *Work) LookedAt(k *pb.Checkpoint, since time.Time) bool {
 	if !k.Health.Unsearched && !l.proves.Before(since) {
 		return true
 	}
-	if !l.running && w.looking < looksAtOnce && w.term.StoreUsable() && w.term.Since(l.failed) > lookRetry {
-		l.running, l.began = true, w.term.Now()
-		if w.looking++; k.InStore() {
-			w.term.AskStore(&storejob.Look{Dir: k.Dir, Record: k.Record})
-		} else {
-			w.term.AskStore(&storejob.Resume{Dir: k.Dir, Record: k.Record})
-		}
+	if w.term.StoreUsable() {
+		w.startLook(k)
 	}
 	return false
+}
+
+func (w *Work) startLook(k *pb.Checkpoint) {
+	l := w.lookOf(k)
+	if l.running || w.looking >= looksAtOnce || w.term.Since(l.failed) <= lookRetry {
+		return
+	}
+	l.running, l.began = true, w.term.Now()
+	if w.looking++; k.InStore() {
+		w.term.AskStore(&storejob.Look{Dir: k.Dir, Record: k.Record})
+	} else {
+		w.term.AskStore(&storejob.Resume{Dir: k.Dir, Record: k.Record})
+	}
 }
 
 // endLook returns the checkpoint that was looked at, or nil if there is nothing to take in.

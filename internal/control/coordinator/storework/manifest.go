@@ -41,7 +41,7 @@ func (w *Work) FinishManifest(job *storejob.WriteManifest, err error) {
 	case k.Health.NoManifest:
 		w.drainError = ""
 		w.term.Log(catalog.Mended(&pb.Upkeep_Files{Id: id, Manifest: true}))
-	case w.cat.Drainable(k):
+	case w.mayFinish(k):
 		w.term.Log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: id}})
 		if w.drainError = ""; id == w.cat.Drain.Id {
 			w.lastDrain = w.term.Since(time.UnixMilli(w.cat.Drain.StartedUnixMs))

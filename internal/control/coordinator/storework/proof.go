@@ -28,6 +28,7 @@ type read struct{ position, failures int }
 
 // NewProof starts to gather one. It must be closed.
 func (w *Work) NewProof(k *pb.Checkpoint) *Proof {
+	w.startLook(k) // even if the store is resting, since a call may wait for the room
 	return &Proof{work: w, checkpoint: k, asked: w.term.Now()}
 }
 

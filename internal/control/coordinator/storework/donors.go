@@ -1,0 +1,28 @@
+package storework
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// keepsDonors returns a checkpoint for which only the store can take the donors' place, since no repair will bring it to a second domain. It may be nil.
+func (w *Work) keepsDonors() *pb.Checkpoint {
+	if !w.cat.HasDonors() {
+		return nil
+	}
+	for _, k := range slices.Backward(w.cat.Checkpoints) {
+		if !w.copies.IsLocal(k.Record.Id) || !w.mayFinish(k) || !w.copies.Whole(k) {
+			continue
+		}
+		if health := w.copies.HealthOf(k); w.roles.OneDomain() || health.Exposed() > len(health.Short()) && !k.Thinned() {
+			return k
+		}
+	}
+	return nil
+}
+
+// mayFinish is catalog.Drainable, except that an abandoned checkpoint goes to the store for the donors' sake only while it depends on them.
+func (w *Work) mayFinish(k *pb.Checkpoint) bool {
+	return w.cat.Drainable(k) && (!w.cat.DrainsForDonors(k) || w.copies.HealthOf(k).Exposed() > 0)
+}
