@@ -49,8 +49,8 @@ func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 }
 
 // DrainsForDonors reports whether a checkpoint that is Drainable would not be so without donors.
-func (c Catalog) DrainsForDonors(k *pb.Checkpoint) bool {
-	return c.Abandoned()(k) && !c.Pinned(k.Record.Id) && k != c.RollbackSource() && !unsavedRollback(k)
+func (c Policy) DrainsForDonors(k *pb.Checkpoint) bool {
+	return c.cat().Abandoned()(k) && !c.cat().Pinned(k.Record.Id) && k != c.cat().RollbackSource() && !unsavedRollback(k)
 }
 
 // NextDrain returns the checkpoint to drain next, or nil: the newest, taking

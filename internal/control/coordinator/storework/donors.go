@@ -24,5 +24,5 @@ func (w *Work) keepsDonors() *pb.Checkpoint {
 
 // mayFinish is catalog.Drainable, except that an abandoned checkpoint goes to the store for the donors' sake only while it depends on them.
 func (w *Work) mayFinish(k *pb.Checkpoint) bool {
-	return w.cat.Drainable(k) && (!w.cat.DrainsForDonors(k) || w.copies.HealthOf(k).Exposed() > 0)
+	return w.cat.Drainable(k) && (!w.cat.Policy().DrainsForDonors(k) || w.copies.HealthOf(k).Exposed() > 0)
 }
