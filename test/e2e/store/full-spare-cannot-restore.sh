@@ -9,17 +9,18 @@
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=2048 TRY=20
 work="a b c d"; [ -z "$CONTROL" ] || work="a b d"
-n=$(($(wc -w <<<"$work") + 1)); flags=(--diskless --memory 17MiB --restore-wait 3s --nodes "$n")
+n=$(($(wc -w <<<"$work") + 1)); flags=(--diskless --memory $((8 * ${FITS:=1} + 9))MiB --restore-wait 3s --nodes "$n")
 agent s r2 A "${flags[@]}"; up 1; for w in $work; do agent "$w" r1 A "${flags[@]}"; done; up "$n"
-launch first "$work" 1 durable "touch$T/durable" "await$T/go" t2 t3 "touch$T/saved" sleep600
+launch first "$work" 1 durable "touch$T/durable" "await$T/go" $(seq -f t%g 2 $((FITS + 2))) "touch$T/saved" sleep600
 within 120 test -e "$T/durable" || no_setup "the first run: $(cat "$T/first")"
 [ "$STORE" = up ] || mv "$S" "$T/away"
 touch "$T/go"; within 120 test -e "$T/saved" || no_setup "the first run: $(cat "$T/first")"
 grep '^rank 0' "$T/first"
-for step in 1 2 3; do
+for step in $(seq $((FITS + 2))); do
     if said first "saved step $step"; then newest=$step
-    elif control || [ "$STORE" = up ] || ! said first ".*t$step: .*no room in memory"; then wrong "step $step was not saved"; fi
+    elif control || [ "$STORE" = up ] || ((step <= FITS)) || ! said first ".*t$step: .*no room in memory"; then wrong "step $step was not saved"; fi
 done
+control || [ "$STORE" = up ] || ((newest < step)) || no_setup "the spare is not full"
 sleep 2; crash; stop d
 play second "${work/d/s}"
 [ "$(restored second)" = "$newest" ] || wrong "step $newest is saved and whole, and was not restored: $(grep '^rank 0' "$T/second")"

@@ -13,7 +13,7 @@ done
 M
 job() { run --watch state "$@" -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; }
 job
-[ $rc = 70 ] && grep -q 'give --check' ../log && job --check 'test -s "$1"'
+[ $rc = 70 ] && [ -z "$NO_CHECK" ] && grep -q 'give --check' ../log && job --check 'test -s "$1"'
 [ $rc = 0 ] && right "the job finished"
 [ $rc = 70 ] || no_setup "status $rc"
-wrong "the job ends with status $rc, twice"
+wrong "the job ends with status $rc"

@@ -7,10 +7,11 @@
 # Takes about 50 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network agents
 ip link set lo up || no_setup "no network namespace"
-for i in 0 1 2 3 4 5; do agent w$i work A --nodes 8; done
-as=(setpriv --regid 7001 --clear-groups); for i in 0 1; do agent s$i spare A --nodes 8; done; as=() # the firewall knows their packets by the group
-up 8; export KB=64
-launch said "w0 w1 w2 w3 w4 w5" 10 durable touch$T/ready await$T/go 20
+nodes=$((${WORKERS:=6} + 2)); workers=$(seq -f w%g 0 $((WORKERS - 1)))
+for w in $workers; do agent $w work A --nodes $nodes; done
+as=(setpriv --regid 7001 --clear-groups); for i in 0 1; do agent s$i spare A --nodes $nodes; done; as=() # the firewall knows their packets by the group
+up $nodes; export KB=64
+launch said "$workers" 10 durable touch$T/ready await$T/go 20
 within 120 test -e $T/ready || no_setup "no first checkpoint"
 spares_lead() { [ "$(ask status "j['leader'][0], sum(n.get('voter', False) and n['hello']['domain'] == 'spare' for n in j['nodes'])")" = "s 2" ]; }
 within 120 spares_lead || no_setup "the spares did not get the votes"

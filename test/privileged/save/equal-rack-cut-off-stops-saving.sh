@@ -16,5 +16,5 @@ settled() { said second "saved step" || [ -e "$T/over" ]; }
 within 120 settled; crash; grep '^rank 0' "$T/second"
 said second "saved step" || wrong "nothing was saved"
 blamed() { grep -c "^rank 0 missed.* waited for.*$1" "$T/second"; }
-most=3; holds status "j['leader'] == '$leader'" || most=4 # a sick leader yields, and its heir may come too late for the open call
+most=3; [[ $leader != a* && -z $CONTROL ]] || holds status "j['leader'] == '$leader'" || most=4 # a sick leader yields, and its heir may come too late for the open call
 (($(blamed a0) <= most || $(blamed a1) <= most)) || wrong "calls were still skipped after each node had been blamed three times"

@@ -15,10 +15,12 @@ for n in 0 1; do mkdir -p k/node$n; truncate -s 20G img$n; mkfs.ext4 -q -m0 -J s
 mkdir "$G" && throttle ${RATE:-40000000} || no_setup
 (echo $BASHPID > "$G/cgroup.procs" && "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 1MB/s --memory 2000MiB >/dev/null) || no_setup
 job() { local run=$1 pids=; shift
-  for r in 0 1; do KEDGE_RUN=$run KEDGE_RANK=$r KEDGE_SIZE=2 timeout 110 "$K" local exec --dir "$T/k" -- ./state field 1600 "$@" >> "$run.log" 2>&1 & pids+=" $!"; done; wait $pids; }
+  for r in 0 1; do KEDGE_RUN=$run KEDGE_RANK=$r KEDGE_SIZE=2 timeout ${limit:-110} "$K" local exec --dir "$T/k" -- ./state field 1600 "$@" >> "$run.log" 2>&1 & pids+=" $!"; done; wait $pids; }
 job a r1 saved110 die; cat a.log
 [ "$(grep -c 'saved110: rc 0' a.log)" = 2 ] || no_setup "step 1 was not saved"
 [ -n "$CONTROL" ] && for _ in $(seq 120); do [ "$(ls k/node[01]/*/bundles/*.bundle | wc -l)" = 4 ] && break; sleep 1; done
-job b; cat b.log; result=$(grep 'rank 0 restore' b.log)
+# With STALL, the disks stand still for so many seconds of the restore.
+[ -z "$STALL" ] || { throttle 4096; (sleep "$STALL"; throttle 40000000) & }
+limit=$((90 + ${STALL:-0})) job b; cat b.log; result=$(grep 'rank 0 restore' b.log)
 [ "$(grep -c 'restore: rc 0 step 1' b.log)" = 2 ] && ! grep -q WRONG b.log && right "$result"
 wrong "with no fault, a saved checkpoint was not restored: $result"

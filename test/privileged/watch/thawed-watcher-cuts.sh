@@ -5,12 +5,28 @@
 # Right (promise 0, "pausing a node never costs a right answer"): each step once, and exit 0.
 # With CONTROL=1 the node never thaws.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
-# The orders pass unchanged; the third is the one to prepare.
+# The orders pass unchanged. Each is a gob, whose Verb counts from the first in wire.go. The frozen node never hears that its connection has ended.
+cat > ../verb.go <<'M'
+package main
+import ("bytes"; "encoding/base64"; "encoding/gob"; "fmt"; "os")
+func main() {
+  var order struct{ Verb int }
+  var whole []byte
+  for _, piece := range os.Args[1:] { whole, _ = base64.StdEncoding.AppendDecode(whole, []byte(piece)) }
+  _ = gob.NewDecoder(bytes.NewReader(whole)).Decode(&order)
+  fmt.Println(order.Verb)
+}
+M
+(cd "$ROOT" && go build -o "$T/verb" "$T/verb.go") || no_setup "go"
+PREPARE=$(awk '/verb = iota/ { first = NR } $1 == "prepare" { print NR - first; exit }' "$ROOT/internal/launch/watched/wire.go")
+export PREPARE
 cat > ../tap <<'M'
-n=0
 while IFS= read -r order; do
-  [ $1 = h1 -a $n = 2 ] && [ -e crashed -a ! -e frozen ] && { echo FROZEN > $G/h1/freezer.state; sleep 0.1; touch frozen; }
-  printf '%s\n' "$order"; [[ $order != *" ." ]] || n=$((n + 1))
+  if [[ $order == *" ." ]]; then
+    [ $1 = h1 -a -e crashed -a ! -e frozen ] && [ "$($T/verb $pieces)" = $PREPARE ] && { echo FROZEN > $G/h1/freezer.state; sleep 0.1; touch frozen; setsid -f sleep 600; }
+    pieces=
+  else pieces+=" ${order##* }"; fi
+  printf '%s\n' "$order"
 done
 M
 cat > ../model.sh <<'M'
@@ -19,13 +35,14 @@ step=$KEDGE_RESTORED_STEP
 while [ $step -lt 30 ]; do
   step=$((step + 1)); sleep 0.2; echo $step >> history; sleep 0.1
   [ $((step % 5)) != 0 ] || echo $((step + 100)) > restart.$step
-  [ $KEDGE_LAUNCH$step != 112 ] || { touch crashed; exit 1; }
-  [ $step != 27 ] || touch at-27
+  [ $KEDGE_LAUNCH$step != 117 ] || { sh ../await 10; touch crashed; exit 1; }
+  [ $step != 27 ] || { touch at-27; until [ -e ../thawed ]; do sleep 0.1; done; }
 done
 M
 run --watch 'restart.{step}' --output 'history={step}' -- sh ../model.sh >../log 2>&1 & job=$!
 within 120 test -e at-27 -a -e frozen || no_setup "$(cat ../log)"
 [ -n "$CONTROL" ] || echo THAWED > $G/h1/freezer.state
+sleep 3; touch ../thawed
 wait $job; rc=$?; cat ../log; ls
 [ $rc = 0 ] && [ "$(xargs < history)" = "$(seq 30 | xargs)" ] && right "exit 0, and each of the 30 steps is there once"
 wrong "exit $rc, and the output has steps $(xargs < history)"
