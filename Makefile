@@ -21,11 +21,11 @@ TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : n < 16 ? 4 : n / 4)))
 # The scripts that `make test` runs, and how many at once. They mostly wait. Some Go tests measure pauses, so the scripts start after those.
 SCRIPTS ?= test/e2e
 SCRIPT_JOBS ?= $(shell echo $$(($$(nproc) * 3 / 2)))
-PLANT_JOBS ?= $(shell echo $$((($$(nproc) + 1) / 2)))
+FAULT_JOBS ?= $(shell echo $$((($$(nproc) + 1) / 2)))
 
 .DEFAULT_GOAL := all
 .DELETE_ON_ERROR:
-.PHONY: all demo install test test-go test-scripts test-privileged test-upgrade test-planted lint lint-go lint-shell needs clean FORCE
+.PHONY: all demo install test test-go test-scripts test-privileged test-upgrade test-faults test-planted lint lint-go lint-shell needs clean FORCE
 
 PARTS :=
 LINTS := lint-go lint-shell
@@ -77,9 +77,13 @@ test-scripts:
 test-privileged test-upgrade: test-%:
 	$(GO) run ./test/run -j $(SCRIPT_JOBS) test/$*
 
+# Every fault scenario but the soaks. Needs root.
+test-faults: all
+	test/run/sandbox bin/kedge chaos run --parallel $(FAULT_JOBS)
+
 # Each planted bug must be caught. Needs root.
 test-planted:
-	awk '$$1 == "plant" { print FILENAME, $$2 }' internal/lab/*/plant.sh | xargs -P $(PLANT_JOBS) -L 1 test/run/sandbox bash
+	awk '$$1 == "plant" { print FILENAME, $$2 }' internal/lab/*/plant.sh | xargs -P $(FAULT_JOBS) -L 1 test/run/sandbox bash
 
 lint: $(LINTS)
 
