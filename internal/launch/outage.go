@@ -20,7 +20,7 @@ import (
 
 // provisions are what a member of an ensemble has read ahead, so that it can take a spare during an outage of the shared file system.
 type provisions struct {
-	spares   atomic.Pointer[[]string] // that were free
+	stock    atomic.Pointer[ensemble.Stock]
 	briefing atomic.Pointer[briefing.Briefing]
 }
 
@@ -40,8 +40,8 @@ func (r *reserve) provide(ctx context.Context, background *sync.WaitGroup) {
 
 func (r *reserve) readAhead(ctx context.Context, follower *ensemble.Follower, limit time.Duration) {
 	_ = withStore(ctx, r.site.Store, limit, func(ctx context.Context, st store.Store) error { // it is tried again
-		if spares, err := follower.Spares(ctx); err == nil {
-			r.spares.Store(&spares)
+		if stock, err := follower.Stock(ctx); err == nil {
+			r.stock.Store(stock)
 		}
 		if r.briefing.Load() != nil {
 			return nil
@@ -76,16 +76,18 @@ func (r *reserve) brief(rope io.Writer, key string) {
 func (r *reserve) claimOrBorrow(ctx context.Context, nodes []string, lacking int, h holdings) delivery {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() { // a place that is only slow is waited for
-		for rpc.Sleep(ctx, waits.PostTimeout) && !facts.StoreIsDown(r.site.heard.Load()) {
+	// A spare that has not joined counts against its domain, so that a dead rack's are not tried one by one.
+	spares := r.stock.Load().Pick(lacking, r.inOrder(slices.Concat(nodes, h.spent, h.refused)), r.inOrder(slices.Concat(h.unfit, h.spent, h.refused)))
+	go func() { // a place that is only slow is waited for, and with no limit here if there is nothing to borrow
+		for began := time.Now(); rpc.Sleep(ctx, waits.PostTimeout); {
+			if facts.StoreIsDown(r.site.heard.Load()) || spares != nil && time.Since(began) >= waits.JoinWait {
+				cancel()
+			}
 		}
-		cancel()
 	}()
 	d := r.claim(ctx, len(nodes)+lacking, h)
-	if known := r.spares.Load(); isOutage(d.err) && known != nil {
-		if free := ensemble.Without(*known, slices.Concat(nodes, h.spent, h.refused)); len(free) >= lacking {
-			return delivery{nodes: r.inOrder(slices.Concat(nodes, free[:lacking])), borrowed: free[:lacking]}
-		}
+	if isOutage(d.err) && spares != nil {
+		return delivery{nodes: r.inOrder(slices.Concat(nodes, spares)), borrowed: spares}
 	}
 	return d
 }

@@ -14,6 +14,6 @@ Script: `test/privileged/ensemble/borrowed-spares-leave-one-rack.sh`.
 
 **Regression:** Yes, in part, from 0a17729a. Release 0.5.0 waited for the outage to end, but then picked by rack, as the control does.
 
-**Suggested fix:** Keep a copy of the follower's state in place of a list, and call `pick` on it with the real `Need`: unfit, borrowed and refused nodes.
+**Fix.** The member keeps a copy of the log's state, and picks from it by the function that a claim uses. A borrowed spare that never joined counts as a loss of its rack, so a dead rack's spares are tried last, and not one by one for 30 s each.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** The state is copied at each look ahead. Nothing else chooses nodes for a member.

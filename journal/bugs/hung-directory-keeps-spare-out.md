@@ -14,6 +14,6 @@ Script: `test/privileged/ensemble/hung-directory-keeps-spare-out.sh`.
 
 **Regression:** No. It is a gap in 0a17729a.
 
-**Suggested fix:** Also cut it short after `JoinWait` with no answer from the place, or name the wait in ensemble.md.
+**Fix.** A claim is also cut short after 30 s, if there is a spare to borrow. With none, it goes on, since a place that is only slow would otherwise never finish one.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** The member still stands for those 30 s. A shorter wait would have the members of a busy ensemble borrow the same spare. The other errands to the place, `settle` and `readAhead`, hold up no launch.

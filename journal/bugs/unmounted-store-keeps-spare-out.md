@@ -14,6 +14,6 @@ Script: `test/privileged/ensemble/unmounted-store-keeps-spare-out.sh`.
 
 **Regression:** No. It is a gap in 0a17729a.
 
-**Suggested fix:** If the agent has an `Asker`, let it wait some seconds for a briefing before it gives up on such an error. `brief` answers only if the leader cannot reach the store either.
+**Fix.** A spare's agent that has refused its store, for any reason, goes on asking for a briefing for 15 s. It is answered only if the leader cannot reach the store either.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** A spare whose own mount is missing exits 15 s later. The member waited 30 s for it anyway. Other agents ask for no briefing, and exit at once as before.

@@ -3,6 +3,7 @@ package ensemble
 import (
 	"context"
 	"io"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -33,14 +34,30 @@ func (m *Member) Follower() *Follower {
 	return &Follower{log{m.log.place, m.log.allocation, newState()}, m.store}
 }
 
-// Spares returns the free nodes, with the one first that the member would claim next.
-func (f *Follower) Spares(ctx context.Context) ([]string, error) {
+// Stock is the log as a Follower last read it. It never changes.
+type Stock struct {
+	state state
+	store string
+}
+
+// Stock reads the log to its end.
+func (f *Follower) Stock(ctx context.Context) (*Stock, error) {
 	if err := f.log.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	best := f.log.pick(f.store, Need{Total: len(f.log.nodesOf(f.store)) + 1})
-	rest := slices.DeleteFunc(Without(f.log.nodesOf(""), best), func(node string) bool { return f.log.suspect[node] })
-	return append(best, rest...), nil
+	s := f.log.state
+	return &Stock{state{
+		terms: s.terms, seats: maps.Clone(s.seats), owners: maps.Clone(s.owners), homes: maps.Clone(s.homes), domains: maps.Clone(s.domains), suspect: maps.Clone(s.suspect),
+	}, f.store}, nil
+}
+
+// Pick returns so many more nodes as a claim would have, or none. The member has had the taken ones, whatever the log said, and cannot use the unfit among them.
+func (s *Stock) Pick(lacking int, taken, unfit []string) []string {
+	if s == nil {
+		return nil
+	}
+	held := len(Without(s.state.nodesOf(s.store), taken)) + len(taken)
+	return s.state.pick(s.store, Need{Total: held + lacking, Unfit: unfit, Borrowed: taken})
 }
 
 // Settle claims those of the borrowed nodes that are still free. It returns the others, which the log has given to another member meanwhile.

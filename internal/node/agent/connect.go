@@ -23,6 +23,8 @@ const (
 	storeCallTimeout = 10 * time.Second
 	// storeWarnInterval is the time between warnings that the store is away.
 	storeWarnInterval = 30 * time.Second
+	// briefingWait is how long a spare that has refused its store goes on asking. A store that is unmounted looks like a wrong path.
+	briefingWait = 15 * time.Second
 )
 
 // knownStore is what tells an agent's store from any other.
@@ -36,6 +38,7 @@ type knownStore struct {
 // connect waits for the store, and takes up the bundles that the disk has for it. It also returns the directory for commit records.
 func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 	reading, stop := context.WithCancel(ctx)
+	defer stop()
 	told := make(chan *briefing.Briefing, 1)
 	go func() {
 		defer close(told)
@@ -45,7 +48,10 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 		}
 	}()
 	known, err := a.awaitStore(reading)
-	stop()
+	if err == nil {
+		stop()
+	}
+	defer time.AfterFunc(briefingWait, stop).Stop()
 	if b := <-told; err != nil && b != nil {
 		known = knownStore{Origin: b.Origin, view: epoch.View{Entry: &pb.Ledger{Epoch: b.Epoch, Nonce: b.Nonce}, Addresses: b.Addresses}}
 		known.credentials, err = b.Credentials.Unpack()
