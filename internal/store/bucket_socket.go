@@ -111,8 +111,8 @@ func (s *socket) ReadFrom(from io.Reader) (lent int64, err error) {
 	b := s.body
 	s.mu.Unlock()
 	if limited, ok := from.(*io.LimitedReader); ok && b != nil && b.checked && limited.N == b.left() {
-		if lent, err = s.lend(b); err != nil || b.left() == 0 {
-			return lent, err
+		if lent = s.lend(b); b.left() == 0 {
+			return lent, nil
 		}
 	}
 	buf := writeBuffers.Get().(*[writeBytes]byte)
