@@ -18,7 +18,7 @@ by its access time, which sites forbid. The manual asks for an exemption, and th
 It then shows in 7 s. The first flaw has the whole checkpoint listed, so that all of it is mended at once.
 
 **The load.** 32 looks, one at a time, and then 2 s of rest. The test counts 17.5 opens a second for ten checkpoints of 2,048 nodes, with the check of the log before each job. If all files are gone, each is tried twice, and it stays under 70.
-A job has no time limit. With one, each try at a file on a dead server would leave a thread behind, and after 512 of them the leader could not use the store at all. `kedge status` warns of a look that hangs.
+A [look that hangs](bugs/patrol-hangs.md) is left behind, and not repeated. Otherwise each try at a file on a dead server would leave a thread behind, and after 512 of them the leader could not use the store at all. `kedge status` warns of a look that hangs.
 
 **Progress.** A random start needs no state, but covers only 63% of the files in a lap's time, and promises nothing. The place is therefore in the catalog, and rides in the next entry of the store log, for which no entry is written.
 An allocation that drains nothing loses its progress. A store of up to 32 files costs one Raft entry in 30 s, and a large one an entry in 2 s.

@@ -26,6 +26,9 @@ const (
 type Patrol struct {
 	busy  bool
 	since time.Time // when busy was last set
+
+	hung      storejob.Hung
+	hungSince time.Time // when the job began that left the first of those behind
 }
 
 // Next returns the job that is due, if any. None follows it until Done.
@@ -51,14 +54,24 @@ func (p *Patrol) Next(now time.Time, cat catalog.Catalog) *storejob.Patrol {
 	}
 	p.busy = true
 	files, reached := after(from, kept)
-	return &storejob.Patrol{Stored: cat.Stored, Files: files, Reached: reached}
+	return &storejob.Patrol{Stored: cat.Stored, Files: files, Reached: reached, Hung: &p.hung}
 }
 
 // Done says that the last job has ended, well or not.
-func (p *Patrol) Done(now time.Time) { p.busy, p.since = false, now }
+func (p *Patrol) Done(now time.Time) {
+	if p.hung.Count() == 0 {
+		p.hungSince = time.Time{}
+	} else if p.hungSince.IsZero() {
+		p.hungSince = p.since
+	}
+	p.busy, p.since = false, now
+}
 
-// Waited returns how long the job in hand has taken so far, or 0.
+// Waited returns how long looks have hung, or else how long the job in hand has taken so far, or 0.
 func (p *Patrol) Waited(now time.Time) time.Duration {
+	if !p.hungSince.IsZero() && p.hung.Count() > 0 {
+		return now.Sub(p.hungSince)
+	}
 	if !p.busy {
 		return 0
 	}

@@ -31,6 +31,7 @@ type Patrol struct {
 	Stored  *pb.Ledger
 	Files   []KeptFile
 	Reached *pb.Patrol // the place after the last
+	Hung    *Hung      // which it shares with the leader's other jobs
 	Spoiled []KeptFile // the result
 }
 
@@ -39,8 +40,9 @@ type Patrol struct {
 func (j *Patrol) Run(ctx context.Context, st store.Store) error {
 	ctx = store.Unnoticed(ctx)
 	suspects := slices.Clone(j.Files)
+	passes := func(f KeptFile) bool { return !j.Hung.await(f, func() bool { return f.spoiled(ctx, st) }) }
 	for range 2 {
-		if suspects = slices.DeleteFunc(suspects, func(f KeptFile) bool { return !f.spoiled(ctx, st) }); len(suspects) == 0 {
+		if suspects = slices.DeleteFunc(suspects, passes); len(suspects) == 0 {
 			return ctx.Err()
 		}
 		if err := ledger.Check(ctx, st, j.Stored); err != nil {

@@ -1,5 +1,6 @@
 /* faultyfs BACKING MOUNTPOINT: one client's view of a shared directory, with nothing cached. Files beside BACKING set a fault:
- * with "fails" each look-up and open gives EIO, as on a soft mount that is cut off; with "hangs" it waits; with "slow" it takes 0.1 s. */
+ * with "fails" each look-up and open gives EIO, as on a soft mount that is cut off; with "hangs" it waits; with "slow" it takes 0.1 s.
+ * Opening a file with the sticky bit waits, as if it lay on one dead server of many. */
 #define FUSE_USE_VERSION 31
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -23,7 +24,10 @@ static void *start(struct fuse_conn_info *c, struct fuse_config *f) {
 }
 static int get(const char *p, struct stat *s, struct fuse_file_info *i) { return fault() ?: result(i ? fstat(i->fh, s) : fstatat(AT(p), s, AT_SYMLINK_NOFOLLOW)); }
 static int make(const char *p, mode_t m, struct fuse_file_info *i) { if (fault()) return -EIO; int fd = openat(AT(p), i->flags & ~O_DIRECT, m); i->fh = fd; return fd < 0 ? -errno : 0; }
-static int opened(const char *p, struct fuse_file_info *i) { return make(p, 0, i); }
+static int opened(const char *p, struct fuse_file_info *i) {
+    for (struct stat s; !fstatat(AT(p), &s, 0) && S_ISREG(s.st_mode) && s.st_mode & S_ISVTX;) usleep(10000);
+    return make(p, 0, i);
+}
 static int closed(const char *p, struct fuse_file_info *i) { return result(close(i->fh)); }
 static int list(const char *p, void *to, fuse_fill_dir_t add, off_t at, struct fuse_file_info *i, enum fuse_readdir_flags f) {
     DIR *dir = fdopendir(dup(i->fh));
