@@ -16,4 +16,14 @@ It is a regression, from dbd0c9ff and 9e45e7ed.
 
 A small fix is to read a pin back on diskless nodes as soon as it is durable and the store is idle, and to let a node drop an unproven copy unasked if it comes still nearer to its limit.
 
-**Fix.** None was built, and the script is expected to fail. Either half of that suggestion brings back [the loss](diskless-squeeze-passes-gate.md) of a pin whose file rots after the read. A killed rank costs only time, so the fix that caused this stays. What is left to try is to move the duty of keeping the last copy to a holder that has the memory, as the second node does here. The leader would have to withdraw that node's leave to drop it, and hear that, before the first may drop its own.
+Either half of that brings back [the loss](diskless-squeeze-passes-gate.md) of a pin whose file rots after the read, so neither was built.
+
+**Fix.** The duty of keeping the last copy moves. Once a node reports that copy as in the way, the leader *bequeaths* the other holder's. That node marks its own as *inherited*, and then drops it only when told. The leader has the first copy dropped once it has heard so. This takes two round trips, and no read of the store.
+
+- An inherited copy has no heir itself, and its mark is on the node. So neither a new leader nor a late order can make two drops cross.
+- A node whose ranks have taken half of what the last snapshot left inherits nothing. Where all ranks grow alike, the slowest node would otherwise be left with two last copies, though it had room for only one.
+- A node asks only once it has no other copy to give up.
+
+**What no fix can cover.** If the ranks grow on both holders, either the last copy goes before the store's is read, or a rank is killed. Kedge keeps the copy, since a killed rank costs only time.
+
+**Cost.** An inherited copy waits for a look at the store even after its checkpoint is unpinned. The read-back begins later than before, by the time that the ranks need to grow into the other copies' memory.

@@ -1639,6 +1639,7 @@ type Holding struct {
 	InMemory      bool                   `protobuf:"varint,6,opt,name=in_memory,json=inMemory,proto3" json:"in_memory,omitempty"`
 	Lent          bool                   `protobuf:"varint,7,opt,name=lent,proto3" json:"lent,omitempty"`                                   // in memory that the job may take back at any time, so it can be read but counts for no domain
 	InTheWay      bool                   `protobuf:"varint,8,opt,name=in_the_way,json=inTheWay,proto3" json:"in_the_way,omitempty"`         // it is unproven, and the node needs its memory
+	Inherited     bool                   `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`                         // it was bequeathed, and from now on goes only by an order to drop it
 	PackedBytes   int64                  `protobuf:"varint,90,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"` // of its chunks, if it is in memory only
 	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`                           // if the agent found it on the disk, since its record may be of an earlier release
 	unknownFields protoimpl.UnknownFields
@@ -1727,6 +1728,13 @@ func (x *Holding) GetLent() bool {
 func (x *Holding) GetInTheWay() bool {
 	if x != nil {
 		return x.InTheWay
+	}
+	return false
+}
+
+func (x *Holding) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
 	}
 	return false
 }
@@ -2008,6 +2016,7 @@ type Orders struct {
 	Lasting       []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
 	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`              // holdings that stay only for their drain, and so give way to ranks that need their memory
 	Unproven      []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`            // those of dispensable that give way to growing ranks only once the store's files have been checked
+	Bequeathed    []uint64 `protobuf:"fixed64,141,rep,packed,name=bequeathed,proto3" json:"bequeathed,omitempty"`       // those of dispensable whose unproven copy is in another node's way
 	RoomComes     bool     `protobuf:"varint,34,opt,name=room_comes,json=roomComes,proto3" json:"room_comes,omitempty"` // copies in memory wait only for a look at the store, so a diskless node needs no new buffers
 	PastDisk      bool     `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"`    // a new bundle for which the disk has no room goes to the store from its buffers
 	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`                      // with which to exchange soundings; only names, and addresses where the leader knows them
@@ -2174,6 +2183,13 @@ func (x *Orders) GetThinned() []uint64 {
 func (x *Orders) GetUnproven() []uint64 {
 	if x != nil {
 		return x.Unproven
+	}
+	return nil
+}
+
+func (x *Orders) GetBequeathed() []uint64 {
+	if x != nil {
+		return x.Bequeathed
 	}
 	return nil
 }
@@ -3134,7 +3150,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
 	"\x04peer\x18\x03 \x01(\x03R\x04peer\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x03R\x05store\"\x90\x02\n" +
+	"\x05store\x18\x04 \x01(\x03R\x05store\"\xae\x02\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x10\n" +
@@ -3144,7 +3160,8 @@ const file_node_proto_rawDesc = "" +
 	"\tin_memory\x18\x06 \x01(\bR\binMemory\x12\x12\n" +
 	"\x04lent\x18\a \x01(\bR\x04lent\x12\x1c\n" +
 	"\n" +
-	"in_the_way\x18\b \x01(\bR\binTheWay\x12!\n" +
+	"in_the_way\x18\b \x01(\bR\binTheWay\x12\x1c\n" +
+	"\tinherited\x18\t \x01(\bR\tinherited\x12!\n" +
 	"\fpacked_bytes\x18Z \x01(\x03R\vpackedBytes\x12+\n" +
 	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\"d\n" +
 	"\x06Damage\x12\x16\n" +
@@ -3169,7 +3186,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xab\x05\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xcc\x05\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -3193,7 +3210,10 @@ const file_node_proto_rawDesc = "" +
 	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighbors\x12\x18\n" +
 	"\alasting\x18Z \x03(\x06R\alasting\x12\x18\n" +
 	"\athinned\x18[ \x03(\x06R\athinned\x12\x1a\n" +
-	"\bunproven\x18! \x03(\x06R\bunproven\x12\x1d\n" +
+	"\bunproven\x18! \x03(\x06R\bunproven\x12\x1f\n" +
+	"\n" +
+	"bequeathed\x18\x8d\x01 \x03(\x06R\n" +
+	"bequeathed\x12\x1d\n" +
 	"\n" +
 	"room_comes\x18\" \x01(\bR\troomComes\x12\x1b\n" +
 	"\tpast_disk\x18  \x01(\bR\bpastDisk\x12&\n" +

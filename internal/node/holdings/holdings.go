@@ -17,10 +17,11 @@ type Holding struct {
 	File  *tier.Stored
 	Kept  *tier.Kept
 
-	packed   int64        // the bytes of its chunks, unless it is a file
-	versions *pb.Versions // see pb.Holding
-	listed   *pb.Holding  // as the last report had it; the board's lock guards it
-	inTheWay bool         // see pb.Holding; that lock guards it too
+	packed    int64        // the bytes of its chunks, unless it is a file
+	versions  *pb.Versions // see pb.Holding
+	listed    *pb.Holding  // as the last report had it; the board's lock guards it
+	inTheWay  bool         // see pb.Holding; that lock guards it too
+	inherited bool         // likewise
 }
 
 func KeyOf(x *bundle.Index, rank uint32) tier.Key { return tier.Key{Bundle: x.ID, Rank: rank} }
@@ -50,6 +51,7 @@ func (set *Set) hold(h *Holding) {
 		if old.Own != nil {
 			old.Own.moved = h
 		}
+		h.inherited = old.inherited
 		old.distrust()
 		set.discard(old)
 	}

@@ -153,10 +153,10 @@ func (set *Set) Report(report *pb.Report) {
 
 // list returns the same message for as long as it is true, which a session need not look into.
 func (set *Set) list(h *Holding) *pb.Holding {
-	if inMemory := h.File == nil || set.InBuffers(h.Index); h.listed == nil || h.listed.InMemory != inMemory || h.listed.InTheWay != h.inTheWay {
+	if inMemory := h.File == nil || set.InBuffers(h.Index); h.listed == nil || h.listed.InMemory != inMemory || h.listed.InTheWay != h.inTheWay || h.listed.Inherited != h.inherited {
 		h.listed = &pb.Holding{
 			Bundle: h.Index.ID, Root: h.root, Run: h.Index.Run, Seq: h.Index.Seq,
-			Synced: h.File != nil, InMemory: inMemory, Lent: set.lent(h), InTheWay: h.inTheWay, Versions: h.versions, PackedBytes: h.packed,
+			Synced: h.File != nil, InMemory: inMemory, Lent: set.lent(h), InTheWay: h.inTheWay, Inherited: h.inherited, Versions: h.versions, PackedBytes: h.packed,
 		}
 	}
 	return h.listed
@@ -168,6 +168,7 @@ func (set *Set) Obey() {
 		set.Drop(id)
 	}
 	set.dropStored()
+	set.inherit()
 	set.forgetSeen()
 }
 

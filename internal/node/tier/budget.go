@@ -56,8 +56,9 @@ type budget struct {
 	calm    int64 // bytes taken since a rank last needed two buffers at once
 	takenAt time.Time
 
-	left     int64 // to the system, when a buffer was last taken
-	squeezed bool
+	left      int64 // to the system, when a buffer was last taken
+	reachThen int64
+	squeezed  bool
 }
 
 // The pool leaves the system a margin that depends on how much it wants the memory. It takes
@@ -170,7 +171,7 @@ func (p *Pool) noteTaken(s *slab, staged bool) {
 	b := &p.budget
 	p.lastTaken++
 	s.taken, s.staged, s.guessed = p.lastTaken, staged, false
-	b.left = b.reach - p.used()
+	b.left, b.reachThen = b.reach-p.used(), b.reach
 	if b.takenAt = time.Now(); p.inUse(s.rank) > 1 {
 		b.calm = 0
 	} else if p.isClaimed(s) {
@@ -251,6 +252,14 @@ func (p *Pool) Squeezed() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.budget.squeezed
+}
+
+// RanksGrow reports whether the job has taken half of what the last snapshot left, however much remains.
+func (p *Pool) RanksGrow() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.measure()
+	return p.budget.squeezed || p.budget.reach < p.budget.reachThen-p.budget.left/2
 }
 
 // isSurplus is false of the buffer that a rank took last, while the rank is here or may come back.

@@ -39,3 +39,13 @@ func (c *Copies) lastInMemory(n *fleet.Node, k *pb.Checkpoint, b *pb.Bundle) boo
 	onDisk := func(h Held) bool { return h.Synced && !c.IsDamaged(b.Id, h.Node.Name()) }
 	return n.Hello().Diskless && !slices.ContainsFunc(c.Holders(b), onDisk) && !c.secondCopy(n, k, b)
 }
+
+// IsBequeathed reports whether n should keep the last copy of a bundle, since it is in another node's way.
+func (c *Copies) IsBequeathed(n *fleet.Node, bundle uint64) bool {
+	return n.Hello().Diskless && slices.ContainsFunc(c.copies[bundle], func(h Held) bool { return h.Node != n && h.InTheWay && !h.Inherited })
+}
+
+// hasHeir reports whether another node has said that it keeps b in place of this copy. An heir has none itself, so no two drops can cross.
+func (c *Copies) hasHeir(copy Held, b *pb.Bundle) bool {
+	return !copy.Inherited && slices.ContainsFunc(c.OwnHolders(b), func(h Held) bool { return h.Inherited && !c.IsDamaged(b.Id, h.Node.Name()) })
+}

@@ -76,7 +76,7 @@ func (c *Copies) TakeChanges(n *fleet.Node, changed *pb.UpChanges) {
 			c.copies[h.Bundle] = slices.Insert(list, i, Held{n, h})
 			delete(c.rotten, h.Bundle)
 		}
-		if !found || list[i].Synced != h.Synced || list[i].Lent != h.Lent || list[i].InTheWay != h.InTheWay || !bytes.Equal(list[i].Root, h.Root) {
+		if !found || list[i].Synced != h.Synced || list[i].Lent != h.Lent || list[i].InTheWay != h.InTheWay || list[i].Inherited != h.Inherited || !bytes.Equal(list[i].Root, h.Root) {
 			c.noteMoved(h.Bundle)
 		}
 		if found {

@@ -59,7 +59,8 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 		f.bytes += b.Bytes
 		for _, copy := range c.copies[b.Id] {
 			at, single := Place{Bundle: b.Id, Node: copy.Node.Name()}, pared || k.Thinned() && copy.Node.Hello().Diskless
-			if care == Checked && copy.InTheWay || single && c.secondCopy(copy.Node, k, b) || !pared && !k.Thinned() && c.surplus(copy.Node, c.newestUse(b.Id)) {
+			extra := single && c.secondCopy(copy.Node, k, b) || !pared && !k.Thinned() && c.surplus(copy.Node, c.newestUse(b.Id))
+			if copy.InTheWay && (care == Checked || c.hasHeir(copy, b)) || extra && !copy.Inherited {
 				f.surplus = append(f.surplus, at)
 			} else if care != 0 && c.lastInMemory(copy.Node, k, b) {
 				f.last = append(f.last, at)
@@ -67,6 +68,10 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 		}
 		if slices.ContainsFunc(c.copies[b.Id], func(h Held) bool { return h.InTheWay }) {
 			f.inTheWay++
+			for _, h := range c.copies[b.Id] { // it may be bequeathed to them
+				h.Node.TouchCopy(b.Id)
+				h.Node.Touch()
+			}
 		}
 		if slices.ContainsFunc(c.copies[b.Id], awaitsDisk) {
 			f.unsynced++

@@ -15,6 +15,8 @@ func (se *Sender) judgeCopy(n *fleet.Node, h *pb.Holding, down *pb.Down) {
 	} else if leave, ok := se.collector.Dispensable(collect.Cached{Holding: h}); ok {
 		if leave.Order(down); se.copies.IsLast(n, h.Bundle) {
 			down.Orders.Unproven = append(down.Orders.Unproven, h.Bundle)
+		} else if se.copies.IsBequeathed(n, h.Bundle) {
+			down.Orders.Bequeathed = append(down.Orders.Bequeathed, h.Bundle)
 		}
 	} else if leave, ok := se.collector.Dispensable(collect.Thinned{Holding: h}); ok {
 		leave.Order(down)
@@ -40,7 +42,7 @@ func (se *Sender) judgeTouched(n *fleet.Node, down *pb.Down) {
 	for _, bundle := range touched {
 		if h := n.Holding(bundle); h != nil {
 			se.judgeCopy(n, h, down)
-			if !se.copies.IsNeeded(bundle) || se.copies.CommittedBundle(bundle) == nil || changes.Has(orders.Drop, bundle) || changes.Has(orders.Thinned, bundle) || changes.Has(orders.Unproven, bundle) {
+			if !se.copies.IsNeeded(bundle) || se.copies.CommittedBundle(bundle) == nil || changes.Has(orders.Drop, bundle) || changes.Has(orders.Thinned, bundle) || changes.Has(orders.Unproven, bundle) || changes.Has(orders.Bequeathed, bundle) {
 				n.TouchCopy(bundle)
 			}
 		}
