@@ -59,6 +59,7 @@ reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`
 	f.StringVar(&c.Dir, "dir", ".", "where to make the copies; in Slurm, every node must see it")
 	f.String("store", "", "s3://BUCKET/PREFIX, below which each run gets a store for as long as it lasts (default: a directory)")
 	f.BoolVar(&c.Unconfined, "unconfined", false, "your word that the job writes only inside its working directory, for a kernel that cannot enforce it")
+	f.BoolVar(&c.UnconfinedModes, "unconfined-modes", false, "your word that the job changes no real file's mode or time, for a machine that can guard only their contents")
 	f.IntVar(&c.Ranks, "ranks", 0, "as for kedge run")
 	f.BoolVar(&c.Launcher, "launcher", false, "as for kedge run")
 	addWatchFlags(f, &c.Watch)

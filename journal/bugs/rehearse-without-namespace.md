@@ -19,5 +19,5 @@ and lets the call go on only inside the writable directories. Otherwise the call
 **Tests.** The script, as root and as another user. `TestASupervisedJobChangesOnlyItsOwnFiles` has the ways to name a file, and Slurm's `TestRehearsalWithNoNamespace` has an MPI job under it.
 The kernel that ran them has no Yama.
 
-**Cost.** At those sites each Slurm task has one more process, which passes signals on, so a task may get one twice. The filter does not cover 32-bit programs.
-If the site refuses the supervisor too, or the machine is not x86-64, the rehearsal warns as before.
+**Cost.** At those sites each Slurm task has one more process, which passes signals on, so a task may get one twice.
+Later fixes cover [32-bit programs](rehearse-32-bit-changes-modes.md), and [sites that refuse the supervisor too](rehearse-without-tracing.md).

@@ -25,10 +25,16 @@ type change struct {
 
 const none = -1
 
+// convention is one of the ways in which this machine's programs call the kernel.
+type convention struct {
+	arch    uint32
+	changes map[uint32]change // the calls that set a file's mode, owner, times or attributes, by number
+}
+
 // call is a system call at which a thread has stopped.
 type call struct {
 	thread int
-	number uint32
+	how    change
 	args   [6]uint64
 }
 
@@ -37,7 +43,7 @@ var ownEntries = regexp.MustCompile(`^/(?:proc/(?:thread-)?self/|dev/(fd/))`)
 
 // open returns an O_PATH descriptor of the file.
 func (c *call) open() (fd int, err error) {
-	how, process := changes[c.number], fmt.Sprintf("/proc/%d/", c.thread)
+	how, process := c.how, fmt.Sprintf("/proc/%d/", c.thread)
 	dir, path, flags := process+"cwd", "", unix.O_PATH|unix.O_CLOEXEC
 	if how.dir != none && int32(c.args[how.dir]) != unix.AT_FDCWD {
 		dir = fmt.Sprint(process, "fd/", int32(c.args[how.dir]))

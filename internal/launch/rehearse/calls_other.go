@@ -4,8 +4,8 @@ package rehearse
 
 import "errors"
 
-const auditArch = 0
+const x32Bit = 0
 
-var changes map[uint32]change
+var conventions []convention
 
 func judgeCall(int, []string) error { return errors.ErrUnsupported }

@@ -8,12 +8,14 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Landlock has no right that covers a file's mode, owner or times. Read-only mounts do, but not every site allows a mount namespace; see Supervise.
 
 // guard returns the words that confine a command, before the arguments of Confine.
-func (r *rehearsal) guard(ctx context.Context) []string {
+func (r *rehearsal) guard(ctx context.Context) ([]string, error) {
 	// A Go program has threads, so it cannot enter a user namespace itself.
 	unshare, _ := exec.LookPath("unshare") // the trial fails without it
 	words := []string{unshare, "--mount", "--propagation=slave"}
@@ -22,11 +24,14 @@ func (r *rehearsal) guard(ctx context.Context) []string {
 	}
 	for _, guard := range [][]string{append(words, r.kedge, "rehearsal", "confine-mounts"), {r.kedge, "rehearsal", "supervise"}} {
 		if exec.CommandContext(ctx, guard[0], slices.Concat(guard[1:], []string{r.dir, r.dir, "chmod", "u+w", r.dir})...).Run() == nil {
-			return guard
+			return guard, nil
 		}
 	}
-	r.Say("this machine allows neither a mount namespace nor a supervisor of system calls, so the job could change the modes and times of your real files, though not their contents")
-	return []string{r.kedge, "rehearsal", "confine"}
+	if !r.UnconfinedModes {
+		return nil, errcode.New(errcode.Unsafe, "this machine allows neither a mount namespace nor a supervisor of system calls, so the job could change the modes and times "+
+			"of your real files, though not their contents. If it changes none, give --unconfined-modes")
+	}
+	return []string{r.kedge, "rehearsal", "confine"}, nil
 }
 
 // ConfineMounts is Confine in a new mount namespace, where all else becomes read-only.

@@ -41,6 +41,7 @@ type Config struct {
 	Ranks, ResumeRanks, Checkpoints int
 	Spares                          int
 	Launcher, Unconfined            bool
+	UnconfinedModes                 bool
 	Dir, Store                      string
 	Say                             func(text string)
 }
@@ -99,7 +100,9 @@ func Run(ctx context.Context, c Config) (Verdict, error) {
 		return 0, err
 	}
 	if !r.Unconfined {
-		r.confined = r.guard(ctx)
+		if r.confined, err = r.guard(ctx); err != nil {
+			return 0, errors.Join(cmp.Or(ctx.Err(), err), os.RemoveAll(r.dir))
+		}
 	}
 	var f *finding
 	began := time.Now()

@@ -52,7 +52,7 @@ func resolve(dirs []string) (resolved []string, err error) {
 
 // holdChanges has this thread's children stop for their tracer at each of the changes.
 func holdChanges() error {
-	if len(changes) == 0 {
+	if len(conventions) == 0 {
 		return fmt.Errorf("the system calls of %s are not known", runtime.GOARCH)
 	}
 	if err := errors.Join(unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0), unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)); err != nil {
@@ -71,9 +71,13 @@ func filter() []unix.SockFilter {
 		load, equal, give = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, unix.BPF_RET | unix.BPF_K
 		numberAt, archAt  = 0, 4 // in struct seccomp_data
 	)
-	steps := []unix.SockFilter{{Code: load, K: archAt}, {Code: equal, K: auditArch, Jt: 1}, {Code: give, K: unix.SECCOMP_RET_ALLOW}, {Code: load, K: numberAt}}
-	for number := range changes {
-		steps = append(steps, unix.SockFilter{Code: equal, K: number, Jf: 1}, unix.SockFilter{Code: give, K: unix.SECCOMP_RET_TRACE})
+	var steps []unix.SockFilter
+	for i, c := range conventions {
+		own := []unix.SockFilter{{Code: load, K: numberAt}, {Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: ^uint32(x32Bit)}}
+		for number := range c.changes {
+			own = append(own, unix.SockFilter{Code: equal, K: number, Jf: 1}, unix.SockFilter{Code: give, K: unix.SECCOMP_RET_TRACE | uint32(i)})
+		}
+		steps = append(append(steps, unix.SockFilter{Code: load, K: archAt}, unix.SockFilter{Code: equal, K: c.arch, Jf: uint8(len(own))}), own...)
 	}
 	return append(steps, unix.SockFilter{Code: give, K: unix.SECCOMP_RET_ALLOW})
 }

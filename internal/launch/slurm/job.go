@@ -138,13 +138,16 @@ var taskDefaults = regexp.MustCompile(`^(SLURM|SRUN)_(EXACT|EXCLUSIVE|NTASKS_PER
 // ownSteps are the names that OwnSrun is given.
 var ownSteps = []string{"kedge-agent", "kedge-guard", "kedge-lookout", "kedge-probe", "kedge-rehearsal", "kedge-watcher", "kedge-witness"}
 
+// ownOptions follow the name of each of Kedge's steps. They tell it from a user's, which may have any name.
+var ownOptions = []string{"--overlap", "--whole", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--network=no_vni",
+	"--cpu-bind=none", "--export=ALL", "--input=all", "--quiet"}
+
 // OwnSrun prepares a step of Kedge's, with a task on each of some hosts of one component. It
 // shares its resources with the job's steps, and outlives them and any node. On
 // Slingshot it takes no virtual network: a node has few, and TCP needs none.
 func (job Job) OwnSrun(ctx context.Context, name string, hosts []string, args ...string) *exec.Cmd {
 	n := strconv.Itoa(len(hosts))
-	options := []string{"--job-name=" + name, "--overlap", "--whole", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--network=no_vni",
-		"--cpu-bind=none", "--export=ALL", "--input=all", "--quiet", "--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"}
+	options := slices.Concat([]string{"--job-name=" + name}, ownOptions, []string{"--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"})
 	component := componentOf(job)[hosts[0]]
 	if len(hosts) == 1 || len(hosts) < len(job[component].hosts) {
 		options = append(options, "--nodelist="+topology.Fold(hosts))

@@ -31,7 +31,7 @@ func Prefixed(args, prefix []string, dir string) ([]string, error) {
 			return nil, errcode.New(errcode.Invalid, "%s would let Slurm reach your real files; unset it for the rehearsal", name)
 		}
 	}
-	if len(args) > 0 && slices.ContainsFunc(ownSteps, func(name string) bool { return args[0] == "--job-name="+name }) {
+	if len(args) > len(ownOptions) && slices.Equal(args[1:1+len(ownOptions)], ownOptions) {
 		return args, nil
 	}
 	all := mpi.Srun.Programs(args)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -27,6 +28,7 @@ type declaration struct {
 type member struct {
 	offset uint64
 	name   string
+	lock   bool
 }
 
 // unit is one compilation unit's view of the debug information.
@@ -36,7 +38,7 @@ type unit struct {
 	separator string
 }
 
-// declarations returns them by address. Debug information only improves names, so what cannot be read is left out.
+// declarations returns them by address. Debug information only improves the search, so what cannot be read is left out.
 func declarations(f *elf.File) map[uint64]declaration {
 	data, err := f.DWARF()
 	if err != nil {
@@ -120,7 +122,7 @@ func (u unit) common(r *dwarf.Reader, block *dwarf.Entry) (start uint64, all []m
 	start = math.MaxUint64
 	for _, e := range children(r, block) {
 		if name, ok := e.Val(dwarf.AttrName).(string); ok && u.address(e) != 0 {
-			start, all = min(start, u.address(e)), append(all, member{u.address(e), name})
+			start, all = min(start, u.address(e)), append(all, member{offset: u.address(e), name: name})
 		}
 	}
 	for i := range all {
@@ -141,8 +143,23 @@ func (u unit) follow(e *dwarf.Entry, attribute dwarf.Attr) (*dwarf.Entry, *dwarf
 	return e, r
 }
 
+// lockTypes matches those whose value belongs to the threads of one run.
+var lockTypes = regexp.MustCompile(`^((pthread_(mutex|cond|rwlock|spinlock|barrier)|sem|mtx|cnd|omp_(nest_)?lock)_t|(recursive_|shared_)?(timed_)?mutex|condition_variable)$`)
+
+// isLock reports whether a variable is one, or an array of them.
+func (u unit) isLock(e *dwarf.Entry) bool {
+	if e, _ = u.follow(e, dwarf.AttrType); e == nil {
+		return false
+	}
+	name, _ := e.Val(dwarf.AttrName).(string)
+	return lockTypes.MatchString(name) || (e.Tag == dwarf.TagTypedef || e.Tag == dwarf.TagVolatileType || e.Tag == dwarf.TagArrayType) && u.isLock(e)
+}
+
 // members lists those of a variable's structure. A class of the standard library, whose own begin with _, stays whole.
 func (u unit) members(e *dwarf.Entry, depth int) (all []member) {
+	if u.isLock(e) {
+		return []member{{lock: true}}
+	}
 	e, r := u.follow(e, dwarf.AttrType)
 	for e != nil && (e.Tag == dwarf.TagTypedef || e.Tag == dwarf.TagVolatileType) {
 		e, r = u.follow(e, dwarf.AttrType)
@@ -163,7 +180,7 @@ func (u unit) members(e *dwarf.Entry, depth int) (all []member) {
 		}
 		// Of members at one offset, the first counts.
 		for _, inner := range append(u.members(child, depth-1), member{}) {
-			all = append(all, member{uint64(offset) + inner.offset, u.separator + name + inner.name})
+			all = append(all, member{uint64(offset) + inner.offset, u.separator + name + inner.name, inner.lock})
 		}
 	}
 	return all

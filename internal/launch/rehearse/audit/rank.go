@@ -17,6 +17,7 @@ import (
 type image struct {
 	Variables   []variable
 	Bytes, Sums []uint64
+	Processes   []int // a trial that got their IDs back could signal a stranger
 }
 
 // visit is one call of a rank, which waits meanwhile (client/c/calls/audit.c).
@@ -81,7 +82,7 @@ func (v visit) save(a *answer, pid int) error {
 		return err
 	}
 	defer values.Close()
-	var im image
+	im := image{Processes: relatives(pid)}
 	var end uint64
 	im.Variables, a.Unseen = survey(v.memory, program)
 	for i, place := range locate(v.memory, im.Variables) {
@@ -121,7 +122,7 @@ func (v visit) restore(a *answer) error {
 			continue
 		}
 		s := Suspect{ID: each.ID, Name: each.Name, Bytes: im.Bytes[i], Flag: isFlag(earlier), Resized: place.Bytes != im.Bytes[i]}
-		if a.Suspects = append(a.Suspects, s); v.plan.PutBack[s.ID] && !s.Resized {
+		if a.Suspects = append(a.Suspects, s); v.plan.PutBack[s.ID] && !s.Resized && !namesAny(earlier, im.Processes) {
 			if err := v.putBack(place, each.Holes, earlier); err != nil {
 				return fmt.Errorf("put back %s: %w", s.Name, err)
 			}

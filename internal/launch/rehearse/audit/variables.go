@@ -99,9 +99,10 @@ func isState(f *elf.File, s elf.Symbol) bool {
 type part struct {
 	span
 	name string
+	lock bool
 }
 
-// parts cuts a symbol at each of its members. Each reaches to the next, so that no byte is left out.
+// parts cuts a symbol at each of its members. Each reaches to the next, so that only locks are left out.
 func parts(s elf.Symbol, d declaration) (all []part) {
 	name, scope := demangle(s.Name)
 	name = cmp.Or(d.name, name)
@@ -113,9 +114,9 @@ func parts(s elf.Symbol, d declaration) (all []part) {
 		if m.offset >= s.Size {
 			break
 		} else if d.common {
-			all = append(all, part{span{At: m.offset}, m.name + " in " + name})
+			all = append(all, part{span{At: m.offset}, m.name + " in " + name, m.lock})
 		} else {
-			all = append(all, part{span{At: m.offset}, name + m.name + scope})
+			all = append(all, part{span{At: m.offset}, name + m.name + scope, m.lock})
 		}
 	}
 	if len(all) == 0 || all[0].At > 0 {
@@ -124,7 +125,7 @@ func parts(s elf.Symbol, d declaration) (all []part) {
 	for i, end := len(all)-1, s.Size; i >= 0; i-- {
 		all[i].Bytes, end = end-all[i].At, all[i].At
 	}
-	return all
+	return slices.DeleteFunc(all, func(p part) bool { return p.lock })
 }
 
 // withArrays adds the arrays that the variables describe, each after its parent.
