@@ -10,4 +10,4 @@ Script: nan-many-names. A model that tested the known limits found it.
 
 **Tests.** `TestShrinkingMasksInItsGroupDoNotHideAFirstNaN`, and the script, which fails on 0.3.0. **Cost.** Two more numbers for each name in reports and records.
 
-**What remains.** If another member of the same group loses its last NaN at the same checkpoint, the two cancel. The group's calm point still covers NaNs that go on to spread.
+**What remains.** If more members of a group lose their last NaNs at one checkpoint than get their first, the gain is hidden. [One for one](nan-arrays-cancel.md) is seen. The group's calm point still covers NaNs that go on to spread.

@@ -3,6 +3,7 @@ package floats
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"testing"
 
@@ -96,6 +97,24 @@ func TestShrinkingMasksInItsGroupDoNotHideAFirstNaN(t *testing.T) {
 			for i := range 8 * maxNames {
 				c.addRegion(fmt.Sprint("ice", i), 100, 90-2*id)
 			}
+			c.addRegion("u", 1000, id/15)
+		})
+	}
+	require.Equal(t, []uint64{15}, cleanOnes(record))
+}
+
+func TestAnArrayThatHealsDoesNotHideAFirstNaNInItsGroup(t *testing.T) {
+	twin := 0
+	for crc32.ChecksumIEEE(fmt.Append(nil, "ice", twin))%maxNames != crc32.ChecksumIEEE([]byte("u"))%maxNames {
+		twin++
+	}
+	record := &pb.Record{}
+	for id := range int64(20) {
+		record = follow(record, func(c tally) {
+			for i := range maxNames {
+				c.addRegion(fmt.Sprint("land", i), 100, 50)
+			}
+			c.addRegion(fmt.Sprint("ice", twin), 100, 1-id/15)
 			c.addRegion("u", 1000, id/15)
 		})
 	}

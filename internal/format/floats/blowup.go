@@ -182,10 +182,12 @@ func joins(before, now *pb.Floats, same bool) bool {
 	now.Healed = before.Healed
 	if !isGroup(now.Name) || !same || before.Regions != now.Regions {
 		return false
-	} else if now.Affected < before.Affected {
+	}
+	swapped := now.Affected == before.Affected && now.Names == before.Names && now.AffectedNames != before.AffectedNames
+	if swapped || now.Affected < before.Affected {
 		now.Healed = min(now.Healed+1, movingAfter)
 	}
-	return now.Affected > before.Affected && now.Healed < movingAfter && (!before.Rising || !now.Rising)
+	return (swapped || now.Affected > before.Affected) && now.Healed < movingAfter && (!before.Rising || !now.Rising)
 }
 
 // gains reports whether a region has gained, and carries its history on to now. A single value is a gain, unless the mask

@@ -103,6 +103,8 @@ func (t tally) add(name string, f *pb.Floats) {
 	t[name].Nonfinite += f.Nonfinite
 	t[name].Regions += f.Regions
 	t[name].Affected += f.Affected
+	t[name].Names += f.Names
+	t[name].AffectedNames += f.AffectedNames
 }
 
 func (t tally) addAll(all []*pb.Floats) {
@@ -131,11 +133,15 @@ func group(sorted []*pb.Floats) []*pb.Floats {
 	}
 	t := tally{}
 	for _, f := range sorted {
-		name := f.Name
-		if !isGroup(name) {
-			name = fmt.Sprint("\t", crc32.ChecksumIEEE([]byte(name))%maxNames)
+		if isGroup(f.Name) {
+			t.add(f.Name, f)
+			continue
 		}
+		sum := crc32.ChecksumIEEE([]byte(f.Name))
+		name := fmt.Sprint("\t", sum%maxNames)
 		t.add(name, f)
+		t[name].Names += sum * uint32(f.Regions)
+		t[name].AffectedNames += sum * uint32(f.Affected)
 	}
 	return t.list()
 }

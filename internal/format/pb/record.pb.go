@@ -297,14 +297,17 @@ type Floats struct {
 	// These two are in reports too, and are 0 up to release 0.3.0, which counted a block under its own name and not its array's.
 	Regions  int64   `protobuf:"varint,9,opt,name=regions,proto3" json:"regions,omitempty"`    // of all ranks
 	Affected int64   `protobuf:"varint,10,opt,name=affected,proto3" json:"affected,omitempty"` // those of them that have a NaN or an infinity
-	Healed   uint32  `protobuf:"varint,11,opt,name=healed,proto3" json:"healed,omitempty"`     // of a group: times that affected has fallen, up to a limit
+	Healed   uint32  `protobuf:"varint,11,opt,name=healed,proto3" json:"healed,omitempty"`     // of a group: times that a member was seen to lose its last NaN, up to a limit
 	Low      float64 `protobuf:"fixed64,12,opt,name=low,proto3" json:"low,omitempty"`          // the share of the values after the latest fall
 	Trough   float64 `protobuf:"fixed64,13,opt,name=trough,proto3" json:"trough,omitempty"`    // low, as it was at the latest rise
 	Calm     uint64  `protobuf:"varint,14,opt,name=calm,proto3" json:"calm,omitempty"`         // while the mask moves: the latest checkpoint, or one before it, at which it fell as far as trough
 	// These three are absent up to release 0.5.0.
-	Stride        float64 `protobuf:"fixed64,15,opt,name=stride,proto3" json:"stride,omitempty"` // the largest rise so far, as a share of the values
-	Lowest        float64 `protobuf:"fixed64,16,opt,name=lowest,proto3" json:"lowest,omitempty"` // with base: the lowest share after a fall
-	Base          uint64  `protobuf:"varint,17,opt,name=base,proto3" json:"base,omitempty"`      // the latest checkpoint, or one before it, at which it fell as far as lowest
+	Stride float64 `protobuf:"fixed64,15,opt,name=stride,proto3" json:"stride,omitempty"` // the largest rise so far, as a share of the values
+	Lowest float64 `protobuf:"fixed64,16,opt,name=lowest,proto3" json:"lowest,omitempty"` // with base: the lowest share after a fall
+	Base   uint64  `protobuf:"varint,17,opt,name=base,proto3" json:"base,omitempty"`      // the latest checkpoint, or one before it, at which it fell as far as lowest
+	// So are these two, which only groups have, in reports too. They are sums of the CRC-32 of each region's name.
+	Names         uint32 `protobuf:"varint,18,opt,name=names,proto3" json:"names,omitempty"`
+	AffectedNames uint32 `protobuf:"varint,19,opt,name=affected_names,json=affectedNames,proto3" json:"affected_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +450,20 @@ func (x *Floats) GetLowest() float64 {
 func (x *Floats) GetBase() uint64 {
 	if x != nil {
 		return x.Base
+	}
+	return 0
+}
+
+func (x *Floats) GetNames() uint32 {
+	if x != nil {
+		return x.Names
+	}
+	return 0
+}
+
+func (x *Floats) GetAffectedNames() uint32 {
+	if x != nil {
+		return x.AffectedNames
 	}
 	return 0
 }
@@ -2347,7 +2364,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\"B\n" +
 	"\bVersions\x12$\n" +
 	"\x05names\x18\x01 \x03(\v2\x0e.kedge.VersionR\x05names\x12\x10\n" +
-	"\x03own\x18\x02 \x01(\tR\x03own\"\x82\x03\n" +
+	"\x03own\x18\x02 \x01(\tR\x03own\"\xbf\x03\n" +
 	"\x06Floats\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x03R\x06values\x12\x1c\n" +
@@ -2365,7 +2382,9 @@ const file_record_proto_rawDesc = "" +
 	"\x04calm\x18\x0e \x01(\x04R\x04calm\x12\x16\n" +
 	"\x06stride\x18\x0f \x01(\x01R\x06stride\x12\x16\n" +
 	"\x06lowest\x18\x10 \x01(\x01R\x06lowest\x12\x12\n" +
-	"\x04base\x18\x11 \x01(\x04R\x04baseJ\x04\b\x04\x10\x05\"\xff\x02\n" +
+	"\x04base\x18\x11 \x01(\x04R\x04base\x12\x14\n" +
+	"\x05names\x18\x12 \x01(\rR\x05names\x12%\n" +
+	"\x0eaffected_names\x18\x13 \x01(\rR\raffectedNamesJ\x04\b\x04\x10\x05\"\xff\x02\n" +
 	"\x06BlowUp\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
