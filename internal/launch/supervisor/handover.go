@@ -20,6 +20,7 @@ type custody struct {
 	sure     time.Time // the last time that no other allocation could have been taking the job back
 	missed   time.Time // when it first saw that the hand-over had ended without its nodes
 	recalled time.Time // when it last asked for the job back
+	begun    time.Time // when it first saw that a launch here had restored or saved
 	refusal  string    // the leader's, of the last offer
 	offered  bool      // it gave the job away, and did not lose it
 	moved    bool      // the other has been seen to have it
@@ -42,10 +43,15 @@ func (c *custody) lapsed(at time.Time, now, last *pb.Status) bool {
 	return at.Sub(c.sure).Milliseconds() > last.GetSettings().GetRestoreWaitMs()
 }
 
+// settling reports whether the last hand-over is likely to end by itself. One that waits for absent nodes does not, and its donors go along to the next.
+func (c *custody) settling(at time.Time, st *pb.Status) bool {
+	return len(st.Handover.GetDonors()) > 0 && (c.begun.IsZero() || at.Sub(c.begun).Milliseconds() <= st.GetSettings().GetRestoreWaitMs())
+}
+
 // heir returns the allocation that is ready for the job, if the job can go to it.
 func (s *supervisor) heir() string {
 	st := s.Status
-	if s.launches == 0 || !facts.HeldBy(st, s.layout.Allocation) || st.Waiting != "" || st.StoreError != "" && !st.OnlyDrainFails || len(st.Handover.GetDonors()) > 0 {
+	if s.launches == 0 || !facts.HeldBy(st, s.layout.Allocation) || st.Waiting != "" || st.StoreError != "" && !st.OnlyDrainFails || s.custody.settling(s.Now, st) {
 		return ""
 	}
 	return facts.ReadySuccessor(st)
@@ -121,6 +127,9 @@ func (s *supervisor) followCustody() bool {
 	}
 	if s.phase != away && facts.HeldBy(s.Status, own) {
 		c.epoch, c.resumed = s.Status.Epoch, c.resumed || s.run().GetRestoredId()+s.run().GetLastId() > 0
+		if c.resumed {
+			c.begun = cmp.Or(c.begun, s.Now)
+		}
 		s.stop.earlierHalt = new(int64) // its own agents can have had no halt that was meant for another
 	}
 	return s.phase == away
@@ -134,8 +143,8 @@ func (s *supervisor) lend() {
 		s.out.Result = &r
 	}
 	theirs := s.Status != nil && !facts.HeldBy(s.Status, own)
-	if theirs && !c.moved {
-		c.to, c.moved = s.Status.Allocation, true
+	if theirs && (!c.moved || c.to != s.Status.Allocation) {
+		c.to, c.moved, c.begun = s.Status.Allocation, true, time.Time{}
 		s.say("hand-over", "%s has the job; these nodes stay until it has resumed", c.to)
 	}
 	c.halted = c.halted || theirs && s.Status.HaltUnixMs != 0

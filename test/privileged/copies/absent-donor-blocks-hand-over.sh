@@ -4,7 +4,7 @@
 # Wrong: that hand-over does not begin for 20 times --restore-wait, which by default is as long as the third one waits.
 # Right (promise 16): it begins soon, and the first nodes still bring their checkpoints when they wake.
 # With CONTROL=1 they wake before the third allocation asks.
-# Takes about 130 s.
+# Takes about 50 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network run
 unset KEDGE_SOCKET
 run_limit=280 run_flags=(--store "$S" --shell "$K local shell --dir $T/hosts" --ranks 1 --take-over --agent "--keep 4 --restore-wait 10s")
