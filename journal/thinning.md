@@ -15,7 +15,7 @@ These were weighed on paper; only the last was built.
 | **The first of each of the last N periods that have one** | A choice never changes once made, and a jump uses up one period. |
 
 Periods are of a job clock, `Record.clock_ms`: the parent's clock plus the time since. Under one leader that time is
-monotonic. Across leaders it is the difference of wall clocks, or zero if that is negative. Counting only running time
+monotonic. [So it is](bugs/leaders-clocks-differ.md) within an epoch. Across epochs it is the difference of wall clocks, or zero if that is negative. Counting only running time
 would need no wall clock at all, but a job that runs an hour a day would then get one "daily" checkpoint in 24 days.
 
 What a rollback passes over is kept but not counted, as under the plain number, so a mistaken rollback deletes nothing at once.

@@ -6,7 +6,7 @@ Script: `test/privileged/copies/room-drops-unheard-save.sh`. A model found it in
 
 **Cause.** At the first shortage, the leader passed over whatever the copies in doubt might be of, though nothing had replaced them.
 
-**Fix.** The next call goes from its buffers to the store, and the copies go with that save. They go before it only if that call finds no room either, as on diskless nodes.
+**Fix.** The next call goes from its buffers to the store, and the copies go with that save. At first they went before it if any further call found no room. But such a save needs no disk, so that now holds only for diskless nodes. `TestUnknownCopiesOnDisksNeverGoForRoom` shows it.
 
 **Cost.** That first save takes as long as a drain.
 

@@ -10,4 +10,4 @@ Scripts: `two-dead-disks-stop-saving` and `all-dead-disks-stop-saving`. A model 
 
 **Tests.** The scripts.
 
-**Cost.** About three calls are skipped before the run turns to the store. It may then stay there for up to 12 hours, even if the disks recover.
+**Cost.** About three calls are skipped before the run turns to the store. It tries two domains again once a disk recovers or a domain returns, as `TestARunLeavesTheStoreOnceItsDisksRecover` shows, and otherwise after 12 hours. A try that fails costs those skips again.

@@ -52,7 +52,7 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 	self := &pb.Voter{Id: id, Name: hello.Name, Incarnation: hello.Incarnation, Address: hello.ControlAddress}
 	post := &post{ctx: ctx, member: e.member, epoch: e.number, from: self, queues: map[uint64]chan []byte{}}
 	lead := func(ctx context.Context, term *quorum.Term) {
-		l := newLeader(ctx, e, term, state.cat.Clone(), state.sheetHeard)
+		l := newLeader(ctx, e, term, state.cat.Clone(), state.sheetHeard, state.commitHeard)
 		e.mu.Lock()
 		e.leader = l
 		e.mu.Unlock()
@@ -114,8 +114,8 @@ func (e *era) roles() (*quorum.Group, *leader) {
 
 // replica is the catalog as Raft sees it.
 type replica struct {
-	cat        catalog.Catalog
-	sheetHeard time.Time // as in coordinator.Config
+	cat                     catalog.Catalog
+	sheetHeard, commitHeard time.Time // as in coordinator.Config
 }
 
 func (r *replica) Apply(data []byte) {
@@ -124,6 +124,8 @@ func (r *replica) Apply(data []byte) {
 	for _, entry := range batch.Entries {
 		if r.cat.Apply(entry); entry.GetTimesheet() != nil {
 			r.sheetHeard = time.Now()
+		} else if entry.GetCommit() != nil {
+			r.commitHeard = time.Now()
 		}
 	}
 }
@@ -133,7 +135,7 @@ func (r *replica) Snapshot() []byte { return marshal(r.cat.Image()) }
 func (r *replica) Restore(snapshot []byte) {
 	image := &pb.Image{}
 	must(proto.Unmarshal(snapshot, image))
-	r.cat, r.sheetHeard = catalog.FromImage(image), time.Time{}
+	*r = replica{cat: catalog.FromImage(image)}
 }
 
 func marshal(m proto.Message) []byte {

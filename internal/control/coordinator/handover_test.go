@@ -176,3 +176,23 @@ func TestCleanEndsADrainForTheDonorsBeforeItsCheckpointGoes(t *testing.T) {
 	s.finishTasks(failFetches)
 	require.Empty(t, s.answers[70].Error)
 }
+
+func TestAnOutageDoesNotUseUpTheWaitForDonors(t *testing.T) {
+	s := offered(t)
+	require.Empty(t, handOver(s).Error)
+	arrive(s)
+	donors := s.ups[2:]
+	s.ups, s.holds = s.ups[:2], func(storejob.Job) bool { return true }
+	s.ups[0].Report.Holdings = donors[0].Report.Holdings[:1]
+	s.launch("run2").Rounds = []*pb.RoundReport{{}}
+	s.lead(s.c.cat)
+	s.pass(2 * time.Minute)
+	s.release()
+	s.pass(5 * time.Second)
+	for _, up := range donors {
+		s.ups = append(s.ups, up)
+		s.c.Connect(uint64(len(s.ups)), up, s.now)
+	}
+	s.pass(5 * time.Second)
+	require.EqualValues(t, 2, s.c.cat.Round(0).GetChoice().GetStep())
+}

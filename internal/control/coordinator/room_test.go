@@ -106,6 +106,7 @@ func TestCopiesOfWhichOnlyAnEarlierAllocationKnowsStayUntilTheJobSaves(t *testin
 
 func TestUnknownCopiesGoForRoomOnlyOnceTheStoreLogHasPassedThemOver(t *testing.T) {
 	s, unknown := overlap(t)
+	s.loseDisks()
 	run, _ := s.resume("run2")
 	s.capture(run, partnersAreFull)
 	s.pass(time.Minute)
@@ -121,8 +122,34 @@ func TestUnknownCopiesGoForRoomOnlyOnceTheStoreLogHasPassedThemOver(t *testing.T
 	require.Equal(t, []uint64{unknown}, s.obeyDrops())
 }
 
+func TestUnknownCopiesOnDisksNeverGoForRoom(t *testing.T) {
+	s, _ := overlap(t)
+	run, _ := s.resume("run2")
+	for range 4 {
+		s.capture(run, partnersAreFull)
+		s.pass(time.Minute)
+	}
+	require.Empty(t, s.obeyDrops())
+	require.True(t, s.sent["a"].Orders.PastDisk)
+}
+
+func TestARunLeavesTheStoreOnceItsDisksRecover(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.ups[0].Report.DiskTrouble, s.ups[1].Report.DiskTrouble = "it fails", "it fails"
+	s.pass(5 * time.Second)
+	s.capture(run, partnersAreFull)
+	s.pass(time.Minute)
+	require.True(t, s.c.roles.Cramped())
+	s.ups[1].Report.DiskTrouble = ""
+	s.pass(5 * time.Second)
+	require.False(t, s.c.roles.Cramped())
+}
+
 func TestAnUnknownPinsCopiesNeverGoForRoom(t *testing.T) {
 	s, _ := overlap(t, func(a *pb.AttemptReport) { a.Pin = true })
+	s.loseDisks()
 	run, _ := s.resume("run2")
 	for range 3 {
 		s.capture(run, partnersAreFull)

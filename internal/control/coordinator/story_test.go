@@ -384,6 +384,7 @@ func TestARestoreWaitsForNodesThatMayKnowOfANewerCheckpoint(t *testing.T) {
 func TestCopiesThatAnAbsentNodeMayVouchForStayUntilTheirRoomIsNeeded(t *testing.T) {
 	s, _ := slowSaves(t)
 	s.claim("first", "a")
+	s.loseDisks()
 	s.ups[0].Report.Holdings = []*pb.Holding{{Bundle: 7, Run: "run1", Seq: 1, Synced: true}}
 	run := s.launch("run2")
 	s.pass(time.Minute)

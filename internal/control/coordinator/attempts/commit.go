@@ -90,7 +90,7 @@ func (at *Attempts) settleDropped(run *pb.Run) {
 // settleForgotten ends a rank's wait for the drain of a checkpoint that an earlier
 // epoch saved, and of which no node has brought this one a record.
 func (at *Attempts) settleForgotten(run *pb.Run) {
-	if run.Origin == run.Number || len(at.attempts) > 0 || at.fleet.AwaitsNodes() && at.term.Since(time.UnixMilli(run.StartedUnixMs)) < at.term.RestoreWait() {
+	if run.Origin == run.Number || len(at.attempts) > 0 || at.fleet.AwaitsNodes() && at.term.Since(at.term.RunBegun()) < at.term.RestoreWait() {
 		return
 	}
 	for _, p := range at.runs.Parts() {
@@ -239,11 +239,16 @@ func bySeq(a, b *Attempt) int { return cmp.Compare(a.seq, b.seq) }
 func (at *Attempts) complete(record *pb.Record, called time.Time) {
 	at.cat.CompareFloats(record)
 	// Retention goes by the job's own clock. Setting the machine's clock does not
-	// move it under one leader, and from one leader to the next it can only advance.
+	// move it within an epoch, and from one epoch to the next it can only advance.
 	if parent := at.cat.Find(record.Parent); !catalog.Unread(parent) {
 		elapsed := record.TakenUnixMs - parent.Record.TakenUnixMs
 		if record.Parent == at.lastCommit {
 			elapsed = called.Sub(at.lastCalled).Milliseconds()
+		} else if heard := at.term.Config().CommitHeard; at.lastCommit == 0 && record.Parent == at.cat.LastId && !catalog.IsRollback(parent) && !heard.IsZero() {
+			// This node saw the parent's commit as a voter, by its own clock. The call came at most a deadline before.
+			if least := called.Sub(heard).Milliseconds(); elapsed < least || elapsed > least+at.term.AttemptDeadline().Milliseconds() {
+				elapsed = least
+			}
 		}
 		record.ClockMs = parent.Record.ClockMs + max(0, elapsed)
 	}

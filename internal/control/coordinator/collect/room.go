@@ -25,7 +25,7 @@ type roomState struct {
 	relieved     time.Time        // when copies were last given up for such a node
 	easedSeq     uint64           // the newest call that was open when room was last made
 	eased        time.Time        // when that was
-	caps         int64            // the sum of the nodes' caps at that time
+	means        means            // at that time
 	tooMany      int              // checkpoints with which the nodes have no room for one more; 0 if that is not known
 	shed         map[uint64]bool  // the checkpoints whose copies were given up
 	unrestored   uint64           // the checkpoint that a node last had no memory to restore
@@ -221,7 +221,7 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 	held = slices.DeleteFunc(held, func(k *pb.Checkpoint) bool { return !local[k.Record.Id] })
 	short := co.short
 	if co.short = false; short && len(held) > 0 {
-		co.tooMany, co.eased, co.caps = len(held), co.term.Now(), co.sumOfCaps()
+		co.tooMany, co.eased, co.means = len(held), co.term.Now(), meansOf(co.fleet)
 	}
 	count := len(held)
 	giveUp := func(test func(*pb.Checkpoint) bool) bool {
@@ -261,7 +261,7 @@ func (co *Collector) makeRoom(local map[uint64]bool) {
 	default:
 		return
 	}
-	co.eased, co.caps = co.term.Now(), co.sumOfCaps()
+	co.eased, co.means = co.term.Now(), meansOf(co.fleet)
 	co.term.StepAgain()
 	co.easedSeq = max(co.easedSeq, co.attempts.NewestSeq())
 }
@@ -273,18 +273,11 @@ func (co *Collector) forgetShortage() {
 	if co.pastDisk && !co.inDoubt && !slices.ContainsFunc(co.fleet.Live(), co.HoldsUnneeded) {
 		co.pastDisk, freed = false, true
 	}
-	if (co.roles.Cramped() || co.tooMany > 0) && (freed || co.term.Since(co.eased) > retry || co.sumOfCaps() > co.caps+co.caps/8) {
+	if (co.roles.Cramped() || co.tooMany > 0) && (freed || co.term.Since(co.eased) > retry || meansOf(co.fleet).exceed(co.means)) {
 		co.roles.Cramp(false)
 		co.copies.Invalidate()
 		co.tooMany = 0
 	}
-}
-
-func (co *Collector) sumOfCaps() (sum int64) {
-	for _, n := range co.fleet.Live() {
-		sum += n.Up().GetReport().GetUsage().GetDiskCap()
-	}
-	return sum
 }
 
 func (co *Collector) expendable(k *pb.Checkpoint) bool {
@@ -306,12 +299,17 @@ func (co *Collector) leftBehind(k *pb.Checkpoint) bool {
 // Pinned reports whether a checkpoint is, or a later epoch could find it so.
 func (co *Collector) Pinned(id uint64) bool { return co.cat.Pinned(id) || co.kept.Pins(id) }
 
-// spareUnknown has the next call saved through the store, since the copies in doubt may be of the job's newest checkpoint. They go only if that finds no room either.
+// spareUnknown has the next call saved through the store, since the copies in doubt may be of the job's newest checkpoint. Such a save needs no disk, so
+// they go before it only if they take memory, and it finds no room either.
 func (co *Collector) spareUnknown() {
+	takesMemory := func(n *fleet.Node) bool { return n.Hello().Diskless && co.HoldsUnknown(n) }
 	if co.term.StoreError() != "" { // which could neither take a call nor log that they go
 		return
-	} else if co.pastDisk {
+	} else if co.pastDisk && slices.ContainsFunc(co.fleet.Live(), takesMemory) {
 		co.giveUpUnknown()
+		return
+	} else if co.pastDisk && co.roles.Cramped() {
+		co.attempts.LeaveToStore()
 		return
 	}
 	co.pastDisk, co.crampedBy = true, nil

@@ -72,14 +72,15 @@ func (f *Fleet) anyAbsentWith(p prospect) bool {
 // WorthWaiting reports whether a restore that began to wait at since should wait on for newer, rather than take chosen.
 func (f *Fleet) WorthWaiting(newer, chosen *pb.Checkpoint, since time.Time) bool {
 	switch {
-	case !newer.Lost() && len(f.soundedSince(since)) > 0:
+	case !newer.Lost() && (len(f.soundedSince(since)) > 0 || f.DonorsHeldUp(since)):
 		return true
 	case f.WaitedSince(since):
 		return false
 	case f.AwaitsNodes() || !f.Gathered():
 		return true
 	}
-	atStake := time.Duration(newer.Record.TakenUnixMs-chosen.GetRecord().GetTakenUnixMs()) * time.Millisecond
+	// Two leaders' clocks may differ, and the job's own does not count the time of work that it has left.
+	atStake := time.Duration(max(newer.Record.TakenUnixMs-chosen.GetRecord().GetTakenUnixMs(), newer.Record.ClockMs-chosen.GetRecord().GetClockMs())) * time.Millisecond
 	return f.anyAbsentWith(replaced) && f.term.Since(since) < atStake/atStakeShare
 }
 

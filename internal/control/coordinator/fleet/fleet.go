@@ -37,6 +37,7 @@ type Fleet struct {
 	vacating   bool
 	record     *fitness.Record
 	attendance attendance
+	outage
 
 	leeway           time.Duration
 	heartbeatOverdue bool

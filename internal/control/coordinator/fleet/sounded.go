@@ -32,5 +32,5 @@ func (f *Fleet) soundedSince(t time.Time) (alive []*Node) {
 // keep the only records of a saved checkpoint. Those are in two domains.
 func (f *Fleet) KeepersAlive(since time.Time) bool {
 	met := func(n *Node) bool { return n.hello.Incarnation != 0 }
-	return !f.cat.AllHeard && len(slices.DeleteFunc(f.soundedSince(since), met)) > 0 && CountDomains(slices.DeleteFunc(f.Absent(), met)) >= 2
+	return f.DonorsHeldUp(since) || !f.cat.AllHeard && len(slices.DeleteFunc(f.soundedSince(since), met)) > 0 && CountDomains(slices.DeleteFunc(f.Absent(), met)) >= 2
 }

@@ -25,8 +25,9 @@ func (h *Handover) stepDonors() {
 		if !needed && h.cat.Next.Handover.Newest != 0 {
 			h.fleet.ExpectNoOutsiders()
 		}
+		heldUp := h.fleet.DonorsHeldUp(h.term.Started())
 		overdue := func(n *fleet.Node) bool {
-			return n.Outsider() && min(h.term.Since(n.Changed()), h.term.Since(h.term.Started())) > patience
+			return n.Outsider() && min(h.term.Since(n.Changed()), h.term.Since(h.term.Started())) > patience && !heldUp
 		}
 		if patience > h.term.RestoreWait() && needed && slices.ContainsFunc(h.fleet.Absent(), overdue) {
 			h.term.Log(&pb.Entry{Op: &pb.Entry_MissDonors{MissDonors: true}})

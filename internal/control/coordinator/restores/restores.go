@@ -199,7 +199,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 	inherited := rs.cat.JobHasSaved() && catalog.EpochOf(chosen.GetRecord().GetId()) < rs.cat.Epoch()
 	began := rs.runs.Active()
 	if run.Origin != run.Number {
-		began = time.UnixMilli(run.StartedUnixMs) // in this epoch
+		began = rs.term.RunBegun()
 	}
 	if inherited && (rs.fleet.KeepersAlive(began) || rs.fleet.AwaitsNodes() && !rs.fleet.Recovering() && rs.term.Since(began) < rs.term.RestoreWait()) {
 		return

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
@@ -12,6 +13,7 @@ import (
 
 type leaseState struct {
 	renewing  bool
+	unreached bool // the last renewal failed, and not for want of room
 	renewed   time.Time
 	asked     time.Time       // for the last renewal
 	renewals  []time.Duration // how long the last few took
@@ -23,6 +25,7 @@ type leaseState struct {
 
 // stepLease renews the lease. A leader that cannot serve only looks whether it has been replaced.
 func (w *Writer) stepLease() {
+	w.fleet.NoteLease(w.unreached || w.Silence() > 0, w.asked, w.term.Now())
 	addresses, worthy := w.roles.VoterAddresses(), w.deservesLease()
 	switch {
 	case w.renewing || !w.renewalDue():
@@ -84,6 +87,7 @@ func (w *Writer) renewalDue() bool {
 }
 
 func (w *Writer) FinishRenewal(job *storejob.Renew, err error) {
+	w.unreached = err != nil && errcode.CodeOf(err) != errcode.NoRoom
 	if w.renewing = false; err == nil {
 		w.term.NoteStoreWorks(w.appendError)
 		w.published = job.Lease.Addresses

@@ -22,6 +22,8 @@ type Config struct {
 	Heir bool
 	// SheetHeard is when this node applied the catalog's timesheet, or zero if that came with the catalog.
 	SheetHeard time.Time
+	// CommitHeard is the same for the catalog's last commit.
+	CommitHeard time.Time
 }
 
 // Term is the catalog, the clock, and what the step in hand has decided so far.
@@ -30,6 +32,7 @@ type Term struct {
 	cat     catalog.Catalog
 	now     time.Time
 	started time.Time // to lead, and later to serve
+	begun   time.Time // the last run that this leader logged
 
 	entries []*pb.Entry
 	jobs    []storejob.Job
@@ -50,12 +53,15 @@ func (tm *Term) Now() time.Time { return tm.now }
 // Started returns when this leader began to serve, or else to lead.
 func (tm *Term) Started() time.Time { return tm.started }
 
+// RunBegun returns since when this leader has had the current run. The catalog's time for that may be by another's clock.
+func (tm *Term) RunBegun() time.Time { return tm.begun }
+
 // StoreError says why the store fails, or is empty.
 func (tm *Term) StoreError() string { return tm.storeError }
 
 // New returns a term that owns cat.
 func New(config Config, cat catalog.Catalog, now time.Time) *Term {
-	return &Term{config: config, cat: cat, now: now, started: now}
+	return &Term{config: config, cat: cat, now: now, started: now, begun: now}
 }
 
 // Catalog returns the catalog, which only Log may change.
@@ -81,7 +87,9 @@ func (tm *Term) Log(entry *pb.Entry) {
 	for _, see := range tm.watchers {
 		see(entry)
 	}
-	tm.cat.Apply(entry)
+	if tm.cat.Apply(entry); entry.GetBegin() != nil {
+		tm.begun = tm.now
+	}
 	tm.entries = append(tm.entries, entry)
 }
 
