@@ -1,0 +1,19 @@
+# Nine waiting pins stop a job at the start of an allocation of any length
+
+Script: `test/privileged/deadline/waiting-pins-stop-fresh-allocation.sh`.
+
+**Found by** a model that tested the system.
+
+The class is PROMISE, and the trigger is ordinary: pins that wait for a slow store when an allocation ends or hands over.
+
+**Promise.** The same command resumes a job, and Kedge stops it only as the deadline nears, allowing "1.5 times the measured drain for each checkpoint that the store is owed" (docs/run.md).
+
+**How it shows.** After a power cut, 14 small pins are only on the nodes' disks. The next `kedge run`, with 12 hours to go, says "stopping: the deadline is in 11h59m59s, with 14 pins to drain first" before its first launch. The drains take 30 s. It exits with 75, and says that the job needs a longer allocation, which also calls off any requeue. Two chains in Slurm did the same with nine pins, 2 s and 4 s into their 12 hours, and gave their nodes up.
+
+**Cause.** Until a drain has been measured, `stopper.drainLead` allows a tenth of the whole allocation for the last checkpoint and for each pin. A new `kedge run` has no measurement, and a stop is never called off when one comes.
+
+Release 0.5.0 has it too.
+
+**Suggested fix.** While no drain has been measured, cap the whole lead at half of the allocation, or count the pins only after a tenth of it has passed.
+
+**Fix.** None has been tried yet, and the script is expected to fail.
