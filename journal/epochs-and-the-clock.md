@@ -14,6 +14,8 @@ Nothing but the clock differs between that run and the first one after the backu
 The log has that first epoch and its minute. A claim that has to jump, as that of `kedge recover` does, sets them anew. A store of an earlier release gets them at its next claim.
 A clock that is ten years fast costs 526,000 of the 8 million epochs, and only once. `TestEpochsRiseAfterABackupThatNobodyRecovers` and `TestWrongClocksDoNotUseUpTheEpochs` show both.
 
+To see whether gaps mislead the leader, a build skipped one number a second. It passed 76 of 79 scripts about backups. The other three need an ID to come twice.
+
 Commands that give out no ID [use up no number](bugs/second-recover-repeats-ids.md).
 
 **What is left.** IDs still come again if the lost work's last epoch is ahead of the clock, as it is for ten minutes after a start of the agents: [backup-at-once-repeats-ids](bugs/backup-at-once-repeats-ids.md).

@@ -93,10 +93,10 @@ func (c editor) setNote(note *pb.PinNote) {
 	c.Next.LastBlowUp, c.Next.LastHold, c.NextChanged = max(c.Next.LastBlowUp, note.BlowUp), max(c.Next.LastHold, note.HeldBy), true
 }
 
-// UndrainedPins returns the users' pins whose own records do not say that they are pinned, if the store lacks them or did so lately.
+// UndrainedPins returns the users' pins that their own records do not vouch for, if the store lacks them or did so lately.
 func (c History) UndrainedPins(lately func(*pb.Checkpoint) bool) (ids []uint64) {
 	for _, k := range c.Checkpoints {
-		if !k.Record.Pin && (!k.InStore() || lately(k)) && c.cat().Policy().usersPin(k.Record.Id) {
+		if (!k.Record.Pin || c.cat().wasUnpinned(k.Record.Id)) && (!k.InStore() || lately(k)) && c.cat().Policy().usersPin(k.Record.Id) {
 			ids = append(ids, k.Record.Id)
 		}
 	}
@@ -106,7 +106,7 @@ func (c History) UndrainedPins(lately func(*pb.Checkpoint) bool) (ids []uint64) 
 // PinAgain returns the change that pins one of those, if the store log has lost its pin, or else nil.
 func (c History) PinAgain(id uint64) *Change {
 	k := c.cat().Find(id)
-	if Unread(k) || !c.mayPin(k) {
+	if doubted := slices.Contains(c.Next.Repin, id) && !c.cat().Pinned(id); Unread(k) || !c.mayPin(k) && !doubted {
 		return nil
 	}
 	change := &Change{}

@@ -34,6 +34,11 @@ func pinAll(claim *pb.Ledger, proven bool) {
 			pin(claim, d.Id, catalog.FoundNote)
 		}
 	}
+	for _, id := range claim.Unpinned {
+		if id > claim.Outdated && !ledger.Lists(claim, id) && !slices.Contains(claim.Repin, id) {
+			claim.Repin = append(claim.Repin, id) // the nodes may know of a later pin
+		}
+	}
 	for _, note := range claim.PinNotes {
 		note.Releasable, note.HeldBy = false, 0 // a user may have made Kedge's pin their own
 	}
