@@ -11,4 +11,4 @@ rack could read it.
 
 **Tests.** The script.
 
-**Cost.** None. There are still only two tries, so lost mounts in two domains can make `kedge verify` report a file as unreadable.
+**Cost.** None. [A later fix](verify-trusts-two-racks.md) covers more domains.

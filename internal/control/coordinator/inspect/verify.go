@@ -19,7 +19,7 @@ type check struct {
 	checkpoint *pb.Checkpoint
 	position   int
 	node       *fleet.Node // nil: the store
-	second     bool        // one node has failed to read the store's
+	second     bool        // some node has failed to read the store's
 }
 
 // Verification reads every copy of some checkpoints, then waits for the damage to be mended.
@@ -163,14 +163,21 @@ func (in *Inspector) storeReader(v *Verification, k check) *fleet.Node {
 		able = in.fleet.Live()
 	}
 	if k.second { // a whole rack may have lost its mount
-		apart := slices.DeleteFunc(slices.Clone(able), func(n *fleet.Node) bool {
-			return slices.ContainsFunc(v.unable, func(u *fleet.Node) bool { return u.Domain() == n.Domain() })
-		})
+		apart := slices.DeleteFunc(slices.Clone(able), v.failedBeside)
 		if len(apart) > 0 {
 			able = apart
 		}
 	}
 	return able[k.position%len(able)]
+}
+
+// hasUntriedDomain reports whether there is one in which no node has failed to read the store, as last just has.
+func (in *Inspector) hasUntriedDomain(v *Verification, last *fleet.Node) bool {
+	return slices.ContainsFunc(in.fleet.Live(), func(n *fleet.Node) bool { return n.Domain() != last.Domain() && !v.failedBeside(n) })
+}
+
+func (v *Verification) failedBeside(n *fleet.Node) bool {
+	return slices.ContainsFunc(v.unable, func(u *fleet.Node) bool { return u.Domain() == n.Domain() })
 }
 
 // startCheck reports whether the check has left the queue.
@@ -202,7 +209,7 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 		case report != nil && report.Error == "":
 			in.copies.NoteVerified(k.checkpoint, k.position, k.node != nil)
 			return
-		case k.node == nil && !k.second && !report.GetCorrupt() && len(in.fleet.Live()) > 1:
+		case k.node == nil && (!k.second || report != nil && in.hasUntriedDomain(v, t.Node)) && !report.GetCorrupt() && len(in.fleet.Live()) > 1:
 			// The fault may be the node's, as when it has lost its mount.
 			k.second, v.unable = true, append(v.unable, t.Node)
 			v.queue, v.bytesDone = append(v.queue, k), v.bytesDone-b.Bytes
