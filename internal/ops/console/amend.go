@@ -9,6 +9,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/stored"
@@ -20,6 +21,34 @@ import (
 func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
+	glance, stop := context.WithTimeout(ctx, glanceTimeout)
+	settle, _ := store.SettleTime(glance, c.client.Store()) // a leader can be reached while the store is down
+	stop()
+	answer, err := c.carryOut(ctx, command)
+	if err == nil && settle > 0 {
+		err = timedOut(ctx, c.awaitSettled(ctx, settle))
+	}
+	return answer, err
+}
+
+// awaitSettled returns once no power cut at the store can take the log's newest entry.
+func (c *Console) awaitSettled(ctx context.Context, settle time.Duration) error {
+	before, err := ledger.Top(ctx, c.client.Store())
+	if err != nil {
+		return err
+	}
+	c.remark("the change is made; waiting %v, until a power cut at the store can no longer undo it", settle)
+	if !rpc.Sleep(ctx, settle) {
+		return ctx.Err()
+	}
+	after, err := ledger.Top(ctx, c.client.Store())
+	if err == nil && after < before {
+		return errcode.New(errcode.Unreachable, "the store has lost the end of its log, so give the command again")
+	}
+	return err
+}
+
+func (c *Console) carryOut(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
 	operator.Stamp(command)
 	for ended := c.ended; ; ended = false {
 		visitor := epoch.NewVisitor(c.client.Store())

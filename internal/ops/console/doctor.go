@@ -36,7 +36,9 @@ func Doctor(ctx context.Context, o Options, config doctor.Config) error {
 		}
 	}
 	var verdict error
-	if failed > 0 {
+	if failed > 0 && ctx.Err() != nil {
+		verdict = errcode.New(errcode.Timeout, "the time ran out, and %s failed; give a longer --timeout", health.Count(failed, "check"))
+	} else if failed > 0 {
 		verdict = errcode.New(errcode.Unsafe, "%s failed; each has its fix beside it", health.Count(failed, "check"))
 	}
 	return cmp.Or(c.print(findings, w.String()), verdict)

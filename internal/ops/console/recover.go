@@ -74,7 +74,7 @@ func (c *Console) Recover(ctx context.Context) error {
 		c.remark("%s", agents)
 		answer = infos(all)
 	} else if err != nil {
-		return err
+		return timedOut(limited, err)
 	} else if !salvaged {
 		c.remark("agents are running, so nothing was pinned; if a backup has just been put back, stop them and recover again")
 	}
