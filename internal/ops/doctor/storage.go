@@ -118,6 +118,9 @@ func (c Config) store(ctx context.Context) []Finding {
 	if err := store.Probe(ctx, st); err != nil {
 		return append(found, fail("store write", err.Error(), fix))
 	}
+	if err := store.CheckDeletes(ctx, st); err != nil {
+		found = append(found, fail("store", err.Error(), "turn versioning off"))
+	}
 	found = append(found, c.admission(ctx)...)
 	write, read, work, err := c.exercise(ctx, st)
 	if err != nil {

@@ -37,6 +37,9 @@ func Init(ctx context.Context, st store.Store) error {
 	if err := checkMounted(p.location); err != nil {
 		return err
 	}
+	if err := store.CheckDeletes(ctx, st); err != nil {
+		return err
+	}
 	if err := store.Probe(ctx, st); err != nil {
 		return err
 	}
