@@ -21,7 +21,7 @@ var (
 // file has one, since a second could be its rack. Comments and numbers of slots are ignored, so an MPI host file will do.
 func ParseHosts(file, list string) ([]string, error) {
 	var hosts []string
-	seen := map[string]bool{}
+	seen, named := map[string]bool{}, 0
 	list = strings.TrimSpace(list)
 	lines := strings.Split(topology.Text([]byte(file))+"\n"+list, "\n")
 	for i, line := range lines {
@@ -31,6 +31,9 @@ func ParseHosts(file, list string) ([]string, error) {
 			return nil, errcode.New(errcode.Invalid, "line %d of the hosts has %.100q after %.100q; give one host or range a line, and racks in the agents' --topology file", i+1, columns[1], columns[0])
 		}
 		names, err := topology.Expand(line)
+		if named += len(names); err == nil {
+			err = topology.CheckCount(named)
+		}
 		if err != nil {
 			return nil, err
 		}

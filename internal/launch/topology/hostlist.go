@@ -13,6 +13,14 @@ import (
 // maxHosts keeps a mistyped range from filling memory.
 const maxHosts = 1 << 20
 
+// CheckCount fails once the lines of one file have named more hosts than one line may.
+func CheckCount(named int) error {
+	if named > maxHosts {
+		return errcode.New(errcode.Invalid, "the lines name more than %d hosts in all; check their ranges", maxHosts)
+	}
+	return nil
+}
+
 // Expand returns the names in a Slurm host list such as "n[001-032,40],gpu[1-2]a".
 func Expand(list string) ([]string, error) {
 	var hosts []string

@@ -60,6 +60,7 @@ func fromFile(node, path string) (string, error) {
 	lines := table{domains: map[string]string{}}
 	text := strings.ToLower(Text(data))
 	var line string
+	var named int
 	for i, part := range strings.Split(text+"\n", "\n") {
 		part, _, _ = strings.Cut(part, "#")
 		part, continued := strings.CutSuffix(strings.TrimSpace(part), `\`)
@@ -67,7 +68,8 @@ func fromFile(node, path string) (string, error) {
 			continue
 		}
 		hosts, domain, err := lines.parse(line)
-		if err != nil {
+		named += len(hosts)
+		if err := cmp.Or(err, CheckCount(named)); err != nil {
 			return "", fmt.Errorf("line %d: %w", i+1, err)
 		}
 		line = ""
