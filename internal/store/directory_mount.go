@@ -30,8 +30,10 @@ func (d *directory) checkMount(key string) error {
 	if !inBulk(key) {
 		return nil
 	}
-	if _, err := os.Stat(d.path(outerMark)); err != nil {
+	if mark, err := os.Lstat(d.path(outerMark)); err != nil {
 		return ignoreMissing(err)
+	} else if log, err := os.Stat(d.path("log")); err == nil && vfs.Owner(log) != vfs.Owner(mark) {
+		return nil // the store may be open to a group
 	}
 	if _, err := os.Stat(d.path(innerMark)); !os.IsNotExist(err) || d.bulkIsApart() { // a purge may have taken it
 		return ignoreMissing(err)

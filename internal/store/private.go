@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
@@ -35,6 +36,9 @@ func (d *directory) asOwner(ctx context.Context, key string, check func(key stri
 // topDirs are those that Kedge keeps in a store.
 var topDirs = []string{"log", "lease", "reserve", "checkpoints"}
 
+// topSigns are the other names there that change what Kedge does, and that a store may lack.
+var topSigns = []string{"identity.pem", "unheard-pins", ".kedge-input", ".kedge-stopped"}
+
 func (d *directory) checkClosed(key string, aliases ...int) error {
 	path, err := filepath.EvalSymlinks(d.path(key))
 	if err != nil {
@@ -55,6 +59,8 @@ func (d *directory) checkOwn(key string, aliases ...int) error {
 		if root.Mode()&0o022 != 0 {
 			_ = os.Mkdir(d.path(name), 0o700) // before another user does; it exists, or nobody can write here
 		}
+	}
+	for _, name := range slices.Concat(topDirs, topSigns) {
 		if err := ignoreMissing(vfs.CheckOwn(d.path(name), vfs.Shared, aliases...)); err != nil {
 			return err
 		}

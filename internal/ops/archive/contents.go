@@ -71,14 +71,19 @@ func notAsExported(format string, args ...any) error {
 	return errcode.New(errcode.Invalid, "%s; copy the export again, or give --edited if you have changed it on purpose", fmt.Sprintf(format, args...))
 }
 
+// readList reads one of an export's JSON files. A FIFO in its place would never answer.
+func readList(path string, limit int64) ([]byte, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, errcode.New(errcode.Invalid, "%s is not a plain file", path)
+	}
+	return vfs.ReadText(path, limit)
+}
+
 // checkContents fails unless a rank's directory holds what its export wrote.
 func checkContents(dir string, from origin) error {
 	var listed contents
 	path := filepath.Join(dir, contentsName)
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return notAsExported("%s is not a plain file", path)
-	}
-	text, err := vfs.ReadText(path, vfs.MaxListing)
+	text, err := readList(path, vfs.MaxListing)
 	if err == nil {
 		err = json.Unmarshal(text, &listed)
 	}

@@ -152,7 +152,7 @@ func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string,
 
 func readSummary(dir string) (summary Summary, err error) {
 	path := filepath.Join(dir, summaryName)
-	text, err := vfs.ReadText(path, vfs.MaxSettings)
+	text, err := readList(path, vfs.MaxSettings)
 	if errors.Is(err, fs.ErrNotExist) {
 		return summary, errcode.New(errcode.Invalid, "%s is missing, so this is not a whole export; for restart files of your own, use --region or --file", path)
 	} else if err != nil {

@@ -275,7 +275,7 @@ func exportedSources(dir string) (all []source, _ error) {
 		return nil, errcode.New(errcode.Invalid, "%w; only an export of every rank can be imported", err)
 	}
 	var descriptions map[string]string
-	text, err := vfs.ReadText(filepath.Join(dir, describedName), vfs.MaxListing)
+	text, err := readList(filepath.Join(dir, describedName), vfs.MaxListing)
 	if err == nil {
 		err = json.Unmarshal(text, &descriptions)
 	}
