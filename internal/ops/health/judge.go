@@ -87,6 +87,8 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 	m.judgeNodes(s)
 	m.note(Warning, m.State == Idle && s.Notice != nil && s.Run.GetNumber() <= s.Notice.Run && s.NowUnixMs-s.Notice.UnixMs > slowStartMs,
 		"`kedge run` launched the job %s ago, and no rank has restored or saved", Span(s.NowUnixMs-s.Notice.GetUnixMs()))
+	m.note(Warning, s.StoreError != "" && !s.RollingBack && m.Running && saved != nil && s.Run.RestoredId == 0 && s.Run.LastId == 0,
+		"the run has yet to restore, and may be waiting for the store")
 	m.note(Warning, m.Running && !s.Run.Failed && s.Run.Connected < s.Run.Size, "only %d of %d ranks are connected", s.Run.GetConnected(), s.Run.GetSize())
 	m.note(Warning, m.SkipsInARow > 0, "%s skipped since the last one that was saved", Count(m.SkipsInARow, "checkpoint"))
 	m.note(Unknown, m.State == Unknown, "it is not known whether the job should be running: %s", s.Notice.GetReason())
