@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/hex"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -107,6 +108,52 @@ func TestOnlyTheNextRecordOpens(t *testing.T) {
 			server.Close()
 		}
 	})
+}
+
+func TestNoChangedBitAndNoCutGivesOtherBytes(t *testing.T) {
+	withEachCipher(t, func(t *testing.T) {
+		for bit, end := 0, 1; bit < end; bit++ {
+			client, server := pair(t)
+			arriving, next := capture(t, client, server, "one"), capture(t, client, server, "two")
+			if end = 9 * len(arriving); bit < 8*len(arriving) {
+				arriving[bit/8] ^= 1 << (bit % 8)
+			} else {
+				arriving = arriving[:bit-8*len(arriving)]
+			}
+			go func() {
+				_, _ = client.Conn.Write(slices.Concat(arriving, next))
+				client.Close()
+			}()
+			for _, size := range []int{1 + bit%2*9, 10, 1} { // a short read decrypts in place
+				got := make([]byte, size)
+				n, err := server.Read(got)
+				require.Error(t, err, bit)
+				require.Zero(t, n, bit)
+				require.Equal(t, make([]byte, size), got, bit)
+			}
+			server.Close()
+		}
+	})
+}
+
+func TestAStrangerGetsNoRecords(t *testing.T) {
+	own := newConfig(t)
+	trusting := newConfig(t)
+	trusting.VerifyConnection = nil
+	for _, configs := range [][2]*tls.Config{{own, trusting}, {trusting, own}} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		near, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		far, err := listener.Accept()
+		require.NoError(t, errors.Join(err, listener.Close()))
+		done := make(chan error)
+		go func() { done <- Server(far, configs[1]).Handshake(t.Context()) }()
+		dialled, accepted := Client(near, configs[0]).Handshake(t.Context()), <-done
+		require.Error(t, dialled)
+		require.Error(t, accepted)
+		require.ErrorIs(t, errors.Join(dialled, accepted), ErrStranger)
+	}
 }
 
 // net/http interrupts reads in this way.

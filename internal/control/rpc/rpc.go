@@ -7,6 +7,8 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"halyard.example/kedge/internal/base/mtls"
 )
 
 const (
@@ -24,7 +26,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, serve
 	config = config.Clone()
 	// The first that the other end offers is taken, and every end offers Replaced.
 	config.NextProtos = []string{string(Session), string(Raft), string(News), string(Commands), string(Renewal), string(OldSession), string(OldCommands), string(Replaced)}
-	for {
+	for doorway := mtls.NewDoorway(); ; {
 		raw, err := listener.Accept()
 		if ctx.Err() != nil && err != nil {
 			return nil
@@ -34,9 +36,11 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, serve
 			Sleep(ctx, acceptPause)
 			continue
 		}
+		leave := doorway.Enter(ctx)
 		go func() {
 			handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
 			link, err := newLink(handshake, raw, config, tls.Server)
+			leave()
 			if cancel(); err != nil {
 				return
 			}

@@ -41,7 +41,7 @@ func (w Wire) Serve(ctx context.Context, listener net.Listener, config *tls.Conf
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var group sync.WaitGroup
 	defer group.Wait()
-	for {
+	for doorway := mtls.NewDoorway(); ; {
 		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -50,8 +50,10 @@ func (w Wire) Serve(ctx context.Context, listener net.Listener, config *tls.Conf
 			time.Sleep(beatInterval)
 			continue
 		}
+		leave := doorway.Enter(ctx)
 		group.Go(func() {
-			if c, err := handshake(ctx, raw, mtls.Server, config, w); err == nil {
+			c, err := handshake(ctx, raw, mtls.Server, config, w)
+			if leave(); err == nil {
 				(&session{server: s, conn: c}).serve(ctx)
 			}
 		})
