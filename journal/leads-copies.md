@@ -14,6 +14,6 @@ These were suspected, with no script. This is what became of each.
 | A new leader whose clock is ahead cuts a restore's wait short. | Not tried, since one machine has one wall clock. By reading, it takes a run that has outlived its epoch, and then a change of leader. |
 | Two volumes of one array count as two domains; ZFS; disks that reorder writes. | Not tried, since none was at hand. |
 | After a backup, a later rollback is listed as lost, and nobody is asked. | Shown and fixed: `backup-forgets-rollback`. |
-| With no agents, `kedge list` calls a purged pin durable, and `kedge pin` accepts it. | Seen by a tester, and left. Both go by the log and the manifests; `kedge verify` finds it. |
+| With no agents, `kedge list` calls a purged pin durable, and `kedge pin` accepts it. | Shown and fixed: `purged-pin-listed-without-agents`. |
 | Repair can fill a new node's disk with parts of checkpoints that are not whole. | Seen by a tester, and not tried. By reading, it does so only while their other holders may return. |
 | `kedge recover` once listed a pin from a backup that was taken under load as lost. | Not tried. |

@@ -20,9 +20,7 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - A diskless node near its memory limit drops copies of durable checkpoints even while the store is down. Eight restores in one recorded run failed, perhaps for that.
   With 2.65 states it no longer does (`diskless/store-down.sh`). It still does if the ranks grow into that memory, or the job saves through the store. Promise 7 allows it.
 - An agent that was restarted on an old disk once logged nothing and never joined. The test's own harness may be to blame.
-- By the code, `kedge export ID` has no time limit for a drain that cannot end. It says that it waits.
-- `kedge status` does not say that a restore waits for the store. By the code, that wait can also hold a checkpoint that was reported saved, if only the nodes know of an earlier gap.
-- `kedge events --after` cannot tell that a backup has brought an epoch's number back, since its argument has no nonce.
+- By the code, a restore's wait for the store can hold a checkpoint that was reported saved, if only the nodes know of an earlier gap.
 
 ### The launcher and the libraries
 
@@ -38,10 +36,8 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 ### Buckets, GlusterFS and diskless nodes
 
-A model tried the first two. The others were seen only by reading.
+A model tried the first. The others were seen only by reading.
 
-- A directory in the store that cannot be read holds up a new allocation, whose agents name the file. Once it was moved away, the job resumed from its newest checkpoint.
-  That stays so: the directory may have the newest work, or a rollback, and to pass it over would be a guess.
 - Four mounts of GlusterFS 10.3 that keep cuts of one output at the same moment hang in a lookup, within six rounds. They do so with `link`, and also with `O_EXCL` in its place, so that change was taken back.
   The hang came before two links could be seen to succeed, which would lose a cut. A restore checks its mark's sums, and so would fail and not be wrong. In a job it takes a thawed rank within the very call of its successor. Turns by `fcntl`, as the store takes, should cure both.
 - A diskless node that has never had ranks may fill their memory with copies that the store lacks. Their restore waits for the drain, but ranks that need far more than their state could be killed first. A rank that dies just as its node's last rank calls could raise the room.
@@ -49,12 +45,11 @@ A model tried the first two. The others were seen only by reading.
 
 A part that is under way can outlive its upload's abort. By the code, a failed write then removes its note, so the part takes room in the bucket until the server expires it. No checkpoint is harmed.
 
-These were seen once.
+This was seen once.
 
-- `FuzzOpen` failed exactly at its time limit, with no input saved and its message lost. A further 300,000 runs passed.
 - On an overloaded machine, something killed a `kedge local up` in a script's set-up. The kernel had logged no lack of memory.
 
-### Ensembles, and the search for forgotten state
+### Ensembles
 
 A model found these with the real programs and a private Slurm. None lost a checkpoint.
 
@@ -62,8 +57,6 @@ A model found these with the real programs and a private Slurm. None lost a chec
 - A running member whose nodes were all cut off waited for two minutes, until they returned, although `--node-wait` was 45 s.
 - Each member starts two guards of its own, all on the same two nodes. Those of a killed `kedge run` stay.
 - `--ensemble` of a plain file says to check `--store`. A member whose `srun -N` exceeds `--member-nodes` is told to ask sbatch for more nodes.
-- With a static mutex that a second thread often holds, the search took 3 minutes and proved nothing, though it listed the forgotten counter as possible. Probably a trial put the mutex back locked. The later trials leave out only flags and single words.
-- A trial puts back a static process ID too. A program that signals the process named there would use an ID from an earlier run.
 
 ## Repeated, and fixed
 
@@ -127,7 +120,6 @@ Models found these. None has a test that is expected to fail.
 
 Models noted these while they fixed bugs, or tried to break the fixes. None has a script yet.
 
-- A throttled lease may mislead `kedge rekey` and commands that run without agents.
 - With most nodes gone and a checkpoint undrained, `kedge run` says "stopped, to be resumed", but exits with 1, 7 or 8.
 - A `--node-wait` of 8 s ended the survivors' drain while they still waited for absent nodes.
 - `kedge run` took 31 s to exit after a last drain of 3 MiB to MinIO.
@@ -146,7 +138,6 @@ Models that had not written the changes found that these tests cover less than t
 
 Later testers, also models, left these without a script:
 
-- In a versioned MinIO bucket, each batch of 40 saves was slower than the last: 6 s, 13 s and 21 s. `kedge doctor` does not warn of versioning.
 - New agents accept a library of 0.5.0, although two messages have gained a field.
 - Each rank's list of finished outputs may count towards the 4,096 arrays, and so bind a large job to its layout.
 - In Python, a late rank skips the block of a failed load, so a collective call in its `finally` hangs. `Same` refuses equal dicts whose keys are in another order.
@@ -154,9 +145,7 @@ Later testers, also models, left these without a script:
 - The shelter does not help a launch that moves an output's directory away.
 - On a full disk, a watched job's two empty first sets vouched for each other, once.
 - A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
-- A pin that is unpinned, backed up and pinned again is probably not learnt back from the nodes.
 - A guard does not ask Slurm again after its drain, so one that thaws late might requeue the next allocation. Borrowing may try each spare of a dead rack for 30 s.
-- A spare's briefing keeps the cluster's key from a listener, but not from someone who can rewrite srun's streams.
 - A deleted checkpoint was listed and drained again after a node returned with an old image of its disk.
 - `diskless/pin.sh` failed once in CI, as its first drain ended, and its message was lost. Over 140 repeats passed. A call that came while copies waited for their look at the store would fit, and that has been fixed.
 

@@ -106,7 +106,7 @@ Once, a shorter sentence had become weaker advice. A watched output's time needs
 
 ### Limits that the manual no longer gives
 
-Kedge refuses or reports these when they happen. The messages of about a dozen were found in the source, and the others rest on the old manual's word. None was provoked.
+Kedge refuses or reports these when they happen. The messages of about a dozen were found in the source, and the others rest on the old manual's word. [Some have been provoked since](leads-about-stores.md#limits-that-kedge-is-said-to-report).
 
 - **Outputs.** An output has lost rows, or a script keeps it open. A first start without `kedge run` finds another's file. A finished file was edited and its spare deleted. The job has moved and changed its ranks. The store is away when a new output must replace a file.
 - **`--output`.** Another process writes the file. A stream that C++ may share has not been written to yet. After a resume, calls are skipped until a file that is opened for each row has had one.

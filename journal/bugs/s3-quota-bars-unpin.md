@@ -1,0 +1,18 @@
+# A store that is far over its quota takes no unpin
+
+Script: `test/e2e/s3/s3-quota-bars-unpin.sh`.
+
+**Found by** a model, from a limit in the manual. Release 0.5.0 has it too.
+
+**How it shows.** MinIO let three pins of 18 MB into a bucket of 30 MB. An unpin then failed with 9, and advised to unpin. In a directory whose quota other files had overrun, so did a reset, and `kedge run` stopped with 75.
+`kedge export` worked in both, and the directory's job resumed once there was room.
+
+**Cause.** Every change needs a log entry, and the reserve frees only 256 KiB.
+
+**Fix.** None, and the script is expected to fail. These were weighed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Delete first, and log afterwards | Promise 11 forbids it. With no claim, agents that cannot renew their lease may be alive, and restoring that checkpoint. |
+| A reserve as large as the overshoot | That is all that can be written between two of MinIO's scans, and has no bound. |
+| Let a deletion stand for the entry | Deletions are not exclusive, so they fence nobody. |
