@@ -12,4 +12,4 @@ Script: `test/e2e/store/unsynced-pin-confirmed.sh`.
 
 **Test.** The script, which failed before the fix.
 
-**Cost.** 35 s for each such command on BeeGFS. A call with `KEDGE_PIN` does not wait. Its record has the pin, so only the word of a pin that was never saved can be lost.
+**Cost.** 35 s for each such command on BeeGFS, on top of its `--timeout`. A call with `KEDGE_PIN` does not wait. Its record has the pin, so only the word of a pin that was never saved can be lost.

@@ -19,21 +19,25 @@ import (
 
 // amend has the leader carry out a pin, an unpin, a rollback, a reset or a new rule. With no agents, it does so on the store alone.
 func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
-	ctx, cancel := c.limit(ctx)
-	defer cancel()
 	glance, stop := context.WithTimeout(ctx, glanceTimeout)
 	settle, _ := store.SettleTime(glance, c.client.Store()) // a leader can be reached while the store is down
 	stop()
 	answer, err := c.carryOut(ctx, command)
 	if err == nil && settle > 0 {
-		err = timedOut(ctx, c.awaitSettled(ctx, settle))
+		err = c.awaitSettled(ctx, settle)
 	}
 	return answer, err
 }
 
-// awaitSettled returns once no power cut at the store can take the log's newest entry.
+// awaitSettled returns once no power cut at the store can take the log's newest entry. That wait does not count towards --timeout.
 func (c *Console) awaitSettled(ctx context.Context, settle time.Duration) error {
-	before, err := ledger.Top(ctx, c.client.Store())
+	top := func() (uint64, error) {
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		number, err := ledger.Top(ctx, c.client.Store())
+		return number, timedOut(ctx, err)
+	}
+	before, err := top()
 	if err != nil {
 		return err
 	}
@@ -41,7 +45,7 @@ func (c *Console) awaitSettled(ctx context.Context, settle time.Duration) error 
 	if !rpc.Sleep(ctx, settle) {
 		return ctx.Err()
 	}
-	after, err := ledger.Top(ctx, c.client.Store())
+	after, err := top()
 	if err == nil && after < before {
 		return errcode.New(errcode.Unreachable, "the store has lost the end of its log, so give the command again")
 	}
@@ -49,6 +53,8 @@ func (c *Console) awaitSettled(ctx context.Context, settle time.Duration) error 
 }
 
 func (c *Console) carryOut(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
 	operator.Stamp(command)
 	for ended := c.ended; ; ended = false {
 		visitor := epoch.NewVisitor(c.client.Store())
