@@ -10,4 +10,4 @@ Script: `half-keeps-the-lease`. A model that tested the fixes to the store found
 
 **Test.** The script.
 
-**Cost.** None that is known. A leader that was elected after the cut does not know where the ranks were, and still keeps the lease.
+**Cost.** None that is known. A leader that was elected after the cut does not know where the ranks were, and needed [a fix of its own](half-keeps-lease-after-election.md).

@@ -21,6 +21,7 @@ type leaseState struct {
 	published []string // the addresses in the lease
 	mostHeard int      // of the roster, since the leader last could serve
 	hopeful   time.Time
+	unseenRun uint64 // the number of the run that this leader found, until a node reports it
 }
 
 // stepLease renews the lease. A leader that cannot serve only looks whether it has been replaced.
@@ -53,7 +54,11 @@ func (w *Writer) deservesLease() bool {
 	}
 	run := w.cat.Running()
 	// Either of two halves can start an epoch, so the one with none of the ranks gives way.
-	idle := w.runs.ConnectedRanks() == 0 && slices.ContainsFunc(w.runs.Absent(), func(p runs.Part) bool { return p.Connected > 0 })
+	unseen := run != nil && run.Number == w.unseenRun && len(w.runs.Parts())+len(w.runs.Absent()) == 0
+	if !unseen {
+		w.unseenRun = 0
+	}
+	idle := w.runs.ConnectedRanks() == 0 && (unseen || slices.ContainsFunc(w.runs.Absent(), func(p runs.Part) bool { return p.Connected > 0 }))
 	if 2*heard > expected || 2*heard == expected && !idle || run != nil && w.runs.ConnectedRanks() >= run.Size || w.drainsPin() {
 		w.mostHeard, w.hopeful = 0, w.term.Now()
 	} else if heard > w.mostHeard || w.hopeful.IsZero() {

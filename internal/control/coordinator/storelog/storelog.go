@@ -47,7 +47,7 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, wi *witness.Witness, r
 	return &Writer{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro,
 		witness: wi, runs: ru, copies: cp, work: wk, collector: co, keeper: tk,
-		troubled: inheritedTrouble(tm.Catalog().Events, tm.Now()),
+		troubled: inheritedTrouble(tm.Catalog().Events, tm.Now()), leaseState: leaseState{unseenRun: tm.Catalog().Running().GetNumber()},
 	}
 }
 
