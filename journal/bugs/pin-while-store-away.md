@@ -13,4 +13,10 @@ Script: `test/privileged/copies/pin-while-store-away.sh`. A model found it in 0.
 - `kedge_wait` could wait for the store. That stalls a job for the whole outage, and `unrecorded-pin-drains` forbids it.
 - It could return `KEDGE_UNRECORDED`, as the call before it did. That would pass the script. But it keeps no byte more, tells the job nothing new, and ends any program that takes all but `KEDGE_OK` from a wait for a failure.
 
+A second model looked for a way to refuse or to keep, also by reading:
+
+- To refuse the call loses the pin in every outage, and now it is lost only if the allocation ends first. Programs that follow 0.5.0's manual expect that call to succeed.
+- To write the debt ahead of time would need the job to say at its start which steps it will pin. A note that it *may* pin fails the drain after every crash.
+- To write it elsewhere needs a second place that outlives the nodes. The job's directory is usually on the store's file system, and [such notes](../owed-pins.md) gave four false reports when Kedge had them.
+
 **Fix.** None was built, and the script is expected to fail.
