@@ -33,6 +33,7 @@ type bucket struct {
 
 	tested    atomic.Bool          // the server has refused a conditional write
 	checksCRC atomic.Pointer[bool] // nil until that has been tried
+	onlyTags  atomic.Pointer[bool] // it ignores MD5 sums, but its tags are those; likewise
 }
 
 func openBucket(name Name) (Store, error) {

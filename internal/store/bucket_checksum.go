@@ -3,11 +3,15 @@ package store
 import (
 	"context"
 	"crypto/md5"
+	"crypto/rand"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
+	"errors"
 	"hash/crc32"
 	"io"
 	"net/http"
+	"path"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -28,6 +32,42 @@ func digest(body io.Reader) (string, error) {
 	sum := md5.New()
 	_, err := io.Copy(sum, body)
 	return base64.StdEncoding.EncodeToString(sum.Sum(nil)), err
+}
+
+var errGarbled = errors.New("it has taken other bytes than were sent")
+
+// arrived checks the tag with which the server has answered a write to key, whose digest is sum. A proxy may have dropped the sum.
+// A tag is the MD5 of what came, but an encrypting server's only looks so.
+func (b *bucket) arrived(ctx context.Context, key, sum, tag string) error {
+	if told := digestIn(tag); told == "" || told == sum {
+		return nil
+	}
+	if b.onlyTags.Load() == nil {
+		dir, _ := path.Split(key)
+		trial := dir + unfinishedPrefix + rand.Text()
+		claimed, _ := digest(strings.NewReader("a"))
+		actual, _ := digest(strings.NewReader("b"))
+		sent, err := b.client.PutObject(ctx, b.name.bucket, b.object(trial), strings.NewReader("b"), 1, claimed, "", writtenBy(rand.Text()))
+		if err == nil {
+			_ = b.remove(ctx, trial) // no listing shows it
+		} else if minio.ToErrorResponse(err).Code != "BadDigest" {
+			return err
+		}
+		b.onlyTags.Store(new(digestIn(sent.ETag) == actual))
+	}
+	if *b.onlyTags.Load() {
+		return errGarbled
+	}
+	return nil
+}
+
+// digestIn returns "" for a tag that is no MD5.
+func digestIn(tag string) string {
+	sum, err := hex.DecodeString(tag)
+	if err != nil || len(sum) != md5.Size {
+		return ""
+	}
+	return base64.StdEncoding.EncodeToString(sum)
 }
 
 // crc is a CRC32C: a polynomial over the bits, whose highest bit stands for 1.

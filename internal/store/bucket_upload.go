@@ -74,10 +74,7 @@ func (u *upload) send(ctx context.Context, p *part) error {
 		if err != nil {
 			return err
 		}
-		return u.call(ctx, u.key, usualTries, func(ctx context.Context) error {
-			_, err := u.client.PutObject(ctx, u.name.bucket, u.object(u.key), p.body(), p.length, sum, "", writtenBy(u.writer))
-			return err
-		})
+		return u.putWhole(ctx, u.key, u.writer, func() io.Reader { return p.body() }, p.length, sum)
 	}
 	if u.begin.Do(func() { u.unbegun = u.start(ctx) }); u.unbegun != nil {
 		return u.unbegun
@@ -86,9 +83,12 @@ func (u *upload) send(ctx context.Context, p *part) error {
 	if err != nil {
 		return err
 	}
-	return u.call(ctx, u.key, uploadTries, func(ctx context.Context) error {
-		return p.try(ctx, u.byCRC, func(ctx context.Context, body io.Reader) error {
+	return u.call(ctx, u.key, uploadTries, func(whole context.Context) error {
+		return p.try(whole, u.byCRC, func(ctx context.Context, body io.Reader) error {
 			sent, err := u.client.PutObjectPart(ctx, u.name.bucket, u.object(u.key), u.id, p.number, body, p.length, options)
+			if err == nil && !u.byCRC {
+				err = u.arrived(whole, u.key, options.Md5Base64, sent.ETag)
+			}
 			if err == nil {
 				u.mu.Lock()
 				defer u.mu.Unlock()

@@ -90,14 +90,36 @@ func (b *bucket) create(ctx context.Context, key string, data []byte) error {
 	writer := rand.Text()
 	options := writtenBy(writer)
 	options.SetMatchETagExcept("*")
+	unproven := false
 	err := b.call(ctx, key, usualTries, func(ctx context.Context) error {
-		_, err := b.client.PutObject(ctx, b.name.bucket, b.object(key), bytes.NewReader(data), int64(len(data)), sum, "", options)
+		sent, err := b.client.PutObject(ctx, b.name.bucket, b.object(key), bytes.NewReader(data), int64(len(data)), sum, "", options)
+		unproven = err == nil && b.arrived(ctx, key, sum, sent.ETag) != nil
 		return err
 	})
+	if unproven { // the name is this writer's now
+		return b.putWhole(ctx, key, writer, func() io.Reader { return bytes.NewReader(data) }, int64(len(data)), sum)
+	}
 	if errors.Is(err, fs.ErrExist) {
 		if won, unsettled := b.wrote(ctx, writer, key, len(data) == 0); won || unsettled != nil {
 			return unsettled
 		}
+	}
+	return err
+}
+
+// putWhole writes an object by one request.
+func (b *bucket) putWhole(ctx context.Context, key, writer string, body func() io.Reader, length int64, sum string) error {
+	garbled := false
+	err := b.call(ctx, key, usualTries, func(ctx context.Context) error {
+		sent, err := b.client.PutObject(ctx, b.name.bucket, b.object(key), body(), length, sum, "", writtenBy(writer))
+		if err == nil {
+			err = b.arrived(ctx, key, sum, sent.ETag)
+			garbled = errors.Is(err, errGarbled)
+		}
+		return err
+	})
+	if garbled {
+		_ = b.remove(ctx, key) // or a later drain would find it, and count it as written
 	}
 	return err
 }
