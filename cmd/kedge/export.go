@@ -10,6 +10,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/ops/archive"
+	"halyard.example/kedge/internal/store"
 )
 
 func init() { root.AddCommand(exportCommand()) }
@@ -62,20 +63,21 @@ func (o *exportOptions) run(cmd *cobra.Command, args []string) (err error) {
 	} else if out != "-" && (o.region != "" || o.offset != 0 || o.length != -1) {
 		return errcode.New(errcode.Invalid, "--region, --offset and --length write to standard output; put - in place of %s", out)
 	}
-	c, err := archive.OpenDurable(cmd.Context(), o.store, id, func(note string) { fmt.Fprintln(os.Stderr, "kedge:", note) })
+	ctx := store.Persistent(cmd.Context())
+	c, err := archive.OpenDurable(ctx, o.store, id, func(note string) { fmt.Fprintln(os.Stderr, "kedge:", note) })
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	if out == "-" {
-		return c.Copy(cmd.Context(), os.Stdout, o.ranks[0], o.region, o.offset, o.length)
+		return c.Copy(ctx, os.Stdout, o.ranks[0], o.region, o.offset, o.length)
 	}
 	var summary archive.Summary
 	var earlier []archive.Summary
 	if len(o.ranks) == 0 {
-		summary, earlier, err = archive.ExportAll(cmd.Context(), o.store, c, out)
+		summary, earlier, err = archive.ExportAll(ctx, o.store, c, out)
 	} else {
-		summary, err = archive.Export(cmd.Context(), c, o.ranks, out)
+		summary, err = archive.Export(ctx, c, o.ranks, out)
 	}
 	if err != nil {
 		return err

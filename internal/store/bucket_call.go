@@ -22,7 +22,9 @@ const (
 	usualTries = 5
 	// uploadTries take about eight, since one request's failure costs all the parts that were sent before it.
 	uploadTries = 9
-	firstDelay  = 25 * time.Millisecond
+	// persistentTries take about 13.
+	persistentTries = 10
+	firstDelay      = 25 * time.Millisecond
 )
 
 func newTransport(secure bool) (*http.Transport, error) {
@@ -57,9 +59,19 @@ func isPage(response *http.Response) bool {
 	return response.ContentLength != 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html")
 }
 
+type persistent struct{}
+
+// Persistent is for long work that would have to begin again after one failure. It waits out a short outage of a bucket that has answered before.
+func Persistent(ctx context.Context) context.Context {
+	return context.WithValue(ctx, persistent{}, true)
+}
+
 // call makes a request until it has an answer that another try would not change. The request must bear repeating after it has taken effect.
 func (b *bucket) call(ctx context.Context, key string, tries int, request func(context.Context) error) error {
 	limit := patienceOf(ctx)
+	if ctx.Value(persistent{}) != nil && b.seen.Load() {
+		tries = persistentTries
+	}
 	for delay := firstDelay; ; delay *= 2 {
 		used := b.keys.current.Load()
 		began := time.Now()

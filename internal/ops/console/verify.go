@@ -15,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/ops/health"
 	"halyard.example/kedge/internal/ops/plainjson"
 	"halyard.example/kedge/internal/ops/stored"
+	"halyard.example/kedge/internal/store"
 )
 
 // Verify reads every copy of checkpoint id, or of all if id is 0. It fails if
@@ -22,7 +23,7 @@ import (
 func (c *Console) Verify(ctx context.Context, id uint64, storeOnly bool) error {
 	answer, err := c.doOrRead(ctx, &pb.Command{Verb: pb.Command_VERIFY, Id: id}, storeOnly,
 		func(ctx context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
-			return c.verifyStore(ctx, all, id, !storeOnly)
+			return c.verifyStore(store.Persistent(ctx), all, id, !storeOnly)
 		})
 	if err != nil {
 		return err
