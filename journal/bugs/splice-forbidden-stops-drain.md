@@ -8,4 +8,6 @@ Script: `test/privileged/stalls/splice-forbidden-stops-drain.sh`. A model saw it
 
 **Fix.** After any failure of the second, the bytes that the socket has not taken are copied. If the socket was to blame, that fails too.
 
+**Elsewhere.** Copies on `--wire plain` had no other way at all, so each save waited a minute and went through the store. An agent now asks the kernel once whether it may use both calls, and otherwise copies. The script covers that too.
+
 **Cost.** Three vain system calls for each part, in such a container.

@@ -184,7 +184,9 @@ func (s *stream) try(w *sched.Worker, next func() (Outgoing, bool)) error {
 
 func (s *stream) send(c *conn, from int, next func() (Outgoing, bool)) error {
 	way := io.Writer(c.records)
-	if c.wire == Plain {
+	if c.wire == Plain && !mayLend() {
+		way = c.socket
+	} else if c.wire == Plain {
 		pipe, err := newLender(c.socket, mtls.RecordBytes)
 		if err != nil {
 			return err

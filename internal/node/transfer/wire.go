@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -48,6 +49,13 @@ type lender struct {
 	socket *timed
 	pipe   [2]int
 }
+
+// mayLend is false in a container that forbids the calls for that. Its filter refuses them before the kernel looks at their descriptors.
+var mayLend = sync.OnceValue(func() bool {
+	_, in := unix.Vmsplice(-1, []unix.Iovec{{Base: new(byte), Len: 1}}, 0)
+	_, out := unix.Splice(-1, nil, -1, nil, 1, 0)
+	return errors.Is(in, unix.EBADF) && errors.Is(out, unix.EBADF)
+})
 
 func newLender(socket *timed, pipeBytes int) (*lender, error) {
 	l := &lender{socket: socket}
