@@ -87,6 +87,7 @@ void kdg_stop_helper(kedge_t *k);
 /* chores.c */
 void kdg_resize_region(kedge_t *k, uint64_t from, uint64_t to);
 uint64_t kdg_region_bytes(const kedge_t *k);
+bool kdg_copies(const kedge_t *k);
 void kdg_expect(kedge_t *k);
 void kdg_want_huge_pages(kedge_t *k, struct item *region);
 

@@ -1,0 +1,14 @@
+#!/bin/bash
+# A rank in C adapts its mesh before each plain call, so that its state swings between 2,000 and 2,600 MiB. Buffers are on small pages, and there is no fault.
+# Wrong: each call needs a new mapping, which takes more than max_stall, and is skipped.
+# Right (promise 6: the pause then counts the first touch): no call is skipped for its pages. With CONTROL=1 the calls are required.
+. "$(dirname "$0")/../../lib/lib.sh" agents
+export KEDGE_SNAPSHOT=copy UNTOUCHED=1 GOMAXPROCS=4
+build resizer.c rank
+as=(python3 -S -c 'import ctypes, os, sys; PR_SET_THP_DISABLE = 41; ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); os.execv(sys.argv[1], sys.argv[1:])')
+agent n0 r0 A --heartbeat 2s; agent n1 r1 A --heartbeat 2s; up 2
+call=plain; ! control || call=required
+play job n0 size2000 required nap2000 size2600 $call nap2000 size2000 $call nap2000 size2600 $call && grep -q 'step 1 required result 0' job || no_setup "$(cat job)"
+cat job
+! grep 'not ready' job || wrong "calls were skipped for pages that nobody could have made ready"
+right "$(grep -c 'result 0' job) of 4 calls were saved, and none was skipped for its pages"
