@@ -16,13 +16,24 @@ import (
 // committed on its owners' copies alone, drained, and saved with its manifest. No rank
 // hears of it until it is durable. One goes at a time, and later calls stay open meanwhile.
 func (at *Attempts) needsStore(a *Attempt) bool {
-	return at.roles.OneDomain() || a.times.storeOnly || at.lossy() || at.walledIn(a) || slices.ContainsFunc(a.pieces, func(p Piece) bool {
+	return at.roles.OneDomain() || a.times.storeOnly || at.lossy() || at.trickles(a) || at.walledIn(a) || slices.ContainsFunc(a.pieces, func(p Piece) bool {
 		return p.Stranded && p.Bundle != nil && !at.copies.Safe(p.Node, p.Bundle) && at.copies.RedundantWith(p.Bundle, p.Node, true)
 	})
 }
 
 // lossy reports whether the store should race the copies, since those may take very long.
 func (at *Attempts) lossy() bool { return at.roles.OnlyLossyLinks() && at.term.StoreError() == "" }
+
+// trickles reports whether a has waited for half of --attempt-deadline for the copies of a node that loses packets. Those
+// move just enough never to be given up. The store may be on another network, so it then races them.
+func (at *Attempts) trickles(a *Attempt) bool {
+	if at.term.StoreError() != "" || at.term.Since(a.times.called) <= at.term.ConfiguredDeadline()/2 {
+		return false
+	}
+	return slices.ContainsFunc(at.unsent(a), func(p Piece) bool {
+		return at.fleet.Standing(p.Node).Sick.GetCause() == pb.Ailment_LOSS || fitness.Afflicted(p.Node.Up().GetReport().GetPaths())
+	})
+}
 
 // walledIn reports whether a's bundles have stood still for half of --attempt-deadline without reaching another domain, whose nodes may
 // answer the leader and nobody else. Unless that is so for most, their own nodes get the blame first, since spares may replace those.
@@ -48,6 +59,8 @@ func (at *Attempts) whyViaStore(a *Attempt) string {
 		return "with agents in one domain"
 	} else if at.lossy() {
 		return "while the other domains lose packets"
+	} else if at.trickles(a) {
+		return "while the copies lose packets"
 	} else if at.walledIn(a) {
 		return "while no other domain takes copies"
 	}
