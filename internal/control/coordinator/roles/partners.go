@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
@@ -86,7 +87,8 @@ func (ro *Roles) pair() {
 		}
 	}
 	partners := placement.Partners(nodes, int(ro.term.Settings().Copies))
-	// The sick keep the partners that they would have had, and the others pair off without them.
+	ro.avoidCuts(nodes, partners)
+	// The sick keep those partners, and the others pair off without them.
 	unfit := func(n *fleet.Node) bool { return !ro.fleet.Standing(n).TakesCopies() }
 	if well := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), unfit); len(well) < len(nodes) && fleet.CountDomains(well) >= ro.fleet.CopiesWanted() {
 		nodes = slices.DeleteFunc(nodes, func(n placement.Node) bool { return unfit(ro.fleet.Named(n.Name)) })
@@ -103,6 +105,26 @@ func (ro *Roles) pair() {
 			if p.Live() && p.Domain() != n.Domain() && !slices.Contains(roleOf(n).partners, p) {
 				roleOf(n).partners = append(roleOf(n).partners, p)
 			}
+		}
+	}
+}
+
+// avoidCuts gives the nodes that are cut off from some domains their partners among the rest, if those are enough.
+func (ro *Roles) avoidCuts(nodes []placement.Node, partners map[string][]string) {
+	apart := func(n placement.Node) []string { return ro.fleet.Standing(ro.fleet.Named(n.Name)).Sick.GetApart() }
+	plans := map[string]map[string][]string{} // by the domains that they leave out
+	for _, n := range nodes {
+		lost := apart(n)
+		if len(lost) == 0 {
+			continue
+		}
+		key := strings.Join(lost, "\x00")
+		if plans[key] == nil {
+			reached := slices.DeleteFunc(slices.Clone(nodes), func(m placement.Node) bool { return slices.Contains(lost, m.Domain) })
+			plans[key] = placement.Partners(reached, int(ro.term.Settings().Copies))
+		}
+		if plan := plans[key][n.Name]; len(plan) > 0 && fleet.CountDomains(ro.lookup(plan)) >= ro.fleet.CopiesWanted()-1 {
+			partners[n.Name] = plan
 		}
 	}
 }
