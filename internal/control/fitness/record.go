@@ -42,6 +42,7 @@ type Finding struct {
 type Standing struct {
 	Sick     *pb.Ailment // nil unless it is
 	Doubted  bool        // it has lately been away
+	Halting  bool        // its process kept standing still while it led
 	Tried    bool        // its domain or its partners' is slow, and it gets no copies so that it shows which
 	Parted   bool        // a sick domain cannot reach it
 	Troubles uint32      // that are not yet forgotten
@@ -54,7 +55,7 @@ func (s Standing) MayLead() bool { return !s.MustYield() && !s.Doubted }
 func (s Standing) TakesCopies() bool { return s.Sick == nil && !s.Tried }
 
 // MustYield reports whether the node should give the lead away.
-func (s Standing) MustYield() bool { return s.Sick != nil || s.Parted }
+func (s Standing) MustYield() bool { return s.Sick != nil || s.Parted || s.Halting }
 
 // Record is one leader's. Its changes go to the catalog, from which the next leader recalls it.
 type Record struct {
@@ -85,6 +86,7 @@ func Recall(ailments []*pb.Ailment, now time.Time) *Record {
 func (r *Record) Of(node, domain string) Standing {
 	own, shared := r.ailments[Subject{Name: node}], r.ailments[Subject{domain, true}]
 	s := Standing{Doubted: own.GetState() == pb.Ailment_DOUBTED, Tried: shared.GetState() == pb.Ailment_DOUBTED, Parted: r.parted[domain]}
+	s.Halting = s.Doubted && own.Cause == pb.Ailment_LATE
 	s.Troubles = own.GetTimes() + shared.GetTimes()
 	for _, a := range []*pb.Ailment{own, shared} {
 		if a.GetState() == pb.Ailment_SICK {

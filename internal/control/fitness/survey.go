@@ -80,11 +80,14 @@ func (r *Record) Diagnose(s Survey) (findings []Finding) {
 	return findings
 }
 
+// ShowsLife reports whether a path's peer is alive. A frozen one accepts connections too, so those count only if their losses explain its absence.
+func ShowsLife(p *pb.Path) bool { return !p.GetQuiet() || p.Called && p.Lossy > 0 }
+
 // Heard returns for each node whether some other has just had its soundings.
 func (s *Survey) Heard() []bool {
 	heard := make([]bool, len(s.Nodes))
 	for _, p := range s.Paths {
-		heard[p.From] = heard[p.From] || !p.State.GetQuiet()
+		heard[p.From] = heard[p.From] || ShowsLife(p.State)
 	}
 	return heard
 }
@@ -93,7 +96,7 @@ func (s *Survey) Heard() []bool {
 func (s *Survey) telling() []Path {
 	heard := s.Heard()
 	return slices.DeleteFunc(slices.Clone(s.Paths), func(p Path) bool {
-		return p.State.GetQuiet() && !p.State.GetCut() || !s.Nodes[p.From].Live && !heard[p.From]
+		return p.State.GetQuiet() && !p.State.GetCut() && !p.State.GetCalled() || !s.Nodes[p.From].Live && !heard[p.From]
 	})
 }
 
@@ -120,8 +123,12 @@ func (s *Survey) cutDomain(r *Record) *Finding {
 	})
 	var others mean
 	for _, p := range s.Paths {
-		if s.Nodes[p.From].Domain != worst && s.Nodes[p.To].Domain != worst {
-			others.add(p.score())
+		switch {
+		case s.Nodes[p.From].Domain == worst || s.Nodes[p.To].Domain == worst:
+		case p.State.GetCut():
+			others.add(cutScore)
+		default: // or this domain and a lossy one would hide each other
+			others.add(0)
 		}
 	}
 	if !sickens(cutScore, cutScore, false, others) {

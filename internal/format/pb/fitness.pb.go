@@ -131,9 +131,10 @@ func (Ailment_Cause) EnumDescriptor() ([]byte, []int) {
 type Path struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	Lossy         uint32                 `protobuf:"varint,2,opt,name=lossy,proto3" json:"lossy,omitempty"` // the recent beats in which some came and some were lost
-	Quiet         bool                   `protobuf:"varint,3,opt,name=quiet,proto3" json:"quiet,omitempty"` // none comes, which may be because the peer's process stands still
-	Cut           bool                   `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`     // and the peer's kernel does not answer a connection either
+	Lossy         uint32                 `protobuf:"varint,2,opt,name=lossy,proto3" json:"lossy,omitempty"`   // the recent beats in which some came and some were lost
+	Quiet         bool                   `protobuf:"varint,3,opt,name=quiet,proto3" json:"quiet,omitempty"`   // none comes, which may be because the peer's process stands still
+	Cut           bool                   `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`       // and the peer's kernel does not answer a connection either
+	Called        bool                   `protobuf:"varint,5,opt,name=called,proto3" json:"called,omitempty"` // none has ever come, but that kernel accepts connections, and lossy is of those
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +193,13 @@ func (x *Path) GetQuiet() bool {
 func (x *Path) GetCut() bool {
 	if x != nil {
 		return x.Cut
+	}
+	return false
+}
+
+func (x *Path) GetCalled() bool {
+	if x != nil {
+		return x.Called
 	}
 	return false
 }
@@ -285,12 +293,13 @@ var File_fitness_proto protoreflect.FileDescriptor
 
 const file_fitness_proto_rawDesc = "" +
 	"\n" +
-	"\rfitness.proto\x12\x05kedge\"X\n" +
+	"\rfitness.proto\x12\x05kedge\"p\n" +
 	"\x04Path\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x14\n" +
 	"\x05lossy\x18\x02 \x01(\rR\x05lossy\x12\x14\n" +
 	"\x05quiet\x18\x03 \x01(\bR\x05quiet\x12\x10\n" +
-	"\x03cut\x18\x04 \x01(\bR\x03cut\"\xa0\x02\n" +
+	"\x03cut\x18\x04 \x01(\bR\x03cut\x12\x16\n" +
+	"\x06called\x18\x05 \x01(\bR\x06called\"\xa0\x02\n" +
 	"\aAilment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\bR\x06domain\x12*\n" +

@@ -541,7 +541,8 @@ type Report struct {
 	LastCall      *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"` // why the node does without its disk; empty while that is healthy
 	Signals       *Signals               `protobuf:"bytes,60,opt,name=signals,proto3" json:"signals,omitempty"`
-	Paths         []*Path                `protobuf:"bytes,140,rep,name=paths,proto3" json:"paths,omitempty"` // from those of Orders.sounded that have been heard, or are quiet
+	Paths         []*Path                `protobuf:"bytes,140,rep,name=paths,proto3" json:"paths,omitempty"`                           // from those of Orders.sounded that have been heard, or are quiet
+	LateBeats     uint32                 `protobuf:"varint,141,opt,name=late_beats,json=lateBeats,proto3" json:"late_beats,omitempty"` // of the last eight, those for which the process woke late
 	Retired       *Retired               `protobuf:"bytes,160,opt,name=retired,proto3" json:"retired,omitempty"`
 	Endings       *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -653,6 +654,13 @@ func (x *Report) GetPaths() []*Path {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *Report) GetLateBeats() uint32 {
+	if x != nil {
+		return x.LateBeats
+	}
+	return 0
 }
 
 func (x *Report) GetRetired() *Retired {
@@ -2014,12 +2022,13 @@ type Orders struct {
 	// Holdings that must stay even after the next checkpoint is saved. A diskless node takes
 	// no checkpoint that would, with these, leave it no room for a restore.
 	Lasting       []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
-	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`              // holdings that stay only for their drain, and so give way to ranks that need their memory
-	Unproven      []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`            // those of dispensable that give way to growing ranks only once the store's files have been checked
-	Bequeathed    []uint64 `protobuf:"fixed64,141,rep,packed,name=bequeathed,proto3" json:"bequeathed,omitempty"`       // those of dispensable whose unproven copy is in another node's way
-	RoomComes     bool     `protobuf:"varint,34,opt,name=room_comes,json=roomComes,proto3" json:"room_comes,omitempty"` // copies in memory wait only for a look at the store, so a diskless node needs no new buffers
-	PastDisk      bool     `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"`    // a new bundle for which the disk has no room goes to the store from its buffers
-	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`                      // with which to exchange soundings; only names, and addresses where the leader knows them
+	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`                           // holdings that stay only for their drain, and so give way to ranks that need their memory
+	Unproven      []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`                         // those of dispensable that give way to growing ranks only once the store's files have been checked
+	Bequeathed    []uint64 `protobuf:"fixed64,141,rep,packed,name=bequeathed,proto3" json:"bequeathed,omitempty"`                    // those of dispensable whose unproven copy is in another node's way
+	LargestBundle int64    `protobuf:"varint,150,opt,name=largest_bundle,json=largestBundle,proto3" json:"largest_bundle,omitempty"` // for a diskless spare, which keeps room to restore it
+	RoomComes     bool     `protobuf:"varint,34,opt,name=room_comes,json=roomComes,proto3" json:"room_comes,omitempty"`              // copies in memory wait only for a look at the store, so a diskless node needs no new buffers
+	PastDisk      bool     `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"`                 // a new bundle for which the disk has no room goes to the store from its buffers
+	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`                                   // with which to exchange soundings; only names, and addresses where the leader knows them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2192,6 +2201,13 @@ func (x *Orders) GetBequeathed() []uint64 {
 		return x.Bequeathed
 	}
 	return nil
+}
+
+func (x *Orders) GetLargestBundle() int64 {
+	if x != nil {
+		return x.LargestBundle
+	}
+	return 0
 }
 
 func (x *Orders) GetRoomComes() bool {
@@ -3036,7 +3052,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
-	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\x8b\x04\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xab\x04\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -3049,7 +3065,9 @@ const file_node_proto_rawDesc = "" +
 	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +
 	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\x12(\n" +
 	"\asignals\x18< \x01(\v2\x0e.kedge.SignalsR\asignals\x12\"\n" +
-	"\x05paths\x18\x8c\x01 \x03(\v2\v.kedge.PathR\x05paths\x12)\n" +
+	"\x05paths\x18\x8c\x01 \x03(\v2\v.kedge.PathR\x05paths\x12\x1e\n" +
+	"\n" +
+	"late_beats\x18\x8d\x01 \x01(\rR\tlateBeats\x12)\n" +
 	"\aretired\x18\xa0\x01 \x01(\v2\x0e.kedge.RetiredR\aretired\x12)\n" +
 	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\"3\n" +
 	"\aRetired\x12\x10\n" +
@@ -3186,7 +3204,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xcc\x05\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xf4\x05\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -3213,7 +3231,8 @@ const file_node_proto_rawDesc = "" +
 	"\bunproven\x18! \x03(\x06R\bunproven\x12\x1f\n" +
 	"\n" +
 	"bequeathed\x18\x8d\x01 \x03(\x06R\n" +
-	"bequeathed\x12\x1d\n" +
+	"bequeathed\x12&\n" +
+	"\x0elargest_bundle\x18\x96\x01 \x01(\x03R\rlargestBundle\x12\x1d\n" +
 	"\n" +
 	"room_comes\x18\" \x01(\bR\troomComes\x12\x1b\n" +
 	"\tpast_disk\x18  \x01(\bR\bpastDisk\x12&\n" +

@@ -55,7 +55,7 @@ func newAgent(life context.Context, c Config, shared store.Store) (*Agent, error
 func (a *Agent) Report() *pb.Report {
 	a.Lock()
 	defer a.Unlock()
-	report := &pb.Report{Usage: &pb.Usage{Workplace: a.Sched.Workplace()}, Signals: a.signals, Paths: a.sounder.Paths()}
+	report := &pb.Report{Usage: &pb.Usage{Workplace: a.Sched.Workplace()}, Signals: a.signals, Paths: a.sounder.Paths(), LateBeats: a.sounder.LateBeats()}
 	a.runs.Report(report)
 	a.held.Report(report)
 	a.sources.Report(report)

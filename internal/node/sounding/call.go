@@ -17,6 +17,7 @@ type call struct {
 	fd         int
 	unanswered int
 	refused    bool // the process has ended, and its port may go to another
+	repeated   bool // the kernel had to send the last one again
 }
 
 func (c *call) cut() bool { return c.unanswered >= cutCalls }
@@ -45,7 +46,7 @@ func (c *call) judge() {
 	case info.State == unix.BPF_TCP_SYN_SENT, errno == unix.EHOSTUNREACH, errno == unix.ENETUNREACH, errno == unix.ETIMEDOUT:
 		c.unanswered++
 	default:
-		c.unanswered, c.refused = 0, errno == unix.ECONNREFUSED
+		c.unanswered, c.refused, c.repeated = 0, errno == unix.ECONNREFUSED, info.Total_retrans > 0
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -25,10 +26,14 @@ import (
 // With burst datagrams a beat, a path that loses 5% has a loss in nearly every other beat, and one that loses 0.5% in one of 17.
 const burst = 12
 
-// Sounder is one node's end of its paths. Only Follow and Paths may be called while it runs.
+// lateAfter is more than a busy node's scheduler keeps a thread waiting.
+const lateAfter = 250 * time.Millisecond
+
+// Sounder is one node's end of its paths. Only Follow, Paths and LateBeats may be called while it runs.
 type Sounder struct {
 	wanted atomic.Pointer[[]*pb.Peer]
 	found  atomic.Pointer[[]*pb.Path]
+	late   atomic.Uint32 // a bit for each beat
 
 	name     string
 	secret   []byte
@@ -46,6 +51,7 @@ type peer struct {
 	token         uint64   // of those that it sends
 	tally         tally
 	call          call
+	handshakes    handshakes
 }
 
 // Follow names the peers. One that has no address keeps the one that it had, since a new leader knows none for a node that it has not met.
@@ -59,7 +65,10 @@ func (s *Sounder) Paths() []*pb.Path {
 	return nil
 }
 
-// Run sounds from the UDP port that has the data port's number, until ctx ends. It calls changed when Paths has.
+// LateBeats returns for how many of the last eight beats this process woke late.
+func (s *Sounder) LateBeats() uint32 { return uint32(bits.OnesCount8(uint8(s.late.Load()))) }
+
+// Run sounds from the UDP port that has the data port's number, until ctx ends. It calls changed when Paths or LateBeats has.
 func (s *Sounder) Run(ctx context.Context, name string, data net.Addr, secret []byte, changed func()) (err error) {
 	if s.socket, err = open(ctx, data.String()); err != nil {
 		return err
@@ -68,12 +77,17 @@ func (s *Sounder) Run(ctx context.Context, name string, data net.Addr, secret []
 	defer s.meet(nil)
 	s.name, s.secret = name, secret
 	for {
+		due := time.Now().Add(tick.Until(time.Second))
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-tick.After(time.Second):
 		}
-		if s.beat() {
+		before, late := s.LateBeats(), s.late.Load()<<1
+		if time.Since(due) > lateAfter {
+			late |= 1
+		}
+		if s.late.Store(late); s.beat() || s.LateBeats() != before {
 			changed()
 		}
 	}
@@ -97,14 +111,24 @@ func (s *Sounder) beat() bool {
 		if to := p.resolve(); to != nil {
 			p.next.serial += s.socket.send(*to, p.next)
 			p.call.step(*to, p.tally.silent)
+			if p.tally.met {
+				p.handshakes.end()
+			} else if p.tally.silent >= 2*quietBeats {
+				p.handshakes.step(*to)
+			}
 		}
-		if path := (pb.Path{From: p.name, Lossy: p.tally.lossy(), Quiet: p.tally.silent >= quietBeats, Cut: p.call.cut()}); path.Quiet || p.tally.met {
-			paths = append(paths, &path)
+		if path := p.path(); path.Quiet || p.tally.met {
+			paths = append(paths, path)
 		}
 	}
 	before := s.Paths()
 	s.found.Store(&paths)
 	return !slices.EqualFunc(before, paths, equal)
+}
+
+func (p *peer) path() *pb.Path {
+	called := p.handshakes.answered()
+	return &pb.Path{From: p.name, Lossy: p.tally.lossy() + p.handshakes.lossy(), Quiet: p.tally.silent >= quietBeats, Cut: p.call.cut() && !called, Called: called}
 }
 
 func equal[M proto.Message](a, b M) bool { return proto.Equal(a, b) }
@@ -125,6 +149,7 @@ func (s *Sounder) meet(wanted []*pb.Peer) {
 	}
 	for _, p := range former {
 		p.call.hangUp()
+		p.handshakes.end()
 	}
 }
 

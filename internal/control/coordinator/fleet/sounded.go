@@ -3,6 +3,8 @@ package fleet
 import (
 	"slices"
 	"time"
+
+	"halyard.example/kedge/internal/control/fitness"
 )
 
 // A node that is known to be alive is waited for this many times --restore-wait. It may be walled off from the leader for good.
@@ -20,7 +22,7 @@ func (f *Fleet) soundedSince(t time.Time) (alive []*Node) {
 	}
 	for _, witness := range f.live {
 		for _, path := range witness.up.GetReport().GetPaths() {
-			if n := f.nodes[path.From]; n != nil && !n.Live() && n.prospect != removed && !path.Quiet {
+			if n := f.nodes[path.From]; n != nil && !n.Live() && n.prospect != removed && fitness.ShowsLife(path) {
 				alive = append(alive, n)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/fitness"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -106,7 +107,7 @@ func (ro *Roles) droppedOut(v *pb.Voter) bool {
 	if n == nil || n.Live() || !ro.fleet.AwaitsLiving(n.Changed()) {
 		return false
 	}
-	lossy := func(p *pb.Path) bool { return p.From == v.Name && p.Lossy > 0 && !p.Quiet }
+	lossy := func(p *pb.Path) bool { return p.From == v.Name && p.Lossy > 0 && fitness.ShowsLife(p) }
 	return slices.ContainsFunc(ro.Sounded(n), func(peer *fleet.Node) bool {
 		return peer.Live() && slices.ContainsFunc(peer.Up().GetReport().GetPaths(), lossy)
 	})

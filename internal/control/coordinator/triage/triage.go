@@ -61,6 +61,7 @@ func (tr *Triage) Step() {
 	tr.judgeOutages()
 	tr.judgeLateness()
 	tr.judgeReads()
+	tr.judgeLeader()
 	tr.record.Mend(tr.term.Now())
 	for _, change := range tr.record.Changes() {
 		tr.log(change)
@@ -210,6 +211,21 @@ func (tr *Triage) judgeReads() {
 		if n.TakeDeaf() {
 			tr.blame([]*fleet.Node{n}, pb.Ailment_DEAF, nil)
 		}
+	}
+}
+
+// judgeLeader doubts a leader with no ranks that has woken late for half of its beats, while no other voter has for any.
+// Every save waits for it. One with ranks shows in their checkpoints, and the lead leaves it anyway.
+func (tr *Triage) judgeLeader() {
+	const half = 4
+	self := tr.fleet.Self()
+	if self == nil || self.StateBytes() > 0 || self.Up().GetReport().GetLateBeats() < half || len(tr.roles.Voters()) < 2 {
+		return
+	}
+	if !slices.ContainsFunc(tr.roles.Voters(), func(v *pb.Voter) bool {
+		return v.Name != self.Name() && (!tr.roles.Seated(v) || tr.fleet.Named(v.Name).Up().GetReport().GetLateBeats() > 0)
+	}) {
+		tr.record.Doubt(fitness.Finding{Subject: fitness.Subject{Name: self.Name()}, Cause: pb.Ailment_LATE}, tr.term.Now())
 	}
 }
 
