@@ -1,4 +1,4 @@
-# Python's drop takes a Path in the first run, and raises a TypeError in every resumed run
+# Python's drop failed on a Path in every resumed run
 
 Script: `test/privileged/bindings/python-drop-of-path-fails-after-resume.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/bindings/python-drop-of-path-fails-after-resume.sh`.
 
 **Suggested fix.** Begin `drop` with `name = os.fspath(name)`, and annotate it as `output_path` is.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** `drop` takes a path, as `output_path` does. The other methods that name an output already did.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -215,8 +215,9 @@ class Client:
             if any(map(self.uncovered, saved._blocks)):
                 warnings.warn(note, stacklevel=3)
 
-    def drop(self, name: str) -> None:
+    def drop(self, name: str | os.PathLike[str]) -> None:
         """Leaves behind on purpose a saved value that was not loaded, an output, or a file that was not written."""
+        name = os.fspath(name)
         for field in (name, *(self._loaded._parts(name) if self._loaded else ())):
             self._handle.check(self._lib.kedge_drop(self._handle, _core.text(field)))
 
