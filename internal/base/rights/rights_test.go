@@ -11,9 +11,9 @@ import (
 )
 
 // readerACL lets the owner write, and one more user read.
-func readerACL(user int) []byte {
+func readerACL(user, owners int) []byte {
 	acl := binary.LittleEndian.AppendUint32(nil, 2)
-	for _, e := range [][3]int{{0x01, 6, -1}, {0x02, 4, user}, {0x04, 0, -1}, {0x10, 4, -1}, {0x20, 0, -1}} {
+	for _, e := range [][3]int{{0x01, owners, -1}, {0x02, 4, user}, {0x04, 0, -1}, {0x10, 4, -1}, {0x20, 0, -1}} {
 		acl = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(acl, uint32(e[0]|e[1]<<16)), uint32(e[2]))
 	}
 	return acl
@@ -21,7 +21,7 @@ func readerACL(user int) []byte {
 
 // Each file is made in a directory whose default ACL would let another user read it.
 func TestACopyIsOpenToNobodyNew(t *testing.T) {
-	me, group, acl := os.Geteuid(), os.Getegid(), readerACL(os.Geteuid())
+	me, group, acl := os.Geteuid(), os.Getegid(), readerACL(os.Geteuid(), 6)
 	for name, c := range map[string]struct {
 		holders    *Holders
 		mode, want fs.FileMode
@@ -37,7 +37,7 @@ func TestACopyIsOpenToNobodyNew(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())
-			require.NoError(t, unix.Setxattr(".", defaultACL, acl, 0))
+			require.NoError(t, unix.Setxattr(".", defaultACL, readerACL(me, 7), 0))
 			root, err := os.OpenRoot(".")
 			require.NoError(t, err)
 			defer root.Close()
