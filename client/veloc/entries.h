@@ -1,7 +1,7 @@
 /* How VeloC's names, versions and regions lie in a Kedge checkpoint. A rank's entries are
  *
  *   NAME:ID                   a region
- *   NAME:file                 the routed file
+ *   NAME:file                 the routed file; the program may put others below or beside it
  *   NAME:veloc1@VERSION/RANK/TOKEN/FIRST
  *                             so that a probe finds the version without a restore. The token tells it from a checkpoint
  *                             of that version in another run, and FIRST is the name's lowest version. It holds, in the form of

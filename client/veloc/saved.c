@@ -3,6 +3,7 @@
 #include <inttypes.h>
 #include <limits.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
 #include <unistd.h>
@@ -18,7 +19,7 @@ static unsigned own_id;
 static uint64_t found_token, last_token;
 static bool found_inherited;
 
-/* Every name but carried_for is in carried (a file's id is a descriptor), as the newest checkpoint has it.
+/* Every name but carried_for is in carried (a file's id is a descriptor, and its ptr its whole name), as the newest checkpoint has it.
  * So is the marker that carried_for had, but no checkpoint takes that along. */
 static struct entries carried, carried_files;
 static char carried_for[NAME_BYTES];
@@ -89,7 +90,7 @@ bool saved_open(unsigned id) {
 void saved_close(void) {
   entries_protect(&(struct entries){0});
   copies_free(&carried);
-  for (size_t i = 0; i < carried_files.count; i++) close(carried_files.at[i].id);
+  for (size_t i = 0; i < carried_files.count; i++) close(carried_files.at[i].id), free(carried_files.at[i].ptr);
   entries_clear(&carried_files);
   *carried_for = 0;
 }
@@ -132,14 +133,16 @@ bool saved_is_of_job(uint64_t token) { return token && !((token ^ last_token) & 
 /* An open file outlives the checkpoint call that takes the restored ones away. */
 static bool hold_file(struct entry *file) {
   char path[PATH_MAX];
-  return dropin_ok(kedge_read_path(dropin.kedge, file->name, path, sizeof path)) &&
+  return dropin_ok(kedge_read_path(dropin.kedge, file->ptr, path, sizeof path)) &&
          ((file->id = open(path, O_RDONLY | O_CLOEXEC)) >= 0 || dropin_fail("open %s: %m", path));
 }
 
 bool saved_carry_file(const struct entry *file) {
   char held[32], path[PATH_MAX];
   snprintf(held, sizeof held, "/proc/self/fd/%d", file->id);
-  return dropin_ok(kedge_write_path(dropin.kedge, file->name, path, sizeof path)) && dropin_copy(held, path, 0600);
+  if (!dropin_ok(kedge_write_path(dropin.kedge, file->ptr ? file->ptr : file->name, path, sizeof path))) return false;
+  /* A file that the program has named itself may belong to any version, so a new one stays. */
+  return (!strstr(file->name, ":file") && access(path, F_OK) == 0) || dropin_copy(held, path, 0600);
 }
 
 /* The program's memory has moved on, and its last vote may have failed on another rank, so only
@@ -154,10 +157,11 @@ static int fetch_others(const char *name, bool afresh) {
   struct entry entry;
   bool ok = true;
   for (size_t i = 0; ok && saved_entry(i, &entry, &is_file); i++) {
-    const char *own = after_name(entry.name, name);
-    if (!is_own_entry(entry.name) || adopted_is_entry(entry.name) || (own && strncmp(own, "veloc1@", strlen("veloc1@")))) continue;
+    const char *own = after_name(entry.name, name), *whole;
+    if (!(is_file || is_own_entry(entry.name)) || adopted_is_entry(entry.name) || (own && strncmp(own, "veloc1@", strlen("veloc1@")))) continue;
     entry.id = -1;
-    ok = entries_add(is_file ? &carried_files : &others, entry);
+    if (is_file) ok = dropin_ok(kedge_saved_entry(dropin.kedge, i, &whole, NULL, NULL)) && ((entry.ptr = strdup(whole)) || dropin_no_memory());
+    ok = ok && entries_add(is_file ? &carried_files : &others, entry);
   }
   ok = ok && copies_reserve(&carried, &others) && dropin_ok(entries_protect(&carried));
   entries_clear(&others);

@@ -1,4 +1,4 @@
-# A VeloC checkpoint of a second name drops the files beside the first name's routed file
+# A VeloC checkpoint of a second name dropped the files beside the first name's routed file
 
 Script: `test/privileged/veloc/veloc-second-name-drops-side-file.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/veloc/veloc-second-name-drops-side-file.sh`.
 
 **Suggested fix.** Have `is_own_entry` accept whatever begins with `NAME:file`, and refuse a name that `ENTRY_BYTES` would cut short.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Every saved file is carried, under its whole name, unless it is the checkpoint's own name's. Only regions can be outputs' marks, which the filter was for. A file that the program has written again stays.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.
