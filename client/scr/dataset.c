@@ -148,6 +148,10 @@ static bool find_key(const struct dataset *d, const char *name, char key[KEY_BYT
   if (any_rank_has(d, key)) return true;
   /* Release 0.3.0 did not see through a symbolic link to the prefix. */
   const char *found = any_rank_has(d, other) ? other : NULL;
+  if (!found && former_key_of(d, name, other) && any_rank_has(d, other)) {
+    if (!d->held) return dropin_fail("%s was written with the prefix %s, and only there can Kedge tell which step %s has; set SCR_PREFIX to that", d->name, d->home, name);
+    found = other;
+  }
   /* Only a bare name is guessed at, or any in a dataset that the program did not name, which has no way to know its own directory. */
   if (!found && !is_input(d, key) && (!strchr(name, '/') || !strncmp(d->name, UNNAMED, strlen(UNNAMED)))) found = key_by_last_part(d, key);
   if (found) strcpy(key, found);

@@ -121,6 +121,8 @@ const char *real_prefix(void);
 uint64_t store_hash(void);
 /* Whether a restored dataset came with a copy of another job's prefix and store, and that prefix is still there. */
 bool is_of_another_job(const struct dataset *d);
+/* The key that a name had in a dataset that was written under another prefix. It is false for any other. */
+bool former_key_of(const struct dataset *d, const char *name, char key[KEY_BYTES]);
 bool is_below_prefix(const char *key);
 bool key_of(const char *name, char key[KEY_BYTES]);
 bool own_path(const char *key, char path[SCR_MAX_FILENAME]);
@@ -210,6 +212,8 @@ void restart_note_newest(const struct dataset *d);
 bool restart_publish_newest(void);
 /* Whether the program has called SCR_Have_restart. */
 bool restart_was_asked(void);
+/* Whether the run has gone on from its checkpoint, or had none. */
+bool restart_is_over(void);
 /* Restores the newest checkpoint, or SCR_CURRENT, unless that has been done. */
 bool restart_load(void);
 

@@ -167,7 +167,7 @@ bool dataset_gather(struct dataset *d, bool valid) {
   dataset_note_time();
   if (!repeats) return false;
   d->shared = !dropin_everywhere(!memchr(repeats, REPEAT, argz_count(d->keys.argz, d->keys.bytes)));
-  bool ok = dropin_everywhere(valid && check_routed(d)) && dropin_everywhere(list_files(d, repeats)) && (!d->seeded || seed_drop_outdone(d));
+  bool ok = dropin_everywhere(valid && check_routed(d)) && dropin_everywhere(list_files(d, repeats)) && (d->where != STAGED || seed_drop_outdone(d));
   if (ok && d->where != IN_KEDGE) ok = d->held ? !d->shared || spread_shared(d, repeats) : dropin_everywhere(sync_names(d));
   free(repeats);
   return ok;

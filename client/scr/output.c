@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <inttypes.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <unistd.h>
 
 #include "own.h"
@@ -70,6 +71,24 @@ bool output_finish(struct dataset *d, uint64_t after) {
   char link[SCR_MAX_FILENAME];
   FOR_EACH_STRING(key, d->announced) ok = ok && announcement_of(key, link) && (unlink(link) == 0 || errno == ENOENT || dropin_fail("delete %s: %m", link));
   return dropin_everywhere(ok);
+}
+
+static struct dataset loose = {.where = IN_PLACE};
+
+bool output_announce_loose(const char *name) {
+  char key[KEY_BYTES], real[PATH_MAX];
+  /* Only what is there can be a checkpoint's. */
+  return !realpath(name, real) || holds_job(real) || (key_of(name, key) && output_announce(&loose, key));
+}
+
+bool output_finish_loose(uint64_t after) {
+  if (!on_any_rank(loose.announced.bytes > 0)) return true;
+  bool ok = true;
+  FOR_EACH_STRING(key, loose.announced) ok = ok && dataset_list_existing(&loose, key);
+  ok = dropin_everywhere(ok) && output_finish(&loose, after);
+  dataset_clear(&loose);
+  loose.where = IN_PLACE;
+  return ok || output_abandon();
 }
 
 static bool list_announced(const char *path, struct list *paths) {

@@ -125,7 +125,8 @@ bool takeover_finish(bool read);
 bool seed(const struct dataset *d, const struct file *routed, const char *staged);
 /* Whether a file is still the copy that was made with its directory. */
 bool is_only_seeded(const struct dataset *d, const struct file *f);
-/* Collective: unlists the copies in a routed directory of what a path below it has been routed for too. */
+/* Collective: unlists the copies in a routed directory of what a path below it has been routed for too.
+ * It fails if the program has written one file differently through two routes. */
 bool seed_drop_outdone(struct dataset *d);
 void seed_discard(const struct dataset *d, const struct file *f);
 
@@ -157,6 +158,9 @@ bool output_finish(struct dataset *d, uint64_t after);
 /* Collective: enters an output that failed, or that a crash cut short. */
 bool output_abandon(void);
 void output_close(void);
+/* What a program routes outside any dataset counts as an output, which its next collective call finishes. */
+bool output_announce_loose(const char *name);
+bool output_finish_loose(uint64_t after);
 
 #pragma GCC visibility pop
 #endif

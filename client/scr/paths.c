@@ -41,12 +41,12 @@ bool set_prefix(const char *dir) { return absolute(dir, prefix_dir); }
 
 const char *prefix(void) { return prefix_dir; }
 
-/* How many bytes of path name the prefix, or -1. Either may be spelt through a symbolic link. */
-static int prefix_length(char *path) {
-  size_t length = strlen(prefix_dir);
-  if (!strncmp(path, prefix_dir, length) && path[length] == '/') return (int)length;
+/* How many bytes of path name the directory, or -1. Either may be spelt through a symbolic link. */
+static int length_within(const char *dir, char *path) {
+  size_t length = strlen(dir);
+  if (!strncmp(path, dir, length) && path[length] == '/') return (int)length;
   struct stat wanted, found;
-  if (stat(prefix_dir, &wanted) != 0) return -1;
+  if (stat(dir, &wanted) != 0) return -1;
   for (char *slash = path; *path && (slash = strchr(slash + 1, '/'));) {
     *slash = 0;
     bool same = stat(path, &found) == 0 && found.st_dev == wanted.st_dev && found.st_ino == wanted.st_ino;
@@ -70,10 +70,16 @@ static bool is_in(const char *path, const char *dir, int length) { return !strnc
 bool key_of(const char *name, char key[KEY_BYTES]) {
   char path[SCR_MAX_FILENAME];
   if (!absolute(name, path)) return false;
-  int length = prefix_length(path), common = length_above(prefix_dir, up_now);
+  int length = length_within(prefix_dir, path), common = length_above(prefix_dir, up_now);
   if (length < 0 && up_now && common && is_in(path, prefix_dir, common) && path[common]) return snprintf(key, KEY_BYTES, "up%d%s", up_now, path + common) > 0;
   snprintf(key, KEY_BYTES, "%s%s", length < 0 ? "root" : "prefix", path + (length < 0 ? 0 : length));
   return true;
+}
+
+bool former_key_of(const struct dataset *d, const char *name, char key[KEY_BYTES]) {
+  char path[SCR_MAX_FILENAME];
+  int length = *d->home && strcmp(d->home, real_dir) && absolute(name, path) ? length_within(d->home, path) : -1;
+  return length >= 0 && snprintf(key, KEY_BYTES, "prefix%s", path + length) > 0;
 }
 
 bool is_below_prefix(const char *key) { return *key == 'p'; }

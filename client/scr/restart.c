@@ -51,6 +51,8 @@ bool restart_was_asked(void) { return restart.asked; }
 
 bool restart_is_doubtful(void) { return restart.doubtful; }
 
+bool restart_is_over(void) { return restart.phase == OVER; }
+
 void restart_note_output(void) { restart.disturbed = true; }
 
 static bool publish_offered(void) {

@@ -39,6 +39,8 @@ static bool in_phase(unsigned phase, const char *call) {
   return dropin_is_open() && (state.phase == phase || dropin_fail("%s must be called %s", call, places[phase]));
 }
 
+static bool finish_loose(void) { return !restart_is_over() || output_finish_loose(restart_newest()->token); }
+
 static bool copy_name(char to[SCR_MAX_FILENAME], const char *name) {
   if (!name || !*name || strlen(name) >= SCR_MAX_FILENAME)
     return dropin_fail("a name must have 1 to %d bytes", SCR_MAX_FILENAME - 1);
@@ -106,7 +108,8 @@ int SCR_Init(void) {
 
 int SCR_Finalize(void) {
   if (!dropin_is_open()) return SCR_FAILURE;
-  bool ok = dropin_everywhere(dropin_wait(KEDGE_DURABLE));
+  bool ok = finish_loose();
+  ok = dropin_everywhere(dropin_wait(KEDGE_DURABLE)) && ok;
   /* A job that was told to stop has time for one pass through the store, and will resume from Kedge's copy. */
   if (state.flush && !(advice_was_stop() && restart_was_asked())) ok = restart_publish_newest() && ok;
   restart_close();
@@ -122,7 +125,9 @@ int SCR_Finalize(void) {
 static bool route(const char *name, char *path) {
   /* A program that overlooks such a failure would write over its good files. */
   if (state.init_failed || state.misused) return dropin_fail("%s gets no path, since an earlier SCR call failed", name);
-  if (!dropin.kedge || state.phase == IDLE) return copy_name(path, name);
+  if (!dropin.kedge) return copy_name(path, name);
+  /* Before that, an older program routes the files that it restarts from. */
+  if (state.phase == IDLE) return (!restart_is_over() || !restart_newest()->placed || output_announce_loose(name)) && copy_name(path, name);
   return state.phase == WRITING ? dataset_route_write(&state.writing, name, path) : dataset_route_read(state.reading, name, path);
 }
 
@@ -144,6 +149,7 @@ static bool needs_own_paths(const struct dataset *d) {
 int SCR_Start_output(const char *name, int flags) {
   state.misused = state.phase == READING;
   if (!in_phase(IDLE, __func__)) return SCR_FAILURE;
+  finish_loose(); /* if that fails, its announcements stay for the next run */
   struct dataset *d = &state.writing;
   bool is_checkpoint = flags & SCR_FLAG_CHECKPOINT;
   state.flags = flags;
@@ -247,7 +253,7 @@ int SCR_Complete_checkpoint(int valid) { return SCR_Complete_output(valid); }
 int SCR_Have_restart(int *flag, char *name) {
   if (!flag) return result(dropin_fail("the flag for SCR's answer is NULL"));
   *flag = 0;
-  if (!in_phase(IDLE, __func__) || !restart_offer(&state.reading)) return SCR_FAILURE;
+  if (!in_phase(IDLE, __func__) || !finish_loose() || !restart_offer(&state.reading)) return SCR_FAILURE;
   *flag = state.reading != NULL;
   if (*flag && name) strcpy(name, state.reading->name);
   return SCR_SUCCESS;
@@ -271,7 +277,7 @@ int SCR_Complete_restart(int valid) {
 
 int SCR_Current(const char *name) {
   char checked[SCR_MAX_FILENAME];
-  return result(in_phase(IDLE, __func__) && copy_name(checked, name) && restart_from(checked));
+  return result(in_phase(IDLE, __func__) && copy_name(checked, name) && finish_loose() && restart_from(checked));
 }
 
 static bool forget(const char *name, bool unlink) {

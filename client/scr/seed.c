@@ -88,6 +88,7 @@ void seed_discard(const struct dataset *d, const struct file *f) {
 struct claim {
   uint64_t path, slot;
   uint64_t depth; /* of its routed path, or WRITTEN */
+  int64_t base, mtime_ns;
 };
 #define WRITTEN UINT64_MAX
 
@@ -98,32 +99,42 @@ static bool is_seeded_link(const struct dataset *d, const struct file *f) {
 }
 
 static struct claim claim_of(const struct dataset *d, const struct file *f) {
-  return (struct claim){hash_of(f->key), f->slot, is_only_seeded(d, f) || is_seeded_link(d, f) ? (uint64_t)f->base : WRITTEN};
+  return (struct claim){hash_of(f->key), f->slot, is_only_seeded(d, f) || is_seeded_link(d, f) ? (uint64_t)f->base : WRITTEN, f->base, f->mtime_ns};
 }
 
-static bool is_outdone(const struct list *all, struct claim own) {
+static const struct claim *rival_of(const struct list *all, struct claim own) {
   const struct claim *first = (struct claim *)all->at, *end = (struct claim *)(all->at + all->bytes), *c = list_find(all, own.path, sizeof own);
   while (c > first && c[-1].path == own.path) c--;
+  const struct claim *lowest = NULL;
   for (; c < end && c->path == own.path; c++)
-    if (c->slot != own.slot && c->depth >= own.depth) return true;
-  return false;
+    if (c->slot != own.slot && c->depth >= own.depth && (!lowest || c->slot < lowest->slot)) lowest = c;
+  return lowest;
+}
+
+/* Ranks may each write the same file beside their routed paths, or one on each node's own disk. Equal ones get one time, since a restart goes by that. */
+static bool agrees(const struct dataset *d, struct file *f, const struct claim *rival) {
+  char own[SCR_MAX_FILENAME], other[SCR_MAX_FILENAME];
+  if (!staged_path(d, f, own) || !staged_path(d, &(struct file){.key = f->key, .base = (int)rival->base, .slot = rival->slot}, other)) return false;
+  if (!S_ISREG(f->mode) || rival->slot > f->slot || access(other, F_OK) != 0) return true;
+  if (dropin_compare(own, other, 0) == SAME_BYTES) return dropin_set_mtime(own, f->mtime_ns = rival->mtime_ns);
+  return dropin_fail("%s is reached through two routed paths of %s; write it only through the one that was routed for it", basename(f->key), d->name);
 }
 
 bool seed_drop_outdone(struct dataset *d) {
   char staged[SCR_MAX_FILENAME];
   struct list mine = {0}, all = {0};
   struct dataset kept = {0};
-  bool ok = true, has_directory = false;
-  FOR_EACH_FILE(f, d) has_directory |= S_ISDIR(f.mode);
-  if (!on_any_rank(has_directory)) return true;
+  bool ok = true, has_unrouted = false;
+  FOR_EACH_FILE(f, d) has_unrouted |= f.slot != hash_of(f.key);
+  if (!on_any_rank(has_unrouted)) return true;
   FOR_EACH_FILE(f, d) ok = ok && (S_ISDIR(f.mode) || list_add(&mine, (struct claim[]){claim_of(d, &f)}, sizeof(struct claim)));
   ok = dropin_everywhere(ok) && list_share(&mine, &all, true);
   list_sort(&all, sizeof(struct claim));
   const struct claim *next = (struct claim *)mine.at;
   FOR_EACH_FILE(f, d) {
-    const struct claim *own = ok && !S_ISDIR(f.mode) ? next++ : NULL;
-    if (!own || !is_outdone(&all, *own)) ok = ok && dataset_add_file(&kept, &f);
-    else if (own->depth == WRITTEN) ok = dropin_fail("%s is reached through two routed paths of %s; write it only through the one that was routed for it", basename(f.key), d->name);
+    const struct claim *own = ok && !S_ISDIR(f.mode) ? next++ : NULL, *rival = own ? rival_of(&all, *own) : NULL;
+    if (!rival) ok = ok && dataset_add_file(&kept, &f);
+    else if (own->depth == WRITTEN) ok = agrees(d, &f, rival) && dataset_add_file(&kept, &f);
     else ok = staged_path(d, &f, staged) && (unlink(staged) == 0 || dropin_fail("delete %s: %m", staged));
   }
   struct strings listed = d->files;

@@ -1,4 +1,4 @@
-# An SCR job that is resumed from another directory reads another step's files
+# An SCR job that was resumed from another directory read another step's files
 
 Script: `test/privileged/scr/scr-other-directory-reads-other-step.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/scr/scr-other-directory-reads-other-step.sh`.
 
 **Suggested fix.** The dataset records its `home`. If that is not this run's prefix, refuse a routed path which is one of the dataset's files below that home, and say to set `SCR_PREFIX`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A routed name that was one of the checkpoint's files under its own prefix gets that checkpoint's file. With `SCR_CACHE_BYPASS=1` Kedge has no copy, so the route fails, and names the prefix to set.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

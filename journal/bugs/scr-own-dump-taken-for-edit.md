@@ -1,4 +1,4 @@
-# An SCR restart takes the job's own later dump for an edit, and mixes two steps
+# An SCR restart took the job's own later dump for an edit
 
 Script: `test/privileged/scr/scr-own-dump-taken-for-edit.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/scr/scr-own-dump-taken-for-edit.sh`.
 
 **Suggested fix.** When a path of the newest checkpoint is routed outside a dataset, note that as `output_announce` does. If the run does not finish, or the file has changed by its end, enter the path as disturbed.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A path that exists, and is routed outside any dataset, is announced as an output's is. The next collective call finishes that output, and a crash abandons it. Paths that are routed before the run has restarted are left out. An older program routes those to read them, and the user's edit after its crash must still count.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** A link and a sync in the prefix for each such route, unless checkpoints go only to Kedge.

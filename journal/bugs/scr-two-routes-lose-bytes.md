@@ -1,4 +1,4 @@
-# An SCR checkpoint loses bytes of a file that is reached through two routed paths, and cannot be restarted
+# An SCR checkpoint lost bytes of a file that was reached through two routed paths
 
 Script: `test/privileged/scr/scr-two-routes-lose-bytes.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/scr/scr-two-routes-lose-bytes.sh`.
 
 **Suggested fix.** Call that check for every staged dataset. Files that ranks write beside their routed paths can share a key too, so it should not require a directory.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Every staged dataset that has an unrouted file is checked. Two files for one path are refused unless their bytes are equal. Equal ones, which ranks may each write beside their own, also failed every restart, since their times differed. They now get one time. scr-ranks-share-side-file shows both cases.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** Such a dataset costs each rank a list of 40 bytes for each file of the job. That is reasoned, and not measured.
