@@ -1,4 +1,4 @@
-# mixed OURS THEIRS: a cluster of one install has a checkpoint. An agent, commands and a static program of the other must
+# mixed OURS THEIRS [no-program]: a cluster of one install has a checkpoint. An agent, commands and a static program of the other must
 # each fail and say why. The cluster must then be as it was, and go on.
 mixed() {
   local ours=$1 theirs=$2 before verb
@@ -17,8 +17,10 @@ mixed() {
       K=$theirs/bin/kedge op_limit=60 op $verb >said 2>&1 && wrong "the other release's $verb worked"
       grep 'another release' said || wrong "$verb does not say why it failed: $(cat said)"
     done
-    as_rank 0 1 theirs ./their-rank 3 >said 2>&1 && wrong "the other release's library worked"
-    grep 'libkedge and the agent speak different protocols' said || wrong "the program does not say why it failed: $(cat said)"
+    if [ -z "$3" ]; then
+      as_rank 0 1 theirs ./their-rank 3 >said 2>&1 && wrong "the other release's library worked"
+      grep 'libkedge and the agent speak different protocols' said || wrong "the program does not say why it failed: $(cat said)"
+    fi
     within 120 has_ended "${pid[n2]}" || wrong "the other release's agent runs on: $(cat n2.log)"
     wait "${pid[n2]}" && wrong "the other release's agent exited with 0"
     grep '^kedge.*another release' n2.log || wrong "the agent does not say why it failed: $(cat n2.log)"
