@@ -15,7 +15,7 @@ A model went through these.
 | A derived type's addresses are saved. | `TestFortranRefusesExpressionsAndDerivedTypes` shows that no derived type compiles. |
 | A `Same` view whose axes are not in C's order pauses for too long. | Shown, and [open](bugs/python-same-view-pause.md). |
 | The search for an output's file or stream lengthens a pause. | Shown, and open for [Python](bugs/python-output-pause.md) and [C++](bugs/unused-stream-pause.md). |
-| Python loads into a copy that has a name. | Not tried again. Kedge sees the same calls from a right program that loads through a scratch array. |
+| Python loads into a copy that has a name. | Shown, and [open](bugs/python-loads-into-copy.md). |
 | `Same` of equal dicts in different orders is refused. | Left. A dict's order is part of what comes back, so one rank's cannot stand for another's. |
 | An `array.array` comes back as a NumPy array. | Left, and the manual now says so. `saved.into` fills the original. |
 | `character(kind=4)` and `logical(16)` have no `kedge_field`. | Shown and [fixed](bugs/fortran-wide-kinds-lack-field.md). |
@@ -23,3 +23,8 @@ A model went through these.
 | gfortran gives a program's own dummy a wrong descriptor. | The forms were run again with 12.2 and 16.2. Kedge saves what the program itself reads there, or refuses. |
 | Copy-on-write uses up a process's mappings. | Shown and [fixed](bugs/cow-exhausts-mappings.md). |
 | A field on an OpenMP worker's stack is guarded, and a later call faults under the lock. | Shown and [fixed](bugs/guarded-worker-stack-hangs.md). |
+| In Python, a late rank skips the block of a failed load, and a collective call in its `finally` hangs. | It did not show in three launches of three ranks that came a second apart. |
+| `cells(2:0)%salt` is refused. | It is a form of [the open bug about empty sections](bugs/fortran-empty-array-refused.md). `cells(2:1)%salt`, which the message advises, was saved and loaded. |
+| New agents accept the library of 0.5.0. | They do, and it resumes exactly. But they also accepted its agents, which is [fixed](bugs/last-release-meets-new-cluster.md). |
+| The copies that gfortran makes of components lengthen a pause. | Left. The compiler makes them in the caller, before Kedge runs, and [each other form of the call](bugs/fortran-component-overflows-stack.md) was worse. |
+| A pause was long on an Intel machine, and nothing has run under Arm's memory order. | Not tried, since only one kind of machine was at hand. |

@@ -138,10 +138,7 @@ Models that had not written the changes found that these tests cover less than t
 
 Later testers, also models, left these without a script:
 
-- New agents accept a library of 0.5.0, although two messages have gained a field.
 - Each rank's list of finished outputs may count towards the 4,096 arrays, and so bind a large job to its layout.
-- In Python, a late rank skips the block of a failed load, so a collective call in its `finally` hangs. `Same` refuses equal dicts whose keys are in another order.
-- `cells(2:0)%salt` is refused as not allocated.
 - The shelter does not help a launch that moves an output's directory away.
 - On a full disk, a watched job's two empty first sets vouched for each other, once.
 - A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.

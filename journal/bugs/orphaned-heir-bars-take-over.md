@@ -1,0 +1,19 @@
+# The diskless agents of a killed `--take-over` stay, and keep the next try off their hosts
+
+Script: `test/privileged/launch/orphaned-heir-bars-take-over.sh`.
+
+**Found by** a model that tested the system.
+
+**Class:** HANG. The trigger is ordinary: a `kedge run --take-over` is killed while it waits for the job.
+
+**Promise:** docs/run.md says that diskless agents that lose their connection drain and then end, and that `--take-over` moves a running job.
+
+**How it shows:** The old allocation goes on with the job. The waiting agents hold nothing, but stay. Each new `--take-over` on their hosts exits with 3, since another agent listens on the socket.
+
+**Cause:** `HoldRope` calls `AwaitIdle` for any diskless agent whose rope breaks. That asks the store's leader, which is the other allocation's, and waits until that job has no ranks.
+
+**Release 0.5.0** passes the script.
+
+**Suggested fix:** Give `AwaitIdle` the agent's allocation, and return if the status shows that this neither has the job nor is a donor, and is not ready to take it.
+
+**Fix.** None has been tried yet, and the script is expected to fail.

@@ -1,0 +1,11 @@
+# Rows in a program's own buffer are lost
+
+Script: `test/privileged/outputs/own-buffer-loses-rows.sh`. A model found it before 0.5.0. Its trigger is a kill, in a program that breaks the rule to flush before each checkpoint.
+
+**How it showed.** The job ends with 0, and lacks the row of step 4.
+
+**Cause.** That row was only in the program's unsaved memory.
+
+**Why no check can be sure.** A right program that has no row at step 4 makes the same system calls up to the kill. To refuse plain descriptors would stop the Go programs that the manual shows, and a declaration can be as false as the missing flush.
+
+**Open.** The script is expected to fail.
