@@ -167,6 +167,7 @@ func (set *Set) Obey() {
 	for _, id := range set.Orders.Drop {
 		set.Drop(id)
 	}
+	set.Pool.ExpectRestore(set.Orders.LargestBundle)
 	set.dropStored()
 	set.inherit()
 	set.forgetSeen()

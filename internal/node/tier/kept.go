@@ -92,7 +92,17 @@ func (k *Kept) promiseMore(packed, state int64) error {
 	return nil
 }
 
+// ExpectRestore has copies leave room for the buffers of so much state, unless this node is too small to take that in.
+func (p *Pool) ExpectRestore(state int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.expected = state
+}
+
 func (p *Pool) largestCopy() (most int64) {
+	if p.expected > 0 && 2*Round(p.expected) <= p.lasting() {
+		most = Round(p.expected)
+	}
 	for k := range p.copies {
 		most = max(most, k.state)
 	}

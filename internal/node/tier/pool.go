@@ -47,6 +47,7 @@ type Pool struct {
 
 	mu                sync.Mutex
 	capacity, lists   int64
+	expected          int64    // see ExpectRestore
 	job               need.Job // without its lists
 	slabs             []*slab
 	byKey             map[Key]*slab

@@ -33,6 +33,9 @@ func (se *Sender) shareOrders() *sharedOrders {
 	s.shelf = sync.OnceValue(se.readShelf)
 	saved := se.runs.SavedJob()
 	orders.PastDisk, orders.RoomComes = se.collector.PastDisk(), se.collector.RoomComes()
+	if newest := se.runs.NewestSaved(); len(newest.GetBundles()) > 0 {
+		orders.LargestBundle = newest.Bundles[0].Bytes
+	}
 	orders.Job, orders.Size, orders.Undescribed = saved.Job, saved.Size, saved.Undescribed
 	if se.fleet.Domains() > 1 || se.roles.OneDomain() {
 		orders.Domains = uint32(se.fleet.Domains())
@@ -83,6 +86,9 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fl
 	orders := &pb.Orders{
 		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains, PastDisk: each.PastDisk, RoomComes: each.RoomComes,
 		DamageSeen: se.copies.DamageSeen(n), StoreGranted: se.tasks.IsGranted(n), StoreReads: se.tasks.StoreReads(n), Neighbors: se.roles.Neighbors(n),
+	}
+	if n.Hello().Diskless && n.StateBytes() == 0 {
+		orders.LargestBundle = each.LargestBundle
 	}
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
 	for _, p := range se.roles.Partners(n) {
