@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"os"
+	"os/signal"
 
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/node/agent"
 )
 
 // `kedge run` starts this on other nodes of its Slurm job.
@@ -14,9 +17,11 @@ func init() {
 	root.AddCommand(&cobra.Command{
 		Use: "guard NODE STORE", Hidden: true, Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return slurm.Guard(cmd.Context(), args[0], cmd.InOrStdin(), func(ctx context.Context) {
+			signals := make(chan os.Signal, 1)
+			signal.Notify(signals, agent.Endings...)
+			return slurm.Guard(context.WithoutCancel(cmd.Context()), args[0], cmd.InOrStdin(), signals, func(ctx context.Context) {
 				if args[1] != "" {
-					launch.DrainOrphaned(ctx, args[1])
+					launch.DrainOrphaned(ctx, args[1], slurm.Answers)
 				}
 			})
 		},

@@ -15,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -80,7 +81,7 @@ func (a *agents) start(hosts []string) error {
 		log, logged := io.Pipe()
 		t.Stdout, t.Stderr, t.WaitDelay = logged, logged, waits.TermGrace
 		t.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		if err := t.Start(); err != nil {
+		if err := process.StartUnbranded(t.Cmd); err != nil {
 			return errcode.New(errcode.Invalid, "start the agents: %w", err)
 		}
 		a.running[t.Cmd] = t

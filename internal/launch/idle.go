@@ -28,8 +28,9 @@ func AwaitIdle(ctx context.Context, store string) {
 	}
 }
 
-// DrainOrphaned is the last drain of a job whose `kedge run` has died with its node. It waits only while bytes move.
-func DrainOrphaned(ctx context.Context, store string) {
+// DrainOrphaned is the last drain of a job whose `kedge run` has died with its node. It waits until that has long stood still.
+// A node that is cut off cannot tell, so silence counts only while inTouch says that this one is not.
+func DrainOrphaned(ctx context.Context, store string, inTouch func(context.Context) bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -37,12 +38,16 @@ func DrainOrphaned(ctx context.Context, store string) {
 		var headway facts.Headway
 		for began := time.Now(); rpc.Sleep(ctx, waits.LookEvery); {
 			status := statusWithin(ctx, store, waits.OustWait)
-			if headway.Update(time.Now(), status); status == nil || status.TooFewNodes || headway.Still(time.Now(), began) > waits.StillLimit {
+			if !facts.Tells(status) && !inTouch(ctx) {
+				began = time.Now()
+			}
+			if headway.Update(time.Now(), status); headway.Still(time.Now(), began) > waits.StillLimit {
 				return
 			}
 		}
 	}()
-	_ = ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}) // the job is requeued either way
+	for ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}) != nil && rpc.Sleep(ctx, waits.RetryEvery) {
+	}
 }
 
 // askInTurn is for a question that every agent has. The pause after it also lets the others get the same answer, and a `kedge run` its own.

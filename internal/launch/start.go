@@ -90,7 +90,7 @@ func (s *site) startProgram(p supervisor.Plan, env []string) (*process.Job, erro
 	if s.launcher == mpi.None {
 		start = s.startRanks
 	}
-	if err := start(j, p, env); err != nil {
+	if err := j.Branding(func() error { return start(j, p, env) }); err != nil {
 		j.End()
 		return nil, err
 	}
@@ -276,7 +276,7 @@ func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []strin
 	case s.launcher == mpi.Srun && s.inSlurm():
 		var more []string
 		args, more, err = s.slurm.Place(hosts, s.scratch)
-		env = append(env, more...)
+		args, env = slurm.Escorted(args, s.Kedge), append(env, more...)
 	case s.mustUseStep() && (s.Ranks != 1 || s.reserve != nil || len(s.Hosts) > 0): // or else the command may be the one rank, beside an agent
 		env = append(env, "KEDGE_RUN="+rankenv.UnplacedPrefix+p.Run)
 	}

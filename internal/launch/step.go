@@ -65,12 +65,21 @@ func prepareStep(l mpi.Launcher, args []string, hostfile string) ([]string, erro
 	if l != mpi.Srun {
 		args, err = prepareMpirun(l, args, launched, scratch, job != nil)
 	} else if job != nil {
-		args, err = job.PrepareSrun(args, launched, hostfile)
+		args, err = prepareSrun(job, args, launched, hostfile)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return args, os.WriteFile(filepath.Join(scratch, stepStarted), nil, 0o600)
+}
+
+func prepareSrun(job slurm.Job, args, launched []string, hostfile string) ([]string, error) {
+	kedge, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	args, err = job.PrepareSrun(args, launched, hostfile)
+	return slurm.Escorted(args, kedge), err
 }
 
 func prepareMpirun(l mpi.Launcher, args, launched []string, scratch string, inSlurm bool) ([]string, error) {

@@ -14,6 +14,8 @@ Script: `test/privileged/launch/early-signal-to-step-called-finished.sh`.
 
 **Regression:** No. Release 0.5.0 fails too, but b704ce13 took the warning out of the manual.
 
-**Suggested fix:** Start the witness as the library is loaded, or say in the manual that only a signal after `kedge_open` is seen.
+**Fix.** srun starts each task through [an escort](../an-escort-for-each-task.md), which is there before the program.
 
-**Still open.** To start the witness as the library is loaded would narrow this. The rank is not known then, and every program that links the library would get one, Kedge's own commands too. It was weighed, and not built.
+**Test.** The script, which failed before the fix.
+
+**Cost.** That file has it, and the steps that can have no escort.

@@ -14,6 +14,8 @@ Script: `test/privileged/launch/first-node-set-down-ends-job.sh`.
 
 **Regression:** No. Release 0.5.0 fails too.
 
-**Suggested fix:** Say in run.md that this case ends the job, and that the first node should be drained or powered off, or the job requeued, before it is set down. A cure would need a successor that is queued beforehand, with `--dependency=afternotok`.
+**Fix.** Slurm can requeue a job that has ended, and it sends the guards SIGTERM first. A guard then finds that the script has died and that the first node is down, and requeues the job. It drains until Slurm kills it. A job that was cancelled has another reason, and is left alone.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** The drain has only Slurm's `KillWait`, as after `scancel`. Nothing in a job can hold off that end.

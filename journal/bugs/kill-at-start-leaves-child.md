@@ -6,11 +6,14 @@ Script: `test/privileged/launch/kill-at-start-leaves-child.sh`. A model found it
 
 **Cause.** `Job.Add` brands the script, and tells the sweeper of its group, only once it has started. Until then, only the environment marks its children.
 
-**Fix.** None has been built, and the script is expected to fail. These were weighed:
+**Fix.** `kedge run` bears the brand itself while it starts a launch, so each process has it from its birth. An agent must not inherit it, so its start waits for the same lock.
 
-- `kedge run` could bear the brand itself during the start. An agent that it starts at the same moment would inherit that, and be swept with its copies.
+These were weighed, and not built:
+
 - A placeholder could found the group beforehand. The script would then not lead its group, which breaks `kill -- -$$`.
 - A shell could hold the script back. Dash drops exported functions, and a program that cannot start would give another error.
 - Without the signal at its parent's death, the script would live until the sweeper finds it. It would then survive a kill of both.
 
-**The Go test** now waits for the brand before it kills, so that it tests a launch under way every time. The script has the moment before.
+**Test.** The script, which failed before the fix.
+
+**Cost.** An agent's restart may wait for a launch's start. A guard's srun that starts in that moment is swept with a failed launch, and is then replaced.

@@ -14,6 +14,10 @@ Script: `test/privileged/launch/one-guard-cuts-drain-short.sh`.
 
 **Regression:** No. It is a gap in 512a5930; release 0.5.0 does not drain at all.
 
-**Suggested fix:** Treat a missing status as no headway, so that it ends the drain only after `StillLimit`, and give the command again if its connection breaks. Before the requeue, once Slurm answers again, look once more whether the drain gets on.
+**Fix.** A guard gives the command again if it fails, and gives up only once the drain has stood still for a minute. While it hears neither a working leader nor Slurm, it takes itself for cut off, and that time does not count.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** If the other nodes cannot drain at all, as when only one is left, the requeue comes a minute later, and not up to 10 s.
+
+**Not covered.** A node that reaches Slurm but not the leader for a whole minute still requeues the job.

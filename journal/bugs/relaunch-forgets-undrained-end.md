@@ -14,6 +14,10 @@ Script: `test/privileged/launch/relaunch-forgets-undrained-end.sh`.
 
 **Regression:** No. Release 0.5.0 fails too. It is a gap in c0539ea3.
 
-**Suggested fix:** Clear `Reached` only if a newer checkpoint exists, or if it was noted for a run that was itself unfinished. A run that took no checkpoint should not clear it.
+**Fix.** `noteReached` goes by the run that took the launch's last checkpoint. It is set if that run came to its end, and cleared only by a run that took a checkpoint and did not, or by a newer checkpoint.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.
+
+**Elsewhere.** By reading, a plotter that was killed in the model's own launch cleared it too. The same rule covers that, if the plotter's run has an ID of its own, as each step has in Slurm.

@@ -14,6 +14,8 @@ Script: `test/privileged/launch/signal-during-guards-drain.sh`.
 
 **Regression:** Yes, from 512a5930. Release 0.5.0 has requeued the job by then. Its gap was about 10 s, and is now a whole drain.
 
-**Suggested fix:** Once the first node is known to be gone, requeue with `context.WithoutCancel`, or ignore SIGTERM from then on, so that the drain ends too. Do not requeue a job that was cancelled: ask first whether it is still RUNNING.
+**Fix.** At a signal, a guard asks Slurm how the job stands, and leaves only if the allocation is ending. It asks again between its drain and the requeue, so it requeues neither a job that was cancelled meanwhile nor the job's next allocation.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** One `squeue` for each guard and signal.

@@ -6,5 +6,8 @@ Script: `test/privileged/launch/signal-to-watched-step-called-finished.sh`. A mo
 
 **Cause.** Slurm signals only that step's processes, and none of those is Kedge's.
 
-**Still open.** Two ways to put a witness there were weighed, and neither was built. A wrapper round each task needs Kedge's path inside the task's container, and does not go with `--multi-prog` or `--bcast`.
-A task prolog would replace the user's own. Either would break jobs that work today.
+**Fix.** srun starts each task through [an escort](../an-escort-for-each-task.md), which needs no library.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** That file has it, and the steps that can have no escort.

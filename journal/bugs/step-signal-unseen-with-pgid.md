@@ -14,6 +14,8 @@ Script: `test/privileged/launch/step-signal-unseen-with-pgid.sh`.
 
 **Regression:** No. Release 0.5.0 fails too, but b704ce13 took the warning out of the manual.
 
-**Suggested fix:** Leave the witness in the rank's group, or name this limit in the manual.
+**Fix.** srun starts each task through [an escort](../an-escort-for-each-task.md), which stays in the tasks' group, and tells Slurm's signals from the program's own by their sender.
 
-**Still open.** To leave the witness in the rank's group would end this. But a program that signals its own group would then never be called finished, under any way of tracking. It was weighed, and not built.
+**Test.** The script, which failed before the fix.
+
+**Cost.** That file has it, and the steps that can have no escort.

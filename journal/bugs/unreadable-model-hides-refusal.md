@@ -14,6 +14,10 @@ Script: `test/privileged/launch/unreadable-model-hides-refusal.sh`.
 
 **Regression:** Yes, from c0539ea3, whose parent gives 70. Release 0.5.0 fails too.
 
-**Suggested fix:** Drop a refusal only if the environment was read, and lacks `KEDGE_LAUNCH`.
+**Fix.** A refusal is dropped only if the environment was read, and lacks `KEDGE_LAUNCH`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** If the owner starts another unreadable program on one of the job's nodes, and that is refused, the job gets 70.
+
+**Elsewhere.** `WasToStartRanks` reads the same file, but only to refuse a program early.

@@ -22,12 +22,17 @@ func WasToStartRanks(pid int) bool {
 	return err == nil && slices.Contains(environOf(pid), StartsRanks(p.Parent)) // one that cannot be seen is in a container, so something has started it
 }
 
-// WasLaunched reports whether a process is known to come from a `kedge run`.
+// WasLaunched reports whether a process may come from a `kedge run`. One whose environment cannot be read may.
 func WasLaunched(pid int) bool {
-	return slices.ContainsFunc(environOf(pid), func(v string) bool { return strings.HasPrefix(v, "KEDGE_LAUNCH=") })
+	env := environOf(pid)
+	return env == nil || slices.ContainsFunc(env, func(v string) bool { return strings.HasPrefix(v, "KEDGE_LAUNCH=") })
 }
 
+// environOf returns nil if that cannot be seen from here.
 func environOf(pid int) []string {
-	env, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid)) // it may not be seen from here
+	env, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid))
+	if err != nil {
+		return nil
+	}
 	return strings.Split(string(env), "\x00")
 }

@@ -70,7 +70,12 @@ func IsSrun(command string) bool { return nameOf(command) == "srun" }
 
 // SrunAbbreviates reports whether srun may read an argument as short for the long option name.
 func SrunAbbreviates(arg, name string) bool {
-	given, long := strings.CutPrefix(arg, "--")
-	given, _, _ = strings.Cut(given, "=")
-	return long && given != "" && strings.HasPrefix(name, given) && !slices.Contains(srunValued, given) && !slices.Contains(srunBare, given)
+	given, _, _ := strings.Cut(arg, "=")
+	return IsUnknownToSrun(given) && strings.HasPrefix("--"+name, given)
+}
+
+// IsUnknownToSrun reports whether a word is a long option, and not the whole name of one of srun's own.
+func IsUnknownToSrun(word string) bool {
+	given, long := strings.CutPrefix(word, "--")
+	return long && given != "" && !slices.Contains(srunValued, given) && !slices.Contains(srunBare, given)
 }

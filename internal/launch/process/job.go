@@ -87,9 +87,6 @@ func (j *Job) Add(name string, cmd *exec.Cmd, start func() error) error {
 	j.groups[pid] = true
 	j.sweeper.tell(pid)
 	j.mu.Unlock()
-	if j.sweeper != nil {
-		brand(pid, j.sweeper.mark)
-	}
 	j.alive.Go(func() {
 		j.noteSizeLimit(pid)
 		if err := cmd.Wait(); !cmd.ProcessState.Success() {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -110,11 +111,56 @@ func beat(ctx context.Context, w io.Writer) {
 // witnesses: its beats have stopped, and Slurm has taken it out of the job.
 // Silence alone may be a stalled srun, or the guard's own node cut off.
 // It first calls drain, since the next allocation may have other nodes.
-func Guard(ctx context.Context, first string, beats io.Reader, drain func(context.Context)) error {
-	return guardFor(ctx, first, beats, waits.GuardSilence, func(ctx context.Context) error {
-		beforeLimit(ctx, drain)
-		return vacate(ctx)
-	})
+// Nobody may be left to replace it, so a signal ends it only if Slurm is ending the allocation.
+func Guard(ctx context.Context, first string, beats io.Reader, signals <-chan os.Signal, drain func(context.Context)) error {
+	standing, leave := context.WithCancel(ctx)
+	defer leave()
+	done := make(chan error, 1)
+	go func() {
+		done <- guardFor(standing, first, beats, waits.GuardSilence, func(ctx context.Context) error {
+			beforeLimit(ctx, drain)
+			if job, err := askStanding(ctx); err != nil || job.requeued || job.ended { // as it may be by now
+				return err
+			}
+			return vacate(ctx)
+		})
+	}()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-signals:
+		}
+		job, err := askStanding(ctx)
+		for ; err != nil && len(done) == 0 && rpc.Sleep(ctx, waits.RetryEvery); job, err = askStanding(ctx) {
+		}
+		if !job.requeued && !job.ending {
+			continue
+		}
+		if leave(); job.requeued || !job.failed || !isDown(ctx, first) {
+			return nil
+		}
+		// Slurm kills this step after its KillWait, so the requeue comes first.
+		err = requeueWithin(ctx, 0, waits.StillLimit, waits.RetryEvery)
+		drain(ctx)
+		return err
+	}
+}
+
+// isDown reports whether Slurm has given a node up. If that still runs, Slurm kills the script there, and takes that for the job's failure.
+func isDown(ctx context.Context, node string) bool {
+	out, _ := command(ctx, "scontrol", "--oneliner", "show", "node", node) // it has only just answered
+	return downState.MatchString(out)
+}
+
+var downState = regexp.MustCompile(`\bState=DOWN\b`)
+
+// Answers reports whether this node can reach Slurm's controller.
+func Answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+	defer cancel()
+	_, err := askStanding(ctx)
+	return err == nil
 }
 
 // beforeLimit ends work while there is still time to requeue the job.

@@ -15,7 +15,9 @@ import (
 // standing is what has become of this allocation, by Slurm's word.
 type standing struct {
 	requeued bool // so the job's ID now names its next allocation
+	ending   bool // for any reason
 	ended    bool // and not by its time limit
+	failed   bool // by the death of its script
 	// These are in Unix seconds, and 0 if Slurm gives none.
 	preemptedAt, endsAt int64
 }
@@ -23,7 +25,7 @@ type standing struct {
 // cancelled reports whether a person has ended the job. A site may have a preempted one cancelled too, at the end that it was granted.
 func (s standing) cancelled(granted int64) bool {
 	bySite := s.preemptedAt > 0 && granted > 0 && s.endsAt >= granted
-	return s.ended && !bySite
+	return s.ended && !s.failed && !bySite
 }
 
 // askStanding takes a job that squeue does not list for one that runs.
@@ -36,12 +38,17 @@ func askStanding(ctx context.Context) (standing, error) {
 	restarts, _ := strconv.Atoi(fields[0])
 	preemptedAt, _ := strconv.ParseInt(fields[2], 10, 64) // or "N/A"
 	endsAt, _ := strconv.ParseInt(fields[3], 10, 64)
+	ending := fields[1] == "COMPLETING" || fields[1] == "CANCELLED"
 	return standing{
 		preemptedAt: preemptedAt, endsAt: endsAt,
 		requeued: restarts > envInt("SLURM_RESTART_COUNT"),
-		ended:    (fields[1] == "COMPLETING" || fields[1] == "CANCELLED") && fields[4] != "TimeLimit",
+		ending:   ending, ended: ending && fields[4] != "TimeLimit",
+		failed: ending && scriptDied.MatchString(fields[4]),
 	}, nil
 }
+
+// scriptDied matches the reasons that Slurm gives for that. Its shell may outlive its last command by a moment.
+var scriptDied = regexp.MustCompile(`^(JobLaunchFailure|RaisedSignal|NonZeroExitCode)`)
 
 // ErrCancelled says that a person has ended the job.
 var ErrCancelled = errors.New("the Slurm job was cancelled, so it is not requeued")

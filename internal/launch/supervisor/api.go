@@ -59,7 +59,7 @@ type History struct {
 	StartUp    time.Duration // from a launch until the ranks asked for their state, when they last restored one; 0 for a watched job
 	Serving    bool          // the cluster was, at the last observation
 	Unfinished bool          // the job's last run was cut short or stopped
-	Reached    *pb.Outcome   // the newest checkpoint after that run
+	Reached    *pb.Outcome   // the last checkpoint of a run that came to its end, unless the job has gone on since
 	Heir       string        // the allocation that has been offered the job, or has it
 }
 

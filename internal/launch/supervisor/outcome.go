@@ -74,7 +74,7 @@ func (s *supervisor) unsettled(run *pb.RunStatus) bool {
 		return true
 	case !s.clean: // an attempt that a rank left before its call stays open for a long time
 		return lost == 0 && brief && (s.Status == nil || run.GetConnected() > 0)
-	case s.layout.Scheduled && (s.Watched || !s.stop.advised) && s.Now.Sub(s.since) < waits.BlameWait: // a signal may have reached the ranks before the agents
+	case s.layout.Scheduled && (s.Watched || !s.stop.advised) && (s.Now.Sub(s.since) < waits.BlameWait || brief && !allSpokeSince(s.Observation, s.since)): // a signal may have reached the ranks before the agents
 		return true
 	case brief && len(s.layout.down(s.Status)) > lost: // it may yet count as lost
 		return true
@@ -171,12 +171,16 @@ func (s *supervisor) noteEnd() {
 		run := s.run()
 		crashed := s.failed.Failure != "" && (s.layout.Direct || s.layout.PerRank) // a script may fail after its model's end
 		crashed = crashed && len(s.layout.lost(s.Status)) == 0
-		if c := facts.Newest(s.Status); c.GetId() > s.Reached.GetId() {
-			s.Reached = &pb.Outcome{Id: c.Id, Step: c.Step}
-		}
 		s.Unfinished = crashed || run == nil || run.Failed || run.Stop || s.unclosed(run) || failure != nil || s.signalled.any
 		if s.Watched { // its watchers' end says nothing of the program's
 			s.Unfinished = !s.clean || s.signalled.any
+		}
+		// What becomes of a later run that only reads, such as a plotter's, changes nothing.
+		ended := !s.Unfinished || !s.signalled.any && s.evidence().saverHasEnded(run, failure)
+		if c := facts.Newest(s.Status); ended && c.GetId() > s.Reached.GetId() {
+			s.Reached = &pb.Outcome{Id: c.Id, Step: c.Step}
+		} else if !ended && s.evidence().lastCall() != nil {
+			s.Reached = nil
 		}
 	}
 }

@@ -328,7 +328,7 @@ func (s *supervisor) launch() {
 		s.first = s.Status
 		s.Unfinished = s.Unfinished || s.EndedAt != nil && facts.Newest(s.Status).GetId() > *s.EndedAt // as after a rollback
 	}
-	if s.Unfinished { // it has no last checkpoint yet
+	if s.Unfinished && facts.Newest(s.Status).GetId() > s.Reached.GetId() { // it has gone on from there
 		s.Reached = nil
 	}
 	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays}

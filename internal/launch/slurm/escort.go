@@ -1,0 +1,49 @@
+package slurm
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/launch/mpi"
+)
+
+// With these, srun's command is not simply a program among the node's files. A rehearsal has a guard of its own in that place.
+var (
+	unescortedOptions   = []string{"--multi-prog", "--bcast", "--container", "--container-id", "--pty"}
+	unescortedVariables = []string{"SLURM_SRUN_MULTI", "SLURM_BCAST", "SLURM_CONTAINER", "PYXIS_CONTAINER_IMAGE", "PYXIS_CONTAINER_NAME", "KEDGE_REHEARSAL_STORE"}
+)
+
+// Escorted returns srun's arguments with `kedge escort` before each program, if that can run there. A site's own option may choose a container.
+func Escorted(args []string, kedge string) []string {
+	all := mpi.Srun.Programs(args)
+	var whole mpi.Program
+	for _, p := range all {
+		if whole.Options = append(whole.Options, p.Options...); len(p.Command) == 0 {
+			return args
+		}
+	}
+	if slices.ContainsFunc(whole.Options, barsEscort) || slices.ContainsFunc(unescortedVariables, func(name string) bool { return os.Getenv(name) != "" }) {
+		return args
+	}
+	// A step has its program's name. --job-name keeps that, but is also what a log's %x and SLURM_JOB_NAME give. The escort sets that back.
+	named, _ := whole.Cut("--job-name", "-J")
+	logs := strings.Join(whole.Options, " ")
+	for _, name := range logVariables {
+		logs += os.Getenv(name)
+	}
+	for i, p := range all {
+		jobName := ""
+		if named == "" && !strings.Contains(logs, "%x") {
+			jobName, all[i].Options = os.Getenv("SLURM_JOB_NAME"), append([]string{"--job-name=" + filepath.Base(p.Command[0])}, p.Options...)
+		}
+		all[i].Command = append([]string{kedge, "escort", jobName}, p.Command...)
+	}
+	return mpi.Arguments(all)
+}
+
+func barsEscort(option string) bool {
+	name, _, _ := strings.Cut(option, "=")
+	return slices.Contains(unescortedOptions, name) || mpi.IsUnknownToSrun(name)
+}
