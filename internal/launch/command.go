@@ -11,26 +11,35 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/watched"
 )
 
 // errands are the commands of Kedge's that an operator may give to `kedge run` for the sake of its agents. They are no run of the job.
 var errands = strings.Fields("clean doctor drain events export keep list pin recover reset restore-plan rollback show status unpin verify")
 
+func (c *Config) isErrand() bool { return slices.Contains(errands, c.verb) }
+
+// keepToErrand drops the settings that are meant for the model, since a file or the environment gives them to an errand too.
+func (c *Config) keepToErrand() {
+	c.Watch, c.FallBack, c.HangAfter = watched.Patterns{}, 0, 0
+	c.Clean, c.Requeue, c.Chain, c.TakeOver = false, false, false, false
+}
+
 // ownVerb returns the verb of a command that is Kedge itself, or that of the last of a shell's errands if it has no other commands. Otherwise it is empty.
-func (s *site) ownVerb() (verb string) {
-	if s.launcher > mpi.Script {
-		return s.verbOf(s.launcher.Programs(s.Command[1:])[0].Command)
+func (c *Config) ownVerb() (verb string) {
+	if launched := mpi.Launched(c.Command); launched != nil {
+		return c.verbOf(launched)
 	}
-	for _, command := range inlineCommands(s.Command) {
-		if verb = s.verbOf(command); !slices.Contains(errands, verb) {
+	for _, command := range inlineCommands(c.Command) {
+		if verb = c.verbOf(command); !slices.Contains(errands, verb) {
 			return ""
 		}
 	}
-	return cmp.Or(verb, s.verbOf(s.Command))
+	return cmp.Or(verb, c.verbOf(c.Command))
 }
 
-func (s *site) verbOf(command []string) string {
-	for i := 1; i < len(command) && filepath.Base(command[0]) == filepath.Base(s.Kedge); i++ {
+func (c *Config) verbOf(command []string) string {
+	for i := 1; i < len(command) && filepath.Base(command[0]) == filepath.Base(c.Kedge); i++ {
 		if !strings.HasPrefix(command[i], "-") {
 			return command[i]
 		} else if !strings.Contains(command[i], "=") {

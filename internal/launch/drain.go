@@ -16,6 +16,8 @@ import (
 	"halyard.example/kedge/internal/launch/waits"
 )
 
+var errStill = errors.New("its drain made no progress")
+
 var errDeadline = errors.New("the deadline has passed, so the copies are left on the nodes")
 
 // tellingStatus asks until a status shows all that the job has, for as long as a node would get.
@@ -176,8 +178,10 @@ func (r *runner) watchDrain(ctx context.Context) error {
 			})
 		case late:
 			return fmt.Errorf("%w: %w", errDeadline, cmp.Or(err, errors.New("the drain stands still")))
+		case err != nil:
+			return fmt.Errorf("%w for %v: %w", errStill, r.NodeWait, err)
 		default:
-			return errors.Join(fmt.Errorf("its drain made no progress for %v", r.NodeWait), err)
+			return fmt.Errorf("%w for %v", errStill, r.NodeWait)
 		}
 		if d.GetId() != 0 && time.Since(reported) > waits.ProgressEvery {
 			reported = time.Now()

@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/firststart"
+	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/notice"
@@ -60,6 +61,9 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.starved = result.Starved
+	if r.Requeue && result.Outcome == Stopped && !result.Requeue && !result.Halted && len(r.signalsSoFar()) > 0 {
+		result.Requeue = slurm.WasPreemptedAtOnce(ctx)
+	}
 	if r.Requeue && result.Requeue {
 		go r.requeueAtTerm(ctx, *result)
 	}
@@ -71,8 +75,10 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 		return nil
 	}
 	if result.Outcome != Finished {
-		if result.Durable, err = r.drain(ctx, false); result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable {
-			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it failed
+		result.Durable, err = r.drain(ctx, false)
+		needless := errors.Is(err, errStill) && !result.Undecided && facts.Tells(r.last) && !facts.Undrained(r.last)
+		if result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable || result.Outcome == Stopped && needless {
+			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it ended
 			return nil
 		}
 		if result.CreditLastSave(); err != nil {

@@ -133,7 +133,7 @@ func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
 			g.Fate, g.Word = r.enquire(ctx, other)
 			enquired = time.Now()
 		}
-		g.Now, g.Signals, g.AllocationEnd = time.Now(), r.signalsSoFar(), r.site.limit.End()
+		g.Now, g.Signals, g.AllocationEnd = time.Now(), r.signalsSoFar(), r.allocationEnd()
 		e := lobby.Decide(g)
 		for _, event := range e.Events {
 			r.emit(event)

@@ -30,7 +30,25 @@ func (s *site) openSlurm(ctx context.Context) (err error) {
 		return s.join(ctx, s.slurm.Name(), s.shape.Names, len(s.shape.Counts))
 	}
 	s.Spares = len(s.shape.Names) - len(s.shape.Counts)
-	return s.openHosts(ctx, s.shape.Names, s.slurm.Name(), start, s.emit)
+	return s.openHosts(ctx, s.shape.Names, s.slurmAllocation(ctx), start, s.emit)
+}
+
+// slurmAllocation names the agents. Another cluster, or a new one, may have given the store's last job the same ID. Under that name they would wait for its nodes.
+func (s *site) slurmAllocation(ctx context.Context) string {
+	name := s.slurm.Name()
+	entry, _ := lastEntry(ctx, s.Store) // the start reads the store again, and waits for it
+	if entry.GetAllocation() != name {
+		return name
+	}
+	for _, node := range entry.Roster {
+		if s.slurm.Job().Has(node.Name) {
+			return name
+		}
+	}
+	if peek(ctx, s.Store) != nil { // agents that were started by hand may have any names
+		return name
+	}
+	return name + ".again"
 }
 
 func (s *site) slurmAgents(hosts, argv []string) (commands []tethered, err error) {

@@ -15,6 +15,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -83,8 +84,10 @@ type Config struct {
 	Log            io.Writer   // for the agents' errors; it must not block
 	OnEvent        func(Event) // called by one goroutine at a time
 
-	hostRanks []int       // of each host, as asked of PBS
-	member    *membership // nil outside an ensemble
+	verb      string                     // of a command that is Kedge itself
+	hostRanks []int                      // of each host, as asked of PBS
+	pbsEnd    *atomic.Pointer[time.Time] // nil unless PBS did not answer at the start
+	member    *membership                // nil outside an ensemble
 }
 
 // Result, Outcome and Event are what Run reports.
@@ -177,6 +180,9 @@ func (c *Config) complete() (err error) {
 	if c.Kedge == "" {
 		c.Kedge, err = os.Executable()
 	}
+	if c.verb = c.ownVerb(); c.isErrand() {
+		c.keepToErrand()
+	}
 	output := new(sync.Mutex)
 	c.Log = process.Shared(c.Log, new(sync.Mutex))
 	c.Stdout, c.Stderr, c.AgentLog = process.Shared(c.Stdout, output), process.Shared(c.Stderr, output), process.Shared(c.AgentLog, output)
@@ -186,5 +192,5 @@ func (c *Config) complete() (err error) {
 func (c *Config) supervision() supervisor.Config {
 	return supervisor.Config{Program: c.Command[0], Watched: c.watching(), Spares: c.ownSpares(), MaxFailures: c.MaxFailures, FallBack: c.FallBack,
 		NoRetry: c.NoRetry, NodeWait: c.NodeWait, HangAfter: c.HangAfter, StopWait: c.StopWait, Deadline: c.Deadline,
-		SameNodes: c.SameNodes, Chain: c.Chain, ChainAhead: c.ChainAhead, Lenient: hidesFailures(c.Command)}
+		SameNodes: c.SameNodes, Chain: c.Chain, ChainAhead: c.ChainAhead, Lenient: hidesFailures(c.Command), Errand: c.isErrand()}
 }

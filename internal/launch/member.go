@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/pbs"
+	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/stored"
 	"halyard.example/kedge/internal/store"
@@ -33,10 +34,15 @@ const placeLimit = 10 * waits.JoinWait
 
 var errFinished = errors.New("NOTHING WAS RUN: this member has already finished with this command. If you have changed its input to run it further, give --ensemble a new directory")
 
+var errHalted = errors.New("this member was halted before the Slurm job was requeued, so it waits for a new job")
+
 func (c *Config) checkEnsemble() error {
+	place, unseen := os.Stat(c.Ensemble.Place)
 	switch e := c.Ensemble; {
 	case e.Place == "" && e != Ensemble{}:
 		return errcode.New(errcode.Invalid, "--member-nodes and --ensemble-rate need --ensemble")
+	case unseen == nil && !place.IsDir():
+		return errcode.New(errcode.Invalid, "%s is a file; give --ensemble a directory", e.Place)
 	case e.Nodes < 0:
 		return errcode.New(errcode.Invalid, "--member-nodes cannot be negative")
 	case e.Place != "" && !c.inSlurm() && len(c.Hosts) == 0:
@@ -102,6 +108,11 @@ func (s *site) join(ctx context.Context, allocation string, hosts []string, size
 			return cmp.Or(err, errFinished)
 		}
 	}
+	if halted, err := s.member.HaltedIn(limited); err != nil {
+		return fmt.Errorf("--ensemble: %w", err)
+	} else if slurm.IsRequeueOf(halted) && !s.isErrand() {
+		return errHalted
+	}
 	if peek(ctx, s.Store) != nil {
 		return errcode.New(errcode.Denied, "agents already serve this store, but a member of an ensemble starts its own; stop them, or give each member a store of its own")
 	}
@@ -144,6 +155,9 @@ func (c *Config) mark(ctx context.Context) (mark string, err error) {
 func (c *Config) storeIsWhole(ctx context.Context) (whole bool, err error) {
 	err = withStore(ctx, c.Store, placeLimit, func(ctx context.Context, st store.Store) error {
 		all, err := stored.List(ctx, st)
+		if err == nil {
+			all, err = stored.Confirm(ctx, st, all)
+		}
 		last, pins := true, true
 		for _, k := range all {
 			durable := k.Info.State == "durable"
@@ -163,6 +177,8 @@ func (r *runner) leave(ctx context.Context, result Result, err error) (Result, e
 		return result, err
 	} else if errors.Is(err, errFinished) {
 		return Result{Outcome: Finished, Reason: err.Error()}, nil
+	} else if errors.Is(err, errHalted) {
+		return Result{Outcome: Stopped, Reason: err.Error()}, nil
 	}
 	var down []string
 	for name, n := range facts.ByName(r.last) {
@@ -173,12 +189,16 @@ func (r *runner) leave(ctx context.Context, result Result, err error) (Result, e
 	ctx, cancel := context.WithTimeout(ctx, placeLimit)
 	defer cancel()
 	tell := func() error {
-		if err == nil && result.Outcome == Finished {
+		if err == nil && result.Outcome == Finished && !r.isErrand() {
 			mark, err := r.mark(ctx)
 			if err == nil {
 				err = r.member.Finish(ctx, mark)
 			}
 			if err != nil {
+				return err
+			}
+		} else if result.Halted {
+			if err := r.member.Halt(ctx); err != nil {
 				return err
 			}
 		}

@@ -26,7 +26,7 @@ const unfinishedOutputsWait = 10 * time.Second
 
 // keepOutputs returns nil for a job that has no ranks of the library.
 func (s *site) keepOutputs() (*outputs.Keeper, error) {
-	if s.watching() || s.Simulate != nil {
+	if s.watching() || s.Simulate != nil || s.isErrand() {
 		return nil, nil
 	}
 	location := s.Store

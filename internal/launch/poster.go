@@ -142,14 +142,14 @@ func (c *Config) lastNotice(ctx context.Context, limit time.Duration) (n *pb.Not
 	return n, err
 }
 
-// lastRun also reports whether that one may have left ranks behind, as when its own node died. A damaged notice cannot deny that.
+// lastRun also reports whether that one may have left ranks behind, as when its own node died. A damaged notice cannot deny that, nor show that the job came to its end.
 func (c *Config) lastRun(ctx context.Context) (n *pb.Notice, leftRunning bool, err error) {
 	limit := timing.StoreRead
 	if c.TakeOver { // it has the job by now, and to begin again would give that back
 		limit = timing.StoreWork
 	}
 	if n, err = c.lastNotice(ctx, limit); errors.Is(err, ledger.ErrDamaged) {
-		return nil, true, nil
+		return &pb.Notice{State: notice.Running}, true, nil
 	} else if err != nil {
 		return nil, false, fmt.Errorf("%w: %w", errStoreSilent, err)
 	}

@@ -12,12 +12,10 @@ import (
 
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/control/rpc"
-	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
-	"halyard.example/kedge/internal/store"
 )
 
 // reserve gets a member of an ensemble the nodes that its supervisor lacks. A job that is no member has a nil one.
@@ -195,7 +193,7 @@ func (r *reserve) claim(ctx context.Context, n int, h holdings) delivery {
 // rebuild delivers a whole set of nodes, if most of the member's run no command. All
 // of the new set must, which tells dead nodes from a scheduler or a network that is away.
 func (r *reserve) rebuild(ctx context.Context, o supervisor.Observation, allocation string, h holdings) delivery {
-	nodes, before, began := o.Nodes, r.pulse(ctx), time.Now()
+	nodes, before, began := o.Nodes, readPulse(ctx, r.site.Store, waits.JoinWait), time.Now()
 	dead := r.silentOf(ctx, nodes)
 	if 2*len(dead) <= len(nodes) {
 		return delivery{}
@@ -206,7 +204,7 @@ func (r *reserve) rebuild(ctx context.Context, o supervisor.Observation, allocat
 	}
 	// Agents that cannot be stopped, and still renew their lease, would keep new ones out of the store.
 	rpc.Sleep(ctx, waits.AskTimeout-time.Since(began))
-	after := r.pulse(ctx)
+	after := readPulse(ctx, r.site.Store, waits.JoinWait)
 	if before == nil || after == nil {
 		r.stillSince = time.Now()
 		return delivery{err: errStoreSilent}
@@ -231,26 +229,6 @@ func (r *reserve) rebuild(ctx context.Context, o supervisor.Observation, allocat
 }
 
 var errCutOff = errors.New("most of the member's nodes run no command, but still hold its store, so it waits for them")
-
-// pulse changes for as long as some leader reaches the store.
-type pulse struct{ epoch, term, beat uint64 }
-
-// pulse returns nil if the store does not answer.
-func (r *reserve) pulse(ctx context.Context) *pulse {
-	var p pulse
-	if withStore(ctx, r.site.Store, waits.JoinWait, func(ctx context.Context, st store.Store) error {
-		entry, err := ledger.Read(ctx, st)
-		if err != nil {
-			return err
-		}
-		lease, err := ledger.ReadLease(ctx, st, entry)
-		p = pulse{entry.Epoch, lease.GetTerm(), lease.GetBeat()}
-		return err
-	}) != nil {
-		return nil
-	}
-	return &p
-}
 
 // regroup delivers the nodes whose agents run, and that the leader does not hear, if the member should go on with them alone.
 func (r *reserve) regroup(ctx context.Context, o supervisor.Observation, a *agents) delivery {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,7 +33,6 @@ var errAgentsEnded = errcode.New(errcode.NoAgent, "the agents were ended togethe
 type runner struct {
 	Config
 	name string // its supervisor's ID
-	verb string // of a command that is Kedge itself
 	site *site
 	poller
 	poster *poster
@@ -90,8 +88,6 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	}
 	defer r.closePoster(ctx)
 	config := r.supervision()
-	r.verb = r.site.ownVerb()
-	config.Errand = slices.Contains(errands, r.verb)
 	r.poster.mute = config.Errand
 	if before != nil {
 		config.Left, config.EndedAt, config.Interrupted = before.Left, &before.Id, before.State != notice.Finished
@@ -129,6 +125,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	var recalling atomic.Bool
 	var outlived uint32 // signals, by the agents
 	var unused unusedOutputs
+	var lease leaseWatch
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
 		o := supervisor.Observation{Exit: job.Exit(), Suspended: job.Suspended(), RanksMustStay: r.site.ranksMustStay()}
@@ -182,7 +179,8 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			}
 		}
 		o.HeirRuns, o.HeirFinished = r.heirsFate(ctx, s.History(), o.Status)
-		o.Now, o.AllocationEnd = time.Now(), r.site.limit.End()
+		o.LeaseStill = lease.still(ctx, r.Store, o)
+		o.Now, o.AllocationEnd = time.Now(), r.allocationEnd()
 		away = away || facts.Donates(o.Status, r.site.shape.Allocation)
 		if len(o.Signals) > 0 && r.site.agents.gone() && o.Status == nil && !away {
 			return Result{}, errAgentsEnded

@@ -123,7 +123,6 @@ func (s *site) needsOrder() bool {
 }
 
 func (s *site) close() {
-	s.input.Close()
 	s.slurm.Close(s.agents.stop)
 	os.RemoveAll(s.scratch)
 }

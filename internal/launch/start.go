@@ -99,6 +99,9 @@ func (s *site) startProgram(p supervisor.Plan, env []string) (*process.Job, erro
 }
 
 func (s *site) startRanks(j *process.Job, p supervisor.Plan, env []string) error {
+	if s.isErrand() {
+		p.Nodes, p.Counts = p.Nodes[:1], []int{1}
+	}
 	nodes, argv := p.ByRank(), s.Command
 	if s.overShell() {
 		argv = slices.Concat([]string{s.Kedge, "tether"}, argv)

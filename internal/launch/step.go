@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -30,6 +31,9 @@ func Step(command []string) error {
 	path, err := exec.LookPath(command[0])
 	if err != nil && !errors.Is(err, exec.ErrDot) {
 		return errcode.New(errcode.Invalid, "%w", err)
+	}
+	if run := os.Getenv("KEDGE_RUN"); strings.HasPrefix(run, rankenv.LaunchPrefix) { // each step is a run of its own
+		os.Setenv("KEDGE_RUN", run+"+s"+strings.ToLower(rand.Text()[:8]))
 	}
 	process.Setenv(outputs.StepEnv(l, args))
 	if hostfile := os.Getenv(hostfileVariable); hostfile != "" {

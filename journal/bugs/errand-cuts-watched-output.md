@@ -14,6 +14,10 @@ The class is WRONG, and the trigger is ordinary: the patterns of `--watch` and `
 
 Release 0.5.0 has it too.
 
-**Suggested fix.** Clear `Config.Watch` when the command is an errand, before `r.watches` and the site are set up.
+**Fix.** `keepToErrand` drops every setting that is meant for the model, before anything is set up.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** None.
+
+**Elsewhere.** By reading, `--take-over` would have stopped a running job for an errand, and `--clean`, `--chain`, `--requeue` and `--hang-after` applied too. They are dropped, and a library job's outputs are no longer moved for one.

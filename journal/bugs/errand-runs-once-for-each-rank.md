@@ -14,6 +14,8 @@ The class is PROMISE, and the trigger is plain use.
 
 Release 0.5.0 has it too.
 
-**Suggested fix.** Outside a launcher, give a command from `errands` one rank, whatever `--ranks` or the checkpoints say.
+**Fix.** An errand is started once, on the first node. The job's shape stays, so a member of an ensemble still gets all its nodes.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** None. A launcher before the command still starts as many as it is told to.

@@ -14,6 +14,8 @@ The class is WRONG, and the trigger is ordinary: `fall-back` in the file of sett
 
 Release 0.5.0 has it too.
 
-**Suggested fix.** For an errand, set `FallBack` to 0, and take any exit status as final.
+**Fix.** An errand's failure is final, so it is never launched twice, and it has no `--fall-back`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** An errand that loses its node has to be given again.

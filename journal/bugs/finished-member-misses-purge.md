@@ -14,6 +14,8 @@ The class is WRONG, and the trigger is ordinary: a purge of data files.
 
 Release 0.5.0 has it too.
 
-**Suggested fix.** In `storeIsWhole`, call `Checkpoint.Look` for the last checkpoint and each pin, as `kedge recover` does.
+**Fix.** `storeIsWhole` calls `stored.Confirm`, which lists the files.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** One listing for each durable checkpoint of a finished member.

@@ -16,6 +16,6 @@ Script: `test/privileged/launch/signal-during-guards-drain.sh`.
 
 **Fix.** At a signal, a guard asks Slurm how the job stands, and leaves only if the allocation is ending. It asks again between its drain and the requeue, so it requeues neither a job that was cancelled meanwhile nor the job's next allocation.
 
-**Test.** The script, which failed before the fix.
+**Test.** The script, which failed before the fix. `cancel-during-guards-drain.sh` shows that a cancelled job stays so.
 
 **Cost.** One `squeue` for each guard and signal.

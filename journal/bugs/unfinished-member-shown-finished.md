@@ -14,6 +14,8 @@ The class is WRONG, as a false report, and the trigger is plain use.
 
 Release 0.5.0 has it too.
 
-**Suggested fix.** In `runner.leave`, write no card for an errand. In `overview.askStore`, show a finished member as away unless `notice.Read` still gives a notice that says finished.
+**Fix.** An errand writes no card of a finish. A member is shown as finished only while its store has not gone on since its last notice.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** None.

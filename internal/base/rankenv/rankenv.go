@@ -59,14 +59,19 @@ func Launch() string {
 // LaunchPrefix starts the ID of every run that `kedge run` launches, and the allocation of agents that it starts outside Slurm.
 const LaunchPrefix = "launch-"
 
-// launchID is LaunchPrefix with the name of a `kedge run`, the number of its launch, and how often the program has opened again.
-var launchID = regexp.MustCompile(`^(` + LaunchPrefix + `\w+)-(\d{1,9})(\+\d+)?$`)
+// launchID is LaunchPrefix with the name of a `kedge run`, the number of its launch, a script's step, and how often the program has opened again.
+var launchID = regexp.MustCompile(`^(` + LaunchPrefix + `\w+)-(\d{1,9})(\+\w+)*$`)
 
 // LaunchedBefore reports whether the IDs of two runs show that one `kedge run` gave up the first before it launched the second.
 func LaunchedBefore(first, second string) bool {
 	a, b := launchID.FindStringSubmatch(first), launchID.FindStringSubmatch(second)
 	return a != nil && b != nil && a[1] == b[1] && cmp.Or(len(a[2])-len(b[2]), strings.Compare(a[2], b[2])) < 0
 }
+
+var reopenings = regexp.MustCompile(`\+\d+$`)
+
+// FirstRun returns the ID with which a run's program first opened Kedge.
+func FirstRun(id string) string { return reopenings.ReplaceAllString(id, "") }
 
 // MemberSuffix ends the allocation of the agents of an ensemble's member, whose spares have no agents.
 const MemberSuffix = ".member"

@@ -23,6 +23,7 @@ type card struct {
 	Store    string   `json:"store"`
 	Nodes    []string `json:"nodes,omitzero"`    // that it last worked on, unless it has finished
 	Finished string   `json:"finished,omitzero"` // the mark with which it did
+	Halted   string   `json:"halted,omitzero"`   // the allocation in which the user has halted it
 }
 
 // Digest returns a short name for some values.

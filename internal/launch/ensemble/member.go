@@ -180,6 +180,23 @@ func (m *Member) HasFinished(ctx context.Context, mark string) (bool, error) {
 	return own.Finished == mark, err
 }
 
+// Halt records for later allocations that the user has halted the member in this one.
+func (m *Member) Halt(ctx context.Context) error {
+	own := card{Store: m.store}
+	if _, err := read(ctx, m.log.place, cardKey(m.store), &own); err != nil {
+		return err
+	}
+	own.Halted = m.log.allocation
+	return write(ctx, m.log.place, cardKey(m.store), own)
+}
+
+// HaltedIn returns that allocation, if it was the member's last word.
+func (m *Member) HaltedIn(ctx context.Context) (string, error) {
+	var own card
+	_, err := read(ctx, m.log.place, cardKey(m.store), &own)
+	return own.Halted, err
+}
+
 // Leave gives the member's nodes back. Its agents must have ended. Those that are down will be claimed last.
 func (m *Member) Leave(ctx context.Context, down []string) error {
 	return m.addIf(ctx, &entry{Kind: leaves, Nodes: down}, func() bool { return m.Ticket() != 0 && !m.log.seats[m.store].left })

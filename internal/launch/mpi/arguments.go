@@ -135,6 +135,15 @@ func Ranks(command []string) int {
 	return l.RankOption(command[1:])
 }
 
+// Launched returns the first program that the launcher in a job's command starts, with its arguments, or nil.
+func Launched(command []string) []string {
+	l := syntaxOf(command[0])
+	if l <= Script {
+		return nil
+	}
+	return l.Programs(command[1:])[0].Command
+}
+
 // Uncounted returns a job's command without its launcher's number of ranks, so that --ranks can give another.
 func Uncounted(command []string) ([]string, error) {
 	if Ranks(command) == 0 {

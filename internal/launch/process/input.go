@@ -18,7 +18,6 @@ import (
 // temporary file, as fast as a launch takes it: the pipe may never end. A terminal gives nothing.
 type Input struct {
 	file, pipe *os.File // at most one is set
-	found      int64    // the file's offset, which the caller shares
 
 	spool *os.File
 	kept  atomic.Int64
@@ -32,19 +31,11 @@ func NewInput(f *os.File) *Input {
 	switch {
 	case err != nil:
 	case info.Mode().IsRegular():
-		found, _ := f.Seek(0, io.SeekCurrent) // a regular file has one
-		return &Input{file: f, found: found}
+		return &Input{file: f}
 	case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0:
 		return &Input{pipe: f}
 	}
 	return &Input{}
-}
-
-// Close leaves a file as it was found, since a shell may be reading a list of jobs from it.
-func (in *Input) Close() {
-	if in.file != nil {
-		_, _ = in.file.Seek(in.found, io.SeekStart)
-	}
 }
 
 // reader returns the input from its start.
@@ -62,9 +53,10 @@ func (in *Input) reader() io.Reader {
 // If the input cannot be read, failed is called before the process sees it end.
 func (in *Input) Open(failed func(error)) (stdin io.Reader, started func(), err error) {
 	switch {
-	case in.file != nil:
-		_, err := in.file.Seek(0, io.SeekStart)
-		return in.file, func() {}, err
+	case in.file != nil: // each launch gets an offset of its own, and a file that only another user could open goes through a pipe
+		if own, err := os.Open(fmt.Sprint("/proc/self/fd/", in.file.Fd())); err == nil {
+			return own, func() { own.Close() }, nil
+		}
 	case in.pipe == nil:
 		return nil, func() {}, nil
 	}

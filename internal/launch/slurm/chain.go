@@ -138,6 +138,12 @@ func splitName(allocation string) (id string, restarts int) {
 	return strconv.FormatUint(number, 10), restarts
 }
 
+// IsRequeueOf reports whether this allocation is a later one of the same Slurm job.
+func IsRequeueOf(allocation string) bool {
+	id, restarts := splitName(allocation)
+	return id != "" && id == os.Getenv("SLURM_JOB_ID") && restarts < envInt("SLURM_RESTART_COUNT")
+}
+
 // FateOf asks what has become of another allocation. With no answer, it is taken to be alive.
 func FateOf(ctx context.Context, allocation string) supervisor.Fate {
 	id, restarts := splitName(allocation)

@@ -2,6 +2,7 @@ package slurm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -81,7 +82,9 @@ func divideJob(job Job, r Request) (parts []part, err error) {
 	if r.Launcher == mpi.Script {
 		args = slices.Repeat([]string{":"}, len(job)-1) // it may use every component
 	}
-	if parts, err = divide(args, job, r.Ranks); err != nil {
+	if parts, err = divide(args, job, r.Ranks); errors.Is(err, errFewNodes) && r.Nodes > 0 {
+		return nil, errcode.New(errcode.Invalid, "srun needs more nodes than the %d of --member-nodes; raise that", r.Nodes)
+	} else if err != nil {
 		return nil, err
 	}
 	// Files go back to their slots, so a job that may keep some there needs the same counts in every allocation.
@@ -119,6 +122,11 @@ func componentOf(job Job) map[string]int {
 		}
 	}
 	return in
+}
+
+// Has reports whether a host is one of the job's.
+func (job Job) Has(host string) bool {
+	return slices.ContainsFunc(job, func(c component) bool { return slices.Contains(c.hosts, host) })
 }
 
 // Groups divides nodes by component.

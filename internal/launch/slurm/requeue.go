@@ -24,8 +24,20 @@ type standing struct {
 
 // cancelled reports whether a person has ended the job. A site may have a preempted one cancelled too, at the end that it was granted.
 func (s standing) cancelled(granted int64) bool {
-	bySite := s.preemptedAt > 0 && granted > 0 && s.endsAt >= granted
+	bySite := s.preemptedAt > 0 && granted > 0 && s.endsAt >= granted || s.preemptedAtOnce()
 	return s.ended && !s.failed && !bySite
+}
+
+func (s standing) preemptedAtOnce() bool {
+	return s.ending && s.preemptedAt > 0 && s.endsAt <= s.preemptedAt
+}
+
+// WasPreemptedAtOnce reports whether a preemption with no grace time is ending the job. Its signals are those of a scancel.
+func WasPreemptedAtOnce(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
+	defer cancel()
+	job, _ := askStanding(ctx) // the drain cannot wait for an answer
+	return job.preemptedAtOnce()
 }
 
 // askStanding takes a job that squeue does not list for one that runs.

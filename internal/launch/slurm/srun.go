@@ -2,6 +2,7 @@ package slurm
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -120,6 +121,8 @@ func assign(all []mpi.Program, components int) (parts []part, err error) {
 	return parts, nil
 }
 
+var errFewNodes = errors.New("ask sbatch for more nodes")
+
 // divide fills in the ranks and nodes that srun's options leave open.
 func (c component) divide(parts []*part) error {
 	working := len(c.hosts) - c.spares
@@ -147,7 +150,7 @@ func (c component) divide(parts []*part) error {
 		free -= p.nodes
 	}
 	if free < len(open) {
-		return errcode.New(errcode.Invalid, "srun needs %d nodes, as no two programs share one, but the job has %d besides its spares; ask sbatch for more nodes", working-free+len(open), working)
+		return errcode.New(errcode.Invalid, "srun needs %d nodes, as no two programs share one, but the job has %d besides its spares; %w", working-free+len(open), working, errFewNodes)
 	}
 	for i, p := range open {
 		share := (free*p.ranks + unplaced/2) / unplaced

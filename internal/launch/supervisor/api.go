@@ -76,6 +76,8 @@ type Observation struct {
 	Suspended int
 	// Asleep is for how long this process itself could not run, as when Slurm has suspended the whole job.
 	Asleep time.Duration
+	// LeaseStill is for how long no leader has answered, while the store has shown that none renews its lease.
+	LeaseStill time.Duration
 	// RanksMustStay keeps a spare from moving other nodes' ranks for the sake of shape.ordered.
 	RanksMustStay bool
 	// Removed are the nodes that the scheduler has taken out of the job.

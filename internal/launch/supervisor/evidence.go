@@ -82,9 +82,8 @@ func (e evidence) lastCall() (last *pb.LastCall) {
 
 // saverHasEnded reports whether the run that took the launch's last checkpoint came to its end, before another program's began.
 func (e evidence) saverHasEnded(latest *pb.RunStatus, failure *pb.Endings_Failure) bool {
-	program := func(run string) string { id, _, _ := strings.Cut(run, "+"); return id }
 	call := e.lastCall()
-	return call != nil && latest != nil && !latest.Stop && program(latest.Id) != program(call.Run) && failure.GetRun() != call.Run
+	return call != nil && latest != nil && !latest.Stop && rankenv.FirstRun(latest.Id) != rankenv.FirstRun(call.Run) && failure.GetRun() != call.Run
 }
 
 // turnedAway returns why a node has refused such a run since the last launch, if one has.

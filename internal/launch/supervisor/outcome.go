@@ -136,6 +136,7 @@ func (s *supervisor) doubtFinish() {
 	case !s.evidence().witnessed():
 		giveUp("no agent can say whether its last checkpoint was saved; `kedge list` shows what was")
 	case s.Errand:
+		s.result.Reason = "the command is done"
 	case !ran && s.Unfinished && facts.Newest(s.Status) != nil:
 		giveUp("it neither restored nor took a checkpoint, and its last run had not come to its end. Look at its output; a job with nothing left to do shows that by restoring and closing")
 	case !ran && s.Lenient && (s.Interrupted || s.launches > 1) && facts.Newest(s.Status) != nil:

@@ -27,6 +27,7 @@ type Result struct {
 	Launches    int
 	Durable     *pb.CheckpointInfo // the newest checkpoint; nil if the job has none
 	Requeue     bool               // another allocation would help, and nobody asked for a stop
+	Halted      bool               // by the user
 	Starved     bool               // it ran out of nodes
 	Ousted      bool               // another supervisor has the job now
 	Elsewhere   bool               // another allocation's nodes have its checkpoints, so this one has nothing to drain
@@ -77,7 +78,7 @@ func (r *Result) CreditLastSave() {
 // HeedHalt calls off the requeue of a job that the user has halted, even while it was stopping for another reason. It takes a status's HaltUnixMs.
 func (r *Result) HeedHalt(halt int64) {
 	if r.Requeue && halt != 0 && r.earlierHalt != nil && halt != *r.earlierHalt {
-		r.Requeue, r.Reason = false, r.Reason+", and then "+haltReason
+		r.Requeue, r.Halted, r.Reason = false, true, r.Reason+", and then "+haltReason
 	}
 }
 

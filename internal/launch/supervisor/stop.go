@@ -210,5 +210,5 @@ func (s *stopper) overdue(o Observation, run *pb.RunStatus, stuck bool) string {
 }
 
 func (s *stopper) result() Result {
-	return Result{Outcome: Stopped, Reason: s.reason, Requeue: s.requeue, forHeir: s.forHeir}
+	return Result{Outcome: Stopped, Reason: s.reason, Requeue: s.requeue, Halted: s.reason == haltReason, forHeir: s.forHeir}
 }

@@ -173,6 +173,8 @@ func (s *supervisor) supervise() {
 	switch {
 	case s.clean:
 		s.end(finished)
+	case s.Exit != nil && s.Errand:
+		s.end(Result{Outcome: GaveUp, Reason: s.Exit.Failure})
 	case s.Exit != nil:
 		s.seekBlame(*s.Exit)
 	case s.custody.lapsed(s.Now, s.Status, s.last):
@@ -182,6 +184,9 @@ func (s *supervisor) supervise() {
 		s.halt(run)
 	case s.Status != nil:
 		s.check(run)
+	case s.LeaseStill > max(s.NodeWait, waits.StillLimit): // a launcher may wait for dead nodes for ever
+		s.out.Kill = true
+		s.end(Result{Outcome: Stopped, Starved: true, Requeue: true, Reason: fmt.Sprintf("waited %v for the cluster to answer", s.LeaseStill.Round(time.Second))})
 	}
 }
 

@@ -112,6 +112,8 @@ func (m *Member) askStore(ctx context.Context) error {
 		m.Problem = "its `kedge run` was killed; run it again to resume it, and free its nodes"
 	} else if told != nil && m.State == ensemble.Away {
 		m.State, m.Problem = told.State, told.Reason
+	} else if told == nil && m.State == ensemble.Finished { // its store has changed since
+		m.State = ensemble.Away
 	}
 	all, err := stored.List(ctx, st)
 	for _, k := range slices.Backward(all) {
