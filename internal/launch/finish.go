@@ -76,7 +76,7 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 	}
 	if result.Outcome != Finished {
 		result.Durable, err = r.drain(ctx, false)
-		needless := errors.Is(err, errStill) && !result.Undecided && facts.Tells(r.last) && !facts.Undrained(r.last)
+		needless := errors.Is(err, errStill) && !result.Undecided && r.drained
 		if result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable || result.Outcome == Stopped && needless {
 			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it ended
 			return nil
@@ -120,7 +120,11 @@ func (r *runner) holdsOnlyCopies() bool {
 // wait keeps a job that may still run there from being forked. This one's launch has been ended, and no other can follow but from here.
 func (s *site) goOnWithSurvivors(ctx context.Context, status *pb.Status) error {
 	s.emit(Event{Kind: "agents", Text: "most nodes are gone, so going on with the copies of " + facts.List(facts.NamesUp(status))})
+	return recoverWithSurvivors(ctx, s.Store)
+}
+
+func recoverWithSurvivors(ctx context.Context, store string) error {
 	ctx, cancel := context.WithTimeout(ctx, waits.StillLimit)
 	defer cancel()
-	return ask(ctx, s.Store, &pb.Command{Verb: pb.Command_RECOVER})
+	return ask(ctx, store, &pb.Command{Verb: pb.Command_RECOVER})
 }

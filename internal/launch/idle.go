@@ -40,6 +40,8 @@ func DrainOrphaned(ctx context.Context, store string, inTouch func(context.Conte
 			status := statusWithin(ctx, store, waits.OustWait)
 			if !facts.Tells(status) && !inTouch(ctx) {
 				began = time.Now()
+			} else if status.GetTooFewNodes() && !status.Gathering { // the next allocation would go on without the others too
+				_ = recoverWithSurvivors(ctx, store) // the next status shows whether it has worked
 			}
 			if headway.Update(time.Now(), status); headway.Still(time.Now(), began) > waits.StillLimit {
 				return

@@ -9,18 +9,20 @@ import (
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
 // poller asks for the status. A client takes seconds to give up a frozen leader,
 // so while an answer is late, new clients look for a successor.
 type poller struct {
-	store  string
-	client *operator.Client      // the last to get an answer
-	last   *pb.Status            // and that answer
-	halt   atomic.Int64          // the last HaltUnixMs that any has had
-	found  chan *operator.Client // set while a search is under way
-	guest  bool                  // the job may be with another allocation, so this process does not supervise it
+	store   string
+	client  *operator.Client      // the last to get an answer
+	last    *pb.Status            // and that answer
+	drained bool                  // the store had all that was due, by the last answer that could tell
+	halt    atomic.Int64          // the last HaltUnixMs that any has had
+	found   chan *operator.Client // set while a search is under way
+	guest   bool                  // the job may be with another allocation, so this process does not supervise it
 
 	// These are for the job's timesheet, as in pb.Launcher.
 	started   time.Time
@@ -119,6 +121,7 @@ func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
 		}
 	}
 	p.client, p.last = best.client, cmp.Or(best.answer.GetStatus(), p.last)
+	p.drained = p.last != nil && !facts.Undrained(p.last) && (p.drained || p.last.Waiting == "")
 	p.halt.Store(cmp.Or(p.last.GetHaltUnixMs(), p.halt.Load()))
 	return best.answer.GetStatus(), best.err
 }

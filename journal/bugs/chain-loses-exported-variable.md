@@ -14,6 +14,8 @@ The class is WRONG, and the trigger is plain use: a script with `#SBATCH --expor
 
 Release 0.5.0 has it too.
 
-**Suggested fix.** Add `--export=ALL` to the successor's options. The environment that is passed is already the one that the first job got, with its `SLURM_EXPORT_ENV`.
+**Fix.** The successor is submitted with `--export=ALL`. Its environment has been through the first job's filter already.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** None.

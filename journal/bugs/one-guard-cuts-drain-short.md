@@ -15,9 +15,10 @@ Script: `test/privileged/launch/one-guard-cuts-drain-short.sh`.
 **Regression:** No. It is a gap in 512a5930; release 0.5.0 does not drain at all.
 
 **Fix.** A guard gives the command again if it fails, and gives up only once the drain has stood still for a minute. While it hears neither a working leader nor Slurm, it takes itself for cut off, and that time does not count.
+A first version also waited out that minute when most nodes were gone, and `guards-die-with-first-node.sh` caught it. The guard now has the survivors go on, as `kedge run` would, so they drain too.
 
 **Test.** The script, which failed before the fix.
 
-**Cost.** If the other nodes cannot drain at all, as when only one is left, the requeue comes a minute later, and not up to 10 s.
+**Cost.** If the other nodes cannot drain at all, the requeue comes a minute later, and not up to 10 s.
 
 **Not covered.** A node that reaches Slurm but not the leader for a whole minute still requeues the job.

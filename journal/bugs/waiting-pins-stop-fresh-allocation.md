@@ -14,6 +14,8 @@ The class is PROMISE, and the trigger is ordinary: pins that wait for a slow sto
 
 Release 0.5.0 has it too.
 
-**Suggested fix.** While no drain has been measured, cap the whole lead at half of the allocation, or count the pins only after a tenth of it has passed.
+**Fix.** Until a drain's rate is known, all pins together get four tenths of the allocation at most, unless the drain under way shows that they need more. So a guess alone never stops a job before about the middle, and the pins have been draining all that time.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** None.

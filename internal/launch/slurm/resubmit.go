@@ -107,8 +107,9 @@ func scriptArgs(line string) []string {
 
 // sbatch returns the arguments that submit a script as the successor of a job that runs on nodes. The dependency is met
 // at once, and replaces any of the script's own. The two jobs may share a log, but a node can have only one agent.
+// The environment has been through the first job's --export already.
 func (r request) sbatch(job, nodes, script string) []string {
 	own := []string{"--parsable", "--dependency=after:" + job, "--exclude=" + strings.Trim(r.Exclude+","+nodes, ","),
-		"--open-mode=append", "--no-kill", "--requeue", script}
+		"--export=ALL", "--open-mode=append", "--no-kill", "--requeue", script}
 	return slices.Concat(r.Options, own, r.Args)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 )

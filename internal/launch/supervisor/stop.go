@@ -179,7 +179,11 @@ func (s *stopper) drainLead() time.Duration {
 	unmeasured := s.deadline.Sub(s.started) / 10
 	allow := func(measured time.Duration) time.Duration { return cmp.Or(measured*3/2, unmeasured) }
 	// A stall makes one drain long and leaves many waiting, so it counts once.
-	lead := allow(s.drainTakes) + time.Duration(s.pins)*allow(s.unstalled) + time.Duration(s.owed)*s.unstalled*3/2
+	forPins := time.Duration(s.pins) * allow(s.unstalled)
+	if s.unstalled == 0 { // they are draining, so a measure will come
+		forPins = min(forPins, max(4*unmeasured, time.Duration(s.pins)*s.drainTakes*3/2))
+	}
+	lead := allow(s.drainTakes) + forPins + time.Duration(s.owed)*s.unstalled*3/2
 	if s.drainTakes > 0 {
 		lead += s.margin() / 2
 	}
