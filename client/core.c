@@ -57,6 +57,7 @@
 #include "c/outputs/opened.c"
 #include "c/outputs/orphans.c"
 #include "c/outputs/output.c"
+#include "c/outputs/primer.c"
 #include "c/outputs/relay.c"
 #include "c/outputs/resume.c"
 #include "c/outputs/rewind.c"

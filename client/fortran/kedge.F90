@@ -152,6 +152,7 @@ contains
     integer, intent(out) :: ierr
     call c_flush_outputs(k%core, c_funloc(flush_unit))
     kedge_loading = c_loading(k%core, info, ierr) /= 0
+    call c_prime_outputs(k%core, c_funloc(prime_unit))
     call c_fit_stack(k%core, logical(kedge_loading, c_bool))
   end function
 

@@ -117,6 +117,12 @@ module kedge_c
       type(c_funptr), value :: flusher
     end subroutine
 
+    subroutine c_prime_outputs(k, writer) bind(c, name='kedge_prime_outputs')
+      import
+      type(c_ptr), value :: k
+      type(c_funptr), value :: writer
+    end subroutine
+
     integer(c_int) function c_output_path(k, name, path, capacity) bind(c, name='kedge_output_path')
       import
       type(c_ptr), value :: k
@@ -240,6 +246,24 @@ contains
   end function
 
   ! gfortran knows a file by its inode, and flang by the name with which it was opened.
+  integer function unit_of(path, name) result(unit)
+    type(c_ptr), intent(in) :: path, name
+    integer :: failure
+    inquire (file=from_c_pointer(path), number=unit, iostat=failure)
+    if (failure /= 0 .or. unit == -1) inquire (file=from_c_pointer(name), number=unit, iostat=failure)
+    if (failure /= 0) unit = -1
+  end function
+
+  ! The core looks afterwards whether the line has arrived.
+  subroutine prime_unit(path, name, line) bind(c, name='')
+    type(c_ptr), value :: path, name, line
+    integer :: unit, failure
+    unit = unit_of(path, name)
+    if (unit == -1) return
+    write (unit, '(a)', iostat=failure) from_c_pointer(line)
+    flush (unit, iostat=failure)
+  end subroutine
+
   integer(c_int64_t) function flush_unit(path, name, fd) bind(c, name='') result(bytes)
     use, intrinsic :: iso_fortran_env, only: output_unit
     type(c_ptr), value :: path, name
@@ -248,9 +272,8 @@ contains
     character(16) :: form, access
     bytes = -1
     if (fd == 1) flush (output_unit, iostat=failure) ! the inquiry may find standard error
-    inquire (file=from_c_pointer(path), number=unit, iostat=failure)
-    if (failure /= 0 .or. unit == -1) inquire (file=from_c_pointer(name), number=unit, iostat=failure)
-    if (failure /= 0 .or. unit == -1) return
+    unit = unit_of(path, name)
+    if (unit == -1) return
     flush (unit, iostat=failure)
     if (failure == 0) inquire (unit, size=bytes, form=form, access=access, iostat=failure)
     bytes = merge(max(bytes, 0_c_int64_t), huge(bytes), failure == 0)

@@ -18,4 +18,4 @@ Script: `test/privileged/outputs/equal-rows-pass-for-seed.sh`.
 
 **Test.** The script, which failed before that.
 
-**Cost.** A header that goes by the file's size comes again at each launch, as in 0.5.0.
+**Cost.** A header that goes by the file's size came again at each launch, until the file got [a primer](../priming-a-launchs-file.md).

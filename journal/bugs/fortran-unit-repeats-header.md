@@ -6,12 +6,6 @@ Script: `test/privileged/outputs/fortran-unit-repeats-header.sh`. A model found 
 
 **Cause.** Each launch's file begins empty.
 
-**Why it is open.** These were weighed, and none was built.
+**Fix.** A unit keeps its own length and offset, so nothing can be written under it. `kedge_loading` writes [a primer](../priming-a-launchs-file.md) through the unit instead, if that is formatted and not of direct access. The script failed before that.
 
-| Way | Why not |
-|---|---|
-| Fill the file under the unit | The unit keeps its own length and offset, so its next record would overwrite the saved rows. |
-| Fill the file before the launch | The checkpoint is not chosen yet, and a model may empty the file as it opens it. |
-| Refuse or drop a first line that equals the output's | A model that writes a banner at each launch gives the same bytes, and is right. |
-
-Such a model can write its header when the load gives `KEDGE_NONE`, or use `kedge_output_path`.
+**Elsewhere.** A Fortran program that calls only SCR has no such binding, so a unit that it has open across the restart gets no primer.

@@ -14,6 +14,4 @@ Script: `test/privileged/outputs/given-output-repeats-header.sh`.
 
 **Release 0.5.0:** It has this bug too.
 
-**Still open.** For a while the restore filled an empty file that the rank had open only with `O_APPEND`, and moved the descriptors and C streams to its end. That [lost rows, and was undone](header-for-empty-file-comes-twice.md).
-
-To drop or refuse a first line that equals the output's would hit a model that prints a banner at each launch, or whose rows are alike.
+**Fix.** The restore adds [a primer](../priming-a-launchs-file.md) to an empty file that the rank has open to append, and moves its descriptors to the end. The script failed before that.

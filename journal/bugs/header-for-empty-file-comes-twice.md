@@ -15,6 +15,8 @@ A model found it, on the real programs.
 
 The last three could be mended. The first cannot by the file alone, since a model that trims its table in place also empties it and writes the same bytes, and those must not count again. A lost row is worse than a second header.
 
-**Still open.** To drop or refuse a first line that equals the output's would be a guess, since each frame of a trajectory begins alike. One way is left to try: seed the file, fail the launch if the model does anything but append to it, and give that job no seed again. It needs a sure sign of truncation on every file system, even after the rank has exited.
+**Fix.** The launch's file begins with [a primer](../priming-a-launchs-file.md), which is the header alone with a space at its end. That file has the cost, and the other ways that were weighed.
 
-**Test.** `test/privileged/outputs/header-for-empty-file-comes-twice.sh` is expected to fail.
+**Test.** `test/privileged/outputs/header-for-empty-file-comes-twice.sh` failed before the fix. The scripts of the four regressions still pass. Their tables have no header, so `test/privileged/outputs/primer-costs-no-row.sh` and `test/privileged/outputs/opener-of-primed-file.sh` try such habits with one.
+
+**Elsewhere.** The file of `kedge_output_path` and a watched output have the saved rows themselves. [A binary header](binary-header-comes-twice.md) still comes again.

@@ -14,6 +14,10 @@ void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const ch
   if (k && !k->forked && !k->broken && !kdg_is_saving(k)) kdg_flush_by_binding(k, flush);
 }
 
+void kedge_prime_outputs(kedge_t *k, void (*write_line)(const char *path, const char *name, const char *line)) {
+  if (k && !k->forked && !k->broken) kdg_prime_units(k, write_line);
+}
+
 int kedge_restart_outputs(kedge_t *k) {
   int code = kdg_usable(k);
   return code || !kdg_restored_id(k) || kdg_tally(k).calls != k->progress->restored_after ? code : kdg_restart_feeds(k);

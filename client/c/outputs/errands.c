@@ -78,6 +78,24 @@ static void restart_task(void *survey) {
 
 int kdg_restart_berths(struct survey *s) { return run_task(s, restart_task, NEVER); }
 
+static void prime_task(void *survey) {
+  struct survey *s = survey;
+  FOR_ITEMS(item, &s->files)
+    if (!s->code) s->code = kdg_prime_feed(followed(item)->berth, s->error);
+}
+
+int kdg_prime_berths(struct survey *s) { return run_task(s, prime_task, NEVER); }
+
+static void fetch_primer_task(void *survey) {
+  struct survey *s = survey;
+  s->primer = kdg_offer_primer(s->berth);
+}
+
+char *kdg_fetch_primer(struct survey *s, struct berth *b) {
+  s->berth = b;
+  return run_task(s, fetch_primer_task, NEVER), s->primer;
+}
+
 static void unfill_task(void *survey) {
   const struct survey *s = survey;
   FOR_ITEMS(item, &s->files) {

@@ -1,16 +1,17 @@
 /* An output of `kedge run --output`, which the program opens by its public name, and may empty as it starts.
  *
- * Kedge never changes that file under the program. What it gains after the restore is copied to the run's file, at each checkpoint
- * and once the program has gone. The text of the link RUN.fed has the first four numbers of struct feed. */
+ * Kedge adds only a primer to that file. What it gains after the restore is copied to the run's file, at each checkpoint
+ * and once the program has gone. The text of the link RUN.fed has the first six numbers of struct feed. */
 #include "berth.h"
 
 #include <inttypes.h>
 
-enum { FED_END_BYTES = 64 << 10, NOTE_BYTES = 96 };
+enum { FED_END_BYTES = 64 << 10, NOTE_BYTES = 128 };
 
 int kdg_note_feed(struct berth *b, char *text) {
   char numbers[NOTE_BYTES], note[BERTH_PATH_BYTES], next[BERTH_PATH_BYTES];
-  snprintf(numbers, sizeof numbers, "%" PRId64 " %" PRId64 " %" PRId64 " %" PRIu64, b->feed.base, b->feed.skipped, b->feed.taken, b->feed.skipped_sum);
+  snprintf(numbers, sizeof numbers, "%" PRId64 " %" PRId64 " %" PRId64 " %" PRIu64 " %" PRId64 " %d", b->feed.base, b->feed.skipped, b->feed.taken, b->feed.skipped_sum,
+           b->feed.primer, b->feed.unprimed);
   unlink(kdg_run_entry(b, b->run, ".fed-new", next));
   if (symlink(numbers, next) || rename(next, kdg_run_entry(b, b->run, ".fed", note))) return kdg_output_error(text, "note", b->name);
   b->feed.running = true;
@@ -18,7 +19,7 @@ int kdg_note_feed(struct berth *b, char *text) {
 }
 
 /* Of all of a file's first bytes. It is 0 if they cannot be read. */
-static uint64_t sum_of_start(const struct berth *b, int fd, int64_t bytes) {
+uint64_t kdg_sum_of_start(const struct berth *b, int fd, int64_t bytes) {
   char why[KEDGE_ERROR_BYTES];
   struct mark start;
   if (kdg_mark_file(b->name, fd, bytes, &start, why) || fd < 0) return 0;
@@ -45,6 +46,12 @@ static bool holds_former_file(const struct berth *b) {
   return search.found;
 }
 
+/* The program may replace a file that it has not made. */
+static void overlook_unused_file(struct berth *b) {
+  b->feed.made &= !b->open && b->feed.seen.bytes == b->feed.primer;
+  if (b->feed.made) b->feed.seen.inode = 0;
+}
+
 int kdg_restart_feed(struct berth *b, char *text) {
   struct stat own, info;
   struct mark seen;
@@ -52,7 +59,11 @@ int kdg_restart_feed(struct berth *b, char *text) {
   if (holds_former_file(b)) return kdg_say(text, KEDGE_ESYSTEM, "the file that this rank has open for --output \"%s\" no longer has that name; run the job again", b->name);
   int fd = -1, code = kdg_open_output(b->place, &fd, &info, text);
   if (!code) code = kdg_mark_file(b->name, fd, info.st_size, &seen, text);
-  if (!code) b->feed = (struct feed){.base = own.st_size, .skipped = info.st_size, .taken = info.st_size, .skipped_sum = sum_of_start(b, fd, info.st_size), .seen = seen, .fd = -1};
+  if (!code) {
+    b->feed = (struct feed){.base = own.st_size, .skipped = info.st_size, .taken = info.st_size, .skipped_sum = kdg_sum_of_start(b, fd, info.st_size),
+                            .primer = kdg_primer_bytes(fd, b->file), .unprimed = b->feed.unprimed && !info.st_size, .made = b->feed.made, .seen = seen, .fd = -1};
+    overlook_unused_file(b);
+  }
   kdg_close(&fd);
   return code ? code : kdg_note_feed(b, text);
 }
@@ -99,7 +110,7 @@ static int check_no_gap(const struct berth *b, const struct feed *f, int64_t byt
 }
 
 /* `kedge run` deletes the note when it takes the program's file, and a new file may get that one's inode number. */
-static bool is_fed_file(const struct berth *b, const struct stat *info) {
+bool kdg_is_fed_file(const struct berth *b, const struct stat *info) {
   char note[BERTH_PATH_BYTES];
   if (b->feed.running && lstat(kdg_run_entry(b, b->run, ".fed", note), &(struct stat){0})) return false;
   return !b->feed.seen.inode || b->feed.seen.inode == info->st_ino;
@@ -110,17 +121,19 @@ static int measure_feed(struct berth *b, char *text) {
   struct stat info;
   struct mark before = {0};
   int code = kdg_open_output(b->place, &f->fd, &info, text);
+  if (!code) code = kdg_judge_primer(b, f, info.st_size, b->file, text);
   if (!code && f->seen.bytes > 0 && info.st_size >= f->seen.bytes) code = kdg_mark_file(b->name, f->fd, f->seen.bytes, &before, text);
-  if (!code && (!is_fed_file(b, &info) || (f->seen.bytes > 0 && before.sum != f->seen.sum)))
+  if (!code && (!kdg_is_fed_file(b, &info) || (f->seen.bytes > 0 && before.sum != f->seen.sum)))
     return kdg_say(text, KEDGE_EINVAL, "the output \"%s\" has been emptied, moved or rewritten since the restore; from then on, only append to it", b->name);
   if (!code) code = check_no_gap(b, f, info.st_size, b->file, text);
-  return code ? code : kdg_mark_file(b->name, f->fd, info.st_size, &f->seen, text);
+  if (!code && !(code = kdg_mark_file(b->name, f->fd, info.st_size, &f->seen, text))) overlook_unused_file(b);
+  return code;
 }
 
 int kdg_feed_ends(struct berth *b, int64_t first_bytes, char *text) {
   struct feed *f = &b->feed;
   if (!b->t.live) return kdg_say(text, KEDGE_EUNSAFE, "--output \"%s\" needs one process that restores, writes the file, and checkpoints; this one has not restored", b->name);
-  if (b->t.has_rights && b->t.settled && f->seen.bytes <= 0) kdg_close_feed(b); /* the program may have made it since the restore */
+  if (b->t.has_rights && b->t.settled && f->seen.bytes <= f->primer) kdg_close_feed(b); /* the program may have made it since the restore */
   int code = measure_feed(b, text);
   int64_t end = f->seen.bytes, head = f->taken + first_bytes + FED_END_BYTES, tail = end - FED_END_BYTES;
   bool copied = code || end <= f->taken || (head < tail ? copy_fed(f, f->taken, head, b->file) && copy_fed(f, tail, end, b->file) : copy_fed(f, f->taken, end, b->file));
@@ -145,15 +158,15 @@ bool kdg_feed_rest(struct berth *b) {
 
 /* What the program wrote as it started is kept too, unless the output begins with the same. */
 static int keep_skipped(const struct berth *b, const struct feed *f, int own, char *text) {
-  if (kdg_are_equal(f->fd, 0, own, 0, f->skipped)) return KEDGE_OK;
+  if (kdg_are_equal(f->fd, f->primer, own, 0, f->skipped - f->primer)) return KEDGE_OK;
   int start = memfd_create("kedge-start", MFD_CLOEXEC);
-  int code = start < 0 || fchmod(start, 0600) || !kdg_copy_bytes(f->fd, 0, f->skipped, start, 0) ? kdg_output_error(text, "copy", b->name) : kdg_keep_rest(b->name, start, 0, 0, text);
+  int code = start < 0 || fchmod(start, 0600) || !kdg_copy_bytes(f->fd, f->primer, f->skipped, start, 0) ? kdg_output_error(text, "copy", b->name) : kdg_keep_rest(b->name, start, 0, 0, text);
   kdg_close(&start);
   return code;
 }
 
 static bool has_only_grown(const struct berth *b, const struct feed *f, int own) {
-  return (!f->skipped_sum || sum_of_start(b, f->fd, f->skipped) == f->skipped_sum) && kdg_are_equal(f->fd, f->skipped, own, f->base, f->taken - f->skipped);
+  return (!f->skipped_sum || kdg_sum_of_start(b, f->fd, f->skipped) == f->skipped_sum) && kdg_are_equal(f->fd, f->skipped, own, f->base, f->taken - f->skipped);
 }
 
 static int join_feed(const struct berth *b, const struct feed *f, int64_t bytes, const char *file, char *text) {
@@ -178,10 +191,12 @@ int kdg_finish_feed(const struct berth *b, char *text) {
   struct stat info;
   if (!kdg_linked_run(b, b->aside, run)) return KEDGE_OK;
   if (readlink(kdg_run_entry(b, run, ".fed", note), numbers, sizeof numbers - 1) < 0) return errno == ENOENT ? KEDGE_OK : kdg_output_error(text, "read the note of", b->name);
-  bool sound = sscanf(numbers, "%" SCNd64 " %" SCNd64 " %" SCNd64 " %" SCNu64, &f.base, &f.skipped, &f.taken, &f.skipped_sum) >= 3 && f.base >= 0 && f.skipped >= 0 && f.taken >= f.skipped;
+  bool sound = sscanf(numbers, "%" SCNd64 " %" SCNd64 " %" SCNd64 " %" SCNu64 " %" SCNd64 " %d", &f.base, &f.skipped, &f.taken, &f.skipped_sum, &f.primer, &f.unprimed) >= 3 &&
+               f.base >= 0 && f.primer >= 0 && f.skipped >= f.primer && f.taken >= f.skipped;
   int code = kdg_open_output(b->place, &f.fd, &info, text);
+  if (!code && sound) code = kdg_judge_primer(b, &f, info.st_size, kdg_run_file(b, run, file), text);
   bool joining = !code && sound && (f.fd >= 0 || f.taken);
-  if (joining) code = join_feed(b, &f, info.st_size, kdg_run_file(b, run, file), text);
+  if (joining) code = join_feed(b, &f, info.st_size, file, text);
   kdg_close(&f.fd);
   if (code && code != KEDGE_EUNSAFE) return code;
   if (unlink(note) || !kdg_sync_directory(note)) return kdg_output_error(text, "delete the note of", b->name);

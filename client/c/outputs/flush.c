@@ -96,6 +96,29 @@ static bool flush_free_streams(const struct flushing *f) {
   return all;
 }
 
+struct offset_search {
+  const char *real;
+  int64_t furthest;
+};
+
+static void note_offset(void *search, const char *real, int fd) {
+  struct offset_search *s = search;
+  off_t offset = !strcmp(real, s->real) && (fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY ? lseek(fd, 0, SEEK_CUR) : 0;
+  if (offset > s->furthest) s->furthest = offset;
+}
+
+/* A descriptor stands at a primer's end as soon as it has been opened to append. */
+static bool is_past_primer(const char *real) {
+  char why[KEDGE_ERROR_BYTES];
+  struct offset_search search = {real, 0};
+  struct berth *b = NULL;
+  kdg_visit_descriptors(note_offset, &search);
+  char *primer = search.furthest && !kdg_new_berth(real, "", NO_RANK, &b, why) ? kdg_read_primer(b->aside) : NULL;
+  bool past = search.furthest != (primer ? (int64_t)strlen(primer) : 0);
+  free(primer), free(b);
+  return past;
+}
+
 /* An offset misses the rows in a stream's buffer, and counts a stream that has only been opened at the file's end. */
 bool kdg_has_written(const kedge_t *k, const char *real) {
   bool used = false, idle = false;
@@ -107,7 +130,7 @@ bool kdg_has_written(const kedge_t *k, const char *real) {
     used |= fwide(stream, 0) && __fwriting(stream), idle |= !fwide(stream, 0) && is_only_buffer(k, stream);
   }
   unlock_streams();
-  return used || (!idle && kdg_is_open_here(real, OPEN_AND_WRITTEN));
+  return used || (!idle && is_past_primer(real));
 }
 
 /* Standard error shows nothing, since `2>&1` leads it to the file that a pipe fills. */
@@ -145,6 +168,23 @@ void kdg_flush_streams(kedge_t *k) {
   kdg_free_items(&f.paths);
 }
 
+static void seek_if_primed(void *flushing, const char *real, int fd) {
+  const struct flushing *f = flushing;
+  const struct item *output = output_at(f, real, fd);
+  if (!output || !kdg_berth_of(f->k, output)->feed.primer || !(fcntl(fd, F_GETFL) & O_APPEND)) return;
+  lseek(fd, 0, SEEK_END);
+  lock_streams();
+  for (struct stream_cursor *at = first_stream(); at != end_of_streams(); at = next_stream(at))
+    if (fileno_unlocked(stream_at(at)) == fd && !ftrylockfile(stream_at(at))) fseek(stream_at(at), 0, SEEK_END), funlockfile(stream_at(at));
+  unlock_streams();
+}
+
+void kdg_seek_past_primers(kedge_t *k) {
+  struct flushing f = list_paths(k);
+  kdg_visit_descriptors(seek_if_primed, &f);
+  kdg_free_items(&f.paths);
+}
+
 /* A resumed rank may make a call before it has had a row to write. The run that saved the earlier rows was seen to write them. */
 static bool awaits_first_row(const struct berth *b) {
   struct stat info;
@@ -170,6 +210,7 @@ int kdg_check_flushed(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->list) {
     const struct output *o = protected_output(k, item);
     if (o && o->exposed) return kdg_fail(k, KEDGE_ESYSTEM, "rank %d cannot hide --output \"%s\" from the ranks of a lost node; that needs hard links, and /proc", k->rank, item->name);
+    if (o && o->unmeasured) return kdg_fail(k, KEDGE_ESYSTEM, "the file system of --output \"%s\" failed as the restore ended; restore or run again", item->name);
     if (o && o->compressed) return kdg_fail(k, KEDGE_EINVAL, "the output \"%s\" " NOT_CLOSED, item->name);
     if (o && o->hoarded && !o->berth->fed) return refuse_stream(k, item->name);
     if (!o || !o->berth->fed || o->flushed || awaits_first_row(o->berth)) continue;

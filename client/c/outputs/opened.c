@@ -8,14 +8,13 @@
 
 static bool is_opened_so(const char *process, const char *fd, enum opened how) {
   char path[PATH_MAX];
-  long long offset = 0;
   unsigned flags = 0;
   if (how == OPEN_AT_ALL) return true;
   snprintf(path, sizeof path, "/proc/%s/fdinfo/%s", process, fd);
   FILE *info = fopen(path, "re");
-  bool writes = info && fscanf(info, "pos: %lld flags: %o", &offset, &flags) == 2 && (flags & O_ACCMODE) != O_RDONLY;
+  bool writes = info && fscanf(info, "pos: %*s flags: %o", &flags) == 1 && (flags & O_ACCMODE) != O_RDONLY;
   if (info) fclose(info);
-  return writes && (how == OPEN_TO_OVERWRITE ? !(flags & O_APPEND) : how == OPEN_AND_WRITTEN ? offset > 0 : how != OPEN_UNTIL_EXEC || flags & O_CLOEXEC);
+  return writes && (how == OPEN_TO_OVERWRITE ? !(flags & O_APPEND) : how != OPEN_UNTIL_EXEC || flags & O_CLOEXEC);
 }
 
 static DIR *list_descriptors(const char *process) {

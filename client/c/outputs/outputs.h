@@ -15,6 +15,7 @@ void kdg_claim_outputs_at_last(kedge_t *k);
 int kdg_rewind_outputs(kedge_t *k, bool trial); /* a trial changes only this run's own files */
 void kdg_discard_trial(kedge_t *k);             /* for a restore that has failed on any rank */
 int kdg_restart_feeds(kedge_t *k);
+void kdg_prime_units(kedge_t *k, void (*write_line)(const char *path, const char *name, const char *line));
 void kdg_trust_outputs(kedge_t *k);
 void kdg_settle_outputs(kedge_t *k);
 int kdg_leave_outputs(kedge_t *k);

@@ -17,6 +17,7 @@ struct outputs {
   struct items saved_finishes; /* the lists that the restore in hand is loading */
   uint64_t restores;           /* that have succeeded */
   uint64_t restarted;          /* the last of those after which the feeds were begun again */
+  bool units_due;              /* a binding may yet prime its files for the last restore */
   bool may_grow;               /* the rank has finished an output since its last call, to which others may still add */
   char directory[PATH_MAX];    /* in which the handle was opened */
 };
@@ -32,6 +33,7 @@ struct output {
   struct berth *berth;
   bool flushed;       /* for --output: the rank has been seen to write it, and Kedge flushed each descriptor at the latest call that found any */
   bool exposed;       /* it could not be shielded */
+  bool unmeasured;    /* its file system failed as it was to be primed */
   bool declared;      /* the program has said that it flushes its C++ stream */
   bool hoarded, compressed; /* at the call in hand, it may be open as an undeclared one; or a binding has found a compressor above it */
   enum unit unit;     /* as a binding has found it */
@@ -64,8 +66,9 @@ int kdg_advance_outputs(kedge_t *k, int64_t verdict_at);
 int kdg_no_answer(kedge_t *k, bool required);
 /* resume.c. For a berth that a restore has filled. If it is outranked, this waits for the store to show that the run is current even so. */
 int kdg_check_not_outranked(kedge_t *k, const struct berth *b);
-/* flush.c. The second refuses an output that the first cannot answer for. */
+/* flush.c. The third refuses an output that the first cannot answer for. */
 void kdg_flush_streams(kedge_t *k);
+void kdg_seek_past_primers(kedge_t *k); /* so that ftell does not give 0 */
 int kdg_check_flushed(kedge_t *k);
 bool kdg_has_written(const kedge_t *k, const char *real); /* this process, to a file that it still has open */
 /* runtimes.c. The printers are those of standard output. One that is out of reach is flushed only by its own binding. */

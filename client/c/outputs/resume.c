@@ -46,6 +46,34 @@ static void shield_feeds(kedge_t *k) {
   if (any && kdg_restart_berths(s)) FOR_OUTPUTS(o, k) o->exposed |= o->berth->t.shielded;
 }
 
+/* The other ranks have been told that the restore has succeeded, so a failure stops the checkpoints instead. */
+static void note_priming(kedge_t *k, int code) {
+  FOR_OUTPUTS(o, k) {
+    o->unmeasured = code && o->berth->fed;
+    if (o->berth->feed.primer) kdg_hear(o->berth->closes, o->berth->place, &(struct heard){0}); /* that close was not the program's */
+  }
+}
+
+static void prime_feeds(kedge_t *k) {
+  struct survey *s = k->outputs->survey;
+  note_priming(k, kdg_await_idle(s->clerk, 0) ? kdg_prime_berths(s) : KEDGE_ETIMEOUT);
+  kdg_seek_past_primers(k);
+  k->outputs->units_due = true;
+}
+
+void kdg_prime_units(kedge_t *k, void (*write_line)(const char *path, const char *name, const char *line)) {
+  struct survey *s = k->outputs->survey;
+  bool any = false, due = k->outputs->units_due && kdg_await_idle(s->clerk, 0);
+  k->outputs->units_due = false;
+  FOR_OUTPUTS(o, k) {
+    char *primer = due && o->unit == FORMATTED_UNIT ? kdg_fetch_primer(s, o->berth) : NULL;
+    if (primer) *strrchr(primer, '\n') = 0, write_line(o->berth->place, o_item->name, primer);
+    free(primer);
+    any |= due && o->berth->feed.unprimed;
+  }
+  if (any) note_priming(k, kdg_restart_berths(s));
+}
+
 /* The restore's own verdict shows that the run was current after every rank had staged. The other ranks have been told of success, and this
  * run's files have their rows. So a takeover that fails is left to later calls, as a new output's is, and those tell of it.
  * Only a run that has been replaced fails now. */
@@ -57,6 +85,7 @@ static int take_over_at_verdict(kedge_t *k) {
       if (kdg_check_berth(o->berth, k->error)) return KEDGE_ESYSTEM;
     kdg_claim_outputs(k);
   }
+  prime_feeds(k);
   if (kdg_env("KEDGE_STRAY_RANKS")) shield_feeds(k);
   return KEDGE_OK;
 }

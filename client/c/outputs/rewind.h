@@ -86,7 +86,7 @@ bool kdg_make_own_directory(const char *path, mode_t mode); /* in which nobody e
 bool kdg_is_own(const struct stat *info, const char *beside); /* any name in that file's directory */
 
 /* opened.c. Whether the program has such a descriptor for a file, whose path has no links. It asks no file system. */
-enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_AND_WRITTEN, OPEN_UNTIL_EXEC };
+enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_UNTIL_EXEC };
 bool kdg_is_open_here(const char *real, enum opened how);
 /* Whether it is open for writing in this process, in one that started it, or in the script around `kedge run`. */
 bool kdg_is_open_in_job(const char *real);

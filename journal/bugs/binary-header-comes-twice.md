@@ -1,0 +1,17 @@
+# A binary header comes again at each launch in a file of --output
+
+Script: `test/privileged/outputs/binary-header-comes-twice.sh`. The model that fixed [the same for text](header-for-empty-file-comes-twice.md) wrote it. Each launch's file begins empty in release 0.5.0 too.
+
+**How it shows.** A model writes its grid's size if its file is empty. After a resume, the size is among the records, and the job ends with 0.
+
+**Cause.** Only a line of text that does not begin with a number is given as [a primer](../priming-a-launchs-file.md).
+
+**Still open.** These were weighed.
+
+| Way | Why not |
+|---|---|
+| Prime with the first bytes and a mark | Kedge does not know where a record ends. A program that counts its records by the file's size, or reads them back, would be misled where it now works. |
+| Prime with all the saved rows | That was built, and [lost rows](equal-rows-pass-for-seed.md). |
+| Refuse a launch whose first bytes are the output's | Every unformatted Fortran record of one length begins alike. |
+
+Such a model can write its header when the restore finds no checkpoint, or use `kedge_output_path`. So can one that looks for the file before its restore, and writes the header after it.
