@@ -102,8 +102,9 @@ bool dropin_copy(const char *from, const char *to, mode_t mode);
 bool dropin_copy_like(const char *from, const char *to, bool is_directory);
 /* Gives a private file or directory the rights of another, or fewer. */
 bool dropin_copy_rights(const char *from, const char *to);
-/* Closes a file to all whom the one that it is to replace is closed to. To write over that would have kept its rights. */
-bool dropin_inherit_rights(const char *replaced, const char *path);
+/* Closes a file to all whom the one that it is to replace is closed to. To write over that would have kept its rights.
+ * `fresh` says that it has the mode which the program has just given it. That stands if the program has changed it, and nobody else has. */
+bool dropin_inherit_rights(const char *replaced, const char *path, bool fresh);
 /* Replaces path durably and all at once. Writers that may meet have different marks. */
 bool dropin_write_file(const char *path, unsigned mark, const char *text, size_t bytes);
 /* Copies bytes from one offset to another. The flags are added to those for opening `to`. */

@@ -10,6 +10,7 @@
 #include <string.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -103,12 +104,34 @@ bool dropin_copy_rights(const char *from, const char *to) {
   return ok;
 }
 
-bool dropin_inherit_rights(const char *replaced, const char *path) {
+/* It has the mode that the program gave the file, and its umask then. */
+static const char GIVEN_MODE[] = "user.kedge.mode";
+enum { MODE_TEXT_BYTES = 32 };
+
+/* A call of umask would change that for the program's other threads. */
+static size_t describe_mode(mode_t mode, char text[MODE_TEXT_BYTES]) {
+  char mask[8] = "";
+  FILE *status = fopen("/proc/self/status", "re");
+  if (status && fscanf(status, "%*[^\n] Umask: %7s", mask) != 1) *mask = 0;
+  if (status) fclose(status);
+  return (size_t)snprintf(text, MODE_TEXT_BYTES, "%04o %s", mode & 07777, mask);
+}
+
+static bool has_given_mode(const char *path, mode_t mode) {
+  char noted[MODE_TEXT_BYTES] = "", now[MODE_TEXT_BYTES];
+  return lgetxattr(path, GIVEN_MODE, noted, sizeof noted - 1) > 0 && describe_mode(mode, now) && !strcmp(noted, now);
+}
+
+bool dropin_inherit_rights(const char *replaced, const char *path, bool fresh) {
+  char given[MODE_TEXT_BYTES];
   struct stat old, own, now;
-  if (lstat(replaced, &old) != 0 || !S_ISREG(old.st_mode) || lstat(path, &own) != 0 || !S_ISREG(own.st_mode) || old.st_uid != own.st_uid) return true;
+  if (lstat(path, &own) != 0 || !S_ISREG(own.st_mode)) return true;
+  if (fresh) lsetxattr(path, GIVEN_MODE, given, describe_mode(own.st_mode, given), 0); /* without it, the next file stays as closed */
+  if (lstat(replaced, &old) != 0 || !S_ISREG(old.st_mode) || old.st_uid != own.st_uid) return true;
+  bool changed = fresh && old.st_mode != own.st_mode && has_given_mode(replaced, old.st_mode);
   if (!(old.st_mode & S_IRUSR) || !(own.st_mode & S_IRUSR)) return chmod(path, own.st_mode & 0700) == 0 || dropin_fail("set the mode of %s: %m", path);
   if (!dropin_copy_rights(replaced, path)) return false;
-  if (stat(path, &now) == 0) chmod(path, own.st_mode & (now.st_mode | 07700) & 07777); /* some file systems give all their files one mode */
+  if (stat(path, &now) == 0) chmod(path, own.st_mode & (changed ? 07777 : now.st_mode | 07700) & 07777); /* some file systems give all their files one mode */
   return true;
 }
 

@@ -93,7 +93,7 @@ static bool list_entry(struct dataset *d, struct file f, const FTSENT *entry, bo
   if (entry->fts_errno) return dropin_fail("read %s: %s", entry->fts_path, strerror(entry->fts_errno));
   if (written && d->where == STAGED && S_ISLNK(entry->fts_statp->st_mode) && !redirect_link(d, entry->fts_path, entry->fts_statp)) return false;
   char own[SCR_MAX_FILENAME];
-  if (written && d->where == STAGED && !d->seeded && !(own_path(f.key, own) && dropin_inherit_rights(own, entry->fts_path) && lstat(entry->fts_path, entry->fts_statp) == 0)) return false;
+  if (written && d->where == STAGED && !d->seeded && !(own_path(f.key, own) && dropin_inherit_rights(own, entry->fts_path, true) && lstat(entry->fts_path, entry->fts_statp) == 0)) return false;
   f.mode = entry->fts_statp->st_mode, f.bytes = entry->fts_statp->st_size, f.mtime_ns = dropin_mtime_ns(entry->fts_statp);
   if (d->where == IN_KEDGE && S_ISDIR(f.mode) && !dataset_has_key(d, f.key) && !routed_directory_above(d, f.key))
     return true; /* Kedge made it */

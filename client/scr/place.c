@@ -205,7 +205,7 @@ static bool grant(const struct dataset *d, const struct file *f, const char *sta
   char own[SCR_MAX_FILENAME];
   struct stat old;
   bool stands_in = d->rights == ANY_GROUP && own_path(f->key, own) && lstat(own, &old) == 0 && S_ISREG(f->mode) && old.st_mode == f->mode && old.st_uid == geteuid();
-  return stands_in ? dropin_copy_rights(own, staged) : rights_grant(d, f->mode, staged) && own_path(f->key, own) && dropin_inherit_rights(own, staged);
+  return stands_in ? dropin_copy_rights(own, staged) : rights_grant(d, f->mode, staged) && own_path(f->key, own) && dropin_inherit_rights(own, staged, d->rights == AS_IF_NEW);
 }
 
 static bool finish_copy(const struct dataset *d, const struct file *f) {

@@ -29,6 +29,7 @@ static struct entries understood; /* the id says whether this run has read an ed
 static struct {
   bool started, ok, moved, has_regions;
   bool replaces; /* the version has a link already, which stays until the checkpoint is saved */
+  bool fresh;    /* the source is the program's own file, and not one that Kedge has held */
   atomic_bool busy;
   pthread_t thread;
   pid_t process; /* which has that thread, unlike its children */
@@ -126,7 +127,7 @@ static bool move_to_original(enum writer_state state) {
   if (!writer_is_due(directory, own_id, &flush.writer)) return dropin_fail("another run has taken %s over, so this one leaves it alone", original);
   bool is_noted = writer_of(directory, original).state != NOT_NOTED;
   flush.moved = true;
-  bool ok = dropin_inherit_rights(original, flush.partial) && remove_old_link() && keep_unread_change() && keep_stranger(is_noted) && note_flush(PLACING) &&
+  bool ok = dropin_inherit_rights(original, flush.partial, flush.fresh) && remove_old_link() && keep_unread_change() && keep_stranger(is_noted) && note_flush(PLACING) &&
             (rename(flush.partial, original) == 0 || dropin_fail("write %s: %m", original)) &&
             writer_link(directory, &flush.writer, flush.link) && dropin_sync(original) &&
             parents_add(&parents, original) && parents_add(&parents, flush.link);
@@ -176,7 +177,7 @@ bool persistent_flush(const char *name, int version, uint64_t token, const char 
   flush.process = getpid();
   if (!dropin_make_parents(original) || !canonical(original, flush.writer.path) || !name_partial(&flush.writer, false, flush.partial) || !announce()) return false;
   if ((flush.source = open(routed, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("%s was routed, but cannot be read: %m", original);
-  flush.moved = false, flush.has_regions = has_regions;
+  flush.moved = false, flush.fresh = true, flush.has_regions = has_regions;
   if (lstat(flush.writer.path, &flush.before) != 0) flush.before = (struct stat){0};
   flush.busy = true;
   flush.started = !(errno = kedge_start_thread(&flush.thread, copy_out, NULL, "kedge-flush"));
@@ -220,6 +221,7 @@ static bool place_held(void) {
       !dropin_make_private_parents(flush.partial))
     return false;
   if ((flush.source = open(held, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("open %s: %m", held);
+  flush.fresh = false;
   bool ok = write_partial() && move_to_original(SAVED);
   close(flush.source);
   unlink(flush.partial);

@@ -14,6 +14,16 @@ Script: `test/privileged/scr/scr-programs-chmod-undone.sh`.
 
 **Regression:** Yes, from 966506ab. Release 0.5.0 gives 644.
 
-**Suggested fix:** Say in veloc-scr.md that a file which replaces another is never more open than it, and that a chmod of the placed file opens it. Or inherit only if the new mode is the one that the umask gives, which narrows the case.
+**Fix.** Each placed file has the attribute `user.kedge.mode`, with the mode that the program gave it and the umask. If the old file still has that mode, the umask is the same, and the new file has another, then only the program has changed its mind, and its mode stands. The group and the ACL are inherited as before. VeloC uses the same function.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+| Another way | Why not |
+|---|---|
+| Inherit only if the mode is the umask's | 644 is just that, so it would miss this case. |
+| Make the routed file beforehand, with the old rights | A program that opens it with `O_EXCL` works in 0.5.0, and a file that was never written would pass for an empty one. |
+| Listen for the `chmod` | That takes one of a user's 128 inotify instances for each rank. |
+
+**Test.** The script, which failed before the fix.
+
+**Cost** (reasoned). One attribute and one read of `/proc` for each placed file.
+
+**Elsewhere.** A file that its owner has closed by hand stays closed, whatever the program asks. So does any on a file system without attributes. The manual says how to open it.
