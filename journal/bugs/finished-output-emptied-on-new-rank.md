@@ -24,6 +24,6 @@ Script: `test/privileged/outputs/finished-output-emptied-on-new-rank.sh`.
 
 **Test.** The script, which failed before the fix.
 
-**Cost.** One attribute is set for each finished output at a restore (reasoned). A model whose writer changes with the layout must keep the output named, or move it.
+**Cost.** One attribute is set for each finished output at a restore (reasoned). The new rank has since been [allowed to go on](returning-rank-refused-own-output.md).
 
 **Elsewhere.** Without extended attributes, or once the user has changed the saved rows, the file still begins anew, and its rows are kept as a cut. One that the new rank names before the restore [goes on](returning-rank-loses-history.md).

@@ -20,4 +20,4 @@ Script: `test/privileged/outputs/returning-rank-loses-history.sh`.
 
 **Cost.** At such a restore, each new rank reads every rank's list (reasoned). It keeps none of them.
 
-**Elsewhere.** That also serves a finished output whose new rank names it before the restore. One that it names afterwards is [refused](finished-output-emptied-on-new-rank.md).
+**Elsewhere.** That also serves a finished output whose new rank names it before the restore. One that it names afterwards [goes on too](returning-rank-refused-own-output.md).

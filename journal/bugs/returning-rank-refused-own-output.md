@@ -14,4 +14,6 @@ Script: `test/privileged/outputs/returning-rank-refused-own-output.sh`.
 
 **Regression:** The refusal is new since release 0.5.0. It took the place of an output that began empty.
 
-**Still open.** No fix was built. The rank that holds the mark would have to drop it, or a later restore would cut the file back, and ranks hear nothing of each other between checkpoints. The manual and the message now name the way on, which is to name the output before the restore.
+**Fix.** The restore leaves the mark on the file, and the rank goes on from there. It notes that, so that [the next restore drops the first holder's mark](../whose-mark-is-the-latest.md). The refusal has gone.
+
+**Test.** The script failed before the fix. `test/privileged/outputs/finished-output-changes-hands.sh` goes on through more layouts, kills and a rollback.

@@ -20,4 +20,4 @@ Script: `test/privileged/outputs/rollback-leaves-finished-output-uncut.sh`.
 
 **Cost.** None.
 
-**Elsewhere.** An output that several ranks have finished still goes by the IDs, since one of them may hold a stale mark. After a rollback it is cut only when it is named again. The same goes for a job of several ranks without extended attributes. `cut_if_begun_since` is unchanged.
+**Elsewhere.** An output that several ranks have finished [had the same bug](rollback-leaves-shared-output-uncut.md), and one rule now serves both.

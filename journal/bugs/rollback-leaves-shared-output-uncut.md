@@ -14,6 +14,6 @@ Script: `test/privileged/outputs/rollback-leaves-shared-output-uncut.sh`.
 
 **Regression:** No. In release 0.5.0, the first run already goes wrong.
 
-**Suggested fix:** Compare `again.after` with the ID of the checkpoint whose data the restored one has. Otherwise list it as a known issue.
+**Fix.** A restore no longer compares IDs. It [drops each mark that another rank had gone on from](../whose-mark-is-the-latest.md) by the checkpoint. Any naming from a mark that is left is lost work, so its rows are cut.
 
-**Fix.** None has been built. A probe's reply does not say whose data a checkpoint has, so the suggested fix changes the leader, the agent and the rank's protocol. The script is expected to fail.
+**Test.** The script, which failed before the fix.

@@ -188,9 +188,9 @@ struct stint kdg_last_turn(const struct berth *b);
 /* Whether more ranks than one have finished a file, and so hold its mark. */
 bool kdg_stamp_shared(const struct berth *b);
 bool kdg_is_unshared(int fd);
-/* Whether some rank's part of the checkpoint that a course began with has the file as finished. */
-void kdg_stamp_kept(const char *path, uint64_t course);
-bool kdg_is_kept(const char *path, uint64_t course);
+/* Whether some rank's part of the checkpoint that a course began with has the file as finished, and with which mark. */
+void kdg_stamp_kept(const char *path, uint64_t course, struct mark mark);
+bool kdg_is_kept(const char *path, uint64_t course, struct mark *mark);
 
 /* versions.c */
 /* Makes the run's file what b->t.mark describes, or fails. It changes no other run's. */

@@ -8,8 +8,10 @@
  * Users delete that with the cuts. So sums go to NAME.kedge-sums, which lasts as long as the spare, and the rest to NAME.kedge-marks:
  *
  *   sum KEY CHAIN    the mark with this hash has this chain over all its blocks, of which its checkpoint call summed only some
- *   again KEY AFTER  a run named the output again that was finished with this mark: see struct finding
+ *   again KEY FOUND  a run named the output again that was finished with this mark: see struct finding
  *   found BYTES SUM  the file had this mark then; the line comes before that one
+ *   taken KEY CALLS  a rank went on from a mark that another may hold, after so many checkpoint calls; the key is of the mark and the course
+ *   back KEY CALLS   a rank then finished the output with that very mark
  */
 #include "../base/base.h"
 #include "events.h"
@@ -94,7 +96,7 @@ struct finding kdg_listed_finding(const char *name, struct mark finished) {
   FILE *events = kdg_open_marks(name, "marks", "r");
   while (events && !finding.listed && fgets(line, sizeof line, events)) {
     sscanf(line, "found %" SCNd64 " %" SCNu64, &finding.mark.bytes, &finding.mark.sum);
-    if (sscanf(line, "again %" SCNd64 " %" SCNu64, &key, &word) == 2 && key == key_of_finish(finished)) finding = (struct finding){true, word > 0, word - 1, finding.mark};
+    if (sscanf(line, "again %" SCNd64 " %" SCNu64, &key, &word) == 2 && key == key_of_finish(finished)) finding = (struct finding){true, word > 0, finding.mark};
     else if (strncmp(line, "found", 5)) finding.mark = (struct mark){0};
   }
   if (events) fclose(events);
@@ -102,7 +104,30 @@ struct finding kdg_listed_finding(const char *name, struct mark finished) {
 }
 
 bool kdg_list_finding(const char *name, struct mark finished, struct finding finding) {
-  return (!finding.mark.sum || add_to_marks(name, "found", finding.mark.bytes, finding.mark.sum)) && add_to_marks(name, "again", key_of_finish(finished), finding.found ? finding.after + 1 : 0);
+  return (!finding.mark.sum || add_to_marks(name, "found", finding.mark.bytes, finding.mark.sum)) && add_to_marks(name, "again", key_of_finish(finished), finding.found);
+}
+
+static int64_t key_of_taking(struct mark finished, uint64_t course) { return key_of_finish(finished) ^ (int64_t)(kdg_sum(0, (const char *)&course, sizeof course) >> 1); }
+
+int kdg_was_taken(const char *name, struct mark finished, uint64_t course, uint64_t call) {
+  char line[128], kind[8];
+  int64_t key;
+  uint64_t calls;
+  int taken = 0;
+  FILE *events = kdg_open_marks(name, "marks", "r");
+  if (!events) return errno == ENOENT || errno == ENOTDIR || errno == EACCES || errno == EPERM || errno == ELOOP ? 0 : -1;
+  while (fgets(line, sizeof line, events))
+    if (sscanf(line, "%7s %" SCNd64 " %" SCNu64, kind, &key, &calls) == 3 && key == key_of_taking(finished, course) && calls < call) taken = !strcmp(kind, "taken");
+  if (ferror(events)) taken = -1;
+  fclose(events);
+  return taken;
+}
+
+bool kdg_list_taking(const char *name, struct mark finished, uint64_t course, uint64_t calls) { return add_to_marks(name, "taken", key_of_taking(finished, course), calls); }
+
+bool kdg_undo_taking(const char *name, struct mark finished, uint64_t course, uint64_t calls) {
+  int taken = kdg_was_taken(name, finished, course, UINT64_MAX);
+  return taken > 0 ? add_to_marks(name, "back", key_of_taking(finished, course), calls) : !taken;
 }
 
 void kdg_show_cuts(const char *name) { kdg_show_events(name, false); }

@@ -50,22 +50,21 @@ static int note_finding(const struct berth *b, struct mark finished, const char 
   struct mark now = finished;
   int code = latest && !by_other_rank ? kdg_mark_output(latest, WHOLE_OUTPUT, &now, text) : KEDGE_OK;
   bool changed = now.bytes != finished.bytes || now.sum != finished.sum;
-  *finding = (struct finding){true, latest != NULL, b->stamp.begun_after, changed ? now : (struct mark){0}};
+  *finding = (struct finding){true, latest != NULL, changed ? now : (struct mark){0}};
   return code || kdg_list_finding(b->name, finished, *finding) ? code : kdg_output_error(text, "note", b->name);
 }
 
-/* Only the ranks that have finished an output hold its mark, so a resumed run could not tell another rank of it. */
+/* Only the ranks that have finished an output hold its mark. A restore leaves that on the file too, for a rank that has come back. */
 int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint now, char *text) {
   char run[RUN_DIGITS + 1];
   struct stat info;
-  struct mark whole;
+  struct mark whole, kept;
   bool placed, aside = false;
   if (b->fed || b->t.live || b->t.filled) return KEDGE_OK;
   if (!kdg_look_surely(b->place, &placed, &info) || (finished && !kdg_look_surely(b->aside, &aside, &info))) return kdg_output_error(text, "look for", b->name);
   if (kdg_linked_run(b, b->place, run) && !strcmp(run, b->run)) return KEDGE_OK;
-  if (!finished && (kdg_is_kept(b->aside, now.course) || kdg_is_kept(b->place, now.course)))
-    return kdg_say(text, KEDGE_EINVAL, "another rank had finished the output \"%s\" at the checkpoint; have that rank name it, "
-                   "name it before the first restore on a new number of ranks, or move the file away to begin a new one", b->name);
+  if (!finished && ((aside = kdg_is_kept(b->aside, now.course, &kept)) || kdg_is_kept(b->place, now.course, &kept))) kept.held &= ~HELD_ALONE, finished = &kept;
+  if (finished && !(finished->held & HELD_ALONE) && !kdg_list_taking(b->name, *finished, now.course, now.calls)) return kdg_output_error(text, "note", b->name);
   /* A run that was lost may have changed what has the name, so each does as the first did. */
   struct finding finding = finished ? kdg_listed_finding(b->name, *finished) : (struct finding){0};
   struct stint last = kdg_last_turn(b);
@@ -78,6 +77,7 @@ int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint 
     if (!code && last.calls != now.calls && (!finished || finished->bytes != whole.bytes))
       code = kdg_say(text, KEDGE_EINVAL, "rank %d finished the output \"%s\" before another checkpoint call; have each rank that adds to it name it before that call too",
                      (int)last.rank, b->name);
+    if (!code && !kdg_list_taking(b->name, whole, now.course, now.calls)) code = kdg_output_error(text, "note", b->name);
     finished = &whole, b->t.in_turn = true;
   }
   b->t.continued = finished && !finding.mark.sum && (b->left || by_other_rank);

@@ -6,7 +6,8 @@
 #include "../history.h"
 #include "aside.h"
 
-/* A list is a series of these: see internal/format/bundle-format.md. The first has a hash of the store's name for its sum, and names the directory in which the rank opened Kedge. */
+/* A list is a series of these: see internal/format/bundle-format.md. The first has a hash of the store's name for its sum, the course for its inode
+ * and the checkpoint call's number for its chain, and names the directory in which the rank opened Kedge. */
 struct finish {
   struct mark mark;
   uint64_t note; /* the first's is the job's site. Another's is 1 if the file may be that of a job of which this is a copy. */
@@ -70,6 +71,11 @@ int kdg_note_finish(kedge_t *k, const char *name, const struct mark *mark) {
   return replace_finishes(k, list, whole);
 }
 
+void kdg_date_finishes(kedge_t *k) {
+  struct finish *origin = next_finish(&k->outputs->finished, NULL);
+  if (origin) origin->mark.inode = kdg_stint_of(k).course, origin->mark.chain = kdg_stint_of(k).calls;
+}
+
 static bool is_own_share(const kedge_t *k, const struct item *list) { return atoi(list->name + strlen(FINISHED_PREFIX)) % k->size == k->rank; }
 
 /* On fewer ranks, each also takes the lists of some that have gone. On any other number, one that names an output with no mark reads them all. */
@@ -95,7 +101,8 @@ static void unprotect_saved_finishes(kedge_t *k) {
   strcpy(k->error, error);
 }
 
-/* If the job has been moved or copied, what lay below the rank's directory has come along. */
+/* If the job has been moved or copied, what lay below the rank's directory has come along.
+ * A mark is left out if another rank had gone on from it by the checkpoint, since that one holds the later mark. */
 static bool merge_finishes(const kedge_t *k, const struct item *saved, struct finishes *all) {
   char name[LIST_NAME_BYTES], moved[2 * BERTH_PATH_BYTES];
   const struct finishes list = {saved->text, saved->bytes};
@@ -108,6 +115,9 @@ static bool merge_finishes(const kedge_t *k, const struct item *saved, struct fi
     bool stayed = (here && origin->mark.sum == kdg_hash(0, kedge_store_name(k))) || (origin->note && origin->note == kdg_job_site());
     bool came = !stayed && !here && above && !strcmp(saved->name, name_own_list(k, name)) && !strncmp(f->name, origin->name, above) && f->name[above] == '/';
     snprintf(moved, sizeof moved, "%s%s", came ? k->outputs->directory : "", f->name + (came ? above : 0));
+    int taken = kdg_was_taken(moved, f->mark, origin->mark.inode, origin->mark.chain);
+    if (taken < 0) return false;
+    if (taken) continue;
     struct mark *known = kdg_finished_mark(&(struct finishes){all->bytes, merged}, moved); /* from another rank that has added to it */
     if (known && (known->bytes < f->mark.bytes || known->held & HELD_BY_OTHERS)) *known = f->mark;
     whole = whole && (known || append_finish(all, moved, f->mark, f->note || !(stayed || came)));
@@ -123,26 +133,24 @@ static bool merge_saved_finishes(const kedge_t *k, struct finishes *all) {
   return whole;
 }
 
-/* Lost work has named it again, or a restore has cut it. If several ranks have finished it, and one has named it again
- * before the checkpoint, that one holds a later mark. */
-static bool is_disturbed(const struct berth *b, struct mark mark, struct finding again, uint64_t restored) {
+/* Lost work has named it again, or a restore has cut it. */
+static bool is_disturbed(const struct berth *b, struct mark mark, struct finding again) {
   char run[RUN_DIGITS + 1], why[KEDGE_ERROR_BYTES];
   struct stat info;
   struct mark now = {0};
   const char *latest = lstat(b->aside, &info) ? b->place : b->aside;
   int fd = -1;
   bool open = !kdg_open_output(latest, &fd, &info, why) && fd >= 0 && !kdg_mark_file(b->name, fd, 0, &now, why);
-  bool lost = again.listed && (mark.held & HELD_ALONE || again.after >= restored);
-  bool cut = open && now.events && now.events != mark.events && ((!again.listed && info.st_size != mark.bytes) || !kdg_begins_with_mark(b->name, fd, mark));
+  bool cut = open && now.events && now.events != mark.events && (info.st_size != mark.bytes || !kdg_begins_with_mark(b->name, fd, mark));
   kdg_close(&fd);
-  return cut || (lost && open && info.st_size != mark.bytes) || ((lost || !again.listed) && kdg_linked_run(b, latest, run));
+  return cut || (again.listed && open && info.st_size != mark.bytes) || kdg_linked_run(b, latest, run);
 }
 
-/* The line tells any other rank with that mark that it is no longer the latest, and a later restore that lost work may follow it. */
+/* The lines tell a later restore that any other rank's mark is no longer the latest, and that lost work may follow it. If they fail, so does the copy that follows. */
 static void take_mark(const kedge_t *k, struct output *o, struct mark mark) {
   o->mark = mark;
-  if (!kdg_listed_finding(o->berth->name, mark).listed)
-    kdg_list_finding(o->berth->name, mark, (struct finding){.found = true, .after = (uint64_t)kdg_saved(k)->info.id}); /* the copy that follows would fail too */
+  if (k->size > 1) kdg_list_taking(o->berth->name, mark, kdg_stint_of(k).course + 1, kdg_stint_of(k).calls);
+  if (!kdg_listed_finding(o->berth->name, mark).listed) kdg_list_finding(o->berth->name, mark, (struct finding){.found = true});
 }
 
 /* One that the rank has named before this restore needs no guardian. */
@@ -185,11 +193,11 @@ static int guard_finish(kedge_t *k, struct berth *b, struct mark mark) {
   if (again.listed && !again.found) return free(b), KEDGE_OK;
   const char *names[] = {b->aside, b->place};
   for (size_t i = 0; i < sizeof names / sizeof *names; i++)
-    if (!kdg_mark_output(names[i], mark.bytes, &now, why) && now.sum == mark.sum) kdg_stamp_kept(names[i], course);
-  if (!is_disturbed(b, mark, again, (uint64_t)kdg_saved(k)->info.id)) return free(b), KEDGE_OK;
+    if (!kdg_mark_output(names[i], mark.bytes, &now, why) && now.sum == mark.sum) kdg_stamp_kept(names[i], course, mark);
+  if (!is_disturbed(b, mark, again)) return free(b), KEDGE_OK;
   kdg_run_file(b, b->run, file);
   int code = kdg_add_ward(k, b, mark);
-  kdg_stamp_kept(file, course);
+  kdg_stamp_kept(file, course, mark);
   return code;
 }
 

@@ -241,7 +241,7 @@ int kdg_finish_orphans(kedge_t *k) {
     struct mark now;
     if (code || !w->orphaned || !w->berth || w->mark.bytes <= 0 || kdg_mark_output(w->berth->name, w->mark.bytes, &now, why) || !now.sum) continue;
     w->mark.sum = now.sum, w->mark.events = now.events, w->mark.held |= HELD_ALONE;
-    kdg_stamp_kept(w->berth->place, kdg_stint_of(k).course + 1);
+    kdg_stamp_kept(w->berth->place, kdg_stint_of(k).course + 1, w->mark);
     code = kdg_note_finish(k, w->berth->name, &w->mark);
   }
   return code;

@@ -128,7 +128,9 @@ static int finish_output(kedge_t *k, struct berth *b) {
   kdg_close(&fd);
   k->outputs->may_grow |= marked && k->size > 1;
   mark.held = k->size == 1 ? HELD_ALONE : 0;
-  bool stamped = !marked || k->size == 1 || (kdg_stamp_turn(b, kdg_stint_of(k)) && ((b->t.keeper && !b->t.in_turn) || kdg_stamp_shared(b)));
+  struct stint now = kdg_stint_of(k);
+  bool stamped = !marked || k->size == 1 ||
+                 (kdg_stamp_turn(b, now) && ((b->t.keeper && !b->t.in_turn) || kdg_stamp_shared(b)) && kdg_undo_taking(b->name, mark, now.course, now.calls));
   int code = !stamped ? kdg_output_error(why, "stamp", b->name) : kdg_leave_berth(b, why);
   return code ? kdg_fail(k, code, "%s", why) : marked ? kdg_note_finish(k, b->name, &mark) : KEDGE_OK;
 }
@@ -185,6 +187,7 @@ static int64_t way_of_writing(const struct output *o) { return o->berth->fed && 
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate) {
   struct survey *s = k->outputs->survey;
   int code = kdg_tally(k).saved_seq ? KEDGE_OK : kdg_check_given_writers(k);
+  kdg_date_finishes(k);
   if (code || !s) return code;
   /* To withdraw the outputs is the way to save while their file system hangs. */
   bool any = kdg_count_outputs(k) || k->outputs->may_grow, idle = kdg_await_idle(s->clerk, any ? deadline : 0);

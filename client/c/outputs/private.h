@@ -108,8 +108,9 @@ int kdg_cut_orphans(kedge_t *k); /* after the verdict */
 int kdg_finish_orphans(kedge_t *k); /* after kdg_adopt_finishes */
 void kdg_dismiss_wards(kedge_t *k);
 
-/* finished.c. The first takes NULL for an output that is named again. A restore calls the next two, and then one of the last two. */
+/* finished.c. The first takes NULL for an output that is named again. A restore calls the third and the fourth, and then one of the last two. */
 int kdg_note_finish(kedge_t *k, const char *name, const struct mark *mark);
+void kdg_date_finishes(kedge_t *k); /* for the checkpoint call in hand */
 int kdg_protect_saved_finishes(kedge_t *k);
 int kdg_guard_finishes(kedge_t *k);
 int kdg_adopt_finishes(kedge_t *k, bool undone); /* undone: the wards have been brought back */

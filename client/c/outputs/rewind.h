@@ -55,11 +55,14 @@ void kdg_delete_sums(const char *name);
 /* What the first run found that named a finished output again. */
 struct finding {
   bool listed, found;
-  uint64_t after; /* the ID of a checkpoint that had been saved by then. The line has 1 more, or 0 if the file had gone. */
   struct mark mark; /* has a sum if the user had changed the file */
 };
 struct finding kdg_listed_finding(const char *name, struct mark finished);
 bool kdg_list_finding(const char *name, struct mark finished, struct finding finding);
+/* Whether a rank went on from a finished output's mark before a course's checkpoint call, or -1 if that cannot be told. */
+int kdg_was_taken(const char *name, struct mark finished, uint64_t course, uint64_t call);
+bool kdg_list_taking(const char *name, struct mark finished, uint64_t course, uint64_t calls);
+bool kdg_undo_taking(const char *name, struct mark finished, uint64_t course, uint64_t calls); /* a file that gains no row may get its old inode's number again */
 /* Brings a hidden list of cuts into the open. */
 void kdg_show_cuts(const char *name);
 enum {

@@ -121,13 +121,17 @@ bool kdg_stamp_shared(const struct berth *b) { return !set_attribute(b->file, SH
 
 bool kdg_is_unshared(int fd) { return fgetxattr(fd, SHARED_ATTRIBUTE, NULL, 0) < 0 && errno == ENODATA; }
 
-/* It fails without attributes, or if the user has made the file read-only. */
-void kdg_stamp_kept(const char *path, uint64_t course) {
-  char text[STAMP_BYTES];
-  setxattr(path, KEPT_ATTRIBUTE, text, (size_t)snprintf(text, sizeof text, "%" PRIu64, course), 0);
-}
+/* The attribute's value. */
+struct kept_mark {
+  uint64_t course;
+  struct mark mark;
+};
 
-bool kdg_is_kept(const char *path, uint64_t course) {
-  char text[STAMP_BYTES] = "";
-  return getxattr(path, KEPT_ATTRIBUTE, text, sizeof text - 1) > 0 && strtoull(text, NULL, 10) == course;
+/* It fails without attributes, or if the user has made the file read-only. */
+void kdg_stamp_kept(const char *path, uint64_t course, struct mark mark) { setxattr(path, KEPT_ATTRIBUTE, &(struct kept_mark){course, mark}, sizeof(struct kept_mark), 0); }
+
+bool kdg_is_kept(const char *path, uint64_t course, struct mark *mark) {
+  struct kept_mark kept;
+  if (getxattr(path, KEPT_ATTRIBUTE, &kept, sizeof kept) != sizeof kept || kept.course != course) return false;
+  return *mark = kept.mark, true;
 }
