@@ -58,8 +58,9 @@ int kedge_list_versions(kedge_t *k, const char *name, kedge_kept_t **kept, int64
 int kedge_roll_back(kedge_t *k, int64_t id);
 /* Deletes the files that a checkpoint call has left for a second try, and forgets their names. */
 void kedge_discard_files(kedge_t *k);
-/* How many ranks the run has, as its options or its launcher said. */
+/* How many ranks the run has, and which this is, as its options or its launcher said. */
 int kedge_run_size(const kedge_t *k);
+int kedge_run_rank(const kedge_t *k);
 /* The job's store, or "" if its name is too long for the agent to tell. */
 const char *kedge_store_name(const kedge_t *k);
 /* Gives an open, private file the group, mode and ACL of another, or fewer rights. Returns 0, or -1 with errno. */

@@ -6,6 +6,8 @@
 #include "dropin.h"
 #include "history.h"
 
+enum { ROLLBACK_WAIT_MS = 600 * 1000 };
+
 static int past_durable;
 
 bool older_read_settings(void) {
@@ -75,13 +77,47 @@ bool older_may_stand_in(const struct older *older) {
              (long long)older->id, (long long)older->id);
 }
 
+static bool roll_back(const struct older *older) {
+  if (!dropin_ok(kedge_roll_back(dropin.kedge, older->id))) return false;
+  dropin_tell("went back to checkpoint %lld, and pinned the newer ones; see `kedge list` and `kedge unpin`", (long long)older->id);
+  return true;
+}
+
+static int find_newest_id(int64_t *id) {
+  kedge_kept_t *kept;
+  size_t count;
+  int code = kedge_list_kept(dropin.kedge, &kept, &count);
+  *id = count ? kept[count - 1].id : 0;
+  free(kept);
+  return code;
+}
+
+/* A rollback commits a checkpoint. The processes spread their requests. */
+static bool await_rollback(int64_t newest_before) {
+  int64_t newest = 0;
+  for (int waited = 0, pause = 100 + kedge_run_size(dropin.kedge); newest <= newest_before; waited += pause) {
+    if (waited > ROLLBACK_WAIT_MS) return dropin_fail("the first process has not taken the job back; run it again");
+    poll(NULL, 0, pause);
+    int code = find_newest_id(&newest);
+    if (code != KEDGE_OK) return code == KEDGE_EREPLACED || dropin_ok(code);
+  }
+  return true;
+}
+
+/* Without MPI, a restore of nothing is the only barrier. Its verdict may come too late for a process whose run has just been ended. */
+static bool go_back_without_mpi(const struct older *older) {
+  int64_t newest;
+  if (!dropin_ok(find_newest_id(&newest))) return false;
+  int code = kedge_reread(dropin.kedge, &(kedge_info_t){0});
+  if (kedge_run_rank(dropin.kedge) == 0) return dropin_ok(code) && roll_back(older) && dropin_reopen();
+  return (code == KEDGE_EREPLACED || dropin_ok(code)) && await_rollback(newest) && dropin_reopen();
+}
+
 bool older_go_back(const struct older *older) {
-  if (dropin.comm == MPI_COMM_NULL)
-    return dropin_tell("processes without MPI cannot go back together; use `kedge rollback %lld` before the job", (long long)older->id);
+  if (dropin.comm == MPI_COMM_NULL) return go_back_without_mpi(older);
   /* The rollback ends the run, so no rank may still be in a call. */
   MPI_Barrier(dropin.comm);
-  bool ok = dropin_everywhere(dropin.rank != 0 || dropin_ok(kedge_roll_back(dropin.kedge, older->id)));
-  if (ok) dropin_tell("went back to checkpoint %lld, and pinned the newer ones; see `kedge list` and `kedge unpin`", (long long)older->id);
+  bool ok = dropin_everywhere(dropin.rank != 0 || roll_back(older));
   /* Even after a failure, which may have come once the run was ended. */
   return dropin_reopen() && ok;
 }

@@ -57,4 +57,6 @@ int kedge_roll_back(kedge_t *k, int64_t id) { return ask_history(k, &(struct mes
 
 int kedge_run_size(const kedge_t *k) { return k->size; }
 
+int kedge_run_rank(const kedge_t *k) { return k->rank; }
+
 const char *kedge_store_name(const kedge_t *k) { return k->session->store; }
