@@ -68,7 +68,7 @@ func (r *runner) setOutputsAside(ctx context.Context, p supervisor.Plan, status 
 }
 
 func (r *runner) epochOf(status *pb.Status) outputs.Epoch {
-	r.site.outputs.Observe(r.site.Store, status.GetRun())
+	r.site.outputs.Observe(r.site.Store, status)
 	number := max(uint64(r.tenure), status.GetEpoch())
 	return outputs.Epoch{Number: number, Confirm: func(ctx context.Context) error { return r.confirmEpoch(ctx, number) }}
 }
@@ -143,7 +143,7 @@ type unusedOutputs struct {
 }
 
 func (u *unusedOutputs) review(ctx context.Context, r *runner, before, now *pb.Status) {
-	r.site.outputs.Observe(r.site.Store, now.GetRun())
+	r.site.outputs.Observe(r.site.Store, now)
 	if id := facts.Newest(now).GetId(); id != u.newest && now.GetOutputs() {
 		u.newest = id
 		r.site.outputs.NoteSaved()

@@ -16,11 +16,30 @@ type job struct {
 	run   *pb.RunStatus
 }
 
-// Observe gives the job's store, and the leader's latest word of its run. Call it before each move.
-func (k *Keeper) Observe(store string, run *pb.RunStatus) {
-	if k != nil {
-		k.job.Store(&job{store, run})
+// Observe gives the job's store, and the leader's latest word. Call it before each move.
+func (k *Keeper) Observe(store string, status *pb.Status) {
+	if k == nil {
+		return
 	}
+	k.job.Store(&job{store, status.GetRun()})
+	// A rollback commits its source's record again, and the source may go once the job has saved.
+	listed := map[uint64]*pb.CheckpointInfo{}
+	for _, c := range status.GetCheckpoints() {
+		listed[c.Id] = c
+	}
+	for id, c := range listed {
+		if source := listed[c.Parent]; source != nil && source.TakenUnixMs == c.TakenUnixMs && source.Step == c.Step {
+			k.sources.Store(id, source.Id)
+		}
+	}
+}
+
+// firstID returns the ID under which a checkpoint's data was first saved.
+func (k *Keeper) firstID(id uint64) uint64 {
+	if source, is := k.sources.Load(id); is {
+		return k.firstID(source.(uint64))
+	}
+	return id
 }
 
 func (k *Keeper) latestRun() *pb.RunStatus {
@@ -65,5 +84,5 @@ func (k *Keeper) cutAbandoned(ctx context.Context, run string) error {
 	if latest.GetId() != run || latest.GetRestoredId() == 0 {
 		return nil
 	}
-	return k.each(ctx, func(name string) error { return client.CutAbandonedOutput(name, run, latest.RestoredId) })
+	return k.each(ctx, func(name string) error { return client.CutAbandonedOutput(name, run, k.firstID(latest.RestoredId)) })
 }

@@ -38,6 +38,7 @@ type Keeper struct {
 
 	failure atomic.Pointer[error] // the latest of the move in hand
 	job     atomic.Pointer[job]
+	sources sync.Map // the ID that each rollback went back to, by its own
 
 	mu        sync.Mutex          // is held while files move
 	stamp     uint64              // the store's, or 0 until it has been read
