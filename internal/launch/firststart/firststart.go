@@ -28,7 +28,19 @@ type Turn struct {
 	Job      string // the scheduler's, if any
 	// Requeued is by when the scheduler had ended that job's last run, if it has put the job back in its queue.
 	Requeued time.Time
+	Started  time.Time // of this run, by the same clock
 }
+
+// ByClockAt moves the turn's times back, if the present time of a file system shows that its clock is behind the scheduler's.
+func (t Turn) ByClockAt(now time.Time) Turn {
+	if lag := t.Started.Sub(now); lag > 0 {
+		t.Requeued, t.Started = t.Requeued.Add(-lag-startingTime), now
+	}
+	return t
+}
+
+// startingTime allows for the part of such a lag that has passed since the run started.
+const startingTime = 5 * time.Minute
 
 // Note is the part of a stored note that this package judges by. Its users embed it.
 type Note struct {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
@@ -60,10 +60,11 @@ func askTurn(ctx context.Context, watched bool) (t firststart.Turn, err error) {
 	if t.Job = jobID(); !watched || envInt("SLURM_RESTART_COUNT") == 0 {
 		return t, nil
 	}
-	out, err := command(ctx, "squeue", "--noheader", "--format=%V", "--jobs="+t.Job)
+	out, err := command(ctx, "squeue", "--noheader", "--format=%V %S", "--jobs="+t.Job)
 	first, _, _ := strings.Cut(out, "\n") // of the components
-	if unix, unlisted := strconv.ParseInt(first, 10, 64); unlisted == nil {
-		t.Requeued = time.Unix(unix+1, 0) // Slurm drops the fraction
+	var requeued, started int64
+	if _, unlisted := fmt.Sscan(first, &requeued, &started); unlisted == nil {
+		t.Requeued, t.Started = time.Unix(requeued+1, 0), time.Unix(started, 0) // Slurm drops the fractions
 	}
 	return t, err
 }

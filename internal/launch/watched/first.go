@@ -70,6 +70,9 @@ func (w *watcher) takeStock(shared []string) (r report, err error) {
 		} else if before == nil {
 			continue
 		}
+		if nowNs, unwritten := probe(w.sign(dir), 0); unwritten == nil {
+			w.Turn = w.Turn.ByClockAt(time.Unix(0, nowNs))
+		}
 		now, versions, err := w.describeFirst(dir)
 		if err != nil {
 			return r, err
