@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -45,11 +46,13 @@ func (in *input) recordRead(s *Session, census []report) error {
 		return nil
 	}
 	key := s.naming.key(s.readSet)
+	keys := s.ledger.keys()
 	for _, r := range census {
+		keys = slices.AppendSeq(keys, maps.Keys(r.WrittenNs))
 		in.Old = in.Old || r.Brought == s.readSet
 		in.WrittenNs = max(in.WrittenNs, r.WrittenNs[key])
 	}
-	in.Read = s.readSet
+	in.Read, in.First = s.readSet, slices.Min(append(keys, key)) == key
 	return recordInput(context.Background(), s.Files, in)
 }
 
@@ -72,7 +75,7 @@ func (in *input) checkRemade(ctx context.Context, s *Session, whole shape) error
 		s.input = nil
 		return cmp.Or(recordInput(ctx, s.Files, &input{Restart: in.Restart, Label: in.Read, Floor: in.Read, Files: aside.files(), Launcher: in.Launcher, Aside: true}),
 			fmt.Errorf("this launch has gone on without the set %s, which may be the job's input, so the next starts from that", in.Read))
-	case !in.Old && (hasHabit || first < key):
+	case !in.Old && (hasHabit || first < key && !(isWhole && in.First)):
 		return nil
 	}
 	return errcode.New(errcode.Unsafe, "an earlier launch read the set %s, which is now in a %s* directory, and this one has gone on without it; "+

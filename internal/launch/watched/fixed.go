@@ -77,7 +77,7 @@ func (s *Session) saveVersion(ctx context.Context, ended bool) error {
 	}
 	last := f.candidate
 	if f.candidate, err = s.present(reports); f.candidate != last {
-		s.stumps.cramped = objection{}
+		clear(s.stumps.cramped)
 	}
 	if ended && f.candidate == (stamp{}) && all > f.total {
 		return errcode.New(errcode.Unsafe, "the program exited with 0, but its last %s was removed before it could be saved; have the job leave that file, and copy it instead", s.fixedName())
@@ -123,7 +123,7 @@ func (s *Session) judgeVersion(ctx context.Context, c set, files [][]slice) (obj
 	if err != nil || slices.ContainsFunc(reports, func(r report) bool { return r.Checker != "" }) {
 		return s.objections(reports), err
 	} else if s.whole == nil {
-		return s.stumps.cramped, nil
+		return s.stumps.cramped[c.key], nil
 	}
 	return s.judgeBySizes(ctx, fmt.Sprint(c.step), s.shapeOf(c.key, files), s.whole, "the last whole set")
 }

@@ -244,7 +244,7 @@ func (s *Session) inspect(ctx context.Context, key string, lengths []map[string]
 		}
 		return order{Verb: reinspect, Key: key, Ended: s.ended, Lengths: lengths[i]}
 	})
-	return filesIn(reports), cmp.Or(s.objections(reports), s.stumps.judge(s.matcher, reports)), err
+	return filesIn(reports), cmp.Or(s.objections(reports), s.stumps.judge(s.matcher, key, reports)), err
 }
 
 func filesIn(reports []report) (files [][]slice) {

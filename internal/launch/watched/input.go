@@ -35,6 +35,7 @@ type doubtedSet struct {
 	Read      string `json:"read,omitempty"`       // its label
 	WrittenNs int64  `json:"written_ns,omitempty"` // of its newest file, if each was read after it was last written
 	Old       bool   `json:"old,omitempty"`        // it was written before that launch
+	First     bool   `json:"first,omitempty"`      // that launch had no lower label
 }
 
 func (in input) String() string {

@@ -88,17 +88,17 @@ func (l *ledger) setsBefore(key string) []string {
 
 func (l *ledger) isNewest(key string) bool { return slices.Max(l.sets()) == key }
 
-// largestBefore returns the shape with the most bytes among the earlier sets that were measured. With checked, sizes
+// largestBefore returns the key and shape with the most bytes among the earlier sets that were measured. With checked, sizes
 // say nothing, so it is that with the most files among those that no check has failed.
-func (l *ledger) largestBefore(key string, checked bool) (largest shape) {
+func (l *ledger) largestBefore(key string, checked bool) (found string, largest shape) {
 	for _, earlier := range l.setsBefore(key) {
 		switch e := l.entries[earlier]; {
 		case e.shape == nil:
 		case checked && e.against.kind != short && e.shape.files() >= largest.files(), !checked && e.shape.bytes() >= largest.bytes():
-			largest = e.shape
+			found, largest = earlier, e.shape
 		}
 	}
-	return largest
+	return found, largest
 }
 
 // noteRemoved objects to the sets that are no longer there. The log names only the first.

@@ -99,7 +99,7 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 	c.Turn.Launcher = firststart.LauncherOf(c.Run)
 	s := &Session{Config: c, matcher: m, step: -1, arrived: make(chan arrival, len(c.Nodes)), bare: map[located]bareLines{}, strays: strays{shapes: map[string]bool{}}}
 	ctx, s.deafen = context.WithCancel(ctx)
-	s.parting = make(chan report, 3*len(c.Nodes))
+	s.parting, s.stumps.cramped = make(chan report, 3*len(c.Nodes)), map[string]objection{}
 	s.ask, s.ledger = s.askByLinks, ledger{entries: map[string]*entry{}, say: c.Say}
 	links, numbers := map[*Link]bool{}, map[string]int{}
 	for i, node := range c.Nodes {

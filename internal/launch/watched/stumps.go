@@ -50,11 +50,11 @@ func isFull(sign string) bool {
 // stumps is what the Session knows of that.
 type stumps struct {
 	limits  sizeLimits
-	cramped objection // to a set that was found on a full disk. It counts only if nothing else can judge that set.
+	cramped map[string]objection // by key, to the sets that were found on a full disk. Those prove nothing whole.
 }
 
 // judge takes the reports of an inspection.
-func (t *stumps) judge(m matcher, reports []report) objection {
+func (t *stumps) judge(m matcher, key string, reports []report) objection {
 	for _, r := range reports {
 		t.limits.add(r.SizeLimits...)
 	}
@@ -63,7 +63,7 @@ func (t *stumps) judge(m matcher, reports []report) objection {
 			if f.Bytes > 0 && slices.Contains(t.limits, uint64(f.Bytes)) {
 				return objection{why: f.Path + " ends at the program's limit on the size of files; raise `ulimit -f`", kind: short}
 			} else if len(r.Full) > 0 && !f.Marker && f.Bytes%diskSector == 0 && slices.Contains(r.Full, m.dirOf(f.Path)) {
-				t.cramped = objection{why: f.Path + " may have been cut short, since its disk or quota is full; make room, or give --check", kind: short}
+				t.cramped[key] = objection{why: f.Path + " may have been cut short, since its disk or quota is full; make room, or give --check", kind: short}
 			}
 		}
 	}

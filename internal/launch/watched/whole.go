@@ -147,10 +147,11 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 	if s.whole == nil && c.outnumbered {
 		return objection{why: "a later set has more files", kind: gone}, nil
 	}
-	like, whose := s.whole, "the last whole set"
+	like, whose, voucher := s.whole, "the last whole set", ""
 	if like == nil {
 		s.ledger.entries[c.key].shape = own
-		like, whose = s.ledger.largestBefore(c.key, s.Checker != ""), "an earlier set"
+		voucher, like = s.ledger.largestBefore(c.key, s.Checker != "")
+		whose = "an earlier set"
 	}
 	if less, _ := s.differences(own, like); less == "" {
 		if against := s.judgeValues(c, own, like); against.why != "" {
@@ -164,9 +165,10 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 	} else if like == nil && !s.ledger.isNewest(c.key) {
 		return objection{why: "no other set has its sizes", kind: harmless}, nil
 	} else if like == nil {
-		return s.stumps.cramped, nil
+		return s.stumps.cramped[c.key], nil
 	}
-	return s.judgeBySizes(ctx, c.label, own, like, whose)
+	against, err := s.judgeBySizes(ctx, c.label, own, like, whose)
+	return cmp.Or(against, s.stumps.cramped[voucher]), err
 }
 
 func (s *Session) judgeBySizes(ctx context.Context, label string, own, like shape, whose string) (objection, error) {
