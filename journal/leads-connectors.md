@@ -1,22 +1,33 @@
-# Leads about the watcher, the drop-ins, outputs and access
+# Leads about the watcher and the drop-ins
 
-A model went through these. SCR 4fca9d45 and VeloC 7e9b3bd were read, and not run.
+Models went through these. SCR 4fca9d45 and VeloC 7e9b3bd were read, and not run. [Another file](leads-outputs.md) has those about a library job's outputs.
 
-| Lead | Outcome |
-|---|---|
-| A header for an empty file comes at each launch. | Shown. [A fix was undone](bugs/header-for-empty-file-comes-twice.md). |
-| A rank that comes back loses its history. | Shown and [fixed](bugs/returning-rank-loses-history.md). |
-| A watched output is emptied in mid-launch. | Shown, and [the job is ended](bugs/watch-second-segment-empties-output.md). |
-| An export with a flipped key, or a FIFO, is not checked. | Shown and [fixed](bugs/import-misses-its-checksums.md). |
-| A `TMPDIR` with a space stops Open MPI. | Shown and [fixed](bugs/tmpdir-with-space-stops-mpirun.md). |
-| Over 128 files of `--output` on a node are reopened for each row. | Shown: the first save is refused, and names `kedge_output_path`. Nothing is lost. There is no script, since it would take the fanotify groups of every other test. |
-| A wildcard `--output` moves `log.backup` to a cut. | Shown, and left. The pattern names that file, the job says what it did, and the bytes are kept. |
-| `VELOC_Restart_test` gives one result for an error and for no version. | Left. The call has one value for failure in the real library too, and Kedge refuses such a run's saves. |
-| A plain SCR checkpoint's file begins empty. | Left, and the manual says so. To seed it would copy each checkpoint that reuses its names. |
-| A submitted job inherits `KEDGE_STORE`. | By the code, `LeaveOuterLaunch` now unsets it. Not tried. |
-| A rollback leaves an output that only later work began, and that no rank names. | By the code it does, since `cut_if_begun_since` compares IDs. Not tried. |
-
-These were not tried: anything on real NFS or Lustre, a skewed clock at a requeue, a rare file under a built-in check, two VeloC components, a crash between SCR's two rollbacks, the records of edits under a power cut, and host files of many huge ranges.
+| Lead | Run on the real programs | Outcome |
+|---|---|---|
+| A torn set is saved if another node made its directory. | Yes, with two views of one directory | It shows, and [is open](bugs/watch-torn-set-in-others-directory.md). |
+| The caches of NFS or Lustre mislead the watcher. | No | Neither was at hand. |
+| A checkpoint of GROMACS with a gap passes its check. | Earlier, with every value of many bytes | [One made-up byte passes](built-in-checks.md). The format has no checksum, so a file that still parses is like a whole one. |
+| A skewed clock decides what is input after a requeue. | Yes, with a private Slurm | Shown and [fixed](bugs/requeue-by-fast-clock-takes-input.md). |
+| A link to nothing is lost if its set is removed before the save. | Earlier | It did not show. |
+| Under a built-in check, a rare file ends an extended job. | Earlier | Left. The next sets lack a file, just as torn ones would, and the message names the way on. Sets that are [packed anew](bugs/old-sets-repacked.md) in another format now pass. |
+| A crash between SCR's two rollbacks strands the job. | Yes, with a rollback by hand for the first | The restart is refused, and one `kedge rollback` mends it. It takes `SCR_CACHE_BYPASS=1`, reused names, a rejection and a crash. Left, since the next run cannot tell that rollback from an operator's. |
+| A process of `VELOC_Init_single` lacks the version that the others choose. | Yes | `veloc-single-takeover-splits.sh` passes. |
+| Such processes are killed between two names. | Yes | Shown and [fixed](bugs/veloc-lone-processes-move-and-die.md). |
+| An imported checkpoint of SCR or VeloC does not go on. | Yes, under kills | It does, in a new directory, and for SCR also over later files. `scr-import-goes-on.sh` and the script above keep that. With `SCR_CACHE_BYPASS=0`, the first checkpoint with a link is refused, which the manual now says. |
+| A watched job saves nothing under a fault every 10 s at a load of 600. | No | It was seen once, and that load was not repeated. |
+| `VELOC_Restart_test` gives one result for an error and for no version. | Yes, with the agents killed | Left. The real call has one value for failure too. Kedge printed the cause, and refused the run's saves. |
+| A VeloC run may start over if some name has no version. | Yes, by `veloc-crash-before-slow-name.sh` | Left. A right program must do so, and the saved work is pinned. |
+| Two VeloC components with their own communicators are refused. | Yes | The later one replaces the other, whose calls fail. The manual now says that a job has one communicator. |
+| A wildcard `--output` moves `log.backup` to a cut. | Yes | Left. The pattern names that file, the job says what it did, and the bytes are kept. |
+| `kedge files` fails for a date in 2300, and drops setuid. | Yes, for the date | The message names the date and the way on. The manual has the setuid bit. |
+| The records of edits do not outlive a lost node. | Yes, for SCR | With all agents killed and started again, the restart still read the edited file. A power cut of the shared file system was not tried. |
+| Known issues were removed unchecked. | Yes | Each account of the watcher that still said "open" was compared with its script. Those pass, or went with the feature. |
+| A watched output is emptied in mid-launch. | Yes | [The job is ended](bugs/watch-second-segment-empties-output.md). |
+| Two empty first sets vouch for each other on a full disk. | Yes | Shown and [fixed](bugs/watch-two-empty-first-sets.md). |
+| An export with a flipped key, or a FIFO, is not checked. | Yes | [Fixed](bugs/import-misses-its-checksums.md). |
+| A `TMPDIR` with a space stops Open MPI. | Yes | [Fixed](bugs/tmpdir-with-space-stops-mpirun.md). |
+| `kedge files` takes a `%` in a parent directory for the rank. | Yes | `files-percent-in-parent.sh` passes. |
+| A submitted job inherits `KEDGE_STORE`. | No | By the code, `LeaveOuterLaunch` unsets it. |
 
 ## What Kedge cannot notice
 
@@ -24,5 +35,3 @@ These were not tried: anything on real NFS or Lustre, a skewed clock at a requeu
 |---|---|---|
 | Rows wait in the program's own buffer, such as Go's `bufio.Writer`. | A program that writes straight to its descriptor, and has had no new row. | The rows are in no file to keep. To refuse a plain descriptor would stop programs that the manual shows, and a declaration can be as false as the missing flush. |
 | A loop on another machine appends what `kedge run` prints to an output. | A terminal at the far end of the same ssh. | The same, and a refusal would stop every job that is started over ssh. |
-
-A lone record with a rounded time was on this list, and [is now noticed](bugs/watch-lone-record-rounded.md).

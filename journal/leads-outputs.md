@@ -1,17 +1,25 @@
 # Leads about a library job's outputs
 
-A model went through these.
+Models went through these.
 
-| Lead | Outcome |
-|---|---|
-| A C program flushes a zlib stream before each checkpoint. | Tried: the checkpoint is refused, for both kinds of output. |
-| A header that goes by the file's size comes again. | Shown. [A fix was undone](bugs/given-output-repeats-header.md). |
-| An old allocation cuts the output of a new store's job, or a copy with no attributes. | The scripts old-allocation-cuts-new-stores-output and old-allocation-cuts-copied-output pass. An old listing from NFS was not tried. |
-| A returning rank's history becomes a cut. | It has the script returning-rank-loses-history. |
-| `kedge_close` succeeds when its outputs time out. | By the code, it now gives `KEDGE_ESYSTEM` unless all were withdrawn. |
-| An old allocation moves outputs during its successor's set-up. | Not tried. |
-| Over 128 files of `--output` on a node are reopened for each row. | Not tried. By the code, a rank that gets no listener is refused at its first checkpoint. |
-| A checkpoint drops a POSIX lock where both `close_range` and `unshare` are forbidden. | Not tried. |
-| Programs that are linked statically with 0.3.0 have shared staging swept. | Not tried. Linking again ends it. |
-| Python's search for a file, staged files and pinned calls lengthen a pause. | Not tried again. |
-| Four mounts of GlusterFS hang as they keep cuts. | Not tried again. |
+| Lead | Run on the real programs | Outcome |
+|---|---|---|
+| A C program flushes a zlib stream before each checkpoint. | Yes | The checkpoint is refused, for both kinds of output. |
+| A header that goes by the file's size comes again. | Yes | [Fixed](priming-a-launchs-file.md) for text. A binary one [is open](bugs/binary-header-comes-twice.md). |
+| An old allocation cuts the output of a new store's job, or a copy with no attributes. | Yes | `old-allocation-cuts-new-stores-output.sh` and `old-allocation-cuts-copied-output.sh` pass. An old listing from NFS was not tried. |
+| An old allocation moves a file of `--output` during its successor's set-up. | Yes, once | It does. The successor's restore noticed, and its second launch ended with each step once. |
+| A returning rank's history becomes a cut. | Yes | [Fixed](bugs/returning-rank-loses-history.md), and so is [the refusal that followed](bugs/returning-rank-refused-own-output.md). |
+| A rollback leaves an output that only later work began. | Yes | Shown and [fixed](bugs/rollback-leaves-later-output.md). |
+| A restore passes over the newest checkpoint, dies, and leaves a finished month cut. | In part | With a durable checkpoint away, the restore is refused and the month stays whole. After a rollback and a roll forward it is whole too, by the code that any restore runs. A checkpoint that was only saved was not tried. |
+| `kedge_close` succeeds when its outputs time out. | No | By the code, it gives `KEDGE_ESYSTEM` unless all were withdrawn. |
+| On a full disk, `--output` shows only the last launch's rows. | Yes | `kedge run` waits for the file system, and the saved rows are aside meanwhile. With room again, the next run gave all 30 steps. |
+| Over 128 files of `--output` on a node are reopened for each row. | Yes | The first save is refused, and names `kedge_output_path`. There is no script, since it would take the fanotify groups of every other test. |
+| A checkpoint drops a POSIX lock where both `close_range` and `unshare` are forbidden. | Yes | It shows, and [is open](bugs/output-lock-dropped-in-sandbox.md). |
+| A launch moves its outputs' directory away as it starts. | Yes | The restore is refused, and says to put the output back. Both copies of the rows are in the moved directory. The manual says not to clear it. |
+| While a file of `--output` is hidden from a lost node, others cannot open it. | No | That is how it is hidden, and the manual names the file to read meanwhile. |
+| Another user's spare in a sticky directory is believed. | No | By the code, `check_neighbours` refuses the output first. |
+| Lists of finished outputs count towards the 4,096 arrays. | No | By the code they do, one for each rank that has finished any. The manual says so. |
+| Programs that are linked statically with 0.3.0 have shared staging swept. | No | Linking again ends it. |
+| Four mounts of GlusterFS hang as they keep cuts. | Earlier | It was not tried again. [The list of leads](leads.md) has it. |
+
+The pauses of Python's search, of staged files and of pinned calls are among [the bindings' leads](leads-bindings.md).

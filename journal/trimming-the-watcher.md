@@ -47,3 +47,15 @@ Together they have 563 lines, so even a package with none of them would have abo
 
 The first guess was that much of the inference was left. None was found outside `legacy.go`. To come near 3,000, features must go, such as the fixed name,
 `--output` or node-local files, and the recipes use all three.
+
+## A second reading, at 6,761 lines
+
+The fixes since release 0.5.0 added about 2,000 lines. A model read most of the package again, for older cases that the new rules had made needless. It switched none off, and deleted nothing.
+
+| Candidate | The newer rule | Why it stays |
+|---|---|---|
+| The start notes | The input is recorded in the store. | Only they say who made a change, and how long each output was. |
+| Whether a restored set was read | Each launch without a step pins its start. | Most of those pins are taken back. The sign decides which one stays for good. |
+| Sets that overlap | A saved set that changes ends the job. | A set that a death has torn never changes again. |
+| The digits of a label | A restored output is on trial. | They refuse before the first save. The trial notices only a row that comes again with the same bytes. |
+| Labels that fall | The same pins. | A job whose labels fall saves nothing, so no pin is made. |

@@ -14,3 +14,5 @@ of the saved sets, ends the job with 70, unless [it may only have been packed an
 **Cost.** One more listing at the end. Until then the second phase runs unprotected, and a crash goes back to the first phase's last set.
 
 **Open again.** The script used to run the job a second time after a status of 70, which hid that the first run still fails. It now asks for 0 at once, and is expected to fail.
+
+That expected failure has since been closed, and the script passes.

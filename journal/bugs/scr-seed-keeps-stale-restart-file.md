@@ -24,3 +24,5 @@ Script: `test/privileged/scr/scr-seed-keeps-stale-restart-file.sh`.
 | Refuse a dataset that rewrites one file and leaves another | The real library allows it. |
 
 The user can declare it. With `SCR_CACHE_BYPASS=0`, or without `SCR_FLAG_OUTPUT`, the directory begins empty.
+
+A second model looked again. SCR's own manual says that each dataset must be self-contained, which would allow a restart to hide the untouched files. But the model that writes its mesh only if that is missing works in 0.5.0 too, where the directory began empty. Its `stat` cannot be heard, so a copy that serves a history also keeps it from writing the mesh. No rule that goes by the calls serves all three programs. The present one is wrong only for the program that the real library gets wrong too.

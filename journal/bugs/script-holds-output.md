@@ -20,3 +20,5 @@ A model found it in 0.5.0, on the real programs.
 **Cost** (reasoned). One lease for each output at a start by hand, and a pass over `/proc` where leases are not granted. A rank that has closed Kedge, and is frozen on this machine with the file open, must be ended first.
 
 **What remains.** A script on a machine with none of the output's ranks is still not seen. Until it writes, which is after Kedge's last process has gone, the run is the same as one with no holder. Its line is kept, in `NAME.kedge-old`.
+
+That is [an open bug of its own](remote-script-holds-output.md).

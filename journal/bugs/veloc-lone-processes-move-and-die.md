@@ -18,3 +18,5 @@ Script: `test/privileged/veloc/veloc-lone-processes-move-and-die.sh`. A model fo
 **Cost** (reasoned). One more collective call, only when the job goes back. If the first process fails and does not exit, the others give up after ten minutes.
 
 **Elsewhere.** SCR always has a communicator.
+
+`test/privileged/scr/scr-import-goes-on.sh` tries imports of SCR checkpoints under kills, and found no bug.

@@ -25,3 +25,5 @@ The relaunch still starts cold, since only its first whole set shows what a whol
 **Cost.** Such a job has one more launch, and loses the work up to its first save.
 
 **What remains.** An input that a script copies in once, against the manual, is still missed if no read of it is heard, or if the job cannot go back to it and the cold launch has lower labels or reads its own sets. A sound job looks just the same.
+
+A cold launch with lower labels [is now refused](watch-copied-input-lost-with-output.md). The rest is [an open bug of its own](watch-checksum-and-output-hide-lost-input.md).

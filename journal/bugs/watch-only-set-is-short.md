@@ -22,3 +22,5 @@ Script: `test/privileged/watch/watch-only-set-is-short.sh`. A model found it in 
 **Cost** (reasoned). Until its first save, a node that lists sets also reads `/proc`, between every 50 ms and every 5 s. A whole only set on a disk that is exactly full is refused, and needs `--check`.
 
 **What remains.** A disk that has room again by the end leaves no trace. Nor does the limit of a process that Kedge neither started nor saw at a listing. Such a run has the files and the status of a right one, so only `--check` tells them apart. A resumed job that writes a whole set is ended for its size.
+
+That is [an open bug of its own](watch-only-set-disk-recovers.md).

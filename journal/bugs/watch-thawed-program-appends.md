@@ -24,3 +24,5 @@ The first version ended with 70, since `findCuts` took the new error for a file 
 **Cost** (reasoned). A stray row costs the work since the last checkpoint. After the loss of a node, so does a program's own first repeat, and one whose own records fall uses up `--max-failures`.
 
 **What remains.** A stray line that is no record, or a record with the newest label in an output whose counts vary or are not yet known, is the same as the live program's. A row that comes after `kedge run` has ended is cut by the next restore, if there is one.
+
+That is [an open bug of its own](watch-thawed-program-adds-bare-line.md).

@@ -1,0 +1,7 @@
+# A renamed restart file that varies in size needs --check
+
+Script: `test/e2e/watch/renamed-last-set-needs-check.sh`. A model wrote it, as the stricter form of [an older script](loosened-tests.md).
+
+**How it shows.** A model's file grows each month, and is small again at the year's end. With no `--check`, the job ends with 70 and names that flag. Nothing is lost.
+
+**Still open.** A program that ignores a failed write renames its stump too, and exits with 0. GROMACS [does just that](gromacs-stump-has-trailer.md). To trust the rename would save such a stump over the whole sets. To trust only growth would not help the last file, and would pass a stump that is longer than the one before. So the user must say what a whole file is like.

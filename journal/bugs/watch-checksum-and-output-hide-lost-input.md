@@ -1,0 +1,7 @@
+# A model that has an output and reads its own sets starts cold after its input was moved aside
+
+Script: `test/privileged/watch/watch-checksum-and-output-hide-lost-input.sh`. A model wrote it for what [two fixes](watch-copied-input-lost-with-output.md) have left. The manual says to bring input only between runs.
+
+**How it shows.** A script copies the set 100 in, once, and the model crashes. The next launch begins at step 0, and the job ends with 0 and a wrong result.
+
+**Still open.** A sound model that writes its sets by the clock, takes their checksums, and crashes after its first makes and reads the same files. To go back to that set would lose its rows, which have been cut or were still in a buffer. To refuse it [was built, and stopped that job](watch-early-crash-with-buffered-log.md). The input is kept, in `kedge-aside-*`.

@@ -1,0 +1,7 @@
+# A job's only set is saved though a disk that has room again cut it short
+
+Script: `test/privileged/watch/watch-only-set-disk-recovers.sh`. A model wrote it for what [an earlier fix](watch-only-set-is-short.md) has left.
+
+**How it shows.** A program ignores a failed write, another file is deleted, and the program exits with 0. The stump of 520,192 bytes becomes durable.
+
+**Still open.** A right program with a smaller array leaves the same files and status. A probe at each listing would notice only a disk that stays full for a while, and would refuse a whole set after any brief shortage. The earlier file has the other ways. `--check` tells the two apart, and a resumed job is ended at its first whole set.

@@ -1,0 +1,7 @@
+# A thawed program adds a line with no label to the live output
+
+Script: `test/privileged/watch/watch-thawed-program-adds-bare-line.sh`. A model wrote it for what [an earlier fix](watch-thawed-program-appends.md) has left.
+
+**How it shows.** A node freezes between the two lines of a record, each of which opens the output anew. It thaws after its spare has taken over. The second line comes twice, and the job ends with 0.
+
+**Still open.** The mark says only how a record begins, so a line more is the same as a warning that the live program printed. To count lines as well as records would relaunch every job whose solver prints a line for each iteration. The earlier file says why the row cannot be kept out.
