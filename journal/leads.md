@@ -125,7 +125,6 @@ Models noted these while they fixed bugs, or tried to break the fixes. None has 
 - `kedge run` took 31 s to exit after a last drain of 3 MiB to MinIO.
 - In Slurm, `sh -c "./model; true"` logs two ranks, runs one, and gives 0.
 - If `qstat` fails, a PBS job runs with no deadline.
-- While a file of `--output` is hidden from a lost node, the rank's children and `tail -f` cannot open it.
 
 Models that had not written the changes found that these tests cover less than they did:
 
@@ -138,9 +137,6 @@ Models that had not written the changes found that these tests cover less than t
 
 Later testers, also models, left these without a script:
 
-- Each rank's list of finished outputs may count towards the 4,096 arrays, and so bind a large job to its layout.
-- The shelter does not help a launch that moves an output's directory away.
-- On a full disk, a watched job's two empty first sets vouched for each other, once.
 - A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
 - A guard does not ask Slurm again after its drain, so one that thaws late might requeue the next allocation. Borrowing may try each spare of a dead rack for 30 s.
 - A deleted checkpoint was listed and drained again after a node returned with an old image of its disk.
