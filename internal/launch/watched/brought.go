@@ -75,7 +75,7 @@ func (in *input) checkRemade(ctx context.Context, s *Session, whole shape) error
 		s.input = nil
 		return cmp.Or(recordInput(ctx, s.Files, &input{Restart: in.Restart, Label: in.Read, Floor: in.Read, Files: aside.files(), Launcher: in.Launcher, Aside: true}),
 			fmt.Errorf("this launch has gone on without the set %s, which may be the job's input, so the next starts from that", in.Read))
-	case !in.Old && (hasHabit || first < key && !(isWhole && in.First)):
+	case !in.Old && (hasHabit || first < key && (!isWhole || !in.First)):
 		return nil
 	}
 	return errcode.New(errcode.Unsafe, "an earlier launch read the set %s, which is now in a %s* directory, and this one has gone on without it; "+
