@@ -25,8 +25,11 @@ kill -STOP $processes; kill -9 $processes
 scontrol requeuehold "$job" || no_setup "no requeue"
 is_held() { [ "$(state "$job")" = PENDING ]; }
 await is_held
+# Slurm's times are whole seconds.
+held=$EPOCHSECONDS; is_later() { ((EPOCHSECONDS > held + 1)); }
+await is_later
 echo 10 >restart.10
-scontrol update job="$job" starttime=now && scontrol release "$job" || no_setup "no release"
+scontrol release "$job" || no_setup "no release"
 within 200 grep -q '^status' ../said || no_setup "$(cat ../said)"
 cat ../said
 grep -q '^starts from 10' ../said && right "the job starts from the user's set"
