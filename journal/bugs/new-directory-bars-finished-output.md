@@ -14,6 +14,6 @@ Script: `test/privileged/outputs/new-directory-bars-finished-output.sh`.
 
 **Release 0.5.0** is wrong too, in another way: it empties the output, and ends with 0.
 
-**Suggested fix.** Compare finished outputs by their resolved places, as `hand_to_own_output` does.
+**Fix.** A rank with no mark under that spelling [takes the one that the restore has left on the file](returning-rank-refused-own-output.md).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before that.
