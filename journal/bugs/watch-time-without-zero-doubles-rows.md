@@ -1,4 +1,4 @@
-# A watched output gets rows twice if the model prints a time with no zero before the point
+# A watched output got rows twice if the model printed a time with no zero before the point
 
 Script: `test/privileged/watch/watch-time-without-zero-doubles-rows.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/watch/watch-time-without-zero-doubles-rows.sh`.
 
 **Suggested fix.** Let a time in a mark begin with a point or a plus sign, and end with a point.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A mark's time may begin with a point or a plus sign, and may end with a point, as Fortran prints them. A `*` takes a whole row of dots, so that `time....5` is still 5.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** None.

@@ -30,9 +30,10 @@ const markedBytes = 64 << 10
 var (
 	markWord        = regexp.MustCompile(`\{[a-z]+\}| +|.`)
 	markExpressions = map[string]string{
-		"*": ".*?", "?": ".", rankField: "[0-9]+",
+		"*": `.*?(?:\.{2,})?`, // the last of a row of dots is no decimal point
+		"?": ".", rankField: "[0-9]+",
 		string(byStep): `[ \t]*([0-9]+)`,
-		string(byTime): `[ \t]*(-?[0-9]+(?:(?:[-_:.T]|[eEdD][-+]?)[0-9]+)*)`,
+		string(byTime): `[ \t]*([-+]?\.?[0-9]+(?:(?:[-_:.T]|\.?[eEdD][-+]?)[0-9]+)*\.??)`,
 	}
 	fortranExponent = strings.NewReplacer("d", "e", "D", "e")
 )
