@@ -1,4 +1,4 @@
-# Both sides of a hand-over leave the job to each other, and nobody drains it
+# Both sides of a hand-over left the job to each other, and nobody drained it
 
 Script: `test/privileged/launch/both-sides-leave-hand-over.sh`.
 
@@ -16,4 +16,14 @@ Script: `test/privileged/launch/both-sides-leave-hand-over.sh`.
 
 **Suggested fix:** Have an heir that gives up drain first, if its status shows the hand-over as secured.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** Neither side now leaves on what it has only seen. The old one asks the leader to release it, and the new one asks it to keep the donors. The leader grants only the first, and the other side then drains.
+
+| Other way | Why not |
+|---|---|
+| An heir that gives up always drains first | The old nodes would stand idle for a whole drain, where they can now relaunch at once. |
+| The old side stays until the heir has resumed | It would use up the time that its own drain needs, and the heir would still throw its copies away. |
+| The heir hands the job back, and stays as a donor | The old side waits for the heir's end before it launches, so each would wait for the other. |
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** One more request on each of those ways out.

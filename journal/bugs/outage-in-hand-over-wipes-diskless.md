@@ -1,4 +1,4 @@
-# A store outage during a hand-over loses a diskless job's saved checkpoints and pins
+# A store outage during a hand-over lost a diskless job's saved checkpoints and pins
 
 Script: `test/privileged/launch/outage-in-hand-over-wipes-diskless.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/outage-in-hand-over-wipes-diskless.sh`.
 
 **Suggested fix:** Do not take that way out while `facts.OnlyInMemory(s.last)` holds, unless a status has shown the hand-over as secured.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** If only memory had a saved checkpoint when the job was last here, silence is no reason to leave, just as in the last drain. That holds even after the hand-over was secured, since the other side may have died in the silence.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** The old nodes are kept for as long as the outage lasts, or until a second signal.

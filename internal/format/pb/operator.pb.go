@@ -45,6 +45,9 @@ const (
 	Command_MARK             Command_Verb = 80 // adds an entry to the store log, by which the sender tells the store from a copy
 	Command_TAKE_OVER        Command_Verb = 40 // allocation to is ready to take the job from allocation from; it must be repeated, or it lapses
 	Command_HAND_OVER        Command_Verb = 41 // from's model has ended, so epoch id makes way for one of to; after an error, nothing has changed
+	// Either side of a hand-over may leave the job to the other before it has resumed. Whichever the leader grants first bars the other.
+	Command_FORGO     Command_Verb = 42 // donor from asks to be released as soon as nothing depends on it
+	Command_GIVE_BACK Command_Verb = 43 // from asks that its donors are kept
 )
 
 // Enum value maps for Command_Verb.
@@ -69,6 +72,8 @@ var (
 		80: "MARK",
 		40: "TAKE_OVER",
 		41: "HAND_OVER",
+		42: "FORGO",
+		43: "GIVE_BACK",
 	}
 	Command_Verb_value = map[string]int32{
 		"VERB_UNSPECIFIED": 0,
@@ -90,6 +95,8 @@ var (
 		"MARK":             80,
 		"TAKE_OVER":        40,
 		"HAND_OVER":        41,
+		"FORGO":            42,
+		"GIVE_BACK":        43,
 	}
 )
 
@@ -702,7 +709,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xa4\x06\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xbe\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -725,7 +732,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x02to\x18\x8d\x01 \x01(\tR\x02to\x12%\n" +
 	"\x06stages\x18\x8e\x01 \x03(\v2\f.kedge.StageR\x06stages\x12\x1c\n" +
 	"\tafter_run\x18\x90\x01 \x01(\tR\bafterRun\x12\x13\n" +
-	"\x04size\x18\x8f\x01 \x01(\rR\x04size\"\xfa\x01\n" +
+	"\x04size\x18\x8f\x01 \x01(\rR\x04size\"\x94\x02\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -748,7 +755,9 @@ const file_operator_proto_rawDesc = "" +
 	"\aGIVE_UP\x10\x15\x12\b\n" +
 	"\x04MARK\x10P\x12\r\n" +
 	"\tTAKE_OVER\x10(\x12\r\n" +
-	"\tHAND_OVER\x10)\"\x04\b\x16\x10\x16B\a\n" +
+	"\tHAND_OVER\x10)\x12\t\n" +
+	"\x05FORGO\x10*\x12\r\n" +
+	"\tGIVE_BACK\x10+\"\x04\b\x16\x10\x16B\a\n" +
 	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\">\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +

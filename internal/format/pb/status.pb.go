@@ -513,6 +513,7 @@ type HandoverStatus struct {
 	Waiting       string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`                                // why they are not released yet
 	Unasked       bool                   `protobuf:"varint,5,opt,name=unasked,proto3" json:"unasked,omitempty"`                               // as in Handover
 	UnattendedMs  int64                  `protobuf:"varint,6,opt,name=unattended_ms,json=unattendedMs,proto3" json:"unattended_ms,omitempty"` // since a `kedge run` last supervised the job, if it has not resumed here and has no rank
+	GivenBack     bool                   `protobuf:"varint,7,opt,name=given_back,json=givenBack,proto3" json:"given_back,omitempty"`          // they will not be released, since the job's `kedge run` leaves it to them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +588,13 @@ func (x *HandoverStatus) GetUnattendedMs() int64 {
 		return x.UnattendedMs
 	}
 	return 0
+}
+
+func (x *HandoverStatus) GetGivenBack() bool {
+	if x != nil {
+		return x.GivenBack
+	}
+	return false
 }
 
 // Notice is what `kedge run` last said of the job. It is kept in the store, so it outlasts the agents.
@@ -1614,14 +1622,16 @@ const file_status_proto_rawDesc = "" +
 	"allocation\x18\x01 \x01(\tR\n" +
 	"allocation\x12\"\n" +
 	"\x05nodes\x18\x02 \x03(\v2\f.kedge.HelloR\x05nodes\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\"\xb1\x01\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\"\xd0\x01\n" +
 	"\x0eHandoverStatus\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x18\n" +
 	"\asecured\x18\x03 \x01(\bR\asecured\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x18\n" +
 	"\aunasked\x18\x05 \x01(\bR\aunasked\x12#\n" +
-	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\"\xcf\x02\n" +
+	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\x12\x1d\n" +
+	"\n" +
+	"given_back\x18\a \x01(\bR\tgivenBack\"\xcf\x02\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +

@@ -26,6 +26,7 @@ type custody struct {
 	moved    bool      // the other has been seen to have it
 	halted   bool      // and the user has halted it there
 	resumed  bool      // a launch here has restored or saved
+	inMemory bool      // when the job was last here, only the agents' memory had a saved checkpoint
 	failed   bool      // an earlier hand-over did
 	summoned bool      // the chain's next allocation has been asked for
 }
@@ -82,6 +83,10 @@ func (s *supervisor) summon() {
 
 // passOn reports whether a job that has ended is to go on, in another allocation or in this one.
 func (s *supervisor) passOn() bool {
+	if s.couldGiveBack() && !s.Status.Handover.GivenBack && s.Now.Sub(s.since) < s.NodeWait {
+		s.askToLeave(pb.Command_GIVE_BACK)
+		return true
+	}
 	if s.result.forHeir { // the stop may have gained another reason since
 		s.result = s.stop.result()
 	}
@@ -104,9 +109,18 @@ func (s *supervisor) passOn() bool {
 	return true
 }
 
-// giveBack leaves a job that could not begin here to the allocation that it came from, if that still waits.
+// couldGiveBack reports whether the job could not begin here, and the allocation that it came from still waits.
+func (s *supervisor) couldGiveBack() bool {
+	return s.result.Outcome == GaveUp && s.Status.GetHandover().GetNodes() > 0 && !s.custody.resumed
+}
+
+// askToLeave goes to the leader, which lets only one side of a hand-over leave without a drain.
+func (s *supervisor) askToLeave(verb pb.Command_Verb) {
+	s.out.Commands = append(s.out.Commands, &pb.Command{Verb: verb, From: s.layout.Allocation})
+}
+
 func (s *supervisor) giveBack() {
-	if h := s.Status.GetHandover(); s.result.Outcome == GaveUp && h.GetNodes() > 0 && !s.custody.resumed {
+	if h := s.Status.GetHandover(); s.couldGiveBack() && h.GivenBack {
 		s.result.Elsewhere = true
 		s.result.Reason += ". The job goes back to " + facts.List(h.Donors)
 	}
@@ -127,7 +141,7 @@ func (s *supervisor) followCustody() bool {
 	}
 	if s.phase != away && facts.HeldBy(s.Status, own) {
 		c.epoch, c.resumed = s.Status.Epoch, c.resumed || s.run().GetRestoredId()+s.run().GetLastId() > 0
-		if c.resumed {
+		if c.inMemory = facts.OnlyInMemory(s.Status); c.resumed {
 			c.begun = cmp.Or(c.begun, s.Now)
 		}
 		s.stop.earlierHalt = new(int64) // its own agents can have had no halt that was meant for another
@@ -161,11 +175,14 @@ func (s *supervisor) lend() {
 	case missed && !pressed && s.Now.Sub(c.missed) < waits.JoinWait: // its agents are about to be donors again
 	case theirs && c.halted && !facts.Donates(s.Status, own):
 		leave(Result{Heir: c.to, Reason: "the job has ended or was halted in " + c.to})
-	case theirs && (!facts.Donates(s.Status, own) || pressed && s.Status.Handover.Secured):
+	case theirs && (!facts.Donates(s.Status, own) || pressed && s.Status.Handover.Secured && s.Status.Handover.Nodes == 0):
 		leave(Result{Heir: c.to, Reason: "the job goes on in " + c.to})
 	case len(s.Signals) > 1:
 		leave(Result{Heir: c.to, Reason: fmt.Sprintf("got a second signal before %s had every checkpoint, so it may resume from an older one", c.to)})
-	case s.Status == nil && s.Now.Sub(c.heard) > s.NodeWait:
+	case theirs && pressed && s.Status.Handover.Secured:
+		s.since = s.Now
+		s.askToLeave(pb.Command_FORGO)
+	case s.Status == nil && s.Now.Sub(c.heard) > s.NodeWait && !c.inMemory:
 		leave(Result{Requeue: len(s.Signals) == 0 || s.Signals[0] == syscall.SIGUSR1,
 			Reason: fmt.Sprintf("no leader has answered for %v since the job was offered to %s", s.NodeWait, c.to)})
 	case s.Status == nil || theirs:

@@ -242,8 +242,21 @@ func TestAnHeirThatCannotBeginGivesTheJobBack(t *testing.T) {
 	w := newWorld(t, 4, Config{MaxFailures: 1})
 	w.state.Handover = &pb.HandoverStatus{Donors: []string{"a"}, Nodes: 4}
 	w.crash()
+	require.Nil(t, w.outcome, "the leader has yet to agree")
+	w.state.Handover.GivenBack = true
+	w.step(nil)
 	w.wantEnd(GaveUp, "goes back to a")
 	require.True(t, w.outcome.Elsewhere)
+}
+
+func TestAnHeirWhoseDonorsHaveLeftFirstDrains(t *testing.T) {
+	w := newWorld(t, 4, Config{MaxFailures: 1})
+	w.state.Handover = &pb.HandoverStatus{Donors: []string{"a"}, Nodes: 4}
+	w.crash()
+	w.state.Handover = nil
+	w.step(nil)
+	w.wantEnd(GaveUp, "")
+	require.False(t, w.outcome.Elsewhere)
 }
 
 func TestAChainAsksOnceAndStillDrainsInTime(t *testing.T) {

@@ -22,7 +22,7 @@ await test -e setting-up
 await holds status "j['handover']['secured']"
 control || touch lag
 kill -USR1 $old
-! control || await holds status "not j['handover']['nodes']"
+! control || await holds status "not (j.get('handover') or {}).get('nodes')"
 touch fail
 wait $new; echo "the new run gives $?"
 rm -f lag

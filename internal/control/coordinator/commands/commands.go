@@ -152,6 +152,9 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 		return &pb.Answer{}
 	case verb == pb.Command_TAKE_OVER:
 		return verdict(d.handover.Offer(r.command.From, r.command.To))
+	case verb == pb.Command_FORGO || verb == pb.Command_GIVE_BACK:
+		d.handover.NoteLeaving(r.command)
+		return verdict(nil)
 	case d.cat.Cession != nil && r.poll == nil && verb != pb.Command_HAND_OVER:
 		return nil // it is for the next epoch
 	case verb == pb.Command_RECOVER && !d.cat.Recalled:

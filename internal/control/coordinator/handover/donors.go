@@ -34,7 +34,7 @@ func (h *Handover) stepDonors() {
 		}
 		h.fleet.Forget(overdue)
 	}
-	if !h.resumed() && !h.halted || h.cat.Cession != nil || h.dependence() != "" {
+	if h.mayGoBack() || h.cat.Cession != nil || h.dependence() != "" {
 		h.closeProofs()
 		return
 	} else if !h.storeProven() {
@@ -70,6 +70,11 @@ func (h *Handover) freeDisk(n *fleet.Node, farewell *pb.Down) {
 func (h *Handover) resumed() bool {
 	restored := h.cat.Find(h.cat.Run.GetRestored())
 	return h.cat.HasSaved || h.cat.Run.GetContinues() || restored != nil && len(h.copies.HealthOf(restored).Short()) == 0
+}
+
+// mayGoBack reports whether the donors are to stay, even if no checkpoint needs them.
+func (h *Handover) mayGoBack() bool {
+	return !h.resumed() && !h.halted && (h.givenBack || !h.forgone)
 }
 
 // unbegun reports whether the job has come here, and has neither resumed nor a rank that could resume it.

@@ -4,6 +4,7 @@
 package handover
 
 import (
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
@@ -33,10 +34,12 @@ type Handover struct {
 	collector *collect.Collector
 
 	lobby
-	proofs   map[uint64]*storework.Proof // by checkpoint, once nothing else keeps the donors
-	recalled time.Time                   // when a donor that had been given up came back
-	ceding   bool                        // the store is being told
-	halted   bool                        // by its user, so the job goes neither on to a successor nor back to the donors
+	proofs    map[uint64]*storework.Proof // by checkpoint, once nothing else keeps the donors
+	recalled  time.Time                   // when a donor that had been given up came back
+	ceding    bool                        // the store is being told
+	halted    bool                        // by its user, so the job goes neither on to a successor nor back to the donors
+	forgone   bool                        // by a donor, which would not take the job back
+	givenBack bool                        // to the donors
 }
 
 // New returns the Handover of a new leader.
@@ -58,6 +61,16 @@ func (h *Handover) Step() {
 // NoteHalt takes in that the user has halted the job. No later epoch would know of that.
 func (h *Handover) NoteHalt() { h.halted = true }
 
+// NoteLeaving takes in a FORGO or a GIVE_BACK. The status shows what has come of it.
+func (h *Handover) NoteLeaving(command *pb.Command) {
+	if command.Verb == pb.Command_FORGO {
+		h.forgone = h.forgone || slices.Contains(h.cat.Next.Handover.GetDonors(), command.From)
+	} else {
+		h.givenBack = h.givenBack || h.cat.HasDonors() && command.From == h.cat.Stored.Allocation
+	}
+	h.term.StepAgain()
+}
+
 // Describe adds the hand-over to a status. It takes the time at which a `kedge run` last supervised the job.
 func (h *Handover) Describe(s *pb.Status, supervised time.Time) {
 	s.Allocation, s.Successors = h.cat.Stored.Allocation, h.successors()
@@ -66,7 +79,7 @@ func (h *Handover) Describe(s *pb.Status, supervised time.Time) {
 	if stored == nil {
 		return
 	}
-	s.Handover = &pb.HandoverStatus{Donors: stored.Donors, Unasked: stored.Unasked, Nodes: uint32(len(h.fleet.Heard()) - len(h.fleet.Live()))}
+	s.Handover = &pb.HandoverStatus{Donors: stored.Donors, Unasked: stored.Unasked, GivenBack: h.givenBack, Nodes: uint32(len(h.fleet.Heard()) - len(h.fleet.Live()))}
 	if h.unbegun() {
 		s.Handover.UnattendedMs = min(h.term.Since(supervised), h.term.Since(h.term.Started())).Milliseconds()
 	}
