@@ -32,7 +32,7 @@ func (r *records) audit(ctx context.Context) {
 	synced := slices.DeleteFunc(slices.Collect(maps.Values(r.kept)), func(record *keptRecord) bool { return !record.synced })
 	notices := r.notices
 	r.mu.Unlock()
-	lost := slices.DeleteFunc(synced, func(record *keptRecord) bool { return !gone(recordKey(record.Id), &pb.Record{}) })
+	lost := slices.DeleteFunc(synced, func(record *keptRecord) bool { return !gone(recordKey(record.id), &pb.Record{}) })
 	noticesLost := notices.Len() > 0 && gone(noticesKey, &pb.Notices{})
 	r.id.written = r.id.written && !gone(DiskKey, &pb.Member{})
 

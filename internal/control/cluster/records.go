@@ -45,7 +45,8 @@ type records struct {
 
 // keptRecord is listed once it is synced, or once the disk has kept it waiting for too long.
 type keptRecord struct {
-	*pb.Record
+	id, nonce      uint64
+	data           []byte // encoded, to take less memory
 	listed, synced bool
 }
 
@@ -77,7 +78,7 @@ func openRecords(dir string, log *slog.Logger) (*records, error) {
 		}
 		record := &pb.Record{}
 		if err := ledger.Decode(data, record); err == nil && record.Id == id {
-			r.kept[id] = &keptRecord{record, true, true}
+			r.kept[id] = &keptRecord{id, record.EpochNonce, data, true, true}
 		} else if err != nil && !errors.Is(err, ledger.ErrDamaged) {
 			return nil, fmt.Errorf("%s in %s: %w", name, dir, err)
 		} else {
@@ -112,8 +113,9 @@ func (r *records) inherited(epoch, nonce uint64) []*pb.Record {
 	defer r.mu.Unlock()
 	var old []*pb.Record
 	for id, record := range r.kept {
-		if of := catalog.EpochOf(id); of < epoch || of == epoch && record.EpochNonce != nonce {
-			old = append(old, record.Record)
+		if of := catalog.EpochOf(id); of < epoch || of == epoch && record.nonce != nonce {
+			old = append(old, &pb.Record{})
+			must(ledger.Decode(record.data, old[len(old)-1]))
 		}
 	}
 	return old
@@ -131,7 +133,9 @@ func (r *records) want(keep []*pb.Record, forget []uint64) {
 		}
 	}
 	for _, record := range keep {
-		r.kept[record.Id] = cmp.Or(r.kept[record.Id], &keptRecord{Record: record})
+		if r.kept[record.Id] == nil {
+			r.kept[record.Id] = &keptRecord{id: record.Id, nonce: record.EpochNonce, data: bytes.Clone(ledger.Encode(record))}
+		}
 	}
 	if len(keep) > 0 && r.sick {
 		signal(r.changed)
@@ -205,10 +209,10 @@ func (r *records) catchUp(ctx context.Context) error {
 			errs = append(errs, r.disk.Delete(ctx, recordKey(id)))
 		}
 	}
-	slices.SortFunc(keep, func(a, b *keptRecord) int { return cmp.Compare(b.Id, a.Id) })
+	slices.SortFunc(keep, func(a, b *keptRecord) int { return cmp.Compare(b.id, a.id) })
 	for _, record := range keep {
 		if r.disk != nil {
-			if err := r.disk.Put(ctx, recordKey(record.Id), bytes.NewReader(ledger.Encode(record.Record))); err != nil {
+			if err := r.disk.Put(ctx, recordKey(record.id), bytes.NewReader(record.data)); err != nil {
 				return err
 			}
 		}
