@@ -1,0 +1,9 @@
+# Diskless nodes give up a newer checkpoint for memory
+
+Script: `test/privileged/copies/diskless-room-drops-unheard-save.sh`. Promise 7 admits it, and a model showed it on the real programs. It is open.
+
+**How it shows.** All 16 nodes that keep step 16's record stand still for longer than `--restore-wait`. The job resumes from step 10 on the others, and two calls are skipped for memory. The leader then passes over whatever the unknown copies may be of. The run ends before it saves, and once the nodes are back, the job goes on from step 10.
+
+**What was tried.** On disks, such copies [now always stay](room-drops-unheard-save.md), since a save through the store needs no disk. It does need memory.
+
+**Why it stays.** Without the record, those copies look like those of a call that was never committed, or of a diskless drain, which has no record either. Any crash leaves such copies, and its dead nodes never return. To keep them would stop that job for good. To drop only those on the nodes that lack room would often leave the checkpoint whole, but not always. That was not built.
