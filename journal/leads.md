@@ -102,12 +102,6 @@ A halt that races a leader's death, a real sshd and real NFS.
 - On an Intel machine, a plain call after a deferred and required one took longer than promise 6 allows. [The fix](bugs/pause-after-lazy-required.md) has run only on AMD, and a plain call still dirties the pages of a new buffer itself.
 - A spare, or the one partner of many nodes, holds [lists of regions](bugs/million-regions-memory.md) that no cap counts. The diskless rules do not count them either, though an agent sees them in a cgroup's use.
 - A push to a diskless node waits for that node's own snapshot. By the code, a node whose partner calls late is then counted late too.
-- A [full spare](bugs/full-spare-cannot-restore.md) may lack room for a node that is larger than all whose copies it has.
-
-## Tests that are less strict than they were
-
-- `TestRetentionAgreesWithANaiveModel` lets a rollback keep every durable checkpoint until the next save, as the fix of `undone-rollback-deletes` does.
-- The history checker leaves pinned calls out of promise 6. It and four scripts no longer ask that a pin is listed as missed if its call failed or never returned.
 
 ## Found just before release 0.5.0
 
@@ -130,7 +124,6 @@ Models that had not written the changes found that these tests cover less than t
 
 - `old-log-revives-abandoned` now runs `kedge recover`, and `foreign-takes-late-own-id` no longer does.
 - `cut-fails-one-rank` no longer has one rank retry alone.
-- The simulation's `checkDecision` allows any passed-over checkpoint to be drained while there are donors.
 - The two plants of `added-nodes` also remove the doubt of remounted disks, which would hide them. A scenario whose disks stay in place would not need that.
 - `probed-pin-gets-rank-killed` and `one-squeeze-empties-all-nodes` wait for the agent, so they do not show how fast memory comes back.
 - Two tests of `floats` no longer check a limit on the pins for NaNs.
@@ -139,17 +132,4 @@ Later testers, also models, left these without a script:
 
 - A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
 - A guard does not ask Slurm again after its drain, so one that thaws late might requeue the next allocation. Borrowing may try each spare of a dead rack for 30 s.
-- A deleted checkpoint was listed and drained again after a node returned with an old image of its disk.
 - `diskless/pin.sh` failed once in CI, as its first drain ended, and its message was lost. Over 140 repeats passed. A call that came while copies waited for their look at the store would fit, and that has been fixed.
-
-## The simulation's longer runs
-
-With 2,000 seeds, the simulation fails at 11, all beyond the 40 that CI runs. Any change shifts what a seed does, so replay these on 4d93bde6. Seeds 375, 545 and 975 were not replayed there. The causes are read from their stories, and none has been shown on the real programs.
-
-| Test and seeds | What happens |
-|---|---|
-| `TestHandOversLoseNothing` 217, 228 | Donors are released while a checkpoint is short of copies. In 217, the other domains have just proved to have no room. Seed 228 fails on 5086448f too. |
-| 145, 375, 545, 975 | A resume takes a whole `--restore-wait` with no fault. In 145, the new leader's own node is reported up only after that. |
-| `TestPromisesHoldUnderFaults` 451 | While the store is read-only, the gate makes way for the next call by dropping a durable checkpoint's copies with no look. One of its files had been purged, and no call had yet lacked room. |
-
-Seeds 123, 501 and 846 failed for [a fix that was taken back](bugs/absent-donor-blocks-hand-over.md). Seed 482 released its donors too soon as well, but passes on 4d93bde6.
