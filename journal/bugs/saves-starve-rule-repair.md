@@ -14,6 +14,6 @@ Script: `test/privileged/copies/saves-starve-rule-repair.sh`.
 
 **Release 0.5.0** has it too.
 
-**Suggested fix:** Exempt the checkpoints for which `MustDrain` is true, and not only pins.
+**Fix.** A repair gives way only if the open call can take its checkpoint's place. It does not for one that the rule wants, or that ends a VeloC round. A large `--keep` had the same mistake, so a checkpoint that is going to stay on the nodes gives way only while it is the newest.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost,** reasoned and not measured. Those repairs share the links with the saves. Nothing changes with the default `--keep` and rule.

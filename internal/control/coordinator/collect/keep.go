@@ -80,3 +80,9 @@ func (co *Collector) Explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
 
 // Waiting implements attempts.Room.
 func (co *Collector) Waiting() int { return co.kept.Waiting }
+
+// Irreplaceable reports whether the next save is no substitute for k: the rule wants it, or it has outlived one save and will outlive the next.
+func (co *Collector) Irreplaceable(k *pb.Checkpoint) bool {
+	id := k.Record.Id
+	return co.kept.Owes(id) || co.kept.Names(id) && !catalog.Secure(k) || co.lasting[callOf(k)] && id < co.runs.NewestSaved().GetId()
+}

@@ -58,7 +58,7 @@ func (re *Repairer) Step() {
 	EndNeedless(re.tasks, re.copies)
 	busy := map[uint64]bool{}
 	for _, t := range re.tasks.All() {
-		if t.Repairs && t.Done() < t.Bundle().Bytes/5 && re.attempts.SaveGoesBefore(t.Checkpoint) {
+		if t.Repairs && t.Done() < t.Bundle().Bytes/5 && re.givesWay(t.Checkpoint) {
 			re.tasks.End(t, nil)
 		}
 		if !t.Ended() && (t.Kind == pb.Task_FETCH || t.Kind == pb.Task_DRAIN && copies.Written(t.Checkpoint, t.Position)) {
@@ -72,7 +72,7 @@ func (re *Repairer) Step() {
 		return
 	}
 	for _, k := range slices.Backward(re.cat.Checkpoints) {
-		if !k.Saved() || !re.copies.IsLocal(k.Record.Id) || re.copies.Lost(k) || re.collector.BeyondRepair(k) || re.attempts.SaveGoesBefore(k) {
+		if !k.Saved() || !re.copies.IsLocal(k.Record.Id) || re.copies.Lost(k) || re.collector.BeyondRepair(k) || re.givesWay(k) {
 			continue
 		}
 		vacancies := sync.OnceValue(func() diskless.Vacancies[*fleet.Node] { return re.vacancies(k) })
@@ -87,6 +87,11 @@ func (re *Repairer) Step() {
 			}
 		}
 	}
+}
+
+// givesWay reports whether k's repair waits for an open call. Some call may always be open, so that must be able to take k's place.
+func (re *Repairer) givesWay(k *pb.Checkpoint) bool {
+	return re.attempts.SaveGoesBefore(k) && !re.collector.Irreplaceable(k)
 }
 
 // EndNeedless ends the repairs whose last source has left the nodes. They would go on from the store.
