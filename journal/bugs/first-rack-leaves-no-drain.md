@@ -14,6 +14,8 @@ Script: `test/privileged/launch/first-rack-leaves-no-drain.sh`.
 
 **Release 0.5.0** fails the script too.
 
-**Suggested fix:** If the status has `TooFewNodes` and Slurm has taken the absent nodes out of the job, send `RECOVER`, and then drain.
+**Fix.** A guard has the survivors go on, as `kedge run` does, and then drains.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** The requeue waits for that drain.
