@@ -14,6 +14,12 @@ Script: `test/privileged/watch/watch-later-file-keeps-header.sh`.
 
 **Release 0.5.0** does not have it, so this is a regression.
 
-**Suggested fix.** Give no mark to an output that has no record up to the set, and was made after the set was written. A restore then moves it to a cut, as it does with a file that is made after the save.
+**Fix.** A program may make an output again whose saved bytes have no record. Its spare stays until the launch has saved, so a crash before then still finds the checkpoint's bytes.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+To go by when the file was made was not built. The script makes it in the same tick as the set. And a model that opens the next month's file just after its set may not write that header again.
+
+**Cost.** Such a header is lost if the program empties the file and writes none, as in release 0.5.0.
+
+**Elsewhere.** A model that appends its header without looking has it twice, as it would without Kedge.
+
+**Test.** The script, which failed before the fix.

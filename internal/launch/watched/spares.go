@@ -35,6 +35,7 @@ type restoredOutput struct {
 	real    string   // the file, with no links
 	first   string   // the label of the first record that was cut
 	further []string // the keys of those after it
+	bare    bool     // its saved bytes have no record, so it may have been made after the set, and be made again
 	held    *os.File // so that no new file gets its inode's number
 }
 
@@ -72,6 +73,8 @@ func (t *trials) mendOutputs(all marks, key string) (notes []string, err error) 
 			all[path] = o.mark
 		}
 		// The rewind reports a file that cannot be read.
+		firstRecord, _ := t.node.eachRecord(path, 0, func(string, string) bool { return false })
+		o.bare = firstRecord >= m.Bytes
 		_, _ = t.node.eachRecord(path, m.Bytes, func(found, label string) bool {
 			if found > key && o.first == "" {
 				o.first = label
@@ -165,6 +168,9 @@ func (t *trials) judgeRestored() (notes []string, err error) {
 		o := t.restored[path]
 		if refresh(path); o.Bytes > 0 && stampOf(path) == t.node.marked[path] {
 			continue
+		} else if o.bare && !o.describes(path) {
+			delete(t.node.marks, path)
+			continue
 		} else if o.Bytes > 0 && !o.describes(path) {
 			if stampOf(path).Inode == t.node.marked[path].Inode {
 				return nil, errcode.New(errcode.Unsafe, "the program did not keep the saved rows of %s when it resumed, and the next launch puts them back; "+
@@ -198,13 +204,13 @@ func (t *trials) judgeRestored() (notes []string, err error) {
 	return notes, nil
 }
 
-// dropSpares deletes the copies that the program, which has exited, has left no need for.
-func (t *trials) dropSpares() {
+// dropSpares ends the trials that are over once the launch has saved, or else once the program has exited.
+func (t *trials) dropSpares(saved bool) {
 	for path, o := range t.restored {
-		if o.describes(path) {
+		if kept := o.describes(path); !saved && kept || saved && !kept && o.bare {
 			os.Remove(spareOf(o.real))
+			o.held.Close()
+			delete(t.restored, path)
 		}
-		o.held.Close()
 	}
-	t.restored = nil
 }

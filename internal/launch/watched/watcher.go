@@ -287,7 +287,7 @@ func (w *watcher) list(ended bool) (r report, err error) {
 		if r.Notes, err = w.trials.judgeRestored(); err == nil && w.LostNodes && l.floor != "" {
 			_, err = w.findCuts(l.floor) // no save may follow the last rows
 		}
-		w.trials.dropSpares()
+		w.trials.dropSpares(false)
 	}
 	return r, cmp.Or(err, w.last.check(ended && q.top == l.floor))
 }
@@ -302,6 +302,7 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
 	}
 	w.overlaps.release(floor)
+	w.trials.dropSpares(true)
 	err = w.lister.release(floor)
 	if err := w.lister.prune(superseded); err != nil {
 		r.Notes = []string{"could not prune an old set: " + err.Error()}
