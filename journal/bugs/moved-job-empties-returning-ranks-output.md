@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/moved-job-empties-returning-ranks-output.sh`.
 
 **Release 0.5.0** has it too, even without the move.
 
-**Suggested fix.** Translate each list's names by its own origin in one helper, and use that in `take_others_mark` too. `is_taken` then needs the same names.
+**Fix.** In a job that has moved, the rank takes a mark whose path has its file's last name, and whose rows that file begins with. To translate each list by its own directory would go wrong where each rank has a directory of its own.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost** (reasoned). In such a job, a rank with no mark reads both ends of its file once for each finished output of that last name.
+
+**Test.** The script, which failed before the fix.

@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/moved-store-keeps-abandoned-rows.sh`.
 
 **Release 0.5.0** is wrong too, in another way: the output has only `3c 4c`.
 
-**Suggested fix.** When a rank names a finished output that has this note, the file is the job's own after all. Make the test of `is_disturbed` then, and fill the file to the checkpoint's mark if Kedge has cut it since.
+**Fix.** A mark whose file the restore has left alone says so. If the rank then names that output, and Kedge has cut it since, it goes back to the mark. The restore still does not touch it, since a copy of the job may run in the same directory with outputs elsewhere.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** None.
+
+**Test.** The script, which failed before the fix.

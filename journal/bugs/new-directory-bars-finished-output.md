@@ -14,6 +14,6 @@ Script: `test/privileged/outputs/new-directory-bars-finished-output.sh`.
 
 **Release 0.5.0** is wrong too, in another way: it empties the output, and ends with 0.
 
-**Fix.** A rank with no mark under that spelling [takes the one that the restore has left on the file](returning-rank-refused-own-output.md).
+**Fix.** A rank with no mark under that spelling [takes the one that the restore has left on the file](returning-rank-refused-own-output.md). The restore also takes the former directory out of such a name, since the script may have deleted it.
 
-**Test.** The script, which failed before that.
+**Test.** The script, which failed before that. `test/privileged/outputs/deleted-directory-empties-finished-output.sh` deletes the directory.

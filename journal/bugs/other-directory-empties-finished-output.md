@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/other-directory-empties-finished-output.sh`.
 
 **Release 0.5.0** has it too.
 
-**Suggested fix.** Keep both the saved and the translated name, with the note of doubt on the saved one, so that whichever the rank names has the mark.
+**Fix.** If there is a file at the saved name and none at the translated one, the list keeps both. The restore leaves the first alone, since it may be that of a job of which this is a copy. A rank that names it goes on from its mark.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost** (reasoned). A few more look-ups for each finished output, in the first run from another directory.
+
+**Test.** The script, which failed before the fix.

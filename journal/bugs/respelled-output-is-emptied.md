@@ -14,6 +14,12 @@ Script: `test/privileged/outputs/respelled-output-is-emptied.sh`.
 
 **Release 0.5.0** has it too.
 
-**Suggested fix.** Before such an output begins empty, compare it with the saved outputs that the rank has not named, by their resolved paths or by their marks. If one is that file, use its mark, or fail the restore and give the saved spelling.
+**Fix.** Before an output that has a file begins empty, the restore compares it with the saved outputs that the rank has not named. If one has its name in the same directory, or in a moved job the same path below the rank's directory, the restore fails and gives the saved spelling. Another spelling of `kedge_output_path` already failed on the same number of ranks.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+To take the mark over was not built, since another rank may still use the old spelling.
+
+**Cost** (reasoned). A rank that comes back looks up one directory for each saved output that has its file's last name.
+
+**Elsewhere.** A saved name that was a link with another last name is not seen to be that file.
+
+**Test.** The script, which failed before the fix.

@@ -31,6 +31,9 @@ enum { RUN_DIGITS = 16, NO_RANK = -1, BERTH_PATH_BYTES = PATH_MAX + 512 };
 /* The mode of a new file of --output, until its first rows bring the rights of the program's file. Only its owner can read it. */
 enum { AWAITS_RIGHTS = 0601 };
 
+/* In a finished output's mark: the restore has left its file alone, which may have been another job's. */
+enum { UNGUARDED = 32 };
+
 #define ANY_EPOCH UINT64_MAX
 
 #define NOT_APPENDED "has been emptied, moved or rewritten; open its path only to append, as with \"a\" or position='append'"

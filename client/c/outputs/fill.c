@@ -45,11 +45,14 @@ static int await_keeper(const struct berth *b, char *text) {
   return filled ? KEDGE_OK : kdg_output_error(text, "wait for another rank to fill", b->name);
 }
 
-/* `latest` is NULL if the file has gone. What another rank of this run has added is no change of the user's. */
+/* `latest` is NULL if the file has gone. What another rank of this run has added is no change of the user's, and nor is a cut that no restore has undone. */
 static int note_finding(const struct berth *b, struct mark finished, const char *latest, bool by_other_rank, struct finding *finding, char *text) {
   struct mark now = finished;
-  int code = latest && !by_other_rank ? kdg_mark_output(latest, WHOLE_OUTPUT, &now, text) : KEDGE_OK;
-  bool changed = now.bytes != finished.bytes || now.sum != finished.sum;
+  struct stat info;
+  int fd = -1, code = latest && !by_other_rank ? kdg_open_output(latest, &fd, &info, text) : KEDGE_OK;
+  if (!code && latest && !by_other_rank) code = kdg_mark_file(b->name, fd, info.st_size, &now, text);
+  kdg_close(&fd);
+  bool cut = finished.held & UNGUARDED && now.events && now.events != finished.events, changed = !cut && (now.bytes != finished.bytes || now.sum != finished.sum);
   *finding = (struct finding){true, latest != NULL, changed ? now : (struct mark){0}};
   return code || kdg_list_finding(b->name, finished, *finding) ? code : kdg_output_error(text, "note", b->name);
 }

@@ -101,6 +101,25 @@ static void unprotect_saved_finishes(kedge_t *k) {
   strcpy(k->error, error);
 }
 
+static bool has_stayed(const kedge_t *k, const struct finish *origin) {
+  return (!strcmp(origin->name, k->outputs->directory) && origin->mark.sum == kdg_hash(0, kedge_store_name(k))) || (origin->note && origin->note == kdg_job_site());
+}
+
+static bool has_version(const char *name) {
+  char why[KEDGE_ERROR_BYTES];
+  struct berth *b = NULL;
+  bool found = !kdg_new_berth(name, "", NO_RANK, &b, why) && (!access(b->place, F_OK) || !access(b->aside, F_OK));
+  free(b);
+  return found;
+}
+
+/* Takes a rank's former directory, which has no links and may have gone, out of a name that only passes through it. */
+static void bypass_directory(char *name, const char *directory) {
+  if (strncmp(name, directory, strlen(directory))) return;
+  for (char *end = name + strlen(directory), *parent; end > name && !strncmp(end, "/../", 4); end = parent)
+    memmove(parent = memrchr(name, '/', (size_t)(end - name)), end + 3, strlen(end + 3) + 1);
+}
+
 /* If the job has been moved or copied, what lay below the rank's directory has come along.
  * A mark is left out if another rank had gone on from it by the checkpoint, since that one holds the later mark. */
 static bool merge_finishes(const kedge_t *k, const struct item *saved, struct finishes *all) {
@@ -111,16 +130,17 @@ static bool merge_finishes(const kedge_t *k, const struct item *saved, struct fi
   uint64_t merged = all->size;
   FOR_FINISHES(f, &list) {
     size_t above = strlen(origin->name);
-    bool here = !strcmp(origin->name, k->outputs->directory);
-    bool stayed = (here && origin->mark.sum == kdg_hash(0, kedge_store_name(k))) || (origin->note && origin->note == kdg_job_site());
+    bool here = !strcmp(origin->name, k->outputs->directory), stayed = has_stayed(k, origin);
     bool came = !stayed && !here && above && !strcmp(saved->name, name_own_list(k, name)) && !strncmp(f->name, origin->name, above) && f->name[above] == '/';
     snprintf(moved, sizeof moved, "%s%s", came ? k->outputs->directory : "", f->name + (came ? above : 0));
+    if (stayed && !here) bypass_directory(moved, origin->name);
     int taken = kdg_was_taken(moved, f->mark, origin->mark.inode, origin->mark.chain);
     if (taken < 0) return false;
     if (taken) continue;
     struct mark *known = kdg_finished_mark(&(struct finishes){all->bytes, merged}, moved); /* from another rank that has added to it */
     if (known && (known->bytes < f->mark.bytes || known->held & HELD_BY_OTHERS)) *known = f->mark;
     whole = whole && (known || append_finish(all, moved, f->mark, f->note || !(stayed || came)));
+    if (came && !has_version(moved) && has_version(f->name)) whole = whole && append_finish(all, f->name, f->mark, 1); /* perhaps only the rank has moved */
   }
   return whole;
 }
@@ -163,12 +183,22 @@ static bool hand_to_own_output(kedge_t *k, const struct berth *b, struct mark ma
   return own;
 }
 
+/* Another rank's directory may have become anything in a job that has moved, so there the rows decide. */
+static bool is_finish_of(const struct finish *f, bool moved, const struct berth *b) {
+  char why[KEDGE_ERROR_BYTES];
+  struct mark now;
+  if (!strcmp(f->name, b->name)) return true;
+  return moved && !strcmp(basename(f->name), basename(b->name)) && !kdg_mark_output(access(b->aside, F_OK) ? b->place : b->aside, f->mark.bytes, &now, why) && now.sum == f->mark.sum;
+}
+
 /* The user may have moved the file away, which then begins anew. */
 static void take_others_mark(const kedge_t *k, struct output *o) {
   if (!k->outputs->saved_finishes.count || (access(o->berth->aside, F_OK) && (o->berth->fed || access(o->berth->place, F_OK)))) return;
   FOR_ITEMS(saved, &k->outputs->saved_finishes) {
-    const struct mark *mark = kdg_finished_mark(&(struct finishes){saved->text, saved->bytes}, o->berth->name);
-    if (mark && mark->bytes > o->mark.bytes) take_mark(k, o, *mark);
+    const struct finishes list = {saved->text, saved->bytes};
+    bool moved = next_finish(&list, NULL) && !has_stayed(k, next_finish(&list, NULL));
+    FOR_FINISHES(f, &list)
+      if (f->mark.bytes > o->mark.bytes && is_finish_of(f, moved || f->note, o->berth)) take_mark(k, o, f->mark);
   }
 }
 
@@ -226,6 +256,7 @@ int kdg_adopt_finishes(kedge_t *k, bool undone) {
   free(saved.bytes);
   FOR_FINISHES(f, &all) {
     struct mark now;
+    if (f->note) f->mark.held |= UNGUARDED;
     if (!undone || f->note) continue;
     if (!kdg_put_back_finished(f->name, k->run, why)) whole &= kdg_enrol_output(k, f->name, false);
     if (!kdg_mark_output(f->name, f->mark.bytes, &now, why) && now.sum == f->mark.sum) f->mark.events = now.events;

@@ -62,6 +62,38 @@ int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct
   return code ? code : kedge_describe(k, name, description);
 }
 
+static bool is_same_name(const char *directory, const char *name, const char *own) {
+  char path[PATH_MAX + MAX_NAME + 2], beside[BERTH_PATH_BYTES];
+  struct stat theirs, ours;
+  snprintf(path, sizeof path, "%s/%s", *name == '/' ? "" : directory, name), snprintf(beside, sizeof beside, "%s", own);
+  char *base = strrchr(path, '/') + 1, *own_base = strrchr(beside, '/') + 1;
+  if (strcmp(base, own_base)) return false;
+  *base = *own_base = 0;
+  return !stat(path, &theirs) && !stat(beside, &ours) && theirs.st_dev == ours.st_dev && theirs.st_ino == ours.st_ino;
+}
+
+/* In a job that has been moved or copied, what lay below the rank's directory has come along. */
+static bool is_saved_name_of(const kedge_t *k, const char *saved, const struct berth *b) {
+  char directory[MOST_DIRECTORY_BYTES + 1];
+  const char *here = b->fed ? kdg_env("KEDGE_OUTPUT_DIR") : k->outputs->directory;
+  bool stayed = was_saved_here(k, saved);
+  const char *from = stayed && saved_directory(k, saved, directory) ? directory : here;
+  if (is_same_name(from, saved, b->name) || is_same_name(from, saved, b->place)) return true;
+  if (stayed || *saved != '/' || strncmp(b->name, here, strlen(here))) return false;
+  const char *below = b->name + strlen(here);
+  return *below == '/' && strlen(saved) > strlen(below) && !strcmp(saved + strlen(saved) - strlen(below), below);
+}
+
+int kdg_check_not_respelled(kedge_t *k, const char *name, const struct berth *b) {
+  char spare[BERTH_PATH_BYTES];
+  if (access(b->aside, F_OK) && (b->fed || access(b->place, F_OK)) && access(kdg_name_left_spare(b, spare), F_OK)) return KEDGE_OK;
+  FOR_ITEMS(saved, &kdg_saved(k)->items) {
+    if (!kdg_value(saved->text, "output=").bytes || kdg_is_finished_list(saved) || kdg_find(&k->outputs->list, saved->name) || !is_saved_name_of(k, saved->name, b)) continue;
+    return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint has the output \"%s\" under the name \"%s\"; spell it that way, or move it and its .kedge-spare away to begin a new one", name, saved->name);
+  }
+  return KEDGE_OK;
+}
+
 static bool is_guardian(const kedge_t *k, const struct item *saved) {
   return kdg_saved(k)->ranks > (uint64_t)k->size && (saved - kdg_saved(k)->items.at) % k->size == k->rank && kdg_value(saved->text, "output=").bytes &&
          !kdg_is_finished_list(saved) && !kdg_find(kdg_regions(k), saved->name);

@@ -92,6 +92,7 @@ void kdg_leave_refusal(const char *name, const char *why);
 /* orphans.c. b is NULL for a mark that will not be saved. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
 uint64_t kdg_job_site(void);
+int kdg_check_not_respelled(kedge_t *k, const char *name, const struct berth *b); /* for a name that the checkpoint lacks */
 /* given.c. The first lists the names that --output gives to this rank, from an index of 0. */
 bool kdg_next_given(const kedge_t *k, int *index, char name[MAX_NAME + 1]);
 bool kdg_first_given(char absolute[BERTH_PATH_BYTES]); /* to rank 0, if the job has any */

@@ -13,6 +13,7 @@ int kdg_fit_outputs(kedge_t *k, bool to_saved) {
       o->unsaved = false, o->mark = (struct mark){.bytes = NO_OUTPUT};
       code = kdg_protect_mark(k, item->name, o->berth, &o->mark, sizeof o->mark);
     } else if (!saved && to_saved && !o->unsaved && (kdg_saved(k)->ranks || o->berth->fed)) {
+      if ((code = kdg_check_not_respelled(k, item->name, o->berth))) break;
       o->unsaved = true;
       code = kedge_unprotect(k, item->name);
     } else if (saved && (saved->bytes == offsetof(struct mark, sum) || saved->bytes == offsetof(struct mark, summed))) {
