@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/new-shared-output-meets-probe.sh`.
 
 **Release 0.5.0** does not have it, so this is a regression.
 
-**Suggested fix.** Have `publish_link` remove such a probe, and try again, when its rename fails with `EISDIR`.
+**Fix.** A rank that renames a link or a file to the output's name removes a probe that is in its way, and tries again. One that opens a probe takes it for no file. The probe has to use the output's own name, since that is the one which a cache may be wrong about.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix. Four ranks of an ordinary user then named 499 new outputs together, three times, with no failure.
+
+**Cost.** None, unless the two meet.

@@ -31,21 +31,31 @@ bool kdg_linked_run(const struct berth *b, const char *link, char run[RUN_DIGITS
   return named;
 }
 
-/* To try to make a name has NFS and FUSE look it up anew, even if it exists. It is tried with a directory, since to remove that can harm no file.
- * Its mode tells one that a crash has left from a user's. */
+/* To try to make a name has NFS and FUSE look it up anew, even if it exists. It is tried with a directory, since to remove that can harm no file. */
 bool kdg_look_surely(const char *path, bool *found, struct stat *info) {
   for (int64_t deadline = kdg_after(CACHE_PATIENCE); kdg_now() < deadline; usleep(100000)) {
     *found = false;
     if (!mkdir(path, S_ISVTX)) return rmdir(path), true;
     int refusal = errno;
     if (!lstat(path, info)) {
-      if (!(*found = !S_ISDIR(info->st_mode) || (info->st_mode & 01777) != S_ISVTX)) rmdir(path);
+      if (!(*found = !kdg_is_probe(info))) rmdir(path);
       return true;
     }
     if (errno != ENOENT && errno != ESTALE) return false;
     if ((errno = refusal) != EEXIST) return errno == ENOSPC || errno == EDQUOT || errno == EACCES || errno == EROFS; /* none is given for a name that exists */
   }
   return errno = ESTALE, false;
+}
+
+bool kdg_rename_surely(const char *from, const char *to) {
+  struct stat info;
+  for (int64_t deadline = kdg_after(CACHE_PATIENCE); rename(from, to);) {
+    if (errno != EISDIR || kdg_now() > deadline) return false;
+    if (lstat(to, &info) || !S_ISDIR(info.st_mode)) usleep(1000);
+    else if (kdg_is_probe(&info)) rmdir(to);
+    else return errno = EISDIR, false;
+  }
+  return true;
 }
 
 static bool make_synced_directory(const char *path) { return mkdir(path, 0777) ? errno == EEXIST : kdg_sync_directory(path); }

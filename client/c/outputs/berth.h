@@ -153,6 +153,8 @@ bool kdg_disarm_run(const struct berth *b, const char *run);
 bool kdg_remove_run(const struct berth *b, const char *run);
 /* As lstat, but by the server's word, and not a cache's. */
 bool kdg_look_surely(const char *path, bool *found, struct stat *info);
+/* As rename, to a name that another rank may be looking at in that way. */
+bool kdg_rename_surely(const char *from, const char *to);
 
 /* moor.c */
 int kdg_leave_berth(struct berth *b, char *text);

@@ -20,7 +20,7 @@ int kdg_moor(const struct berth *b, char *text) {
   int code = keep_usurper(b, text);
   if (!code) code = kdg_leave_spare(b, text);
   if (code && code != KEDGE_EUNSAFE) return code;
-  if (rename(b->file, b->place)) {
+  if (!kdg_rename_surely(b->file, b->place)) {
     if (errno != ENOENT || !kdg_linked_run(b, b->place, run) || strcmp(run, b->run)) return kdg_output_error(text, "rename this run's file to", b->name);
     return KEDGE_OK; /* the program has moved its file elsewhere */
   }

@@ -21,6 +21,9 @@ struct mark {
   int64_t events; /* the length of its list of cuts, which tells a file that Kedge moved aside from a later one with the same bytes */
 };
 
+/* The directory that kdg_look_surely makes for a moment at a missing name. Its mode tells it from a user's. */
+static inline bool kdg_is_probe(const struct stat *info) { return S_ISDIR(info->st_mode) && (info->st_mode & 01777) == 01000; }
+
 #pragma GCC visibility push(hidden)
 /* Marks a file's first bytes, or all with WHOLE_OUTPUT. KEDGE_EINVAL says that it can never be
  * cut; the mark of a NetCDF or HDF5 file is good even so. text says why it failed. */

@@ -46,6 +46,6 @@ int kdg_leave_spare(const struct berth *b, char *text) {
   kdg_close(&spare);
   kdg_close(&file);
   if (!both) return code;
-  if ((!spoilt && !extend_spare(b, file_info.st_size, false)) || rename(own, kdg_name_left_spare(b, left))) return kdg_output_error(text, "keep the spare copy of", b->name);
+  if ((!spoilt && !extend_spare(b, file_info.st_size, false)) || !kdg_rename_surely(own, kdg_name_left_spare(b, left))) return kdg_output_error(text, "keep the spare copy of", b->name);
   return spoilt ? kdg_say(text, KEDGE_EUNSAFE, "the output \"%s\" " NOT_APPENDED ". Its saved rows are in %s", b->name, left) : KEDGE_OK;
 }

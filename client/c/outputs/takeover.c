@@ -125,7 +125,7 @@ static bool open_run_directory(const struct berth *b) {
 
 static bool publish_link(const struct berth *b, const char *ending) {
   char path[BERTH_PATH_BYTES];
-  return !rename(kdg_run_entry(b, b->run, ending, path), b->fed ? b->aside : b->place);
+  return kdg_rename_surely(kdg_run_entry(b, b->run, ending, path), b->fed ? b->aside : b->place);
 }
 
 /* By way of the run's own directory, so that a stale rank cannot. */
