@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 )
@@ -88,11 +89,11 @@ func (l *lister) retrieve(key string, move bool, checkCurrent func() error) (r r
 		entries, unlisted := os.ReadDir(dir)
 		found := false
 		for _, e := range slices.Backward(entries) {
-			if found || !strings.HasPrefix(e.Name(), asidePrefix) {
+			aside := filepath.Join(dir, e.Name())
+			if found || !strings.HasPrefix(e.Name(), asidePrefix) || client.IsStrangers(aside) {
 				continue
 			}
-			aside := filepath.Join(dir, e.Name())
-			// One that cannot be read is another user's.
+			// A set that cannot be read is not whole.
 			_ = walk(aside, func(path string, e fs.DirEntry) bool {
 				home := moved(path, aside, dir)
 				n, _ := l.parse(home)
