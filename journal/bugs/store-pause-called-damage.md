@@ -1,4 +1,4 @@
-# One pause of the store is reported as corruption of a whole file
+# One pause of the store was reported as corruption of a whole file
 
 Script: `test/privileged/damage/store-pause-called-damage.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/damage/store-pause-called-damage.sh`.
 
 **Suggested fix:** Call the file corrupt or unreadable only once `unread` has reached `unreadTries`, and read again if `persist` gives up before that.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** If the patience runs out with only one failed look, the check begins a second round. To insist on three looks would keep a file that hangs for three times `--restore-wait`.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** A file that really hangs is mended one `--restore-wait` later. Two such pauses with no byte between them still count as damage.

@@ -89,7 +89,7 @@ func (r *Reader) CheckStore(ctx context.Context, key string) error {
 		return len(o.Refs) == 0, err
 	}
 	unread, got := 0, int64(0)
-	err := r.persist(ctx, func(look *try) (bool, error) {
+	judge := func(look *try) (bool, error) {
 		done, err := read(look)
 		switch why := look.answers[theStore]; {
 		case done || err != nil || why == nil || answered(why) || errors.Is(why, errNotGranted):
@@ -101,7 +101,12 @@ func (r *Reader) CheckStore(ctx context.Context, key string) error {
 			}
 		}
 		return done, err
-	})
+	}
+	err := r.persist(ctx, judge)
+	// One pause of the whole store can use up all the patience in a single look.
+	if _, unreached := errors.AsType[*UnreachedError](err); unreached && unread == 1 {
+		err = r.persist(ctx, judge)
+	}
 	switch {
 	case err == nil || unread == 0 || ctx.Err() != nil:
 		return err
