@@ -1,4 +1,4 @@
-# After a second backup is put back, the job leaves the nodes' later work without asking
+# After a second backup was put back, the job left the nodes' later work without asking
 
 Script: `test/privileged/backup/second-backup-hides-nodes-work.sh`.
 
@@ -16,4 +16,8 @@ Release 0.5.0 has it too.
 
 **Suggested fix.** After `kedge recover`, count as a choice only a save, rollback or reset whose ID is at least `Recovered.Before`, or is above the foreign record's.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The suggested one. A choice from before the last `kedge recover` counts only if its ID is above the foreign record's.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** An operator may be asked twice, if the first answer was given with no agents and no `kedge recover`. If the second backup is not recovered, nobody is asked: it looks like a job that has gone on with other nodes.

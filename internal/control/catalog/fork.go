@@ -55,7 +55,8 @@ func (c History) turnedFrom(record *pb.Record) bool {
 			latest = max(latest, k.Record.Id)
 		}
 	}
-	return EpochOf(latest) > c.partedIn(record)
+	// What a backup brings may be from before the other history began, and is then no choice against it.
+	return EpochOf(latest) > c.partedIn(record) && (latest >= c.Next.Recovered.GetBefore() || latest > record.Id)
 }
 
 // foreignAncestors returns the foreign checkpoints from which source descends. Their log is gone, and with it its gaps. But only
