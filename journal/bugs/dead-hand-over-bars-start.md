@@ -1,4 +1,4 @@
-# After both sides of a hand-over die, `kedge run` gives up before its agents may claim the store
+# After both sides of a hand-over died, `kedge run` gave up before its agents might claim the store
 
 Script: `test/privileged/launch/dead-hand-over-bars-start.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/launch/dead-hand-over-bars-start.sh`.
 
 **Suggested fix:** Before the first launch, let `place` wait for as long as the claim can take. Or let a stranger claim a command's vacant entry after two leases.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An agent looks behind the commands' claims for the allocation's last epoch, and asks whether its voters are dead. So a command no longer changes the wait. To let a stranger claim any vacant entry sooner would put it ahead of living donors, which may have the only copies.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** A few reads at each look of such an agent. The whole wait remains if the old nodes are silent, or the successor had yet to claim. A `--node-wait` below it then still ends the run with 75.

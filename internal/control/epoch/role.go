@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -70,11 +71,32 @@ func (w *Watcher) mayClaim(ctx context.Context, still time.Duration) bool {
 		if w.role != donor {
 			lease *= 2
 		}
-		return still > lease+time.Duration(w.Hello.GetSettings().GetRestoreWaitMs())*time.Millisecond || still > lease && dead()
+		return still > lease+time.Duration(w.Hello.GetSettings().GetRestoreWaitMs())*time.Millisecond || still > lease && (dead() || w.diedBeforeCommands(ctx))
 	case w.role == heir:
 		return (!w.wasLed || still > lease) && w.lapsed(ctx, still, false) && (w.entry.Vacant || dead())
 	}
 	return w.lapsed(ctx, still, false)
+}
+
+// diedBeforeCommands is Dead for the allocation's last epoch, if only commands have claimed since. One that has yet to claim has no voters to ask.
+func (w *Watcher) diedBeforeCommands(ctx context.Context) (dead bool) {
+	if !w.entry.Vacant || w.Dead == nil {
+		return false
+	}
+	_ = briefly(ctx, func(ctx context.Context) error { // what cannot be read proves nothing
+		for _, number := range slices.Backward(w.entry.Claims) {
+			claim, err := ledger.ReadEntry(ctx, w.Store, number)
+			if err != nil || claim.Allocation != w.entry.Allocation {
+				return err
+			} else if !claim.Vacant {
+				lease, err := ledger.SeeLease(ctx, w.Store, claim)
+				dead = err == nil && w.Dead(ctx, claim.Epoch, lease.Addresses)
+				return err
+			}
+		}
+		return nil
+	})
+	return dead
 }
 
 // claimsAtOnce draws a few of the agents to which the job has just been left. It stands still, and nobody else is about to claim.
