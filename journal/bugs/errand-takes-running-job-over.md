@@ -14,6 +14,8 @@ The class is PROMISE, and the trigger is unusual: `take-over` in the file of set
 
 Release 0.5.0 has it too.
 
-**Suggested fix.** Turn `TakeOver` and `Chain` off for an errand, so that it is refused as on any busy store.
+**Fix.** `keepToErrand` drops `--take-over`, with [the other settings for the model](errand-cuts-watched-output.md).
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** None.
