@@ -196,3 +196,17 @@ func TestAnOutageDoesNotUseUpTheWaitForDonors(t *testing.T) {
 	s.pass(5 * time.Second)
 	require.EqualValues(t, 2, s.c.cat.Round(0).GetChoice().GetStep())
 }
+
+func TestDonorsThatAreAwayWithTheOnlyCopiesGetTwentyWaits(t *testing.T) {
+	s := offered(t)
+	require.Empty(t, handOver(s).Error)
+	arrive(s)
+	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_HALT}).Error)
+	s.c.Disconnect(3, s.now)
+	s.c.Disconnect(4, s.now)
+	s.pass(19 * s.c.term.RestoreWait())
+	require.True(t, s.c.cat.HasDonors())
+	s.pass(2 * s.c.term.RestoreWait())
+	require.False(t, s.c.cat.HasDonors())
+	require.Equal(t, []string{"first"}, s.c.cat.Stored.MissedDonors)
+}

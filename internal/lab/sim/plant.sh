@@ -106,7 +106,7 @@ plant donors-take-copies control/coordinator/fleet/fleet.go 's/n.Live() && !n.do
 plant successors-are-members control/coordinator/handover/lobby.go 's/case allocation == h.cat.Stored.Allocation,/& first.Successor,/'
 plant released-unrecorded control/coordinator/handover/donors.go 's/if h.atStake(k) && h.unsettled/if false \&\& h.unsettled/'
 plant released-before-resuming control/coordinator/handover/donors.go 's/if h.mayGoBack() || /if /'
-plant released-while-away control/coordinator/handover/donors.go 's/return lastHope \* h.term.RestoreWait(), true/return h.term.RestoreWait(), true/'
+plant released-while-away control/coordinator/handover/donors.go 's/return lastHope \* h.term.RestoreWait(), true/return h.term.RestoreWait(), true/' TestDonorsThatAreAwayWithTheOnlyCopiesGetTwentyWaits
 plant released-ahead-of-log control/coordinator/handover/lobby.go 's/if h.cat.Stored.Handover == nil {/if true {/'
 plant ceded-mid-save control/coordinator/handover/cede.go 's/return running || saving || /return running || /'
 plant run-after-cession control/coordinator/runs/succession.go 's/if ru.cat.Cession != nil {/if false {/' TestNoRunBeginsInAnEpochThatHasHandedOver
