@@ -21,7 +21,7 @@ func init() {
 			signal.Notify(signals, agent.Endings...)
 			return slurm.Guard(context.WithoutCancel(cmd.Context()), args[0], cmd.InOrStdin(), signals, func(ctx context.Context) {
 				if args[1] != "" {
-					launch.DrainOrphaned(ctx, args[1], slurm.Answers)
+					launch.DrainOrphaned(ctx, args[1], func(ctx context.Context) bool { return launch.StoreAnswers(ctx, args[1]) && slurm.Answers(ctx) })
 				}
 			})
 		},

@@ -60,6 +60,11 @@ func (r *runner) statusOnceStoreAnswers(ctx context.Context) (*pb.Status, error)
 	return r.status(ctx)
 }
 
+// StoreAnswers reports whether the store is in its place, and can be read from here.
+func StoreAnswers(ctx context.Context, location string) bool {
+	return withStore(ctx, location, timing.StoreRead, setup.Check) == nil
+}
+
 var errStoreSilent = errors.New("the store does not answer")
 
 func (r *runner) storeIsToBlame(ctx context.Context, err error) bool {

@@ -14,6 +14,8 @@ Script: `test/privileged/launch/guards-give-up-in-outage.sh`.
 
 **Release 0.5.0** fails the script too.
 
-**Suggested fix:** As `AwaitIdle` does, do not count the time in which the store is away. If only diskless agents have a checkpoint, wait until `beforeLimit` ends the drain.
+**Fix.** The time in which a guard has no leader and cannot read the store does not count against the drain.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** The job keeps its allocation for as long as the outage lasts, up to two minutes before its time limit.
