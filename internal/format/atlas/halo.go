@@ -55,6 +55,7 @@ func (p *Plan) Survey(x *bundle.Index) error {
 		}
 		w.tree.find(&b.Extent, func(i int) {
 			if t := w.targets[i]; slices.ContainsFunc(t.halo, func(box Box) bool { return box.meets(&b.Extent) }) {
+				p.bytes += neighbourBytes
 				t.neighbours = append(t.neighbours, neighbour{place{s.Rank, b.Offset}, b})
 			}
 		})

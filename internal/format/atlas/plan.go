@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,7 +36,17 @@ type Plan struct {
 	arrays map[string]*wanted
 	pieces map[place][]piece
 	mu     sync.Mutex // guards the targets
+
+	// Bounded makes it fail with ErrTooLarge in place of taking over mostPlanBytes.
+	Bounded bool
+	bytes   int
 }
+
+// These are about what a plan keeps on the heap.
+const mostPlanBytes, moveBytes, neighbourBytes = 96 << 20, 320, 32
+
+// ErrTooLarge says that the targets must be planned a few at a time. Each may meet every saved block, as columns do rows.
+var ErrTooLarge = errors.New("the plan is too large")
 
 type wanted struct {
 	saved   *pb.Array
@@ -108,6 +119,7 @@ func (p *Plan) Reads(x *bundle.Index) (Reads, error) {
 	reads := Reads{}
 	return reads, p.eachBlock(x, func(s *bundle.Shard, w *wanted, b *Block) {
 		add := func(t *Target, cells Box) {
+			p.bytes += moveBytes
 			t.sources = append(t.sources, cells.Shared(&t.Window.Box))
 			reads.Add(s, b.move(&cells, t.Window), t)
 		}
@@ -148,7 +160,10 @@ func (p *Plan) eachBlock(x *bundle.Index, visit func(*bundle.Shard, *wanted, *Bl
 			}
 			p.mu.Lock()
 			visit(s, w, b)
-			p.mu.Unlock()
+			full := p.Bounded && p.bytes > mostPlanBytes
+			if p.mu.Unlock(); full {
+				return ErrTooLarge
+			}
 		}
 	}
 	return nil

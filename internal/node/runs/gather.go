@@ -2,6 +2,7 @@ package runs
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -48,16 +49,23 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish, revi
 			return errcode.New(errcode.NoRoom, "node %s cannot restore rank %d: %w; give the job more memory, or more nodes", host.Name, w.rank.id, err)
 		}
 	}
-	for batch := range slices.Chunk(all, blocksAtOnce) {
+	for atOnce := blocksAtOnce; len(all) > 0; {
+		batch := all[:min(atOnce, len(all))]
 		blocks, targets := make([]*atlas.Block, len(batch)), make([]*atlas.Target, len(batch))
 		for i, b := range batch {
 			memory := b.wish.buffer.Bytes()
 			blocks[i] = blockOf(&b.wish.blocks[b.index])
 			targets[i] = blocks[i].Target(&memory)
 		}
-		if err := rd.fill(ctx, route, atlas.NewPlan(route.Atlas, targets), revisits, wishes[0].bytes < bundle.ChunkBytes); err != nil {
+		plan := atlas.NewPlan(route.Atlas, targets)
+		plan.Bounded = len(batch) > 1
+		if err := rd.fill(ctx, route, plan, revisits, wishes[0].bytes < bundle.ChunkBytes); errors.Is(err, atlas.ErrTooLarge) {
+			atOnce = len(batch) / 2
+			continue
+		} else if err != nil {
 			return err
 		}
+		all = all[len(batch):]
 		for i, b := range batch {
 			filled := &b.wish.filled[b.index]
 			filled.Patches, filled.Uncovered = blocks[i].Filled(targets[i])
