@@ -5,9 +5,13 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"time"
 
+	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -20,7 +24,7 @@ func (s *site) openAlone(ctx context.Context, emit func(Event)) error {
 	if err != nil {
 		return err
 	}
-	if theirs, err := startedByHand(ctx, s.Store, host); theirs || err != nil || peek(ctx, s.Store) != nil {
+	if theirs, err := startedByHand(ctx, s.Store, host); theirs || err != nil || isServed(ctx, s.Store) {
 		return err
 	}
 	s.alone = true
@@ -52,4 +56,19 @@ func ownAgent(hosts, argv []string) ([]tethered, error) {
 	cmd := exec.Command(argv[0], slices.Concat(argv[1:], []string{"--name", hosts[0]})...)
 	rope, err := cmd.StdinPipe()
 	return []tethered{{cmd, rope, hosts}}, err
+}
+
+// isServed reports whether a leader answers. It asks again while a voter's port is open, since they may be paused, or electing one.
+func isServed(ctx context.Context, location string) bool {
+	for began := time.Now(); peek(ctx, location) == nil; {
+		voters := operator.Unknown
+		_ = withStore(ctx, location, waits.AskTimeout, func(ctx context.Context, st store.Store) error { // the new agent reports a store that fails
+			voters = operator.Knock(ctx, st)
+			return nil
+		})
+		if voters != operator.Listening || time.Since(began) > waits.JoinWait || !rpc.Sleep(ctx, waits.PollEvery) {
+			return false
+		}
+	}
+	return true
 }
