@@ -80,7 +80,7 @@ from --topology, or from Slurm's topology.`,
 				asked, stop := signal.NotifyContext(ctx, syscall.SIGTERM)
 				defer stop()
 				context.AfterFunc(asked, func() {
-					launch.AwaitIdle(ctx, c.Store)
+					launch.AwaitIdle(ctx, c.Store, c.Allocation)
 					end()
 				})
 			}
@@ -96,7 +96,7 @@ from --topology, or from Slurm's topology.`,
 			}
 			if c.Tethered {
 				go func() {
-					launch.HoldRope(ctx, cmd.InOrStdin(), c.Store, c.Diskless, c.Briefing)
+					launch.HoldRope(ctx, cmd.InOrStdin(), c.Store, c.Allocation, c.Diskless, c.Briefing)
 					end()
 				}()
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -94,6 +95,7 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 	if pinned := facts.UndrainedPins(status); len(pinned) > 0 {
 		r.emit(Event{Kind: "drain", Text: "draining the pins: " + facts.Describe(pinned...)})
 	}
+	var missed time.Time // when the leader first lacked the copies of nodes that are away
 	for rallied := false; ; rpc.Sleep(ctx, waits.LookEvery) {
 		durable, err := r.awaitDrain(ctx, clean)
 		if err == nil || ctx.Err() != nil || errors.Is(err, errDeadline) || errors.Is(err, errAgentsEnded) {
@@ -105,10 +107,27 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 		case status.GetTooFewNodes() && r.site.agents != nil && facts.HeldBy(status, r.site.allocation) && (!rallied || r.holdsOnlyCopies()):
 			_ = r.site.goOnWithSurvivors(ctx, status) // the next drain shows whether it has worked
 			rallied = true
+		case r.memoryMayReturn(status, err) && (missed.IsZero() || time.Since(missed) < r.NodeWait):
+			if missed.IsZero() {
+				missed = time.Now()
+				r.emit(Event{Kind: "drain", Text: fmt.Sprintf("diskless nodes that are away may have the only copies, so the agents stay for %v; three signals give them up", r.NodeWait)})
+			}
 		case !r.holdsOnlyCopies() || facts.Tells(status) && errcode.CodeOf(err) != errcode.NoAgent: // the second is the leader's word that no copy is left
 			return durable, err
 		}
 	}
+}
+
+// memoryMayReturn reports whether a drain has failed for want of copies, while a diskless agent is away that is not known to have ended.
+func (r *runner) memoryMayReturn(status *pb.Status, failure error) bool {
+	code := errcode.CodeOf(failure)
+	if code != errcode.Unreachable && code != errcode.Lost || errors.Is(failure, errStill) || r.starved || r.site.agents == nil || !facts.HeldBy(status, r.site.allocation) {
+		return false
+	}
+	return slices.ContainsFunc(status.Nodes, func(n *pb.NodeStatus) bool {
+		// A new leader knows only the name of a node that it has not met.
+		return !n.Up && (n.Hello.GetDiskless() || facts.LeaderOf(status).GetDiskless()) && len(r.site.agents.runningOf([]string{n.Hello.GetName()})) > 0
+	})
 }
 
 func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/rpc"
@@ -14,11 +15,13 @@ import (
 
 // AwaitIdle is for an agent that is to end, and has no `kedge run` to say when. It returns once the job has no ranks and
 // nothing to drain, or has long had no leader though the store answers, as when the other agents have seen that first.
-func AwaitIdle(ctx context.Context, store string) {
+// It also returns if the agent's allocation only waits for the job, and is not going to get it.
+func AwaitIdle(ctx context.Context, store, allocation string) {
+	done := func(status *pb.Status) bool { return isIdle(status) || waitsInVain(status, allocation) }
 	for heard := time.Now(); ctx.Err() == nil && time.Since(heard) < waits.StillLimit; {
 		status := askInTurn(ctx, store)
-		if isIdle(status) {
-			if status = statusWithin(ctx, store, timing.StoreRead); !facts.Tells(status) || isIdle(status) { // a run may have begun in the pause
+		if done(status) {
+			if status = statusWithin(ctx, store, timing.StoreRead); !facts.Tells(status) || done(status) { // a run may have begun in the pause
 				return
 			}
 		}
@@ -61,4 +64,9 @@ func askInTurn(ctx context.Context, store string) *pb.Status {
 
 func isIdle(status *pb.Status) bool {
 	return facts.Tells(status) && status.RanksWaiting+status.Run.GetConnected()+status.Run.GetOpenAttempts() == 0 && !facts.Undrained(status)
+}
+
+// waitsInVain reports whether an allocation's agents are in the lobby, where they hold nothing, and its launcher no longer asks for the job.
+func waitsInVain(status *pb.Status, allocation string) bool {
+	return slices.ContainsFunc(status.GetSuccessors(), func(s *pb.Successor) bool { return s.Allocation == allocation && !s.Ready })
 }

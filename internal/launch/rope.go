@@ -44,7 +44,7 @@ func (r beatingRope) Close() error {
 
 // HoldRope returns when an agent of `kedge run` is to end. That is at the end of a rope with no beats, and at the word. If the
 // connection is lost, copies in memory are first drained. If it falls silent, `kedge run` may only be suspended, so the user must halt the job.
-func HoldRope(ctx context.Context, rope io.Reader, store string, diskless bool, asker *briefing.Asker) {
+func HoldRope(ctx context.Context, rope io.Reader, store, allocation string, diskless bool, asker *briefing.Asker) {
 	held, release := context.WithCancel(ctx)
 	defer release()
 	var beat atomic.Pointer[time.Time] // the last
@@ -58,7 +58,7 @@ func HoldRope(ctx context.Context, rope io.Reader, store string, diskless bool, 
 			}
 		}
 		if beat.Load() != nil && diskless {
-			AwaitIdle(held, store)
+			AwaitIdle(held, store, allocation)
 		}
 	}()
 	silent := func() bool { return beat.Load() != nil && time.Since(*beat.Load()) > waits.JoinWait }

@@ -14,6 +14,6 @@ Script: `test/privileged/launch/orphaned-heir-bars-take-over.sh`.
 
 **Release 0.5.0** passes the script.
 
-**Suggested fix:** Give `AwaitIdle` the agent's allocation, and return if the status shows that this neither has the job nor is a donor, and is not ready to take it.
+**Fix.** Such an agent also ends once two statuses in a row list its allocation as waiting in the lobby, and not ready. It holds nothing there. The same goes for a waiting agent in Slurm that gets SIGTERM.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** They end about 20 s after the kill, since the dead launcher's offer stands for 15 s. An agent whose connection only falls silent still stays, as its launcher may be suspended.

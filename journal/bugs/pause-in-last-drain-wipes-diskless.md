@@ -14,6 +14,6 @@ Script: `test/privileged/launch/pause-in-last-drain-wipes-diskless.sh`.
 
 **Release 0.5.0** passes the script.
 
-**Suggested fix:** While `holdsOnlyCopies` is true and a node is down whose agent's command still runs, ask for the drain again, for `--node-wait` at least.
+**Fix.** If the drain fails for want of the newest checkpoint's or a pin's copies, and a diskless node is down whose agent's command has not ended, `kedge run` asks again for `--node-wait`, and says so.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** A job that has really lost both holders in its last drain may exit that much later. Under Slurm one command runs all the agents, so a dead node cannot be told from a paused one. A pause that outlasts `--node-wait` is taken for a death, as it is during the job.
