@@ -14,6 +14,6 @@ Script: `test/privileged/launch/halt-refused-after-dead-launcher.sh`.
 
 **Release 0.5.0** cannot run the script's set-up.
 
-**Suggested fix:** Accept a halt whenever the leader's own agent is tethered.
+**Fix.** A leader that `kedge run` has started accepts a user's halt at any time.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** None is known. Such agents serve no later `kedge run`, so the halt can stop nothing else.

@@ -299,6 +299,7 @@ func (d *Desk) halt(supervising bool) (poll, error) {
 		d.term.Log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
 	case d.term.Since(d.supervised) < supervisedFor: // as between the runs of its script
 	case d.cat.HasDonors(): // the `kedge run` that has just got the job has yet to ask
+	case d.term.Config().Hello.GetTethered() && !supervising: // its `kedge run` may have died in silence, and then only a halt ends the agents
 	default:
 		return nil, errcode.New(errcode.Invalid, "no run is going on; `kedge drain --wait` makes the newest checkpoint durable")
 	}
