@@ -1,0 +1,19 @@
+# A model that needs a new file of --output, and begins it as it began the first, never resumes
+
+Script: `test/privileged/outputs/new-file-with-title-never-resumes.sh`.
+
+**Found by** a model that tested a fix.
+
+**Class.** PROMISE. The trigger is plain: any resume of a model that opens its file after the restore with `"x"` or `status='new'`, and writes a title or a large frame first.
+
+**Promise.** outputs.md: Kedge makes `NAME.kedge-bare` itself, "at the cost of one launch", for a model that exits with an error on finding the header.
+
+**How it shows.** A trajectory's frames each begin with `ITEM: TIMESTEP`, and have over 1 MiB. The primed launch fails since its file exists. The next, unprimed, is refused for having "written the header again", and is told to run again. These two alternate until the job gives up with 70, and no launch ever saves. Only making `NAME.kedge-bare` by hand, as the end of the message says, gets it going. An unattended job thus ends at its first crash.
+
+**Cause.** `refuse_second_header` in client/c/outputs/primer.c deletes the link that `suspect_primer` made, and nothing remembers that this has happened before.
+
+**It is a regression** from 58ad6693. Release 0.5.0 resumes at once, with the right file.
+
+**Suggested fix.** Have the refusal leave a sign that the suspicion was lifted once. If a primed launch then fails before its first row again, make `NAME.kedge-bare` a plain file. Those launches should not count towards `--max-failures`.
+
+**Fix.** None has been tried yet, and the script is expected to fail.
