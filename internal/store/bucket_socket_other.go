@@ -7,4 +7,4 @@ func queues(int) (unacknowledged int, readable bool) { return 0, true }
 
 func widen(int) {}
 
-func (*socket) lend(*body) (sent int64, err error) { return 0, nil }
+func (*socket) lend(*body) (sent int64) { return 0 }
