@@ -83,8 +83,8 @@ func (s *supervisor) summon() {
 
 // passOn reports whether a job that has ended is to go on, in another allocation or in this one.
 func (s *supervisor) passOn() bool {
-	if s.couldGiveBack() && !s.Status.Handover.GivenBack && s.Now.Sub(s.since) < s.NodeWait {
-		s.askToLeave(pb.Command_GIVE_BACK)
+	if s.custody.couldGiveBack(s.result, s.Status) && !s.Status.Handover.GivenBack && s.Now.Sub(s.since) < s.NodeWait {
+		s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_GIVE_BACK, From: s.layout.Allocation})
 		return true
 	}
 	if s.result.forHeir { // the stop may have gained another reason since
@@ -110,17 +110,13 @@ func (s *supervisor) passOn() bool {
 }
 
 // couldGiveBack reports whether the job could not begin here, and the allocation that it came from still waits.
-func (s *supervisor) couldGiveBack() bool {
-	return s.result.Outcome == GaveUp && s.Status.GetHandover().GetNodes() > 0 && !s.custody.resumed
+func (c *custody) couldGiveBack(r Result, st *pb.Status) bool {
+	return r.Outcome == GaveUp && st.GetHandover().GetNodes() > 0 && !c.resumed
 }
 
-// askToLeave goes to the leader, which lets only one side of a hand-over leave without a drain.
-func (s *supervisor) askToLeave(verb pb.Command_Verb) {
-	s.out.Commands = append(s.out.Commands, &pb.Command{Verb: verb, From: s.layout.Allocation})
-}
-
+// giveBack needs the word of the leader, which lets only one side of a hand-over leave without a drain.
 func (s *supervisor) giveBack() {
-	if h := s.Status.GetHandover(); s.couldGiveBack() && h.GivenBack {
+	if h := s.Status.GetHandover(); s.custody.couldGiveBack(s.result, s.Status) && h.GivenBack {
 		s.result.Elsewhere = true
 		s.result.Reason += ". The job goes back to " + facts.List(h.Donors)
 	}
@@ -181,7 +177,7 @@ func (s *supervisor) lend() {
 		leave(Result{Heir: c.to, Reason: fmt.Sprintf("got a second signal before %s had every checkpoint, so it may resume from an older one", c.to)})
 	case theirs && pressed && s.Status.Handover.Secured:
 		s.since = s.Now
-		s.askToLeave(pb.Command_FORGO)
+		s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_FORGO, From: s.layout.Allocation})
 	case s.Status == nil && s.Now.Sub(c.heard) > s.NodeWait && !c.inMemory:
 		leave(Result{Requeue: len(s.Signals) == 0 || s.Signals[0] == syscall.SIGUSR1,
 			Reason: fmt.Sprintf("no leader has answered for %v since the job was offered to %s", s.NodeWait, c.to)})
