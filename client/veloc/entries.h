@@ -2,6 +2,7 @@
  *
  *   NAME:ID                   a region
  *   NAME:file                 the routed file; the program may put others below or beside it
+ *   NAME:file-wrote:HASH      empty: one beside it has a name of the program's choice, with this hash
  *   NAME:veloc1@VERSION/RANK/TOKEN/FIRST
  *                             so that a probe finds the version without a restore. The token tells it from a checkpoint
  *                             of that version in another run, and FIRST is the name's lowest version. It holds, in the form of
@@ -68,6 +69,8 @@ bool saved_is_inherited(void);
 struct entry saved_marker(const char *name, int version, uint64_t token);
 /* Adds a copy of a file, whose id is a descriptor, to the next checkpoint. */
 bool saved_carry_file(const struct entry *file);
+/* Notes what else the program has written in the directory of a routed path, so that it goes with this version. */
+bool saved_claim_side_files(const char *name, const char *routed);
 /* Goes through the names of the checkpoint that was last found. *at starts at 0, and false is the end. */
 bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *token);
 /* A token for the next checkpoint, which is the same on every rank that has MPI. */

@@ -1,4 +1,6 @@
 #define _GNU_SOURCE
+#include <dirent.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <inttypes.h>
 #include <limits.h>
@@ -6,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "adopted.h"
@@ -145,6 +148,34 @@ bool saved_carry_file(const struct entry *file) {
   return (!strstr(file->name, ":file") && access(path, F_OK) == 0) || dropin_copy(held, path, 0600);
 }
 
+#define WROTE ":file-wrote:"
+
+bool saved_claim_side_files(const char *name, const char *routed) {
+  char path[PATH_MAX];
+  int length = snprintf(path, sizeof path, "%.*s", (int)(basename(routed) - routed), routed);
+  DIR *dir = opendir(path);
+  bool ok = dir;
+  for (const struct dirent *e; ok && (e = readdir(dir));) {
+    if (!strcmp(e->d_name, ".") || !strcmp(e->d_name, "..") || after_name(e->d_name, name)) continue;
+    snprintf(path + length, sizeof path - length, "%s" WROTE "%" PRIx64, name, hash_of(e->d_name));
+    ok = mknod(path, S_IFREG | 0600, 0) == 0 || errno == EEXIST;
+  }
+  ok = ok || dropin_fail("note the files beside %s: %m", routed);
+  if (dir) closedir(dir);
+  return ok;
+}
+
+/* Whether the saved version of name wrote that file, or the directory that it is in. */
+static bool is_side_file_of(const char *name, const char *file) {
+  char top[PATH_MAX], claim[ENTRY_BYTES];
+  snprintf(top, sizeof top, "%.*s", (int)strcspn(file, "/"), file);
+  snprintf(claim, sizeof claim, "%s" WROTE "%" PRIx64, name, hash_of(top));
+  struct entry entry;
+  for (size_t i = 0; !strstr(top, ":file") && saved_entry(i, &entry, NULL); i++)
+    if (!strcmp(entry.name, claim)) return true;
+  return false;
+}
+
 /* The program's memory has moved on, and its last vote may have failed on another rank, so only
  * the saved checkpoint knows what the other names hold. */
 static int fetch_others(const char *name, bool afresh) {
@@ -160,7 +191,10 @@ static int fetch_others(const char *name, bool afresh) {
     const char *own = after_name(entry.name, name), *whole;
     if (!(is_file || is_own_entry(entry.name)) || adopted_is_entry(entry.name) || (own && strncmp(own, "veloc1@", strlen("veloc1@")))) continue;
     entry.id = -1;
-    if (is_file) ok = dropin_ok(kedge_saved_entry(dropin.kedge, i, &whole, NULL, NULL)) && ((entry.ptr = strdup(whole)) || dropin_no_memory());
+    if (is_file && (ok = dropin_ok(kedge_saved_entry(dropin.kedge, i, &whole, NULL, NULL)))) {
+      if (is_side_file_of(name, whole)) continue;
+      ok = (entry.ptr = strdup(whole)) || dropin_no_memory();
+    }
     ok = ok && entries_add(is_file ? &carried_files : &others, entry);
   }
   ok = ok && copies_reserve(&carried, &others) && dropin_ok(entries_protect(&carried));

@@ -272,7 +272,7 @@ static bool end_checkpoint(bool valid, const struct entries *regions, enum captu
   strcpy(state.pending, state.name);
   uint64_t token = saved_next_token();
   if (state.refusal) return dropin_refuse(state.refusal);
-  if (valid) {
+  if (valid && (!state.has_file || saved_claim_side_files(state.name, state.routed))) {
     state.flush_failed |= state.has_file && !persistent_flush(state.name, state.version, token, state.routed, state.original, state.has_regions);
     /* Two versions of a name are never lost unnoticed. */
     bool wait = state.sync || find_unsaved(state.name);

@@ -1,4 +1,4 @@
-# VeloC carries every earlier step's side files, until no checkpoint succeeds
+# VeloC carried every earlier step's side files, until no checkpoint succeeded
 
 Script: `test/privileged/veloc/veloc-side-files-pile-up.sh`.
 
@@ -16,4 +16,8 @@ Script: `test/privileged/veloc/veloc-side-files-pile-up.sh`.
 
 **Suggested fix.** Note under which name each such file was last written, and drop it when that name gets a new version. A directory for each name would do that.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A version gets an empty entry for each file that the program has named itself, and the name's next version drops those files. A directory for each name was not chosen, since the readers and earlier checkpoints know the routed file as `NAME:file`. What an earlier release saved has no such entries, and is still carried.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** One listing of the staging directory for each checkpoint that has a file.
