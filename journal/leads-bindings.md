@@ -28,3 +28,6 @@ A model went through these.
 | New agents accept the library of 0.5.0. | They do, and it resumes exactly. But they also accepted its agents, which is [fixed](bugs/last-release-meets-new-cluster.md). |
 | The copies that gfortran makes of components lengthen a pause. | Left. The compiler makes them in the caller, before Kedge runs, and [each other form of the call](bugs/fortran-component-overflows-stack.md) was worse. |
 | A pause was long on an Intel machine, and nothing has run under Arm's memory order. | Not tried, since only one kind of machine was at hand. |
+| Equal long doubles are refused as `Same`. | Shown and [fixed](bugs/same-long-double-refused.md). |
+| A list that holds an empty `numpy.void` cannot be loaded. | Shown and fixed, since `frombuffer` refuses a type of no bytes. `test_every_value_comes_back` has the case. |
+| On the same ranks, a `Same` loads as a block of its shape, and the reverse. A tile that moves unchanged keeps its own saved halo. | Seen by a tester, and right. Each gets exactly the bytes that it saved. |

@@ -76,6 +76,7 @@ struct strided {
   char *first;
   uint64_t bytes, run;
   int levels;
+  bool padded; /* its values are x87's, whose padding no sum counts */
   int64_t count[MAX_DIMENSIONS], stride[MAX_DIMENSIONS];
 };
 

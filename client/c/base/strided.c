@@ -2,9 +2,17 @@
 #include "base.h"
 #include "sparse.h"
 
+#include <float.h>
+
+enum { X87_BYTES = 10, X87_ROOM = 16 };
+
+static bool is_padded(const char *description) {
+  return LDBL_MANT_DIG == 64 && description && (!strncmp(description, "type=<f16\n", 10) || !strncmp(description, "type=<c32\n", 10));
+}
+
 /* The description must be the field's. */
 void kdg_find_runs(struct strided *s, const kedge_field_t *field, const struct description *d) {
-  s->first = field->ptr, s->bytes = s->run = (uint64_t)d->bytes, s->levels = 0;
+  s->first = field->ptr, s->bytes = s->run = (uint64_t)d->bytes, s->levels = 0, s->padded = is_padded(d->text);
   if (!field->strides || !s->bytes) return;
   s->run = (uint64_t)d->element_bytes;
   for (int64_t i = 0; i < field->dimensions; i++) {
@@ -15,7 +23,9 @@ void kdg_find_runs(struct strided *s, const kedge_field_t *field, const struct d
   }
 }
 
-void kdg_one_run(struct strided *s, const struct item *region) { s->first = kdg_pointer(region->address), s->bytes = s->run = region->bytes, s->levels = 0; }
+void kdg_one_run(struct strided *s, const struct item *region) {
+  s->first = kdg_pointer(region->address), s->bytes = s->run = region->bytes, s->levels = 0, s->padded = is_padded(region->text);
+}
 
 enum direction { GATHER, SCATTER_VALUES, SCATTER_ZEROS };
 
@@ -111,13 +121,15 @@ static bool sum_slabs(const struct strided *s, int across, char *copy, struct la
 uint64_t kdg_sum_runs(const struct strided *from, char *copy) {
   char piece[128 * sizeof(struct lanes)];
   struct lanes lanes = kdg_begin_sum(0);
-  if (!from->levels && !copy) return kdg_add_to_sum(&lanes, from->first, from->bytes), kdg_end_sum(&lanes);
-  int across = from->bytes > CHUNK ? closest_level(from) : 0;
+  if (!from->levels && !copy && !from->padded) return kdg_add_to_sum(&lanes, from->first, from->bytes), kdg_end_sum(&lanes);
+  int across = from->bytes > CHUNK && !from->padded ? closest_level(from) : 0;
   if (across && sum_slabs(from, across, copy, &lanes)) return kdg_end_sum(&lanes);
   for (uint64_t at = 0; at < from->bytes; at += sizeof piece) {
     uint64_t bytes = kdg_min(sizeof piece, from->bytes - at);
     char *to = copy ? copy + at : piece;
     kdg_gather(from, at, bytes, to);
+    if (from->padded && copy) to = memcpy(piece, to, bytes);
+    for (uint64_t i = 0; from->padded && i + X87_ROOM <= bytes; i += X87_ROOM) memset(to + i + X87_BYTES, 0, X87_ROOM - X87_BYTES);
     kdg_add_to_sum(&lanes, to, bytes);
   }
   return kdg_end_sum(&lanes);

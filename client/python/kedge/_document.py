@@ -103,4 +103,4 @@ def _leaf(value: Any) -> object:
 def _scalar(plain_type: object, digits: str) -> object:
     import numpy
 
-    return numpy.frombuffer(bytearray.fromhex(digits), _types.from_plain(plain_type))[0]
+    return numpy.ndarray((), _types.from_plain(plain_type), bytearray.fromhex(digits))[()]

@@ -27,6 +27,7 @@ def noise(dtype, count=3):
 
 
 VALUES = [
+    [np.void(b"")],
     *(None, True, False, 0, -(2**63), 2**63 - 1, 2**63, -(2**63) - 1, 7**9000, -(7**9000)),
     *(0.1, -0.0, 1.0, 5e-324, float("-inf"), struct.unpack(">d", b"\xff\xf8payld!")[0], complex(-0.0, float("nan"))),
     *("", "é\0\n", "\ud83d\ude00", "\U0001f600", b"", b"\0a\0\0", bytearray(), bytearray(b"\1\0")),
