@@ -16,4 +16,4 @@ Script: `test/privileged/scr/scr-current-dump-taken-for-edit.sh`.
 
 **Suggested fix.** Announce loose routes once `restart.vouched` is set too. That needs a way to tell a read from a write: see scr-loose-read-undoes-edit.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Open.** Such a program routes its files in the same way to restart from them. To announce those routes was weighed, and not built. Every run that crashed before its next checkpoint would then [forfeit an edit](scr-loose-read-undoes-edit.md), so a user could never mend a state that blows up. The script is expected to fail.

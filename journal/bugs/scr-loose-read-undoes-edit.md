@@ -16,4 +16,5 @@ Script: `test/privileged/scr/scr-loose-read-undoes-edit.sh`.
 
 **Suggested fix.** Count a change as the job's only if its time is before the run's end, where that is known. Otherwise say in veloc-scr.md that any such route before a crash forfeits an edit.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Open.** A route does not say whether it is for a read or a write, and after a kill the two leave the same state: a link, and a file with a later time. A killed run leaves no time for its end.
+A heartbeat would give one, but a write just after a late beat would then pass for an edit again. The announcement stays, since [the old bug](scr-own-dump-taken-for-edit.md) mixed two steps, and this one keeps the edit and says so. The script is expected to fail.
