@@ -28,6 +28,7 @@ These were suspected, with no script. This is what became of each. "Run" means t
 | A listed checkpoint has an empty `kept_for`. | Run, with 250 lists beside a saving job, and with nodes missing at a start. It did not show. By reading, it is empty for one that no rule keeps, while a new leader waits for its nodes before it deletes. |
 | An epoch's end takes its unread events with it. | Not run. Events live in the voters' memory, by design, and `kedge events` reports the gap. The leader's own log has them too, and ranks hear of their skips. |
 | A deleted checkpoint is listed again after a node returns with an old image. | Run, within an epoch and across a restart. It did not show. |
+| Another branch's backup, copied over a store that was itself put back, hides later work or a pin. | A tester saw that in a few of 168 random histories, and a simple form did not show it. `second-backup-hides-nodes-work` is fixed since, but they were not run again. |
 | `FuzzOpen` failed once at its time limit. | A further 900,000 runs passed. |
 
 ## Limits that Kedge is said to report
@@ -35,11 +36,12 @@ These were suspected, with no script. This is what became of each. "Run" means t
 [The manual dropped these](manual.md#limits-that-the-manual-no-longer-gives) unprovoked. A model has now provoked the following, and each gave an error that names its cause.
 
 - **Outputs.** An output has lost its rows. Only a script, or only another process, writes an `--output`.
-- **`--watch`.** A fixed name is written in place. Records fall back, or are later than the input.
+- **`--watch`.** A fixed name is written in place. Records fall back, are later than the input, or have too few digits.
 - **`kedge files`.** `--after` is stale, the step is earlier, or the input has changed.
 - **SCR.** The prefix has checkpoints, and the store has none.
+- **Slurm.** A script starts its model without `kedge launch`. An allocation with `--requeue` has saved nothing.
 - **Libraries.** Fortran's two runs differ. Python saves a masked array, or fills `u[mask]`. A call has 5,000 files. A program opens Kedge again and does not restore.
 - **Operating.** A pin was missed. An export was edited, cut short, or imported under another `--job`.
 
 Two gave no error. A second `kedge files save` in one launch needs no `--after`. And records of 8, 7, 6 and 5 passed beside the sets 1 to 4, since none fell back behind a set.
-The rest of that list was not provoked, and neither was any of its part on Slurm.
+The rest of that list was not provoked.

@@ -22,6 +22,7 @@ These were suspected, with no script. This is what became of each. "Run" means t
 | Someone who can rewrite srun's streams can get a spare's briefing. | Not run. The spare has no secret yet with which to prove itself, so it is as safe as Slurm's streams. |
 | With no namespace, a rehearsal changes real files' modes. | Run, shown and fixed: `rehearse-32-bit-changes-modes` and `rehearse-without-tracing`. |
 | A rehearsal trusts an srun's name. | Run, shown and fixed: `rehearse-trusts-job-name`. |
+| `--ignore '.*'` ignores everything. | Run, shown and fixed: `rehearse-ignores-all-for-dot-files`. |
 | The search puts back a process ID, or a locked mutex. | Run, shown and fixed: `search-restores-process-id` and `search-restores-locked-mutex`. |
 | A rehearsal is exact by luck, for a model that reads unset memory. | Run, with two small models. One that reads what its last step had freed got BAD RESTART. One that reads fresh pages got EXACT, and does resume exactly. So did [FUNWAVE](a-newcomers-port.md); it differed from the unported model, which a rehearsal never sees. To fill the heap differently in each run would fail the second model wrongly. |
 | The records between nodes are home-made. | Reviewed and tested, as below. No flaw was found. |

@@ -245,8 +245,9 @@ func globs(patterns []string) (all []string) {
 
 // matches reports whether one of the patterns names a path, or a directory that it is in.
 func matches(patterns []string, path string) bool {
+	isDots := path == "." || path == ".." // which no wildcard means
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		ok, _ := filepath.Match(filepath.Clean(pattern), path) // they have been checked
-		return ok || pattern == path
+		return ok && !isDots || pattern == path || filepath.Clean(pattern) == path
 	}) || path != "." && path != "/" && matches(patterns, filepath.Dir(path))
 }
