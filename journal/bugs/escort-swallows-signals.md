@@ -14,6 +14,8 @@ The class is HANG, and the work since the last checkpoint is lost with it. The t
 
 **It is a regression,** from 963ce348. The script passes on release 0.5.0.
 
-**A small fix:** Have the escort pass on a signal from its parent where Slurm has not signalled the program itself. It must not do so everywhere, since a second signal means "abort now" to many programs. A second idle child can tell the cases apart: if that has not got the signal too, pass it on. SIGTSTP and SIGCONT need passing on as well, and SIGSTOP cannot be.
+**Fix.** The escort becomes the program, and leaves only [a sibling](../an-escort-for-each-task.md). That Slurm signals every process of a step was a wrong guess, from the two ways of tracking that the tests had.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Tests.** The script, which failed before the fix. `test/privileged/launch/escort-changes-nothing.sh` compares twelve sruns with and without the escort.
+
+**Cost.** The escort no longer sees a SIGTERM to the step, and its report races the step's end.

@@ -1,18 +1,19 @@
 /* `kedge escort JOB-NAME PROGRAM...` runs before the Go runtime, so the program inherits the task's own signals, limits and descriptors. */
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
+#include <sys/un.h>
 #include <unistd.h>
 
-/* Slurm signals one process after the other, and the program may be quicker than that. */
-static const struct timespec signalling = {.tv_nsec = 200000000};
+enum { WITNESS_STACK_BYTES = 1 << 16, LOOK_SECONDS = 10 };
 
 /* Finds a program as Slurm's daemon does, in _build_path. That is also its first argument. */
 static char *find(char *name) {
@@ -25,55 +26,45 @@ static char *find(char *name) {
   return name;
 }
 
-static _Noreturn void cannot_start(const char *program) {
-  int cause = errno;
-  fprintf(stderr, "kedge: start %s: %s\n", program, strerror(cause));
-  _exit(cause);
+/* A program may signal its own group, and a suspension asks nobody to leave. SIGTERM also ends each failed launch, and would count against the next. */
+static bool is_warning(const siginfo_t *s) {
+  return s->si_code == SI_USER && s->si_pid == getppid() && s->si_signo != SIGTSTP && s->si_signo != SIGCONT && s->si_signo != SIGTERM;
 }
 
-static _Noreturn void become(char **command) {
-  command[0] = find(command[0]);
-  execv(command[0], command);
-  cannot_start(command[0]);
+/* The agent counts it, and `kedge run` hears of that. The socket's path may not fit in a sockaddr_un. */
+static void signal_agent(void) {
+  struct sockaddr_un address = {.sun_family = AF_UNIX};
+  struct ucred agent;
+  socklen_t size = sizeof agent;
+  int link = socket(AF_UNIX, SOCK_STREAM, 0);
+  snprintf(address.sun_path, sizeof address.sun_path, "/proc/self/fd/%d", open(getenv("KEDGE_SOCKET"), O_PATH));
+  if (!connect(link, (struct sockaddr *)&address, sizeof address) && !getsockopt(link, SOL_SOCKET, SO_PEERCRED, &agent, &size) && agent.pid > 0)
+    kill(agent.pid, SIGUSR1);
 }
 
-static _Noreturn void end_like(int status) {
-  if (WIFSIGNALED(status)) {
-    sigset_t own;
-    sigemptyset(&own);
-    sigaddset(&own, WTERMSIG(status));
-    prctl(PR_SET_DUMPABLE, 0); /* its core would replace the program's */
-    signal(WTERMSIG(status), SIG_DFL);
-    raise(WTERMSIG(status));
-    sigprocmask(SIG_UNBLOCK, &own, NULL);
-  }
-  _exit(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
-}
-
-/* A program may signal its own group, and a suspension asks nobody to leave. */
-static bool is_warning(const siginfo_t *s) { return s->si_code == SI_USER && s->si_pid == getppid() && s->si_signo != SIGTSTP && s->si_signo != SIGCONT; }
-
-/* Returns only if the program has succeeded after a signal from Slurm. */
-static void escort(char **command) {
-  sigset_t all, own;
+/* Slurm ends it with the step. It must not keep the task's streams, or its link to MPI, open. */
+static int witness(void *task) {
+  sigset_t all;
   siginfo_t s;
   sigfillset(&all);
-  sigprocmask(SIG_SETMASK, &all, &own);
-  void (*on_child)(int) = signal(SIGCHLD, SIG_DFL);
-  pid_t program = fork();
-  if (program < 0) cannot_start(command[0]);
-  if (!program) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    signal(SIGCHLD, on_child);
-    sigprocmask(SIG_SETMASK, &own, NULL);
-    become(command);
+  for (int fd = 0; fd < FD_SETSIZE; fd++) close(fd);
+  for (bool warned = false; !warned;) {
+    if (sigtimedwait(&all, &s, &(struct timespec){.tv_sec = LOOK_SECONDS}) > 0) warned = is_warning(&s);
+    else if (kill(*(pid_t *)task, 0)) _exit(0);
   }
-  int status = W_EXITCODE(1, 0);
-  bool warned = false;
-  while (!waitpid(program, &status, WNOHANG)) warned |= sigwaitinfo(&all, &s) > 0 && is_warning(&s);
-  while (!status && !warned && sigtimedwait(&all, &s, &signalling) > 0) warned = is_warning(&s);
-  while (sigtimedwait(&all, &s, &(struct timespec){0}) > 0) warned |= is_warning(&s);
-  if (status || !warned) end_like(status);
+  signal_agent();
+  _exit(0);
+}
+
+/* It is the task's sibling, since proctrack/cgroup signals only the children of Slurm's daemon. */
+static void post_witness(void) {
+  static _Alignas(16) char stack[WITNESS_STACK_BYTES];
+  sigset_t all, own;
+  pid_t task = getpid();
+  sigfillset(&all);
+  sigprocmask(SIG_SETMASK, &all, &own);
+  clone(witness, stack + sizeof stack, CLONE_PARENT | SIGCHLD, &task);
+  sigprocmask(SIG_SETMASK, &own, NULL);
 }
 
 /* glibc gives a constructor the arguments of main. */
@@ -81,6 +72,10 @@ __attribute__((constructor)) static void begin(int argc, char **argv) {
   if (argc < 4 || strcmp(argv[1], "escort") != 0) return;
   if (*argv[2]) setenv("SLURM_JOB_NAME", argv[2], 1);
   const char *task = getenv("SLURM_LOCALID");
-  if (task && strcmp(task, "0") != 0) become(argv + 3);
-  escort(argv + 3);
+  if (task && !strcmp(task, "0") && getenv("KEDGE_SOCKET")) post_witness();
+  argv[3] = find(argv[3]);
+  execv(argv[3], argv + 3);
+  int cause = errno;
+  fprintf(stderr, "kedge: start %s: %s\n", argv[3], strerror(cause));
+  _exit(cause);
 }

@@ -15,7 +15,7 @@ func TestASuccessorIsSubmittedAsItsJobWas(t *testing.T) {
 	env := map[string]string{"SLURM_JOB_ID": "7", "SLURM_JOB_NUM_NODES": "2", "SLURM_MEM_PER_NODE": "1024"}
 	args := requestFrom(shown, func(name string) string { return env[name] }).sbatch("7", "n[0-1]", "copy")
 	require.Equal(t, "--job-name=a b|--chdir=/w|--error=/w/%j.err|--nodes=2|--mem=1024|--gres=gpu:4,nic:1|--core-spec=2|--exclusive|"+
-		"--parsable|--dependency=after:7|--exclude=n9,n[0-1]|--open-mode=append|--no-kill|--requeue|copy|x|y", strings.Join(args, "|"))
+		"--parsable|--dependency=after:7|--exclude=n9,n[0-1]|--export=ALL|--open-mode=append|--no-kill|--requeue|copy|x|y", strings.Join(args, "|"))
 }
 
 func TestOnlyTheJobsIDMayChangeInASuccessorsCommand(t *testing.T) {
