@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/clog-loses-rows.sh`.
 
 **Release 0.5.0** has it too.
 
-**Suggested fix.** Flush `std::clog`, `std::wcout` and `std::wclog` too, whenever an output is standard output or standard error.
+**Fix.** If an output is standard output or standard error, each call also flushes `std::clog`, `std::wcout` and `std::wclog` of GNU's library. `std::cerr` flushes itself.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** The script, which failed before the fix.
+
+**Cost.** Three more flushes at such a call.

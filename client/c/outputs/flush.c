@@ -18,7 +18,7 @@ extern FILE *stream_at(struct stream_cursor *) __asm__("_IO_iter_file");
 struct flushing {
   kedge_t *k;
   struct items paths; /* by which the program writes; each item's offset is the output's index, and `placed` says that it has an unknown descriptor */
-  bool printed, unknown; /* some output is standard output, or has a descriptor that nothing has flushed */
+  bool printed, unknown; /* some output is standard output or error, or has a descriptor that nothing has flushed */
   int64_t (*flush)(const char *path, const char *name, int fd);
 };
 
@@ -136,15 +136,16 @@ bool kdg_has_written(const kedge_t *k, const char *real) {
 /* Standard error shows nothing, since `2>&1` leads it to the file that a pipe fills. */
 static void judge_descriptor(void *flushing, const char *real, int fd) {
   struct flushing *f = flushing;
-  const struct item *output = fd == STDERR_FILENO ? NULL : output_at(f, real, fd);
-  if (!output) return;
+  const struct item *output = output_at(f, real, fd);
+  f->printed |= output && (fd == STDOUT_FILENO || fd == STDERR_FILENO);
+  if (!output || fd == STDERR_FILENO) return;
   char name[DESCRIPTOR_BYTES];
   struct item *path = kdg_find(&f->paths, real);
   path->placed |= !kdg_find(&f->k->outputs->survey->flushed, name_descriptor(fd, name));
   protected_output(f->k, output)->flushed = !path->placed;
   struct berth *b = kdg_berth_of(f->k, output);
   b->offset = (int64_t)kdg_max(b->open ? (uint64_t)b->offset : 0, (uint64_t)lseek(fd, 0, SEEK_CUR)), b->open = true;
-  f->printed |= fd == STDOUT_FILENO, f->unknown |= path->placed;
+  f->unknown |= path->placed;
 }
 
 static void ask_listeners(kedge_t *k) {

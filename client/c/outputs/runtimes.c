@@ -12,10 +12,18 @@
 #pragma weak dlclose
 
 #define GNU_COUT "_ZSt4cout"
+#define GNU_CLOG "_ZSt4clog"
+#define GNU_WCOUT "_ZSt5wcout"
+#define GNU_WCLOG "_ZSt5wclog"
 #define GNU_FLUSH_OSTREAM "_ZNSo5flushEv"
+#define GNU_FLUSH_WOSTREAM "_ZNSt13basic_ostreamIwSt11char_traitsIwEE5flushEv"
 #define GNU_FLUSH_UNIT "_gfortran_flush_i4"
 
 extern void *gnu_cout __asm__(GNU_COUT) __attribute__((weak));
+extern void *gnu_clog __asm__(GNU_CLOG) __attribute__((weak));
+extern void *gnu_wcout __asm__(GNU_WCOUT) __attribute__((weak));
+extern void *gnu_wclog __asm__(GNU_WCLOG) __attribute__((weak));
+extern void gnu_flush_wostream(void **stream) __asm__(GNU_FLUSH_WOSTREAM) __attribute__((weak));
 extern void gnu_flush_ostream(void **stream) __asm__(GNU_FLUSH_OSTREAM) __attribute__((weak));
 extern void gnu_flush_unit(const int32_t *unit) __asm__(GNU_FLUSH_UNIT) __attribute__((weak));
 extern void gnu_write_unit(void) __asm__("_gfortran_st_write") __attribute__((weak));
@@ -42,14 +50,16 @@ static int list_gnu_library(struct dl_phdr_info *library, size_t size, void *nam
 static void flush_gnu(const int32_t *unit) {
   struct items names = {0};
   if (gnu_flush_unit) gnu_flush_unit(unit);
-  if (unit) flush_cout(gnu_flush_ostream, &gnu_cout);
+  if (unit) flush_cout(gnu_flush_ostream, &gnu_cout), flush_cout(gnu_flush_ostream, &gnu_clog);
+  if (unit) flush_cout(gnu_flush_wostream, &gnu_wcout), flush_cout(gnu_flush_wostream, &gnu_wclog);
   if (dlopen && dlsym && dlclose) dl_iterate_phdr(list_gnu_library, &names);
   for (size_t i = 0; i < names.count; i++) {
     void *library = dlopen(names.at[i].name, RTLD_LAZY | RTLD_NOLOAD);
     if (!library) continue;
     void (*flush)(const int32_t *) = dlsym(library, GNU_FLUSH_UNIT);
     if (flush) flush(unit);
-    if (unit) flush_cout(dlsym(library, GNU_FLUSH_OSTREAM), dlsym(library, GNU_COUT));
+    static const char *const streams[][2] = {{GNU_FLUSH_OSTREAM, GNU_COUT}, {GNU_FLUSH_OSTREAM, GNU_CLOG}, {GNU_FLUSH_WOSTREAM, GNU_WCOUT}, {GNU_FLUSH_WOSTREAM, GNU_WCLOG}};
+    for (size_t j = 0; unit && j < sizeof streams / sizeof *streams; j++) flush_cout(dlsym(library, streams[j][0]), dlsym(library, streams[j][1]));
     dlclose(library);
   }
   kdg_free_items(&names);
