@@ -53,6 +53,7 @@
 #include "c/outputs/flush.c"
 #include "c/outputs/former.c"
 #include "c/outputs/given.c"
+#include "c/outputs/latch.c"
 #include "c/outputs/moor.c"
 #include "c/outputs/opened.c"
 #include "c/outputs/orphans.c"

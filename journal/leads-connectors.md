@@ -27,6 +27,8 @@ Models went through these. SCR 4fca9d45 and VeloC 7e9b3bd were read, and not run
 | An export with a flipped key, or a FIFO, is not checked. | Yes | [Fixed](bugs/import-misses-its-checksums.md). |
 | A `TMPDIR` with a space stops Open MPI. | Yes | [Fixed](bugs/tmpdir-with-space-stops-mpirun.md). |
 | `kedge files` takes a `%` in a parent directory for the rank. | Yes | `files-percent-in-parent.sh` passes. |
+| Records that are all later than every set, and that fall, pass with status 0. | Yes | Left. Such a mark breaks the manual's rule, and no row is cut unless the job resumes. That resume was not tried. |
+| Another user's `kedge-aside` directory is believed. | Yes | Shown and [fixed](bugs/watch-reads-strangers-aside.md). |
 | A submitted job inherits `KEDGE_STORE`. | No | By the code, `LeaveOuterLaunch` unsets it. |
 
 ## What Kedge cannot notice

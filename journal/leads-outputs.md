@@ -19,6 +19,7 @@ Models went through these.
 | While a file of `--output` is hidden from a lost node, others cannot open it. | No | That is how it is hidden, and the manual names the file to read meanwhile. |
 | Another user's spare in a sticky directory is believed. | No | By the code, `check_neighbours` refuses the output first. |
 | Lists of finished outputs count towards the 4,096 arrays. | No | By the code they do, one for each rank that has finished any. The manual says so. |
+| A rank that comes back is refused if its program restores twice, and names its output before the second. | Once, by a tester | It was not tried again. It is a refusal, so nothing is lost. |
 | Programs that are linked statically with 0.3.0 have shared staging swept. | No | Linking again ends it. |
 | Four mounts of GlusterFS hang as they keep cuts. | Earlier | It was not tried again. [The list of leads](leads.md) has it. |
 

@@ -14,6 +14,16 @@ Script: `test/privileged/outputs/shared-output-drop-races-with-naming.sh`.
 
 **Release 0.5.0** has it too.
 
-**Suggested fix.** Have the last rank hold a marker, such as `RUN.leaving`, from before its `rmdir` until the run is removed. A rank that joins must look for that after it has made its entry, and if it is there, withdraw, wait and join again.
+**Fix.** A rank holds the link `RUN.latch` while it joins an output after the restore and fills its file. A rank that finds the file filled does no more. One that drops the output and seems to be the last takes the link too, and looks again before it renames the file. The keeper now gives up its post before its entry, or it could take that of a later file's keeper.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+| Another way | Why not |
+|---|---|
+| `flock` or `fcntl` | Lustre may be mounted without them, or with locks that hold only on one node. |
+| Have every rank that drops take the link | Only the last changes anything that another could be joining. |
+| A marker for the last rank alone | Two ranks that name the output would still read its mark while the other replaces it. |
+
+**Test.** The script, which failed before the fix.
+
+**Cost** (reasoned). In a job of several ranks, to name an output after the restore and to drop it each take about five more calls to the file system. Ranks that name one output do so in turn, so thousands would take many seconds. They give up if the holder shows no progress for two minutes.
+
+**Elsewhere.** `kedge_close` does not take the link, so all ranks must have named a shared output before the first closes Kedge without dropping it.

@@ -220,5 +220,5 @@ bool kdg_remove_run(const struct berth *b, const char *run) {
   char path[BERTH_PATH_BYTES];
   bool removed = kdg_disarm_run(b, run) && remove_run_directory(b, run);
   for (size_t i = 0; removed && i < sizeof endings / sizeof *endings; i++) removed = is_unlinked(kdg_run_entry(b, run, endings[i], path));
-  return removed;
+  return removed && ((b->rank != NO_RANK && !strcmp(run, b->run)) || is_unlinked(kdg_run_entry(b, run, ".latch", path)));
 }

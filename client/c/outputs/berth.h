@@ -9,6 +9,7 @@
  *   .NAME.kedge/RUN.link1-2  links that wait to become NAME
  *   .NAME.kedge/RUN.epoch    see stamp.c, which also makes RUN.turn
  *   .NAME.kedge/RUN.fed      see feed.c
+ *   .NAME.kedge/RUN.latch    see latch.c
  *   .NAME.kedge/RUN.live     see shield.c
  *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
  *   NAME.kedge-sums, -marks  see events.c
@@ -105,6 +106,7 @@ struct berth {
     bool revived;      /* the output was missing, and its spare had the rows */
     bool continued;    /* the file goes on from one that this run has finished, and nobody has changed */
     bool in_turn;      /* the file goes on from where another rank has finished it */
+    bool contested;    /* the rank is dropping it, and another may be naming it */
     bool shielded;     /* see shield.c */
     bool spared;       /* the rank keeps RUN.spare */
     struct mark mark;
@@ -155,6 +157,10 @@ bool kdg_remove_run(const struct berth *b, const char *run);
 bool kdg_look_surely(const char *path, bool *found, struct stat *info);
 /* As rename, to a name that another rank may be looking at in that way. */
 bool kdg_rename_surely(const char *from, const char *to);
+
+/* latch.c */
+int kdg_latch_berth(const struct berth *b, char *text);
+void kdg_unlatch_berth(const struct berth *b);
 
 /* moor.c */
 int kdg_leave_berth(struct berth *b, char *text);

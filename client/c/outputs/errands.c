@@ -29,9 +29,14 @@ static int check_place(const struct berth *b, char *why) {
 
 static void admit_task(void *survey) {
   struct survey *s = survey;
-  if ((s->code = find_berth(s)) || (s->code = check_place(s->berth, s->error)) || (s->code = kdg_join_berth(s->berth, s->error))) return;
+  if ((s->code = find_berth(s)) || (s->code = check_place(s->berth, s->error))) return;
   struct berth *b = s->berth;
-  if (s->finished && !b->t.live) b->stamp = s->stamp, s->code = kdg_resume_berth(b, kdg_finished_mark(s->finished, b->name), s->stint, s->error);
+  bool contested = s->several && s->finished && !b->t.joined;
+  if (contested && (s->code = kdg_latch_berth(b, s->error))) return;
+  bool joined = !(s->code = kdg_join_berth(b, s->error));
+  if (joined && s->finished && !b->t.live) b->stamp = s->stamp, s->code = kdg_resume_berth(b, kdg_finished_mark(s->finished, b->name), s->stint, s->error);
+  if (contested) kdg_unlatch_berth(b);
+  if (!joined) return;
   if (!s->code) b->left = false, b->dropped_in = 0;
   const struct item *earlier = b->t.live ? NULL : kdg_find(&s->files, b->file);
   if (earlier && !b->t.filled) followed(earlier)->mark = (struct mark){0}; /* its directory may have been deleted */

@@ -59,11 +59,12 @@ static int note_finding(const struct berth *b, struct mark finished, const char 
 
 /* Only the ranks that have finished an output hold its mark. A restore leaves that on the file too, for a rank that has come back. */
 int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint now, char *text) {
-  char run[RUN_DIGITS + 1];
+  char run[RUN_DIGITS + 1], spare[BERTH_PATH_BYTES];
   struct stat info;
   struct mark whole, kept;
-  bool placed, aside = false;
+  bool filled, placed, aside = false;
   if (b->fed || b->t.live || b->t.filled) return KEDGE_OK;
+  if (kdg_look_surely(kdg_run_entry(b, b->run, ".spare", spare), &filled, &info) && filled && !b->t.inherited) return KEDGE_OK; /* by another rank */
   if (!kdg_look_surely(b->place, &placed, &info) || (finished && !kdg_look_surely(b->aside, &aside, &info))) return kdg_output_error(text, "look for", b->name);
   if (kdg_linked_run(b, b->place, run) && !strcmp(run, b->run)) return KEDGE_OK;
   if (!finished && ((aside = kdg_is_kept(b->aside, now.course, &kept)) || kdg_is_kept(b->place, now.course, &kept))) kept.held &= ~HELD_ALONE, finished = &kept;

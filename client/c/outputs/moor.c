@@ -45,18 +45,34 @@ static int give_berth_up(const struct berth *b, char *text) {
   return KEDGE_OK;
 }
 
+/* The keeper's links go only once it has kept what had the name before. */
+static int leave_last(const struct berth *b, char *text) {
+  char path[BERTH_PATH_BYTES];
+  bool taken_over = b->t.settled && unlink(kdg_run_entry(b, b->run, ".link1", path)) && errno == ENOENT;
+  return taken_over ? kdg_moor(b, text) : give_berth_up(b, text);
+}
+
+/* Another rank may have joined since, and may even have left again. If there is no room for the latch, none can join. */
+static int leave_if_still_last(const struct berth *b, char *text) {
+  char path[BERTH_PATH_BYTES];
+  bool found = false;
+  int latched = kdg_latch_berth(b, text), code = KEDGE_OK;
+  if (latched == KEDGE_ETIMEOUT) return latched;
+  bool last = !rmdir(kdg_run_entry(b, b->run, ".ranks", path)) || errno == ENOENT;
+  if (last ? !kdg_look_surely(kdg_run_entry(b, b->run, "", path), &found, &(struct stat){0}) : errno != ENOTEMPTY && errno != EEXIST) code = kdg_output_error(text, "leave", b->name);
+  if (found) code = leave_last(b, text);
+  if (!latched) kdg_unlatch_berth(b);
+  return code;
+}
+
 static int step_off(struct berth *b, char *text) {
   char path[BERTH_PATH_BYTES], left[BERTH_PATH_BYTES];
   if (b->fed && b->t.settled) return b->t.shielded ? kdg_unshield_feed(b, text) : KEDGE_OK; /* the program may write until it exits, so `kedge run` ends this */
   b->left = b->t.live;
-  if (unlink(kdg_name_member(b, path))) return b->t.live ? kdg_tell_of_eviction(b, text) : KEDGE_OK;
-  if (!rmdir(kdg_run_entry(b, b->run, ".ranks", path))) {
-    /* The keeper's links go only once it has kept what had the name before. */
-    bool taken_over = b->t.settled && unlink(kdg_run_entry(b, b->run, ".link1", path)) && errno == ENOENT;
-    return taken_over ? kdg_moor(b, text) : give_berth_up(b, text);
-  }
   if (b->t.keeper) rename(kdg_run_entry(b, b->run, ".keeper", path), kdg_run_entry(b, b->run, ".left", left));
-  return KEDGE_OK;
+  if (unlink(kdg_name_member(b, path))) return b->t.live ? kdg_tell_of_eviction(b, text) : KEDGE_OK;
+  if (rmdir(kdg_run_entry(b, b->run, ".ranks", path))) return KEDGE_OK;
+  return b->t.contested ? leave_if_still_last(b, text) : leave_last(b, text);
 }
 
 int kdg_leave_berth(struct berth *b, char *text) {

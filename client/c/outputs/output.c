@@ -64,7 +64,7 @@ static int add_output(kedge_t *k, const char *name, const char *directory, bool 
   if (!k->outputs->survey && !(k->outputs->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
   struct survey *s = k->outputs->survey;
   if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return kdg_no_answer(k, true);
-  s->stamp = kdg_stamp_of(k);
+  s->stamp = kdg_stamp_of(k), s->several = k->size > 1;
   bool resumes = started && !kdg_is_unfilled(k, name);
   if (kdg_admit_output(s, absolute, k->run, kdg_stint_of(k), resumes ? &k->outputs->finished : NULL)) return kdg_fail(k, s->code, "%s", s->error);
   int code = kdg_note_finish(k, s->berth->name, NULL);
@@ -126,7 +126,7 @@ static int finish_output(kedge_t *k, struct berth *b) {
   int fd = -1;
   bool marked = !b->fed && !kdg_open_output(b->file, &fd, &info, why) && fd >= 0 && !kdg_mark_file(b->name, fd, info.st_size, &mark, why);
   kdg_close(&fd);
-  k->outputs->may_grow |= marked && k->size > 1;
+  k->outputs->may_grow |= b->t.contested = marked && k->size > 1;
   mark.held = k->size == 1 ? HELD_ALONE : 0;
   struct stint now = kdg_stint_of(k);
   bool stamped = !marked || k->size == 1 ||

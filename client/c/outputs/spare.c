@@ -14,7 +14,7 @@ int kdg_renew_spare(struct berth *b, char *text) {
   int from = open(b->file, O_RDONLY | O_CLOEXEC), code = KEDGE_OK;
   unlink(kdg_run_entry(b, b->run, ".spare-new", next));
   int to = from < 0 || fstat(from, &info) ? -1 : kdg_create_like(next, -1);
-  if (to < 0 || !kdg_copy_bytes(from, 0, info.st_size, to, 0) || fsync(to) || rename(next, kdg_run_entry(b, b->run, ".spare", spare)) || !kdg_sync_directory(spare))
+  if (to < 0 || !kdg_copy_bytes(from, 0, info.st_size, to, 0) || fsync(to) || !kdg_rename_surely(next, kdg_run_entry(b, b->run, ".spare", spare)) || !kdg_sync_directory(spare))
     code = kdg_say(text, KEDGE_ESYSTEM, "cannot make a spare copy of the output \"%s\": %s; make room for it, or mend its file system", b->name, kdg_strerror(errno));
   if (code && to >= 0) unlink(next);
   kdg_close(&from);

@@ -32,6 +32,7 @@ struct survey {
   struct mark mark;
   struct stamp stamp;        /* the run's */
   uint64_t saved_seq;        /* the latest checkpoint call that is known to be saved */
+  bool several;              /* the run has more ranks than one */
   bool accepted;             /* the leader has accepted the run */
   int64_t vouched[VOUCHERS]; /* the latest time at which the run is known to have been current */
   bool unsettled;            /* after a survey: some berth waits for a later time */

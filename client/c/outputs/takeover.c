@@ -28,7 +28,7 @@ static bool list_staged_runs(struct berth *b, bool *fresh) {
   for (const struct dirent *e; whole && (errno = 0, e = readdir(home));) {
     char run[RUN_DIGITS + 1];
     const char *ending = e->d_name + RUN_DIGITS;
-    if (strspn(e->d_name, "0123456789abcdef") != RUN_DIGITS || *ending != '.' || !strcmp(ending, ".ranks")) continue;
+    if (strspn(e->d_name, "0123456789abcdef") != RUN_DIGITS || *ending != '.' || !strcmp(ending, ".ranks") || !strcmp(ending, ".latch")) continue;
     snprintf(run, sizeof run, "%.*s", RUN_DIGITS, e->d_name);
     if (strcmp(run, b->run)) whole = kdg_add(&b->t.earlier, run);
     else *fresh |= !strcmp(ending, ".link2");
