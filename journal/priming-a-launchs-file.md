@@ -7,7 +7,7 @@ After a restore's verdict, a launch's file that is missing or empty gets a *prim
 
 The space is what [the first fix](bugs/header-for-empty-file-comes-twice.md) lacked. That one gave the file all the saved rows, and could not tell them from equal rows that a program wrote after emptying the file. A file that begins with the primer has it from Kedge, even if the program has copied it. One that does not was begun anew, and all its bytes are rows. That needs no help from the file system, and holds after the rank has exited.
 
-Only a first line that may be a header is given. It is text, does not begin with a number, differs from the second line in more than numbers, and does not come again among the first MiB's rows. That is a guess, but it decides only whether the file is primed, and never whether a byte is a row. It leaves plain tables of numbers and most trajectories as they were.
+Only a first line that may be a header is given. It is text, does not begin with a number, differs from the second line in more than numbers, and does not come again among the rows. That is a guess, but it decides only whether the file is primed, and never whether a byte is a row. It leaves plain tables of numbers and most trajectories as they were.
 
 | Another way | Why not |
 |---|---|
@@ -22,7 +22,7 @@ A Fortran unit keeps its own length, so the binding writes the primer through th
 ## Programs that cannot bear a primer
 Release 0.5.0 said that each launch gets a new file, so such programs must go on working. `NAME.kedge-bare` ends the priming of one output.
 
-- One that opens its file after the restore with `"x"` or `status='new'`, or that expects rows below any header, fails. If a rank exits with an error before its first row and its first checkpoint call, it makes that name as a link. The error may have had another cause, so an unprimed launch that then writes the header is refused before it saves, and the link goes.
+- One that opens its file after the restore with `"x"` or `status='new'`, or that expects rows below any header, fails. If a rank exits with an error before its first row and its first checkpoint call, it makes that name as a link. The error may have had another cause, so an unprimed launch that then writes the header is refused before it saves, and the next is primed. If that fails in the same way, the name becomes a plain file.
 - One that replaces the primer with its own header may do so at every start, or only because it found a file to trim. That launch is refused, and the name is made as a plain file. The same goes for a file that has the primer's length and other bytes, since a short row may have been written over it.
 
 The first idea was to have `kedge run` suspect the primer after any launch that left no row. But a kill, a second kill before the next save, and the refusal that follows are three failures in a row, at which a job gives up. So a signal does not count. A program that ends by `abort` or `MPI_Abort` because its file exists needs the user to make the name.
@@ -30,7 +30,7 @@ The first idea was to have `kedge run` suspect the primer after any launch that 
 `test/privileged/outputs/primer-costs-no-row.sh` tries ten habits, each with and without a save after the resume. It caught one mistake: an unprimed launch did not note that for `kedge run`, so a second header passed if no save followed.
 
 ## Cost
-These are reasoned. A restore reads up to 1 MiB of each such output twice more, and syncs one line. A program of either kind above loses one launch, up to its first save, once for each output.
+These are reasoned. A restore reads each such output once more, and syncs one line. A program of either kind above loses one launch, up to its first save, once for each output. One that also writes a title at each launch [loses three](bugs/new-file-with-title-never-resumes.md).
 
 ## What remains
 [A header that does not look like one](bugs/binary-header-comes-twice.md) still comes again.

@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/new-file-with-title-never-resumes.sh`.
 
 **It is a regression** from 58ad6693. Release 0.5.0 resumes at once, with the right file.
 
-**Suggested fix.** Have the refusal leave a sign that the suspicion was lifted once. If a primed launch then fails before its first row again, make `NAME.kedge-bare` a plain file. Those launches should not count towards `--max-failures`.
+**Fix.** A first line that comes again anywhere in the saved rows is no header, so a trajectory with two frames gets no primer. For a title, the refusal now leaves a sign that the primer is being tried again. A second failure then ends the priming for good.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost** (reasoned). A restore reads an output with a header once more. A model that needs a new file and writes a title to each loses three launches, once. That uses up the default `--max-failures`, so its job stops with 70, and goes on when it is run again. To accept the title after the first failure would give a second header to any model that exits with an error before its first row. `NAME.kedge-bare` spares those launches.
+
+**Test.** `new-file-with-title-never-resumes.sh`, which failed before the fix.

@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/primer-doubles-binary-records.sh`.
 
 **It is a regression** from 58ad6693. Release 0.5.0 passes.
 
-**Suggested fix.** Give a primer only if the line, and the bytes after it, are valid UTF-8 with no control characters but tabs and line ends. Also give primers up if a changed file still begins with the primer's first several bytes.
+**Fix.** A file gets no primer if its first MiB has a control character other than a tab, a form feed or a line's end. A changed file that still has the primer's first four bytes is no longer taken for a new one. That launch is refused, and the next is not primed.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** A model that empties its file after the restore, and whose rows begin as its header does, loses one launch, once.
+
+**Test.** `primer-doubles-binary-records.sh`, which failed before the fix.

@@ -1,7 +1,5 @@
 # After a second restore in one run, an output that changes hands loses saved rows
 
-Script: `test/privileged/outputs/second-restore-leaves-two-marks.sh`.
-
 **Found by** a model that tested a fix, with random layouts, kills and restores.
 
 **Class.** LOSS. The trigger is unusual, but needs no fault: a run restores again, and another rank then goes on with an output that the abandoned work had finished.
@@ -14,6 +12,8 @@ Script: `test/privileged/outputs/second-restore-leaves-two-marks.sh`.
 
 **Release 0.5.0** fails in another way: it loses the row of step 1 in the first run. This is a gap in ef0e6a7f, which took away the refusal of such a rank.
 
-**Suggested fix.** At a restore, treat each file that the rank has left as dropped from the survey, so that no later call marks it.
+**Fix.** A restore notes each file that the rank had left as abandoned, and no later call takes its mark again.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** None.
+
+**Test.** `second-restore-leaves-two-marks.sh`, which failed before the fix.

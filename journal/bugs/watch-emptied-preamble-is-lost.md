@@ -1,7 +1,5 @@
 # A watched program that empties its output loses the saved lines before its first record
 
-Script: `test/privileged/watch/watch-emptied-preamble-is-lost.sh`.
-
 **Found by** a model that tested a fix.
 
 **Class.** LOSS. The trigger is an ordinary crash before an output's first record, in a program that empties that file as it resumes.
@@ -14,6 +12,8 @@ Script: `test/privileged/watch/watch-emptied-preamble-is-lost.sh`.
 
 **It is a regression** from 84616700. Release 0.5.0 ends the job with 70, and keeps the lines.
 
-**Suggested fix.** Move such a spare aside and say so, as for an output that the job has replaced. Better still, go on refusing if the new file has no bytes before its first record.
+**Fix.** The spare of an output that the program has made again is moved to `kedge-aside-*` at the launch's first save, and the log says so.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Cost.** One small file stays for each such output and resume.
+
+**Test.** `watch-emptied-preamble-is-lost.sh`, which failed before the fix.

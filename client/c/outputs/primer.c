@@ -2,11 +2,13 @@
  *
  * That file gets a primer: the output's header, with a space at its end. The space tells it from anything that the program writes itself, on
  * any file system. If a program cannot bear a primer, NAME.kedge-bare says so. That is a plain file if it is known, and a link if it is only
- * suspected. See journal/priming-a-launchs-file.md. */
+ * SUSPECTED, or if the primer is being RETRIED. See journal/priming-a-launchs-file.md. */
 #include "berth.h"
 
-enum { HEADER_BYTES = 256 << 10, SEARCHED_BYTES = 1 << 20 };
+enum { HEADER_BYTES = 256 << 10, SEARCHED_BYTES = 1 << 20, TELLING_BYTES = 4 };
 
+#define SUSPECTED "suspected"
+#define RETRIED "retried"
 #define NUMBER_MARKS " \t+-."
 #define DECIMAL_DIGITS "0123456789"
 
@@ -33,10 +35,16 @@ static char *skip_blank_lines(char *rows) {
   return end ? end + 1 : rows;
 }
 
+static bool are_lines_of_text(const char *rows, ssize_t bytes) {
+  for (ssize_t i = 0; i < bytes; i++)
+    if ((unsigned char)rows[i] < ' ' && (!rows[i] || !strchr("\t\n\f\r", rows[i]))) return false;
+  return bytes > 0;
+}
+
 char *kdg_read_primer(const char *file) {
   char *rows = calloc(1, SEARCHED_BYTES + 1);
   int fd = open(file, O_RDONLY | O_CLOEXEC);
-  char *first = rows && read(fd, rows, SEARCHED_BYTES) > 0 ? skip_blank_lines(rows) : NULL, *end = first ? strchr(first, '\n') : NULL;
+  char *first = rows && are_lines_of_text(rows, read(fd, rows, SEARCHED_BYTES)) ? skip_blank_lines(rows) : NULL, *end = first ? strchr(first, '\n') : NULL;
   kdg_close(&fd);
   if (!end || end - rows > HEADER_BYTES || !is_header(first, (size_t)(end + 1 - first))) return free(rows), NULL;
   bool returns = end[-1] == '\r';
@@ -66,6 +74,36 @@ static bool begins_with_header(int fd, const char *file) {
   return same;
 }
 
+static bool begins_like_primer(int fd, int64_t bytes, const char *file) {
+  char *primer = kdg_read_primer(file);
+  bool same = primer && begins_with_text(fd, primer, kdg_min(kdg_min(strspn(primer, " \t\r\n") + TELLING_BYTES, (uint64_t)(strrchr(primer, ' ') - primer)), (uint64_t)bytes));
+  free(primer);
+  return same;
+}
+
+/* For a frame that is longer than what is_header sees. */
+static bool begins_later_frame(const char *file, char *primer) {
+  const char *line = skip_blank_lines(primer);
+  char *rows = malloc(SEARCHED_BYTES), *wanted = malloc(strlen(line) + 1);
+  int fd = rows && wanted ? open(file, O_RDONLY | O_CLOEXEC) : -1;
+  bool found = false;
+  if (fd >= 0) sprintf(wanted, "\n%.*s%s", (int)(strrchr(line, ' ') - line), line, strrchr(line, ' ') + 1);
+  for (ssize_t at = SEARCHED_BYTES / 2, got; !found && fd >= 0 && (got = pread(fd, rows, SEARCHED_BYTES, at)) > 0; at += SEARCHED_BYTES - (ssize_t)strlen(wanted))
+    found = memmem(rows, (size_t)got, wanted, strlen(wanted));
+  kdg_close(&fd), free(rows), free(wanted);
+  return found;
+}
+
+static bool is_link_to(const char *link, const char *word) {
+  char text[16] = "";
+  return readlink(link, text, sizeof text - 1) > 0 && !strcmp(text, word);
+}
+
+static void make_bare_for_good(const char *bare) {
+  if (is_link_to(bare, RETRIED)) unlink(bare);
+  kdg_close(&(int){kdg_create_like(bare, -1)}), kdg_sync_directory(bare);
+}
+
 /* It is never freed, since the process may exit at any time. */
 struct primer_trial {
   _Atomic bool over;
@@ -78,11 +116,13 @@ struct primer_trial {
 static void suspect_primer(int status, void *trial) {
   const struct primer_trial *t = trial;
   struct stat info;
-  if (status && !t->over && t->process == getpid() && (stat(t->place, &info) || info.st_size <= t->bytes) && !symlink("suspected", t->bare)) kdg_sync_directory(t->bare);
+  if (!status || t->over || t->process != getpid() || (!stat(t->place, &info) && info.st_size > t->bytes)) return;
+  if (is_link_to(t->bare, RETRIED)) make_bare_for_good(t->bare);
+  else if (!symlink(SUSPECTED, t->bare)) kdg_sync_directory(t->bare);
 }
 
 static void begin_primer_trial(struct berth *b, const char *primer) {
-  kdg_end_primer_trial(b);
+  if (b->trial) b->trial->over = true;
   if (!(b->trial = calloc(1, sizeof *b->trial))) return;
   b->trial->process = getpid(), b->trial->bytes = (off_t)strlen(primer);
   strcpy(b->trial->place, b->place), kdg_name_beside(b, "bare", b->trial->bare);
@@ -90,7 +130,9 @@ static void begin_primer_trial(struct berth *b, const char *primer) {
 }
 
 void kdg_end_primer_trial(const struct berth *b) {
-  if (b->trial) b->trial->over = true;
+  if (!b->trial || b->trial->over) return;
+  b->trial->over = true;
+  if (is_link_to(b->trial->bare, RETRIED)) unlink(b->trial->bare);
 }
 
 static bool write_and_close(int fd, const char *primer) {
@@ -121,9 +163,9 @@ char *kdg_offer_primer(struct berth *b) {
   struct stat info;
   bool found = false;
   char *primer = b->fed && b->t.live && !b->feed.skipped && !kdg_is_printed_to(b->place) ? kdg_read_primer(b->file) : NULL;
-  if (!primer) return NULL;
+  if (!primer || begins_later_frame(b->file, primer)) return free(primer), NULL;
   bool known = kdg_look_surely(kdg_name_beside(b, "bare", bare), &found, &info);
-  found = found && kdg_is_own(&info, bare);
+  found = found && kdg_is_own(&info, bare) && !is_link_to(bare, RETRIED);
   b->feed.unprimed = !found || S_ISLNK(info.st_mode);
   if (found || !known) return free(primer), NULL;
   begin_primer_trial(b, primer);
@@ -142,14 +184,14 @@ int kdg_prime_feed(struct berth *b, char *text) {
 
 static int refuse_second_header(const struct berth *b, char *text) {
   char bare[BERTH_PATH_BYTES];
-  if (readlink(kdg_name_beside(b, "bare", bare), &(char){0}, 1) > 0 && !unlink(bare)) kdg_sync_directory(bare);
+  if (is_link_to(kdg_name_beside(b, "bare", bare), SUSPECTED) && !unlink(bare) && !symlink(RETRIED, bare)) kdg_sync_directory(bare);
   return kdg_say(text, KEDGE_EUNSAFE, "the program has written the header of --output \"%s\" again, to this launch's empty file; run the job again, "
                  "and its file will not be empty. If each launch is to write that line, first make the file %s", b->name, bare);
 }
 
 static int give_primers_up(const struct berth *b, char *text) {
   char bare[BERTH_PATH_BYTES];
-  kdg_close(&(int){kdg_create_like(kdg_name_beside(b, "bare", bare), -1)}), kdg_sync_directory(bare);
+  make_bare_for_good(kdg_name_beside(b, "bare", bare));
   return kdg_say(text, KEDGE_EUNSAFE, "the program has rewritten the header with which this launch's file for --output \"%s\" began; run the job again, "
                  "and its file will begin empty", b->name);
 }
@@ -160,8 +202,8 @@ int kdg_judge_primer(const struct berth *b, struct feed *f, int64_t bytes, const
   uint64_t sum = bytes < f->primer ? 0 : kdg_sum_of_start(b, f->fd, f->primer);
   if (sum == f->skipped_sum) return KEDGE_OK;
   if (!sum && bytes >= f->primer) return kdg_output_error(text, "read", b->name);
-  /* The header may be there only because the program found one. A shorter row may have been written over it. */
-  if (bytes > 0 && (begins_with_header(f->fd, file) || (bytes == f->primer && !(b->open && b->offset == bytes)))) return give_primers_up(b, text);
+  /* The header, or a part of it, may be there only because the program found one. A shorter row may have been written over it. */
+  if (bytes > 0 && (begins_like_primer(f->fd, bytes, file) || (bytes == f->primer && !(b->open && b->offset == bytes)))) return give_primers_up(b, text);
   *f = (struct feed){.base = f->base, .seen.inode = f->seen.inode, .running = f->running, .fd = f->fd};
   return KEDGE_OK;
 }

@@ -168,6 +168,7 @@ void kdg_trust_outputs(kedge_t *k) {
   k->outputs->survey->gate.spoilt = false;
   k->outputs->survey->unwritten = NULL;
   if (kdg_await_report(k->outputs->survey->clerk, 0)) kdg_update_finished_marks(k->outputs->survey, &(struct finishes){0}); /* they are of lost work */
+  FOR_ITEMS(item, &k->outputs->survey->files) followed(item)->abandoned = followed(item)->berth->left;
   if (kdg_env("KEDGE_STRAY_RANKS") && kdg_await_idle(k->outputs->survey->clerk, 0)) shield_new_feeds(k);
   listen_to_given(k);
 }

@@ -126,7 +126,7 @@ static struct mark mark_withdrawn(const struct followed *f, int64_t *allowance) 
   struct mark now = {0};
   struct stat info;
   int fd = -1;
-  bool marked = f->berth->left && !f->dropped && !kdg_open_output(f->berth->place, &fd, &info, why) && !kdg_mark_file(f->berth->name, fd, info.st_size, &now, why);
+  bool marked = f->berth->left && !f->dropped && !f->abandoned && !kdg_open_output(f->berth->place, &fd, &info, why) && !kdg_mark_file(f->berth->name, fd, info.st_size, &now, why);
   if (marked && !judge_change(f->berth->name, fd, f->mark, &now, why)) *allowance -= kdg_sum_further(fd, &now, *allowance);
   now.held = kdg_linked_run(f->berth, f->berth->place, (char[RUN_DIGITS + 1]){0}) ? HELD_BY_OTHERS : kdg_is_unshared(fd) ? HELD_ALONE : 0;
   kdg_close(&fd);
@@ -183,6 +183,7 @@ bool kdg_list_file(struct survey *s, const char *path) {
     if (!item->text && !(item->text = malloc(sizeof(struct followed)))) return kdg_remove(&s->files, path), false;
     *followed(item) = (struct followed){.berth = (struct berth *)kdg_find(&s->berths, path)->text, .fd = -1, .former_fd = -1};
   }
+  if (item) followed(item)->abandoned = false;
   return item && (followed(item)->listed = true);
 }
 

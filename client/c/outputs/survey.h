@@ -48,6 +48,7 @@ struct followed {
   int fd; /* kept, since Linux tells of a failed write only those who had the file open */
   int64_t new_from; /* where the bytes begin that the latest survey added to the mark */
   enum unit unit;   /* through which they were written */
+  bool abandoned; /* the rank left it before the last restore */
   bool assumed; /* the mark is of a restore by another rank, which may have found the file moved away */
   bool marked;  /* by the latest survey */
   bool spared;  /* and it has a spare */

@@ -74,7 +74,7 @@ func (t *trials) mendOutputs(all marks, key string) (notes []string, err error) 
 		}
 		// The rewind reports a file that cannot be read.
 		firstRecord, _ := t.node.eachRecord(path, 0, func(string, string) bool { return false })
-		o.bare = firstRecord >= m.Bytes
+		o.bare = m.Bytes > 0 && firstRecord >= m.Bytes
 		_, _ = t.node.eachRecord(path, m.Bytes, func(found, label string) bool {
 			if found > key && o.first == "" {
 				o.first = label
@@ -204,10 +204,24 @@ func (t *trials) judgeRestored() (notes []string, err error) {
 	return notes, nil
 }
 
-// dropSpares ends the trials that are over once the launch has saved, or else once the program has exited.
-func (t *trials) dropSpares(saved bool) {
+// keepRemade follows a save. It ends the trials of the outputs that the program has made again.
+func (t *trials) keepRemade() (notes []string, err error) {
+	var spares []string
 	for path, o := range t.restored {
-		if kept := o.describes(path); !saved && kept || saved && !kept && o.bare {
+		if o.bare && !o.describes(path) {
+			spares, notes = append(spares, spareOf(o.real)), append(notes, "found that the job has made "+path+" again, and kept a copy of its saved lines")
+			o.held.Close()
+			delete(t.restored, path)
+		}
+	}
+	moved, err := t.node.moveAside(map[string][]string{"": where(spares, exists)})
+	return append(notes, moved...), err
+}
+
+// dropSpares deletes the copies that the program, which has exited, has left no need for.
+func (t *trials) dropSpares() {
+	for path, o := range t.restored {
+		if o.describes(path) {
 			os.Remove(spareOf(o.real))
 			o.held.Close()
 			delete(t.restored, path)

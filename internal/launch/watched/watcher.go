@@ -287,7 +287,7 @@ func (w *watcher) list(ended bool) (r report, err error) {
 		if r.Notes, err = w.trials.judgeRestored(); err == nil && w.LostNodes && l.floor != "" {
 			_, err = w.findCuts(l.floor) // no save may follow the last rows
 		}
-		w.trials.dropSpares(false)
+		w.trials.dropSpares()
 	}
 	return r, cmp.Or(err, w.last.check(ended && q.top == l.floor))
 }
@@ -302,10 +302,10 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
 	}
 	w.overlaps.release(floor)
-	w.trials.dropSpares(true)
-	err = w.lister.release(floor)
+	r.Notes, err = w.trials.keepRemade()
+	err = cmp.Or(err, w.lister.release(floor))
 	if err := w.lister.prune(superseded); err != nil {
-		r.Notes = []string{"could not prune an old set: " + err.Error()}
+		r.Notes = append(r.Notes, "could not prune an old set: "+err.Error())
 	}
 	return r, err
 }
