@@ -14,6 +14,8 @@ Script: `test/privileged/outputs/moved-store-empties-new-writers-output.sh`.
 
 **Release 0.5.0** has it too. It is where the fixes in ef0e6a7f and 2c9f3df5 meet.
 
-**Suggested fix.** Leave the mark, as `UNGUARDED`, on a file that begins with its rows, even if it has `note`. Use an attribute of its own if a copy must not replace the original job's.
+**Fix.** The restore leaves such a mark on the file too, in an attribute of its own, so that a copy of a job does not replace the original's.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** `moved-store-empties-new-writers-output.sh`, which failed before the fix.
+
+**Cost** (reasoned). One attribute for each such output at a restore.

@@ -213,17 +213,22 @@ static bool is_taken(const kedge_t *k, const struct finish *f) {
   return taken;
 }
 
+static void leave_mark_on_file(const struct berth *b, uint64_t course, struct mark mark) {
+  char why[KEDGE_ERROR_BYTES];
+  struct mark now;
+  const char *names[] = {b->aside, b->place};
+  for (size_t i = 0; i < sizeof names / sizeof *names; i++)
+    if (!kdg_mark_output(names[i], mark.bytes, &now, why) && now.sum == mark.sum) kdg_stamp_kept(names[i], course, mark);
+}
+
 /* Takes b. The stamps come before the verdict, so that no other rank can name the output first. */
 static int guard_finish(kedge_t *k, struct berth *b, struct mark mark) {
-  char file[BERTH_PATH_BYTES], why[KEDGE_ERROR_BYTES];
-  struct mark now;
+  char file[BERTH_PATH_BYTES];
   uint64_t course = kdg_stint_of(k).course + 1;
   struct finding again = kdg_listed_finding(b->name, mark);
   kdg_raise_stamp(b->aside, kdg_stamp_of(k)), kdg_raise_stamp(b->place, kdg_stamp_of(k));
   if (again.listed && !again.found) return free(b), KEDGE_OK;
-  const char *names[] = {b->aside, b->place};
-  for (size_t i = 0; i < sizeof names / sizeof *names; i++)
-    if (!kdg_mark_output(names[i], mark.bytes, &now, why) && now.sum == mark.sum) kdg_stamp_kept(names[i], course, mark);
+  leave_mark_on_file(b, course, mark);
   if (!is_disturbed(b, mark, again)) return free(b), KEDGE_OK;
   kdg_run_file(b, b->run, file);
   int code = kdg_add_ward(k, b, mark);
@@ -238,7 +243,9 @@ int kdg_guard_finishes(kedge_t *k) {
   FOR_FINISHES(f, &all) {
     struct berth *b = NULL;
     bool found = !code && !(f->mark.held & HELD_BY_OTHERS) && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why);
-    if (found && !hand_to_own_output(k, b, f->mark) && !f->note) code = guard_finish(k, b, f->mark);
+    bool unnamed = found && !hand_to_own_output(k, b, f->mark);
+    if (unnamed && f->note) f->mark.held |= UNGUARDED, leave_mark_on_file(b, kdg_stint_of(k).course + 1, f->mark);
+    if (unnamed && !f->note) code = guard_finish(k, b, f->mark);
     else free(b);
   }
   free(all.bytes);

@@ -10,6 +10,7 @@
 #define TURN_ATTRIBUTE "user.kedge.turn"
 #define SHARED_ATTRIBUTE "user.kedge.shared"
 #define KEPT_ATTRIBUTE "user.kedge.kept"
+#define UNGUARDED_ATTRIBUTE "user.kedge.unguarded" /* in place of the last, which may be another job's */
 #define THREE_NUMBERS "%" PRIu64 " %" PRIu64 " %" PRIu64
 
 enum { STAMP_BYTES = 72 };
@@ -128,10 +129,16 @@ struct kept_mark {
 };
 
 /* It fails without attributes, or if the user has made the file read-only. */
-void kdg_stamp_kept(const char *path, uint64_t course, struct mark mark) { setxattr(path, KEPT_ATTRIBUTE, &(struct kept_mark){course, mark}, sizeof(struct kept_mark), 0); }
+void kdg_stamp_kept(const char *path, uint64_t course, struct mark mark) {
+  setxattr(path, mark.held & UNGUARDED ? UNGUARDED_ATTRIBUTE : KEPT_ATTRIBUTE, &(struct kept_mark){course, mark}, sizeof(struct kept_mark), 0);
+}
+
+static bool has_kept_mark(const char *path, const char *attribute, uint64_t course, struct mark *mark) {
+  struct kept_mark kept;
+  if (getxattr(path, attribute, &kept, sizeof kept) != sizeof kept || kept.course != course) return false;
+  return *mark = kept.mark, true;
+}
 
 bool kdg_is_kept(const char *path, uint64_t course, struct mark *mark) {
-  struct kept_mark kept;
-  if (getxattr(path, KEPT_ATTRIBUTE, &kept, sizeof kept) != sizeof kept || kept.course != course) return false;
-  return *mark = kept.mark, true;
+  return has_kept_mark(path, KEPT_ATTRIBUTE, course, mark) || has_kept_mark(path, UNGUARDED_ATTRIBUTE, course, mark);
 }
