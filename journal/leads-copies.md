@@ -25,6 +25,7 @@ These were suspected, with no script. A model ran each on the real programs, unl
 |---|---|
 | A new leader's clock cuts a restore's wait short, or ends a period early. | [Fixed](bugs/leaders-clocks-differ.md). Between allocations, a wrong clock cannot be told from time in the queue. |
 | A run saves through the store for 12 hours after its disks have recovered. | [Fixed](bugs/two-dead-disks-stop-saving.md). |
+| A hand-over counts as secured before the store's files are checked, if the job has not resumed. | Fixed: `TestAHandOverIsNotSecuredBeforeTheStoreIsChecked`. Old nodes that are near their end then stay, where they used to leave. |
 | The simulation fails at 2,000 seeds. | Fixed: [donors went mid-drain](bugs/donors-released-mid-drain.md), [copies went unlooked](bugs/outage-drops-unlooked.md), and [an outage used up a wait](bugs/outage-uses-up-wait-for-donors.md). The slow resumes were the model's own. |
 
 ## Not shown
@@ -49,6 +50,8 @@ These were suspected, with no script. A model ran each on the real programs, unl
 | A rank's stray write damages its diskless partner's copy too. | That is [the price](diskless-memory.md) of saving in 2.65 states, and reads detect it. |
 | A diskless drain has one copy even with memory to spare. | It is beyond `--keep`, and no longer listed as saved. A second copy could not be given back if the ranks grew. |
 | A file that gives `EIO` at an agent's start is neither counted nor deleted. | By reading, that is so. It may be a last copy that reads again at the next start, so it stays. To count it would stop the saves of a node with a tight `--disk` for good. |
+| A recorded run had 37 entries of `kedge list` with no reason for being kept. | By reading, retention had not run, or waited for nodes. The list now says so. |
+| `kedge run` exits with 0 while the only holders of a rule's checkpoint are away. | By reading, it does, after `--restore-wait`. Promise 13 covers the last checkpoint and the pins, and the list shows the other as out of reach. To fail would need a way to give one up. |
 | Repair fills a new node with parts of checkpoints that are not whole. | By reading, it does so only while their other holders may return. |
 
 ## Checks that had been loosened

@@ -26,6 +26,7 @@ A model that had not written the code compared the manual of 0.5.0 with the brie
 - SCR's shared files are held and verified. Only the user's own `SCR_CACHE_BYPASS=1` turns that off.
 - Every saved byte of an output is summed.
 - Checkpoints that the rule names are no longer dropped for room, and the limit of eight is gone.
+- Disks no longer give up [durable copies with no look](bugs/outage-drops-unlooked.md), or [an earlier allocation's newer checkpoint](bugs/room-drops-unheard-save.md).
 
 ## Those that must stay
 
@@ -54,6 +55,7 @@ A model that had not written the code compared the manual of 0.5.0 with the brie
 - The mistakes under "What Kedge cannot notice", and a thawed watched program that opens a shared file by name.
 - IDs can come again after a backup, without `kedge recover`.
 - Lost and passed-over checkpoints go for room, as do the calls of an unfinished VeloC round, even within `--keep`.
+- Diskless nodes give up [durable copies with no look](bugs/diskless-outage-drops-unlooked.md) in an outage, and [a newer checkpoint whose record is away](bugs/diskless-room-drops-unheard-save.md). Both are expected failures.
 - Kedge's own pins for NaNs are replaced by newer ones.
 - A pin that was taken while the store was away can vanish: `pin-while-store-away`.
 - A lost log, or a power cut on BeeGFS, can forget commands.

@@ -14,6 +14,6 @@ Script: `test/privileged/copies/lost-listed-as-saved-again.sh`.
 
 **Release 0.5.0** has it too.
 
-**Suggested fix:** For the state in a list, remember that a checkpoint was not whole while every node was up, until a copy of it is reported.
+**Fix.** A leader goes on listing a checkpoint as lost until it is whole. That alone would end with the leader, which may be the very node that goes down. So it also lists one as lost if a bundle has no source, and none of the holders that its record names is away. Deleting still goes by the old, stricter rule.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**What remains.** If those holders were of an earlier allocation, a new leader lists the checkpoint as saved and out of reach, until all of its nodes are up. One of them may have got a copy by repair.

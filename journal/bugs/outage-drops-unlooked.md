@@ -12,6 +12,6 @@ Script: `test/privileged/copies/outage-drops-unlooked.sh`. The manual admitted i
 
 **Fix.** Copies that are all on disks now go only with their proof. While they wait, they keep one copy of each bundle and take the drain's room, as a pin does. A proof's first look starts even while the store fails, and gets up to a heartbeat. Unknown memory is no shortage.
 
-**Tests.** The script, `TestOnlyCopiesInMemoryGoIfTheStoreCannotBeLookedAt` and `TestAStoreThatTakesNoWritesIsLookedAtBeforeCopiesGo`. The first of those replaces a test that demanded the drop from disks.
+**Tests.** The script, `TestOnlyCopiesInMemoryGoIfTheStoreCannotBeLookedAt` and `TestAStoreThatTakesNoWritesIsLookedAtBeforeCopiesGo`. The first of those replaces a test that demanded the drop from disks. `test/privileged/copies/long-outage-on-eight-states.sh` shows that saves still go on.
 
 **Cost,** reasoned and not measured. With the default `--keep`, disks of six to eight states used to save on through an outage. They now skip calls, as smaller ones always did. Each further `--keep` can need one more state then. If a look is slow and the disks are full, a drain that nothing else keeps starts again with the newest checkpoint.

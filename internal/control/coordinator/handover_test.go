@@ -210,3 +210,16 @@ func TestDonorsThatAreAwayWithTheOnlyCopiesGetTwentyWaits(t *testing.T) {
 	require.False(t, s.c.cat.HasDonors())
 	require.Equal(t, []string{"first"}, s.c.cat.Stored.MissedDonors)
 }
+
+func TestAHandOverIsNotSecuredBeforeTheStoreIsChecked(t *testing.T) {
+	s := offered(t)
+	require.Empty(t, handOver(s).Error)
+	arrive(s)
+	s.ups[1].Hello.Domain = s.ups[0].Hello.Domain
+	s.lead(s.c.cat)
+	s.finishTasks(failFetches)
+	s.finishTasks(failFetches)
+	status := s.ask(&pb.Command{Verb: pb.Command_STATUS}).Status.Handover
+	require.Contains(t, status.Waiting, "has yet to settle")
+	require.False(t, status.Secured)
+}

@@ -42,6 +42,8 @@ type Copies struct {
 	flawed  time.Time           // when a bad file was last found in the store
 	rotten  map[uint64][]string // bundles of which no live node has a good copy, with the store's directories that have none
 
+	seemedLost map[uint64]bool // by checkpoint
+
 	survey
 	movedBundles map[uint64]bool // since orders were last sent
 
@@ -56,7 +58,7 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles) *Copies {
 	c := &Copies{cat: tm.Catalog(), term: tm, fleet: fl, roles: ro}
 	c.copies, c.damaged, c.rotten, c.movedBundles = map[uint64][]Held{}, map[Place]string{}, map[uint64][]string{}, map[uint64]bool{}
 	c.survey = survey{listed: listing{}, findings: map[uint64]*finding{}, committed: map[uint64][]use{}, surplusAt: map[Place]int{}, lastAt: map[Place]int{}, due: map[uint64]bool{}, relist: true}
-	c.staying, c.needed = listing{}, map[uint64]int{}
+	c.staying, c.needed, c.seemedLost = listing{}, map[uint64]int{}, map[uint64]bool{}
 	c.term.Watch(c.follow)
 	return c
 }

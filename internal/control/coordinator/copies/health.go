@@ -102,3 +102,24 @@ func (c *Copies) Whole(k *pb.Checkpoint) bool {
 func (c *Copies) Lost(k *pb.Checkpoint) bool {
 	return k.Lost() || !c.Whole(k) && !k.Health.Unsearched && !c.fleet.AnyAbsent() && c.cat.Recalled && c.fleet.Gathered()
 }
+
+// SeemsLost is Lost for people, and lasts until k is whole. The absence of a node that k's record does not name gives little hope, though it is reason enough to delete nothing.
+func (c *Copies) SeemsLost(k *pb.Checkpoint) bool {
+	id := k.Record.Id
+	c.seemedLost[id] = !c.Whole(k) && (c.seemedLost[id] || c.Lost(k) || !k.Health.Unsearched && c.holdersLack(k))
+	return c.seemedLost[id]
+}
+
+// holdersLack reports whether k has a bundle with no source, and none of the holders that its record names could bring one.
+func (c *Copies) holdersLack(k *pb.Checkpoint) bool {
+	mayHold := func(name string) bool {
+		n := c.fleet.Named(name)
+		return n != nil && !n.Live() || n == nil && (!c.cat.Recalled || !c.fleet.Gathered() || catalog.EpochOf(k.Record.Id) < c.cat.Epoch())
+	}
+	for i, b := range k.Record.Bundles {
+		if len(c.Holders(b)) == 0 && !Written(k, i) && len(b.Holders) > 0 && !slices.ContainsFunc(b.Holders, mayHold) {
+			return true
+		}
+	}
+	return false
+}

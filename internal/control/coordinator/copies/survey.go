@@ -181,6 +181,7 @@ func (c *Copies) list(record *pb.Record) {
 }
 
 func (c *Copies) unlist(record *pb.Record) {
+	delete(c.seemedLost, record.Id)
 	c.due[record.Id] = true
 	for _, b := range record.Bundles {
 		c.lookAgainAt(b.Id)

@@ -110,10 +110,9 @@ func (h *Handover) atStake(k *pb.Checkpoint) bool {
 // storeProven reports whether the store is shown to have each kept checkpoint of which the donors have the nodes' last copies.
 func (h *Handover) storeProven() bool {
 	proven := true
-	onlyDonated := func(b *pb.Bundle) bool { return len(h.copies.Holders(b)) > 0 && len(h.copies.OwnHolders(b)) == 0 }
 	for _, k := range h.cat.Checkpoints {
 		id := k.Record.Id
-		if !catalog.Secure(k) || !slices.ContainsFunc(k.Record.Bundles, onlyDonated) {
+		if !h.needsProof(k) {
 			continue
 		}
 		if h.proofs[id] == nil {
@@ -122,6 +121,11 @@ func (h *Handover) storeProven() bool {
 		proven = h.proofs[id].Holds(h.collector.Pinned(id)) && proven
 	}
 	return proven
+}
+
+func (h *Handover) needsProof(k *pb.Checkpoint) bool {
+	onlyDonated := func(b *pb.Bundle) bool { return len(h.copies.Holders(b)) > 0 && len(h.copies.OwnHolders(b)) == 0 }
+	return catalog.Secure(k) && slices.ContainsFunc(k.Record.Bundles, onlyDonated)
 }
 
 func (h *Handover) closeProofs() {

@@ -91,7 +91,7 @@ func (h *Handover) Describe(s *pb.Status, supervised time.Time) {
 	case len(h.proofs) > 0:
 		s.Handover.Waiting = "the store's files are being checked before the old nodes' copies go"
 	default:
-		s.Handover.Secured, s.Handover.Waiting = true, "the job has yet to settle on its new nodes"
+		s.Handover.Secured, s.Handover.Waiting = !slices.ContainsFunc(h.cat.Checkpoints, h.needsProof), "the job has yet to settle on its new nodes"
 	}
 }
 

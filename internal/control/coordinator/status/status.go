@@ -82,7 +82,7 @@ func (rp *Reporter) Info(k *pb.Checkpoint) *pb.CheckpointInfo {
 	}
 	r, h := k.Record, rp.copies.HealthOf(k)
 	info := &pb.CheckpointInfo{
-		Id: r.Id, Step: r.Step, State: leave.State(rp.copies.Lost(k)), Pinned: rp.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,
+		Id: r.Id, Step: r.Step, State: leave.State(rp.copies.SeemsLost(k)), Pinned: rp.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,
 		Label: r.Label, PinNote: catalog.PinNote(rp.cat.Next, r.Id), Job: r.Job, Size: r.Size, Bytes: h.Bytes(), StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
 		Bundles: uint32(len(r.Bundles)), BundlesUnreachable: uint32(h.Unreachable()), ClockMs: r.ClockMs, Versions: r.Versions,
 	}
