@@ -1,0 +1,19 @@
+# A model that rewrites its log's title, and only warns of failed checkpoints, saves nothing after a crash
+
+Script: `test/privileged/outputs/rewritten-title-stops-all-saves.sh`.
+
+**Found by** a model that tested a fix.
+
+**Class.** PROMISE. The trigger is one ordinary kill, in a model that opens its file of `--output` with `"w"` after the restore, and writes a title.
+
+**Promise.** `kedge run` relaunches a crashed job, which goes on saving. outputs.md does allow "the cost of one launch", but the journal reckons that only up to its first save.
+
+**How it shows.** Every checkpoint of the second launch is refused, since the header has been rewritten. The model prints a warning each time, and computes to its end. The job then gives up with 70, and its checkpoint and log are as at the crash. All of that launch's work must be done again.
+
+**Cause.** `give_primers_up` in client/c/outputs/primer.c counts on the program to exit at the refusal. `kdg_judge_primer` refuses each later call too, and `kedge run` did not end the launch in these four calls.
+
+**It is a regression** from 58ad6693. Release 0.5.0 finishes, with every row.
+
+**Suggested fix.** Have `kedge run` end and relaunch a launch at this refusal. Or accept the file as begun anew if the program emptied it without reading it.
+
+**Fix.** None has been tried yet, and the script is expected to fail.
