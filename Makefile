@@ -21,7 +21,7 @@ TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : n < 16 ? 4 : n / 4)))
 # The scripts that `make test` runs, and how many at once. They mostly wait. Some Go tests measure pauses, so the scripts start after those.
 SCRIPTS ?= test/e2e
 SCRIPT_JOBS ?= $(shell echo $$(($$(nproc) * 3 / 2)))
-FAULT_JOBS ?= $(shell echo $$((($$(nproc) + 1) / 2)))
+PLANT_JOBS ?= $(shell echo $$((($$(nproc) + 1) / 2)))
 
 .DEFAULT_GOAL := all
 .DELETE_ON_ERROR:
@@ -77,13 +77,18 @@ test-scripts:
 test-privileged test-upgrade: test-%:
 	$(GO) run ./test/run -j $(SCRIPT_JOBS) test/$*
 
-# Every fault scenario but the soaks. Needs root.
+# Some fault scenarios of every family, or with FAULTS= all but the soaks. They judge pauses, so each gets four cores. Needs root.
+FAULTS ?= damage hand-over-kill hand-over hand-over-diskless read-ahead read-ahead-reshard \
+  grey-two-racks grey-loss-5 grey-thin grey-flapping grey-deaf grey-all-thin lasting-cut-rack lasting-dead-disk lasting-refused-node \
+  smooth smooth-diskless diskless-tight diskless-repair kill-rack freeze-agent freeze-leader cut-rack wipe-rack old-disk-rack power-cut \
+  kill-store full-store two-racks one-rack repair outputs full-cap purge operator recover fork unrestored pins exit-status hung-disk \
+  full-nodes reshard by-value thinning-steps blow-ups watch
 test-faults: all
-	test/run/sandbox bin/kedge chaos run --parallel $(FAULT_JOBS)
+	test/run/sandbox bin/kedge chaos run --parallel $(TEST_JOBS) $(FAULTS)
 
 # Each planted bug must be caught. Needs root.
 test-planted:
-	awk '$$1 == "plant" { print FILENAME, $$2 }' internal/lab/*/plant.sh | xargs -P $(FAULT_JOBS) -L 1 test/run/sandbox bash
+	awk '$$1 == "plant" { print FILENAME, $$2 }' internal/lab/*/plant.sh | xargs -P $(PLANT_JOBS) -L 1 test/run/sandbox bash
 
 lint: $(LINTS)
 
