@@ -175,15 +175,14 @@ func (s *supervisor) lend() {
 		leave(Result{Heir: c.to, Reason: "the job goes on in " + c.to})
 	case len(s.Signals) > 1:
 		leave(Result{Heir: c.to, Reason: fmt.Sprintf("got a second signal before %s had every checkpoint, so it may resume from an older one", c.to)})
-	case theirs && pressed && s.Status.Handover.Secured:
-		s.since = s.Now
-		s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_FORGO, From: s.layout.Allocation})
 	case s.Status == nil && s.Now.Sub(c.heard) > s.NodeWait && !c.inMemory:
 		leave(Result{Requeue: len(s.Signals) == 0 || s.Signals[0] == syscall.SIGUSR1,
 			Reason: fmt.Sprintf("no leader has answered for %v since the job was offered to %s", s.NodeWait, c.to)})
 	case s.Status == nil || theirs:
 		s.since = s.Now
-		s.recall()
+		if s.recall(); theirs && pressed {
+			s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_FORGO, From: s.layout.Allocation})
+		}
 	case s.Status.Epoch > c.epoch && s.HeirFinished:
 		leave(Result{Heir: c.to, Reason: "the job has finished in " + c.to})
 	case s.Status.Epoch > c.epoch:
