@@ -10,16 +10,10 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 [Another file](leads-stalls.md) has those that were tried since release 0.5.0.
 
+- A firewall for only the connections between a rack and two others usually all but stops the saves. That file has the case.
 - A lossy leader now and then costs more than 15 s. [sick-racks.md](sick-racks.md) has that and the other gaps.
-- When two racks lose each other and the leader has its majority in the smaller one, the larger stays down for as long as that lasts. Whether `kedge run` copes was not tried.
-  A job under `kedge run` once stood still for 75 s, when one rack had just thawed and the leader's was then cut off. The leader kept its lease with 3 of 9 nodes up.
 - Saving resumes only 10 to 14 s after a leader of 8,192 emulated nodes freezes. [a-leaders-memory.md](a-leaders-memory.md) has a trace.
-- By the code, a cut-off half of the nodes that has a save under way keeps the lease until `--attempt-deadline`.
-- One loaded run of 1,100 emulated nodes took 22 s to get over a frozen leader, and took a living node for dead. It did not recur.
 - Cancelling the old Slurm job in the middle of a hand-over delayed the restore by about 30 s.
-- A diskless node near its memory limit drops copies of durable checkpoints even while the store is down. Eight restores in one recorded run failed, perhaps for that.
-  With 2.65 states it no longer does (`diskless/store-down.sh`). It still does if the ranks grow into that memory, or the job saves through the store. Promise 7 allows it.
-- An agent that was restarted on an old disk once logged nothing and never joined. The test's own harness may be to blame.
 - By the code, a restore's wait for the store can hold a checkpoint that was reported saved, if only the nodes know of an earlier gap.
 
 ### The launcher and the libraries
@@ -101,14 +95,12 @@ A halt that races a leader's death, a real sshd and real NFS.
 
 - On an Intel machine, a plain call after a deferred and required one took longer than promise 6 allows. [The fix](bugs/pause-after-lazy-required.md) has run only on AMD, and a plain call still dirties the pages of a new buffer itself.
 - A spare, or the one partner of many nodes, holds [lists of regions](bugs/million-regions-memory.md) that no cap counts. The diskless rules do not count them either, though an agent sees them in a cgroup's use.
-- A push to a diskless node waits for that node's own snapshot. By the code, a node whose partner calls late is then counted late too.
 
 ## Found just before release 0.5.0
 
 Models found these. None has a test that is expected to fail.
 
 - The independent record of 893e90d7 raised one alarm in 267 faults: while one rack flapped, a node of a healthy rack was replaced. The machine was overloaded. The cause was not traced.
-- When racks of four and two nodes lose each other, and the smaller has the lead and the spares, nothing was saved for about 90 s.
 
 ## Found since release 0.5.0
 
@@ -131,5 +123,5 @@ Models that had not written the changes found that these tests cover less than t
 Later testers, also models, left these without a script:
 
 - A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
-- A guard does not ask Slurm again after its drain, so one that thaws late might requeue the next allocation. Borrowing may try each spare of a dead rack for 30 s.
+- A guard does not ask Slurm again after its drain, so one that thaws late might requeue the next allocation.
 - `diskless/pin.sh` failed once in CI, as its first drain ended, and its message was lost. Over 140 repeats passed. A call that came while copies waited for their look at the store would fit, and that has been fixed.
