@@ -71,6 +71,19 @@ func TestAFailedTrialOverALossyLinkIsMadeAgain(t *testing.T) {
 	require.EqualValues(t, 2, s.c.cat.Round(1).GetChoice().GetStep())
 }
 
+func TestNodesHearWhileAnyLosesPackets(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	s.save(s.launch("run1"), 0, 1)
+	require.False(t, s.sent["b"].Orders.Lossy)
+	for _, up := range s.ups[1:] {
+		up.Report.Paths = []*pb.Path{{From: "a", Lossy: 8}}
+		s.ups[0].Report.Paths = append(s.ups[0].Report.Paths, &pb.Path{From: up.Hello.Name, Lossy: 8})
+	}
+	s.pass(5 * time.Second)
+	require.True(t, s.sent["b"].Orders.Lossy)
+}
+
 // answerTrials passes some trials and leaves the others silent, for so long or until round 1 has its choice.
 func (s *story) answerTrials(d time.Duration, passes func(*tasks.Task) bool) {
 	for end := s.now.Add(d); s.now.Before(end) && s.c.cat.Round(1) == nil; s.pass(time.Second) {

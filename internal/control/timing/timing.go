@@ -161,6 +161,9 @@ func (p Pace) HeadStart() time.Duration { return p.Lag/5 + (p.Lag-Glance)/3 }
 
 // Waiting for nodes' work.
 
+// AliveWaits is how many times --restore-wait a node gets that is known to be alive. It may be walled off for good.
+const AliveWaits = 20
+
 const (
 	// TaskRetry is how long a node is left alone after a task has failed on it: until its next report.
 	TaskRetry = heartbeat

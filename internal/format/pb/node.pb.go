@@ -2025,6 +2025,7 @@ type Orders struct {
 	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`                           // holdings that stay only for their drain, and so give way to ranks that need their memory
 	Unproven      []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`                         // those of dispensable that give way to growing ranks only once the store's files have been checked
 	Bequeathed    []uint64 `protobuf:"fixed64,141,rep,packed,name=bequeathed,proto3" json:"bequeathed,omitempty"`                    // those of dispensable whose unproven copy is in another node's way
+	Lossy         bool     `protobuf:"varint,142,opt,name=lossy,proto3" json:"lossy,omitempty"`                                      // some node or domain is sick for losing packets
 	LargestBundle int64    `protobuf:"varint,150,opt,name=largest_bundle,json=largestBundle,proto3" json:"largest_bundle,omitempty"` // for a diskless spare, which keeps room to restore it
 	RoomComes     bool     `protobuf:"varint,34,opt,name=room_comes,json=roomComes,proto3" json:"room_comes,omitempty"`              // copies in memory wait only for a look at the store, so a diskless node needs no new buffers
 	PastDisk      bool     `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"`                 // a new bundle for which the disk has no room goes to the store from its buffers
@@ -2201,6 +2202,13 @@ func (x *Orders) GetBequeathed() []uint64 {
 		return x.Bequeathed
 	}
 	return nil
+}
+
+func (x *Orders) GetLossy() bool {
+	if x != nil {
+		return x.Lossy
+	}
+	return false
 }
 
 func (x *Orders) GetLargestBundle() int64 {
@@ -3204,7 +3212,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xf4\x05\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\x8b\x06\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -3231,7 +3239,8 @@ const file_node_proto_rawDesc = "" +
 	"\bunproven\x18! \x03(\x06R\bunproven\x12\x1f\n" +
 	"\n" +
 	"bequeathed\x18\x8d\x01 \x03(\x06R\n" +
-	"bequeathed\x12&\n" +
+	"bequeathed\x12\x15\n" +
+	"\x05lossy\x18\x8e\x01 \x01(\bR\x05lossy\x12&\n" +
 	"\x0elargest_bundle\x18\x96\x01 \x01(\x03R\rlargestBundle\x12\x1d\n" +
 	"\n" +
 	"room_comes\x18\" \x01(\bR\troomComes\x12\x1b\n" +

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
@@ -129,6 +130,10 @@ func (r *Reader) persist(ctx context.Context, look func(*try) (done bool, err er
 		began := time.Now()
 		src.Lock()
 		t := &try{source: r.latest(), answers: map[string]error{}}
+		patience := src.Patience
+		if src.Orders.Lossy && !r.Background { // its holders may be alive behind that
+			patience *= timing.AliveWaits
+		}
 		src.Unlock()
 		if done, err := look(t); done || err != nil {
 			return err
@@ -147,9 +152,9 @@ func (r *Reader) persist(ctx context.Context, look func(*try) (done bool, err er
 			if finals++; finals == 2 {
 				return &LostError{r.Bundle.Id, errcode.New(errcode.Lost, "no copy of bundle %s verifies (%s)", holdings.Name(r.Bundle.Id), why)}
 			}
-		case stuck+time.Since(began) > src.Patience:
+		case stuck+time.Since(began) > patience:
 			return &UnreachedError{r.Bundle.Id, errcode.New(errcode.Unreachable, "node %s has not been able to read bundle %s for %v (%s): bring those back, and try again",
-				src.Name, holdings.Name(r.Bundle.Id), src.Patience, why)}
+				src.Name, holdings.Name(r.Bundle.Id), patience, why)}
 		default:
 			finals, stuck = 0, stuck+time.Since(began)+retryDelay
 			r.wantStore(false)

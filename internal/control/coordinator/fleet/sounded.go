@@ -5,14 +5,21 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/fitness"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
 )
 
-// A node that is known to be alive is waited for this many times --restore-wait. It may be walled off from the leader for good.
-const aliveWaits = 20
+// LosesPackets reports whether n or its domain is sick for that.
+func (f *Fleet) LosesPackets(n *Node) bool { return f.Standing(n).Sick.GetCause() == pb.Ailment_LOSS }
+
+// AwaitsLossy reports whether a wait that began at t may go on for a node that is alive, and down only since it loses packets.
+func (f *Fleet) AwaitsLossy(t time.Time) bool {
+	return slices.ContainsFunc(f.soundedSince(t), f.LosesPackets)
+}
 
 // AwaitsLiving reports whether a wait that began at t may go on for nodes that are known to be alive.
 func (f *Fleet) AwaitsLiving(t time.Time) bool {
-	return !f.recover && f.term.Since(t) < aliveWaits*f.term.RestoreWait()
+	return !f.recover && f.term.Since(t) < timing.AliveWaits*f.term.RestoreWait()
 }
 
 // soundedSince returns the nodes that are down, whose soundings others still get, and that have not had their wait since t. Some may come twice.

@@ -90,6 +90,7 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fl
 	if n.Hello().Diskless && n.StateBytes() == 0 {
 		orders.LargestBundle = each.LargestBundle
 	}
+	orders.Lossy = se.roles.AnyLossy()
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
 	for _, p := range se.roles.Partners(n) {
 		if p.Live() {

@@ -319,7 +319,7 @@ func (rs *Restores) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *ta
 	// A reader that has found a bad file in the store is about to say so itself, with the error after which programs try again.
 	if rs.copies.Whole(k) {
 		r.broken = time.Time{}
-	} else if r.broken = term.Earliest(r.broken, rs.term.Now()); rs.copies.Lost(k) && len(k.Health.Bad) == 0 || rs.term.Since(r.broken) > rs.term.RestoreWait() {
+	} else if r.broken = term.Earliest(r.broken, rs.term.Now()); rs.copies.Lost(k) && len(k.Health.Bad) == 0 || rs.term.Since(r.broken) > rs.term.RestoreWait() && !rs.fleet.AwaitsLossy(r.broken) {
 		rs.fail(choice, errcode.New(errcode.Unreachable, "%s any more; probe again", rs.explainPassed([]*pb.Checkpoint{k})[0]))
 		return
 	}

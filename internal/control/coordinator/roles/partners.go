@@ -9,7 +9,6 @@ import (
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/placement"
-	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
 
@@ -26,7 +25,8 @@ func (ro *Roles) Place() {
 	ro.misplaced, ro.placed = false, ro.term.Now()
 	ro.pair()
 	ro.mesh()
-	sound := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), ro.losesPackets)
+	sound := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), ro.fleet.LosesPackets)
+	ro.anyLossy = slices.ContainsFunc(ro.fleet.All(), ro.fleet.LosesPackets)
 	ro.lossy = ro.fleet.Domains() > 1 && fleet.CountDomains(sound) < 2
 
 	pool := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), func(n *fleet.Node) bool { return !n.SyncsRecords() })
@@ -53,11 +53,6 @@ func (ro *Roles) Place() {
 
 func (ro *Roles) well(nodes []*fleet.Node) []*fleet.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), ro.fleet.Sick)
-}
-
-func (ro *Roles) losesPackets(n *fleet.Node) bool {
-	sick := ro.fleet.Standing(n).Sick
-	return sick != nil && sick.Cause == pb.Ailment_LOSS
 }
 
 // mesh keeps the nodes that are down, so that it is the same under each leader, and shows who can still reach them.

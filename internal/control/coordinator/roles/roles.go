@@ -30,6 +30,7 @@ type Roles struct {
 	trying   bool // they would be if it worked, and none has been committed in two domains since
 	unpaired bool // like cramped, for want of memory
 	lossy    bool // every copy to a second domain crosses a link that loses packets
+	anyLossy bool
 }
 
 // New returns the Roles of a new leader.
@@ -127,3 +128,6 @@ func (ro *Roles) OnlyLossyLinks() bool { return ro.lossy }
 
 // NoRoomForPartners reports whether checkpoints are saved through the store, though there are several domains.
 func (ro *Roles) NoRoomForPartners() bool { return ro.cramped || ro.unpaired }
+
+// AnyLossy reports whether a member was sick for losing packets at the last Place.
+func (ro *Roles) AnyLossy() bool { return ro.anyLossy }
