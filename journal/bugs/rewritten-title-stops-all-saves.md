@@ -14,6 +14,10 @@ Script: `test/privileged/outputs/rewritten-title-stops-all-saves.sh`.
 
 **It is a regression** from 58ad6693. Release 0.5.0 finishes, with every row.
 
-**Suggested fix.** Have `kedge run` end and relaunch a launch at this refusal. Or accept the file as begun anew if the program emptied it without reading it.
+**Fix.** If the file begins with the whole header, and the program still writes at its end through a descriptor that does not append, it counts as begun anew, as in release 0.5.0. That output is not primed again.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Test.** `rewritten-title-stops-all-saves.sh`, which failed before the fix.
+
+**Cost.** A model that writes its header in that way only because it found a file to trim gets a second header, once.
+
+**Elsewhere.** [A model that closes the file first](reopened-title-stops-all-saves.md) is still refused.

@@ -202,8 +202,11 @@ int kdg_judge_primer(const struct berth *b, struct feed *f, int64_t bytes, const
   uint64_t sum = bytes < f->primer ? 0 : kdg_sum_of_start(b, f->fd, f->primer);
   if (sum == f->skipped_sum) return KEDGE_OK;
   if (!sum && bytes >= f->primer) return kdg_output_error(text, "read", b->name);
-  /* The header, or a part of it, may be there only because the program found one. A shorter row may have been written over it. */
-  if (bytes > 0 && (begins_like_primer(f->fd, bytes, file) || (bytes == f->primer && !(b->open && b->offset == bytes)))) return give_primers_up(b, text);
+  /* The header, or a part of it, may be there only because the program found one. A shorter row may have been written over it.
+   * A program that goes on through the descriptor with which it wrote the whole header begins each launch so, and needs no primer. */
+  if (b->open && b->offset == bytes && begins_with_header(f->fd, file) && kdg_is_open_here(b->place, OPEN_TO_OVERWRITE))
+    make_bare_for_good(kdg_name_beside(b, "bare", (char[BERTH_PATH_BYTES]){0}));
+  else if (bytes > 0 && (begins_like_primer(f->fd, bytes, file) || (bytes == f->primer && !(b->open && b->offset == bytes)))) return give_primers_up(b, text);
   *f = (struct feed){.base = f->base, .seen.inode = f->seen.inode, .running = f->running, .fd = f->fd};
   return KEDGE_OK;
 }
