@@ -26,7 +26,8 @@ func (s *site) ranksMustStay() bool {
 	return shown && !hasNote(s.scratch, listIgnored)
 }
 
-// stayingScript passes ranksMustStay on to the next `kedge run`, if that has the same command and allocation. It is 0 if they need not.
+// stayingScript passes ranksMustStay on to the next `kedge run`, if that has the same outputs and allocation. It is 0 if they need not.
+// Its script may be another, since keepOrder refuses a step that would sort the hosts.
 func (s *site) stayingScript() uint64 {
 	if !s.ranksMustStay() {
 		return 0
@@ -35,7 +36,7 @@ func (s *site) stayingScript() uint64 {
 }
 
 func (s *site) scriptID() uint64 {
-	return xxh3.HashString(fmt.Sprintf("%q %q", os.Getenv("SLURM_JOB_ID"), s.Command))
+	return xxh3.HashString(fmt.Sprintf("%q %q", os.Getenv("SLURM_JOB_ID"), s.Watch.Output))
 }
 
 func hasNote(scratch, name string) bool {

@@ -10,6 +10,7 @@ import (
 
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/watched"
 )
 
 func fourNodes(t *testing.T) slurm.Job {
@@ -53,10 +54,10 @@ func TestADistributionIsKeptWhileTheListIsInOrder(t *testing.T) {
 	require.True(t, s.ranksMustStay())
 }
 
-func TestOnlyTheSameScriptInTheSameAllocationInheritsThatRanksStay(t *testing.T) {
-	next := func(job, script string, stayed uint64) *site {
+func TestOnlyTheSameOutputsInTheSameAllocationInheritThatRanksStay(t *testing.T) {
+	next := func(job, output string, stayed uint64) *site {
 		t.Setenv("SLURM_JOB_ID", job)
-		return &site{Config: &Config{Command: []string{"sh", script}}, scratch: t.TempDir(), stayed: stayed}
+		return &site{Config: &Config{Watch: watched.Patterns{Output: []string{output}}}, scratch: t.TempDir(), stayed: stayed}
 	}
 	id := next("1", "a", 0).scriptID()
 	require.Zero(t, next("1", "a", 0).stayingScript())

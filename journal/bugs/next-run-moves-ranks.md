@@ -8,8 +8,8 @@ Script: `next-run-moves-ranks.sh`. A model that tested the second round of fixes
 
 **Fix.** The store's notice keeps that fact, as a hash of the Slurm job's ID and the command. Only a `kedge run` with the same hash takes it over, since another script may sort its hosts.
 
-**Tests.** The script, and `TestOnlyTheSameScriptInTheSameAllocationInheritsThatRanksStay`.
+**Tests.** The script, and `TestOnlyTheSameOutputsInTheSameAllocationInheritThatRanksStay`.
 
 **Cost.** The notice gains the field `ranks_stay`.
 
-**Not covered.** A second `kedge run` with other arguments after `--` still gives up, and loses nothing. A script that is rewritten between the two to use mpirun is [caught at its launch](script-turns-to-mpirun.md).
+**Later.** The hash now has [the outputs in the command's place](other-command-moves-ranks.md). A script that is rewritten between the two to use mpirun is [caught at its launch](script-turns-to-mpirun.md).
