@@ -90,7 +90,7 @@ struct published {
   char skip_reason[512];
 };
 
-/* Written by the agent, but for the ticket. */
+/* Written by the agent, but for the ticket and `advised`. */
 struct status_page {
   /* The ID of a buffer that the rank may fill without asking, or 0. Whichever side
    * swaps it for 0 has the buffer. The rank's next request is then a BEGIN for it. */
@@ -102,6 +102,7 @@ struct status_page {
   _Atomic(uint64_t) settled_seq;            /* no call up to this one still waits for a shard */
   _Atomic(uint64_t) room_beat;              /* rises while a drain is making room for a required call */
   _Atomic(uint64_t) store;                  /* a hash of the store's identity, once the run has a number */
+  _Atomic(uint64_t) advised;                /* kedge_advise sets it as a sign of life, and the agent clears it */
 };
 
 /* Only the rank changes the phase, and it never writes to the buffer once the

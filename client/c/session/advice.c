@@ -20,6 +20,7 @@ int kedge_advise(kedge_t *k, unsigned *advice) {
   if (code) return code;
   if (!advice) return kdg_fail(k, KEDGE_EINVAL, "kedge_advise needs somewhere to put the advice");
   reconnect(k);
+  if (k->session->status_page) k->session->status_page->advised = 1;
   struct timespec now;
   clock_gettime(CLOCK_REALTIME, &now);
   /* Until the agent has heard of a call, the time that it gives is that call's own. */

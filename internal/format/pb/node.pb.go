@@ -918,6 +918,7 @@ type RunReport struct {
 	Modes          []*ModeCount   `protobuf:"bytes,14,rep,name=modes,proto3" json:"modes,omitempty"`
 	Died           uint32         `protobuf:"varint,15,opt,name=died,proto3" json:"died,omitempty"`                                              // ranks that left without kedge_close
 	IdleMs         int64          `protobuf:"varint,16,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`                            // since any rank here last called the library, as of this report
+	AdvisingMs     int64          `protobuf:"varint,190,opt,name=advising_ms,json=advisingMs,proto3" json:"advising_ms,omitempty"`               // for so much of that time, ranks still called kedge_advise, which idle_ms does not count
 	Dead           []*Span        `protobuf:"bytes,17,rep,name=dead,proto3" json:"dead,omitempty"`                                               // the ranks that died counts
 	Waiting        bool           `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                                        // a rank here is inside a call that waits for a checkpoint, or for room
 	WaitedMs       int64          `protobuf:"varint,150,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                     // the most that a rank here has spent in kedge_wait, as of this report
@@ -1067,6 +1068,13 @@ func (x *RunReport) GetDied() uint32 {
 func (x *RunReport) GetIdleMs() int64 {
 	if x != nil {
 		return x.IdleMs
+	}
+	return 0
+}
+
+func (x *RunReport) GetAdvisingMs() int64 {
+	if x != nil {
+		return x.AdvisingMs
 	}
 	return 0
 }
@@ -3090,7 +3098,7 @@ const file_node_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\v2\x0e.kedge.OutcomeR\aoutcome\"2\n" +
 	"\x06Misfit\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xd6\x05\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf8\x05\n" +
 	"\tRunReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x12\n" +
@@ -3110,7 +3118,9 @@ const file_node_proto_rawDesc = "" +
 	"stateBytes\x12&\n" +
 	"\x05modes\x18\x0e \x03(\v2\x10.kedge.ModeCountR\x05modes\x12\x12\n" +
 	"\x04died\x18\x0f \x01(\rR\x04died\x12\x17\n" +
-	"\aidle_ms\x18\x10 \x01(\x03R\x06idleMs\x12\x1f\n" +
+	"\aidle_ms\x18\x10 \x01(\x03R\x06idleMs\x12 \n" +
+	"\vadvising_ms\x18\xbe\x01 \x01(\x03R\n" +
+	"advisingMs\x12\x1f\n" +
 	"\x04dead\x18\x11 \x03(\v2\v.kedge.SpanR\x04dead\x12\x18\n" +
 	"\awaiting\x18( \x01(\bR\awaiting\x12\x1c\n" +
 	"\twaited_ms\x18\x96\x01 \x01(\x03R\bwaitedMs\x12/\n" +

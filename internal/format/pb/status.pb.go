@@ -806,6 +806,7 @@ type NodeStatus struct {
 	Late          uint32                 `protobuf:"varint,11,opt,name=late,proto3" json:"late,omitempty"` // attempts in a row that this node held up
 	StateBytes    int64                  `protobuf:"varint,12,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	IdleMs        int64                  `protobuf:"varint,13,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	AdvisingMs    int64                  `protobuf:"varint,190,opt,name=advising_ms,json=advisingMs,proto3" json:"advising_ms,omitempty"` // as in RunReport
 	Misfit        *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	LastCall      *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"`
@@ -936,6 +937,13 @@ func (x *NodeStatus) GetStateBytes() int64 {
 func (x *NodeStatus) GetIdleMs() int64 {
 	if x != nil {
 		return x.IdleMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetAdvisingMs() int64 {
+	if x != nil {
+		return x.AdvisingMs
 	}
 	return 0
 }
@@ -1649,7 +1657,7 @@ const file_status_proto_rawDesc = "" +
 	"\x04Left\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xb9\x05\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xdb\x05\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -1666,7 +1674,9 @@ const file_status_proto_rawDesc = "" +
 	"\x04late\x18\v \x01(\rR\x04late\x12\x1f\n" +
 	"\vstate_bytes\x18\f \x01(\x03R\n" +
 	"stateBytes\x12\x17\n" +
-	"\aidle_ms\x18\r \x01(\x03R\x06idleMs\x12%\n" +
+	"\aidle_ms\x18\r \x01(\x03R\x06idleMs\x12 \n" +
+	"\vadvising_ms\x18\xbe\x01 \x01(\x03R\n" +
+	"advisingMs\x12%\n" +
 	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\x12,\n" +
 	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +
 	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\x12(\n" +

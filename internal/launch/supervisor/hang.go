@@ -36,8 +36,8 @@ type pulse struct {
 	died    time.Time // when a dead rank was first seen
 	diedIn  string    // the ID of that rank's run
 	left    bool      // every rank has
-	excused time.Time // the last time that the ranks waited for Kedge
-	began   time.Time // the last time that they waited so before any checkpoint call, which is for a restore
+	excused time.Time // the last time that the ranks waited for Kedge, or asked its advice
+	began   time.Time // the last time that they waited before any checkpoint call, which is for a restore
 }
 
 func (p *pulse) start(now time.Time) {
@@ -67,6 +67,9 @@ func (p *pulse) update(o Observation, run *pb.RunStatus) {
 		died = died || n.Died > 0
 		if n.Up && n.Connected > 0 {
 			idleMs = min(idleMs, n.IdleMs)
+		}
+		if asked := now.Add(-time.Duration(n.IdleMs-n.AdvisingMs) * time.Millisecond); n.AdvisingMs > 0 && asked.After(p.excused) {
+			p.excused = asked
 		}
 	}
 	began := p.began // a wait that shows only now came after the silence that this status ends

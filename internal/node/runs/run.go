@@ -48,7 +48,7 @@ type run struct {
 	savedSeq uint64 // the newest call that this node has seen saved
 	question uint64 // the number of the last that a rank asked
 
-	openedAt, activeAt, lastCall, lastCheckpoint time.Time
+	openedAt, activeAt, lastCall, lastAdvice, lastCheckpoint time.Time
 }
 
 // Open implements snapshot.Host.
@@ -357,6 +357,9 @@ func (r *run) report() *pb.RunReport {
 		if k.connected {
 			report.Connected++
 		}
+		if k.ticket.Advised() {
+			r.lastAdvice = now
+		}
 		if k.died {
 			dead = append(dead, k.id)
 		}
@@ -367,6 +370,7 @@ func (r *run) report() *pb.RunReport {
 		report.Waiting = report.Waiting || !k.awaiting.IsZero() || k.waiting != 0
 		report.WaitedMs = max(report.WaitedMs, (k.awaited + now.Sub(cmp.Or(k.awaiting, now))).Milliseconds())
 	}
+	report.AdvisingMs = max(r.lastAdvice.Sub(r.lastCall), 0).Milliseconds()
 	report.Died, report.Dead = uint32(len(dead)), ranks.Spans(dead)
 	for m, n := range modes {
 		report.Modes = append(report.Modes, &pb.ModeCount{Mode: m.name, Reason: m.why, Ranks: n})

@@ -34,6 +34,7 @@ type (
 		Settled_seq atomic.Uint64
 		Room_beat   atomic.Uint64
 		Store       atomic.Uint64
+		Advised     atomic.Uint64
 	}
 	header struct {
 		Phase      atomic.Uint32

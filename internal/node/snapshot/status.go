@@ -32,7 +32,7 @@ func newStatusPage(stamp *atomic.Uint64) (*statusPage, error) {
 		return nil, err
 	}
 	shared := (*statusLayout)(unsafe.Pointer(&mapped[0]))
-	return &statusPage{file: f, mapped: mapped, shared: shared, stamp: stamp, ticket: Ticket{word: &shared.Ticket}}, nil
+	return &statusPage{file: f, mapped: mapped, shared: shared, stamp: stamp, ticket: Ticket{word: &shared.Ticket, advised: &shared.Advised}}, nil
 }
 
 func (p *statusPage) publish(s Status) {

@@ -24,6 +24,18 @@ type Ticket struct {
 	mu    sync.Mutex
 	word  *atomic.Uint64 // nil once the rank has gone
 	offer Offer          // until it is withdrawn or redeemed
+
+	advised *atomic.Uint64 // another word of the same page
+}
+
+// Advised reports whether the rank has called kedge_advise since the last look. A nil Ticket's has not.
+func (t *Ticket) Advised() bool {
+	if t == nil {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.word != nil && t.advised.Swap(0) != 0
 }
 
 // Show makes an offer. The ticket must be Blank. A rank can take only a buffer

@@ -178,7 +178,7 @@ func (rp *Reporter) nodeStatus(n *fleet.Node) *pb.NodeStatus {
 	}
 	if r := n.Run(rp.cat.Run.GetId()); r != nil {
 		s.Ranks, s.Connected, s.Died, s.Modes, s.StateBytes = r.Ranks, r.Connected, r.Died, r.Modes, r.StateBytes
-		s.IdleMs = r.IdleMs + rp.term.Since(n.Reported()).Milliseconds()
+		s.IdleMs, s.AdvisingMs = r.IdleMs+rp.term.Since(n.Reported()).Milliseconds(), r.AdvisingMs
 	}
 	for _, p := range rp.roles.Partners(n)[:min(len(rp.roles.Partners(n)), rp.fleet.CopiesWanted()-1)] {
 		s.Partners = append(s.Partners, p.Name())
