@@ -60,8 +60,13 @@ func OpenChain(ctx context.Context, words []string, holder func(store string) st
 		c.inherited = link{}
 	}
 	given := " " + strings.Join(c.own.Request.Args, " ") + " "
-	if i := slices.IndexFunc(words, func(w string) bool { return strings.Contains(w, " ") && strings.Contains(given, " "+w+" ") }); err == nil && i >= 0 {
-		err = errcode.New(errcode.Invalid, "--chain cannot pass on the script's argument %q, since Slurm shows it as several; put it in the script or the environment", words[i])
+	uses := slices.Clone(words)
+	for _, v := range os.Environ() {
+		_, value, _ := strings.Cut(v, "=")
+		uses = append(uses, value)
+	}
+	if i := slices.IndexFunc(uses, func(w string) bool { return strings.Contains(w, " ") && strings.Contains(given, " "+w+" ") }); err == nil && i >= 0 && !c.own.Request.Exact {
+		err = errcode.New(errcode.Invalid, "--chain cannot pass on the script's argument %q, since Slurm shows it as several; put it in the script or the environment, or leave out the exec before kedge run", uses[i])
 	} else if err == nil && c.Predecessor() != "" && !sameWords(c.inherited, c.own) {
 		err = errcode.New(errcode.Invalid, "this job was to go on with %q, and has %q instead. Slurm does not pass on all arguments of a script, "+
 			"so put them in the script or the environment", c.inherited.Words, words)
@@ -99,7 +104,8 @@ func (c *Chain) Submit(ctx context.Context) (string, error) {
 	} else if err := json.NewEncoder(script).Encode(c.own); err != nil {
 		return "", err
 	}
-	env := append(successorEnv(earliestEnv()), describeValues(os.Environ()))
+	_, earliest := eldest()
+	env := append(successorEnv(earliest), describeValues(os.Environ()))
 	out, err := commandIn(ctx, submitDir(), env, "sbatch", c.own.Request.sbatch(jobID(), os.Getenv("SLURM_JOB_NODELIST"), script.Name())...)
 	if err != nil {
 		return "", err

@@ -28,17 +28,17 @@ var ownVariables = regexp.MustCompile(`^(` + jobVariable + `|` + valuesVariable 
 
 func successorEnv(env []string) []string { return slices.DeleteFunc(env, ownVariables.MatchString) }
 
-// earliestEnv returns what the eldest of this process and its ancestors in the job started with.
-func earliestEnv() []string {
-	env := os.Environ()
+// eldest returns the eldest of this process and its ancestors in the job, and what that started with.
+func eldest() (own int, env []string) {
+	own, env = os.Getpid(), os.Environ()
 	for pid := os.Getppid(); ; {
 		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid)) // Slurm's daemon is another user's
 		theirs := strings.Split(strings.TrimSuffix(string(text), "\x00"), "\x00")
 		parent, err := proc.Find(pid)
 		if err != nil || !slices.Contains(theirs, "SLURM_JOB_ID="+os.Getenv("SLURM_JOB_ID")) {
-			return env
+			return own, env
 		}
-		env, pid = theirs, parent.Parent
+		own, env, pid = pid, theirs, parent.Parent
 	}
 }
 

@@ -15,6 +15,7 @@ type request struct {
 	Options []string
 	Exclude string
 	Args    []string // of the script
+	Exact   bool     // those are from its shell, and not from Slurm
 }
 
 // shownOptions pairs fields of squeue with options of sbatch.
@@ -53,7 +54,20 @@ func askRequest(ctx context.Context) (request, error) {
 			shown[name] = value
 		}
 	}
-	return requestFrom(shown, os.Getenv), nil
+	r := requestFrom(shown, os.Getenv)
+	if args, known := shellsArgs(); known {
+		r.Args, r.Exact = args, true
+	}
+	return r, nil
+}
+
+// shellsArgs returns the script's arguments, unless its shell has become another program.
+func shellsArgs() (args []string, known bool) {
+	pid, _ := eldest()
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // its environment could be read
+	words := strings.Split(strings.TrimSuffix(string(text), "\x00"), "\x00")
+	script := slices.IndexFunc(words, func(word string) bool { return strings.HasSuffix(word, "/slurm_script") })
+	return words[script+1:], script >= 0
 }
 
 var gresPrefix = regexp.MustCompile(`(^|,)gres[:/]`)
