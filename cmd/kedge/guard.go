@@ -15,13 +15,13 @@ import (
 // `kedge run` starts this on other nodes of its Slurm job.
 func init() {
 	root.AddCommand(&cobra.Command{
-		Use: "guard NODE STORE", Hidden: true, Args: cobra.ExactArgs(2),
+		Use: "guard NODE STORE ENSEMBLE", Hidden: true, Args: cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			signals := make(chan os.Signal, 1)
 			signal.Notify(signals, agent.Endings...)
 			return slurm.Guard(context.WithoutCancel(cmd.Context()), args[0], cmd.InOrStdin(), signals, func(ctx context.Context) {
 				if args[1] != "" {
-					launch.DrainOrphaned(ctx, args[1], func(ctx context.Context) bool { return launch.StoreAnswers(ctx, args[1]) && slurm.Answers(ctx) })
+					launch.DrainGuarded(ctx, args[1], args[2])
 				}
 			})
 		},

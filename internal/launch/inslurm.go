@@ -14,7 +14,7 @@ func (c *Config) inSlurm() bool {
 
 func (s *site) openSlurm(ctx context.Context) (err error) {
 	request := slurm.Request{Launcher: s.launcher, Args: s.Command[1:], Ranks: s.shape.Ranks, Spares: s.Spares,
-		Hosts: s.Hosts, Member: s.Ensemble.Place != "", Nodes: s.Ensemble.Nodes, Watched: s.watching(), Kedge: s.Kedge, Emit: s.emit}
+		Hosts: s.Hosts, Member: s.Ensemble.Place != "", Ensemble: s.Ensemble.Place, Nodes: s.Ensemble.Nodes, Watched: s.watching(), Kedge: s.Kedge, Emit: s.emit}
 	if !s.SameNodes {
 		request.DrainedStore = s.Store
 	}

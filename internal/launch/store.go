@@ -60,8 +60,8 @@ func (r *runner) statusOnceStoreAnswers(ctx context.Context) (*pb.Status, error)
 	return r.status(ctx)
 }
 
-// StoreAnswers reports whether the store is in its place, and can be read from here.
-func StoreAnswers(ctx context.Context, location string) bool {
+// storeAnswers reports whether the store is in its place, and can be read from here.
+func storeAnswers(ctx context.Context, location string) bool {
 	return withStore(ctx, location, timing.StoreRead, setup.Check) == nil
 }
 

@@ -18,6 +18,7 @@ import (
 // Request is the job that `kedge run` has been given.
 type Request struct {
 	DrainedStore string // to which the guards drain if this node dies; empty if the next allocation has the same nodes
+	Ensemble     string // the place of the members that they drain too
 
 	Launcher      mpi.Launcher
 	Args          []string // the launcher's

@@ -61,7 +61,7 @@ func (a *Allocation) guard(r Request, hosts []string) (release func()) {
 		guards.Go(func() {
 			for pause := time.Duration(0); ctx.Err() == nil; host = next(host) {
 				began := time.Now()
-				_ = a.job.stand(ctx, host, r.Kedge, "guard", "--", first, r.DrainedStore) // its node may die like any other
+				_ = a.job.stand(ctx, host, r.Kedge, "guard", "--", first, r.DrainedStore, r.Ensemble) // its node may die like any other
 				if time.Since(began) > waits.LastRevival {
 					pause = 0
 				}
