@@ -43,7 +43,24 @@ The faults were in how the notice was used, so those were mended: a start waits 
 A log entry for the finish was weighed again. The next launch would have to take it back before any run begins, and so wait for the store, or else the log and the notice would both answer one question.
 So the notice got the two things that the log would have given it: [it is written before status 0](bugs/finish-not-recorded.md), and an ousted `kedge run` may not replace it. That check comes just before the write, and is not atomic with it.
 
+A third look found one wrong answer, from [a damaged notice](bugs/damaged-notice-hides-unfinished-job.md), and mended it. No entry was built: whether a launch with no run may finish the job also needs
+the notice's word of how the last run ended, which changes with every run. An entry for the finish alone would replace none of that.
+
 A halt [is in the store log](bugs/halt-dies-with-leader.md).
+
+## Why a script's text is still read
+
+Two scripts are cut short after a run has closed. In the next launch one skips its model, which is done, and the other's model cannot start. Both exit with 0, and no process opens Kedge.
+`done-model-skipped-gets-70.sh` needs 0 for the first, and `stopped-script-called-finished.sh` needs 70 for the second. These were weighed, by reading:
+
+| Option | Why not |
+|---|---|
+| Always 70, unless a flag says otherwise. | The first script works in 0.5.0, and would fail after any fault in its post-processing. |
+| Always believe the status. | The second would be called finished at step 10 of 30. |
+| Watch for a child that fails. | The first has one too, if it tests its mark with `grep`. |
+| Ask the shell for its options. | Only bash can be made to tell, and `-e` says nothing of `\|\| true` either. |
+
+So the text stays. It can only turn a 0 into a 70 that names the way on. Where it misreads a script as strict, the status is the script's own, as in 0.5.0.
 
 ## Cost
 

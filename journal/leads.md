@@ -16,18 +16,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - Cancelling the old Slurm job in the middle of a hand-over delayed the restore by about 30 s.
 - By the code, a restore's wait for the store can hold a checkpoint that was reported saved, if only the nodes know of an earlier gap.
 
-### The launcher and the libraries
-
-- With a spare, a script's `srun -n $SLURM_NNODES --ntasks-per-node=1` ran twice on the first node.
-- In a job of four nodes with one spare and two tasks a node, a script's `srun -n 4` places its ranks 2, 1, 1. 0.3.0 gave 2, 2, as a plain `srun kedge files` does.
-- The stand-in for `sbatch` fails under `ulimit -v 400000`.
-- With a full store and one domain, a job with no deadline waits for room for its first save even after a signal or `kedge halt`.
-- A stop during a restore that waits for the store says "stopped, to be resumed", but exits with 1 after `--node-wait` if the store stays down.
-- By the code, a program that probes and never restores could have a real hang excused while the store is down and most nodes are away.
-- A rank that called only `kedge_advise` was reported as silent, also by 0.3.0.
-- `kedge run` once said that "2 spares leave none of the 1 nodes", of six, during a fault. It now waits while the leader says that it is gathering (`TestAJobOnAllNodesWaitsForANewLeaderToHearOfThem`).
-  That cause was found by reading, and the fault was not repeated. A leader whose agents have no `--nodes` may not know that any are missing.
-
 ### Buckets, GlusterFS and diskless nodes
 
 A model tried the first. The others were seen only by reading.
@@ -42,15 +30,6 @@ A part that is under way can outlive its upload's abort. By the code, a failed w
 This was seen once.
 
 - On an overloaded machine, something killed a `kedge local up` in a script's set-up. The kernel had logged no lack of memory.
-
-### Ensembles
-
-A model found these with the real programs and a private Slurm. None lost a checkpoint.
-
-- A member [waits for cut-off nodes](ensembles.md#members-are-small) only if all of its nodes are silent, and it has seen their lease move. By the code, if two of three are cut off, or the lease stalls during the first probe, it still claims spares whose agents are refused. It can then take its own old agents for another allocation, exit with 70, and keep its nodes.
-- A running member whose nodes were all cut off waited for two minutes, until they returned, although `--node-wait` was 45 s.
-- Each member starts two guards of its own, all on the same two nodes. Those of a killed `kedge run` stay.
-- `--ensemble` of a plain file says to check `--store`. A member whose `srun -N` exceeds `--member-nodes` is told to ask sbatch for more nodes.
 
 ## Repeated, and fixed
 
@@ -106,11 +85,6 @@ Models found these. None has a test that is expected to fail.
 
 Models noted these while they fixed bugs, or tried to break the fixes. None has a script yet.
 
-- With most nodes gone and a checkpoint undrained, `kedge run` says "stopped, to be resumed", but exits with 1, 7 or 8.
-- A `--node-wait` of 8 s ended the survivors' drain while they still waited for absent nodes.
-- `kedge run` took 31 s to exit after a last drain of 3 MiB to MinIO.
-- In Slurm, `sh -c "./model; true"` logs two ranks, runs one, and gives 0.
-- If `qstat` fails, a PBS job runs with no deadline.
 
 Models that had not written the changes found that these tests cover less than they did:
 
@@ -123,5 +97,9 @@ Models that had not written the changes found that these tests cover less than t
 Later testers, also models, left these without a script:
 
 - A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
+<<<<<<< HEAD
 - A guard does not ask Slurm again after its drain, so one that thaws late might requeue the next allocation.
+=======
+- Borrowing may try each spare of a dead rack for 30 s.
+>>>>>>> cd88f664 (journal: say what came of each lead about kedge run)
 - `diskless/pin.sh` failed once in CI, as its first drain ended, and its message was lost. Over 140 repeats passed. A call that came while copies waited for their look at the store would fit, and that has been fixed.
