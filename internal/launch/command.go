@@ -2,6 +2,8 @@ package launch
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -23,6 +25,18 @@ func (c *Config) isErrand() bool { return slices.Contains(errands, c.verb) }
 func (c *Config) keepToErrand() {
 	c.Watch, c.FallBack, c.HangAfter = watched.Patterns{}, 0, 0
 	c.Clean, c.Requeue, c.Chain, c.TakeOver = false, false, false, false
+}
+
+// keepAsTheJob gives an errand's agents the --keep that the job's had, or they would delete its saved checkpoints. --agent overrides it.
+func (c *Config) keepAsTheJob(ctx context.Context) error {
+	entry, err := lastEntry(ctx, c.Store)
+	if entry.GetKeep() > 0 {
+		c.AgentFlags = append([]string{fmt.Sprint("--keep=", entry.Keep)}, c.AgentFlags...)
+	}
+	if err != nil && !storeAnswers(ctx, c.Store) { // the errand may be the one that mends the log
+		return fmt.Errorf("%w: %w", errStoreSilent, err)
+	}
+	return nil
 }
 
 // ownVerb returns the verb of a command that is Kedge itself, or that of the last of a shell's errands if it has no other commands. Otherwise it is empty.

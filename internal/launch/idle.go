@@ -33,6 +33,7 @@ func AwaitIdle(ctx context.Context, store, allocation string) {
 
 // DrainOrphaned is the last drain of a job whose `kedge run` has died with its node. It waits until that has long stood still.
 // A node that is cut off cannot tell, so silence counts only while inTouch says that this one is not.
+// A store that fails is waited for if the requeue would end the only copies.
 func DrainOrphaned(ctx context.Context, store string, inTouch func(context.Context) bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -41,7 +42,7 @@ func DrainOrphaned(ctx context.Context, store string, inTouch func(context.Conte
 		var headway facts.Headway
 		for began := time.Now(); rpc.Sleep(ctx, waits.LookEvery); {
 			status := statusWithin(ctx, store, waits.OustWait)
-			if !facts.Tells(status) && !inTouch(ctx) {
+			if !facts.Tells(status) && !inTouch(ctx) || status.GetStoreError() != "" && facts.OnlyInMemory(status) {
 				began = time.Now()
 			} else if status.GetTooFewNodes() && !status.Gathering { // the next allocation would go on without the others too
 				_ = recoverWithSurvivors(ctx, store) // the next status shows whether it has worked

@@ -64,6 +64,11 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 			return Result{}, err
 		}
 	}
+	if r.isErrand() && r.LocalDir == "" {
+		if err := r.keepAsTheJob(ctx); err != nil {
+			return Result{}, err
+		}
+	}
 	if r.site, err = openSite(ctx, &r.Config, r.emit); err != nil {
 		return Result{}, err
 	}

@@ -14,7 +14,7 @@ Script: `test/privileged/launch/guards-give-up-in-outage.sh`.
 
 **Release 0.5.0** fails the script too.
 
-**Fix.** The time in which a guard has no leader and cannot read the store does not count against the drain.
+**Fix.** The time in which a guard has no leader and cannot read the store does not count against the drain. Nor does that in which the store fails while only memory has a checkpoint; that case was not run.
 
 **Test.** The script, which was expected to fail before the fix.
 
