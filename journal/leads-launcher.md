@@ -19,6 +19,7 @@ A model tried these. "Run" means on the real programs. The leads about rehearsal
 | second-mpirun-refused | [Its file](bugs/second-mpirun-refused.md). |
 | stop-in-restore-exits-1 | [Shown with all nodes dead](bugs/stop-with-nothing-to-drain-fails.md). After the fix, the lead's own case gave 75. A checkpoint that is known to be undrained still gives an error, as it should. |
 | advise-only-called-silent | [Its file](bugs/advise-only-called-silent.md). |
+| An errand trims saved checkpoints. | [Its file](bugs/errand-trims-saved-checkpoints.md). |
 | ensemble-misleading-advice | Both messages now name the right flag. |
 | A script's srun ran twice on the first node. | [Fixed before](bugs/srun-twice-on-first-node.md). |
 | With a full store, a stop was ignored. | [Fixed before](bugs/full-store-ignores-stop.md). |
@@ -61,6 +62,7 @@ A model tried these. "Run" means on the real programs. The leads about rehearsal
 | probe-excuses-hang | A relaunch could not restore either while that lasts, and the excuse ends with it. |
 | deadline-misjudges-stalls, deadline-missed | No rule can foresee a store's rate. A drain that moves is not cut short at the deadline, and `test/e2e/deadline` has the cases that can be told. |
 | frozen-processes-sighup | Linux sends SIGHUP to a stopped group whose parent has gone, which would fit. |
+| A successor whose first node died as it started sat idle. | If that came before its guards had started, no process of Kedge's was in it. |
 | local-up-killed | Nothing is known that could be repeated. |
 | sites-untried | Slurm with cgroups is still untried. The escort has run only on Slurm 22.05. |
 | A diskless minority whose `kedge run` has died with the larger rack does not drain. | Outside Slurm, nothing shows that the others are gone for good, so that takes `kedge recover`. |

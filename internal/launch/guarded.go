@@ -2,10 +2,14 @@ package launch
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/ensemble"
+	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/store"
@@ -34,5 +38,15 @@ func DrainGuarded(ctx context.Context, own, place string) {
 		if m.State == ensemble.Working && m.Store != own {
 			drain(m.Store)
 		}
+	}
+}
+
+// giveUpRemoved keeps the drain from waiting for nodes that Slurm has taken out of the job. It only saves time.
+func giveUpRemoved(ctx context.Context, location string, status *pb.Status) {
+	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+	defer cancel()
+	if left, _ := slurm.HostsLeft(ctx); len(left) > 0 {
+		gone := ensemble.Without(slices.Collect(maps.Keys(facts.ByName(status))), append(left, facts.NamesUp(status)...))
+		_ = ask(ctx, location, &pb.Command{Verb: pb.Command_GIVE_UP, AssumeDead: gone})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -45,6 +46,7 @@ func DrainOrphaned(ctx context.Context, store string, inTouch func(context.Conte
 			if !facts.Tells(status) && !inTouch(ctx) || status.GetStoreError() != "" && facts.OnlyInMemory(status) {
 				began = time.Now()
 			} else if status.GetTooFewNodes() && !status.Gathering { // the next allocation would go on without the others too
+				giveUpRemoved(ctx, store, status)
 				_ = recoverWithSurvivors(ctx, store) // the next status shows whether it has worked
 			}
 			if headway.Update(time.Now(), status); headway.Still(time.Now(), began) > waits.StillLimit {
@@ -52,7 +54,12 @@ func DrainOrphaned(ctx context.Context, store string, inTouch func(context.Conte
 			}
 		}
 	}()
-	for ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}) != nil && rpc.Sleep(ctx, waits.RetryEvery) {
+	for {
+		err := ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+		hopeless := errcode.CodeOf(err) == errcode.Lost || errcode.CodeOf(err) == errcode.Unreachable || !isOutage(err) // if that is the leader's word
+		if err == nil || hopeless && facts.Tells(statusWithin(ctx, store, waits.OustWait)) || !rpc.Sleep(ctx, waits.RetryEvery) {
+			return
+		}
 	}
 }
 
