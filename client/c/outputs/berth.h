@@ -241,6 +241,7 @@ int kdg_prime_feed(struct berth *b, char *text);
 int64_t kdg_primer_bytes(int fd, const char *file); /* with which the program's file begins */
 /* Before a feed's first rows, in a file of so many bytes. If the program has begun that anew, so does the feed. */
 int kdg_judge_primer(const struct berth *b, struct feed *f, int64_t bytes, const char *file, char *text);
+void kdg_note_primed_close(const struct berth *b); /* the program has closed Kedge, so a status of 0 is no failure */
 void kdg_end_primer_trial(const struct berth *b); /* the program has got as far as a checkpoint */
 
 /* feed.c */

@@ -117,7 +117,7 @@ static void leave_task(void *survey) {
   FOR_ITEMS(item, &s->berths) {
     char why[KEDGE_ERROR_BYTES];
     struct berth *b = (struct berth *)item->text;
-    b->open = false;
+    b->open = false, kdg_note_primed_close(b);
     if (b->fed && b->t.settled && !kdg_feed_ends(b, 0, why)) kdg_feed_rest(b);
     if (kdg_leave_berth(b, s->error)) s->code = KEDGE_ESYSTEM;
   }

@@ -106,7 +106,7 @@ static void make_bare_for_good(const char *bare) {
 
 /* It is never freed, since the process may exit at any time. */
 struct primer_trial {
-  _Atomic bool over;
+  _Atomic bool over, closed;
   pid_t process;
   off_t bytes;
   char place[BERTH_PATH_BYTES], bare[BERTH_PATH_BYTES];
@@ -116,7 +116,7 @@ struct primer_trial {
 static void suspect_primer(int status, void *trial) {
   const struct primer_trial *t = trial;
   struct stat info;
-  if (!status || t->over || t->process != getpid() || (!stat(t->place, &info) && info.st_size > t->bytes)) return;
+  if ((!status && t->closed) || t->over || t->process != getpid() || (!stat(t->place, &info) && info.st_size > t->bytes)) return;
   if (is_link_to(t->bare, RETRIED)) make_bare_for_good(t->bare);
   else if (!symlink(SUSPECTED, t->bare)) kdg_sync_directory(t->bare);
 }
@@ -127,6 +127,10 @@ static void begin_primer_trial(struct berth *b, const char *primer) {
   b->trial->process = getpid(), b->trial->bytes = (off_t)strlen(primer);
   strcpy(b->trial->place, b->place), kdg_name_beside(b, "bare", b->trial->bare);
   on_exit(suspect_primer, b->trial);
+}
+
+void kdg_note_primed_close(const struct berth *b) {
+  if (b->trial) b->trial->closed = true;
 }
 
 void kdg_end_primer_trial(const struct berth *b) {
