@@ -29,7 +29,7 @@ It finds the program as Slurm does, and the step keeps the program's name.
 
 ## What it cannot do
 
-- It cannot stand in a step that mpirun or a script's plain srun starts, or one with `--multi-prog`, `--bcast`, `--pty`, a container, or an option that Kedge does not know. It needs agents whose sockets have the same path.
+- It cannot stand in a step that mpirun or a script's plain srun starts, or one with `--multi-prog`, `--bcast`, `--pty`, [a prolog](bugs/escort-renames-job-for-prologs.md), [some exports](bugs/escort-ignores-test-exec.md), a container, or an option that Kedge does not know. It needs agents whose sockets have the same path.
 - It leaves SIGTERM out. Slurm ends every failed launch with that, and the agent's count does not say which launch is meant.
 - Slurm kills it once the tasks have ended, so its report races the program's exit. It needs five system calls.
 

@@ -16,4 +16,8 @@ The class is CRASH. The trigger is unusual, and needs no fault.
 
 **A small fix:** Have `slurm.Escorted` look the program up too, and let the escort fall back on that path.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** A program that is named with no directory gets no escort if srun does not export all variables.
+
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** Only the library's witness sees a signal to such a step.

@@ -16,4 +16,10 @@ The class is WRONG. The trigger is unusual, and needs no fault.
 
 **A small fix:** Add no `--job-name`. Leaving it out only beside a prolog's option would miss a site's own `TaskProlog`.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** An srun with a prolog or epilog of the user's gets no escort. Without `--job-name`, every step would be named `kedge`.
+
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** Only the library's witness sees a signal to such a step.
+
+**Not covered.** A site's own `TaskProlog` or `SrunProlog` still sees the program's name.

@@ -16,4 +16,8 @@ The class is PROMISE. The trigger is unusual, and needs no fault.
 
 **A small fix:** Ignore an escort's report if another step's run has closed cleanly before it. Or say in run.md that such a monitor must be ended in another way.
 
-**Fix.** None has been tried yet, and the script is expected to fail.
+**Fix.** The escort [no longer counts SIGTERM](escort-swallows-signals.md).
+
+**Test.** The script, which was expected to fail before the fix.
+
+**Cost.** A monitor that is ended by another signal, such as SIGUSR1, still gives 75.

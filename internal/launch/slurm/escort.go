@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,9 +11,11 @@ import (
 )
 
 // With these, srun's command is not simply a program among the node's files. A rehearsal has a guard of its own in that place.
+// A prolog or epilog would see the step's name as the job's.
 var (
-	unescortedOptions   = []string{"--multi-prog", "--bcast", "--container", "--container-id", "--pty"}
-	unescortedVariables = []string{"SLURM_SRUN_MULTI", "SLURM_BCAST", "SLURM_CONTAINER", "PYXIS_CONTAINER_IMAGE", "PYXIS_CONTAINER_NAME", "KEDGE_REHEARSAL_STORE"}
+	unescortedOptions   = []string{"--multi-prog", "--bcast", "--container", "--container-id", "--pty", "--prolog", "--epilog", "--task-prolog", "--task-epilog"}
+	unescortedVariables = []string{"SLURM_SRUN_MULTI", "SLURM_BCAST", "SLURM_CONTAINER", "PYXIS_CONTAINER_IMAGE", "PYXIS_CONTAINER_NAME", "KEDGE_REHEARSAL_STORE",
+		"SLURM_PROLOG", "SLURM_EPILOG", "SLURM_TASK_PROLOG", "SLURM_TASK_EPILOG"}
 )
 
 // Escorted returns srun's arguments with `kedge escort` before each program, if that can run there. A site's own option may choose a container.
@@ -20,7 +23,7 @@ func Escorted(args []string, kedge string) []string {
 	all := mpi.Srun.Programs(args)
 	var whole mpi.Program
 	for _, p := range all {
-		if whole.Options = append(whole.Options, p.Options...); len(p.Command) == 0 {
+		if whole.Options = append(whole.Options, p.Options...); len(p.Command) == 0 || needsSrunsPath(whole, p.Command[0]) {
 			return args
 		}
 	}
@@ -41,6 +44,13 @@ func Escorted(args []string, kedge string) []string {
 		all[i].Command = append([]string{kedge, "escort", jobName}, p.Command...)
 	}
 	return mpi.Arguments(all)
+}
+
+// needsSrunsPath reports whether a task may lack the PATH to find a program. At some sites, srun finds it first.
+func needsSrunsPath(options mpi.Program, program string) bool {
+	list, _ := options.Cut("--export")
+	exported := strings.Split(strings.ToUpper(cmp.Or(list, exportDefault(os.Environ()), "ALL")), ",")
+	return !strings.Contains(program, "/") && !slices.Contains(exported, "ALL")
 }
 
 func barsEscort(option string) bool {
