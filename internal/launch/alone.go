@@ -24,7 +24,7 @@ func (s *site) openAlone(ctx context.Context, emit func(Event)) error {
 	if err != nil {
 		return err
 	}
-	if theirs, err := startedByHand(ctx, s.Store, host); theirs || err != nil || isServed(ctx, s.Store) {
+	if theirs, err := startedByHand(ctx, s.Store, host); theirs || err != nil || isServed(ctx, s.Store, s.Spares > 0) {
 		return err
 	}
 	s.alone = true
@@ -58,15 +58,16 @@ func ownAgent(hosts, argv []string) ([]tethered, error) {
 	return []tethered{{cmd, rope, hosts}}, err
 }
 
-// isServed reports whether a leader answers. It asks again while a voter's port is open, since they may be paused, or electing one.
-func isServed(ctx context.Context, location string) bool {
+// isServed reports whether a leader answers. For a job that one agent cannot serve, it asks again while a voter's port is open, since
+// they may be paused, or electing one. Any other job learns of them from its own agent.
+func isServed(ctx context.Context, location string, needed bool) bool {
 	for began := time.Now(); peek(ctx, location) == nil; {
 		voters := operator.Unknown
 		_ = withStore(ctx, location, waits.AskTimeout, func(ctx context.Context, st store.Store) error { // the new agent reports a store that fails
 			voters = operator.Knock(ctx, st)
 			return nil
 		})
-		if voters != operator.Listening || time.Since(began) > waits.JoinWait || !rpc.Sleep(ctx, waits.PollEvery) {
+		if !needed || voters != operator.Listening || time.Since(began) > waits.JoinWait || !rpc.Sleep(ctx, waits.PollEvery) {
 			return false
 		}
 	}

@@ -66,7 +66,8 @@ func HoldRope(ctx context.Context, rope io.Reader, store, allocation string, dis
 		if !silent() {
 			continue
 		}
-		if status := askInTurn(held, store); isIdle(status) && status.HaltUnixMs != 0 && silent() {
+		// The halt ends with the cluster, so the other agents get two more turns in which to hear of it.
+		if status := askInTurn(held, store); isIdle(status) && status.HaltUnixMs != 0 && rpc.Sleep(held, 2*waits.CalmEvery+waits.AskTimeout) && silent() {
 			return
 		}
 	}

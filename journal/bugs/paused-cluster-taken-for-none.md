@@ -9,3 +9,5 @@ Script: `test/privileged/stalls/paused-cluster-taken-for-none.sh`. A model saw i
 **Fix.** It goes on asking for up to 30 s while the port of a voter in the lease is open.
 
 **Cost.** A start is 30 s later beside an agent that is frozen for good, or if another program has taken its port.
+
+**Narrowed.** At first every job waited. `start-beside-frozen-agents` then failed in one of two whole runs with status 10, since its agents had by then been frozen for 30 s. Only a job with spares waits now. Why a thaw after so long can give 10 was not traced.

@@ -15,3 +15,5 @@ The script needs `sshd.sh.inc` beside it, and Debian's openssh-server, which .ci
 **Fix.** An agent whose input has been silent for 30 s ends once the job is halted, has no ranks and has nothing to drain. Silence alone is not enough, since `kedge run` may only be suspended, and needs its agents' word for its verdict.
 
 **Cost.** Such agents ask the leader every few seconds.
+
+**A later failure.** The script failed once in a whole run. By reading, the first two agents had left before the third asked, so that one never heard of the halt. Each now stays for two more turns. The failure was not repeated, before or after.
