@@ -85,7 +85,6 @@ Models found these. None has a test that is expected to fail.
 
 Models noted these while they fixed bugs, or tried to break the fixes. None has a script yet.
 
-
 Models that had not written the changes found that these tests cover less than they did:
 
 - `old-log-revives-abandoned` now runs `kedge recover`, and `foreign-takes-late-own-id` no longer does.
@@ -98,3 +97,17 @@ Later testers, also models, left these without a script:
 
 - A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
 - `diskless/pin.sh` failed once in CI, as its first drain ended, and its message was lost. Over 140 repeats passed. A call that came while copies waited for their look at the store would fit, and that has been fixed.
+
+Models that tried to break the latest fixes left these. They saw the first two once, and the rest only by reading.
+
+- After a rollback and then a move of the store, finished outputs that are not named again keep their abandoned rows.
+- A legend such as `1. time` now matches the mark `{time} `, and the job is refused.
+- A file of `--output` that is opened with `"r+"` before the restore gets no primer, so its header may come twice.
+- In a copy of an SCR job, an input that lies in the old prefix may be routed to the checkpoint's file of that name.
+- What `FORGO` and `GIVE_BACK` decide is only in the leader's memory, so a change of leader just then might let both sides leave.
+- A store that takes no writes also holds the lease still. A `kedge run` that cannot reach the leader may then end a job that is saving.
+- A `--clean` on an errand's command line is dropped without a word. A job that a step of `kedge launch` submits keeps its `KEDGE_RUN`.
+- The first pin with no agents after each allocation spends an epoch, which the limit on IDs does not count. A clock that is years fast can put the epoch beyond a later `kedge recover`.
+- A list with no agents looks at one checkpoint after another, so it may time out on a slow bucket. It does not notice a file that is cut short.
+- A bucket that is copied after its last, undrained allocation is probably still taken for moved.
+- An encrypting bucket that answers a wrong sum with another code than `BadDigest` would fail every write that has one.

@@ -33,3 +33,16 @@ Commit 1d28e53e changes the protection of its buffers in each pause. It was meas
 | Restore, s | 0.09, 0.07, 0.07 | 0.07, 0.07, 0.07 |
 
 The ranges overlap again.
+
+## With the fixes of the leads
+
+| | 0.5.0 | 6b111fbc |
+|---|---|---|
+| First pause, ms | 25.2, 25.6, 25.2 | 27.3, 25.5, 23.5 |
+| Later pauses, ms | 25.5, 22.1, 26.4 | 28.8, 30.2, 27.4 |
+| Until saved, s | 0.41, 0.44, 0.43 | 0.42, 0.39, 0.49 |
+| Agents' CPU, s/GiB | 1.96, 1.52, 1.71 | 1.73, 1.54, 1.61 |
+| The job's loss for each checkpoint, ms | 247, 200, 222 | 209, 234, 210 |
+| Restore, s | 0.08, 0.08, 0.07 | 0.07, 0.07, 0.08 |
+
+The later pauses are about 3 ms longer, and their ranges do not overlap. The cause was not traced. They lie within what 0.5.0 took in the first table.
