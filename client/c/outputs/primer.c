@@ -37,7 +37,7 @@ static char *skip_blank_lines(char *rows) {
 
 static bool are_lines_of_text(const char *rows, ssize_t bytes) {
   for (ssize_t i = 0; i < bytes; i++)
-    if ((unsigned char)rows[i] < ' ' && (!rows[i] || !strchr("\t\n\f\r", rows[i]))) return false;
+    if ((unsigned char)rows[i] < ' ' && (!rows[i] || !strchr("\a\b\t\n\v\f\r\033", rows[i]))) return false;
   return bytes > 0;
 }
 
