@@ -50,3 +50,14 @@ func giveUpRemoved(ctx context.Context, location string, status *pb.Status) {
 		_ = ask(ctx, location, &pb.Command{Verb: pb.Command_GIVE_UP, AssumeDead: gone})
 	}
 }
+
+// nothingMayReturn reports whether a status shows all that the requeue would end. An absent diskless node that Slurm still lists may only be paused.
+func nothingMayReturn(ctx context.Context, status *pb.Status) bool {
+	if !facts.Tells(status) || !facts.LeaderOf(status).GetDiskless() {
+		return facts.Tells(status)
+	}
+	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+	defer cancel()
+	left, err := slurm.HostsLeft(ctx)
+	return err == nil && !slices.ContainsFunc(status.Nodes, func(n *pb.NodeStatus) bool { return !n.Up && slices.Contains(left, n.Hello.GetName()) })
+}
