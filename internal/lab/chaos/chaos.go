@@ -15,6 +15,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -119,11 +120,11 @@ func (cfg Config) runOne(ctx context.Context, s scenario) (report string, err er
 	}
 	took := time.Since(start).Round(time.Second)
 	if err != nil {
-		word := "FAIL"
+		word, logs := "FAIL", excerpt(os.DirFS(filepath.Join(dir, "logs")))
 		if ctx.Err() != nil {
-			word, err = "STOP", context.Cause(ctx)
+			word, logs, err = "STOP", "", context.Cause(ctx)
 		}
-		return fmt.Sprintf("%s %s (%v): %s%v\nits history and logs are in %s\n", word, s.name, took, &out, err, dir), err
+		return fmt.Sprintf("%s %s (%v): %s%v\n%sits history and logs are in %s\n", word, s.name, took, &out, err, logs, dir), err
 	}
 	if !cfg.Keep {
 		err = os.RemoveAll(dir)
