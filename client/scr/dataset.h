@@ -212,8 +212,6 @@ void restart_note_newest(const struct dataset *d);
 bool restart_publish_newest(void);
 /* Whether the program has called SCR_Have_restart. */
 bool restart_was_asked(void);
-/* Whether the run has gone on from its checkpoint, or had none. */
-bool restart_is_over(void);
 /* Restores the newest checkpoint, or SCR_CURRENT, unless that has been done. */
 bool restart_load(void);
 

@@ -25,6 +25,8 @@ enum likeness compare_with_held(const struct dataset *d, const struct file *f) {
 
 static bool was_placed_by(const struct dataset *d, struct writer w) { return d->token && w.token == d->token && w.state == PLACED; }
 
+static bool is_doubted(const struct dataset *d, struct writer w) { return d->token && w.token == d->token && w.state == DOUBTED; }
+
 enum finding examine(const struct dataset *d, const struct file *f) {
   char own[SCR_MAX_FILENAME];
   struct stat info;
@@ -45,7 +47,7 @@ enum finding examine(const struct dataset *d, const struct file *f) {
   if (as_written && (!d->held || was_placed_by(d, w))) return SAME;
   enum likeness likeness = info.st_size <= f->bytes ? compare_with_held(d, f) : OTHER_BYTES;
   if (info.st_size == f->bytes && likeness == SAME_BYTES) return SAME;
-  return was_placed_by(d, w) && may_be_edit(likeness, f->mtime_ns, &info) ? EDIT : w.state == OUTPUT ? output : FOREIGN;
+  return (was_placed_by(d, w) || is_doubted(d, w)) && may_be_edit(likeness, f->mtime_ns, &info) ? EDIT : w.state == OUTPUT ? output : FOREIGN;
 }
 
 unsigned on_any_rank(unsigned bits) {
@@ -64,6 +66,7 @@ static bool finish_move(struct dataset *d) {
 
 struct survey {
   unsigned findings;
+  bool doubted;
   bool placed, entered;                                   /* by the table, and under each file's own path */
   char edit[SCR_MAX_FILENAME], foreign[SCR_MAX_FILENAME]; /* the first of each */
 };
@@ -72,7 +75,7 @@ static struct survey survey(const struct dataset *d) {
   struct survey s = {.placed = true, .entered = true};
   FOR_EACH_FILE(f, d) {
     struct writer w = writer_of(f.key);
-    s.placed &= was_placed_by(d, w), s.entered &= w.path != 0;
+    s.placed &= was_placed_by(d, w), s.entered &= w.path != 0, s.doubted |= is_doubted(d, w);
     enum finding found = examine(d, &f);
     if (S_ISDIR(f.mode) && (found == SAME || found == RESULT)) continue;
     /* A program cannot see that a directory lacks a file, or that it has another checkpoint's instead. */
@@ -81,7 +84,7 @@ static struct survey survey(const struct dataset *d) {
     if (name && !*name) own_path(f.key, name);
     s.findings |= found;
   }
-  s.findings = on_any_rank(s.findings);
+  s.findings = on_any_rank(s.findings), s.doubted = on_any_rank(s.doubted);
   s.placed = dropin_everywhere(s.placed), s.entered = dropin_everywhere(s.entered);
   dropin_share_first(s.edit, sizeof s.edit);
   dropin_share_first(s.foreign, sizeof s.foreign);
@@ -93,6 +96,11 @@ bool dataset_inspect(struct dataset *d, enum condition *condition) {
   if (!dataset_list_paths(d, &d->paths) || !writers_load() || !finish_move(d) || !spread_compare(d)) return false;
   struct survey s = survey(d);
   if (s.findings & UNREADABLE) return false;
+  if (s.doubted && s.findings & EDIT && !dropin_may_replace())
+    return dropin_tell(
+        "%s has changed since %s was saved, and a run that had routed it has died, so Kedge cannot tell who wrote it. "
+        "To go on from the files as they are, set KEDGE_REPLACE=%lld. Otherwise %s",
+        s.edit, d->name, (long long)dropin.found_id, d->held ? "move that checkpoint's files away, to get Kedge's copies" : "go back with `kedge rollback ID`");
   *condition = !(s.findings & ~SAME) ? INTACT : s.findings & EDIT ? EDITED : s.findings == RESULT ? SUPERSEDED : ABSENT;
   if (*s.foreign && d->held) {
     dropin_tell("%s differs from the saved %s, and is damaged or has been written since; the restart reads Kedge's copy", s.foreign, d->name);

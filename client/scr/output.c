@@ -11,16 +11,13 @@
 
 #include "own.h"
 
-#define ANNOUNCED "prefix/.kedge-writing"
-
 static bool announcement_of(const char *key, char path[SCR_MAX_FILENAME]) {
   char name[64];
   snprintf(name, sizeof name, ANNOUNCED "/%" PRIx64, hash_of(key));
   return own_path(name, path);
 }
 
-/* Adds a struct writer for everything at or below key. */
-static bool list_present(const char *key, enum state state, struct list *present) {
+bool output_list_present(const char *key, enum state state, struct list *present) {
   struct dataset found = {.where = IN_PLACE};
   bool ok = dataset_list_existing(&found, key);
   FOR_EACH_FILE(f, &found) {
@@ -31,13 +28,20 @@ static bool list_present(const char *key, enum state state, struct list *present
   return ok;
 }
 
+bool output_sync_announced(void) {
+  static bool named;
+  char dir[SCR_MAX_FILENAME];
+  named = named || dropin_sync(*prefix() ? prefix() : "/");
+  return named && own_path(ANNOUNCED, dir) && dropin_sync(dir);
+}
+
 bool output_announce(struct dataset *d, const char *key) {
-  char link[SCR_MAX_FILENAME], dir[SCR_MAX_FILENAME];
-  if (!announcement_of(key, link) || !own_path(ANNOUNCED, dir)) return false;
-  if (faccessat(AT_FDCWD, link, F_OK, AT_SYMLINK_NOFOLLOW) == 0) return dropin_sync(dir);
+  char link[SCR_MAX_FILENAME];
+  if (!announcement_of(key, link)) return false;
+  if (faccessat(AT_FDCWD, link, F_OK, AT_SYMLINK_NOFOLLOW) == 0) return output_sync_announced();
   /* No rank writes there before the link is made, so the rank that makes it has seen what was there before. */
   size_t bytes = d->before.bytes;
-  if (!list_present(key, UNKNOWN, &d->before) || !dropin_make_parents(link)) return false;
+  if (!output_list_present(key, UNKNOWN, &d->before) || !dropin_make_parents(link)) return false;
   for (size_t at = bytes; at < d->before.bytes; at += sizeof(struct writer)) outwait_stamp(((struct writer *)(d->before.at + at))->mtime_ns);
   if (symlink(key, link) == 0) {
     if (argz_add(&d->announced.argz, &d->announced.bytes, key)) return dropin_no_memory();
@@ -46,12 +50,10 @@ bool output_announce(struct dataset *d, const char *key) {
   } else {
     return dropin_fail("create %s: %m", link);
   }
-  static bool named;
-  named = named || dropin_sync(*prefix() ? prefix() : "/");
-  return named && dropin_sync(dir);
+  return output_sync_announced();
 }
 
-bool output_finish(struct dataset *d, uint64_t after) {
+bool output_enter(struct dataset *d, uint64_t after, bool *wrote) {
   struct list written = {0};
   struct dataset added = {0};
   bool ok = true;
@@ -67,28 +69,16 @@ bool output_finish(struct dataset *d, uint64_t after) {
   d->files = added.files, added.files = listed;
   dataset_clear(&added);
   list_clear(&d->before);
-  if (!writers_note(&written, ok)) return false;
+  *wrote = written.bytes > 0;
+  return writers_note(&written, ok);
+}
+
+bool output_finish(struct dataset *d, uint64_t after) {
+  bool ok = true, wrote;
+  if (!output_enter(d, after, &wrote)) return false;
   char link[SCR_MAX_FILENAME];
   FOR_EACH_STRING(key, d->announced) ok = ok && announcement_of(key, link) && (unlink(link) == 0 || errno == ENOENT || dropin_fail("delete %s: %m", link));
   return dropin_everywhere(ok);
-}
-
-static struct dataset loose = {.where = IN_PLACE};
-
-bool output_announce_loose(const char *name) {
-  char key[KEY_BYTES], real[PATH_MAX];
-  /* Only what is there can be a checkpoint's. */
-  return !realpath(name, real) || holds_job(real) || (key_of(name, key) && output_announce(&loose, key));
-}
-
-bool output_finish_loose(uint64_t after) {
-  if (!on_any_rank(loose.announced.bytes > 0)) return true;
-  bool ok = true;
-  FOR_EACH_STRING(key, loose.announced) ok = ok && dataset_list_existing(&loose, key);
-  ok = dropin_everywhere(ok) && output_finish(&loose, after);
-  dataset_clear(&loose);
-  loose.where = IN_PLACE;
-  return ok || output_abandon();
 }
 
 static bool list_announced(const char *path, struct list *paths) {
@@ -96,10 +86,10 @@ static bool list_announced(const char *path, struct list *paths) {
   if (!dir) return errno == ENOENT || dropin_fail("read %s: %m", path);
   bool ok = true;
   for (struct dirent *e; ok && (errno = 0, e = readdir(dir));) {
-    char key[KEY_BYTES] = "";
+    char text[ANNOUNCEMENT_BYTES] = "";
     if (*e->d_name == '.') continue;
-    ok = readlinkat(dirfd(dir), e->d_name, key, sizeof key - 1) > 0 ? list_present(key, DISTURBED, paths)
-                                                                    : dropin_fail("read %s/%s: %m", path, e->d_name);
+    if (readlinkat(dirfd(dir), e->d_name, text, sizeof text - 1) <= 0) ok = dropin_fail("read %s/%s: %m", path, e->d_name);
+    else ok = strstr(e->d_name, LOOSE) ? loose_judge(text, paths) : output_list_present(text, DISTURBED, paths);
   }
   ok = ok && (!errno || dropin_fail("read %s: %m", path));
   closedir(dir);

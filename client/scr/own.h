@@ -15,6 +15,7 @@ enum state {
   PLACING,   /* the checkpoint may have been moved here; number and the stamp are those of the one before */
   PLACED,    /* and so were all of its files, so any change is the user's */
   DISTURBED, /* an output may have written some of its paths since */
+  DOUBTED,   /* one has changed since a run routed it, and it is not known whether that run was still alive */
   OUTPUT     /* token is that of the checkpoint before the output, or 0 */
 };
 
@@ -37,7 +38,7 @@ bool writers_have(enum state state);
 bool writers_list_beside(const struct dataset *d, struct list *slots);
 struct writer writer_for(const struct dataset *d, const struct file *f, enum state state);
 /* Collective: if ok holds on every rank, enters their lists, which all have one state. It clears the list.
- * DISTURBED enters nothing, and marks the checkpoints that have those paths. */
+ * DISTURBED and DOUBTED, which may be mixed, enter nothing, and mark the checkpoints that have those paths. */
 bool writers_note(struct list *mine, bool ok);
 
 /* inspect.c */
@@ -151,16 +152,31 @@ bool find_aside(const struct file *f, char path[SCR_MAX_FILENAME]);
 
 /* output.c: an output is written in place. */
 
+#define ANNOUNCED "prefix/.kedge-writing"
+enum { ANNOUNCEMENT_BYTES = KEY_BYTES + 64 };
+
+/* Adds a struct writer for everything at or below key. */
+bool output_list_present(const char *key, enum state state, struct list *present);
+bool output_sync_announced(void);
 /* Comes before the program gets a path. */
 bool output_announce(struct dataset *d, const char *key);
 /* Collective: enters what the output wrote, after the checkpoint with that token. Only what it may delete stays in d. */
+bool output_enter(struct dataset *d, uint64_t after, bool *wrote);
+/* Collective: the same, and takes its announcements back. */
 bool output_finish(struct dataset *d, uint64_t after);
 /* Collective: enters an output that failed, or that a crash cut short. */
 bool output_abandon(void);
 void output_close(void);
-/* What a program routes outside any dataset counts as an output, which its next collective call finishes. */
-bool output_announce_loose(const char *name);
-bool output_finish_loose(uint64_t after);
+
+/* loose.c: what a program routes outside any dataset. */
+
+#define LOOSE "loose"
+
+bool loose_announce(const char *name);
+/* Collective: enters what has changed there as an output, and then sets *wrote. */
+bool loose_finish(uint64_t after, bool *wrote);
+/* Lists the paths of a dead run's announcement, unless that run is known to have left them alone. */
+bool loose_judge(const char *announcement, struct list *paths);
 
 #pragma GCC visibility pop
 #endif

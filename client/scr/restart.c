@@ -51,8 +51,6 @@ bool restart_was_asked(void) { return restart.asked; }
 
 bool restart_is_doubtful(void) { return restart.doubtful; }
 
-bool restart_is_over(void) { return restart.phase == OVER; }
-
 void restart_note_output(void) { restart.disturbed = true; }
 
 static bool publish_offered(void) {
@@ -259,7 +257,7 @@ bool restart_publish_newest(void) {
 /* A job that starts at its first step would write over the restart files of the campaign that is there. */
 static bool prefix_is_new(void) {
   char path[SCR_MAX_FILENAME];
-  bool placed = writers_have(PLACING) || writers_have(PLACED) || writers_have(DISTURBED);
+  bool placed = writers_have(PLACING) || writers_have(PLACED) || writers_have(DISTURBED) || writers_have(DOUBTED);
   if (dropin.rank != 0 || !own_path(placed ? "prefix/" PLACED_LIST : "prefix/.scr/index.scr", path) || access(path, F_OK) != 0) return true;
   return dropin_tell(
       "%s shows that the prefix has checkpoints, but Kedge's store has none. Check the store. To go on from the prefix, "
@@ -287,9 +285,9 @@ bool restart_open(const char *current, bool publish, bool bypass) {
   restart.number = info.step;
   /* The program may open its files with no further call, so they must be those of one checkpoint. */
   if (publish) return load_usable();
-  bool half_moved = writers_have(PLACING);
-  if (dropin_may_replace()) return !half_moved || restart_load();
-  if (!restart_load()) return !half_moved; /* the call that needs the checkpoint reports the failure */
+  bool may_be_mixed = writers_have(PLACING) || writers_have(DOUBTED);
+  if (dropin_may_replace()) return !may_be_mixed || restart_load();
+  if (!restart_load()) return !may_be_mixed; /* the call that needs the checkpoint reports the failure */
   const struct dataset *d = &restart.offered;
   /* If the first release's files differ from those at their own paths, nothing says which are newer. */
   if (d->asked || !d->token) return true;

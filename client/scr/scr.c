@@ -39,7 +39,11 @@ static bool in_phase(unsigned phase, const char *call) {
   return dropin_is_open() && (state.phase == phase || dropin_fail("%s must be called %s", call, places[phase]));
 }
 
-static bool finish_loose(void) { return !restart_is_over() || output_finish_loose(restart_newest()->token); }
+static bool finish_loose(void) {
+  bool wrote = false, ok = loose_finish(restart_newest()->token, &wrote);
+  if (wrote) restart_note_output();
+  return ok;
+}
 
 static bool copy_name(char to[SCR_MAX_FILENAME], const char *name) {
   if (!name || !*name || strlen(name) >= SCR_MAX_FILENAME)
@@ -126,8 +130,7 @@ static bool route(const char *name, char *path) {
   /* A program that overlooks such a failure would write over its good files. */
   if (state.init_failed || state.misused) return dropin_fail("%s gets no path, since an earlier SCR call failed", name);
   if (!dropin.kedge) return copy_name(path, name);
-  /* Before that, an older program routes the files that it restarts from. */
-  if (state.phase == IDLE) return (!restart_is_over() || !restart_newest()->placed || output_announce_loose(name)) && copy_name(path, name);
+  if (state.phase == IDLE) return (!restart_newest()->placed || loose_announce(name)) && copy_name(path, name);
   return state.phase == WRITING ? dataset_route_write(&state.writing, name, path) : dataset_route_read(state.reading, name, path);
 }
 

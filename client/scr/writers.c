@@ -17,7 +17,7 @@
 /* Checkpoints with ever new paths would fill the table, so lines past both limits go, unless Kedge still keeps their checkpoint. */
 enum { KEPT_LINES = 1 << 16, KEPT_CHECKPOINTS = 8 };
 
-static const char *const WORDS[] = {[PLACING] = "placing", [PLACED] = "placed", [DISTURBED] = "disturbed", [OUTPUT] = "output"};
+static const char *const WORDS[] = {[PLACING] = "placing", [PLACED] = "placed", [DISTURBED] = "disturbed", [DOUBTED] = "doubted", [OUTPUT] = "output"};
 static const struct writer NOBODY = {.bytes = -1};
 
 static struct list table; /* by path; the line of an earlier release has the path 0 */
@@ -108,16 +108,16 @@ struct writer writer_for(const struct dataset *d, const struct file *f, enum sta
 static bool is_of_checkpoint(const struct writer *w) { return w->state != OUTPUT; }
 
 /* An output may also write files that it does not route, so it casts doubt on each checkpoint whose paths it has. */
-static bool disturb(struct list *old, const struct list *news) {
+static bool disturb(struct list *old, const struct list *news, enum state state) {
   struct list tokens = {0};
   bool ok = true;
   FOR_EACH(struct writer, w, *old) {
     const struct writer *next = list_find(news, w->path, sizeof *w);
-    if (next && is_of_checkpoint(w) && (next->state == OUTPUT || next->state == DISTURBED)) ok = ok && list_add(&tokens, &w->token, sizeof w->token);
+    if (next && is_of_checkpoint(w) && (next->state == OUTPUT ? DISTURBED : next->state) == state) ok = ok && list_add(&tokens, &w->token, sizeof w->token);
   }
   list_sort(&tokens, sizeof(uint64_t));
   FOR_EACH(struct writer, w, *old)
-    if (w->state == PLACED && list_find(&tokens, w->token, sizeof w->token)) w->state = DISTURBED;
+    if ((w->state == PLACED || w->state == DOUBTED) && list_find(&tokens, w->token, sizeof w->token)) w->state = state;
   list_clear(&tokens);
   return ok;
 }
@@ -138,19 +138,19 @@ static bool may_be_kept(struct kept *kept, int64_t number) {
 
 static bool merge(struct list *old, struct list *news, struct list *merged) {
   const struct writer first = *(struct writer *)news->at;
-  bool ok = disturb(old, news);
+  bool ok = disturb(old, news, DOUBTED) && disturb(old, news, DISTURBED), enters = first.state != DISTURBED && first.state != DOUBTED;
   FOR_EACH(struct writer, w, *old) {
     struct writer *next = list_find(news, w->path, sizeof *w);
     /* An output that another has begun to replace is no result any more. */
-    if (next && next->state == DISTURBED && !is_of_checkpoint(w) && (next->bytes != w->bytes || next->mtime_ns != w->mtime_ns)) w->token = 0;
+    if (next && !enters && !is_of_checkpoint(w) && (next->bytes != w->bytes || next->mtime_ns != w->mtime_ns)) w->token = 0;
     if (next && next->state == PLACING && is_of_checkpoint(w)) next->number = w->number, next->bytes = w->bytes, next->mtime_ns = w->mtime_ns;
   }
-  if (first.state != DISTURBED) ok = ok && list_add(merged, news->at, news->bytes);
+  if (enters) ok = ok && list_add(merged, news->at, news->bytes);
   size_t lines = 0, checkpoints = 0;
   uint64_t token = 0;
   struct kept kept = {0};
   FOR_EACH(struct writer, w, *old) {
-    if (!w->path || (first.state != DISTURBED && list_find(news, w->path, sizeof *w))) continue;
+    if (!w->path || (enters && list_find(news, w->path, sizeof *w))) continue;
     if (is_of_checkpoint(w)) {
       checkpoints += w->token != token, token = w->token;
       if (++lines > KEPT_LINES && checkpoints > KEPT_CHECKPOINTS && !may_be_kept(&kept, w->number)) continue;

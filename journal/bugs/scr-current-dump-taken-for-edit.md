@@ -14,6 +14,8 @@ Script: `test/privileged/scr/scr-current-dump-taken-for-edit.sh`.
 
 **Release 0.5.0** has it too. It is a variant of what 86259731 fixed.
 
-**Suggested fix.** Announce loose routes once `restart.vouched` is set too. That needs a way to tell a read from a write: see scr-loose-read-undoes-edit.
+**Fix.** Every such route is announced, also before the restart is over. That no longer forfeits an edit, since [the agent notes what a dead rank left](../scr-loose-routes.md).
 
-**Open.** Such a program routes its files in the same way to restart from them. To announce those routes was weighed, and not built. Every run that crashed before its next checkpoint would then [forfeit an edit](scr-loose-read-undoes-edit.md), so a user could never mend a state that blows up. The script is expected to fail.
+**Test.** The script, which failed before the fix. It now waits for the agent's note.
+
+**Cost.** A link and a sync in the prefix for each file that such a program restarts from.

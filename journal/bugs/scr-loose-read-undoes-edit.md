@@ -14,7 +14,8 @@ Script: `test/privileged/scr/scr-loose-read-undoes-edit.sh`.
 
 **It is a regression** from 86259731. Release 0.5.0 reads the edit.
 
-**Suggested fix.** Count a change as the job's only if its time is before the run's end, where that is known. Otherwise say in veloc-scr.md that any such route before a crash forfeits an edit.
+**Fix.** [The agent notes what a dead rank left](../scr-loose-routes.md). A file that was then as the rank had found it was not written by the job.
 
-**Open.** A route does not say whether it is for a read or a write, and after a kill the two leave the same state: a link, and a file with a later time. A killed run leaves no time for its end.
-A heartbeat would give one, but a write just after a late beat would then pass for an edit again. The announcement stays, since [the old bug](scr-own-dump-taken-for-edit.md) mixed two steps, and this one keeps the edit and says so. The script is expected to fail.
+**Test.** The script, which failed before the fix. It now waits for the agents' notes. `scr-loose-change-after-lost-node.sh` has the case with no note.
+
+**Cost.** One request to the agent for each path that is announced. With no note, a changed file now stops the restart until the user chooses.

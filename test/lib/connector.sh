@@ -9,3 +9,5 @@ job() { ranks 2 "$T/model" "$@" 2>&1; }
 kept() { on "$K" list --json | python3 -S -c "import json,sys; print(*(c.get('$1', '-') for c in json.load(sys.stdin)))"; }
 # starts FILE: prints the steps at which the ranks say that they start.
 starts() { sed -n 's/^rank . starts at step \([0-9]*\).*/\1/p' "$1" | xargs; }
+# noted_at_death FILE...: whether the agents have noted how their dead SCR ranks left these files.
+noted_at_death() { [ "$(find .kedge-writing -type l -printf '%l\n' 2>/dev/null | grep -cxFf <(stat -c '%s %.9Y' "$@" | tr -d .))" -ge $# ]; }

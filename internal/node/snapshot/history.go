@@ -45,6 +45,8 @@ func (s *session) history(r request) error {
 		if err := historian.RollBack(r.ctx, r.arg[1]); err != nil {
 			return err
 		}
+	case verbInquest:
+		s.inquest.add(r.text[0], r.text[1])
 	default:
 		return errMalformed
 	}

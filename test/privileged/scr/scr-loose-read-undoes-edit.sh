@@ -47,6 +47,7 @@ build "$T/model.c"
 cluster up --nodes 2 --racks 2 --plain-store
 job >../log
 [ "$(cat restart.0 restart.1 | xargs)" = "10 10" ] || no_setup "the first run: $(cat ../log)"
+control || within 20 noted_at_death restart.0 restart.1
 echo 11 | tee restart.0 >restart.1
 job >../log || no_setup "the restart: $(cat ../log)"
 cat ../log

@@ -47,6 +47,7 @@ build "$T/model.c"
 cluster up --nodes 2 --racks 2 --plain-store
 job >../log
 [ "$(cat restart.0 restart.1 | xargs)" = "15 10" ] || no_setup "the first run: $(cat ../log)"
+control || within 20 noted_at_death restart.0
 job >../log || no_setup "the restart: $(cat ../log)"
 cat ../log
 [ "$(starts ../log)" = "10 10" ] && right "both ranks restart from step 10"
