@@ -20,4 +20,4 @@ Release 0.5.0 has it too.
 
 **Test.** The script, which failed before the fix.
 
-**Cost.** An operator may be asked twice, if the first answer was given with no agents and no `kedge recover`. If the second backup is not recovered, nobody is asked: it looks like a job that has gone on with other nodes.
+**Cost.** An operator may be asked twice, if the first answer was given with no agents and no `kedge recover`. A second backup that is not recovered needed [a fix of its own](second-backup-without-recover.md).

@@ -13,9 +13,11 @@ const keptEpochs = 1024
 // keptAncestors is how many of them a record lists. A fork from before those is taken to be as late as it can be.
 const keptAncestors = 32
 
-// ListEpoch adds a claim's own epoch to its list.
-func ListEpoch(claim *pb.Ledger) {
-	claim.Epochs = last(append(claim.Epochs, &pb.Epoch{Number: claim.Epoch, Nonce: claim.Nonce}), keptEpochs)
+// ListEpoch adds a claim's own epoch to its list, and returns it.
+func ListEpoch(claim *pb.Ledger) *pb.Epoch {
+	own := &pb.Epoch{Number: claim.Epoch, Nonce: claim.Nonce}
+	claim.Epochs = last(append(claim.Epochs, own), keptEpochs)
+	return own
 }
 
 // ListOldEpochs notes that entry's log has had every epoch up to its own, if a release that lists none has written it. It is for an

@@ -59,3 +59,22 @@ func TestAnEarlierReleaseGoesBehindTheNewestDurableCheckpointOnlyForAReason(t *t
 		require.Equal(t, c.foreign, New(claim, map[uint64]*pb.Record{floor: {Id: floor, Step: 90, ClockMs: 600}}).History().Foreign(c.record), name)
 	}
 }
+
+func TestARollbackAnswersForAForeignCheckpointWhoseClockWasFast(t *testing.T) {
+	claim := &pb.Ledger{Epoch: 4, Nonce: 40, Job: "job", Epochs: []*pb.Epoch{{Number: 1, Nonce: 10}, {Number: 3, Nonce: 30, AfterUnixMs: 100}}}
+	ours := &pb.Record{Id: 3*epochSpan + 1, Job: "job", EpochNonce: 30, TakenUnixMs: 200, Bundles: []*pb.Bundle{{Id: 1}}}
+	theirs := &pb.Record{Id: 2*epochSpan + 1, Job: "job", EpochNonce: 21, TakenUnixMs: 9000, Bundles: []*pb.Bundle{{Id: 2}}, Ancestry: claim.Epochs[:1:1]}
+	claim.Floor, claim.Durable = ours.Id, []*pb.DurableEntry{{Id: ours.Id}}
+	ListEpoch(claim).AfterUnixMs = 300
+	c := New(claim, map[uint64]*pb.Record{ours.Id: ours})
+	c.Apply(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: theirs}})
+	all := func(*pb.Checkpoint) bool { return true }
+	require.Error(t, c.History().Undecided(all))
+
+	change, err := c.Decide(&pb.Command{Verb: pb.Command_ROLLBACK, Id: ours.Id}, Reach{Visible: all, Whole: all})
+	require.NoError(t, err)
+	for _, entry := range append(change.Entries, &pb.Entry{Op: &pb.Entry_Manifest{Manifest: change.ID}}) {
+		c.Apply(entry)
+	}
+	require.NoError(t, c.History().Undecided(all))
+}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -56,7 +58,35 @@ func (c History) turnedFrom(record *pb.Record) bool {
 		}
 	}
 	// What a backup brings may be from before the other history began, and is then no choice against it.
-	return EpochOf(latest) > c.partedIn(record) && (latest >= c.Next.Recovered.GetBefore() || latest > record.Id)
+	return EpochOf(latest) > c.partedIn(record) && (latest >= c.Next.Recovered.GetBefore() || latest > record.Id) && c.chosenAfter(latest) >= record.TakenUnixMs
+}
+
+// chosenAfter returns a time that came before the job's latest save, rollback or reset. The IDs of two histories do not tell which is the later.
+func (c History) chosenAfter(latest uint64) (unixMs int64) {
+	for _, e := range c.Next.Epochs {
+		if e.Number <= EpochOf(latest) {
+			unixMs = max(unixMs, e.AfterUnixMs)
+		}
+	}
+	for _, k := range c.Checkpoints {
+		if k.Saved() && !k.PassedOver {
+			unixMs = max(unixMs, k.Record.TakenUnixMs)
+		}
+	}
+	return unixMs
+}
+
+// dateChoice makes a rollback later than all that it chooses among, whatever the clocks say, so that it always answers the question.
+func (c editor) dateChoice() {
+	i := slices.IndexFunc(c.Next.Epochs, func(e *pb.Epoch) bool { return e.Nonce == c.Next.Nonce })
+	if i < 0 {
+		return
+	}
+	own := proto.CloneOf(c.Next.Epochs[i])
+	for _, k := range c.Checkpoints {
+		own.AfterUnixMs = max(own.AfterUnixMs, k.Record.TakenUnixMs)
+	}
+	c.Next.Epochs[i], c.NextChanged = own, true
 }
 
 // foreignAncestors returns the foreign checkpoints from which source descends. Their log is gone, and with it its gaps. But only

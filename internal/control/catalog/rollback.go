@@ -143,6 +143,7 @@ func (c Catalog) Abandoned() func(*pb.Checkpoint) bool {
 func (c editor) beginRollback(k, source *pb.Checkpoint) {
 	c.Checkpoints = slices.DeleteFunc(c.Checkpoints, unsavedRollback)
 	c.fenceRuns()
+	c.dateChoice()
 	// The rule may name others on the line that the job returns to.
 	c.Next.Spared = nil
 	for _, other := range c.Checkpoints {

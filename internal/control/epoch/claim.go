@@ -107,7 +107,9 @@ func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uin
 		claim.Epoch, claim.PacedFromMinute = least, 0
 	}
 	keepPace(claim, how.now)
-	catalog.ListEpoch(claim)
+	if own := catalog.ListEpoch(claim); !how.now.IsZero() {
+		own.AfterUnixMs = how.now.UnixMilli()
+	}
 	return claim, nil
 }
 

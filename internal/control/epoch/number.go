@@ -52,6 +52,6 @@ func unspent(entry *pb.Ledger) bool {
 // numbering says how a claim's number may differ from the next one.
 type numbering struct {
 	after uint64    // it is above this epoch
-	now   time.Time // if set, it keeps pace with the clock
+	now   time.Time // if set, it keeps pace with the clock, and its epoch is dated
 	noIDs bool      // its epoch will give out none
 }

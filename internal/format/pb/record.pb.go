@@ -698,7 +698,7 @@ type Record struct {
 	Run           uint64                 `protobuf:"varint,6,opt,name=run,proto3" json:"run,omitempty"`                                      // the run's first number
 	Seq           uint64                 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`                                      // which checkpoint call of that run, from 1
 	Pin           bool                   `protobuf:"varint,8,opt,name=pin,proto3" json:"pin,omitempty"`                                      // taken with KEDGE_PIN
-	TakenUnixMs   int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"` // for display only
+	TakenUnixMs   int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"` // by the clock of its leader
 	Bundles       []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	EpochNonce    uint64                 `protobuf:"fixed64,60,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`  // of the claim that began its epoch; absent before release 0.4.0
@@ -1607,9 +1607,10 @@ func (x *PinNote) GetHeldBy() uint64 {
 type Epoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                         // of its claim; in a log, 0 stands for all epochs up to number whose records have none
-	LastEntry     uint64                 `protobuf:"varint,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // in a log, once the epoch is over: its records that knew of a later one are from after a backup
-	Run           uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                              // likewise: the newest run's number
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                                 // of its claim; in a log, 0 stands for all epochs up to number whose records have none
+	LastEntry     uint64                 `protobuf:"varint,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`         // in a log, once the epoch is over: its records that knew of a later one are from after a backup
+	Run           uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                      // likewise: the newest run's number
+	AfterUnixMs   int64                  `protobuf:"varint,6,opt,name=after_unix_ms,json=afterUnixMs,proto3" json:"after_unix_ms,omitempty"` // in a log: what the job chose in this epoch is known to be later than this; absent up to release 0.5.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1668,6 +1669,13 @@ func (x *Epoch) GetLastEntry() uint64 {
 func (x *Epoch) GetRun() uint64 {
 	if x != nil {
 		return x.Run
+	}
+	return 0
+}
+
+func (x *Epoch) GetAfterUnixMs() int64 {
+	if x != nil {
+		return x.AfterUnixMs
 	}
 	return 0
 }
@@ -2501,13 +2509,14 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"releasable\x18\x04 \x01(\bR\n" +
 	"releasable\x12\x17\n" +
-	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"l\n" +
+	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"\x90\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"last_entry\x18\x03 \x01(\x04R\tlastEntry\x12\x10\n" +
-	"\x03run\x18\x04 \x01(\x04R\x03runJ\x04\b\x05\x10\x06\"N\n" +
+	"\x03run\x18\x04 \x01(\x04R\x03run\x12\"\n" +
+	"\rafter_unix_ms\x18\x06 \x01(\x03R\vafterUnixMsJ\x04\b\x05\x10\x06\"N\n" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
