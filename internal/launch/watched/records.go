@@ -24,6 +24,9 @@ type output struct {
 // restOfNumber keeps a mark that ends with {step} from taking 1.5e+01 for step 1.
 const restOfNumber = `((?:\.[0-9]+)?(?:\.?[eEdD][-+][0-9]+)?)`
 
+// afterLoneTime keeps a mark with no other text from taking "1. energy", in a legend, for the time 1.
+const afterLoneTime = `(?:[ \t]|\.[ \t]+[-+.0-9\r\n])`
+
 // markedBytes is how much of a line a mark can match.
 const markedBytes = 64 << 10
 
@@ -64,6 +67,8 @@ func compileOutput(text string, by naming) (o output, err error) {
 			expression += `[ \t\r]*\n`
 		} else if strings.HasSuffix(line, string(byStep)) {
 			expression += restOfNumber
+		} else if strings.TrimRight(strings.TrimLeft(line, " "), " *") == string(byTime) {
+			expression = strings.Replace(expression, `\.??)[ \t]+`, `)`+afterLoneTime, 1)
 		}
 		compiled, err := regexp.Compile(expression)
 		if err != nil {
