@@ -101,9 +101,7 @@ Later testers, also models, left these without a script:
 Models that tried to break the latest fixes left these. They saw the first two once, and the rest only by reading.
 
 - After a rollback and then a move of the store, finished outputs that are not named again keep their abandoned rows.
-- A legend such as `1. time` now matches the mark `{time} `, and the job is refused.
 - A file of `--output` that is opened with `"r+"` before the restore gets no primer, so its header may come twice.
-- In a copy of an SCR job, an input that lies in the old prefix may be routed to the checkpoint's file of that name.
 - What `FORGO` and `GIVE_BACK` decide is only in the leader's memory, so a change of leader just then might let both sides leave.
 - A store that takes no writes also holds the lease still. A `kedge run` that cannot reach the leader may then end a job that is saving.
 - A `--clean` on an errand's command line is dropped without a word. A job that a step of `kedge launch` submits keeps its `KEDGE_RUN`.

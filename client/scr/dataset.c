@@ -30,6 +30,7 @@ void dataset_clear(struct dataset *d) {
   free(d->files.argz);
   free(d->announced.argz);
   free(d->parts.argz);
+  free(d->inherited.argz);
   list_clear(&d->spread);
   list_clear(&d->differing);
   list_clear(&d->paths);
@@ -141,6 +142,13 @@ static bool is_input(const struct dataset *d, const char *key) {
   return d->where == IN_PLACE && (!w.path || w.state == OUTPUT) && own_path(key, own) && access(own, R_OK) == 0;
 }
 
+/* A copy of a job may mean its own state by such a name, or the first job's as an input. */
+static bool differs_in_first_job(const struct dataset *d, const char *name, const char *key) {
+  char own[SCR_MAX_FILENAME];
+  return is_of_another_job(d) && access(name, F_OK) == 0 &&
+         (!(d->where == IN_PLACE ? own_path(key, own) : kedge_read_path(dropin.kedge, key, own, sizeof own) == KEDGE_OK) || dropin_compare(own, name, 0) != SAME_BYTES);
+}
+
 /* The key that a restart means by a name. */
 static bool find_key(const struct dataset *d, const char *name, char key[KEY_BYTES]) {
   char other[KEY_BYTES];
@@ -150,6 +158,8 @@ static bool find_key(const struct dataset *d, const char *name, char key[KEY_BYT
   const char *found = any_rank_has(d, other) ? other : NULL;
   if (!found && former_key_of(d, name, other) && any_rank_has(d, other)) {
     if (!d->held) return dropin_fail("%s was written with the prefix %s, and only there can Kedge tell which step %s has; set SCR_PREFIX to that", d->name, d->home, name);
+    if (differs_in_first_job(d, name, other))
+      return dropin_fail("%s belongs to the job of which this is a copy, and may no longer have %s; route this job's own file, or if that one is an input, open it without routing", name, d->name);
     found = other;
   }
   /* Only a bare name is guessed at, or any in a dataset that the program did not name, which has no way to know its own directory. */
@@ -216,12 +226,18 @@ static bool hand_to_kedge(const struct dataset *d) {
   return spread_hand_over(d);
 }
 
+static bool add_inherited(const struct dataset *d, struct strings *record) {
+  FOR_EACH_FILE(f, d)
+    if (is_only_seeded(d, &f) && !add_string(record, "inherited %s", f.key)) return false;
+  return true;
+}
+
 bool dataset_commit(const struct dataset *d, bool wait) {
   struct strings record = {0};
   bool ok = add_string(&record, d->held ? "held" : "in-place") && add_string(&record, "%s", d->name) &&
             add_string(&record, "facts %" PRIx64 " %" PRId64 " %d %d %s", d->token, d->count, d->shared, d->asked, d->current) &&
             add_string(&record, "home %" PRIx64 " %s", store_hash(), real_prefix()) && add_strings(&record, d->keys) && add_strings(&record, d->files) &&
-            add_string(&record, "rights %u %u", d->rights, d->group) && add_strings(&record, d->parts) &&
+            add_string(&record, "rights %u %u", d->rights, d->group) && add_strings(&record, d->parts) && add_inherited(d, &record) &&
             (!d->held || d->where == IN_KEDGE || hand_to_kedge(d)) &&
             dropin_ok(kedge_protect(dropin.kedge, RECORD, record.argz, record.bytes));
   char label[SCR_MAX_FILENAME];
@@ -241,6 +257,7 @@ int dataset_probe(kedge_info_t *info, size_t *record_bytes) {
 
 static bool read_line(struct dataset *d, const char *line) {
   int shared, asked, end;
+  if (!strncmp(line, "inherited ", 10)) return add_string(&d->inherited, "%s", line + 10);
   if (!strncmp(line, "part ", 5)) return add_string(&d->parts, "%s", line);
   if (sscanf(line, "rights %u %u", &d->rights, &d->group) == 2) return use_own_prefix(false), true;
   if (sscanf(line, "home %" SCNx64 "%n", &d->store, &end) == 1) return snprintf(d->home, sizeof d->home, "%s", line + end + 1) >= 0;
@@ -274,7 +291,7 @@ static bool read_record(struct dataset *d, struct strings record) {
     if (position++ > 1 && !read_line(d, line)) return false;
   }
   d->where = d->held ? IN_KEDGE : IN_PLACE;
-  return d->token || list_saved_files(d);
+  return (d->token || list_saved_files(d)) && (directories_inherit() || inherited_drop(d));
 }
 
 static int restore_once(struct dataset *d, int (*restore)(void)) {

@@ -10,11 +10,12 @@
  *   facts TOKEN COUNT SHARED ASKED CURRENT     the fields of struct dataset with those names
  *   home STORE HOME                            the same
  *   rights RIGHTS GROUP                        the same
+ *   inherited KEY                              a file that is still the copy with which its directory began
  *   part OFFSET BYTES file ...                 this rank's share of a file that several wrote
  *
  * The checkpoint has the files of a held dataset under their keys, a link as a file with its text, and less than a whole
  * file as KEY@OFFSET. Those of the other kind are only at their own paths. The first release wrote neither "file" nor "facts",
- * 0.3.0 no "home", and 0.5.0 neither "rights" nor "part". */
+ * 0.3.0 no "home", and 0.5.0 none of the last three. */
 #ifndef SCR_DATASET_H
 #define SCR_DATASET_H
 
@@ -72,6 +73,7 @@ struct dataset {
   char home[SCR_MAX_FILENAME];    /* and its real_prefix, or nothing */
   struct strings keys;            /* that this rank routed */
   struct strings files;           /* that it answers for; a directory comes before its contents */
+  struct strings inherited;       /* of a restored one: the keys of those that it did not write */
   struct strings parts;           /* that it holds: see spread.c */
   struct list spread, differing;  /* the hashes of all ranks' files that are held so, and of those whose own paths have other bytes */
   enum rights rights;
@@ -184,6 +186,18 @@ enum reading { NOT_READ, PERHAPS_READ, READ };
 enum reading opened_verdict(void);
 void opened_forget(void);
 
+/* inherited.c */
+
+/* SCR_KEDGE_INHERIT. */
+bool inherited_read_setting(void);
+bool directories_inherit(void);
+/* Unlists a restored dataset's inherited files. */
+bool inherited_drop(struct dataset *d);
+/* Collective: with no setting, the second fails if one has been read at its own path since the first. */
+bool inherited_watch(const struct dataset *d);
+bool inherited_are_unread(const struct dataset *d);
+void inherited_forget(void);
+
 /* restart.c: collective. */
 
 /* With publish, the checkpoint is put at its own paths at once. With bypass, it is put there
@@ -195,6 +209,8 @@ bool restart_offer(const struct dataset **offered);
 /* The program takes that offer. */
 bool restart_begin(void);
 bool restart_complete(bool valid);
+/* Fails the restart of a program that completes none, if it has read what it may not. */
+bool restart_check_reads(void);
 /* SCR_Current. */
 bool restart_from(const char *name);
 /* Why the run may not push out the job's checkpoints, or NULL. Ends the offer if it is about to take one. */

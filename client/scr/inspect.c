@@ -91,6 +91,15 @@ static struct survey survey(const struct dataset *d) {
   return s;
 }
 
+/* A dataset that Kedge holds is swept as it is put back. */
+static bool sweep_dropped(const struct dataset *d) {
+  if (d->held || !on_any_rank(d->inherited.bytes && !directories_inherit())) return true;
+  aside_begin();
+  bool ok = sweep_directories(d, false);
+  aside_end();
+  return ok;
+}
+
 bool dataset_inspect(struct dataset *d, enum condition *condition) {
   d->where = d->held ? IN_KEDGE : IN_PLACE;
   if (!dataset_list_paths(d, &d->paths) || !writers_load() || !finish_move(d) || !spread_compare(d)) return false;
@@ -112,6 +121,7 @@ bool dataset_inspect(struct dataset *d, enum condition *condition) {
         s.foreign, d->name, (long long)d->id);
   }
   if (*condition != OVERWRITTEN && !sweep_beside(d)) return false;
+  if (*condition != OVERWRITTEN && !sweep_dropped(d)) return false;
   if (*condition == EDITED)
     dropin_tell("%s has changed since %s was saved, so the restart reads the files at their own paths", s.edit, d->name);
   d->placed = s.placed || *condition == INTACT;

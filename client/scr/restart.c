@@ -38,7 +38,7 @@ static bool fail(void) {
 
 void restart_note_newest(const struct dataset *d) {
   restart.newest = *d;
-  restart.newest.keys = restart.newest.files = restart.newest.parts = (struct strings){0};
+  restart.newest.keys = restart.newest.files = restart.newest.parts = restart.newest.inherited = (struct strings){0};
   restart.newest.paths = restart.newest.spread = restart.newest.differing = (struct list){0};
   if (d == &restart.offered) return;
   restart.outdated = true;
@@ -60,7 +60,7 @@ static bool publish_offered(void) {
   if (restart.condition != EDITED) restart.condition = INTACT;
   restart_note_newest(d);
   opened_watch(d); /* a watch follows the file, and the files are new */
-  return true;
+  return inherited_watch(d);
 }
 
 static bool inspect_offered(void) {
@@ -73,7 +73,7 @@ static bool inspect_offered(void) {
   restart.left_id = 0;
   if (restart.condition == EDITED && !publish_offered()) return fail();
   if (restart.condition != ABSENT) opened_watch(d);
-  return true;
+  return inherited_watch(d) || fail();
 }
 
 static bool load(bool reread) {
@@ -106,6 +106,7 @@ static bool fail_and_return(void) {
 /* Only the user vouches for these files. */
 static bool offer_own_paths(const char *name) {
   dropin_tell("Kedge has no copy of %s, so the restart reads the files at their own paths", name);
+  inherited_forget();
   dataset_clear(&restart.offered);
   snprintf(restart.offered.name, sizeof restart.offered.name, "%s", name);
   restart.offered.where = IN_PLACE;
@@ -186,6 +187,7 @@ bool restart_complete(bool valid) {
   struct dataset *d = &restart.offered;
   valid = dropin_everywhere(valid);
   if (!d->id && !takeover_finish(valid)) return fail();
+  if (!inherited_are_unread(d)) return fail();
   if (valid) {
     restart.phase = OVER;
     opened_forget();
@@ -225,12 +227,16 @@ static bool may_go_on(void) {
   return true;
 }
 
+bool restart_check_reads(void) { return restart.phase != OFFERED || restart.again || inherited_are_unread(&restart.offered) || fail(); }
+
 const char *restart_refusal(bool checkpointing) {
   /* Output may come before the restart. */
   if (!checkpointing && !restart.refused && (restart.phase == NOT_LOADED || restart.phase == OFFERED)) return NULL;
   restart_load();
+  restart_check_reads();
   if (restart.phase == OVER || dropin_may_replace() || (restart.phase == OFFERED && may_go_on())) {
     opened_forget();
+    inherited_forget();
     restart.phase = OVER;
     return NULL;
   }
@@ -296,6 +302,7 @@ bool restart_open(const char *current, bool publish, bool bypass) {
 }
 
 void restart_close(void) {
+  inherited_forget();
   opened_forget();
   writers_forget();
   dataset_clear(&restart.offered);

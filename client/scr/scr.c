@@ -81,7 +81,7 @@ static bool read_settings(bool *publish) {
   int global_restart = 0, flush_on_restart = 0;
   state.flush = state.bypass = UNSET;
   state.wait = 1;
-  if (!settings_load(named ? named : usual, "", named) || !read_prefix() || !advice_open() || !older_read_settings() ||
+  if (!settings_load(named ? named : usual, "", named) || !read_prefix() || !advice_open() || !older_read_settings() || !inherited_read_setting() ||
       !settings_flag("SCR_CACHE_BYPASS", &state.bypass) || !settings_flag("CKPT:0 BYPASS", &state.bypass) ||
       !settings_flag("SCR_GLOBAL_RESTART", &global_restart) || !settings_flag("SCR_FLUSH_ON_RESTART", &flush_on_restart) ||
       !settings_flag("SCR_KEDGE_WAIT", &state.wait) || !settings_number("SCR_FLUSH", &state.flush) ||
@@ -113,6 +113,7 @@ int SCR_Init(void) {
 int SCR_Finalize(void) {
   if (!dropin_is_open()) return SCR_FAILURE;
   bool ok = finish_loose();
+  ok = restart_check_reads() && ok;
   ok = dropin_everywhere(dropin_wait(KEDGE_DURABLE)) && ok;
   /* A job that was told to stop has time for one pass through the store, and will resume from Kedge's copy. */
   if (state.flush && !(advice_was_stop() && restart_was_asked())) ok = restart_publish_newest() && ok;

@@ -55,7 +55,7 @@ bool seed(const struct dataset *d, const struct file *routed, const char *staged
   struct stat info;
   if (!own_path(routed->key, own)) return false;
   if (!realpath(own, root) || stat(root, &info) != 0) return errno == ENOENT || dropin_fail("look at %s: %m", own);
-  if (!S_ISREG(info.st_mode) && (!S_ISDIR(info.st_mode) || holds_job(root))) return true;
+  if (!S_ISREG(info.st_mode) && (!S_ISDIR(info.st_mode) || !directories_inherit() || holds_job(root))) return true;
   if (!work_path(d, routed, "", work) || !work_path(d, routed, "copy", copy) || !work_path(d, routed, "done", done)) return false;
   if (mkdir(work, 0700) == 0) {
     /* The copy takes the link's place, and only the directory that it lay in may have kept others out. */

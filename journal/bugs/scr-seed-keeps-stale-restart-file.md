@@ -14,7 +14,7 @@ Script: `test/privileged/scr/scr-seed-keeps-stale-restart-file.sh`.
 
 **Release 0.5.0:** It gives only the file of step 2.
 
-**Still open.** A model that writes again only the tiles that have changed, or its mesh only if that is missing, makes the same calls and leaves the same directory. It needs the untouched files, and the real library gives them to it. These ways were weighed, and none was built.
+**Why no rule serves all.** A model that writes again only the tiles that have changed, or its mesh only if that is missing, makes the same calls and leaves the same directory. It needs the untouched files, and the real library gives them to it. These ways were weighed, and none was built.
 
 | Way | Why not |
 |---|---|
@@ -23,6 +23,12 @@ Script: `test/privileged/scr/scr-seed-keeps-stale-restart-file.sh`.
 | Begin the directory empty, as 0.5.0 did | That [destroys a history](scr-history-in-directory-lost.md). |
 | Refuse a dataset that rewrites one file and leaves another | The real library allows it. |
 
-The user can declare it. With `SCR_CACHE_BYPASS=0`, or without `SCR_FLAG_OUTPUT`, the directory begins empty.
+A second model looked again. SCR's own manual says that each dataset must be self-contained, which would allow a restart to hide the untouched files. But the model that writes its mesh only if that is missing works in 0.5.0 too, where the directory began empty. Its `stat` cannot be heard, so a copy that serves a history also keeps it from writing the mesh. No rule that goes by the calls serves all three programs.
 
-A second model looked again. SCR's own manual says that each dataset must be self-contained, which would allow a restart to hide the untouched files. But the model that writes its mesh only if that is missing works in 0.5.0 too, where the directory began empty. Its `stat` cannot be heard, so a copy that serves a history also keeps it from writing the mesh. No rule that goes by the calls serves all three programs. The present one is wrong only for the program that the real library gets wrong too.
+**Fix.** The programs differ only if a restart reads an untouched file. So a checkpoint records which those are, and each node watches them during the restart. If one is read, or cannot be watched, `SCR_Complete_restart` fails and names `SCR_KEDGE_INHERIT`. With 1 the files may be read. With 0 they are set aside, and directories begin empty, as in 0.5.0. A program with no restart calls has its first checkpoint refused, or its `SCR_Finalize` fails.
+
+To refuse every checkpoint with such files would have been earlier and simpler, but stops the common model that puts a new plot beside its state at each step.
+
+**Tests.** The script, which now accepts the refusal, and then requires the right files with the setting. `scr-restart-needs-inherited-file.sh` has the mesh and the plots. Both failed before the fix.
+
+**Cost.** The model with the mesh now stops at its first restart, until the user gives the setting. The record has a line for each untouched file, and with no setting each node looks them all up at a restart. A program that only counts the files, and opens none, is not noticed.

@@ -2,7 +2,7 @@
 # An SCR dataset is both a checkpoint and an output, and routes the directory restart/. The model writes a file there for each iceberg,
 # and at a restart it reads all that it finds. It has three at step 1, and one at step 2. There is no fault.
 # Wrong: the directory begins as a copy of the last one, so the restart from step 2 also reads two files of step 1.
-# Right (promise 3; "A routed directory is replaced as a whole"): as in 0.5.0, it finds only what step 2 wrote. With CONTROL=1 the dataset is only a checkpoint.
+# Right (promise 3): it finds only what step 2 wrote, or fails and names the setting with which it does. With CONTROL=1 the dataset is only a checkpoint, and needs none.
 . "$(dirname "$0")/../../lib/lib.sh" run
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_ess_singleton_isolated=1 OMPI_MCA_btl=self
 cat >../model.c <<'C'
@@ -32,6 +32,11 @@ int main(int argc, char **argv) {
 }
 C
 build "$T/model.c"
-run --ranks 1 -- ../model && run --ranks 1 -- ../model || no_setup "the job"
+run --ranks 1 -- ../model || no_setup "the job"
+if ! run --ranks 1 --max-failures 1 -- ../model >../log 2>&1; then
+  ! control && grep -q 'berg.*SCR_KEDGE_INHERIT=0' ../log || wrong "the restart failed: $(cat ../log)"
+  SCR_KEDGE_INHERIT=0 run --ranks 1 -- ../model || wrong "the way on does not work"
+  [ "$(find .kedge-kept -name 'berg.*' | wc -l)" = 2 ] || wrong "the files of step 1 are not kept"
+fi
 [ "$(xargs <../read)" = 2 ] && right "the restart reads only the file of step 2"
 wrong "the restart from step 2 reads files of the steps $(xargs <../read)"
