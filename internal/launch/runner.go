@@ -137,6 +137,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		if o.Exit != nil && o.Exit.Failure != "" {
 			r.failedRun = s.History().RunID
 		}
+		if job != nil {
+			o.Lesson.Learnt, o.Lesson.Refused = r.site.outputs.Lesson(s.History().Launches, o.Exit != nil)
+		}
 		select {
 		case o.RolledBack = <-rolledBack:
 		case o.Probed = <-probed:

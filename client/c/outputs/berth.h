@@ -14,6 +14,7 @@
  *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
  *   NAME.kedge-sums, -marks  see events.c
  *   .kedge-refused-HASH      see relay.c
+ *   .kedge-lesson-HASH       see primer.c
  *   NAME.kedge-anew          the user's word that the output is to begin anew: see versions.c
  *   NAME.kedge-bare          see primer.c
  *   NAME.kedge-old/          see former.c

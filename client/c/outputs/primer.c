@@ -3,9 +3,9 @@
  * That file gets a primer: the output's header, with a space at its end. The space tells it from anything that the program writes itself, on
  * any file system. If a program cannot bear a primer, NAME.kedge-bare says so. That is a plain file if it is known, and a link if it is only
  * SUSPECTED, or if the primer is being RETRIED. See journal/priming-a-launchs-file.md. */
-#include "berth.h"
+#include "private.h"
 
-enum { HEADER_BYTES = 256 << 10, SEARCHED_BYTES = 1 << 20, TELLING_BYTES = 4 };
+enum { HEADER_BYTES = 256 << 10, SEARCHED_BYTES = 1 << 20, TELLING_BYTES = 4, LINK_TEXT_BYTES = 32 };
 
 #define SUSPECTED "suspected"
 #define RETRIED "retried"
@@ -95,13 +95,24 @@ static bool begins_later_frame(const char *file, char *primer) {
 }
 
 static bool is_link_to(const char *link, const char *word) {
-  char text[16] = "";
+  char text[LINK_TEXT_BYTES] = "";
   return readlink(link, text, sizeof text - 1) > 0 && !strcmp(text, word);
 }
 
 static void make_bare_for_good(const char *bare) {
   if (is_link_to(bare, RETRIED)) unlink(bare);
   kdg_close(&(int){kdg_create_like(bare, -1)}), kdg_sync_directory(bare);
+}
+
+/* Tells `kedge run` that NAME.kedge-bare has changed, so that it counts no crash, and ends a launch whose rows are refused.
+ * It looks beside the job's first output alone. */
+static void leave_lesson(bool refused) {
+  char first[BERTH_PATH_BYTES], link[BERTH_PATH_BYTES], text[LINK_TEXT_BYTES];
+  if (!kdg_first_given(first) || !kdg_env("KEDGE_LAUNCH")) return;
+  snprintf(text, sizeof text, "%d %s", atoi(kdg_env("KEDGE_LAUNCH")), refused ? "refused" : "failed");
+  if (is_link_to(kdg_name_word(first, "lesson", link), text)) return;
+  if (refused) unlink(link);
+  if (!symlink(text, link)) kdg_sync_directory(link);
 }
 
 /* It is never freed, since the process may exit at any time. */
@@ -119,6 +130,8 @@ static void suspect_primer(int status, void *trial) {
   if ((!status && t->closed) || t->over || t->process != getpid() || (!stat(t->place, &info) && info.st_size > t->bytes)) return;
   if (is_link_to(t->bare, RETRIED)) make_bare_for_good(t->bare);
   else if (!symlink(SUSPECTED, t->bare)) kdg_sync_directory(t->bare);
+  else return;
+  leave_lesson(false);
 }
 
 static void begin_primer_trial(struct berth *b, const char *primer) {
@@ -188,7 +201,10 @@ int kdg_prime_feed(struct berth *b, char *text) {
 
 static int refuse_second_header(const struct berth *b, char *text) {
   char bare[BERTH_PATH_BYTES];
-  if (is_link_to(kdg_name_beside(b, "bare", bare), SUSPECTED) && !unlink(bare) && !symlink(RETRIED, bare)) kdg_sync_directory(bare);
+  if (is_link_to(kdg_name_beside(b, "bare", bare), SUSPECTED) && !unlink(bare) && !symlink(RETRIED, bare)) {
+    kdg_sync_directory(bare);
+    if (b->rank != NO_RANK) leave_lesson(true);
+  }
   return kdg_say(text, KEDGE_EUNSAFE, "the program has written the header of --output \"%s\" again, to this launch's empty file; run the job again, "
                  "and its file will not be empty. If each launch is to write that line, first make the file %s", b->name, bare);
 }
@@ -196,6 +212,7 @@ static int refuse_second_header(const struct berth *b, char *text) {
 static int give_primers_up(const struct berth *b, char *text) {
   char bare[BERTH_PATH_BYTES];
   make_bare_for_good(kdg_name_beside(b, "bare", bare));
+  if (b->rank != NO_RANK) leave_lesson(true);
   return kdg_say(text, KEDGE_EUNSAFE, "the program has rewritten the header with which this launch's file for --output \"%s\" began; run the job again, "
                  "and its file will begin empty", b->name);
 }

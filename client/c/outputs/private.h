@@ -89,6 +89,7 @@ void kdg_hear(int listener, const char *place, struct heard *heard);
 int kdg_check_printing(kedge_t *k);
 void kdg_refuse_other_writer(struct gate *gate, struct berth *b);
 void kdg_leave_refusal(const char *name, const char *why);
+const char *kdg_name_word(const char *name, const char *kind, char link[BERTH_PATH_BYTES]); /* by which a rank tells `kedge run` */
 /* orphans.c. b is NULL for a mark that will not be saved. */
 int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes);
 uint64_t kdg_job_site(void);

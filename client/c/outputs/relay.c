@@ -95,11 +95,15 @@ static bool prints_plainly(int fd) {
   return ends_held(find_starter(), &channel) || (kdg_env("KEDGE_PLAIN_LAUNCHER") && leads_to_launcher(&channel));
 }
 
+const char *kdg_name_word(const char *name, const char *kind, char link[BERTH_PATH_BYTES]) {
+  snprintf(link, BERTH_PATH_BYTES, "%.*s/.kedge-%s-%016" PRIx64, (int)(strrchr(name, '/') - name), name, kind, kdg_hash(0, name));
+  return link;
+}
+
 /* The link tells `kedge run` to make no further launch. */
 void kdg_leave_refusal(const char *name, const char *why) {
   char link[BERTH_PATH_BYTES];
-  snprintf(link, sizeof link, "%.*s/.kedge-refused-%016" PRIx64, (int)(strrchr(name, '/') - name), name, kdg_hash(0, name));
-  if (!symlink(why, link)) kdg_sync_directory(link);
+  if (!symlink(why, kdg_name_word(name, "refused", link))) kdg_sync_directory(link);
 }
 
 int kdg_check_printing(kedge_t *k) {

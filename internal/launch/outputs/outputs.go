@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
@@ -39,6 +40,7 @@ type Keeper struct {
 	failure atomic.Pointer[error] // the latest of the move in hand
 	job     atomic.Pointer[job]
 	sources sync.Map // the ID that each rollback went back to, by its own
+	looks   singleflight.Group
 
 	mu        sync.Mutex          // is held while files move
 	stamp     uint64              // the store's, or 0 until it has been read
@@ -100,6 +102,7 @@ func (k *Keeper) SetAside(ctx context.Context, ranks int, epoch Epoch) error {
 		if err := k.checkEpoch(ctx, epoch); err != nil {
 			return err
 		}
+		k.forgetLesson()
 		if err := k.takeRefusal(ctx); err != nil {
 			return err
 		}
@@ -165,6 +168,7 @@ func (k *Keeper) PutInPlace(ctx context.Context, run string, epoch Epoch) error 
 		if err := k.checkEpoch(ctx, epoch); err != nil {
 			return err
 		}
+		k.forgetLesson()
 		return errors.Join(k.takeRefusal(ctx), k.emptyShelter(ctx, false), k.cutAbandoned(ctx, run), k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) }))
 	})
 }

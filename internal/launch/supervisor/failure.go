@@ -19,6 +19,8 @@ import (
 // checkpoints that repeat a step, since a program may give all its checkpoints the same one.
 const nodeFailureFactor = 10
 
+var refusedHeader = Exit{Failure: "the program has written the header of an --output again, so this launch could save nothing; the next one's file will begin in another way", Code: -1}
+
 // retreat is how far crash loops have driven the job back.
 type retreat struct {
 	times    int
@@ -63,7 +65,7 @@ func (s *supervisor) blame() {
 	case s.probe.failure != "":
 		s.fail(s.failed.Failure+", and Slurm cannot start a step: "+s.probe.failure, false)
 	default:
-		s.fail(s.failed.Failure, true)
+		s.fail(s.failed.Failure, !s.lesson.Learnt)
 	}
 }
 
