@@ -42,6 +42,7 @@ enum { KEDGE_COMPRESSED_FILE = -2 };
 /* One of these is added to the length of a Fortran unit that is not of direct access. */
 #define KEDGE_FORMATTED_FILE (INT64_C(1) << 62)
 #define KEDGE_UNFORMATTED_FILE (INT64_C(1) << 61)
+#define KEDGE_DIRECT_FILE (INT64_C(1) << 60)
 void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd));
 /* For a binding whose files do not notice what is written under them, after each load. write_line is to add a line to such an output, and flush it. */
 void kedge_prime_outputs(kedge_t *k, void (*write_line)(const char *path, const char *name, const char *line));

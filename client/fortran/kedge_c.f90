@@ -278,6 +278,6 @@ contains
     if (failure == 0) inquire (unit, size=bytes, form=form, access=access, iostat=failure)
     bytes = merge(max(bytes, 0_c_int64_t), huge(bytes), failure == 0)
     if (failure /= 0) return
-    if (access /= 'DIRECT') bytes = ibset(bytes, merge(62, 61, form == 'FORMATTED')) ! as in history.h
+    bytes = ibset(bytes, merge(60, merge(62, 61, form == 'FORMATTED'), access == 'DIRECT')) ! as in history.h
   end function
 end module

@@ -124,6 +124,7 @@ struct berth {
   bool open;        /* the program had a descriptor for it at the latest flush */
   int64_t offset;   /* where that stood */
   enum unit unit;   /* whose that was */
+  bool seekable;    /* each was a C stream's or a Python file's, which write wherever it stands */
   bool has_zeros;   /* the program has been seen to write some to a formatted unit */
   bool makes_holes; /* its file system has been seen to store zeros so */
   bool lost; /* its directory went after it had settled */

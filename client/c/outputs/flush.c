@@ -54,7 +54,7 @@ static void flush_by_binding(void *flushing, const char *real, int fd) {
   if (bytes >= 0) kdg_add(&f->k->outputs->survey->flushed, name_descriptor(fd, name));
   if (bytes > 0) o->unit = bytes & KEDGE_FORMATTED_FILE ? FORMATTED_UNIT : bytes & KEDGE_UNFORMATTED_FILE ? UNFORMATTED_UNIT : DIRECT_UNIT;
   struct stat info;
-  if (bytes > 0 && !fstat(fd, &info) && info.st_size < (bytes & ~(KEDGE_FORMATTED_FILE | KEDGE_UNFORMATTED_FILE))) f->k->outputs->survey->unwritten = o->berth->name;
+  if (bytes > 0 && !fstat(fd, &info) && info.st_size < (bytes & ~(KEDGE_FORMATTED_FILE | KEDGE_UNFORMATTED_FILE | KEDGE_DIRECT_FILE))) f->k->outputs->survey->unwritten = o->berth->name;
 }
 
 void kdg_flush_by_binding(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd)) {
@@ -145,6 +145,7 @@ static void judge_descriptor(void *flushing, const char *real, int fd) {
   protected_output(f->k, output)->flushed = !path->placed;
   struct berth *b = kdg_berth_of(f->k, output);
   b->offset = (int64_t)kdg_max(b->open ? (uint64_t)b->offset : 0, (uint64_t)lseek(fd, 0, SEEK_CUR)), b->open = true;
+  b->seekable = !path->placed && b->unit == NO_UNIT;
   f->unknown |= path->placed;
 }
 
@@ -159,7 +160,7 @@ static void ask_listeners(kedge_t *k) {
 
 void kdg_flush_streams(kedge_t *k) {
   struct flushing f = list_paths(k);
-  FOR_OUTPUTS(o, k) o->hoarded = o->berth->open = false, o->berth->unit = o->unit;
+  FOR_OUTPUTS(o, k) o->hoarded = o->berth->open = o->berth->seekable = false, o->berth->unit = o->unit;
   while (!flush_free_streams(&f)) usleep(50);
   ask_listeners(k);
   kdg_visit_descriptors(judge_descriptor, &f);
@@ -172,7 +173,8 @@ void kdg_flush_streams(kedge_t *k) {
 static void seek_if_primed(void *flushing, const char *real, int fd) {
   const struct flushing *f = flushing;
   const struct item *output = output_at(f, real, fd);
-  if (!output || !kdg_berth_of(f->k, output)->feed.primer || !(fcntl(fd, F_GETFL) & O_APPEND)) return;
+  if (!output || !kdg_berth_of(f->k, output)->feed.primer) return;
+  if (!(fcntl(fd, F_GETFL) & O_APPEND) && (!kdg_berth_of(f->k, output)->seekable || lseek(fd, 0, SEEK_CUR))) return;
   lseek(fd, 0, SEEK_END);
   lock_streams();
   for (struct stream_cursor *at = first_stream(); at != end_of_streams(); at = next_stream(at))

@@ -189,9 +189,9 @@ char *kdg_offer_primer(struct berth *b) {
   return primer;
 }
 
-/* Any other descriptor would write over the primer. If that cannot be written, the feed stays unprimed. */
+/* A writer that keeps an offset of its own would write over the primer. If that cannot be written, the feed stays unprimed. */
 int kdg_prime_feed(struct berth *b, char *text) {
-  char *primer = b->fed && !kdg_is_open_here(b->place, OPEN_TO_OVERWRITE) ? kdg_offer_primer(b) : NULL;
+  char *primer = b->fed && (b->seekable || !kdg_is_open_here(b->place, OPEN_TO_OVERWRITE)) ? kdg_offer_primer(b) : NULL;
   if (!primer) return b->feed.unprimed ? kdg_note_feed(b, text) : KEDGE_OK;
   if (b->feed.seen.bytes == NO_OUTPUT) b->feed.made = make_primed_file(b, primer);
   else prime_empty_file(b, primer);
