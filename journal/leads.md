@@ -98,10 +98,8 @@ Later testers, also models, left these without a script:
 - A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
 - `diskless/pin.sh` failed once in CI, as its first drain ended, and its message was lost. Over 140 repeats passed. A call that came while copies waited for their look at the store would fit, and that has been fixed.
 
-Models that tried to break the latest fixes left these. They saw the first two once, and the rest only by reading.
+Models that tried to break the latest fixes left these. They saw most of them only by reading.
 
-- After a rollback and then a move of the store, finished outputs that are not named again keep their abandoned rows.
-- A file of `--output` that is opened with `"r+"` before the restore gets no primer, so its header may come twice.
 - What `FORGO` and `GIVE_BACK` decide is only in the leader's memory, so a change of leader just then might let both sides leave.
 - A store that takes no writes also holds the lease still. A `kedge run` that cannot reach the leader may then end a job that is saving.
 - A `--clean` on an errand's command line is dropped without a word. A job that a step of `kedge launch` submits keeps its `KEDGE_RUN`.

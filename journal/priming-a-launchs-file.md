@@ -17,7 +17,7 @@ Only a first line that may be a header is given. It is text, does not begin with
 | Prime only after a launch has repeated the line | Each such job would fail once with no fault, and so would one with a single saved frame. |
 | Move only the descriptors' offsets | That serves `ftell`, but not `stat` or `INQUIRE`. |
 
-A Fortran unit keeps its own length, so the binding writes the primer through the unit. Any other descriptor that does not append would write over it, and gets none. Its program has emptied the file itself, and would write its header at each start without Kedge too.
+A Fortran unit keeps its own length, so the binding writes the primer through the unit. A C stream or Python file that does not append is [moved past it](bugs/updated-file-repeats-header.md). Any other such descriptor would write over it, and gets none.
 
 ## Programs that cannot bear a primer
 Release 0.5.0 said that each launch gets a new file, so such programs must go on working. `NAME.kedge-bare` ends the priming of one output.
@@ -29,8 +29,19 @@ The first idea was to have `kedge run` suspect the primer after any launch that 
 
 `test/privileged/outputs/primer-costs-no-row.sh` tries ten habits, each with and without a save after the resume. It caught one mistake: an unprimed launch did not note that for `kedge run`, so a second header passed if no save followed.
 
+## Telling kedge run
+A rank that changes `NAME.kedge-bare` leaves the link `.kedge-lesson-HASH` beside the job's first output, with its launch's number. `kedge run` reads that one name at each poll. The launch's failure is then no crash, though it counts as a lost node's does, which bounds any loop. If its rows are refused, it is ended and relaunched, even if it has exited with 0. `--no-retry` still holds.
+
+These were weighed, and not built.
+
+| Another way | Why not |
+|---|---|
+| Hear by fanotify whether the program has read the primer | Kedge's own reads come from the same process. Old kernels, and a launch that is judged after its end, would still need the refusal. |
+| Have the rank exit | Promise 10 forbids it. |
+| End the launch at a mere suspicion too | A script may let one of its programs fail on purpose. |
+
 ## Cost
-These are reasoned. A restore reads each such output once more, and syncs one line. A program of either kind above loses one launch, up to its first save, once for each output. One that also writes a title at each launch [loses three](bugs/new-file-with-title-never-resumes.md).
+These are reasoned. A restore reads each such output once more, and syncs one line. A program of either kind above loses one launch, up to its first save, once for each output. One that also writes a title at each launch [loses three](bugs/new-titled-file-stops-job.md).
 
 ## What remains
 [A header that does not look like one](bugs/binary-header-comes-twice.md) still comes again.

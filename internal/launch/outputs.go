@@ -47,7 +47,11 @@ func (s *site) keepOutputs() (*outputs.Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	return outputs.New(roll, s.Watch.Output)
+	keeper, err := outputs.New(roll, s.Watch.Output)
+	if err == nil && store.IsPath(location) {
+		keeper.NoteStore(location)
+	}
+	return keeper, err
 }
 
 // setOutputsAside returns a result if the job has to stop instead. To launch it anyway might cost the saved rows.

@@ -16,6 +16,6 @@ Script: `test/privileged/outputs/new-file-with-title-never-resumes.sh`.
 
 **Fix.** A first line that comes again anywhere in the saved rows is no header, so a trajectory with two frames gets no primer. For a title, the refusal now leaves a sign that the primer is being tried again. A second failure then ends the priming for good.
 
-**Cost** (reasoned). A restore reads an output with a header once more. A model that needs a new file and writes a title to each loses three launches, once. That uses up the default `--max-failures`, so its job stops with 70, and goes on when it is run again. To accept the title after the first failure would give a second header to any model that exits with an error before its first row. `NAME.kedge-bare` spares those launches.
+**Cost** (reasoned). A restore reads an output with a header once more. A model that needs a new file and writes a title to each loses three launches, once. That used up the default `--max-failures`, which [has been fixed](new-titled-file-stops-job.md). To accept the title after the first failure would give a second header to any model that exits with an error before its first row. `NAME.kedge-bare` spares those launches.
 
 **Test.** `new-file-with-title-never-resumes.sh`, which failed before the fix.

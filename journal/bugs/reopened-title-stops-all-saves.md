@@ -1,7 +1,13 @@
 # A model that rewrites its log's title and closes the file loses a launch's work
 
-Script: `test/privileged/outputs/reopened-title-stops-all-saves.sh`. A model wrote it for what [a fix](rewritten-title-stops-all-saves.md) has left. It is a regression from [the primer](../priming-a-launchs-file.md).
+A model wrote its script for what [a fix](rewritten-title-stops-all-saves.md) had left. It was a regression from [the primer](../priming-a-launchs-file.md).
 
-**How it shows.** Each checkpoint of the first resumed launch is refused. A model that only warns of that computes to its end, and the job gives up with 70. No saved row is lost, and the next run is not primed.
+**How it showed.** Each checkpoint of the first resumed launch was refused. A model that only warns of that computed to its end, and the job gave up with 70.
 
-**Still open.** A model that trims the file which it finds leaves the same bytes, and to accept those would give it a second header. Two ways are left to try: have `kedge run` end the launch at this refusal, or hear whether the program has read the primer. `NAME.kedge-bare` prevents it.
+**Cause.** A model that trims the file which it finds leaves the same bytes, so the launch must be refused. But the refusal counted on the program to exit.
+
+**Fix.** The rank [tells `kedge run`](../priming-a-launchs-file.md#telling-kedge-run), which ends that launch and starts the next.
+
+**Cost** (reasoned). One launch, up to its first save and at most 5 s more, once for each output.
+
+**Tests.** `reopened-title-stops-all-saves.sh` has a model that ends first, and `refused-title-wastes-launch.sh` one that must be ended. Both are in `test/privileged/outputs`, and failed before the fix.

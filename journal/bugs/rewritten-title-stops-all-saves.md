@@ -20,4 +20,4 @@ Script: `test/privileged/outputs/rewritten-title-stops-all-saves.sh`.
 
 **Cost.** A model that writes its header in that way only because it found a file to trim gets a second header, once.
 
-**Elsewhere.** [A model that closes the file first](reopened-title-stops-all-saves.md) is still refused.
+**Elsewhere.** [A model that closes the file first](reopened-title-stops-all-saves.md) is refused once, and relaunched.

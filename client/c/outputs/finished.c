@@ -6,8 +6,8 @@
 #include "../history.h"
 #include "aside.h"
 
-/* A list is a series of these: see internal/format/bundle-format.md. The first has a hash of the store's name for its sum, the course for its inode
- * and the checkpoint call's number for its chain, and names the directory in which the rank opened Kedge. */
+/* A list is a series of these: see internal/format/bundle-format.md. The first has a hash of the store's name for its sum and of its inode for its events,
+ * the course for its inode and the checkpoint call's number for its chain, and names the directory in which the rank opened Kedge. */
 struct finish {
   struct mark mark;
   uint64_t note; /* the first's is the job's site. Another's is 1 if the file may be that of a job of which this is a copy. */
@@ -39,9 +39,15 @@ static bool append_finish(struct finishes *list, const char *name, struct mark m
   return true;
 }
 
+/* Of the store's directory, whatever its name; 0 unless `kedge run` has told. */
+static int64_t hash_of_store_inode(void) {
+  const char *inode = kdg_env("KEDGE_OUTPUT_STORE");
+  return inode ? (int64_t)(kdg_hash(0, inode) >> 1 | 1) : 0;
+}
+
 static bool begin_finishes(const kedge_t *k, struct finishes *list) {
   *list = (struct finishes){0};
-  return append_finish(list, k->outputs->directory, (struct mark){.bytes = NO_OUTPUT, .sum = kdg_hash(0, kedge_store_name(k))}, kdg_job_site());
+  return append_finish(list, k->outputs->directory, (struct mark){.bytes = NO_OUTPUT, .sum = kdg_hash(0, kedge_store_name(k)), .events = hash_of_store_inode()}, kdg_job_site());
 }
 
 enum { LIST_NAME_BYTES = 48 };
@@ -102,7 +108,8 @@ static void unprotect_saved_finishes(kedge_t *k) {
 }
 
 static bool has_stayed(const kedge_t *k, const struct finish *origin) {
-  return (!strcmp(origin->name, k->outputs->directory) && origin->mark.sum == kdg_hash(0, kedge_store_name(k))) || (origin->note && origin->note == kdg_job_site());
+  bool same_store = origin->mark.sum == kdg_hash(0, kedge_store_name(k)) || (origin->mark.events && origin->mark.events == hash_of_store_inode());
+  return (!strcmp(origin->name, k->outputs->directory) && same_store) || (origin->note && origin->note == kdg_job_site());
 }
 
 static bool has_version(const char *name) {

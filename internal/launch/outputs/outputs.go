@@ -32,10 +32,11 @@ const (
 
 // Keeper has the outputs of one `kedge run`. A nil Keeper has none.
 type Keeper struct {
-	given    []pattern
-	dir      string // from which they are named
-	register *register
-	striking sync.WaitGroup // the job does not wait for this, since the store may hang
+	given      []pattern
+	dir        string // from which they are named
+	storeInode string // empty if it is not known
+	register   *register
+	striking   sync.WaitGroup // the job does not wait for this, since the store may hang
 
 	failure atomic.Pointer[error] // the latest of the move in hand
 	job     atomic.Pointer[job]
@@ -76,7 +77,7 @@ func (k *Keeper) Env() []string {
 	if k == nil {
 		return nil
 	}
-	env := []string{"KEDGE_OUTPUT_ROLL=" + k.register.own.dir}
+	env := []string{"KEDGE_OUTPUT_ROLL=" + k.register.own.dir, "KEDGE_OUTPUT_STORE=" + k.storeInode}
 	for i, p := range k.given {
 		env = append(env, fmt.Sprintf("KEDGE_OUTPUT_%d=%s", i, p), fmt.Sprintf("%s%d=%s", realPrefix, i, p.resolved(k.dir)))
 	}
