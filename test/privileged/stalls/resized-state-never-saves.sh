@@ -1,7 +1,7 @@
 #!/bin/bash
 # A rank in C adapts its mesh before each plain call, so that its state swings between 2,000 and 2,600 MiB. Buffers are on small pages, and there is no fault.
 # Wrong: each call needs a new mapping, which takes more than max_stall, and is skipped.
-# Right (promise 6: the pause then counts the first touch): no call is skipped for its pages. With CONTROL=1 the calls are required.
+# Right (the brief's saves every 5 minutes): no call is skipped for its pages. With CONTROL=1 the calls are required.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KEDGE_SNAPSHOT=copy UNTOUCHED=1 GOMAXPROCS=4
 build resizer.c rank
