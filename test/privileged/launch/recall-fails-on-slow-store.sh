@@ -6,7 +6,7 @@
 # Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh"
 need ruled
-mkdir job; build hand-over-rows.c job/model; cd job || exit
+mkdir job; build "$ROOT/test/e2e/launch/hand-over-rows.c" job/model; cd job || exit
 flags=(--store "$S" --shell "$K local shell --dir $T/hosts" --ranks 1 --take-over --agent "--restore-wait 15s")
 "$K" run "${flags[@]}" --hosts a1,a2 -- ./model >a.log 2>&1 &
 within 100 test -s rows || no_setup "$(cat a.log)"

@@ -4,7 +4,7 @@
 # Right: the new allocation runs the job once the stall ends, or exits with 75. CONTROL=1 leaves out the stall.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts hosts
 run_limit=200 run_flags=(--store "$S" --shell "$K local shell --dir $T/hosts" --ranks 1 --take-over)
-build hand-over-rows.c
+build "$ROOT/test/e2e/launch/hand-over-rows.c"
 faulty_view
 run --hosts a1,a2 -- sh -c 'echo $$ >../pid; exec ../model' >../a.log 2>&1 & a=$!
 await test -s rows
