@@ -12,16 +12,16 @@ Models went through these.
 | An old allocation moves a file of `--output` during its successor's set-up. | Yes, once | It does. The successor's restore noticed, and its second launch ended with each step once. |
 | A returning rank's history becomes a cut. | Yes | [Fixed](bugs/returning-rank-loses-history.md), and so is [the refusal that followed](bugs/returning-rank-refused-own-output.md). |
 | A rollback leaves an output that only later work began. | Yes | Shown and [fixed](bugs/rollback-leaves-later-output.md). |
-| A restore passes over the newest checkpoint, dies, and leaves a finished month cut. | In part | With a durable checkpoint away, the restore is refused and the month stays whole. After a rollback and a roll forward it is whole too, by the code that any restore runs. A checkpoint that was only saved was not tried. |
-| `kedge_close` succeeds when its outputs time out. | No | By the code, it gives `KEDGE_ESYSTEM` unless all were withdrawn. |
+| A restore passes over the newest checkpoint, dies, and leaves a finished month cut. | Yes | With a durable checkpoint away, the restore is refused and the month stays whole. After a rollback and a roll forward it is whole too, by the code that any restore runs. With both holders of a saved one away, a run cut the month and was killed. Once they were back, the next had all 28 steps. |
+| `kedge_close` succeeds when its outputs time out. | Yes | It fails unless all were withdrawn, and those are in place. But it gave the wrong reason, which is [fixed](bugs/close-gives-stale-reason.md). |
 | On a full disk, `--output` shows only the last launch's rows. | Yes | `kedge run` waits for the file system, and the saved rows are aside meanwhile. With room again, the next run gave all 30 steps. |
 | Over 128 files of `--output` on a node are reopened for each row. | Yes | The first save is refused, and names `kedge_output_path`. There is no script, since it would take the fanotify groups of every other test. |
 | A checkpoint drops a POSIX lock where both `close_range` and `unshare` are forbidden. | Yes | It shows, and [is open](bugs/output-lock-dropped-in-sandbox.md). |
 | A launch moves its outputs' directory away as it starts. | Yes | The restore is refused, and says to put the output back. Both copies of the rows are in the moved directory. The manual says not to clear it. |
 | While a file of `--output` is hidden from a lost node, others cannot open it. | No | That is how it is hidden, and the manual names the file to read meanwhile. |
-| Another user's spare in a sticky directory is believed. | No | By the code, `check_neighbours` refuses the output first. |
+| Another user's spare in a sticky directory is believed. | Yes | The job is refused, is told whose file it is, and keeps its rows. With another user's lists of sums or marks, it resumed with each step once. |
 | Lists of finished outputs count towards the 4,096 arrays. | No | By the code they do, one for each rank that has finished any. The manual says so. |
-| A rank that comes back is refused if its program restores twice, and names its output before the second. | Once, by a tester | It was not tried again. It is a refusal, so nothing is lost. |
+| A rank that comes back is refused if its program restores twice, and names its output before the second. | Yes | It did not show on 2, 1, 2 and 2 ranks, whether or not the ranks dropped their outputs. Each file had its steps once. |
 | Programs that are linked statically with 0.3.0 have shared staging swept. | No | Linking again ends it. |
 | Four mounts of GlusterFS hang as they keep cuts. | Earlier | It was not tried again. [The list of leads](leads.md) has it. |
 

@@ -152,11 +152,12 @@ static void relieve_task(void *survey) {
 
 static void end_survey_task(void *survey) { kdg_end_survey(survey); }
 
-int kdg_end_stuck_survey(struct survey *s, int64_t deadline) {
+int kdg_end_stuck_survey(struct survey *s, int64_t deadline, char *text) {
   struct clerk *relief = kdg_new_clerk();
-  if (!relief) return kdg_end_survey(s), KEDGE_ESYSTEM;
+  if (!relief) return kdg_end_survey(s), kdg_say(text, KEDGE_ESYSTEM, "cannot start a thread to put the outputs in place");
   kdg_assign(relief, relieve_task, s);
   int code = kdg_await_idle(relief, deadline) ? s->code : KEDGE_ETIMEOUT;
+  if (code == KEDGE_ESYSTEM) strcpy(text, s->error);
   kdg_dismiss(relief, end_survey_task, s);
   return code;
 }

@@ -247,8 +247,10 @@ int kdg_leave_outputs(kedge_t *k) {
   int64_t deadline = kdg_after(kdg_count_outputs(k) ? k->required_timeout : k->max_stall);
   if (idle) s->saved_seq = kdg_tally(k).saved_seq;
   int code = idle ? kdg_leave_berths(s, deadline) : KEDGE_ETIMEOUT;
-  if (!idle && any && kdg_await_report(s->clerk, deadline)) code = kdg_end_stuck_survey(s, deadline);
+  if (code == KEDGE_ESYSTEM) kdg_fail(k, code, "%s", s->error);
+  if (!idle && any && kdg_await_report(s->clerk, deadline)) code = kdg_end_stuck_survey(s, deadline, k->error);
   else kdg_end_survey(s);
   k->outputs->survey = NULL;
-  return code != KEDGE_ETIMEOUT ? code : any ? KEDGE_ESYSTEM : KEDGE_OK;
+  if (code != KEDGE_ETIMEOUT) return code;
+  return any ? kdg_fail(k, KEDGE_ESYSTEM, "the file system of rank %d's outputs does not answer, so their names may still be links to this run's files", k->rank) : KEDGE_OK;
 }

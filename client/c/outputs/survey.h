@@ -68,7 +68,7 @@ struct mark *kdg_finished_mark(const struct finishes *list, const char *name); /
 struct survey *kdg_new_survey(void); /* NULL with errno set */
 void kdg_end_survey(struct survey *s);
 /* After the clerk's report. The first has another thread put the outputs in place, since the clerk's syncs may never return. */
-int kdg_end_stuck_survey(struct survey *s, int64_t deadline);
+int kdg_end_stuck_survey(struct survey *s, int64_t deadline, char *text);
 struct mark kdg_surveyed_mark(const struct survey *s, const char *path);
 void kdg_update_finished_marks(const struct survey *s, struct finishes *list);
 bool kdg_is_listed(const struct survey *s, const char *path);
