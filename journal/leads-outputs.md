@@ -16,7 +16,7 @@ Models went through these.
 | `kedge_close` succeeds when its outputs time out. | Yes | It fails unless all were withdrawn, and those are in place. But it gave the wrong reason, which is [fixed](bugs/close-gives-stale-reason.md). |
 | On a full disk, `--output` shows only the last launch's rows. | Yes | `kedge run` waits for the file system, and the saved rows are aside meanwhile. With room again, the next run gave all 30 steps. |
 | Over 128 files of `--output` on a node are reopened for each row. | Yes | The first save is refused, and names `kedge_output_path`. There is no script, since it would take the fanotify groups of every other test. |
-| A checkpoint drops a POSIX lock where both `close_range` and `unshare` are forbidden. | Yes | It shows, and [is open](bugs/output-lock-dropped-in-sandbox.md). |
+| A checkpoint drops a POSIX lock where both `close_range` and `unshare` are forbidden. | Yes | Shown and [fixed](bugs/output-lock-dropped-in-sandbox.md). |
 | A launch moves its outputs' directory away as it starts. | Yes | The restore is refused, and says to put the output back. Both copies of the rows are in the moved directory. The manual says not to clear it. |
 | While a file of `--output` is hidden from a lost node, others cannot open it. | No | That is how it is hidden, and the manual names the file to read meanwhile. |
 | Another user's spare in a sticky directory is believed. | Yes | The job is refused, is told whose file it is, and keeps its rows. With another user's lists of sums or marks, it resumed with each step once. |

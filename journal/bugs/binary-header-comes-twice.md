@@ -14,4 +14,8 @@ Script: `test/privileged/outputs/binary-header-comes-twice.sh`. The model that f
 | Prime with all the saved rows | That was built, and [lost rows](equal-rows-pass-for-seed.md). |
 | Refuse a launch whose first bytes are the output's | Every unformatted Fortran record of one length begins alike. |
 
+**Built, and undone.** A launch was refused if its file began with the output's first four bytes, and those came nowhere else in its first MiB. The script passed, and so did `primer-doubles-binary-records.sh` and `equal-rows-pass-for-seed.sh`. But the second model below then stopped with 70.
+
+**Two models that look alike.** One writes 360 if its file is empty. The other writes it as a record before each odd step. Each ran to step 2, and then to 4, under `strace`. Their 34 calls on the output were the same, and so were the sizes of their messages to the agent. Both left `360 1 2 360 3 4`, which is wrong for the first and right for the second. Only a file that is not empty would part them, and the table says what that costs.
+
 Such a model can write its header when the restore finds no checkpoint, or use `kedge_output_path`. So can one that looks for the file before its restore, and writes the header after it.

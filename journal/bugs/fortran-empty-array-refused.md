@@ -4,7 +4,7 @@ Script: `test/privileged/bindings/fortran-empty-array-refused.sh`. A model found
 
 **How it showed.** An empty array or section such as `x(2:0)` or `a(1:-1)` fails the save as "an assumed-size array". gfortran 16 does the same.
 
-**Cause.** For a dummy of any rank, gfortran marks an assumed size by an extent of -1, and also leaves that extent in `x(2:0)`. In 12.2's dump of the caller, the two descriptors are equal in every field but the address.
+**Cause.** For a dummy of any rank, gfortran marks an assumed size by an extent of -1, and also leaves that extent in `x(2:0)`. In 12.2's dump of the caller, the two descriptors are equal in every field but the address. A program then passed `x(2:0)`, and an assumed-size array that begins at `x(2)`, to a C routine that printed its descriptor. All 64 bytes were equal, so no callee can tell the two apart.
 
 **Tried, and taken back.** `kedge_field` got a procedure for each rank, with an assumed shape, for which an assumed-size array does not compile. The script then passed, and so did all known forms of argument, with 12.2 and 16.2.
 But for such a dummy 12.2 passes an array's own descriptor, whose span may be unset, so [arrays made by assignment were refused](fortran-assigned-array-refused.md). Nothing tells a leftover span from a pointer's.

@@ -8,4 +8,6 @@ Script: `test/privileged/outputs/own-buffer-loses-rows.sh`. A model found it bef
 
 **Why no check can be sure.** A right program that has no row at step 4 makes the same system calls up to the kill. To refuse plain descriptors would stop the Go programs that the manual shows, and a declaration can be as false as the missing flush.
 
+That was run under `strace`, up to the save of step 4. One model kept its rows in a buffer. The other made each three rows from the step's number, and so would lose none. Their 14 calls on the output were the same, as were the sizes of their 12 messages to the agent, and their files.
+
 **Open.** The script is expected to fail.

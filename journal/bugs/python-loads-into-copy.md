@@ -9,4 +9,8 @@ Script: `test/privileged/bindings/python-loads-into-copy.sh`. A model found it b
 **Why no check can be sure.** The control differs only by `u[mask] = part`, which makes no call to Kedge. Both leave `part` alive and equal, and both later save another temporary whose values a step has changed.
 To refuse every target that is not saved again would stop the control, and any program that loads through a scratch array for a GPU. Only a comparison with an unbroken run tells them apart, and `kedge rehearse` finds this case.
 
+That was run with a second model, which assigns the copy back and limits its cells to 1. Both loaded the same values into a named copy, and saved the same values from a temporary. Under `strace`, their 12 messages to the agent had the same sizes.
+
+**Built, and undone.** The first save refused an array that lay elsewhere than the one into which that name was loaded. The script's job then failed, as it should. But so did its control's, and the second model's, which are both right.
+
 **Open.** The script is expected to fail.

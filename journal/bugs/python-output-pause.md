@@ -10,7 +10,7 @@ Script: `test/privileged/outputs/python-output-pause.sh`. A model found it in 0.
 |---|---|
 | Search the youngest objects first, and remember what was found | Built earlier. It leaves one search for each such file. |
 | Remember that a descriptor has no file, until an audit hook sees an `open` | Rejected. A `BufferedWriter` over the program's own raw class raises no event, so its rows would be lost. |
-| Catch new files in a callback of the collector | Rejected. A program may turn the collector off, as the script does. |
+| Catch new files in a callback of the collector | Built, and undone. The script's save fell from 636 ms to 1 ms. But Python runs signal handlers inside such a callback, and drops what they raise. A model that makes many lists missed 71 of 100 signals whose handler raises, as that of Ctrl-C does, and none without the callback. It would not help a program that never collects, either. |
 | Stop the search at the bound, and refuse | Rejected. It would stop jobs that 0.5.0 ran. |
 
 **Open.** Each shorter search that we know of can lose rows. The script is expected to fail, and promise 6 no longer excuses the search.

@@ -10,6 +10,7 @@ Script: `test/privileged/bindings/python-same-view-pause.sh`. A model found it a
 |---|---|
 | Store it by its strides | It was taken back, since it refused a job whose other ranks have such copies. |
 | Transpose in slabs of tiles | It was kept. The pause fell from 4.2 s to 1.3 s. |
+| Transpose four by four in SSE registers, and prefetch the next plane | It was built and undone. The script's pause was 0.56 s against 0.19 s in C's order, and 0.50 s against 0.17 s without it. |
 | Sum only while copying | It was not built. The descriptions go into the snapshot's table before the copy begins, and one transposition would still cost about five copies. |
 
 **Open.** A sum that ignores the order would let each rank store its own, but changes the format, and a restore would have to transpose. The script is expected to fail.

@@ -8,4 +8,6 @@ Script: `test/privileged/outputs/unused-stream-pause.sh`. A model found it as it
 
 **Tried.** Leaving out the regions and fields was kept. That account has the two other ways, of which one lost rows and the other stopped right programs. A search after the call has returned was weighed too. By then an `ofstream` may have been closed, and its rows would pass as saved.
 
+**Built, and undone.** The search left out every mapping of over 64 MiB. The script's call fell from 597 ms to 1 ms. But a model whose `ofstream` follows 128 MiB of work in one object was then no longer refused. After one kill it ended with 0, and lacked two of its four rows.
+
 **Open.** The search stays, since the old bug lost rows. The script is expected to fail.

@@ -23,6 +23,7 @@ struct clerk {
   void (*last_task)(void *); /* set once the handle has gone */
   void *last_argument;
   pthread_t thread;
+  bool copied; /* it began with a copy of the table */
 };
 
 static int add_tls(struct dl_phdr_info *object, size_t size, void *bytes) {
@@ -50,10 +51,10 @@ int kedge_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, 
   return failure;
 }
 
-/* Linux before 5.9 can only copy the table. A sandbox that forbids both calls leaves it shared. */
-static void leave_descriptors(void) {
+/* Linux before 5.9 can only copy the table. */
+static void leave_descriptors(bool copied) {
   if (syscall(SYS_close_range, 0u, ~0u, RANGE_UNSHARE)) {
-    if (unshare(CLONE_FILES)) return;
+    if (!copied && unshare(CLONE_FILES)) return;
     DIR *copies = opendir("/proc/thread-self/fd");
     for (const struct dirent *e; copies && (e = readdir(copies));)
       if (*e->d_name != '.' && atoi(e->d_name) != dirfd(copies)) close(atoi(e->d_name));
@@ -68,7 +69,7 @@ static void leave_descriptors(void) {
 
 static void *serve(void *clerk) {
   struct clerk *c = clerk;
-  leave_descriptors();
+  leave_descriptors(c->copied);
   pthread_mutex_lock(&c->lock);
   while (c->task || !c->last_task) {
     if (!c->task) {
@@ -89,6 +90,31 @@ static void *serve(void *clerk) {
   return NULL;
 }
 
+static int start_clerk(struct clerk *c) { return kedge_start_thread(&c->thread, serve, c, "kedge-clerk"); }
+
+static int pass_table_on(void *clerk) {
+  struct clerk *c = clerk;
+  c->copied = true;
+  if (start_clerk(c)) c->copied = false;
+  return 0;
+}
+
+/* Where a thread cannot leave its table, it can inherit a copy from one that clone has made. That one lives only to start it.
+ * As in posix_spawn, it borrows the caller's thread-local data, so the caller waits and no handler may run. */
+static bool start_with_copy(struct clerk *c) {
+  sigset_t blocked, old;
+  char *stack = malloc(STACK_BYTES);
+  kdg_all_signals(&blocked);
+  pthread_sigmask(SIG_BLOCK, &blocked, &old);
+  if (stack) clone(pass_table_on, stack + STACK_BYTES, CLONE_VM | CLONE_FS | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM | CLONE_VFORK, c);
+  pthread_sigmask(SIG_SETMASK, &old, NULL);
+  free(stack);
+  return c->copied;
+}
+
+/* Neither call changes anything. */
+static bool can_leave_table(void) { return !syscall(SYS_close_range, ~0u, ~0u, 0) || !unshare(0); }
+
 /* Returns NULL with errno set. */
 struct clerk *kdg_new_clerk(void) {
   struct clerk *c = calloc(1, sizeof *c);
@@ -99,7 +125,7 @@ struct clerk *kdg_new_clerk(void) {
   pthread_cond_init(&c->changed, &monotonic);
   pthread_condattr_destroy(&monotonic);
   pthread_mutex_init(&c->lock, NULL);
-  int failure = kedge_start_thread(&c->thread, serve, c, "kedge-clerk");
+  int failure = !can_leave_table() && start_with_copy(c) ? 0 : start_clerk(c);
   if (!failure) return c;
   free(c);
   return errno = failure, NULL;
