@@ -15,3 +15,5 @@ Script: `test/privileged/watch/watch-torn-set-in-others-directory.sh`. A model [
 | Doubt a set once a process on the node has gone | Scripts run short commands all the time. |
 
 `--done` prevents it.
+
+**Built, and undone.** The first way was built for one node: a set whose directory the node had not heard being made waited for two later ones. The script then passed. But a right program on the same two views, which wrote eight sets and kept the last two, ended with nothing durable. Without the change it had the steps 6 and 7.
