@@ -17,6 +17,7 @@ These were suspected, with no script. A model ran each on the real programs, unl
 | A leader that is elected in the idle half keeps the lease. | [Fixed](bugs/half-keeps-lease-after-election.md). |
 | A full spare lacks room for a larger node. | [Fixed](bugs/full-spare-lacks-room.md). |
 | In an outage, durable copies go with no look. | [Fixed](bugs/outage-drops-unlooked.md) for disks, and [open](bugs/diskless-outage-drops-unlooked.md) for diskless nodes. |
+| `kedge run` exits with 0 while the only holders of a rule's checkpoint are away. | [Fixed](bugs/run-ends-without-owed.md). |
 | A newer checkpoint whose record is away goes for room. | [Open](bugs/diskless-room-drops-unheard-save.md) for diskless nodes. For disks it is [fixed](bugs/room-drops-unheard-save.md), and only a scripted leader showed what was left. |
 
 ## Shown only with a simulated or scripted leader
@@ -51,7 +52,6 @@ These were suspected, with no script. A model ran each on the real programs, unl
 | A diskless drain has one copy even with memory to spare. | It is beyond `--keep`, and no longer listed as saved. A second copy could not be given back if the ranks grew. |
 | A file that gives `EIO` at an agent's start is neither counted nor deleted. | By reading, that is so. It may be a last copy that reads again at the next start, so it stays. To count it would stop the saves of a node with a tight `--disk` for good. |
 | A recorded run had 37 entries of `kedge list` with no reason for being kept. | By reading, retention had not run, or waited for nodes. The list now says so. |
-| `kedge run` exits with 0 while the only holders of a rule's checkpoint are away. | By reading, it does, after `--restore-wait`. Promise 13 covers the last checkpoint and the pins, and the list shows the other as out of reach. To fail would need a way to give one up. |
 | Repair fills a new node with parts of checkpoints that are not whole. | By reading, it does so only while their other holders may return. |
 
 ## Checks that had been loosened

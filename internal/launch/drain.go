@@ -96,8 +96,22 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 		r.emit(Event{Kind: "drain", Text: "draining the pins: " + facts.Describe(pinned...)})
 	}
 	var missed time.Time // when the leader first lacked the copies of nodes that are away
+	staysFor := func(status *pb.Status, failure error) bool {
+		if !r.memoryMayReturn(status, failure) {
+			return false
+		} else if missed.IsZero() {
+			missed = time.Now()
+			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("diskless nodes that are away may have the only copies, so the agents stay for %v; three signals give them up", r.NodeWait)})
+		}
+		return time.Since(missed) < r.NodeWait
+	}
 	for rallied := false; ; rpc.Sleep(ctx, waits.LookEvery) {
 		durable, err := r.awaitDrain(ctx, clean)
+		if err == nil && (r.Deadline.IsZero() || time.Now().Before(r.Deadline)) {
+			if status, _ := r.status(ctx); staysFor(status, operator.Stranded(status, durable.GetId())) {
+				continue
+			}
+		}
 		if err == nil || ctx.Err() != nil || errors.Is(err, errDeadline) || errors.Is(err, errAgentsEnded) {
 			return durable, err
 		}
@@ -107,11 +121,7 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 		case status.GetTooFewNodes() && r.site.agents != nil && facts.HeldBy(status, r.site.allocation) && (!rallied || r.holdsOnlyCopies()):
 			_ = r.site.goOnWithSurvivors(ctx, status) // the next drain shows whether it has worked
 			rallied = true
-		case r.memoryMayReturn(status, err) && (missed.IsZero() || time.Since(missed) < r.NodeWait):
-			if missed.IsZero() {
-				missed = time.Now()
-				r.emit(Event{Kind: "drain", Text: fmt.Sprintf("diskless nodes that are away may have the only copies, so the agents stay for %v; three signals give them up", r.NodeWait)})
-			}
+		case staysFor(status, err):
 		case !r.holdsOnlyCopies() || facts.Tells(status) && errcode.CodeOf(err) != errcode.NoAgent: // the second is the leader's word that no copy is left
 			return durable, err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
@@ -107,6 +108,9 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 	events, err := result.Confirm(status)
 	for _, e := range events {
 		r.emit(e)
+	}
+	if stranded := operator.Stranded(status, result.Durable.GetId()); err == nil && stranded != nil {
+		return fmt.Errorf("the job finished, but %w", stranded)
 	}
 	return err
 }

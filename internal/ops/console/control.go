@@ -9,6 +9,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/plainjson"
 )
@@ -86,11 +87,11 @@ func (c *Console) change(ctx context.Context, command *pb.Command, say func(*pb.
 	if err := c.print(plainjson.Object(k), line("%s", say(k))); err != nil || !command.Wait {
 		return err
 	}
-	return c.failForMissedPins(ctx)
+	return c.failForMissed(ctx, k.Id)
 }
 
-// failForMissedPins ends a command that has waited for the pins. A missed one has left nothing to wait for.
-func (c *Console) failForMissedPins(ctx context.Context) error {
+// failForMissed ends a command that has waited for a drain up to checkpoint last. What was missed or is out of reach has left nothing to wait for.
+func (c *Console) failForMissed(ctx context.Context, last uint64) error {
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
 	if err != nil {
 		return fmt.Errorf("it is not known whether every pin was saved: %w", err)
@@ -100,7 +101,7 @@ func (c *Console) failForMissedPins(ctx context.Context) error {
 		steps = append(steps, m.Step)
 	}
 	if steps == nil {
-		return nil
+		return operator.Stranded(answer.Status, last)
 	}
 	return errcode.New(errcode.Unsafe, "the store lacks the pins of steps %v, which were skipped; `kedge status` says why. "+
 		"To get them, roll back and run again, or give them up with `kedge unpin --missed`", steps)
