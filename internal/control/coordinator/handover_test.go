@@ -223,3 +223,21 @@ func TestAHandOverIsNotSecuredBeforeTheStoreIsChecked(t *testing.T) {
 	require.Contains(t, status.Waiting, "has yet to settle")
 	require.False(t, status.Secured)
 }
+
+func TestANewLeaderKeepsTheDonorsThatWereGivenTheJobBack(t *testing.T) {
+	for _, givenBack := range []bool{false, true} {
+		s := offered(t)
+		require.Empty(t, handOver(s).Error)
+		arrive(s)
+		s.ups[1].Hello.Domain = s.ups[0].Hello.Domain // so that the store takes all
+		if givenBack {
+			require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_GIVE_BACK, From: "second"}).Error)
+		}
+		s.lead(s.c.cat)
+		require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_FORGO, From: "first"}).Error)
+		s.finishTasks(failFetches)
+		s.pass(time.Minute)
+		s.finishTasks(failFetches)
+		require.Equal(t, givenBack, s.c.cat.HasDonors())
+	}
+}

@@ -214,6 +214,7 @@ type Catalog struct {
 	BeganShort     bool           `protobuf:"varint,51,opt,name=began_short,json=beganShort,proto3" json:"began_short,omitempty"`          // the claim's short_roster
 	HalfDrained    []*HalfDrained `protobuf:"bytes,52,rep,name=half_drained,json=halfDrained,proto3" json:"half_drained,omitempty"`        // as the claim found them
 	Cession        *Cession       `protobuf:"bytes,140,opt,name=cession,proto3" json:"cession,omitempty"`                                  // once set, no run begins in this epoch
+	GivenBack      bool           `protobuf:"varint,141,opt,name=given_back,json=givenBack,proto3" json:"given_back,omitempty"`            // the job is left to the donors, so they are not released at their own wish
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -484,6 +485,13 @@ func (x *Catalog) GetCession() *Cession {
 		return x.Cession
 	}
 	return nil
+}
+
+func (x *Catalog) GetGivenBack() bool {
+	if x != nil {
+		return x.GivenBack
+	}
+	return false
 }
 
 // HalfDrained is an earlier epoch's saved checkpoint, of which the store has the record and some bundles.
@@ -1170,6 +1178,7 @@ type Entry struct {
 	//	*Entry_ReleaseDonors
 	//	*Entry_MissDonors
 	//	*Entry_RecallDonors
+	//	*Entry_GiveBack
 	Op            isEntry_Op `protobuf_oneof:"op"`
 	Idle          []string   `protobuf:"bytes,62,rep,name=idle,proto3" json:"idle,omitempty"`         // with standing: as in Run
 	Command       uint64     `protobuf:"fixed64,61,opt,name=command,proto3" json:"command,omitempty"` // with a reset or a rollback's commit: the command's nonce
@@ -1556,6 +1565,15 @@ func (x *Entry) GetRecallDonors() bool {
 	return false
 }
 
+func (x *Entry) GetGiveBack() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_GiveBack); ok {
+			return x.GiveBack
+		}
+	}
+	return false
+}
+
 func (x *Entry) GetIdle() []string {
 	if x != nil {
 		return x.Idle
@@ -1726,6 +1744,10 @@ type Entry_RecallDonors struct {
 	RecallDonors bool `protobuf:"varint,143,opt,name=recall_donors,json=recallDonors,proto3,oneof"` // one of those is back
 }
 
+type Entry_GiveBack struct {
+	GiveBack bool `protobuf:"varint,144,opt,name=give_back,json=giveBack,proto3,oneof"`
+}
+
 func (*Entry_Barrier) isEntry_Op() {}
 
 func (*Entry_Members_) isEntry_Op() {}
@@ -1801,6 +1823,8 @@ func (*Entry_ReleaseDonors) isEntry_Op() {}
 func (*Entry_MissDonors) isEntry_Op() {}
 
 func (*Entry_RecallDonors) isEntry_Op() {}
+
+func (*Entry_GiveBack) isEntry_Op() {}
 
 // Health is the evidence against it.
 type Checkpoint_Health struct {
@@ -2296,7 +2320,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\rfitness.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xdd\t\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xfd\t\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -2337,7 +2361,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\vbegan_short\x183 \x01(\bR\n" +
 	"beganShort\x125\n" +
 	"\fhalf_drained\x184 \x03(\v2\x12.kedge.HalfDrainedR\vhalfDrained\x12)\n" +
-	"\acession\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionR\acession\"J\n" +
+	"\acession\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionR\acession\x12\x1e\n" +
+	"\n" +
+	"given_back\x18\x8d\x01 \x01(\bR\tgivenBack\"J\n" +
 	"\vHalfDrained\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x14\n" +
 	"\x05found\x18\x02 \x03(\bR\x05found\"E\n" +
@@ -2420,7 +2446,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xf7\x0f\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\x97\x10\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -2461,7 +2487,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0erelease_donors\x18\x8d\x01 \x01(\bH\x00R\rreleaseDonors\x12\"\n" +
 	"\vmiss_donors\x18\x8e\x01 \x01(\bH\x00R\n" +
 	"missDonors\x12&\n" +
-	"\rrecall_donors\x18\x8f\x01 \x01(\bH\x00R\frecallDonors\x12\x12\n" +
+	"\rrecall_donors\x18\x8f\x01 \x01(\bH\x00R\frecallDonors\x12\x1e\n" +
+	"\tgive_back\x18\x90\x01 \x01(\bH\x00R\bgiveBack\x12\x12\n" +
 	"\x04idle\x18> \x03(\tR\x04idle\x12\x18\n" +
 	"\acommand\x18= \x01(\x06R\acommand\x1ab\n" +
 	"\aMembers\x12!\n" +
@@ -2652,6 +2679,7 @@ func file_catalog_proto_init() {
 		(*Entry_ReleaseDonors)(nil),
 		(*Entry_MissDonors)(nil),
 		(*Entry_RecallDonors)(nil),
+		(*Entry_GiveBack)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -74,7 +74,7 @@ func (h *Handover) resumed() bool {
 
 // mayGoBack reports whether the donors are to stay, even if no checkpoint needs them.
 func (h *Handover) mayGoBack() bool {
-	return !h.resumed() && !h.halted && (h.givenBack || !h.forgone)
+	return !h.resumed() && !h.halted && (h.cat.GivenBack || !h.forgone)
 }
 
 // unbegun reports whether the job has come here, and has neither resumed nor a rank that could resume it.

@@ -34,12 +34,11 @@ type Handover struct {
 	collector *collect.Collector
 
 	lobby
-	proofs    map[uint64]*storework.Proof // by checkpoint, once nothing else keeps the donors
-	recalled  time.Time                   // when a donor that had been given up came back
-	ceding    bool                        // the store is being told
-	halted    bool                        // by its user, so the job goes neither on to a successor nor back to the donors
-	forgone   bool                        // by a donor, which would not take the job back
-	givenBack bool                        // to the donors
+	proofs   map[uint64]*storework.Proof // by checkpoint, once nothing else keeps the donors
+	recalled time.Time                   // when a donor that had been given up came back
+	ceding   bool                        // the store is being told
+	halted   bool                        // by its user, so the job goes neither on to a successor nor back to the donors
+	forgone  bool                        // by a donor, which would not take the job back
 }
 
 // New returns the Handover of a new leader.
@@ -65,8 +64,8 @@ func (h *Handover) NoteHalt() { h.halted = true }
 func (h *Handover) NoteLeaving(command *pb.Command) {
 	if command.Verb == pb.Command_FORGO {
 		h.forgone = h.forgone || slices.Contains(h.cat.Next.Handover.GetDonors(), command.From)
-	} else {
-		h.givenBack = h.givenBack || h.cat.HasDonors() && command.From == h.cat.Stored.Allocation
+	} else if !h.cat.GivenBack && h.cat.HasDonors() && command.From == h.cat.Stored.Allocation {
+		h.term.Log(&pb.Entry{Op: &pb.Entry_GiveBack{GiveBack: true}}) // a donor repeats its wish to a new leader, but this side is about to end
 	}
 	h.term.StepAgain()
 }
@@ -79,7 +78,7 @@ func (h *Handover) Describe(s *pb.Status, supervised time.Time) {
 	if stored == nil {
 		return
 	}
-	s.Handover = &pb.HandoverStatus{Donors: stored.Donors, Unasked: stored.Unasked, GivenBack: h.givenBack, Nodes: uint32(len(h.fleet.Heard()) - len(h.fleet.Live()))}
+	s.Handover = &pb.HandoverStatus{Donors: stored.Donors, Unasked: stored.Unasked, GivenBack: h.cat.GivenBack, Nodes: uint32(len(h.fleet.Heard()) - len(h.fleet.Live()))}
 	if h.unbegun() {
 		s.Handover.UnattendedMs = min(h.term.Since(supervised), h.term.Since(h.term.Started())).Milliseconds()
 	}
