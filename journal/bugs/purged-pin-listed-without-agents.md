@@ -12,4 +12,4 @@ Script: `test/e2e/store/purged-pin-listed-without-agents.sh`.
 
 **Test.** The script, which failed before the fix.
 
-**Cost.** By reasoning, up to 64 listings for each checkpoint that is listed. The list does not see a file that was cut short, since to read every end would take 1.6 s for each checkpoint of 2,048 files.
+**Cost.** By reasoning, up to 64 listings for each checkpoint that is listed. The list sees a file that was cut short [only in the newer checkpoints](short-file-listed-without-agents.md), since to read every end would take 1.6 s for each checkpoint of 2,048 files.

@@ -135,14 +135,22 @@ func (k *Checkpoint) Look(ctx context.Context, st store.Store) (findings []*pb.F
 	return findings, err
 }
 
-// Confirm calls those checkpoints lost that the log takes for durable, though a file is gone. It lists the files, and reads none.
+// endsRead bounds the time that Confirm takes, at about a millisecond for each file.
+const endsRead = 4096
+
+// Confirm calls those checkpoints lost that the log takes for durable, though a file is gone. In the newest, it also finds files that are cut short.
 func Confirm(ctx context.Context, st store.Store, all []*Checkpoint) ([]*Checkpoint, error) {
 	var lacking []*Checkpoint
-	for _, k := range all {
+	ends := 0
+	for _, k := range slices.Backward(all) {
 		if k.Info.State != "durable" {
 			continue
 		}
-		missing, err := ledger.MissingBundles(ctx, st, k.dir, k.record)
+		look := ledger.MissingBundles
+		if ends < endsRead {
+			look, ends = ledger.SpoiledBundles, ends+len(k.bundles)
+		}
+		missing, err := look(ctx, st, k.dir, k.record)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		} else if err == nil && len(missing) > 0 { // as for a leader, a directory that cannot be read proves nothing
