@@ -28,7 +28,9 @@ These were suspected, with no script. This is what became of each. "Run" means t
 | A listed checkpoint has an empty `kept_for`. | Run, with 250 lists beside a saving job, and with nodes missing at a start. It did not show. By reading, it is empty for one that no rule keeps, while a new leader waits for its nodes before it deletes. |
 | An epoch's end takes its unread events with it. | Not run. Events live in the voters' memory, by design, and `kedge events` reports the gap. The leader's own log has them too, and ranks hear of their skips. |
 | A deleted checkpoint is listed again after a node returns with an old image. | Run, within an epoch and across a restart. It did not show. |
-| Another branch's backup, copied over a store that was itself put back, hides later work or a pin. | A tester saw that in a few of 168 random histories, and a simple form did not show it. `second-backup-hides-nodes-work` is fixed since, but they were not run again. |
+| Another branch's backup, copied over a store that was itself put back, hides later work or a pin. | A tester saw that in a few of 168 random histories, and a simple form did not show it. `second-backup-hides-nodes-work` and `second-backup-without-recover` are fixed since, but they were not run again. |
+| With no agents, the list misses a short file. | Run, shown and fixed for the newest 4,096 files: `short-file-listed-without-agents`. |
+| A bucket that is copied after its last, undrained allocation is taken for moved. | Run. A copy under another prefix starts. One in a directory is refused on the nodes that have the undrained work, and the error says to drain the original or give another `--dir`. That stays so, since the same logs are seen if the bucket was [a gateway to that directory](bugs/copy-of-bucket-called-moved.md). |
 | `FuzzOpen` failed once at its time limit. | A further 900,000 runs passed. |
 
 ## Limits that Kedge is said to report

@@ -27,6 +27,7 @@ These were suspected, with no script. A model ran each on the real programs, unl
 | A new leader's clock cuts a restore's wait short, or ends a period early. | [Fixed](bugs/leaders-clocks-differ.md). Between allocations, a wrong clock cannot be told from time in the queue. |
 | A run saves through the store for 12 hours after its disks have recovered. | [Fixed](bugs/two-dead-disks-stop-saving.md). |
 | A hand-over counts as secured before the store's files are checked, if the job has not resumed. | Fixed: `TestAHandOverIsNotSecuredBeforeTheStoreIsChecked`. Old nodes that are near their end then stay, where they used to leave. |
+| A change of leader lets both sides of a hand-over leave. | [Fixed](bugs/new-leader-forgets-give-back.md). |
 | The simulation fails at 2,000 seeds. | Fixed: [donors went mid-drain](bugs/donors-released-mid-drain.md), [copies went unlooked](bugs/outage-drops-unlooked.md), and [an outage used up a wait](bugs/outage-uses-up-wait-for-donors.md). The slow resumes were the model's own. |
 
 ## Not shown

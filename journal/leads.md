@@ -100,10 +100,8 @@ Later testers, also models, left these without a script:
 
 Models that tried to break the latest fixes left these. They saw most of them only by reading.
 
-- What `FORGO` and `GIVE_BACK` decide is only in the leader's memory, so a change of leader just then might let both sides leave.
 - A store that takes no writes also holds the lease still. A `kedge run` that cannot reach the leader may then end a job that is saving.
 - A `--clean` on an errand's command line is dropped without a word. A job that a step of `kedge launch` submits keeps its `KEDGE_RUN`.
 - The first pin with no agents after each allocation spends an epoch, which the limit on IDs does not count. A clock that is years fast can put the epoch beyond a later `kedge recover`.
-- A list with no agents looks at one checkpoint after another, so it may time out on a slow bucket. It does not notice a file that is cut short.
-- A bucket that is copied after its last, undrained allocation is probably still taken for moved.
+- A list with no agents looks at one checkpoint after another, so it may time out on a slow bucket.
 - An encrypting bucket that answers a wrong sum with another code than `BadDigest` would fail every write that has one.

@@ -8,4 +8,6 @@ Script: `test/e2e/backup/backup-at-once-repeats-ids.sh`.
 
 **Cause.** Only the clock tells this run from the one that saved step 20, and epochs follow it in steps of ten minutes.
 
-**Fix.** None is complete, and the script is expected to fail. [The pace of the epochs](../epochs-and-the-clock.md) ended the case in which time has passed. A pace of seconds would use up the epochs in 97 days.
+**Fix.** None is complete, and the script is expected to fail. [The pace of the epochs](../epochs-and-the-clock.md) ended the case in which time has passed.
+
+**What was built.** With a pace of one epoch a second, the script passed five times of five. But `TestWrongClocksDoNotUseUpTheEpochs` then reached epoch 315,360,066, and there are only 2^23. Even right clocks would use them up in 97 days, which a job of 76 days can take with its time in the queue. The change was undone.

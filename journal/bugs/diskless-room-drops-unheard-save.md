@@ -6,4 +6,13 @@ Script: `test/privileged/copies/diskless-room-drops-unheard-save.sh`. Promise 7 
 
 **What was tried.** On disks, such copies [now always stay](room-drops-unheard-save.md), since a save through the store needs no disk. It does need memory.
 
-**Why it stays.** Without the record, those copies look like those of a call that was never committed, or of a diskless drain, which has no record either. Any crash leaves such copies, and its dead nodes never return. To keep them would stop that job for good. To drop only those on the nodes that lack room would often leave the checkpoint whole, but not always. That was not built.
+Two changes to `spareUnknown` were built for diskless nodes, and undone.
+
+| Change | The 16 nodes wake | They were killed for good |
+|---|---|---|
+| The unknown copies never go for a save. | The script passed, with step 16. | None of 20 calls was saved. |
+| They go only on the nodes that lack room, and nothing is passed over. | With the run ended after two calls, step 16 was restored in one try of three, and step 10 in the others. | The third call was saved, and all later ones. |
+
+The first stops a job's saves for good. The second deletes parts of a committed checkpoint with no word in the store log, against promise 11, and mostly loses it anyway.
+
+**Why it stays.** Without the record, those copies look like those of a call that was never committed, or of a diskless drain, which has no record either. Any crash leaves such copies, and its dead nodes never return. To keep them would stop that job for good.

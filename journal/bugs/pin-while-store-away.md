@@ -19,4 +19,9 @@ A second model looked for a way to refuse or to keep, also by reading:
 - To write the debt ahead of time would need the job to say at its start which steps it will pin. A note that it *may* pin fails the drain after every crash.
 - To write it elsewhere needs a second place that outlives the nodes. The job's directory is usually on the store's file system, and [such notes](../owed-pins.md) gave four false reports when Kedge had them.
 
-**Fix.** None was built, and the script is expected to fail.
+**What was built.** `Witness.Reportable` withheld a pin until the store log had its debt. The script then passed. But:
+
+- `unrecorded-pin-drains` hung until its limit of 110 s, and `TestAPinIsWithheldUntilItIsWitnessed` failed.
+- Ranks hear of their calls in order. So after one pin in an outage, the waits for the next three checkpoints, which were no pins, all timed out too.
+
+A program that waits for its saves would thus stand still, or end, in every outage that has a pin. No byte more is kept, since the pin dies with the nodes either way. The change was undone, and the script is expected to fail.

@@ -9,7 +9,9 @@ Script: `test/e2e/s3/s3-quota-bars-unpin.sh`.
 
 **Cause.** Every change needs a log entry, and the reserve frees only 256 KiB.
 
-**Fix.** None, and the script is expected to fail. These were weighed, and none was built.
+**Fix.** None, and the script is expected to fail. The first option below was built and undone, and the others were weighed.
+
+In that build, an unpin with no agents whose entry found no room deleted the checkpoint's bundles, and tried the entry again for 40 s. The script passed. With a quota of 12 MB, one pin did not free enough: the command failed with 9, and left the checkpoint pinned and lost. So a refusal that loses nothing became a failed command that destroys a pin.
 
 | Option | Why not |
 |---|---|
