@@ -131,6 +131,8 @@ bool own_path(const char *key, char path[SCR_MAX_FILENAME]);
 /* The key of a name, as if it were not below the prefix. */
 bool root_key_of(const char *name, char key[KEY_BYTES]);
 /* A hash of the key. In a copy of the prefix it differs for a path outside it, which the two then share. */
+uint64_t key_hash(const char *key);
+/* That of the key which its path has under the first rank's prefix, so that a file has one line in the table of writers. */
 uint64_t path_hash(const char *key);
 /* The top bits of each new token, which tell this job's staged files from those of others in the same directory. */
 enum { MARK_SHIFT = 40 };

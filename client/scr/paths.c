@@ -117,7 +117,17 @@ bool is_of_another_job(const struct dataset *d) {
   return d->store != hash_of_store && realpath(d->home, real) && strcmp(real, real_dir);
 }
 
-uint64_t path_hash(const char *key) { return hash_of(key) ^ (is_below_prefix(key) ? 0 : prefix_hash); }
+uint64_t key_hash(const char *key) { return hash_of(key) ^ (is_below_prefix(key) ? 0 : prefix_hash); }
+
+uint64_t path_hash(const char *key) {
+  char path[SCR_MAX_FILENAME], common[KEY_BYTES];
+  if (!strcmp(prefix_dir, first_dir) && (up_now == common_up || is_below_prefix(key))) return key_hash(key);
+  bool ok = own_path(key, path);
+  use_own_prefix(false);
+  ok = ok && key_of(path, common);
+  use_own_prefix(true);
+  return key_hash(ok ? common : key);
+}
 
 unsigned job_mark(void) { return (unsigned)((job_hash ^ job_hash << MARK_SHIFT) >> MARK_SHIFT); }
 

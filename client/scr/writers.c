@@ -82,6 +82,7 @@ void writers_forget(void) { list_clear(&table); }
 
 struct writer writer_of(const char *key) {
   const struct writer *w = list_find(&table, path_hash(key), sizeof *w);
+  if (!w) w = list_find(&table, key_hash(key), sizeof *w); /* as 0.5.0 entered it */
   if (!w) w = list_find(&table, 0, sizeof *w);
   return w ? *w : NOBODY;
 }
