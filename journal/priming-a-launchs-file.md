@@ -7,7 +7,7 @@ After a restore's verdict, a launch's file that is missing or empty gets a *prim
 
 The space is what [the first fix](bugs/header-for-empty-file-comes-twice.md) lacked. That one gave the file all the saved rows, and could not tell them from equal rows that a program wrote after emptying the file. A file that begins with the primer has it from Kedge, even if the program has copied it. One that does not was begun anew, and all its bytes are rows. That needs no help from the file system, and holds after the rank has exited.
 
-Only a first line that may be a header is given. It is text, does not begin with a number, differs from the second line in more than numbers, and does not come again among the rows. That is a guess, but it decides only whether the file is primed, and never whether a byte is a row. It leaves plain tables of numbers and most trajectories as they were.
+Only a first line that may be a header is given. It is text, does not begin with a number, differs from the second line in more than numbers, and does not come again among the rows. [A numbered list or a ruler](bugs/numbered-header-comes-twice.md) above rows of numbers passes too. That is a guess, but it decides only whether the file is primed, and never whether a byte is a row. It leaves plain tables of numbers and most trajectories as they were.
 
 | Another way | Why not |
 |---|---|

@@ -9,6 +9,8 @@ enum { HEADER_BYTES = 256 << 10, SEARCHED_BYTES = 1 << 20, TELLING_BYTES = 4, LI
 
 #define SUSPECTED "suspected"
 #define RETRIED "retried"
+#define BLANKS " \t\r\n"
+#define RULER_MARKS "-=*#_~+|%!."
 #define NUMBER_MARKS " \t+-."
 #define DECIMAL_DIGITS "0123456789"
 
@@ -30,9 +32,26 @@ static bool is_header(const char *rows, size_t bytes) {
   return true;
 }
 
-static char *skip_blank_lines(char *rows) {
-  char *end = memrchr(rows, '\n', strspn(rows, " \t\r\n"));
+static char *skip_lines_of(char *rows, const char *marks) {
+  char *end = memrchr(rows, '\n', strspn(rows, marks));
   return end ? end + 1 : rows;
+}
+
+/* Whether rows of numbers follow a line, and nothing like it comes among them. */
+static bool is_only_above_numbers(const char *line) {
+  bool numbers = false;
+  for (const char *end = strchr(line, '\n'); end; end = strchr(end + 1, '\n'))
+    if (begins_with_number(end + 1)) numbers = true;
+    else if (numbers && differ_only_in_numbers(line, end + 1)) return false;
+  return numbers && !begins_with_number(line);
+}
+
+/* Gives the end of the line that shows a header, or NULL. That may be one of a numbered list, or follow a ruler that the rows have too. */
+static char *find_header(char *rows) {
+  char *first = skip_lines_of(rows, BLANKS), *end = strchr(first, '\n');
+  if (!end || is_header(first, (size_t)(end + 1 - first))) return end;
+  first = skip_lines_of(first, BLANKS RULER_MARKS);
+  return is_only_above_numbers(first) ? strchr(first, '\n') : NULL;
 }
 
 static bool are_lines_of_text(const char *rows, ssize_t bytes) {
@@ -44,9 +63,9 @@ static bool are_lines_of_text(const char *rows, ssize_t bytes) {
 char *kdg_read_primer(const char *file) {
   char *rows = calloc(1, SEARCHED_BYTES + 1);
   int fd = open(file, O_RDONLY | O_CLOEXEC);
-  char *first = rows && are_lines_of_text(rows, read(fd, rows, SEARCHED_BYTES)) ? skip_blank_lines(rows) : NULL, *end = first ? strchr(first, '\n') : NULL;
+  char *end = rows && are_lines_of_text(rows, read(fd, rows, SEARCHED_BYTES)) ? find_header(rows) : NULL;
   kdg_close(&fd);
-  if (!end || end - rows > HEADER_BYTES || !is_header(first, (size_t)(end + 1 - first))) return free(rows), NULL;
+  if (!end || end - rows > HEADER_BYTES) return free(rows), NULL;
   bool returns = end[-1] == '\r';
   strcpy(end - returns, returns ? " \r\n" : " \n");
   return rows;
@@ -76,14 +95,14 @@ static bool begins_with_header(int fd, const char *file) {
 
 static bool begins_like_primer(int fd, int64_t bytes, const char *file) {
   char *primer = kdg_read_primer(file);
-  bool same = primer && begins_with_text(fd, primer, kdg_min(kdg_min(strspn(primer, " \t\r\n") + TELLING_BYTES, (uint64_t)(strrchr(primer, ' ') - primer)), (uint64_t)bytes));
+  bool same = primer && begins_with_text(fd, primer, kdg_min(kdg_min(strspn(primer, BLANKS) + TELLING_BYTES, (uint64_t)(strrchr(primer, ' ') - primer)), (uint64_t)bytes));
   free(primer);
   return same;
 }
 
 /* For a frame that is longer than what is_header sees. */
 static bool begins_later_frame(const char *file, char *primer) {
-  const char *line = skip_blank_lines(primer);
+  const char *above = memrchr(primer, '\n', strlen(primer) - 1), *line = above ? above + 1 : primer;
   char *rows = malloc(SEARCHED_BYTES), *wanted = malloc(strlen(line) + 1);
   int fd = rows && wanted ? open(file, O_RDONLY | O_CLOEXEC) : -1;
   bool found = false;
