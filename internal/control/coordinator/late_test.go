@@ -116,6 +116,34 @@ func TestSkipsAreCountedAgainstTheirCause(t *testing.T) {
 	}
 }
 
+// When all links turn thin, a node that shares its partner's can take seven times as long as the others over one save.
+func TestOneSaveMakesANodeSickOnlyIfItTakesFarLongerThanTheOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		others, own time.Duration
+		sick        bool
+	}{
+		"all are slow":                    {2 * time.Second, 16 * time.Second, false},
+		"the others are quick":            {0, 16 * time.Second, true},
+		"it is far slower than slow ones": {2 * time.Second, 40 * time.Second, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			team := newTeam(t)
+			replicate := team.call()
+			if c.others > 0 {
+				team.pass(c.others)
+			}
+			replicate(0, 1)
+			for range (c.own - c.others) / time.Second {
+				team.pass(time.Second)
+				team.call(0)
+			}
+			replicate(2)
+			team.pass(2 * time.Second)
+			require.Equal(t, c.sick, team.c.fleet.Sick(team.c.fleet.Named("c")), team.late())
+		})
+	}
+}
+
 func TestNoNodesFirstPartnerHasASickDisk(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b", "c", "d")

@@ -101,7 +101,8 @@ func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip, room Room) {
 	t := at.timelines[at.attempts[0].seq]
 	t.costly = true
 	limit := at.lateAfter(t.ready, 2, lateMargin)
-	if limit == nil || at.term.Since(t.blamed) < lateMargin {
+	// One save counts again only for a further delay that would itself be late. On slow links, a few seconds are chance.
+	if limit == nil || at.term.Since(t.blamed) < lateMargin+lateFactor*middle(slices.Collect(maps.Values(t.ready))) {
 		return
 	}
 	cramped := map[*fleet.Node]bool{}
