@@ -5,7 +5,7 @@ Models went through these. SCR 4fca9d45 and VeloC 7e9b3bd were read, and not run
 | Lead | Run on the real programs | Outcome |
 |---|---|---|
 | A torn set is saved if another node made its directory. | Yes, with two views of one directory | It shows, and [is open](bugs/watch-torn-set-in-others-directory.md). |
-| The caches of NFS or Lustre mislead the watcher. | No | Neither was at hand. |
+| The caches of NFS or Lustre mislead the watcher. | Only with GlusterFS and MooseFS, and a client for each of two nodes | After four crashes in mid-write, each restore and all 60 rows were exact on both. MooseFS was set to remember names for 5 s. A rank that wrote a set again within that time of a relaunch reached its old file in `kedge-aside-*`, so that set was not saved, which the job said. Left, since every node would have to look up each name that was moved. |
 | A checkpoint of GROMACS with a gap passes its check. | Earlier, with every value of many bytes | [One made-up byte passes](built-in-checks.md). The format has no checksum, so a file that still parses is like a whole one. |
 | A skewed clock decides what is input after a requeue. | Yes, with a private Slurm | Shown and [fixed](bugs/requeue-by-fast-clock-takes-input.md). |
 | A link to nothing is lost if its set is removed before the save. | Earlier | It did not show. |
@@ -27,9 +27,9 @@ Models went through these. SCR 4fca9d45 and VeloC 7e9b3bd were read, and not run
 | An export with a flipped key, or a FIFO, is not checked. | Yes | [Fixed](bugs/import-misses-its-checksums.md). |
 | A `TMPDIR` with a space stops Open MPI. | Yes | [Fixed](bugs/tmpdir-with-space-stops-mpirun.md). |
 | `kedge files` takes a `%` in a parent directory for the rank. | Yes | `files-percent-in-parent.sh` passes. |
-| Records that are all later than every set, and that fall, pass with status 0. | Yes | Left. Such a mark breaks the manual's rule, and no row is cut unless the job resumes. That resume was not tried. |
+| Records that are all later than every set, and that fall, pass with status 0. | Yes | A resume then lost rows. That is [fixed](bugs/countdown-mark-loses-rows.md). |
 | Another user's `kedge-aside` directory is believed. | Yes | Shown and [fixed](bugs/watch-reads-strangers-aside.md). |
-| A submitted job inherits `KEDGE_STORE`. | No | By the code, `LeaveOuterLaunch` unsets it. |
+| A submitted job inherits `KEDGE_STORE`. | Yes, with a launch's variables and no Slurm | It did not show. `kedge run` said that it had no store. |
 
 ## What Kedge cannot notice
 

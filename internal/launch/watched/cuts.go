@@ -87,7 +87,7 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 		case offset < known.launched:
 		case len(found) != len(key):
 			wrong = errcode.New(errcode.Invalid, "%s has a record with the label %s, which is of another kind than the sets'; correct the mark %q", path, label, o.mark)
-		case found < max(at.newest, w.lister.start), c.Proven && found <= key, fell && w.LostNodes:
+		case found < max(at.newest, w.lister.start), c.Proven && found <= key, fell && (w.LostNodes || at.newest == ""):
 			wrong = errDisorder(w.LostNodes, "the records of %s fall back to %s at byte %d; %s, or narrow the mark %q", path, label, offset, resumeAdvice, o.mark)
 		case inReach && count > cmp.Or(usual.records, count):
 			wrong = errDisorder(w.LostNodes, "%s has more records of %s than of earlier labels", path, label)
