@@ -51,4 +51,4 @@ A model tried these on the real programs, unless the line says otherwise. One th
 | With a second fault, or on diskless nodes that lack memory, saves and restores wait for a store that is down. | It was not run. Only the store can then show that no other allocation has the job, or has the only copy. The promises list these waits. |
 | Cancelling the old Slurm job in a hand-over delays the restore by 30 s. A frozen leader of 8,192 nodes costs 10 to 14 s. | These were not run. Both waits end by themselves. |
 | Borrowing tries each spare of a dead rack. | By the code, [such a rack now comes last](bugs/borrowed-spares-leave-one-rack.md). It was not run. |
-| A firewall blocks only the connections between a rack and two others. | **It shows, and is left.** In racks of 1, 9, 3 and 6 with two spares, a wall between the second and the first and third all but stopped the saves, in seven runs of nine. A node's partners lie in two domains, and are planned anew only for a cut that datagrams show. Why it sometimes passes was not traced, so it has no script. Thirteen other cuts and losses among 19 or 20 nodes each cost under 20 s. |
+| A firewall blocks only the connections between a rack and two others. | It showed, and is [fixed](bugs/rack-walled-from-its-partners.md). Thirteen other cuts and losses among 19 or 20 nodes each cost under 20 s. |

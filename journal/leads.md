@@ -10,7 +10,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 [Another file](leads-stalls.md) has those that were tried since release 0.5.0.
 
-- A firewall for only the connections between a rack and two others usually all but stops the saves. That file has the case.
 - A lossy leader now and then costs more than 15 s. [sick-racks.md](sick-racks.md) has that and the other gaps.
 - Saving resumes only 10 to 14 s after a leader of 8,192 emulated nodes freezes. [a-leaders-memory.md](a-leaders-memory.md) has a trace.
 - Cancelling the old Slurm job in the middle of a hand-over delayed the restore by about 30 s.

@@ -86,6 +86,19 @@ func (at *Attempts) noteUnsent(a *Attempt, room Room) {
 	}
 }
 
+// noteWalled asks for a further partner for the nodes whose copies do not move at all, before they can be blamed for it.
+func (at *Attempts) noteWalled(a *Attempt, room Room) {
+	t := a.times
+	if min(at.term.Since(t.stirred), at.term.Since(t.oldest)) < max(lateMargin, at.fleet.ReconnectTime()) || !at.Held(a) || at.needsStore(a) {
+		return
+	}
+	for _, p := range at.unsent(a) {
+		if room.FullFor(p, t.called) == nil {
+			at.roles.NoteWalled(p.Node)
+		}
+	}
+}
+
 // noteSkipped counts a skip against its cause. While an earlier call is open, any node may run
 // out of room first, so the cause is whoever holds that call up.
 func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip, room Room) {

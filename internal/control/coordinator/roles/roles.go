@@ -61,6 +61,7 @@ type role struct {
 	partners []*fleet.Node
 	sounded  []*fleet.Node
 	keeper   bool
+	walled   bool // its copies have once reached none of its partners
 }
 
 func roleOf(n *fleet.Node) *role { return fleet.Notes[role](n) }
