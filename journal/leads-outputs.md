@@ -20,7 +20,7 @@ Models went through these.
 | A launch moves its outputs' directory away as it starts. | Yes | The restore is refused, and says to put the output back. Both copies of the rows are in the moved directory. The manual says not to clear it. |
 | While a file of `--output` is hidden from a lost node, others cannot open it. | No | That is how it is hidden, and the manual names the file to read meanwhile. |
 | Another user's spare in a sticky directory is believed. | Yes | The job is refused, is told whose file it is, and keeps its rows. With another user's lists of sums or marks, it resumed with each step once. |
-| Lists of finished outputs count towards the 4,096 arrays. | No | By the code they do, one for each rank that has finished any. The manual says so. |
+| Lists of finished outputs count towards the 4,096 arrays. | Yes | They do, as the manual says. With 4,094 arrays and four lists, a move to two ranks was refused, and the job went on with four. With 4,090 it moved. |
 | A rank that comes back is refused if its program restores twice, and names its output before the second. | Yes | It did not show on 2, 1, 2 and 2 ranks, whether or not the ranks dropped their outputs. Each file had its steps once. |
 | Programs that are linked statically with 0.3.0 have shared staging swept. | No | Linking again ends it. |
 | Four mounts of GlusterFS hang as they keep cuts. | Earlier | It was not tried again. [The list of leads](leads.md) has it. |
