@@ -135,6 +135,6 @@ func (c editor) pruneMissed() {
 	tooMany := len(c.Next.MissedPins) - 2*keptMissed
 	c.Next.MissedPins = slices.DeleteFunc(c.Next.MissedPins, func(m *pb.MissedPin) bool {
 		tooMany--
-		return m.Before <= c.Next.ResetAt || tooMany >= 0 && m.Closed && !hasMiss(c.Unstored, m)
+		return m.Before <= c.Next.ResetAt || tooMany >= 0 && m.Closed && mayForget(c, hasMiss, m)
 	})
 }

@@ -176,7 +176,17 @@ func InGap(gaps []*pb.Gap, id uint64) bool {
 	return slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return g.Holds(id) })
 }
 
-// pruneNotices is called as the next store log entry is made. It keeps all that the store has yet to see.
+// mayForget reports whether the store has seen a notice, and no record can bring it again as news.
+func mayForget[N any](c editor, has func(*pb.Notices, N) bool, notice N) bool {
+	for _, k := range slices.Backward(c.Checkpoints) {
+		if !k.InStore() && has(k.Record.Notices(), notice) {
+			return false
+		}
+	}
+	return c.Recalled && !has(c.Unstored, notice)
+}
+
+// pruneNotices is called as the next store log entry is made.
 func (c editor) pruneNotices() {
 	c.pruneMissed()
 	all := c.Next.Notices()
@@ -184,10 +194,10 @@ func (c editor) pruneNotices() {
 	c.Next.Gaps = slices.DeleteFunc(all.Gaps, func(g *pb.Gap) bool {
 		gaps--
 		// A rollback's outlasts a reset, since its command may yet be sent again.
-		return g.Before <= c.Next.ResetAt && g.Command == 0 || gaps >= 0 && g.Before <= max(c.Next.Floor, c.Next.ResetAt) && !hasGap(c.Unstored, g)
+		return g.Before <= c.Next.ResetAt && g.Command == 0 || gaps >= 0 && g.Before <= max(c.Next.Floor, c.Next.ResetAt) && mayForget(c, hasGap, g)
 	})
 	c.Next.PinnedCalls = slices.DeleteFunc(all.Pins, func(p *pb.PinnedCall) bool {
 		pins--
-		return p.Id <= c.Next.ResetAt || pins >= 0 && p.Id <= c.Next.Floor && !hasPin(c.Unstored, p)
+		return p.Id <= c.Next.ResetAt || pins >= 0 && p.Id <= c.Next.Floor && mayForget(c, hasPin, p)
 	})
 }
