@@ -6,7 +6,7 @@ Script: `test/e2e/backup/backup-at-once-repeats-ids.sh`.
 
 **How it shows.** On a node with an empty disk, step 30 gets the ID that the lost step 20 had. Nonces still tell the two apart.
 
-**Cause.** Only the clock tells this run from the one that saved step 20, and epochs follow it in steps of ten minutes.
+**Cause.** Only the clock tells this run from the one that saved step 20, and epochs follow it in steps of ten minutes. A log of 0.5.0 has no time to count those from, and a tester saw an ID come again with such a backup after 21 minutes.
 
 **Fix.** None is complete, and the script is expected to fail. [The pace of the epochs](../epochs-and-the-clock.md) ended the case in which time has passed.
 
