@@ -191,7 +191,6 @@ func (at *Attempts) tryCommit(run *pb.Run, a *Attempt, room Room) bool {
 		return committed
 	}
 	at.followRoom(a, room)
-	at.noteWalled(a, room)
 	at.noteUnsent(a, room)
 	a.skip = at.overdue(a, t, ready, room)
 	return false

@@ -70,31 +70,23 @@ func (at *Attempts) noteLate(t *timeline) {
 	}
 }
 
-// noteUnsent counts each while in which a few nodes' copies do not move at all, though every rank has called and there is room.
-// A job that waits for that save makes no further call that could count.
+// noteUnsent looks for nodes whose copies do not move at all, though every rank has called and there is room. They get a further partner.
+// If they are few, each two whiles then count against them, as a job that waits for that save makes no further call that could count.
 func (at *Attempts) noteUnsent(a *Attempt, room Room) {
-	t, while := a.times, 2*max(lateMargin, at.fleet.ReconnectTime())
-	if min(at.term.Since(t.stirred), at.term.Since(t.blamed), at.term.Since(t.oldest)) < while || !at.Held(a) || at.needsStore(a) {
+	t, while := a.times, max(lateMargin, at.fleet.ReconnectTime())
+	still := min(at.term.Since(t.stirred), at.term.Since(t.oldest))
+	if still < while || !at.Held(a) || at.needsStore(a) {
 		return
 	}
 	unsent := at.unsent(a)
+	counts := min(still, at.term.Since(t.blamed)) >= 2*while && 2*len(unsent) < len(a.pieces)
 	for _, p := range unsent {
-		if 2*len(unsent) < len(a.pieces) && room.FullFor(p, t.called) == nil {
+		if room.FullFor(p, t.called) != nil {
+			continue
+		}
+		if at.roles.NoteWalled(p.Node); counts {
 			p.Node.CountLate()
 			t.blamed = at.term.Now()
-		}
-	}
-}
-
-// noteWalled asks for a further partner for the nodes whose copies do not move at all, before they can be blamed for it.
-func (at *Attempts) noteWalled(a *Attempt, room Room) {
-	t := a.times
-	if min(at.term.Since(t.stirred), at.term.Since(t.oldest)) < max(lateMargin, at.fleet.ReconnectTime()) || !at.Held(a) || at.needsStore(a) {
-		return
-	}
-	for _, p := range at.unsent(a) {
-		if room.FullFor(p, t.called) == nil {
-			at.roles.NoteWalled(p.Node)
 		}
 	}
 }
